@@ -10,6 +10,7 @@ linters:
     - bidichk
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - forbidigo
@@ -28,6 +29,189 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    # No arrow runs back up: each folder of internal/ may import only what it lists. docs/architecture.md draws them.
+    depguard:
+      rules:
+        base:
+          list-mode: lax
+          files: ["**/internal/base/**", "!$test"]
+          deny: &others [{pkg: larkmoor.example/picket/internal/, desc: it is not below this folder}]
+          allow:
+            - larkmoor.example/picket/internal/base
+        schema:
+          list-mode: lax
+          files: ["**/internal/schema/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/text
+            - larkmoor.example/picket/internal/schema
+        text:
+          list-mode: lax
+          files: ["**/internal/text/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/schema
+            - larkmoor.example/picket/internal/text
+        cluster:
+          list-mode: lax
+          files: ["**/internal/cluster/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/schema
+            - larkmoor.example/picket/internal/text
+            - larkmoor.example/picket/internal/cluster
+        consistency:
+          list-mode: lax
+          files: ["**/internal/consistency/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/schema
+            - larkmoor.example/picket/internal/text
+            - larkmoor.example/picket/internal/cluster
+            - larkmoor.example/picket/internal/store
+            - larkmoor.example/picket/internal/consistency
+        store:
+          list-mode: lax
+          files: ["**/internal/store/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/schema
+            - larkmoor.example/picket/internal/text
+            - larkmoor.example/picket/internal/cluster
+            - larkmoor.example/picket/internal/consistency/token
+            - larkmoor.example/picket/internal/consistency/quorum
+            - larkmoor.example/picket/internal/store
+        index:
+          list-mode: lax
+          files: ["**/internal/index/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/schema
+            - larkmoor.example/picket/internal/text
+            - larkmoor.example/picket/internal/cluster
+            - larkmoor.example/picket/internal/consistency/token
+            - larkmoor.example/picket/internal/index
+        fanout:
+          list-mode: lax
+          files: ["**/internal/fanout/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/schema
+            - larkmoor.example/picket/internal/text
+            - larkmoor.example/picket/internal/cluster
+            - larkmoor.example/picket/internal/consistency/token
+            - larkmoor.example/picket/internal/fanout
+        operator:
+          list-mode: lax
+          files: ["**/internal/operator/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/schema
+            - larkmoor.example/picket/internal/text
+            - larkmoor.example/picket/internal/cluster
+            - larkmoor.example/picket/internal/consistency
+            - larkmoor.example/picket/internal/store
+            - larkmoor.example/picket/internal/fanout
+            - larkmoor.example/picket/internal/operator
+        audit:
+          list-mode: lax
+          files: ["**/internal/audit/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/schema
+            - larkmoor.example/picket/internal/text
+            - larkmoor.example/picket/internal/cluster
+            - larkmoor.example/picket/internal/consistency/token
+            - larkmoor.example/picket/internal/store
+            - larkmoor.example/picket/internal/fanout
+            - larkmoor.example/picket/internal/operator
+            - larkmoor.example/picket/internal/audit
+        gateway:
+          list-mode: lax
+          files: ["**/internal/gateway/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/schema
+            - larkmoor.example/picket/internal/text
+            - larkmoor.example/picket/internal/cluster
+            - larkmoor.example/picket/internal/consistency
+            - larkmoor.example/picket/internal/store
+            - larkmoor.example/picket/internal/fanout
+            - larkmoor.example/picket/internal/audit
+            - larkmoor.example/picket/internal/gateway
+        node:
+          list-mode: lax
+          files: ["**/internal/node/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/schema
+            - larkmoor.example/picket/internal/text
+            - larkmoor.example/picket/internal/cluster
+            - larkmoor.example/picket/internal/consistency
+            - larkmoor.example/picket/internal/store
+            - larkmoor.example/picket/internal/index
+            - larkmoor.example/picket/internal/fanout
+            - larkmoor.example/picket/internal/operator
+            - larkmoor.example/picket/internal/audit
+            - larkmoor.example/picket/internal/gateway
+            - larkmoor.example/picket/internal/node
+        ingest:
+          list-mode: lax
+          files: ["**/internal/ingest/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/schema
+            - larkmoor.example/picket/internal/text
+            - larkmoor.example/picket/internal/ingest
+        admin:
+          list-mode: lax
+          files: ["**/internal/admin/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/schema
+            - larkmoor.example/picket/internal/text
+            - larkmoor.example/picket/internal/cluster
+            - larkmoor.example/picket/internal/consistency
+            - larkmoor.example/picket/internal/store
+            - larkmoor.example/picket/internal/fanout
+            - larkmoor.example/picket/internal/operator
+            - larkmoor.example/picket/internal/audit
+            - larkmoor.example/picket/internal/gateway/credential
+            - larkmoor.example/picket/internal/ingest
+            - larkmoor.example/picket/internal/admin
+        backup:
+          list-mode: lax
+          files: ["**/internal/backup/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/schema
+            - larkmoor.example/picket/internal/text
+            - larkmoor.example/picket/internal/cluster
+            - larkmoor.example/picket/internal/consistency
+            - larkmoor.example/picket/internal/store
+            - larkmoor.example/picket/internal/index/blobstore
+            - larkmoor.example/picket/internal/fanout
+            - larkmoor.example/picket/internal/operator
+            - larkmoor.example/picket/internal/audit
+            - larkmoor.example/picket/internal/gateway/credential
+            - larkmoor.example/picket/internal/gateway/write/loading
+            - larkmoor.example/picket/internal/ingest
+            - larkmoor.example/picket/internal/admin
+            - larkmoor.example/picket/internal/backup
     errcheck:
       exclude-functions:
         - fmt.Fprint

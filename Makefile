@@ -7,8 +7,9 @@ TSC := npx --yes --package typescript@7.1.2 tsc
 PYTHON_TOOLS := $(CURDIR)/bin/python/bin
 RUFF_ARGS := --no-cache --config clients/python/pyproject.toml clients/python examples
 SCRIPTS := faults internal/lab/imports
-CONCURRENT := audit/... cluster/... consistency/... embed/endpoint fanout gateway gateway/admission gateway/credential gateway/search \
-	index index/blobstore index/names index/segcopy index/segfile node store store/feed store/raftlog store/replica transport/...
+CONCURRENT := audit/... base/admission cluster/... consistency/... fanout node store store/feed store/raftlog store/replica text/embed/endpoint \
+	gateway gateway/audit gateway/credential gateway/lanes gateway/read gateway/read/search gateway/sockets gateway/write \
+	index index/blobstore index/names index/segment/... index/sets
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
@@ -69,7 +70,7 @@ lint: $(GOLANGCI_LINT)
 
 # The console's JavaScript is served as written; this checks its JSDoc types. It needs npm.
 typecheck: $(NODE_MODULES)
-	$(TSC) --project internal/gateway/console
+	$(TSC) --project internal/gateway/adapters/console
 	$(TSC) --project e2e/typescript
 
 $(NODE_MODULES): e2e/typescript/package-lock.json
@@ -81,7 +82,7 @@ $(GOLANGCI_LINT):
 
 release:
 	rm -rf dist/$(RELEASE)
-	go build -trimpath -ldflags '-X larkmoor.example/picket/internal/release.version=$(VERSION)' -o dist/$(RELEASE)/picket ./cmd/picket
+	go build -trimpath -ldflags '-X larkmoor.example/picket/internal/base/release.version=$(VERSION)' -o dist/$(RELEASE)/picket ./cmd/picket
 	cp -R LICENSE *.md docs examples faults journal packaging dist/$(RELEASE)/
 	mkdir -p dist/$(RELEASE)/proto/picket
 	cp -R proto/picket/v1 dist/$(RELEASE)/proto/picket/

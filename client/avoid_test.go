@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
-	"larkmoor.example/picket/internal/header"
+	"larkmoor.example/picket/internal/base/header"
 )
 
 func TestTheAnswerOfAGatewayThatHasSteppedAsideStandsAndItIsAvoided(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 	"connectrpc.com/connect"
 
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/refusal"
 )
 
 // balancer is the connect.HTTPClient that chooses gateways.

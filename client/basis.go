@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"time"
 
-	"larkmoor.example/picket/internal/header"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/header"
+	"larkmoor.example/picket/internal/base/refusal"
 )
 
 // leastRebasing is how long a write is repeated with a newer basis, even if RetryFor is shorter.

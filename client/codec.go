@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/header"
+	"larkmoor.example/picket/internal/base/header"
 )
 
 func clientOptions(config Config) connect.ClientOption {

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
-	"larkmoor.example/picket/internal/header"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/base/header"
 )
 
 const (

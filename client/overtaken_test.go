@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/header"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/header"
+	"larkmoor.example/picket/internal/base/refusal"
 )
 
 func TestASlowWriteThatIsOvertakenIsRepeated(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"larkmoor.example/picket/internal/gateway/admission"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/admission"
+	"larkmoor.example/picket/internal/base/refusal"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
-	"larkmoor.example/picket/internal/header"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/header"
+	"larkmoor.example/picket/internal/base/refusal"
 )
 
 type answerer func(*http.Request) (*http.Response, error)

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/metadata"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // Pages yields the pages of a search until there are no more, or one fails. Each has a snapshot of its own.

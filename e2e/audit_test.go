@@ -18,14 +18,14 @@ import (
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
-	"larkmoor.example/picket/internal/admin/operator"
-	"larkmoor.example/picket/internal/audit"
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/audit/verify"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/gateway/audit"
 	"larkmoor.example/picket/internal/lab/rig"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func operate(t *testing.T, c *rig.Cluster) *operator.Session {

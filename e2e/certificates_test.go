@@ -19,9 +19,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/lab/rig"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // holder returns connections to every node but one, made with the keys that a name has now.

@@ -20,11 +20,11 @@ import (
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/embed"
-	"larkmoor.example/picket/internal/embed/endpoint"
-	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/index/segment/segfile"
 	"larkmoor.example/picket/internal/lab/embedtest"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/embed/endpoint"
 )
 
 func smallClusterWith(e cluster.Embedding) rig.Options {

@@ -9,10 +9,10 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/consistency/token"
-	keys "larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/operator"
+	keys "larkmoor.example/picket/internal/schema/keys"
 )
 
 // A permission store that is held may have lost a key's revocation.

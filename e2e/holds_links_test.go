@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/lab/rig"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func TestAHoldFollowsEveryGiverThatALoadNames(t *testing.T) {

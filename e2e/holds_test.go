@@ -16,12 +16,12 @@ import (
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
-	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/lab/rig"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // quickErasing has superseded and retracted text erased within a second or two.

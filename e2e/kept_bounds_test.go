@@ -11,8 +11,8 @@ import (
 
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 func startKeeping(t *testing.T) (*rig.Cluster, session) {

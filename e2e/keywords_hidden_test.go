@@ -12,9 +12,9 @@ import (
 
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/keyword"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // The second user sees enough for the samples of one slice to suffice. The first would, if the documents that the

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
-	"larkmoor.example/picket/internal/refusal"
 )
 
 // awaitHeld asks a gateway until it refuses with HELD. It must serve nothing meanwhile.

@@ -12,8 +12,8 @@ import (
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
-	"larkmoor.example/picket/internal/admin/importer"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/ingest/importer"
 	"larkmoor.example/picket/internal/lab/rig"
 )
 

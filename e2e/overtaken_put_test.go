@@ -9,9 +9,9 @@ import (
 
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/embed"
-	"larkmoor.example/picket/internal/embed/endpoint"
 	"larkmoor.example/picket/internal/lab/embedtest"
+	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/embed/endpoint"
 )
 
 func TestAPutThatIsOvertakenWheneverItIsEmbeddedGetsIn(t *testing.T) {

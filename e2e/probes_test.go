@@ -10,7 +10,7 @@ import (
 
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // probe returns the status of a node's probe, or 0 if it doesn't answer. No answer may say more than its status does.

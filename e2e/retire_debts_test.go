@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/admin/reshard"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/operator"
 )
 
 // onWords calls a function for each line that has some words.

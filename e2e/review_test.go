@@ -18,7 +18,7 @@ import (
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
-	"larkmoor.example/picket/internal/traces"
+	"larkmoor.example/picket/internal/text/traces"
 )
 
 const formSentence = "Please quote <b>this reference</b> whenever you write to the claims office"

@@ -18,8 +18,8 @@ import (
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
-	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 // TestSampleData imports real contracts and a real team tree, and compares what

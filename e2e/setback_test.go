@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 func quickToErase() rig.Options {

@@ -10,7 +10,7 @@ import (
 
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
-	"larkmoor.example/picket/internal/header"
+	"larkmoor.example/picket/internal/base/header"
 	"larkmoor.example/picket/internal/lab/rig"
 )
 

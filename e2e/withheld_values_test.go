@@ -16,7 +16,7 @@ import (
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
-	"larkmoor.example/picket/internal/metadata"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 func TestMetadataThatRepeatsARetractedChunkIsWithheld(t *testing.T) {

@@ -18,7 +18,7 @@ A date on the old id may be meant for the document that moved, or for a newcomer
 | A sketch that shows whether the old names and numbers are all still there | A claim that only adds a name in a form's blank would expire the other |
 | **A put is of the moved document if its text, less a note, is an edit of one that the link knows** | One test for every put, with a date or without |
 
-Likeness counts only between texts with the same names and numbers (`internal/wording`). An old id where those have changed, beyond a note
+Likeness counts only between texts with the same names and numbers (`internal/text/wording`). An old id where those have changed, beyond a note
 at its ends, is [taken for a newcomer](bugs/expiry-of-old-id-with-other-name-misses-new-id.md). `SetExpiry` on it reaches both.
 
 A repeated date is news only if another document has had a date at the old id in between. The link records that. I first inferred it

@@ -28,7 +28,7 @@ They were timed together. These are shares of the gateway's profile on one busy 
 | change | before | after |
 | --- | --: | --: |
 | Samples are one flat message that has each chunk once, and a query's samples share 192 chunks. Their recheck | 7.3% | 4.1% |
-| Winners are skimmed (`keyword/skim.go`). One in a hundred is read again in full | 10.7% | 8.2%, with two initials; three are now used |
+| Winners are skimmed (`text/keyword/skim.go`). One in a hundred is read again in full | 10.7% | 8.2%, with two initials; three are now used |
 | Shards get the query parsed and cut. Parsing had been 10% of the index's CPU beside 30 pastes a second at 150 searches | | none |
 
 A search makes 1,010 allocations where it made 1,320.

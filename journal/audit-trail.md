@@ -44,7 +44,7 @@ On 32 virtual AMD EPYC cores.
 | `Explain`, now | 7 ms |
 | `WhoSaw` | 0.4 s |
 
-The workload is `go test ./internal/audit -run - -bench Audit -documents 11000000 -timeout 30m`. Its users and documents
+The workload is `go test ./internal/gateway/audit -run - -bench Audit -documents 11000000 -timeout 30m`. Its users and documents
 are drawn evenly, which is the hardest case, and it has no text to compare.
 
 At that size, with 45,000 people and on a machine overloaded fivefold, the copy took 0.3 s and 0.8 GB, `who-can` 0.1 s more,

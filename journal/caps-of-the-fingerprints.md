@@ -1,6 +1,6 @@
 # The caps of the fingerprints
 
-These are the constants in `internal/fingerprint` past which a restriction could be missed.
+These are the constants in `internal/text/fingerprint` past which a restriction could be missed.
 
 | cap | verdict | test, or reason |
 | --- | --- | --- |

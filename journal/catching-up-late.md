@@ -47,7 +47,7 @@ changes a key, and a restored cluster notes each document that it confirms, once
 
 ## Kinds of keys
 
-`kinds_test.go` says what a backup and a catch-up do with each kind of key, and fails for a name in `internal/keys` that it lacks. The register of files
+`kinds_test.go` says what a backup and a catch-up do with each kind of key, and fails for a name in `internal/schema/keys` that it lacks. The register of files
 without text is merged entry by entry.
 
 ## Suspensions under other names

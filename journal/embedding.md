@@ -47,7 +47,7 @@ chosen with queries from the other half of the contracts.
 | 5 | 78% | 93% |
 | 8 | 92% | 98% |
 
-Measured by `go test -v -run Distinctive ./internal/embed`, which skips without the corpus.
+Measured by `go test -v -run Distinctive ./internal/text/embed`, which skips without the corpus.
 
 Unrelated texts score about 0 ± 0.125, which is the price of 64 dimensions. Among many chunks some will score 0.5 by
 chance, so the more chunks a user may see, the more words a query needs. Short chunks are found more easily than long ones.

@@ -10,7 +10,7 @@ Those are the same bytes to any comparison, so no threshold could mend both.
 
 ## The rule
 
-It is in `internal/feedmoves`, which the importer and the gateway share, and which never sees text. [The manual](../docs/feeds.md) has it in full.
+It is in `internal/schema/feedmoves`, which the importer and the gateway share, and which never sees text. [The manual](../docs/feeds.md) has it in full.
 A move is (from, to, `moved_at`) and applies once. The new id gets what the old one had just before that time, and keeps what it had.
 
 | question | chosen | rejected, and why |
@@ -56,7 +56,7 @@ only if the move wasn't of the whole document and the new id has a viewer that t
 - An id keeps its restrictions when it is reused. A wall that shifts n times leaves n ids walled, as before.
 - A move that arrives after its old id has been reused takes the newcomer's expiry, retractions and holds too. An import orders its requests to avoid that, which fails only once in a ring of over 1,000 ids.
 - A shift still takes 6 to 9 times as long as a first load: see the times below.
-- `internal/wording` stays, only to replay the entries of protocol 4.
+- `internal/text/wording` stays, only to replay the entries of protocol 4.
 
 ## The scripts
 

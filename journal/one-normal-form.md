@@ -7,7 +7,7 @@ knew the pieces of an identifier, while a query knew only the whole.
 
 ## Normalising
 
-`keyword/normal.go` applies NFKC, from `golang.org/x/text`, to the whole text before anything parts it, and keeps a list of its edits so that
+`text/keyword/normal.go` applies NFKC, from `golang.org/x/text`, to the whole text before anything parts it, and keeps a list of its edits so that
 matches are marked as they were written. It replaced five lists of dashes, apostrophes, spaces, digits and invisible characters. Package
 `words` is untouched, so stored vectors and fingerprints are too.
 

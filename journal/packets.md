@@ -4,7 +4,7 @@
 second. Nobody knew which messages those were.
 
 **How I counted.** The release (c850a07) with the counters of 1880dac, on one machine: 6 × 2, five replicas of each store, three
-gateways, 1M chunks, 3,000 searches and 700 writes a second, `picket bench --costs`. A throwaway patch to `transport/link.go` also
+gateways, 1M chunks, 3,000 searches and 700 writes a second, `picket bench --costs`. A throwaway patch to `cluster/transport/link.go` also
 tallied every frame by its method and its caller, and gave each frame its share of the socket write that carried it. Other work kept the
 machine's load between 40 and 190 on 32 cores, so there are no latencies here, and CPU is rough.
 
@@ -71,7 +71,7 @@ Each figure but Raft's counts calls, and each call has a reply. These are writes
 | fence of the version store: a permission write's stamp | 4.8 | | 3 |
 | the same for the admin key, which both stores vouch for, and again before reading the record | | 9.9 | 3 |
 | is the request id used in the other store? | 5 | 5 | 0, in the stamp's frame |
-| the record (`gateway/loading.go`) | | 1 | 0, from the fenced mirror |
+| the record (`gateway/write/loading.go`) | | 1 | 0, from the fenced mirror |
 | stage; confirm (two voters here, and no retraction has either) | | 1.6; 1.6 | the same |
 | the command | 1 | 1 | 1 |
 | polls sent ahead, for the acknowledgment | 5 | 5 | 2, beside the leader's outcome |

@@ -22,7 +22,7 @@ Inflating a body, TLS, and the search for other files' parts of a retracted one 
 
 ## The cost
 
-`go test ./internal/gateway/loading -run '^$' -bench Reissue -cpu 1`, in ms for one document: medians of six runs in turn, on one idle EPYC core. "Clauses" has 40 short
+`go test ./internal/gateway/write/loading -run '^$' -bench Reissue -cpu 1`, in ms for one document: medians of six runs in turn, on one idle EPYC core. "Clauses" has 40 short
 numbered chunks, and "typed" is the benchmark's, with about 14 of 1 KB. Each row adds one change. The first already has [the marks of clauses](text-in-doubt.md).
 
 | | clauses: retract | reissue | typed: retract | reissue |

@@ -75,7 +75,7 @@ And a catch-up copies every record that it doesn't know, so it would have called
 
 ## What it costs
 
-On four shared cores, in memory, three runs of `go test ./internal/gateway/questions -bench .`:
+On four shared cores, in memory, three runs of `go test ./internal/gateway/write/questions -bench .`:
 
 | | runs |
 | --- | --- |

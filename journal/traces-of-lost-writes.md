@@ -1,7 +1,7 @@
 # Traces of lost writes
 
 A store that goes back forgets purges, holds and copies of restrictions. `picket release` now compares it with the index and the
-other store, takes each difference to mean the strictest thing that it can, and lists it. `internal/admin/setback` has the table.
+other store, takes each difference to mean the strictest thing that it can, and lists it. `internal/backup/setback` has the table.
 
 The options were weighed on paper. Only the last of each table was built.
 

@@ -4,7 +4,7 @@ Up to 0.2.0 the importer was held by examples, each of one history, and a fix of
 
 ## What it is
 
-`internal/admin/importer/twin*_test.go` works on a real folder and imports it into both real stores, in one process. It was written from the contract and the design, before the rules existed, and shares no code with them.
+`internal/ingest/importer/twin*_test.go` works on a real folder and imports it into both real stores, in one process. It was written from the contract and the design, before the rules existed, and shares no code with them.
 A day has one to four of 17 acts, among them swaps, roll-overs, splits, restored editions, pictures and renamed folders, each by `mv` or by copy and delete. People place walls, levels, expiries, retractions, holds and revocations.
 A third of the imports are cut off at some write, which may or may not have been made, and half of those aren't repeated until the disk has changed again. In every second history nobody answers a question until the end.
 

@@ -10,7 +10,7 @@ import (
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
-	"larkmoor.example/picket/internal/admin/display"
+	"larkmoor.example/picket/internal/cluster/display"
 )
 
 func csvFlag(cmd *cobra.Command) *bool {

@@ -14,9 +14,9 @@ import (
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
-	"larkmoor.example/picket/internal/admin/display"
-	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/audit/verify"
+	"larkmoor.example/picket/internal/cluster/display"
+	"larkmoor.example/picket/internal/operator"
 )
 
 func auditCommand() *cobra.Command {

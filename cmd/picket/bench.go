@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/lab/bench"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 	"larkmoor.example/picket/internal/lab/bench/model"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 type benchFlags struct {

@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/lab/chaos"
 	"larkmoor.example/picket/internal/lab/chaos/check"
 	"larkmoor.example/picket/internal/lab/chaos/faults"
 	"larkmoor.example/picket/internal/lab/chaos/history"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 func chaosCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/operator"
 )
 
 func resetClockCommand() *cobra.Command {

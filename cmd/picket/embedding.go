@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"larkmoor.example/picket/internal/admin/importer/textfile"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/embed"
-	"larkmoor.example/picket/internal/embed/endpoint"
+	"larkmoor.example/picket/internal/ingest/textfile"
+	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/embed/endpoint"
 )
 
 func addEmbeddingFlags(flags *pflag.FlagSet, e *cluster.Embedding) {

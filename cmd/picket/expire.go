@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/admin/display"
+	"larkmoor.example/picket/internal/cluster/display"
 )
 
 func expireCommand() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larkmoor.example/picket/internal/admin/display"
-	"larkmoor.example/picket/internal/admin/importer/source"
-	"larkmoor.example/picket/internal/traces"
+	"larkmoor.example/picket/internal/cluster/display"
+	"larkmoor.example/picket/internal/ingest/source"
+	"larkmoor.example/picket/internal/text/traces"
 )
 
 // tracesFlag adds --traces, which takes the place of --user and --doc.

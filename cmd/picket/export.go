@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"larkmoor.example/picket/internal/admin/importer"
+	"larkmoor.example/picket/internal/ingest/importer"
 )
 
 func exportCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/admin/display"
-	"larkmoor.example/picket/internal/admin/importer/rules"
+	"larkmoor.example/picket/internal/cluster/display"
+	"larkmoor.example/picket/internal/ingest/rules"
 )
 
 const relationsHelp = `Objects and subjects are written TYPE:ID.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larkmoor.example/picket/internal/admin/display"
-	"larkmoor.example/picket/internal/admin/importer"
-	"larkmoor.example/picket/internal/admin/importer/source"
+	"larkmoor.example/picket/internal/cluster/display"
+	"larkmoor.example/picket/internal/ingest/importer"
+	"larkmoor.example/picket/internal/ingest/source"
 )
 
 func importCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"larkmoor.example/picket/internal/admin/display"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/cluster/display"
 )
 
 func initCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larkmoor.example/picket/internal/admin/display"
-	"larkmoor.example/picket/internal/admin/importer"
+	"larkmoor.example/picket/internal/cluster/display"
+	"larkmoor.example/picket/internal/ingest/importer"
 )
 
 func liftCommand() *cobra.Command {

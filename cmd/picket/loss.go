@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"larkmoor.example/picket/internal/admin/backup"
-	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/backup"
+	"larkmoor.example/picket/internal/operator"
 )
 
 func acceptLossCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larkmoor.example/picket/internal/admin/display"
+	"larkmoor.example/picket/internal/cluster/display"
 )
 
 func rootCommand() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
-	"larkmoor.example/picket/internal/gateway/mcp"
-	"larkmoor.example/picket/internal/release"
+	"larkmoor.example/picket/internal/base/release"
+	"larkmoor.example/picket/internal/gateway/adapters/mcp"
 )
 
 func mcpCommand() *cobra.Command {

@@ -6,11 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larkmoor.example/picket/internal/admin/backup"
-	"larkmoor.example/picket/internal/admin/display"
-	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/admin/reshard"
+	"larkmoor.example/picket/internal/backup"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/cluster/display"
+	"larkmoor.example/picket/internal/operator"
 )
 
 func moveCommand() *cobra.Command {

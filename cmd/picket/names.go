@@ -9,7 +9,7 @@ import (
 
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/admin/display"
+	"larkmoor.example/picket/internal/cluster/display"
 )
 
 // dropType takes a type such as "user:" off an id that was written as grant spells it. An id may really begin

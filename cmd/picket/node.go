@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/node"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/admin/display"
+	"larkmoor.example/picket/internal/cluster/display"
 )
 
 func retractCommand() *cobra.Command {

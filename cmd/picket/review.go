@@ -9,8 +9,8 @@ import (
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
-	"larkmoor.example/picket/internal/admin/display"
 	"larkmoor.example/picket/internal/admin/queue"
+	"larkmoor.example/picket/internal/cluster/display"
 )
 
 // A review is one run of picket review.

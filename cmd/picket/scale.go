@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/admin/reshard"
+	"larkmoor.example/picket/internal/operator"
 )
 
 func copyCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/admin/display"
+	"larkmoor.example/picket/internal/cluster/display"
 )
 
 func searchCommand() *cobra.Command {

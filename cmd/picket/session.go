@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/operator"
 )
 
 // withSession gives a command --dir, and runs it connected to that cluster's nodes.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/admin/reshard"
+	"larkmoor.example/picket/internal/operator"
 )
 
 func shardCommand() *cobra.Command {

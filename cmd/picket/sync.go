@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larkmoor.example/picket/internal/admin/display"
-	"larkmoor.example/picket/internal/admin/importer"
-	"larkmoor.example/picket/internal/admin/importer/age"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/validate"
+	"larkmoor.example/picket/internal/cluster/display"
+	"larkmoor.example/picket/internal/ingest/age"
+	"larkmoor.example/picket/internal/ingest/importer"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
 )
 
 func syncCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/admin/upgrade"
+	"larkmoor.example/picket/internal/operator"
 )
 
 func upgradeCommand() *cobra.Command {

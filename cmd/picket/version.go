@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"larkmoor.example/picket/internal/base/release"
 	"larkmoor.example/picket/internal/index/kernel"
-	"larkmoor.example/picket/internal/release"
 )
 
 func versionCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/metadata"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // selectionFlags are the flags of search that say which chunks are wanted.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func TestBadNamesOfLoadBalancersAreRefusedBeforeAnythingIsWritten(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Status warns of a certificate that expires within warnWithin, and fails for one within failWithin.

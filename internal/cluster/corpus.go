@@ -3,7 +3,7 @@ package cluster
 import (
 	"math"
 
-	"larkmoor.example/picket/internal/embed"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 // DefaultChunkSize is the bytes of text in a chunk, unless Options says otherwise.

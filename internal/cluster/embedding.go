@@ -3,8 +3,8 @@ package cluster
 import (
 	"errors"
 
-	"larkmoor.example/picket/internal/embed"
-	"larkmoor.example/picket/internal/embed/endpoint"
+	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/embed/endpoint"
 )
 
 // Embedding says which vectors a cluster holds, and where it gets those that clients don't bring. The space never

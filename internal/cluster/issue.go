@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"larkmoor.example/picket/internal/durable"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/durable"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // The methods in this file change the operator's keys/. Call them within Edit.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"larkmoor.example/picket/internal/durable"
+	"larkmoor.example/picket/internal/base/durable"
 )
 
 // Under keys/. A Pair is two files, NAME.pem and NAME.key.

@@ -3,7 +3,7 @@ package cluster
 import (
 	"crypto/tls"
 
-	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/cluster/transport"
 )
 
 // Peer returns a new connection to a node, with certificates that never change.

@@ -3,7 +3,7 @@ package cluster
 import (
 	"time"
 
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Retention is the part of the settings by which data is deleted. The stores' record of it is what counts: a host's

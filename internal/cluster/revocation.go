@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // LeftCluster is what a node logs before it exits, with 0, because it was replaced or retired.

@@ -16,7 +16,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"larkmoor.example/picket/internal/durable"
+	"larkmoor.example/picket/internal/base/durable"
 )
 
 // AdminKeyPrefix starts every admin key that Picket makes.

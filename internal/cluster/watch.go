@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
 )
 
 const (

@@ -13,7 +13,7 @@
 //	consistency/access/access.go   the rule, a pure function
 //	consistency/access/set.go      a user's principals
 //	consistency/token/token.go     revisions and snapshots, and the signed tokens that name them
-//	gateway/tokens.go              a request's tokens, which can only raise its snapshot
+//	gateway/view/tokens.go         a request's tokens, which can only raise its snapshot
 //
 // # What is taken for granted
 //
@@ -23,20 +23,20 @@
 // certificates, and only index nodes may lie. A gateway's clock and a majority of both
 // stores' clocks are not all wrong in the same way.
 //
-//	store/replica/consensus.go         Raft
-//	store/replica/outbox.go            its messages, which are joined, delayed or left out only as a network might
-//	store/raftlog/raftlog.go           the log, synced before it is acknowledged
-//	store/replica/startup.go           the rule for starting
-//	store/replica/stop.go              its exception, a clean stop
-//	store/replica/transfer.go          copying a peer's state
-//	store/state/transfer.go            what is copied
-//	store/replica/apply.go             applying entries, and then publishing their revisions
-//	store/state/apply.go               one command, one revision
-//	store/state/txn.go                 the keys that a command changed
-//	store/permissions/permissions.go   the permission store's machine, with the rest of its package
-//	store/versions/versions.go         the version store's machine, with the rest of its package
-//	keys/bucket.go, keys/fact.go       how both are laid out
-//	store/serve.go                     who may call a replica
+//	store/replica/consensus.go                   Raft
+//	store/replica/outbox.go                      its messages, which are joined, delayed or left out only as a network might
+//	store/raftlog/raftlog.go                     the log, synced before it is acknowledged
+//	store/replica/startup.go                     the rule for starting
+//	store/replica/stop.go                        its exception, a clean stop
+//	store/replica/transfer.go                    copying a peer's state
+//	store/state/transfer.go                      what is copied
+//	store/replica/apply.go                       applying entries, and then publishing their revisions
+//	store/state/apply.go                         one command, one revision
+//	store/state/txn.go                           the keys that a command changed
+//	store/permissions/permissions.go             the permission store's machine, with the rest of its package
+//	store/versions/versions.go                   the version store's machine, with the rest of its package
+//	schema/keys/bucket.go, schema/keys/fact.go   how both are laid out
+//	store/serve.go                               who may call a replica
 //
 // # Acknowledging, and the fence
 //
@@ -51,7 +51,7 @@
 // replicas only if that is late, fails or disagrees. A write's own questions travel in the rounds' packets,
 // but are separate calls, made after it arrived. The replies that acknowledge it make no fence.
 //
-//	gateway/write.go              the steps of every write
+//	gateway/write/write.go        the steps of every write
 //	store/client_write.go         proposing, and then waiting for the majority
 //	store/quorum.go               the rule for acknowledging
 //	store/ahead.go                its polls, sent beside the write
@@ -63,7 +63,7 @@
 //	consistency/fence/rounds.go   who shares a round, and when it begins
 //	consistency/fence/round.go    counting its replies
 //	consistency/fence/fence.go    a fence of both stores
-//	gateway/fence.go              a query's bound: its fence and its tokens
+//	gateway/view/fence.go         a query's bound: its fence and its tokens
 //
 // # Majorities and rosters
 //
@@ -94,7 +94,7 @@
 // in without, and each reader gives it a fence begun after seeing it, which is later and so safe.
 // Such writes are admitted in one batch every 250 ms, so that there are gaps in which pairs close.
 //
-//	gateway/stamps.go              taking the stamp
+//	gateway/view/stamps.go         taking the stamp
 //	store/replica/admission.go     gaps between unstamped writes, in which pairs can close
 //	consistency/fence/pairing.go   holding changes back until their pair is closed
 //
@@ -111,7 +111,7 @@
 //	consistency/fence/interval.go   the interval
 //	consistency/fence/past.go       the time that a write carries
 //	store/state/time_floor.go       the time floor
-//	clock/clock.go                  the wall clock
+//	base/clock/clock.go             the wall clock
 //
 // # The mirror and the recheck
 //
@@ -137,35 +137,35 @@
 //	consistency/mirror/snapshot.go         the recheck
 //	consistency/mirror/visible.go          its call of the rule
 //	consistency/mirror/within.go           whether a document is below a folder
-//	gateway/snapshot.go                    waiting for the mirror
-//	gateway/search.go                      what a search is given of those
-//	gateway/search/search.go               its rounds
-//	gateway/search/recheck.go              its recheck
-//	gateway/search/respond.go              its response
-//	gateway/search/selection.go            its filters
-//	gateway/search/neighbours.go           the context of its results, rechecked with them
-//	gateway/search/page.go                 its pages, each a search with its own fence
-//	gateway/document.go                    GetDocument
-//	gateway/check.go                       Check
+//	gateway/view/snapshot.go               waiting for the mirror
+//	gateway/read/search.go                 what a search is given of those
+//	gateway/read/search/search.go          its rounds
+//	gateway/read/search/recheck.go         its recheck
+//	gateway/read/search/respond.go         its response
+//	gateway/read/search/selection.go       its filters
+//	gateway/read/search/neighbours.go      the context of its results, rechecked with them
+//	gateway/read/search/page.go            its pages, each a search with its own fence
+//	gateway/read/document.go               GetDocument
+//	gateway/read/check.go                  Check
 //
 // A title may repeat a retracted chunk. So a retraction withholds its document's title, until the record has a
 // gateway's check that clears it. The check usually comes in the same write.
 //
-//	keys/title.go                 when a title is withheld
-//	gateway/loading/title.go      the check
-//	consistency/mirror/title.go   what the mirror keeps of it
-//	gateway/search/title.go       results, scores and samples without the title
-//	fingerprint/values.go         the values of metadata that are withheld too, once the text is marked
+//	schema/keys/title.go             when a title is withheld
+//	gateway/write/loading/title.go   the check
+//	consistency/mirror/title.go      what the mirror keeps of it
+//	gateway/read/search/title.go     results, scores and samples without the title
+//	text/fingerprint/values.go       the values of metadata that are withheld too, once the text is marked
 //
 // No later version brings retracted text back unasked. A retraction is a debt until a gateway has marked its
 // text. Meanwhile it isn't erased or left out of a copy, and all new text in its document counts as retracted.
 //
-//	store/versions/marks.go       the states of retracted text, and what carries them to a new version or place
-//	keys/marks.go                 debts, and the pages of marks
-//	gateway/loading/marks.go      paying a debt
-//	gateway/loading/past.go       comparing a put with its document's past
-//	gateway/loading/earlier.go    the same for a file that an earlier release read in other words
-//	admin/importer/tree/stale.go  refusing a stale file that brings another document's text
+//	store/versions/marks.go            the states of retracted text, and what carries them to a new version or place
+//	schema/keys/marks.go               debts, and the pages of marks
+//	gateway/write/loading/marks.go     paying a debt
+//	gateway/write/loading/past.go      comparing a put with its document's past
+//	gateway/write/loading/earlier.go   the same for a file that an earlier release read in other words
+//	ingest/tree/stale.go               refusing a stale file that brings another document's text
 //
 // # Seals
 //
@@ -174,24 +174,24 @@
 // gateways have. The recheck passes only the latest version's id, and text is returned only if
 // its seal matches. So a shard can't pass off old or foreign text as an allowed chunk.
 //
-//	gateway/versions.go                 sealing a put
-//	content/sealer.go                   seals
-//	content/blob.go, content/label.go   what is sealed
-//	fanout/fetch.go                     checking them
-//	gateway/secrets.go                  which secrets count
+//	gateway/write/versions.go                         sealing a put
+//	schema/content/sealer.go                          seals
+//	schema/content/blob.go, schema/content/label.go   what is sealed
+//	fanout/fetch.go                                   checking them
+//	gateway/secrets/secrets.go                        which secrets count
 //
 // # Scores by words
 //
 // A word's weight comes from a sample of chunks, each of which passes the recheck at a fenced
 // snapshot, so it shows nothing of the others. Each winner is scored again from its sealed text.
 //
-//	keyword/doc.go               the argument
-//	keyword/sample.go            which chunks a sample has
-//	keyword/weights.go           the weights that follow, and the terms that a long query keeps
-//	fanout/sample.go             drawing the samples, from a slice or from all
-//	fanout/sampler.go            asking shards until none can have a lower lot
-//	fanout/ties.go               the order of equal scores
-//	gateway/search/keywords.go   rechecking them, and scoring the winners
+//	text/keyword/doc.go               the argument
+//	text/keyword/sample.go            which chunks a sample has
+//	text/keyword/weights.go           the weights that follow, and the terms that a long query keeps
+//	fanout/sample.go                  drawing the samples, from a slice or from all
+//	fanout/sampler.go                 asking shards until none can have a lower lot
+//	fanout/ties.go                    the order of equal scores
+//	gateway/read/search/keywords.go   rechecking them, and scoring the winners
 //
 // # Late writes
 //
@@ -199,13 +199,13 @@
 // a basis, a revision that existed while its caller was still waiting, and a store refuses it if
 // it could open what was closed after that. A repeated request id gets the first outcome again.
 //
-//	header/header.go              the header
-//	gateway/basis.go              choosing a basis
-//	store/client_basis.go         the newest revision that a gateway knows
-//	store/state/closings.go       the refusal
-//	store/permissions/late.go     what opens and closes permissions
-//	store/versions/late.go        what opens and closes documents
-//	store/state/receipts.go       request ids
+//	base/header/header.go       the header
+//	gateway/write/basis.go      choosing a basis
+//	store/client_basis.go       the newest revision that a gateway knows
+//	store/state/closings.go     the refusal
+//	store/permissions/late.go   what opens and closes permissions
+//	store/versions/late.go      what opens and closes documents
+//	store/state/receipts.go     request ids
 //
 // # Lost writes, and holds
 //
@@ -242,11 +242,11 @@
 //	store/state/lineage.go                    the new history, and its hold
 //	store/versions/fork.go                    version numbers in a new history
 //	consistency/token/history.go              history ids
-//	keys/loss.go                              the hold's key
-//	admin/backup/hold.go                      a restore's hold
-//	admin/backup/restore.go                   setting it
-//	admin/backup/loss.go                      releasing a store that went back
-//	admin/backup/old_side.go                  what the operator must affirm to be off
+//	schema/keys/loss.go                       the hold's key
+//	backup/hold.go                            a restore's hold
+//	backup/restore.go                         setting it
+//	backup/loss.go                            releasing a store that went back
+//	backup/old_side.go                        what the operator must affirm to be off
 //	cluster/old_majority.go                   the same, before a move
 //
 // # Kept text
@@ -259,10 +259,10 @@
 //	store/versions/holds.go       the refusal
 //	store/versions/retention.go   copies, and when they go
 //	store/versions/purge.go       what a purge covers
-//	gateway/keep.go               copying a put's version
-//	gateway/covered.go            copying a stored version
-//	gateway/holds.go              ReadKept
-//	gateway/purge.go              the receipt
+//	gateway/write/keep.go         copying a put's version
+//	gateway/write/covered.go      copying a stored version
+//	gateway/write/holds.go        ReadKept
+//	gateway/write/purge.go        the receipt
 //
 // # Credentials
 //
@@ -274,7 +274,7 @@
 //	gateway/http.go                    the checks that every call passes
 //	gateway/calls/calls.go             which of them each call needs
 //	gateway/credential.go              the credential's fence
-//	gateway/control.go                 reading control records
+//	gateway/view/control.go            reading control records
 //	gateway/credential/credential.go   keys, scopes, and whom a caller may ask as
 //	gateway/credential/admin.go        admin keys
 //	gateway/credential/idtoken.go      ID tokens

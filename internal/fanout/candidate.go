@@ -5,9 +5,9 @@ import (
 	"math"
 	"slices"
 
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/metadata"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // A Candidate is a chunk that a shard proposes. It proves nothing until it is rechecked.

@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/content"
 )
 
 const (

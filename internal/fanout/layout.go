@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/keyword"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // A Layout is one placement, ready for use.

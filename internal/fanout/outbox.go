@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
-	"larkmoor.example/picket/internal/transport"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/cluster/transport"
 )
 
 // Sends are a gap apart. It is gapPerCall for each call that a search usually finds under way when it begins, up to

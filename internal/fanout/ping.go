@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Ping sends one replica of each shard an empty search, which is answered at once.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // coverage is a set of partitions.

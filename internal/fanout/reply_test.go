@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func encodeReply(t testing.TB, candidates ...*wire.Candidate) []byte {

@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A routeID names a kind of traffic. Each kind has its own connection to a replica, its own measure

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/keyword"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // A Sampling gathers the samples from which a query's terms are weighed. Package keyword says why they are needed.

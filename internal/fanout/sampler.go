@@ -7,10 +7,10 @@ import (
 	"math"
 	"slices"
 
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/keyword"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // A sampler gathers the samples of one slice.

@@ -15,12 +15,12 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/embed"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 // A script runs an Index against made-up replicas, with no sockets and a fake clock.

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A shard is what this gateway knows of one shard's replicas.

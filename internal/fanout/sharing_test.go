@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // sendsAt returns how many sends carry 1,000 searches of six shards that begin so far apart, and the longest wait.

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const (

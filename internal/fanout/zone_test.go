@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // spreadOverZones puts each replica of the one shard in a zone of its own, and the gateway in the first's.

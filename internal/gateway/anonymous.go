@@ -6,7 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"larkmoor.example/picket/internal/gateway/admission"
+	"larkmoor.example/picket/internal/base/admission"
 )
 
 // maxAnonymous bounds the open requests that need no credential. One HTTP/2 connection can leave thousands unfinished.

@@ -10,8 +10,9 @@ import (
 	"net/http"
 	"strings"
 
-	"larkmoor.example/picket/internal/gateway/admission"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/admission"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/validate"
 )
 
 // A gRPC message comes after a prefix: flags (1) and length (4).
@@ -24,7 +25,7 @@ const (
 // Connect, a small body could inflate unseen by its lane, and one past the
 // limit would be read to its end and then refused as overload.
 func plainBody(ticket *admission.Ticket, r *http.Request) (io.Reader, error) {
-	if r.ContentLength > maxRequest+prefixSize {
+	if r.ContentLength > validate.MaxRequestBytes+prefixSize {
 		return nil, errTooLarge()
 	}
 	if strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc") {
@@ -42,7 +43,7 @@ func plainEnvelope(ticket *admission.Ticket, r *http.Request) (io.Reader, error)
 		return nil, errUnreadable(err)
 	}
 	size, rest := int64(binary.BigEndian.Uint32(prefix[1:])), &meter{r.Body, ticket, 0}
-	if size > maxRequest {
+	if size > validate.MaxRequestBytes {
 		return nil, errTooLarge()
 	}
 	if size == 0 {
@@ -85,7 +86,7 @@ type meter struct {
 
 func (m *meter) Read(p []byte) (int, error) {
 	n, err := m.from.Read(p)
-	if m.read += int64(n); m.read > maxRequest {
+	if m.read += int64(n); m.read > validate.MaxRequestBytes {
 		return 0, errTooLarge()
 	}
 	if full := m.to.Charge(n); full != nil {
@@ -98,7 +99,7 @@ func (m *meter) Read(p []byte) (int, error) {
 }
 
 func errTooLarge() error {
-	return refusal.Invalid("the request is over the limit of %d MiB", maxRequest>>20)
+	return refusal.Invalid("the request is over the limit of %d MiB", validate.MaxRequestBytes>>20)
 }
 
 // errUnreadable tells a damaged body from a connection that failed, after which the same request may succeed.

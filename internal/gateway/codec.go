@@ -13,17 +13,17 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/apijson"
-	"larkmoor.example/picket/internal/gateway/admission"
+	"larkmoor.example/picket/internal/base/admission"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/gateway/calls"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/validate"
+	"larkmoor.example/picket/internal/gateway/lanes"
+	"larkmoor.example/picket/internal/schema/apijson"
+	"larkmoor.example/picket/internal/schema/validate"
 )
 
 const (
-	// A request of up to uncounted bytes is decoded at once. One of up to unchargedParts needs no room in its lane.
-	uncounted      = 4 << 10
-	unchargedParts = uncounted / 2
+	// A request of up to unchargedParts needs no room in its lane.
+	unchargedParts = lanes.Uncounted / 2
 )
 
 // A codec is one of Connect's, with three differences. An unknown field, in JSON or in a write, is
@@ -97,7 +97,7 @@ const (
 func (c *codec) Unmarshal(data []byte, v any) error {
 	m := v.(proto.Message)
 	var word []byte
-	if len(data) > uncounted {
+	if len(data) > lanes.Uncounted {
 		word = protowire.AppendVarint(protowire.AppendTag(nil, putOffField, protowire.VarintType), uint64(slices.Index(codecs, c)))
 		word = slices.Concat(word, data)
 	} else if err := c.unmarshal(data, m); err != nil {
@@ -118,7 +118,7 @@ func whyUnparsed(cause error) string {
 func refuseUnparsed(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		decode := func(ctx context.Context) error { return finishDecoding(ctx, req.Any().(proto.Message)) }
-		if err := decodeInTurn(ctx, req.Spec().Procedure, decode); err != nil {
+		if err := lanes.DecodeInTurn(ctx, req.Spec().Procedure, decode); err != nil {
 			return nil, err
 		}
 		return next(ctx, req)

@@ -12,8 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/gateway/admission"
-	"larkmoor.example/picket/internal/validate"
+	"larkmoor.example/picket/internal/base/admission"
+	"larkmoor.example/picket/internal/gateway/lanes"
+	"larkmoor.example/picket/internal/schema/validate"
 )
 
 // decode takes a body the way that a request does, and leaves its ticket open.
@@ -21,7 +22,7 @@ func decode(t *testing.T, lane *admission.Lane, c *codec, body string, m proto.M
 	ticket, err := lane.Open("caller")
 	require.NoError(t, err)
 	require.NoError(t, c.Unmarshal([]byte(body), m))
-	err = finishDecoding(context.WithValue(t.Context(), ticketKey{}, ticket), m)
+	err = finishDecoding(context.WithValue(t.Context(), lanes.TicketKey{}, ticket), m)
 	require.Zero(t, ticket.Bytes(), "a write would be taken for a bulk one")
 	return err
 }
@@ -52,7 +53,7 @@ func TestARequestPastALimitIsRefusedUndecoded(t *testing.T) {
 		{json, &picketv1.RetractDocumentsRequest{}, `{"retractions": ` + list("{}", tooMany) + `}`, "retractions has too many"},
 		{json, &picketv1.SetExpiryRequest{}, `{"documentIds": ` + list(`""`, tooMany) + `}`, "document_ids has too many"},
 	} {
-		err := decode(t, newLanes().puts, c.codec, c.body, c.m)
+		err := decode(t, lanes.New().Puts, c.codec, c.body, c.m)
 		require.ErrorContains(t, err, c.cause)
 		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
 	}
@@ -78,7 +79,7 @@ func TestPartsAreChargedBeforeTheyAreDecoded(t *testing.T) {
 }
 
 func TestAWriteWithAnUnknownFieldIsRefusedAtAnyDepthAndSize(t *testing.T) {
-	unknown, padding := inField(1000, "a later condition"), inField(1, inField(1, strings.Repeat("x", 2*uncounted)))
+	unknown, padding := inField(1000, "a later condition"), inField(1, inField(1, strings.Repeat("x", 2*lanes.Uncounted)))
 	for _, c := range []struct {
 		m           proto.Message
 		body, where string
@@ -91,9 +92,9 @@ func TestAWriteWithAnUnknownFieldIsRefusedAtAnyDepthAndSize(t *testing.T) {
 		{&picketv1.CreateKeyRequest{}, unknown, "CreateKeyRequest has"},
 		{&picketv1.PreviewRequest{}, inField(1, unknown), "write has"},
 	} {
-		require.ErrorContains(t, decode(t, newLanes().puts, codecs[0], c.body, c.m), c.where+" the unknown field 1000")
+		require.ErrorContains(t, decode(t, lanes.New().Puts, codecs[0], c.body, c.m), c.where+" the unknown field 1000")
 	}
 	search := &picketv1.SearchRequest{}
-	require.NoError(t, decode(t, newLanes().puts, codecs[0], unknown, search))
+	require.NoError(t, decode(t, lanes.New().Puts, codecs[0], unknown, search))
 	require.Empty(t, search.ProtoReflect().GetUnknown())
 }

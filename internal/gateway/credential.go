@@ -5,21 +5,19 @@ import (
 	"context"
 	"net/http"
 	"strings"
-	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/quorum"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/calls"
 	"larkmoor.example/picket/internal/gateway/credential"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/gateway/view"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // authorize fences a credential as a query is fenced, so that revoking it takes effect at once.
@@ -37,7 +35,7 @@ func (g *gateway) authorize(next connect.UnaryFunc) connect.UnaryFunc {
 			}
 			return resp, nil
 		}
-		ctx = g.askOtherStore(shareStamps(ctx), call, req.Any())
+		ctx = g.writes.AskOtherStore(view.ShareStamps(ctx), call, req.Any())
 		if err := g.confirmCaller(ctx, procedure); err != nil {
 			return nil, err
 		}
@@ -86,41 +84,25 @@ func askAs(who *credential.Caller, req protoreflect.Message) error {
 	return err
 }
 
-// A floor is a point that only rises, until the history changes.
-type floor struct{ point atomic.Pointer[token.Point] }
-
-func (f *floor) raise(to token.Point) {
-	for {
-		if old := f.point.Load(); old != nil && old.Covers(to) || f.point.CompareAndSwap(old, &to) {
-			return
-		}
-	}
-}
-
-func (f *floor) reached(at token.Point) bool {
-	point := f.point.Load()
-	return point == nil || point.History != at.History || at.Covers(*point)
-}
-
 // credentialRecords implements credential.Records.
 type credentialRecords struct{ g *gateway }
 
 func (r credentialRecords) Control(ctx context.Context, key []byte) ([]byte, error) {
-	value, _, err := r.g.control(ctx, token.Permissions, key)
+	value, _, err := r.g.Control(ctx, token.Permissions, key)
 	return value, err
 }
 
 func (r credentialRecords) Refresh(ctx context.Context) error {
-	latest, err := r.g.stamp(ctx, token.Permissions)
+	latest, err := r.g.Stamp(ctx, token.Permissions)
 	if err != nil {
 		return err
 	}
-	m, _ := r.g.follower.Mirror()
+	m, _ := r.g.Follower.Mirror()
 	if m == nil { // Control asks the store, until a mirror has got this far
-		r.g.unmirrored.raise(latest)
+		r.g.Unmirrored.Raise(latest)
 		return nil
 	}
-	patience, cancel := context.WithTimeout(ctx, mirrorPatience)
+	patience, cancel := context.WithTimeout(ctx, view.MirrorTimeout)
 	defer cancel()
 	if m.Wait(patience, func(p mirror.Progress) bool { return p.Received[token.Permissions].Covers(latest) }) != nil {
 		return refusal.Unavailable(refusal.CatchingUp, "this gateway has not caught up with the permission store")
@@ -130,7 +112,7 @@ func (r credentialRecords) Refresh(ctx context.Context) error {
 
 func (r credentialRecords) RecentAdminKeys() (copies [2][]byte) {
 	for _, s := range token.Stores {
-		copies[s], _ = r.g.mirrored(s, keys.AdminKeysKey, token.Point{})
+		copies[s], _ = r.g.Mirrored(s, keys.AdminKeysKey, token.Point{})
 	}
 	return copies
 }
@@ -149,10 +131,10 @@ func (r credentialRecords) FreshAdminKeys(ctx context.Context) ([][]byte, error)
 	for _, s := range token.Stores {
 		go func() {
 			// The hold is read first, since picket release mends the record before it lifts the hold.
-			loss, err := r.g.freshControl(ctx, s, keys.LossKey)
+			loss, err := r.g.FreshControl(ctx, s, keys.LossKey)
 			var value []byte
 			if err == nil {
-				value, err = r.g.freshControl(ctx, s, keys.AdminKeysKey)
+				value, err = r.g.FreshControl(ctx, s, keys.AdminKeysKey)
 			}
 			answers <- answer{value, loss != nil, err}
 		}()
@@ -166,12 +148,4 @@ func (r credentialRecords) FreshAdminKeys(ctx context.Context) ([][]byte, error)
 		return [][]byte{second.value}, nil
 	}
 	return [][]byte{first.value, second.value}, cmp.Or(second.err, first.err)
-}
-
-func (g *gateway) writeCredential(ctx context.Context, req *picketv1.CreateKeyRequest, entry *wire.RawWrite_Entry) (string, error) {
-	w, err := g.newWrite(ctx, token.Permissions, req)
-	if err != nil {
-		return "", err
-	}
-	return w.commit(ctx, &wire.PermissionCommand{Raw: &wire.RawWrite{Entries: []*wire.RawWrite_Entry{entry}}}, &wire.PermissionResult{})
 }

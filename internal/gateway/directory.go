@@ -1,75 +1,24 @@
 package gateway
 
 import (
-	"cmp"
-	"context"
 	"net/http"
-	"slices"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/gateway/adapters/scim"
 	"larkmoor.example/picket/internal/gateway/credential"
-	"larkmoor.example/picket/internal/gateway/scim"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // directory serves SCIM, after the checks that the API's interceptors make of any write.
 func (g *gateway) directory() http.Handler {
-	serve := scim.Handler(directoryStore{g}, g.Node.URL)
+	serve := g.writes.Directory()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		err := g.confirmCaller(r.Context(), credential.SCIMPath)
-		if secrets := g.recentSecrets(r.Context()); err == nil && secrets.foreign {
-			err = secrets.refusal()
+		if secrets := g.secrets.Recent(r.Context()); err == nil && secrets.Foreign {
+			err = secrets.Refusal()
 		}
 		if err != nil {
 			scim.Refuse(w, r, err)
 			return
 		}
-		serve.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), stepsKey{}, new([]uint64))))
+		serve.ServeHTTP(w, r)
 	})
-}
-
-// stepsKey is for the revisions of a request's steps so far. Every step keeps the basis of the request's arrival.
-type stepsKey struct{}
-
-// directoryStore implements scim.Store.
-type directoryStore struct{ g *gateway }
-
-func (d directoryStore) Read(ctx context.Context, req *wire.GetRequest) ([]*wire.Op, error) {
-	return d.g.getLatest(ctx, token.Permissions, req)
-}
-
-func (d directoryStore) Spellings(ctx context.Context, name string, mayWait bool) ([]string, error) {
-	m, err := d.g.follower.Mirror()
-	if err != nil {
-		return nil, err
-	}
-	if mayWait {
-		err = d.g.serving(ctx) // so that the mirror has the names of the latest writes
-	}
-	return m.Spellings(ctx, name), cmp.Or(err, ctx.Err())
-}
-
-// BeginListing takes a turn among the API's listings, so that a flood of them holds up no revocation.
-func (d directoryStore) BeginListing(ctx context.Context) error {
-	return ticketOf(ctx).BeginIn(ctx, d.g.lanes.reports, reportCost)
-}
-
-func (d directoryStore) Write(
-	ctx context.Context, changes []*picketv1.PermissionChange, records []*wire.RawWrite_Entry,
-) error {
-	req := &picketv1.WritePermissionsRequest{Changes: changes, Source: scim.Source, AllowUnknown: true}
-	steps, arrived := ctx.Value(stepsKey{}).(*[]uint64), ctx.Value(arrivalKey{}).(arrival)
-	arrived.steps = *steps
-	arrived.onlyRecords = !slices.ContainsFunc(changes, func(c *picketv1.PermissionChange) bool { return c.GetSuspend() == "" })
-	resp, err := d.g.writePermissions(context.WithValue(ctx, arrivalKey{}, arrived), req, &wire.RawWrite{Entries: records})
-	// A later step opens nothing that a removal has closed, and there may be a removal for each member.
-	if err != nil || !slices.ContainsFunc(records, func(e *wire.RawWrite_Entry) bool { return !e.OpensNothing }) {
-		return err
-	}
-	saved, err := d.g.tokens.Decode(resp.Token)
-	if err == nil {
-		*steps = append(*steps, saved.Pair[token.Permissions].Revision)
-	}
-	return nil
 }

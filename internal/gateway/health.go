@@ -7,12 +7,12 @@ import (
 
 	"connectrpc.com/grpchealth"
 
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/base/header"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/header"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // indexGrace is how long a new gateway waits for the whole index before it
@@ -23,18 +23,18 @@ const indexGrace = 15 * time.Second
 func (g *gateway) watchHealth(ctx context.Context) {
 	graceEnds := time.Now().Add(indexGrace)
 	clock.Every(ctx, 100*time.Millisecond, func() {
-		f, err := g.beginFence().wait(ctx)
+		f, err := g.BeginFence().Wait(ctx)
 		if err == nil {
-			err = g.checkSecret(ctx)
+			err = g.secrets.Check(ctx)
 		}
 		if err == nil {
-			err = g.atSnapshot(ctx, token.Token{Pair: f.Pair}, "", func(*mirror.Snapshot) {})
+			err = g.AtSnapshot(ctx, token.Token{Pair: f.Pair}, "", func(*mirror.Snapshot) {})
 		}
 		if err == nil {
 			err = g.audit.Ready()
 		}
 		if err == nil && time.Now().Before(graceEnds) {
-			if layout, _ := g.currentLayout(ctx); layout != nil && layout.Reachable() {
+			if layout, _ := g.CurrentLayout(ctx); layout != nil && layout.Reachable() {
 				graceEnds = time.Time{}
 			} else {
 				err = refusal.Unavailable(refusal.CatchingUp, "waiting for the index nodes")
@@ -64,21 +64,14 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 	} else if len(status.AdminKeys) > 1 {
 		status.Warnings = append(status.Warnings, "more than one admin key works, until picket rotate admin-key --end-old")
 	}
-	g.noteRemovals()
-	g.traces.report(status)
 	g.reportShardReach(status)
 	g.reportRelaying(status)
-	g.reportEndpoint(status)
-	g.reportKept(status)
-	g.reportMarking(status)
-	g.reportSweep(status)
-	reportQuestions(g.queue.Load(), g.Clock.Now(), status)
-	g.reportRetention(status)
-	g.reportLoss(ctx, status)
-	if m, err := g.follower.Mirror(); err == nil {
+	g.ReportEndpoint(status)
+	g.writes.Report(ctx, status)
+	if m, err := g.Follower.Mirror(); err == nil {
 		at := m.Progress().Closed
 		status.Permissions, status.Versions = at[token.Permissions].Revision, at[token.Versions].Revision
-		if layout, err := g.currentLayout(ctx); err == nil && !layout.Whole() {
+		if layout, err := g.CurrentLayout(ctx); err == nil && !layout.Whole() {
 			status.Problem = "cluster.json on this host lacks a shard of the placement: copy the new one here"
 		}
 	}

@@ -18,17 +18,21 @@ import (
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/base/admission"
+	"larkmoor.example/picket/internal/base/header"
+	"larkmoor.example/picket/internal/base/release"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/gateway/admission"
+	"larkmoor.example/picket/internal/gateway/adapters/console"
+	"larkmoor.example/picket/internal/gateway/adapters/mcp"
+	"larkmoor.example/picket/internal/gateway/adapters/scim"
 	"larkmoor.example/picket/internal/gateway/calls"
-	"larkmoor.example/picket/internal/gateway/console"
 	"larkmoor.example/picket/internal/gateway/credential"
-	"larkmoor.example/picket/internal/gateway/export"
-	"larkmoor.example/picket/internal/gateway/mcp"
-	"larkmoor.example/picket/internal/gateway/questions"
-	"larkmoor.example/picket/internal/gateway/scim"
-	"larkmoor.example/picket/internal/release"
+	"larkmoor.example/picket/internal/gateway/lanes"
+	"larkmoor.example/picket/internal/gateway/read/export"
+	"larkmoor.example/picket/internal/gateway/sockets"
+	"larkmoor.example/picket/internal/schema/validate"
 )
 
 // drainTimeout is how long a stopping gateway lets its requests finish.
@@ -51,7 +55,7 @@ func (g *gateway) serve(ctx context.Context) error {
 		},
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute,
 		WriteTimeout: 5 * time.Minute, IdleTimeout: 5 * time.Minute,
-		MaxHeaderBytes: admission.SmallRequest, ConnContext: withCork,
+		MaxHeaderBytes: admission.SmallRequest, ConnContext: sockets.WithCork,
 		ErrorLog: log.New(serverLog{g.Log}, "", 0),
 	}
 	server.Protocols.SetHTTP1(true)
@@ -60,10 +64,10 @@ func (g *gateway) serve(ctx context.Context) error {
 	failed := make(chan error, 1)
 	go func() {
 		if tlsConfig != nil {
-			limitHandshakes(tlsConfig)
-			failed <- server.ServeTLS(newCorkListener(listener), "", "")
+			sockets.LimitHandshakes(tlsConfig)
+			failed <- server.ServeTLS(sockets.NewCorkListener(listener), "", "")
 		} else {
-			failed <- server.Serve(newCorkListener(listener))
+			failed <- server.Serve(sockets.NewCorkListener(listener))
 		}
 	}()
 	select {
@@ -82,39 +86,39 @@ func (g *gateway) serve(ctx context.Context) error {
 func (g *gateway) routes() http.Handler {
 	options := connect.WithHandlerOptions(
 		withCodecs(), connect.WithRecover(g.recovered),
-		connect.WithReadMaxBytes(maxRequest), connect.WithCompressMinBytes(1<<20),
+		connect.WithReadMaxBytes(validate.MaxRequestBytes), connect.WithCompressMinBytes(1<<20),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(shortenForGRPC),
 			connect.UnaryInterceptorFunc(g.metrics.observe), connect.UnaryInterceptorFunc(refuseUnparsed),
-			connect.UnaryInterceptorFunc(snapshotOnce), connect.UnaryInterceptorFunc(g.sendBasis),
+			connect.UnaryInterceptorFunc(snapshotOnce), connect.UnaryInterceptorFunc(g.writes.SendBasis),
 			connect.UnaryInterceptorFunc(g.audit.Record), connect.UnaryInterceptorFunc(g.authorize),
-			connect.UnaryInterceptorFunc(g.lanes.takeTurns), connect.UnaryInterceptorFunc(g.withSecrets),
+			connect.UnaryInterceptorFunc(g.Lanes.TakeTurns), connect.UnaryInterceptorFunc(g.secrets.Intercept),
 			connect.UnaryInterceptorFunc(g.withCurrentNodes)),
 	)
 	mux := http.NewServeMux()
 	var services []string
 	api := func(path string, service http.Handler) {
 		services = append(services, strings.Trim(path, "/"))
-		mux.Handle(path, g.noteArrival(g.guard(explainProtocol(service))))
+		mux.Handle(path, g.writes.NoteArrival(g.guard(explainProtocol(service))))
 	}
-	api(picketv1connect.NewSearchServiceHandler(g, options))
-	api(picketv1connect.NewPermissionServiceHandler(g, options))
-	api(picketv1connect.NewDocumentServiceHandler(g, options))
+	api(picketv1connect.NewSearchServiceHandler(g.reads, options))
+	api(picketv1connect.NewPermissionServiceHandler(g.writes, options))
+	api(picketv1connect.NewDocumentServiceHandler(g.writes, options))
 	api(picketv1connect.NewTokenServiceHandler(g, options))
 	api(picketv1connect.NewAuditServiceHandler(g.audit, options))
 	api(picketv1connect.NewAccessServiceHandler(g.review, options))
-	api(picketv1connect.NewRetentionServiceHandler(g, options))
+	api(picketv1connect.NewRetentionServiceHandler(g.writes, options))
 	api(picketv1connect.NewClusterServiceHandler(console.NewCluster(g.Cluster, g.Dial, latencyBuckets), options))
-	exports := export.New(g.Stores, g.tokens, g.fetchContent, g.serving)
-	exports.CheckValues = g.checkValues
+	exports := export.New(g.Stores, g.Tokens, g.FetchContent, g.Serving)
+	exports.CheckValues = g.reads.CheckValues
 	api(picketv1connect.NewExportServiceHandler(exports, options))
-	api(picketv1connect.NewReviewServiceHandler(questions.Service{Backend: questionsBackend{exports, g}}, options))
-	api(picketv1connect.NewLoadServiceHandler(g.loading(), options))
+	api(picketv1connect.NewReviewServiceHandler(g.writes.Questions(exports), options))
+	api(picketv1connect.NewLoadServiceHandler(g.writes.Loading(), options))
 	credentials := &credential.Service{
-		Permissions: g.Stores[token.Permissions], Write: g.writeCredential, Secrets: g.secretsInUse,
+		Permissions: g.Stores[token.Permissions], Write: g.writes.WriteCredential, Secrets: g.secrets.InUse,
 		Links: &credential.Links{Console: g.Node.URL + console.Path},
 	}
 	api(picketv1connect.NewCredentialServiceHandler(credentials, options))
-	mux.Handle(credential.SCIMPath+"/", g.noteArrival(g.guardAs(credential.SCIMPath, g.directory(), scim.Refuse)))
+	mux.Handle(credential.SCIMPath+"/", g.writes.NoteArrival(g.guardAs(credential.SCIMPath, g.directory(), scim.Refuse)))
 	assistants := &mcp.Endpoint{Auth: g.auth, API: mux, Guard: g.guardAssistants, Version: release.Version()}
 	mux.Handle(credential.MCPPath, assistants.Handler())
 
@@ -170,13 +174,13 @@ func (g *gateway) guardAs(as string, next http.Handler, refuse func(http.Respons
 		if err != nil {
 			return err
 		}
-		conn := corkOf(r)
+		conn := sockets.CorkOf(r)
 		conn.Begin(who.Name)
 		defer conn.End()
 		if err := g.auth.Allow(r.Context(), who, calls.RightTo(procedure)); err != nil {
 			return withoutNodes(who, err)
 		}
-		ticket, err := g.lanes.of(procedure).Open(who.Name)
+		ticket, err := g.Lanes.Of(procedure).Open(who.Name)
 		if err != nil {
 			return err
 		}
@@ -185,10 +189,10 @@ func (g *gateway) guardAs(as string, next http.Handler, refuse func(http.Respons
 		if err != nil {
 			return err
 		}
-		r = r.WithContext(context.WithValue(credential.With(r.Context(), who), ticketKey{}, ticket))
+		r = r.WithContext(context.WithValue(credential.With(r.Context(), who), lanes.TicketKey{}, ticket))
 		r.Body = io.NopCloser(body) // net/http closes its own
 		if r.URL.Path == picketv1connect.SearchServiceSearchProcedure {
-			w = inOneWrite(w, r)
+			w = sockets.InOneWrite(w, r)
 		}
 		next.ServeHTTP(w, r)
 		return nil
@@ -205,4 +209,20 @@ func (g *gateway) guardAs(as string, next http.Handler, refuse func(http.Respons
 func (g *gateway) recovered(_ context.Context, call connect.Spec, _ http.Header, cause any) error {
 	g.Log.Error("a call panicked", "procedure", call.Procedure, "cause", cause, "stack", string(debug.Stack()))
 	return connect.NewError(connect.CodeInternal, fmt.Errorf("%s has a bug: see its log", g.Node.Name))
+}
+
+// snapshotOnce heeds header.SnapshotOnce.
+func snapshotOnce(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		resp, err := next(ctx, req)
+		if err != nil || req.Header().Get(header.SnapshotOnce) == "" {
+			return resp, err
+		}
+		if found, ok := resp.Any().(*picketv1.SearchResponse); ok {
+			for _, r := range found.Results {
+				r.Snapshot = ""
+			}
+		}
+		return resp, nil
+	}
 }

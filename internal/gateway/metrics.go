@@ -12,8 +12,9 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/gateway/write"
 )
 
 type metrics struct {
@@ -30,22 +31,22 @@ func newMetrics(g *gateway) *metrics {
 		return prometheus.CounterOpts{Namespace: "picket", Subsystem: "gateway", Name: name, Help: help}
 	}
 	with.NewCounterFunc(opts("hedges_total", "Calls sent to a second replica because the first was slow."),
-		func() float64 { return float64(g.index.Hedges.Load()) })
+		func() float64 { return float64(g.Index.Hedges.Load()) })
 	with.NewCounterFunc(opts("fetch_rounds_total", "Further rounds to the index, only for text."),
-		func() float64 { return float64(g.index.FetchRounds.Load()) })
+		func() float64 { return float64(g.Index.FetchRounds.Load()) })
 	with.NewCounterFunc(opts("search_read_bytes_total", "Bytes that searches have read from the index."),
-		func() float64 { return float64(g.index.SearchBytes.Load()) })
+		func() float64 { return float64(g.Index.SearchBytes.Load()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("clock_uncertainty_seconds", "The width of the latest clock interval.")),
 		func() float64 { return float64(g.health.Load().UncertaintyMicros) / 1e6 })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("ready", "1 if a search would be served.")),
 		func() float64 { return map[bool]float64{true: 1}[g.health.Load().Ready] })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("open_questions", "The questions that picket review lists.")),
-		func() float64 { return float64(g.queue.Load().GetTotal()) })
+		func() float64 { return float64(g.writes.Queue.Load().GetTotal()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("oldest_question_seconds", "The age of the oldest open question, or 0.")),
-		func() float64 { return ageOfOldest(g.queue.Load(), g.Clock.Now()).Seconds() })
+		func() float64 { return write.AgeOfOldest(g.writes.Queue.Load(), g.Clock.Now()).Seconds() })
 	for s, name := range map[token.Store]string{token.Permissions: "permission", token.Versions: "version"} {
 		with.NewGaugeFunc(prometheus.GaugeOpts(opts(name+"_revision", "The "+name+" revision in the mirror.")), func() float64 {
-			m, err := g.follower.Mirror()
+			m, err := g.Follower.Mirror()
 			if err != nil {
 				return 0
 			}

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"strings"
 
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/refusal"
 )
 
 // contentTypes are those that Connect serves, given the codecs.

@@ -11,7 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/refusal"
 )
 
 const (

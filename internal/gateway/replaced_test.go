@@ -10,6 +10,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/gateway/view"
 )
 
 // replacedMeanwhile hears of a replaced node during its first answer.
@@ -30,7 +31,7 @@ func (r *replacedMeanwhile) ReadKept(context.Context, *picketv1.ReadKeptRequest)
 }
 
 func TestReadKeptIsRepeatedIfANodeWasReplacedMeanwhile(t *testing.T) {
-	service, g := &replacedMeanwhile{}, &gateway{}
+	service, g := &replacedMeanwhile{}, &gateway{View: &view.View{}}
 	g.Revocations = service
 	repeating := connect.WithInterceptors(connect.UnaryInterceptorFunc(g.withCurrentNodes))
 	_, handler := picketv1connect.NewRetentionServiceHandler(service, repeating)

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/base/header"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/header"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A gateway that can't reach a shard answers partial. If another gateway would answer more fully, it steps aside: it
@@ -75,7 +75,7 @@ func (g *gateway) watchShardReach(ctx context.Context) {
 	clock.Every(ctx, compareReachEvery, func() {
 		var unreached []uint32
 		var others map[string][]uint32
-		if layout, err := g.currentLayout(ctx); err == nil {
+		if layout, err := g.CurrentLayout(ctx); err == nil {
 			unreached = layout.Unreached()
 		}
 		if len(unreached) > 0 {
@@ -98,7 +98,7 @@ func (g *gateway) askShardReach(ctx context.Context) map[string][]uint32 {
 		}
 		asking.Go(func() {
 			var theirs wire.ShardReach
-			if g.peers.To(node.Name).Call(ctx, wire.MethodShardReach, &wire.Empty{}, &theirs) != nil {
+			if g.Peers.To(node.Name).Call(ctx, wire.MethodShardReach, &wire.Empty{}, &theirs) != nil {
 				return
 			}
 			mu.Lock()
@@ -120,7 +120,7 @@ func (g *gateway) tellShardReach(serving context.Context) func(context.Context, 
 		if serving.Err() != nil || !g.isReady() {
 			return nil, refusal.Unavailable(refusal.CatchingUp, "%s is not ready", g.Node.Name)
 		}
-		layout, err := g.currentLayout(ctx)
+		layout, err := g.CurrentLayout(ctx)
 		if err != nil {
 			return nil, err
 		}

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/quorum"
 	"larkmoor.example/picket/internal/gateway/credential"
-	"larkmoor.example/picket/internal/refusal"
 )
 
 func TestOnlyAnAdminIsToldWhichWitnessesAreAwaited(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/index/shard"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func TestAReplyNamesARevisionThatWasBeingAppliedDuringItsSearch(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/index/blobstore"
 	"larkmoor.example/picket/internal/index/shard"
-	"larkmoor.example/picket/internal/transport"
 )
 
 // A search whose text is not in the page cache must not keep a worker, or a slow disk would fill the queue and have

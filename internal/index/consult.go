@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/index/blobstore"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // consultSize keeps each read of the store too brief to be hedged, or to hold up a fence.

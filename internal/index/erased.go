@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/blobstore"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Only a retraction has a chunk erased. So a blank chunk that its document's record doesn't list shows that the

@@ -2,10 +2,10 @@ package index
 
 import (
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/blobstore"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // An erasure is the part of a blob that no node is to keep: all of it, some chunks and perhaps some of its label, or nothing.

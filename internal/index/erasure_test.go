@@ -13,10 +13,10 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/lab/watch"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // onDisk reports whether a node's content files have the text.

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/index/blobstore"
 	"larkmoor.example/picket/internal/index/shard"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const (

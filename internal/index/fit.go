@@ -6,7 +6,7 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/index/pages"
 	"larkmoor.example/picket/internal/index/shard"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // measure returns the size of the node's shard and of its machine.

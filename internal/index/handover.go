@@ -5,7 +5,7 @@ import (
 
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/index/blobstore"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const vouchTimeout = 30 * time.Second

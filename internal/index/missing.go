@@ -5,7 +5,7 @@ import (
 
 	"larkmoor.example/picket/internal/index/blobstore"
 	"larkmoor.example/picket/internal/index/shard"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // A missingBlob is committed content that the blob store lacks. Until it arrives, Progress reports that in one of

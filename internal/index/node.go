@@ -12,15 +12,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/embed"
+	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/index/blobstore"
-	"larkmoor.example/picket/internal/index/segcopy"
+	"larkmoor.example/picket/internal/index/segment/segcopy"
 	"larkmoor.example/picket/internal/index/shard"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 // Store is what an index node needs of a store.Client, which puts a time limit on each call.

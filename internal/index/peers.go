@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/index/blobstore"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // holdings is one node's answer. held is nil if it gave none.

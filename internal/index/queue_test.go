@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A scriptedQueue has one core. Its callers are named CREDENTIAL/USER, and their searches take as long as costs says.

@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"larkmoor.example/picket/internal/index/blobstore"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // mostPurges bounds what a node remembers. One that it has forgotten only takes longer to confirm.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/index/shard"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 func TestACopiedSegmentReopensAPurge(t *testing.T) {

@@ -3,7 +3,7 @@ package index
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 var principalsField = new(wire.ShardSearchRequest).ProtoReflect().Descriptor().Fields().ByName("principals").Number()

@@ -4,11 +4,11 @@ import (
 	"context"
 	"path/filepath"
 
-	"larkmoor.example/picket/internal/index/segcopy"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/index/segment/segcopy"
 	"larkmoor.example/picket/internal/index/shard"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // openShard opens the saved segments, after copying a peer's if there are none.

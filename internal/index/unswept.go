@@ -4,8 +4,8 @@ import (
 	"math"
 	"sync"
 
-	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/blobstore"
+	"larkmoor.example/picket/internal/schema/content"
 )
 
 const (

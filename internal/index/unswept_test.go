@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/index/blobstore"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 func TestASweepLooksOnlyAtWhatMayHaveChanged(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/index/shard"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // silenceAfter is how long a store may go unheard before that is a problem.

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // warnAtPercent is how full a disk is when picket status warns. An audit trail grows steadily, so the rest lasts a

@@ -11,10 +11,10 @@ import (
 	"github.com/google/renameio/v2"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/embed"
-	"larkmoor.example/picket/internal/embed/endpoint"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/embed/endpoint"
 )
 
 // embedTimeout is how long a restore's call waits for the endpoint.

@@ -18,17 +18,18 @@ import (
 
 	"larkmoor.example/picket/internal/audit/copies"
 	"larkmoor.example/picket/internal/audit/trail"
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/base/durable"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/durable"
+	"larkmoor.example/picket/internal/cluster/protocol"
+	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/gateway"
+	"larkmoor.example/picket/internal/gateway/view"
 	"larkmoor.example/picket/internal/index"
-	"larkmoor.example/picket/internal/protocol"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
 	"larkmoor.example/picket/internal/store/permissions"
 	"larkmoor.example/picket/internal/store/versions"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // A process is what every role is given.
@@ -200,7 +201,7 @@ func (p *process) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return gateway.Run(ctx, gateway.Config{
+		return gateway.Run(ctx, view.Config{
 			Node: p.self, Cluster: p.live, Server: p.server, Dial: p.dial, Log: p.log, Metrics: p.metrics, Clock: p.clock,
 			Stores: stores, Space: p.settings.Embedding.Space, Endpoint: embedder, Revocations: p.keys,
 			Listen: p.listen.API, RetiredGateways: p.keys.RetiredGateways,

@@ -17,8 +17,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/transport/connlimit"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/cluster/transport/connlimit"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // maxScrapers bounds the connections to the metrics port.

@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
-	"larkmoor.example/picket/internal/protocol"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/cluster/protocol"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // askProtocolEvery is how often a node asks one replica of each store for its protocol, and how long it waits for it.

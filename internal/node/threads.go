@@ -4,8 +4,8 @@ import (
 	"os"
 	"runtime"
 
+	"larkmoor.example/picket/internal/base/admission"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/gateway/admission"
 	"larkmoor.example/picket/internal/index"
 )
 

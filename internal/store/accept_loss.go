@@ -5,8 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 var errNotWaiting = refusal.Unavailable(refusal.CatchingUp, "the replica is not waiting in a majority of empty disks")

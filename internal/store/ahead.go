@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/replica"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // PollAhead asks every replica to answer once it has applied a request, so that

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/permissions"
 	"larkmoor.example/picket/internal/store/versions"
-	"larkmoor.example/picket/internal/wire"
 )
 
 const perRequest = 10_000

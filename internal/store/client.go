@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // pollTimeout is how long the client's own polls wait.

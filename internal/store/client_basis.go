@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync/atomic"
 
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/state"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // An IDCheck finds out whether a store has served the request id of a command that is meant for the other store.

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A quickLink is the connection to one replica for small messages. A packet costs both ends far more

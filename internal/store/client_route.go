@@ -1,8 +1,8 @@
 package store
 
 import (
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A route is the way that one write takes to the leader: directly, or through a follower (relay.go).

@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const dryRunHedge, dryRunLimit = 20 * time.Second, 2 * time.Minute

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/replica"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // Each replica sends its messages on two connections of its own. TCP acknowledges one that gets no reply with a

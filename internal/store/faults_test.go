@@ -19,11 +19,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
-	"larkmoor.example/picket/internal/wire"
 )
 
 func problemHas(text string) func(*wire.NodeStatus) bool {

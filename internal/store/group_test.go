@@ -15,12 +15,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
 )
 
 const patience = 60 * time.Second

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/replica"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // testimonyTimeout leaves a busy witness time to answer. It is asked again meanwhile.

@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/gateway/credential"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/permissions"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // A slow copy of a request derives its key from the secret before a rotation, and commits just ahead of the repeat.

@@ -1,8 +1,8 @@
 package store
 
 import (
+	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/store/replica"
-	"larkmoor.example/picket/internal/transport"
 )
 
 // A fault may stop only large messages. Connections can then be made, and heartbeats pass on each until the entries

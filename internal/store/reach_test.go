@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/store/replica"
-	"larkmoor.example/picket/internal/transport"
 )
 
 func TestAFollowerIsCutOffFromALossUntilItsProgress(t *testing.T) {

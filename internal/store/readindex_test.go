@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/replica"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // The usual fence, Raft's ReadIndex at the leader. It exists only for BenchmarkFence.

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A client that can't reach the leader gives its write to a follower, which passes it on and returns the reply. The

@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/disk"
 	"larkmoor.example/picket/internal/store/permissions"
 	"larkmoor.example/picket/internal/store/state"
 	"larkmoor.example/picket/internal/store/versions"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // A replica may find entries of release 0.1.2 in its log after an upgrade, which its peers applied before it.

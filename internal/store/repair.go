@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/disk"
-	"larkmoor.example/picket/internal/wire"
 )
 
 const (

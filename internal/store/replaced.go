@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/replica"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // overhearEvery is how often a replica polls its peers to see whether it is still on their rosters.

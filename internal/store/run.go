@@ -12,9 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/store/disk"
-	"larkmoor.example/picket/internal/transport"
 )
 
 // stopLimit is how long a clean stop may take. A full or dead disk never lets one end, and a busy one may need

@@ -6,12 +6,12 @@ import (
 	"strings"
 	"time"
 
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/feed"
 	"larkmoor.example/picket/internal/store/replica"
 	"larkmoor.example/picket/internal/store/state"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // startSlowable starts a group, and returns a switch for each replica that delays its syncs.

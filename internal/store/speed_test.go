@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // waits gathers latencies from many goroutines.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/replica"
 	"larkmoor.example/picket/internal/store/state"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // upgradePause is how often a leader asks whether there is anything to upgrade.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/permissions"
-	"larkmoor.example/picket/internal/wire"
 )
 
 func (g *group) writeRaw(entries ...*wire.RawWrite_Entry) {

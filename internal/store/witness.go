@@ -3,8 +3,8 @@ package store
 import (
 	"sync"
 
-	"larkmoor.example/picket/internal/lab/planted"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/planted"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A Witness remembers the newest point that a store has shown, and has every poll

@@ -14,9 +14,9 @@ import (
 	"sync"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
-	"larkmoor.example/picket/internal/durable"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/base/durable"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // WitnessPrefix and a store's role are the name of a witness's file, in its node's data directory.

@@ -6,7 +6,7 @@
 
 **Cause.** Only bars and tabs parted cells, and tags were deleted, which joined them.
 
-**Fix.** The reading with plain bounds has a bar for any element that isn't inline, and for a delimiter in a line that looks like a row (`fingerprint/delimited.go`):
+**Fix.** The reading with plain bounds has a bar for any element that isn't inline, and for a delimiter in a line that looks like a row (`text/fingerprint/delimited.go`):
 no space follows its signs, it begins with a key, or its fields have names. To part at every comma was not built, since no sentence with one could then be corrected.
 
 **Test.** `TestACellIsKnownHoweverItsRowIsWritten`, and for the other side `TestTheOtherRowsOfAnExportStayServed`.

@@ -6,7 +6,7 @@
 
 **Cause.** The end of a sentence was a short list of characters, so the two had one mark.
 
-**Fix.** Text is also marked and searched in a reading with plain bounds (`fingerprint/bounds.go`), made from Unicode's classes of stops, closers and spaces, and from tags.
+**Fix.** Text is also marked and searched in a reading with plain bounds (`text/fingerprint/bounds.go`), made from Unicode's classes of stops, closers and spaces, and from tags.
 The old reading stays, so stored marks keep their effect. The importer takes its cores from the new reading, so it follows such a sentence between files too.
 
 **Test.** `TestASentenceIsKnownHoweverItEnds`, and for the other side `TestSignsWithinProseEndNothing`.

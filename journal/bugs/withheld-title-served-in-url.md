@@ -6,7 +6,7 @@
 
 **Cause.** An escape folded to its digits. And a value was an excerpt only if all of it was in the retracted chunk.
 
-**Fix.** Values are also searched percent-decoded. A piece of a value that is a line of the retracted chunk, or a statement in it, is remembered (`fingerprint/quotes.go`).
+**Fix.** Values are also searched percent-decoded. A piece of a value that is a line of the retracted chunk, or a statement in it, is remembered (`text/fingerprint/quotes.go`).
 It withholds any value that has it, until a chunk serves it.
 
 **Test.** `TestAWithheldTitleIsWithheldInAnAddress`, `TestAValueThatQuotesRetractedTextIsWithheldUntilThatIsServed`.

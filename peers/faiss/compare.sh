@@ -37,7 +37,7 @@ time_faiss() {
 time_picket() {
   local pattern
   pattern=$(IFS='|' && echo "${shares[*]}")
-  GOEXPERIMENT=simd go test -C "$repo" ./internal/index/nearest -run '^$' -timeout 0 -benchtime 1000x -count 3 \
+  GOEXPERIMENT=simd go test -C "$repo" ./internal/index/vector/nearest -run '^$' -timeout 0 -benchtime 1000x -count 3 \
     -bench "Search/^$1\$/^($pattern)\$/^avx512\$" -vectors "$harness/data"
 }
 

@@ -10,7 +10,7 @@ import (
 	_ "github.com/mattn/go-sqlite3"
 	"github.com/zeebo/xxh3"
 
-	"larkmoor.example/picket/internal/words"
+	"larkmoor.example/picket/internal/text/words"
 )
 
 // A row is a chunk as the peers index it. Its groups are the names of those who may see it, with spaces between.

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/index/shard"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/keyword"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // blobs is a shard's source. A content id is a position in it.

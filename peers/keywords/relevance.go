@@ -12,7 +12,7 @@ import (
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
-	"larkmoor.example/picket/internal/admin/importer"
+	"larkmoor.example/picket/internal/ingest/importer"
 )
 
 // A question names the documents that answer it. If it has a chunk or some words, only those chunks of them do.

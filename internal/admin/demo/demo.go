@@ -18,10 +18,10 @@ import (
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
-	"larkmoor.example/picket/internal/admin/display"
-	"larkmoor.example/picket/internal/admin/importer"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/cluster/display"
 	"larkmoor.example/picket/internal/cluster/status"
+	"larkmoor.example/picket/internal/ingest/importer"
 )
 
 //go:embed corpus

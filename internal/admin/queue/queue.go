@@ -17,8 +17,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/traces"
-	"larkmoor.example/picket/internal/validate"
+	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/text/traces"
 )
 
 // A Question is all that one giver has added to others.

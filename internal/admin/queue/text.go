@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"larkmoor.example/picket/internal/admin/display"
+	"larkmoor.example/picket/internal/cluster/display"
 )
 
 // An overview shows this many of each question's holders, and of each holder's traces.

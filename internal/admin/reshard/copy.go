@@ -9,9 +9,9 @@ import (
 	"slices"
 	"strings"
 
-	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // AnyShard lets AddCopies choose the shards that have the fewest replicas.

@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 
-	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A survey is what the index nodes have measured: the whole corpus, and the least that any of their machines has.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/operator"
 )
 
 // List prints each shard's share of the partitions, now and after any move that is under way.

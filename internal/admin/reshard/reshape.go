@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/operator"
 )
 
 // A Goal says how many shards Reshape leaves. With no Shards, it leaves one for every ten index nodes, or more if

@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 
-	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/audit/copies"
 	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/operator"
 )
 
 // spareTrails copies to other nodes whatever only some leaving ones have of the audit trails.

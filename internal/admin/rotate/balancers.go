@@ -3,8 +3,8 @@ package rotate
 import (
 	"context"
 
-	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/operator"
 )
 
 // ChangeBalancers saves a change of the load balancers' names, for Certificates to carry out. It is saved first,

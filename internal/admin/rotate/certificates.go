@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // installTimeout bounds one call to a node, which may have to sync a few files.

@@ -11,10 +11,10 @@ import (
 
 	"connectrpc.com/connect"
 
-	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/keyring"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
 )
 
 // Secret adds a secret, and makes it the one that signs and seals.

@@ -9,12 +9,12 @@ import (
 	"sync"
 	"time"
 
-	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/protocol"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // callTimeout bounds a call to one node.

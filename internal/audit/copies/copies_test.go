@@ -15,7 +15,7 @@ import (
 
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const gateway = "gateway-0"

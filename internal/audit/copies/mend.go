@@ -9,7 +9,7 @@ import (
 
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Lacking returns the nodes that should have a segment and have none of it: the gateway, and one other node. That

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // callTimeout bounds a call to a node that has just been heard from.

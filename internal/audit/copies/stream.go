@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/audit/trail"
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // next returns the first change after a revision, without its keys, or nil if there is none up to through.

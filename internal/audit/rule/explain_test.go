@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/audit/past"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Each of a long chain of folders grants to, and walls off, one of a long chain of groups.

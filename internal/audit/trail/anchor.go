@@ -11,9 +11,9 @@ import (
 	"strings"
 
 	"larkmoor.example/picket/internal/audit/past"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
-	"larkmoor.example/picket/internal/wire"
 )
 
 const anchorPrefix = "trail/"

@@ -3,7 +3,7 @@ package trail
 import (
 	"context"
 
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A Chain is what the store and the disks each say of one chain.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"larkmoor.example/picket/internal/durable"
-	"larkmoor.example/picket/internal/lab/planted"
+	"larkmoor.example/picket/internal/base/durable"
+	"larkmoor.example/picket/internal/base/planted"
 )
 
 // ErrShort means that a file ends before the offset that was to be written.

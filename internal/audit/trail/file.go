@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"larkmoor.example/picket/internal/lab/planted"
+	"larkmoor.example/picket/internal/base/planted"
 )
 
 // A file grows by zeros ahead of its entries, by as much as it holds, within

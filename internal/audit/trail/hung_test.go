@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/durable"
+	"larkmoor.example/picket/internal/base/durable"
 )
 
 // A slowFS delays each append, which ends with a Stat.

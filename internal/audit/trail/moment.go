@@ -2,7 +2,7 @@ package trail
 
 import (
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Moment returns a token as entries hold it.

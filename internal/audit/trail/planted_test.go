@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/lab/planted"
+	"larkmoor.example/picket/internal/base/planted"
 )
 
 // TestPlantedMissingSyncsAreCaught runs itself again for each bug, since a process has only one.

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"time"
 
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // slowest is the longest that a request can take and still be answered.

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"larkmoor.example/picket/internal/durable"
+	"larkmoor.example/picket/internal/base/durable"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"larkmoor.example/picket/internal/audit/past"
 	"larkmoor.example/picket/internal/audit/rule"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // These bound a batch's memory: its responses and results together, and the revisions that it spans.

@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"larkmoor.example/picket/internal/release"
+	"larkmoor.example/picket/internal/base/release"
 )
 
 //go:embed page.html

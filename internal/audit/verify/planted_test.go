@@ -14,10 +14,10 @@ import (
 
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/admin/operator"
+	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/lab/planted"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/operator"
 )
 
 func TestMain(m *testing.M) {

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"larkmoor.example/picket/internal/admin/display"
+	"larkmoor.example/picket/internal/cluster/display"
 )
 
 // A Kind is a sort of finding.

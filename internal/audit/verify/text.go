@@ -7,13 +7,13 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"larkmoor.example/picket/internal/admin/operator"
 	"larkmoor.example/picket/internal/audit/past"
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/fanout"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"strings"
 
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/transport"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Answer is what one node said of itself. Status is nil if it didn't answer.

@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larkmoor.example/picket/internal/base/planted"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/lab/planted"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // MaxUncertainty is the widest clock interval at which queries are served.

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
+	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/lab/planted"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // ErrGone means that a reader can't continue from where it is, and must scan both stores again.

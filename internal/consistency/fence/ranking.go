@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // leaderHandicap is how many times slower than the leader a follower may be, and still be polled in its place.

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/lab/planted"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // These only time the rounds, so no value of them makes a fence wrong. journal/sharing-rounds.md has what they gain.

@@ -7,7 +7,7 @@ import (
 
 	"larkmoor.example/picket/internal/consistency/access"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // mostRowsAtOnce is what a freeze may copy while it keeps writes out: about a millisecond's worth.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/bits-and-blooms/bitset"
 
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/access"
-	"larkmoor.example/picket/internal/refusal"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // Similar maps each of the names, written "type:id", to another that differs only in

@@ -6,7 +6,7 @@ import (
 
 	"larkmoor.example/picket/internal/consistency/access"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // A Snapshot is one closed pair, at one time, as one user sees it. It is valid

@@ -1,7 +1,7 @@
 package mirror
 
 import (
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // state is what both stores hold, less what no recheck needs. Ops of different

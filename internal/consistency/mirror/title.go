@@ -1,9 +1,9 @@
 package mirror
 
 import (
-	"larkmoor.example/picket/internal/fingerprint"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // Title says whether a version's title and metadata may be shown. It is zero for nearly all.

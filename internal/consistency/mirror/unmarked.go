@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func (r *retractions) noteUnmarked(doc []byte, v *wire.Version) {

@@ -3,8 +3,8 @@
 package mirror
 
 import (
+	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/consistency/access"
-	"larkmoor.example/picket/internal/lab/planted"
 )
 
 func visible(user *access.User, chain access.Chain, latest *access.Version, chunk access.Chunk, time int64) bool {

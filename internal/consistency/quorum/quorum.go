@@ -10,9 +10,9 @@ import (
 	"math/bits"
 	"slices"
 
-	"larkmoor.example/picket/internal/lab/planted"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/planted"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // ErrDisagreement says why enough replies made no majority.

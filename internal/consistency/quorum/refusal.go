@@ -3,7 +3,7 @@ package quorum
 import (
 	"slices"
 
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/refusal"
 )
 
 // AwaitingWitnesses is the reason of a store whose majority has restarted, and has yet to hear that nothing is lost.

@@ -12,8 +12,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Store is one of the two stores. It indexes a Pair.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"larkmoor.example/picket/internal/validate"
+	"larkmoor.example/picket/internal/schema/validate"
 )
 
 // maxClockSkew is how far ahead of a gateway a provider's clock may be. go-oidc allows as much for nbf.

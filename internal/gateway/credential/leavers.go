@@ -3,7 +3,7 @@ package credential
 import (
 	"context"
 
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // RevocationsOf returns the writes that revoke the keys of some users. read reads the permission store.

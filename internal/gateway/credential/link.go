@@ -9,7 +9,7 @@ import (
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/refusal"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Narrow returns a value for one of our control records that lets in nobody whom a later

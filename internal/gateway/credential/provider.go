@@ -18,7 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/refusal"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"connectrpc.com/connect"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // SetSignIn tries the provider first, so that a mistyped issuer locks nobody out.

@@ -1,6 +1,6 @@
 package blobstore
 
-import "larkmoor.example/picket/internal/content"
+import "larkmoor.example/picket/internal/schema/content"
 
 // ReadBlanked returns a blob if it can be read and some of its chunks are blank. Of any other it reads one byte.
 func (d *Store) ReadBlanked(slot Slot) (_ content.Blob, ok bool) {

@@ -13,11 +13,11 @@ import (
 	"os"
 	"sync"
 
+	"larkmoor.example/picket/internal/base/durable"
+	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/durable"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/lab/planted"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 var (

@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 var (

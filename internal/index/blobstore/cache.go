@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/schema/content"
 )
 
 // Chunk reads through a mapping, which costs nothing if the pages are in memory. If they aren't, it waits for them one

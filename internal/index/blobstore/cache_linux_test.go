@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/schema/content"
 )
 
 func TestLoadBringsAChunkIntoMemoryAndCachedTells(t *testing.T) {

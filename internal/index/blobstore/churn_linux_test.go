@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/schema/content"
 )
 
 // bytesWritten counts what the process has passed to write calls.

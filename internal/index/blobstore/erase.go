@@ -7,10 +7,10 @@ import (
 	"os"
 	"slices"
 
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/durable"
-	"larkmoor.example/picket/internal/lab/planted"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/durable"
+	"larkmoor.example/picket/internal/base/planted"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A gap is the bytes of a file between two live records.

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/schema/content"
 )
 
 // A file is a run of records, and a finished file has a listing beside it, so

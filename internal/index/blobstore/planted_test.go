@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/lab/planted"
+	"larkmoor.example/picket/internal/base/planted"
 )
 
 // A process has only one planted bug, so each gets a run of its own.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/schema/content"
 )
 
 // A platter follows a blob store's syncs, and so knows what a power loss would leave of its directory. The blob store maps its

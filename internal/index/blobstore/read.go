@@ -5,7 +5,7 @@ import (
 	"errors"
 	"runtime/debug"
 
-	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/schema/content"
 )
 
 // acquire returns the blob's file with its readers lock held, or nil.

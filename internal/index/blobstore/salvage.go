@@ -4,7 +4,7 @@ import (
 	"errors"
 	"os"
 
-	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/schema/content"
 )
 
 // Suffix ends the names of the files that hold a store's blobs.

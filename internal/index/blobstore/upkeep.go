@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/lab/planted"
+	"larkmoor.example/picket/internal/base/planted"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 const (

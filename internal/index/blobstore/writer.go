@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/durable"
-	"larkmoor.example/picket/internal/lab/planted"
+	"larkmoor.example/picket/internal/base/durable"
+	"larkmoor.example/picket/internal/base/planted"
+	"larkmoor.example/picket/internal/schema/content"
 )
 
 const (

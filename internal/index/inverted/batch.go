@@ -2,7 +2,7 @@ package inverted
 
 import (
 	"larkmoor.example/picket/internal/index/kernel"
-	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/index/segment/segfile"
 )
 
 const batchGroups = kernel.MostGroups

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/keyword"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // BenchmarkIndexing times each step for a row of the two workloads, of 100 bytes and of 1 KB.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // pieceRecords bounds the postings that a builder holds before it encodes them, at 12 bytes each.

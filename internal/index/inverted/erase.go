@@ -11,9 +11,9 @@ import (
 	"unsafe"
 
 	"larkmoor.example/picket/internal/index/kernel"
-	"larkmoor.example/picket/internal/index/nearest"
-	"larkmoor.example/picket/internal/index/segfile"
-	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/index/vector/nearest"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // A row's wording is erased at once. Its postings lie all over the file, so finding them takes a pass over the entries.

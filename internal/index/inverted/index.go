@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 
 	"larkmoor.example/picket/internal/index/kernel"
-	"larkmoor.example/picket/internal/index/nearest"
-	"larkmoor.example/picket/internal/index/segfile"
-	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/index/vector/nearest"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // format also stands for the terms, lots, postings and wordings of package keyword.

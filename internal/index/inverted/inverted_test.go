@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/index/kernel"
-	"larkmoor.example/picket/internal/index/segfile"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // A chunk without text stands for a row that has been left out.

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/index/kernel"
-	"larkmoor.example/picket/internal/index/segfile"
-	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 const (

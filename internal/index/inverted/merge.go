@@ -7,8 +7,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"larkmoor.example/picket/internal/index/segfile"
-	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // A Merge makes one index of rows of others.

@@ -3,8 +3,8 @@ package inverted
 import (
 	"iter"
 
-	"larkmoor.example/picket/internal/index/segfile"
-	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // A phrase of common words may be in no row, though most rows have all of its words. To spare reading their wordings,

@@ -3,8 +3,8 @@ package inverted
 import (
 	"math/bits"
 
-	"larkmoor.example/picket/internal/index/segfile"
-	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // To find the lowest lots among a common term's rows without reading them all, each term has further lists, its tiers.

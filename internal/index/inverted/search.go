@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/index/kernel"
-	"larkmoor.example/picket/internal/index/nearest"
-	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/index/vector/nearest"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 const (

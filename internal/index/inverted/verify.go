@@ -1,8 +1,8 @@
 package inverted
 
 import (
-	"larkmoor.example/picket/internal/index/segfile"
-	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // These verify what has just been read from an index's file, as segfile.File.Verify does.

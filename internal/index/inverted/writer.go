@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"larkmoor.example/picket/internal/index/segfile"
-	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // flushBytes is how much a writer gathers before it hands it to its file.

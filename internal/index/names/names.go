@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 const (

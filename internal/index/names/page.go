@@ -5,7 +5,7 @@ import (
 	"iter"
 	"sync/atomic"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // A page is a hash table of fixed size, with linear probing. Readers take no lock, since a record is written before

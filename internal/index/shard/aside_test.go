@@ -35,7 +35,7 @@ var jobsAside = map[string]func(w world, between func()){
 	},
 	"reindex": func(w world, between func()) {
 		seg := w.shard.segments[0]
-		before, order := seg.index, w.shard.folders.order
+		before, order := seg.index, w.shard.folders.Order
 		between()
 		next := w.shard.newIndex(seg, order)
 		between()

@@ -1,7 +1,9 @@
 package shard
 
 import (
-	"larkmoor.example/picket/internal/index/nearest"
+	"larkmoor.example/picket/internal/index/pace"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/index/vector/nearest"
 )
 
 // Rows are ordered by folder, so the documents that name a principal themselves lie all over a segment, and each
@@ -11,9 +13,9 @@ import (
 // rest of an index, they may lead to rows that a rule no longer covers.
 type bundles struct {
 	signs     *nearest.Bundle
-	runs      *postings // the rows that were copied for each principal
-	positions *postings // where they are in signs, as one run for each
-	left      int       // short runs that there was no room for
+	runs      *sets.Postings // the rows that were copied for each principal
+	positions *sets.Postings // where they are in signs, as one run for each
+	left      int            // short runs that there was no room for
 }
 
 // shortRun is the length from which a run is quick enough to scan where it is.
@@ -21,16 +23,16 @@ const shortRun = 128
 
 // bundleViewers returns bundles for a segment's own viewers, and the rows that those leave out.
 // It returns no bundles if the segment is small, or its engine has none.
-func (s *Shard) bundleViewers(seg *segment, byViewer *postings) (*bundles, *postings) {
+func (s *Shard) bundleViewers(seg *segment, byViewer *sets.Postings) (*bundles, *sets.Postings) {
 	vectors, ok := seg.vectors.(*nearest.Segment)
-	if !ok || seg.rows() < s.tuning.minorRows {
+	if !ok || seg.Rows() < s.tuning.minorRows {
 		return nil, byViewer
 	}
 	if b := seg.bundles.Load(); b != nil {
 		rest, short := b.without(byViewer)
 		// Runs that have gone since they were copied are as much of a burden as those that have come.
-		gone := len(b.runs.runs) - (len(byViewer.runs) - len(rest.runs))
-		if short-b.left+max(0, gone) <= 8+len(b.runs.runs)/16 {
+		gone := len(b.runs.Runs) - (len(byViewer.Runs) - len(rest.Runs))
+		if short-b.left+max(0, gone) <= 8+len(b.runs.Runs)/16 {
 			return b, rest
 		}
 	}
@@ -46,49 +48,49 @@ func (s *Shard) bundleViewers(seg *segment, byViewer *postings) (*bundles, *post
 }
 
 // newBundles copies the short runs of each principal, but no more rows in all than the segment has.
-func newBundles(vectors *nearest.Segment, byViewer *postings) (*bundles, error) {
-	var pace pacer
-	copied, runs := make([]posting, 0, len(byViewer.runs)), make([]run, 0, len(byViewer.runs))
-	var positions []posting
+func newBundles(vectors *nearest.Segment, byViewer *sets.Postings) (*bundles, error) {
+	var pace pace.Pacer
+	copied, runs := make([]sets.Posting, 0, len(byViewer.Runs)), make([]sets.Run, 0, len(byViewer.Runs))
+	var positions []sets.Posting
 	next := uint32(0)
-	for principal, list := range byViewer.all {
+	for principal, list := range byViewer.All {
 		first := next
 		for _, r := range list {
-			pace.step(1)
+			pace.Step(1)
 			if rows := r.End - r.Start; rows < shortRun && int(next+rows) <= vectors.Rows() {
-				copied, runs = append(copied, posting{principal, r}), append(runs, r)
+				copied, runs = append(copied, sets.Posting{Key: principal, Rows: r}), append(runs, r)
 				next += rows
 			}
 		}
 		if next > first {
-			positions = append(positions, posting{principal, run{Start: first, End: next}})
+			positions = append(positions, sets.Posting{Key: principal, Rows: sets.Run{Start: first, End: next}})
 		}
 	}
 	signs, err := vectors.Bundle(runs)
-	return &bundles{signs: signs, runs: postingsOf(copied), positions: postingsOf(positions)}, err
+	return &bundles{signs: signs, runs: sets.PostingsOf(copied), positions: sets.PostingsOf(positions)}, err
 }
 
 // without returns the runs that are not wholly in their principal's bundle, and counts the short ones.
-func (b *bundles) without(byViewer *postings) (rest *postings, short int) {
-	var pace pacer
-	var entries []posting
-	for principal, list := range byViewer.all {
-		copied := b.runs.get(principal)
+func (b *bundles) without(byViewer *sets.Postings) (rest *sets.Postings, short int) {
+	var pace pace.Pacer
+	var entries []sets.Posting
+	for principal, list := range byViewer.All {
+		copied := b.runs.Get(principal)
 		for _, r := range list {
-			pace.step(1)
+			pace.Step(1)
 			for len(copied) > 0 && copied[0].End < r.End {
 				copied = copied[1:]
 			}
 			if len(copied) > 0 && copied[0].Start <= r.Start {
 				continue
 			}
-			entries = append(entries, posting{principal, r})
+			entries = append(entries, sets.Posting{Key: principal, Rows: r})
 			if r.End-r.Start < shortRun {
 				short++
 			}
 		}
 	}
-	return postingsOf(entries), short
+	return sets.PostingsOf(entries), short
 }
 
 // manyPrincipals take longer to look up than it takes to see whether a user's folders leave them anything to add.
@@ -101,17 +103,17 @@ func (q *searcher) scanWithBundles(tag uint32, mostRefusals int) (complete bool)
 	if p.bundles == nil || q.within.set || q.window.part != nil || !q.resolveWhere() {
 		return false
 	}
-	most := p.rows() - p.rows()/4
-	if len(q.principals.members) >= manyPrincipals && nearest.CountRows(p.byFolder.appendRuns(q.set.runs[:0], q.open)) >= most {
+	most := p.Rows() - p.Rows()/4
+	if len(q.principals.Members) >= manyPrincipals && nearest.CountRows(p.byFolder.AppendRuns(q.set.Runs[:0], q.open)) >= most {
 		return q.scan(q.selected(q.wholePart()), tag, mostRefusals)
 	}
 	q.bundled = q.bundled[:0]
-	q.lists = p.bundles.positions.appendLists(q.lists[:0], &q.principals)
+	q.lists = p.bundles.positions.AppendLists(q.lists[:0], &q.principals)
 	for _, positions := range q.lists {
 		q.bundled = append(q.bundled, positions...)
 	}
 	rows := nearest.CountRows(q.bundled)
-	if rows == 0 || rows > p.rows()/4 {
+	if rows == 0 || rows > p.Rows()/4 {
 		return false
 	}
 	runs := q.reachable(p.unbundled)

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/index/nearest"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/index/vector/nearest"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // scatteredGrants returns a twin with one segment of 200 folders, whose every fifth has a document that names ana.

@@ -11,10 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/keys"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 var (
@@ -180,14 +180,14 @@ func exactScores(s *Shard, v *view, reqs []*wire.ShardSearchRequest) [][]float32
 			q.plan() // which readies allows
 			possible[i] = q.resolveWhere()
 		}
-		for row := range uint32(v.parts[p].rows()) {
+		for row := range uint32(v.parts[p].Rows()) {
 			read := false
 			for i, q := range searchers {
 				if !possible[i] || !q.allows(row) {
 					continue
 				}
 				if !read {
-					key, chunk := q.part.chunkAt(row)
+					key, chunk := q.part.ChunkAt(row)
 					read = s.source.Vector(key, chunk, vector[:])
 				}
 				if score, full := dot(vector[:], q.req.Vector), len(best[i]) == int(q.req.Limit); !full || score > best[i][0] {

@@ -13,7 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/index/segment/catalog"
+	"larkmoor.example/picket/internal/index/segment/segfile"
 )
 
 // A saved segment is several files with one random name. All have checksums, so
@@ -46,29 +47,29 @@ func (s *Shard) load() {
 		s.reindex(seg)
 	}
 	// After a crash, a merge's result may lie beside its inputs. The largest wins.
-	slices.SortFunc(s.segments, func(a, b *segment) int { return a.rows() - b.rows() })
+	slices.SortFunc(s.segments, func(a, b *segment) int { return a.Rows() - b.Rows() })
 	documents := 0
 	for _, seg := range s.segments {
-		documents += int(seg.size())
+		documents += int(seg.Size())
 	}
 	s.dormant = make(map[uint64]place, documents)
 	for _, seg := range s.segments {
-		for i := range seg.size() {
-			s.dormant[seg.id(i)] = place{seg.number, i}
+		for i := range seg.Size() {
+			s.dormant[seg.ID(i)] = place{seg.number, i}
 		}
 	}
 }
 
 func (s *Shard) loadSegment(path string) (*segment, error) {
-	var catalog *catalog
+	var c *catalog.Catalog
 	var reading errgroup.Group
 	reading.Go(func() (err error) {
-		if catalog, err = loadCatalog(path + catalogSuffix); err == nil {
-			catalog.seal()
+		if c, err = catalog.Load(path + catalogSuffix); err == nil {
+			c.Seal()
 		}
 		return err
 	})
-	vectors, err := s.engine.load(path + vectorsSuffix)
+	vectors, err := s.engine.Load(path + vectorsSuffix)
 	if err != nil {
 		return nil, cmp.Or(reading.Wait(), err)
 	}
@@ -76,21 +77,21 @@ func (s *Shard) loadSegment(path string) (*segment, error) {
 		vectors.Close()
 		return nil, err
 	}
-	if vectors.Rows() != catalog.rows() {
+	if vectors.Rows() != c.Rows() {
 		defer vectors.Close()
-		return nil, fmt.Errorf("%d vectors for %d rows", vectors.Rows(), catalog.rows())
+		return nil, fmt.Errorf("%d vectors for %d rows", vectors.Rows(), c.Rows())
 	}
-	seg := newSegment(catalog, vectors)
-	err = seg.addSections(func(kind sectionKind) (section, error) { return kind.load(s, path+kind.suffix, catalog) })
+	seg := newSegment(c, vectors)
+	err = seg.addSections(func(kind sectionKind) (section, error) { return kind.load(s, path+kind.suffix, c) })
 	if err != nil {
 		return nil, err
 	}
 	return seg, nil
 }
 
-func (seg *segment) save(path string) error { return seg.saveWith(path, seg.arrays()) }
+func (seg *segment) save(path string) error { return seg.saveWith(path, seg.Arrays()) }
 
-func (seg *segment) saveWith(path string, catalog [][]byte) error {
+func (seg *segment) saveWith(path string, arrays [][]byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
@@ -102,7 +103,7 @@ func (seg *segment) saveWith(path string, catalog [][]byte) error {
 			return err
 		}
 	}
-	return segfile.Save(path+catalogSuffix, catalogFormat, catalog...)
+	return segfile.Save(path+catalogSuffix, catalog.Format, arrays...)
 }
 
 // disk keeps the directory in step with the segments. One worker owns it.
@@ -138,7 +139,7 @@ func (d *disk) tidy() (saved bool) {
 	}
 	d.swept = false
 	if err != nil {
-		s.log.Warn("cannot save a segment; a restart would recompute it", "rows", seg.rows(), "error", err)
+		s.log.Warn("cannot save a segment; a restart would recompute it", "rows", seg.Rows(), "error", err)
 		d.sweep(names)
 	}
 	s.mu.Lock()

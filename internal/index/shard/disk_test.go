@@ -8,9 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/embed"
-	"larkmoor.example/picket/internal/metadata"
+	"larkmoor.example/picket/internal/index/segment/catalog"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // saved returns a twin with 40 rows in one saved segment.
@@ -93,23 +94,23 @@ func TestServesWhenNothingCanBeSaved(t *testing.T) {
 }
 
 func FuzzCatalog(f *testing.F) {
-	b := newCatalogBuilder(2)
-	b.add(content.Key{Doc: "one", ID: 1}, 3, []metadata.Term{metadata.TermOf([]byte("n"), []byte("7")), {}})
-	b.add(content.Key{Doc: "two", ID: 2}, 1, nil)
-	saved := b.finish().arrays()
+	b := catalog.NewBuilder(2)
+	b.Add(content.Key{Doc: "one", ID: 1}, 3, []metadata.Term{metadata.TermOf([]byte("n"), []byte("7")), {}})
+	b.Add(content.Key{Doc: "two", ID: 2}, 1, nil)
+	saved := b.Finish().Arrays()
 	f.Add(saved[0], saved[1], saved[2], saved[3], saved[4])
 	f.Fuzz(func(t *testing.T, entries, terms, names, columns, values []byte) {
-		c, err := catalogOf([][]byte{entries, terms, names, columns, values})
+		c, err := catalog.FromArrays([][]byte{entries, terms, names, columns, values})
 		if err != nil {
 			return
 		}
-		if c.rows() < 1<<20 {
-			again, err := catalogOf(c.seal().arrays())
+		if c.Rows() < 1<<20 {
+			again, err := catalog.FromArrays(c.Seal().Arrays())
 			require.NoError(t, err)
-			require.Equal(t, c.arrays(), again.seal().arrays())
-			for slot := range c.size() {
-				key, chunk := c.chunkAt(c.rowsOf(slot).Start)
-				require.Equal(t, c.key(slot), key)
+			require.Equal(t, c.Arrays(), again.Seal().Arrays())
+			for slot := range c.Size() {
+				key, chunk := c.ChunkAt(c.RowsOf(slot).Start)
+				require.Equal(t, c.Key(slot), key)
 				require.Zero(t, chunk)
 			}
 		}

@@ -5,7 +5,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/index/pace"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/index/sets"
 )
 
 // Erase has the vectors, postings and metadata of dead rows and retracted chunks taken off the disk. That happens in
@@ -113,7 +115,7 @@ func (d *disk) eraseFrom(seg *segment) (done bool) {
 
 // erase blanks rows in memory and, unless path is empty, in the files that the segment was saved to. The vectors go
 // last, since they are what says that a row has been erased.
-func (seg *segment) erase(rows []run, path string) error {
+func (seg *segment) erase(rows []sets.Run, path string) error {
 	if len(rows) == 0 {
 		return nil
 	}
@@ -133,22 +135,22 @@ func (seg *segment) erase(rows []run, path string) error {
 
 // unwantedRows returns the dead and retracted rows that are not erased yet. It needs the segment to be busy, and
 // takes no lock: rows that die meanwhile wait for the next time.
-func (s *Shard) unwantedRows(seg *segment) (runs []run) {
+func (s *Shard) unwantedRows(seg *segment) (runs []sets.Run) {
 	add := func(row uint32) {
 		if !seg.vectors.IsErased(row) {
-			runs = appendRun(runs, run{Start: row, End: row + 1})
+			runs = sets.AppendRun(runs, sets.Run{Start: row, End: row + 1})
 		}
 	}
-	var pace pacer
-	for i := range seg.size() {
-		pace.step(1)
-		switch st, rows := seg.slots[i].state(), seg.rowsOf(i); {
+	var pace pace.Pacer
+	for i := range seg.Size() {
+		pace.Step(1)
+		switch st, rows := seg.slots[i].state(), seg.RowsOf(i); {
 		case !st.is(live):
 			for row := rows.Start; row < rows.End; row++ {
 				add(row)
 			}
 		case st.is(hasRetractions):
-			chunks := s.retracted.get(seg.slots[i].key)
+			chunks := s.retracted.Get(seg.slots[i].key)
 			if !seg.slots[i].state().is(live) {
 				continue // the chunks may be a later version's
 			}
@@ -166,12 +168,12 @@ func (s *Shard) unwantedRows(seg *segment) (runs []run) {
 // came back may have been erased.
 func (s *Shard) canRevive(u Update, at place) bool {
 	seg := s.byNumber[at.segment]
-	rows := seg.rowsOf(at.slot)
+	rows := seg.RowsOf(at.slot)
 	for row := rows.Start; row < rows.End; row++ {
 		_, retracted := slices.BinarySearch(u.Version.RetractedChunks, row-rows.Start)
 		if !retracted && seg.vectors.IsErased(row) {
 			return false
 		}
 	}
-	return seg.key(at.slot) == u.content() && seg.omission(at.slot) == u.omission()
+	return seg.Key(at.slot) == u.content() && seg.omission(at.slot) == u.omission()
 }

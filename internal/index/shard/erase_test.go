@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // savedChunks returns the chunks of a document whose vectors are in some file. It has none while a file is changing.
@@ -21,8 +21,8 @@ func (w *twin) savedChunks(doc string) (chunks []uint32, whole bool) {
 		if err != nil {
 			return nil, false
 		}
-		for row := range uint32(seg.rows()) {
-			if key, chunk := seg.chunkAt(row); key.Doc == doc && !seg.vectors.IsErased(row) {
+		for row := range uint32(seg.Rows()) {
+			if key, chunk := seg.ChunkAt(row); key.Doc == doc && !seg.vectors.IsErased(row) {
 				chunks = append(chunks, chunk)
 			}
 		}

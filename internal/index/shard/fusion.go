@@ -5,8 +5,9 @@ import (
 	"math"
 	"slices"
 
-	"larkmoor.example/picket/internal/index/nearest"
-	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/index/vector/nearest"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // journal/hybrid-recall.md has the measurements behind these.
@@ -84,7 +85,7 @@ func (w wordSearch) expectedAmong(planned int) int {
 }
 
 func (f *fusion) findNeighbours(count int) {
-	f.engine.start(f.req.Vector, count, float32(math.Inf(-1)))
+	f.engine.Start(f.req.Vector, count, float32(math.Inf(-1)))
 	for i := range f.view.parts {
 		f.part = &f.view.parts[i]
 		f.searchPart(uint32(i))
@@ -102,9 +103,9 @@ func (f *fusion) findNeighbours(count int) {
 
 // scoreNeighbours gives each neighbour that matches its points, and admits those that may win.
 func (f *fusion) scoreNeighbours() {
-	runs := make([]run, 0, len(f.neighbours))
+	runs := make([]sets.Run, 0, len(f.neighbours))
 	for i, n := range f.neighbours {
-		runs = appendRun(runs, run{Start: n.row, End: n.row + 1})
+		runs = sets.AppendRun(runs, sets.Run{Start: n.row, End: n.row + 1})
 		if i+1 < len(f.neighbours) && f.neighbours[i+1].part == n.part {
 			continue
 		}
@@ -145,7 +146,7 @@ func (f *fusion) searchMatches(part uint32) {
 // sift rules out the rows whose similarities are too low for their points, which is nearly all of them.
 func (f *fusion) sift(rows []uint32, atMost []keyword.Points) {
 	f.effort.Spend(estimatingEffort * len(rows))
-	f.similarities = f.engine.appendEstimates(f.similarities[:0], f.part.segment.vectors, rows)
+	f.similarities = f.engine.AppendEstimates(f.similarities[:0], f.part.segment.vectors, rows)
 	for i := range rows {
 		if !f.mayWin(atMost[i], f.similarities[i]) {
 			atMost[i] = -1
@@ -155,7 +156,7 @@ func (f *fusion) sift(rows []uint32, atMost []keyword.Points) {
 
 func (f *fusion) estimateWaiting(part uint32) {
 	f.effort.Spend(estimatingEffort * len(f.rows))
-	f.similarities = f.engine.appendEstimates(f.similarities[:0], f.part.segment.vectors, f.rows)
+	f.similarities = f.engine.AppendEstimates(f.similarities[:0], f.part.segment.vectors, f.rows)
 	for i, row := range f.rows {
 		if f.mayWin(f.points[i], f.similarities[i]) && f.neighbours.at(part, row) == nil && f.allows(row) {
 			f.admit(f.matchAt(part, row, f.points[i]), f.similarities[i])

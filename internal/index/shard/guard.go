@@ -1,6 +1,6 @@
 package shard
 
-import "larkmoor.example/picket/internal/index/segfile"
+import "larkmoor.example/picket/internal/index/segment/segfile"
 
 // guard is segfile.Guard. If the work meets damage, the scrubs hurry to find the file.
 func (s *Shard) guard(work func()) error {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/embed"
-	"larkmoor.example/picket/internal/keyword"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // wreck truncates a file, or garbles a stretch of it, unless it has gone.

@@ -3,6 +3,9 @@ package shard
 import (
 	"runtime"
 	"slices"
+
+	"larkmoor.example/picket/internal/index/access"
+	"larkmoor.example/picket/internal/index/pace"
 )
 
 // A handover puts a merged segment in place of its inputs. Whatever takes time for each document is done outside
@@ -22,7 +25,7 @@ type handover struct {
 	// rest, if set, takes the inputs' documents that merged lacks, in the same steps.
 	rest *handover
 
-	order *order
+	order *access.Order
 	slots [][]uint32 // by input and slot: the slot in merged
 }
 
@@ -56,7 +59,7 @@ func (s *Shard) doc(key docKey) doc {
 const noSlot = ^uint32(0)
 
 func (h *handover) run() {
-	large := h.merged.rows() >= h.shard.tuning.minorRows
+	large := h.merged.Rows() >= h.shard.tuning.minorRows
 	if large {
 		h.shard.ordering.Lock()
 	}
@@ -72,7 +75,7 @@ func (h *handover) run() {
 func (h *handover) watch() {
 	h.shard.mu.Lock()
 	defer h.shard.mu.Unlock()
-	h.order = h.shard.folders.order
+	h.order = h.shard.folders.Order
 	for _, seg := range h.inputs {
 		seg.touched = map[uint32]bool{}
 	}
@@ -89,9 +92,9 @@ func (h *handover) copySlots() {
 	for _, seg := range h.inputs {
 		h.slots = append(h.slots, slices.Repeat([]uint32{noSlot}, len(seg.slots)))
 	}
-	var pace pacer
+	var pace pace.Pacer
 	for i, o := range h.origins {
-		pace.step(4)
+		pace.Step(4)
 		if o.slot == noSlot {
 			continue
 		}

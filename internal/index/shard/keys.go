@@ -1,6 +1,10 @@
 package shard
 
-import "larkmoor.example/picket/internal/keys"
+import (
+	"larkmoor.example/picket/internal/index/access"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/schema/keys"
+)
 
 // A docKey is a document's key in Shard.docNames. It also tells the document's partition.
 type docKey = uint64
@@ -13,34 +17,34 @@ func (s *Shard) sweepNames() {
 	if s.docNames.SweepDue(len(s.docs)) {
 		s.docNames.Sweep(func(key docKey) bool {
 			_, stored := s.docs[key]
-			return stored || len(s.viewers.get(key)) > 0 || len(s.walls.get(key)) > 0
+			return stored || len(s.viewers.Get(key)) > 0 || len(s.walls.Get(key)) > 0
 		})
 	}
-	if s.folderNames.SweepDue(s.folders.nested + len(s.folders.wallsOnly)) {
+	if s.folderNames.SweepDue(s.folders.Nested + len(s.folders.WallsOnly)) {
 		s.sweepFolders()
 	}
 	if s.principalNames.SweepDue(0) {
 		named := map[uint64]bool{}
-		for _, rules := range []*multimap{s.viewers, s.walls} {
-			for principal := range rules.values {
+		for _, rules := range []*sets.Multimap{s.viewers, s.walls} {
+			for principal := range rules.Values {
 				named[principal] = true
 			}
 		}
-		s.principalNames.Sweep(func(key uint64) bool { return named[key] || len(s.folderRules.get(key)) > 0 })
+		s.principalNames.Sweep(func(key uint64) bool { return named[key] || len(s.folderRules.Get(key)) > 0 })
 	}
 }
 
 func (s *Shard) sweepFolders() {
-	used := make([]bool, len(s.folders.keys))
+	used := make([]bool, len(s.folders.Keys))
 	for _, d := range s.docs {
 		used[d.folder] = true
 	}
-	for rule := range s.folderRules.values {
-		used[folderRule(rule).folder()] = true
+	for rule := range s.folderRules.Values {
+		used[access.FolderRule(rule).Folder()] = true
 	}
-	s.folders.sweep(used)
+	s.folders.Sweep(used)
 	s.folderNames.Sweep(func(key uint64) bool {
-		_, kept := s.folders.ids[key]
+		_, kept := s.folders.IDs[key]
 		return kept
 	})
 }

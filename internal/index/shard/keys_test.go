@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // These names have one keys.Hash.
@@ -69,7 +69,7 @@ func TestNamesThatAreGoneAreForgotten(t *testing.T) {
 	}
 	require.Less(t, w.shard.docNames.Len(), 2000)
 	require.Less(t, w.shard.principalNames.Len(), 2000)
-	require.Less(t, len(w.shard.folders.keys), 2000)
+	require.Less(t, len(w.shard.folders.Keys), 2000)
 	w.update(w.put("later", 1, nil))
 	require.Equal(t, []int{8, 4, 1}, []int{w.count("user:ana"), w.count("user:ana", "user:walled"), w.count("user:ben")})
 }
@@ -89,5 +89,5 @@ func TestFoldersThatReuseNumbersInheritNothingFromThem(t *testing.T) {
 			w.check(w.randomQuery())
 		}
 	}
-	require.Less(t, len(w.shard.folders.keys), 3000)
+	require.Less(t, len(w.shard.folders.Keys), 3000)
 }

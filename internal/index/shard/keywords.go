@@ -6,8 +6,9 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/index/inverted"
-	"larkmoor.example/picket/internal/keyword"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // The effort of asking the rule about a row, and of reading a chunk but for its length.
@@ -124,7 +125,7 @@ func (w wordSearch) best(limit int, least keyword.Points) matches {
 const fewPostings = 48
 
 // planWords is plan, for a search of the current part's postings.
-func (w wordSearch) planWords() []run {
+func (w wordSearch) planWords() []sets.Run {
 	x := w.part.segment.words().acquire()
 	defer x.Release()
 	switch postings := x.Postings(w.scorer.Terms); {
@@ -137,7 +138,7 @@ func (w wordSearch) planWords() []run {
 }
 
 // searchRuns searches the postings of the current part.
-func (w wordSearch) searchRuns(runs []run, least keyword.Points, collect inverted.Collect) {
+func (w wordSearch) searchRuns(runs []sets.Run, least keyword.Points, collect inverted.Collect) {
 	if len(runs) == 0 {
 		return
 	}
@@ -147,7 +148,7 @@ func (w wordSearch) searchRuns(runs []run, least keyword.Points, collect inverte
 }
 
 func (w wordSearch) matchAt(part, row uint32, points keyword.Points) match {
-	key, chunk := w.view.parts[part].chunkAt(row)
+	key, chunk := w.view.parts[part].ChunkAt(row)
 	return match{Hit: Hit{Key: key, Chunk: chunk, Score: points.Score()}, part: part, row: row, points: points}
 }
 

@@ -11,8 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"larkmoor.example/picket/internal/clock"
-	"larkmoor.example/picket/internal/metadata"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/index/pace"
+	"larkmoor.example/picket/internal/index/segment/catalog"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/index/vector"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // merge runs one merge of fewer than limit rows, if one is due.
@@ -36,8 +40,8 @@ func (s *Shard) merge(ctx context.Context, limit int) bool {
 		s.release(inputs)
 		return true
 	}
-	if merged.rows() >= s.tuning.minorRows {
-		s.log.Info("merged segments", "segments", len(inputs), "rows", merged.rows(), "took", time.Since(start))
+	if merged.Rows() >= s.tuning.minorRows {
+		s.log.Info("merged segments", "segments", len(inputs), "rows", merged.Rows(), "took", time.Since(start))
 	}
 	h := handover{shard: s, merged: merged, inputs: inputs, origins: origins}
 	h.run()
@@ -66,20 +70,20 @@ func (s *Shard) survivors(inputs []*segment) []ranked {
 		size += len(seg.slots)
 	}
 	origins := make([]ranked, 0, size)
-	var pace pacer
+	var pace pace.Pacer
 	for i, seg := range inputs {
-		for at := range seg.size() {
+		for at := range seg.Size() {
 			if slot := &seg.slots[at]; slot.state().is(live) {
 				origins = append(origins, ranked{rank{key: slot.key}, uint32(i), at})
 			}
-			pace.step(1)
+			pace.Step(1)
 		}
 	}
 	var terms []uint64
-	s.sortByRank(origins, s.view.Load().tree.order, func(o *ranked) (state, []uint64) {
+	s.sortByRank(origins, s.view.Load().tree.Order, func(o *ranked) (state, []uint64) {
 		terms = terms[:0]
-		for _, number := range inputs[o.input].termsOf(o.slot) {
-			terms = append(terms, inputs[o.input].dictionary.term(number).Hash())
+		for _, number := range inputs[o.input].TermsOf(o.slot) {
+			terms = append(terms, inputs[o.input].Dictionary.Term(number).Hash())
 		}
 		return inputs[o.input].slots[o.slot].state(), terms
 	})
@@ -105,19 +109,23 @@ func (s *Shard) build(ctx context.Context, inputs []*segment, slots []ranked) (*
 
 // assemble makes the segment that has the origins' slots, and saves it if its vectors are in a file.
 func (s *Shard) assemble(ctx context.Context, inputs []*segment, origins []ranked, remade remadeVectors) (*segment, error) {
-	var pace pacer
-	builder := newCatalogBuilder(len(origins))
-	builder.reserve(inputs)
+	var pace pace.Pacer
+	builder := catalog.NewBuilder(len(origins))
+	nameBytes, termCount := 0, 0
+	for _, seg := range inputs {
+		nameBytes, termCount = nameBytes+len(seg.Names), termCount+len(seg.Terms)
+	}
+	builder.Reserve(nameBytes, termCount)
 	var terms []metadata.Term
 	for _, o := range origins {
-		pace.step(8)
+		pace.Step(8)
 		from := inputs[o.input]
-		rows := from.rowsOf(o.slot)
-		terms = from.appendTerms(terms[:0], o.slot)
-		builder.add(from.key(o.slot), rows.End-rows.Start, terms)
-		pace.step(2 * len(terms))
+		rows := from.RowsOf(o.slot)
+		terms = from.AppendTerms(terms[:0], o.slot)
+		builder.Add(from.Key(o.slot), rows.End-rows.Start, terms)
+		pace.Step(2 * len(terms))
 	}
-	catalog := builder.finish()
+	catalog := builder.Finish()
 	merged, name, err := s.mergeParts(ctx, catalog, inputs, origins, remade)
 	if err != nil {
 		return nil, err
@@ -140,10 +148,10 @@ func (s *Shard) assemble(ctx context.Context, inputs []*segment, origins []ranke
 // mergeParts merges the vectors and the sections, side by side if the merge is large and no searches are arriving.
 // The name is that of the vectors' file, if they have one.
 func (s *Shard) mergeParts(
-	ctx context.Context, c *catalog, inputs []*segment, origins []ranked, remade remadeVectors,
+	ctx context.Context, c *catalog.Catalog, inputs []*segment, origins []ranked, remade remadeVectors,
 ) (merged *segment, name string, err error) {
 	tasks, ctx := errgroup.WithContext(ctx)
-	if c.rows() < s.tuning.costlyRows || !s.idle() {
+	if c.Rows() < s.tuning.costlyRows || !s.idle() {
 		tasks.SetLimit(1)
 	}
 	var sections []section
@@ -181,14 +189,14 @@ func (s *Shard) mergeParts(
 // name it also returns, so that memory holds the inputs or the result, but never both. Only the worker that owns the
 // disk makes segments of that size.
 func (s *Shard) mergeVectors(
-	ctx context.Context, c *catalog, inputs []*segment, origins []ranked, remade remadeVectors,
+	ctx context.Context, c *catalog.Catalog, inputs []*segment, origins []ranked, remade remadeVectors,
 ) (merged *segment, name string, err error) {
-	rows := func(yield func(vectorSet, run) bool) {
-		var next run // in remade
+	rows := func(yield func(vector.Set, sets.Run) bool) {
+		var next sets.Run // in remade
 		for _, o := range origins {
-			from, rows := inputs[o.input].vectors, inputs[o.input].rowsOf(o.slot)
+			from, rows := inputs[o.input].vectors, inputs[o.input].RowsOf(o.slot)
 			if remade.damaged[o.input] {
-				next = run{Start: next.End, End: next.End + rows.End - rows.Start}
+				next = sets.Run{Start: next.End, End: next.End + rows.End - rows.Start}
 				from, rows = remade.vectors, next
 			}
 			if !yield(from, rows) {
@@ -197,12 +205,12 @@ func (s *Shard) mergeVectors(
 		}
 	}
 	var path string
-	if c.rows() >= s.tuning.onDiskRows() {
+	if c.Rows() >= s.tuning.onDiskRows() {
 		name = rand.Text()
 		path = filepath.Join(s.dir, name) + vectorsSuffix
 		_ = os.MkdirAll(s.dir, 0o700) // the merge reports it
 	}
-	vectors, err := s.engine.merge(ctx, rows, path, s.idle)
+	vectors, err := s.engine.Merge(ctx, rows, path, s.idle)
 	if err != nil {
 		return nil, "", err
 	}

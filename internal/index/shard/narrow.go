@@ -1,5 +1,10 @@
 package shard
 
+import (
+	"larkmoor.example/picket/internal/index/pace"
+	"larkmoor.example/picket/internal/index/sets"
+)
+
 // Most users may see most of the rows in their plans, and it costs least to refuse the few others that score well.
 // A search that meets refusal after refusal stops, narrows its plan, and starts on the part again. Each step is taken
 // only once the refusals have cost about as much as it will:
@@ -12,8 +17,8 @@ const rowsPerRefusal = 8192
 
 // searchPart adds the rows of the current part to the result.
 func (q *searcher) searchPart(tag uint32) {
-	skipped := 16 * len(q.skipped.members) // these score well, and no step drops them
-	mostRefusals := q.shard.tuning.refusals + skipped + q.part.rows()/rowsPerRefusal
+	skipped := 16 * len(q.skipped.Members) // these score well, and no step drops them
+	mostRefusals := q.shard.tuning.refusals + skipped + q.part.Rows()/rowsPerRefusal
 	if q.scanWithBundles(tag, mostRefusals) {
 		return
 	}
@@ -29,64 +34,64 @@ func (q *searcher) searchPart(tag uint32) {
 }
 
 // scan hands runs to the engine, and reports whether it got through them, or need not.
-func (q *searcher) scan(runs []run, tag uint32, mostRefusals int) bool {
+func (q *searcher) scan(runs []sets.Run, tag uint32, mostRefusals int) bool {
 	q.filter.Runs, q.filter.MostRefusals = runs, mostRefusals
-	return q.abandoned || q.engine.search(q.part.segment.vectors, q.filter, tag) || q.abandoned
+	return q.abandoned || q.engine.Search(q.part.segment.vectors, q.filter, tag) || q.abandoned
 }
 
 // dropHidden sets q.slots to the documents in the runs that are not known to be hidden, and counts them.
-func (q *searcher) dropHidden(runs []run) (documents int) {
-	p, size := q.part, int(q.part.size())
-	q.planned, q.hidden = q.planned.cleared(size), q.hidden.cleared(size)
+func (q *searcher) dropHidden(runs []sets.Run) (documents int) {
+	p, size := q.part, int(q.part.Size())
+	q.planned, q.hidden = q.planned.Cleared(size), q.hidden.Cleared(size)
 	for _, r := range runs {
-		q.planned.setSpan(p.slotsOf(r))
+		q.planned.SetSpan(p.SlotsOf(r))
 	}
-	p.hidden.mark(q.hidden, q.principals.members, q.req.Level, q.req.Time)
+	p.hidden.mark(q.hidden, q.principals.Members, q.req.Level, q.req.Time)
 	for _, slot := range p.changed {
-		q.hidden.clearSpan(span{slot, slot + 1})
+		q.hidden.ClearSpan(sets.Span{Start: slot, End: slot + 1})
 	}
-	q.slots = q.planned.appendSpans(q.slots[:0], q.planned.whole(), q.hidden, nil)
+	q.slots = q.planned.AppendSpans(q.slots[:0], q.planned.Whole(), q.hidden, nil)
 	for _, s := range q.slots {
-		documents += int(s.end - s.start)
+		documents += int(s.End - s.Start)
 	}
 	return documents
 }
 
 // rowsOfSlots returns the rows of q.slots.
-func (q *searcher) rowsOfSlots() []run {
-	runs := q.set.runs[:0]
+func (q *searcher) rowsOfSlots() []sets.Run {
+	runs := q.set.Runs[:0]
 	for _, s := range q.slots {
-		runs = append(runs, run{Start: q.part.rowsOf(s.start).Start, End: q.part.rowsOf(s.end - 1).End})
+		runs = append(runs, sets.Run{Start: q.part.RowsOf(s.Start).Start, End: q.part.RowsOf(s.End - 1).End})
 	}
-	q.set.runs = runs
+	q.set.Runs = runs
 	return runs
 }
 
 // allowedRows returns those rows of q.slots that the user may see.
-func (q *searcher) allowedRows() []run {
-	runs := q.set.runs[:0]
-	var pace pacer
+func (q *searcher) allowedRows() []sets.Run {
+	runs := q.set.Runs[:0]
+	var pace pace.Pacer
 	for _, s := range q.slots {
-		for at := s.start; at < s.end; at++ {
-			pace.step(1)
+		for at := s.Start; at < s.End; at++ {
+			pace.Step(1)
 			slot := &q.part.segment.slots[at]
 			if st := slot.state(); q.allowsDocument(slot, st) && q.wantsDocument(at) {
-				runs = appendUnretracted(runs, q.part.rowsOf(at), q.retractedChunks(slot, st))
+				runs = appendUnretracted(runs, q.part.RowsOf(at), q.retractedChunks(slot, st))
 			}
 		}
 	}
-	q.set.runs = runs
+	q.set.Runs = runs
 	return runs
 }
 
 // appendUnretracted appends a document's rows, less its sorted chunks.
-func appendUnretracted(runs []run, rows run, chunks []uint64) []run {
+func appendUnretracted(runs []sets.Run, rows sets.Run, chunks []uint64) []sets.Run {
 	from := rows.Start
 	for _, chunk := range chunks {
 		if chunk < uint64(rows.End-rows.Start) {
-			runs = appendRun(runs, run{Start: from, End: rows.Start + uint32(chunk)})
+			runs = sets.AppendRun(runs, sets.Run{Start: from, End: rows.Start + uint32(chunk)})
 			from = rows.Start + uint32(chunk) + 1
 		}
 	}
-	return appendRun(runs, run{Start: from, End: rows.End})
+	return sets.AppendRun(runs, sets.Run{Start: from, End: rows.End})
 }

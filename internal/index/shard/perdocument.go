@@ -3,6 +3,8 @@ package shard
 import (
 	"maps"
 	"slices"
+
+	"larkmoor.example/picket/internal/index/sets"
 )
 
 // leastProgress is the share of the missing hits that a pass of the largest size must find, for another to be worth trying.
@@ -11,7 +13,7 @@ const leastProgress = 4
 // A window is the rows of some documents that lie side by side in a part.
 type window struct {
 	part *part
-	rows run
+	rows sets.Run
 }
 
 // skipShown sets q.shown, and appends the keys of what earlier pages have used up to a skip list.
@@ -65,7 +67,7 @@ func (q *searcher) capPerDocument(best func(limit int) []Hit) []Hit {
 				full[h.Key.ID], q.full = true, append(q.full, h.Key)
 			}
 		}
-		q.skipped.reset(slices.AppendSeq(q.skipped.members, maps.Keys(full)))
+		q.skipped.Reset(slices.AppendSeq(q.skipped.Members, maps.Keys(full)))
 	}
 }
 
@@ -88,10 +90,10 @@ func (q *searcher) sweep(best func(limit int) []Hit, settled []Hit, mostAsked in
 	limit, counts := int(q.req.Limit), maps.Clone(q.shown)
 	for i := range q.view.parts {
 		p := &q.view.parts[i]
-		for slot := uint32(0); slot < p.size() && q.goOn(); {
-			q.window = window{p, p.rowsOf(slot)}
-			for slot++; slot < p.size() && int(p.rowsOf(slot).End-q.window.rows.Start) <= mostAsked; slot++ {
-				q.window.rows.End = p.rowsOf(slot).End
+		for slot := uint32(0); slot < p.Size() && q.goOn(); {
+			q.window = window{p, p.RowsOf(slot)}
+			for slot++; slot < p.Size() && int(p.RowsOf(slot).End-q.window.rows.Start) <= mostAsked; slot++ {
+				q.window.rows.End = p.RowsOf(slot).End
 			}
 			hits := withinCap(best(mostAsked), counts, q.req.Selection.MaxPerDocument)
 			if settled = bestOf(append(settled, hits...), limit); len(settled) == limit {
@@ -103,16 +105,16 @@ func (q *searcher) sweep(best func(limit int) []Hit, settled []Hit, mostAsked in
 }
 
 // dropFull takes the documents that capPerDocument has settled out of some runs, to spare the engine refusing each row.
-func (q *searcher) dropFull(runs []run) []run {
-	q.other.runs = q.other.runs[:0]
+func (q *searcher) dropFull(runs []sets.Run) []sets.Run {
+	q.other.Runs = q.other.Runs[:0]
 	for _, key := range q.full {
-		for slot := range q.part.slotsNamed(key.Doc) {
-			if q.part.id(slot) == key.ID {
-				q.other.runs = append(q.other.runs, q.part.rowsOf(slot))
+		for slot := range q.part.SlotsNamed(key.Doc) {
+			if q.part.ID(slot) == key.ID {
+				q.other.Runs = append(q.other.Runs, q.part.RowsOf(slot))
 			}
 		}
 	}
-	q.other.normalize(q.part.rows())
-	q.other.invert(q.part.rows())
-	return q.keep(runs, q.other.runs)
+	q.other.Normalize(q.part.Rows())
+	q.other.Invert(q.part.Rows())
+	return q.keep(runs, q.other.Runs)
 }

@@ -1,6 +1,9 @@
 package shard
 
-import "larkmoor.example/picket/internal/index/nearest"
+import (
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/index/vector/nearest"
+)
 
 // manyRuns is where sorting runs starts to cost more than it saves a user who sees most rows.
 const manyRuns = 1024
@@ -8,7 +11,7 @@ const manyRuns = 1024
 // plan returns runs that hold every row of the part that the search may
 // return. They are valid until the next call, and must not be changed.
 // It also readies allows for the part.
-func (q *searcher) plan() []run {
+func (q *searcher) plan() []sets.Run {
 	if q.window.part != nil && q.window.part != q.part || !q.resolveWhere() {
 		return nil
 	}
@@ -16,12 +19,12 @@ func (q *searcher) plan() []run {
 }
 
 // selected narrows runs to what the search asks for.
-func (q *searcher) selected(runs []run) []run {
+func (q *searcher) selected(runs []sets.Run) []sets.Run {
 	if q.within.set {
 		runs = q.keep(runs, q.rowsWithin())
 	}
 	if q.window.part != nil {
-		runs = q.keep(runs, []run{q.window.rows})
+		runs = q.keep(runs, []sets.Run{q.window.rows})
 	}
 	if len(q.full) > 0 {
 		runs = q.dropFull(runs)
@@ -31,10 +34,10 @@ func (q *searcher) selected(runs []run) []run {
 
 // reachable returns runs that hold every row with the user as a viewer, other
 // than those in walled folders, and those that byViewer leaves out.
-func (q *searcher) reachable(byViewer *postings) []run {
+func (q *searcher) reachable(byViewer *sets.Postings) []sets.Run {
 	p := q.part
-	runs := p.byFolder.appendRuns(q.set.runs[:0], q.open)
-	q.lists = byViewer.appendLists(q.lists[:0], &q.principals)
+	runs := p.byFolder.AppendRuns(q.set.Runs[:0], q.open)
+	q.lists = byViewer.AppendLists(q.lists[:0], &q.principals)
 	if q.wide(runs) {
 		return q.wholePart()
 	}
@@ -42,28 +45,28 @@ func (q *searcher) reachable(byViewer *postings) []run {
 		runs = append(runs, list...)
 	}
 	for _, g := range p.granted {
-		if q.principals.has(g.principal) {
+		if q.principals.Has(g.principal) {
 			runs = append(runs, g.rows)
 		}
 	}
 	for _, g := range p.moved {
-		if q.granted.has(q.view.tree.position(g.folder)) {
-			runs = append(runs, g.rows)
+		if q.granted.Has(q.view.tree.Position(g.Folder)) {
+			runs = append(runs, g.Rows)
 		}
 	}
-	q.set.runs = runs
-	q.set.normalize(p.rows())
-	return q.set.runs
+	q.set.Runs = runs
+	q.set.Normalize(p.Rows())
+	return q.set.Runs
 }
 
-func (q *searcher) wholePart() []run {
-	q.set.runs = append(q.set.runs[:0], run{End: uint32(q.part.rows())})
-	return q.set.runs
+func (q *searcher) wholePart() []sets.Run {
+	q.set.Runs = append(q.set.Runs[:0], sets.Run{End: uint32(q.part.Rows())})
+	return q.set.Runs
 }
 
 // wide reports whether to search the whole part rather than sort out its runs.
-func (q *searcher) wide(byFolder []run) bool {
-	count, longest := len(byFolder), []run(nil)
+func (q *searcher) wide(byFolder []sets.Run) bool {
+	count, longest := len(byFolder), []sets.Run(nil)
 	for _, list := range q.lists {
 		if count += len(list); len(list) > len(longest) {
 			longest = list
@@ -73,6 +76,6 @@ func (q *searcher) wide(byFolder []run) bool {
 		return false
 	}
 	// Lists overlap, so only one of them can be counted on.
-	most := q.part.rows() - q.part.rows()/4
+	most := q.part.Rows() - q.part.Rows()/4
 	return nearest.CountRows(byFolder) >= most || nearest.CountRows(longest) >= most
 }

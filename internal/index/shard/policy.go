@@ -71,7 +71,7 @@ func (s *Shard) ratio() float64 {
 // ratioFor lowers a ratio for a segment of long texts, whose rows cost several times as much to rewrite.
 func (s *Shard) ratioFor(seg *segment, ratio float64) float64 {
 	const usualPostings, leastShare = 200, 0.25
-	share := usualPostings * float64(seg.rows()) / float64(max(1, seg.words().size()))
+	share := usualPostings * float64(seg.Rows()) / float64(max(1, seg.words().size()))
 	return min(ratio, max(2, s.tuning.quietRatio*max(leastShare, share)))
 }
 
@@ -103,7 +103,7 @@ func (s *Shard) mergeLimit() int {
 // replacing reports whether a third of a costly segment is dead. It needs s.mu.
 func (s *Shard) replacing() bool {
 	return slices.ContainsFunc(s.segments, func(seg *segment) bool {
-		return !seg.loaded && seg.rows() >= s.tuning.costlyRows && 3*seg.liveRows < 2*seg.rows()
+		return !seg.loaded && seg.Rows() >= s.tuning.costlyRows && 3*seg.liveRows < 2*seg.Rows()
 	})
 }
 
@@ -129,7 +129,7 @@ func (s *Shard) dueMergeWithin(ratio float64, limit, room int) (due []*segment) 
 			outweighed := float64(seg.liveRows) <= s.ratioFor(seg, ratio)*float64(smaller.rows)
 			switch {
 			case smaller.rows > 0 && (seg.liveRows < s.tuning.tailRows || outweighed),
-				5*seg.liveRows < 4*seg.rows(), seg.spoilt,
+				5*seg.liveRows < 4*seg.Rows(), seg.spoilt,
 				!loading && seg.scattered():
 				due = idle[i:]
 			}
@@ -157,7 +157,7 @@ func (s *Shard) unsaved(rows int) *segment {
 		if seg.file != "" || seg.busy || seg.spoilt || seg.liveRows < rows || time.Since(seg.saveFailed) < time.Minute {
 			continue
 		}
-		needed := bulk{rows: seg.rows()}
+		needed := bulk{rows: seg.Rows()}
 		if seg.words().unsaved == "" {
 			needed.postings = seg.words().size()
 		}
@@ -204,3 +204,10 @@ func (m *meter) rate() float64 {
 }
 
 func (m *meter) falling() bool { return m.rate() > 2*m.fast }
+
+// forLongVectors adapts the sizes that steer merges to rows that cost more to merge and to keep in memory.
+func (t tuning) forLongVectors() tuning {
+	t.rewriteRate, t.quietRatio = t.rewriteRate/4, t.quietRatio/3
+	t.costlyRows = min(t.costlyRows, 2*t.minorRows) // so that every large merge leaves its codes on disk
+	return t
+}

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/index/access"
 	"larkmoor.example/picket/internal/index/inverted"
+	"larkmoor.example/picket/internal/index/segment/catalog"
 )
 
 // A model runs the merge policy on sizes alone.
@@ -21,8 +23,8 @@ func (m *model) add(rows int) {
 	m.room.free = unlimited
 	m.segments = append(m.segments, &segment{
 		sections: []section{newWords(&m.Shard, inverted.Empty(0))},
-		catalog:  &catalog{entries: []entry{{}, {rows: uint32(rows)}}}, liveRows: rows,
-		index: index{byFolder: &folderMap{starts: []pieceRow{{}}}},
+		Catalog:  &catalog.Catalog{Entries: []catalog.Entry{{}, {Rows: uint32(rows)}}}, liveRows: rows,
+		index: index{byFolder: &access.FolderMap{Starts: []access.PieceRow{{}}}},
 	})
 	slices.SortFunc(m.segments, func(a, b *segment) int { return b.liveRows - a.liveRows })
 	m.most = max(m.most, len(m.segments))
@@ -105,7 +107,7 @@ func TestEndlessNewVersionsAreNotTakenForALoad(t *testing.T) {
 		m.segments[0].liveRows -= 4000
 		m.add(4000)
 		m.merge(5000)
-		require.Less(t, m.segments[0].rows(), 2*m.segments[0].liveRows)
+		require.Less(t, m.segments[0].Rows(), 2*m.segments[0].liveRows)
 	}
 	require.Less(t, m.costly, 12)
 }

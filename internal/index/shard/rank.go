@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"larkmoor.example/picket/internal/index/access"
+	"larkmoor.example/picket/internal/index/pace"
 )
 
 // A rank is where a document's rows belong in a new segment: by folder, then so
@@ -35,17 +38,17 @@ type ranked struct {
 
 // sortByRank completes ranks of which only the keys are set, and sorts by them.
 // describe gives a document's state and metadata.
-func (s *Shard) sortByRank(docs []ranked, o *order, describe func(*ranked) (state, []uint64)) {
+func (s *Shard) sortByRank(docs []ranked, o *access.Order, describe func(*ranked) (state, []uint64)) {
 	viewersOf := func(key docKey, st state) []uint64 {
 		if !st.is(hasViewers) {
 			return nil
 		}
-		return s.viewers.get(key)
+		return s.viewers.Get(key)
 	}
-	var pace pacer
+	var pace pace.Pacer
 	viewers, metadata := standings{}, standings{}
 	for i := range docs {
-		pace.step(8)
+		pace.Step(8)
 		r := &docs[i]
 		st, terms := describe(r)
 		viewers.count(viewersOf(r.key, st))
@@ -54,15 +57,15 @@ func (s *Shard) sortByRank(docs []ranked, o *order, describe func(*ranked) (stat
 	viewers.settle()
 	metadata.settle()
 	for i := range docs {
-		pace.step(8)
+		pace.Step(8)
 		r := &docs[i]
 		st, terms := describe(r)
-		r.position = o.position(st.folder())
+		r.position = o.Position(st.folder())
 		viewers.best(r.traits[:viewerTraits], viewersOf(r.key, st))
 		metadata.best(r.traits[viewerTraits:], terms)
 	}
 	slices.SortFunc(docs, func(a, b ranked) int {
-		pace.step(1)
+		pace.Step(1)
 		return a.compare(&b.rank)
 	})
 }
@@ -87,13 +90,13 @@ func (s standings) settle() {
 	for hash, documents := range s {
 		tallies = append(tallies, tally{hash, documents})
 	}
-	var pace pacer
+	var pace pace.Pacer
 	slices.SortFunc(tallies, func(a, b tally) int {
-		pace.step(1)
+		pace.Step(1)
 		return cmp.Or(b.documents-a.documents, cmp.Compare(a.hash, b.hash))
 	})
 	for i, t := range tallies {
-		pace.step(2)
+		pace.Step(2)
 		s[t.hash] = min(i+1, math.MaxUint16)
 	}
 }

@@ -14,10 +14,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/embed"
-	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/index/segment/catalog"
+	"larkmoor.example/picket/internal/index/segment/segfile"
 	"larkmoor.example/picket/internal/lab/watch"
-	"larkmoor.example/picket/internal/metadata"
+	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // purge returns when a node would say "erased".
@@ -139,12 +140,12 @@ func TestAHalfErasedCatalogIsFinished(t *testing.T) {
 	w.purge()
 	w.restart(func() {
 		require.NoError(t, os.WriteFile(path, before, 0o600))
-		c, err := loadCatalog(path)
+		c, err := catalog.Load(path)
 		require.NoError(t, err)
-		for slot := range c.size() {
-			if c.key(slot).Doc == "p3" {
-				marks := segfile.Bytes(slices.Repeat([]uint32{erasedTerm}, len(c.termsOf(slot))))
-				change := segfile.Change{Array: termsArray, Offset: 4 * int(c.entries[slot].terms), Bytes: marks}
+		for slot := range c.Size() {
+			if c.Key(slot).Doc == "p3" {
+				marks := segfile.Bytes(slices.Repeat([]uint32{catalog.ErasedTerm}, len(c.TermsOf(slot))))
+				change := segfile.Change{Array: catalog.TermsArray, Offset: 4 * int(c.Entries[slot].Terms), Bytes: marks}
 				require.NoError(t, segfile.Patch(path, nil, []segfile.Change{change}))
 			}
 		}

@@ -3,6 +3,8 @@ package shard
 import (
 	"slices"
 	"time"
+
+	"larkmoor.example/picket/internal/index/access"
 )
 
 // A reordering orders the folders again, and maps the segments to that order, outside the shard's mutex. Folders
@@ -11,11 +13,11 @@ type reordering struct {
 	shard *Shard
 	began time.Time
 	// copy has the folders as they were at the beginning, and added counts those that were yet to be sorted by key.
-	copy  *folders
+	copy  *access.Folders
 	added int
 
-	groups map[*segment][]group
-	maps   map[*segment]*folderMap
+	groups map[*segment][]access.Group
+	maps   map[*segment]*access.FolderMap
 }
 
 // reorderIfDue reports whether it did anything.
@@ -23,7 +25,7 @@ func (s *Shard) reorderIfDue() bool {
 	s.ordering.Lock()
 	defer s.ordering.Unlock()
 	s.mu.Lock()
-	if !s.folders.reorderDue() {
+	if !s.folders.ReorderDue() {
 		s.mu.Unlock()
 		return false
 	}
@@ -37,11 +39,11 @@ func (s *Shard) reorderIfDue() bool {
 // beginReordering needs s.mu.
 func (s *Shard) beginReordering() *reordering {
 	f := s.folders
-	f.graftedSince = map[folderID]bool{}
-	r := &reordering{shard: s, began: time.Now(), added: len(f.unsorted), groups: map[*segment][]group{}}
-	r.copy = &folders{
-		keys: f.keys, parent: slices.Clone(f.parent), level: slices.Clone(f.level), free: slices.Clone(f.free),
-		byKey: f.byKey, unsorted: slices.Clone(f.unsorted),
+	f.GraftedSince = map[access.FolderID]bool{}
+	r := &reordering{shard: s, began: time.Now(), added: len(f.Unsorted), groups: map[*segment][]access.Group{}}
+	r.copy = &access.Folders{
+		Keys: f.Keys, Parent: slices.Clone(f.Parent), Level: slices.Clone(f.Level), Free: slices.Clone(f.Free),
+		ByKey: f.ByKey, Unsorted: slices.Clone(f.Unsorted),
 	}
 	for _, seg := range s.segments {
 		r.groups[seg] = seg.index.groups
@@ -50,10 +52,10 @@ func (s *Shard) beginReordering() *reordering {
 }
 
 func (r *reordering) prepare() {
-	r.copy.reorder()
-	r.maps = map[*segment]*folderMap{}
+	r.copy.Reorder()
+	r.maps = map[*segment]*access.FolderMap{}
 	for seg, groups := range r.groups {
-		r.maps[seg] = newFolderMap(groups, r.copy.order)
+		r.maps[seg] = access.NewFolderMap(groups, r.copy.Order)
 	}
 }
 
@@ -61,15 +63,15 @@ func (r *reordering) install() {
 	s, f := r.shard, r.shard.folders
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if f.graftedSince == nil {
+	if f.GraftedSince == nil {
 		return
 	}
-	for id := range r.copy.grafted { // where a cycle was cut
-		f.graftedSince[id] = true
+	for id := range r.copy.Grafted { // where a cycle was cut
+		f.GraftedSince[id] = true
 	}
-	f.order, f.byKey, f.unsorted = r.copy.order, r.copy.byKey, slices.Clone(f.unsorted[r.added:])
-	f.grafted, f.graftedSince, f.graftWork, f.latest = f.graftedSince, nil, 0, nil
-	f.nextReorder = r.began.Add(reorderRest * time.Since(r.began))
+	f.Order, f.ByKey, f.Unsorted = r.copy.Order, r.copy.ByKey, slices.Clone(f.Unsorted[r.added:])
+	f.Grafted, f.GraftedSince, f.GraftWork, f.Latest = f.GraftedSince, nil, 0, nil
+	f.NextReorder = r.began.Add(access.ReorderRest * time.Since(r.began))
 	for seg, groups := range r.groups {
 		if &groups[0] == &seg.index.groups[0] { // Settle may have made its index again
 			seg.index.byFolder = r.maps[seg]

@@ -105,7 +105,7 @@ func (s *Shard) measureRoom() {
 type bulk struct{ rows, postings int }
 
 func (b bulk) with(seg *segment) bulk {
-	share := float64(seg.liveRows) / float64(seg.rows())
+	share := float64(seg.liveRows) / float64(seg.Rows())
 	return bulk{b.rows + seg.liveRows, b.postings + int(share*float64(seg.words().size()))}
 }
 

@@ -1,8 +1,10 @@
 package shard
 
 import (
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/index/access"
+	"larkmoor.example/picket/internal/index/pace"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // ApplyRules takes in changes to the permission store, in order. It ignores
@@ -27,9 +29,9 @@ func (s *Shard) LoadRules(ops []*wire.Op) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.publish()
-	defer s.folders.reorder()
+	defer s.folders.Reorder()
 	defer s.commitRules()
-	s.folders.grafted, s.folders.graftedSince = nil, nil
+	s.folders.Grafted, s.folders.GraftedSince = nil, nil
 	if len(s.docs) == 0 {
 		s.docs = make(map[docKey]doc, len(s.dormant))
 	}
@@ -37,9 +39,9 @@ func (s *Shard) LoadRules(ops []*wire.Op) error {
 }
 
 func (s *Shard) apply(ops []*wire.Op) error {
-	var pace pacer
+	var pace pace.Pacer
 	for _, op := range ops {
-		pace.step(16)
+		pace.Step(16)
 		if len(op.Key) >= 2 && keys.BucketOf(op.Key) > keys.Folders {
 			continue
 		}
@@ -57,27 +59,27 @@ func (s *Shard) apply(ops []*wire.Op) error {
 }
 
 func (s *Shard) commitRules() {
-	s.folderRules.commit(nil)
+	s.folderRules.Commit(nil)
 	refresh := func(key docKey) { s.setDoc(key, s.doc(key)) }
-	s.walls.commit(refresh)
-	s.viewers.commit(refresh)
+	s.walls.Commit(refresh)
+	s.viewers.Commit(refresh)
 }
 
 func (s *Shard) applyToFolder(fact keys.Fact, present bool) {
-	id := s.folders.id(s.folderNames.Add(fact.Owner))
+	id := s.folders.ID(s.folderNames.Add(fact.Owner))
 	switch fact.Relation {
 	case keys.Viewer, keys.Blocked:
-		rule := newFolderRule(id, fact.Relation == keys.Blocked)
-		s.folderRules.stage(s.principalNames.Add(fact.Target), uint64(rule), present)
+		rule := access.NewFolderRule(id, fact.Relation == keys.Blocked)
+		s.folderRules.Stage(s.principalNames.Add(fact.Target), uint64(rule), present)
 	case keys.Parent:
-		parent, wallsOnlyParent := s.parentIn(fact, present), noFolder
+		parent, wallsOnlyParent := s.parentIn(fact, present), access.NoFolder
 		if fact.WallsOnly {
-			parent, wallsOnlyParent = noFolder, parent
+			parent, wallsOnlyParent = access.NoFolder, parent
 		}
-		s.folders.setParent(id, parent)
-		s.folders.setWallsOnlyParent(id, wallsOnlyParent)
+		s.folders.SetParent(id, parent)
+		s.folders.SetWallsOnlyParent(id, wallsOnlyParent)
 	case keys.Level:
-		s.folders.setLevel(id, levelIn(fact, present))
+		s.folders.SetLevel(id, levelIn(fact, present))
 	}
 }
 
@@ -88,14 +90,14 @@ func (s *Shard) applyToDoc(fact keys.Fact, present bool) {
 	switch fact.Relation {
 	case keys.Viewer:
 		principal := s.principalNames.Add(fact.Target)
-		s.viewers.stage(key, principal, present)
+		s.viewers.Stage(key, principal, present)
 		if seg != nil && present {
-			seg.index.granted = append(seg.index.granted, grant{principal, seg.rowsOf(d.slot)})
+			seg.index.granted = append(seg.index.granted, grant{principal, seg.RowsOf(d.slot)})
 			seg.regranted++
 		}
 	case keys.Blocked:
 		principal := s.principalNames.Add(fact.Target)
-		s.walls.stage(key, principal, present)
+		s.walls.Stage(key, principal, present)
 		if seg != nil {
 			seg.noteChange(d.slot)
 		}
@@ -103,7 +105,7 @@ func (s *Shard) applyToDoc(fact keys.Fact, present bool) {
 		d.folder, d.wallsOnly = s.parentIn(fact, present), present && fact.WallsOnly
 		s.setDoc(key, d)
 		if seg != nil && present {
-			seg.index.moved = append(seg.index.moved, group{d.folder, seg.rowsOf(d.slot)})
+			seg.index.moved = append(seg.index.moved, access.Group{Folder: d.folder, Rows: seg.RowsOf(d.slot)})
 		}
 	case keys.Level:
 		d.level = levelIn(fact, present)
@@ -114,11 +116,11 @@ func (s *Shard) applyToDoc(fact keys.Fact, present bool) {
 	}
 }
 
-func (s *Shard) parentIn(fact keys.Fact, present bool) folderID {
+func (s *Shard) parentIn(fact keys.Fact, present bool) access.FolderID {
 	if !present {
-		return noFolder
+		return access.NoFolder
 	}
-	return s.folders.id(s.folderNames.Add(fact.Target))
+	return s.folders.ID(s.folderNames.Add(fact.Target))
 }
 
 func levelIn(fact keys.Fact, present bool) uint8 {

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"slices"
 
-	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/inverted"
-	"larkmoor.example/picket/internal/index/nearest"
-	"larkmoor.example/picket/internal/keyword"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/index/vector/nearest"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // A drawn chunk is one of a sample.
@@ -84,7 +84,7 @@ func (q *searcher) addDrawn(list []drawn, x *inverted.Index) []drawn {
 		if len(list) == limit && d.LeastLot() >= list[limit-1].lot {
 			break
 		}
-		key, chunk := q.part.chunkAt(d.Row())
+		key, chunk := q.part.ChunkAt(d.Row())
 		lot := keyword.LotOf(key.Doc, chunk)
 		if at, known := slices.BinarySearchFunc(list, lot, drawn.compare); !known && q.allows(d.Row()) {
 			list = slices.Insert(list, at, drawn{lot: lot, key: key, chunk: chunk, length: x.Length(d.Row())})

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
-	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/index/segment/segfile"
 )
 
 // Searches read postings and long vectors straight from their files, and verify what they read. A scrub reads those
@@ -26,7 +26,7 @@ var errReplaced = errors.New("the file has been replaced")
 
 // isSearched reports whether searches read the files with a suffix.
 func (s *Shard) isSearched(suffix string) bool {
-	return suffix == wordsSuffix || suffix == vectorsSuffix && s.engine.readsFiles()
+	return suffix == wordsSuffix || suffix == vectorsSuffix && s.engine.ReadsFiles()
 }
 
 // scrub doesn't rest from an alarm until the end of the next whole pass.
@@ -148,7 +148,7 @@ func (s *Shard) scrubFile(seg *segment, suffix string, rest func()) {
 
 // spoil has a merge replace a segment with a damaged file.
 func (s *Shard) spoil(seg *segment, suffix string, damage error) {
-	s.log.Warn("a segment's file is damaged, so a merge will make it again", "rows", seg.rows(), "cause", damage)
+	s.log.Warn("a segment's file is damaged, so a merge will make it again", "rows", seg.Rows(), "cause", damage)
 	if s.isSearched(suffix) {
 		seg.damagedVectors.Store(true)
 	}

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/embed"
-	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 // flipByte damages a file in place, unless it has gone.

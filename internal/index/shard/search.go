@@ -4,13 +4,16 @@ import (
 	"slices"
 	"time"
 
-	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/index/access"
 	"larkmoor.example/picket/internal/index/inverted"
-	"larkmoor.example/picket/internal/index/nearest"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/keyword"
-	"larkmoor.example/picket/internal/metadata"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/index/vector"
+	"larkmoor.example/picket/internal/index/vector/nearest"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/keyword"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // A Hit is one chunk that a search found.
@@ -58,7 +61,7 @@ func (s *Shard) SearchYielding(req *wire.ShardSearchRequest, yield func() bool) 
 // nearest returns so many of the nearest chunks that the search may return.
 func (q *searcher) nearest(limit int) []Hit {
 	v := q.view
-	q.engine.start(q.req.Vector, limit, q.floor)
+	q.engine.Start(q.req.Vector, limit, q.floor)
 	for i := range v.parts {
 		q.part = &v.parts[i]
 		q.searchPart(uint32(i))
@@ -77,7 +80,7 @@ func (q *searcher) nearest(limit int) []Hit {
 func (q *searcher) hitsOf(found []nearest.Hit) []Hit {
 	hits := make([]Hit, len(found))
 	for i, h := range found {
-		key, chunk := q.view.parts[h.Tag].chunkAt(h.Row)
+		key, chunk := q.view.parts[h.Tag].ChunkAt(h.Row)
 		hits[i] = Hit{Key: key, Chunk: chunk, Score: h.Score}
 	}
 	return hits
@@ -86,7 +89,7 @@ func (q *searcher) hitsOf(found []nearest.Hit) []Hit {
 // A searcher is the reusable state of one search.
 type searcher struct {
 	shard    *Shard
-	engine   vectorSearcher
+	engine   vector.Searcher
 	postings *inverted.Searcher // nil until a search has words
 	drawn    []inverted.Drawn
 	filter   nearest.Filter // with its functions bound once
@@ -99,39 +102,39 @@ type searcher struct {
 	yield     func() bool // may be nil
 	abandoned bool        // yield has returned false
 
-	principals, closed, skipped hashSet
-	wallsOnly                   hashSet  // the groups of which the user has the walls, and no grants
-	rules                       []uint64 // the folderRules that name the user
+	principals, closed, skipped sets.HashSet
+	wallsOnly                   sets.HashSet // the groups of which the user has the walls, and no grants
+	rules                       []uint64     // the folderRules that name the user
 
 	// By position in the view's tree, counting the folders above.
-	granted marks  // the user is a viewer
-	walled  marks  // a wall keeps the user out
-	tooHigh bitmap // a level keeps the user out; it belongs to the tree
-	open    []span // granted, and seldom either of the others
+	granted sets.Marks  // the user is a viewer
+	walled  sets.Marks  // a wall keeps the user out
+	tooHigh sets.Bitmap // a level keeps the user out; it belongs to the tree
+	open    []sets.Span // granted, and seldom either of the others
 
 	// What the search wants of that. Conditions and their numbers belong to the part.
 	where      metadata.Where
 	conditions []condition
-	numbers    []span
+	numbers    []sets.Span
 	within     within
 	shown      map[uint64]uint32 // the chunks of each content on earlier pages, if there is a cap
 	full       []content.Key     // documents that have reached the cap in an earlier pass
 	window     window            // all that this pass searches, if it has a part
 	floor      float32           // the request's, or what earlier passes have raised it to
 
-	lists      [][]run
-	bundled    []run // positions in the part's bundles
-	set, other runSet
+	lists      [][]sets.Run
+	bundled    []sets.Run // positions in the part's bundles
+	set, other sets.RunSet
 
 	// By slot of the part, once its plan has to be narrowed.
-	planned, hidden bitmap
-	slots           []span // planned and not hidden
+	planned, hidden sets.Bitmap
+	slots           []sets.Span // planned and not hidden
 }
 
 func newSearcher(s *Shard) *searcher {
 	q := &searcher{shard: s}
 	q.filter = nearest.Filter{Allow: q.allows, Prepare: q.prepare, Yield: q.goOn}
-	q.engine = s.engine.newSearcher(q)
+	q.engine = s.engine.NewSearcher(q)
 	return q
 }
 
@@ -141,26 +144,26 @@ func (q *searcher) goOn() bool {
 	return !q.abandoned
 }
 
-func (q *searcher) prefetchOriginals(rows []nearest.Hit) { q.shard.source.Prefetch(q.hitsOf(rows)) }
+func (q *searcher) PrefetchOriginals(rows []nearest.Hit) { q.shard.source.Prefetch(q.hitsOf(rows)) }
 
-func (q *searcher) readOriginal(tag, row uint32, into []float32) bool {
-	key, chunk := q.view.parts[tag].chunkAt(row)
+func (q *searcher) ReadOriginal(tag, row uint32, into []float32) bool {
+	key, chunk := q.view.parts[tag].ChunkAt(row)
 	return q.shard.source.Vector(key, chunk, into)
 }
 
 func (q *searcher) start(v *view, req *wire.ShardSearchRequest) {
 	q.view, q.req, q.floor = v, req, req.Floor
 	q.shard.searched.Store(time.Now().UnixNano())
-	q.principals.reset(q.shard.principalNames.AppendKeys(q.principals.members[:0], req.Principals))
-	q.wallsOnly.reset(q.shard.principalNames.AppendKeys(q.wallsOnly.members[:0], wallsOnlyAmong(req.Principals)))
-	q.closed.reset(q.shard.folderNames.AppendKeys(q.closed.members[:0], req.ClosedFolders))
+	q.principals.Reset(q.shard.principalNames.AppendKeys(q.principals.Members[:0], req.Principals))
+	q.wallsOnly.Reset(q.shard.principalNames.AppendKeys(q.wallsOnly.Members[:0], wallsOnlyAmong(req.Principals)))
+	q.closed.Reset(q.shard.folderNames.AppendKeys(q.closed.Members[:0], req.ClosedFolders))
 	q.where = metadata.WhereOf(req.Selection.GetWhere())
-	skips := q.skipShown(q.skipped.members[:0])
+	skips := q.skipShown(q.skipped.Members[:0])
 	skips = append(skips, req.Skip...)
 	for _, ref := range req.SkipChunks {
 		skips = append(skips, chunkKey(ref.Content, ref.Chunk))
 	}
-	q.skipped.reset(skips)
+	q.skipped.Reset(skips)
 	q.markFolders()
 	q.markWithin()
 }
@@ -187,7 +190,7 @@ func (q *searcher) finish() {
 }
 
 // chunkKey is as unlikely to be another's as the random content id that it is made from.
-func chunkKey(id uint64, chunk uint32) uint64 { return mix(id) + uint64(chunk) }
+func chunkKey(id uint64, chunk uint32) uint64 { return sets.Mix(id) + uint64(chunk) }
 
 // mostOverlooked is how many of 64 granted folders in a row may be closed, for a search by words to take them all.
 const mostOverlooked = 4
@@ -195,41 +198,41 @@ const mostOverlooked = 4
 // markFolders applies the folders' rules to the user.
 func (q *searcher) markFolders() {
 	t := q.view.tree
-	q.granted.reset(t.size())
-	q.walled.reset(t.size())
-	q.tooHigh = t.levelMasks.above(q.req.Level)
-	q.rules = q.shard.folderRules.appendValues(q.rules[:0], q.principals.members)
+	q.granted.Reset(t.Size())
+	q.walled.Reset(t.Size())
+	q.tooHigh = t.LevelMasks.Above(q.req.Level)
+	q.rules = q.shard.folderRules.AppendValues(q.rules[:0], q.principals.Members)
 	for rules := range slices.Chunk(q.rules, 64) {
 		for _, rule := range rules { // so that the cache misses overlap
-			q.touched += uint64(t.position(folderRule(rule).folder()))
+			q.touched += uint64(t.Position(access.FolderRule(rule).Folder()))
 		}
 		for _, rule := range rules {
-			q.applyRule(folderRule(rule))
+			q.applyRule(access.FolderRule(rule))
 		}
 	}
-	for _, rule := range q.shard.folderRules.appendValues(nil, q.wallsOnly.members) {
-		if folderRule(rule).wall() {
-			q.applyRule(folderRule(rule))
+	for _, rule := range q.shard.folderRules.AppendValues(nil, q.wallsOnly.Members) {
+		if access.FolderRule(rule).Wall() {
+			q.applyRule(access.FolderRule(rule))
 		}
 	}
-	t.inherit(&q.granted, q.granted.usedWords())
-	t.inherit(&q.walled, q.walled.usedWords())
+	t.Inherit(&q.granted, q.granted.UsedWords())
+	t.Inherit(&q.walled, q.walled.UsedWords())
 	q.wallBelowClosedParents()
 	// By words, a gap in the runs costs more than searching the few rows in it, and refusing those that score.
 	overlooked := 0
 	if q.req.Keywords != nil || len(q.req.SampleTerms) > 0 {
 		overlooked = mostOverlooked
 	}
-	q.open = q.granted.appendSpans(q.open[:0], q.walled.bitmap, q.tooHigh, overlooked)
+	q.open = q.granted.AppendSpans(q.open[:0], q.walled.Bitmap, q.tooHigh, overlooked)
 }
 
-func (q *searcher) applyRule(rule folderRule) {
+func (q *searcher) applyRule(rule access.FolderRule) {
 	switch t := q.view.tree; {
-	case int(rule.folder()) >= t.size(): // newer than the view
-	case rule.wall():
-		t.mark(&q.walled, rule.folder())
-	case len(q.closed.members) == 0 || !q.closed.has(t.key(rule.folder())):
-		t.mark(&q.granted, rule.folder())
+	case int(rule.Folder()) >= t.Size(): // newer than the view
+	case rule.Wall():
+		t.Mark(&q.walled, rule.Folder())
+	case len(q.closed.Members) == 0 || !q.closed.Has(t.Key(rule.Folder())):
+		t.Mark(&q.granted, rule.Folder())
 	}
 }
 
@@ -237,58 +240,81 @@ func (q *searcher) applyRule(rule folderRule) {
 func (q *searcher) prepare(rows []uint32) {
 	p, slots := q.part, make([]uint32, 0, 16)
 	for _, row := range rows {
-		slots = append(slots, p.slotOf(row))
+		slots = append(slots, p.SlotOf(row))
 	}
 	for _, at := range slots {
-		q.touched += uint64(p.segment.slots[at].state()) + uint64(p.entries[at].terms)
+		q.touched += uint64(p.segment.slots[at].state()) + uint64(p.Entries[at].Terms)
 	}
 }
 
 // allows is the whole visibility rule, for a row of the part being searched.
 func (q *searcher) allows(row uint32) bool {
-	at := q.part.slotOf(row)
+	at := q.part.SlotOf(row)
 	slot := &q.part.segment.slots[at]
 	st := slot.state()
 	return q.allowsDocument(slot, st) && q.wants(at, row) &&
-		!holds(q.retractedChunks(slot, st), uint64(row-q.part.rowsOf(at).Start))
+		!sets.Holds(q.retractedChunks(slot, st), uint64(row-q.part.RowsOf(at).Start))
 }
 
 func (q *searcher) retractedChunks(slot *slot, st state) []uint64 {
 	if !st.is(hasRetractions) {
 		return nil
 	}
-	return q.shard.retracted.get(slot.key)
+	return q.shard.retracted.Get(slot.key)
 }
 
 // allowsDocument is the part of the rule that holds for all of a document's chunks.
 func (q *searcher) allowsDocument(slot *slot, st state) bool {
-	if !st.is(live) || uint32(st.level()) > q.req.Level || int(st.folder()) >= q.view.tree.size() {
+	if !st.is(live) || uint32(st.level()) > q.req.Level || int(st.folder()) >= q.view.tree.Size() {
 		return false
 	}
 	if expires := slot.expires.Load(); expires != never && q.req.Time >= expires {
 		return false
 	}
-	position := q.view.tree.position(st.folder())
-	if q.walled.has(position) || q.tooHigh.has(position) {
+	position := q.view.tree.Position(st.folder())
+	if q.walled.Has(position) || q.tooHigh.Has(position) {
 		return false
 	}
 	if st.is(hasWalls) {
-		if walls := q.shard.walls.get(slot.key); q.principals.meets(walls) || q.wallsOnly.meets(walls) {
+		if walls := q.shard.walls.Get(slot.key); q.principals.Meets(walls) || q.wallsOnly.Meets(walls) {
 			return false
 		}
 	}
-	return q.granted.has(position) && !st.is(wallsOnlyParent) ||
-		st.is(hasViewers) && q.principals.meets(q.shard.viewers.get(slot.key))
+	return q.granted.Has(position) && !st.is(wallsOnlyParent) ||
+		st.is(hasViewers) && q.principals.Meets(q.shard.viewers.Get(slot.key))
 }
 
 // wants applies the request's selection and skip lists to a row in a slot.
 func (q *searcher) wants(slot, row uint32) bool {
 	p := q.part
 	return q.wantsDocument(slot) &&
-		(len(q.skipped.members) == 0 || !q.skipped.has(chunkKey(p.id(slot), row-p.rowsOf(slot).Start)))
+		(len(q.skipped.Members) == 0 || !q.skipped.Has(chunkKey(p.ID(slot), row-p.RowsOf(slot).Start)))
 }
 
 // wantsDocument is the part of that which holds for all of a document's chunks.
 func (q *searcher) wantsDocument(slot uint32) bool {
-	return allHold(q.conditions, q.part.catalog, slot) && q.isWithin(slot) && !q.skipped.has(q.part.id(slot))
+	return allHold(q.conditions, q.part.Catalog, slot) && q.isWithin(slot) && !q.skipped.Has(q.part.ID(slot))
+}
+
+// wallBelowClosedParents adds to q.walled what lies below a walls-only parent that a wall or a level closes.
+// Each pass follows at least one more such link of a chain.
+func (q *searcher) wallBelowClosedParents() {
+	t := q.view.tree
+	for marked := true; marked; {
+		marked = false
+		for _, link := range t.WallsOnly {
+			if at := t.Position(link.Parent); !q.walled.Has(at) && !q.tooHigh.Has(at) {
+				continue
+			}
+			for _, child := range link.Children {
+				if !q.walled.Has(t.Position(child)) {
+					t.Mark(&q.walled, child)
+					marked = true
+				}
+			}
+		}
+		if marked {
+			t.Inherit(&q.walled, q.walled.UsedWords())
+		}
+	}
 }

@@ -3,7 +3,9 @@ package shard
 import (
 	"context"
 
-	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/index/segment/catalog"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/schema/content"
 )
 
 // A section is a further part of a segment, beside its catalog and its vectors, with a file of its own. Like them it
@@ -14,7 +16,7 @@ type section interface {
 	Save(path string) error
 	// Erase blanks what the section holds of some sorted rows, in memory and, unless path is empty, in the file that
 	// it was saved to. Searches run meanwhile, but return none of those rows. Rows may be named again after a crash.
-	Erase(rows []run, path string) error
+	Erase(rows []sets.Run, path string) error
 	// Close frees the section, once no search reads it.
 	Close()
 }
@@ -33,9 +35,9 @@ type sectionKind struct {
 	start func(s *Shard, rows int) sectionBuilder
 	// merge makes the section of a merged segment, whose slot i is slot origins[i].slot of inputs[origins[i].input].
 	// It takes no lock, and should let searches run, as a pacer does.
-	merge func(ctx context.Context, s *Shard, merged *catalog, inputs []*segment, origins []ranked) (section, error)
+	merge func(ctx context.Context, s *Shard, merged *catalog.Catalog, inputs []*segment, origins []ranked) (section, error)
 	// load reads what Save wrote. Its error wraps segfile.ErrFormat if the file is of another version.
-	load func(s *Shard, path string, c *catalog) (section, error)
+	load func(s *Shard, path string, c *catalog.Catalog) (section, error)
 }
 
 // sectionKinds lists the kinds, in the order of segment.sections.

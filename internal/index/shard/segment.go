@@ -5,18 +5,23 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"larkmoor.example/picket/internal/index/access"
+	"larkmoor.example/picket/internal/index/segment/catalog"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/index/vector"
 )
 
 // A segment is rows that never change, and what now holds for their documents.
 type segment struct {
-	*catalog
-	vectors  vectorSet
+	*catalog.Catalog
+	vectors  vector.Set
 	sections []section // one of each of sectionKinds
 	slots    []slot
 	bundles  atomic.Pointer[bundles] // the latest that an index has made
 	refs     atomic.Int32            // views that have it
 	// erasedInFile has the slots whose metadata is known to be gone from its file. It belongs to whoever has made it busy.
-	erasedInFile bitmap
+	erasedInFile sets.Bitmap
 	// patching is held while its files are changed in place, which may look like damage. It is taken before Shard.mu.
 	patching sync.Mutex
 	// damagedVectors says that searches would read its vectors from a damaged file. It is spoilt too.
@@ -36,8 +41,8 @@ type segment struct {
 	busy               bool // a worker is merging or saving it
 }
 
-func newSegment(c *catalog, vectors vectorSet) *segment {
-	return &segment{catalog: c, vectors: vectors, slots: make([]slot, c.size())}
+func newSegment(c *catalog.Catalog, vectors vector.Set) *segment {
+	return &segment{Catalog: c, vectors: vectors, slots: make([]slot, c.Size())}
 }
 
 // close frees a segment that no search reads.
@@ -70,9 +75,9 @@ const (
 	wallsOnlyParent
 )
 
-func (s state) is(flag state) bool { return s&flag != 0 }
-func (s state) folder() folderID   { return folderID(s) }
-func (s state) level() uint8       { return uint8(s >> 32) }
+func (s state) is(flag state) bool      { return s&flag != 0 }
+func (s state) folder() access.FolderID { return access.FolderID(s) }
+func (s state) level() uint8            { return uint8(s >> 32) }
 
 // stateOf works out the state of a live document.
 func (s *Shard) stateOf(key docKey, d doc) state {
@@ -80,13 +85,13 @@ func (s *Shard) stateOf(key docKey, d doc) state {
 	if d.wallsOnly {
 		st |= wallsOnlyParent
 	}
-	if len(s.viewers.get(key)) > 0 {
+	if len(s.viewers.Get(key)) > 0 {
 		st |= hasViewers
 	}
-	if len(s.walls.get(key)) > 0 {
+	if len(s.walls.Get(key)) > 0 {
 		st |= hasWalls
 	}
-	if len(s.retracted.get(key)) > 0 {
+	if len(s.retracted.Get(key)) > 0 {
 		st |= hasRetractions
 	}
 	return st
@@ -119,7 +124,7 @@ func (seg *segment) noteChange(slot uint32) {
 }
 
 func (seg *segment) tally(slot uint32, sign int) {
-	rows := seg.rowsOf(slot)
+	rows := seg.RowsOf(slot)
 	seg.liveDocs += sign
 	seg.liveRows += sign * int(rows.End-rows.Start)
 }

@@ -8,7 +8,7 @@ import (
 
 	"larkmoor.example/picket/client"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // BenchmarkSelections times filters on the claims workload, whose documents have 12 fields of which one is unique.

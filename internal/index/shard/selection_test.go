@@ -12,10 +12,10 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/index/segfile"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/metadata"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // putClaim stores a document whose fields are dense, sparse, unique, of mixed types and lists.

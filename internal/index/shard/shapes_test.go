@@ -9,20 +9,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/index/nearest"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/index/access"
+	"larkmoor.example/picket/internal/index/vector/nearest"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func TestMakingAndMovingFoldersSeldomOrdersThemAll(t *testing.T) {
-	f, orders := newFolders(defaultTuning.graftWork), map[*order]bool{}
+	f, orders := access.NewFolders(defaultTuning.graftWork), map[*access.Order]bool{}
 	for key := range uint64(200_000) {
-		f.setParent(f.id(key+100), f.id(key%100))
+		f.SetParent(f.ID(key+100), f.ID(key%100))
 	}
-	f.tree()
+	f.Tree()
 	for i := range uint64(1000) {
-		f.setParent(f.id(200_000+i/2*7), f.id(i%100))
-		orders[f.tree().order] = true
+		f.SetParent(f.ID(200_000+i/2*7), f.ID(i%100))
+		orders[f.Tree().Order] = true
 	}
 	require.LessOrEqual(t, len(orders), 5)
 }
@@ -44,13 +45,13 @@ func effortOf(s *Shard, req *wire.ShardSearchRequest) (done effort) {
 		return q.allows(row)
 	}
 	q.start(v, req)
-	q.engine.start(req.Vector, int(req.Limit), req.Floor)
+	q.engine.Start(req.Vector, int(req.Limit), req.Floor)
 	for i := range v.parts {
 		q.part, q.slots = &v.parts[i], nil
 		q.searchPart(uint32(i))
 		done.rows += nearest.CountRows(q.filter.Runs)
 		for _, s := range q.slots {
-			done.documents += int(s.end - s.start)
+			done.documents += int(s.End - s.Start)
 		}
 	}
 	return done
@@ -174,7 +175,7 @@ func TestASearchTouchesOnlyTheFoldersThatItMaySee(t *testing.T) {
 	w.fill("d", 3, in("claim7"))
 	w.grant("folder:desk7", "user:ana")
 	w.shard.mu.Lock()
-	w.shard.folders.reorder()
+	w.shard.folders.Reorder()
 	w.shard.mu.Unlock()
 	w.fill("moved", 1, in("claim8"))
 	w.set("folder:claim8", keys.Parent, "desk7", true)
@@ -185,8 +186,8 @@ func TestASearchTouchesOnlyTheFoldersThatItMaySee(t *testing.T) {
 	defer v.release()
 	q.start(v, w.query(10, "user:ana").ShardSearchRequest)
 	words := uint32(0)
-	for _, s := range slices.Concat(q.granted.usedWords(), q.walled.usedWords()) {
-		words += s.end - s.start
+	for _, s := range slices.Concat(q.granted.UsedWords(), q.walled.UsedWords()) {
+		words += s.End - s.Start
 	}
 	require.LessOrEqual(t, words, uint32(5))
 }

@@ -8,11 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/embed"
+	"larkmoor.example/picket/internal/index/access"
 	"larkmoor.example/picket/internal/index/names"
-	"larkmoor.example/picket/internal/index/segcopy"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/index/segment/segcopy"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/index/vector"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 // A Source reads local content. It must be safe for concurrent use.
@@ -57,7 +60,7 @@ type Stats struct {
 type Shard struct {
 	dir    string
 	space  embed.Space
-	engine engine
+	engine vector.Engine
 	source Source
 	log    *slog.Logger
 	tuning tuning
@@ -78,17 +81,17 @@ type Shard struct {
 	// Written under mu, read by searches. Names give the keys that stand for them everywhere else.
 	principalNames, folderNames names.Table
 
-	folderRules *multimap // principal: folderRule
-	viewers     *multimap // docKey: principals
-	walls       *multimap // docKey: principals
-	retracted   *multimap // docKey: chunks
+	folderRules *sets.Multimap // principal: folderRule
+	viewers     *sets.Multimap // docKey: principals
+	walls       *sets.Multimap // docKey: principals
+	retracted   *sets.Multimap // docKey: chunks
 
 	// ordering keeps the folders' order from being replaced while a large segment is indexed by it, after which the
 	// work would be done again under mu. It is taken before mu.
 	ordering sync.Mutex
 
 	mu        sync.Mutex
-	folders   *folders
+	folders   *access.Folders
 	docNames  names.Table
 	docs      map[docKey]doc          // read through Shard.doc
 	forwarded map[uint32][]forwarding // by segment number
@@ -113,7 +116,7 @@ type Shard struct {
 // A doc is what is known of a document besides its lists. The zero doc is not stored.
 type doc struct {
 	place  // of its live rows, if it has any
-	folder folderID
+	folder access.FolderID
 	level  uint8
 	// wallsOnly says that the folder passes down no grants.
 	wallsOnly bool
@@ -137,9 +140,9 @@ func Open(dir string, space embed.Space, source Source, log *slog.Logger) *Shard
 
 func open(dir string, space embed.Space, source Source, log *slog.Logger, tuning tuning) *Shard {
 	s := &Shard{
-		dir: dir, space: space, engine: engineFor(space), source: source, log: log, tuning: tuning,
-		folderRules: newMultimap(), viewers: newMultimap(), walls: newMultimap(), retracted: newMultimap(),
-		folders:   newFolders(tuning.graftWork),
+		dir: dir, space: space, engine: vector.EngineFor(space), source: source, log: log, tuning: tuning,
+		folderRules: sets.NewMultimap(), viewers: sets.NewMultimap(), walls: sets.NewMultimap(), retracted: sets.NewMultimap(),
+		folders:   access.NewFolders(tuning.graftWork),
 		docs:      map[docKey]doc{},
 		forwarded: map[uint32][]forwarding{},
 		byNumber:  map[uint32]*segment{},
@@ -179,8 +182,8 @@ func (s *Shard) Forget(partitions keys.Set) {
 			delete(s.docs, key)
 		}
 	}
-	s.viewers.drop(gone)
-	s.walls.drop(gone)
+	s.viewers.Drop(gone)
+	s.walls.Drop(gone)
 	s.publish()
 }
 

@@ -6,8 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
-	"larkmoor.example/picket/internal/index/segcopy"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/index/pace"
+	"larkmoor.example/picket/internal/index/segment/segcopy"
 )
 
 const overtakenEvery = 250 * time.Millisecond
@@ -120,7 +121,7 @@ func (s *Shard) adoptCopied(ctx context.Context, name string) error {
 	}
 	copied.file, copied.words().cold = name, true
 	var h *handover
-	if err = copied.words().open(ctx, s.wordsFile(copied), copied.rows()); err == nil {
+	if err = copied.words().open(ctx, s.wordsFile(copied), copied.Rows()); err == nil {
 		h, err = s.planAdoption(ctx, copied)
 	}
 	if err != nil {
@@ -129,7 +130,7 @@ func (s *Shard) adoptCopied(ctx context.Context, name string) error {
 	}
 	h.run()
 	s.warm()
-	s.log.Info("adopted a peer's segment", "segments", len(h.inputs), "rows", copied.rows(), "took", time.Since(start))
+	s.log.Info("adopted a peer's segment", "segments", len(h.inputs), "rows", copied.Rows(), "took", time.Since(start))
 	return nil
 }
 
@@ -138,7 +139,7 @@ func (s *Shard) adoptCopied(ctx context.Context, name string) error {
 func (s *Shard) planAdoption(ctx context.Context, copied *segment) (*handover, error) {
 	h := &handover{shard: s, merged: copied}
 	others := h.match(s.takeIdle())
-	s.sortByRank(others, s.view.Load().tree.order, func(o *ranked) (state, []uint64) {
+	s.sortByRank(others, s.view.Load().tree.Order, func(o *ranked) (state, []uint64) {
 		return h.inputs[o.input].slots[o.slot].state(), nil // metadata waits for a merge
 	})
 	rest, others, err := s.build(ctx, h.inputs, others)
@@ -189,23 +190,23 @@ func (s *Shard) release(segments []*segment) {
 // match sets the inputs and origins for a copied segment, and returns the inputs' live slots that it lacks. The inputs
 // are those of the busy segments that have any of its documents, and the others are released.
 func (h *handover) match(segments []*segment) (others []ranked) {
-	var pace pacer
-	byID := make(map[uint64]uint32, h.merged.size())
-	h.origins = make([]ranked, h.merged.size())
-	for slot := range h.merged.size() {
-		byID[h.merged.id(slot)], h.origins[slot].slot = slot, noSlot
-		pace.step(4)
+	var pace pace.Pacer
+	byID := make(map[uint64]uint32, h.merged.Size())
+	h.origins = make([]ranked, h.merged.Size())
+	for slot := range h.merged.Size() {
+		byID[h.merged.ID(slot)], h.origins[slot].slot = slot, noSlot
+		pace.Step(4)
 	}
 	var unrelated []*segment
 	for _, seg := range segments {
 		before, related := len(others), false
-		for slot := range seg.size() {
-			pace.step(16)
+		for slot := range seg.Size() {
+			pace.Step(16)
 			if !seg.slots[slot].state().is(live) {
 				continue
 			}
 			origin := ranked{rank{key: seg.slots[slot].key}, uint32(len(h.inputs)), slot}
-			if to, ok := byID[seg.id(slot)]; ok && h.shard.hasSameRows(seg, slot, h.merged, to) {
+			if to, ok := byID[seg.ID(slot)]; ok && h.shard.hasSameRows(seg, slot, h.merged, to) {
 				h.origins[to], related = origin, true
 			} else {
 				others = append(others, origin)
@@ -224,14 +225,14 @@ func (h *handover) match(segments []*segment) (others []ranked) {
 // hasSameRows reports whether a slot of a peer's segment can stand for a live one. The peer may have erased rows that
 // this replica still searches, if it has heard of a retraction first.
 func (s *Shard) hasSameRows(own *segment, slot uint32, copied *segment, to uint32) bool {
-	have, rows := own.rowsOf(slot), copied.rowsOf(to)
-	if own.key(slot) != copied.key(to) || have.End-have.Start != rows.End-rows.Start ||
+	have, rows := own.RowsOf(slot), copied.RowsOf(to)
+	if own.Key(slot) != copied.Key(to) || have.End-have.Start != rows.End-rows.Start ||
 		own.omission(slot) != copied.omission(to) {
 		return false
 	}
 	for row := rows.Start; row < rows.End; row++ {
 		chunk := uint64(row - rows.Start)
-		if copied.vectors.IsErased(row) && !slices.Contains(s.retracted.get(own.slots[slot].key), chunk) {
+		if copied.vectors.IsErased(row) && !slices.Contains(s.retracted.Get(own.slots[slot].key), chunk) {
 			return false
 		}
 	}

@@ -15,10 +15,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/embed"
-	"larkmoor.example/picket/internal/index/segcopy"
+	"larkmoor.example/picket/internal/index/segment/segcopy"
+	"larkmoor.example/picket/internal/index/sets"
 	"larkmoor.example/picket/internal/lab/watch"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 // A replicaSet is shards that see the same changes, and share their merges without sockets.
@@ -212,8 +213,8 @@ func saveAsPeer(w world, path string) {
 	theirs, _, err := s.build(w.t.Context(), s.segments, s.survivors(s.segments))
 	require.NoError(w.t, err)
 	defer theirs.close()
-	row := uint32(w.rng.IntN(theirs.rows()))
-	require.NoError(w.t, theirs.erase([]run{{Start: row, End: row + 1}}, ""))
+	row := uint32(w.rng.IntN(theirs.Rows()))
+	require.NoError(w.t, theirs.erase([]sets.Run{{Start: row, End: row + 1}}, ""))
 	require.NoError(w.t, theirs.save(path))
 }
 

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"larkmoor.example/picket/internal/durable"
-	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/base/durable"
+	"larkmoor.example/picket/internal/index/segment/segfile"
 )
 
 // shred zeroes and unlinks the removed files that no search maps any more. It counts an erasure that waited for them.

@@ -4,10 +4,11 @@ import (
 	"slices"
 	"strconv"
 
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/fingerprint"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/metadata"
+	"larkmoor.example/picket/internal/index/segment/catalog"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/text/fingerprint"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // A row's words are those of its chunk and of its document's title, unless the title is withheld. When that changes,
@@ -19,9 +20,9 @@ var untitledTerm = metadata.TermOf([]byte("\xffuntitled"), nil)
 
 func (u Update) untitled() bool { return keys.TitleWithheld(u.Doc, u.Version) }
 
-func (c *catalog) untitled(slot uint32) bool {
-	column := c.dictionary.find(untitledTerm.Field) // most catalogs have none
-	return column != nil && slices.Contains(c.termsOf(slot), column.numbers.start)
+func isUntitled(c *catalog.Catalog, slot uint32) bool {
+	column := c.Dictionary.Find(untitledTerm.Field) // most catalogs have none
+	return column != nil && slices.Contains(c.TermsOf(slot), column.Numbers.Start)
 }
 
 // withheldField is that of a like term, whose value stands for the metadata that the slot's terms were made without.
@@ -47,12 +48,12 @@ func (u Update) omission() omission {
 	return o
 }
 
-func (c *catalog) omission(slot uint32) omission {
-	o := omission{title: c.untitled(slot)}
-	if column := c.dictionary.find(withheldField); column != nil {
-		for _, number := range c.termsOf(slot) {
-			if column.numbers.start <= number && number < column.numbers.end {
-				o.values = c.dictionary.values[number]
+func (seg *segment) omission(slot uint32) omission {
+	o := omission{title: isUntitled(seg.Catalog, slot)}
+	if column := seg.Dictionary.Find(withheldField); column != nil {
+		for _, number := range seg.TermsOf(slot) {
+			if column.Numbers.Start <= number && number < column.Numbers.End {
+				o.values = seg.Dictionary.Values[number]
 			}
 		}
 	}
@@ -93,8 +94,8 @@ func (s *Shard) readIndexed(u Update) (content.Blob, []metadata.Term, error) {
 
 // textOf reads the title and the text from which a row was made, and reports whether it could.
 func (s *Shard) textOf(seg *segment, row uint32) (title, text string, ok bool) {
-	title, text, ok = s.source.Text(seg.chunkAt(row))
-	if seg.untitled(seg.slotOf(row)) {
+	title, text, ok = s.source.Text(seg.ChunkAt(row))
+	if isUntitled(seg.Catalog, seg.SlotOf(row)) {
 		title = ""
 	}
 	return title, text, ok

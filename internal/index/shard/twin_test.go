@@ -17,11 +17,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/embed"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/metadata"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 var (

@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/client"
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/embed"
-	"larkmoor.example/picket/internal/keyword"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 var (
@@ -185,7 +185,7 @@ func (c *madeCorpus) churn(b *testing.B, s *Shard) {
 		moves = append(moves, move.Changes(true)...)
 	}
 	require.NoError(b, s.ApplyRules(opsOf(moves...)))
-	for len(s.view.Load().tree.grafted) > 64 {
+	for len(s.view.Load().tree.Grafted) > 64 {
 		time.Sleep(100 * time.Millisecond)
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/client"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A gateway decides on a phrase that may be retracted. A shard must neither hide its document nor tell what it says.

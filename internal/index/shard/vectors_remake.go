@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/index/vector"
 )
 
 var errVectorsLost = errors.New("a segment's vectors were damaged while they were merged")
@@ -32,7 +34,7 @@ func (s *Shard) WithVectors(search func()) (complete bool) {
 // hasDamagedVectors reports whether a busy segment reads vectors from a damaged file. A merge must not copy those,
 // since its new checksums would vouch for the damage.
 func (s *Shard) hasDamagedVectors(ctx context.Context, seg *segment) bool {
-	if seg.file != "" && s.engine.readsFiles() && !s.hasMetDamage(seg) {
+	if seg.file != "" && s.engine.ReadsFiles() && !s.hasMetDamage(seg) {
 		// A file that has gone is still mapped.
 		if err := segfile.Scrub(filepath.Join(s.dir, seg.file)+vectorsSuffix, ctx.Err); segfile.IsUnsound(err) {
 			s.spoil(seg, vectorsSuffix, err)
@@ -54,7 +56,7 @@ func (s *Shard) hasMetDamage(seg *segment) bool {
 type remadeVectors struct {
 	damaged []bool // by input
 	// vectors has the rows that come from those inputs, in the merge's order. It is nil if there are none.
-	vectors vectorSet
+	vectors vector.Set
 }
 
 // remakeVectors makes from content the vectors of the origins whose inputs are damaged. It returns the origins without
@@ -67,28 +69,28 @@ func (s *Shard) remakeVectors(ctx context.Context, inputs []*segment, origins []
 	if !slices.Contains(remade.damaged, true) {
 		return remade, origins, nil
 	}
-	builder, kept := s.engine.newBuilder(len(origins), false), make([]ranked, 0, len(origins))
+	builder, kept := s.engine.NewBuilder(len(origins), false), make([]ranked, 0, len(origins))
 	var rows uint32
-	var erased []run // content may still have their chunks
+	var erased []sets.Run // content may still have their chunks
 	for _, o := range origins {
 		if !remade.damaged[o.input] {
 			kept = append(kept, o)
 			continue
 		}
 		from := inputs[o.input]
-		blob, err := s.source.Read(from.key(o.slot))
+		blob, err := s.source.Read(from.Key(o.slot))
 		if !from.slots[o.slot].state().is(live) {
 			continue
 		}
 		if err = errors.Join(err, ctx.Err()); err != nil {
-			return remade, nil, fmt.Errorf("making the vectors of %q again: %w", from.key(o.slot).Doc, err)
+			return remade, nil, fmt.Errorf("making the vectors of %q again: %w", from.Key(o.slot).Doc, err)
 		}
 		kept = append(kept, o)
-		builder.add(blob)
-		old := from.rowsOf(o.slot)
+		builder.Add(blob)
+		old := from.RowsOf(o.slot)
 		for row := old.Start; row < old.End; row++ {
 			if from.vectors.IsErased(row) {
-				erased = appendRun(erased, run{Start: rows, End: rows + 1})
+				erased = sets.AppendRun(erased, sets.Run{Start: rows, End: rows + 1})
 			}
 			rows++
 		}
@@ -96,7 +98,7 @@ func (s *Shard) remakeVectors(ctx context.Context, inputs []*segment, origins []
 	if rows == 0 {
 		return remade, kept, nil
 	}
-	vectors, err := builder.finish(ctx)
+	vectors, err := builder.Finish(ctx)
 	if err != nil {
 		return remade, nil, err
 	}

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A hookedSource calls a function, once it has one, before each read.
@@ -97,8 +97,8 @@ func TestARepairBringsNoErasedVectorBack(t *testing.T) {
 	require.NoError(t, err)
 	defer repaired.close()
 	require.EqualValues(t, 10, w.source.reads.Load())
-	for row := range uint32(repaired.rows()) {
-		key, chunk := repaired.chunkAt(row)
+	for row := range uint32(repaired.Rows()) {
+		key, chunk := repaired.ChunkAt(row)
 		require.Equal(t, key.Doc == "d1" && (chunk == 1 || chunk == 2), repaired.vectors.IsErased(row), "%s, %d", key.Doc, chunk)
 	}
 }

@@ -11,12 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/index/inverted"
-	"larkmoor.example/picket/internal/index/nearest"
-	"larkmoor.example/picket/internal/index/segfile"
-	"larkmoor.example/picket/internal/keyword"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/index/vector"
+	"larkmoor.example/picket/internal/index/vector/nearest"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // garbleSectors damages a few stretches of a file, but not its header.
@@ -63,22 +65,22 @@ func TestASearchJustAfterDamageIsRightOrIncomplete(t *testing.T) {
 }
 
 // apart returns the vectors and postings of some rows that are in no segment.
-func (w *twin) apart() (vectorSet, *inverted.Index) {
-	vectors, words := w.shard.engine.newBuilder(0, false), newWordsBuilder(w.shard)
+func (w *twin) apart() (vector.Set, *inverted.Index) {
+	vectors, words := w.shard.engine.NewBuilder(0, false), newWordsBuilder(w.shard)
 	for i := range 50 {
 		blob, err := w.source.Read(w.put(fmt.Sprint("d", i), 4, nil).content())
 		require.NoError(w.t, err)
-		vectors.add(blob)
+		vectors.Add(blob)
 		words.Add(blob)
 	}
-	set, err := vectors.finish(w.t.Context())
+	set, err := vectors.Finish(w.t.Context())
 	require.NoError(w.t, err)
 	return set, words.builder.Finish()
 }
 
-func (w *twin) copyOf(ctx context.Context, from vectorSet, path string) (vectorSet, error) {
-	whole := func(yield func(vectorSet, run) bool) { yield(from, run{End: uint32(from.Rows())}) }
-	return w.shard.engine.merge(ctx, whole, path, w.shard.idle)
+func (w *twin) copyOf(ctx context.Context, from vector.Set, path string) (vector.Set, error) {
+	whole := func(yield func(vector.Set, sets.Run) bool) { yield(from, sets.Run{End: uint32(from.Rows())}) }
+	return w.shard.engine.Merge(ctx, whole, path, w.shard.idle)
 }
 
 func TestVectorsFromADamagedFileAreTheTwinsOrRefused(t *testing.T) {
@@ -87,10 +89,10 @@ func TestVectorsFromADamagedFileAreTheTwinsOrRefused(t *testing.T) {
 		sound, _ := w.apart()
 		for round := range 30 {
 			path, query := filepath.Join(t.TempDir(), "vectors"), w.vector()
-			search := func(in vectorSet) []nearest.Hit {
+			search := func(in vector.Set) []nearest.Hit {
 				s := newSearcher(w.shard).engine
-				s.start(query, in.Rows(), -2)
-				s.search(in, nearest.Filter{Runs: []run{{End: uint32(in.Rows())}}}, 0)
+				s.Start(query, in.Rows(), -2)
+				s.Search(in, nearest.Filter{Runs: []sets.Run{{End: uint32(in.Rows())}}}, 0)
 				return s.Estimates()
 			}
 			mapped, err := w.copyOf(t.Context(), sound, path)
@@ -147,7 +149,7 @@ func TestDamageDuringAMergeOrAnErasureIsSurvived(t *testing.T) {
 					if work == "merge" {
 						_, failure = inverted.Join([]*inverted.Index{x}).Run(ctx, "")
 					} else {
-						failure = x.ErasePostings(ctx, path, inverted.Unwanted{}.With(x, []run{{End: 9}}).Rows, func() {})
+						failure = x.ErasePostings(ctx, path, inverted.Unwanted{}.With(x, []sets.Run{{End: 9}}).Rows, func() {})
 					}
 					x.Release()
 				} else {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/index/pace"
+	"larkmoor.example/picket/internal/index/segment/catalog"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // An Update gives a document's latest version, or nil to forget it.
@@ -35,7 +37,7 @@ func (s *Shard) SetVersions(updates []Update) (unreadable []content.Key) {
 	defer s.sweepNames()
 	defer s.publish()
 	arrivals := s.updateInPlace(updates)
-	s.sortByRank(arrivals, s.folders.tree().order, func(a *ranked) (state, []uint64) {
+	s.sortByRank(arrivals, s.folders.Tree().Order, func(a *ranked) (state, []uint64) {
 		return s.stateOf(a.key, s.doc(a.key)), nil // metadata waits for a merge
 	})
 	for len(arrivals) > 0 {
@@ -68,7 +70,7 @@ func (s *Shard) updateInPlace(updates []Update) (arrivals []ranked) {
 		}
 		d := s.doc(key)
 		seg := s.byNumber[d.segment]
-		if seg != nil && seg.id(d.slot) == u.Version.Content && seg.omission(d.slot) == u.omission() {
+		if seg != nil && seg.ID(d.slot) == u.Version.Content && seg.omission(d.slot) == u.omission() {
 			s.setRetractions(key, u.Version)
 			seg.slots[d.slot].expires.Store(u.expires())
 			seg.noteChange(d.slot)
@@ -87,7 +89,7 @@ func (s *Shard) setRetractions(key docKey, v *wire.Version) {
 	for _, chunk := range v.GetRetractedChunks() {
 		chunks = append(chunks, uint64(chunk))
 	}
-	s.retracted.put(key, chunks)
+	s.retracted.Put(key, chunks)
 }
 
 // forget kills a document's rows. Its rules stay.
@@ -122,15 +124,15 @@ func (s *Shard) revive(key docKey, u Update, at place) {
 // if their content is large.
 func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (taken int, unreadable []content.Key) {
 	parallel := rows >= s.tuning.parallelRows
-	catalog, vectors := newCatalogBuilder(len(arrivals)), s.engine.newBuilder(rows, parallel)
+	catalog, vectors := catalog.NewBuilder(len(arrivals)), s.engine.NewBuilder(rows, parallel)
 	sections := s.startSections(rows)
 	addToSections, awaitSections := sections.feed(parallel)
 	added := make([]ranked, 0, len(arrivals))
-	var pace pacer
+	var pace pace.Pacer
 	for size := 0; taken < len(arrivals) && size < s.tuning.batchBytes; taken++ {
 		a := arrivals[taken]
 		u := updates[a.input]
-		pace.step(64 * int(u.Version.Chunks))
+		pace.Step(64 * int(u.Version.Chunks))
 		blob, terms, err := s.readIndexed(u)
 		if err != nil {
 			unreadable = append(unreadable, u.content())
@@ -141,15 +143,15 @@ func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (taken int, u
 		}
 		size += len(blob)
 		addToSections(blob)
-		catalog.add(u.content(), uint32(blob.Chunks()), terms)
-		vectors.add(blob)
+		catalog.Add(u.content(), uint32(blob.Chunks()), terms)
+		vectors.Add(blob)
 		added = append(added, a)
 	}
 	awaitSections()
 	if len(added) == 0 {
 		return taken, unreadable
 	}
-	built, err := vectors.finish(context.Background())
+	built, err := vectors.Finish(context.Background())
 	if err != nil {
 		s.log.Error("cannot index new versions", "error", err)
 		for _, made := range sections.finish() {
@@ -161,9 +163,9 @@ func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (taken int, u
 		}
 		return taken, unreadable
 	}
-	seg := newSegment(catalog.finish(), built)
+	seg := newSegment(catalog.Finish(), built)
 	seg.sections = sections.finish()
-	s.inflow.add(seg.rows())
+	s.inflow.add(seg.Rows())
 	s.adopt(seg)
 	for i, a := range added {
 		s.assign(a.key, updates[a.input], seg, uint32(i))

@@ -3,18 +3,21 @@ package shard
 import (
 	"slices"
 	"sync/atomic"
+
+	"larkmoor.example/picket/internal/index/access"
+	"larkmoor.example/picket/internal/index/segment/catalog"
 )
 
 // A view is what one search reads. It keeps its segments' vectors open.
 type view struct {
 	refs  atomic.Int32
-	tree  *tree
+	tree  *access.Tree
 	parts []part
 }
 
 // A part is a segment with its index as of one view.
 type part struct {
-	*catalog
+	*catalog.Catalog
 	index
 	segment *segment
 }
@@ -32,15 +35,15 @@ func (s *Shard) publish() {
 	// The largest goes first: it sets a high score to beat for the others.
 	slices.SortStableFunc(s.segments, func(a, b *segment) int { return b.liveRows - a.liveRows })
 
-	v := &view{tree: s.folders.tree(), parts: make([]part, len(s.segments))}
+	v := &view{tree: s.folders.Tree(), parts: make([]part, len(s.segments))}
 	v.refs.Store(1)
 	stats := &Stats{Segments: len(s.segments), Merging: s.merging(), PutOff: s.putOff()}
 	for i, seg := range s.segments {
-		if seg.index.byFolder.order != v.tree.order {
-			seg.index.byFolder = newFolderMap(seg.index.groups, v.tree.order)
+		if seg.index.byFolder.Order != v.tree.Order {
+			seg.index.byFolder = access.NewFolderMap(seg.index.groups, v.tree.Order)
 		}
 		seg.refs.Add(1)
-		v.parts[i] = part{seg.catalog, seg.index, seg}
+		v.parts[i] = part{seg.Catalog, seg.index, seg}
 		s.count(seg, stats)
 	}
 	s.stats.Store(stats)
@@ -54,7 +57,7 @@ func (s *Shard) publish() {
 func (s *Shard) count(seg *segment, stats *Stats) {
 	stats.Documents += seg.liveDocs
 	stats.Rows += seg.liveRows
-	stats.DeadRows += seg.rows() - seg.liveRows
+	stats.DeadRows += seg.Rows() - seg.liveRows
 	w := seg.words()
 	stats.PostingsBytes += w.size()
 	if w.index.Load().InHeap() {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 func TestWallsOnlyParentsOutlastSweepsAndPassDownNoGrant(t *testing.T) {
@@ -28,7 +28,7 @@ func TestWallsOnlyParentsOutlastSweepsAndPassDownNoGrant(t *testing.T) {
 		require.Zero(t, w.count("user:ben", "group:staff"))
 		require.Zero(t, w.count("user:lee"))
 	}
-	require.Less(t, len(w.shard.folders.keys), 3000, "nothing was swept")
+	require.Less(t, len(w.shard.folders.Keys), 3000, "nothing was swept")
 	w.set("folder:bare", keys.Parent, "", false)
 	w.flush()
 	require.Equal(t, 20, w.count("user:ben", "group:staff"))

@@ -4,15 +4,19 @@ import (
 	"math/bits"
 	"slices"
 
-	"larkmoor.example/picket/internal/index/nearest"
-	"larkmoor.example/picket/internal/metadata"
+	"larkmoor.example/picket/internal/index/access"
+	"larkmoor.example/picket/internal/index/pace"
+	"larkmoor.example/picket/internal/index/segment/catalog"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/index/vector/nearest"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // A condition is one clause of a search's filter, in the numbers of the part being searched.
 type condition struct {
-	numbers []span
+	numbers []sets.Span
 	negated bool
-	column  *column
+	column  *catalog.Column
 	// table says whether each of a narrow column's terms meets it, as 0 or 1.
 	table [256]uint8
 	// runs counts the runs of its terms.
@@ -37,25 +41,25 @@ var onlyUnchecked = []metadata.Interval{{First: metadata.Unchecked, Last: metada
 
 func (q *searcher) resolve(clause *metadata.Clause) condition {
 	c, first := condition{negated: clause.Negated}, len(q.numbers)
-	if column := q.part.dictionary.find(clause.Field); column != nil {
+	if column := q.part.Dictionary.Find(clause.Field); column != nil {
 		if !clause.Negated {
-			q.numbers = q.part.dictionary.appendNumbers(q.numbers, column, onlyUnchecked)
+			q.numbers = q.part.Dictionary.AppendNumbers(q.numbers, column, onlyUnchecked)
 		}
-		q.numbers = q.part.dictionary.appendNumbers(q.numbers, column, clause.Intervals)
+		q.numbers = q.part.Dictionary.AppendNumbers(q.numbers, column, clause.Intervals)
 		c.numbers, c.column = q.numbers[first:], column
 	}
 	for _, numbers := range c.numbers {
-		c.runs += len(q.part.byTerm.of(numbers))
+		c.runs += len(q.part.ByTerm.Of(numbers))
 	}
-	if len(c.numbers) > 0 && c.column.narrow != nil {
+	if len(c.numbers) > 0 && c.column.Narrow != nil {
 		c.fillTable()
 	}
 	return c
 }
 
 func (c *condition) fillTable() {
-	first := c.column.numbers.start
-	for term := range c.column.numbers.end - first + 1 {
+	first := c.column.Numbers.Start
+	for term := range c.column.Numbers.End - first + 1 {
 		if (term > 0 && c.has(first+term-1)) != c.negated {
 			c.table[term] = 1
 		}
@@ -64,22 +68,22 @@ func (c *condition) fillTable() {
 
 func (c *condition) has(number uint32) bool {
 	if len(c.numbers) == 1 {
-		return number-c.numbers[0].start < c.numbers[0].end-c.numbers[0].start
+		return number-c.numbers[0].Start < c.numbers[0].End-c.numbers[0].Start
 	}
-	return covers(c.numbers, number)
+	return access.Covers(c.numbers, number)
 }
 
-func (c *condition) holds(p *catalog, slot uint32) bool {
+func (c *condition) holds(p *catalog.Catalog, slot uint32) bool {
 	switch col := c.column; {
-	case col.narrow != nil:
-		return c.table[col.narrow[slot]] != 0
-	case col.wide != nil:
-		return (col.wide[slot] > 0 && c.has(col.numbers.start+col.wide[slot]-1)) != c.negated
+	case col.Narrow != nil:
+		return c.table[col.Narrow[slot]] != 0
+	case col.Wide != nil:
+		return (col.Wide[slot] > 0 && c.has(col.Numbers.Start+col.Wide[slot]-1)) != c.negated
 	}
-	return slices.ContainsFunc(p.termsOf(slot), c.has) != c.negated
+	return slices.ContainsFunc(p.TermsOf(slot), c.has) != c.negated
 }
 
-func allHold(conditions []condition, p *catalog, slot uint32) bool {
+func allHold(conditions []condition, p *catalog.Catalog, slot uint32) bool {
 	for i := range conditions {
 		if !conditions[i].holds(p, slot) {
 			return false
@@ -110,16 +114,16 @@ const (
 
 // applyWhere narrows runs of whole documents to those that meet the conditions, or else leaves that to wants.
 // It takes the cheaper way: from a condition's terms to their rows, or from the rows to their terms.
-func (q *searcher) applyWhere(runs []run) []run {
+func (q *searcher) applyWhere(runs []sets.Run) []sets.Run {
 	p := q.part
 	for i := range q.conditions {
 		c, rows := &q.conditions[i], nearest.CountRows(runs)
-		documents, slotCost := rows*int(p.size())/p.rows(), termsSlotCost
-		if c.column.narrow != nil || c.column.wide != nil {
+		documents, slotCost := rows*int(p.Size())/p.Rows(), termsSlotCost
+		if c.column.Narrow != nil || c.column.Wide != nil {
 			slotCost = columnSlotCost
 		}
-		oneTerm := len(c.numbers) == 1 && c.numbers[0].end-c.numbers[0].start == 1 && !c.negated
-		ownRuns := c.runs * rows / p.rows() // of its terms, among these rows
+		oneTerm := len(c.numbers) == 1 && c.numbers[0].End-c.numbers[0].Start == 1 && !c.negated
+		ownRuns := c.runs * rows / p.Rows() // of its terms, among these rows
 		listCost := min(documents*slotCost, c.runs*sortRunCost)
 		if oneTerm {
 			listCost = min(listCost, ownRuns*listRunCost)
@@ -130,7 +134,7 @@ func (q *searcher) applyWhere(runs []run) []run {
 		case listCost > refusalsCost+q.searchCost(rows) && q.manyMeet(q.conditions[i:], runs, rows, documents):
 			return runs
 		case oneTerm && (len(q.conditions) == 1 || ownRuns < documents/4):
-			runs = q.keep(runs, p.byTerm.of(c.numbers[0])) // one term's runs are sorted already
+			runs = q.keep(runs, p.ByTerm.Of(c.numbers[0])) // one term's runs are sorted already
 		case c.runs*sortRunCost < documents*slotCost:
 			runs = q.keep(runs, q.rowsMeeting(c))
 		default:
@@ -149,7 +153,7 @@ func (q *searcher) searchCost(rows int) int {
 }
 
 // manyMeet reports whether enough of some evenly spaced rows of the runs meet all the conditions.
-func (q *searcher) manyMeet(conditions []condition, runs []run, rows, documents int) bool {
+func (q *searcher) manyMeet(conditions []condition, runs []sets.Run, rows, documents int) bool {
 	if first := &conditions[0]; !first.negated && first.runs < keptDocuments/8 {
 		return false // so few runs are quick to list, whatever they hold
 	}
@@ -158,7 +162,7 @@ func (q *searcher) manyMeet(conditions []condition, runs []run, rows, documents 
 	for _, r := range runs {
 		length := int(r.End - r.Start)
 		for ; next < length; next += step {
-			if allHold(conditions, q.part.catalog, q.part.slotOf(r.Start+uint32(next))) {
+			if allHold(conditions, q.part.Catalog, q.part.SlotOf(r.Start+uint32(next))) {
 				met++
 			}
 		}
@@ -168,55 +172,55 @@ func (q *searcher) manyMeet(conditions []condition, runs []run, rows, documents 
 }
 
 // rowsMeeting returns all the rows that meet a condition, in q.other.
-func (q *searcher) rowsMeeting(c *condition) []run {
-	q.other.runs = q.other.runs[:0]
+func (q *searcher) rowsMeeting(c *condition) []sets.Run {
+	q.other.Runs = q.other.Runs[:0]
 	for _, numbers := range c.numbers {
-		q.other.runs = append(q.other.runs, q.part.byTerm.of(numbers)...)
+		q.other.Runs = append(q.other.Runs, q.part.ByTerm.Of(numbers)...)
 	}
-	q.other.normalize(q.part.rows())
+	q.other.Normalize(q.part.Rows())
 	if c.negated {
-		q.other.invert(q.part.rows())
+		q.other.Invert(q.part.Rows())
 	}
-	return q.other.runs
+	return q.other.Runs
 }
 
 // scanWhere tests each document of the runs, 64 at a time.
-func (q *searcher) scanWhere(conditions []condition, runs []run) []run {
-	p, kept := q.part.catalog, q.set.spare[:0]
-	var pace pacer
+func (q *searcher) scanWhere(conditions []condition, runs []sets.Run) []sets.Run {
+	p, kept := q.part.Catalog, q.set.Spare[:0]
+	var pace pace.Pacer
 	for _, r := range runs {
-		slots := p.slotsOf(r)
-		for start := slots.start; start < slots.end; start += 64 {
-			some := span{start, min(start+64, slots.end)}
-			met := ^uint64(0) >> (64 - (some.end - start))
+		slots := p.SlotsOf(r)
+		for start := slots.Start; start < slots.End; start += 64 {
+			some := sets.Span{Start: start, End: min(start+64, slots.End)}
+			met := ^uint64(0) >> (64 - (some.End - start))
 			for i := 0; i < len(conditions) && met != 0; i++ {
-				pace.step(1)
+				pace.Step(1)
 				met = conditions[i].sift(p, some, met)
 			}
 			for met != 0 {
 				first := bits.TrailingZeros64(met)
 				end := first + bits.TrailingZeros64(^(met >> first))
-				entries := p.entries[start:]
-				kept = appendRun(kept, run{Start: entries[first].rows, End: entries[end].rows})
+				entries := p.Entries[start:]
+				kept = sets.AppendRun(kept, sets.Run{Start: entries[first].Rows, End: entries[end].Rows})
 				met &^= 1<<end - 1
 			}
 		}
 	}
-	q.set.runs, q.set.spare = kept, q.set.runs
+	q.set.Runs, q.set.Spare = kept, q.set.Runs
 	return kept
 }
 
 // sift takes a bit for each of up to 64 slots, and clears those of the slots that don't meet the condition.
 // Columns are read without a branch, since no predictor could learn them.
-func (c *condition) sift(p *catalog, slots span, candidates uint64) (met uint64) {
+func (c *condition) sift(p *catalog.Catalog, slots sets.Span, candidates uint64) (met uint64) {
 	switch col := c.column; {
-	case col.narrow != nil:
-		for i, term := range col.narrow[slots.start:slots.end] {
+	case col.Narrow != nil:
+		for i, term := range col.Narrow[slots.Start:slots.End] {
 			met |= uint64(c.table[term]) << (i & 63)
 		}
-	case col.wide != nil && len(c.numbers) == 1:
-		first, count := c.numbers[0].start-col.numbers.start+1, uint64(c.numbers[0].end-c.numbers[0].start)
-		for i, term := range col.wide[slots.start:slots.end] {
+	case col.Wide != nil && len(c.numbers) == 1:
+		first, count := c.numbers[0].Start-col.Numbers.Start+1, uint64(c.numbers[0].End-c.numbers[0].Start)
+		for i, term := range col.Wide[slots.Start:slots.End] {
 			met |= (uint64(term-first) - count) >> 63 << (i & 63)
 		}
 		if c.negated {
@@ -224,7 +228,7 @@ func (c *condition) sift(p *catalog, slots span, candidates uint64) (met uint64)
 		}
 	default:
 		for rest := candidates; rest != 0; rest &= rest - 1 {
-			if i := bits.TrailingZeros64(rest); c.holds(p, slots.start+uint32(i)) {
+			if i := bits.TrailingZeros64(rest); c.holds(p, slots.Start+uint32(i)) {
 				met |= 1 << i
 			}
 		}
@@ -233,20 +237,11 @@ func (c *condition) sift(p *catalog, slots span, candidates uint64) (met uint64)
 }
 
 // keep returns the rows that are in both lists, in q.set.
-func (q *searcher) keep(runs, other []run) []run {
+func (q *searcher) keep(runs, other []sets.Run) []sets.Run {
 	if len(other) == 0 {
 		return nil
 	}
-	both := q.set.intersect(runs, other)
-	q.set.runs = append(q.set.runs[:0], both...) // it may be the other list itself, whose memory is about to be reused
-	return q.set.runs
-}
-
-// invert replaces normal runs by the gaps between them, below rows.
-func (s *runSet) invert(rows int) {
-	gaps, at := s.spare[:0], uint32(0)
-	for _, r := range s.runs {
-		gaps, at = appendRun(gaps, run{Start: at, End: r.Start}), r.End
-	}
-	s.runs, s.spare = appendRun(gaps, run{Start: at, End: uint32(rows)}), s.runs
+	both := q.set.Intersect(runs, other)
+	q.set.Runs = append(q.set.Runs[:0], both...) // it may be the other list itself, whose memory is about to be reused
+	return q.set.Runs
 }

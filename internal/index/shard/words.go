@@ -12,10 +12,13 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"larkmoor.example/picket/internal/content"
 	"larkmoor.example/picket/internal/index/inverted"
-	"larkmoor.example/picket/internal/index/segfile"
-	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/index/pace"
+	"larkmoor.example/picket/internal/index/segment/catalog"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 const (
@@ -100,7 +103,7 @@ type wordsBuilder struct {
 	shard   *Shard
 	builder *inverted.Builder
 	reader  *keyword.Reader
-	pace    pacer
+	pace    pace.Pacer
 	// size is that of the pieces that are full. A text of identifiers has thirty times its own.
 	size int
 	// err says why a piece could not be parked. The rows are then only counted.
@@ -157,7 +160,7 @@ func (b *wordsBuilder) addChunk(doc string, chunk uint32, title, text string) {
 	}
 	b.reader.Read(title, text)
 	b.builder.Add(b.reader, doc, chunk)
-	b.pace.step(len(text) / 4)
+	b.pace.Step(len(text) / 4)
 }
 
 // discard frees the pieces, whose files could not be shredded otherwise.
@@ -223,17 +226,17 @@ func (s *Shard) unsavedPath() string {
 const rereadShare = 16
 
 func mergeWords(
-	ctx context.Context, s *Shard, merged *catalog, segments []*segment, origins []ranked,
+	ctx context.Context, s *Shard, merged *catalog.Catalog, segments []*segment, origins []ranked,
 ) (section, error) {
-	w, rows := lackingWords(s, merged.rows()), 0
+	w, rows := lackingWords(s, merged.Rows()), 0
 	for _, seg := range segments {
-		rows += seg.rows()
+		rows += seg.Rows()
 	}
-	if rows >= max(rereadShare*merged.rows(), s.tuning.minorRows) {
+	if rows >= max(rereadShare*merged.Rows(), s.tuning.minorRows) {
 		err := (&remake{shard: s, catalog: merged, wanted: func(row uint32) bool {
-			slot := merged.slotOf(row)
+			slot := merged.SlotOf(row)
 			from, at := segments[origins[slot].input], origins[slot].slot
-			return from.needsWords(from.rowsOf(at).Start + row - merged.rowsOf(slot).Start)
+			return from.needsWords(from.RowsOf(at).Start + row - merged.RowsOf(slot).Start)
 		}}).run(ctx, w, "")
 		if !errors.Is(err, errUnreadable) { // the inputs' postings can do without the content
 			return w, err
@@ -247,14 +250,14 @@ func mergeWords(
 		inputs[i] = seg.words().index.Load()
 		size += inputs[i].Size()
 	}
-	var pace pacer
-	merge := inverted.NewMerge(inputs, merged.rows())
+	var pace pace.Pacer
+	merge := inverted.NewMerge(inputs, merged.Rows())
 	for _, o := range origins {
 		from := segments[o.input]
-		merge.Append(int(o.input), from.rowsOf(o.slot), from.words().unwanted.Rows)
-		pace.step(8)
+		merge.Append(int(o.input), from.RowsOf(o.slot), from.words().unwanted.Rows)
+		pace.Step(8)
 	}
-	size = int(float64(size) * float64(merged.rows()) / float64(rows))
+	size = int(float64(size) * float64(merged.Rows()) / float64(rows))
 	err := w.takeMerged(ctx, merge, size, "")
 	if err != nil && ctx.Err() == nil && size < s.tuning.largePostings && !segfile.IsUnsound(err) {
 		return w, nil // the small segments must stay few, even if their postings have nowhere to go
@@ -298,8 +301,8 @@ func (s *Shard) removeUnsavedWords() {
 }
 
 // loadWords leaves the file to open.
-func loadWords(s *Shard, _ string, c *catalog) (section, error) {
-	return lackingWords(s, c.rows()), nil
+func loadWords(s *Shard, _ string, c *catalog.Catalog) (section, error) {
+	return lackingWords(s, c.Rows()), nil
 }
 
 // open checks a file of postings, and takes them.
@@ -353,7 +356,7 @@ func (w *words) saveWanted(path string) (*inverted.Index, error) {
 		return x.SaveAndMap(path)
 	}
 	merge := inverted.NewMerge([]*inverted.Index{x}, x.Rows())
-	merge.Append(0, run{End: uint32(x.Rows())}, w.unwanted.Rows)
+	merge.Append(0, sets.Run{End: uint32(x.Rows())}, w.unwanted.Rows)
 	return merge.Run(context.Background(), path)
 }
 

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/index/inverted"
+	"larkmoor.example/picket/internal/index/sets"
 )
 
 // A row's postings lie all over their file. Blanking them takes a pass over it, and writes a page for each of the
@@ -20,7 +21,7 @@ const (
 )
 
 // Erase blanks the rows' wordings in the file, and leaves their postings to purgeIfDue.
-func (w *words) Erase(rows []run, path string) error {
+func (w *words) Erase(rows []sets.Run, path string) error {
 	if w.lacking.Load() {
 		return nil // they will be made without these rows
 	}

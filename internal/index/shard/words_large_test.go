@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // Each chunk is a chain of codes, with too few colons in a row for a dump. It has some 100,000 terms, so a dozen fill a piece.

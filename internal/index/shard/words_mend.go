@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/index/segment/segfile"
 )
 
 // A segment may lack its postings: their file is yet to be checked after a start, or was damaged or of another format,
@@ -38,11 +38,11 @@ func (s *Shard) hasWords() bool {
 func (s *Shard) openWords(segments []*segment) {
 	for _, seg := range segments {
 		began := time.Now()
-		if err := seg.words().open(s.running, s.wordsFile(seg), seg.rows()); err != nil && s.running.Err() == nil {
-			s.log.Warn("a segment's postings will be made again from content", "rows", seg.rows(), "cause", err)
+		if err := seg.words().open(s.running, s.wordsFile(seg), seg.Rows()); err != nil && s.running.Err() == nil {
+			s.log.Warn("a segment's postings will be made again from content", "rows", seg.Rows(), "cause", err)
 			seg.words().drop(s.wordsFile(seg))
-		} else if seg.rows() >= s.tuning.costlyRows {
-			s.log.Info("checked a segment's postings", "rows", seg.rows(), "took", time.Since(began))
+		} else if seg.Rows() >= s.tuning.costlyRows {
+			s.log.Info("checked a segment's postings", "rows", seg.Rows(), "took", time.Since(began))
 		}
 		s.release([]*segment{seg})
 	}
@@ -59,7 +59,7 @@ func (s *Shard) checkWords(ctx context.Context, seg *segment) error {
 	if !segfile.IsUnsound(err) && !w.damaged.Load() {
 		return err
 	}
-	s.log.Warn("a segment's postings will be made again from content", "rows", seg.rows(), "cause", err)
+	s.log.Warn("a segment's postings will be made again from content", "rows", seg.Rows(), "cause", err)
 	w.drop(w.fileOr(s.wordsFile(seg)))
 	return errWordsLost
 }
@@ -74,7 +74,7 @@ func (s *Shard) wordsFile(seg *segment) string {
 
 // needsWords reports whether a row may still be found.
 func (seg *segment) needsWords(row uint32) bool {
-	return seg.slots[seg.slotOf(row)].state().is(live) && !seg.vectors.IsErased(row)
+	return seg.slots[seg.SlotOf(row)].state().is(live) && !seg.vectors.IsErased(row)
 }
 
 // dueWarming picks a segment whose postings should be read into the page cache now. It needs s.mu.
@@ -119,15 +119,15 @@ func (d *disk) remakeIfDue(ctx context.Context) bool {
 		return false
 	}
 	began, w := time.Now(), seg.words()
-	err := (&remake{shard: s, catalog: seg.catalog, wanted: seg.needsWords}).run(ctx, w, s.wordsFile(seg))
+	err := (&remake{shard: s, catalog: seg.Catalog, wanted: seg.needsWords}).run(ctx, w, s.wordsFile(seg))
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	seg.busy, s.remakeFailure = false, ""
 	if err == nil {
-		s.log.Info("made a segment's postings again", "rows", seg.rows(), "took", time.Since(began))
+		s.log.Info("made a segment's postings again", "rows", seg.Rows(), "took", time.Since(began))
 	} else if ctx.Err() == nil {
-		s.log.Warn("cannot make a segment's postings again", "rows", seg.rows(), "error", err)
+		s.log.Warn("cannot make a segment's postings again", "rows", seg.Rows(), "error", err)
 		pause := longestPause / 2 * s.tuning.retryPause
 		if errors.Is(err, errUnreadable) { // a sound copy has been asked for
 			pause = min(pause, s.tuning.retryPause+time.Since(began))

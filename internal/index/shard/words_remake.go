@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"slices"
 
-	"larkmoor.example/picket/internal/clock"
-	"larkmoor.example/picket/internal/content"
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/index/inverted"
-	"larkmoor.example/picket/internal/index/segfile"
+	"larkmoor.example/picket/internal/index/pace"
+	"larkmoor.example/picket/internal/index/segment/catalog"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/schema/content"
 )
 
 // A remake makes the postings of a catalog's rows from content. It reads the documents in the order in which they lie
@@ -18,7 +21,7 @@ import (
 // merge reads it from start to end.
 type remake struct {
 	shard   *Shard
-	catalog *catalog
+	catalog *catalog.Catalog
 	// wanted says whether a row needs postings.
 	wanted func(row uint32) bool
 
@@ -49,7 +52,7 @@ func (r *remake) run(ctx context.Context, w *words, path string) error {
 			piece.Release()
 		}
 	}()
-	r.places = make([]placeInPiece, r.catalog.size())
+	r.places = make([]placeInPiece, r.catalog.Size())
 	for slots := r.slotsInDiskOrder(); len(slots) > 0; {
 		read := r.readSome(slots)
 		slots = slots[len(read):]
@@ -57,24 +60,24 @@ func (r *remake) run(ctx context.Context, w *words, path string) error {
 			return err
 		}
 	}
-	merge := inverted.NewMerge(r.pieces, r.catalog.rows())
+	merge := inverted.NewMerge(r.pieces, r.catalog.Rows())
 	merge.ReadOnce = true
 	for slot, at := range r.places {
-		rows := r.catalog.rowsOf(uint32(slot))
-		merge.Append(int(at.piece), run{Start: at.row, End: at.row + rows.End - rows.Start}, nil)
+		rows := r.catalog.RowsOf(uint32(slot))
+		merge.Append(int(at.piece), sets.Run{Start: at.row, End: at.row + rows.End - rows.Start}, nil)
 	}
 	return w.takeMerged(ctx, merge, r.size, path)
 }
 
 func (r *remake) slotsInDiskOrder() []uint32 {
-	slots, positions := make([]uint32, r.catalog.size()), make([]uint64, r.catalog.size())
-	var pace pacer
-	for slot := range r.catalog.size() {
+	slots, positions := make([]uint32, r.catalog.Size()), make([]uint64, r.catalog.Size())
+	var pace pace.Pacer
+	for slot := range r.catalog.Size() {
 		slots[slot] = slot
 		if source, ok := r.shard.source.(placedSource); ok {
-			positions[slot] = source.Position(r.catalog.key(slot))
+			positions[slot] = source.Position(r.catalog.Key(slot))
 		}
-		pace.step(8)
+		pace.Step(8)
 	}
 	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Or(cmp.Compare(positions[a], positions[b]), cmp.Compare(a, b)) })
 	return slots
@@ -84,15 +87,15 @@ func (r *remake) slotsInDiskOrder() []uint32 {
 func (r *remake) readSome(slots []uint32) (read []readSlot) {
 	for size := 0; len(read) < len(slots) && size < r.shard.tuning.batchBytes; {
 		next := readSlot{slot: slots[len(read)]}
-		if r.wantsAny(r.catalog.rowsOf(next.slot)) {
-			next.blob, _ = r.shard.source.Read(r.catalog.key(next.slot)) // textOf tries again
+		if r.wantsAny(r.catalog.RowsOf(next.slot)) {
+			next.blob, _ = r.shard.source.Read(r.catalog.Key(next.slot)) // textOf tries again
 		}
 		read, size = append(read, next), size+len(next.blob)
 	}
 	return read
 }
 
-func (r *remake) wantsAny(rows run) bool {
+func (r *remake) wantsAny(rows sets.Run) bool {
 	for row := rows.Start; row < rows.End; row++ {
 		if r.wanted(row) {
 			return true
@@ -124,7 +127,7 @@ func (r *remake) addPiece(ctx context.Context, read []readSlot) error {
 	piece := made.index.Load()
 	if r.rows, r.size = r.rows+piece.Rows(), r.size+piece.Size(); r.size >= r.shard.tuning.largePostings {
 		// The pieces so far stand for all. Those to come need room, and so does the result.
-		all := int(float64(r.size) * float64(r.catalog.rows()) / float64(r.rows))
+		all := int(float64(r.size) * float64(r.catalog.Rows()) / float64(r.rows))
 		parked, err := r.shard.parkWords(piece, 2*all-r.size)
 		if err != nil {
 			piece.Release()
@@ -138,7 +141,7 @@ func (r *remake) addPiece(ctx context.Context, read []readSlot) error {
 
 // addDocument returns the number of rows that it has added.
 func (r *remake) addDocument(b *wordsBuilder, doc readSlot) uint32 {
-	key, rows, untitled := r.catalog.key(doc.slot), r.catalog.rowsOf(doc.slot), r.catalog.untitled(doc.slot)
+	key, rows, untitled := r.catalog.Key(doc.slot), r.catalog.RowsOf(doc.slot), isUntitled(r.catalog, doc.slot)
 	for chunk := range rows.End - rows.Start {
 		title, text, ok := r.textOf(doc, rows.Start+chunk)
 		if !ok {
@@ -158,7 +161,7 @@ func (r *remake) textOf(doc readSlot, row uint32) (title, text string, ok bool) 
 	if !r.wanted(row) || r.err != nil {
 		return "", "", false
 	}
-	key, chunk := r.catalog.chunkAt(row)
+	key, chunk := r.catalog.ChunkAt(row)
 	if doc.blob != nil {
 		return doc.blob.Title(), doc.blob.Text(int(chunk)), !doc.blob.IsBlank(int(chunk))
 	}

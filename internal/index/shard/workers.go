@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"time"
 )
@@ -88,7 +87,7 @@ func (s *Shard) trimBacklog() bool {
 		return false
 	}
 	seg := s.segments[at]
-	before, order := seg.index, s.folders.order
+	before, order := seg.index, s.folders.Order
 	defer s.acquire().release() // a merge must not close the segment's vectors meanwhile
 	s.mu.Unlock()
 
@@ -100,16 +99,4 @@ func (s *Shard) trimBacklog() bool {
 	seg.nextTrim = start.Add(5 * time.Since(start)) // a flood of rules must not take a whole core
 	s.publish()
 	return true
-}
-
-// A pacer lets waiting searches run during a long loop, which the scheduler
-// alone would interrupt only every 10 ms.
-type pacer int
-
-// step counts work in units of about 20 ns.
-func (p *pacer) step(cost int) {
-	if *p += pacer(cost); *p >= 10_000 {
-		*p = 0
-		runtime.Gosched()
-	}
 }

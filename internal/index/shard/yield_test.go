@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/embed"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 func TestAWideSearchByVectorYields(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"connectrpc.com/connect"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 	"larkmoor.example/picket/internal/lab/bench/model"
-	"larkmoor.example/picket/internal/refusal"
 )
 
 // readTimeout is how long after its due time a read counts as timed out.

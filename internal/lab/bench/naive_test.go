@@ -13,7 +13,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/lab/bench/model"
-	"larkmoor.example/picket/internal/metadata"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // naive is the visibility rule written plainly, over the names in the requests. It knows

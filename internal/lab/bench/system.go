@@ -7,10 +7,10 @@ import (
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 	"larkmoor.example/picket/internal/lab/bench/model"
-	"larkmoor.example/picket/internal/refusal"
 )
 
 // A Reader answers the reads that are timed.

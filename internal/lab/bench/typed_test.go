@@ -14,10 +14,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/keyword"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 	"larkmoor.example/picket/internal/lab/bench/model"
-	"larkmoor.example/picket/internal/metadata"
+	"larkmoor.example/picket/internal/text/keyword"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // naiveWords searches by words, in the documents as they were put. It remembers its answers, so that each planted

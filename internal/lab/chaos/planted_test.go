@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/lab/chaos/check"
 	"larkmoor.example/picket/internal/lab/chaos/faults"
-	"larkmoor.example/picket/internal/lab/planted"
 )
 
 // tripwire ends a run when the checker reports one of its rules broken.

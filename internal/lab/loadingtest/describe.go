@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/feed"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // batchBytes is small, so that tests meet histories of several batches.

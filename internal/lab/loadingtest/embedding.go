@@ -4,7 +4,7 @@ import (
 	"context"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/embed"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 // GetEmbedding answers as a cluster with the default embedding does.

@@ -3,8 +3,8 @@ package loadingtest
 import (
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Hold places a legal hold, which passes to other documents as a real one does. No copies of versions are kept.

@@ -19,18 +19,18 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/content"
-	"larkmoor.example/picket/internal/embed"
-	"larkmoor.example/picket/internal/gateway/export"
-	"larkmoor.example/picket/internal/gateway/loading"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/gateway/read/export"
+	"larkmoor.example/picket/internal/gateway/write/loading"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/disk"
 	"larkmoor.example/picket/internal/store/state"
 	"larkmoor.example/picket/internal/store/versions"
-	"larkmoor.example/picket/internal/validate"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 // A Store erases retracted and withdrawn text the moment that nothing is owed on it. It is safe for concurrent use.

@@ -3,7 +3,7 @@ package permissionstest
 import (
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Read answers as a replica does.

@@ -13,13 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/gateway/export"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/gateway/read/export"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/disk"
 	"larkmoor.example/picket/internal/store/permissions"
 	"larkmoor.example/picket/internal/store/state"
-	"larkmoor.example/picket/internal/validate"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // A Store is for one goroutine at a time.

@@ -3,8 +3,8 @@ package permissionstest
 import (
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/permissions"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // UpgradeStep takes a step of the upgrade as a leader does, and reports whether there was one.

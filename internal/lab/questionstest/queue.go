@@ -9,11 +9,11 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/gateway/questions"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/gateway/write/questions"
 	"larkmoor.example/picket/internal/lab/loadingtest"
 	"larkmoor.example/picket/internal/lab/permissionstest"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A Queue is a picketv1connect.ReviewServiceClient.

@@ -70,7 +70,7 @@ func NextBinary(t testing.TB) string {
 	t.Helper()
 	root, err := moduleRoot()
 	require.NoError(t, err)
-	dir, original := t.TempDir(), filepath.Join(root, "internal", "wire", "protocol.go")
+	dir, original := t.TempDir(), filepath.Join(root, "internal", "schema", "wire", "protocol.go")
 	source, err := os.ReadFile(original)
 	require.NoError(t, err)
 	const declaration = "const Protocol = "

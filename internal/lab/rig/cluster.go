@@ -21,7 +21,7 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/status"
 	"larkmoor.example/picket/internal/cluster/supervise"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Patience bounds every wait. It is there to end a test that hangs, not to

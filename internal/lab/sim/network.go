@@ -4,9 +4,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/store/replica"
-	"larkmoor.example/picket/internal/transport"
 )
 
 // weather is how the network and the disks behave when nothing is broken. It

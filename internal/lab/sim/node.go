@@ -12,13 +12,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
 	"larkmoor.example/picket/internal/store/disk"
 	"larkmoor.example/picket/internal/store/permissions"
 	"larkmoor.example/picket/internal/store/replica"
 	"larkmoor.example/picket/internal/store/state"
 	"larkmoor.example/picket/internal/store/versions"
-	"larkmoor.example/picket/internal/wire"
 )
 
 var machines = [2]store.Machine{permissions.Machine{}, versions.Machine{}}

@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/replica"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // witnesses implements replica.Witnesses. Only the gateways remember anything, and the

@@ -13,7 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"larkmoor.example/picket/internal/durable"
+	"larkmoor.example/picket/internal/base/durable"
 )
 
 const (

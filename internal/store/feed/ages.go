@@ -4,7 +4,7 @@ import (
 	"sort"
 	"time"
 
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // mostAges bounds the ages in a poll's reply.

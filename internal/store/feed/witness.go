@@ -3,10 +3,10 @@ package feed
 import (
 	"slices"
 
-	"larkmoor.example/picket/internal/lab/planted"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/planted"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/state"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // ErrWentBack is the answer of a replica whose store has lost acknowledged writes, or may have.

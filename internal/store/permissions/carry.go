@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/provisional"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/store/provisional"
 )
 
 // restrictions is all that keeps one document, folder, user or group closed.

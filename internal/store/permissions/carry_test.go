@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/admin/importer/rules"
+	"larkmoor.example/picket/internal/ingest/rules"
 )
 
 func (f fixture) rename(from, to string) {

@@ -2,7 +2,7 @@ package permissions
 
 import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // CheckBody implements state.BodyChecker.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/admin/importer/rules"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/ingest/rules"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // The twins here are for the facts that have a value. Each keeps a ledger of what every source has said, and knows

@@ -3,7 +3,7 @@ package permissions
 import (
 	"slices"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // decideClearance sets a user's level.

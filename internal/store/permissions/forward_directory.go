@@ -9,7 +9,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // A directory ignores the case of a name, and rules don't. So a user may have other spellings, each of which is

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // A feed may move text to an id that is in service: it merges two documents, or gives a number to another. That id's

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // notePartialGuesses ends a request. A guess lists one folder for a document, however many old ids that has.

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/admin/importer/rules"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/ingest/rules"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 type copying = picketv1.CopyRestrictions

@@ -2,7 +2,7 @@ package permissions
 
 import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // Release 0.1.2 forwarded a change one link at a time. This file applies the entries that it left in a log.

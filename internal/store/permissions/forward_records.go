@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // A Forward says that what is closed at an old id is closed at a new one too.

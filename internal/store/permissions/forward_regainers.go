@@ -3,7 +3,7 @@ package permissions
 import (
 	"slices"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // Who would regain moved text is worked out once for a request, and shared by all the files that it moves.

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // A revocation on a folder, of a viewer or of its parent, keeps somebody from what is in it. If a file or folder moves to

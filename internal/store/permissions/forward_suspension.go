@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // A feed's suspension of one of a user's names is a claim. It holds under their other names too, where its source is

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // noteClosing remembers a new fact that walls a group off, or may put a group or an old name behind walls.

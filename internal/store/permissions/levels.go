@@ -3,8 +3,8 @@ package permissions
 import (
 	"slices"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A document or folder has one level, the highest that any source has set. Its pin remembers the lower

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/admin/importer/rules"
+	"larkmoor.example/picket/internal/ingest/rules"
 )
 
 // liftListed applies what is held back for the sources, in the order of picket lift.

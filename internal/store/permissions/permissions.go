@@ -7,12 +7,12 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/provisional"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
+	"larkmoor.example/picket/internal/store/provisional"
 	"larkmoor.example/picket/internal/store/raw"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // Machine applies a wire.PermissionCommand and returns a wire.PermissionResult.

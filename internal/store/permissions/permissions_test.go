@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/admin/importer/rules"
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/ingest/rules"
 	"larkmoor.example/picket/internal/lab/permissionstest"
-	"larkmoor.example/picket/internal/validate"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
 )
 
 type request = picketv1.WritePermissionsRequest

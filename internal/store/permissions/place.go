@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // decideParent puts something in a folder. A load moves only what nobody else has placed.

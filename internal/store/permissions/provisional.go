@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/provisional"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/provisional"
 )
 
 // A provisional restriction lies over its slot, and never enters it. The rest of this package reads and decides the

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // IsAboutNames reports whether a key is a link, a spelling or an index of those. No fact implies these, so a catch-up

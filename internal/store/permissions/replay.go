@@ -4,8 +4,8 @@ import (
 	"bytes"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // replay applies a request as release 0.1.0 did, key for key. A replica may find such

@@ -1,6 +1,6 @@
 package permissions
 
-import "larkmoor.example/picket/internal/keys"
+import "larkmoor.example/picket/internal/schema/keys"
 
 // noteClosedAgain records a person's restriction or revocation that changes no fact of a restored cluster.
 // A catch-up must neither undo it, nor advise that.

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Where a feed shifts or swaps ids, an id gets a newcomer's restrictions while it still has the text that is leaving.

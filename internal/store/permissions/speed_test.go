@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/admin/importer/rules"
+	"larkmoor.example/picket/internal/ingest/rules"
 	"larkmoor.example/picket/internal/lab/permissionstest"
-	"larkmoor.example/picket/internal/validate"
+	"larkmoor.example/picket/internal/schema/validate"
 )
 
 // BenchmarkLoad applies full requests of new rows, by today's rules and by those of release 0.1.0.

@@ -9,9 +9,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/validate"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
 )
 
 // A tree is the folders that one command has looked at. It refuses cycles, and nesting past the limit.

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/admin/importer/rules"
+	"larkmoor.example/picket/internal/ingest/rules"
 )
 
 // The twin is the table in doc.go, for grants, walls and suspensions. It keeps every row in one map.

@@ -3,7 +3,7 @@ package permissions
 import (
 	"bytes"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/store/state"
 )
 

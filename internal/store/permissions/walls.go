@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // The keys in the bucket keys.Derived begin with one of these.

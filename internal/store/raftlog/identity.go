@@ -1,6 +1,6 @@
 package raftlog
 
-import "larkmoor.example/picket/internal/wire"
+import "larkmoor.example/picket/internal/schema/wire"
 
 // SaveRoster makes a roster durable.
 func (l *Log) SaveRoster(roster *wire.Roster) error {

@@ -5,9 +5,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/feed"
 	"larkmoor.example/picket/internal/store/state"
-	"larkmoor.example/picket/internal/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // rejoinedAndLeftAlone returns a replica of five that rejoined at entry 9 while voter 4 was down, and has had no leader since.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"larkmoor.example/picket/internal/lab/planted"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/planted"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // The hearing. A majority that starts together can't know that it hasn't gone back, so none of it

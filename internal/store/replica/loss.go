@@ -6,10 +6,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/lab/planted"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/feed"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // Lost writes. When a majority of the disks go back together, the start-up rule

@@ -16,12 +16,12 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"larkmoor.example/picket/internal/lab/planted"
+	"larkmoor.example/picket/internal/base/planted"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/disk"
 	"larkmoor.example/picket/internal/store/feed"
 	"larkmoor.example/picket/internal/store/raftlog"
 	"larkmoor.example/picket/internal/store/state"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // TickEvery is how often the host calls Tick. It may call it less often, never more.

@@ -8,7 +8,7 @@ import (
 
 	"larkmoor.example/picket/internal/consistency/quorum"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // The roster. An earlier incarnation of a replica may still be running: on a machine that

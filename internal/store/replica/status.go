@@ -7,8 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/quorum"
-	"larkmoor.example/picket/internal/refusal"
 	"larkmoor.example/picket/internal/store/feed"
 )
 

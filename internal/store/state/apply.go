@@ -6,10 +6,10 @@ import (
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/disk"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // historySteps is the number of pieces in which history is dropped.

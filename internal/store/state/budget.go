@@ -1,6 +1,6 @@
 package state
 
-import "larkmoor.example/picket/internal/refusal"
+import "larkmoor.example/picket/internal/base/refusal"
 
 // mostSteps bounds one command's calls to its Txn, and the keys that they visit. Entries are applied in turn, on every
 // replica and again after a restart, so one that never ended would stop the store for good. Steps are counted, and not

@@ -3,8 +3,8 @@ package state
 import (
 	"fmt"
 
-	"larkmoor.example/picket/internal/protocol"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/cluster/protocol"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A BodyChecker is a Machine whose commands' bodies have fields.

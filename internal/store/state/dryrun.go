@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // DryRun returns the ops that a command's body would make at some position, which is no older than the view's.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // An idFilter is a Bloom filter of the request ids that have receipts. Every write asks both stores about its

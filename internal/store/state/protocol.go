@@ -1,8 +1,8 @@
 package state
 
 import (
-	"larkmoor.example/picket/internal/protocol"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/cluster/protocol"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Protocol returns the store's protocol, which its leader's entries carry. Any goroutine may call it.

@@ -7,9 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/protocol"
+	"larkmoor.example/picket/internal/cluster/protocol"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/disk"
-	"larkmoor.example/picket/internal/wire"
 )
 
 func TestOnlyALoggedRaiseChangesAStoresProtocol(t *testing.T) {

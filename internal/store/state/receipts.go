@@ -9,8 +9,8 @@ import (
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
 
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // receiptPeriod is a span of a store's age. Receipts last for the rest of their

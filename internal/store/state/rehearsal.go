@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"errors"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Entries are applied one at a time, so whatever follows a large command waits while that is evaluated. A

@@ -3,8 +3,8 @@ package state
 import (
 	"bytes"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // retentionProtocol is the first whose entries go by the store's own record of how long history is kept. Earlier ones

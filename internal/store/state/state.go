@@ -20,9 +20,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/disk"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // The first byte of each key in the database.

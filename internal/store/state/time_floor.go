@@ -1,6 +1,6 @@
 package state
 
-import "larkmoor.example/picket/internal/wire"
+import "larkmoor.example/picket/internal/schema/wire"
 
 // noteTime raises or resets the time floor. The leader's own clock has no part in it: one that was far ahead would
 // have every later query refused.

@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/disk"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // grow applies the entries that every fixture has at those revisions.

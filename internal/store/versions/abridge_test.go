@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/feed"
 	"larkmoor.example/picket/internal/store/versions"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // Otherwise every search would wait while its gateway fetched the change apart.

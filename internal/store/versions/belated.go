@@ -3,8 +3,8 @@ package versions
 import (
 	"slices"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A feed may name an old id before it has loaded it. The store remembers that, and the id's first put makes the link.

@@ -1,6 +1,6 @@
 package versions
 
-import "larkmoor.example/picket/internal/wire"
+import "larkmoor.example/picket/internal/schema/wire"
 
 // CheckBody implements state.BodyChecker.
 func (Machine) CheckBody(body []byte) error { return wire.CheckKnown(body, &wire.VersionCommand{}) }

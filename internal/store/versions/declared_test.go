@@ -5,10 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/state"
-	"larkmoor.example/picket/internal/wire"
-	"larkmoor.example/picket/internal/wording"
+	"larkmoor.example/picket/internal/text/wording"
 )
 
 // Release 0.2.0 let a date on an old id reach the new one only if its words were an edit of those that had moved.

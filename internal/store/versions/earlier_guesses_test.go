@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/provisional"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/provisional"
 )
 
 func TestARetractionThatFollowsAnEarlierGuessIsAQuestion(t *testing.T) {

@@ -3,8 +3,8 @@ package versions
 import (
 	"slices"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // isPartlyErased follows a hold. It reports whether that has reached a version that isn't kept whole.

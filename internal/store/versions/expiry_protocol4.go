@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"larkmoor.example/picket/internal/wire"
-	"larkmoor.example/picket/internal/wording"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/wording"
 )
 
 // Release 0.2.0 judged by the text whether a date on an old id was meant for the document that had moved. This file gives

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strconv"
 
-	"larkmoor.example/picket/internal/fingerprint"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // linking is what a writer remembers of the links while it applies one command.

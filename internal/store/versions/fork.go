@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/store"
 )
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strconv"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Promise 11 rests on one rule: a live version of a held document has a copy. Whatever puts such a version, replaces

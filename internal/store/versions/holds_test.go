@@ -7,11 +7,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/disk"
 	"larkmoor.example/picket/internal/store/state"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // heldStore returns a function that applies a command to a store in which "held" is held, and "other" is not.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strings"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A write that changes a record leaves its revision there. One that finds the record as it wants it, a confirmation,

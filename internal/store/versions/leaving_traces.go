@@ -6,13 +6,13 @@ import (
 	"maps"
 	"slices"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // A command's result says which versions it has retracted and linked. Its gateway takes that to the permission store,
-// in case this one goes back. See internal/admin/setback.
+// in case this one goes back. See internal/backup/setback.
 
 // A linkWatch is a store.Txn that remembers how the links were that it has changed.
 type linkWatch struct {

@@ -5,9 +5,9 @@ import (
 	"cmp"
 	"slices"
 
-	"larkmoor.example/picket/internal/fingerprint"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // Ids are used again, so a link joins versions: the last of one document that had some text, and the first of another.

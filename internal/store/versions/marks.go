@@ -3,9 +3,9 @@ package versions
 import (
 	"slices"
 
-	"larkmoor.example/picket/internal/fingerprint"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // Retracted text is in one of three states, and the store carries each from a version to the next, whatever a put says.

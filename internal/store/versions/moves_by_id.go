@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Release 0.1.2 and earlier ones followed a file by its ids alone. This file gives the entries that they left in the

@@ -3,8 +3,8 @@ package versions
 import (
 	"slices"
 
-	"larkmoor.example/picket/internal/fingerprint"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // A host is a document that has taken a part of a file, and is mostly another. The store can't tell which of its

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A place is some versions of a document that have had a file's text. If first is above last, they have yet to be put.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func expiryOf(id string, micros int64) *wire.VersionCommand {

@@ -1,8 +1,8 @@
 package versions
 
 import (
-	"larkmoor.example/picket/internal/provisional"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/provisional"
 )
 
 // joinArrivals makes one of all that differ only in their paths. A document would otherwise pass on an arrival for

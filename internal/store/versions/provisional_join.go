@@ -3,8 +3,8 @@ package versions
 import (
 	"slices"
 
-	"larkmoor.example/picket/internal/provisional"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/provisional"
 )
 
 // An Account is a document's record in one cluster, and which of its restrictions are provisional there. Neither is nil.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strconv"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A version is kept as a copy: another document, which nobody can name, and which has always been expired. So it is

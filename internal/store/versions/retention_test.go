@@ -7,10 +7,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/disk"
 	"larkmoor.example/picket/internal/store/state"
-	"larkmoor.example/picket/internal/wire"
 )
 
 func TestASweepDropsOnlyWhatIsDueAndNotHeld(t *testing.T) {

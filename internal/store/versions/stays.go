@@ -6,9 +6,9 @@ import (
 	"maps"
 	"slices"
 
-	"larkmoor.example/picket/internal/fingerprint"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // A stay is the versions that one file has had at an id. What follows its last version is one of these.

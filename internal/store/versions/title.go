@@ -1,8 +1,8 @@
 package versions
 
 import (
-	"larkmoor.example/picket/internal/fingerprint"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // noteTitle stores a gateway's check of a version's title. A title that is retracted stays so.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // A Tracer follows files as the store does, but from outside it. It changes nothing, and keeps its first error.

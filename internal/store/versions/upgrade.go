@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"larkmoor.example/picket/internal/keys"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/state"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // Earlier releases left moves in two forms: a record's moved_to, and since 0.1.2 a record under keys.AllMovesPrefix.

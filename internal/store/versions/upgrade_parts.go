@@ -3,9 +3,9 @@ package versions
 import (
 	"slices"
 
-	"larkmoor.example/picket/internal/fingerprint"
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/wire"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // Release 0.1.2 noted in a giver's record which sentences had gone to which id, but not between which versions. So such

@@ -10,11 +10,11 @@ import (
 
 	"connectrpc.com/connect"
 
-	"larkmoor.example/picket/internal/keys"
-	"larkmoor.example/picket/internal/refusal"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
 	"larkmoor.example/picket/internal/store/raw"
-	"larkmoor.example/picket/internal/wire"
 )
 
 // Machine applies a wire.VersionCommand and returns a wire.VersionResult.

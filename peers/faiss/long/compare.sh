@@ -14,7 +14,7 @@ export GOEXPERIMENT=simd GLIBC_TUNABLES=glibc.malloc.hugetlb=1 OMP_WAIT_POLICY=p
 unset OPENBLAS_CORETYPE OPENBLAS_L2_SIZE
 
 picket() {
-  go test -C "$here/../../.." ./internal/index/long -run '^$' -timeout 0 -set "$data/$1" -reuse "${@:2}"
+  go test -C "$here/../../.." ./internal/index/vector/long -run '^$' -timeout 0 -set "$data/$1" -reuse "${@:2}"
 }
 
 # Whatever uses many threads comes before anything is timed.

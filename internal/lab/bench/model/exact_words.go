@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"larkmoor.example/picket/internal/keyword"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // Exact search by words makes two passes over the text that the sampled users may see: one to weigh the terms, and one to

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/fingerprint"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 func TestTheModelAndTheProductAgreeOnWhichTitlesRepeatAChunk(t *testing.T) {

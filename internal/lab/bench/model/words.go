@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"larkmoor.example/picket/internal/keyword"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // What a run's searches send.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/keyword"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // This file judges the scores and the order of a complete answer by words. The formula is package keyword's, so what is

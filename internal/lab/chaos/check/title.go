@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/lab/chaos/history"
-	"larkmoor.example/picket/internal/metadata"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // mayBeTitled reports whether a document may be shown with a title. After a retraction, the titles of that version and

@@ -2,8 +2,8 @@ package check
 
 import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/keyword"
 	"larkmoor.example/picket/internal/lab/chaos/history"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // byWords makes a search one by keywords, and gives its results their right scores.

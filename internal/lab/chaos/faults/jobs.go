@@ -13,7 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"larkmoor.example/picket/internal/audit/verify"
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/chaos/command"
 	"larkmoor.example/picket/internal/lab/chaos/history"

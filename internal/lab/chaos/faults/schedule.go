@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/chaos/history"
 )

@@ -9,7 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/lab/chaos/command"
 	"larkmoor.example/picket/internal/lab/chaos/history"
 )

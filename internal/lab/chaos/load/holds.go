@@ -10,7 +10,7 @@ import (
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/lab/chaos/command"
 	"larkmoor.example/picket/internal/lab/chaos/history"
 )

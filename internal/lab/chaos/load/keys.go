@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/lab/chaos/command"
 	"larkmoor.example/picket/internal/lab/chaos/history"
 )

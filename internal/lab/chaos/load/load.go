@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/embed"
 	"larkmoor.example/picket/internal/lab/chaos/history"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 // Config says where the cluster is, and how hard to drive it.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/clock"
+	"larkmoor.example/picket/internal/base/clock"
 )
 
 // addWords gives one search by a vector in five some text: in its place or beside it, and in any mode.

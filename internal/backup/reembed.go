@@ -1,0 +1,189 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/embed"
+)
+
+const (
+	// embedBatch is how many chunks are embedded and then saved at a time. An interrupted
+	// restore has paid in vain for that many at most, or for one document, in each of its writers.
+	embedBatch = 256
+	// embedTimeout is longer than a gateway waits for the endpoint.
+	embedTimeout = 5 * time.Minute
+)
+
+// A reembedder replaces the vectors of a backup that was made with another embedding.
+//
+// Only vectors change. Records, content ids and the positions of chunks stay as
+// they were, so every restriction holds, and a catch-up works as it does otherwise.
+type reembedder struct {
+	*operator.Session
+	to cluster.Embedding
+	// unembeddable lists the documents that can't have all of their vectors in this cluster.
+	unembeddable []string
+	// calls spreads the work over the gateways.
+	calls atomic.Uint32
+}
+
+// inspect notes a document that has a vector with no text to make another from, or is too large for the new vectors.
+func (e *reembedder) inspect(doc *picketv1.Document) {
+	if slices.ContainsFunc(doc.Chunks, isOnlyAVector) || e.to.URL != "" && !e.fits(doc) {
+		e.unembeddable = append(e.unembeddable, strconv.Quote(doc.Id))
+	}
+}
+
+func isOnlyAVector(chunk *picketv1.Chunk) bool {
+	return len(chunk.Vector) > 0 && strings.TrimSpace(chunk.Text) == ""
+}
+
+// fits reports whether a put would take the document with its new vectors. It drops the old ones.
+func (e *reembedder) fits(doc *picketv1.Document) bool {
+	dropVectors(doc)
+	return validate.SizeWithVectors(doc, e.to.Dimensions) <= validate.MaxRequestBytes
+}
+
+func dropVectors(doc *picketv1.Document) {
+	for _, chunk := range doc.Chunks {
+		chunk.Vector = nil
+	}
+}
+
+// announce says what will become of the vectors, or refuses if some can't be replaced.
+func (e *reembedder) announce(from embed.Space, allowMissing bool) error {
+	if len(e.unembeddable) > 0 && !allowMissing {
+		return fmt.Errorf("the backup's vectors have %s, and this cluster's %s, but %d documents can't be embedded again, "+
+			"since they have chunks without text or would be too large: %s. Nothing was written. Restore into a cluster "+
+			"from picket init %s, or pass --allow-missing-vectors and put those documents again",
+			from, e.to.Space, len(e.unembeddable), refusal.List(e.unembeddable), from.Flags())
+	}
+	outcome := "This cluster embeds no text, so chunks are found only by their words until they are put again with vectors."
+	if e.to.URL != "" || e.to.IsHashed() {
+		outcome = "The text is embedded again."
+	}
+	e.Say("The backup's vectors have %s, and this cluster's %s. %s", from, e.to.Space, outcome)
+	if len(e.unembeddable) > 0 {
+		e.Say("%d documents will lack vectors until they are put again: %s.", len(e.unembeddable), refusal.List(e.unembeddable))
+	}
+	return nil
+}
+
+// replaceVectors gives the documents this cluster's vectors. The built-in embedding needs none to be stored.
+func (e *reembedder) replaceVectors(ctx context.Context, x *index, docs []*document) error {
+	var searched []*document
+	for _, d := range docs {
+		dropVectors(d.content)
+		if e.to.URL != "" && isSearched(d.content.Id) && e.fits(d.content) {
+			searched = append(searched, d)
+		}
+	}
+	if err := e.reuseSaved(ctx, x, searched); err != nil {
+		return err
+	}
+	byText := map[string][]*picketv1.Chunk{}
+	for _, d := range searched {
+		for _, chunk := range d.content.Chunks {
+			if len(chunk.Vector) == 0 && embed.HasWords(chunk.Text) {
+				byText[chunk.Text] = append(byText[chunk.Text], chunk)
+			}
+		}
+	}
+	for texts := range slices.Chunk(slices.Sorted(maps.Keys(byText)), embedBatch) {
+		embedded, err := e.embed(ctx, texts)
+		if err != nil {
+			return err
+		}
+		for i, text := range texts {
+			for _, chunk := range byText[text] {
+				chunk.Vector = embedded[i].Vector
+			}
+		}
+	}
+	return nil
+}
+
+// isSearched is false for a kept version, whose text is sent to no endpoint.
+func isSearched(doc string) bool { return !keys.IsCopy(doc) }
+
+// reuseSaved takes the content of the documents that an interrupted run has saved.
+func (e *reembedder) reuseSaved(ctx context.Context, x *index, docs []*document) error {
+	if len(docs) == 0 {
+		return nil
+	}
+	req := &wire.GetRequest{}
+	for _, d := range docs {
+		req.Keys = append(req.Keys, d.key)
+	}
+	saved, err := e.Read(ctx, token.Versions, req)
+	if err != nil {
+		return err
+	}
+	_, layout, err := x.layout(ctx)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fetchers)
+	for _, d := range docs {
+		if record, ok := saved.Values[string(d.key)]; ok {
+			group.Go(func() error {
+				var version wire.Version
+				if err := version.UnmarshalVT(record); err != nil {
+					return err
+				}
+				blob, err := x.remains(ctx, layout, d.content.Id, &version)
+				if blob != nil {
+					d.content = blob.Document()
+				}
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// embed asks a gateway, since only those have the endpoint's key. It waits out a rate limit, however long.
+func (e *reembedder) embed(ctx context.Context, texts []string) ([]*picketv1.Chunk, error) {
+	req, resp := &picketv1.Document{}, &picketv1.Document{}
+	for _, text := range texts {
+		req.Chunks = append(req.Chunks, &picketv1.Chunk{Text: text})
+	}
+	err := e.Await(ctx, func() (waitingFor string, _ error) {
+		err := operator.Retry(ctx, func() error {
+			err := e.callGateway(ctx, req, resp)
+			if connect.CodeOf(err) == connect.CodeResourceExhausted {
+				waitingFor, err = "the embedding endpoint's rate limit", nil
+			}
+			return err
+		})
+		return waitingFor, err
+	})
+	return resp.Chunks, err
+}
+
+func (e *reembedder) callGateway(ctx context.Context, req, resp *picketv1.Document) error {
+	gateways := e.Cluster.Config().ByRole(cluster.Gateway)
+	next := gateways[int(e.calls.Add(1))%len(gateways)]
+	call, cancel := context.WithTimeout(ctx, embedTimeout)
+	defer cancel()
+	return e.Peer(next.Name).Call(call, wire.MethodEmbed, req, resp)
+}

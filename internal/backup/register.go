@@ -1,0 +1,38 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// register tells the cluster of a backup before it is taken, so that a purge's receipt can name it. ended then notes
+// its revision, or with nil that it has failed. If that is lost, receipts name the backup too often, and never too seldom.
+func register(ctx context.Context, s *operator.Session, dir string) (ended func(*Manifest), _ error) {
+	host, hostErr := os.Hostname()
+	path, pathErr := filepath.Abs(dir)
+	record := &wire.BackupRecord{Host: host, Path: path, Time: time.Now().UnixMicro()}
+	entry := &wire.RawWrite_Entry{Key: keys.Under(keys.BackupsPrefix, rand.Text())}
+	save := func(ctx context.Context) (err error) {
+		if entry.Value, err = record.MarshalVT(); err == nil {
+			_, err = s.Write(ctx, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{entry}})
+		}
+		return err
+	}
+	return func(m *Manifest) {
+		if entry.Delete = m == nil; m != nil {
+			record.History, record.Revision = m.part(token.Versions).History, m.part(token.Versions).Revision
+		}
+		brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+		defer cancel()
+		_ = save(brief)
+	}, errors.Join(hostErr, pathErr, save(ctx))
+}

@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// Verify reads a whole backup, and returns its manifest if it can be restored.
+func Verify(ctx context.Context, dir string) (*Manifest, error) {
+	m, err := readManifest(dir)
+	if err != nil {
+		return nil, err
+	}
+	return m, verifyRecords(ctx, dir, m, nil)
+}
+
+// verifyRecords also gives the content of each live document to inspect, unless that is nil.
+func verifyRecords(ctx context.Context, dir string, m *Manifest, inspect func(*picketv1.Document)) error {
+	for _, s := range token.Stores {
+		path := filepath.Join(dir, fileNames[s])
+		err := readRecords(ctx, path, *m.part(s), func(e entry) (err error) {
+			switch {
+			case !belongs(s, e.key):
+				err = errors.New("it doesn't belong in a backup")
+			case s == token.Versions && keys.BucketOf(e.key) == keys.Roots:
+				err = new(picketv1.Root).UnmarshalVT(e.value)
+			case s == token.Versions && isDocument(e.key):
+				var d *document
+				if d, err = parseDocument(e); err == nil && d.content != nil && inspect != nil {
+					inspect(d.content)
+				}
+			case keys.BucketOf(e.key).HoldsFacts():
+				_, err = keys.ParseFact(e.key, e.value)
+			}
+			if err != nil {
+				return fmt.Errorf("%s is damaged at the record %q: %w", path, keys.Name(e.key), err)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// belongs leaves out what describes the cluster and not its data: the hold, its keys, the placement and so on.
+func belongs(s token.Store, key []byte) bool {
+	if s == token.Versions {
+		return !hasAnyPrefix(key, keys.Control.Key(""), unkeptPrefix,
+			keys.HeldHereKey(""), keys.ConfirmedHerePrefix, keys.ImportedPrefix, keys.Sources.Key(keys.CopiesSource))
+	}
+	own := [][]byte{keys.HoldKey, keys.AdminKeysKey, keys.RetentionKey, keys.RestoredKey}
+	return !hasAnyPrefix(key, keys.ClosedHerePrefix) && !slices.ContainsFunc(own, func(other []byte) bool { return bytes.Equal(key, other) })
+}
+
+func hasAnyPrefix(key []byte, prefixes ...[]byte) bool {
+	return slices.ContainsFunc(prefixes, func(prefix []byte) bool { return bytes.HasPrefix(key, prefix) })
+}
+
+// parseDocument leaves out the text of retracted chunks, which a backup of format 1 has.
+func parseDocument(e entry) (*document, error) {
+	d := &document{key: e.key, version: &wire.Version{}}
+	if err := d.version.UnmarshalVT(e.value); err != nil || d.version.Retracted {
+		return d, err
+	}
+	blob, err := content.Parse(e.blob)
+	if err != nil {
+		return nil, err
+	}
+	if !blob.Is(keyOf(e, d.version)) {
+		return nil, errors.New("it has another document's content")
+	}
+	d.content = blob.Blank(d.version.RetractedChunks).Document()
+	return d, nil
+}
+
+func keyOf(e entry, version *wire.Version) content.Key {
+	return content.Key{Doc: string(keys.Name(e.key)), ID: version.Content}
+}

@@ -1,0 +1,172 @@
+package audit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// SourceOf returns what the history records as the source of a write request.
+func SourceOf(req proto.Message) string {
+	switch req := req.(type) {
+	case *picketv1.WritePermissionsRequest:
+		sources := map[string]bool{}
+		for _, change := range req.Changes {
+			sources[cmp.Or(change.Source, req.Source, keys.ByHand)] = true
+		}
+		return strings.Join(slices.Sorted(maps.Keys(sources)), ",")
+	case *picketv1.PutDocumentsRequest:
+		if req.Load != nil {
+			return cmp.Or(req.Load.Source, keys.DefaultSource)
+		}
+	case *picketv1.WithdrawFilesRequest:
+		return keys.FolderSource
+	}
+	return keys.ByHand
+}
+
+// describeChange says what one write did, leaving out what bears on nobody's access and on no kept text.
+func describeChange(of token.Store, change *wire.Change) (all []*picketv1.RecordedChange, _ error) {
+	for _, op := range netOps(change.Ops) {
+		describe := describeFact
+		switch {
+		case keys.BucketOf(op.Key) == keys.Retention:
+			describe = describeRetention
+		case keys.BucketOf(op.Key) == keys.Roots:
+			describe = describeRoot
+		case of == token.Versions:
+			describe = describeVersion
+		}
+		found, err := describe(op)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, found...)
+	}
+	all = joinPurges(all)
+	for _, c := range all {
+		c.Time, c.Revision = timestamppb.New(time.UnixMicro(change.Time)), change.Revision
+		c.Author, c.Source = change.Author, change.Source
+	}
+	return all, nil
+}
+
+// netOps gives one op for each key, from its first old value to its last new one.
+func netOps(ops []*wire.Op) (net []*wire.Op) {
+	byKey := map[string]*wire.Op{}
+	for _, op := range ops {
+		if first := byKey[string(op.Key)]; first != nil {
+			first.Value, first.Deleted = op.Value, op.Deleted
+		} else {
+			byKey[string(op.Key)], net = op, append(net, op)
+		}
+	}
+	return net
+}
+
+// describeRoot tells only whether walls follow text among a root's files.
+func describeRoot(op *wire.Op) ([]*picketv1.RecordedChange, error) {
+	var is, was picketv1.Root
+	if err := errors.Join(is.UnmarshalVT(op.Value), was.UnmarshalVT(op.Old)); err != nil || is.ByPath == was.ByPath {
+		return nil, err
+	}
+	c := &picketv1.RecordedChange{Action: "by path", Object: "folder:" + string(keys.Name(op.Key)), Detail: "walls and levels follow only whole files"}
+	if !is.ByPath {
+		c.Action, c.Detail = "by text", "walls and levels follow sentences again"
+	}
+	if is.IsFile {
+		c.Object = "doc:" + string(keys.Name(op.Key))
+	}
+	return []*picketv1.RecordedChange{c}, nil
+}
+
+// actions has what adding and removing each kind of fact is called.
+var actions = map[keys.Relation][2]string{
+	keys.Viewer: {"granted", "revoked"}, keys.Blocked: {"walled", "unwalled"}, keys.MemberOf: {"joined", "left"},
+	keys.Parent: {"moved", "unfiled"}, keys.Level: {"level set", "level set"}, keys.Suspended: {"suspended", "resumed"},
+}
+
+func describeFact(op *wire.Op) ([]*picketv1.RecordedChange, error) {
+	is, err := keys.ParseFact(op.Key, op.Value)
+	was, oldErr := keys.ParseFact(op.Key, op.Old)
+	same := string(is.Target) == string(was.Target) && is.WallsOnly == was.WallsOnly
+	if err := errors.Join(err, oldErr); err != nil || op.Existed != op.Deleted && same {
+		return nil, err
+	}
+	fact, action := is, actions[is.Relation][0]
+	if op.Deleted {
+		fact, action = was, actions[is.Relation][1]
+	}
+	c := &picketv1.RecordedChange{Action: action, Object: fact.Name(), Sources: strings.Split(fact.Sources(), ",")}
+	switch fact.Relation {
+	case keys.Suspended:
+	case keys.Level:
+		c.Detail = fmt.Sprintf("from %d to %d", was.Level(), is.Level())
+	default:
+		r := fact.Relationship()
+		c.Object, c.Subject = r.Object, r.Subject
+		if fact.Relation == keys.Parent && op.Existed && !op.Deleted {
+			c.Detail = "from folder:" + string(was.Target)
+		}
+		if fact.WallsOnly {
+			c.Detail = strings.TrimPrefix(c.Detail+", walls only", ", ")
+		}
+	}
+	return []*picketv1.RecordedChange{c}, nil
+}
+
+func describeVersion(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
+	var was, is wire.Version
+	if err := errors.Join(was.UnmarshalVT(op.Old), is.UnmarshalVT(op.Value)); err != nil || keys.IsCopy(string(keys.Name(op.Key))) {
+		return nil, err
+	}
+	add := func(action, detail string) *picketv1.RecordedChange {
+		c := &picketv1.RecordedChange{Action: action, Object: "doc:" + string(keys.Name(op.Key)), Version: is.Number, Detail: detail}
+		found = append(found, c)
+		return c
+	}
+	if is.Number != was.Number {
+		add("put", fmt.Sprintf("%d chunks", is.Chunks))
+		was.Retracted, was.Withdrawn, was.RetractedChunks = false, false, nil
+	}
+	switch {
+	case is.Withdrawn && !was.Withdrawn && is.MovedTo != "":
+		add("withdrawn", "its file has moved to doc:"+is.MovedTo)
+	case is.Withdrawn && !was.Withdrawn:
+		add("withdrawn", "its file is gone")
+	case keys.WhollyRetracted(&is) && !keys.WhollyRetracted(&was):
+		add("retracted", "")
+	}
+	var chunks []string
+	for _, chunk := range is.RetractedChunks {
+		if _, earlier := slices.BinarySearch(was.RetractedChunks, chunk); !earlier {
+			chunks = append(chunks, strconv.Itoa(int(chunk)))
+		}
+	}
+	if len(chunks) > 0 {
+		add("retracted", "chunks "+strings.Join(chunks, " "))
+	}
+	if (is.Expires == nil) != (was.Expires == nil) || is.GetExpires() != was.GetExpires() {
+		when := "never"
+		if is.Expires != nil {
+			when = time.UnixMicro(*is.Expires).UTC().Format(time.RFC3339)
+		}
+		if c := add("expiry set", when); is.ExpirySource != "" {
+			c.Sources = []string{is.ExpirySource}
+		}
+	}
+	return found, nil
+}

@@ -1,0 +1,132 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/audit/past"
+	"larkmoor.example/picket/internal/audit/rule"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
+)
+
+// Explain implements picketv1connect.AuditServiceHandler.
+func (s *Service) Explain(ctx context.Context, req *picketv1.ExplainRequest) (*picketv1.ExplainResponse, error) {
+	if err := cmp.Or(
+		validate.Known(req),
+		validate.ID("user", req.User),
+		validate.ID("document_id", req.DocumentId),
+	); err != nil {
+		return nil, err
+	}
+	at, err := s.snapshotOf(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.explaining.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.explaining.Release(1)
+	for {
+		resp, err := s.explainAt(ctx, req, at)
+		if !errors.Is(err, past.ErrIndexReplaced) {
+			return resp, err
+		}
+	}
+}
+
+func (s *Service) explainAt(
+	ctx context.Context, req *picketv1.ExplainRequest, at token.Token,
+) (*picketv1.ExplainResponse, error) {
+	doc, p, v := req.DocumentId, at.Pair[token.Permissions].Revision, at.Pair[token.Versions].Revision
+	var objects past.Objects
+	var versions past.Versions
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.Go(func() (err error) {
+		r := s.reader(token.Permissions, at, keys.FactPrefix("doc:"+doc), keys.Folders, keys.Principals)
+		objects, err = r.Objects(ctx, []string{"user:" + req.User, "doc:" + doc}, past.Span{First: p, Last: p})
+		return err
+	})
+	reads.Go(func() (err error) {
+		versions, err = s.reader(token.Versions, at, keys.VersionKey(doc)).
+			Versions(ctx, []string{doc}, past.Span{First: v, Last: v})
+		return err
+	})
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	var asker rule.Asker
+	asker.Become(objects, p, req.User)
+	verdict := asker.Judge(doc, versions.At(doc, v), at.Time)
+	resp := verdict.Explain()
+	resp.Snapshot, resp.SnapshotTime = s.Tokens.Encode(at), timestamppb.New(time.UnixMicro(at.Time))
+	return resp, nil
+}
+
+func (s *Service) snapshotOf(ctx context.Context, req *picketv1.ExplainRequest) (token.Token, error) {
+	switch {
+	case req.Time != nil && (req.Snapshot != "" || !req.Time.IsValid()):
+		return token.Token{}, refusal.Invalid("give a valid time or a snapshot, not both")
+	case req.Time != nil:
+		return s.snapshotAt(ctx, req.Time.AsTime())
+	case req.Snapshot == "":
+		return s.Snapshot(ctx)
+	}
+	at, err := s.Tokens.Decode(req.Snapshot)
+	if err == nil && at.Time == 0 {
+		err = refusal.New(
+			connect.CodeInvalidArgument,
+			refusal.BadToken,
+			"that is a write's token, which names one store only: give the snapshot of a response",
+		)
+	}
+	if err == nil && at.Pair[token.Permissions].History == 0 { // an export's
+		then, err := s.snapshotAt(ctx, time.UnixMicro(at.Time))
+		at.Pair[token.Permissions] = then.Pair[token.Permissions]
+		return at, err
+	}
+	return at, err
+}
+
+// keepIndexes keeps the indexes of both stores' history until ctx ends.
+func (s *Service) keepIndexes(ctx context.Context) {
+	historyKeep := func() time.Duration { return s.Cluster.Config().Settings.HistoryKeep }
+	ended := make(chan struct{}, len(s.indexes))
+	for of, index := range s.indexes {
+		go func() {
+			index.Keep(ctx, s.Stores[of], historyKeep)
+			ended <- struct{}{}
+		}()
+	}
+	<-ctx.Done()
+	for range s.indexes {
+		select {
+		case <-ended:
+		case <-time.After(time.Second): // a failing disk must not keep the gateway from stopping
+		}
+	}
+}
+
+// reader reads one document's keys, and any in the other buckets.
+func (s *Service) reader(of token.Store, at token.Token, document []byte, others ...keys.Bucket) *past.Reader {
+	log := s.logOf(of, at)
+	keep := func(owner []byte) bool {
+		return keys.BucketOf(owner) >= keys.Partitions || bytes.Equal(owner, document)
+	}
+	return s.indexes[of].Reader(
+		log,
+		at.Pair[of].Revision,
+		keys.NewSet(append(others, keys.BucketOf(document))...),
+		keep,
+	)
+}

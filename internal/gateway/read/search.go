@@ -1,0 +1,70 @@
+package read
+
+import (
+	"context"
+	"time"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/mirror"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/gateway/lanes"
+	"larkmoor.example/picket/internal/gateway/read/search"
+	"larkmoor.example/picket/internal/gateway/view"
+)
+
+// Search implements picketv1connect.SearchServiceHandler.
+func (svc *Service) Search(ctx context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {
+	return svc.searches.Search(ctx, req)
+}
+
+func (svc *Service) newSearches() *search.Service {
+	return search.New(search.Config{
+		Host: searchHost{svc}, Index: svc.Index, Tokens: svc.Tokens,
+		Space: svc.Space, Embed: svc.queryEmbedder(), Clock: svc.Clock, Metrics: svc.Metrics, CheckValues: svc.CheckValues,
+	})
+}
+
+// searchHost implements search.Host.
+type searchHost struct{ *Service }
+
+func (h searchHost) Layout(ctx context.Context) (*fanout.Layout, error) { return h.CurrentLayout(ctx) }
+
+// Admit blames no overload for a queue whose searches are waiting for a store, since clients would try no other gateway.
+func (h searchHost) Admit(ctx context.Context, user string, chunks int) (fanout.Caller, error) {
+	began := time.Now()
+	err := h.Lanes.BeginSearch(ctx, user, 1+(chunks-1)/lanes.ResultsPerCost)
+	if refusal.ReasonOf(err) == refusal.Overload && time.Since(began) >= lanes.ReadTimeout {
+		if _, unfenced := h.BeginFence()(ctx, token.Token{}); unfenced != nil {
+			err = unfenced
+		}
+	}
+	return view.IndexCaller(ctx), err
+}
+
+func (searchHost) Charge(ctx context.Context, bytes int) error { return lanes.Charge(ctx, bytes) }
+
+func (h searchHost) BeginFence() search.Fence { return h.View.BeginFence().Bound }
+
+func (h searchHost) AwaitMirror(ctx context.Context, pair token.Pair) {
+	if m, err := h.Follower.Mirror(); err == nil {
+		_ = m.Wait(ctx, func(p mirror.Progress) bool { return p.Closed.Covers(pair) }) // the caller goes on either way
+	}
+}
+
+const queryEmbeddingTimeout = 5 * time.Second
+
+// queryEmbedder returns nil if the cluster has no endpoint.
+func (svc *Service) queryEmbedder() func(context.Context, string) ([]float32, error) {
+	if svc.Endpoint == nil {
+		return nil
+	}
+	return func(ctx context.Context, text string) ([]float32, error) {
+		vectors, err := svc.CallEndpoint(ctx, svc.Lanes.QueryEmbeddings, queryEmbeddingTimeout, []string{text})
+		if err != nil {
+			return nil, err
+		}
+		return vectors[0], nil
+	}
+}

@@ -1,0 +1,40 @@
+package search
+
+import (
+	"context"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/text/embed"
+)
+
+// embeds reports whether the cluster can give text a vector.
+func (s *Service) embeds() bool { return s.Space.IsHashed() || s.Embed != nil }
+
+// queryVector returns the unit vector of a valid request: its own, or else the embedding of its text. It returns nil
+// if the request has none and the cluster has no embedder. Call it before the search takes its place and its fence,
+// since an endpoint may be slow.
+func (s *Service) queryVector(ctx context.Context, req *picketv1.SearchRequest) (_ []float32, err error) {
+	vector := req.Vector
+	switch {
+	case len(vector) > 0:
+	case s.Space.IsHashed():
+		hashed, _ := embed.Hashed{}.Embed(req.Text) // the text is not empty
+		return hashed[:], nil
+	case s.Embed == nil:
+		return nil, nil
+	default:
+		// No text is sent out for a request that will be refused for its tokens.
+		if _, err := s.Host.Presented(req.AtLeast); err != nil {
+			return nil, err
+		}
+		if vector, err = s.Embed(ctx, req.Text); err != nil {
+			return nil, err
+		}
+	}
+	unit := make([]float32, s.Space.Dimensions)
+	if err := embed.Normalize(unit, vector); err != nil {
+		return nil, refusal.Invalid("%v", err)
+	}
+	return unit, nil
+}

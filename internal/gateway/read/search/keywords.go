@@ -1,0 +1,287 @@
+package search
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/access"
+	"larkmoor.example/picket/internal/consistency/mirror"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/keyword"
+)
+
+// A search by words has one more step than a search by a vector. It asks the shards for samples, weighs its terms by
+// them, and then asks for candidates. The samples are rechecked with the candidates, and if that gives other weights,
+// it asks again. Each winner is scored again from its sealed text. Package keyword gives the argument for all of this.
+
+// keywords is the part of a query that keyword and hybrid search add.
+type keywords struct {
+	terms *keyword.Query
+	// operators are the words of the text that look like some.
+	operators []string
+	// request has the query, and weights and skimmer are set, once scorer is.
+	request  *wire.Keywords
+	weights  keyword.Weights
+	scorer   *keyword.Scorer
+	skimmer  *keyword.Skimmer
+	sampling *fanout.Sampling
+	// unweighed says that the samples never settled, so all the terms weigh the same.
+	unweighed bool
+	reweighed int
+	// confirmed has the winners that have been scored from their text.
+	confirmed map[*fanout.Candidate]places
+	// titlesChanged is what the shards must reach for the candidates that were dropped for their titles.
+	// titlesAreLate says that they didn't in time.
+	titlesChanged token.Point
+	titlesAreLate bool
+}
+
+// places says where the words matched, in a chunk that was shown with this title.
+type places struct {
+	title           string
+	inTitle, inText []keyword.Match
+}
+
+// maxReweighs bounds how often a search starts again because its samples have changed under it. After that, all
+// its terms weigh the same.
+const maxReweighs = 4
+
+// lacksSamples reports whether the weights are not those of all that the user may see, which makes an answer partial.
+func (k *keywords) lacksSamples() bool {
+	return k != nil && (k.unweighed || k.sampling != nil && !k.sampling.Complete())
+}
+
+// interpreted tells a caller who may have meant operators that none was obeyed.
+func (k *keywords) interpreted() string {
+	if k == nil || len(k.operators) == 0 {
+		return ""
+	}
+	told := "Searched as plain words, since operators are not supported: " + strings.Join(k.operators, " ") + "."
+	if k.terms.HasPhrases() {
+		told += " Every phrase is required."
+	}
+	return told
+}
+
+// parseMode sets the query's mode, and what the mode needs of the text and the vector.
+func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q *query) (err error) {
+	q.mode = s.modeOf(req)
+	switch {
+	case q.mode == picketv1.SearchMode_SEARCH_MODE_VECTOR && len(req.Vector) == 0 && !s.embeds():
+		return refusal.Invalid("this cluster can't embed text: send a vector, or search by keyword")
+	case q.mode == picketv1.SearchMode_SEARCH_MODE_VECTOR:
+		q.vector, err = s.queryVector(ctx, req)
+		return err
+	}
+	minSimilarity := cmp.Or(req.MinSimilarity, keyword.MinSimilarity(s.Space.Dimensions))
+	q.keywords = &keywords{
+		terms: keyword.Parse(req.Text), operators: keyword.Operators(req.Text),
+		request:   &wire.Keywords{MinSimilarity: minSimilarity},
+		confirmed: make(map[*fanout.Candidate]places, q.limit),
+	}
+	if q.keywords.terms.Identifiers() > keyword.MaxIdentifiers {
+		return refusal.Invalid("the text has over %d different identifiers, such as claim numbers: search for fewer at a time",
+			keyword.MaxIdentifiers)
+	}
+	if q.keywords.terms.Sampled() == nil {
+		q.useWeights(q.keywords.terms.Weigh(nil))
+	}
+	// The built-in embedding is made from the same words, so it would add nothing but its noise.
+	if q.mode == picketv1.SearchMode_SEARCH_MODE_HYBRID && (len(req.Vector) > 0 || !s.Space.IsHashed()) {
+		q.vector, err = s.queryVector(ctx, req)
+	}
+	return err
+}
+
+func (s *Service) modeOf(req *picketv1.SearchRequest) picketv1.SearchMode {
+	switch {
+	case req.Text == "" || req.Mode == picketv1.SearchMode_SEARCH_MODE_VECTOR:
+		return picketv1.SearchMode_SEARCH_MODE_VECTOR
+	case req.Mode == picketv1.SearchMode_SEARCH_MODE_KEYWORD || len(req.Vector) == 0 && !s.embeds():
+		return picketv1.SearchMode_SEARCH_MODE_KEYWORD
+	}
+	return picketv1.SearchMode_SEARCH_MODE_HYBRID
+}
+
+func (q *query) useWeights(weights keyword.Weights) {
+	k := q.keywords
+	k.weights, k.scorer, k.request.Query = weights, k.terms.Scorer(weights), k.terms.Encode(weights)
+	k.skimmer = keyword.NewSkimmer(k.scorer.Query)
+}
+
+// needsSamples reports whether the query has terms that are yet to be weighed.
+func (q *query) needsSamples() bool { return q.keywords != nil && q.keywords.scorer == nil }
+
+// askForSamples leaves out the request's filters, so that they change no score.
+func (s *search) askForSamples(ctx context.Context, time int64) {
+	req := &wire.ShardSearchRequest{Principals: s.hints.Principals, Level: uint32(s.hints.Level), Time: time}
+	for _, term := range s.keywords.terms.Sampled() {
+		req.SampleTerms = append(req.SampleTerms, uint64(term))
+	}
+	s.keywords.sampling = s.Index.Sample(ctx, s.layout, req, s.keywords.terms.Slice(), s.indexed)
+}
+
+// guessAndAsk asks for candidates by the weights that the samples give before any recheck, unless they are lacking. Only
+// the shards see those weights: weightsAreStale rechecks the samples before a score can be returned.
+func (s *search) guessAndAsk(ctx context.Context, time int64) {
+	k := s.keywords
+	samples, settled := k.sampling.Draw(nil)
+	if !settled { // the user may see too little of the slice
+		k.sampling.TopUp(ctx)
+		samples, settled = k.sampling.Draw(nil)
+	}
+	if settled && k.sampling.Complete() {
+		s.useWeights(k.terms.Weigh(samples))
+		s.ask(ctx, time)
+	}
+}
+
+// weighAndAsk settles the samples, and asks for candidates. It needs the fence to have come.
+func (s *search) weighAndAsk(ctx context.Context) error {
+	k := s.keywords
+	for round := 1; s.needsSamples(); round++ {
+		var samples []keyword.Sample
+		var settled, sameHints bool
+		var time int64
+		err := s.Host.AtSnapshot(ctx, s.bound, s.user, func(snap *mirror.Snapshot) {
+			hints := snap.Hints()
+			sameHints, s.hints, time = hints.Equal(s.hints), hints, snap.Token.Time
+			samples, settled = k.sampling.Draw(sampleRechecker{k, snap})
+		})
+		switch {
+		case err != nil:
+			return err
+		case !k.sampling.Complete() && k.sampling.Overloaded() != nil:
+			return k.sampling.Overloaded()
+		case round < maxRounds && s.awaitTitles(ctx):
+			s.askForSamples(ctx, time)
+		case settled && sameHints:
+			s.useWeights(k.terms.Weigh(samples))
+			s.ask(ctx, time)
+		case round == maxRounds:
+			s.askUnweighed(ctx, time)
+		case !sameHints:
+			s.askForSamples(ctx, time)
+		default:
+			s.metrics.topUps.Inc()
+			k.sampling.TopUp(ctx)
+		}
+	}
+	return nil
+}
+
+// weightsAreStale draws the samples again, at the snapshot that may be the answer's.
+func (s *search) weightsAreStale(snap *mirror.Snapshot, hints mirror.Hints) bool {
+	k := s.keywords
+	if k == nil || k.sampling == nil || k.unweighed {
+		return false
+	}
+	samples, settled := k.sampling.Draw(sampleRechecker{k, snap})
+	return !settled || !hints.Equal(s.hints) || !bytes.Equal(k.terms.Weigh(samples), k.weights)
+}
+
+// askUnweighed asks for candidates by weights that depend on no document, and so can't go stale.
+func (s *search) askUnweighed(ctx context.Context, time int64) {
+	s.useWeights(s.keywords.terms.Weigh(nil))
+	s.keywords.unweighed = true
+	s.ask(ctx, time)
+}
+
+func (s *search) reweigh(ctx context.Context, v *verdict, mayAsk bool) error {
+	if !mayAsk || s.keywords.reweighed == maxReweighs {
+		s.hints = v.hints
+		s.askUnweighed(ctx, v.snapshot.Time)
+		return nil
+	}
+	s.keywords.reweighed++
+	s.keywords.scorer = nil
+	return s.weighAndAsk(ctx)
+}
+
+// A sampleRechecker is a fanout.Rechecker for one snapshot.
+type sampleRechecker struct {
+	keywords *keywords
+	snap     *mirror.Snapshot
+}
+
+func (r sampleRechecker) Warm(n int, doc func(i int) string) { r.snap.Warm(n, doc) }
+
+func (r sampleRechecker) Recheck(c *fanout.Candidate) {
+	if version, ok := r.snap.Recheck(c.Doc, access.Chunk{Content: c.ID, Position: c.Chunk}); ok {
+		r.keywords.dropIfTitleIsStale(r.snap, c, version)
+	} else if latest, ok := r.snap.Latest(c.Doc); ok && latest.Content == c.ID {
+		c.DropChunk()
+	} else {
+		dropDocument(r.snap, c)
+	}
+}
+
+// confirmWords scores an opened winner from its sealed text and the title that it is shown with. It reports whether it
+// matches with the score that it was ranked by, and whether it matches at all.
+func (s *search) confirmWords(c *fanout.Candidate, title string) (confirmed, matches bool) {
+	k := s.keywords
+	if k == nil {
+		return true, true
+	}
+	if known, ok := k.confirmed[c]; ok && known.title == title {
+		return true, true
+	}
+	r := keyword.NewReader()
+	defer r.Close()
+	k.skimmer.Read(r, title, c.Text)
+	if confirmed, _ = s.scoreAgain(c, r); !confirmed {
+		r.Read(title, c.Text)
+		if confirmed, matches = s.scoreAgain(c, r); !confirmed {
+			return false, matches
+		}
+	}
+	inTitle, inText := k.scorer.Matches(r)
+	k.confirmed[c] = places{title, inTitle, inText}
+	return true, true
+}
+
+// scoreAgain is confirmWords for the reader's chunk.
+func (s *search) scoreAgain(c *fanout.Candidate, r *keyword.Reader) (confirmed, matches bool) {
+	k := s.keywords
+	points, matches := k.scorer.Score(r)
+	score := points.Score()
+	if len(s.vector) > 0 {
+		score = k.scorer.Fuse(points, c.Similarity)
+		matches = matches || !k.terms.HasPhrases() && c.Similarity >= k.request.MinSimilarity
+	}
+	return matches && score == c.Score, matches
+}
+
+// startReadingText has the shards confirm phrases from text, and reports whether that is new. Their wordings are
+// hashes, and one that has misled this search will mislead it wherever the same words stand.
+func (k *keywords) startReadingText() bool {
+	wasReading := k.request.ReadText
+	k.request.ReadText = k.terms.HasPhrases()
+	return k.request.ReadText && !wasReading
+}
+
+// matchesOf returns where the words stand in a confirmed winner. A search without keywords has no matches.
+func (k *keywords) matchesOf(c *fanout.Candidate) (inTitle, inText []*picketv1.Match) {
+	if k == nil {
+		return nil, nil
+	}
+	return publicMatches(k.confirmed[c].inTitle), publicMatches(k.confirmed[c].inText)
+}
+
+func publicMatches(matches []keyword.Match) []*picketv1.Match {
+	if len(matches) == 0 {
+		return nil
+	}
+	values, pointers := make([]picketv1.Match, len(matches)), make([]*picketv1.Match, len(matches))
+	for i, m := range matches {
+		values[i].Start, values[i].End = uint32(m.Start), uint32(m.End)
+		pointers[i] = &values[i]
+	}
+	return pointers
+}

@@ -1,0 +1,98 @@
+package search
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/keyword"
+)
+
+// answerWords answers a request for samples or for matches from all of a shard's few chunks, forbidden ones too.
+func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Progress) ([]byte, error) {
+	if len(req.SampleTerms) > 0 && n.refusesSamples && n.number == n.layout.Home("x") {
+		return nil, context.DeadlineExceeded
+	}
+	resp, r := &wire.ShardSearchResponse{Progress: progress}, keyword.NewReader()
+	defer r.Close()
+	eachChunk := func(do func(doc string, content uint64, chunk uint32)) {
+		for _, doc := range slices.Sorted(maps.Keys(n.states[n.indexed])) {
+			f := n.states[n.indexed][doc]
+			for chunk := uint32(0); int(chunk) < len(f.scores) && n.layout.Home(doc) == n.number; chunk++ {
+				r.Read("", chunkName(doc, chunk))
+				do(doc, f.blob.Key().ID, chunk)
+			}
+		}
+	}
+	samples := wire.NewSamplesBuilder(0)
+	for _, term := range req.SampleTerms {
+		eachChunk(func(doc string, content uint64, chunk uint32) {
+			if keyword.Term(term) == keyword.AnyChunk || r.Has(keyword.Term(term)) {
+				samples.Add(doc, content, chunk, byte(r.Length()))
+			}
+		})
+		samples.EndList()
+		resp.Samples = samples.Samples()
+	}
+	if k := req.Keywords; k != nil {
+		eachChunk(func(doc string, content uint64, chunk uint32) {
+			if points, ok := keyword.DecodeScorer(k.Query).Score(r); ok {
+				c := &wire.Candidate{Document: doc, Content: content, Chunk: chunk, Score: points.Score()}
+				resp.Candidates = append(resp.Candidates, c)
+			}
+		})
+	}
+	slices.SortStableFunc(resp.Candidates, func(a, b *wire.Candidate) int { return cmp.Compare(b.Score, a.Score) })
+	if req.Keywords != nil && n.onKeywords != nil {
+		n.onKeywords()
+	}
+	return encode(resp), nil
+}
+
+// byWords searches for two words, of which the rarer is in the document x.
+func byWords(s *script, req *request) *picketv1.SearchResponse {
+	req.User, req.Text = "ana", "x y"
+	resp, err := s.service.Search(s.t.Context(), req)
+	require.NoError(s.t, err)
+	return resp
+}
+
+func TestWeightsAreThoseOfTheAnswersSnapshot(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.put("x", "a", 1, 0, 0)
+		alone := byWords(s, &request{}).Results[0].Score
+		s.put("y", "a", 1, 0, 0, 0)
+		first := byWords(s, &request{Limit: 1})
+		require.NotEqual(t, alone, first.Results[0].Score)
+
+		// The revocation comes after the samples, and before the fence that a short answer takes again.
+		s.onKeywords = func() {
+			next := maps.Clone(s.states[s.latest()])
+			f := next["y"]
+			f.folder = "secret"
+			next["y"] = f
+			s.states, s.onKeywords = append(s.states, next), nil
+		}
+		during := byWords(s, &request{})
+		require.Len(t, during.Results, 2)
+		require.Equal(t, alone, during.Results[0].Score)
+		require.Equal(t, alone, byWords(s, &request{PageToken: first.NextPageToken}).Results[0].Score)
+	})
+}
+
+func TestAnAnswerWhoseSamplesMissedAShardIsPartial(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.put("x", "a", 1, 0)
+		require.False(t, byWords(s, &request{}).Partial)
+		s.refusesSamples = true
+		found := byWords(s, &request{})
+		require.Len(t, found.Results, 1)
+		require.True(t, found.Partial)
+	})
+}

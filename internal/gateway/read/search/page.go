@@ -1,0 +1,81 @@
+package search
+
+import (
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// A page is a search of its own, with its own fence, for the best chunks that no earlier page has returned.
+//
+// So its token lists what they returned. A last score would be shorter, but the search is approximate: a chunk that
+// one page missed would lie above that score for ever. The token grants nothing, and no gateway keeps any state.
+type page struct {
+	*wire.Page
+	// subject is what all the pages of a search have in common. A token opens only with it.
+	subject []byte
+	// shown has the chunks of earlier pages, and counts says how many each content had.
+	shown  map[chunkID]bool
+	counts map[uint64]int
+}
+
+// A chunkID is a position in some content. No two documents or versions share a content id.
+type chunkID struct {
+	content  uint64
+	position uint32
+}
+
+func idOf(c *fanout.Candidate) chunkID { return chunkID{c.ID, c.Chunk} }
+
+func openPage(tokens token.Codec, req *picketv1.SearchRequest) (p page, err error) {
+	p.Page = &wire.Page{}
+	if p.subject, err = subjectOf(req); err != nil || req.PageToken == "" {
+		return p, err
+	}
+	message, ok := tokens.Open(req.PageToken, p.subject)
+	if !ok || p.UnmarshalVT(message) != nil || len(p.Contents) != len(p.Chunks) {
+		return p, refusal.New(connect.CodeInvalidArgument, refusal.BadToken,
+			"page_token is damaged or belongs to another search: "+
+				"send the user, the query, its mode, the filters and max_per_document as for the first page")
+	}
+	if p.TooDeep {
+		return p, refusal.Invalid("the pages of one search end once they have had %d results: narrow it with a filter",
+			validate.MaxPaged)
+	}
+	p.shown, p.counts = make(map[chunkID]bool, len(p.Contents)), map[uint64]int{}
+	for i, content := range p.Contents {
+		p.shown[chunkID{content, p.Chunks[i]}] = true
+		p.counts[content]++
+	}
+	return p, nil
+}
+
+// subjectOf encodes all of a request but the fields that may differ from page to page.
+func subjectOf(req *picketv1.SearchRequest) ([]byte, error) {
+	common := proto.CloneOf(req)
+	common.PageToken, common.Limit, common.Context = "", 0, 0
+	common.AtLeast, common.WaitForIndex, common.RequireComplete = nil, false, false
+	return proto.MarshalOptions{Deterministic: true}.Marshal(common)
+}
+
+// nextToken returns the token of the page after this one, whose results are the winners.
+func (p *page) nextToken(tokens token.Codec, winners []*fanout.Candidate) string {
+	next := &wire.Page{TooDeep: len(p.Contents)+len(winners) >= validate.MaxPaged}
+	if !next.TooDeep {
+		next.Contents = slices.Grow(slices.Clip(p.Contents), len(winners))
+		next.Chunks = slices.Grow(slices.Clip(p.Chunks), len(winners))
+		for _, c := range winners {
+			next.Contents, next.Chunks = append(next.Contents, c.ID), append(next.Chunks, c.Chunk)
+		}
+	}
+	message, _ := next.MarshalVT() // encoding fails only on a short buffer
+	return tokens.Seal(message, p.subject)
+}

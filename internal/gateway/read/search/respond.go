@@ -1,0 +1,87 @@
+package search
+
+import (
+	"cmp"
+	"context"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+)
+
+// maxAnswer bounds the text, titles and metadata of one response.
+const maxAnswer = 64 << 20
+
+// maxEntries bounds the keys of metadata in one response, which take far more time and memory than their text.
+const maxEntries = 2_000_000
+
+// entryBytes is about what one key of metadata takes while a response is encoded, besides its text.
+const entryBytes = 100
+
+// chargeBytes refuses to gather more text than a response may have, or than the gateway has room for.
+func (s *search) chargeBytes(ctx context.Context, v *verdict) error {
+	size, entries := 0, 0
+	for _, c := range v.winners {
+		size += c.Size()
+		entries += len(c.Metadata) + len(c.Lists) + len(c.ChunkMetadata)
+	}
+	for _, neighbours := range v.context {
+		for _, c := range neighbours {
+			size += c.Body.Size()
+			entries += len(c.ChunkMetadata)
+		}
+	}
+	if size > maxAnswer {
+		return refusal.Invalid(
+			"the results hold more than the %d MiB that a response may have: ask with a lower limit or context",
+			maxAnswer>>20)
+	}
+	if entries > maxEntries {
+		return refusal.Invalid(
+			"the results hold more than the %d million keys of metadata that a response may have: ask with a lower limit or context",
+			maxEntries/1_000_000)
+	}
+	more := max(0, size+entries*entryBytes-s.charged)
+	s.charged += more
+	return s.Host.Charge(ctx, more)
+}
+
+func errIncomplete() error {
+	return refusal.Unavailable(refusal.Incomplete,
+		"part of the index could not be searched, and require_complete is set")
+}
+
+func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
+	lost := s.lostText || s.keywords.lacksSamples() || s.droppedStaleTitles() || s.mayLackChunks(v)
+	resp := &picketv1.SearchResponse{
+		Snapshot:    s.Tokens.Encode(v.snapshot),
+		Partial:     lost || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints),
+		Mode:        s.mode,
+		Interpreted: s.keywords.interpreted(),
+		Results:     make([]*picketv1.Result, len(v.winners)),
+	}
+	if resp.Partial {
+		if err := s.found.Overloaded(); err != nil {
+			return nil, err
+		}
+		if s.requireComplete {
+			return nil, errIncomplete()
+		}
+		s.metrics.partial.Inc()
+	}
+	if len(v.winners) == s.limit || resp.Partial {
+		resp.NextPageToken = s.page.nextToken(s.Tokens, v.winners)
+	}
+	results := make([]picketv1.Result, len(v.winners))
+	for i, c := range v.winners {
+		r := &results[i]
+		r.DocumentId, r.Version, r.Chunk, r.Score = c.Doc, v.versions[i].Number, c.Chunk, min(1, max(-1, c.Score))
+		r.Text, r.Snapshot = c.Text, resp.Snapshot
+		r.Title, r.Metadata = labelOf(c, v.versions[i])
+		r.Title = cmp.Or(r.Title, v.versions[i].TitleInstead)
+		withheld := v.versions[i].WithheldValues
+		r.MetadataLists, r.ChunkMetadata, r.Context = withheld.OutOfLists(c.Lists), withheld.OutOf(c.ChunkMetadata), v.contextOf(i)
+		r.TitleMatches, r.Matches = s.keywords.matchesOf(c)
+		resp.Results[i] = r
+	}
+	return resp, nil
+}

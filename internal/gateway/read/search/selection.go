@@ -1,0 +1,91 @@
+package search
+
+import (
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/mirror"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/metadata"
+)
+
+// A selection says which of the chunks that a user may see a search wants. Shards apply it so that answers are full
+// and fast, and the gateway applies it again: where to sealed metadata, and the rest at the snapshot.
+//
+// It can only take results away. Neither they nor its errors depend on anything that the user may not see.
+type selection struct {
+	where metadata.Where
+	// If either has members, a document must be among the documents or below one of the folders.
+	folders, documents map[string]bool
+	// maxPerDocument is 0 for any number.
+	maxPerDocument int
+	page           page
+}
+
+func parseSelection(tokens token.Codec, req *picketv1.SearchRequest) (s selection, err error) {
+	if s.where, err = metadata.Parse(req.Filter, req.Where); err != nil {
+		return s, refusal.Invalid("%v", err)
+	}
+	if req.Within != nil {
+		s.folders, s.documents = setOf(req.Within.Folders, "folder:"), setOf(req.Within.Documents, "")
+	}
+	s.maxPerDocument = int(req.MaxPerDocument)
+	s.page, err = openPage(tokens, req)
+	return s, err
+}
+
+// setOf returns a set of names, each without the prefix if it has it.
+func setOf(names []string, prefix string) map[string]bool {
+	set := make(map[string]bool, len(names))
+	for _, name := range names {
+		set[strings.TrimPrefix(name, prefix)] = true
+	}
+	return set
+}
+
+// forShards returns nil if the search wants everything.
+func (s *selection) forShards() *wire.Selection {
+	if len(s.where)+len(s.folders)+len(s.documents)+s.maxPerDocument+len(s.page.Contents) == 0 {
+		return nil
+	}
+	sent := &wire.Selection{
+		Where: s.where.Wire(), MaxPerDocument: uint32(s.maxPerDocument),
+		ShownContents: s.page.Contents, ShownChunks: s.page.Chunks,
+	}
+	for folder := range s.folders {
+		sent.Folders = append(sent.Folders, []byte(folder))
+	}
+	for doc := range s.documents {
+		sent.Documents = append(sent.Documents, []byte(doc))
+	}
+	return sent
+}
+
+func (s *selection) isWithin(snap *mirror.Snapshot, doc string) bool {
+	return len(s.folders)+len(s.documents) == 0 || s.documents[doc] || snap.IsBelow(doc, s.folders)
+}
+
+// A quota counts one page's winners against maxPerDocument. The zero quota has room for any number.
+type quota struct {
+	most           int
+	earlier, taken map[uint64]int // by content id
+}
+
+func (s *selection) newQuota() quota {
+	if s.maxPerDocument == 0 {
+		return quota{}
+	}
+	return quota{most: s.maxPerDocument, earlier: s.page.counts, taken: map[uint64]int{}}
+}
+
+// take reports whether a candidate's document has room for it, and if so counts it.
+func (q quota) take(c *fanout.Candidate) bool {
+	if q.most == 0 {
+		return true
+	}
+	q.taken[c.ID]++
+	return q.earlier[c.ID]+q.taken[c.ID] <= q.most
+}

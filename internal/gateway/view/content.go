@@ -1,0 +1,51 @@
+package view
+
+import (
+	"context"
+
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/gateway/credential"
+	"larkmoor.example/picket/internal/gateway/lanes"
+	"larkmoor.example/picket/internal/schema/content"
+)
+
+func (v *View) FetchContent(
+	ctx context.Context, key content.Key, shard int, retracted []uint32,
+) (content.Blob, error) {
+	return v.FetchInTurn(ctx, key, shard, retracted, func(context.Context, int) error { return nil })
+}
+
+// FetchInTurn calls awaitTurn with the size of content that turns out to be large, before it is fetched.
+func (v *View) FetchInTurn(
+	ctx context.Context, key content.Key, shard int, retracted []uint32, awaitTurn func(context.Context, int) error,
+) (content.Blob, error) {
+	layout, err := v.CurrentLayout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	caller, reserved := IndexCaller(ctx), 0
+	caller.Reserve = func(bytes int) error {
+		if reserved += bytes; bytes == 0 {
+			return nil
+		}
+		if err := awaitTurn(ctx, reserved); err != nil {
+			return err
+		}
+		return lanes.Charge(ctx, bytes)
+	}
+	blob, err := v.Index.Fetch(fanout.WithCaller(ctx, caller), layout, key, shard, retracted)
+	if err != nil {
+		return nil, err
+	}
+	return blob, lanes.Charge(ctx, max(0, blob.PlainSize()-reserved))
+}
+
+// IndexCaller tells fanout who is asking. A request that is only waiting for a silent shard gives up its place in the
+// lane. It doesn't ask for the place back, since all that waited would ask at the same moment, and be refused.
+func IndexCaller(ctx context.Context) fanout.Caller {
+	caller := fanout.Caller{Name: credential.Of(ctx).Name}
+	if ticket := lanes.TicketOf(ctx); ticket != nil {
+		caller.OnWait = ticket.End
+	}
+	return caller
+}

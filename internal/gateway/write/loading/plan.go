@@ -1,0 +1,265 @@
+package loading
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/admission"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/versions"
+	"larkmoor.example/picket/internal/text/fingerprint"
+)
+
+// A Plan is how one PutDocumentsRequest is to be written.
+type Plan struct {
+	// Command has a put for each document. One with no version does nothing. Each other
+	// version that isn't retracted still needs its content, without the retracted chunks.
+	Command *wire.VersionCommand
+	// documents counts those puts. Copies may be added after them.
+	documents int
+}
+
+// Response takes the token and the result of the plan's command. A repeat's result is that of the first request,
+// whatever its own plan has found.
+func (p *Plan) Response(token string, result *wire.VersionResult) (*picketv1.PutDocumentsResponse, error) {
+	if result.Refusal != "" {
+		return nil, refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "%s", result.Refusal)
+	}
+	resp := &picketv1.PutDocumentsResponse{Token: token, Versions: result.Versions[:p.documents]}
+	if len(result.Outcomes) > 0 {
+		return resp, resp.UnmarshalVT(result.Outcomes)
+	}
+	// A receipt of release 0.1.2 has no outcomes. A repeat finds what the first request wrote.
+	err := resp.UnmarshalVT(p.Command.Outcomes)
+	for i, outcome := range resp.Outcomes {
+		if outcome.Kind == picketv1.LoadOutcome_KIND_UNCHANGED && resp.Versions[i] == 1 {
+			outcome.Kind = picketv1.LoadOutcome_KIND_ADDED
+		} else if outcome.Kind == picketv1.LoadOutcome_KIND_UNCHANGED && resp.Versions[i] > 1 {
+			outcome.Kind = picketv1.LoadOutcome_KIND_REPLACED
+		}
+	}
+	return resp, err
+}
+
+// A step is one document's share of a plan.
+type step struct {
+	put     *wire.VersionCommand_Put
+	notes   []*wire.VersionCommand_Note
+	outcome *picketv1.LoadOutcome
+	// read lists the records that the step depends on.
+	read []string
+	// confirmed is set if a load makes no version. It is the document's own record, with the request's conditions.
+	confirmed *wire.VersionCommand_Seen
+	// load is nil for a plain put. takers is what its findLaterPlaces has found.
+	load   *load
+	takers []versions.Place
+}
+
+// Plan works out a validated request. Most documents have no retractions, so a plain put is
+// planned without reading the store unless it reinstates, or the store has sent it back (again).
+func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, again bool) (*Plan, error) {
+	docs := req.GetDocuments()
+	var stored records
+	readsFirst := s.ReadsFirst != nil && slices.ContainsFunc(docs, s.ReadsFirst)
+	if req.GetLoad() != nil || again || readsFirst || slices.ContainsFunc(docs, (*picketv1.Document).GetReinstate) {
+		var ids []string
+		for _, doc := range docs {
+			ids = append(append(ids, doc.GetId()), giversOf(doc)...)
+		}
+		var err error
+		slices.Sort(ids) // the parts of a split all name one giver
+		if stored, err = s.readDocuments(ctx, slices.Compact(ids)); err != nil {
+			return nil, err
+		}
+		if err := s.readMarks(ctx, stored, needsMarks(req)); err != nil {
+			return nil, err
+		}
+		if stored.links, err = s.readLinks(ctx, req.GetLoad(), docs, stored); err != nil {
+			return nil, err
+		}
+	}
+	var err error
+	if stored.moves, err = s.readMoves(ctx, req, stored); err != nil {
+		return nil, err
+	}
+	if ambiguous := stored.moves.Check(); ambiguous != nil {
+		plan, err := s.Plan(ctx, withoutMoves(req), again)
+		if err == nil {
+			plan.Command.Refusal = ambiguous.Error()
+		}
+		return plan, err
+	}
+	overtaken, err := s.isOvertaken(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	stored.stale = overtaken || req.GetLoad().GetStale()
+	first := giversPutFirst(req, stored.moves)
+	steps := make([]step, len(docs))
+	for _, round := range inRounds(len(docs), first) {
+		if err := s.planRound(ctx, req, stored, round, first, steps); err != nil {
+			return nil, err
+		}
+	}
+	if readsFirst {
+		keepOutUnwritten(steps, stored)
+	}
+	plan, err := assemble(steps, stored)
+	if err != nil {
+		return nil, err
+	}
+	askAboutDoubts(steps, plan.Command)
+	return plan, retractFromTakers(ctx, steps, plan.Command)
+}
+
+// planRound fills in the steps at some positions.
+func (s Service) planRound(
+	ctx context.Context, req *picketv1.PutDocumentsRequest, stored records, round []int, first map[int][]int, steps []step,
+) error {
+	docs, givers := req.GetDocuments(), make([]map[string]*load, len(round))
+	for n, i := range round {
+		if len(first[i]) > 0 {
+			givers[n] = map[string]*load{}
+		}
+		for _, j := range first[i] {
+			givers[n][docs[j].GetId()] = steps[j].load
+		}
+	}
+	defer admission.Pause(ctx)(0)
+	group, ctx := errgroup.WithContext(ctx)
+	for worker := range min(parallelDocuments, len(round)) {
+		group.Go(func() (err error) {
+			for n := worker; n < len(round) && err == nil; n += parallelDocuments {
+				doc := docs[round[n]]
+				err = admission.Compute(ctx, doc.SizeVT()+len(stored.of[doc.GetId()].GetMarks()), func(ctx context.Context) (err error) {
+					steps[round[n]], err = s.planDocument(ctx, req, doc, stored, givers[n])
+					return err
+				})
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// manyPages is how many retractions a document may have had before a plain put stops reading its marks.
+const manyPages = 32
+
+// needsMarks says whose marks a request must read. A plain put with reinstate needs them only to lift some, unless
+// its title or metadata could repeat some. In a document that a program retracts and puts without end, that would get
+// ever slower, so it is left to a later put.
+func needsMarks(req *picketv1.PutDocumentsRequest) func(string, *wire.Version) bool {
+	onlyLifts := map[string]*picketv1.Document{}
+	for _, doc := range req.GetDocuments() {
+		if req.GetLoad() == nil && doc.GetReinstate() && doc.ExpectedVersion == nil {
+			onlyLifts[doc.GetId()] = doc
+		}
+	}
+	return func(id string, v *wire.Version) bool {
+		doc := onlyLifts[id]
+		return !req.GetLoad().GetOnlyExpiries() && (doc == nil || v.MarkPages <= manyPages || labelMayRepeat(doc))
+	}
+}
+
+// labelMayRepeat reports whether only the marks can tell that a put's title and metadata have no retracted text.
+func labelMayRepeat(doc *picketv1.Document) bool {
+	return fingerprint.Values{All: true}.AnyIn(doc) || judgeTitle(doc, &wire.Version{}, nil, true).Doubted
+}
+
+func (s Service) planDocument(
+	ctx context.Context, req *picketv1.PutDocumentsRequest, doc *picketv1.Document, stored records, first map[string]*load,
+) (step, error) {
+	put := &wire.VersionCommand_Put{
+		Id:              doc.GetId(),
+		ExpectedVersion: doc.ExpectedVersion,
+		NeverExpires:    doc.GetNeverExpires(),
+		Reinstate:       doc.GetReinstate(),
+		Version: &wire.Version{
+			Chunks: uint32(len(doc.GetChunks())), Expires: Micros(doc.GetExpiresAt()), SourceVersion: doc.SourceVersion,
+			Origin: wire.Version_ORIGIN_NAMED, TextDigest: textDigest(doc),
+		},
+	}
+	if text := cmp.Or(doc.GetBasedOn(), req.GetBasedOn()); text != "" {
+		basis, err := s.Backend.Point(text)
+		if err != nil {
+			return step{}, err
+		}
+		put.BasedOn = basis.Wire()
+	}
+	if req.GetLoad() != nil {
+		l := &load{Service: s, Load: req.GetLoad(), doc: doc, put: put, stored: stored, first: first}
+		planned, err := l.plan(ctx)
+		planned.load = l
+		return planned, err
+	}
+	return s.planPut(ctx, doc, put, stored)
+}
+
+// planPut screens a plain put, and leaves it to the store to refuse it: a repeat must get the first answer.
+func (s Service) planPut(
+	ctx context.Context, doc *picketv1.Document, put *wire.VersionCommand_Put, stored records,
+) (step, error) {
+	ids, latest := []string{doc.GetId()}, stored.of[doc.GetId()]
+	put.NamedExpiry = put.Version.Expires
+	if !keys.HasRetractions(latest) {
+		put.Unscreened = true
+		return step{put: put}, nil
+	}
+	p := s.recall(ctx, stored, ids)
+	put.Debts, put.Revives = p.debts(), p.reinstate(doc.GetChunks())
+	put.Lifted, put.Version.LiftPending = p.lifted, latest.MarkPages > 0 && !stored.marksRead[doc.GetId()]
+	if !doc.GetReinstate() && !put.Revives {
+		suspects, err := p.suspects(ctx, doc, nil)
+		put.Revives = err != nil || len(suspects) > 0 || p.mayHaveUnmarkedParts(ctx, doc)
+	}
+	put.Version.RetractedSketch = latest.RetractedSketch
+	p.screenPutTitle(ctx, doc, put, latest)
+	put.Version.WithheldValues = withheldValues(doc, p.marks, put.Version, put.Version.TitleCheck)
+	return step{put: put, notes: p.notes, read: ids}, ctx.Err()
+}
+
+// assemble makes a command even if no document changes: the store must order the request, and keep its answer.
+func assemble(steps []step, stored records) (_ *Plan, err error) {
+	cmd, answer := &wire.VersionCommand{}, &picketv1.PutDocumentsResponse{}
+	for _, step := range steps {
+		cmd.Puts, cmd.Notes = append(cmd.Puts, step.put), append(cmd.Notes, step.notes...)
+		if step.outcome != nil {
+			answer.Outcomes = append(answer.Outcomes, step.outcome)
+		}
+		if step.load != nil {
+			suspicions, err := step.load.suspicions()
+			if err != nil {
+				return nil, err
+			}
+			cmd.Suspicions = append(cmd.Suspicions, suspicions...)
+		}
+		for _, p := range step.takers {
+			cmd.Seen = append(cmd.Seen, keys.AsSeen(p.ID, p.Record))
+		}
+		for _, id := range step.read {
+			if id == step.confirmed.GetId() {
+				cmd.Seen = append(cmd.Seen, step.confirmed)
+			} else {
+				cmd.Seen = append(cmd.Seen, stored.seen(id))
+			}
+		}
+	}
+	cmd.Outcomes, err = answer.MarshalVT()
+	return &Plan{Command: cmd, documents: len(steps)}, err
+}
+
+// Micros rounds down, so that nothing outlives its expiry.
+func Micros(t *timestamppb.Timestamp) *int64 {
+	if t == nil {
+		return nil
+	}
+	return new(t.AsTime().UnixMicro())
+}

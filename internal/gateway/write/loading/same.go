@@ -1,0 +1,44 @@
+package loading
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"unicode"
+	"unicode/utf8"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/fingerprint"
+)
+
+// IsVersion reports whether a document is the one that a record was made from. Without a load's digest that rests on
+// the source's word, which is too little where retracted text could come back.
+func IsVersion(doc *picketv1.Document, v *wire.Version) bool {
+	if len(v.Digest) > 0 {
+		return bytes.Equal(v.Digest, fingerprint.Digest(doc))
+	}
+	return v.SourceVersion != nil && equal(v.SourceVersion, doc.SourceVersion) && int(v.Chunks) == len(doc.Chunks) &&
+		!keys.HasRetractions(v) && (len(v.TextDigest) == 0 || bytes.Equal(v.TextDigest, textDigest(doc)))
+}
+
+// textDigestSize is enough to tell apart the versions of one id.
+const textDigestSize = 8
+
+// textDigest stands for a document's words, whatever its title, metadata, spacing and division into chunks.
+// It is nil if there are none.
+func textDigest(doc *picketv1.Document) []byte {
+	var words []byte
+	for _, chunk := range doc.GetChunks() {
+		for _, r := range chunk.GetText() {
+			if !unicode.IsSpace(r) {
+				words = utf8.AppendRune(words, r)
+			}
+		}
+	}
+	if len(words) == 0 {
+		return nil
+	}
+	sum := sha256.Sum256(words)
+	return sum[:textDigestSize]
+}

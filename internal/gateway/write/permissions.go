@@ -1,0 +1,108 @@
+package write
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/gateway/credential"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/permissions"
+)
+
+const (
+	// lookUpPatience is how long a restriction waits for the version store to say which of its documents exist.
+	lookUpPatience = time.Second
+	// bulkRestrictions is the size from which even a request that only restricts gives way to others.
+	bulkRestrictions = 1000
+)
+
+// WritePermissions implements picketv1connect.PermissionServiceHandler.
+func (svc *Service) WritePermissions(
+	ctx context.Context, req *picketv1.WritePermissionsRequest,
+) (*picketv1.WritePermissionsResponse, error) {
+	if err := validate.WritePermissions(req); err != nil {
+		return nil, err
+	}
+	return svc.writePermissions(ctx, req, nil)
+}
+
+// writePermissions applies a valid request, and any records, as one step.
+func (svc *Service) writePermissions(
+	ctx context.Context, req *picketv1.WritePermissionsRequest, records *wire.RawWrite,
+) (*picketv1.WritePermissionsResponse, error) {
+	w, err := svc.newWrite(ctx, token.Permissions, req)
+	if err != nil {
+		return nil, err
+	}
+	w.command.Bulk = isBulk(req.Changes)
+	cmd := &wire.PermissionCommand{MayLift: credential.Of(ctx).Has(credential.Lift), Raw: records}
+	cmd.KnownDocuments, cmd.DocumentsUnchecked = svc.knownDocuments(ctx, req, w.command.Stamp)
+	if cmd.Request, err = req.MarshalVT(); err != nil {
+		return nil, err
+	}
+	var result wire.PermissionResult
+	saved, err := w.commit(ctx, cmd, &result)
+	if refusal.ReasonOf(err) == refusal.Unknown {
+		return nil, svc.suggestNames(ctx, req.Changes, err)
+	} else if err != nil {
+		return nil, err
+	}
+	resp := &picketv1.WritePermissionsResponse{Token: saved, Changed: result.Changed}
+	return resp, resp.UnmarshalVT(result.Details)
+}
+
+// isBulk reports whether a request gives way to others. Restrictions get more room than grants.
+func isBulk(changes []*picketv1.PermissionChange) bool {
+	grants := 0
+	for _, change := range changes {
+		if permissions.Restricted(change) == nil {
+			grants++
+		}
+	}
+	return grants >= bulkItems || len(changes) >= bulkRestrictions
+}
+
+// knownDocuments returns those that the request restricts and that have content.
+// The permission store may never have heard of them, yet they are no misspellings.
+func (svc *Service) knownDocuments(
+	ctx context.Context, req *picketv1.WritePermissionsRequest, stamp *wire.Point,
+) (known []string, unchecked bool) {
+	if req.AllowUnknown {
+		return nil, false
+	}
+	m, _ := svc.Follower.Mirror() // a revocation doesn't wait for one
+	unsure := &wire.GetRequest{AtLeast: stamp.GetRevision()}
+	for _, change := range req.Changes {
+		for _, name := range permissions.Restricted(change) {
+			if doc, ok := strings.CutPrefix(name, "doc:"); ok && m != nil && m.HasVersion(doc) {
+				known = append(known, doc)
+			} else if ok {
+				unsure.Keys = append(unsure.Keys, keys.VersionKey(doc))
+			}
+		}
+	}
+	if len(unsure.Keys) == 0 || stamp == nil {
+		return known, len(unsure.Keys) > 0
+	}
+	brief, cancel := context.WithTimeout(ctx, lookUpPatience) // nor for the other store
+	defer cancel()
+	found, err := svc.Stores[token.Versions].Get(brief, unsure)
+	for _, op := range found.GetOps() {
+		known = append(known, string(keys.Name(op.Key)))
+	}
+	return known, err != nil
+}
+
+func (svc *Service) WriteCredential(ctx context.Context, req *picketv1.CreateKeyRequest, entry *wire.RawWrite_Entry) (string, error) {
+	w, err := svc.newWrite(ctx, token.Permissions, req)
+	if err != nil {
+		return "", err
+	}
+	return w.commit(ctx, &wire.PermissionCommand{Raw: &wire.RawWrite{Entries: []*wire.RawWrite_Entry{entry}}}, &wire.PermissionResult{})
+}

@@ -1,0 +1,158 @@
+package write
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/gateway/credential"
+	"larkmoor.example/picket/internal/gateway/view"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+const (
+	remainsTimeout = 3 * time.Second
+	// leastHurriedEpoch leaves a put time to commit while purges close staging epochs early.
+	leastHurriedEpoch = 5 * time.Second
+)
+
+// Purge implements picketv1connect.RetentionServiceHandler. It is a retraction that also drops the kept versions.
+// Index nodes erase what is retracted anyway, so one that is away does so when it returns.
+func (svc *Service) Purge(ctx context.Context, req *picketv1.PurgeRequest) (*picketv1.PurgeReceipt, error) {
+	if err := validate.Purge(req); err != nil {
+		return nil, err
+	}
+	id := req.DocumentId
+	if req.ReceiptOnly {
+		return svc.receipt(ctx, id, nil, req.AllowPutSince)
+	}
+	record := &wire.PurgeRecord{Author: credential.Of(ctx).Name, Time: svc.Clock.Now().UnixMicro()}
+	brief, cancel := context.WithTimeout(ctx, erasedPatience)
+	defer cancel()
+	cmd := &wire.VersionCommand{
+		Retracts:  []*wire.VersionCommand_Retract{{Id: id}},
+		Notes:     svc.Loading().MarkRetracted(brief, []string{id}, []*picketv1.Retraction{{DocumentId: id}}),
+		Retention: &wire.VersionCommand_Retention{Id: id, Purge: record},
+		Also:      req.Also,
+		Spare:     req.Spare,
+	}
+	w, err := svc.newWrite(ctx, token.Versions, req)
+	if err != nil {
+		return nil, err
+	}
+	var result wire.VersionResult
+	if _, err := w.commit(ctx, cmd, &result); err != nil {
+		return nil, err
+	}
+	return svc.receipt(ctx, id, result.Purge, result.Purge != nil)
+}
+
+// receipt speaks of the purge that a request has made, whatever has been put since. Without one it speaks of the
+// document's last purge, and refuses if there has been text since, unless that is allowed.
+func (svc *Service) receipt(ctx context.Context, id string, made *wire.PurgeRecord, allowPutSince bool) (*picketv1.PurgeReceipt, error) {
+	found, err := loadBackend{svc}.Read(ctx, &wire.GetRequest{
+		Keys:     [][]byte{keys.VersionKey(id), keys.Under(keys.PurgesPrefix, id), keys.Under(keys.PurgedPrefix, id)},
+		Prefixes: [][]byte{keys.BackupsPrefix, keys.KeptPrefix(id)},
+	})
+	var version wire.Version
+	purge := &wire.PurgeRecord{}
+	var backups []*wire.BackupRecord
+	var through uint64 // 0 if an earlier release purged it
+	var kept []uint64
+	for _, op := range found.GetOps() {
+		switch {
+		case bytes.HasPrefix(op.Key, keys.PurgesPrefix):
+			err = cmp.Or(err, purge.UnmarshalVT(op.Value))
+		case bytes.HasPrefix(op.Key, keys.PurgedPrefix):
+			through, _ = binary.Uvarint(op.Value)
+		case bytes.HasPrefix(op.Key, keys.KeptPrefix(id)):
+			kept = append(kept, keys.KeptNumber(op.Key))
+		case bytes.HasPrefix(op.Key, keys.BackupsPrefix):
+			backups = append(backups, &wire.BackupRecord{})
+			err = cmp.Or(err, backups[len(backups)-1].UnmarshalVT(op.Value))
+		default:
+			err = cmp.Or(err, version.UnmarshalVT(op.Value))
+		}
+	}
+	putAgain := !version.Retracted || through != 0 && through != version.Number
+	if purge = cmp.Or(made, purge); err != nil || purge.Time == 0 || putAgain && !allowPutSince {
+		return nil, cmp.Or(err, refusal.New(connect.CodeNotFound, refusal.Unknown,
+			"%q has not been purged, or has been put again since", id))
+	}
+	isAnothers := func(number uint64) bool { return putAgain && number > through || slices.Contains(purge.Spared, number) }
+	if kept = slices.DeleteFunc(kept, isAnothers); len(kept) > 0 {
+		return nil, refusal.New(connect.CodeFailedPrecondition, refusal.Conflict,
+			"versions %v of %q have been kept since its purge: release any hold, and purge it again", kept, id)
+	}
+	if purge.FirstWritten != nil {
+		version.FirstWritten = *purge.FirstWritten
+	}
+	receipt := &picketv1.PurgeReceipt{DocumentId: id, Author: purge.Author, Time: view.Timestamp(purge.Time), OtherDocuments: purge.Others}
+	if receipt.Caveats, err = svc.caveatsAfterLosses(ctx); err != nil {
+		return nil, err
+	}
+	if putAgain {
+		receipt.Caveats = append(receipt.Caveats, "The document has been put again since, and that version is not purged.")
+	}
+	slices.SortFunc(backups, func(a, b *wire.BackupRecord) int { return cmp.Compare(a.Time, b.Time) })
+	for _, b := range backups {
+		// One of another history, or that never ended, may have anything.
+		if b.History != found.Position.Point.History || version.FirstWritten <= b.Revision && b.Revision < purge.Revision {
+			receipt.Backups = append(receipt.Backups, &picketv1.BackupRecord{Host: b.Host, Path: b.Path, Taken: view.Timestamp(b.Time)})
+		}
+	}
+	asked := slices.Concat(purge.Copies, []string{id})
+	if putAgain { // the purged versions are then among the content that no record names, which a node waits for too
+		asked = slices.DeleteFunc(asked, func(doc string) bool { return doc == id })
+	}
+	svc.askWhatRemains(ctx, &wire.RemainsRequest{Documents: asked, Revision: purge.Revision}, receipt)
+	return receipt, ctx.Err()
+}
+
+// caveatsAfterLosses names the copies that a version store which went back can't account for.
+func (svc *Service) caveatsAfterLosses(ctx context.Context) (caveats []string, _ error) {
+	recovered := keys.KeptPrefix(keys.RecoveredID)
+	ops, err := svc.GetLatest(ctx, token.Versions, &wire.GetRequest{Keys: [][]byte{keys.LossKey}, Prefixes: [][]byte{keys.GapsPrefix, recovered}})
+	for _, op := range ops {
+		switch {
+		case bytes.HasPrefix(op.Key, keys.GapsPrefix):
+			caveats = append(caveats, fmt.Sprintf("The version store has lost its record of any backups taken %s. "+
+				"Those may have it too.", keys.ParseGap(op.Key)))
+		case bytes.HasPrefix(op.Key, recovered):
+			caveats = append(caveats, fmt.Sprintf("The kept versions of %q may have it, since nobody can tell whose they are.", keys.RecoveredID))
+		default:
+			caveats = append(caveats, "The version store has lost its latest writes, and with them its record of any backups taken then.")
+		}
+	}
+	return slices.Compact(caveats), err
+}
+
+func (svc *Service) askWhatRemains(ctx context.Context, req *wire.RemainsRequest, receipt *picketv1.PurgeReceipt) {
+	nodes := svc.Cluster.Config().ByRole(cluster.Index)
+	answers := askEach[wire.RemainsResponse](ctx, svc, nodes, wire.MethodRemains, req)
+	for i, node := range nodes {
+		switch answer := answers[i]; {
+		case answer == nil:
+			receipt.Absent = append(receipt.Absent, node.Name)
+		case answer.Erased:
+			receipt.Erased = append(receipt.Erased, node.Name)
+		default:
+			receipt.Erasing = append(receipt.Erasing, node.Name)
+		}
+	}
+	if slices.ContainsFunc(answers, (*wire.RemainsResponse).GetContent) {
+		svc.hurryEpoch.Store(true) // a superseded version is erased only once its staging epoch has closed
+	}
+}

@@ -1,0 +1,350 @@
+package questions
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/permissions"
+	"larkmoor.example/picket/internal/store/provisional"
+)
+
+// A queue is all provisional restrictions of both stores.
+type queue struct {
+	entries []entry
+	// moved has the documents whose files have gone on to other ids. Those are listed instead.
+	moved map[string]bool
+	// renamedFrom has, by document, the old ids whose files have gone to it alone.
+	renamedFrom map[string][]string
+}
+
+// An entry is one restriction of one document or folder.
+type entry struct {
+	*wire.Restriction
+	object string
+	// principal is whom a wall or a revocation is against.
+	principal string
+	// inEffect is false while the object is closed that far anyway.
+	inEffect bool
+	// guess is the key of the fact, if the restriction is a guess in a pin, and so has no real hop.
+	guess []byte
+}
+
+func (s Service) readQueue(ctx context.Context) (*queue, error) {
+	q := &queue{moved: map[string]bool{}, renamedFrom: map[string][]string{}}
+	pins := map[string][]entry{} // the guesses in each
+	note := func(key, pin []byte) (err error) {
+		pins[string(key)], err = guessIn(key, pin)
+		return err
+	}
+	err := s.Backend.Scan(ctx, token.Permissions, keys.NewSet(keys.Pinned, keys.Provisional), func(op *wire.Op) error {
+		if key, ok := keys.CutProvisionalKey(op.Key); ok {
+			ownPin, err := q.addFact(key, op.Value)
+			return cmp.Or(err, note(key, ownPin)) // it comes after the pin that readers get, and replaces that
+		}
+		return note(keys.Name(op.Key), op.Value)
+	})
+	if err != nil {
+		return nil, err
+	}
+	var guesses []entry
+	for _, key := range slices.Sorted(maps.Keys(pins)) {
+		guesses = append(guesses, pins[key]...)
+	}
+	if err := s.readLevels(ctx, guesses); err != nil {
+		return nil, err
+	}
+	q.entries = append(q.entries, guesses...)
+	if err := s.Backend.Scan(ctx, token.Versions, keys.NewSet(keys.Provisional), q.addVersion); err != nil {
+		return nil, err
+	}
+	return q, s.findMoved(ctx, q)
+}
+
+// addFact returns the pin that the fact would have without its provisional restrictions.
+func (q *queue) addFact(key, value []byte) (pin []byte, _ error) {
+	var record wire.ProvisionalFact
+	fact, err := keys.ParseFact(key, nil)
+	if err = cmp.Or(err, record.UnmarshalVT(value)); err != nil {
+		return nil, fmt.Errorf("the provisional restrictions under %q: %w", key, err)
+	}
+	inEffect, err := permissions.InEffect(key, &record)
+	for _, r := range record.Restrictions {
+		q.entries = append(q.entries, entry{Restriction: r, object: fact.Name(), principal: string(fact.Target), inEffect: inEffect.Find(r) != nil})
+	}
+	return record.Pin, err
+}
+
+func (q *queue) addVersion(op *wire.Op) error {
+	id, _ := keys.CutProvisionalKey(op.Key)
+	var record wire.ProvisionalVersion
+	if err := record.UnmarshalVT(op.Value); err != nil {
+		return fmt.Errorf("the provisional restrictions of %q: %w", id, err)
+	}
+	for _, r := range provisional.Restrictions(record.Restrictions).Without(provisional.IsPermanent) {
+		expiresSooner := slices.ContainsFunc(record.Restrictions, func(own *wire.Restriction) bool {
+			return own.Kind == r.Kind && r.Kind == wire.Restriction_KIND_EXPIRY && provisional.IsPermanent(own) && own.Number <= r.Number
+		})
+		q.entries = append(q.entries, entry{Restriction: r, object: "doc:" + string(id), inEffect: !expiresSooner})
+	}
+	return nil
+}
+
+// guessIn returns what a pin lists as closed by a guess. That doesn't say where it came from, so its holder stands for its giver.
+func guessIn(key, value []byte) ([]entry, error) {
+	var pin wire.PermissionPin
+	fact, err := keys.ParseFact(key, nil)
+	if err = cmp.Or(err, pin.UnmarshalVT(value)); err != nil || !slices.ContainsFunc(pin.Wishes, func(wish *wire.PermissionPin_Wish) bool {
+		return wish.Reason == uint32(picketv1.HeldChange_REASON_GUESSED)
+	}) {
+		return nil, err
+	}
+	kinds := map[keys.Relation]wire.Restriction_Kind{
+		keys.Blocked: wire.Restriction_KIND_WALL, keys.Level: wire.Restriction_KIND_LEVEL,
+		keys.Viewer: wire.Restriction_KIND_REVOCATION, keys.Parent: wire.Restriction_KIND_WITHHELD,
+	}
+	r := provisional.Passed(&wire.Restriction{Kind: kinds[fact.Relation]}, guessHop(fact.Name()))
+	return []entry{{Restriction: r, object: fact.Name(), principal: string(fact.Target), inEffect: true, guess: slices.Clone(key)}}, nil
+}
+
+// readLevels fills in those of guesses, whose pins have only the level that a release would leave.
+func (s Service) readLevels(ctx context.Context, guesses []entry) error {
+	req, byKey := &wire.GetRequest{}, map[string]entry{}
+	for _, e := range guesses {
+		if e.Kind == wire.Restriction_KIND_LEVEL {
+			req.Keys, byKey[string(e.guess)] = append(req.Keys, e.guess), e
+		}
+	}
+	if len(req.Keys) == 0 {
+		return nil
+	}
+	found, err := s.Backend.Get(ctx, token.Permissions, req)
+	for _, op := range found {
+		fact, _ := keys.ParseFact(op.Key, op.Value) // guessIn has parsed the key
+		byKey[string(op.Key)].Number = int64(fact.Level())
+	}
+	return err
+}
+
+func guessHop(object string) provisional.Hop {
+	return provisional.Hop{Giver: object, Taker: object, Kind: wire.Hop_KIND_EARLIER_GUESS}
+}
+
+func (s Service) findMoved(ctx context.Context, q *queue) error {
+	var ids []string
+	awaited := map[string]bool{} // another file has each of these ids, though no record says so until it is loaded
+	for _, e := range q.entries {
+		if id, ok := strings.CutPrefix(e.object, "doc:"); ok {
+			ids = append(ids, id)
+		}
+		if e.Kind == wire.Restriction_KIND_WAITING {
+			awaited[e.object] = true
+		}
+	}
+	for batch := range slices.Chunk(distinct(ids), validate.MaxItems/10) {
+		req := &wire.GetRequest{}
+		for _, id := range batch {
+			req.Keys = append(req.Keys, keys.VersionKey(id))
+		}
+		found, err := s.Backend.Get(ctx, token.Versions, req)
+		for _, op := range found {
+			var v wire.Version
+			err = cmp.Or(err, v.UnmarshalVT(op.Value))
+			old := "doc:" + string(keys.Name(op.Key))
+			if q.moved[old] = v.Retracted && v.MovedTo != "" && !awaited[old]; q.moved[old] && len(v.AlsoMovedTo) == 0 {
+				q.renamedFrom["doc:"+v.MovedTo] = append(q.renamedFrom["doc:"+v.MovedTo], old)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e entry) hops() (all []provisional.Hop) {
+	seen := map[provisional.Hop]bool{}
+	for _, path := range e.Paths {
+		for _, hop := range path.Hops {
+			if h := provisional.HopOf(hop); !seen[h] {
+				all, seen[h] = append(all, h), true
+			}
+		}
+	}
+	return all
+}
+
+// nameOfHop keeps a document's doubts about itself apart from what it has given to others, since one answer shouldn't cover both.
+func nameOfHop(hop provisional.Hop) string {
+	if hop.Giver == hop.Taker {
+		return NameOf("itself " + hop.Giver)
+	}
+	return NameOf(hop.Giver)
+}
+
+// isListed reports whether an entry appears under a hop when a name is asked for. An empty name asks for all.
+func (q *queue) isListed(e entry, hop provisional.Hop, name string) bool {
+	switch {
+	case !e.inEffect || hop.Kind == wire.Hop_KIND_SURE:
+		return false
+	case name == "" || isQuestionName(name):
+		return !q.moved[e.object] && (name == "" || name == nameOfHop(hop))
+	}
+	return name == e.object
+}
+
+// questions returns those that are listed under a name, oldest first. Their suspicions have only what a hop tells.
+func (q *queue) questions(name string) []*picketv1.Question {
+	type item struct {
+		hop    provisional.Hop
+		object string
+	}
+	byName, items := map[string]*picketv1.Question{}, map[item]*picketv1.HeldItem{}
+	for _, e := range q.entries {
+		for _, hop := range e.hops() {
+			if !q.isListed(e, hop, name) {
+				continue
+			}
+			id := nameOfHop(hop)
+			if byName[id] == nil {
+				byName[id] = &picketv1.Question{Name: id, Giver: hop.Giver}
+			}
+			question, held := byName[id], items[item{hop, e.object}]
+			if held == nil {
+				held = &picketv1.HeldItem{Object: e.object, Suspicion: &picketv1.Suspicion{Giver: hop.Giver, Taker: hop.Taker, Reason: reasons[hop.Kind]}}
+				items[item{hop, e.object}], question.Held = held, append(question.Held, held)
+			}
+			e.addTo(held)
+			if since := time.UnixMicro(e.Since); e.Since > 0 && (question.Opened == nil || since.Before(question.Opened.AsTime())) {
+				question.Opened = timestamppb.New(since)
+			}
+		}
+	}
+	for _, question := range byName {
+		slices.SortStableFunc(question.Held, func(a, b *picketv1.HeldItem) int {
+			return cmp.Or(cmp.Compare(a.Object, b.Object), cmp.Compare(a.Suspicion.Taker, b.Suspicion.Taker))
+		})
+	}
+	return slices.SortedFunc(maps.Values(byName), func(a, b *picketv1.Question) int {
+		return cmp.Or(a.Opened.AsTime().Compare(b.Opened.AsTime()), cmp.Compare(a.Giver, b.Giver), cmp.Compare(a.Name, b.Name))
+	})
+}
+
+var reasons = map[wire.Hop_Kind]picketv1.Suspicion_Reason{
+	wire.Hop_KIND_REVOKED_FOLDER: picketv1.Suspicion_REASON_REVOKED_FOLDER,
+	wire.Hop_KIND_OLD_ID:         picketv1.Suspicion_REASON_OLD_ID,
+	wire.Hop_KIND_EARLIER_GUESS:  picketv1.Suspicion_REASON_EARLIER_GUESS,
+}
+
+func (e entry) addTo(held *picketv1.HeldItem) {
+	switch e.Kind {
+	case wire.Restriction_KIND_WALL, wire.Restriction_KIND_REVOCATION:
+		held.KeptOut = distinct(append(held.KeptOut, e.principal))
+	case wire.Restriction_KIND_LEVEL:
+		held.Level = max(held.Level, uint32(e.Number))
+	case wire.Restriction_KIND_WITHHELD:
+		held.Withheld = true
+	case wire.Restriction_KIND_EXPIRY:
+		if at := time.UnixMicro(e.Number); held.ExpiresAt == nil || at.Before(held.ExpiresAt.AsTime()) {
+			held.ExpiresAt = timestamppb.New(at)
+		}
+	case wire.Restriction_KIND_RETRACTED:
+		held.Retracted = true
+	case wire.Restriction_KIND_WAITING:
+		held.Waits = true
+	default:
+		held.TextHeldBack = true
+	}
+}
+
+// answerTo returns the hops that a name stands for, and all that has come over them, whether or not that is in effect.
+// A question stands for the hops that it lists, and a holder for all that lead to it under any of its ids.
+func (q *queue) answerTo(name string) *wire.Answer {
+	answer, hops, isHolder := &wire.Answer{Name: name}, map[provisional.Hop]bool{}, !isQuestionName(name)
+	ids := q.idsOf(name)
+	for _, e := range q.entries {
+		for _, hop := range e.hops() {
+			if hops[hop] || !slices.Contains(ids, hop.Taker) && (isHolder || !q.isListed(e, hop, name)) {
+				continue
+			}
+			hops[hop], answer.Hops = true, append(answer.Hops, hop.Wire())
+			if id, ok := strings.CutPrefix(hop.Giver, "doc:"); ok && !isHolder && hop.Giver != hop.Taker {
+				answer.Giver = id
+			}
+		}
+	}
+	for _, e := range q.entries {
+		switch {
+		case !slices.ContainsFunc(e.hops(), func(hop provisional.Hop) bool { return hops[hop] }):
+		case e.guess != nil:
+			answer.Guesses = append(answer.Guesses, e.guess)
+		default:
+			answer.Objects = append(answer.Objects, e.object)
+		}
+	}
+	answer.Objects = distinct(answer.Objects)
+	return answer
+}
+
+// idsOf returns a holder, and the ids that it has surely had before.
+func (q *queue) idsOf(holder string) []string {
+	sure := map[provisional.Hop]bool{}
+	for _, e := range q.entries {
+		for _, hop := range e.hops() {
+			sure[hop] = hop.Kind == wire.Hop_KIND_SURE
+		}
+	}
+	ids := []string{holder}
+	for i := 0; i < len(ids); i++ {
+		for _, old := range q.renamedFrom[ids[i]] {
+			if sure[provisional.Sure(old, ids[i])] && !slices.Contains(ids, old) {
+				ids = append(ids, old)
+			}
+		}
+	}
+	return ids
+}
+
+// addSuspicions replaces those that were asked with what the version store has of them.
+func (s Service) addSuspicions(ctx context.Context, questions []*picketv1.Question) error {
+	asked := map[string][]*picketv1.HeldItem{}
+	for _, question := range questions {
+		for _, held := range question.Held {
+			if held.Suspicion.Reason == picketv1.Suspicion_REASON_UNSPECIFIED {
+				key := string(keys.PairKey(held.Suspicion.Giver, held.Suspicion.Taker))
+				asked[key] = append(asked[key], held)
+			}
+		}
+	}
+	const pairsARead = 200 // each may have 10,000 traces
+	for batch := range slices.Chunk(slices.Sorted(maps.Keys(asked)), pairsARead) {
+		req := &wire.GetRequest{}
+		for _, key := range batch {
+			req.Keys = append(req.Keys, []byte(key))
+		}
+		found, err := s.Backend.Get(ctx, token.Versions, req)
+		for _, op := range found {
+			record, suspicion := &wire.PairRecord{}, &picketv1.Suspicion{}
+			err = cmp.Or(err, record.UnmarshalVT(op.Value), suspicion.UnmarshalVT(record.Suspicion))
+			slices.SortStableFunc(suspicion.Traces, func(a, b *picketv1.SharedTrace) int { return cmp.Compare(a.Files, b.Files) })
+			for _, held := range asked[string(op.Key)] {
+				held.Suspicion = suspicion
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,234 @@
+package write
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/admission"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/gateway/lanes"
+	"larkmoor.example/picket/internal/gateway/write/loading"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/versions"
+)
+
+const (
+	// stagings is how often a put is planned and staged, when epochs close under it or other writes get in first.
+	stagings = 5
+	// markPatience is how long a retraction waits for the text that it must mark. See markRetracted.
+	markPatience = 100 * time.Millisecond
+)
+
+// PutDocuments implements picketv1connect.DocumentServiceHandler. The content
+// is durable before the record that names it is proposed, and is confirmed afterwards.
+func (svc *Service) PutDocuments(ctx context.Context, req *picketv1.PutDocumentsRequest) (*picketv1.PutDocumentsResponse, error) {
+	err := admission.Compute(ctx, 0, func(context.Context) error { return validate.PutDocuments(req, svc.Space.Dimensions) })
+	if err != nil {
+		return nil, err
+	}
+	embedder, err := svc.newPutEmbedder(req)
+	if err != nil {
+		return nil, err
+	}
+	w, err := svc.newWrite(ctx, token.Versions, req)
+	if err != nil {
+		return nil, err
+	}
+	w.command.Bulk = len(req.Documents) >= bulkItems
+	embedder.resume(ctx, req)
+	resp, err := restage(ctx, svc, func(replanned bool) (*picketv1.PutDocumentsResponse, error) {
+		return svc.tryPut(ctx, w, embedder, req, replanned)
+	})
+	embedder.leave(ctx, req, err)
+	return resp, err
+}
+
+// restage repeats a write that stages content, if its records changed or its epoch closed before it could commit.
+func restage[Resp any](ctx context.Context, svc *Service, try func(replanned bool) (Resp, error)) (Resp, error) {
+	replanned := false
+	for attempt := 1; ; attempt++ {
+		resp, err := try(replanned)
+		switch reason := refusal.ReasonOf(err); {
+		case attempt == stagings:
+			return resp, err
+		case reason == versions.Replan:
+			replanned = true
+		case reason == refusal.EpochClosed:
+			_, _ = svc.Follower.Fence(ctx, token.Versions) // brings the new epoch, or the next attempt fails too
+		default:
+			return resp, err
+		}
+	}
+}
+
+func (svc *Service) tryPut(
+	ctx context.Context, w *write, embedder *putEmbedder, req *picketv1.PutDocumentsRequest, replanned bool,
+) (*picketv1.PutDocumentsResponse, error) {
+	if err := svc.refuseOverUnchecked(ctx, req.Documents); err != nil {
+		return nil, err
+	}
+	planner := svc.loadingSinceArrival()
+	if replanned {
+		planner = svc.Loading()
+	}
+	var plan *loading.Plan
+	err := admission.Compute(ctx, 0, func(ctx context.Context) (err error) {
+		plan, err = planner.Plan(ctx, req, replanned)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	docs, err := embedder.withVectors(ctx, plan.Command, req.Documents)
+	if err != nil {
+		return nil, err
+	}
+	if docs, err = svc.addCopies(ctx, plan.Command, docs, replanned); err != nil {
+		return nil, err
+	}
+	saved, result, err := svc.stageAndCommit(ctx, w, plan.Command, docs)
+	if err != nil {
+		return nil, err
+	}
+	if err := svc.storeLostAgain(ctx, req.Documents, result.Versions); err != nil {
+		return nil, err
+	}
+	return plan.Response(saved, result)
+}
+
+// stageAndCommit returns a command's token and result, which has a number for each of its puts.
+func (svc *Service) stageAndCommit(
+	ctx context.Context, w *write, cmd *wire.VersionCommand, docs []*picketv1.Document,
+) (saved string, result *wire.VersionResult, _ error) {
+	result = &wire.VersionResult{}
+	if len(cmd.Puts) == 0 {
+		saved, err := w.commit(ctx, cmd, result)
+		return saved, result, err
+	}
+	staged, err := svc.stage(ctx, cmd, docs)
+	if err != nil {
+		return "", nil, err
+	}
+	if saved, err = w.commit(ctx, cmd, result); err != nil {
+		return "", nil, err
+	}
+	// A repeat may have planned more copies than the first request, whose result it gets.
+	result.Versions = append(result.Versions, make([]uint64, max(0, len(cmd.Puts)-len(result.Versions)))...)
+	return saved, result, svc.confirmCopies(ctx, staged, result)
+}
+
+// stage gives each of the command's live versions its content. The text that a load holds back is never stored.
+func (svc *Service) stage(ctx context.Context, cmd *wire.VersionCommand, docs []*picketv1.Document) (*stagedPut, error) {
+	// The epoch is read first: once it closes, no put can still be using an older placement.
+	epoch, history, err := svc.Control(ctx, token.Versions, keys.EpochKey)
+	if err != nil {
+		return nil, err
+	}
+	layout, err := svc.CurrentLayout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cmd.Epoch = new(keys.ParseEpoch(epoch))
+	staged := &stagedPut{command: cmd, documents: docs, blobs: make([]content.Blob, len(docs)), layout: layout, history: history}
+	var live []*wire.Version
+	var blobs []content.Blob
+	err = admission.Compute(ctx, lanes.RequestBytes(ctx)/lanes.DecodedPerPlanned, func(context.Context) error {
+		for i, put := range cmd.Puts {
+			if v := put.Version; v != nil && !v.Retracted {
+				v.Content = rand.Uint64()
+				staged.firstContent = cmp.Or(staged.firstContent, v.Content)
+				staged.blobs[i] = svc.seal(v, docs[i])
+				live, blobs = append(live, v), append(blobs, staged.blobs[i])
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	shards, err := svc.Index.Stage(ctx, layout, history, *cmd.Epoch, blobs)
+	if err != nil {
+		return nil, err
+	}
+	for i, shard := range shards {
+		live[i].Shard = uint32(shard)
+	}
+	return staged, nil
+}
+
+// RetractDocuments implements picketv1connect.DocumentServiceHandler.
+func (svc *Service) RetractDocuments(ctx context.Context, req *picketv1.RetractDocumentsRequest) (*picketv1.RetractDocumentsResponse, error) {
+	if err := validate.RetractDocuments(req); err != nil {
+		return nil, err
+	}
+	return restage(ctx, svc, func(replanned bool) (*picketv1.RetractDocumentsResponse, error) {
+		if replanned { // a document that has a part of a retracted file has changed
+			return svc.tryRetract(ctx, svc.Loading(), req)
+		}
+		return svc.tryRetract(ctx, svc.loadingSinceArrival(), req)
+	})
+}
+
+func (svc *Service) tryRetract(
+	ctx context.Context, service loading.Service, req *picketv1.RetractDocumentsRequest,
+) (*picketv1.RetractDocumentsResponse, error) {
+	parts, err := service.RetractionsOfParts(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	cmd, retractions := &wire.VersionCommand{Spare: req.Spare}, slices.Concat(req.Retractions, parts)
+	var ids []string
+	for i, r := range retractions {
+		ids = append(ids, r.DocumentId)
+		cmd.Retracts = append(cmd.Retracts, &wire.VersionCommand_Retract{
+			Id: r.DocumentId, Chunks: r.Chunks, ExpectedVersion: r.ExpectedVersion, Implied: i >= len(req.Retractions), Inherited: r.Inherited,
+		})
+	}
+	brief, cancel := context.WithTimeout(ctx, markPatience)
+	defer cancel()
+	notes := make(chan []*wire.VersionCommand_Note, 1)
+	go func() { notes <- service.MarkRetracted(brief, ids, retractions) }()
+	w, err := svc.newWrite(ctx, token.Versions, req)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case cmd.Notes = <-notes:
+	case <-time.After(2 * markPatience): // it is busy with a long document
+	}
+	w.command.Bulk = isBulkRestriction(cmd)
+	var result wire.VersionResult
+	saved, err := w.commit(ctx, cmd, &result)
+	return &picketv1.RetractDocumentsResponse{Token: saved, OtherDocuments: result.OtherDocuments}, err
+}
+
+// SetExpiry implements picketv1connect.DocumentServiceHandler.
+func (svc *Service) SetExpiry(ctx context.Context, req *picketv1.SetExpiryRequest) (*picketv1.SetExpiryResponse, error) {
+	if err := validate.SetExpiry(req); err != nil {
+		return nil, err
+	}
+	saved, err := svc.writeVersions(ctx, req, &wire.VersionCommand{Expire: &wire.VersionCommand_Expire{Ids: req.DocumentIds, Expires: loading.Micros(req.ExpiresAt)}})
+	return &picketv1.SetExpiryResponse{Token: saved}, err
+}
+
+func (svc *Service) writeVersions(ctx context.Context, req writeRequest, cmd *wire.VersionCommand) (string, error) {
+	w, err := svc.newWrite(ctx, token.Versions, req)
+	if err != nil {
+		return "", err
+	}
+	w.command.Bulk = isBulkRestriction(cmd)
+	return w.commit(ctx, cmd, &wire.VersionResult{})
+}
+
+// isBulkRestriction reports whether retractions, expiries or withdrawals are so many that they give way to others.
+func isBulkRestriction(cmd *wire.VersionCommand) bool {
+	return len(cmd.Retracts)+len(cmd.Expire.GetIds())+len(cmd.Withdrawals) >= bulkRestrictions
+}

@@ -1,0 +1,166 @@
+package access
+
+import (
+	"runtime"
+	"slices"
+	"sort"
+
+	"larkmoor.example/picket/internal/index/pace"
+	"larkmoor.example/picket/internal/index/sets"
+)
+
+// A Group is adjacent rows whose documents are in one folder.
+type Group struct {
+	Folder FolderID
+	Rows   sets.Run
+}
+
+// A FolderMap turns spans of one order into runs of one segment. While the
+// segment's rows are in that order, a span is one run; each folder or document
+// that has moved since only splits it.
+type FolderMap struct {
+	Order    *Order
+	occupied positionSet // positions that have groups
+	// pieces has all the rows in the order of their positions, in as few runs as that allows, and then an empty run.
+	pieces []sets.Run
+	// Starts says where among the pieces each occupied position's rows begin, by its rank, and where the last ones end.
+	Starts []PieceRow
+	Groups int
+}
+
+// A PieceRow is a row in one of a folderMap's pieces.
+type PieceRow struct{ piece, row uint32 }
+
+// NewFolderMap maps one order of the folders to a segment's rows.
+func NewFolderMap(groups []Group, o *Order) *FolderMap {
+	var pace pace.Pacer
+	positions, size := make([]uint32, len(groups)), uint32(0)
+	for i, g := range groups {
+		pace.Step(1)
+		positions[i] = o.Position(g.Folder)
+		size = max(size, positions[i]+1)
+	}
+	m := &FolderMap{Order: o, occupied: newPositionSet(slices.Clone(positions), int(size)), Groups: len(groups)}
+	sorted, first := m.sortByPosition(groups, positions)
+	m.Starts = make([]PieceRow, len(first))
+	for rank := range len(first) - 1 {
+		pace.Step(1)
+		own := sorted[first[rank]:first[rank+1]]
+		m.pieces = sets.AppendRun(m.pieces, own[0])
+		m.Starts[rank] = PieceRow{uint32(len(m.pieces) - 1), own[0].Start}
+		for _, rows := range own[1:] {
+			m.pieces = sets.AppendRun(m.pieces, rows)
+		}
+	}
+	m.Starts[len(first)-1].piece = uint32(len(m.pieces))
+	m.pieces = append(m.pieces, sets.Run{})
+	return m
+}
+
+// sortByPosition returns the rows of some groups, and where those of each rank start among them, and end.
+func (m *FolderMap) sortByPosition(groups []Group, positions []uint32) (sorted []sets.Run, first []uint32) {
+	var pace pace.Pacer
+	sorted, first = make([]sets.Run, len(groups)), make([]uint32, m.occupied.below(m.occupied.size)+1)
+	for _, position := range positions {
+		pace.Step(1)
+		first[m.occupied.below(position)]++
+	}
+	for i := 1; i < len(first); i++ {
+		first[i] += first[i-1]
+	}
+	for i, g := range slices.Backward(groups) {
+		pace.Step(1)
+		next := &first[m.occupied.below(positions[i])]
+		*next--
+		sorted[*next] = g.Rows
+	}
+	return sorted, first
+}
+
+func (m *FolderMap) Folders() int { return len(m.Starts) - 1 }
+
+// Breaks counts the groups whose rows don't follow those of the group before.
+func (m *FolderMap) Breaks() int { return max(0, len(m.pieces)-2) }
+
+// AppendRuns appends the rows of the folders in sorted spans of positions.
+func (m *FolderMap) AppendRuns(runs []sets.Run, positions []sets.Span) []sets.Run {
+	if few := m.occupied.sparse; m.occupied.dense == nil && len(few) < len(positions) {
+		for rank, position := range few {
+			if Covers(positions, position) {
+				runs = m.appendBetween(runs, m.Starts[rank], m.Starts[rank+1])
+			}
+		}
+		return runs
+	}
+	// Each of these loops is so tight that its cache misses overlap.
+	var ranks [128]sets.Span
+	var from, to [len(ranks)]PieceRow
+	for some := range slices.Chunk(positions, len(ranks)) {
+		n := 0
+		for _, s := range some {
+			ranks[n] = sets.Span{Start: m.occupied.below(s.Start), End: m.occupied.below(s.End)}
+			n += int((ranks[n].Start - ranks[n].End) >> 31) // unless it is empty
+		}
+		for i, r := range ranks[:n] {
+			from[i], to[i] = m.Starts[r.Start], m.Starts[r.End]
+		}
+		var touched uint32
+		for i := range n {
+			touched |= m.pieces[from[i].piece].End | m.pieces[to[i].piece].End
+		}
+		runtime.KeepAlive(touched)
+		for i := range n {
+			runs = m.appendBetween(runs, from[i], to[i])
+		}
+	}
+	return runs
+}
+
+// appendBetween appends the runs of the rows that lie between from and to, which is left out.
+func (m *FolderMap) appendBetween(runs []sets.Run, from, to PieceRow) []sets.Run {
+	if from.piece == to.piece {
+		return append(runs, sets.Run{Start: from.row, End: to.row})
+	}
+	runs = append(runs, sets.Run{Start: from.row, End: m.pieces[from.piece].End})
+	runs = append(runs, m.pieces[from.piece+1:to.piece]...)
+	return sets.AppendRun(runs, sets.Run{Start: m.pieces[to.piece].Start, End: to.row})
+}
+
+// Covers reports whether one of the spans has a position.
+func Covers(sorted []sets.Span, position uint32) bool {
+	i := sort.Search(len(sorted), func(i int) bool { return sorted[i].End > position })
+	return i < len(sorted) && sorted[i].Start <= position
+}
+
+// A positionSet counts its members below any position. A sparse one is a sorted list, so that a small segment costs
+// little however many folders there are.
+type positionSet struct {
+	size   uint32
+	dense  sets.Ranking
+	sparse []uint32
+}
+
+// newPositionSet may keep and reorder the positions, which are below size.
+func newPositionSet(positions []uint32, size int) positionSet {
+	s := positionSet{size: uint32(size)}
+	if len(positions) <= 16 || 1024*len(positions) < size {
+		slices.Sort(positions)
+		s.sparse = slices.Compact(positions)
+		return s
+	}
+	s.dense = sets.NewRanking(size)
+	for _, position := range positions {
+		s.dense.Add(position)
+	}
+	s.dense.Seal()
+	return s
+}
+
+// below also takes the positions of folders that are newer than the set.
+func (s *positionSet) below(position uint32) uint32 {
+	if s.dense != nil {
+		return s.dense.Below(min(position, s.size))
+	}
+	n, _ := slices.BinarySearch(s.sparse, position)
+	return uint32(n)
+}

@@ -1,0 +1,77 @@
+package vector
+
+import (
+	"context"
+	"iter"
+
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/index/vector/long"
+	"larkmoor.example/picket/internal/index/vector/nearest"
+	"larkmoor.example/picket/internal/schema/content"
+)
+
+// longEngine is the package long, which takes any space. A chunk that has no vector has a row that it never finds.
+type longEngine struct {
+	*long.Engine
+	dimensions int
+}
+
+func (e longEngine) NewBuilder(int, bool) Builder {
+	return longBuilder{e.Engine.NewBuilder(), make([]float32, e.dimensions)}
+}
+
+func (e longEngine) Merge(
+	ctx context.Context, origins iter.Seq2[Set, sets.Run], path string, _ func() bool,
+) (Set, error) {
+	b := e.Engine.NewBuilder()
+	for from, rows := range origins {
+		b.AddFrom(from.(longSet).Segment, rows)
+	}
+	seg, err := b.Finish(ctx, path)
+	return longSet{seg}, err
+}
+
+func (e longEngine) Load(path string) (Set, error) {
+	seg, err := e.Engine.Load(path)
+	return longSet{seg}, err
+}
+
+func (longEngine) ReadsFiles() bool { return true }
+
+func (e longEngine) NewSearcher(from Originals) Searcher {
+	s := e.Engine.NewSearcher()
+	s.Exact, s.BeforeExact = from.ReadOriginal, from.PrefetchOriginals
+	return longSearcher{s}
+}
+
+type longSet struct{ *long.Segment }
+
+// Warm does nothing: the codes are meant to stay in their file.
+func (longSet) Warm() error { return nil }
+
+type longBuilder struct {
+	*long.Builder
+	vector []float32
+}
+
+func (b longBuilder) Add(blob content.Blob) {
+	for i := range blob.Chunks() {
+		blob.StoredVector(i, b.vector)
+		b.Builder.Add(b.vector)
+	}
+}
+
+func (b longBuilder) Finish(ctx context.Context) (Set, error) {
+	seg, err := b.Builder.Finish(ctx, "")
+	return longSet{seg}, err
+}
+
+type longSearcher struct{ *long.Searcher }
+
+func (s longSearcher) Search(in Set, filter nearest.Filter, tag uint32) bool {
+	return s.Searcher.Search(in.(longSet).Segment, filter, tag)
+}
+
+func (s longSearcher) AppendEstimates(to []float32, in Set, rows []uint32) []float32 {
+	return s.Searcher.AppendEstimates(to, in.(longSet).Segment, rows)
+}

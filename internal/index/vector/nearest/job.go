@@ -1,0 +1,69 @@
+package nearest
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"larkmoor.example/picket/internal/index/segment/segfile"
+)
+
+// A job is long work that must not hold up searches.
+type job struct {
+	ctx context.Context
+	// idle, unless it is nil, reports whether no searches are arriving.
+	idle func() bool
+}
+
+// pause lets other goroutines run, and returns an error if the job should end.
+func (j job) pause() error {
+	runtime.Gosched()
+	return j.ctx.Err()
+}
+
+// inSteps does n items of work a step at a time, and pauses between steps.
+func (j job) inSteps(n, step int, do func(start, end int)) error {
+	for at := 0; at < n; at += step {
+		if err := j.pause(); err != nil {
+			return err
+		}
+		do(at, min(at+step, n))
+	}
+	return nil
+}
+
+// mostHelpers bounds the further cores that a job takes, since other nodes may share the machine.
+const mostHelpers = 3
+
+// inParallel is inSteps, with the help of other cores while no searches are arriving.
+func (j job) inParallel(n, step int, do func(start, end int)) error {
+	var next atomic.Int64
+	work := func(mayGoOn func() bool) {
+		for next.Load() < int64(n) && j.pause() == nil {
+			if !mayGoOn() {
+				time.Sleep(10 * time.Millisecond)
+				continue
+			}
+			if start := int(next.Add(int64(step))) - step; start < n {
+				do(start, min(start+step, n))
+			}
+		}
+	}
+	guarded := func(mayGoOn func() bool) error {
+		defer next.Store(int64(n)) // the others end too
+		return segfile.Guard(func() error {
+			work(mayGoOn)
+			return nil
+		})
+	}
+	var helpers errgroup.Group
+	for i := 0; j.idle != nil && i < min(mostHelpers, runtime.NumCPU()-1); i++ {
+		helpers.Go(func() error { return guarded(j.idle) })
+	}
+	err := guarded(func() bool { return true })
+	return cmp.Or(err, helpers.Wait(), j.ctx.Err())
+}

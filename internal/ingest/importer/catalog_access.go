@@ -1,0 +1,100 @@
+package importer
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/tree"
+	"larkmoor.example/picket/internal/schema/validate"
+)
+
+// chains is the rules of some objects, and of all that is above them in the cluster or on disk.
+type chains struct {
+	rules    map[string]*picketv1.ObjectAccess
+	parentOf func(id string) string
+	isHidden bool
+}
+
+func (c catalog) Access(ctx context.Context, objects []string, parentOf func(id string) string) (map[string]tree.Access, error) {
+	all := chains{rules: map[string]*picketv1.ObjectAccess{}, parentOf: parentOf}
+	for unread := objects; len(unread) > 0 && !all.isHidden; {
+		found, err := c.readRules(ctx, &all, unread)
+		if err != nil {
+			return nil, err
+		}
+		unread = nil
+		for _, object := range found {
+			if above := all.above(object); above != "" && all.rules[above] == nil {
+				unread = append(unread, above)
+			}
+		}
+	}
+	access := make(map[string]tree.Access, len(objects))
+	for _, object := range objects {
+		access[object] = all.accessOf(object)
+	}
+	return access, nil
+}
+
+// readRules adds some objects and their folders to the chains, and returns them.
+func (c catalog) readRules(ctx context.Context, all *chains, objects []string) (found []*picketv1.ObjectAccess, _ error) {
+	var valid []string
+	for _, object := range slices.Compact(slices.Sorted(slices.Values(objects))) {
+		if _, id, _ := strings.Cut(object, ":"); validate.ID("id", id) == nil {
+			valid = append(valid, object)
+		} else { // it can have no rule of its own
+			found = append(found, &picketv1.ObjectAccess{Object: object})
+		}
+	}
+	for some := range slices.Chunk(valid, batchItems) {
+		resp, err := patiently(ctx, c.cluster.DescribeAccess, &picketv1.DescribeAccessRequest{Objects: some})
+		if err != nil {
+			return nil, err
+		}
+		found, all.isHidden = append(found, resp.GetObjects()...), all.isHidden || resp.GetPermissionsHidden()
+	}
+	for _, object := range found {
+		all.rules[object.GetObject()] = object
+	}
+	return found, nil
+}
+
+// above returns an object's parent, or else the folder that its path would give it.
+func (c chains) above(object *picketv1.ObjectAccess) string {
+	if object.GetParent() != "" || c.parentOf == nil {
+		return object.GetParent()
+	}
+	_, id, _ := strings.Cut(object.GetObject(), ":")
+	if folder := c.parentOf(id); folder != "" {
+		return "folder:" + folder
+	}
+	return ""
+}
+
+func (c chains) accessOf(name string) tree.Access {
+	a := tree.Access{Held: c.rules[name].GetOnHold(), Hidden: c.isHidden}
+	if c.isHidden {
+		return a
+	}
+	// Parents and paths together may form a cycle, though neither can alone.
+	for seen, grants := map[string]bool{}, true; name != "" && !seen[name]; {
+		object := c.rules[name]
+		seen[name], name = true, c.above(object)
+		a.Walls, a.Level = append(a.Walls, object.GetBlocked()...), max(a.Level, object.GetLevel())
+		if grants {
+			a.Viewers = append(a.Viewers, object.GetViewers()...)
+		}
+		a.Unplaced = a.Unplaced || object.GetParent() == "" && name != "" && !object.GetCutOff()
+		if object.GetCutOff() || object.GetParentChosen() || len(object.GetRevokedViewers()) > 0 {
+			a.Pinned = append(a.Pinned, object.GetObject())
+		}
+		a.Provisional = a.Provisional || object.GetProvisional()
+		grants = grants && !object.GetWallsOnlyParent() && !object.GetCutOff()
+	}
+	slices.Sort(a.Walls)
+	slices.Sort(a.Viewers)
+	a.Walls, a.Viewers = slices.Compact(a.Walls), slices.Compact(a.Viewers)
+	return a
+}

@@ -1,0 +1,156 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/rules"
+	"larkmoor.example/picket/internal/ingest/source"
+	"larkmoor.example/picket/internal/ingest/textfile"
+	"larkmoor.example/picket/internal/ingest/tree"
+	"larkmoor.example/picket/internal/schema/validate"
+)
+
+type format int
+
+const (
+	permissionTable format = iota
+	jsonLines
+	parquetTable
+	text
+)
+
+// formatOf goes by the name, and by the first bytes where that doesn't settle it.
+// A spreadsheet saves tables as .txt, and walls must not be loaded as a document.
+func formatOf(file *os.File) (format, error) {
+	head := make([]byte, source.HeadSize)
+	n, err := file.ReadAt(head, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	head = head[:n]
+	start, _ := io.ReadAll(textfile.Decode(bytes.NewReader(head))) // reading memory can't fail
+	if err := source.RefuseUnread(file.Name(), start); err != nil {
+		return 0, fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	switch extension := strings.ToLower(filepath.Ext(file.Name())); {
+	case source.IsRich(file.Name()):
+		return text, nil
+	case extension == ".parquet" || bytes.HasPrefix(head, []byte("PAR1")):
+		return parquetTable, nil
+	case bytes.HasPrefix(head, []byte("PK\x03\x04")), bytes.HasPrefix(head, []byte("\x1f\x8b")):
+		return 0, fmt.Errorf("%s is compressed or a workbook; unpack it, or save it as CSV", file.Name())
+	case extension == ".txt":
+		return formatOfTxt(file)
+	case source.IsText(file.Name()):
+		return text, nil
+	case extension == ".jsonl", extension == ".ndjson", extension == ".json", bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")):
+		return jsonLines, nil
+	}
+	return permissionTable, nil
+}
+
+// formatOfTxt doesn't guess where rows follow other text: a letter may quote them.
+func formatOfTxt(file *os.File) (format, error) {
+	switch isTable, hasTitle := rules.IsCSV(io.NewSectionReader(file, 0, 1<<20)); {
+	case hasTitle:
+		return 0, fmt.Errorf("%s has both text and rows of permissions; name it .csv to load the rows, or .md to load it as a document", file.Name())
+	case isTable:
+		return permissionTable, nil
+	}
+	return text, nil
+}
+
+func (o *Options) reading() source.Options {
+	return source.Options{IgnoredColumns: o.IgnoredColumns, Metadata: o.Metadata, ChunkMetadata: o.ChunkMetadata, Zone: o.Zone}
+}
+
+// open reads a file of permissions, or notes a source of documents.
+func (in *input) open(name string, options Options) error {
+	info, err := os.Stat(name)
+	switch {
+	case err != nil:
+		return err
+	case info.IsDir():
+		in.texts = append(in.texts, name)
+		return nil
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("%s is no regular file, and an import reads its files twice", name)
+	}
+	file, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	kind, err := formatOf(file)
+	if err != nil {
+		return err
+	}
+	switch kind {
+	case permissionTable:
+		return in.rules.ReadExport(name, file, options.IgnoredColumns)
+	case jsonLines:
+		in.sources = append(in.sources, source.JSONLines(name, options.reading()))
+		in.feeds = append(in.feeds, feedFile(name, info))
+	case parquetTable:
+		in.sources = append(in.sources, source.Parquet(name, options.reading()))
+		in.feeds = append(in.feeds, feedFile(name, info))
+	case text:
+		in.texts = append(in.texts, name)
+	}
+	return nil
+}
+
+// openTexts gives the text files their ids, which depend on what the cluster has imported before.
+func (s *session) openTexts(ctx context.Context, in *input, options Options) (err error) {
+	var known *picketv1.ListRootsResponse
+	if len(in.texts)+len(in.sources) > 0 { // a key for permissions alone may not ask
+		if known, err = patiently(ctx, s.cluster.ListRoots, &picketv1.ListRootsRequest{}); err != nil {
+			return err
+		}
+	}
+	in.began = known.GetToken()
+	if in.tree, err = tree.Open(ctx, withComingRows{catalog{s}, in.rules}, known.GetRoots(), in.texts, options.Tree); err != nil {
+		return err
+	}
+	unread, others := source.NameUnread(in.tree.Others)
+	in.warnings = append(in.warnings, unread...)
+	if len(others) > 0 {
+		in.warnings = append(in.warnings, "passed over, because they are links, or aren't text, Markdown, PDF, Word or HTML: "+some(others, len(others)))
+	}
+	in.sources = append(in.sources, source.Texts(in.tree.Files, options.reading()))
+	return nil
+}
+
+// addFolders files each text under its path, except where a row gives another parent. A file that isn't served must
+// have its folder's walls to pass them on. It gets no grant, since a feed's document may have its id.
+func (in *input) addFolders(isServed func(source.TextFile) bool) error {
+	for _, file := range slices.Concat(in.tree.Files, in.tree.Convertible()) {
+		at := textfile.Position{File: file.Path}
+		if validate.ID("id", file.ID) != nil {
+			continue // it is named with the files that can't be read
+		}
+		object := "doc:" + file.ID
+		for folder := in.tree.Parent(file.ID); folder != ""; object, folder = "folder:"+folder, in.tree.Parent(folder) {
+			rule := rules.Rule{Object: object, Relation: rules.Parent, Subject: "folder:" + folder, Source: rules.FolderSource}
+			if _, given := in.rules.Get(rule); given {
+				continue
+			}
+			if object == "doc:"+file.ID && !isServed(file) {
+				rule = rule.WithoutGrants()
+			}
+			if err := in.rules.Add(rule, at); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

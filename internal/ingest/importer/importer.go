@@ -1,0 +1,231 @@
+// Package importer loads files into a cluster, and keeps its permissions in step with an export.
+package importer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"larkmoor.example/picket/internal/ingest/age"
+	"larkmoor.example/picket/internal/ingest/rules"
+	"larkmoor.example/picket/internal/ingest/tree"
+	"larkmoor.example/picket/internal/schema/feedmoves"
+)
+
+// Options adjust how files are read and loaded.
+type Options struct {
+	// Source names the feed that the files come from. Empty means the default one.
+	Source string
+	// AsOf, unless it is zero, is the date of the files. See package age.
+	AsOf time.Time
+	// AllowUnknown accepts restrictions on names that nothing else mentions.
+	AllowUnknown bool
+	// IgnoredColumns names columns of CSV and Parquet files to pass over.
+	IgnoredColumns []string
+	// Metadata and ChunkMetadata are those of source.Options.
+	Metadata, ChunkMetadata []string
+	// Zone is that of expiries that have none. Without it, one with a time of day is refused.
+	Zone *time.Location
+	// Folders puts each text file's document in folders named after its path.
+	Folders bool
+	// Reinstate serves the retracted text that the files have, if it was retracted before the import began.
+	Reinstate bool
+	// EndDoubt lifts for good the retractions whose text was erased without fingerprints, and no others.
+	EndDoubt bool
+	// ReinstateUnknown is both of those.
+	ReinstateUnknown bool
+	Tree             tree.Options
+	// CacheDir is the folder of the cache of traces. Without one, the cache is made anew in memory.
+	CacheDir string
+	// Progress may be nil.
+	Progress Progress
+}
+
+// Progress announces a stage of the work, and returns what to call as it
+// advances, from any goroutine. A total below 0 is unknown.
+type Progress func(stage string, total int) (advance func(n int))
+
+func (p Progress) begin(stage string, total int) func(int) {
+	if p == nil {
+		return func(int) {}
+	}
+	return p(stage, total)
+}
+
+// A Report says what an import did.
+type Report struct {
+	Permissions        int `json:"permissions"`
+	PermissionsChanged int `json:"permissions_changed"`
+	// Each document is counted in one of these. Outdated ones have a source_version that isn't higher than the stored one.
+	Added     int `json:"added"`
+	Replaced  int `json:"replaced"`
+	Unchanged int `json:"unchanged"`
+	Outdated  int `json:"outdated"`
+	Retracted int `json:"retracted"`
+	// Moved and Withdrawn count the files that have left their places, for another or for none.
+	Moved     int `json:"moved"`
+	Withdrawn int `json:"withdrawn"`
+	// Chunks counts those of added and replaced documents.
+	Chunks   int      `json:"chunks"`
+	Warnings []string `json:"warnings,omitempty"`
+	Held     Held     `json:"held_back,omitempty"`
+	// HeldDocuments is in the order of their ids.
+	HeldDocuments []HeldDocument `json:"held_documents,omitempty"`
+	// Questions counts all that are open in the cluster. See picket review.
+	Questions int `json:"questions"`
+}
+
+// Import checks all the files, loads them, and returns once they are searchable.
+// If some are scans or locked, it loads the rest, and returns an error beside its report.
+//
+// It keeps no record outside the cluster, and only the difference is written, so a repeat finishes an interrupted run.
+func Import(ctx context.Context, cluster Cluster, paths []string, options Options) (*Report, error) {
+	s := newSession(cluster, options.Progress)
+	s.source, s.allowUnknown, s.asOf = options.Source, options.AllowUnknown, options.AsOf
+	s.cacheDir = options.CacheDir
+	defer s.closeCache()
+	in, err := s.check(ctx, paths, options)
+	if err != nil {
+		return nil, s.explain(err)
+	}
+	l := &loader{session: s, input: in}
+	l.reinstate, l.endDoubt = options.Reinstate || options.ReinstateUnknown, options.EndDoubt || options.ReinstateUnknown
+	l.staleFiles = staleFiles{stale: map[string]age.Stale{}, heldAsStale: map[string]bool{}}
+	l.report = Report{Permissions: in.rules.Len(), Warnings: in.warnings}
+	if err := l.load(ctx); err != nil {
+		return nil, l.explain(err)
+	}
+	l.settleCache(ctx)
+	l.report.PermissionsChanged = l.changed
+	l.warnOfOldEditions()
+	if err := l.countQuestions(ctx); err != nil {
+		return nil, l.explain(err)
+	}
+	if l.report.Held, err = l.heldByImport(ctx); err != nil {
+		return nil, l.explain(err)
+	}
+	slices.SortFunc(l.report.HeldDocuments, func(a, b HeldDocument) int { return strings.Compare(a.ID, b.ID) })
+	if len(in.textless) > 0 {
+		return &l.report, fmt.Errorf("these files are not served, though the others are:\n%w", errors.Join(in.textless...))
+	}
+	return &l.report, l.staleError()
+}
+
+// load writes in the one order that shows nothing too early: what closes access,
+// then new versions of stored documents, then what opens access, then new documents.
+func (l *loader) load(ctx context.Context) error {
+	if err := l.leaveOldPlaces(ctx); err != nil {
+		return err
+	}
+	if len(l.refused) > 0 && l.unread == nil {
+		if err := l.withdraw(ctx, l.deletions); err != nil {
+			return err
+		}
+	}
+	if err := l.retractOutside(ctx); err != nil {
+		return err
+	}
+	var replacing bool
+	plan, err := restrictingFirst(l.session, func() (plan rules.Plan, err error) {
+		l.mayPostpone = l.mayPostpone && len(l.input.ids) == 0 // documents need the version store before this
+		plan, replacing, err = l.planPermissions(ctx)
+		return plan, err
+	})
+	if onlyRestricted(err) {
+		if l.unread != nil {
+			err = l.unread
+		}
+		return cmp.Or(l.shortenExpiries(ctx), l.ambiguous, err)
+	} else if err != nil {
+		return err
+	}
+	if err := l.apply(ctx, "restrictions", plan.Close); err != nil {
+		return err
+	}
+	if err := l.closeHostsOfRefiled(ctx, plan.Close); err != nil {
+		return err
+	}
+	if replacing && len(plan.Open) > 0 {
+		if plan.Open, err = l.placeNewOldIDs(ctx, plan.Open); err != nil {
+			return err
+		}
+		if err := l.putDocuments(ctx, "stored documents", onlyStored); err != nil {
+			return err
+		}
+	}
+	if err := l.apply(ctx, "grants", plan.Open); err != nil {
+		return err
+	}
+	l.exportID = "" // what follows only restricts
+	if err := l.closeWaitingHosts(ctx); err != nil {
+		return err
+	}
+	if err := l.carryRestrictions(ctx, true); err != nil {
+		return err
+	}
+	if err := l.saveRegister(ctx); err != nil {
+		return err
+	}
+	if err := l.putDocuments(ctx, "documents", allButSuccessors); err != nil {
+		return err
+	}
+	if err := l.finishMoves(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(l.awaitIndex(ctx), l.unmovable)
+}
+
+// planPermissions writes the rows at once where it can, and otherwise returns their plan.
+func (l *loader) planPermissions(ctx context.Context) (plan rules.Plan, replacing bool, err error) {
+	wanted := l.input.rules
+	if !wanted.IsEmpty() {
+		if replacing, err = l.anyStored(ctx); err != nil {
+			return plan, false, err
+		}
+		plan, err = l.planRows(ctx, wanted, l.input.ids, replacing)
+	}
+	if err == nil && len(l.refused) > 0 {
+		err = &age.Error{Stale: l.refused, Outcome: "No document was loaded, and only those of plainly deleted files were withdrawn."}
+	}
+	return plan, replacing, err
+}
+
+// onlyRestricted reports whether an error ends a load that has closed what it could, and says so itself.
+func onlyRestricted(err error) bool {
+	_, misspelt := errors.AsType[*MisspeltError](err)
+	_, stale := errors.AsType[*age.Error](err)
+	_, unread := errors.AsType[*UnreadError](err)
+	_, ambiguous := errors.AsType[*feedmoves.AmbiguousError](err)
+	return ambiguous || misspelt || stale || unread
+}
+
+// explain says where a failed run leaves the cluster.
+func (s *session) explain(err error) error {
+	if onlyRestricted(err) {
+		return err
+	}
+	if errors.Is(err, context.Canceled) {
+		err = errors.New("interrupted")
+	}
+	if !s.wrote.Load() {
+		return fmt.Errorf("%w\nNothing was written", err)
+	}
+	return fmt.Errorf("%w\nPart of it may be written, and some documents may be hidden until it is finished: run the same command again", err)
+}
+
+// mostNamed bounds the examples in a warning.
+const mostNamed = 5
+
+// some lists the first few of count names.
+func some(names []string, count int) string {
+	names = names[:min(len(names), mostNamed)]
+	text := fmt.Sprintf("%q", names)
+	if text = text[1 : len(text)-1]; count > len(names) {
+		text += fmt.Sprintf(" and %d more", count-len(names))
+	}
+	return text
+}

@@ -1,0 +1,170 @@
+package importer
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/source"
+	"larkmoor.example/picket/internal/ingest/tracecache"
+	"larkmoor.example/picket/internal/ingest/tree"
+	"larkmoor.example/picket/internal/text/fingerprint"
+	"larkmoor.example/picket/internal/text/traces"
+)
+
+// An import costs what has changed. A file isn't put if the cache has a reading of it, which says that this very file
+// was loaded, and that nothing has touched its record since. It isn't even read if its status shows that it is the same.
+// The import has confirmed its root by then, which closes the file to late puts as a put of its own would.
+
+// settledAfter is how old a file's last change must be for the next to get another time. Clocks of files tick far faster.
+const settledAfter = time.Second
+
+// readings is what an import knows of its text files, beside what the cache knew.
+type readings struct {
+	cache *tracecache.Cache
+	tree  *tree.Tree
+	// byPath has each text file, and began is from before their statuses were taken.
+	byPath map[string]*source.TextFile
+	began  time.Time
+	// reader stands for the program and its options, since others may make another document of the same file.
+	reader uint64
+	// before has the cache's readings of the files in confirmed roots.
+	before map[string]tracecache.Reading
+	// offersTraces is false where the cache would never use them.
+	offersTraces bool
+
+	mu sync.Mutex
+	// now has the readings of the files that this import has read.
+	now map[string]tracecache.Reading
+}
+
+// openReadings returns nil if the import has no text files.
+func (s *session) openReadings(ctx context.Context, in *input, options Options, began time.Time) (r *readings, err error) {
+	if len(in.tree.Files) == 0 {
+		return nil, nil
+	}
+	r = &readings{
+		cache: s.cache(), tree: in.tree, byPath: make(map[string]*source.TextFile, len(in.tree.Files)), began: began,
+		reader: readerOf(options), offersTraces: s.cacheDir != "" || in.tree.WasImported(), now: map[string]tracecache.Reading{},
+	}
+	if r.before, err = r.cache.Readings(ctx); err != nil {
+		return nil, err
+	}
+	for i := range in.tree.Files {
+		file := &in.tree.Files[i]
+		if r.byPath[file.Path] = file; !s.confirmedRoots[tree.RootOf(file.ID)] || !in.tree.Serves(file.ID) {
+			delete(r.before, file.ID)
+		}
+	}
+	return r, nil
+}
+
+// readerOf knows a build by its own file, which costs less than hashing it. Without one, no reading ever matches.
+func readerOf(options Options) uint64 {
+	build := fmt.Sprint(time.Now().UnixNano())
+	if name, err := os.Executable(); err == nil {
+		if info, err := os.Stat(name); err == nil {
+			build = fmt.Sprint(info.Size(), info.ModTime().UnixNano())
+		}
+	}
+	return xxh3.HashString(fmt.Sprintf("%s %q", build, options.Metadata))
+}
+
+func (r *readings) statusOf(file *source.TextFile) uint64 {
+	b := make([]byte, 0, 5*8)
+	for _, n := range [...]uint64{
+		uint64(file.Size), uint64(file.Modified.UnixNano()), uint64(file.Status.Changed.UnixNano()), file.Status.Device, file.Status.Inode,
+	} {
+		b = binary.LittleEndian.AppendUint64(b, n)
+	}
+	return xxh3.HashSeed(b, r.reader)
+}
+
+// knownUnchanged returns the id of an item that needn't be read, or "".
+func (r *readings) knownUnchanged(item source.Item) string {
+	if !item.IsFile {
+		return ""
+	}
+	file := r.byPath[item.At.File]
+	if before, ok := r.before[file.ID]; ok && before.IsConclusive && before.Status == r.statusOf(file) {
+		return file.ID
+	}
+	return ""
+}
+
+// note takes in a file that has been read. It returns the file's traces if the cache lacks them.
+func (r *readings) note(item source.Item, doc *picketv1.Document) []tracecache.Offer {
+	if !item.IsFile || doc == nil {
+		return nil
+	}
+	file, digest := r.byPath[item.At.File], fingerprint.Digest(doc)
+	reading := tracecache.Reading{Status: r.statusOf(file), Digest: [16]byte(digest)}
+	// A file has an identity only on a file system whose times no program can set. Its reader's doubts must be told each time.
+	reading.IsConclusive = !file.Status.Changed.IsZero() && r.began.Sub(file.Status.Changed) > settledAfter &&
+		source.IsSelfContained(file.Path) && len(item.Doubts()) == 0 && r.tree.FileIdentity(file.ID) != 0
+	r.mu.Lock()
+	r.now[file.ID] = reading
+	r.mu.Unlock()
+	if !r.offersTraces || !r.cache.Wants(file.ID, digest) {
+		return nil
+	}
+	return []tracecache.Offer{{ID: file.ID, Digest: digest, Traces: traces.OfText(doc.GetChunks()).All}}
+}
+
+func (r *readings) offer(offers []tracecache.Offer) error {
+	if len(offers) == 0 {
+		return nil
+	}
+	return r.cache.Offer(offers)
+}
+
+func (r *readings) isUnchanged(file *source.TextFile) bool {
+	before, ok := r.before[file.ID]
+	now, wasRead := r.now[file.ID]
+	return ok && before.Status == r.statusOf(file) && (wasRead && now.Digest == before.Digest || !wasRead && before.IsConclusive)
+}
+
+// skipUnchanged counts the files as done whose puts would change nothing. It comes after the import's withdrawals and
+// transfers, since those may bring retracted text or an expiry to a file that is itself unchanged.
+func (l *loader) skipUnchanged(ctx context.Context) error {
+	r := l.input.readings
+	if r == nil || len(r.before) == 0 {
+		return nil
+	}
+	isDisturbed, err := r.cache.Disturbed(ctx)
+	if err != nil {
+		return err
+	}
+	files := l.input.tree.Files
+	for i := range files {
+		id, ordinal := files[i].ID, len(l.done)-len(files)+i
+		hasGivers := len(l.plannedMoves.Inherits[id])+len(l.plannedMoves.TextFrom[id]) > 0
+		isKeptOut := l.input.ids[ordinal] != id || l.stranded[id] || l.input.waiting[id] || l.successors[id]
+		if !l.done[ordinal] && !hasGivers && !isKeptOut && r.isUnchanged(&files[i]) && !isDisturbed(id) {
+			l.done[ordinal] = true
+			l.report.Unchanged++
+		}
+	}
+	return nil
+}
+
+// settleCache is for an import that has loaded its files. If it fails, the next import has more to read.
+func (l *loader) settleCache(ctx context.Context) {
+	r := l.input.readings
+	if r == nil {
+		return
+	}
+	files := l.input.tree.Files
+	for i, file := range files {
+		if !l.done[len(l.done)-len(files)+i] {
+			delete(r.now, file.ID)
+		}
+	}
+	_ = r.cache.Settle(ctx, r.now)
+}

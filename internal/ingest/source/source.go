@@ -1,0 +1,34 @@
+// Package source reads documents from files, one at a time.
+package source
+
+import (
+	"time"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/textfile"
+)
+
+// Options say how files are read.
+type Options struct {
+	IgnoredColumns []string
+	// Metadata names the Parquet columns and the fields of front matter that are a document's metadata,
+	// and ChunkMetadata the columns that are a chunk's.
+	Metadata, ChunkMetadata []string
+	// Zone is that of dates and times that have none. Without it, a date is in UTC and a time of day is refused.
+	Zone *time.Location
+}
+
+// An Item is a document that has been found but not decoded, so that decoding can run in parallel.
+type Item struct {
+	At textfile.Position
+	// Size is about how many bytes it holds in memory.
+	Size   int
+	Decode func() (*picketv1.Document, error)
+	// Doubts, if it is set, says after Decode where the document may differ from what the file's readers see.
+	Doubts func() []string
+	// IsFile says that it is a whole text, Markdown, PDF, Word or HTML file.
+	IsFile bool
+}
+
+// A Source yields its items in the same order each time, and stops at the first error.
+type Source func(yield func(Item) error) error

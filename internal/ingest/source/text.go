@@ -1,0 +1,180 @@
+package source
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/textfile"
+	"larkmoor.example/picket/internal/schema/validate"
+)
+
+// A TextFile is a text, Markdown, PDF, Word or HTML file, and the id of the document that it becomes.
+type TextFile struct {
+	Path, ID string
+	Size     int64
+	Modified time.Time
+	// Status is zero unless a walk has found the file, on a system that tells it.
+	Status Status
+}
+
+// A Status tells a file from one that has been put in its place, or rewritten and given its old date.
+type Status struct {
+	Device, Inode uint64
+	Changed       time.Time
+}
+
+// IsSelfContained reports whether a file's bytes alone decide its text. A page's style sheets may hide some.
+func IsSelfContained(name string) bool {
+	if !IsRich(name) {
+		return true
+	}
+	file, err := os.Open(name)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	head, err := io.ReadAll(io.LimitReader(file, HeadSize))
+	return err == nil && kindOf(name, head) != html
+}
+
+func (f TextFile) stem() string { return strings.TrimSuffix(path.Base(f.ID), path.Ext(f.ID)) }
+
+func isMarkdown(name string) bool {
+	return slices.Contains([]string{".md", ".markdown"}, strings.ToLower(filepath.Ext(name)))
+}
+
+// IsText reports whether a file is named like text or Markdown.
+func IsText(name string) bool {
+	return isMarkdown(name) || strings.EqualFold(filepath.Ext(name), ".txt")
+}
+
+// Walk lists a folder's text files at any depth, and the other files. An id is the
+// folder's own name and the path below it. Hidden names are passed over, and links aren't followed.
+func Walk(folder string) (files []TextFile, others []string, err error) {
+	absolute, err := filepath.Abs(folder)
+	if err != nil {
+		return nil, nil, err
+	}
+	err = fs.WalkDir(os.DirFS(folder), ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return fmt.Errorf("%s: %w", folder, err)
+		case name != "." && strings.HasPrefix(entry.Name(), ".") && entry.IsDir():
+			return fs.SkipDir
+		case entry.IsDir() || strings.HasPrefix(entry.Name(), "."):
+			return nil
+		case strings.HasPrefix(entry.Name(), "~$") && IsRich(name): // Word's mark on a file that is open
+			return nil
+		case !entry.Type().IsRegular() || !IsText(name) && !IsRich(name):
+			others = append(others, filepath.Join(folder, name))
+			return nil
+		}
+		info, err := entry.Info()
+		if err == nil {
+			files = append(files, TextFile{filepath.Join(folder, name), path.Join(filepath.Base(absolute), name), info.Size(), info.ModTime(), statusOf(info)})
+		}
+		return err
+	})
+	return files, others, err
+}
+
+// Texts makes a document of each file. One that holds no text decodes to nil.
+func Texts(files []TextFile, options Options) Source {
+	var rich richFiles
+	return func(yield func(Item) error) error {
+		for _, file := range files {
+			item := file.item(options.Metadata)
+			if IsRich(file.Path) {
+				item = rich.item(file)
+			}
+			item.IsFile = true
+			if err := yield(item); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func (f TextFile) item(fields []string) Item {
+	var r reading
+	decode := func() (_ *picketv1.Document, err error) {
+		if r, err = f.read(); err != nil || len(r.chunks) == 0 {
+			return nil, err
+		}
+		doc := &picketv1.Document{Id: f.ID, Title: cmp.Or(r.matter.title, f.stem()), EarlierReading: r.earlier}
+		for _, c := range r.chunks {
+			doc.Chunks = append(doc.Chunks, &picketv1.Chunk{Text: c.text})
+		}
+		return doc, r.matter.keep(fields, doc)
+	}
+	return Item{At: textfile.Position{File: f.Path}, Size: int(f.Size), Decode: decode, Doubts: func() []string { return r.doubts }}
+}
+
+// readDecoded returns a file as UTF-8. It stops once that is too long for a request.
+func readDecoded(name string, size int64) ([]byte, error) {
+	file, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	// Twice the limit leaves room for UTF-16.
+	const limit = 2*validate.MaxRequestBytes + 4
+	raw := bytes.NewBuffer(make([]byte, 0, min(size, limit)+bytes.MinRead))
+	if _, err := raw.ReadFrom(io.LimitReader(file, limit)); err != nil {
+		return nil, err
+	}
+	if text := raw.Bytes(); len(text) == 0 || text[0] < utf8.RuneSelf { // it has no byte-order mark
+		return text, nil
+	}
+	return io.ReadAll(textfile.Decode(raw))
+}
+
+// checkLines names the first line that is no text.
+func checkLines(text []byte) error {
+	if textfile.Check(text) == nil {
+		return nil
+	}
+	number := 0
+	for line := range bytes.Lines(text) {
+		if number++; textfile.Check(line) != nil {
+			break
+		}
+	}
+	return fmt.Errorf("line %d: %w", number, textfile.ErrEncoding)
+}
+
+// ReleaseChunks returns how many chunks release 0.1.0 made of a file, whose front matter and comments it stored.
+func ReleaseChunks(name string) int {
+	text, _ := readDecoded(name, 0) // a file that can no longer be read fails its import later
+	_, chunks := split(string(text), isMarkdown(name))
+	return len(chunks)
+}
+
+func (f TextFile) read() (reading, error) {
+	text, err := readDecoded(f.Path, f.Size)
+	if err != nil {
+		return reading{}, err
+	}
+	if len(text) > validate.MaxRequestBytes {
+		return reading{}, fmt.Errorf("the file is larger than %d MiB", validate.MaxRequestBytes>>20)
+	}
+	if err := RefuseUnread(f.Path, text[:min(len(text), HeadSize)]); err != nil {
+		return reading{}, err
+	}
+	if err := checkLines(text); err != nil {
+		return reading{}, err
+	}
+	return readText(string(text), isMarkdown(f.Path))
+}

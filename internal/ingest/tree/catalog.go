@@ -1,0 +1,44 @@
+package tree
+
+import (
+	"context"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/tracecache"
+	"larkmoor.example/picket/internal/text/traces"
+)
+
+// Lookups is what the rules ask of a cluster about all of its files, and not only those of the import.
+type Lookups interface {
+	// Files returns the records of the files of every root, served or not.
+	Files(ctx context.Context) ([]*picketv1.StoredDocument, error)
+	// Holders returns the files that have or had each of some traces. Those that are unread may have any.
+	Holders(ctx context.Context, wanted traces.Set) (found map[traces.Trace][]Holder, unread []string, err error)
+	// TracesOf leaves out the ids that are no stored files.
+	TracesOf(ctx context.Context, ids []string) (map[string]traces.Stored, error)
+	// Access takes "doc:ID" and "folder:ID". Where the cluster has no parent of an id, parentOf gives its folder's id, or "".
+	Access(ctx context.Context, objects []string, parentOf func(id string) string) (map[string]Access, error)
+}
+
+// A Holder is a file that has or had a trace.
+type Holder = tracecache.Holder
+
+// Access is what opens and closes a document or folder, over its whole chain.
+type Access struct {
+	// Walls and Viewers are sorted subjects.
+	Walls, Viewers []string
+	Level          uint32
+	// Held says that the document is on legal hold.
+	Held bool
+	// Unplaced says that some of the chain is only what its path would give, so that it may not have those viewers yet.
+	Unplaced bool
+	// Pinned has the objects in the chain with a standing revocation, or with a parent that doesn't just mirror their place.
+	Pinned []string
+	// Provisional says that some wall or level in the chain has come with an open question.
+	Provisional bool
+	// Hidden says that the key may not read permissions. Only Held is then known.
+	Hidden bool
+}
+
+// FileIdentity returns what the record of one of the import's files keeps of its inode and birth, or 0.
+func (t *Tree) FileIdentity(id string) uint64 { return traces.Identity(t.identityOf(id)) }

@@ -1,0 +1,139 @@
+package tree
+
+import (
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/text/traces"
+)
+
+// Rule 3. A restricted file vanishes, and rule 1 doesn't find it. Until it has a successor or a person answers, each new
+// file that succeeds no other, and shares its name or a trace, gets its restrictions. Such a file is only a suspect,
+// and never ends the search: the first to come may be innocent. textless.go has the same for a file without text.
+
+// findMissing links the missing documents to the new files with text.
+func (m *matcher) findMissing() {
+	newFiles := slices.DeleteFunc(slices.Clone(m.arrivals), func(id string) bool { return !m.isNew(id) })
+	if len(newFiles) == 0 {
+		return
+	}
+	index := m.indexMissing(newFiles)
+	byTrace := map[traces.Trace][]string{}
+	for _, to := range newFiles {
+		candidates := slices.Concat(index.byName[stem(to)], index.byFolder[path.Dir(to)], index.erased)
+		for _, t := range m.gainedAt(to) {
+			if _, known := byTrace[t]; !known {
+				byTrace[t] = m.missingHolders(t)
+			}
+			candidates = append(candidates, byTrace[t]...)
+		}
+		candidates = besides(to, candidates)
+		m.readAccess(candidates)
+		for _, from := range candidates {
+			if m.isRestricted(from, to) && (len(m.linksTo[to]) <= mostListed || !m.mustWait(to)) {
+				m.compareMissing(from, to)
+			}
+		}
+	}
+}
+
+// isNew reports whether an arrival's id had no file, and it is neither another file nor that id's own, come back.
+func (m *matcher) isNew(id string) bool {
+	if !m.hadNoFile(id) || m.isUnchanged(id) && m.stored[id].GetMovedTo() == "" {
+		return false
+	}
+	return !slices.ContainsFunc(m.linksTo[id], func(l *link) bool {
+		return l.isSure || l.is(succeeds) && (!l.isResumed || m.hasOwnTrace(l))
+	})
+}
+
+// hasOwnTrace reports whether a link's file has a trace that no file but its giver has had.
+func (m *matcher) hasOwnTrace(l *link) bool {
+	return slices.ContainsFunc(l.traces, func(t traces.Trace) bool {
+		return m.whereabouts[t] != nil && m.onlyHolder(t, "") == m.lastPlaceOf(l.From)
+	})
+}
+
+// isMissing reports whether a document has vanished, and nobody has answered for it since.
+func (m *matcher) isMissing(id string) bool {
+	if !m.hasVanished(id) {
+		return false
+	}
+	doc := m.stored[id]
+	var vanished time.Time
+	for _, cut := range doc.GetTransfers() {
+		if cut.GetTo() == "" && cut.GetLostAt() != nil {
+			vanished = cut.GetLostAt().AsTime()
+		}
+	}
+	return isServed(doc) || len(m.lost[id]) > 0 || !m.isAnswered(id, doc.GetVersion(), vanished)
+}
+
+func (m *matcher) missingHolders(t traces.Trace) (ids []string) {
+	for _, h := range m.whereabouts[t].holders {
+		if id := m.lastPlaceOf(h.ID); m.isMissing(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// A missingIndex finds the missing documents that some new files may be, other than by a trace that isn't stock.
+type missingIndex struct {
+	byName, byFolder map[string][]string
+	// erased is those of whose text nothing is known.
+	erased []string
+}
+
+func (m *matcher) indexMissing(newFiles []string) missingIndex {
+	index := missingIndex{byName: map[string][]string{}, byFolder: map[string][]string{}}
+	names, folders := map[string]bool{}, map[string]bool{}
+	for _, id := range newFiles {
+		names[stem(id)], folders[path.Dir(id)] = true, len(m.Stock.Traces) > 0
+	}
+	for _, id := range slices.Sorted(maps.Keys(m.stored)) {
+		isErased := len(m.stored[id].GetSketch()) == 0
+		if !isErased && !names[stem(id)] && !folders[path.Dir(id)] || !m.isMissing(id) {
+			continue
+		}
+		index.byName[stem(id)] = append(index.byName[stem(id)], id)
+		index.byFolder[path.Dir(id)] = append(index.byFolder[path.Dir(id)], id)
+		if isErased {
+			index.erased = append(index.erased, id)
+		}
+	}
+	return index
+}
+
+// compareMissing links a missing document to a new file, if the two share anything that counts.
+func (m *matcher) compareMissing(from, to string) {
+	shared := m.has(to).Among(m.ever(from))
+	evidence := evidence{traces: shared.Without(m.Stock.Traces)}
+	isNamesake, isBeside := stem(from) == stem(to), path.Dir(from) == path.Dir(to) && !m.Stock.Folders[path.Dir(to)]
+	if isNamesake && !m.Stock.Names[stem(to)] {
+		evidence.name = stem(to)
+	}
+	if evidence.isEmpty() && isBeside && (isNamesake || len(shared) > 0) { // stock still counts within one folder
+		evidence.folder = path.Dir(to)
+	}
+	if !evidence.isEmpty() || len(m.stored[from].GetSketch()) == 0 && m.mayBeErased(from, to) {
+		m.suspectOfMissing(from, to, wholly, evidence)
+	}
+}
+
+func (m *matcher) suspectOfMissing(from, to string, b bond, e evidence) {
+	l := m.suspect(from, to, b, picketv1.Suspicion_REASON_MISSING_FILE, e.traces...)
+	l.name, l.folder = e.name, e.folder
+	l.count(m.stored[from].GetHasRetractions() || m.isStricter(from, to))
+}
+
+// evidence is what a new file shares with a missing one.
+type evidence struct {
+	traces       traces.Set
+	name, folder string
+}
+
+func (e evidence) isEmpty() bool { return len(e.traces) == 0 && e.name == "" && e.folder == "" }

@@ -1,0 +1,81 @@
+// Package operator is the command line's connection to a cluster's nodes, for
+// the work that the public API doesn't offer.
+package operator
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/store"
+)
+
+// A Session calls nodes as cluster.Admin. It is safe for concurrent use.
+type Session struct {
+	Cluster *cluster.Live
+	Stores  [2]*store.Client
+
+	keys  *cluster.Keyring
+	peers *transport.Peers
+	end   context.CancelFunc
+
+	mu  sync.Mutex
+	out io.Writer
+}
+
+// Open connects to the cluster in dir. The session tells out what it is doing.
+func Open(ctx context.Context, dir string, out io.Writer) (*Session, error) {
+	ctx, end := context.WithCancel(ctx)
+	s := &Session{end: end, out: out}
+	s.peers = transport.NewPeers(s.Dial)
+	var err error
+	if s.Cluster, err = cluster.Watch(ctx, dir); err == nil {
+		s.keys, err = cluster.OpenKeyring(s.Cluster, cluster.Admin)
+	}
+	if err != nil {
+		end()
+		return nil, err
+	}
+	for i, role := range []cluster.Role{token.Permissions: cluster.Permissions, token.Versions: cluster.Versions} {
+		s.Stores[i] = store.NewClient(cluster.Names(s.Cluster.Config().ByRole(role)), s.Dial)
+	}
+	return s, nil
+}
+
+// Close ends the session's connections, but not those from Dial.
+func (s *Session) Close() {
+	s.end()
+	for _, client := range s.Stores {
+		client.Close()
+	}
+	s.peers.Close()
+}
+
+// Dial returns a new connection to a node.
+func (s *Session) Dial(name string) *transport.Peer { return s.keys.Peer(name) }
+
+// Peer returns the session's own connection to a node.
+func (s *Session) Peer(name string) *transport.Peer { return s.peers.To(name) }
+
+// Index returns a way to the index nodes like a gateway's, and the sealer of their content. Call its Run too.
+func (s *Session) Index(ctx context.Context) (*fanout.Index, *content.Sealer, error) {
+	secrets, _, err := s.Secrets(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	sealer := content.NewSealer(secrets...)
+	return fanout.New(s.Cluster, s.Dial, sealer), sealer, nil
+}
+
+// Say writes a line for the operator.
+func (s *Session) Say(format string, args ...any) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fmt.Fprintf(s.out, format+"\n", args...)
+}

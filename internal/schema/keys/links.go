@@ -1,0 +1,95 @@
+package keys
+
+import (
+	"encoding/binary"
+
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// A link between two documents is a wire.MoveRecord, stored once under each. Its keys have both ids and both
+// version numbers, since ids are used again. See store/versions/links.go.
+
+var (
+	// AllMovesPrefix begins every MovesPrefix.
+	AllMovesPrefix = Retention.Key("m/")
+	// AllLinksPrefix begins every LinksFromPrefix.
+	AllLinksPrefix = Retention.Key("f/")
+	// AllExpectedPrefix begins every ExpectedPrefix.
+	AllExpectedPrefix = Retention.Key("a/")
+	// LinkedKey holds the version store's first partition whose records may name moves that have no link.
+	LinkedKey = Derived.Key("linked")
+)
+
+// LinksFromPrefix begins the keys of the links from a document.
+func LinksFromPrefix(doc string) []byte { return ofDocument("f/", doc) }
+
+// LinksToPrefix begins the keys of the links to a document.
+func LinksToPrefix(doc string) []byte { return ofDocument("g/", doc) }
+
+// LinksBetweenPrefix begins the keys of the links from one document to another.
+func LinksBetweenPrefix(from, to string) []byte { return withDocument(LinksToPrefix(to), from) }
+
+// LinkKeys returns both keys of a link.
+func LinkKeys(from, to string, link *wire.MoveRecord) [2][]byte {
+	versions := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, link.Last), link.First)
+	return [2][]byte{
+		append(withDocument(LinksFromPrefix(from), to), versions...),
+		append(LinksBetweenPrefix(from, to), versions...),
+	}
+}
+
+// ParseLinkKey returns the ids in either key, in the order that it has them, and the number that it ends with.
+func ParseLinkKey(key []byte) (doc, other string, first uint64) {
+	doc, rest := cutDocument(Name(key)[len("f/"):])
+	other, _ = cutDocument(rest)
+	return doc, other, KeptNumber(key)
+}
+
+// DeclaredFromPrefix begins the DeclaredKeys of an old id. The digit is the version of their format.
+func DeclaredFromPrefix(doc string) []byte { return ofDocument("j1", doc) }
+
+// DeclaredKey holds the wire.DeclaredMoves from one id to another.
+func DeclaredKey(from, to string) []byte { return append(DeclaredFromPrefix(from), to...) }
+
+// ParseDeclaredKey undoes DeclaredKey.
+func ParseDeclaredKey(key []byte) (from, to string) {
+	from, rest := cutDocument(Name(key)[len("j1"):])
+	return from, string(rest)
+}
+
+// IsExpectedKey says that there are keys under an id's ExpectedPrefix, which saves every other put a scan.
+func IsExpectedKey(doc string) []byte { return ofDocument("w/", doc) }
+
+// ExpectedPrefix begins the ExpectedKeys of an old id.
+func ExpectedPrefix(from string) []byte { return ofDocument("a/", from) }
+
+// ExpectedByPrefix begins those of one new id.
+func ExpectedByPrefix(from, to string) []byte { return withDocument(ExpectedPrefix(from), to) }
+
+// ExpectedKey says that a version has named an old id that has no document yet. ParseLinkKey reads it.
+func ExpectedKey(from, to string, first uint64) []byte {
+	return binary.BigEndian.AppendUint64(ExpectedByPrefix(from, to), first)
+}
+
+// ParseMoveKey returns the ids in a key under a MovesPrefix.
+func ParseMoveKey(key []byte) (from, to string) {
+	to, rest := cutDocument(key[len(AllMovesPrefix):])
+	return string(rest), to
+}
+
+// EndsPrefix begins a document's EndKeys.
+func EndsPrefix(doc string) []byte { return ofDocument("e/", doc) }
+
+// EndKey holds a wire.MoveRecord that says whether the version after this one is of the same file.
+func EndKey(doc string, last uint64) []byte {
+	return binary.BigEndian.AppendUint64(EndsPrefix(doc), last)
+}
+
+func withDocument(key []byte, doc string) []byte {
+	return append(binary.AppendUvarint(key, uint64(len(doc))), doc...)
+}
+
+func cutDocument(b []byte) (doc string, rest []byte) {
+	size, n := binary.Uvarint(b)
+	return string(b[n:][:size]), b[n:][size:]
+}

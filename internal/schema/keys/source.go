@@ -1,0 +1,146 @@
+package keys
+
+import (
+	"bytes"
+	"path"
+	"slices"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// The sources that have a meaning of their own. Any other is the name of a feed.
+const (
+	// ByHand stands for every write that names no source.
+	ByHand = "hand"
+	// DefaultSource is that of an import or sync that is given no other.
+	DefaultSource = "default"
+	// FolderSource places files in folders that mirror their tree. It gives way to every other source.
+	FolderSource = "folders"
+	// Kept is the source of a wall or level that something kept when it left a group or folder.
+	Kept = "kept"
+)
+
+// HoldPrefix begins the names of the groups that a load puts temporary walls against.
+const HoldPrefix = "group:picket-hold-"
+
+// sourcesMark comes between the target in a fact's value and its sources. No UTF-8 text holds this byte.
+const sourcesMark = 0xff
+
+// splitValue returns the target in a value, and its sources with the mark before them.
+func splitValue(relation Relation, value []byte) (target, stated []byte, wallsOnly bool) {
+	mark := bytes.IndexByte(value, sourcesMark)
+	if relation == Level && len(value) > 0 {
+		mark = 1 // the level itself may look like the mark
+	}
+	if mark < 0 || mark == len(value) {
+		return value, nil, false
+	}
+	sources, _, wallsOnly := bytes.Cut(value[mark+1:], []byte{sourcesMark})
+	return value[:mark], value[mark:][:1+len(sources)], wallsOnly
+}
+
+// Restricts reports whether facts of this kind can only close access: walls,
+// suspensions, and the levels of documents and folders.
+func (f Fact) Restricts() bool {
+	return f.Relation == Blocked || f.Relation == Suspended || f.Relation == Level && f.Bucket != Principals
+}
+
+// Sources returns those that have the fact, sorted and joined by commas.
+//
+// A value needn't name them, and those of release 0.1.0 don't. Such a fact belongs to the
+// default source, and a restriction also counts as made by hand, so that no load lifts it.
+// A parent that is the folder part of its object's id is taken for a mirror of the file's place.
+func (f Fact) Sources() string {
+	switch {
+	case f.stated != nil:
+		return string(f.stated[1:])
+	case f.Restricts():
+		return DefaultSource + "," + ByHand
+	case f.Relation == Parent && path.Dir(string(f.Owner)) == string(f.Target):
+		return FolderSource
+	}
+	return DefaultSource
+}
+
+// NamesSources reports whether the fact's value names its sources.
+func (f Fact) NamesSources() bool { return f.stated != nil }
+
+// FactValue returns the value of a fact with the sources, which must be sorted.
+// Only Parent and Level take a target.
+func FactValue(target []byte, sources []string) []byte {
+	return slices.Concat(target, []byte{sourcesMark}, []byte(strings.Join(sources, ",")))
+}
+
+// Name returns the fact's owner as "type:id".
+func (f Fact) Name() string {
+	switch f.Bucket {
+	case Principals:
+		return string(f.Owner)
+	case Folders:
+		return "folder:" + string(f.Owner)
+	}
+	return "doc:" + string(f.Owner)
+}
+
+// Change returns the change that stores the fact or, unless it is to be present, removes it.
+func (f Fact) Change(present bool) *picketv1.PermissionChange {
+	change := &picketv1.PermissionChange{}
+	switch {
+	case f.Relation == Level:
+		level := &picketv1.Level{Object: f.Name(), Level: new(uint32(0))}
+		if present {
+			*level.Level = uint32(f.Level())
+		}
+		change.Change = &picketv1.PermissionChange_SetLevel{SetLevel: level}
+	case f.Relation == Suspended && present:
+		change.Change = &picketv1.PermissionChange_Suspend{Suspend: f.Name()}
+	case f.Relation == Suspended:
+		change.Change = &picketv1.PermissionChange_Resume{Resume: f.Name()}
+	case present:
+		change.Change = &picketv1.PermissionChange_Add{Add: f.Relationship()}
+	default:
+		change.Change = &picketv1.PermissionChange_Remove{Remove: f.Relationship()}
+	}
+	return change
+}
+
+// Relationship returns a fact that is neither a level nor a suspension as the API writes it.
+func (f Fact) Relationship() *picketv1.Relationship {
+	owner, target := f.Name(), string(f.Target)
+	member, parent := "member", "parent"
+	if f.WallsOnly {
+		member, parent = MemberWalls, ParentWalls
+	}
+	switch f.Relation {
+	case MemberOf:
+		return &picketv1.Relationship{Object: target, Relation: member, Subject: owner}
+	case Parent:
+		return &picketv1.Relationship{Object: owner, Relation: parent, Subject: "folder:" + target}
+	case Viewer:
+		return &picketv1.Relationship{Object: owner, Relation: "viewer", Subject: target}
+	default:
+		return &picketv1.Relationship{Object: owner, Relation: "blocked", Subject: target}
+	}
+}
+
+// PinKey returns the key of the pin on a fact's key.
+func PinKey(factKey []byte) []byte { return append(Pinned.key(len(factKey)), factKey...) }
+
+// Held returns what a source wishes a fact's key to be, as the API lists it.
+func Held(f Fact, wish *wire.PermissionPin_Wish) *picketv1.HeldChange {
+	f.WallsOnly = false // no such link is ever held back
+	if f.Relation == Parent || f.Relation == Level {
+		f.Target = wish.Target
+	}
+	held := &picketv1.HeldChange{Change: f.Change(wish.Present), Reason: picketv1.HeldChange_Reason(wish.Reason)}
+	held.Change.Source, held.Partial = wish.Source, wish.Partial && held.Reason == picketv1.HeldChange_REASON_GUESSED
+	return held
+}
+
+// NotePrefix begins the key of each source's note, which its name ends.
+var NotePrefix = Control.Key("source/")
+
+// ExportKey holds the id of the export that a source began to load last.
+func ExportKey(source string) []byte { return Control.Key("export/" + source) }

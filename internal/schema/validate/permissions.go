@@ -1,0 +1,210 @@
+package validate
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/keys"
+)
+
+// MaxFolderDepth is how many folders may lie one inside another.
+const MaxFolderDepth = 256
+
+const maxSourceNote, maxExportID = 1 << 20, 64
+
+var (
+	sourceName = regexp.MustCompile(`^[a-z0-9._-]{1,64}$`)
+	// userset finds how Zanzibar's relatives write "the members of a group", or a user as such.
+	userset = regexp.MustCompile(
+		`(?i)^((?:user|group):.*\S) *#(\.\.\.|[a-z_-]*(?:member|owner|admin|manager|editor|viewer|reader|writer)[a-z_-]*)$`)
+	// caveat finds how they write a subject that holds only on a condition.
+	caveat = regexp.MustCompile(`^(?:user|group):.*\S\[[a-z_]+(?::.*)?\]$`)
+
+	principals = []string{"user", "group"}
+	resources  = []string{"doc", "folder"}
+	levelled   = []string{"user", "doc", "folder"}
+	users      = []string{"user"}
+
+	// relations gives the types that each relation joins.
+	relations = map[string]struct{ objects, subjects []string }{
+		"member":  {[]string{"group"}, principals},
+		"viewer":  {resources, principals},
+		"blocked": {resources, principals},
+		"parent":  {resources, []string{"folder"}},
+
+		keys.MemberWalls: {[]string{"group"}, principals},
+		keys.ParentWalls: {resources, []string{"folder"}},
+	}
+)
+
+// WritePermissions checks a request and each of its changes.
+func WritePermissions(req *picketv1.WritePermissionsRequest) error {
+	if req.GetCheckEffect() && len(req.GetChanges()) != 1 {
+		return invalid(errors.New("check_effect needs a request with one change"))
+	}
+	checkInRequest := func(change *picketv1.PermissionChange) error {
+		if change.GetMissing() && cmp.Or(change.GetSource(), req.GetSource(), keys.ByHand) == keys.ByHand {
+			return errors.New("missing is for loads: name a source")
+		}
+		return checkChange(change)
+	}
+	var noteErr, changesErr error
+	if size := len(req.GetSourceNote()); size > maxSourceNote || size > 0 && req.GetSource() == "" {
+		noteErr = fmt.Errorf("source_note needs a source, and holds %d KiB at most", maxSourceNote>>10)
+	}
+	if size := len(req.GetExportId()); size > maxExportID || size > 0 && req.GetSource() == "" {
+		noteErr = fmt.Errorf("export_id needs a source, and holds %d bytes at most", maxExportID)
+	}
+	if len(req.GetChanges()) > 0 || len(req.GetSourceNote()) == 0 {
+		changesErr = each("changes", req.GetChanges(), checkInRequest)
+	}
+	return invalid(checkWrite(req, req.GetRequestId()), checkSource(req.GetSource()), noteErr, changesErr)
+}
+
+// Source checks the name of a feed.
+func Source(name string) error {
+	if name == "" || name == keys.ByHand || name == keys.FolderSource {
+		return invalid(fmt.Errorf("the source %q is reserved; choose another name", name))
+	}
+	return invalid(checkSource(name))
+}
+
+func checkSource(name string) error {
+	if name != "" && (!sourceName.MatchString(name) || name == keys.Kept || name == keys.OtherNames) {
+		return fmt.Errorf(`the source %s must be 1 to 64 of a-z, 0-9, ".", "_" and "-", and neither %q nor %q`,
+			quote(name), keys.Kept, keys.OtherNames)
+	}
+	return nil
+}
+
+// PlainName returns a name without the "#member" that other systems write after a group.
+func PlainName(name string) string {
+	if plain, relation := splitUserset(name); slices.Contains([]string{"member", "members", "membership", "..."}, relation) {
+		return plain
+	}
+	return name
+}
+
+func splitUserset(name string) (plain, relation string) {
+	if strings.Contains(name, "#") {
+		if match := userset.FindStringSubmatch(name); match != nil {
+			return match[1], strings.ToLower(match[2])
+		}
+	}
+	return name, ""
+}
+
+// Spelling refuses the name of a user or group that no rule could use.
+func Spelling(name string) error { return invalid(checkSpelling(name)) }
+
+// checkSpelling refuses other systems' ways to write a set of people, which would be stored as a name that is nobody's.
+func checkSpelling(names ...string) error {
+	for _, name := range names {
+		if name == "user:*" || name == "group:*" {
+			return fmt.Errorf("%q is a wildcard, and Picket has none; name a group that holds everyone", name)
+		}
+		if strings.HasSuffix(name, "]") && caveat.MatchString(name) {
+			return fmt.Errorf("%s has a condition, as another system writes it, and Picket has none", quote(name))
+		}
+		if plain, relation := splitUserset(name); relation != "" {
+			return fmt.Errorf("%s is another system's spelling; write %s for all its members, or name a group of its own",
+				quote(name), quote(plain))
+		}
+	}
+	return nil
+}
+
+// PermissionChange checks one change. A folder cycle is for the store to refuse.
+func PermissionChange(change *picketv1.PermissionChange) error { return invalid(checkChange(change)) }
+
+func checkChange(change *picketv1.PermissionChange) error {
+	if err := cmp.Or(checkKnown(change), checkSource(change.GetSource())); err != nil {
+		return err
+	}
+	removes := change.GetRemove() != nil || change.GetResume() != "" ||
+		change.GetSetLevel() != nil && change.GetSetLevel().GetLevel() == 0
+	if change.GetMissing() && !removes {
+		return errors.New("missing goes only with remove, resume or a level of 0")
+	}
+	switch c := change.GetChange().(type) {
+	case *picketv1.PermissionChange_Add:
+		if strings.HasPrefix(c.Add.GetObject(), keys.HoldPrefix) { // it must cover whatever names are stored
+			return checkRelationship(c.Add)
+		}
+		return cmp.Or(checkRelationship(c.Add), checkSpelling(c.Add.GetObject(), c.Add.GetSubject()))
+	case *picketv1.PermissionChange_Remove:
+		return checkRelationship(c.Remove)
+	case *picketv1.PermissionChange_SetLevel:
+		return checkLevel(c.SetLevel)
+	case *picketv1.PermissionChange_Suspend:
+		return cmp.Or(checkName("suspend", c.Suspend, users), checkSpelling(c.Suspend))
+	case *picketv1.PermissionChange_Resume:
+		return checkName("resume", c.Resume, users)
+	case *picketv1.PermissionChange_CopyRestrictions:
+		return checkCopy(c.CopyRestrictions)
+	}
+	return errors.New("set one of add, remove, set_level, suspend, resume and copy_restrictions")
+}
+
+func checkRelationship(r *picketv1.Relationship) error {
+	types, ok := relations[r.GetRelation()]
+	if !ok {
+		return fmt.Errorf("relation %s is not member, viewer, blocked or parent", quote(r.GetRelation()))
+	}
+	if err := cmp.Or(checkName("object", r.GetObject(), types.objects), checkName("subject", r.GetSubject(), types.subjects)); err != nil {
+		return fmt.Errorf("%s: %w", r.GetRelation(), err)
+	}
+	return checkKnown(r)
+}
+
+func checkCopy(c *picketv1.CopyRestrictions) error {
+	if err := checkName("from", c.GetFrom(), resources); err != nil {
+		return err
+	}
+	kind, _, _ := strings.Cut(c.GetFrom(), ":")
+	return cmp.Or(checkName("to", c.GetTo(), []string{kind}), checkKnown(c))
+}
+
+func checkLevel(l *picketv1.Level) error {
+	if err := checkName("object", l.GetObject(), levelled); err != nil {
+		return fmt.Errorf("level: %w", err)
+	}
+	if l.Level == nil {
+		return fmt.Errorf("the level of %s is missing", quote(l.GetObject()))
+	}
+	if l.GetLevel() > MaxLevel {
+		return fmt.Errorf("the level of %s is %d; levels run from 0 to %d", quote(l.GetObject()), l.GetLevel(), MaxLevel)
+	}
+	return checkKnown(l)
+}
+
+// checkName checks a name written "type:id".
+func checkName(field, name string, types []string) error {
+	kind, id, ok := strings.Cut(name, ":")
+	if !ok || !slices.Contains(types, kind) {
+		return fmt.Errorf(`%s %s must begin with "%s:"`, field, quote(name), strings.Join(types, `:" or "`))
+	}
+	if err := checkID("its id", id); err != nil {
+		return fmt.Errorf("%s %s: %w", field, quote(name), err)
+	}
+	return nil
+}
+
+// maxNamesWithLonger bounds the names that are compared with every known one.
+const maxNamesWithLonger = 100
+
+// CheckNames checks a request and each of its names.
+func CheckNames(req *picketv1.CheckNamesRequest) error {
+	if req.GetWithLonger() && len(req.GetNames()) > maxNamesWithLonger {
+		return invalid(fmt.Errorf("with_longer takes at most %d names", maxNamesWithLonger))
+	}
+	anyType := slices.Concat(principals, resources)
+	return invalid(checkKnown(req), each("names", req.GetNames(), func(name string) error {
+		return checkName("name", name, anyType)
+	}))
+}

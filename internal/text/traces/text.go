@@ -1,0 +1,93 @@
+package traces
+
+import (
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/text/fingerprint"
+)
+
+// Text is the traces of a text.
+type Text struct {
+	// All has a trace for each sentence and cell of 12 letters or more, and Short those that have under 40.
+	All, Short Set
+}
+
+// OfText returns the traces of a document's chunks.
+func OfText(chunks []*picketv1.Chunk) (text Text) {
+	for s := range fingerprint.Sentences(chunks) {
+		t := ofSentence(s)
+		if text.All = append(text.All, t); s.IsShort {
+			text.Short = append(text.Short, t)
+		}
+	}
+	return Text{All: text.All.tidy(), Short: text.Short.tidy()}
+}
+
+func ofSentence(s fingerprint.Sentence) Trace { return exact(xxh3.Hash(s.Folded)) }
+
+// A Kind says what a trace stands for.
+type Kind string
+
+// The kinds of traces.
+const (
+	Sentence Kind = "sentence"
+	Cell     Kind = "cell"
+	Bytes    Kind = "bytes"
+	Page     Kind = "page"
+)
+
+// A Source is a trace with what it was made from.
+type Source struct {
+	Trace Trace
+	Kind  Kind
+	// Text is the sentence or cell, on one line.
+	Text    string
+	IsShort bool
+}
+
+// SourcesOfText returns each trace of OfText once, chunk by chunk.
+func SourcesOfText(chunks []*picketv1.Chunk) (sources []Source) {
+	position := map[Trace]int{}
+	for s := range fingerprint.Sentences(chunks) {
+		source := Source{Trace: ofSentence(s), Kind: Sentence, Text: strings.Join(strings.Fields(s.Written), " "), IsShort: s.IsShort}
+		if i, isKnown := position[source.Trace]; isKnown {
+			sources[i].IsShort = sources[i].IsShort || s.IsShort
+			continue
+		}
+		if s.IsCell {
+			source.Kind = Cell
+		}
+		position[source.Trace], sources = len(sources), append(sources, source)
+	}
+	return sources
+}
+
+// SourcesOfBytes returns the traces of a file without text. mark stands for its bytes, and is empty if they can't be read.
+func SourcesOfBytes(mark string, pages []uint64) (sources []Source) {
+	if mark != "" {
+		sources = append(sources, Source{Trace: exact(xxh3.HashString(mark)), Kind: Bytes})
+	}
+	for _, page := range pages {
+		sources = append(sources, Source{Trace: exact(page), Kind: Page})
+	}
+	return sources
+}
+
+// OfBytes returns the same traces as a set.
+func OfBytes(mark string, pages []uint64) (s Set) {
+	for _, source := range SourcesOfBytes(mark, pages) {
+		s = append(s, source.Trace)
+	}
+	return s.tidy()
+}
+
+// Identity returns what a document's record keeps of its file's inode and time of birth. It is 0 if those are unknown.
+func Identity(onDisk string) uint64 {
+	if onDisk == "" {
+		return 0
+	}
+	return max(xxh3.HashString(onDisk), 1)
+}
