@@ -56,10 +56,13 @@ type ShardSearchRequest struct {
 	// If set, chunks are scored by these words, and by the vector too if there is one.
 	// Equal scores are then in the order of their documents' ids and their positions.
 	Keywords *Keywords `protobuf:"bytes,20,opt,name=keywords,proto3" json:"keywords,omitempty"`
-	// If set, the answer has no candidates, but a sample of up to limit chunks for each of these keyword.Terms.
+	// If set, it asks for no search of its own, but for a sample of up to limit chunks for each of these keyword.Terms.
 	SampleTerms []uint64 `protobuf:"fixed64,21,rep,packed,name=sample_terms,json=sampleTerms,proto3" json:"sample_terms,omitempty"`
 	// The keyword.Slice that the samples are drawn from.
-	SampleSlice   uint32 `protobuf:"varint,22,opt,name=sample_slice,json=sampleSlice,proto3" json:"sample_slice,omitempty"`
+	SampleSlice uint32 `protobuf:"varint,22,opt,name=sample_slice,json=sampleSlice,proto3" json:"sample_slice,omitempty"`
+	// With sample_terms: a search for the same principals, level and time, whose query is from
+	// keyword.Query.EncodeUnweighed. The replica may weigh that by its samples, and answer it too.
+	Pilot         *ShardSearchRequest `protobuf:"bytes,50,opt,name=pilot,proto3" json:"pilot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +221,13 @@ func (x *ShardSearchRequest) GetSampleSlice() uint32 {
 		return x.SampleSlice
 	}
 	return 0
+}
+
+func (x *ShardSearchRequest) GetPilot() *ShardSearchRequest {
+	if x != nil {
+		return x.Pilot
+	}
+	return nil
 }
 
 // Which of the chunks that a user may see a search wants.
@@ -801,7 +811,9 @@ type ShardSearchResponse struct {
 	// If above zero, the list may be short, and no chunk that it lacks scores more than this.
 	Ceiling float32 `protobuf:"fixed32,21,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	// It has a list for each of the request's sample_terms.
-	Samples       *Samples `protobuf:"bytes,22,opt,name=samples,proto3" json:"samples,omitempty"`
+	Samples *Samples `protobuf:"bytes,22,opt,name=samples,proto3" json:"samples,omitempty"`
+	// If set, the candidates answer the request's pilot, with this in place of its Keywords.query.
+	PilotQuery    []byte `protobuf:"bytes,50,opt,name=pilot_query,json=pilotQuery,proto3" json:"pilot_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +879,13 @@ func (x *ShardSearchResponse) GetCeiling() float32 {
 func (x *ShardSearchResponse) GetSamples() *Samples {
 	if x != nil {
 		return x.Samples
+	}
+	return nil
+}
+
+func (x *ShardSearchResponse) GetPilotQuery() []byte {
+	if x != nil {
+		return x.PilotQuery
 	}
 	return nil
 }
@@ -1771,7 +1790,7 @@ var File_picket_wire_index_proto protoreflect.FileDescriptor
 
 const file_picket_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xe9\x04\n" +
+	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xa0\x05\n" +
 	"\x12ShardSearchRequest\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
@@ -1794,7 +1813,8 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\tselection\x18\x1e \x01(\v2\x16.picket.wire.SelectionR\tselection\x121\n" +
 	"\bkeywords\x18\x14 \x01(\v2\x15.picket.wire.KeywordsR\bkeywords\x12!\n" +
 	"\fsample_terms\x18\x15 \x03(\x06R\vsampleTerms\x12!\n" +
-	"\fsample_slice\x18\x16 \x01(\rR\vsampleSliceJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\xe2\x01\n" +
+	"\fsample_slice\x18\x16 \x01(\rR\vsampleSlice\x125\n" +
+	"\x05pilot\x182 \x01(\v2\x1f.picket.wire.ShardSearchRequestR\x05pilotJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\xe2\x01\n" +
 	"\tSelection\x12)\n" +
 	"\x05where\x18\x01 \x03(\v2\x13.picket.wire.ClauseR\x05where\x12\x18\n" +
 	"\afolders\x18\x02 \x03(\fR\afolders\x12\x1c\n" +
@@ -1840,7 +1860,7 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x13permissions_history\x18\x04 \x01(\x06R\x12permissionsHistory\x12)\n" +
 	"\x10versions_history\x18\x05 \x01(\x06R\x0fversionsHistory\x12+\n" +
 	"\x11permissions_begun\x18\x06 \x01(\x04R\x10permissionsBegun\x12%\n" +
-	"\x0eversions_begun\x18\a \x01(\x04R\rversionsBegun\"\xf1\x01\n" +
+	"\x0eversions_begun\x18\a \x01(\x04R\rversionsBegun\"\x92\x02\n" +
 	"\x13ShardSearchResponse\x126\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x16.picket.wire.CandidateR\n" +
@@ -1849,7 +1869,9 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\vsame_covers\x18\x03 \x01(\bR\n" +
 	"sameCovers\x12\x18\n" +
 	"\aceiling\x18\x15 \x01(\x02R\aceiling\x12.\n" +
-	"\asamples\x18\x16 \x01(\v2\x14.picket.wire.SamplesR\asamplesJ\x04\b\x14\x10\x15\"h\n" +
+	"\asamples\x18\x16 \x01(\v2\x14.picket.wire.SamplesR\asamples\x12\x1f\n" +
+	"\vpilot_query\x182 \x01(\fR\n" +
+	"pilotQueryJ\x04\b\x14\x10\x15\"h\n" +
 	"\x0fProgressRequest\x12 \n" +
 	"\vpermissions\x18\x01 \x01(\x04R\vpermissions\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\x04R\bversions\x12\x17\n" +
@@ -1951,21 +1973,22 @@ var file_picket_wire_index_proto_depIdxs = []int32{
 	5,  // 0: picket.wire.ShardSearchRequest.skip_chunks:type_name -> picket.wire.ChunkRef
 	1,  // 1: picket.wire.ShardSearchRequest.selection:type_name -> picket.wire.Selection
 	3,  // 2: picket.wire.ShardSearchRequest.keywords:type_name -> picket.wire.Keywords
-	2,  // 3: picket.wire.Selection.where:type_name -> picket.wire.Clause
-	6,  // 4: picket.wire.ShardSearchResponse.candidates:type_name -> picket.wire.Candidate
-	7,  // 5: picket.wire.ShardSearchResponse.progress:type_name -> picket.wire.Progress
-	4,  // 6: picket.wire.ShardSearchResponse.samples:type_name -> picket.wire.Samples
-	5,  // 7: picket.wire.FetchRequest.refs:type_name -> picket.wire.ChunkRef
-	13, // 8: picket.wire.HoldsRequest.slots:type_name -> picket.wire.Slot
-	23, // 9: picket.wire.HoldsRequest.vouch:type_name -> picket.wire.HoldsRequest.Vouch
-	13, // 10: picket.wire.CopyRequest.slots:type_name -> picket.wire.Slot
-	13, // 11: picket.wire.ListResponse.slots:type_name -> picket.wire.Slot
-	24, // 12: picket.wire.ErasedResponse.blobs:type_name -> picket.wire.ErasedResponse.Blob
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	0,  // 3: picket.wire.ShardSearchRequest.pilot:type_name -> picket.wire.ShardSearchRequest
+	2,  // 4: picket.wire.Selection.where:type_name -> picket.wire.Clause
+	6,  // 5: picket.wire.ShardSearchResponse.candidates:type_name -> picket.wire.Candidate
+	7,  // 6: picket.wire.ShardSearchResponse.progress:type_name -> picket.wire.Progress
+	4,  // 7: picket.wire.ShardSearchResponse.samples:type_name -> picket.wire.Samples
+	5,  // 8: picket.wire.FetchRequest.refs:type_name -> picket.wire.ChunkRef
+	13, // 9: picket.wire.HoldsRequest.slots:type_name -> picket.wire.Slot
+	23, // 10: picket.wire.HoldsRequest.vouch:type_name -> picket.wire.HoldsRequest.Vouch
+	13, // 11: picket.wire.CopyRequest.slots:type_name -> picket.wire.Slot
+	13, // 12: picket.wire.ListResponse.slots:type_name -> picket.wire.Slot
+	24, // 13: picket.wire.ErasedResponse.blobs:type_name -> picket.wire.ErasedResponse.Blob
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_index_proto_init() }
