@@ -201,19 +201,8 @@ func (x *Index) Release() {
 	}
 }
 
-// Keep is segfile.File.Keep, for an index that has a file.
-func (x *Index) Keep(mayLock, rest func() bool) {
-	if x.file != nil {
-		x.file.Keep(mayLock, rest)
-	}
-}
-
-// Unlock is segfile.File.Unlock, for an index that has a file.
-func (x *Index) Unlock() {
-	if x.file != nil {
-		x.file.Unlock()
-	}
-}
+// File returns the index's file, or nil if it is in the heap.
+func (x *Index) File() *segfile.File { return x.file }
 
 // Size returns about how many bytes the index takes.
 func (x *Index) Size() int {

@@ -52,8 +52,9 @@ func formOf(count, rows int) form {
 // A list has the rows of one term, in the fields of its form. A row that has been erased leaves a blank in a list
 // that is not dense: a zero posting, with the row of the entry before it.
 type list struct {
-	count int
-	form  form
+	count   int
+	form    form
+	encoded []byte // what the other fields point into
 
 	nibbles []kernel.Nibbles
 	// The postings of a windowed list are the low halves of rowPostings.
@@ -63,7 +64,7 @@ type list struct {
 
 func openList(encoded []byte, rows int) list {
 	count, n := binary.Uvarint(encoded)
-	l, rest := list{count: int(count), form: formOf(int(count), rows)}, encoded[n:]
+	l, rest := list{count: int(count), form: formOf(int(count), rows), encoded: encoded}, encoded[n:]
 	switch l.form {
 	case dense:
 		l.nibbles = segfile.Values[kernel.Nibbles](rest)

@@ -10,7 +10,7 @@ import (
 // verifyList covers whatever was read of a list for the rows of a batch, unless the list is plain. A binary search may
 // have looked anywhere in that, so verifyPlain covers it once, at the end.
 func (x *Index) verifyList(l *list, b *batch) {
-	if x.file == nil || l.form == plain {
+	if l.form == plain || x.file.IsCopied(l.encoded) {
 		return
 	}
 	b.findStretches()
@@ -46,6 +46,9 @@ func (v *listVerifier) verifyRun(r Run) {
 }
 
 func (x *Index) verifyPairs(hash keyword.PairHash, b *batch) {
+	if x.file.IsCopied(segfile.Bytes(x.pairs())) {
+		return
+	}
 	pairs, groups, v := x.pairs(), uint32(groupsOf(x.Rows())), x.file.Verifier()
 	for _, group := range b.groups {
 		v.Verify(segfile.Bytes(pairs[pairsAt(group, hash, groups):][:1]))

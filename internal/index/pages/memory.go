@@ -1,6 +1,9 @@
 package pages
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -19,27 +22,39 @@ var MachineMemory = sync.OnceValue(func() uint64 {
 // spareShare says that one part in so many of the memory is left for a merge, a growing heap and the cache of text.
 const spareShare = 6
 
-// HasSpare reports whether more pages may be locked in memory. It goes by the host, which other nodes may share, and
-// by the process's own limit.
-func HasSpare() bool {
+// Spare returns how many more bytes the process may take for good, or how many it should give back if that is below zero.
+// It goes by the host and by the process's control group, either of which other nodes may share. It is 0 if it can't tell.
+func Spare() int {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
-		return false
+		return 0
 	}
 	host, err := fs.Meminfo()
 	if err != nil || host.MemAvailableBytes == nil {
-		return false
+		return 0
 	}
 	self, err := fs.Self()
 	if err != nil {
-		return false
+		return 0
 	}
 	own, err := self.NewStatus()
-	return err == nil && hasSpare(MachineMemory(), *host.MemAvailableBytes, own.VmLck+own.RssAnon)
+	if err != nil {
+		return 0
+	}
+	return spare(int(MachineMemory()), int(*host.MemAvailableBytes), max(int(own.RssAnon), heldByGroup(self)))
 }
 
-// hasSpare takes the bytes that the host could free, and those of the process that it could not.
-func hasSpare(limit, available, held uint64) bool {
-	reserve := limit / spareShare
-	return available > reserve && held+reserve < limit
+// spare takes the bytes that the host could free, and those under the limit that it could not.
+func spare(limit, available, held int) int { return min(available, limit-held) - limit/spareShare }
+
+// heldByGroup returns the anonymous memory of a process's control group, or 0 if that is not known.
+func heldByGroup(self procfs.Proc) (bytes int) {
+	groups, _ := self.Cgroups() // then there are none
+	for _, group := range groups {
+		if group.HierarchyID == 0 { // version 2
+			stat, _ := os.ReadFile(filepath.Join("/sys/fs/cgroup", group.Path, "memory.stat"))
+			_, _ = fmt.Sscanf(string(stat), "anon %d", &bytes) // either failure leaves 0
+		}
+	}
+	return bytes
 }

@@ -7,8 +7,9 @@ import (
 )
 
 func TestLockingLeavesASixthOfTheMemory(t *testing.T) {
-	require.True(t, hasSpare(600, 101, 499))
-	require.False(t, hasSpare(600, 100, 50), "other processes have the host's memory")
-	require.False(t, hasSpare(600, 9000, 500), "the host has plenty, but the process is near its limit")
-	require.False(t, hasSpare(0, 9000, 0), "the limit is not known")
+	require.Positive(t, spare(600, 101, 499))
+	require.Zero(t, spare(600, 100, 50), "other processes have the host's memory")
+	require.Zero(t, spare(600, 9000, 500), "the host has plenty, but the process is near its limit")
+	require.Zero(t, spare(0, 9000, 0), "the limit is not known")
+	require.Equal(t, -30, spare(600, 80, 530), "what must be given back")
 }

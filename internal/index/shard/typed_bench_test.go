@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/client"
+	"larkmoor.example/picket/internal/index/pages"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -232,6 +233,7 @@ func openTyped(b *testing.B) (*madeCorpus, *Shard) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	c.churn(b, s)
+	s.keepWords(pages.Spare, func() bool { return true }) // as a node does once searches by words arrive
 	size := 0
 	for _, p := range s.view.Load().parts {
 		size += p.segment.words().index.Load().Size()

@@ -2,40 +2,88 @@ package shard
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/index/inverted"
 	"larkmoor.example/picket/internal/index/pages"
+	"larkmoor.example/picket/internal/index/segment/segfile"
 )
 
-// The text of results streams through the page cache, and pushes out the postings. A search that misses one of their
-// pages holds a worker while the disk reads it, and it waits for the slowest shard. So while searches by words arrive,
-// the postings are locked in memory as far as there is some to spare, and the rest are touched now and then.
-// journal/postings-in-memory.md has the figures.
+// While searches by words arrive, the files of postings are copied into private memory, as far as there is some to spare.
+// Searches needn't verify what they read there, and the text of results, which streams through the page cache, can't push
+// it out. The rest stays mapped, and is touched now and then. journal/postings-in-memory.md and
+// checking-postings-once.md have the figures.
 const (
-	keepInterval = 15 * time.Second
-	// keepRestFactor bounds the work where the postings don't fit the memory.
-	keepRestFactor = 9
+	// keepInterval is short, since the system can't take a copy back as it would a cached page.
+	keepInterval  = time.Second
+	touchInterval = 15 * time.Second
+	// keepMargin is what must be spare for more to be copied, so that the same part doesn't come and go.
+	keepMargin = 64 << 20
+	// Copying is done once, and soon repays its time. Touching never ends where the postings don't fit the memory.
+	keepRestFactor, touchRestFactor = 2, 9
 )
 
 func (s *Shard) keepWordsCached(ctx context.Context) {
-	clock.Every(ctx, keepInterval, func() {
-		wanted := s.searchedByWords.Swap(false)
-		duty := clock.DutyCycle{RestFactor: keepRestFactor, LongestRest: time.Second}
-		rest := func() bool {
-			duty.Rest(ctx)
-			return ctx.Err() == nil
-		}
-		for _, x := range s.acquireWords() {
-			if wanted {
-				x.Keep(pages.HasSpare, rest)
-			} else if !pages.HasSpare() {
-				x.Unlock()
+	var touchDue atomic.Bool
+	s.workers.Go(func() {
+		clock.Every(ctx, touchInterval, func() {
+			if touchDue.Swap(false) {
+				rest := resting(ctx, touchRestFactor)
+				s.eachWordsFile(func(f *segfile.File) { f.Touch(rest) })
 			}
-			x.Release()
+		})
+	})
+	clock.Every(ctx, keepInterval, func() {
+		s.giveBackWords(pages.Spare)
+		if s.searchedByWords.Swap(false) {
+			s.keepWords(pages.Spare, resting(ctx, keepRestFactor))
+			touchDue.Store(true)
 		}
 	})
+}
+
+// resting returns a function that rests for so many times as long as was worked, and reports whether to go on.
+func resting(ctx context.Context, factor int) func() bool {
+	duty := clock.DutyCycle{RestFactor: factor, LongestRest: time.Second}
+	return func() bool {
+		duty.Rest(ctx)
+		return ctx.Err() == nil
+	}
+}
+
+// keepWords copies postings into memory while there is some to spare.
+func (s *Shard) keepWords(spare func() int, rest func() bool) {
+	hasRoom := func() bool { return spare() > keepMargin }
+	s.eachWordsFile(func(f *segfile.File) {
+		if err := f.Keep(hasRoom, rest); err != nil {
+			s.log.Warn("cannot read a segment's postings into memory", "error", err)
+			if segfile.IsUnsound(err) {
+				s.hurryScrubs()
+			}
+		}
+	})
+}
+
+// giveBackWords frees as much of the copies as memory is short.
+func (s *Shard) giveBackWords(spare func() int) {
+	short, freed := sync.OnceValue(func() int { return -spare() }), 0
+	s.eachWordsFile(func(f *segfile.File) {
+		if f.Copied() > 0 {
+			freed += f.GiveBack(short() - freed)
+		}
+	})
+}
+
+func (s *Shard) eachWordsFile(visit func(*segfile.File)) {
+	for _, x := range s.acquireWords() {
+		if !x.InHeap() {
+			visit(x.File())
+		}
+		x.Release()
+	}
 }
 
 // acquireWords returns every segment's postings, to be released. A view would keep merged segments' vectors in memory too.

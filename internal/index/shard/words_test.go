@@ -40,6 +40,12 @@ func (w *twin) checkWords(q *query) {
 	if random.IntN(4) == 0 {
 		text = `"` + prose(random, 2) + `" ` + text
 	}
+	switch random.IntN(8) { // so that erasures, merges and damage meet postings with and without a copy in memory
+	case 0, 1:
+		w.shard.keepWords(func() int { return math.MaxInt }, func() bool { return true })
+	case 2:
+		w.shard.giveBackWords(func() int { return -math.MaxInt })
+	}
 	terms := keyword.Parse(text)
 	req := proto.CloneOf(q.ShardSearchRequest)
 	req.Keywords, req.Floor = &wire.Keywords{Query: terms.Encode(terms.Weigh(nil)), MinSimilarity: 0.2}, -2

@@ -1,40 +1,162 @@
 package segfile
 
 import (
+	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"golang.org/x/sys/unix"
 )
 
-// lockBytes is how much of a file is locked or let go at a time.
-const lockBytes = 16 * bufferBytes
+// Verifying what a search has read from a mapped file costs more than half as much as the search. So Keep replaces the
+// mapping, a part at a time and at the same addresses, with private memory that was verified on its way in. Damage to
+// the disk can't reach such a copy, and Verify passes it unread. journal/checking-postings-once.md has the figures.
 
-// Keep has the system keep the file in memory. It reads the pages that have been dropped, and counts them as just used.
-// It locks each part for which mayLock is true, if the process is allowed to, and unlocks the others. If all are locked, it
-// then joins the pages into huge ones, which would push out any that weren't. It calls rest after each few hundred
-// pages, and stops if that returns false.
-func (f *File) Keep(mayLock, rest func() bool) {
-	locked := true
-	for part := range slices.Chunk(f.mapped, lockBytes) {
-		for stretch := range slices.Chunk(part, bufferBytes) {
-			_ = unix.Madvise(stretch, unix.MADV_WILLNEED) // only advice, so that the disk reads them side by side
-			load(stretch)
-			if !rest() {
-				return
-			}
+// partBytes is how much of a file is copied or given back at a time. It is a whole number of huge pages.
+const partBytes = 4 * bufferBytes
+
+// The states of a part. They change under File.patching.
+const (
+	partMapped uint32 = iota
+	// partChanging may be the copy already, though a reader had its bytes from the file. A part stays in this state only if
+	// the file turned out to be damaged.
+	partChanging
+	partCopied
+)
+
+func (f *File) part(i int) []byte { return f.mapped[i*partBytes : min((i+1)*partBytes, len(f.mapped))] }
+
+// Keep copies the file into private memory, from its end to its start, for as long as hasRoom is true. It calls rest after
+// each part, and stops if that returns false.
+func (f *File) Keep(hasRoom, rest func() bool) error {
+	for i := len(f.states) - 1; i >= 0; i-- {
+		if f.states[i].Load() != partMapped {
+			continue
 		}
-		if !mayLock() || unix.Mlock(part) != nil { // that fails past the limit on locked memory
-			_ = unix.Munlock(part) // it fails only for memory that is not mapped
-			locked = false
+		if !canCopy || f.Damage() != nil || !hasRoom() {
+			return nil
+		}
+		if err := Guard(func() error { return f.copyPart(i) }); err != nil || !rest() {
+			return err
 		}
 	}
-	for stretch := range slices.Chunk(f.mapped, bufferBytes) {
-		if !locked || !rest() {
+	return nil
+}
+
+func (f *File) copyPart(i int) error {
+	part := f.part(i)
+	private, err := newPrivate(len(part))
+	if err != nil {
+		return fmt.Errorf("copying %s: %w", f.file.Name(), err)
+	}
+	defer private.free()
+	// This mapping goes on showing the file once the copy has replaced the other.
+	original, err := unix.Mmap(int(f.file.Fd()), int64(i)*partBytes, len(part), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return fmt.Errorf("mapping %s: %w", f.file.Name(), err)
+	}
+	defer f.uncacheIfCopied(i*partBytes, len(part))
+	defer func() { _ = unix.Munmap(original) }() // it fails only for memory that is not mapped
+	readAhead(original)
+
+	f.patching.Lock()
+	defer f.patching.Unlock()
+	copy(private.bytes, original)
+	if err := f.comparePart(i, private.bytes); err != nil {
+		return err
+	}
+	f.states[i].Store(partChanging)
+	if err := private.moveTo(part); err != nil {
+		f.mapPart(i) // the failure may have left a hole
+		return fmt.Errorf("copying %s: %w", f.file.Name(), err)
+	}
+	// A search may have read damage that came after the copying, and would now verify the copy in its place.
+	if err := f.comparePart(i, original); err != nil {
+		return err
+	}
+	f.states[i].Store(partCopied)
+	return nil
+}
+
+// comparePart condemns the file unless some bytes have the checksums of a part. It needs f.patching.
+func (f *File) comparePart(i int, b []byte) error {
+	for at := i * partBytes; len(b) > 0; at, b = at+blockBytes, b[blockBytes:] {
+		if f.blockSums[at/blockBytes] != crc32.Checksum(b[:blockBytes], castagnoli) {
+			return f.condemn(wrongChecksum(at))
+		}
+	}
+	return nil
+}
+
+// mapPart has a part show the file again. It needs f.patching.
+func (f *File) mapPart(i int) {
+	f.states[i].Store(partMapped) // first, so that whatever is read from the file is verified
+	if err := mapAt(f.part(i), f.file, int64(i)*partBytes); err != nil {
+		// The addresses may be free now, and a reader would take whatever is mapped there next for the file.
+		panic(fmt.Sprintf("segfile: mapping %s again: %v", f.file.Name(), err))
+	}
+	_ = unix.Madvise(f.part(i), unix.MADV_RANDOM) // as ReadAhead has it at first
+}
+
+// GiveBack frees at least so many bytes of what Keep has copied, or else all, from the file's start on. It returns how many.
+func (f *File) GiveBack(bytes int) (freed int) {
+	f.patching.Lock()
+	defer f.patching.Unlock()
+	for i := 0; i < len(f.states) && freed < bytes; i++ {
+		if f.states[i].Load() == partCopied {
+			f.mapPart(i)
+			freed += len(f.part(i))
+		}
+	}
+	return freed
+}
+
+// Copied returns how many of the file's bytes are in private memory.
+func (f *File) Copied() (bytes int) {
+	for i := range f.states {
+		if f.states[i].Load() == partCopied {
+			bytes += len(f.part(i))
+		}
+	}
+	return bytes
+}
+
+// IsCopied reports whether some bytes that have been read need no verifying.
+func (f *File) IsCopied(b []byte) bool {
+	if f == nil || len(b) == 0 {
+		return true
+	}
+	at := f.offsetOf(b)
+	for i := at / partBytes; i <= (at+len(b)-1)/partBytes; i++ {
+		if f.states[i].Load() != partCopied {
+			return false
+		}
+	}
+	return true
+}
+
+// Touch reads the parts that have no copy into the page cache, and counts them as just used. It calls rest as Keep does.
+func (f *File) Touch(rest func() bool) {
+	for i := range f.states {
+		if f.states[i].Load() != partMapped {
+			continue
+		}
+		if readAhead(f.part(i)); !rest() {
 			return
 		}
-		join(stretch)
 	}
 }
 
-// Unlock lets the system drop the pages that Keep has locked.
-func (f *File) Unlock() { _ = unix.Munlock(f.mapped) } // as in Keep
+func readAhead(mapped []byte) {
+	for stretch := range slices.Chunk(mapped, bufferBytes) {
+		_ = unix.Madvise(stretch, unix.MADV_WILLNEED) // only advice, so that the disk reads the pages side by side
+	}
+	load(mapped)
+}
+
+// uncacheIfCopied drops some bytes of one part from the page cache, unless searches read them there.
+func (f *File) uncacheIfCopied(at, size int) {
+	if i := at / partBytes; i < len(f.states) && f.states[i].Load() == partCopied {
+		uncache(f.file, int64(at), int64(size))
+	}
+}

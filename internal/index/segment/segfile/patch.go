@@ -75,7 +75,7 @@ func isSame(a, b *os.File) bool {
 }
 
 // writeAll makes some writes in a piece.
-func writeAll(file *os.File, piece int64, writes ...write) error {
+func writeAll(file *os.File, piece int64, writes []write) error {
 	for _, w := range writes {
 		if _, err := file.WriteAt(w.bytes, piece*pieceBytes+w.offset); err != nil {
 			return err
@@ -101,9 +101,7 @@ func patch(file *os.File, mapped *File, h *header, pieces []int64, writes map[in
 		runtime.Gosched() // lets waiting searches run
 	}
 	for i, piece := range pieces {
-		if err := mapped.follow(piece*pieceBytes, blockSums[i], func() error {
-			return writeAll(file, piece, writes[piece]...)
-		}); err != nil {
+		if err := mapped.write(file, piece*pieceBytes, blockSums[i], writes[piece]...); err != nil {
 			return err
 		}
 		if _, err := file.WriteAt(Bytes(sums[i:i+1]), h.bodySize()+piece*sumBytes); err != nil {
@@ -121,9 +119,8 @@ func patchFrom(file *os.File, mapped *File, h *header, arrays [][]byte, pieces [
 		sum := []uint32{crc32.Checksum(b, castagnoli)}
 		for _, w := range writes[piece] {
 			start, end := w.offset/pageBytes*pageBytes, (w.offset+int64(len(w.bytes))+pageBytes-1)/pageBytes*pageBytes
-			if err := mapped.follow(piece*pieceBytes+start, appendBlockSums(nil, b[start:end]), func() error {
-				return writeAll(file, piece, write{start, b[start:end]})
-			}); err != nil {
+			pages := write{start, b[start:end]}
+			if err := mapped.write(file, piece*pieceBytes+start, appendBlockSums(nil, pages.bytes), pages); err != nil {
 				return err
 			}
 		}

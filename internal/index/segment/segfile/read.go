@@ -21,7 +21,9 @@ type File struct {
 
 	// blockSums are what Verify goes by. They are read and written atomically.
 	blockSums []uint32
-	// patching is held from a write to the file until blockSums agree with it.
+	// states says of each part of the mapping whether a private copy has replaced it.
+	states []atomic.Uint32
+	// patching is held from a write to the file until blockSums and any copy agree with it.
 	patching sync.Mutex
 	damage   atomic.Pointer[error]
 }
@@ -87,8 +89,8 @@ func (f *File) check(sums []uint32, visit func(piece []byte), pause func() error
 	// Searches may be reading the file's own mapping, and want none of this one's advice.
 	mapped, err := unix.Mmap(int(f.file.Fd()), 0, int(f.header.bodySize()), unix.PROT_READ, unix.MAP_SHARED)
 	if err == nil {
-		defer func() { _ = unix.Munmap(mapped) }() // as in Close
-		err = Guard(func() error { return checkPieces(mapped, sums, visit, pause) })
+		defer func() { _ = unix.Munmap(mapped) }() // it fails only for memory that is not mapped
+		err = Guard(func() error { return f.checkPieces(mapped, sums, visit, pause) })
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.file.Name(), err)
@@ -96,18 +98,20 @@ func (f *File) check(sums []uint32, visit func(piece []byte), pause func() error
 	return nil
 }
 
-func checkPieces(mapped []byte, sums []uint32, visit func(piece []byte), pause func() error) error {
+func (f *File) checkPieces(mapped []byte, sums []uint32, visit func(piece []byte), pause func() error) error {
 	piece := 0
 	for stretch := range slices.Chunk(mapped, bufferBytes) {
+		start := piece * pieceBytes
 		load(stretch)
 		for b := range slices.Chunk(stretch, pieceBytes) {
 			if visit(b); sums[piece] != crc32.Checksum(b, castagnoli) {
-				return fmt.Errorf("%w: wrong checksum at byte %d", ErrDamaged, piece*pieceBytes)
+				return wrongChecksum(piece * pieceBytes)
 			}
 			piece++
 			runtime.Gosched() // lets waiting searches run
 		}
 		_ = unix.Madvise(stretch, unix.MADV_DONTNEED) // only advice; the pages stay in the page cache
+		f.uncacheIfCopied(start, len(stretch))
 		if err := pause(); err != nil {
 			return err
 		}
@@ -134,12 +138,17 @@ func openAs(path, format string) (*os.File, header, error) {
 
 // mapFile takes charge of an open file, and checks that its pieces have these checksums.
 func mapFile(ctx context.Context, file *os.File, h header, sums []uint32) (*File, error) {
-	mapped, err := unix.Mmap(int(file.Fd()), 0, int(h.bodySize()), unix.PROT_READ, unix.MAP_SHARED)
+	mapped, err := reserve(int(h.bodySize()), unix.PROT_NONE)
+	if err == nil {
+		err = mapAt(mapped, file, 0)
+	}
 	if err != nil {
+		unmap(mapped)
 		_ = file.Close()
 		return nil, fmt.Errorf("mapping %s: %w", file.Name(), err)
 	}
 	f := &File{file: file, header: h, mapped: mapped, blockSums: make([]uint32, 0, len(mapped)/blockBytes)}
+	f.states = make([]atomic.Uint32, (len(mapped)+partBytes-1)/partBytes)
 	if err := f.check(sums, func(piece []byte) { f.blockSums = appendBlockSums(f.blockSums, piece) }, ctx.Err); err != nil {
 		f.Close()
 		return nil, err
@@ -190,7 +199,7 @@ func (f *File) Array(i int) []byte {
 // Close unmaps the file.
 func (f *File) Close() {
 	if f.mapped != nil {
-		_ = unix.Munmap(f.mapped) // it fails only for memory that is not mapped
+		unmap(f.mapped)
 		_ = f.file.Close()
 		f.mapped = nil
 	}
@@ -231,7 +240,7 @@ func readPiece(file *os.File, h *header, piece int64, buffer []byte) ([]byte, er
 		return nil, err
 	}
 	if sum[0] != crc32.Checksum(b, castagnoli) {
-		return nil, fmt.Errorf("%w: wrong checksum at byte %d", ErrDamaged, piece*pieceBytes)
+		return nil, wrongChecksum(int(piece) * pieceBytes)
 	}
 	return b, nil
 }

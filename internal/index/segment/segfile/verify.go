@@ -3,6 +3,7 @@ package segfile
 import (
 	"fmt"
 	"hash/crc32"
+	"os"
 	"slices"
 	"sync/atomic"
 	"unsafe"
@@ -42,31 +43,41 @@ func (f *File) Verifier() Verifier { return Verifier{file: f} }
 // Verify is File.Verify.
 func (v *Verifier) Verify(b []byte) {
 	f := v.file
-	if f == nil || len(b) == 0 {
+	if f.IsCopied(b) {
 		return
 	}
-	at := int(uintptr(unsafe.Pointer(unsafe.SliceData(b))) - uintptr(unsafe.Pointer(unsafe.SliceData(f.mapped))))
+	at := f.offsetOf(b)
 	last := (at + len(b) - 1) / blockBytes
 	for block := at / blockBytes; block <= last; block++ {
-		if block != v.last && !f.matches(block) {
+		// The state is read last, since a checksum says nothing of the file if a copy had taken its place by then.
+		if block != v.last && (!f.matches(block) || f.stateOf(block) == partChanging) {
 			f.recheck(block)
 		}
 	}
 	v.last = last
 }
 
+func (f *File) offsetOf(b []byte) int {
+	return int(uintptr(unsafe.Pointer(unsafe.SliceData(b))) - uintptr(unsafe.Pointer(unsafe.SliceData(f.mapped))))
+}
+
+func (f *File) stateOf(block int) uint32 { return f.states[block*blockBytes/partBytes].Load() }
+
 func (f *File) matches(block int) bool {
 	return atomic.LoadUint32(&f.blockSums[block]) == crc32.Checksum(f.mapped[block*blockBytes:][:blockBytes], castagnoli)
 }
 
-// recheck tells damage from a patch that had written the bytes, but not yet their checksum.
+// recheck tells damage from a patch that had written the bytes, but not yet their checksum. It also waits for a copy
+// that is replacing the block.
 func (f *File) recheck(block int) {
 	f.patching.Lock()
 	defer f.patching.Unlock()
-	if !f.matches(block) {
-		panic(mismatch{f.condemn(fmt.Errorf("%w: wrong checksum at byte %d", ErrDamaged, block*blockBytes))})
+	if !f.matches(block) || f.stateOf(block) == partChanging {
+		panic(mismatch{f.condemn(wrongChecksum(block * blockBytes))})
 	}
 }
+
+func wrongChecksum(at int) error { return fmt.Errorf("%w: wrong checksum at byte %d", ErrDamaged, at) }
 
 func (f *File) condemn(damage error) error {
 	damage = fmt.Errorf("%s: %w", f.file.Name(), damage)
@@ -74,7 +85,7 @@ func (f *File) condemn(damage error) error {
 	return damage
 }
 
-// Damage returns what Verify or Copy has ever found wrong. That counts even if the file seems sound again.
+// Damage returns what Verify, Copy or Keep has ever found wrong. That counts even if the file seems sound again.
 func (f *File) Damage() error {
 	if f == nil || f.damage.Load() == nil {
 		return nil
@@ -82,14 +93,21 @@ func (f *File) Damage() error {
 	return *f.damage.Load()
 }
 
-// follow runs a write to the file that leaves the blocks from an offset with these checksums. The File may be nil.
-func (f *File) follow(offset int64, sums []uint32, write func() error) error {
+// write makes some writes in a piece of a file, which leave the blocks from an offset with these checksums. The File is
+// that file's, or nil.
+func (f *File) write(file *os.File, offset int64, sums []uint32, writes ...write) error {
+	piece := offset / pieceBytes
 	if f == nil {
-		return write()
+		return writeAll(file, piece, writes)
 	}
 	f.patching.Lock()
 	defer f.patching.Unlock()
-	if err := write(); err != nil {
+	if start := int(piece) * pieceBytes; start < len(f.mapped) && f.states[start/partBytes].Load() != partMapped {
+		for _, w := range writes {
+			copy(f.mapped[min(start+int(w.offset), len(f.mapped)):], w.bytes)
+		}
+	}
+	if err := writeAll(file, piece, writes); err != nil {
 		return err
 	}
 	// A Writer's mapping lacks the arrays that came later.

@@ -1,6 +1,0 @@
-//go:build !linux
-
-package segfile
-
-func load([]byte) {}
-func join([]byte) {}
