@@ -14,6 +14,9 @@ import (
 // askProtocolEvery is how often a node asks one replica of each store for its protocol, and how long it waits for it.
 const askProtocolEvery = time.Second
 
+// firstAskEvery is the pause until both stores have answered once, so that a new cluster uses its protocol at once.
+const firstAskEvery = 50 * time.Millisecond
+
 // serveProtocols answers picket upgrade.
 func (p *process) serveProtocols(record *protocol.Record) {
 	p.server.Handle(wire.MethodProtocols, transport.Handler(func(context.Context, *wire.Empty) (*wire.Protocols, error) {
@@ -40,7 +43,11 @@ func (p *process) followProtocol(ctx context.Context, record *protocol.Record) e
 			p.log.Warn("can't record the cluster's protocol, so keeping to the last", "error", err)
 			warned = true
 		}
-		if !clock.Sleep(ctx, askProtocolEvery) {
+		pause := askProtocolEvery
+		if min(reached[0], reached[1]) == 0 {
+			pause = firstAskEvery
+		}
+		if !clock.Sleep(ctx, pause) {
 			return nil
 		}
 	}

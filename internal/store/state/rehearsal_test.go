@@ -55,8 +55,8 @@ func TestARehearsalChangesNothingButTheTime(t *testing.T) {
 		return command
 	}
 	apply := func(command *wire.Command) (evaluations int) {
-		want := plain.apply(scrambler(new(int)), &wire.LogEntry{Protocol: wire.Protocol}, command)
-		got := rehearsing.apply(scrambler(&evaluations), &wire.LogEntry{Protocol: wire.Protocol}, command)
+		want := plain.apply(scrambler(new(int)), &wire.LogEntry{Protocol: plain.Protocol()}, command)
+		got := rehearsing.apply(scrambler(&evaluations), &wire.LogEntry{Protocol: plain.Protocol()}, command)
 		require.Equal(t, fmt.Sprint(want), fmt.Sprint(got))
 		return evaluations
 	}
