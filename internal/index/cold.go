@@ -47,6 +47,12 @@ func (n *node) coldAmong(chunks []shard.Hit) (cold []blobstore.ChunkRef) {
 	return cold
 }
 
+func (s source) Prefetch(chunks []shard.Hit, turn shard.Turn) {
+	if cold := s.coldAmong(chunks); len(cold) > 0 {
+		turn.Wait(func() { s.blobs.Load(cold) })
+	}
+}
+
 var coldWorkers = sync.Pool{New: func() any { return &worker{} }}
 
 // answer replies to a search, now or once its text has been read.

@@ -17,7 +17,6 @@ import (
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/index/blobstore"
 	"larkmoor.example/picket/internal/index/segment/segcopy"
-	"larkmoor.example/picket/internal/index/shard"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/embed"
@@ -146,8 +145,6 @@ func (n *node) scrub(ctx context.Context) {
 
 // source lets the shard read content.
 type source struct{ *node }
-
-func (s source) Prefetch(chunks []shard.Hit) { s.blobs.Load(s.coldAmong(chunks)) }
 
 func (s source) Read(key content.Key) (content.Blob, error) {
 	return s.blobs.Read(blobstore.SlotOf(key))

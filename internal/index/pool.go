@@ -31,10 +31,10 @@ const (
 // A pool runs searches in turns, in the order of its fair queue.
 //
 // Searches that share a core only slow each other, so it runs one for each core. It runs more only to clear a backlog,
-// such as forms while searches wait for the disk. A search keeps its goroutine while it is paused.
+// such as forms while searches meet page faults. A search keeps its goroutine while it is paused.
 type pool struct {
-	// newSearch makes the function that one goroutine answers its calls with. That must call yield often, and stop if it fails.
-	newSearch func(yield func() error) func(c *call)
+	// newSearch makes the function that one goroutine answers its calls with. That must yield its turn often.
+	newSearch func(*turn) func(c *call)
 	// most bounds the running searches during a backlog, and the idle goroutines.
 	most     int
 	overload error
@@ -47,6 +47,7 @@ type pool struct {
 	mu      sync.Mutex
 	queue   fairQueue
 	running int
+	away    int // searches that wait for the disk, without a turn
 	stopped bool
 }
 
@@ -67,15 +68,15 @@ func (n *node) serveSearches(ctx context.Context, tasks *sync.WaitGroup) {
 	})
 }
 
-func (n *node) newSearch(yield func() error) func(*call) {
-	w := &worker{node: n, yield: yield}
+func (n *node) newSearch(t *turn) func(*call) {
+	w := &worker{node: n, turn: t}
 	return func(c *call) {
 		w.search(c.body, c.reply)
 		n.metrics.searches.Observe(time.Since(c.arrived).Seconds())
 	}
 }
 
-func newPool(cores, most int, newSearch func(yield func() error) func(*call), overload error) *pool {
+func newPool(cores, most int, newSearch func(*turn) func(*call), overload error) *pool {
 	return &pool{newSearch: newSearch, most: most, overload: overload, idle: make(chan *call), queue: fairQueue{cores: cores}}
 }
 
@@ -162,38 +163,19 @@ var (
 
 // work answers a call, and then others for as long as it is needed.
 func (p *pool) work(c *call) {
-	var turnBegan time.Time
-	search := p.newSearch(func() error {
-		if took := time.Since(turnBegan); took >= turnLength {
-			p.pause(c, took)
-			turnBegan = time.Now()
-		}
-		if c.isAbandoned() {
-			return errAbandoned
-		}
-		return nil
-	})
+	t := &turn{pool: p}
+	search := p.newSearch(t)
 	for c != nil {
-		turnBegan = time.Now()
+		t.call, t.began = c, time.Now()
 		if c.isAbandoned() {
 			c.reply(nil, errAbandoned)
 		} else {
 			search(c)
 		}
-		if c = p.finish(c, time.Since(turnBegan)); c == nil {
+		if c = p.finish(c, time.Since(t.began)); c == nil {
 			c = p.awaitCall()
 		}
 	}
-}
-
-// pause ends a search's turn, and returns when it has another.
-func (p *pool) pause(c *call, took time.Duration) {
-	p.mu.Lock()
-	p.running--
-	p.queue.pause(c, took)
-	p.start(p.next())
-	p.mu.Unlock()
-	<-c.resume
 }
 
 // finish ends a search's last turn, and returns the call that its goroutine should answer next, or nil.

@@ -19,14 +19,14 @@ import (
 // sleepingPool has two cores, and searches that sleep for as many microseconds as their Time says.
 func sleepingPool(t *testing.T) *pool {
 	const step = 200 * time.Microsecond
-	p := newPool(2, 4, func(yield func() error) func(*call) {
+	p := newPool(2, 4, func(own *turn) func(*call) {
 		return func(c *call) {
 			var req wire.ShardSearchRequest
 			err := req.UnmarshalVT(c.body)
 			for left := time.Duration(req.Time) * time.Microsecond; left > 0 && err == nil; left -= step {
 				time.Sleep(min(left, step))
-				if left > step && req.Keywords != nil {
-					err = yield()
+				if left > step && req.Keywords != nil && !own.Yield() {
+					err = own.err()
 				}
 			}
 			c.reply(nil, err)

@@ -27,14 +27,12 @@ type worker struct {
 	candidates      []wire.Candidate
 	pointers        []*wire.Candidate
 	passages, reply []byte
-	// yield lets other searches run, and fails if this one should stop.
-	yield func() error
+	turn            *turn
 }
 
 // findings are what a search found, and all of its request that the reply depends on.
 type findings struct {
-	hits    []shard.Hit
-	ceiling float32
+	hits []shard.Hit
 	// withText is the first of the hits, which bring their passages.
 	withText []shard.Hit
 	samples  *wire.Samples
@@ -56,13 +54,9 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 		return
 	}
 	f := &findings{brief: req.Brief, knownCovers: req.KnownCovers}
-	goOn := func() bool {
-		err = w.yield()
-		return err == nil
-	}
 	complete := true
 	f.progress = w.inShard(func(s *shard.Shard) {
-		search := func() { f.hits, f.ceiling = s.SearchYielding(&req, goOn) }
+		search := func() { f.hits = s.SearchInTurns(&req, w.turn) }
 		if len(req.SampleTerms) > 0 {
 			search = func() { f.samples = s.Sample(&req) }
 		}
@@ -76,7 +70,7 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 			complete = s.WithVectors(search)
 		}
 	})
-	if err != nil {
+	if err := w.turn.err(); err != nil {
 		reply(nil, err)
 		return
 	}
@@ -84,8 +78,18 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 		reply(nil, refusal.Unavailable(refusal.CatchingUp, "%s is catching up", w.Node.Name))
 		return
 	}
-	f.withText = f.hits[:shard.CountWithKin(f.hits, int(req.Passages))]
+	f.withText = f.hits[:countWithKin(f.hits, int(req.Passages))]
 	w.answer(f, reply)
+}
+
+// countWithKin returns how many of the hits to read, if the first few are wanted. Further chunks of the documents that
+// those are from are cheap to read, and likely to win with them, until another document gets ahead.
+func countWithKin(hits []shard.Hit, wanted int) int {
+	n := min(wanted, len(hits))
+	for n < len(hits) && firstOf(hits[:n], hits[n]) >= 0 {
+		n++
+	}
+	return n
 }
 
 // firstOf returns the position of the first of the hits that has the same content as another, or -1.
@@ -95,7 +99,7 @@ func firstOf(hits []shard.Hit, like shard.Hit) int {
 
 // encode returns a reply that is valid until the worker's next.
 func (w *worker) encode(f *findings) ([]byte, error) {
-	resp := wire.ShardSearchResponse{Candidates: w.describe(f), Ceiling: f.ceiling, Samples: f.samples, Progress: f.progress}
+	resp := wire.ShardSearchResponse{Candidates: w.describe(f), Samples: f.samples, Progress: f.progress}
 	if p := f.progress; f.knownCovers == keys.HashBytes(p.Covers) {
 		resp.SameCovers, resp.Progress = true, &wire.Progress{
 			Permissions: p.Permissions, PermissionsHistory: p.PermissionsHistory,

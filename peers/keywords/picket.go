@@ -23,7 +23,7 @@ type blobs []content.Blob
 
 func (b blobs) Read(key content.Key) (content.Blob, error) { return b[key.ID], nil }
 
-func (blobs) Prefetch([]shard.Hit) {}
+func (blobs) Prefetch([]shard.Hit, shard.Turn) {}
 
 func (b blobs) Vector(key content.Key, chunk uint32, into []float32) bool {
 	return b[key.ID].Vector(int(chunk), into)

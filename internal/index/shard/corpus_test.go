@@ -61,7 +61,7 @@ func corpusOf(b testing.TB, world *larkmoor.World) *corpus {
 
 func (c *corpus) Read(key content.Key) (content.Blob, error) { return c.blobs[uint32(key.ID)], nil }
 
-func (c *corpus) Prefetch([]Hit) {}
+func (c *corpus) Prefetch([]Hit, Turn) {}
 
 func (c *corpus) Vector(key content.Key, chunk uint32, into []float32) bool {
 	return c.blobs[uint32(key.ID)].Vector(int(chunk), into)

@@ -2,24 +2,26 @@ package shard
 
 import (
 	"cmp"
+	"container/heap"
 	"math"
 	"slices"
 
 	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/index/vector"
 	"larkmoor.example/picket/internal/index/vector/nearest"
 	"larkmoor.example/picket/internal/text/keyword"
 )
 
-// journal/hybrid-recall.md has the measurements behind these.
+// journal/hybrid-recall.md and journal/hybrid-cost.md have the measurements behind these.
 const (
 	// A fusion starts from spareNeighbours more than twice its limit, and one more for each neighbourDivisor in the square
 	// root of the limit times the matches. More neighbours leave fewer matches to look at, and this evens the two costs.
 	spareNeighbours, neighbourDivisor = 16, 8
-	// usualError is how far the engine's similarities are from the exact ones, for nearly all rows.
-	usualError = 0.005
 	// estimatedAtOnce is how many matches wait for their similarities, so that the cache misses overlap.
 	estimatedAtOnce  = 32
 	estimatingEffort = 8
+	// noSimilarity is below that of any row.
+	noSimilarity = -2
 )
 
 // A fusion looks for the best hybrid scores. Many of those belong to chunks that are neither among the best matches nor
@@ -28,49 +30,89 @@ const (
 //  1. It finds the nearest rows, and scores their words. No other row is more similar than the last of them.
 //  2. So any other row needs a certain number of points to beat the best so far. It searches the postings for those,
 //     and asks the engine for the similarity of each. The points that are needed rise as it goes.
+//  3. If a row with none of the words could still win, it searches for the rows that are similar enough for that.
 //
-// That misses only what the engine does.
+// That misses only what the engine does. Step 1 is taken once, however many passes a cap on documents needs, and not at
+// all if the matches are few.
+//
+// Similarities are the engine's, so no content is read. Each follows from the query and that row's vector alone, so no
+// other row, hidden or not, changes a score, and every replica gives the same one.
 type fusion struct {
 	wordSearch
-	limit int
+	// plans has the runs in which to search each part's postings.
+	plans [][]sets.Run
 	// neighbours is ordered by compareRows, and reach is the most similarity that is expected of any other row.
-	neighbours matches
+	neighbours []neighbour
 	reach      float32
-	// contenders have upper bounds as their scores. best has the highest lower bounds, from the top.
-	contenders []Hit
-	best       []float32
+	passes     int
+
+	// best is a heap once it has the limit.
+	best  matches
+	limit int
+
 	// These run side by side, for the matches that wait.
 	rows         []uint32
 	points       []keyword.Points
 	similarities []float32
+
+	further []neighbour // of step 3
+	runs    []sets.Run
 }
 
-// boundFused returns the hits among which to look for so many, in order. Their scores are upper bounds.
-func (w wordSearch) boundFused(limit int) []Hit {
-	count := 2*limit + spareNeighbours + int(math.Sqrt(float64(limit*w.expectedMatches())))/neighbourDivisor
-	f := &fusion{wordSearch: w, limit: limit}
-	f.findNeighbours(count)
-	f.scoreNeighbours()
-	for i := range w.view.parts {
-		f.searchMatches(uint32(i))
+// A neighbour is a row that the engine has found, with its part as the tag.
+type neighbour struct {
+	nearest.Hit
+	points keyword.Points
+}
+
+// searchFused returns the best by hybrid score. Like vector search, it may miss a chunk.
+func (w wordSearch) searchFused() []Hit {
+	if w.fusion == nil {
+		w.fusion = new(fusion)
 	}
-	hits := slices.DeleteFunc(f.contenders, func(h Hit) bool { return h.Score < f.toBeat() })
-	slices.SortFunc(hits, func(a, b Hit) int { return compareHits(&a, &b) })
+	f := w.fusion
+	f.wordSearch, f.neighbours, f.reach, f.passes = w, f.neighbours[:0], 1, 0
+	hits := w.capPerDocument(f.pass)
+	f.wordSearch, f.best = wordSearch{}, nil
 	return hits
 }
 
-// expectedMatches guesses how many of the user's rows have the words. It errs high.
-func (w wordSearch) expectedMatches() (expected int) {
-	for i := range w.view.parts {
-		w.part = &w.view.parts[i]
-		if planned := nearest.CountRows(w.plan()); planned > 0 {
-			expected += w.expectedAmong(planned)
+// pass returns so many of the best hits, in order.
+func (f *fusion) pass(limit int) []Hit {
+	f.best, f.limit = make(matches, 0, limit), limit
+	expected := f.planParts()
+	if f.passes++; f.passes == 1 {
+		count := 2*limit + spareNeighbours + int(math.Sqrt(float64(limit*expected)))/neighbourDivisor
+		if expected > count {
+			f.neighbours, f.reach = f.findNearest(f.neighbours, count, noSimilarity)
+		} else {
+			f.engine.Start(f.req.Vector, 0, noSimilarity) // the matches' similarities need the query
+		}
+	}
+	f.admitNeighbours(f.neighbours)
+	for i := range f.view.parts {
+		f.searchMatches(uint32(i))
+	}
+	f.searchWordless()
+	f.best.sort()
+	return f.best.hits()
+}
+
+// planParts sets f.plans, and guesses how many of their rows have the words. It errs high.
+func (f *fusion) planParts() (expected int) {
+	parts := f.view.parts
+	f.plans = slices.Grow(f.plans[:0], len(parts))[:len(parts)]
+	for i := range parts {
+		f.part = &parts[i]
+		f.plans[i] = append(f.plans[i][:0], f.planWords()...)
+		if planned := nearest.CountRows(f.plans[i]); planned > 0 {
+			expected += f.expectedAmong(planned)
 		}
 	}
 	return expected
 }
 
-// expectedAmong is expectedMatches for so many rows of the current part.
+// expectedAmong guesses the matches among so many rows of the current part.
 func (w wordSearch) expectedAmong(planned int) int {
 	x := w.part.segment.words().acquire()
 	defer x.Release()
@@ -84,63 +126,94 @@ func (w wordSearch) expectedAmong(planned int) int {
 	return min(withAny, withRequired) * planned / max(1, x.Rows())
 }
 
-func (f *fusion) findNeighbours(count int) {
-	f.engine.Start(f.req.Vector, count, float32(math.Inf(-1)))
+// enter makes a part the current one, and readies allows for it. It reports whether this pass may return any of its rows.
+func (f *fusion) enter(part uint32) bool {
+	f.part = &f.view.parts[part]
+	if f.window.part != nil && f.window.part != f.part || !f.resolveWhere() {
+		return false
+	}
+	if f.within.set {
+		f.rowsWithin() // which finds the named documents among the part's
+	}
+	return true
+}
+
+// findNearest fills a list with up to so many of the nearest rows, and their points. It also returns the similarity of
+// the last, if there may be others.
+func (f *fusion) findNearest(list []neighbour, count int, least float32) (_ []neighbour, last float32) {
+	f.engine.Start(f.req.Vector, count, least)
 	for i := range f.view.parts {
 		f.part = &f.view.parts[i]
 		f.searchPart(uint32(i))
 	}
-	found := f.engine.Estimates()
-	if len(found) == count {
-		f.reach = found[count-1].Score
+	list, last = list[:0], noSimilarity
+	for _, h := range f.engine.Estimates() {
+		if list = append(list, neighbour{Hit: h}); len(list) == count {
+			last = h.Score
+		}
 	}
-	f.neighbours = make(matches, len(found))
-	for i, h := range found {
-		f.neighbours[i] = match{Hit: Hit{Similarity: h.Score}, part: h.Tag, row: h.Row}
-	}
-	slices.SortFunc(f.neighbours, compareRows)
+	slices.SortFunc(list, compareRows)
+	f.eachPartOf(list, f.scoreWords)
+	return list, last
 }
 
-// scoreNeighbours gives each neighbour that matches its points, and admits those that may win.
-func (f *fusion) scoreNeighbours() {
-	runs := make([]sets.Run, 0, len(f.neighbours))
-	for i, n := range f.neighbours {
-		runs = sets.AppendRun(runs, sets.Run{Start: n.row, End: n.row + 1})
-		if i+1 < len(f.neighbours) && f.neighbours[i+1].part == n.part {
-			continue
+// eachPartOf enters each part that has some of a list's rows, and visits those.
+func (f *fusion) eachPartOf(list []neighbour, visit func([]neighbour)) {
+	for len(list) > 0 {
+		end, _ := findRow(list, list[0].Tag+1, 0)
+		if f.enter(list[0].Tag) {
+			visit(list[:end])
 		}
-		f.part = &f.view.parts[n.part]
-		f.searchRuns(runs, 0, func(row uint32, points keyword.Points) keyword.Points {
-			f.neighbours.at(n.part, row).points = points
-			return 0
-		})
-		runs = runs[:0]
+		list = list[end:]
 	}
-	for _, n := range f.neighbours {
-		if f.mayWin(n.points, n.Similarity) {
-			f.admit(f.matchAt(n.part, n.row, n.points), n.Similarity)
+}
+
+// scoreWords gives some neighbours in the current part their points.
+func (f *fusion) scoreWords(list []neighbour) {
+	f.runs = f.runs[:0]
+	for _, n := range list {
+		f.runs = sets.AppendRun(f.runs, sets.Run{Start: n.Row, End: n.Row + 1})
+	}
+	f.searchRuns(f.runs, 0, func(row uint32, points keyword.Points) keyword.Points {
+		at, _ := findRow(list, list[0].Tag, row)
+		list[at].points = points
+		return 0
+	})
+}
+
+func (f *fusion) admitNeighbours(list []neighbour) {
+	f.eachPartOf(list, func(inPart []neighbour) {
+		for _, n := range inPart {
+			inWindow := f.window.part == nil || f.window.rows.Start <= n.Row && n.Row < f.window.rows.End
+			if inWindow && f.mayWin(n.points, n.Score) {
+				f.admit(n.Tag, n.Row, n.points)
+			}
 		}
-	}
+	})
 }
 
 // searchMatches is step 2, for one part.
 func (f *fusion) searchMatches(part uint32) {
-	f.part = &f.view.parts[part]
+	if len(f.plans[part]) == 0 || !f.enter(part) {
+		return
+	}
 	least := f.scorer.PointsToReach(f.toBeat(), f.reach)
-	f.postings.Sift = func(rows []uint32, atMost []keyword.Points) {
-		f.estimateWaiting(part)
+	catchUp := func() {
+		f.admitWaiting(part)
 		least = f.scorer.PointsToReach(f.toBeat(), f.reach)
+	}
+	f.postings.Sift = func(rows []uint32, atMost []keyword.Points) {
+		catchUp()
 		f.sift(rows, atMost)
 	}
 	defer func() { f.postings.Sift = nil }()
-	f.searchRuns(f.plan(), least, func(row uint32, points keyword.Points) keyword.Points {
+	f.searchRuns(f.plans[part], least, func(row uint32, points keyword.Points) keyword.Points {
 		if f.rows, f.points = append(f.rows, row), append(f.points, points); len(f.rows) == estimatedAtOnce {
-			f.estimateWaiting(part)
-			least = f.scorer.PointsToReach(f.toBeat(), f.reach)
+			catchUp()
 		}
 		return least
 	})
-	f.estimateWaiting(part)
+	f.admitWaiting(part)
 }
 
 // sift rules out the rows whose similarities are too low for their points, which is nearly all of them.
@@ -154,53 +227,85 @@ func (f *fusion) sift(rows []uint32, atMost []keyword.Points) {
 	}
 }
 
-func (f *fusion) estimateWaiting(part uint32) {
-	f.effort.Spend(estimatingEffort * len(f.rows))
-	f.similarities = f.engine.AppendEstimates(f.similarities[:0], f.part.segment.vectors, f.rows)
+func (f *fusion) admitWaiting(part uint32) {
+	f.sift(f.rows, f.points)
 	for i, row := range f.rows {
-		if f.mayWin(f.points[i], f.similarities[i]) && f.neighbours.at(part, row) == nil && f.allows(row) {
-			f.admit(f.matchAt(part, row, f.points[i]), f.similarities[i])
+		if f.points[i] < 0 {
+			continue
+		}
+		if _, isNeighbour := findRow(f.neighbours, part, row); !isNeighbour {
+			f.admit(part, row, f.points[i])
 		}
 	}
 	f.rows, f.points = f.rows[:0], f.points[:0]
 }
 
-// toBeat returns the score that a row must reach. It never falls.
+// searchWordless is step 3. The limit's worth of the nearest rows is enough, since each of them beats any wordless row
+// that is further away.
+func (f *fusion) searchWordless() {
+	least := max(f.nearFrom(), f.scorer.SimilarityToReach(f.toBeat()))
+	if least > f.reach {
+		return
+	}
+	f.further, _ = f.findNearest(f.further, f.limit+spareNeighbours, least)
+	f.admitNeighbours(slices.DeleteFunc(f.further, func(n neighbour) bool {
+		_, isNeighbour := findRow(f.neighbours, n.Tag, n.Row)
+		return isNeighbour || n.points > 0 // the other steps have had those
+	}))
+}
+
+// nearFrom returns the similarity from which a chunk needs none of the words.
+func (f *fusion) nearFrom() float32 {
+	if f.scorer.HasPhrases() { // then no vector makes up for the words
+		return float32(math.Inf(1))
+	}
+	return f.req.Keywords.MinSimilarity
+}
+
+// toBeat returns the score that a row must reach. It never falls during a pass.
 func (f *fusion) toBeat() float32 {
 	if len(f.best) < f.limit {
 		return f.floor
 	}
-	return max(f.floor, f.best[f.limit-1])
+	return f.best[0].Score
 }
 
-func (f *fusion) mayWin(points keyword.Points, similarity float32) bool {
-	atMost := similarity + engineError
-	return (points > 0 || atMost >= f.nearFrom()) && f.scorer.Fuse(points, atMost) >= f.toBeat()
+// mayWin is reaches for a similarity that is only an estimate.
+func (f *fusion) mayWin(points keyword.Points, estimate float32) bool {
+	return f.reaches(points, estimate+vector.EstimateError)
 }
 
-// admit makes a match a contender, unless it lacks a phrase.
-func (f *fusion) admit(m match, similarity float32) {
-	if !f.hasPhrases(&m) {
+// reaches reports whether a row is a hit, with at least the score to beat.
+func (f *fusion) reaches(points keyword.Points, similarity float32) bool {
+	return (points > 0 || similarity >= f.nearFrom()) && f.scorer.Fuse(points, similarity) >= f.toBeat()
+}
+
+// admit puts a row of the current part among the best, if it belongs there. The rule is asked after the vector has been
+// read, so no score comes from a row that is being erased.
+func (f *fusion) admit(part, row uint32, points keyword.Points) {
+	f.effort.Spend(askingEffort)
+	similarity := f.engine.Similarity(f.part.segment.vectors, row)
+	if !f.reaches(points, similarity) || !f.allows(row) {
 		return
 	}
-	m.Hit.points, m.Score = m.points, f.scorer.Fuse(m.points, similarity+engineError)
-	f.contenders = append(f.contenders, m.Hit)
-	if m.points == 0 && similarity-engineError < f.nearFrom() { // it may turn out not to be near enough
+	m, full := f.matchAt(part, row, points), len(f.best) == f.limit
+	m.Score, m.Similarity = f.scorer.Fuse(points, similarity), similarity
+	if full && compareHits(&m.Hit, &f.best[0].Hit) > 0 || !f.hasPhrases(&m) {
 		return
 	}
-	atLeast := f.scorer.Fuse(m.points, similarity-usualError)
-	at, _ := slices.BinarySearchFunc(f.best, atLeast, func(a, b float32) int { return cmp.Compare(b, a) })
-	f.best = slices.Insert(f.best, at, atLeast)[:min(len(f.best)+1, f.limit)]
-}
-
-func compareRows(a, b match) int {
-	return cmp.Or(cmp.Compare(a.part, b.part), cmp.Compare(a.row, b.row))
-}
-
-// at returns the match of a row, in a list that is ordered by compareRows, or nil.
-func (h matches) at(part, row uint32) *match {
-	if i, ok := slices.BinarySearchFunc(h, match{part: part, row: row}, compareRows); ok {
-		return &h[i]
+	if full {
+		f.best[0] = m
+		heap.Fix(&f.best, 0)
+	} else if f.best = append(f.best, m); len(f.best) == f.limit {
+		heap.Init(&f.best)
 	}
-	return nil
+}
+
+func compareRows(a, b neighbour) int {
+	return cmp.Compare(uint64(a.Tag)<<32|uint64(a.Row), uint64(b.Tag)<<32|uint64(b.Row))
+}
+
+// findRow searches a list that is ordered by compareRows.
+func findRow(list []neighbour, part, row uint32) (at int, found bool) {
+	return slices.BinarySearchFunc(list, neighbour{Hit: nearest.Hit{Tag: part, Row: row}}, compareRows)
 }

@@ -9,10 +9,37 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/index/vector"
+	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/keyword"
 )
+
+// engineFor returns a searcher that has started on a query, and has seen none of the shard.
+func (w *twin) engineFor(query []float32) vector.Searcher {
+	if w.engine == nil {
+		w.engine, w.alone = w.shard.engine.NewSearcher(newSearcher(w.shard)), map[content.Key]vector.Set{}
+	}
+	w.engine.Start(query, 1, noSimilarity)
+	return w.engine
+}
+
+// similarityAlone returns the similarity that an exact hit has in a set of its own document alone. The shard must give
+// it the very same, whatever else it holds.
+func (w *twin) similarityAlone(engine vector.Searcher, exact Hit) float32 {
+	if w.alone[exact.Key] == nil {
+		blob, _ := w.source.blobs.Load(exact.Key)
+		builder := w.shard.engine.NewBuilder(0, false)
+		builder.Add(blob.(content.Blob))
+		set, err := builder.Finish(w.t.Context())
+		require.NoError(w.t, err)
+		w.alone[exact.Key] = set
+	}
+	similarity := engine.Similarity(w.alone[exact.Key], exact.Chunk)
+	require.InDelta(w.t, exact.Score, similarity, 0.004)
+	return similarity
+}
 
 // chunkWith returns a chunk that has the given similarity to a hybridRequest's vector.
 func (w *twin) chunkWith(text string, similarity float64) *picketv1.Chunk {
@@ -69,9 +96,8 @@ func TestChunksThatAreAlmostNearEnoughHideNoMatch(t *testing.T) {
 			req.Selection = &wire.Selection{MaxPerDocument: most}
 			all := w.shard.Search(req)
 			require.Len(t, all, min(16, kind.matches+kind.both))
-			w.checkCeiling(req, all)
 			for req.Passages = 1; req.Passages <= 10; req.Passages++ {
-				require.GreaterOrEqual(t, len(w.shard.Search(req)), min(len(all), int(req.Passages)+1), "%+v, at most %d", kind, most)
+				require.Equal(t, all, w.shard.Search(req), "%+v, at most %d", kind, most)
 			}
 		}
 	}
@@ -108,5 +134,36 @@ func TestHybridSearchWithoutWordsGoesByTheVector(t *testing.T) {
 		for i, h := range hits {
 			require.Equal(t, fmt.Sprint("d", 29-i), h.Key.Doc, text)
 		}
+	}
+}
+
+func TestHybridSearchReadsNoContent(t *testing.T) {
+	w := newTwin(t, 1, small)
+	w.grant("folder:f", "user:ana")
+	w.fill("d", 100, in("f"))
+	w.awaitMerges()
+	req := w.hybridRequest("w1", 30)
+	want := w.shard.Search(req)
+	require.Len(t, want, 30)
+	w.source.blobs.Clear()
+	require.Equal(t, want, w.shard.Search(req))
+}
+
+// Two long documents hold all of the first pass's neighbours, and the other winners have none of the words.
+func TestACapLeavesRoomForWordlessChunksBeyondTheNeighbours(t *testing.T) {
+	w, docs := newTwin(t, 1, defaultTuning), make([][]*picketv1.Chunk, 40)
+	for i := range docs {
+		docs[i] = []*picketv1.Chunk{w.chunkWith("water came through", 0.9-float64(i)/200)}
+	}
+	for i := range 600 {
+		docs[i%2] = append(docs[i%2], w.chunkWith("a pipe", 0.97-float64(i%2)/100))
+	}
+	w.putForAna(docs)
+	req := w.hybridRequest("pipe", 10)
+	req.Selection = &wire.Selection{MaxPerDocument: 1}
+	hits := w.shard.Search(req)
+	require.Len(t, hits, 10)
+	for i, h := range hits {
+		require.Equal(t, fmt.Sprint("d", i), h.Key.Doc)
 	}
 }

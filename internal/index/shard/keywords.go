@@ -58,19 +58,19 @@ type wordSearch struct {
 	effort   *inverted.Effort
 }
 
-// searchWords is SearchYielding for a request with keywords, once the searcher has started.
-func (q *searcher) searchWords(keywords *wire.Keywords, yield func() bool) (hits []Hit, ceiling float32) {
+// searchWords is SearchInTurns for a request with keywords, once the searcher has started.
+func (q *searcher) searchWords(keywords *wire.Keywords, yield func() bool) []Hit {
 	w := wordSearch{
 		searcher: q, scorer: keyword.DecodeScorer(keywords.Query),
 		postings: q.wordSearcher(), effort: &inverted.Effort{Yield: yield},
 	}
 	switch {
 	case w.scorer == nil:
-		return nil, 0
+		return nil
 	case len(q.req.Vector) > 0:
 		return w.searchFused()
 	}
-	return q.capPerDocument(func(limit int) []Hit { return w.best(limit, keyword.PointsFor(q.floor)).hits() }), 0
+	return q.capPerDocument(func(limit int) []Hit { return w.best(limit, keyword.PointsFor(q.floor)).hits() })
 }
 
 func (q *searcher) wordSearcher() *inverted.Searcher {
@@ -158,6 +158,7 @@ func (w wordSearch) hasPhrases(m *match) bool {
 	if !w.scorer.HasPhrases() || !w.req.Keywords.ReadText {
 		return true
 	}
+	w.shard.source.Prefetch([]Hit{m.Hit}, w.turn)
 	title, text, ok := w.shard.textOf(w.view.parts[m.part].segment, m.row)
 	w.effort.Spend(readingEffort + 2*len(text))
 	if !ok {

@@ -12,7 +12,6 @@ import (
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/text/keyword"
 	"larkmoor.example/picket/internal/text/metadata"
 )
 
@@ -23,39 +22,33 @@ type Hit struct {
 	Score float32
 	// Similarity is the cosine that went into a hybrid score.
 	Similarity float32
-	// points are its words', while its hybrid score is only a bound.
-	points keyword.Points
 }
 
 // Search returns the best chunks that the hints let the user see, in order. A request needs a whole vector, keywords
 // or both, and otherwise finds nothing.
-func (s *Shard) Search(req *wire.ShardSearchRequest) []Hit {
-	hits, _ := s.SearchYielding(req, func() bool { return true })
-	return hits
-}
+func (s *Shard) Search(req *wire.ShardSearchRequest) []Hit { return s.SearchInTurns(req, onlyTurn{}) }
 
-// SearchYielding is Search, but a long one calls yield after every 0.2 ms or so of work. If that returns false,
-// it stops, and its hits are of no use. If ceiling is above zero, it has left out hits that score no more than that.
-func (s *Shard) SearchYielding(req *wire.ShardSearchRequest, yield func() bool) (hits []Hit, ceiling float32) {
+// SearchInTurns is Search for one of many. If it is told that it is no longer wanted, it stops, and its hits are of no use.
+func (s *Shard) SearchInTurns(req *wire.ShardSearchRequest, turn Turn) (hits []Hit) {
 	byWordsAlone := req.Keywords != nil && len(req.Vector) == 0
 	if len(req.Vector) != s.space.Dimensions && !byWordsAlone || req.Limit == 0 {
-		return nil, 0
+		return nil
 	}
 	v := s.acquire()
 	if v == nil {
-		return nil, 0
+		return nil
 	}
 	defer v.release()
 	q := s.searchers.Get().(*searcher)
 	q.start(v, req)
-	q.yield = yield
+	q.turn = turn
 	if req.Keywords != nil {
-		hits, ceiling = q.searchWords(req.Keywords, q.goOn)
+		hits = q.searchWords(req.Keywords, q.goOn)
 	} else {
 		hits = q.capPerDocument(q.nearest)
 	}
 	q.finish()
-	return hits, ceiling
+	return hits
 }
 
 // nearest returns so many of the nearest chunks that the search may return.
@@ -91,6 +84,7 @@ type searcher struct {
 	shard    *Shard
 	engine   vector.Searcher
 	postings *inverted.Searcher // nil until a search has words
+	fusion   *fusion            // nil until one has a vector too
 	drawn    []inverted.Drawn
 	filter   nearest.Filter // with its functions bound once
 	touched  uint64         // keeps alive the loads that only fill the cache
@@ -99,8 +93,8 @@ type searcher struct {
 	view *view
 	part *part // being searched
 
-	yield     func() bool // may be nil
-	abandoned bool        // yield has returned false
+	turn      Turn
+	abandoned bool // the turn has said to stop
 
 	principals, closed, skipped sets.HashSet
 	wallsOnly                   sets.HashSet // the groups of which the user has the walls, and no grants
@@ -132,7 +126,7 @@ type searcher struct {
 }
 
 func newSearcher(s *Shard) *searcher {
-	q := &searcher{shard: s}
+	q := &searcher{shard: s, turn: onlyTurn{}}
 	q.filter = nearest.Filter{Allow: q.allows, Prepare: q.prepare, Yield: q.goOn}
 	q.engine = s.engine.NewSearcher(q)
 	return q
@@ -140,11 +134,13 @@ func newSearcher(s *Shard) *searcher {
 
 // goOn lets other searches run, and reports whether this one is still wanted.
 func (q *searcher) goOn() bool {
-	q.abandoned = q.abandoned || q.yield != nil && !q.yield()
+	q.abandoned = q.abandoned || !q.turn.Yield()
 	return !q.abandoned
 }
 
-func (q *searcher) PrefetchOriginals(rows []nearest.Hit) { q.shard.source.Prefetch(q.hitsOf(rows)) }
+func (q *searcher) PrefetchOriginals(rows []nearest.Hit) {
+	q.shard.source.Prefetch(q.hitsOf(rows), q.turn)
+}
 
 func (q *searcher) ReadOriginal(tag, row uint32, into []float32) bool {
 	key, chunk := q.view.parts[tag].ChunkAt(row)
@@ -185,7 +181,7 @@ func (q *searcher) finish() {
 	q.view, q.req, q.part, q.filter.Runs, q.tooHigh = nil, nil, nil, nil, nil
 	clear(q.lists[:cap(q.lists)])
 	clear(q.conditions[:cap(q.conditions)])
-	q.full, q.window, q.yield, q.abandoned = nil, window{}, nil, false
+	q.full, q.window, q.turn, q.abandoned = nil, window{}, onlyTurn{}, false
 	q.shard.searchers.Put(q)
 }
 

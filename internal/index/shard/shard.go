@@ -21,8 +21,9 @@ import (
 // A Source reads local content. It must be safe for concurrent use.
 type Source interface {
 	Read(content.Key) (content.Blob, error)
-	// Prefetch is told of chunks that are about to be read, so that a disk can read them side by side.
-	Prefetch(chunks []Hit)
+	// Prefetch is told of chunks that are about to be read, so that a disk can read them side by side. It waits for the
+	// disk only through the turn.
+	Prefetch(chunks []Hit, turn Turn)
 	// Vector reads one chunk's vector, and reports whether it could.
 	Vector(key content.Key, chunk uint32, into []float32) bool
 	// Text reads one chunk's text and its document's title, and reports whether it could.

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/index/vector"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -54,7 +55,7 @@ func (m *memory) Read(key content.Key) (content.Blob, error) {
 	return nil, errors.New("no such content")
 }
 
-func (m *memory) Prefetch([]Hit) {}
+func (m *memory) Prefetch([]Hit, Turn) {}
 
 func (m *memory) Vector(key content.Key, chunk uint32, into []float32) bool {
 	blob, ok := m.blobs.Load(key)
@@ -81,6 +82,10 @@ type twin struct {
 	puts   uint64
 	// wallsOnly makes half of a world's parents pass down no grants.
 	wallsOnly bool
+
+	// engine and alone belong to similarityAlone.
+	engine vector.Searcher
+	alone  map[content.Key]vector.Set
 
 	facts    map[string]*wire.Op // by key
 	pending  []*wire.Op
@@ -323,4 +328,12 @@ func (w *twin) check(q *query) (hits []Hit, best int) {
 		}
 	}
 	return hits, best
+}
+
+func dot(a, b []float32) float32 {
+	var sum float64
+	for i, x := range a {
+		sum += float64(x) * float64(b[i])
+	}
+	return float32(sum)
 }

@@ -55,7 +55,7 @@ func (w *twin) checkWords(q *query) {
 	var byWords, fused, holders []Hit
 	unlimited := *q
 	unlimited.ShardSearchRequest = req
-	visible := w.visible(&unlimited)
+	visible, engine := w.visible(&unlimited), w.engineFor(req.Vector)
 	for _, h := range visible {
 		title, text, _ := w.source.Text(h.Key, h.Chunk)
 		if v := w.versions[h.Key.Doc]; len(v.RetractedChunks) > int(v.TitleCheck.GetRetractedChunks()) {
@@ -66,9 +66,9 @@ func (w *twin) checkWords(q *query) {
 		if matches {
 			byWords = append(byWords, Hit{Key: h.Key, Chunk: h.Chunk, Score: points.Score()})
 		}
-		if matches || !terms.HasPhrases() && h.Score >= req.Keywords.MinSimilarity {
-			score := scorer.Fuse(points, h.Score)
-			fused = append(fused, Hit{Key: h.Key, Chunk: h.Chunk, Score: score, Similarity: h.Score})
+		similarity := w.similarityAlone(engine, h)
+		if matches || !terms.HasPhrases() && similarity >= req.Keywords.MinSimilarity {
+			fused = append(fused, Hit{Key: h.Key, Chunk: h.Chunk, Score: scorer.Fuse(points, similarity), Similarity: similarity})
 		}
 		if slices.Contains(strings.Fields(title+" "+text), "w2") {
 			holders = append(holders, h)
@@ -86,7 +86,6 @@ func (w *twin) checkWords(q *query) {
 		require.GreaterOrEqual(w.t, len(got), len(first(byWords)), text) // the engine may miss a wordless chunk
 		require.Subset(w.t, fused, got, text)
 	}
-	w.checkCeiling(req, got)
 	req.Vector = nil
 	require.Equal(w.t, first(byWords), append([]Hit{}, w.shard.Search(req)...), text)
 
@@ -103,17 +102,6 @@ func (w *twin) checkWords(q *query) {
 		want := holders[i]
 		require.Equal(w.t, []any{want.Key.Doc, want.Key.ID, want.Chunk},
 			[]any{samples.Document(at), samples.Contents[at], samples.Chunks[at]})
-	}
-}
-
-// checkCeiling asks a hybrid search as a gateway does at first. It may leave out only hits that its ceiling covers.
-func (w *twin) checkCeiling(req *wire.ShardSearchRequest, all []Hit) {
-	w.t.Helper()
-	lazy := proto.CloneOf(req)
-	lazy.Passages = 1
-	hits, ceiling := w.shard.SearchYielding(lazy, func() bool { return true })
-	for _, h := range all {
-		require.True(w.t, h.Score <= ceiling || slices.Contains(hits, h), "%v is above the ceiling %v", h, ceiling)
 	}
 }
 
@@ -244,25 +232,6 @@ func TestLargePostingsWaitForTheirTurnUnlessHurried(t *testing.T) {
 	require.False(t, w.onDisk("secret0"))
 }
 
-func TestALargeShardReadsFewVectorsForAHybridSearch(t *testing.T) {
-	w := newTwin(t, 1, small)
-	w.grant("folder:f", "user:ana")
-	w.fill("d", 100, in("f"))
-	w.awaitMerges()
-	req := w.query(30, "user:ana").ShardSearchRequest
-	terms := keyword.Parse("w1")
-	req.Keywords, req.Floor = &wire.Keywords{Query: terms.Encode(terms.Weigh(nil)), MinSimilarity: 0.9}, -2
-	all := w.shard.Search(req)
-	require.Len(t, all, 30)
-	w.checkCeiling(req, all)
-
-	req.Passages = 2
-	hits, ceiling := w.shard.SearchYielding(req, func() bool { return true })
-	require.Subset(t, all, hits)
-	require.Less(t, len(hits), 10)
-	require.Greater(t, ceiling, all[len(hits)].Score)
-}
-
 func TestHybridSearchFindsChunksThatLeadNeitherByWordsNorByVector(t *testing.T) {
 	w := newTwin(t, 1, small)
 	w.grant("folder:f", "user:ana")
@@ -277,16 +246,18 @@ func TestHybridSearchFindsChunksThatLeadNeitherByWordsNorByVector(t *testing.T) 
 		q.Keywords, q.Floor = &wire.Keywords{Query: terms.Encode(terms.Weigh(nil)), MinSimilarity: 2}, -2
 		scorer := terms.Scorer(terms.Weigh(nil))
 		var scores []float32
+		exact := map[Hit]float32{}
 		for _, h := range w.visible(q) {
 			title, text, _ := w.source.Text(h.Key, h.Chunk)
 			r.Read(title, text)
 			if points, matches := scorer.Score(r); matches {
 				scores = append(scores, scorer.Fuse(points, h.Score))
+				exact[Hit{Key: h.Key, Chunk: h.Chunk}] = scores[len(scores)-1]
 			}
 		}
 		slices.Sort(scores)
 		for _, h := range w.shard.Search(q.ShardSearchRequest) {
-			if h.Score >= scores[len(scores)-10] {
+			if exact[Hit{Key: h.Key, Chunk: h.Chunk}] >= scores[len(scores)-10] {
 				found++
 			}
 		}

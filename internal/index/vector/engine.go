@@ -47,15 +47,21 @@ type Builder interface {
 	Finish(ctx context.Context) (Set, error)
 }
 
+// EstimateError bounds how far an estimate is from the exact score, for all but about one row in 100,000.
+const EstimateError = 0.01
+
 // A Searcher keeps the best rows of one query, over several sets.
 type Searcher interface {
 	Start(query []float32, k int, minScore float32)
 	Search(in Set, filter nearest.Filter, tag uint32) (complete bool)
 	Hits() []nearest.Hit
-	// Estimates is Hits, with scores that are only within engineError of the exact ones.
+	// Estimates is Hits, with scores that are only within EstimateError of the exact ones.
 	Estimates() []nearest.Hit
 	// AppendEstimates appends such a score for each of some rows, by the query of the last start.
 	AppendEstimates(to []float32, in Set, rows []uint32) []float32
+	// Similarity returns a row's score as precisely as the set has it, which is usually within 0.001. It follows from the
+	// query and that row's vector alone.
+	Similarity(in Set, row uint32) float32
 }
 
 // EngineFor chooses the engine of a shard.
@@ -122,4 +128,8 @@ func (s hashedSearcher) Search(in Set, filter nearest.Filter, tag uint32) bool {
 
 func (s hashedSearcher) AppendEstimates(to []float32, in Set, rows []uint32) []float32 {
 	return s.Searcher.AppendEstimates(to, in.(*nearest.Segment), rows)
+}
+
+func (s hashedSearcher) Similarity(in Set, row uint32) float32 {
+	return s.Searcher.Similarity(in.(*nearest.Segment), row)
 }

@@ -75,3 +75,7 @@ func (s longSearcher) Search(in Set, filter nearest.Filter, tag uint32) bool {
 func (s longSearcher) AppendEstimates(to []float32, in Set, rows []uint32) []float32 {
 	return s.Searcher.AppendEstimates(to, in.(longSet).Segment, rows)
 }
+
+func (s longSearcher) Similarity(in Set, row uint32) float32 {
+	return s.Searcher.Similarity(in.(longSet).Segment, row)
+}

@@ -9,6 +9,9 @@ import "math"
 // identifierLikeness discounts the similarity where a query is an identifier, since to a model all codes look alike.
 const identifierLikeness = 0.2
 
+// rounding is more than the error of Fuse's arithmetic.
+const rounding = 1e-6
+
 // likenessOf returns a term's part of Scorer.likeness, given its worth.
 func likenessOf(t QueryTerm, w *worth) float32 {
 	once := (w.whole + w.text/(1+saturation)) / fullPoints
@@ -26,8 +29,16 @@ func (s *Scorer) Fuse(points Points, similarity float32) float32 {
 // PointsToReach returns the most points that every chunk has whose hybrid score is at least the given one, and whose
 // similarity is at most the given one.
 func (s *Scorer) PointsToReach(score, similarity float32) Points {
-	const rounding = 1e-6
 	return PointsFor(score*(1+s.likeness) - s.likeness*min(max(similarity, 0), 1) - rounding)
+}
+
+// SimilarityToReach returns a similarity that every chunk has whose hybrid score is at least the given one, and that
+// has no points.
+func (s *Scorer) SimilarityToReach(score float32) float32 {
+	if needed := score*(1+s.likeness) - rounding; needed > 0 {
+		return needed / s.likeness
+	}
+	return -1
 }
 
 // MinSimilarity is the similarity from which a chunk matches by its vector alone, unless the request says otherwise.

@@ -20,3 +20,9 @@ func (s *Searcher) AppendEstimates(to []float32, seg *Segment, rows []uint32) []
 	}
 	return to
 }
+
+// Similarity is AppendEstimates for one row. It depends on no other row.
+func (s *Searcher) Similarity(seg *Segment, row uint32) float32 {
+	var score [1]float32
+	return s.AppendEstimates(score[:0], seg, append(s.candidates.rows[:0], row))[0]
+}

@@ -3,6 +3,8 @@ package nearest
 import (
 	"runtime"
 	"slices"
+
+	"larkmoor.example/picket/internal/index/kernel"
 )
 
 // AppendEstimates appends the score of each of a segment's rows, by its code and the query of the last Start.
@@ -16,4 +18,24 @@ func (s *Searcher) AppendEstimates(to []float32, seg *Segment, rows []uint32) []
 		}
 	}
 	return to
+}
+
+// Similarity returns the score of one row, by its code and its tail. It depends on no other row.
+func (s *Searcher) Similarity(seg *Segment, row uint32) float32 {
+	st := seg.store.Load()
+	defer runtime.KeepAlive(st)
+	s.asking[0] = row
+	st.dots(s.asking[:1], &s.query, s.dots[:])
+	score := s.query.refine(float32(s.dots[0])*(1.0/dotScale), &st.codes[row], &st.tails[row])
+	st.verify(row, row+1)
+	return score
+}
+
+// refine adds what a row's tail says to the score of its code.
+func (q *query) refine(score float32, code *kernel.Code, t *tail) float32 {
+	if score += q.correction(t); score > lengthMatters {
+		x := decode(code, t)
+		score /= sqrt(dot(&x, &x))
+	}
+	return score
 }

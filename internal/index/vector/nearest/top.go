@@ -96,10 +96,7 @@ func (t *top) settle(q *query, st *store) {
 		}
 		for i := range part {
 			h := &part[i]
-			if h.Score += q.correction(&near[i]); h.Score > lengthMatters {
-				x := decode(&st.codes[h.Row], &near[i])
-				h.Score /= sqrt(dot(&x, &x))
-			}
+			h.Score = q.refine(h.Score, &st.codes[h.Row], &near[i])
 			st.verify(h.Row, h.Row+1)
 		}
 	}
