@@ -2,9 +2,10 @@
 
 usage: data.py DIR SET [TEXT_DIR...]
 
-DIR/SET.base.f16 gets a million rows of 768 little-endian float16s, and DIR/SET.query.f16 two thousand queries: the
-first half for tuning, and the second for timing. Even queries are drawn as rows are. In the sets `modelled` and
-`text`, odd ones are like questions: further from their answers, and unlike any row. The sets are:
+DIR/SET.base.f16 gets a million rows of 768 little-endian float16s, or as many as ROWS and DIMENSIONS in the environment
+say. DIR/SET.questions gets each kind of question for each kind of user: see questions.py. Half of the usual ones are
+drawn as rows are. In the sets `modelled` and `text`, the others are further from their answers, and unlike any row.
+The sets are:
 
 uniform    Random directions.
 clustered  2,000 topics of uneven size, with as much noise as topic.
@@ -19,7 +20,11 @@ import sys
 
 import numpy as np
 
-D, ROWS, QUERIES, BLOCK = 768, 1_000_000, 2000, 20_000
+import questions
+from questions import unit
+
+D, ROWS = int(os.environ.get("DIMENSIONS", 768)), int(os.environ.get("ROWS", 1_000_000))
+QUERIES, BLOCK = 2000, 20_000
 rng = np.random.default_rng(int(os.environ.get("SEED", 1)))
 
 
@@ -27,18 +32,14 @@ def gauss(*shape):
     return rng.standard_normal(shape, dtype=np.float32)
 
 
-def unit(x):
-    return x / np.maximum(np.linalg.norm(x, axis=-1, keepdims=True), 1e-20)
-
-
 def zipf(count):
     weights = np.arange(1, count + 1) ** -0.8
     return weights / weights.sum()
 
 
-def drawn(draw, questions):
+def drawn(draw, draw_unlike):
     queries = draw(QUERIES)
-    queries[1::2] = questions(QUERIES // 2)
+    queries[1::2] = draw_unlike(QUERIES // 2)
     return (draw(BLOCK) for _ in range(ROWS // BLOCK)), queries
 
 
@@ -114,7 +115,8 @@ if __name__ == "__main__":
     name = sys.argv[2]
     blocks, queries = {f.__name__: f for f in (uniform, clustered, modelled, text)}[name]()
     stem = os.path.join(sys.argv[1], name)
-    unit(queries).astype("<f2").tofile(stem + ".query.f16")
-    with open(stem + ".base.f16", "wb") as out:
-        for block in blocks:
-            unit(block).astype("<f2").tofile(out)
+    rows = np.empty((ROWS, D), "<f2")
+    for i, block in enumerate(blocks):
+        rows[i * BLOCK : (i + 1) * BLOCK] = unit(block)
+    questions.write(stem + ".questions", rows, unit(queries), rng)
+    rows.tofile(stem + ".base.f16")
