@@ -107,6 +107,7 @@ linters:
             - larkmoor.example/picket/internal/text
             - larkmoor.example/picket/internal/cluster
             - larkmoor.example/picket/internal/consistency/token
+            - larkmoor.example/picket/internal/consistency/gate
             - larkmoor.example/picket/internal/fanout
         operator:
           list-mode: lax
@@ -218,9 +219,16 @@ linters:
         - fmt.Fprintf
         - fmt.Fprintln
     forbidigo:
+      analyze-types: true
       forbid:
         - pattern: ^(require|assert)\.Never
           msg: its condition can outlive the test; use watch.Never
+        - pattern: ^content\.(Sealer\.Open.*|Blob\.(Document|Title|Metadata|Text|AppendPassage|AppendTerms))$
+          msg: only consistency/gate decodes content for a read
+        - pattern: ^fanout\.Index\.(Fetch|FetchRemains)$
+          msg: only consistency/gate decodes content for a read; use FetchSealed
+        - pattern: ^(mirror\.(Snapshot|Mirror\.Read)|gate\.Source\.AtSnapshot)$
+          msg: only consistency/gate chooses a read's snapshot; use gate.Read.At
     gocyclo:
       min-complexity: 25
     nolintlint:
@@ -244,6 +252,16 @@ linters:
   exclusions:
     generated: strict
     rules:
+      # The gate's rules bind a gateway and its fanout. Writes compare stored text, and secrets test its seals.
+      - linters: [forbidigo]
+        text: only consistency/gate
+        path-except: internal/(gateway|fanout)/
+      - linters: [forbidigo]
+        text: only consistency/gate decodes
+        path: internal/gateway/(write|secrets)/
+      - linters: [forbidigo]
+        text: only consistency/gate
+        path: _test\.go
       # A deferred Close is for things that were only read. Check the others.
       - linters: [errcheck]
         source: 'defer .*\.Close\(\)'

@@ -13,7 +13,7 @@
 //	consistency/access/access.go   the rule, a pure function
 //	consistency/access/set.go      a user's principals
 //	consistency/token/token.go     revisions and snapshots, and the signed tokens that name them
-//	gateway/view/tokens.go         a request's tokens, which can only raise its snapshot
+//	consistency/gate/read.go       a request's tokens, which can only raise its snapshot
 //
 // # What is taken for granted
 //
@@ -63,7 +63,7 @@
 //	consistency/fence/rounds.go   who shares a round, and when it begins
 //	consistency/fence/round.go    counting its replies
 //	consistency/fence/fence.go    a fence of both stores
-//	gateway/view/fence.go         a query's bound: its fence and its tokens
+//	consistency/gate/source.go    a query's bound: its fence and its tokens
 //
 // # Majorities and rosters
 //
@@ -137,7 +137,12 @@
 //	consistency/mirror/snapshot.go         the recheck
 //	consistency/mirror/visible.go          its call of the rule
 //	consistency/mirror/within.go           whether a document is below a folder
-//	gateway/view/snapshot.go               waiting for the mirror
+//	consistency/gate/gate.go               the gate
+//	consistency/gate/snapshot.go           admitting a chunk
+//	consistency/gate/sealed.go             text whose seals have matched
+//	consistency/gate/passage.go            what a result shows
+//	consistency/gate/values.go             metadata that is in doubt
+//	consistency/gate/export.go             FetchDocuments and ReadKept
 //	gateway/read/search.go                 what a search is given of those
 //	gateway/read/search/search.go          its rounds
 //	gateway/read/search/recheck.go         its recheck
@@ -145,8 +150,8 @@
 //	gateway/read/search/selection.go       its filters
 //	gateway/read/search/neighbours.go      the context of its results, rechecked with them
 //	gateway/read/search/page.go            its pages, each a search with its own fence
-//	gateway/read/document.go               GetDocument
-//	gateway/read/check.go                  Check
+//	consistency/gate/document.go           GetDocument
+//	consistency/gate/check.go              Check
 //
 // A title may repeat a retracted chunk. So a retraction withholds its document's title, until the record has a
 // gateway's check that clears it. The check usually comes in the same write.

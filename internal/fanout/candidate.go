@@ -5,9 +5,9 @@ import (
 	"math"
 	"slices"
 
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // A Candidate is a chunk that a shard proposes. It proves nothing until it is rechecked.
@@ -17,9 +17,8 @@ type Candidate struct {
 	Score float32
 	// Similarity is the cosine that went into a hybrid score.
 	Similarity float32
-	// Opened says that the body, the title and the metadata are set, and that their seals were checked.
-	Opened bool
-	content.Body
+	// Text is filled by Search.Open, and only the gate can read it.
+	Text gate.Text
 
 	dropped bool
 	// passage is what came with it, if anything, and aliases the reply.
@@ -29,21 +28,8 @@ type Candidate struct {
 // A document is what one reply's candidates of the same content share.
 type document struct {
 	content.Key
-	Title    string
-	Metadata map[string]string
-	Lists    metadata.Lists
-
-	source    *source
-	labelled  bool // Title, Metadata and Lists are set
-	labelSize int
-}
-
-// Size is about how many bytes the candidate's text, title and metadata add to a response.
-func (c *Candidate) Size() int {
-	if !c.Opened {
-		return 0
-	}
-	return c.labelSize + c.Body.Size()
+	label  gate.Label
+	source *source
 }
 
 // Reflects returns the revision of the version store that the candidate's shard had taken in.

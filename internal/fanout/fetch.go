@@ -9,6 +9,7 @@ import (
 
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -51,7 +52,7 @@ func (s *Search) Open(
 			return nil, err
 		}
 		before := len(missing)
-		missing = slices.DeleteFunc(missing, func(c *Candidate) bool { return c.Opened })
+		missing = slices.DeleteFunc(missing, func(c *Candidate) bool { return c.Text.Verified() })
 		advanced = len(missing) < before || s.largeSources() > largeBefore
 		if err := overloadOf(calls); err != nil && !advanced {
 			return nil, err
@@ -97,22 +98,8 @@ func (x *Index) gatherLarge(ctx context.Context, caller Caller, calls []call, si
 	return nil
 }
 
-// open verifies a document's label only with the first of its passages.
 func (s *Search) open(c *Candidate, sealed []byte) bool {
-	if c.Opened || len(sealed) == 0 {
-		return c.Opened
-	}
-	var err error
-	if c.labelled {
-		c.Body, err = s.index.sealer.OpenText(c.Key, c.Chunk, sealed)
-	} else {
-		var p content.Passage
-		p, err = s.index.sealer.OpenPassage(c.Key, c.Chunk, sealed)
-		c.Body, c.Title, c.Metadata, c.Lists = p.Body, p.Title, p.Metadata, p.Lists
-		c.labelSize, c.labelled = content.LabelSize(sealed), err == nil
-	}
-	c.Opened = err == nil
-	return c.Opened
+	return c.Text.Verify(s.index.sealer, &c.label, c.Key, c.Chunk, sealed)
 }
 
 // appendFetches appends a call to each shard that proposed any of the candidates.
@@ -180,20 +167,37 @@ func fetchCall(
 func (x *Index) Fetch(
 	ctx context.Context, l *Layout, key content.Key, named int, retracted []uint32,
 ) (content.Blob, error) {
-	return x.fetch(ctx, l, key, named, retracted, func(b content.Blob) bool {
-		blanks := b.Blanks()
-		return len(blanks) == len(retracted) && b.AreBlank(retracted)
-	})
+	found, err := x.fetch(ctx, l, key, named, retracted, blankExactly(retracted))
+	return found.blob, err
+}
+
+// FetchSealed is Fetch for content that is to be shown, which only the gate can read.
+func (x *Index) FetchSealed(
+	ctx context.Context, l *Layout, key content.Key, named int, retracted []uint32,
+) (gate.Content, error) {
+	found, err := x.fetch(ctx, l, key, named, retracted, blankExactly(retracted))
+	return found.sealed, err
+}
+
+func blankExactly(chunks []uint32) func(content.Blob) bool {
+	return func(b content.Blob) bool { return len(b.Blanks()) == len(chunks) && b.AreBlank(chunks) }
 }
 
 // FetchRemains is Fetch for a caller that can do without any chunk that has been erased.
 func (x *Index) FetchRemains(ctx context.Context, l *Layout, key content.Key, named int) (content.Blob, error) {
-	return x.fetch(ctx, l, key, named, nil, func(content.Blob) bool { return true })
+	found, err := x.fetch(ctx, l, key, named, nil, func(content.Blob) bool { return true })
+	return found.blob, err
 }
 
 // ErrAbsent ends a fetch that every index node has answered. A host whose cluster.json
 // lacks a shard, or changes meanwhile, can't know that.
 var ErrAbsent = refusal.Unavailable(refusal.Unreachable, "no index node has the document's content")
+
+// A verified is one copy of a version's content, with the gate's proof that its seals match.
+type verified struct {
+	blob   content.Blob
+	sealed gate.Content
+}
 
 // A blobFetch is the search for one copy of a version's content.
 type blobFetch struct {
@@ -203,7 +207,7 @@ type blobFetch struct {
 	blank  []uint32
 	suits  func(content.Blob) bool
 
-	blob    content.Blob
+	verified
 	badSeal bool
 	// lacking counts the replicas that have answered the latest question with nothing.
 	lacking int
@@ -216,7 +220,7 @@ type blobFetch struct {
 // fetch asks the document's home, then the named shard, then all the others.
 func (x *Index) fetch(
 	ctx context.Context, l *Layout, key content.Key, named int, blank []uint32, suits func(content.Blob) bool,
-) (content.Blob, error) {
+) (verified, error) {
 	f := blobFetch{Index: x, caller: callerOf(ctx), key: key, blank: blank, suits: suits}
 	f.caller.Patient = true // there is no answer without it
 	likely := slices.Compact([]int{l.Home(key.Doc), named})
@@ -225,19 +229,19 @@ func (x *Index) fetch(
 	}
 	for _, numbers := range append(slices.Collect(slices.Chunk(likely, 1)), x.config().Shards()) {
 		if err := f.ask(ctx, numbers); err != nil || f.blob != nil {
-			return f.blob, err
+			return f.verified, err
 		}
 	}
 	switch {
 	case f.overload != nil:
-		return nil, f.overload
+		return verified{}, f.overload
 	case l.Whole() && x.IsCurrent(l) && f.lacking == len(l.config.ByRole(cluster.Index)):
-		return nil, ErrAbsent
+		return verified{}, ErrAbsent
 	case f.badSeal:
-		return nil, refusal.Unavailable(refusal.WrongSecret, "the document's content doesn't match its seal: "+
+		return verified{}, refusal.Unavailable(refusal.WrongSecret, "the document's content doesn't match its seal: "+
 			"keys/gateway.secret here lacks the secret that sealed it, or every copy has been altered")
 	}
-	return nil, refusal.Unavailable(refusal.Unreachable, "no replica that holds the document's content answered")
+	return verified{}, refusal.Unavailable(refusal.Unreachable, "no replica that holds the document's content answered")
 }
 
 // ask asks shards side by side, and then, one by one, those whose copy is large.
@@ -276,10 +280,12 @@ func (f *blobFetch) take(_ int, item []byte) bool {
 	case len(item) == 0:
 		f.lacking++
 	case err != nil || !b.Is(f.key):
-	case f.sealer.Verify(f.key, b) != nil:
-		f.badSeal = true
-	case f.suits(b):
-		f.blob = b
+	default:
+		if sealed, err := gate.VerifyContent(f.sealer, f.key, b); err != nil {
+			f.badSeal = true
+		} else if f.suits(b) {
+			f.verified = verified{b, sealed}
+		}
 	}
 	return f.blob != nil
 }

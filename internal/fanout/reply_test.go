@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -129,7 +130,10 @@ func TestASharedLabelOpensOnlySealedText(t *testing.T) {
 	require.False(t, s.open(c[1], bare(blob, 0)), "another position")
 	require.False(t, s.open(c[1], bare(other, 1)), "another version")
 	require.True(t, s.open(c[1], bare(blob, 1)))
-	require.Equal(t, []string{"A", "one"}, []string{c[1].Title, c[1].Text})
+
+	var whole gate.Text
+	require.True(t, whole.Verify(sealer, &gate.Label{}, blob.Key(), 1, blob.AppendPassage(nil, 1)))
+	require.Equal(t, whole, c[1].Text, "it has the title and the text that it would have had with its own label")
 }
 
 func TestAnAnswerReflectsWhatItsShardHadBegunToApply(t *testing.T) {

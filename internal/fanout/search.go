@@ -195,7 +195,7 @@ func (s *Search) TopUp(ctx context.Context, minScore float32, winners []*Candida
 	if !s.toppedUp { // any more text must be charged for first
 		s.toppedUp = true
 		calls = s.appendFetches(calls, slices.DeleteFunc(slices.Clone(winners), func(c *Candidate) bool {
-			return c.Opened || len(c.passage) > 0 || c.source.largeText || slices.Contains(asked, c.source)
+			return c.Text.Verified() || len(c.passage) > 0 || c.source.largeText || slices.Contains(asked, c.source)
 		}))
 	}
 	s.index.gather(ctx, s.caller, calls)

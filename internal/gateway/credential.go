@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/quorum"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -102,7 +103,7 @@ func (r credentialRecords) Refresh(ctx context.Context) error {
 		r.g.Unmirrored.Raise(latest)
 		return nil
 	}
-	patience, cancel := context.WithTimeout(ctx, view.MirrorTimeout)
+	patience, cancel := context.WithTimeout(ctx, gate.MirrorTimeout)
 	defer cancel()
 	if m.Wait(patience, func(p mirror.Progress) bool { return p.Received[token.Permissions].Covers(latest) }) != nil {
 		return refusal.Unavailable(refusal.CatchingUp, "this gateway has not caught up with the permission store")

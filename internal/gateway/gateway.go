@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/audit"
 	"larkmoor.example/picket/internal/gateway/credential"
@@ -18,7 +20,9 @@ import (
 	"larkmoor.example/picket/internal/gateway/secrets"
 	"larkmoor.example/picket/internal/gateway/view"
 	"larkmoor.example/picket/internal/gateway/write"
+	"larkmoor.example/picket/internal/gateway/write/loading"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // A gateway joins the services to HTTP, and checks each call's credential.
@@ -50,10 +54,11 @@ func Run(ctx context.Context, cfg view.Config) error {
 	}
 	g := &gateway{View: view.New(cfg, held)}
 	defer g.Peers.Close()
+	g.Gate = gate.New(gate.Following(g.Follower, g.Stores), g.Tokens, g.compareValues)
 	g.secrets = secrets.New(g.View, held)
 	g.writes = write.New(g.View, g.secrets)
 	g.secrets.SwapControl = g.writes.SwapControl
-	g.reads = read.New(g.View, g.writes.Loading().CheckValues)
+	g.reads = read.New(g.View)
 	g.writes.Reads = g.reads
 	g.uncheckedLog.Interval = 10 * time.Second
 	g.auth = credential.NewAuthenticator(adminKey, credentialRecords{g})
@@ -63,12 +68,12 @@ func Run(ctx context.Context, cfg view.Config) error {
 	g.auth.Resource = cfg.Node.URL + credential.MCPPath
 	g.audit = audit.New(audit.Config{
 		Node: cfg.Node, Cluster: cfg.Cluster, Server: cfg.Server, Dial: cfg.Dial, Stores: cfg.Stores,
-		Tokens: g.Tokens, Clock: cfg.Clock, Log: cfg.Log, Metrics: cfg.Metrics, Snapshot: g.SnapshotNow,
+		Tokens: g.Tokens, Clock: cfg.Clock, Log: cfg.Log, Metrics: cfg.Metrics, Snapshot: g.Gate.SnapshotNow,
 	})
 	g.review = review.New(review.Config{
 		Name: cfg.Node.Name, Server: cfg.Server, Peers: g.Peers, Permissions: cfg.Stores[token.Permissions],
 		Gateways: func() []string { return cluster.Names(cfg.Cluster.Config().ByRole(cluster.Gateway)) },
-		Tokens:   g.Tokens, Mirror: g.Follower.Mirror, Snapshot: g.SnapshotNow,
+		Tokens:   g.Tokens, Mirror: g.Follower.Mirror, Snapshot: g.Gate.SnapshotNow,
 	})
 	g.health.Store(&wire.NodeStatus{Problem: "starting"})
 	g.metrics = newMetrics(g)
@@ -88,4 +93,13 @@ func Run(ctx context.Context, cfg view.Config) error {
 		workers.Go(func() { work(background) })
 	}
 	return g.serve(ctx)
+}
+
+// compareValues is the gate's gate.CompareValues.
+func (g *gateway) compareValues(ctx context.Context, doc string, version uint64) (fingerprint.Marks, error) {
+	found, err := g.writes.Loading().CheckValues(ctx, doc, version)
+	if errors.Is(err, loading.ErrSuperseded) {
+		err = gate.ErrReplaced
+	}
+	return found, err
 }

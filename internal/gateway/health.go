@@ -10,7 +10,7 @@ import (
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/header"
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/consistency/mirror"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -23,12 +23,13 @@ const indexGrace = 15 * time.Second
 func (g *gateway) watchHealth(ctx context.Context) {
 	graceEnds := time.Now().Add(indexGrace)
 	clock.Every(ctx, 100*time.Millisecond, func() {
-		f, err := g.BeginFence().Wait(ctx)
+		probe := g.Gate.BeginProbe()
+		err := probe.AwaitFence(ctx)
 		if err == nil {
 			err = g.secrets.Check(ctx)
 		}
 		if err == nil {
-			err = g.AtSnapshot(ctx, token.Token{Pair: f.Pair}, "", func(*mirror.Snapshot) {})
+			err = probe.At(ctx, func(*gate.Snapshot) {})
 		}
 		if err == nil {
 			err = g.audit.Ready()
@@ -43,7 +44,7 @@ func (g *gateway) watchHealth(ctx context.Context) {
 		if err == nil {
 			err = g.checkShardReach()
 		}
-		health := &wire.NodeStatus{Ready: err == nil, UncertaintyMicros: f.Uncertainty.Microseconds()}
+		health := &wire.NodeStatus{Ready: err == nil, UncertaintyMicros: probe.ClockUncertainty().Microseconds()}
 		if err != nil {
 			health.Problem = refusal.Message(err)
 		}

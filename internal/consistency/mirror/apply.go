@@ -198,7 +198,7 @@ func (s *state) applyVersion(d *document, op *wire.Op) error {
 			expires = *v.Expires
 		}
 	}
-	title := titleOf(name, &v)
+	title := TitleOf(name, &v)
 	*d = document{
 		rule: d.rule, number: v.Number, content: v.Content, expires: expires, chunks: v.Chunks,
 		shard: uint16(v.Shard), retracted: v.Retracted, someRetracted: len(v.RetractedChunks) > 0 || title != Title{},

@@ -23,7 +23,8 @@ func (t Title) WithholdsAny() bool {
 	return t.TitleWithheld || t.WithheldValues != fingerprint.Values{}
 }
 
-func titleOf(doc []byte, v *wire.Version) Title {
+// TitleOf returns what a document's record withholds.
+func TitleOf(doc []byte, v *wire.Version) Title {
 	values := keys.WithheldValues(string(doc), v)
 	if !keys.TitleWithheld(string(doc), v) {
 		return Title{TitleChanged: v.TitleCheck.GetWritten(), WithheldValues: values}

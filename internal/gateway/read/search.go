@@ -6,8 +6,6 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/consistency/mirror"
-	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/gateway/lanes"
 	"larkmoor.example/picket/internal/gateway/read/search"
@@ -21,8 +19,8 @@ func (svc *Service) Search(ctx context.Context, req *picketv1.SearchRequest) (*p
 
 func (svc *Service) newSearches() *search.Service {
 	return search.New(search.Config{
-		Host: searchHost{svc}, Index: svc.Index, Tokens: svc.Tokens,
-		Space: svc.Space, Embed: svc.queryEmbedder(), Clock: svc.Clock, Metrics: svc.Metrics, CheckValues: svc.CheckValues,
+		Host: searchHost{svc}, Gate: svc.Gate, Index: svc.Index, Tokens: svc.Tokens,
+		Space: svc.Space, Embed: svc.queryEmbedder(), Clock: svc.Clock, Metrics: svc.Metrics,
 	})
 }
 
@@ -36,7 +34,7 @@ func (h searchHost) Admit(ctx context.Context, user string, chunks int) (fanout.
 	began := time.Now()
 	err := h.Lanes.BeginSearch(ctx, user, 1+(chunks-1)/lanes.ResultsPerCost)
 	if refusal.ReasonOf(err) == refusal.Overload && time.Since(began) >= lanes.ReadTimeout {
-		if _, unfenced := h.BeginFence()(ctx, token.Token{}); unfenced != nil {
+		if _, unfenced := h.Gate.Fence(ctx); unfenced != nil {
 			err = unfenced
 		}
 	}
@@ -44,14 +42,6 @@ func (h searchHost) Admit(ctx context.Context, user string, chunks int) (fanout.
 }
 
 func (searchHost) Charge(ctx context.Context, bytes int) error { return lanes.Charge(ctx, bytes) }
-
-func (h searchHost) BeginFence() search.Fence { return h.View.BeginFence().Bound }
-
-func (h searchHost) AwaitMirror(ctx context.Context, pair token.Pair) {
-	if m, err := h.Follower.Mirror(); err == nil {
-		_ = m.Wait(ctx, func(p mirror.Progress) bool { return p.Closed.Covers(pair) }) // the caller goes on either way
-	}
-}
 
 const queryEmbeddingTimeout = 5 * time.Second
 

@@ -3,25 +3,27 @@ package view
 import (
 	"context"
 
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/lanes"
 	"larkmoor.example/picket/internal/schema/content"
 )
 
+// FetchContent is a gate.Fetcher that charges the request's lane.
 func (v *View) FetchContent(
 	ctx context.Context, key content.Key, shard int, retracted []uint32,
-) (content.Blob, error) {
+) (gate.Content, error) {
 	return v.FetchInTurn(ctx, key, shard, retracted, func(context.Context, int) error { return nil })
 }
 
 // FetchInTurn calls awaitTurn with the size of content that turns out to be large, before it is fetched.
 func (v *View) FetchInTurn(
 	ctx context.Context, key content.Key, shard int, retracted []uint32, awaitTurn func(context.Context, int) error,
-) (content.Blob, error) {
+) (gate.Content, error) {
 	layout, err := v.CurrentLayout(ctx)
 	if err != nil {
-		return nil, err
+		return gate.Content{}, err
 	}
 	caller, reserved := IndexCaller(ctx), 0
 	caller.Reserve = func(bytes int) error {
@@ -33,11 +35,11 @@ func (v *View) FetchInTurn(
 		}
 		return lanes.Charge(ctx, bytes)
 	}
-	blob, err := v.Index.Fetch(fanout.WithCaller(ctx, caller), layout, key, shard, retracted)
+	sealed, err := v.Index.FetchSealed(fanout.WithCaller(ctx, caller), layout, key, shard, retracted)
 	if err != nil {
-		return nil, err
+		return gate.Content{}, err
 	}
-	return blob, lanes.Charge(ctx, max(0, blob.PlainSize()-reserved))
+	return sealed, lanes.Charge(ctx, max(0, sealed.Size()-reserved))
 }
 
 // IndexCaller tells fanout who is asking. A request that is only waiting for a silent shard gives up its place in the

@@ -10,6 +10,7 @@ import (
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
@@ -51,10 +52,12 @@ type View struct {
 	Tokens   token.Codec
 	Sealer   *content.Sealer
 	Follower *mirror.Follower
-	Index    *fanout.Index
-	Peers    *transport.Peers
-	Lanes    *lanes.Lanes
-	placed   atomic.Pointer[placed]
+	// Gate makes all that a read may show. It is set at the start, once there is a service that compares values for it.
+	Gate   *gate.Gate
+	Index  *fanout.Index
+	Peers  *transport.Peers
+	Lanes  *lanes.Lanes
+	placed atomic.Pointer[placed]
 	// Unmirrored is the newest fence of the permission store that was taken for a credential while there was no mirror.
 	Unmirrored Floor
 }

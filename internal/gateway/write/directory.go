@@ -37,7 +37,7 @@ func (d directoryStore) Spellings(ctx context.Context, name string, mayWait bool
 		return nil, err
 	}
 	if mayWait {
-		err = d.svc.Serving(ctx) // so that the mirror has the names of the latest writes
+		err = d.svc.Gate.Serving(ctx) // so that the mirror has the names of the latest writes
 	}
 	return m.Spellings(ctx, name), cmp.Or(err, ctx.Err())
 }

@@ -12,7 +12,6 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/view"
-	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -92,28 +91,26 @@ func (svc *Service) ReadKept(ctx context.Context, req *picketv1.ReadKeptRequest)
 		return nil, err
 	}
 	ops, at, err := svc.readRetention(ctx, &wire.GetRequest{Keys: [][]byte{keys.KeptKey(req.DocumentId, req.Version)}})
-	if err = cmp.Or(err, svc.Serving(ctx)); err != nil { // a store that is held may have lost a purge
+	if err = cmp.Or(err, svc.Gate.Serving(ctx)); err != nil { // a store that is held may have lost a purge
 		return nil, err
 	}
 	var kept wire.KeptVersion
-	var stored map[string]*wire.Version
-	if len(ops) > 0 && kept.UnmarshalVT(ops[0].Value) == nil {
-		stored, err = svc.readVersions(ctx, kept.Copy)
+	notKept := refusal.New(connect.CodeNotFound, refusal.Unknown, "version %d of %q is not kept", req.Version, req.DocumentId)
+	if len(ops) == 0 || kept.UnmarshalVT(ops[0].Value) != nil {
+		return nil, notKept
 	}
-	v := stored[kept.Copy]
-	if err != nil || v == nil {
-		return nil, cmp.Or(err, refusal.New(connect.CodeNotFound, refusal.Unknown,
-			"version %d of %q is not kept", req.Version, req.DocumentId))
+	stored, err := svc.Gate.Export(ctx, svc.Stores[token.Versions], []string{kept.Copy}, true)
+	if err != nil || stored.Record(kept.Copy) == nil {
+		return nil, cmp.Or[error](err, notKept)
 	}
-	if v.Retracted {
-		return nil, refusal.New(connect.CodeNotFound, refusal.Unknown,
-			"version %d of %q should be kept, but is lost: only an earlier backup may have it", req.Version, req.DocumentId)
-	}
-	blob, err := svc.FetchContent(ctx, content.Key{Doc: kept.Copy, ID: v.Content}, int(v.Shard), v.RetractedChunks)
+	doc, err := stored.KeptCopy(ctx, kept.Copy, svc.FetchContent)
 	if err != nil {
 		return nil, err
 	}
-	doc := blob.Document()
+	if doc == nil {
+		return nil, refusal.New(connect.CodeNotFound, refusal.Unknown,
+			"version %d of %q should be kept, but is lost: only an earlier backup may have it", req.Version, req.DocumentId)
+	}
 	doc.Id = req.DocumentId
 	return &picketv1.ReadKeptResponse{Document: doc, Version: req.Version, Token: at}, nil
 }

@@ -162,7 +162,7 @@ func (svc *Service) addHeirs(ctx context.Context, cmd *wire.VersionCommand, held
 
 // vouchedMinute dates a kept version by the clocks of a majority. One wrong clock would have it dropped early, or never.
 func (svc *Service) vouchedMinute(ctx context.Context) (uint64, error) {
-	f, err := svc.BeginFence().Wait(ctx)
+	f, err := svc.Gate.Fence(ctx)
 	return keys.Minute(time.UnixMicro(f.Time)), err
 }
 
@@ -198,7 +198,7 @@ func (svc *Service) dropKept(ctx context.Context) {
 
 // sweepKept reports whether it wrote anything.
 func (svc *Service) sweepKept(ctx context.Context) bool {
-	now, err := svc.SnapshotNow(ctx)
+	now, err := svc.Gate.SnapshotNow(ctx)
 	if err != nil {
 		return false
 	}

@@ -26,7 +26,7 @@ const (
 // and has picket status fail for those that are lost. Index nodes report the content that they lack themselves.
 func (svc *Service) checkKept(ctx context.Context) {
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
-		if err := svc.Serving(ctx); err != nil { // status says why, and a restore may be halfway
+		if err := svc.Gate.Serving(ctx); err != nil { // status says why, and a restore may be halfway
 			if refusal.ReasonOf(err) == refusal.Held {
 				svc.keptFaults.Store(new([]string))
 			}

@@ -2,7 +2,6 @@ package export
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -34,7 +34,7 @@ func (s *Service) ListDocuments(ctx context.Context, req *picketv1.ListDocuments
 	}
 	resp := &picketv1.ListDocumentsResponse{NextPageToken: p.next, Token: p.token}
 	for _, op := range p.ops {
-		id, version, err := parseVersion(op)
+		id, version, err := gate.ParseRecord(op)
 		if err != nil {
 			return nil, err
 		}
@@ -54,83 +54,39 @@ func (s *Service) FetchDocuments(ctx context.Context, req *picketv1.FetchDocumen
 		return nil, err
 	}
 	defer s.calls.Release(1)
-	versions, at, err := s.readVersions(ctx, req.GetDocumentIds())
-	if err == nil && !req.GetWithoutContent() {
-		err = s.serving(ctx) // afterwards, so that it sees any hold that the versions were read under
-	}
+	found, err := s.gate.Export(ctx, s.stores[token.Versions], req.GetDocumentIds(), !req.GetWithoutContent())
 	if err != nil {
 		return nil, err
 	}
-	resp := &picketv1.FetchDocumentsResponse{Token: s.tokenOf(token.Versions, at)}
+	resp := &picketv1.FetchDocumentsResponse{Token: s.tokenOf(token.Versions, found.Position())}
 	var size atomic.Int64
+	fetch := func(ctx context.Context, key content.Key, shard int, retracted []uint32) (gate.Content, error) {
+		fetched, err := s.fetch(ctx, key, shard, retracted)
+		if err == nil {
+			size.Add(int64(fetched.Size()))
+		}
+		return fetched, err
+	}
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(parallelFetches)
 	for _, id := range req.GetDocumentIds() {
 		if size.Load() >= fetchBudget {
 			break
 		}
-		version := versions[id]
-		stored := Describe(id, version)
+		stored := Describe(id, found.Record(id))
 		resp.Documents = append(resp.Documents, stored)
-		if version == nil || version.GetRetracted() || req.GetWithoutContent() {
+		if req.GetWithoutContent() {
 			continue
 		}
-		fetches.Go(func() error {
-			key := content.Key{Doc: id, ID: version.GetContent()}
-			blob, err := s.fetch(ctx, key, int(version.GetShard()), version.GetRetractedChunks())
-			if err != nil {
-				return err
-			}
-			if keys.TitleWithheld(id, version) {
-				blob = blob.Untitled()
-			}
-			size.Add(int64(blob.PlainSize()))
-			stored.Content = blob.Document()
-			withheld := keys.WithheldValues(id, version)
-			if s.CheckValues != nil {
-				withheld, _ = s.CheckValues(ctx, id, version.GetNumber(), len(version.GetRetractedChunks()), withheld)
-			}
-			withheld.RemoveFrom(stored.Content)
-			return nil
+		fetches.Go(func() (err error) {
+			stored.Content, err = found.Document(ctx, id, fetch)
+			return err
 		})
 	}
 	if err := fetches.Wait(); err != nil {
 		return nil, err
 	}
 	return resp, nil
-}
-
-// readVersions leaves out documents that never existed.
-func (s *Service) readVersions(ctx context.Context, ids []string) (map[string]*wire.Version, *wire.Position, error) {
-	fence, err := s.stores[token.Versions].Fence(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	req := &wire.GetRequest{AtLeast: fence.GetRevision()}
-	for _, id := range ids {
-		req.Keys = append(req.Keys, keys.VersionKey(id))
-	}
-	resp, err := s.stores[token.Versions].Get(ctx, req)
-	if err != nil {
-		return nil, nil, err
-	}
-	versions := make(map[string]*wire.Version, len(resp.GetOps()))
-	for _, op := range resp.GetOps() {
-		id, version, err := parseVersion(op)
-		if err != nil {
-			return nil, nil, err
-		}
-		versions[id] = version
-	}
-	return versions, resp.GetPosition(), nil
-}
-
-func parseVersion(op *wire.Op) (string, *wire.Version, error) {
-	id, version := string(keys.Name(op.GetKey())), &wire.Version{}
-	if err := version.UnmarshalVT(op.GetValue()); err != nil {
-		return "", nil, fmt.Errorf("the record of document %q: %w", id, err)
-	}
-	return id, version, nil
 }
 
 // Describe gives a record, or nil for a document that never existed, as the API shows it.

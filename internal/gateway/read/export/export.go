@@ -7,41 +7,29 @@
 package export
 
 import (
-	"context"
-
 	"golang.org/x/sync/semaphore"
 
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
-	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // parallelCalls bounds the memory that pages and content take. Further calls wait.
 const parallelCalls = 16
 
-// A Fetcher returns verified content. shard is the one that its record names.
-type Fetcher func(ctx context.Context, key content.Key, shard int, retracted []uint32) (content.Blob, error)
-
 // Service implements picketv1connect.ExportServiceHandler.
 type Service struct {
-	// CheckValues, if set, returns what must really be withheld from a version whose metadata is all in doubt.
-	CheckValues func(
-		ctx context.Context, id string, number uint64, retracted int, withheld fingerprint.Values,
-	) (_ fingerprint.Values, current bool)
-
 	stores [2]*store.Client
 	tokens token.Codec
-	fetch  Fetcher
-	// serving returns the refusal that a search would get.
-	serving func(context.Context) error
-	calls   *semaphore.Weighted
+	gate   *gate.Gate
+	fetch  gate.Fetcher
+	calls  *semaphore.Weighted
 }
 
 // New takes the stores in the order of token.Store.
-func New(stores [2]*store.Client, tokens token.Codec, fetch Fetcher, serving func(context.Context) error) *Service {
-	return &Service{stores: stores, tokens: tokens, fetch: fetch, serving: serving, calls: semaphore.NewWeighted(parallelCalls)}
+func New(stores [2]*store.Client, tokens token.Codec, g *gate.Gate, fetch gate.Fetcher) *Service {
+	return &Service{stores: stores, tokens: tokens, gate: g, fetch: fetch, calls: semaphore.NewWeighted(parallelCalls)}
 }
 
 func (s *Service) tokenOf(which token.Store, at *wire.Position) string {

@@ -25,7 +25,7 @@ func (s *Service) queryVector(ctx context.Context, req *picketv1.SearchRequest) 
 		return nil, nil
 	default:
 		// No text is sent out for a request that will be refused for its tokens.
-		if _, err := s.Host.Presented(req.AtLeast); err != nil {
+		if _, err := s.Gate.Begin(req.User, req.AtLeast); err != nil {
 			return nil, err
 		}
 		if vector, err = s.Embed(ctx, req.Text); err != nil {

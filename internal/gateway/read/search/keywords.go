@@ -8,7 +8,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/consistency/access"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
@@ -149,9 +149,9 @@ func (s *search) weighAndAsk(ctx context.Context) error {
 		var samples []keyword.Sample
 		var settled, sameHints bool
 		var time int64
-		err := s.Host.AtSnapshot(ctx, s.bound, s.user, func(snap *mirror.Snapshot) {
+		err := s.read.At(ctx, func(snap *gate.Snapshot) {
 			hints := snap.Hints()
-			sameHints, s.hints, time = hints.Equal(s.hints), hints, snap.Token.Time
+			sameHints, s.hints, time = hints.Equal(s.hints), hints, snap.Token().Time
 			samples, settled = k.sampling.Draw(sampleRechecker{k, snap})
 		})
 		switch {
@@ -159,12 +159,12 @@ func (s *search) weighAndAsk(ctx context.Context) error {
 			return err
 		case !k.sampling.Complete() && k.sampling.Overloaded() != nil:
 			return k.sampling.Overloaded()
-		case round < maxRounds && s.awaitTitles(ctx):
+		case round < maxAsks && s.awaitTitles(ctx):
 			s.askForSamples(ctx, time)
 		case settled && sameHints:
 			s.useWeights(k.terms.Weigh(samples))
 			s.ask(ctx, time)
-		case round == maxRounds:
+		case round == maxAsks:
 			s.askUnweighed(ctx, time)
 		case !sameHints:
 			s.askForSamples(ctx, time)
@@ -177,7 +177,7 @@ func (s *search) weighAndAsk(ctx context.Context) error {
 }
 
 // weightsAreStale draws the samples again, at the snapshot that may be the answer's.
-func (s *search) weightsAreStale(snap *mirror.Snapshot, hints mirror.Hints) bool {
+func (s *search) weightsAreStale(snap *gate.Snapshot, hints mirror.Hints) bool {
 	k := s.keywords
 	if k == nil || k.sampling == nil || k.unweighed {
 		return false
@@ -196,7 +196,7 @@ func (s *search) askUnweighed(ctx context.Context, time int64) {
 func (s *search) reweigh(ctx context.Context, v *verdict, mayAsk bool) error {
 	if !mayAsk || s.keywords.reweighed == maxReweighs {
 		s.hints = v.hints
-		s.askUnweighed(ctx, v.snapshot.Time)
+		s.askUnweighed(ctx, v.time())
 		return nil
 	}
 	s.keywords.reweighed++
@@ -207,15 +207,15 @@ func (s *search) reweigh(ctx context.Context, v *verdict, mayAsk bool) error {
 // A sampleRechecker is a fanout.Rechecker for one snapshot.
 type sampleRechecker struct {
 	keywords *keywords
-	snap     *mirror.Snapshot
+	snap     *gate.Snapshot
 }
 
 func (r sampleRechecker) Warm(n int, doc func(i int) string) { r.snap.Warm(n, doc) }
 
 func (r sampleRechecker) Recheck(c *fanout.Candidate) {
-	if version, ok := r.snap.Recheck(c.Doc, access.Chunk{Content: c.ID, Position: c.Chunk}); ok {
-		r.keywords.dropIfTitleIsStale(r.snap, c, version)
-	} else if latest, ok := r.snap.Latest(c.Doc); ok && latest.Content == c.ID {
+	if passage, ok := r.snap.Admit(c.Key, c.Chunk, nil); ok {
+		r.keywords.dropIfTitleIsStale(r.snap, c, passage.TitleChanged())
+	} else if r.snap.AllowsSome(c.Key) {
 		c.DropChunk()
 	} else {
 		dropDocument(r.snap, c)
@@ -224,19 +224,20 @@ func (r sampleRechecker) Recheck(c *fanout.Candidate) {
 
 // confirmWords scores an opened winner from its sealed text and the title that it is shown with. It reports whether it
 // matches with the score that it was ranked by, and whether it matches at all.
-func (s *search) confirmWords(c *fanout.Candidate, title string) (confirmed, matches bool) {
+func (s *search) confirmWords(c *fanout.Candidate, passage *gate.Passage) (confirmed, matches bool) {
 	k := s.keywords
 	if k == nil {
 		return true, true
 	}
+	title, text := passage.Words()
 	if known, ok := k.confirmed[c]; ok && known.title == title {
 		return true, true
 	}
 	r := keyword.NewReader()
 	defer r.Close()
-	k.skimmer.Read(r, title, c.Text)
+	k.skimmer.Read(r, title, text)
 	if confirmed, _ = s.scoreAgain(c, r); !confirmed {
-		r.Read(title, c.Text)
+		r.Read(title, text)
 		if confirmed, matches = s.scoreAgain(c, r); !confirmed {
 			return false, matches
 		}

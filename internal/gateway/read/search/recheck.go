@@ -3,9 +3,8 @@ package search
 import (
 	"context"
 
-	"larkmoor.example/picket/internal/consistency/access"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/mirror"
-	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
 )
 
@@ -13,44 +12,46 @@ import (
 type verdict struct {
 	// reweigh says that the snapshot gives the terms other weights than the candidates were scored with.
 	reweigh  bool
-	snapshot token.Token
+	snapshot *gate.Snapshot
 	hints    mirror.Hints
+	// passages has what the gate made of each of the winners.
 	winners  []*fanout.Candidate
-	versions []mirror.Version
-	// context has each winner's, if any was asked for. neighbours lists those of its chunks that are not winners.
-	context    [][]*fanout.Candidate
+	passages []gate.Passage
+	// neighbours lists the chunks of the winners' context that are not winners themselves.
 	neighbours []*fanout.Candidate
 	// minScore is the score to beat, and dropped says that some candidate above it failed.
 	minScore float32
 	dropped  bool
 }
 
-// recheck is the only way to a result: it takes the best candidates that one snapshot allows.
+func (v *verdict) time() int64 { return v.snapshot.Token().Time }
+
+// recheck takes the best candidates that one snapshot allows.
 func (s *search) recheck(ctx context.Context) (*verdict, error) {
 	v := &verdict{
 		minScore: fanout.NoMinScore,
-		winners:  make([]*fanout.Candidate, 0, s.limit), versions: make([]mirror.Version, 0, s.limit),
+		winners:  make([]*fanout.Candidate, 0, s.limit), passages: make([]gate.Passage, 0, s.limit),
 	}
 	ranking := s.found.Rank()
 	next, quota := ranking.Take(s.limit), s.newQuota()
-	return v, s.Host.AtSnapshot(ctx, s.bound, s.user, func(snap *mirror.Snapshot) {
-		v.snapshot, v.hints = snap.Token, snap.Hints()
+	return v, s.read.At(ctx, func(snap *gate.Snapshot) {
+		v.snapshot, v.hints = snap, snap.Hints()
 		v.reweigh = s.weightsAreStale(snap, v.hints)
 		for ; len(next) > 0; next = ranking.Take(s.limit - len(v.winners)) {
 			snap.Warm(len(next), func(i int) string { return next[i].Doc })
 			for _, c := range next {
-				version, ok := snap.Recheck(c.Doc, access.Chunk{Content: c.ID, Position: c.Chunk})
+				passage, ok := snap.Admit(c.Key, c.Chunk, &c.Text)
 				switch {
 				case !ok || !s.isWithin(snap, c.Doc) || s.page.shown[idOf(c)]:
 					v.dropped = true
 					s.drop(snap, c)
-				case s.keywords.dropIfTitleIsStale(snap, c, version):
+				case s.keywords.dropIfTitleIsStale(snap, c, passage.TitleChanged()):
 				case quota.take(c):
-					v.winners, v.versions = append(v.winners, c), append(v.versions, version)
+					v.winners, v.passages = append(v.winners, c), append(v.passages, passage)
 				}
 			}
 		}
-		s.recheckNeighbours(snap, v)
+		s.recheckNeighbours(v)
 		if len(v.winners) == s.limit {
 			v.minScore = v.winners[s.limit-1].Score
 		}
@@ -58,12 +59,12 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 }
 
 // drop tells a candidate's shard as much as the snapshot knows of why it failed.
-func (s *search) drop(snap *mirror.Snapshot, c *fanout.Candidate) {
+func (s *search) drop(snap *gate.Snapshot, c *fanout.Candidate) {
 	if !s.refenced {
 		return // its shard may be ahead of this snapshot, not behind
 	}
 	s.metrics.dropped.Inc()
-	if latest, ok := snap.Latest(c.Doc); ok && latest.Content == c.ID && s.isWithin(snap, c.Doc) {
+	if snap.AllowsSome(c.Key) && s.isWithin(snap, c.Doc) {
 		s.dropChunk(c)
 		return
 	}
@@ -71,7 +72,7 @@ func (s *search) drop(snap *mirror.Snapshot, c *fanout.Candidate) {
 }
 
 // dropDocument sets a candidate's document aside, and its folder too if the user has lost that.
-func dropDocument(snap *mirror.Snapshot, c *fanout.Candidate) {
+func dropDocument(snap *gate.Snapshot, c *fanout.Candidate) {
 	c.DropDocument()
 	if folder, closed := snap.ClosedFolder(c.Doc); closed {
 		c.CloseFolder(folder)

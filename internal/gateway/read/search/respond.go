@@ -1,7 +1,6 @@
 package search
 
 import (
-	"cmp"
 	"context"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -20,15 +19,9 @@ const entryBytes = 100
 // chargeBytes refuses to gather more text than a response may have, or than the gateway has room for.
 func (s *search) chargeBytes(ctx context.Context, v *verdict) error {
 	size, entries := 0, 0
-	for _, c := range v.winners {
-		size += c.Size()
-		entries += len(c.Metadata) + len(c.Lists) + len(c.ChunkMetadata)
-	}
-	for _, neighbours := range v.context {
-		for _, c := range neighbours {
-			size += c.Body.Size()
-			entries += len(c.ChunkMetadata)
-		}
+	for i := range v.passages {
+		bytes, keys := v.passages[i].Size()
+		size, entries = size+bytes, entries+keys
 	}
 	if size > maxAnswer {
 		return refusal.Invalid(
@@ -52,13 +45,12 @@ func errIncomplete() error {
 
 func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 	lost := s.lostText || s.keywords.lacksSamples() || s.droppedStaleTitles() || s.mayLackChunks(v)
-	resp := &picketv1.SearchResponse{
-		Snapshot:    s.Tokens.Encode(v.snapshot),
-		Partial:     lost || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints),
-		Mode:        s.mode,
-		Interpreted: s.keywords.interpreted(),
-		Results:     make([]*picketv1.Result, len(v.winners)),
+	resp, err := v.snapshot.Respond(v.passages)
+	if err != nil {
+		return nil, err
 	}
+	resp.Mode, resp.Interpreted = s.mode, s.keywords.interpreted()
+	resp.Partial = lost || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints)
 	if resp.Partial {
 		if err := s.found.Overloaded(); err != nil {
 			return nil, err
@@ -71,17 +63,10 @@ func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 	if len(v.winners) == s.limit || resp.Partial {
 		resp.NextPageToken = s.page.nextToken(s.Tokens, v.winners)
 	}
-	results := make([]picketv1.Result, len(v.winners))
 	for i, c := range v.winners {
-		r := &results[i]
-		r.DocumentId, r.Version, r.Chunk, r.Score = c.Doc, v.versions[i].Number, c.Chunk, min(1, max(-1, c.Score))
-		r.Text, r.Snapshot = c.Text, resp.Snapshot
-		r.Title, r.Metadata = labelOf(c, v.versions[i])
-		r.Title = cmp.Or(r.Title, v.versions[i].TitleInstead)
-		withheld := v.versions[i].WithheldValues
-		r.MetadataLists, r.ChunkMetadata, r.Context = withheld.OutOfLists(c.Lists), withheld.OutOf(c.ChunkMetadata), v.contextOf(i)
+		r := resp.Results[i]
+		r.Score = min(1, max(-1, c.Score))
 		r.TitleMatches, r.Matches = s.keywords.matchesOf(c)
-		resp.Results[i] = r
 	}
 	return resp, nil
 }

@@ -17,6 +17,8 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/consistency/fence"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
@@ -109,11 +111,11 @@ func newScript(t testing.TB) (s *script, stop func()) {
 	var err error
 	s.layout, err = index.Layout(nil)
 	require.NoError(t, err)
-	s.service = New(Config{Host: s, Index: index, Tokens: token.NewCodec(secret), Space: embed.DefaultSpace})
-	s.service.CheckValues = func(_ context.Context, _ string, _ uint64, _ int, v fingerprint.Values) (fingerprint.Values, bool) {
-		v.All = false // no value repeats a chunk
-		return v, true
-	}
+	tokens := token.NewCodec(secret)
+	noValueRepeatsAChunk := func(context.Context, string, uint64) (fingerprint.Marks, error) { return nil, nil }
+	s.service = New(Config{
+		Host: s, Gate: gate.New(s, tokens, noValueRepeatsAChunk), Index: index, Tokens: tokens, Space: embed.DefaultSpace,
+	})
 	ctx, cancel := context.WithCancel(t.Context())
 	running.Go(func() { index.Run(ctx) })
 	time.Sleep(time.Second)
@@ -187,13 +189,12 @@ func (s *script) find(req *picketv1.SearchRequest) (found []string) {
 	return found
 }
 
-// The script is the Host.
+// The script is the Host, and the gate's Source.
 
 func pairAt(revision uint64) token.Pair {
 	return token.Pair{{History: 1, Revision: revision}, {History: 2, Revision: revision}}
 }
 
-func (*script) Presented([]string) (token.Token, error)          { return token.Token{}, nil }
 func (s *script) Layout(context.Context) (*fanout.Layout, error) { return s.layout, nil }
 func (*script) Admit(context.Context, string, int) (fanout.Caller, error) {
 	return fanout.Caller{}, nil
@@ -201,14 +202,11 @@ func (*script) Admit(context.Context, string, int) (fanout.Caller, error) {
 func (*script) Charge(context.Context, int) error                { return nil }
 func (s *script) AwaitMirror(_ context.Context, pair token.Pair) { s.mirrorAt(pair) }
 
-func (s *script) BeginFence() Fence {
+func (s *script) BeginFence() gate.PendingFence {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	fence := token.Token{Pair: pairAt(s.latest()), Time: time.Now().UnixMicro()}
-	return func(_ context.Context, presented token.Token) (token.Token, error) {
-		bound, _ := fence.Join(presented)
-		return bound, nil
-	}
+	f := fence.Fence{Pair: pairAt(s.latest()), Time: time.Now().UnixMicro()}
+	return func(context.Context, token.Pair) (fence.Fence, error) { return f, nil }
 }
 
 func (s *script) AtSnapshot(_ context.Context, bound token.Token, user string, read func(*mirror.Snapshot)) error {

@@ -2,23 +2,24 @@ package search
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
 )
 
 const (
-	// maxRounds bounds how often one search goes back to the index.
-	maxRounds = 8
+	// maxRounds bounds the rechecks of one search. Nearly all need one. The late ones only replace winners whose text has
+	// failed with candidates that are at hand, and after the last the answer is partial.
+	maxRounds = 256
+	// maxAsks is the round from which a search no longer goes back to the index for more candidates.
+	maxAsks = 8
 	// indexTimeout bounds wait_for_index.
 	indexTimeout = 30 * time.Second
-	// aheadTimeout is how long a search waits for the mirror to reach what a shard says it has seen.
-	aheadTimeout = 100 * time.Millisecond
 )
 
 // A search is one query on its way. fanout.Search tells how it goes back and forth between the index and the recheck.
@@ -26,12 +27,12 @@ type search struct {
 	*Service
 	query
 	layout *fanout.Layout
-	// bound is the oldest snapshot that it may be answered at.
-	bound token.Token
+	// read chooses its snapshots.
+	read *gate.Read
 	// found has the shards' candidates, and hints the user's principals and level as the shards were told them.
 	found *fanout.Search
 	hints mirror.Hints
-	// refenced says that bound has been raised since the index first answered.
+	// refenced says that it has taken another fence since the index first answered.
 	refenced bool
 	// awaited is what the shards' answers reflected when that was last done.
 	awaited [2]uint64
@@ -56,12 +57,12 @@ func (s *search) run(ctx context.Context, req *picketv1.SearchRequest) (*picketv
 		return s.dryRun(ctx)
 	}
 	watch := s.metrics.steps.start()
-	fence := s.Host.BeginFence()
-	if err := s.askEarly(ctx); err != nil { // while the fence is on its way
+	s.read.BeginFence()
+	if err := s.askUnfenced(ctx); err != nil { // while the fence is on its way
 		return nil, err
 	}
 	watch.end(stepIndex)
-	if s.bound, err = fence(ctx, s.bound); err != nil {
+	if err := s.read.AwaitFence(ctx); err != nil {
 		return nil, err
 	}
 	watch.end(stepFence)
@@ -71,13 +72,13 @@ func (s *search) run(ctx context.Context, req *picketv1.SearchRequest) (*picketv
 		}
 		watch.end(stepIndex)
 	}
-	for round := 1; ; round++ {
+	for round := 1; round <= maxRounds; round++ {
 		v, err := s.recheck(ctx)
 		if err != nil {
 			return nil, err
 		}
 		watch.end(stepRecheck)
-		again, err := s.nextStep(ctx, v, round < maxRounds)
+		again, err := s.nextStep(ctx, v, round)
 		if err != nil {
 			return nil, err
 		}
@@ -86,43 +87,40 @@ func (s *search) run(ctx context.Context, req *picketv1.SearchRequest) (*picketv
 			return s.respond(v)
 		}
 	}
+	return nil, refusal.Unavailable(refusal.Incomplete, "the results kept changing while they were being read")
 }
 
 func (s *search) prepare(ctx context.Context, req *picketv1.SearchRequest) (err error) {
 	if s.query, err = s.parse(ctx, req); err != nil {
 		return err
 	}
-	if s.bound, err = s.Host.Presented(req.AtLeast); err != nil {
+	if s.read, err = s.Gate.Begin(s.user, req.AtLeast); err != nil {
 		return err
 	}
 	if s.layout, err = s.Host.Layout(ctx); err != nil || !req.WaitForIndex {
 		return err
 	}
-	s.indexed = s.bound.Pair
+	s.indexed = s.read.Bound().Pair
 	// The fence refuses a token of another history, which would be waited for in vain.
-	latest, err := s.Host.BeginFence()(ctx, s.bound)
-	if err != nil {
+	if err := s.read.AwaitFence(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, indexTimeout)
 	defer cancel()
-	return s.Index.Await(ctx, s.layout, s.indexed, latest.Pair)
+	return s.Index.Await(ctx, s.layout, s.indexed, s.read.Bound().Pair)
 }
 
-// askEarly asks the index with the hints of whatever snapshot the mirror has.
-func (s *search) askEarly(ctx context.Context) error {
-	early := token.Token{Time: max(s.bound.Time, s.Clock.Now().UnixMicro())}
-	err := s.Host.AtSnapshot(ctx, early, s.user, func(snap *mirror.Snapshot) { s.hints = snap.Hints() })
-	if refusal.ReasonOf(err) == refusal.Held { // the fenced snapshot will tell
-		err = nil
-	}
+// askUnfenced asks the index with the hints of whatever snapshot the mirror has.
+func (s *search) askUnfenced(ctx context.Context) (err error) {
+	now := max(s.read.Bound().Time, s.Clock.Now().UnixMicro())
+	s.hints, err = s.read.UnfencedHints(ctx, now)
 	switch {
 	case err != nil:
 	case s.needsSamples():
-		s.askForSamples(ctx, early.Time)
-		s.guessAndAsk(ctx, early.Time)
+		s.askForSamples(ctx, now)
+		s.guessAndAsk(ctx, now)
 	default:
-		s.ask(ctx, early.Time)
+		s.ask(ctx, now)
 	}
 	return err
 }
@@ -131,17 +129,42 @@ func (s *search) ask(ctx context.Context, time int64) {
 	s.found = s.Index.Search(ctx, s.layout, s.forShards(s.hints, time), s.indexed)
 }
 
-// nextStep does the next thing that the verdict calls for, and reports whether
-// to recheck again. Otherwise every winner has its text.
-func (s *search) nextStep(ctx context.Context, v *verdict, mayAsk bool) (again bool, err error) {
+// nextStep does the next thing that the verdict calls for, and reports whether to recheck again. Otherwise every winner
+// has its text.
+func (s *search) nextStep(ctx context.Context, v *verdict, round int) (again bool, err error) {
+	mayAsk := round < maxAsks
+	if again, err := s.mendCandidates(ctx, v, mayAsk); again || err != nil {
+		return again, err
+	}
+	faults, err := s.openWinners(ctx, v)
+	switch {
+	case err != nil:
+		return false, err
+	case faults.outdated && !s.refenced:
+		return true, s.refence(ctx)
+	case faults.unmatched && mayAsk && s.keywords.startReadingText():
+		s.ask(ctx, v.time())
+		return true, nil
+	}
+	s.dropFailed(v, faults)
+	again = len(faults.failed) > 0
+	if again && round == maxRounds {
+		s.lostText, again = true, false
+	}
+	return again, ctx.Err()
+}
+
+// mendCandidates reports whether the verdict's candidates were not those that its snapshot calls for. If so, it has
+// asked the index again, or taken a newer fence.
+func (s *search) mendCandidates(ctx context.Context, v *verdict, mayAsk bool) (bool, error) {
 	switch {
 	case mayAsk && s.awaitTitles(ctx):
-		return true, s.askAgain(ctx, v.snapshot.Time)
-	case v.reweigh: // even after the last round, since the scores depend on what the user may no longer see
+		return true, s.askAgain(ctx, v.time())
+	case v.reweigh: // even if it may not ask, since the scores depend on what the user may no longer see
 		return true, s.reweigh(ctx, v, mayAsk)
 	case mayAsk && !v.hints.Equal(s.hints): // the user's groups have changed
 		s.hints = v.hints
-		s.ask(ctx, v.snapshot.Time)
+		s.ask(ctx, v.time())
 		return true, nil
 	case s.needsFence(v):
 		return true, s.refence(ctx)
@@ -149,39 +172,7 @@ func (s *search) nextStep(ctx context.Context, v *verdict, mayAsk bool) (again b
 		s.metrics.topUps.Inc()
 		return true, nil
 	}
-	wanted := append(slices.Clip(v.winners), v.neighbours...)
-	missing, err := s.found.Open(ctx, wanted, func() error { return s.chargeBytes(ctx, v) })
-	if err != nil {
-		return false, err
-	}
-	if len(missing) > 0 && !s.refenced { // perhaps reclaimed, so a newer snapshot has no use for it
-		return true, s.refence(ctx)
-	}
-	if !s.checkValues(ctx, v) && !s.refenced {
-		return true, s.refence(ctx)
-	}
-	for i, c := range v.winners {
-		title, metadata := labelOf(c, v.versions[i])
-		if !c.Opened || !s.passesFilter(c, metadata, v.versions[i].WithheldValues) {
-			c.DropDocument()
-			again = true
-			continue
-		}
-		switch confirmed, matches := s.confirmWords(c, title); {
-		case confirmed:
-		case !s.refenced: // its shard may know that its title has been withheld since
-			return true, s.refence(ctx)
-		case mayAsk && !matches && s.keywords.startReadingText():
-			s.ask(ctx, v.snapshot.Time)
-			return true, nil
-		default:
-			s.dropChunk(c)
-			s.lostText = s.lostText || matches // it belongs somewhere in the answer
-			again = true
-		}
-	}
-	s.lostText = s.lostText || len(missing) > 0
-	return again, ctx.Err()
+	return false, nil
 }
 
 // needsFence reports whether a newer snapshot might explain what the verdict lacks. The mirror is waited for once
@@ -196,27 +187,13 @@ func (s *search) mayLackChunks(v *verdict) bool {
 	if len(v.winners) == s.limit && s.mode == picketv1.SearchMode_SEARCH_MODE_VECTOR {
 		return false
 	}
-	reflects, at := s.found.Reflects(), v.snapshot.Pair
+	reflects, at := s.found.Reflects(), v.snapshot.Token().Pair
 	return reflects[token.Permissions] > at[token.Permissions].Revision || reflects[token.Versions] > at[token.Versions].Revision
 }
 
 // refence raises the bound past what the shards have seen. A shard that is
 // ahead of the snapshot has withdrawn chunks that the snapshot still allows.
-func (s *search) refence(ctx context.Context) (err error) {
+func (s *search) refence(ctx context.Context) error {
 	s.refenced, s.awaited = true, s.found.Reflects()
-	if s.bound, err = s.Host.BeginFence()(ctx, s.bound); err != nil {
-		return err
-	}
-	ahead := s.bound.Pair
-	for store, revision := range s.found.Reflects() {
-		ahead[store].Revision = max(ahead[store].Revision, revision)
-	}
-	if ahead != s.bound.Pair {
-		brief, cancel := context.WithTimeout(ctx, aheadTimeout)
-		defer cancel()
-		s.Host.BeginFence()
-		// A faulty shard may name revisions that never come, so the search goes on either way.
-		s.Host.AwaitMirror(brief, ahead)
-	}
-	return nil
+	return s.read.Refence(ctx, s.awaited)
 }

@@ -5,7 +5,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/consistency/mirror"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -64,7 +64,7 @@ func (s *selection) forShards() *wire.Selection {
 	return sent
 }
 
-func (s *selection) isWithin(snap *mirror.Snapshot, doc string) bool {
+func (s *selection) isWithin(snap *gate.Snapshot, doc string) bool {
 	return len(s.folders)+len(s.documents) == 0 || s.documents[doc] || snap.IsBelow(doc, s.folders)
 }
 

@@ -1,8 +1,8 @@
 // Package search answers Search. It asks the index for candidates while its fence is on its way, rechecks them at one
-// snapshot, and goes back to the index until the answer is full. Only what passes recheck, and matches its seal, is
-// ever returned.
+// snapshot, and goes back to the index until the answer is full. It chooses among passages, and only package gate can
+// make one.
 //
-// It does no I/O but through its Host and its fanout.Index, so its tests script both.
+// It does no I/O but through its Host, its gate's Source and its fanout.Index, so its tests script those.
 package search
 
 import (
@@ -12,47 +12,31 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/clock"
-	"larkmoor.example/picket/internal/consistency/mirror"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/text/embed"
-	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // A Host is what a search needs of its gateway.
 type Host interface {
-	// Presented joins the tokens that a request brings.
-	Presented(tokens []string) (token.Token, error)
 	// Layout returns the shards to ask.
 	Layout(ctx context.Context) (*fanout.Layout, error)
 	// Admit returns once a user's search that reads so many chunks may work, and describes it to the index.
 	Admit(ctx context.Context, user string, chunks int) (fanout.Caller, error)
 	// Charge counts bytes of content on their way out, and may refuse to hold them.
 	Charge(ctx context.Context, bytes int) error
-
-	// BeginFence starts a fence, which covers every write acknowledged before the call.
-	BeginFence() Fence
-	// AtSnapshot calls read with one snapshot no older than bound, once the mirror has it.
-	AtSnapshot(ctx context.Context, bound token.Token, user string, read func(*mirror.Snapshot)) error
-	// AwaitMirror returns once the mirror has reached a pair, or ctx ends.
-	AwaitMirror(ctx context.Context, pair token.Pair)
 }
-
-// A Fence is on its way. Calling it waits, and returns the oldest snapshot that is no older than the fence or a token.
-type Fence func(ctx context.Context, presented token.Token) (token.Token, error)
 
 // Config is what a Service is made of.
 type Config struct {
 	Host   Host
+	Gate   *gate.Gate
 	Index  *fanout.Index
 	Tokens token.Codec
 	Space  embed.Space
 	// Embed asks the cluster's endpoint for a text's vector. It is nil if there is none.
-	Embed func(ctx context.Context, text string) ([]float32, error)
-	// CheckValues returns what must really be withheld from a version whose metadata is all in doubt.
-	CheckValues func(
-		ctx context.Context, id string, number uint64, retracted int, withheld fingerprint.Values,
-	) (_ fingerprint.Values, current bool)
+	Embed   func(ctx context.Context, text string) ([]float32, error)
 	Clock   clock.Clock
 	Metrics prometheus.Registerer
 }

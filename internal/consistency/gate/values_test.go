@@ -1,4 +1,4 @@
-package read
+package gate
 
 import (
 	"context"
@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	prints "larkmoor.example/picket/internal/text/fingerprint"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 func TestNoReadWaitsForACheckThatIsOverdue(t *testing.T) {
@@ -16,7 +16,7 @@ func TestNoReadWaitsForACheckThatIsOverdue(t *testing.T) {
 		var checks sharedChecks
 		waited := func(takes time.Duration) (time.Duration, error) {
 			began := time.Now()
-			_, err := checks.do(t.Context(), "dump", valuesTimeout, func(context.Context) (prints.Marks, error) {
+			_, err := checks.do(t.Context(), "dump", valuesTimeout, func(context.Context) (fingerprint.Marks, error) {
 				time.Sleep(takes)
 				return nil, nil
 			})

@@ -1,0 +1,61 @@
+package gate
+
+import (
+	"larkmoor.example/picket/internal/consistency/access"
+	"larkmoor.example/picket/internal/consistency/mirror"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/content"
+)
+
+// A Snapshot is a fenced state of both stores, as one user sees it. Once the function given to [Read.At] has returned,
+// only Token, CheckValues and Respond may be called.
+type Snapshot struct {
+	gate  *Gate
+	state *mirror.Snapshot
+	token token.Token
+}
+
+// Token names the snapshot.
+func (s *Snapshot) Token() token.Token { return s.token }
+
+// Admit is the recheck. It returns a chunk's passage if the user may see that. text is where the chunk's text is, or will
+// be once it has been fetched. It is nil for a chunk that is only counted, such as one of a sample.
+func (s *Snapshot) Admit(key content.Key, chunk uint32, text *Text) (Passage, bool) {
+	version, ok := s.state.Recheck(key.Doc, access.Chunk{Content: key.ID, Position: chunk})
+	if !ok {
+		return Passage{}, false
+	}
+	return Passage{snap: s, key: key, version: version, slot: slot{chunk, text}}, true
+}
+
+// AdmitContext adds another chunk of the same content to a passage's context, if that passes the recheck too.
+// Only then does it call text.
+func (p *Passage) AdmitContext(chunk uint32, text func() *Text) {
+	if _, ok := p.snap.Admit(p.key, chunk, nil); ok {
+		p.context = append(p.context, slot{chunk, text()})
+	}
+}
+
+// The other methods steer a search, and allow nothing.
+
+// AllowsSome reports whether the user may see any chunk of the content.
+func (s *Snapshot) AllowsSome(key content.Key) bool {
+	latest, ok := s.state.Latest(key.Doc)
+	return ok && latest.Content == key.ID
+}
+
+// Hints is [mirror.Snapshot.Hints].
+func (s *Snapshot) Hints() mirror.Hints { return s.state.Hints() }
+
+// Warm is [mirror.Snapshot.Warm].
+func (s *Snapshot) Warm(n int, doc func(i int) string) { s.state.Warm(n, doc) }
+
+// IsBelow is [mirror.Snapshot.IsBelow].
+func (s *Snapshot) IsBelow(doc string, folders map[string]bool) bool {
+	return s.state.IsBelow(doc, folders)
+}
+
+// ClosedFolder is [mirror.Snapshot.ClosedFolder].
+func (s *Snapshot) ClosedFolder(doc string) (folder []byte, closed bool) {
+	return s.state.ClosedFolder(doc)
+}

@@ -1,0 +1,63 @@
+package search
+
+import (
+	"context"
+	"slices"
+)
+
+// textFaults is what the winners' text showed to be wrong with a verdict.
+type textFaults struct {
+	// missing says that the text of a winner or a neighbour could not be had.
+	missing bool
+	// outdated says that a newer snapshot may explain a fault: text has been reclaimed, or a title withheld, since this one.
+	outdated bool
+	// unmatched says that some winner lacks the words that it was found by.
+	unmatched bool
+	failed    []failure
+}
+
+// A failure is a winner that can't be in the answer.
+type failure struct {
+	winner int
+	// wholeDocument says that its document's other chunks would fail too. lost says that the answer is partial without it.
+	wholeDocument, lost bool
+}
+
+// openWinners gets the text of the winners and their context, and holds each winner to the filter and to its score.
+func (s *search) openWinners(ctx context.Context, v *verdict) (f textFaults, err error) {
+	wanted := append(slices.Clip(v.winners), v.neighbours...)
+	missing, err := s.found.Open(ctx, wanted, func() error { return s.chargeBytes(ctx, v) })
+	f.missing, f.outdated = len(missing) > 0, len(missing) > 0
+	if err != nil || f.outdated && !s.refenced { // the rest would be done again at the newer snapshot
+		return f, err
+	}
+	if !v.snapshot.CheckValues(ctx, v.passages) {
+		f.outdated = true
+	}
+	for i, c := range v.winners {
+		if passes, undecided := v.passages[i].Passes(s.where); !passes {
+			f.failed = append(f.failed, failure{winner: i, wholeDocument: true, lost: undecided})
+		} else if confirmed, matches := s.confirmWords(c, &v.passages[i]); !confirmed {
+			f.failed = append(f.failed, failure{winner: i, lost: matches})
+			f.outdated, f.unmatched = true, f.unmatched || !matches
+		}
+	}
+	return f, nil
+}
+
+// dropFailed takes the winners that failed out of the verdict, and out of every later ranking.
+func (s *search) dropFailed(v *verdict, f textFaults) {
+	s.lostText = s.lostText || f.missing
+	for _, failed := range f.failed {
+		if c := v.winners[failed.winner]; failed.wholeDocument {
+			c.DropDocument()
+		} else {
+			s.dropChunk(c)
+		}
+		s.lostText = s.lostText || failed.lost
+	}
+	for _, failed := range slices.Backward(f.failed) {
+		i := failed.winner
+		v.winners, v.passages = slices.Delete(v.winners, i, i+1), slices.Delete(v.passages, i, i+1)
+	}
+}
