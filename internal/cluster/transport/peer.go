@@ -321,13 +321,13 @@ func (p *Peer) dial(ctx context.Context, l *dialled) (*socket, *tls.Conn, error)
 		return nil, nil, err
 	}
 	config := p.trust.TLS().Clone()
-	config.ServerName = p.name
+	config.ServerName = certifiedName(p.trust, p.name)
 	config.NextProtos = slices.Concat(offerOf(protocol.Own), config.NextProtos)
 	config.DynamicRecordSizingDisabled = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		l.remote = new(IdentityOf(state.PeerCertificates[0]))
+		l.remote = new(resolve(p.trust, IdentityOf(state.PeerCertificates[0])))
 		return p.trust.Admit(*l.remote)
 	}
 	under, conn, err := secure(ctx, tcp, tls.Client, config)

@@ -138,7 +138,7 @@ func (s *Server) serve(raw *connlimit.Conn) {
 		return
 	}
 	raw.Exempt()
-	c.caller = IdentityOf(conn.ConnectionState().PeerCertificates[0])
+	c.caller = resolve(s.trust, IdentityOf(conn.ConnectionState().PeerCertificates[0]))
 	ctx = context.WithValue(ctx, callerKey{}, c.caller)
 	_ = c.run(under, conn, new(serverLiveness), func(f frame) { c.receive(ctx, f) }) // the caller sees the failure, and dials again
 }
@@ -231,6 +231,8 @@ func (c *session) receive(ctx context.Context, f frame) {
 	}
 	refused, handler := c.refusal(f.method), c.server.handlers[f.method].Load()
 	switch {
+	case resolve(c.server.trust, c.caller) != c.caller: // a spare has been given a place, and dials again as that node
+		c.hangUp()
 	case refused != nil:
 		reply(nil, refused)
 	case c.server.Allow != nil && !c.server.Allow(c.caller, f.method):
@@ -244,13 +246,13 @@ func (c *session) receive(ctx context.Context, f frame) {
 }
 
 // refusal returns an error if the caller may make no call now. One whose certificate
-// is revoked may still ask for the revocations, which is how it finds that out.
+// is revoked may still ask for the revocations and the membership, which is how it finds that out.
 func (c *session) refusal(m Method) error {
 	err := c.mismatch
 	if err == nil {
 		err = checkAgreed(c.protocol, protocol.Current(), m)
 	}
-	if err == nil && m != wire.MethodRevocations {
+	if err == nil && m != wire.MethodRevocations && m != wire.MethodMembership {
 		err = c.server.trust.Admit(c.caller)
 	}
 	if err == nil {

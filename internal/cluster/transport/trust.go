@@ -11,6 +11,8 @@ type Identity struct {
 	Name, Role string
 	// Generation rises with each certificate for the name. The first release's have 0.
 	Generation uint64
+	// Holder is the name in the certificate if that is a spare's, and a Resolver has given it a node's name and role.
+	Holder string
 }
 
 // IdentityOf reads a certificate's subject. It verifies nothing.
@@ -43,6 +45,28 @@ type Gossiper interface {
 	Revoked() *[]byte
 	// Hear takes in another node's Revoked. It must not block.
 	Hear(encoded []byte)
+}
+
+// A Resolver is a Trust by which a spare's certificate can stand for the node whose place the spare has taken.
+type Resolver interface {
+	// Resolve returns who the holder of a certificate is now. It is called for every message, so it must be quick.
+	Resolve(certified Identity) Identity
+	// CertifiedName returns the name that a node's certificate must have.
+	CertifiedName(node string) string
+}
+
+func resolve(trust Trust, certified Identity) Identity {
+	if resolver, ok := trust.(Resolver); ok {
+		return resolver.Resolve(certified)
+	}
+	return certified
+}
+
+func certifiedName(trust Trust, node string) string {
+	if resolver, ok := trust.(Resolver); ok {
+		return resolver.CertifiedName(node)
+	}
+	return node
 }
 
 // fixedTrust admits every certificate of the CA.

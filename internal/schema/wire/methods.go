@@ -63,6 +63,14 @@ const (
 	MethodPromiseProtocol Method = 142 // to any node: Protocols with only promised, Empty
 )
 
+// Calls about the cluster's membership.
+const (
+	MethodMembership  Method = 150 // to any node, even from one that has been replaced: Membership with only its digest, Membership
+	MethodPublish     Method = 151 // to any node: Membership, Empty
+	MethodReach       Method = 152 // to a replica of the version store: ReachRequest, ReachResponse
+	MethodGatewayKeys Method = 153 // from one gateway to another: Empty, GatewayKeys
+)
+
 // MethodListingPage is answered by gateways: ListingPage, a response of picket.v1.AccessService.
 const MethodListingPage Method = 120
 
