@@ -54,6 +54,15 @@ func TestNothingHiddenChangesTheAnswersOfAUserWhoSeesMuch(t *testing.T) {
 				for asked, best := range want {
 					found := s.search(&pb.SearchRequest{User: asked[0], Text: asked[1], Limit: 50}, tokens...)
 					require.Equal(t, best, ranking(found), "%s: %v", when, asked)
+					paged := &pb.SearchRequest{User: asked[0], Text: asked[1], Limit: 3}
+					for page := range slices.Chunk(best[:min(6, len(best))], 3) {
+						found = s.search(paged, tokens...)
+						require.Equal(t, page, ranking(found), "%s: %v, in pages", when, asked)
+						paged.PageToken = found.NextPageToken
+					}
+					firsts := firstOfEachDocument(best)
+					capped := &pb.SearchRequest{User: asked[0], Text: asked[1], Limit: uint32(len(firsts)), MaxPerDocument: 1}
+					require.Equal(t, firsts, ranking(s.search(capped, tokens...)), "%s: %v, capped", when, asked)
 				}
 			}
 			s.permit("folder:common viewer user:some", "folder:common viewer user:much", "folder:more viewer user:much")
@@ -210,6 +219,17 @@ func bestAmong(query string, weights keyword.Weights, documents []*pb.Document, 
 		return cmp.Or(cmp.Compare(b.Score, a.Score), cmp.Compare(a.DocumentId, b.DocumentId), cmp.Compare(a.Chunk, b.Chunk))
 	})
 	return ranking(&pb.SearchResponse{Results: results[:min(len(results), limit)]})
+}
+
+// firstOfEachDocument returns the lines of a ranking that are their documents' best.
+func firstOfEachDocument(lines []string) (firsts []string) {
+	seen := map[string]bool{}
+	for _, line := range lines {
+		if id, _, _ := strings.Cut(line, " "); !seen[id] {
+			seen[id], firsts = true, append(firsts, line)
+		}
+	}
+	return firsts
 }
 
 // ranking lists the results, with every bit of their scores.

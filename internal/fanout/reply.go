@@ -18,6 +18,8 @@ const (
 	fieldDocument, fieldContent, fieldChunk, fieldScore, fieldPassage, fieldLike = 1, 2, 3, 4, 5, 6
 
 	fieldSimilarity, fieldCeiling = 20, 21
+
+	fieldSamples, fieldPilotQuery = 22, 50
 )
 
 var errMalformed = errors.New("the replica's reply is malformed")
@@ -31,6 +33,8 @@ type reply struct {
 	last  float32
 	// rest bounds the scores of the chunks that it lacks, or is zero if the last candidate does.
 	rest float32
+	// pilotQuery is the query that the candidates answer, in a reply that has samples too.
+	pilotQuery []byte
 
 	decoded []*Candidate
 	unread  fields
@@ -46,6 +50,8 @@ func parseReply(encoded, knownCovers []byte) (r reply, err error) {
 		case fieldProgress:
 			r.progress = &wire.Progress{}
 			err = r.progress.UnmarshalVT(f.bytes)
+		case fieldPilotQuery:
+			r.pilotQuery = f.bytes
 		case fieldSameCovers:
 			sameCovers = f.value != 0
 		case fieldCeiling:
@@ -65,6 +71,19 @@ func parseReply(encoded, knownCovers []byte) (r reply, err error) {
 	}
 	r.decoded, r.unread = make([]*Candidate, 0, r.count), fields{rest: encoded}
 	return r, nil
+}
+
+// parseSamples returns a reply's samples, or nil.
+func parseSamples(encoded []byte) *wire.Samples {
+	for f := (fields{rest: encoded}); f.next(); {
+		if f.number != fieldSamples {
+			continue
+		}
+		if samples := new(wire.Samples); samples.UnmarshalVT(f.bytes) == nil {
+			return samples
+		}
+	}
+	return nil
 }
 
 // candidate returns a source's candidate i, which is at most one past those it has

@@ -22,15 +22,23 @@ type Sampling struct {
 	ofSlice, ofAll *sampler
 	// widened says that the last draw needed more than the slice.
 	widened bool
+	// pilot is the first reply of the slice's only shard, until Search has used it.
+	pilot source
 }
 
-// Sample asks for the samples of query.SampleTerms in a slice.
+// Sample asks for the samples of query.SampleTerms in a slice. If query.Pilot is set, it is the search that they are for,
+// with the limit of the whole answer, and Search goes on with it.
 func (x *Index) Sample(
 	ctx context.Context, l *Layout, query *wire.ShardSearchRequest, slice keyword.Slice, need token.Pair,
 ) *Sampling {
 	s := &Sampling{index: x, layout: l, query: query, need: need}
 	s.ofSlice = s.newSampler(ctx, slice)
-	s.ofSlice.topUp(ctx)
+	if query.Pilot == nil || len(l.bySlice[slice]) > 1 { // no one shard could tell the weights
+		s.ofSlice.topUp(ctx, nil)
+		return s
+	}
+	s.ofSlice.topUp(ctx, x.pilotRequest(l, query.Pilot))
+	s.pilot = s.ofSlice.search.sources[0]
 	return s
 }
 
@@ -58,13 +66,13 @@ func (s *Sampling) Draw(recheck Rechecker) (samples []keyword.Sample, settled bo
 // TopUp asks for what the last draw lacked.
 func (s *Sampling) TopUp(ctx context.Context) {
 	if !s.widened {
-		s.ofSlice.topUp(ctx)
+		s.ofSlice.topUp(ctx, nil)
 		return
 	}
 	if s.ofAll == nil {
 		s.ofAll = s.newSampler(ctx, keyword.Everything)
 	}
-	s.ofAll.topUp(ctx)
+	s.ofAll.topUp(ctx, nil)
 }
 
 func (s *Sampling) usesAll() bool { return s.widened && s.ofAll != nil }

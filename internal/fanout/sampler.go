@@ -17,8 +17,9 @@ import (
 type sampler struct {
 	search *Search
 	slice  keyword.Slice
-	// By source: its latest lists, and whether the last draw needed more than they had.
+	// By source: its latest lists, how long each could be, and whether the last draw needed more than they had.
 	lists []*wire.Samples
+	asked []int
 	short []bool
 	// lost says that it needed more from a shard that no longer answers.
 	lost bool
@@ -53,12 +54,13 @@ func (s *Sampling) newSampler(ctx context.Context, slice keyword.Slice) *sampler
 	n := len(search.sources)
 	return &sampler{
 		search: search, slice: slice, lists: make([]*wire.Samples, n), short: slices.Repeat([]bool{true}, n),
-		byLot: make([][]uint32, len(s.query.SampleTerms)),
+		asked: make([]int, n), byLot: make([][]uint32, len(s.query.SampleTerms)),
 	}
 }
 
 // topUp asks the shards whose lists ended too soon, which at first is all, and tells them what was dropped.
-func (s *sampler) topUp(ctx context.Context) {
+// pilot may be nil.
+func (s *sampler) topUp(ctx context.Context, pilot *wire.ShardSearchRequest) {
 	full := keyword.SampleSizeFor(len(s.byLot))
 	mean := float64(full) / float64(len(s.short))
 	share := min(full+2, int(mean+3*math.Sqrt(mean)+3))
@@ -66,7 +68,7 @@ func (s *sampler) topUp(ctx context.Context) {
 	var asked []*source
 	for i, short := range s.short {
 		if from := &s.search.sources[i]; short {
-			calls, asked = append(calls, s.call(i, min(maxAsk, max(share, 4*from.asked)))), append(asked, from)
+			calls, asked = append(calls, s.call(i, min(maxAsk, max(share, 4*s.asked[i])), pilot)), append(asked, from)
 		}
 	}
 	s.search.index.gather(ctx, s.search.caller, calls)
@@ -76,21 +78,21 @@ func (s *sampler) topUp(ctx context.Context) {
 	s.merge()
 }
 
-func (s *sampler) call(i, ask int) call {
+func (s *sampler) call(i, ask int, pilot *wire.ShardSearchRequest) call {
 	from, terms := &s.search.sources[i], s.search.query.SampleTerms
 	req := s.search.request(ask, 0, NoMinScore)
-	req.SampleTerms, req.SampleSlice = terms, uint32(s.slice)
+	req.SampleTerms, req.SampleSlice, req.Pilot = terms, uint32(s.slice), pilot
 	from.skip.addTo(req)
-	c := s.search.call(from, s.search.encode(req), ask, NoMinScore)
+	c := s.search.call(from, s.search.encode(req), int(pilot.GetLimit()), NoMinScore)
 	acceptProgress := c.accept
 	c.accept = func(encoded []byte) error {
-		var resp wire.ShardSearchResponse
-		if resp.UnmarshalVT(encoded) != nil || !resp.Samples.Valid(len(terms)) {
+		lists := parseSamples(encoded)
+		if !lists.Valid(len(terms)) {
 			return errMalformed
 		}
 		err := acceptProgress(encoded)
 		if err == nil || errors.Is(err, errShort) {
-			s.lists[i] = resp.Samples
+			s.lists[i], s.asked[i] = lists, ask
 		}
 		return err
 	}
@@ -140,7 +142,7 @@ func (s *sampler) draw(recheck Rechecker) (samples []keyword.Sample, settled boo
 	clear(s.short)
 	s.lost = false
 	for i, l := range s.lists {
-		if from := &s.search.sources[i]; l != nil && endsTooSoon(l, from.asked, samples) {
+		if from := &s.search.sources[i]; l != nil && endsTooSoon(l, s.asked[i], samples) {
 			s.short[i], s.lost = from.err == nil, s.lost || from.err != nil
 		}
 	}
@@ -203,7 +205,7 @@ func endsTooSoon(l *wire.Samples, asked int, samples []keyword.Sample) bool {
 
 // complete reports whether the last draw was from every partition of the slice.
 func (s *sampler) complete() bool {
-	covered := s.search.covered(NoMinScore)
+	covered := s.search.covered(math.MaxFloat32) // it has no use for a pilot's candidates
 	for partition := range keys.Bucket(keys.Partitions) {
 		if s.slice.Has(keyword.SliceOf(partition)) && !keys.Set(covered[:]).Has(partition) {
 			return false

@@ -40,6 +40,9 @@ type fakeNode struct {
 
 	mu     sync.Mutex
 	scores []float32
+	// floors has that of each search that it has made. asPilot edits its reply as a pilot.
+	floors  []float32
+	asPilot func(*wire.ShardSearchResponse)
 	// revision is how far it has followed both stores, whose history is 1.
 	revision uint64
 	blob     content.Blob
@@ -207,7 +210,11 @@ func (n *fakeNode) progress() *wire.Progress {
 }
 
 func (n *fakeNode) search(req *wire.ShardSearchRequest) *wire.ShardSearchResponse {
+	if len(req.SampleTerms) > 0 {
+		return n.sample(req)
+	}
 	resp := &wire.ShardSearchResponse{Progress: n.progress()}
+	n.floors = append(n.floors, req.Floor)
 	for i, score := range n.scores {
 		id := uint64(n.shard<<16 + i + 1)
 		if score >= req.Floor && !slices.Contains(req.Skip, id) && len(resp.Candidates) < int(req.Limit) {

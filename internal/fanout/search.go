@@ -86,26 +86,27 @@ type Search struct {
 // replicas that have reached need are heard.
 func (x *Index) Search(ctx context.Context, l *Layout, query *wire.ShardSearchRequest, need token.Pair) *Search {
 	s := x.newSearch(ctx, l.shards, query, need)
-	mean := float64(query.Limit) / float64(len(l.shards))
-	// The slack is more than chance would need, since one document's chunks are often near each other.
-	ask := min(int(query.Limit)+1, int(mean+3*math.Sqrt(mean)+5))
-	body := s.encode(s.request(ask, passagesFor(mean), NoMinScore))
-	calls := make([]call, len(l.shards))
-	for i := range calls {
-		calls[i] = s.call(&s.sources[i], body, ask, NoMinScore)
-	}
-	x.gather(ctx, s.caller, calls)
-	for i := range calls {
-		s.sources[i].err = calls[i].err
-	}
+	s.askTheRest(ctx, x.shareOf(l, query), NoMinScore)
 	return s
 }
 
-// passagesFor returns how many candidates bring their text, from a shard that gives so many winners on average. Text
-// that doesn't come costs a second round, so it asks for more than is likely to win, but not for over four times that.
-func passagesFor(mean float64) int {
-	const mostPerWinner = 4
-	return max(1, int(min(mean+2*math.Sqrt(mean)+1.5, mostPerWinner*mean)))
+// askTheRest makes the first call to each shard that has not answered as the pilot.
+func (s *Search) askTheRest(ctx context.Context, share share, floor float32) {
+	ask := share.asked
+	if floor > NoMinScore {
+		ask = share.askedWithPilot
+	}
+	body := s.encode(s.request(ask, share.passages, floor))
+	calls, asked := make([]call, 0, len(s.sources)), make([]*source, 0, len(s.sources))
+	for i := range s.sources {
+		if from := &s.sources[i]; from.progress == nil {
+			calls, asked = append(calls, s.call(from, body, ask, floor)), append(asked, from)
+		}
+	}
+	s.index.gather(ctx, s.caller, calls)
+	for i, from := range asked {
+		from.err = calls[i].err
+	}
 }
 
 func (x *Index) newSearch(ctx context.Context, of []*shard, query *wire.ShardSearchRequest, need token.Pair) *Search {

@@ -36,7 +36,9 @@ type findings struct {
 	// withText is the first of the hits, which bring their passages.
 	withText []shard.Hit
 	samples  *wire.Samples
-	progress *wire.Progress
+	// pilotQuery is set if the hits are the whole answer to the pilot of a request for samples.
+	pilotQuery []byte
+	progress   *wire.Progress
 
 	brief       bool
 	knownCovers uint64
@@ -48,17 +50,18 @@ type findings struct {
 func (w *worker) search(body []byte, reply transport.Reply) {
 	var req wire.ShardSearchRequest
 	err := w.decoder.decode(body, &req)
-	byWordsAlone := len(req.Vector) == 0 && (req.Keywords != nil || len(req.SampleTerms) > 0)
-	if err != nil || len(req.Vector) != w.space.Dimensions && !byWordsAlone {
+	dimensions := max(len(req.Vector), len(req.Pilot.GetVector()))
+	byWordsAlone := dimensions == 0 && (req.Keywords != nil || len(req.SampleTerms) > 0)
+	if err != nil || dimensions != w.space.Dimensions && !byWordsAlone {
 		reply(nil, refusal.Invalid("malformed search"))
 		return
 	}
 	f := &findings{brief: req.Brief, knownCovers: req.KnownCovers}
 	complete := true
 	f.progress = w.inShard(func(s *shard.Shard) {
-		search := func() { f.hits = s.SearchInTurns(&req, w.turn) }
+		search := func() { f.set(s.SearchInTurns(&req, w.turn), req.Passages) }
 		if len(req.SampleTerms) > 0 {
-			search = func() { f.samples = s.Sample(&req) }
+			search = func() { w.sample(s, &req, f) }
 		}
 		switch {
 		case byWordsAlone:
@@ -78,8 +81,11 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 		reply(nil, refusal.Unavailable(refusal.CatchingUp, "%s is catching up", w.Node.Name))
 		return
 	}
-	f.withText = f.hits[:countWithKin(f.hits, int(req.Passages))]
 	w.answer(f, reply)
+}
+
+func (f *findings) set(hits []shard.Hit, passages uint32) {
+	f.hits, f.withText = hits, hits[:countWithKin(hits, int(passages))]
 }
 
 // countWithKin returns how many of the hits to read, if the first few are wanted. Further chunks of the documents that
@@ -99,7 +105,7 @@ func firstOf(hits []shard.Hit, like shard.Hit) int {
 
 // encode returns a reply that is valid until the worker's next.
 func (w *worker) encode(f *findings) ([]byte, error) {
-	resp := wire.ShardSearchResponse{Candidates: w.describe(f), Samples: f.samples, Progress: f.progress}
+	resp := wire.ShardSearchResponse{Candidates: w.describe(f), Samples: f.samples, PilotQuery: f.pilotQuery, Progress: f.progress}
 	if p := f.progress; f.knownCovers == keys.HashBytes(p.Covers) {
 		resp.SameCovers, resp.Progress = true, &wire.Progress{
 			Permissions: p.Permissions, PermissionsHistory: p.PermissionsHistory,

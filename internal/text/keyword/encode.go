@@ -1,6 +1,7 @@
 package keyword
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 )
@@ -60,14 +61,47 @@ func (p *phrase) appendTo(b []byte, isApart byte) []byte {
 	return append(b, p.wording...)
 }
 
+// An unweighed query has these in place of its terms' weights. Weigh must know the identifiers, and a Scorer need not.
+const unweighedWord, unweighedIdentifier = 1, 2
+
+// EncodeUnweighed encodes all of the query, for a shard that is to weigh it.
+func (q *Query) EncodeUnweighed() []byte {
+	marks := bytes.Repeat([]byte{unweighedWord}, 1+len(q.Terms))
+	for i := range q.Terms {
+		if q.Terms[i].identifier {
+			marks[1+i] = unweighedIdentifier
+		}
+	}
+	return q.Encode(marks)
+}
+
+// DecodeUnweighed returns a query that is sampled, weighed and encoded like the original, or nil if the bytes are not
+// from EncodeUnweighed.
+func DecodeUnweighed(b []byte) *Query {
+	q, marks := decode(b)
+	if q != nil {
+		for i := range q.Terms {
+			q.Terms[i].identifier = marks[1+i] == unweighedIdentifier
+		}
+	}
+	return q
+}
+
 // DecodeScorer returns nil if the bytes are not from Encode.
 func DecodeScorer(b []byte) *Scorer {
+	if q, weights := decode(b); q != nil {
+		return q.Scorer(weights)
+	}
+	return nil
+}
+
+func decode(b []byte) (*Query, Weights) {
 	if len(b) < encodedHead {
-		return nil
+		return nil, nil
 	}
 	count, rest := int(le.Uint16(b[1:])), b[encodedHead:]
 	if count > MaxTerms || len(rest) < count*encodedTerm {
-		return nil
+		return nil, nil
 	}
 	q, weights := &Query{Terms: make([]QueryTerm, count)}, append(make(Weights, 0, 1+count), b[0])
 	for i := range q.Terms {
@@ -87,9 +121,9 @@ func DecodeScorer(b []byte) *Scorer {
 	}
 	var ok bool
 	if q.phrases, ok = decodePhrases(rest[count*encodedTerm:]); !ok {
-		return nil
+		return nil, nil
 	}
-	return q.Scorer(weights)
+	return q, weights
 }
 
 func decodePhrases(b []byte) (phrases []phrase, ok bool) {

@@ -119,18 +119,23 @@ func (q *query) useWeights(weights keyword.Weights) {
 func (q *query) needsSamples() bool { return q.keywords != nil && q.keywords.scorer == nil }
 
 // askForSamples leaves out the request's filters, so that they change no score.
-func (s *search) askForSamples(ctx context.Context, time int64) {
+func (s *search) askForSamples(ctx context.Context, time int64) { s.sample(ctx, time, nil) }
+
+func (s *search) sample(ctx context.Context, time int64, pilot *wire.ShardSearchRequest) {
 	req := &wire.ShardSearchRequest{Principals: s.hints.Principals, Level: uint32(s.hints.Level), Time: time}
 	for _, term := range s.keywords.terms.Sampled() {
 		req.SampleTerms = append(req.SampleTerms, uint64(term))
 	}
+	req.Pilot = pilot
 	s.keywords.sampling = s.Index.Sample(ctx, s.layout, req, s.keywords.terms.Slice(), s.indexed)
 }
 
-// guessAndAsk asks for candidates by the weights that the samples give before any recheck, unless they are lacking. Only
+// guessAndAsk asks for samples, and for candidates by the weights that they give before any recheck, if all have come. Only
 // the shards see those weights: weightsAreStale rechecks the samples before a score can be returned.
 func (s *search) guessAndAsk(ctx context.Context, time int64) {
-	k := s.keywords
+	k, pilot := s.keywords, s.forShards(s.hints, time)
+	pilot.Keywords = &wire.Keywords{Query: k.terms.EncodeUnweighed(), MinSimilarity: k.request.MinSimilarity}
+	s.sample(ctx, time, pilot)
 	samples, settled := k.sampling.Draw(nil)
 	if !settled { // the user may see too little of the slice
 		k.sampling.TopUp(ctx)
@@ -138,7 +143,7 @@ func (s *search) guessAndAsk(ctx context.Context, time int64) {
 	}
 	if settled && k.sampling.Complete() {
 		s.useWeights(k.terms.Weigh(samples))
-		s.ask(ctx, time)
+		s.found = k.sampling.Search(ctx, k.request)
 	}
 }
 

@@ -117,7 +117,6 @@ func (s *search) askUnfenced(ctx context.Context) (err error) {
 	switch {
 	case err != nil:
 	case s.needsSamples():
-		s.askForSamples(ctx, now)
 		s.guessAndAsk(ctx, now)
 	default:
 		s.ask(ctx, now)

@@ -1,0 +1,67 @@
+package index
+
+import (
+	"time"
+
+	"larkmoor.example/picket/internal/index/shard"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/keyword"
+)
+
+// pilotTime is how long a pilot's search may work. No other shard is asked until it ends, so without a bound the
+// costliest queries would take twice as long. What it has found by then still gives the gateway a floor.
+const pilotTime = 2 * time.Millisecond
+
+// sample draws a request's samples. If they settle the weights of its pilot's query, it makes that search too.
+// The gateway weighs the query for itself, and keeps the hits only if it comes to the same.
+func (w *worker) sample(s *shard.Shard, req *wire.ShardSearchRequest, f *findings) {
+	f.samples, f.hits, f.withText, f.pilotQuery = s.Sample(req), nil, nil, nil
+	pilot := req.Pilot
+	query := keyword.DecodeUnweighed(pilot.GetKeywords().GetQuery())
+	if query == nil || len(query.Sampled()) != len(req.SampleTerms) {
+		return
+	}
+	samples := summarize(f.samples)
+	if !keyword.Suffices(samples) {
+		return
+	}
+	weighed := &wire.Keywords{Query: query.Encode(query.Weigh(samples)), MinSimilarity: pilot.Keywords.MinSimilarity}
+	turn := &timedTurn{turn: w.turn, until: w.turn.worked() + pilotTime}
+	hits := s.SearchInTurns(&wire.ShardSearchRequest{
+		Principals: req.Principals, Level: req.Level, Time: req.Time,
+		Vector: pilot.Vector, Selection: pilot.Selection, Keywords: weighed, Limit: pilot.Limit, Floor: pilot.Floor,
+	}, turn)
+	if turn.expired {
+		f.set(hits, 0)
+		return
+	}
+	f.set(hits, pilot.Passages)
+	f.pilotQuery = weighed.Query
+}
+
+// summarize returns the samples that a gateway makes of the lists, if it has no others and drops none of their chunks.
+func summarize(lists *wire.Samples) []keyword.Sample {
+	samples := keyword.NewSamples(len(lists.ListEnds))
+	for term := range samples {
+		sample, list := &samples[term], lists.Of(term)
+		for _, at := range list[:min(len(list), sample.Full)] {
+			sample.Add(keyword.LotOf(lists.Document(at), lists.Chunks[at]), keyword.Length(lists.Lengths[at]))
+		}
+	}
+	return samples
+}
+
+// A timedTurn stops its search once the call has worked for so long.
+type timedTurn struct {
+	*turn
+	until   time.Duration
+	expired bool
+}
+
+func (t *timedTurn) Yield() bool {
+	t.expired = t.expired || t.worked() > t.until
+	return !t.expired && t.turn.Yield()
+}
+
+// worked returns the time of the call's turns so far.
+func (t *turn) worked() time.Duration { return t.call.worked + time.Since(t.began) }
