@@ -19,3 +19,15 @@ var (
 	keepSummed   = keepSummedPortable
 	keepReaching = keepReachingPortable
 )
+
+func nearestBases(vectors *[Dim]Products, bases []Basis, out *Products) {
+	nearestBasesPortable(vectors, bases, out)
+}
+
+func project(codes, directions []Code, of []uint16, out []Projection) {
+	projectPortable(codes, directions, of, out)
+}
+
+func setResidualBits(codes, directions []Code, of []uint16, residuals []Residual) {
+	setResidualBitsPortable(codes, directions, of, residuals)
+}

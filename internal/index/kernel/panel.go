@@ -3,6 +3,7 @@ package kernel
 import (
 	"encoding/binary"
 	"math"
+	"unsafe"
 )
 
 const (
@@ -25,6 +26,23 @@ func (p *Panel) Set(row int, c *Code) {
 	}
 }
 
+// eight returns the components from d on as one word, the first in its lowest byte.
+func (c *Code) eight(d int) uint64 { return le.Uint64((*[Dim]byte)(unsafe.Pointer(c))[d:]) }
+
+// SetHalves stores half of each of up to PanelRows codes, rounded down.
+func (p *Panel) SetHalves(codes []Code) {
+	const tops, rest = 0x8080808080808080, 0x7f7f7f7f7f7f7f7f
+	for row := range codes[:min(len(codes), PanelRows)] {
+		for d := 0; d < Dim; d += 8 {
+			eight := (codes[row].eight(d) ^ tops) >> 1 & rest // adding 128 and halving adds panelBias
+			le.PutUint16(p[d/2][2*row:], uint16(eight))
+			le.PutUint16(p[d/2+1][2*row:], uint16(eight>>16))
+			le.PutUint16(p[d/2+2][2*row:], uint16(eight>>32))
+			le.PutUint16(p[d/2+3][2*row:], uint16(eight>>48))
+		}
+	}
+}
+
 // Products holds the inner products with one Panel.
 type Products [PanelRows]int16
 
@@ -36,10 +54,13 @@ type Factor struct {
 
 // Set makes f stand for c.
 func (f *Factor) Set(c *Code) {
-	var sum int16
-	for _, x := range c {
-		sum += int16(x)
+	const ones, tops = 1 + 1<<16 + 1<<32 + 1<<48, 0x8080808080808080
+	var lanes uint64 // four sums of components plus 128
+	for d := 0; d < Dim; d += 8 {
+		eight := c.eight(d) ^ tops
+		lanes += eight&(0xff*ones) + eight>>8&(0xff*ones)
 	}
+	sum := int16(lanes*ones>>48) - 128*Dim
 	f.code, f.unbias = *c, -sum*panelBias
 }
 

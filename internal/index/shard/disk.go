@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -15,6 +16,8 @@ import (
 
 	"larkmoor.example/picket/internal/index/segment/catalog"
 	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/index/vector"
+	"larkmoor.example/picket/internal/index/vector/nearest"
 )
 
 // A saved segment is several files with one random name. All have checksums, so
@@ -33,7 +36,7 @@ func (s *Shard) load() {
 		if !ok {
 			continue
 		}
-		seg, err := s.loadSegment(filepath.Join(s.dir, name))
+		seg, err := s.loadSegment(context.Background(), filepath.Join(s.dir, name))
 		if errors.Is(err, segfile.ErrFormat) {
 			s.log.Info("dropping a segment of another format, to be recomputed", "segment", name)
 			continue
@@ -60,7 +63,7 @@ func (s *Shard) load() {
 	}
 }
 
-func (s *Shard) loadSegment(path string) (*segment, error) {
+func (s *Shard) loadSegment(ctx context.Context, path string) (*segment, error) {
 	var c *catalog.Catalog
 	var reading errgroup.Group
 	reading.Go(func() (err error) {
@@ -73,7 +76,7 @@ func (s *Shard) loadSegment(path string) (*segment, error) {
 	if err != nil {
 		return nil, cmp.Or(reading.Wait(), err)
 	}
-	if err := reading.Wait(); err != nil {
+	if err := cmp.Or(s.makeCells(ctx, vectors), reading.Wait()); err != nil {
 		vectors.Close()
 		return nil, err
 	}
@@ -87,6 +90,14 @@ func (s *Shard) loadSegment(path string) (*segment, error) {
 		return nil, err
 	}
 	return seg, nil
+}
+
+// makeCells makes what an engine keeps only in memory, if it has anything of the kind.
+func (s *Shard) makeCells(ctx context.Context, vectors vector.Set) error {
+	if seg, ok := vectors.(*nearest.Segment); ok {
+		return seg.MakeCells(ctx, s.idle)
+	}
+	return nil
 }
 
 func (seg *segment) save(path string) error { return seg.saveWith(path, seg.Arrays()) }

@@ -17,7 +17,7 @@ import (
 // savedChunks returns the chunks of a document whose vectors are in some file. It has none while a file is changing.
 func (w *twin) savedChunks(doc string) (chunks []uint32, whole bool) {
 	for _, path := range w.files(vectorsSuffix) {
-		seg, err := w.shard.loadSegment(strings.TrimSuffix(path, vectorsSuffix))
+		seg, err := w.shard.loadSegment(w.shard.running, strings.TrimSuffix(path, vectorsSuffix))
 		if err != nil {
 			return nil, false
 		}

@@ -115,7 +115,7 @@ func (s *Shard) dueSize() (due segcopy.Merge) {
 // adoptCopied checks a peer's segment that is now in the directory, and puts it in place.
 func (s *Shard) adoptCopied(ctx context.Context, name string) error {
 	start := time.Now()
-	copied, err := s.loadSegment(filepath.Join(s.dir, name))
+	copied, err := s.loadSegment(ctx, filepath.Join(s.dir, name))
 	if err != nil {
 		return err
 	}

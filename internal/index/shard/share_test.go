@@ -189,7 +189,7 @@ func TestAnAdoptedSegmentChangesNoAnswer(t *testing.T) {
 				saveAsPeer(w, path)
 				between()
 				between()
-				copied, err := s.loadSegment(path)
+				copied, err := s.loadSegment(t.Context(), path)
 				require.NoError(t, err)
 				h, err := s.planAdoption(t.Context(), copied)
 				require.NoError(t, err)

@@ -27,7 +27,7 @@ const edgeStep = 9
 func (s *Searcher) firstLook(start int32, parts []part, tiles int) {
 	// While the kth score is low, take the sums in bands from the top: most of the rest then fall short.
 	edge := math.MinInt8
-	if s.batch.first || !s.top.full() {
+	if s.batch.first || !s.hasKthScore() {
 		edge = s.firstEdge(tiles)
 	}
 	likely, _ := s.batchCuts()
@@ -58,7 +58,7 @@ func (s *Searcher) secondLook() {
 		_, last := s.batchCuts()
 		s.pick(start, parts[:n], last, math.MinInt8)
 		// Once there is a kth score, picked rows gather, so that more of their cache misses overlap.
-		if len(b.picked) >= scoreRows || !s.top.full() {
+		if len(b.picked) >= scoreRows || !s.hasKthScore() {
 			s.scorePicked()
 		}
 		start, parts = parts[n-1].end, parts[n:]
@@ -72,7 +72,7 @@ func (s *Searcher) batchCuts() (likely, last *cutTable) {
 	switch {
 	case !s.window.walking:
 		return likelyCuts, s.signCuts()
-	case !s.top.full():
+	case !s.hasKthScore():
 		return likelyHalvedCuts, minScoreHalvedCuts
 	}
 	return likelyHalvedCuts, halvedCuts

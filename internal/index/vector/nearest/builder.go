@@ -22,7 +22,7 @@ func NewBuilder(rows int) *Builder {
 	return &Builder{store: st, signs: make([]uint64, 0, rows), err: err}
 }
 
-// Add appends a row.
+// Add appends a row. One of all zeros stands for a chunk without a vector, and no search finds it.
 func (b *Builder) Add(v *Vector) {
 	row := len(b.signs)
 	if b.err == nil && row == len(b.store.codes) {
@@ -76,8 +76,5 @@ func (s *Segment) index(j job, signs iter.Seq[uint64]) error {
 		s.signs.set(row, rowSigns)
 		row++
 	}
-	if s.rows < minCellsRows {
-		return nil
-	}
-	return s.buildCells(j)
+	return s.makeCells(j)
 }

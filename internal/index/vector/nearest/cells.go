@@ -10,7 +10,6 @@ import "math"
 // direction. Only the residual's bits are kept, and for each cell the range of a, its rows' alignment.
 // So the score that a row needs becomes a cosine that its residual needs.
 type cells struct {
-	cellsHeader
 	directions // by cell
 	sheet
 	// halves has a second bit for each component of a residual, which is then its sign plus or minus a half.
@@ -20,23 +19,23 @@ type cells struct {
 	stripes uint32
 	// starts has, for each cell, the position at which each stripe's rows start, and at which the last one's end.
 	starts []uint32
-}
-
-type cellsHeader struct {
-	// Typical is the usual walk for a user who sees all of the rows, and for each further filterStep times fewer.
-	Typical [3]effort
+	// reaches and usual are by the count of copies, less one. usual has the walks of a user who sees all of the rows,
+	// and of each who sees filterStep times fewer.
+	reaches [MostCopies]reach
+	usual   [MostCopies][3]effort
 }
 
 const filterStep = 16
 
-// typical returns the usual walk for a user who sees this share of the rows.
-func (h *cellsHeader) typical(share float64) effort {
-	steps := max(0, min(float64(len(h.Typical)-1), math.Log(1/share)/math.Log(filterStep)))
-	at := min(int(steps), len(h.Typical)-2)
+// typical returns the usual walk of each of so many copies, for a user who sees this share of the rows.
+func (cs *cells) typical(share float64, copies int) effort {
+	usual := &cs.usual[copies-1]
+	steps := max(0, min(float64(len(usual)-1), math.Log(1/share)/math.Log(filterStep)))
+	at := min(int(steps), len(usual)-2)
 	between := func(a, b uint32) uint32 {
 		return uint32(float64(a) * math.Pow(float64(b)/float64(max(a, 1)), steps-float64(at)))
 	}
-	return effort{between(h.Typical[at].Cells, h.Typical[at+1].Cells), between(h.Typical[at].Rows, h.Typical[at+1].Rows)}
+	return effort{between(usual[at].Cells, usual[at+1].Cells), between(usual[at].Rows, usual[at+1].Rows)}
 }
 
 type cell struct {

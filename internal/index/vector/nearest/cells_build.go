@@ -1,10 +1,14 @@
 package nearest
 
 import (
+	"cmp"
+	"context"
+	"math/rand/v2"
 	"runtime"
 
 	"larkmoor.example/picket/internal/index/kernel"
 	"larkmoor.example/picket/internal/index/pages"
+	"larkmoor.example/picket/internal/index/segment/segfile"
 )
 
 const (
@@ -13,7 +17,7 @@ const (
 	minCellRows  = 512
 )
 
-const maxCells = 4096
+const maxCells = kernel.MaxBases * kernel.PanelRows
 
 func cellsFor(rows int) int {
 	most := maxCells
@@ -23,18 +27,38 @@ func cellsFor(rows int) int {
 	return max(1, min(most, rows/minCellRows)/kernel.PanelRows) * kernel.PanelRows
 }
 
-func (s *Segment) buildCells(j job) error {
+// MakeCells follows Load, before any search. Without it searches are only slower. While idle reports that no searches
+// are arriving it uses several cores, and otherwise a part of one.
+func (s *Segment) MakeCells(ctx context.Context, idle func() bool) error {
 	st := s.store.Load()
 	defer runtime.KeepAlive(st)
-	cs, cellOf := &cells{directions: randomDirections(cellsFor(s.rows), uint64(s.rows))}, make([]uint16, s.rows)
+	return cmp.Or(segfile.Guard(func() error { return s.makeCells(job{ctx: ctx, idle: idle}) }), st.file.Damage())
+}
+
+// makeCells gives a large segment its cells. They are never saved or sent, and their seed is drawn afresh. So no two
+// copies of a shard have the same ones, however they came by their segments, which Copies relies on.
+func (s *Segment) makeCells(j job) error {
+	if s.rows < minCellsRows {
+		return nil
+	}
+	return s.buildCells(j.resting(), rand.Uint64())
+}
+
+func (s *Segment) buildCells(j job, seed uint64) error {
+	st := s.store.Load()
+	defer runtime.KeepAlive(st)
+	cs, cellOf := &cells{directions: randomDirections(cellsFor(s.rows), seed)}, make([]uint16, s.rows)
 	if err := cs.assign(j, st.codes, cellOf); err != nil {
 		return err
 	}
 	if err := cs.layOut(j, s.memory, cellOf); err != nil {
 		return err
 	}
-	if err := cs.fill(j, st.codes, cellOf); err != nil {
+	if err := cs.fill(j, st, cellOf); err != nil {
 		return err
+	}
+	for i := range cs.reaches {
+		cs.reaches[i] = reachFor(len(cs.list), i+1)
 	}
 	s.cells = cs
 	return s.rehearse(j)
@@ -70,22 +94,28 @@ func (cs *cells) layOut(j job, memory *pages.Arena, cellOf []uint16) error {
 }
 
 // fill deals the rows to their cells, in row order, and gives each cell the span of their alignments.
-func (cs *cells) fill(j job, codes []kernel.Code, cellOf []uint16) error {
+func (cs *cells) fill(j job, st *store, cellOf []uint16) error {
+	const step = stripeRows / 8
 	next := make([]uint32, len(cs.list))
 	for c := range next {
 		next[c] = cs.startsOf(uint32(c))[0]
 	}
-	return j.inSteps(len(codes), stripeRows/8, func(start, end int) {
-		for row := start; row < end; row++ {
-			c := cellOf[row]
-			signs, halves, a := residualOf(&codes[row], &cs.codes[c], cs.list[c].scale)
-			cs.set(next[c], signs)
-			cs.halves.set(next[c], halves)
-			cs.rows[next[c]] = uint32(row)
-			next[c]++
-			cs.list[c].include(a)
+	projections, residuals := make([]kernel.Projection, step), make([]kernel.Residual, step)
+	return j.inSteps(len(cellOf), step, func(start, end int) {
+		codes, of := st.codes[start:end], cellOf[start:end]
+		kernel.Project(codes, cs.codes, of, projections)
+		for i, c := range of {
+			residuals[i] = cs.list[c].admit(projections[i])
 		}
-		if end%stripeRows == 0 || end == len(codes) {
+		kernel.SetResidualBits(codes, cs.codes, of, residuals)
+		st.file.Verify(segfile.Bytes(codes))
+		for i, c := range of {
+			cs.set(next[c], residuals[i].Signs)
+			cs.halves.set(next[c], residuals[i].Halves)
+			cs.rows[next[c]] = uint32(start + i)
+			next[c]++
+		}
+		if end%stripeRows == 0 || end == len(cellOf) {
 			for c, position := range next {
 				cs.startsOf(uint32(c))[stripesFor(end)] = position
 			}
@@ -96,21 +126,12 @@ func (cs *cells) fill(j job, codes []kernel.Code, cellOf []uint16) error {
 // halfway is the size of a unit vector's component from which its half has the same sign as itself.
 const halfway = 0.9957 / 8
 
-// residualOf returns the two bits of a row's part at right angles to a direction, and its alignment with it.
-func residualOf(code, direction *kernel.Code, scale float32) (signs, halves uint64, a float32) {
-	var product, square int32
-	for d, x := range code {
-		product += int32(x) * int32(direction[d])
-		square += int32(x) * int32(x)
+// admit widens the cell's span for a row, and describes the row's part at right angles to the cell's direction.
+func (c *cell) admit(row kernel.Projection) kernel.Residual {
+	along, square := float32(row.Product)*c.scale, float32(max(row.Square, 1))
+	c.include(min(1, along/sqrt(square)))
+	return kernel.Residual{
+		Along:  uint8(round(along * c.scale * kernel.ResidualScale)),
+		Middle: int16(halfway * kernel.ResidualScale * sqrt(max(0, square-along*along))),
 	}
-	const one, top = 1 << 16, 1 << 63
-	length := float32(product) * scale // along the direction
-	along, middle := int32(length*scale*one), int32(halfway*one*sqrt(max(0, float32(square)-length*length)))
-	for d, x := range code {
-		residual := int32(x)*one - along*int32(direction[d])
-		rest := residual - (middle ^ residual>>31) // what the sign leaves
-		signs = signs>>1 | uint64(^int64(residual))&top
-		halves = halves>>1 | uint64(^int64(rest))&top
-	}
-	return signs, halves, max(-1, min(1, length/sqrt(float32(max(square, 1)))))
 }

@@ -16,7 +16,7 @@ import (
 func buildWithCells(t testing.TB, rows []Vector) *Segment {
 	t.Helper()
 	seg := build(t, rows)
-	require.NoError(t, seg.buildCells(job{ctx: t.Context()}))
+	require.NoError(t, seg.buildCells(job{ctx: t.Context()}, uint64(len(rows))))
 	return seg
 }
 
@@ -79,6 +79,23 @@ func TestLargeFamilyOfNearDuplicates(t *testing.T) {
 	}
 }
 
+func TestRowsWithoutAVectorAreNeverFound(t *testing.T) {
+	rng, rows := rand.New(rand.NewPCG(15, 1)), make([]Vector, 5000)
+	for row := 0; row < len(rows); row += 100 {
+		rows[row] = near(rng, Vector{}, 1)
+	}
+	seg, s := buildWithCells(t, rows), NewSearcher()
+	for _, s.rowTileCost = range []int{neverWalk, alwaysWalk} {
+		for _, visible := range []int{fewRows - 12, len(rows)} {
+			hits := search(s, seg, &rows[0], everything(visible), 100)
+			require.Len(t, hits, visible/100)
+			for _, h := range hits {
+				require.Zero(t, h.Row%100)
+			}
+		}
+	}
+}
+
 func TestIdenticalRows(t *testing.T) {
 	rows := slices.Repeat([]Vector{{3: 1}}, 20_000)
 	seg, s := buildWithCells(t, rows), NewSearcher()
@@ -130,6 +147,9 @@ func FuzzLoad(f *testing.F) {
 			return
 		}
 		defer seg.Close()
+		if seg.Rows() > 0 {
+			require.NoError(t, seg.buildCells(job{ctx: t.Context()}, 1))
+		}
 		s := NewSearcher()
 		s.rowTileCost = alwaysWalk
 		for _, h := range search(s, seg, &rows[0], everything(seg.Rows()), 10) {

@@ -1,23 +1,79 @@
 package nearest
 
 import (
-	"math"
+	"math/bits"
 	"math/rand/v2"
 
 	"larkmoor.example/picket/internal/index/kernel"
 )
 
-// directions are those of the cells.
+// directions are those of the cells. They owe nothing to the rows, which a reach relies on.
+//
+// Each panel of them is a basis and its opposite, and all are turned by one random rotation. They cover the sphere as
+// well as directions that are drawn one by one, but a row's nearest is found in a tenth of the time.
 type directions struct {
-	codes  []kernel.Code
-	panels []kernel.Panel
+	rotation [dim]kernel.Factor
+	bases    []kernel.Basis
+	codes    []kernel.Code
+	panels   []kernel.Panel
 }
 
-func directionsOf(codes []kernel.Code) (ds directions) {
-	for i := range codes {
-		ds.addCode(&codes[i])
+// randomDirections returns so many whole panels of them, at the length of a code.
+func randomDirections(count int, seed uint64) (ds directions) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	axes := randomRotation(rng)
+	for d := range axes {
+		ds.rotation[d].Set(new(directionCode(&axes[d], codeScale)))
+	}
+	ds.panels = make([]kernel.Panel, count/kernel.PanelRows)
+	for p := range ds.panels {
+		ds.bases = append(ds.bases, kernel.BasisOf(rng.Uint64()))
+		for i := range dim {
+			var v Vector
+			for column := range axes {
+				if odd := bits.OnesCount(uint(i&column))%2 == 1; odd == ds.bases[p].Negates(column) {
+					addScaled(&v, 1, &axes[column])
+				} else {
+					addScaled(&v, -1, &axes[column])
+				}
+			}
+			ds.codes = append(ds.codes, directionCode(&v, codeScale), directionCode(&v, -codeScale))
+		}
+	}
+	for i := range ds.codes {
+		ds.panels[i/kernel.PanelRows].Set(i%kernel.PanelRows, &ds.codes[i])
 	}
 	return ds
+}
+
+// randomRotation returns unit vectors at right angles, as likely to be any such as any other.
+func randomRotation(rng *rand.Rand) (axes [dim]Vector) {
+	for i := range axes {
+		var v Vector
+		for d := range v {
+			v[d] = float32(rng.NormFloat64())
+		}
+		for earlier := range axes[:i] {
+			addScaled(&v, -dot(&v, &axes[earlier]), &axes[earlier])
+		}
+		addScaled(&axes[i], 1/sqrt(dot(&v, &v)), &v)
+	}
+	return axes
+}
+
+func addScaled(to *Vector, scale float32, v *Vector) {
+	for d, x := range v {
+		to[d] += scale * x
+	}
+}
+
+// directionCode scales a vector to a length, and rounds it to fit a panel.
+func directionCode(v *Vector, length float32) (code kernel.Code) {
+	scale := length / sqrt(dot(v, v))
+	for d, x := range v {
+		code[d] = int8(max(-kernel.PanelLimit, min(kernel.PanelLimit, round(x*scale))))
+	}
+	return code
 }
 
 // scaleOf returns what makes a direction's code a unit vector.
@@ -26,69 +82,45 @@ func scaleOf(code *kernel.Code) float32 {
 	return 1 / sqrt(dot(&v, &v))
 }
 
-// randomDirections returns so many, at the length of a code. They owe nothing to the rows, which a reach relies on.
-func randomDirections(count int, seed uint64) (ds directions) {
-	rng := rand.New(rand.NewPCG(seed, 0))
-	for range count {
-		var v Vector
-		for d := range v {
-			v[d] = float32(rng.NormFloat64())
-		}
-		var code kernel.Code
-		scale := codeScale / sqrt(dot(&v, &v))
-		for d, x := range v {
-			code[d] = int8(max(-kernel.PanelLimit, min(kernel.PanelLimit, round(x*scale))))
-		}
-		ds.addCode(&code)
-	}
-	return ds
-}
-
-func (ds *directions) addCode(code *kernel.Code) {
-	n := len(ds.codes)
-	if n%kernel.PanelRows == 0 {
-		ds.panels = append(ds.panels, kernel.Panel{})
-	}
-	ds.codes = append(ds.codes, *code)
-	ds.panels[n/kernel.PanelRows].Set(n%kernel.PanelRows, code)
-}
-
-// choice is a row's nearest direction, and its product with it.
-type choice struct {
-	cell uint16
-	fit  int16
-}
-
 // assign sets cellOf to each row's nearest direction.
 func (ds *directions) assign(j job, rows []kernel.Code, cellOf []uint16) error {
-	const (
-		step = 128
-		tile = 2 // panels that stay in the first-level cache while a step's rows pass them
-	)
+	const step = 8 * kernel.PanelRows
 	return j.inParallel(len(rows), step, func(start, end int) {
-		var (
-			products [tile]kernel.Products
-			factors  [step]kernel.Factor
-			best     [step]choice
-		)
-		found := make([]uint32, 0, 16)
-		for i := range end - start {
-			best[i].fit = math.MinInt16
-			factors[i].Set(&rows[start+i])
-		}
-		for p := 0; p < len(ds.panels); p += tile {
-			panels := ds.panels[p:min(p+tile, len(ds.panels))]
-			for i := range end - start {
-				if fit := kernel.Multiply(panels, &factors[i], products[:]); fit > best[i].fit {
-					found = kernel.Between(products[:len(panels)], fit-1, fit, found[:0])
-					best[i] = choice{cell: uint16(p*kernel.PanelRows) + uint16(found[0]), fit: fit}
-				}
+		// Rows are listed by their bases, so that each panel stays in the first-level cache while its rows pass it.
+		var last [kernel.MaxBases]int16 // positions in the step, plus one
+		var previous [step]int16
+		for first := start; first < end; first += kernel.PanelRows {
+			some := rows[first:min(first+kernel.PanelRows, end)]
+			bases := ds.nearestBases(some)
+			for i, basis := range bases[:len(some)] {
+				at := first - start + i
+				previous[at], last[basis] = last[basis], int16(at+1)
 			}
 		}
-		for i := range end - start {
-			cellOf[start+i] = best[i].cell
+		var factor kernel.Factor
+		var products [1]kernel.Products
+		found := make([]uint32, 0, kernel.PanelRows)
+		for basis, next := range last {
+			for ; next > 0; next = previous[next-1] {
+				row := start + int(next) - 1
+				factor.Set(&rows[row])
+				best := kernel.Multiply(ds.panels[basis:basis+1], &factor, products[:])
+				cellOf[row] = uint16(basis*kernel.PanelRows) + uint16(kernel.Between(products[:], best-1, best, found)[0])
+			}
 		}
 	})
+}
+
+// nearestBases returns the basis that has the nearest direction, for each of up to a panel of rows.
+func (ds *directions) nearestBases(rows []kernel.Code) (bases kernel.Products) {
+	var halved [1]kernel.Panel
+	var rotated [dim]kernel.Products
+	halved[0].SetHalves(rows)
+	for d := range rotated {
+		kernel.Multiply(halved[:], &ds.rotation[d], rotated[d:])
+	}
+	kernel.NearestBases(&rotated, ds.bases, &bases)
+	return bases
 }
 
 func widen(code *kernel.Code) (v Vector) {

@@ -3,7 +3,6 @@ package nearest
 import (
 	"math"
 	"runtime"
-	"slices"
 
 	"larkmoor.example/picket/internal/index/kernel"
 	"larkmoor.example/picket/internal/index/segment/segfile"
@@ -51,12 +50,8 @@ func (s *Segment) Erase(runs []Run, path string) error {
 		changes = append(changes, changeOf(tailsArray, st.tails, int(r.Start), int(r.End)))
 	}
 	if cs := s.cells; cs != nil {
-		for _, tile := range cs.erase(erased) {
-			changes = append(changes, changeOf(cellSignsArray, cs.tiles, tile, tile+1))
-		}
-		for _, tile := range cs.halves.erase(erased) {
-			changes = append(changes, changeOf(cellHalvesArray, cs.halves.tiles, tile, tile+1))
-		}
+		cs.erase(erased)
+		cs.halves.erase(erased)
 	}
 	for _, pointer := range s.bundles {
 		if b := pointer.Value(); b != nil {
@@ -66,6 +61,11 @@ func (s *Segment) Erase(runs []Run, path string) error {
 	}
 	if path == "" {
 		return nil
+	}
+	if s.fileHasCells {
+		err := segfile.Save(path, format, s.arrays(st)...) // which leaves the old file to be shredded
+		s.fileHasCells = err != nil
+		return err
 	}
 	var mapped *segfile.File // a search that began before Warm may still read it
 	if cold := s.cold.Value(); cold != nil {
@@ -99,16 +99,14 @@ type rowBits []uint64
 func (b rowBits) add(row uint32)      { b[row/64] |= 1 << (row % 64) }
 func (b rowBits) has(row uint32) bool { return b[row/64]>>(row%64)&1 != 0 }
 
-// erase blanks the signs of some rows, wherever they are, and returns the tiles that it has changed.
-func (s *sheet) erase(erased rowBits) (tiles []int) {
+// erase blanks the signs of some rows, wherever they are.
+func (s *sheet) erase(erased rowBits) {
 	for position, row := range s.rows {
 		if erased.has(row) {
 			s.blank(uint32(position))
-			tiles = append(tiles, position/tileRows)
 		}
 		if position%(1<<16) == 0 {
 			runtime.Gosched()
 		}
 	}
-	return slices.Compact(tiles)
 }

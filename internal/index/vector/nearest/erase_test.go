@@ -1,11 +1,16 @@
 package nearest
 
 import (
+	"bytes"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/index/segment/segfile"
 )
 
 func TestErasedRowsLeaveTheFileAndNoOthersDo(t *testing.T) {
@@ -20,7 +25,7 @@ func TestErasedRowsLeaveTheFileAndNoOthersDo(t *testing.T) {
 	b.Add(&Vector{})
 	seg, err := b.Finish(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, seg.buildCells(job{ctx: t.Context()}))
+	require.NoError(t, seg.buildCells(job{ctx: t.Context()}, 1))
 	dir := t.TempDir()
 	path := filepath.Join(dir, "vectors")
 	require.NoError(t, seg.Save(filepath.Join(dir, "before")))
@@ -35,6 +40,7 @@ func TestErasedRowsLeaveTheFileAndNoOthersDo(t *testing.T) {
 	erased := []Run{{0, 1}, {60, 2000}}
 	require.NoError(t, seg.Erase(erased, path))
 	requireErased(t, before, seg, erased)
+	requireErasedFromCells(t, before, seg, erased)
 	requireErased(t, before, load(t, path), erased)
 	requireErasedSigns(t, &bundleBefore.sheet, &bundle.sheet, len(bundle.rows), erased)
 
@@ -43,7 +49,28 @@ func TestErasedRowsLeaveTheFileAndNoOthersDo(t *testing.T) {
 	require.Error(t, seg.Erase(erased[2:], filepath.Join(dir, "missing")))
 	require.NoError(t, seg.Save(filepath.Join(dir, "anew")))
 	requireErased(t, before, seg, erased)
+	requireErasedFromCells(t, before, seg, erased)
 	requireErased(t, before, load(t, filepath.Join(dir, "anew")), erased)
+}
+
+// A large file of 0.2.0 has cells, with a further copy of every row's signs.
+func TestErasingRidsAnOlderFileOfItsCells(t *testing.T) {
+	dir, cells := t.TempDir(), []byte("the signs of the rows, in cell order")
+	before, path := build(t, uniform(rand.New(rand.NewPCG(2, 2)), 1000)), filepath.Join(dir, "vectors")
+	arrays := append(arraysOf(before), slices.Repeat([][]byte{cells}, savedCellsArrays)...)
+	require.NoError(t, segfile.Save(path, format, arrays...))
+
+	seg, erased := load(t, path), []Run{{5, 10}, {500, 501}}
+	for i := range erased {
+		require.NoError(t, seg.Erase(erased[i:i+1], path))
+		requireErased(t, before, load(t, path), erased[:i+1])
+		saved, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.False(t, bytes.Contains(saved, cells))
+		toShred, err := segfile.Removed(dir)
+		require.NoError(t, err)
+		require.Len(t, toShred, 1, "the file is written again only once")
+	}
 }
 
 func TestNoDirectionIsACopyOfARow(t *testing.T) {
@@ -67,6 +94,7 @@ func load(t *testing.T, path string) *Segment {
 	seg, err := Load(path)
 	require.NoError(t, err)
 	t.Cleanup(seg.Close)
+	require.NoError(t, seg.buildCells(job{ctx: t.Context()}, 1))
 	return seg
 }
 
@@ -82,6 +110,9 @@ func requireErased(t *testing.T, before, after *Segment, erased []Run) {
 		}
 	}
 	requireErasedSigns(t, &before.signs, &after.signs, after.rows, erased)
+}
+
+func requireErasedFromCells(t *testing.T, before, after *Segment, erased []Run) {
 	requireErasedSigns(t, &before.cells.sheet, &after.cells.sheet, len(after.cells.rows), erased)
 	requireErasedSigns(t, &before.cells.halves, &after.cells.halves, len(after.cells.rows), erased)
 }

@@ -17,11 +17,32 @@ type job struct {
 	ctx context.Context
 	// idle, unless it is nil, reports whether no searches are arriving.
 	idle func() bool
+	// rested is when the job last rested. It is nil in one that never does.
+	rested *time.Time
+}
+
+const (
+	// While searches are arriving, a resting job works for workSpell at a time, and then rests restFactor times as long.
+	// Yielding alone would let other goroutines run, but not the other threads that wait for the same core.
+	workSpell  = time.Millisecond
+	restFactor = 2
+)
+
+// resting returns the job, held to a part of one core while searches are arriving. Only one goroutine may pause it.
+func (j job) resting() job {
+	j.rested = new(time.Now())
+	return j
 }
 
 // pause lets other goroutines run, and returns an error if the job should end.
 func (j job) pause() error {
 	runtime.Gosched()
+	if j.rested != nil && j.idle != nil && time.Since(*j.rested) >= workSpell {
+		if !j.idle() {
+			time.Sleep(restFactor * workSpell)
+		}
+		*j.rested = time.Now()
+	}
 	return j.ctx.Err()
 }
 
@@ -42,7 +63,7 @@ const mostHelpers = 3
 // inParallel is inSteps, with the help of other cores while no searches are arriving.
 func (j job) inParallel(n, step int, do func(start, end int)) error {
 	var next atomic.Int64
-	work := func(mayGoOn func() bool) {
+	work := func(j job, mayGoOn func() bool) {
 		for next.Load() < int64(n) && j.pause() == nil {
 			if !mayGoOn() {
 				time.Sleep(10 * time.Millisecond)
@@ -53,17 +74,17 @@ func (j job) inParallel(n, step int, do func(start, end int)) error {
 			}
 		}
 	}
-	guarded := func(mayGoOn func() bool) error {
+	guarded := func(j job, mayGoOn func() bool) error {
 		defer next.Store(int64(n)) // the others end too
 		return segfile.Guard(func() error {
-			work(mayGoOn)
+			work(j, mayGoOn)
 			return nil
 		})
 	}
 	var helpers errgroup.Group
 	for i := 0; j.idle != nil && i < min(mostHelpers, runtime.NumCPU()-1); i++ {
-		helpers.Go(func() error { return guarded(j.idle) })
+		helpers.Go(func() error { return guarded(job{ctx: j.ctx}, j.idle) })
 	}
-	err := guarded(func() bool { return true })
+	err := guarded(j, func() bool { return true })
 	return cmp.Or(err, helpers.Wait(), j.ctx.Err())
 }

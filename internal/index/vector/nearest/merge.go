@@ -36,7 +36,7 @@ func (m Merge) Run(ctx context.Context) (*Segment, error) {
 	if m.Path != "" {
 		fill = m.onDisk
 	}
-	if err := segfile.Guard(func() error { return fill(job{ctx, m.Idle}, seg) }); err != nil {
+	if err := segfile.Guard(func() error { return fill(job{ctx: ctx, idle: m.Idle}, seg) }); err != nil {
 		seg.Close()
 		return nil, err
 	}
@@ -86,7 +86,7 @@ func (m Merge) onDisk(j job, seg *Segment) error {
 		return err
 	}
 	file.ReadAhead(false)
-	w.Add(seg.indexArrays()...)
+	w.Add(segfile.Bytes(seg.signs.tiles))
 	seg.path = m.Path
 	return w.Commit()
 }

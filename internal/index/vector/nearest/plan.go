@@ -31,7 +31,7 @@ func (s *Segment) Cost(rows int) int {
 	}
 	share := float64(rows) / float64(s.rows)
 	whole := region{rows: rows, share: float32(share)}
-	return min(cost, len(s.cells.list)*directionCost+whole.walkCost(s.cells.typical(share)))
+	return min(cost, len(s.cells.list)*directionCost+whole.walkCost(s.cells.typical(share, 1)))
 }
 
 // plan searches each part of the current segment in the order that costs less. Row order costs what the filter lets
@@ -68,12 +68,14 @@ func (s *Searcher) startWalk(rows, rowOrderCost int) bool {
 	if cs == nil || rowOrderCost < 3*len(cs.list)*directionCost {
 		return false
 	}
-	typical := cs.typical(float64(rows) / float64(s.seg.rows))
-	rowCost, walkCost := s.keepWalking(typical)
+	share := float64(rows) / float64(s.seg.rows)
+	s.chooseCopies(share)
+	copies := s.filter.Copies.count()
+	rowCost, walkCost := s.keepWalking(cs.typical(share, copies))
 	if rowCost-walkCost < 2*len(cs.list)*directionCost {
 		return false
 	}
-	w.start(cs, &s.query)
+	w.start(cs, &s.query, copies)
 	w.budget, s.share = rowCost, s.sketch.set(s.regions, s.seg.rows)
 	return true
 }
@@ -101,7 +103,7 @@ func (s *Searcher) scanBundled() {
 // allows is the last word on a row that scores well enough.
 func (s *Searcher) allows(row uint32) bool {
 	s.spent += checkCost
-	if s.window.walking && !inRuns(s.filter.Runs, row) || s.found.has(row) {
+	if s.window.walking && !inRuns(s.filter.Runs, row) || s.found.has(row) || !s.store.hasVector(row) {
 		return false
 	}
 	if s.filter.Allow == nil || s.filter.Allow(row) {

@@ -11,19 +11,18 @@ import "math"
 type reach struct {
 	// The median of a, and how far it falls below that as often as a normal variable does by one deviation.
 	alignment, deviation float32
+	// margin is how many deviations a row's cell may lie beyond where it is expected.
+	margin float32
 }
 
-// reachMargin is in deviations. It misses one in a hundred of the rows that just reach the kth score, and fewer of the
-// better ones.
-const reachMargin = 2.33
-
-func reachFor(cells int) reach {
+// reachFor returns the reach of each of so many copies, among so many cells.
+func reachFor(cells, copies int) reach {
 	// The largest of the cosines stays under a cosine with chance p, if each exceeds it with chance -ln(p)/cells.
 	under := func(p float64) float32 {
 		z := math.Sqrt2 * math.Erfcinv(-2*math.Log(p)/float64(cells))
 		return float32(math.Sqrt(1 - math.Exp(-z*z/(dim-2.5)))) // from the normal to the sphere
 	}
-	return reach{alignment: under(0.5), deviation: under(0.5) - under(0.159)}
+	return reach{alignment: under(0.5), deviation: under(0.5) - under(0.159), margin: marginFor(copies)}
 }
 
 // least returns the cosine with the query from which a cell must be scanned for rows that reach kthScore.
@@ -33,5 +32,5 @@ func (r reach) least(kthScore float32) float32 {
 	}
 	a, s := r.alignment, min(kthScore, 1)
 	variance := s*s*r.deviation*r.deviation + (1-s*s)*(1-a*a)/(dim-1)
-	return a*s - reachMargin*sqrt(variance)
+	return a*s - r.margin*sqrt(variance)
 }

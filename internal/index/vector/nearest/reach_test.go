@@ -1,7 +1,9 @@
 package nearest
 
 import (
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,14 +29,19 @@ func TestAWalkReachesNearlyEveryRowAtTheKthScore(t *testing.T) {
 		ds := randomDirections(count, 1)
 		require.NoError(t, ds.assign(job{ctx: t.Context()}, codes, cellOf))
 		for _, score := range []float32{0.2, 0.5, 0.7, 0.9, 0.999} {
-			missed := 0
+			cosines := make([]float32, len(rows))
 			for i, cell := range cellOf {
 				q, direction := at(rng, rows[i], score), unit(widen(&ds.codes[cell]))
-				if dot(&q, &direction) < reachFor(count).least(score) {
-					missed++
-				}
+				cosines[i] = dot(&q, &direction)
 			}
+			slices.Sort(cosines)
+			missed, _ := slices.BinarySearch(cosines, reachFor(count, 1).least(score))
 			require.Less(t, missed, len(rows)*15/1000, "%d cells, at %v", count, score)
+			for copies := 2; copies <= MostCopies; copies++ {
+				missed, _ := slices.BinarySearch(cosines, reachFor(count, copies).least(score)-productSlack)
+				byAll := math.Pow(float64(missed)/float64(len(rows)), float64(copies))
+				require.Less(t, byAll, 0.025, "%d copies of %d cells, at %v", copies, count, score)
+			}
 		}
 	}
 }

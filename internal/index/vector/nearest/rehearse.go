@@ -8,16 +8,18 @@ import (
 )
 
 const (
-	rehearsals = 128
+	rehearsals = 63
 	rehearsalK = 10
 )
 
 // rehearse measures the usual walks, for the planner. They decide what a search costs, and not what it finds.
 func (s *Segment) rehearse(j job) error {
 	r := rehearsal{job: j, seg: s, searcher: NewSearcher()}
-	for i, every := 0, 1; i < len(s.cells.Typical); i, every = i+1, every*filterStep {
+	for i, every := 0, 1; i < len(s.cells.usual[0]); i, every = i+1, every*filterStep {
 		r.filter = s.oneIn(every)
-		s.cells.Typical[i] = r.usualWalk()
+		for copies, walk := range r.usualWalks() {
+			s.cells.usual[copies][i] = walk
+		}
 	}
 	return r.err
 }
@@ -42,19 +44,29 @@ type rehearsal struct {
 	err      error // the context's, which cut the last run short
 }
 
-// usualWalk returns the median of the walks that the searches would need, had they known their kth scores at once.
-func (r *rehearsal) usualWalk() effort {
+// usualWalks returns, for each count of copies, the median of the walks that the searches would need, had they known
+// their kth scores at once.
+func (r *rehearsal) usualWalks() (usual [MostCopies]effort) {
 	s, filter, rng := r.searcher, r.filter, rand.New(rand.NewPCG(uint64(r.seg.Rows()), 1))
-	st, efforts := r.seg.store.Load(), []effort{{}}
+	st, efforts := r.seg.store.Load(), [MostCopies][]effort{}
 	defer runtime.KeepAlive(st)
+	filter.Yield = func() bool { return r.pause() == nil }
 	r.err = r.inSteps(rehearsals, 1, func(int, int) {
 		own := uint32(rng.IntN(r.seg.Rows()))
 		filter.Allow = func(row uint32) bool { return row != own }
 		s.start(decode(&st.codes[own], &st.tails[own]), rehearsalK, -2)
 		s.Search(r.seg, filter, 0)
-		s.walk.start(r.seg.cells, &s.query)
-		efforts = append(efforts, s.walk.ahead(s.top.kthScore, 1))
+		for i := range efforts {
+			s.walk.start(r.seg.cells, &s.query, i+1)
+			efforts[i] = append(efforts[i], s.walk.ahead(s.top.kthScore, 1))
+		}
 	})
-	slices.SortFunc(efforts, func(a, b effort) int { return cmp.Compare(a.Rows, b.Rows) })
-	return efforts[len(efforts)/2]
+	if r.err = cmp.Or(r.err, r.ctx.Err()); r.err != nil {
+		return usual
+	}
+	for i, walks := range efforts {
+		slices.SortFunc(walks, func(a, b effort) int { return cmp.Compare(a.Rows, b.Rows) })
+		usual[i] = walks[len(walks)/2]
+	}
+	return usual
 }

@@ -82,6 +82,12 @@ func (s *Searcher) Search(seg *Segment, filter Filter, tag uint32) (complete boo
 	return !s.stopped
 }
 
+// hasKthScore reports whether the score to beat comes from rows that have been found. The minimum of a search that
+// copies share is such a score, from the copy that searched first.
+func (s *Searcher) hasKthScore() bool {
+	return s.top.full() || s.top.minScore > -2 && s.filter.Copies.count() > 1
+}
+
 // spend adds to the cost so far, and yields if that is due.
 func (s *Searcher) spend(cost int) {
 	if s.spent += cost; s.spent >= s.yieldAt && s.filter.Yield != nil && !s.stopped {

@@ -44,6 +44,8 @@ type Filter struct {
 	MostRefusals int
 	// Yield may be nil. It is called after every 0.2 ms or so of work, and ends the search if it returns false.
 	Yield func() bool
+	// Copies may be nil. All the segments of one search are given the same one.
+	Copies *Copies
 }
 
 // Segment is a set of rows that only Erase changes. Any number of searches may read it at once.
@@ -57,6 +59,8 @@ type Segment struct {
 	memory *pages.Arena // of the signs and the cells
 	signs  sheet        // in row order
 	cells  *cells       // nil in a small segment
+	// fileHasCells says that it was loaded from a file of 0.2.0, which has a further copy of each row's signs.
+	fileHasCells bool
 
 	mu      sync.Mutex // keeps Erase apart from the making of a bundle
 	bundles []weak.Pointer[Bundle]

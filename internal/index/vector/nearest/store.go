@@ -67,6 +67,9 @@ func (st *store) dots(rows []uint32, q *query, products []int32) {
 	}
 }
 
+// hasVector reports whether a row's code is other than zeros.
+func (st *store) hasVector(row uint32) bool { return st.codes[row] != kernel.Code{} }
+
 // verify follows the reading of some rows' codes and tails.
 func (st *store) verify(start, end uint32) {
 	st.file.Verify(segfile.Bytes(st.codes[start:end]))

@@ -30,7 +30,7 @@ const (
 	bandWidth = productScale / 50
 )
 
-func (w *walk) start(cs *cells, q *query) {
+func (w *walk) start(cs *cells, q *query, copies int) {
 	var code kernel.Code
 	for d, x := range &q.rotated {
 		code[d] = int8(round(x * codeScale))
@@ -38,7 +38,7 @@ func (w *walk) start(cs *cells, q *query) {
 	w.cells, w.products = cs, slices.Grow(w.products[:0], len(cs.panels))[:len(cs.panels)]
 	w.factor.Set(&code)
 	w.next = kernel.Multiply(cs.panels, &w.factor, w.products)
-	w.reach, w.band = reachFor(len(cs.list)), nil
+	w.reach, w.band = cs.reaches[copies-1], nil
 }
 
 // along returns about the cosine between the query and a cell's direction.

@@ -132,7 +132,7 @@ func (s *Searcher) scanWindow() {
 // signCuts returns the cuts that the sums of signs must pass.
 func (s *Searcher) signCuts() *cutTable {
 	switch {
-	case !s.top.full():
+	case !s.hasKthScore():
 		return minScoreCuts
 	case s.window.walking:
 		return cellCuts

@@ -1,0 +1,70 @@
+package kernel
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNearestBases(t *testing.T) {
+	eachKernel(t, func(t *testing.T, rng *rand.Rand) {
+		bases := make([]Basis, 1+rng.IntN(MaxBases))
+		for i := range bases {
+			bases[i] = BasisOf(rng.Uint64())
+		}
+		var vectors [Dim]Products
+		for r := range PanelRows {
+			for d, x := range direction[int16](rng, 1<<13) {
+				vectors[d][r] = x
+			}
+		}
+		var got, portable Products
+		NearestBases(&vectors, bases, &got)
+		nearestBasesPortable(&vectors, bases, &portable)
+		require.Equal(t, portable, got)
+
+		r, largest := rng.IntN(PanelRows), make([]int, len(bases))
+		for n := range bases {
+			for row := range Dim {
+				product := 0
+				for d := range Dim {
+					if x := int(vectors[d][r]); bases[n].Negates(d) == (bits.OnesCount(uint(row&d))%2 == 1) {
+						product += x
+					} else {
+						product -= x
+					}
+				}
+				largest[n] = max(largest[n], product, -product)
+			}
+		}
+		require.InEpsilon(t, slices.Max(largest), largest[got[r]], 0.02)
+	})
+}
+
+func TestResiduals(t *testing.T) {
+	eachKernel(t, func(t *testing.T, rng *rand.Rand) {
+		const rows = 9
+		codes, directions, of := make([]Code, rows), make([]Code, rows), make([]uint16, rows)
+		residuals, projections := make([]Residual, rows), make([]Projection, rows)
+		for i := range rows {
+			codes[i], directions[i] = direction[int8](rng, 127), direction[int8](rng, PanelLimit)
+			of[i], residuals[i] = uint16(rng.IntN(rows)), Residual{Along: uint8(rng.IntN(256)), Middle: int16(rng.IntN(3000))}
+		}
+		Project(codes, directions, of, projections)
+		SetResidualBits(codes, directions, of, residuals)
+		for i, r := range residuals {
+			var want Projection
+			for d := range Dim {
+				x, y := int32(codes[i][d]), int32(directions[of[i]][d])
+				want = Projection{want.Product + x*y, want.Square + x*x}
+				component, middle := x*ResidualScale-int32(r.Along)*y, int32(r.Middle)
+				require.Equal(t, component >= 0, r.Signs>>d&1 != 0)
+				require.Equal(t, component >= middle || component < 0 && component >= -middle-1, r.Halves>>d&1 != 0)
+			}
+			require.Equal(t, want, projections[i])
+		}
+	})
+}
