@@ -38,6 +38,10 @@ type call struct {
 	need token.Pair
 	// accept takes a reply, or returns why another replica must be asked.
 	accept func(resp []byte) error
+	// acceptFrom, if set, takes the place of accept, and is told which replica replied.
+	acceptFrom func(replica int, resp []byte) error
+	// pick, if set, takes the place of body. It returns the untried replica to ask next, or -1, and what to ask it.
+	pick func(*call) (replica int, body []byte)
 
 	// err is nil once a reply is accepted.
 	err            error
@@ -47,6 +51,20 @@ type call struct {
 	// retried is the set of replicas that have been given a second try.
 	retried  uint64
 	lastSent time.Duration
+}
+
+func (c *call) next() (replica int, body []byte) {
+	if c.pick != nil {
+		return c.pick(c)
+	}
+	return c.shard.choose(c.via, c.tried, c.need), c.body
+}
+
+func (c *call) offer(replica int, resp []byte) error {
+	if c.acceptFrom != nil {
+		return c.acceptFrom(replica, resp)
+	}
+	return c.accept(resp)
 }
 
 type answer struct {
@@ -169,7 +187,7 @@ func (g *gathering) givesUpOn(s *shard) bool { return !g.caller.Patient && s.sta
 
 // askNext gives the call to the best replica that it hasn't tried. Only its first try waits in the outbox.
 func (g *gathering) askNext(c *call, now time.Duration) {
-	i := c.shard.choose(c.via, c.tried, c.need)
+	i, body := c.next()
 	if i < 0 {
 		if c.pending == 0 {
 			g.settle(c)
@@ -181,7 +199,7 @@ func (g *gathering) askNext(c *call, now time.Duration) {
 	r, answers, sent := c.shard.replicas[i], g.answers, g.began.Add(now)
 	route := &r.routes[c.via]
 	route.inFlight.Add(1)
-	queued := r.queue(c.via, c.method, c.body, callTimeout, func(resp []byte, err error) {
+	queued := r.queue(c.via, c.method, body, callTimeout, func(resp []byte, err error) {
 		route.inFlight.Add(-1)
 		if err == nil && c.method == wire.MethodSearch {
 			route.answered(time.Since(sent))
@@ -216,7 +234,7 @@ func (g *gathering) take(a answer) {
 		c.tried &^= from
 	}
 	if a.err == nil {
-		a.err = c.accept(a.resp)
+		a.err = c.offer(a.replica, a.resp)
 		c.hasShort = c.hasShort || errors.Is(a.err, errShort)
 	}
 	if a.err == nil || refusal.ReasonOf(c.err) != refusal.Overload {

@@ -25,6 +25,8 @@ const (
 type Index struct {
 	// Hedges counts the calls that were sent again because the first was slow.
 	Hedges atomic.Uint64
+	// SharedSearches counts the searches that several replicas of a shard have shared.
+	SharedSearches atomic.Uint64
 	// FetchRounds counts the rounds that searches made only for text.
 	FetchRounds atomic.Uint64
 	// SearchBytes counts the bytes of the replies that searches have read.

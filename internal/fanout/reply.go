@@ -13,7 +13,7 @@ import (
 
 // The field numbers of wire.ShardSearchResponse, and of wire.Candidate.
 const (
-	fieldCandidates, fieldProgress, fieldSameCovers = 1, 2, 3
+	fieldCandidates, fieldProgress, fieldSameCovers, fieldCopies = 1, 2, 3, 40
 
 	fieldDocument, fieldContent, fieldChunk, fieldScore, fieldPassage, fieldLike = 1, 2, 3, 4, 5, 6
 
@@ -35,6 +35,8 @@ type reply struct {
 	rest float32
 	// pilotQuery is the query that the candidates answer, in a reply that has samples too.
 	pilotQuery []byte
+	// copies, if above 1, says that it is the share of one of so many replicas (copies.go).
+	copies int
 
 	decoded []*Candidate
 	unread  fields
@@ -52,6 +54,8 @@ func parseReply(encoded, knownCovers []byte) (r reply, err error) {
 			err = r.progress.UnmarshalVT(f.bytes)
 		case fieldPilotQuery:
 			r.pilotQuery = f.bytes
+		case fieldCopies:
+			r.copies = int(min(f.value, math.MaxInt32))
 		case fieldSameCovers:
 			sameCovers = f.value != 0
 		case fieldCeiling:
@@ -84,6 +88,17 @@ func parseSamples(encoded []byte) *wire.Samples {
 		}
 	}
 	return nil
+}
+
+// bound returns the highest score that a chunk which it lacks may have, given what was asked for.
+func (r *reply) bound(ask int, minScore float32) float32 {
+	switch {
+	case r.rest > 0:
+		return r.rest
+	case r.count >= ask:
+		return r.last
+	}
+	return minScore
 }
 
 // candidate returns a source's candidate i, which is at most one past those it has

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -46,6 +47,10 @@ type fakeNode struct {
 	// revision is how far it has followed both stores, whose history is 1.
 	revision uint64
 	blob     content.Blob
+	// finds, if set, makes every search a costly one, and says which of the scores its share finds.
+	finds func(i int) bool
+	// wholes counts the searches that it has made in full.
+	wholes int
 	// delay is how long a call takes.
 	delay func(m wire.Method, caller string) time.Duration
 	// resumed is set while it is paused, and failNext fails one call.
@@ -215,7 +220,16 @@ func (n *fakeNode) search(req *wire.ShardSearchRequest) *wire.ShardSearchRespons
 	}
 	resp := &wire.ShardSearchResponse{Progress: n.progress()}
 	n.floors = append(n.floors, req.Floor)
+	if n.finds != nil {
+		resp.Copies = cmp.Or(req.Copies, min(req.MostCopies, fakeCopies))
+	}
+	if resp.Copies <= 1 {
+		n.wholes++
+	}
 	for i, score := range n.scores {
+		if resp.Copies > 1 && !n.finds(i) {
+			continue
+		}
 		id := uint64(n.shard<<16 + i + 1)
 		if score >= req.Floor && !slices.Contains(req.Skip, id) && len(resp.Candidates) < int(req.Limit) {
 			resp.Candidates = append(resp.Candidates, &wire.Candidate{Document: fmt.Sprint(id), Content: id, Score: score})

@@ -27,7 +27,8 @@ type source struct {
 	shard *shard
 	// reply is its latest. It has no progress until the shard has answered.
 	reply
-	err error // of its last call
+	replica int   // that gave it
+	err     error // of its last call
 	// ceiling bounds the scores of the chunks that it hasn't proposed.
 	ceiling float32
 	asked   int
@@ -56,7 +57,7 @@ func (s *skip) addTo(req *wire.ShardSearchRequest) {
 //
 //  1. Index.Search asks one replica of each shard for a little more than the shard's likely share of
 //     the limit. The best candidates bring their text. A slow call is hedged (gather.go), and a stalled
-//     shard is left out (silence.go).
+//     shard is left out (silence.go). A costly search is shared among several replicas (copies.go).
 //  2. Rank merges the shards' lists, best first. The gateway takes candidates until enough have passed
 //     its recheck, and drops the others. The score of the last to pass is minScore.
 //  3. TopUp goes back to each shard whose list was cut off above minScore, and tells it what was
@@ -96,7 +97,9 @@ func (s *Search) askTheRest(ctx context.Context, share share, floor float32) {
 	if floor > NoMinScore {
 		ask = share.askedWithPilot
 	}
-	body := s.encode(s.request(ask, share.passages, floor))
+	req := s.request(ask, share.passages, floor)
+	req.MostCopies = s.mostCopies()
+	body := s.encode(req)
 	calls, asked := make([]call, 0, len(s.sources)), make([]*source, 0, len(s.sources))
 	for i := range s.sources {
 		if from := &s.sources[i]; from.progress == nil {
@@ -107,6 +110,7 @@ func (s *Search) askTheRest(ctx context.Context, share share, floor float32) {
 	for i, from := range asked {
 		from.err = calls[i].err
 	}
+	s.askOtherCopies(ctx, req)
 }
 
 func (x *Index) newSearch(ctx context.Context, of []*shard, query *wire.ShardSearchRequest, need token.Pair) *Search {
@@ -146,20 +150,14 @@ func (s *Search) call(from *source, body []byte, ask int, minScore float32) call
 	if covers != nil {
 		body = slices.Concat(body, encode(&wire.ShardSearchRequest{KnownCovers: keys.HashBytes(covers)}))
 	}
-	accept := func(resp []byte) error {
-		s.index.SearchBytes.Add(uint64(len(resp)))
-		r, err := parseReply(resp, covers)
+	accept := func(replica int, resp []byte) error {
+		r, err := s.readReply(resp, covers)
 		if err != nil {
 			return err
 		}
-		if !pairOf(r.progress).Covers(s.need) {
-			return errBehind
-		}
-		switch from.reply, from.asked, from.ceiling = r, ask, minScore; {
-		case r.rest > 0:
-			from.ceiling = r.rest
-		case r.count >= ask:
-			from.ceiling = r.last
+		from.reply, from.replica, from.asked, from.ceiling = r, replica, ask, r.bound(ask, minScore)
+		if r.copies > 1 {
+			from.ceiling = unbounded
 		}
 		if from.shard.countOwned(r.progress.Covers) < from.shard.mostCovered() ||
 			!pairOf(r.progress).Covers(s.due) && from.shard.hasCurrent(s.due) {
@@ -167,7 +165,16 @@ func (s *Search) call(from *source, body []byte, ask int, minScore float32) call
 		}
 		return nil
 	}
-	return call{shard: from.shard, via: s.via, method: wire.MethodSearch, body: body, need: s.need, accept: accept}
+	return call{shard: from.shard, via: s.via, method: wire.MethodSearch, body: body, need: s.need, acceptFrom: accept}
+}
+
+func (s *Search) readReply(resp, knownCovers []byte) (reply, error) {
+	s.index.SearchBytes.Add(uint64(len(resp)))
+	r, err := parseReply(resp, knownCovers)
+	if err == nil && !pairOf(r.progress).Covers(s.need) {
+		err = errBehind
+	}
+	return r, err
 }
 
 // TopUp goes back to the shards that may hold a chunk above minScore, and reports whether there were any.

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -120,11 +121,8 @@ func (s *shard) choose(via routeID, tried uint64, need token.Pair) int {
 			continue
 		}
 		r := s.replicas[i]
-		at, cost := pairOf(r.progress.Load()), r.wait(via)
-		flaws := [...]bool{ // the worst is last
-			r.silent(), r.covered.Load() < most, !at.Covers(freshest), !at.Covers(need), r.unready.Load(), !r.usable(),
-		}
-		for rank, flaw := range flaws {
+		cost := r.wait(via)
+		for rank, flaw := range r.flaws(most, freshest, need) {
 			if flaw {
 				cost += 1 << (32 + rank)
 			}
@@ -134,6 +132,25 @@ func (s *shard) choose(via routeID, tried uint64, need token.Pair) int {
 		}
 	}
 	return best
+}
+
+// flaws lists what may be wrong with a replica. The worst is last.
+func (r *replica) flaws(mostCovered int32, freshest, need token.Pair) [6]bool {
+	at := pairOf(r.progress.Load())
+	return [...]bool{
+		r.silent(), r.covered.Load() < mostCovered, !at.Covers(freshest), !at.Covers(need), r.unready.Load(), !r.usable(),
+	}
+}
+
+// sound returns the set of replicas that have no flaw.
+func (s *shard) sound(need token.Pair) (set uint64) {
+	most, freshest := s.mostCovered(), pairOf(s.freshest.Load())
+	for i, r := range s.replicas {
+		if flaws := r.flaws(most, freshest, need); !slices.Contains(flaws[:], true) {
+			set |= 1 << i
+		}
+	}
+	return set
 }
 
 // mayHedge spends the budget, but only on a replica that usually takes under half of what

@@ -40,6 +40,7 @@ type findings struct {
 	pilotQuery []byte
 	progress   *wire.Progress
 
+	copies      uint32
 	brief       bool
 	knownCovers uint64
 	// onlyCached leaves out the passages that the disk would have to read.
@@ -81,6 +82,7 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 		reply(nil, refusal.Unavailable(refusal.CatchingUp, "%s is catching up", w.Node.Name))
 		return
 	}
+	f.copies = req.Copies // which the search may have set
 	w.answer(f, reply)
 }
 
@@ -113,6 +115,7 @@ func (w *worker) encode(f *findings) ([]byte, error) {
 			PermissionsBegun: p.PermissionsBegun, VersionsBegun: p.VersionsBegun,
 		}
 	}
+	resp.Copies = f.copies
 	size := resp.SizeVT()
 	if cap(w.reply) < size {
 		w.reply = make([]byte, 2*size)

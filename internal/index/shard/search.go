@@ -45,9 +45,21 @@ func (s *Shard) SearchInTurns(req *wire.ShardSearchRequest, turn Turn) (hits []H
 	if req.Keywords != nil {
 		hits = q.searchWords(req.Keywords, q.goOn)
 	} else {
-		hits = q.capPerDocument(q.nearest)
+		hits = q.searchByVector()
 	}
 	q.finish()
+	return hits
+}
+
+// searchByVector does only this copy's share of a costly search, if the request allows that. It then sets the request's
+// Copies, as the other copies must be given it.
+func (q *searcher) searchByVector() []Hit {
+	q.copies = nearest.Copies{Most: int(q.req.MostCopies), Count: int(q.req.Copies)}
+	q.filter.Copies = &q.copies
+	hits := q.capPerDocument(q.nearest)
+	if q.filter.Copies = nil; q.copies.Count != int(q.req.Copies) {
+		q.req.Copies = uint32(q.copies.Count)
+	}
 	return hits
 }
 
@@ -87,7 +99,8 @@ type searcher struct {
 	fusion   *fusion            // nil until one has a vector too
 	drawn    []inverted.Drawn
 	filter   nearest.Filter // with its functions bound once
-	touched  uint64         // keeps alive the loads that only fill the cache
+	copies   nearest.Copies
+	touched  uint64 // keeps alive the loads that only fill the cache
 
 	req  *wire.ShardSearchRequest
 	view *view

@@ -60,6 +60,10 @@ type ShardSearchRequest struct {
 	SampleTerms []uint64 `protobuf:"fixed64,21,rep,packed,name=sample_terms,json=sampleTerms,proto3" json:"sample_terms,omitempty"`
 	// The keyword.Slice that the samples are drawn from.
 	SampleSlice uint32 `protobuf:"varint,22,opt,name=sample_slice,json=sampleSlice,proto3" json:"sample_slice,omitempty"`
+	// How many replicas the caller could ask to share a search by vector alone. The replica chooses.
+	MostCopies uint32 `protobuf:"varint,40,opt,name=most_copies,json=mostCopies,proto3" json:"most_copies,omitempty"`
+	// If above 1, so many share it already.
+	Copies uint32 `protobuf:"varint,41,opt,name=copies,proto3" json:"copies,omitempty"`
 	// With sample_terms: a search for the same principals, level and time, whose query is from
 	// keyword.Query.EncodeUnweighed. The replica may weigh that by its samples, and answer it too.
 	Pilot         *ShardSearchRequest `protobuf:"bytes,50,opt,name=pilot,proto3" json:"pilot,omitempty"`
@@ -219,6 +223,20 @@ func (x *ShardSearchRequest) GetSampleTerms() []uint64 {
 func (x *ShardSearchRequest) GetSampleSlice() uint32 {
 	if x != nil {
 		return x.SampleSlice
+	}
+	return 0
+}
+
+func (x *ShardSearchRequest) GetMostCopies() uint32 {
+	if x != nil {
+		return x.MostCopies
+	}
+	return 0
+}
+
+func (x *ShardSearchRequest) GetCopies() uint32 {
+	if x != nil {
+		return x.Copies
 	}
 	return 0
 }
@@ -812,6 +830,8 @@ type ShardSearchResponse struct {
 	Ceiling float32 `protobuf:"fixed32,21,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	// It has a list for each of the request's sample_terms.
 	Samples *Samples `protobuf:"bytes,22,opt,name=samples,proto3" json:"samples,omitempty"`
+	// If above 1, the candidates are only a share. Those of so many different replicas make a whole search.
+	Copies uint32 `protobuf:"varint,40,opt,name=copies,proto3" json:"copies,omitempty"`
 	// If set, the candidates answer the request's pilot, with this in place of its Keywords.query.
 	PilotQuery    []byte `protobuf:"bytes,50,opt,name=pilot_query,json=pilotQuery,proto3" json:"pilot_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -881,6 +901,13 @@ func (x *ShardSearchResponse) GetSamples() *Samples {
 		return x.Samples
 	}
 	return nil
+}
+
+func (x *ShardSearchResponse) GetCopies() uint32 {
+	if x != nil {
+		return x.Copies
+	}
+	return 0
 }
 
 func (x *ShardSearchResponse) GetPilotQuery() []byte {
@@ -1790,7 +1817,7 @@ var File_picket_wire_index_proto protoreflect.FileDescriptor
 
 const file_picket_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xa0\x05\n" +
+	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xd9\x05\n" +
 	"\x12ShardSearchRequest\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
@@ -1813,7 +1840,10 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\tselection\x18\x1e \x01(\v2\x16.picket.wire.SelectionR\tselection\x121\n" +
 	"\bkeywords\x18\x14 \x01(\v2\x15.picket.wire.KeywordsR\bkeywords\x12!\n" +
 	"\fsample_terms\x18\x15 \x03(\x06R\vsampleTerms\x12!\n" +
-	"\fsample_slice\x18\x16 \x01(\rR\vsampleSlice\x125\n" +
+	"\fsample_slice\x18\x16 \x01(\rR\vsampleSlice\x12\x1f\n" +
+	"\vmost_copies\x18( \x01(\rR\n" +
+	"mostCopies\x12\x16\n" +
+	"\x06copies\x18) \x01(\rR\x06copies\x125\n" +
 	"\x05pilot\x182 \x01(\v2\x1f.picket.wire.ShardSearchRequestR\x05pilotJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\xe2\x01\n" +
 	"\tSelection\x12)\n" +
 	"\x05where\x18\x01 \x03(\v2\x13.picket.wire.ClauseR\x05where\x12\x18\n" +
@@ -1860,7 +1890,7 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x13permissions_history\x18\x04 \x01(\x06R\x12permissionsHistory\x12)\n" +
 	"\x10versions_history\x18\x05 \x01(\x06R\x0fversionsHistory\x12+\n" +
 	"\x11permissions_begun\x18\x06 \x01(\x04R\x10permissionsBegun\x12%\n" +
-	"\x0eversions_begun\x18\a \x01(\x04R\rversionsBegun\"\x92\x02\n" +
+	"\x0eversions_begun\x18\a \x01(\x04R\rversionsBegun\"\xaa\x02\n" +
 	"\x13ShardSearchResponse\x126\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x16.picket.wire.CandidateR\n" +
@@ -1869,7 +1899,8 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\vsame_covers\x18\x03 \x01(\bR\n" +
 	"sameCovers\x12\x18\n" +
 	"\aceiling\x18\x15 \x01(\x02R\aceiling\x12.\n" +
-	"\asamples\x18\x16 \x01(\v2\x14.picket.wire.SamplesR\asamples\x12\x1f\n" +
+	"\asamples\x18\x16 \x01(\v2\x14.picket.wire.SamplesR\asamples\x12\x16\n" +
+	"\x06copies\x18( \x01(\rR\x06copies\x12\x1f\n" +
 	"\vpilot_query\x182 \x01(\fR\n" +
 	"pilotQueryJ\x04\b\x14\x10\x15\"h\n" +
 	"\x0fProgressRequest\x12 \n" +
