@@ -28,7 +28,7 @@ var errPoorer = errors.New("the replica has less than the one that searched firs
 // mostCopies returns how many replicas of each shard could share the search. The slowest shard sets its pace, so that
 // is what the shard with the fewest has.
 func (s *Search) mostCopies() uint32 {
-	if s.query.Keywords != nil {
+	if s.query.Keywords != nil || len(s.query.SampleTerms) > 0 {
 		return 0
 	}
 	most := 0
@@ -91,7 +91,7 @@ func (sh *sharing) call() call {
 	s := sh.search
 	return call{
 		shard: sh.first.shard, via: s.via, method: wire.MethodSearch, need: s.need, urgent: true,
-		pick: sh.pick, acceptFrom: sh.accept,
+		pick: sh.pick, accept: sh.accept,
 	}
 }
 

@@ -141,7 +141,7 @@ func (s *Search) fetchPassages(wanted []*Candidate) call {
 func fetchCall(
 	from *shard, via routeID, req *wire.FetchRequest, take func(i int, item []byte) bool, tooLarge func(size int),
 ) call {
-	return call{shard: from, via: via, method: wire.MethodFetch, body: encode(req), accept: func(resp []byte) error {
+	return call{shard: from, via: via, method: wire.MethodFetch, body: encode(req), accept: func(_ int, resp []byte) error {
 		var err error
 		f, taken := fields{rest: resp}, 0
 		for f.next() { // the generated code would copy each item

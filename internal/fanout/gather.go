@@ -37,9 +37,7 @@ type call struct {
 	// need is the pair that the replica should have reached.
 	need token.Pair
 	// accept takes a reply, or returns why another replica must be asked.
-	accept func(resp []byte) error
-	// acceptFrom, if set, takes the place of accept, and is told which replica replied.
-	acceptFrom func(replica int, resp []byte) error
+	accept func(replica int, resp []byte) error
 	// pick, if set, takes the place of body. It returns the untried replica to ask next, or -1, and what to ask it.
 	pick func(*call) (replica int, body []byte)
 
@@ -58,13 +56,6 @@ func (c *call) next() (replica int, body []byte) {
 		return c.pick(c)
 	}
 	return c.shard.choose(c.via, c.tried, c.need), c.body
-}
-
-func (c *call) offer(replica int, resp []byte) error {
-	if c.acceptFrom != nil {
-		return c.acceptFrom(replica, resp)
-	}
-	return c.accept(resp)
 }
 
 type answer struct {
@@ -234,7 +225,7 @@ func (g *gathering) take(a answer) {
 		c.tried &^= from
 	}
 	if a.err == nil {
-		a.err = c.offer(a.replica, a.resp)
+		a.err = c.accept(a.replica, a.resp)
 		c.hasShort = c.hasShort || errors.Is(a.err, errShort)
 	}
 	if a.err == nil || refusal.ReasonOf(c.err) != refusal.Overload {

@@ -12,7 +12,7 @@ import (
 func (x *Index) Ping(ctx context.Context, l *Layout) bool {
 	calls := make([]call, len(l.shards))
 	for i, shard := range l.shards {
-		calls[i] = call{shard: shard, via: lightRoute, method: wire.MethodSearch, accept: func([]byte) error { return nil }}
+		calls[i] = call{shard: shard, via: lightRoute, method: wire.MethodSearch, accept: func(int, []byte) error { return nil }}
 	}
 	x.gather(ctx, callerOf(ctx), calls)
 	return !slices.ContainsFunc(calls, func(c call) bool { return c.err != nil })

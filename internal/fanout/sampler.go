@@ -85,12 +85,12 @@ func (s *sampler) call(i, ask int, pilot *wire.ShardSearchRequest) call {
 	from.skip.addTo(req)
 	c := s.search.call(from, s.search.encode(req), int(pilot.GetLimit()), NoMinScore)
 	acceptProgress := c.accept
-	c.accept = func(encoded []byte) error {
+	c.accept = func(replica int, encoded []byte) error {
 		lists := parseSamples(encoded)
 		if !lists.Valid(len(terms)) {
 			return errMalformed
 		}
-		err := acceptProgress(encoded)
+		err := acceptProgress(replica, encoded)
 		if err == nil || errors.Is(err, errShort) {
 			s.lists[i], s.asked[i] = lists, ask
 		}

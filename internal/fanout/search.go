@@ -165,7 +165,7 @@ func (s *Search) call(from *source, body []byte, ask int, minScore float32) call
 		}
 		return nil
 	}
-	return call{shard: from.shard, via: s.via, method: wire.MethodSearch, body: body, need: s.need, acceptFrom: accept}
+	return call{shard: from.shard, via: s.via, method: wire.MethodSearch, body: body, need: s.need, accept: accept}
 }
 
 func (s *Search) readReply(resp, knownCovers []byte) (reply, error) {
