@@ -66,7 +66,9 @@ type ShardSearchRequest struct {
 	Copies uint32 `protobuf:"varint,41,opt,name=copies,proto3" json:"copies,omitempty"`
 	// With sample_terms: a search for the same principals, level and time, whose query is from
 	// keyword.Query.EncodeUnweighed. The replica may weigh that by its samples, and answer it too.
-	Pilot         *ShardSearchRequest `protobuf:"bytes,50,opt,name=pilot,proto3" json:"pilot,omitempty"`
+	Pilot *ShardSearchRequest `protobuf:"bytes,50,opt,name=pilot,proto3" json:"pilot,omitempty"`
+	// No other shard is asked until this one answers, so a long search may stop early. Its reply then has a ceiling.
+	IsPilot       bool `protobuf:"varint,51,opt,name=is_pilot,json=isPilot,proto3" json:"is_pilot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,13 @@ func (x *ShardSearchRequest) GetPilot() *ShardSearchRequest {
 		return x.Pilot
 	}
 	return nil
+}
+
+func (x *ShardSearchRequest) GetIsPilot() bool {
+	if x != nil {
+		return x.IsPilot
+	}
+	return false
 }
 
 // Which of the chunks that a user may see a search wants.
@@ -1051,7 +1060,9 @@ type FetchRequest struct {
 	// The chunks to blank in each whole blob before it is sent.
 	Blank []uint32 `protobuf:"varint,3,rep,packed,name=blank,proto3" json:"blank,omitempty"`
 	// If set, the reply stops before an item that would take it past this many bytes, even the first.
-	MaxBytes      uint64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes uint64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// A passage may have an empty label, if an earlier item has that of the same content.
+	Brief         bool `protobuf:"varint,5,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1112,6 +1123,13 @@ func (x *FetchRequest) GetMaxBytes() uint64 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *FetchRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
 }
 
 type FetchResponse struct {
@@ -1817,7 +1835,7 @@ var File_picket_wire_index_proto protoreflect.FileDescriptor
 
 const file_picket_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xd9\x05\n" +
+	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xf4\x05\n" +
 	"\x12ShardSearchRequest\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
@@ -1844,7 +1862,8 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\vmost_copies\x18( \x01(\rR\n" +
 	"mostCopies\x12\x16\n" +
 	"\x06copies\x18) \x01(\rR\x06copies\x125\n" +
-	"\x05pilot\x182 \x01(\v2\x1f.picket.wire.ShardSearchRequestR\x05pilotJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\xe2\x01\n" +
+	"\x05pilot\x182 \x01(\v2\x1f.picket.wire.ShardSearchRequestR\x05pilot\x12\x19\n" +
+	"\bis_pilot\x183 \x01(\bR\aisPilotJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\xe2\x01\n" +
 	"\tSelection\x12)\n" +
 	"\x05where\x18\x01 \x03(\v2\x13.picket.wire.ClauseR\x05where\x12\x18\n" +
 	"\afolders\x18\x02 \x03(\fR\afolders\x12\x1c\n" +
@@ -1910,12 +1929,13 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\fStageRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05blobs\x18\x02 \x03(\fR\x05blobs\x12\x18\n" +
-	"\ahistory\x18\x03 \x01(\x06R\ahistory\"\x82\x01\n" +
+	"\ahistory\x18\x03 \x01(\x06R\ahistory\"\x98\x01\n" +
 	"\fFetchRequest\x12)\n" +
 	"\x04refs\x18\x01 \x03(\v2\x15.picket.wire.ChunkRefR\x04refs\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x14\n" +
 	"\x05blank\x18\x03 \x03(\rR\x05blank\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"B\n" +
+	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\x12\x14\n" +
+	"\x05brief\x18\x05 \x01(\bR\x05brief\"B\n" +
 	"\rFetchResponse\x12\x14\n" +
 	"\x05items\x18\x01 \x03(\fR\x05items\x12\x1b\n" +
 	"\tnext_size\x18\x02 \x01(\x04R\bnextSize\"R\n" +
