@@ -103,9 +103,9 @@ func (r credentialRecords) Refresh(ctx context.Context) error {
 		r.g.Unmirrored.Raise(latest)
 		return nil
 	}
-	patience, cancel := context.WithTimeout(ctx, gate.MirrorTimeout)
+	timed, cancel := context.WithTimeout(ctx, gate.MirrorTimeout)
 	defer cancel()
-	if m.Wait(patience, func(p mirror.Progress) bool { return p.Received[token.Permissions].Covers(latest) }) != nil {
+	if m.Wait(timed, func(p mirror.Progress) bool { return p.Received[token.Permissions].Covers(latest) }) != nil {
 		return refusal.Unavailable(refusal.CatchingUp, "this gateway has not caught up with the permission store")
 	}
 	return nil

@@ -94,7 +94,7 @@ func (c *copier) read(ctx context.Context, v storedVersion) (content.Blob, error
 	}
 	reading := fanout.WithCaller(ctx, fanout.Caller{Reserve: func(bytes int) error { return c.hold(ctx, bytes) }})
 	if v.of.Put == nil {
-		brief, cancel := context.WithTimeout(reading, erasedPatience)
+		brief, cancel := context.WithTimeout(reading, erasedTimeout)
 		defer cancel()
 		reading = brief
 	}

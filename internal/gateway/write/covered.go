@@ -22,8 +22,8 @@ import (
 
 // This file copies the stored versions that a hold comes to cover. See store/versions/holds.go.
 
-// erasedPatience is how long a gateway looks for a retracted version, which may have been erased.
-const erasedPatience = 5 * time.Second
+// erasedTimeout is how long a gateway looks for a retracted version, which may have been erased.
+const erasedTimeout = 5 * time.Second
 
 // writeWithCopies commits a command that may bring holds to stored documents, with copies of their latest versions.
 func (svc *Service) writeWithCopies(

@@ -65,14 +65,14 @@ func (svc *Service) ownShare() func(id string) bool {
 }
 
 func (svc *Service) markDocuments(ctx context.Context, ids []string, debts *debtSchedule) {
-	patience, cancel := context.WithTimeout(ctx, lanes.WriteTimeout)
+	timed, cancel := context.WithTimeout(ctx, lanes.WriteTimeout)
 	defer cancel()
 	ticket, err := svc.Lanes.Marking.Open(svc.Node.Name)
 	if err != nil {
 		return
 	}
 	defer ticket.Close()
-	notes := svc.Loading().MarkRetracted(context.WithValue(patience, lanes.TicketKey{}, ticket), ids, nil)
+	notes := svc.Loading().MarkRetracted(context.WithValue(timed, lanes.TicketKey{}, ticket), ids, nil)
 	tooSoon := map[string]bool{}
 	for _, note := range notes {
 		tooSoon[note.Id] = tooSoon[note.Id] || note.Learned.GetForgotten() && debts.age(note.Id, time.Now()) < forgetAfter
@@ -98,7 +98,7 @@ func (svc *Service) reportMarking(status *wire.NodeStatus) {
 	if fault := svc.markFault.Load(); fault != nil {
 		status.Faults = append(status.Faults, *fault)
 	}
-	if svc.seeksForgotten.Load() {
+	if svc.migrating.Load() {
 		status.Faults = append(status.Faults, "it is reading the history for retractions that release 0.1.1 forgot: import nothing until it has")
 	}
 }

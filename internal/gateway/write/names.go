@@ -89,8 +89,8 @@ func (svc *Service) similarNames(ctx context.Context, names []string) map[string
 	return m.Similar(ctx, names)
 }
 
-// suggestPatience bounds the search for what a refused request probably meant.
-const suggestPatience = 3 * time.Second
+// suggestTimeout bounds the search for what a refused request probably meant.
+const suggestTimeout = 3 * time.Second
 
 // suggestNames adds to the store's refusal of unknown names those that were probably meant.
 func (svc *Service) suggestNames(ctx context.Context, changes []*picketv1.PermissionChange, refused error) error {
@@ -103,7 +103,7 @@ func (svc *Service) suggestNames(ctx context.Context, changes []*picketv1.Permis
 			}
 		}
 	}
-	brief, cancel := context.WithTimeout(ctx, suggestPatience)
+	brief, cancel := context.WithTimeout(ctx, suggestTimeout)
 	defer cancel()
 	similar := svc.similarNames(brief, unknown)
 	var hints []string

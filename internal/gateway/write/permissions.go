@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// lookUpPatience is how long a restriction waits for the version store to say which of its documents exist.
-	lookUpPatience = time.Second
+	// lookUpTimeout is how long a restriction waits for the version store to say which of its documents exist.
+	lookUpTimeout = time.Second
 	// bulkRestrictions is the size from which even a request that only restricts gives way to others.
 	bulkRestrictions = 1000
 )
@@ -90,7 +90,7 @@ func (svc *Service) knownDocuments(
 	if len(unsure.Keys) == 0 || stamp == nil {
 		return known, len(unsure.Keys) > 0
 	}
-	brief, cancel := context.WithTimeout(ctx, lookUpPatience) // nor for the other store
+	brief, cancel := context.WithTimeout(ctx, lookUpTimeout) // nor for the other store
 	defer cancel()
 	found, err := svc.Stores[token.Versions].Get(brief, unsure)
 	for _, op := range found.GetOps() {

@@ -39,7 +39,7 @@ func (svc *Service) Purge(ctx context.Context, req *picketv1.PurgeRequest) (*pic
 		return svc.receipt(ctx, id, nil, req.AllowPutSince)
 	}
 	record := &wire.PurgeRecord{Author: credential.Of(ctx).Name, Time: svc.Clock.Now().UnixMicro()}
-	brief, cancel := context.WithTimeout(ctx, erasedPatience)
+	brief, cancel := context.WithTimeout(ctx, erasedTimeout)
 	defer cancel()
 	cmd := &wire.VersionCommand{
 		Retracts:  []*wire.VersionCommand_Retract{{Id: id}},

@@ -28,8 +28,8 @@ type Service struct {
 
 	// markFault says which retractions have long been without marks. It is nil if none has.
 	markFault atomic.Pointer[string]
-	// seeksForgotten says that seekForgotten is in the middle of a long history, or has yet to save what it found.
-	seeksForgotten atomic.Bool
+	// migrating says that migrateRetractions is in the middle of a long history, or has yet to save what it found.
+	migrating atomic.Bool
 	// keptFaults is what checkKept last found, or nil until it has looked.
 	keptFaults atomic.Pointer[[]string]
 	// keptWarnings is the rest of what it found.
@@ -55,7 +55,7 @@ func (svc *Service) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	for _, work := range []func(context.Context){
 		svc.advanceEpochs, svc.recordRetention, svc.markRetracted, svc.writeTraces, svc.watchRemovals,
-		svc.seekForgotten, svc.dropKept, svc.checkKept, svc.watchQuestions, svc.sampleRevisions,
+		svc.migrateRetractions, svc.dropKept, svc.checkKept, svc.watchQuestions, svc.sampleRevisions,
 	} {
 		workers.Go(func() { work(ctx) })
 	}

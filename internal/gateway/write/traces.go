@@ -16,11 +16,11 @@ import (
 // couldn't tell text that was purged from text that was replaced. See internal/backup/setback.
 
 const (
-	// tracePatience is how long a write waits for its trace. It must work while the permission store is down.
-	tracePatience = 100 * time.Millisecond
-	// hungTracePatience is for when the disk hangs. That makes each write to a store take a second, and one may be ahead.
-	hungTracePatience = 3 * time.Second
-	traceRetry        = 250 * time.Millisecond
+	// traceTimeout is how long a write waits for its trace. It must work while the permission store is down.
+	traceTimeout = 100 * time.Millisecond
+	// hungTraceTimeout is for when the disk hangs. That makes each write to a store take a second, and one may be ahead.
+	hungTraceTimeout = 3 * time.Second
+	traceRetry       = 250 * time.Millisecond
 )
 
 // leaveTrace takes a wire.VersionResult.Trace. It returns once that is in the permission store or on the gateway's disk,
@@ -31,22 +31,22 @@ func (w *write) leaveTrace(at *wire.Point, rest []byte) error {
 		return err
 	}
 	written := w.traces.add(append(head, rest...)) // two encoded messages read as one
-	isWrittenIn := func(patience time.Duration) bool {
+	isWrittenIn := func(timeout time.Duration) bool {
 		if w.command.Stamp == nil { // the store has just failed to answer
 			return false
 		}
 		select {
 		case <-written:
 			return true
-		case <-time.After(patience):
+		case <-time.After(timeout):
 			return false
 		}
 	}
-	if isWrittenIn(tracePatience) {
+	if isWrittenIn(traceTimeout) {
 		return nil
 	}
 	err = w.traces.saveUnless(written)
-	if errors.Is(err, durable.ErrHung) && isWrittenIn(hungTracePatience) {
+	if errors.Is(err, durable.ErrHung) && isWrittenIn(hungTraceTimeout) {
 		return nil
 	}
 	if err != nil {

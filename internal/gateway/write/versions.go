@@ -23,8 +23,8 @@ import (
 const (
 	// stagings is how often a put is planned and staged, when epochs close under it or other writes get in first.
 	stagings = 5
-	// markPatience is how long a retraction waits for the text that it must mark. See markRetracted.
-	markPatience = 100 * time.Millisecond
+	// markTimeout is how long a retraction waits for the text that it must mark. See markRetracted.
+	markTimeout = 100 * time.Millisecond
 )
 
 // PutDocuments implements picketv1connect.DocumentServiceHandler. The content
@@ -192,7 +192,7 @@ func (svc *Service) tryRetract(
 			Id: r.DocumentId, Chunks: r.Chunks, ExpectedVersion: r.ExpectedVersion, Implied: i >= len(req.Retractions), Inherited: r.Inherited,
 		})
 	}
-	brief, cancel := context.WithTimeout(ctx, markPatience)
+	brief, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
 	notes := make(chan []*wire.VersionCommand_Note, 1)
 	go func() { notes <- service.MarkRetracted(brief, ids, retractions) }()
@@ -202,7 +202,7 @@ func (svc *Service) tryRetract(
 	}
 	select {
 	case cmd.Notes = <-notes:
-	case <-time.After(2 * markPatience): // it is busy with a long document
+	case <-time.After(2 * markTimeout): // it is busy with a long document
 	}
 	w.command.Bulk = isBulkRestriction(cmd)
 	var result wire.VersionResult

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// announcePatience is how long the first write after an election waits for the other store to hear of that.
-	announcePatience = 250 * time.Millisecond
+	// announceTimeout is how long the first write after an election waits for the other store to hear of that.
+	announceTimeout = 250 * time.Millisecond
 	// bulkItems is the size from which a write that only adds gives way to others.
 	bulkItems = 200
 )
@@ -124,9 +124,9 @@ func (w *write) commit(ctx context.Context, body, result transport.Message) (_ s
 			return "", err
 		}
 	}
-	patience, cancel := context.WithTimeout(ctx, lanes.WriteTimeout)
+	timed, cancel := context.WithTimeout(ctx, lanes.WriteTimeout)
 	defer cancel()
-	outcome, err := w.send(patience)
+	outcome, err := w.send(timed)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		err = refusal.Unavailable(refusal.NoMajority, "no majority of the %s confirmed the write; it may or may not have happened", w.store)
 	}
@@ -149,7 +149,7 @@ func (w *write) commit(ctx context.Context, body, result transport.Message) (_ s
 // so that no gateway beside a replaced copy of the store can miss the write. Like the stamp, it doesn't wait long.
 func (w *write) announce(ctx context.Context) {
 	if w.command.Stamp.GetHistory() != 0 {
-		brief, cancel := context.WithTimeout(ctx, announcePatience)
+		brief, cancel := context.WithTimeout(ctx, announceTimeout)
 		defer cancel()
 		w.Follower.Announce(brief, w.store)
 	}

@@ -17,8 +17,8 @@ import (
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
-// hostPatience is how long a retraction waits for the text of a document that has taken a part of its file.
-const hostPatience = 5 * time.Second
+// hostTimeout is how long a retraction waits for the text of a document that has taken a part of its file.
+const hostTimeout = 5 * time.Second
 
 // RetractionsOfParts returns what retractions of old ids imply for the documents that have taken parts of their files.
 func (s Service) RetractionsOfParts(ctx context.Context, req *picketv1.RetractDocumentsRequest) ([]*picketv1.Retraction, error) {
@@ -98,7 +98,7 @@ func (s Service) mayHaveHosts(ctx context.Context, ids []string) ([]string, erro
 func (s Service) retractionFrom(
 	ctx context.Context, host versions.Place, given fingerprint.Passages,
 ) (_ *picketv1.Retraction, mayBeChance bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, hostPatience)
+	ctx, cancel := context.WithTimeout(ctx, hostTimeout)
 	defer cancel()
 	doc, err := s.Backend.Content(ctx, host.ID, host.Record)
 	if err != nil {

@@ -59,7 +59,7 @@ func (svc *Service) reportKept(status *wire.NodeStatus) {
 func (svc *Service) findKeptFaults(ctx context.Context) (faults []string, _ error) {
 	holds, err := svc.GetLatest(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{keys.HoldsPrefix}})
 	if err == nil {
-		err = svc.listEarlierLosses(ctx, holds)
+		err = svc.migrations().ListLostVersions(ctx, holds)
 	}
 	var lost []string
 	for batch := range slices.Chunk(holds, keptCheckBatch) {

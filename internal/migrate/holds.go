@@ -1,28 +1,25 @@
-package write
+package migrate
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"slices"
 
-	"larkmoor.example/picket/internal/audit/past"
-	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Release 0.1.1 let a hold follow a file to a stored version without copying that, so the next edit erased it. Only the
 // store's history tells such a version from one that was never held. Each is listed as kept, by a copy that doesn't
-// exist, and so checkKept reports it like any other loss, also once the history is gone.
+// exist, and so a gateway reports it like any other loss, also once the history is gone.
 
-// listEarlierLosses does that once for each cluster. holds is all records under keys.HoldsPrefix.
-func (svc *Service) listEarlierLosses(ctx context.Context, holds []*wire.Op) error {
+// ListLostVersions does that once for each cluster. holds is all records under keys.HoldsPrefix.
+func (s Versions) ListLostVersions(ctx context.Context, holds []*wire.Op) error {
 	if len(holds) == 0 {
 		return nil
 	}
-	found, err := loadBackend{svc}.Read(ctx, &wire.GetRequest{Keys: [][]byte{keys.LossesListedKey}})
+	found, err := s.Read(ctx, &wire.GetRequest{Keys: [][]byte{keys.LossesListedKey}})
 	if err != nil || len(found.Ops) > 0 {
 		return err
 	}
@@ -36,13 +33,13 @@ func (svc *Service) listEarlierLosses(ctx context.Context, holds []*wire.Op) err
 		oldest := slices.MinFunc(records.Holds, func(a, b *wire.HoldRecord) int { return cmp.Compare(a.Time, b.Time) })
 		heldSince[string(op.Key[len(keys.HoldsPrefix):])] = oldest.Time
 	}
-	ended, err := svc.endedWhileHeld(ctx, found.Position, heldSince)
+	ended, err := s.endedWhileHeld(ctx, found.Position, heldSince)
 	if err != nil {
 		return err
 	}
 	for _, op := range holds {
 		id := string(op.Key[len(keys.HoldsPrefix):])
-		lost, err := svc.unlisted(ctx, id, ended[id])
+		lost, err := s.unlisted(ctx, id, ended[id])
 		if err != nil {
 			return err
 		}
@@ -50,34 +47,21 @@ func (svc *Service) listEarlierLosses(ctx context.Context, holds []*wire.Op) err
 			write.Entries = append(append(write.Entries, lost...), &wire.RawWrite_Entry{Key: op.Key, Value: op.Value, Expected: op.Value})
 		}
 	}
-	_, err = svc.ownWrite().commit(ctx, &wire.VersionCommand{Raw: write}, &wire.VersionResult{})
-	return err
+	return s.Write(ctx, write)
 }
 
 // endedWhileHeld returns, by document, the live versions that were replaced or retracted under its present holds.
-// It reads the history up to the upgrade, or else all that is kept.
-func (svc *Service) endedWhileHeld(ctx context.Context, at *wire.Position, heldSince map[string]int64) (map[string][]uint64, error) {
-	buckets := keys.NewSet(keys.BucketOf(keys.LinkedKey))
+func (s Versions) endedWhileHeld(ctx context.Context, at *wire.Position, heldSince map[string]int64) (map[string][]uint64, error) {
+	buckets := keys.NewSet()
 	for id := range heldSince {
 		buckets.Add(keys.Partition(id))
 	}
-	log, ended := past.Log{Client: svc.Stores[token.Versions], History: at.Point.History, Retry: past.Once}, map[string][]uint64{}
-	return ended, log.FromOldest(ctx, at, func(after uint64) (err error) {
-		for after < at.Point.Revision && err == nil {
-			var changes []*wire.Change
-			changes, after, err = log.Page(ctx, after, buckets, true)
-			for _, change := range changes {
-				for _, op := range change.Ops {
-					if bytes.Equal(op.Key, keys.LinkedKey) {
-						return err
-					}
-					if since, held := heldSince[string(keys.Name(op.Key))]; held && since <= change.Time {
-						err = errors.Join(err, noteEnd(ended, op))
-					}
-				}
-			}
+	ended := map[string][]uint64{}
+	return ended, s.scanEarlierHistory(ctx, at, buckets, func() {}, func(change *wire.Change, op *wire.Op) error {
+		if since, held := heldSince[string(keys.Name(op.Key))]; held && since <= change.Time {
+			return noteEnd(ended, op)
 		}
-		return err
+		return nil
 	})
 }
 
@@ -93,13 +77,13 @@ func noteEnd(ended map[string][]uint64, op *wire.Op) error {
 }
 
 // unlisted returns entries that list those of a document's versions which aren't listed as kept.
-func (svc *Service) unlisted(ctx context.Context, id string, numbers []uint64) (entries []*wire.RawWrite_Entry, _ error) {
+func (s Versions) unlisted(ctx context.Context, id string, numbers []uint64) (entries []*wire.RawWrite_Entry, _ error) {
 	if len(numbers) == 0 {
 		return nil, nil
 	}
-	listed, err := svc.GetLatest(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{keys.KeptPrefix(id)}})
+	listed, err := s.Read(ctx, &wire.GetRequest{Prefixes: [][]byte{keys.KeptPrefix(id)}})
 	for _, number := range slices.Compact(slices.Sorted(slices.Values(numbers))) {
-		if !slices.ContainsFunc(listed, func(op *wire.Op) bool { return keys.KeptNumber(op.Key) == number }) {
+		if !slices.ContainsFunc(listed.GetOps(), func(op *wire.Op) bool { return keys.KeptNumber(op.Key) == number }) {
 			value, _ := (&wire.KeptVersion{Copy: keys.CopyID(id, number)}).MarshalVT() // strings always encode
 			entries = append(entries, &wire.RawWrite_Entry{Key: keys.KeptKey(id, number), Value: value, Expected: []byte{}})
 		}

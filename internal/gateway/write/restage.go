@@ -17,8 +17,8 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-// lostPatience is how long index nodes have to say what they hold.
-const lostPatience = time.Second
+// lostTimeout is how long index nodes have to say what they hold.
+const lostTimeout = time.Second
 
 // storeLostAgain follows a put's commit. A document that made no version, since it is the stored one, brings that
 // version's content back if no index node has it. The record stays as it is, with all that it restricts.
@@ -99,7 +99,7 @@ func (svc *Service) unseenAmong(ctx context.Context, versions map[string]*wire.V
 		shard int
 		held  []bool
 	}
-	ctx, cancel := context.WithTimeout(ctx, lostPatience)
+	ctx, cancel := context.WithTimeout(ctx, lostTimeout)
 	defer cancel()
 	voters := slices.DeleteFunc(svc.Cluster.Config().ByRole(cluster.Index), func(node cluster.Node) bool { return node.Copy })
 	answers := make(chan answer, len(voters))
