@@ -153,7 +153,7 @@ func (s source) Read(key content.Key) (content.Blob, error) {
 func (s source) Position(key content.Key) uint64 { return s.blobs.Position(blobstore.SlotOf(key)) }
 
 func (s source) Vector(key content.Key, chunk uint32, into []float32) (ok bool) {
-	err := s.blobs.Chunk(key, int(chunk), func(blob content.Blob) { ok = blob.Vector(int(chunk), into) })
+	err := s.blobs.Chunk(key, int(chunk), func(blob content.Blob) { ok = embed.ChunkVector(blob, int(chunk), into) })
 	return ok && err == nil
 }
 

@@ -26,7 +26,7 @@ func (b blobs) Read(key content.Key) (content.Blob, error) { return b[key.ID], n
 func (blobs) Prefetch([]shard.Hit, shard.Turn) {}
 
 func (b blobs) Vector(key content.Key, chunk uint32, into []float32) bool {
-	return b[key.ID].Vector(int(chunk), into)
+	return embed.ChunkVector(b[key.ID], int(chunk), into)
 }
 
 func (b blobs) Text(key content.Key, chunk uint32) (title, text string, ok bool) {

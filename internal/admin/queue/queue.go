@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/text/traces"
 )
@@ -62,7 +63,7 @@ type Hash uint64
 
 const hashPrefix = "trace:"
 
-func (h Hash) String() string { return hashPrefix + traces.Trace(h).String() }
+func (h Hash) String() string { return hashPrefix + traceset.Trace(h).String() }
 
 // MarshalText implements encoding.TextMarshaler.
 func (h Hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
@@ -171,7 +172,7 @@ func quote(ctx context.Context, cluster Quoter, wanted map[string][]uint64) (map
 			mu.Lock()
 			defer mu.Unlock()
 			for _, found := range resp.GetQuotes() {
-				known[found.Trace], known[uint64(traces.Trace(found.Trace).Inexact())] = found.Text, found.Text
+				known[found.Trace], known[uint64(traceset.Trace(found.Trace).Inexact())] = found.Text, found.Text
 			}
 			return err
 		})
@@ -193,7 +194,7 @@ func SuggestStock(ctx context.Context, cluster Corpus, stock *picketv1.Stock, le
 		return nil, err
 	}
 	const batch = 200
-	files, common, isStock := map[traces.Trace]int{}, []Trace{}, traces.OfNumbers(stock.GetTraces())
+	files, common, isStock := map[traceset.Trace]int{}, []Trace{}, traceset.OfNumbers(stock.GetTraces())
 	for len(ids) > 0 {
 		fetched, err := cluster.FetchDocuments(ctx, &picketv1.FetchDocumentsRequest{DocumentIds: ids[:min(len(ids), batch)]})
 		if err != nil {
@@ -209,7 +210,7 @@ func SuggestStock(ctx context.Context, cluster Corpus, stock *picketv1.Stock, le
 		ids = ids[len(fetched.Documents):]
 	}
 	for i, trace := range common {
-		common[i].Files = files[traces.Trace(trace.Hash)]
+		common[i].Files = files[traceset.Trace(trace.Hash)]
 	}
 	slices.SortFunc(common, func(a, b Trace) int { return cmp.Or(b.Files-a.Files, cmp.Compare(a.Text, b.Text)) })
 	return common, nil

@@ -8,7 +8,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/schema/content"
-	"larkmoor.example/picket/internal/text/fingerprint"
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/text/metadata"
 )
 
@@ -67,7 +67,7 @@ func (p *Passage) Passes(where metadata.Where) (passes, undecided bool) {
 		return false, false
 	}
 	if withheld := p.version.WithheldValues; withheld.Phrases || withheld.All {
-		label, doubted := p.text.label, fingerprint.Values{Phrases: true, All: withheld.All}
+		label, doubted := p.text.label, markset.Values{Phrases: true, All: withheld.All}
 		for _, clause := range where {
 			if doubted.Has(label.metadata[clause.Key]) || slices.ContainsFunc(metadata.Items(label.lists[clause.Key]), doubted.Has) {
 				return false, withheld.All

@@ -2,8 +2,8 @@ package mirror
 
 import (
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // Title says whether a version's title and metadata may be shown. It is zero for nearly all.
@@ -15,12 +15,12 @@ type Title struct {
 	// TitleChanged is a revision of the version store since which that has been as it is.
 	TitleChanged uint64
 	// WithheldValues is the values of its metadata that repeat retracted text, or may.
-	WithheldValues fingerprint.Values
+	WithheldValues markset.Values
 }
 
 // WithholdsAny reports whether the title or any value is withheld.
 func (t Title) WithholdsAny() bool {
-	return t.TitleWithheld || t.WithheldValues != fingerprint.Values{}
+	return t.TitleWithheld || t.WithheldValues != markset.Values{}
 }
 
 // TitleOf returns what a document's record withholds.

@@ -15,6 +15,7 @@ import (
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 var (
@@ -64,7 +65,7 @@ func (c *corpus) Read(key content.Key) (content.Blob, error) { return c.blobs[ui
 func (c *corpus) Prefetch([]Hit, Turn) {}
 
 func (c *corpus) Vector(key content.Key, chunk uint32, into []float32) bool {
-	return c.blobs[uint32(key.ID)].Vector(int(chunk), into)
+	return embed.ChunkVector(c.blobs[uint32(key.ID)], int(chunk), into)
 }
 
 func (c *corpus) Text(key content.Key, chunk uint32) (title, text string, ok bool) {

@@ -7,7 +7,7 @@ import (
 	"larkmoor.example/picket/internal/index/segment/catalog"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
-	"larkmoor.example/picket/internal/text/fingerprint"
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/text/metadata"
 )
 
@@ -38,7 +38,7 @@ type omission struct {
 // their document. A gateway checks both in each document that it is about to return.
 func (u Update) omission() omission {
 	o := omission{title: u.untitled()}
-	if values := keys.WithheldValues(u.Doc, u.Version); values != (fingerprint.Values{}) {
+	if values := keys.WithheldValues(u.Doc, u.Version); values != (markset.Values{}) {
 		described := strconv.AppendBool([]byte(values.Exact), values.Phrases)
 		if values.All {
 			described = append(described, " unchecked"...)
@@ -75,12 +75,12 @@ func (s *Shard) readIndexed(u Update) (content.Blob, []metadata.Term, error) {
 		terms = append(terms, metadata.Term{Field: withheldField, Value: o.values})
 	}
 	values := keys.WithheldValues(u.Doc, u.Version)
-	known := fingerprint.Values{Exact: values.Exact, Phrases: values.Phrases}
+	known := markset.Values{Exact: values.Exact, Phrases: values.Phrases}
 	if blob = blob.Without(content.Omission{Title: o.title, Values: known}, nil); !values.All {
 		return blob, blob.AppendTerms(terms), nil
 	}
 	indexed := map[metadata.Term]bool{}
-	for _, term := range blob.Without(content.Omission{Values: fingerprint.Values{Phrases: true}}, nil).AppendTerms(nil) {
+	for _, term := range blob.Without(content.Omission{Values: markset.Values{Phrases: true}}, nil).AppendTerms(nil) {
 		indexed[term] = true
 	}
 	for _, term := range blob.AppendTerms(nil) {

@@ -59,7 +59,7 @@ func (m *memory) Prefetch([]Hit, Turn) {}
 
 func (m *memory) Vector(key content.Key, chunk uint32, into []float32) bool {
 	blob, ok := m.blobs.Load(key)
-	return ok && blob.(content.Blob).Vector(int(chunk), into)
+	return ok && embed.ChunkVector(blob.(content.Blob), int(chunk), into)
 }
 
 func (m *memory) Text(key content.Key, chunk uint32) (title, text string, ok bool) {
@@ -296,7 +296,7 @@ func (w *twin) visible(q *query) (hits []Hit) {
 			})
 			if matches && !skipped && !slices.Contains(v.RetractedChunks, chunk) {
 				vector := make([]float32, w.space.Dimensions)
-				blob.Vector(int(chunk), vector)
+				embed.ChunkVector(blob, int(chunk), vector)
 				hits = append(hits, Hit{Key: key, Chunk: chunk, Score: dot(vector, q.Vector)})
 			}
 		}

@@ -109,7 +109,7 @@ type hashedBuilder struct{ *nearest.Builder }
 func (b hashedBuilder) Add(blob content.Blob) {
 	var v nearest.Vector
 	for i := range blob.Chunks() {
-		blob.Vector(i, v[:])
+		embed.ChunkVector(blob, i, v[:])
 		b.Builder.Add(&v)
 	}
 }

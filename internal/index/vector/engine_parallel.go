@@ -7,6 +7,7 @@ import (
 
 	"larkmoor.example/picket/internal/index/vector/nearest"
 	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 // sharedRows is how many rows a parallelBuilder gathers: a few milliseconds of embedding.
@@ -38,7 +39,7 @@ func (b *parallelBuilder) addWaiting() {
 	b.vectors = slices.Grow(b.vectors[:0], rows)[:rows]
 	fill := func(from, to int) {
 		for row := from; row < to; row++ {
-			b.waiting[row].blob.Vector(b.waiting[row].position, b.vectors[row][:])
+			embed.ChunkVector(b.waiting[row].blob, b.waiting[row].position, b.vectors[row][:])
 		}
 	}
 	var helper sync.WaitGroup

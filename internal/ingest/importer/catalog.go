@@ -8,6 +8,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/tracecache"
 	"larkmoor.example/picket/internal/ingest/tree"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/text/traces"
 )
@@ -69,7 +70,7 @@ func (c catalog) Files(ctx context.Context) ([]*picketv1.StoredDocument, error) 
 	return c.cache().Files(ctx)
 }
 
-func (c catalog) Holders(ctx context.Context, wanted traces.Set) (map[traces.Trace][]tree.Holder, []string, error) {
+func (c catalog) Holders(ctx context.Context, wanted traceset.Set) (map[traceset.Trace][]tree.Holder, []string, error) {
 	return c.cache().Holders(ctx, wanted)
 }
 

@@ -14,7 +14,7 @@ import (
 	"larkmoor.example/picket/internal/ingest/age"
 	"larkmoor.example/picket/internal/ingest/tree"
 	"larkmoor.example/picket/internal/schema/keys"
-	"larkmoor.example/picket/internal/text/traces"
+	"larkmoor.example/picket/internal/schema/traceset"
 )
 
 // Whatever an import closes without being sure is a question for a person. It is recorded before anything passes over it.
@@ -33,7 +33,7 @@ func (l *loader) circumstances(ctx context.Context) (tree.Circumstances, error) 
 	}
 	answers, err := patiently(ctx, l.cluster.ListAnswers, &picketv1.ListAnswersRequest{})
 	stock := answers.GetStock()
-	c.Stock = tree.Stock{Traces: traces.OfNumbers(stock.GetTraces()), Names: setOf(stock.GetNames()), Folders: setOf(stock.GetFolders())}
+	c.Stock = tree.Stock{Traces: traceset.OfNumbers(stock.GetTraces()), Names: setOf(stock.GetNames()), Folders: setOf(stock.GetFolders())}
 	for id, version := range answers.GetAnsweredGivers() {
 		c.Answered[id] = tree.Answer{Version: version, At: answers.GetAnsweredAt()[id].AsTime()}
 	}

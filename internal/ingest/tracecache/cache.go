@@ -16,6 +16,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/source"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/traces"
 )
 
@@ -131,7 +132,7 @@ func (c *Cache) IncludeSingleFiles(docs []*picketv1.StoredDocument) {
 
 // Holders returns the files that have or had each of some traces, as of the last Files or List. Those that are unread
 // may have any.
-func (c *Cache) Holders(ctx context.Context, wanted traces.Set) (found map[traces.Trace][]Holder, unread []string, err error) {
+func (c *Cache) Holders(ctx context.Context, wanted traceset.Set) (found map[traceset.Trace][]Holder, unread []string, err error) {
 	err = c.use(func() (err error) {
 		if err = c.refreshOnce(ctx); err != nil || len(wanted) == 0 {
 			return err

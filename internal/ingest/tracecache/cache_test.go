@@ -19,6 +19,7 @@ import (
 	"larkmoor.example/picket/internal/ingest/tracecache"
 	"larkmoor.example/picket/internal/lab/loadingtest"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/fingerprint"
 	"larkmoor.example/picket/internal/text/traces"
@@ -30,7 +31,9 @@ func sentence(n int) string {
 	return fmt.Sprintf("Quillon wrote sentence number %d of this long story down.", n)
 }
 
-func traceOf(n int) traces.Trace { return traces.OfText([]*picketv1.Chunk{{Text: sentence(n)}}).All[0] }
+func traceOf(n int) traceset.Trace {
+	return traces.OfText([]*picketv1.Chunk{{Text: sentence(n)}}).All[0]
+}
 
 func document(id string, numbers ...int) *picketv1.Document {
 	doc := &picketv1.Document{Id: id}
@@ -133,11 +136,11 @@ func (c *cluster) requireRight(cache *tracecache.Cache) {
 	t := c.t
 	files, err := cache.Files(t.Context())
 	require.NoError(t, err)
-	var wanted []traces.Trace
+	var wanted []traceset.Trace
 	for n := range sentences {
 		wanted = append(wanted, traceOf(n))
 	}
-	holders, unread, err := cache.Holders(t.Context(), traces.NewSet(wanted...))
+	holders, unread, err := cache.Holders(t.Context(), traceset.NewSet(wanted...))
 	require.NoError(t, err)
 	require.Empty(t, unread)
 	cached, err := cache.TracesOf(t.Context(), allIDs())
@@ -149,12 +152,12 @@ func (c *cluster) requireRight(cache *tracecache.Cache) {
 	slices.SortFunc(all.Documents, func(a, b *picketv1.StoredDocument) int { return strings.Compare(a.GetId(), b.GetId()) })
 	require.Equal(t, idsOf(all.GetDocuments()), idsOf(files))
 	require.Len(t, cached, len(all.Documents))
-	expected := map[traces.Trace][]tracecache.Holder{}
+	expected := map[traceset.Trace][]tracecache.Holder{}
 	for i, doc := range all.Documents {
 		stored := traces.OfRecord(doc)
 		require.Equal(t, stored.Roles(), cached[doc.GetId()].Roles(), doc.GetId())
 		for _, trace := range wanted {
-			for _, known := range []traces.Trace{trace.Inexact(), trace} {
+			for _, known := range []traceset.Trace{trace.Inexact(), trace} {
 				if roles := stored.Roles()[known]; roles != 0 {
 					expected[trace] = append(expected[trace], tracecache.Holder{ID: doc.GetId(), Roles: roles, Exact: known.IsExact()})
 				}
@@ -266,7 +269,7 @@ func TestTheFilesOfAnUnrecordedRootCountOnceItIsNamed(t *testing.T) {
 	c, dir := newCluster(t), t.TempDir()
 	c.load(document("old/1.md", 1), document("old.md", 1))
 	holders := func(cache *tracecache.Cache) (ids []string) {
-		found, _, err := cache.Holders(t.Context(), traces.NewSet(traceOf(1)))
+		found, _, err := cache.Holders(t.Context(), traceset.NewSet(traceOf(1)))
 		require.NoError(t, err)
 		for _, h := range found[traceOf(1)] {
 			ids = append(ids, h.ID)
@@ -334,7 +337,7 @@ func TestTextThatCannotBeReadIsNamedAndAskedForAgain(t *testing.T) {
 	c.load(document("a/0.md", 0))
 	c.IndexDown = true
 	cache := tracecache.Open(dir, c)
-	_, unread, err := cache.Holders(t.Context(), traces.NewSet(traceOf(0)))
+	_, unread, err := cache.Holders(t.Context(), traceset.NewSet(traceOf(0)))
 	require.NoError(t, err)
 	require.Equal(t, []string{"a/0.md"}, unread)
 	stored, err := cache.TracesOf(t.Context(), unread)
@@ -350,7 +353,7 @@ func TestEachRoleOfATrace(t *testing.T) {
 	c := newCluster(t)
 	c.load(document("a/0.md", 0, 1), document("a/1.md", 0), document("a/2.md", 0), document("a/3.md", 2), document("a/4.md", 0))
 	require.NoError(t, c.Retract("a/0.md", 0))
-	lost := traces.NewSet(traceOf(0))
+	lost := traceset.NewSet(traceOf(0))
 	_, err := c.WithdrawFiles(t.Context(), &picketv1.WithdrawFilesRequest{
 		Transfers: []*picketv1.Transfer{lost.Transfer("a/2.md", ""), lost.Transfer("a/3.md", "a/1.md")},
 		Files:     []*picketv1.WithdrawFilesRequest_File{{DocumentId: "a/2.md", Version: 1}},

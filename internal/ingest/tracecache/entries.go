@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/traces"
 )
 
@@ -59,7 +60,7 @@ func (e entry) traces() traces.Stored {
 }
 
 // postings leaves out the sample of a served file whose text is lacking, since that is about to be replaced.
-func (e entry) postings() map[traces.Trace]traces.Role {
+func (e entry) postings() map[traceset.Trace]traces.Role {
 	stored := e.traces()
 	if stored.Unread && !e.record.GetWithdrawn() {
 		stored.Gone = nil
@@ -283,13 +284,13 @@ func (d *database) lackingText() (ids []string, err error) {
 }
 
 // holders lists each trace's files in the order of their ids.
-func (d *database) holders(wanted traces.Set) (map[traces.Trace][]Holder, error) {
-	found, names := map[traces.Trace][]Holder{}, map[uint32]string{}
+func (d *database) holders(wanted traceset.Set) (map[traceset.Trace][]Holder, error) {
+	found, names := map[traceset.Trace][]Holder{}, map[uint32]string{}
 	err := d.iterate([]byte{postingKey}, func(iter *pebble.Iterator) (err error) {
 		for _, t := range wanted {
 			first := posting{rank: t.Inexact().Rank()}.key()
 			for iter.SeekGE(first); iter.Valid() && bytes.HasPrefix(iter.Key(), first[:1+rankSize/2]); iter.Next() {
-				other, number := traces.OfRank(binary.BigEndian.Uint64(iter.Key()[1:])), binary.BigEndian.Uint32(iter.Key()[1+rankSize:])
+				other, number := traceset.OfRank(binary.BigEndian.Uint64(iter.Key()[1:])), binary.BigEndian.Uint32(iter.Key()[1+rankSize:])
 				if !t.Matches(other) {
 					continue
 				}

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/text/traces"
+	"larkmoor.example/picket/internal/schema/traceset"
 )
 
 // describedAtOnce is how many documents one request names.
@@ -176,7 +176,7 @@ func (c *Cache) fill(ctx context.Context, ids []string) (unread []string, err er
 type Offer struct {
 	ID     string
 	Digest []byte
-	Traces traces.Set
+	Traces traceset.Set
 }
 
 // Offer saves the cache from asking the cluster for some files' text. An offer is used only while the cluster says that

@@ -5,6 +5,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/tracecache"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/traces"
 )
 
@@ -13,7 +14,7 @@ type Lookups interface {
 	// Files returns the records of the files of every root, served or not.
 	Files(ctx context.Context) ([]*picketv1.StoredDocument, error)
 	// Holders returns the files that have or had each of some traces. Those that are unread may have any.
-	Holders(ctx context.Context, wanted traces.Set) (found map[traces.Trace][]Holder, unread []string, err error)
+	Holders(ctx context.Context, wanted traceset.Set) (found map[traceset.Trace][]Holder, unread []string, err error)
 	// TracesOf leaves out the ids that are no stored files.
 	TracesOf(ctx context.Context, ids []string) (map[string]traces.Stored, error)
 	// Access takes "doc:ID" and "folder:ID". Where the cluster has no parent of an id, parentOf gives its folder's id, or "".

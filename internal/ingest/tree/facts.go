@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/traces"
 )
 
@@ -21,7 +22,7 @@ type facts struct {
 type storedTraces struct {
 	traces.Stored
 	// latest is those of the latest version, served or not.
-	latest traces.Set
+	latest traceset.Set
 }
 
 func newFacts(ctx context.Context, t *Tree) *facts {

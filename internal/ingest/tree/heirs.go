@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/traces"
 )
 
@@ -80,7 +81,7 @@ func (x *textlessMatcher) listHeirs() map[string][]string {
 
 // findNewHeirs returns, by file without text, the heirs that this import shows. Of two that come together, either may be the copy.
 func (x *textlessMatcher) findNewHeirs() map[string][]string {
-	heirs, byTrace := map[string][]string{}, map[traces.Trace][]string{}
+	heirs, byTrace := map[string][]string{}, map[traceset.Trace][]string{}
 	byEnding, beside := map[string][]string{}, map[string][]string{}
 	for _, id := range besides("", slices.AppendSeq(slices.Collect(maps.Keys(x.marks)), maps.Keys(x.before))) {
 		own := traces.OfBytes(x.before[id].Mark, x.before[id].Pages)

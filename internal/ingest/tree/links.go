@@ -10,8 +10,8 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/schema/validate"
-	"larkmoor.example/picket/internal/text/traces"
 )
 
 // Every rule adds to one list of links, each from a giver to a file that may have come from it. All that a plan passes
@@ -40,7 +40,7 @@ const (
 type link struct {
 	Move
 	bond   bond
-	traces []traces.Trace
+	traces []traceset.Trace
 	// isSure says that rule 1 has made it, and byIdentity that the file's inode agrees. Any other link is a question.
 	isSure, byIdentity bool
 	// reason, name and folder are the question's.
@@ -61,14 +61,14 @@ func (l *link) is(b bond) bool { return l.bond&b == b }
 func (l *link) count(isRestricted bool) { l.counts = l.counts || isRestricted }
 
 // link adds to what is known of two files. A pair that a person has released stays unlinked.
-func (m *matcher) link(from, to string, b bond, shared ...traces.Trace) *link {
+func (m *matcher) link(from, to string, b bond, shared ...traceset.Trace) *link {
 	if m.Verdicts[Move{"doc:" + from, "doc:" + to}] == picketv1.Verdict_VERDICT_RELEASE && m.linked[Move{from, to}] == nil {
 		return &link{}
 	}
 	return m.addLink(from, to, b, shared)
 }
 
-func (m *matcher) addLink(from, to string, b bond, shared []traces.Trace) *link {
+func (m *matcher) addLink(from, to string, b bond, shared []traceset.Trace) *link {
 	l := m.linked[Move{from, to}]
 	if l == nil {
 		l = &link{Move: Move{from, to}}
@@ -86,7 +86,7 @@ func (m *matcher) addLink(from, to string, b bond, shared []traces.Trace) *link 
 func (m *matcher) move(from, to string) *link { return m.addLink(from, to, wholly|succeeds, nil) }
 
 // suspect is for rules 2 and 3. The question has the first reason that passes on walls, if any does.
-func (m *matcher) suspect(from, to string, b bond, reason picketv1.Suspicion_Reason, shared ...traces.Trace) *link {
+func (m *matcher) suspect(from, to string, b bond, reason picketv1.Suspicion_Reason, shared ...traceset.Trace) *link {
 	known := m.linked[Move{from, to}]
 	isStronger := known == nil || known.bond == 0 || !known.is(closes) && b&closes != 0
 	l := m.link(from, to, b, shared...)
@@ -163,7 +163,7 @@ func (m *matcher) derive(plan *Plan) error {
 
 func (m *matcher) suspicionOf(l *link, waits bool) *picketv1.Suspicion {
 	s := &picketv1.Suspicion{Giver: "doc:" + l.From, Taker: "doc:" + l.To, Reason: l.reason, Name: l.name, Folder: l.folder, Waits: waits}
-	shared := traces.NewSet(l.traces...)
+	shared := traceset.NewSet(l.traces...)
 	for _, t := range shared[:min(len(shared), validate.MaxItems)] {
 		files := 1
 		if w := m.whereabouts[t]; w != nil {
@@ -202,7 +202,7 @@ func (m *matcher) transferOf(l *link) *picketv1.Transfer {
 	if isRename && (!isVacant(m.stored[l.To]) || !m.hasText(l.From)) {
 		return nil
 	}
-	shared := traces.NewSet(l.traces...)
+	shared := traceset.NewSet(l.traces...)
 	if l.is(derives) {
 		shared = shared.Union(m.has(l.To).Among(m.had(l.From)))
 	}

@@ -10,8 +10,8 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/age"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/fingerprint"
-	"larkmoor.example/picket/internal/text/traces"
 )
 
 // A matcher applies the four rules to one import: same.go, text.go, missing.go and folders.go have one each. They only add
@@ -27,11 +27,11 @@ type matcher struct {
 	// arrivals is in the order of Files.
 	arrivals []string
 	// lost is, by document that the import covers, the traces that leave its file in this import.
-	lost map[string]traces.Set
+	lost map[string]traceset.Set
 	// uncut is the documents whose files were deleted without a record of their traces.
 	uncut []string
 	// whereabouts has each trace that an arrival gains.
-	whereabouts map[traces.Trace]*whereabouts
+	whereabouts map[traceset.Trace]*whereabouts
 
 	links              []*link
 	linked             map[Move]*link
@@ -45,16 +45,16 @@ type matcher struct {
 
 	// These are filled in as they are needed.
 	families  map[string][]string
-	transfers map[string]map[traces.Trace][]*picketv1.Transfer
+	transfers map[string]map[traceset.Trace][]*picketv1.Transfer
 	outside   map[string]*outsideFile
 	histories map[string]age.History
 }
 
 func (t *Tree) newMatcher(ctx context.Context, c Circumstances) *matcher {
 	return &matcher{
-		Tree: t, Circumstances: c, facts: newFacts(ctx, t), lost: map[string]traces.Set{},
+		Tree: t, Circumstances: c, facts: newFacts(ctx, t), lost: map[string]traceset.Set{},
 		linked: map[Move]*link{}, linksFrom: map[string][]*link{}, linksTo: map[string][]*link{}, movedTo: map[string]string{},
-		transfers: map[string]map[traces.Trace][]*picketv1.Transfer{}, outside: map[string]*outsideFile{},
+		transfers: map[string]map[traceset.Trace][]*picketv1.Transfer{}, outside: map[string]*outsideFile{},
 		vanishedElsewhere: map[string]bool{}, histories: map[string]age.History{},
 	}
 }
@@ -115,16 +115,16 @@ func (m *matcher) formerName(id string) string {
 }
 
 // had returns the traces of a document's latest version, served or not.
-func (m *matcher) had(id string) traces.Set { return m.tracesOf(id).latest }
+func (m *matcher) had(id string) traceset.Set { return m.tracesOf(id).latest }
 
 // ever returns all the traces that a document is known to have had.
-func (m *matcher) ever(id string) traces.Set {
+func (m *matcher) ever(id string) traceset.Set {
 	s := m.tracesOf(id)
 	return s.latest.Union(s.Cut).Union(s.Given)
 }
 
 // has returns the traces that are at an id once the import is done. A file outside the import counts as it is stored.
-func (m *matcher) has(id string) traces.Set {
+func (m *matcher) has(id string) traceset.Set {
 	switch {
 	case m.hasText(id) && (isVacant(m.stored[id]) || !m.isUnchanged(id)):
 		return m.files[id].text.All
@@ -135,7 +135,7 @@ func (m *matcher) has(id string) traces.Set {
 }
 
 // keeps reports whether a stored document's file has a trace once the import is done, under whatever name.
-func (m *matcher) keeps(id string, t traces.Trace) bool {
+func (m *matcher) keeps(id string, t traceset.Trace) bool {
 	return m.has(id).Has(t) || m.isRenamed(id) && m.has(m.movedTo[id]).Has(t)
 }
 
@@ -163,7 +163,7 @@ func (m *matcher) findLost() {
 	}
 }
 
-func (m *matcher) unseenLoss(id string, lost traces.Set) traces.Set {
+func (m *matcher) unseenLoss(id string, lost traceset.Set) traceset.Set {
 	if isServed(m.stored[id]) || m.hasText(id) {
 		return lost
 	}
@@ -237,15 +237,15 @@ func (m *matcher) familyOf(id string) []string {
 }
 
 // transfersOf returns the records of a trace's having gone, or been copied, from a document to others.
-func (m *matcher) transfersOf(id string, t traces.Trace) []*picketv1.Transfer {
+func (m *matcher) transfersOf(id string, t traceset.Trace) []*picketv1.Transfer {
 	byTrace, known := m.transfers[id]
 	if !known && len(m.stored[id].GetTransfers()) > 0 {
-		byTrace = map[traces.Trace][]*picketv1.Transfer{}
+		byTrace = map[traceset.Trace][]*picketv1.Transfer{}
 		for _, transfer := range m.stored[id].GetTransfers() {
 			if transfer.GetTo() == "" {
 				continue
 			}
-			for _, moved := range traces.OfTransfer(transfer) {
+			for _, moved := range traceset.OfTransfer(transfer) {
 				byTrace[moved.Inexact()] = append(byTrace[moved.Inexact()], transfer)
 			}
 		}
@@ -256,7 +256,7 @@ func (m *matcher) transfersOf(id string, t traces.Trace) []*picketv1.Transfer {
 
 // takersOf returns the documents that earlier imports saw a trace go to from one, and from those in turn. It leaves out
 // the ids that files have moved on from, since their restrictions have moved too, and may have been lifted since.
-func (m *matcher) takersOf(start string, t traces.Trace) (ids []string) {
+func (m *matcher) takersOf(start string, t traceset.Trace) (ids []string) {
 	if len(m.transfersOf(start, t)) == 0 && m.stored[start].GetMovedTo() == "" {
 		return nil
 	}

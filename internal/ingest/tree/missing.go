@@ -7,7 +7,7 @@ import (
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/text/traces"
+	"larkmoor.example/picket/internal/schema/traceset"
 )
 
 // Rule 3. A restricted file vanishes, and rule 1 doesn't find it. Until it has a successor or a person answers, each new
@@ -21,7 +21,7 @@ func (m *matcher) findMissing() {
 		return
 	}
 	index := m.indexMissing(newFiles)
-	byTrace := map[traces.Trace][]string{}
+	byTrace := map[traceset.Trace][]string{}
 	for _, to := range newFiles {
 		candidates := slices.Concat(index.byName[stem(to)], index.byFolder[path.Dir(to)], index.erased)
 		for _, t := range m.gainedAt(to) {
@@ -52,7 +52,7 @@ func (m *matcher) isNew(id string) bool {
 
 // hasOwnTrace reports whether a link's file has a trace that no file but its giver has had.
 func (m *matcher) hasOwnTrace(l *link) bool {
-	return slices.ContainsFunc(l.traces, func(t traces.Trace) bool {
+	return slices.ContainsFunc(l.traces, func(t traceset.Trace) bool {
 		return m.whereabouts[t] != nil && m.onlyHolder(t, "") == m.lastPlaceOf(l.From)
 	})
 }
@@ -72,7 +72,7 @@ func (m *matcher) isMissing(id string) bool {
 	return isServed(doc) || len(m.lost[id]) > 0 || !m.isAnswered(id, doc.GetVersion(), vanished)
 }
 
-func (m *matcher) missingHolders(t traces.Trace) (ids []string) {
+func (m *matcher) missingHolders(t traceset.Trace) (ids []string) {
 	for _, h := range m.whereabouts[t].holders {
 		if id := m.lastPlaceOf(h.ID); m.isMissing(id) {
 			ids = append(ids, id)
@@ -132,7 +132,7 @@ func (m *matcher) suspectOfMissing(from, to string, b bond, e evidence) {
 
 // evidence is what a new file shares with a missing one.
 type evidence struct {
-	traces       traces.Set
+	traces       traceset.Set
 	name, folder string
 }
 

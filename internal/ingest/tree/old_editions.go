@@ -8,8 +8,8 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/age"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/fingerprint"
-	"larkmoor.example/picket/internal/text/traces"
 )
 
 // Moving a sentence to a folder with fewer readers restricts it, though no wall says so. An old edition of the file that
@@ -35,7 +35,7 @@ func (m *matcher) findOldEditions() {
 }
 
 // checkEdition withholds a file for a trace that it gains. isEdition remembers the pairs of losers and homes that are judged.
-func (m *matcher) checkEdition(t traces.Trace, to string, isEdition map[Move]bool) {
+func (m *matcher) checkEdition(t traceset.Trace, to string, isEdition map[Move]bool) {
 	w := m.whereabouts[t]
 	for _, h := range w.holders {
 		if !m.hasLost(h.ID, t, to) {
@@ -64,7 +64,7 @@ func (m *matcher) checkEdition(t traces.Trace, to string, isEdition map[Move]boo
 }
 
 // hasLost reports whether a trace has ever left an id, other than with a file that goes on under another.
-func (m *matcher) hasLost(id string, t traces.Trace, arrival string) bool {
+func (m *matcher) hasLost(id string, t traceset.Trace, arrival string) bool {
 	doc := m.stored[id]
 	switch l := m.linked[Move{id, arrival}]; {
 	case id == arrival:
@@ -81,7 +81,7 @@ func (m *matcher) hasLost(id string, t traces.Trace, arrival string) bool {
 
 // leftEarlier reports whether a trace went from a deleted file to another before the import that found its successor.
 // Those of one import have one time, which tells them apart after an interruption.
-func (m *matcher) leftEarlier(id string, t traces.Trace, successor string) bool {
+func (m *matcher) leftEarlier(id string, t traceset.Trace, successor string) bool {
 	transfers, found := m.transfersOf(id, t), m.Now
 	for _, transfer := range transfers {
 		if transfer.GetTo() == successor && transfer.GetLostAt() != nil {
@@ -94,7 +94,7 @@ func (m *matcher) leftEarlier(id string, t traces.Trace, successor string) bool 
 }
 
 // homesOf returns the files that a trace has gone to from a loser, and that keep it.
-func (m *matcher) homesOf(t traces.Trace, loser, arrival string) (homes []string) {
+func (m *matcher) homesOf(t traceset.Trace, loser, arrival string) (homes []string) {
 	for _, id := range m.takersOf(loser, t) {
 		isCopyOfRenamed := m.isRenamed(loser) && m.had(loser).Has(t) // then the loser's file has lost nothing
 		if !isCopyOfRenamed && (m.keeps(id, t) || m.tracesOf(id).Unread && !m.isCovered(id)) {
@@ -181,7 +181,7 @@ func (m *matcher) checkBackup(old, to string) {
 }
 
 // withhold gives a file a home's restrictions, and only its readers, unless the operator vouches for it as of a later time.
-func (m *matcher) withhold(home, to string, lost time.Time, t traces.Trace) *link {
+func (m *matcher) withhold(home, to string, lost time.Time, t traceset.Trace) *link {
 	l := m.suspect(home, to, quotes|closes, picketv1.Suspicion_REASON_OLD_EDITION, t)
 	l.reason = picketv1.Suspicion_REASON_OLD_EDITION
 	l.withholds = l.withholds || m.AsOf.IsZero() || m.AsOf.Before(lost)

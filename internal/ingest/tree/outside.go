@@ -9,6 +9,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/source"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/fingerprint"
 	"larkmoor.example/picket/internal/text/traces"
 )
@@ -33,7 +34,7 @@ func (t *Tree) isOnOtherHost(id string) bool {
 
 // An outsideFile is what a file holds now, though the import may not cover it. One that is gone holds nothing.
 type outsideFile struct {
-	traces traces.Set
+	traces traceset.Set
 	// isStored says that it has its document's text.
 	isStored bool
 	// isUnreadable says that it is damaged, or on another host.
@@ -66,7 +67,7 @@ func (t *Tree) decode(id string) (doc *picketv1.Document, isDamaged bool) {
 }
 
 // recoverUnread returns the traces of a document whose shard is down, as far as its file or its record has them.
-func (m *matcher) recoverUnread(id string) traces.Set {
+func (m *matcher) recoverUnread(id string) traceset.Set {
 	s, record := m.tracesOf(id), m.stored[id].GetSketch()
 	switch file := m.readOutside(id); {
 	case file.isStored:
@@ -98,14 +99,14 @@ func (m *matcher) findUnread(plan *Plan) {
 
 // retractOutside fills in the plan's Retractions and Unreached. A file in the import needs neither, as its put applies marks.
 func (m *matcher) retractOutside(plan *Plan) {
-	owed := map[string]traces.Set{}
+	owed := map[string]traceset.Set{}
 	for _, l := range m.links {
 		if !l.is(left) || m.isCovered(l.To) || !isServed(m.stored[l.To]) {
 			continue
 		}
 		retracted := m.tracesOf(l.From).Retracted
 		if !l.is(derives) { // the two may share a footer besides what has moved
-			retracted = retracted.Among(traces.NewSet(l.traces...))
+			retracted = retracted.Among(traceset.NewSet(l.traces...))
 		}
 		if served := m.tracesOf(l.To).Served.Among(retracted); len(served) > 0 {
 			owed[l.To] = owed[l.To].Union(served)

@@ -11,7 +11,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/age"
-	"larkmoor.example/picket/internal/text/traces"
+	"larkmoor.example/picket/internal/schema/traceset"
 )
 
 // A Plan is what must be written, besides the files, for the cluster to mirror them.
@@ -100,7 +100,7 @@ type Circumstances struct {
 
 // Stock is traces, names as stem gives them, and folders' ids.
 type Stock struct {
-	Traces         traces.Set
+	Traces         traceset.Set
 	Names, Folders map[string]bool
 }
 

@@ -3,7 +3,7 @@ package tree
 import (
 	"slices"
 
-	"larkmoor.example/picket/internal/text/traces"
+	"larkmoor.example/picket/internal/schema/traceset"
 )
 
 // These compare what closes two files. Viewers and walls are compared by name, without looking into groups, which errs
@@ -49,7 +49,7 @@ const witnessBatch = 32
 
 // isOpen reports whether everybody who will read a file can read one of its traces already: files with no restriction
 // that it lacks serve the trace, and between them have all of its viewers. Those that skip picks don't count.
-func (m *matcher) isOpen(t traces.Trace, to string, skip func(id string) bool) bool {
+func (m *matcher) isOpen(t traceset.Trace, to string, skip func(id string) bool) bool {
 	unserved, servers := m.viewersToCome(to), m.whereabouts[t].servers
 	for size := witnessBatch; len(servers) > 0; size *= 4 {
 		batch := servers[:min(size, len(servers))]

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/fingerprint"
 	"larkmoor.example/picket/internal/text/traces"
 )
@@ -28,7 +29,7 @@ func (m *matcher) suspectSampled() {
 	}
 	m.readAccess(givers)
 	for _, to := range m.newTexts() {
-		unknown := slices.DeleteFunc(m.gainedAt(to), func(t traces.Trace) bool { return len(m.whereabouts[t].holders) > 0 })
+		unknown := slices.DeleteFunc(m.gainedAt(to), func(t traceset.Trace) bool { return len(m.whereabouts[t].holders) > 0 })
 		for _, from := range givers {
 			if shared := m.beyondSample(from, unknown); len(shared) > 0 && from != to && m.isRestricted(from, to) {
 				l := m.suspect(from, to, quotes|closes, picketv1.Suspicion_REASON_UNCHECKED_FILE, shared...)
@@ -39,12 +40,12 @@ func (m *matcher) suspectSampled() {
 }
 
 // beyondSample returns those of some traces that a document's sample can't rule out, since it has only the lowest.
-func (m *matcher) beyondSample(id string, some traces.Set) traces.Set {
+func (m *matcher) beyondSample(id string, some traceset.Set) traceset.Set {
 	sample := fingerprint.ParsePassages(m.stored[id].GetSketch())
 	return some[fingerprint.Passages(lowHalves(some)).InRangeOf(sample):]
 }
 
-func lowHalves(s traces.Set) []uint32 {
+func lowHalves(s traceset.Set) []uint32 {
 	low, _ := s.Split()
 	return low
 }

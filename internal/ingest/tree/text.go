@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/traces"
 )
 
@@ -21,7 +22,7 @@ const manyFiles = 16
 // findSuccessors finds the new files with a trace that only one file ever had, which has vanished.
 func (m *matcher) findSuccessors() {
 	var found []Move
-	shared := map[Move][]traces.Trace{}
+	shared := map[Move][]traceset.Trace{}
 	for _, to := range m.newTexts() {
 		if !m.hadNoFile(to) {
 			continue
@@ -50,7 +51,7 @@ func (m *matcher) findSuccessors() {
 
 // onlyHolder returns the last id of the one file that has or had a trace, or "" if there are others. The file that
 // last had an arrival's id counts only if the trace was retracted from it.
-func (m *matcher) onlyHolder(t traces.Trace, arrival string) (id string) {
+func (m *matcher) onlyHolder(t traceset.Trace, arrival string) (id string) {
 	for _, h := range m.whereabouts[t].holders {
 		switch last := m.lastPlaceOf(h.ID); {
 		case last == arrival && !m.whereabouts[t].retractors[h.ID]:
@@ -84,14 +85,14 @@ func (m *matcher) followGained(to string) {
 }
 
 // predecessorsOf returns the documents that a file has taken over from. One that is deleted and comes back is its own.
-func (m *matcher) predecessorsOf(id string, gained traces.Set) (ids []string) {
+func (m *matcher) predecessorsOf(id string, gained traceset.Set) (ids []string) {
 	for _, l := range m.linksTo[id] {
 		if l.is(succeeds) {
 			ids = append(ids, l.From)
 		}
 	}
 	if doc := m.stored[id]; doc.GetWithdrawn() && doc.GetMovedTo() == "" {
-		if m.isUnchanged(id) || slices.ContainsFunc(gained, func(t traces.Trace) bool { return m.onlyHolder(t, "") == id }) {
+		if m.isUnchanged(id) || slices.ContainsFunc(gained, func(t traceset.Trace) bool { return m.onlyHolder(t, "") == id }) {
 			ids = append(ids, id)
 		}
 	}
@@ -100,7 +101,7 @@ func (m *matcher) predecessorsOf(id string, gained traces.Set) (ids []string) {
 
 // isOwn reports whether a file has a trace from its predecessor. While that was away, it got no restrictions from the
 // files that it had the trace from, or that took it.
-func (m *matcher) isOwn(t traces.Trace, predecessor, id string) bool {
+func (m *matcher) isOwn(t traceset.Trace, predecessor, id string) bool {
 	doc := m.stored[predecessor]
 	if !m.had(predecessor).Has(t) || predecessor != id && !isVacant(m.stored[id]) && slices.Contains(m.whereabouts[t].formerLosers, id) {
 		return false
@@ -126,7 +127,7 @@ func (m *matcher) vouchesFor(predecessor, id string) bool {
 
 // resumeTransfers makes the links again that an interrupted import recorded for a file that it didn't put. It returns
 // the other takers, which that import may have put: they are no more this file's givers than they were then.
-func (m *matcher) resumeTransfers(t traces.Trace, to string) (siblings []string) {
+func (m *matcher) resumeTransfers(t traceset.Trace, to string) (siblings []string) {
 	w := m.whereabouts[t]
 	if slices.Contains(w.formerLosers, to) {
 		return nil // it has had the trace, so the transfers were finished
@@ -155,7 +156,7 @@ func (m *matcher) resumeTransfers(t traces.Trace, to string) (siblings []string)
 }
 
 // followTrace is rule 2 for one trace.
-func (m *matcher) followTrace(t traces.Trace, to string, siblings []string) {
+func (m *matcher) followTrace(t traceset.Trace, to string, siblings []string) {
 	w, isOpen := m.whereabouts[t], m.isOpen(t, to, nil)
 	isSole := len(w.keepers)+len(w.losers) == 1
 	if isSole || !isOpen && (w.isLost() || m.anyMayRestrict(w.keepers, to)) {
@@ -182,7 +183,7 @@ func (m *matcher) followTrace(t traces.Trace, to string, siblings []string) {
 }
 
 // linkHolders links a file to the holders of a trace that have something to pass on, though they don't lose it now.
-func (m *matcher) linkHolders(t traces.Trace, to string, siblings []string, isOpen, isSole bool) {
+func (m *matcher) linkHolders(t traceset.Trace, to string, siblings []string, isOpen, isSole bool) {
 	w, isShort := m.whereabouts[t], m.files[to].text.Short.Has(t)
 	if isOpen && isSole && !isShort && m.stored[w.servers[0]].GetHasRetractions() {
 		// Retracted text is known in more forms than a trace is, so a copy takes its marks.
@@ -208,7 +209,7 @@ func (m *matcher) anyMayRestrict(ids []string, to string) bool {
 	return slices.ContainsFunc(ids, func(id string) bool { return m.isRestricted(id, to) })
 }
 
-func (m *matcher) linkLosers(losers []string, t traces.Trace, to string) {
+func (m *matcher) linkLosers(losers []string, t traceset.Trace, to string) {
 	if len(losers) > manyFiles {
 		m.readAccess(losers)
 	}
@@ -221,7 +222,7 @@ func (m *matcher) linkLosers(losers []string, t traces.Trace, to string) {
 }
 
 // linkKeeper links a file to one that still has a trace, if that has something to pass on.
-func (m *matcher) linkKeeper(from string, t traces.Trace, to string, isOpen, isSole bool) {
+func (m *matcher) linkKeeper(from string, t traceset.Trace, to string, isOpen, isSole bool) {
 	w := m.whereabouts[t]
 	isRetracted, isUnchecked := w.retractors[from], slices.Contains(w.unchecked, from)
 	switch {
@@ -241,7 +242,7 @@ func (m *matcher) linkKeeper(from string, t traces.Trace, to string, isOpen, isS
 // followCopies links each document that loses traces to the files that copied them from it, and still have them.
 func (m *matcher) followCopies() {
 	for _, from := range slices.Sorted(maps.Keys(m.lost)) {
-		kept := map[string][]traces.Trace{}
+		kept := map[string][]traceset.Trace{}
 		for _, place := range m.familyOf(from) {
 			if len(m.stored[place].GetTransfers()) == 0 {
 				continue
@@ -267,7 +268,7 @@ func (m *matcher) followCopies() {
 }
 
 // keepersAfter returns where a stored document's trace is once the import is done: with it, or with those that it goes to.
-func (m *matcher) keepersAfter(id string, t traces.Trace) (ids []string) {
+func (m *matcher) keepersAfter(id string, t traceset.Trace) (ids []string) {
 	if m.has(id).Has(t) || m.tracesOf(id).Unread && !m.isCovered(id) {
 		ids = append(ids, id)
 	}

@@ -11,6 +11,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/source"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/traces"
 )
 
@@ -224,8 +225,8 @@ func (x *textlessMatcher) matchBytes() {
 }
 
 // byTrace returns the changed files by their bytes and pages.
-func (x *textlessMatcher) byTrace() map[traces.Trace][]string {
-	files := map[traces.Trace][]string{}
+func (x *textlessMatcher) byTrace() map[traceset.Trace][]string {
+	files := map[traceset.Trace][]string{}
 	for _, id := range besides("", slices.AppendSeq(x.changedFiles(), maps.Keys(x.pages))) {
 		for _, t := range traces.OfBytes(x.marks[id], x.pages[id]).Without(x.Stock.Traces) {
 			files[t] = append(files[t], id)
@@ -263,8 +264,8 @@ func (x *textlessMatcher) matchPages() {
 }
 
 // countHolders counts the entries with each trace, but for those whose files are known to be others.
-func (x *textlessMatcher) countHolders() map[traces.Trace]int {
-	holders := map[traces.Trace]int{}
+func (x *textlessMatcher) countHolders() map[traceset.Trace]int {
+	holders := map[traceset.Trace]int{}
 	for _, entry := range x.before {
 		if !entry.Moved {
 			for _, t := range traces.OfBytes(entry.Mark, entry.Pages) {

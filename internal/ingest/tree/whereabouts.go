@@ -3,6 +3,7 @@ package tree
 import (
 	"slices"
 
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/traces"
 )
 
@@ -26,7 +27,7 @@ func (w *whereabouts) isLost() bool {
 }
 
 // gainedAt returns the traces that an arrival brings to its id.
-func (m *matcher) gainedAt(id string) traces.Set {
+func (m *matcher) gainedAt(id string) traceset.Set {
 	if m.hadNoFile(id) {
 		return m.has(id).Without(m.Stock.Traces)
 	}
@@ -36,13 +37,13 @@ func (m *matcher) gainedAt(id string) traces.Set {
 // findWhereabouts looks up the traces that the arrivals gain. A rename to an id that was never used gains none.
 func (m *matcher) findWhereabouts() {
 	m.readTraces(m.arrivals)
-	var wanted []traces.Trace
+	var wanted []traceset.Trace
 	for _, id := range m.arrivals {
 		if !m.isPlainRename(id) {
 			wanted = append(wanted, m.gainedAt(id)...)
 		}
 	}
-	m.lookUp(traces.NewSet(wanted...))
+	m.lookUp(traceset.NewSet(wanted...))
 }
 
 func (m *matcher) isPlainRename(id string) bool {
@@ -50,9 +51,9 @@ func (m *matcher) isPlainRename(id string) bool {
 	return former != "" && m.stored[id] == nil && !m.hasText(former)
 }
 
-func (m *matcher) lookUp(wanted traces.Set) {
-	m.whereabouts = make(map[traces.Trace]*whereabouts, len(wanted))
-	var found map[traces.Trace][]Holder
+func (m *matcher) lookUp(wanted traceset.Set) {
+	m.whereabouts = make(map[traceset.Trace]*whereabouts, len(wanted))
+	var found map[traceset.Trace][]Holder
 	var unread []string
 	if m.err == nil && len(wanted) > 0 {
 		found, unread, m.err = m.catalog.Holders(m.ctx, wanted)
@@ -85,7 +86,7 @@ func (m *matcher) arrivalsAmong(others []string) []string {
 }
 
 // firstServers returns the documents whose rules isOpen reads first, so that one call can bring those for all traces.
-func (*matcher) firstServers(found map[traces.Trace][]Holder) (ids []string) {
+func (*matcher) firstServers(found map[traceset.Trace][]Holder) (ids []string) {
 	for _, holders := range found {
 		for _, h := range holders[:min(len(holders), witnessBatch)] {
 			ids = append(ids, h.ID)
@@ -94,7 +95,7 @@ func (*matcher) firstServers(found map[traces.Trace][]Holder) (ids []string) {
 	return ids
 }
 
-func (m *matcher) sortHolders(t traces.Trace, holders []Holder) *whereabouts {
+func (m *matcher) sortHolders(t traceset.Trace, holders []Holder) *whereabouts {
 	w := &whereabouts{retractors: map[string]bool{}}
 	for _, h := range holders {
 		doc := m.stored[h.ID]
@@ -147,7 +148,7 @@ func (m *matcher) presentPlaces(w *whereabouts) (ids []string) {
 
 // checkOutside looks whether the keepers that the import doesn't cover still have a trace, so that it doesn't matter
 // which folder is imported first.
-func (m *matcher) checkOutside(t traces.Trace) {
+func (m *matcher) checkOutside(t traceset.Trace) {
 	w := m.whereabouts[t]
 	if w.isChecked {
 		return

@@ -28,7 +28,7 @@ func TestBlankErasesChunksAndKeepsTheOthersSealed(t *testing.T) {
 			require.ErrorIs(t, err, ErrBadSeal, "a blank chunk is never a result")
 			start, stop, _ := blob.span(i)
 			require.Equal(t, make([]byte, stop-start-crcSize), []byte(blob[start:stop-crcSize]))
-			require.False(t, blob.Vector(i, make([]float32, dimensions)))
+			require.False(t, blob.StoredVector(i, make([]float32, dimensions)) || blob.LacksVector(i))
 			want.Chunks[i] = &picketv1.Chunk{}
 		}
 		opened, err := sealer.Open(key, blob)

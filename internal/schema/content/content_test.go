@@ -10,10 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/text/embed"
 )
 
-const dimensions = embed.DefaultDimensions
+const dimensions = DefaultDimensions
 
 var (
 	sealer = NewSealer([]byte("secret"))
@@ -56,11 +55,9 @@ func TestRoundTrip(t *testing.T) {
 func TestVectorsAreUnitLength(t *testing.T) {
 	blob := sealer.Encode(key.ID, sample())
 	var got [dimensions]float32
-	require.True(t, blob.Vector(0, got[:]))
+	require.True(t, blob.StoredVector(0, got[:]))
 	require.InDeltaSlice(t, vector(1), got[:], 1e-6)
-	require.True(t, blob.Vector(1, got[:]))
-	want, _ := embed.Hashed{}.Embed("flood exclusion")
-	require.Equal(t, want, got)
+	require.True(t, blob.LacksVector(1))
 }
 
 func TestEveryFlippedBitIsNoticed(t *testing.T) {
@@ -73,9 +70,10 @@ func TestEveryFlippedBitIsNoticed(t *testing.T) {
 		for i := range blob.Chunks() {
 			if part, err := ParseChunk(damaged, key, i); err == nil {
 				var want, got [dimensions]float32
-				blob.Vector(i, want[:])
-				part.Vector(i, got[:])
+				blob.StoredVector(i, want[:])
+				part.StoredVector(i, got[:])
 				require.Equal(t, want, got)
+				require.Equal(t, blob.LacksVector(i), part.LacksVector(i))
 				require.Equal(t, blob.AppendPassage(nil, i), part.AppendPassage(nil, i))
 			}
 		}
@@ -150,6 +148,6 @@ func BenchmarkReadVector(b *testing.B) {
 	var v [dimensions]float32
 	for b.Loop() {
 		part, _ := ParseChunk(blob, key, 5)
-		part.Vector(5, v[:])
+		part.StoredVector(5, v[:])
 	}
 }

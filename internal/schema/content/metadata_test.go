@@ -33,7 +33,7 @@ func TestAChunksMetadataIsNoPartOfItsText(t *testing.T) {
 	plain, rich := sealer.Encode(key.ID, sample()), sealer.Encode(key.ID, marked())
 	require.Equal(t, "flood exclusion", rich.Text(1))
 	var want, got [dimensions]float32
-	require.True(t, plain.Vector(1, want[:]) && rich.Vector(1, got[:]))
+	require.True(t, plain.StoredVector(1, want[:]) && rich.StoredVector(1, got[:]))
 	require.Equal(t, want, got)
 }
 

@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // A title that repeats retracted text is withheld, and so is any value of the metadata that repeats it or the title.
@@ -34,12 +34,12 @@ func MetadataWithout(title string, values map[string]string) map[string]string {
 // An Omission is what a label is to lose.
 type Omission struct {
 	Title  bool
-	Values fingerprint.Values
+	Values markset.Values
 }
 
 // OmissionOf returns what an erasure, which may be nil, takes out.
 func OmissionOf(e *wire.LabelErasure) Omission {
-	return Omission{Title: e.GetTitle(), Values: fingerprint.Values{Exact: string(e.GetValues())}}
+	return Omission{Title: e.GetTitle(), Values: markset.Values{Exact: string(e.GetValues())}}
 }
 
 // From returns what is left of a document, for sealing. It shares the chunks' text and vectors.

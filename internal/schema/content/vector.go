@@ -4,8 +4,10 @@ import (
 	"math"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/text/embed"
 )
+
+// DefaultDimensions is the length of a blob's vectors, unless it records another.
+const DefaultDimensions = 64
 
 // A blob's count of chunks has the length of its vectors in the bits above countBits. Zero stands for the default.
 const (
@@ -17,7 +19,7 @@ const (
 func countOf(doc *picketv1.Document) uint32 {
 	count := uint32(len(doc.Chunks))
 	for _, chunk := range doc.Chunks {
-		if n := len(chunk.GetVector()); n != 0 && n != embed.DefaultDimensions {
+		if n := len(chunk.GetVector()); n != 0 && n != DefaultDimensions {
 			return count | uint32(n)<<countBits
 		}
 	}
@@ -29,29 +31,23 @@ func (b Blob) dimensions() int {
 	if n := le.Uint32(b[chunksAt:]) >> countBits; n != 0 {
 		return int(n)
 	}
-	return embed.DefaultDimensions
+	return DefaultDimensions
 }
 
 // vectorSize returns the bytes in each of the blob's vectors.
 func (b Blob) vectorSize() int { return 4 * b.dimensions() }
 
-// Vector gives chunk i's vector at unit length: the stored one, or else the hashed embedding of its text, provided
-// that into has that length. Otherwise it gives zeros and false.
-func (b Blob) Vector(i int, into []float32) (ok bool) {
+// LacksVector reports whether chunk i was put as text alone, and is not blank.
+func (b Blob) LacksVector(i int) bool {
 	vector, _, _ := b.chunk(i)
-	if len(vector) > 0 || len(into) != embed.DefaultDimensions || b.IsBlank(i) {
-		return b.StoredVector(i, into)
-	}
-	hashed, ok := embed.Hashed{}.Embed(b.Text(i))
-	copy(into, hashed[:])
-	return ok
+	return len(vector) == 0 && !b.IsBlank(i)
 }
 
-// StoredVector is Vector without the hashed embedding.
+// StoredVector gives chunk i's vector at unit length, provided that into has its length. Otherwise it gives zeros and false.
 func (b Blob) StoredVector(i int, into []float32) (ok bool) {
 	if vector, _, _ := b.chunk(i); len(vector) == 4*len(into) {
 		decodeVector(into, vector)
-		ok = embed.Normalize(into, into) == nil // a blank chunk's is all zeros
+		ok = Normalize(into, into) == nil // a blank chunk's is all zeros
 	}
 	if !ok {
 		clear(into)

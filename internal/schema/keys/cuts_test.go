@@ -7,17 +7,17 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/text/traces"
 )
 
 func cutOf(first, count uint64) *wire.Transfer {
-	var some []traces.Trace
+	var some []traceset.Trace
 	for n := first; n < first+count; n++ {
-		some = append(some, traces.Trace(n<<32|n))
+		some = append(some, traceset.Trace(n<<32|n))
 	}
 	cut := &wire.Transfer{LostAt: int64(first)}
-	cut.Passages, cut.HighBits = traces.NewSet(some...).Split()
+	cut.Passages, cut.HighBits = traceset.NewSet(some...).Split()
 	return cut
 }
 
@@ -28,9 +28,9 @@ func TestAFileRemembersItsLastEditAndSomeBefore(t *testing.T) {
 		keys.AddTransfer(v, cut)
 	}
 	require.Len(t, v.Transfers, 3)
-	require.Equal(t, traces.OfTransfer(cutOf(100, keys.EarlierCuts-3000)), traces.OfTransfer(v.Transfers[0]))
-	require.Equal(t, traces.OfTransfer(cutOf(10_000, 3000)), traces.OfTransfer(v.Transfers[1]))
-	require.Equal(t, traces.OfTransfer(cutOf(20_000, 9000)), traces.OfTransfer(v.Transfers[2]))
+	require.Equal(t, traceset.OfTransfer(cutOf(100, keys.EarlierCuts-3000)), traceset.OfTransfer(v.Transfers[0]))
+	require.Equal(t, traceset.OfTransfer(cutOf(10_000, 3000)), traceset.OfTransfer(v.Transfers[1]))
+	require.Equal(t, traceset.OfTransfer(cutOf(20_000, 9000)), traceset.OfTransfer(v.Transfers[2]))
 	require.EqualValues(t, []int64{100, 10_000, 20_000}, []int64{v.Transfers[0].LostAt, v.Transfers[1].LostAt, v.Transfers[2].LostAt})
 }
 
@@ -46,5 +46,5 @@ func TestTransfersOfThirtyTwoBitsStayAsTheyWere(t *testing.T) {
 	}}), v)
 
 	keys.AddTransfer(v, &wire.Transfer{To: "b", Passages: []uint32{4}, HighBits: []uint32{1}})
-	require.Equal(t, traces.Set{2, 1<<32 | 4, 7}, traces.OfTransfer(v.Transfers[1]))
+	require.Equal(t, traceset.Set{2, 1<<32 | 4, 7}, traceset.OfTransfer(v.Transfers[1]))
 }

@@ -8,9 +8,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"larkmoor.example/picket/internal/schema/markset"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/text/fingerprint"
-	"larkmoor.example/picket/internal/text/traces"
 )
 
 // A document's marks are stored in pages, one for each write that added some. A page's key
@@ -26,13 +26,13 @@ func MarksPrefix(doc string) []byte {
 }
 
 // MarksPage returns the key and the value that store some of a document's marks.
-func MarksPage(doc string, marks fingerprint.Marks) (key, value []byte) {
+func MarksPage(doc string, marks []byte) (key, value []byte) {
 	digest := sha256.Sum256(marks)
 	return append(MarksPrefix(doc), digest[:pageIDSize]...), append([]byte{marksFormat}, marks...)
 }
 
 // ParseMarksPage undoes MarksPage.
-func ParseMarksPage(key, value []byte) (doc string, marks fingerprint.Marks, err error) {
+func ParseMarksPage(key, value []byte) (doc string, marks []byte, err error) {
 	size, n := binary.Uvarint(Name(key))
 	if n <= 0 || uint64(len(Name(key))) != uint64(n+pageIDSize)+size || len(value) == 0 || value[0] != marksFormat {
 		return "", nil, fmt.Errorf("the marks under %q are damaged, or of a newer release", Name(key))
@@ -70,9 +70,9 @@ func Inherit(id string, v *wire.Version, fromID string, from *wire.Version) {
 		return
 	}
 	v.LiftPending = v.LiftPending && fromID == id // nobody has reinstated another document's text
-	v.Marks, v.MarkPages = fingerprint.Union(v.Marks, from.Marks), max(v.MarkPages, from.MarkPages)
-	v.RetractedTitles = fingerprint.Union(v.RetractedTitles, from.RetractedTitles)
-	v.DoubtedTitles = fingerprint.Union(v.DoubtedTitles, from.DoubtedTitles)
+	v.Marks, v.MarkPages = markset.Union(v.Marks, from.Marks), max(v.MarkPages, from.MarkPages)
+	v.RetractedTitles = markset.Union(v.RetractedTitles, from.RetractedTitles)
+	v.DoubtedTitles = markset.Union(v.DoubtedTitles, from.DoubtedTitles)
 	v.Forgotten, v.RetractedAt = v.Forgotten || IsForgotten(from), max(v.RetractedAt, from.RetractedAt)
 	for _, debt := range from.Debts {
 		if debt.Id != id || fromID == id { // a document knows its own debts best
@@ -99,10 +99,10 @@ const EarlierCuts = 4096
 
 // addCut records sentences that have left a document's file for no other.
 func addCut(v *wire.Version, cut *wire.Transfer) {
-	earlier, latest := 0, traces.OfTransfer(cut)
+	earlier, latest := 0, traceset.OfTransfer(cut)
 	for i, t := range slices.Backward(v.Transfers) {
 		if t.To == "" {
-			rest := traces.OfTransfer(t).Without(latest)
+			rest := traceset.OfTransfer(t).Without(latest)
 			rest = rest[:min(len(rest), EarlierCuts-earlier)]
 			v.Transfers[i], earlier = withTraces(&wire.Transfer{Last: t.Last, LostAt: t.LostAt}, rest), earlier+len(rest)
 		}
@@ -111,7 +111,7 @@ func addCut(v *wire.Version, cut *wire.Transfer) {
 	v.Transfers = append(v.Transfers, withTraces(&wire.Transfer{Last: v.Number, LostAt: cut.LostAt}, latest))
 }
 
-func withTraces(transfer *wire.Transfer, set traces.Set) *wire.Transfer {
+func withTraces(transfer *wire.Transfer, set traceset.Set) *wire.Transfer {
 	transfer.Passages, transfer.HighBits = set.Split()
 	return transfer
 }
@@ -131,5 +131,5 @@ func AddTransfer(v *wire.Version, transfer *wire.Transfer) {
 	v.Transfers[i] = withTraces(&wire.Transfer{
 		To: known.To, Left: known.Left || transfer.Left, Outright: known.Outright || transfer.Outright,
 		LostAt: max(known.LostAt, transfer.LostAt),
-	}, traces.OfTransfer(known).Union(traces.OfTransfer(transfer)))
+	}, traceset.OfTransfer(known).Union(traceset.OfTransfer(transfer)))
 }

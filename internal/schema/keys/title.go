@@ -4,8 +4,8 @@ import (
 	"path"
 	"strings"
 
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // TitleWithheld reports whether a document must be served and searched without its title: the title repeats retracted
@@ -35,13 +35,13 @@ func LabelUnchecked(doc string, v *wire.Version) bool {
 	if InDebt(v) || TitleUnchecked(doc, v) {
 		return true
 	}
-	return TitleWithheld(doc, v) && !v.GetRetracted() && !IsCopy(doc) && len(fingerprint.TitleCompared().Without(v.GetWithheldValues())) > 0
+	return TitleWithheld(doc, v) && !v.GetRetracted() && !IsCopy(doc) && len(markset.Without(markset.TitleComparedSet(), v.GetWithheldValues())) > 0
 }
 
 // WithheldValues returns the values of metadata that a document must be served and filtered without. Until they have
 // been compared with its retracted text, those are all. If that text is gone, they are all that could be a sentence of it.
-func WithheldValues(doc string, v *wire.Version) fingerprint.Values {
-	values := fingerprint.Values{Exact: string(v.GetWithheldValues())}
+func WithheldValues(doc string, v *wire.Version) markset.Values {
+	values := markset.Values{Exact: string(v.GetWithheldValues())}
 	if !v.GetRetracted() && !IsCopy(doc) {
 		values.All = LabelUnchecked(doc, v)
 		values.Phrases = IsForgotten(v) && len(v.GetRetractedChunks()) > 0

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/schema/content"
 )
 
 // PutDocuments checks a request and each of its documents, for a cluster whose vectors have the given dimensions.
@@ -108,7 +108,7 @@ func checkDimensions(chunks []*picketv1.Chunk, dimensions int) error {
 		if len(chunk.GetVector()) == 0 {
 			continue
 		}
-		if err := embed.CheckLength(chunk.GetVector(), dimensions); err != nil {
+		if err := content.CheckLength(chunk.GetVector(), dimensions); err != nil {
 			return fmt.Errorf("chunks[%d]: %w", i, err)
 		}
 	}
@@ -120,7 +120,7 @@ func checkVector(vector []float32) error {
 	if len(vector) == 0 {
 		return nil
 	}
-	return embed.Check(vector)
+	return content.CheckVector(vector)
 }
 
 // RetractDocuments checks a request. Whether a position lies within its

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/text/words"
 )
 
@@ -79,7 +80,7 @@ func TestNormalize(t *testing.T) {
 	filled := func(x float32) []float32 { return slices.Repeat([]float32{x}, DefaultDimensions) }
 	for _, x := range []float32{1, 1e38, math.MaxFloat32, math.SmallestNonzeroFloat32} {
 		v := filled(x)
-		require.NoError(t, Normalize(v, v))
+		require.NoError(t, content.Normalize(v, v))
 		require.Equal(t, filled(0.125), v)
 	}
 	for cause, v := range map[string][]float32{
@@ -88,7 +89,7 @@ func TestNormalize(t *testing.T) {
 		"NaN":           append(filled(1)[1:], float32(math.NaN())),
 		"infinity":      append(filled(1)[1:], float32(math.Inf(-1))),
 	} {
-		require.ErrorContains(t, Normalize(filled(0), v), cause)
+		require.ErrorContains(t, content.Normalize(filled(0), v), cause)
 	}
 }
 

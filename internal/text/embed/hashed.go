@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"larkmoor.example/picket/internal/schema/content"
 )
 
 // Hashed is the built-in embedding: the weighted sum of one pseudo-random ±1
@@ -30,7 +32,7 @@ func (Hashed) Embed(text string) (v [DefaultDimensions]float32, ok bool) {
 	if sum == [DefaultDimensions]float32{} {
 		sum = sumOf(terms[:1]) // the terms cancelled each other
 	}
-	err := Normalize(v[:], sum[:])
+	err := content.Normalize(v[:], sum[:])
 	return v, err == nil
 }
 

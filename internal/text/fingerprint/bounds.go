@@ -5,6 +5,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // Languages and formats have many ways to end a sentence or a cell, and the rest of this package knows few. So text is also
@@ -82,26 +84,6 @@ func withPlainTags(text string) string {
 	})
 }
 
-// isStop adds to Unicode's class the ellipsis, the Greek question mark, and the stops of Tibetan and Khmer.
-func isStop(r rune) bool {
-	if r < utf8.RuneSelf {
-		return r == '.' || r == '!' || r == '?'
-	}
-	return unicode.Is(unicode.Sentence_Terminal, r) || strings.ContainsRune("…\u037e།។", r)
-}
-
-// isCloser is true of what may trail a stop. A quotation mark that opens in one language closes in another.
-func isCloser(r rune) bool {
-	return unicode.In(r, unicode.Pe, unicode.Quotation_Mark, unicode.Cf, unicode.So, unicode.Variation_Selector) ||
-		strings.ContainsRune("*_`~", r)
-}
-
-// endsWithStop reports whether a text finishes its last sentence. With an ellipsis it may be cut short.
-func endsWithStop(text string) bool {
-	last := lastRune(strings.TrimRightFunc(text, func(r rune) bool { return unicode.IsSpace(r) || isCloser(r) }))
-	return isStop(last) && last != '…'
-}
-
 func firstRune(text string) rune {
 	r, _ := utf8.DecodeRuneInString(text)
 	return r
@@ -127,10 +109,10 @@ func withPlainStops(text string) string {
 	var out strings.Builder
 	copied, end := 0, 0
 	for i, r := range text {
-		if i < end || !isStop(r) {
+		if i < end || !markset.IsStop(r) {
 			continue
 		}
-		after := strings.TrimLeftFunc(text[i:], func(r rune) bool { return isStop(r) || isCloser(r) })
+		after := strings.TrimLeftFunc(text[i:], func(r rune) bool { return markset.IsStop(r) || markset.IsCloser(r) })
 		end = len(text) - len(after)
 		if stop := text[i:end]; !isPlainStop(stop, after) && isEnd(text[max(0, i-nearby):i], stop, after[:min(len(after), nearby)]) {
 			out.WriteString(text[copied:i] + ". ")

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 func isHeld(marks Marks, text string) bool {
@@ -193,7 +195,7 @@ func TestAReadingWithOtherPunctuationCostsNoSecondSearch(t *testing.T) {
 		for i := range 40 {
 			rows = append(rows, strings.ReplaceAll(fmt.Sprintf("%d,Open,Quillon wrote note %d about the roof,Paid\n", i+1, i+1), ",", sign))
 		}
-		f := search([]mark{markPassage(strings.Join(rows[:8], ""), anywhere)}, texts(strings.Join(rows, "")), inText)
+		f := search([]mark{markPassage(strings.Join(rows[:8], ""), markset.Anywhere)}, texts(strings.Join(rows, "")), inText)
 		return newBudget(len(f.text)).left - f.left
 	}
 	assert.Less(t, spent(","), spent(" | ")*3/2)

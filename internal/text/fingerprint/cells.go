@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // A cell of a word or two says nothing by itself: other rows, headings and metadata have the same names and categories.
@@ -65,11 +66,11 @@ func withAllBars(line string) string { return strings.Join(fieldsOf(line, rowSig
 // wraps reports whether a line's last cell goes on in the next line, which is then no row of its own.
 func wraps(line, next string) bool {
 	cells := strings.FieldsFunc(line, isCellBreak)
-	if first, _ := utf8.DecodeRuneInString(next); !unicode.IsLower(first) || len(cells) == 0 || endsWithStop(line) {
+	if first, _ := utf8.DecodeRuneInString(next); !unicode.IsLower(first) || len(cells) == 0 || markset.EndsWithStop(line) {
 		return false
 	}
 	isAlike := line[0] != '|' && len(cells) == len(strings.FieldsFunc(next, isCellBreak))
-	return !isAlike && !strings.HasSuffix(line, ":") && countWords(cells[len(cells)-1]) >= remarkWords
+	return !isAlike && !strings.HasSuffix(line, ":") && markset.CountWords(cells[len(cells)-1]) >= remarkWords
 }
 
 // foldKey keeps the digits that end a word, since they tell one row from the next.
@@ -78,9 +79,8 @@ func foldCell(cell string) []byte { return fold(undecorated(strings.TrimSpace(ce
 
 // keyedMark has the opening of its key alone, so that a search pairs no other cells.
 func keyedMark(key, cell []byte) mark {
-	m := newMark(slices.Concat(key, []byte("|"), cell), keyedCell)
-	putUint24(m[3:], openingOf(key))
-	return m
+	m := markset.NewMark(slices.Concat(key, []byte("|"), cell), markset.KeyedCell)
+	return m.WithOpening(markset.OpeningOf(key))
 }
 
 // hasOwnWords is false of a figure, a stock answer, and a state such as "Under investigation" or "Not applicable".
@@ -91,17 +91,17 @@ func hasOwnWords(cell string) bool {
 		}
 	}
 	const longestAnswer = len("inactive")
-	count := countWords(cell)
+	count := markset.CountWords(cell)
 	return count > longestAnswer || count > 0 && !stockAnswers[string(fold(cell))]
 }
 
 // isState is true of words that say nothing even of their row, and stay when it is corrected.
-func isState(cell string) bool { return countWords(cell) > 0 && !hasOwnWords(cell) }
+func isState(cell string) bool { return markset.CountWords(cell) > 0 && !hasOwnWords(cell) }
 
 // isTerse reports whether a cell says something in two words, as "Quillon absconded" does. A name has two capitals.
 func isTerse(cell string) bool {
 	_, two, ok := twoWords(cell)
-	return ok && countWords(cell) == 2 && len(fold(cell)) >= shortSentence && hasOwnWords(cell) && !capitalised.MatchString(two)
+	return ok && markset.CountWords(cell) == 2 && len(fold(cell)) >= markset.ShortSentence && hasOwnWords(cell) && !capitalised.MatchString(two)
 }
 
 // twoWords reads no further than a third.
@@ -135,7 +135,7 @@ func markRows(text string) (marks []mark) {
 func markUnderKey(keyCell string, cells []string) (marks []mark) {
 	key := foldKey(keyCell)
 	for _, cell := range cells {
-		if own := foldCell(cell); len(key) > 0 && len(own) > 0 && !isState(cell) && (countWords(cell) < cellWords || len(own) < shortSentence) {
+		if own := foldCell(cell); len(key) > 0 && len(own) > 0 && !isState(cell) && (markset.CountWords(cell) < cellWords || len(own) < markset.ShortSentence) {
 			marks = append(marks, keyedMark(key, own))
 		}
 	}
@@ -161,7 +161,7 @@ func (f *finder) tryRow(chunk int, row []string) {
 	}
 	keys := map[string]int{}
 	for i, cell := range row {
-		if key := foldKey(cell); f.keys[openingOf(key)] {
+		if key := foldKey(cell); f.keys[markset.OpeningOf(key)] {
 			if keys[string(key)] = i; i == 0 {
 				try(keyedMark(key, nil))
 			}

@@ -7,6 +7,7 @@ import (
 	"unicode"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // A clause that moves to another file gets that file's numbers, footnotes, links and layout. So a sentence is also known by
@@ -112,7 +113,7 @@ func isPadding(before, after string) bool {
 
 // unnumbered takes nothing away that would leave too little to tell one sentence from another.
 func unnumbered(text string) string {
-	if number := numberingOf(text); number != "" && len(fold(text[len(number):])) >= shortSentence {
+	if number := numberingOf(text); number != "" && len(fold(text[len(number):])) >= markset.ShortSentence {
 		return text[len(number):]
 	}
 	return text
@@ -121,5 +122,5 @@ func unnumbered(text string) string {
 // standsAlone reports whether part of a sentence is more than a stock phrase, or else is a statement.
 func standsAlone(part string) bool {
 	size := len(fold(part))
-	return size >= phraseSize || size >= openingSize && endsWithStop(part) || size >= shortSentence && isStatement(part)
+	return size >= phraseSize || size >= markset.OpeningSize && markset.EndsWithStop(part) || size >= markset.ShortSentence && markset.IsStatement(part)
 }

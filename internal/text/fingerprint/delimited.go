@@ -6,6 +6,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // A feed may part a row's cells with signs that prose uses too. What shows a row is that no space follows them, that it
@@ -33,14 +35,14 @@ func withPlainCells(text string) string {
 func isHeader(row, next string) bool {
 	cells := strings.Split(row, plainBar)
 	return len(cells) == strings.Count(next, plainBar)+1 && strings.ContainsFunc(next, isDigit) &&
-		!strings.ContainsFunc(row, isDigit) && !slices.ContainsFunc(cells, isStatement)
+		!strings.ContainsFunc(row, isDigit) && !slices.ContainsFunc(cells, markset.IsStatement)
 }
 
 // delimitersIn returns a line's commas, semicolons and colons of any script, and the signs that exports use in their place.
 func delimitersIn(line string) (signs []rune) {
 	for _, r := range line {
 		isDelimiter := r == ',' || r == ';' || r == ':' || r == '~' || r == '^' ||
-			r >= utf8.RuneSelf && (r == '·' || r == '•' || unicode.Is(unicode.Terminal_Punctuation, r) && !isStop(r))
+			r >= utf8.RuneSelf && (r == '·' || r == '•' || unicode.Is(unicode.Terminal_Punctuation, r) && !markset.IsStop(r))
 		if isDelimiter && !slices.Contains(signs, r) {
 			signs = append(signs, r)
 		}
@@ -89,7 +91,7 @@ func partedAt(line string, sign rune) string {
 		out.WriteString(fields[i])
 		quotes += strings.Count(fields[i], `"`)
 		isInNumber := isDigit(lastRune(fields[i])) && startsWithDigit(next)
-		parts := !isInNumber && (isSure || beginsCell(next) || endsWithStop(fields[i]) || !isComma(sign))
+		parts := !isInNumber && (isSure || beginsCell(next) || markset.EndsWithStop(fields[i]) || !isComma(sign))
 		if isTight {
 			parts = !strings.HasPrefix(next, " ") && (!isInNumber || quotes%2 == 0)
 		}
@@ -107,7 +109,7 @@ func isComma(r rune) bool { return strings.ContainsRune(",，、،", r) }
 
 // isTightRow reports whether cells touch the signs before them. One such sign amid prose is a slip of the pen.
 func isTightRow(fields []string, sign rune) bool {
-	if sign >= firstUnspaced {
+	if sign >= markset.FirstUnspaced {
 		return false
 	}
 	touching := 0
@@ -116,8 +118,8 @@ func isTightRow(fields []string, sign rune) bool {
 		if strings.HasPrefix(next, " ") || isDigit(last) && startsWithDigit(next) || !cellStart.MatchString(next) || raisedNumber.MatchString(next) {
 			continue
 		}
-		isIntroduced := i == 0 && sign == ',' && introduction.MatchString(fields[0]) && !endsWithStop(fields[0])
-		isProse := (isIntroduced || unicode.IsLower(firstRune(next))) && min(countWords(fields[i]), countWords(next)) >= cellWords
+		isIntroduced := i == 0 && sign == ',' && introduction.MatchString(fields[0]) && !markset.EndsWithStop(fields[0])
+		isProse := (isIntroduced || unicode.IsLower(firstRune(next))) && min(markset.CountWords(fields[i]), markset.CountWords(next)) >= cellWords
 		isAtAnEnd := i == 0 || i == len(fields)-2 || rowKey.MatchString(fields[0])
 		if touching++; touching > 1 || (sign == ',' || sign == ';') && isAtAnEnd && !isProse {
 			return true
@@ -140,7 +142,7 @@ func isSpacedRow(fields []string, sign rune) bool {
 	if isComma(sign) {
 		return isKeyed && cells > 1
 	}
-	return isKeyed || cells > 1 && countWords(fields[0]) < cellWords
+	return isKeyed || cells > 1 && markset.CountWords(fields[0]) < cellWords
 }
 
 // hasKeyAndAnswer tells a row in small letters from a line of prose that begins with a year.

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // Nothing tells "Hollis, open, suspected of fraud" from prose, or "Ltd." from the end of a sentence. So retracted text is
@@ -18,8 +19,8 @@ import (
 // Doubt is part of a mark's kind, so no retraction can weaken another: a text that one of them has whole is sure, whatever
 // the others have. A cell of a word or two is always in doubt: see cells.go.
 
-func (m mark) isSure() bool {
-	return m.kind() != keyedCell && m.kind() != clause && m.kind()&guessed == 0
+func isSure(m mark) bool {
+	return m.Kind() != markset.KeyedCell && m.Kind() != markset.Clause && m.Kind()&markset.Guessed == 0
 }
 
 // Sure returns the marks whose text is retracted however it is parted: whole chunks, sentences, rows and cells.
@@ -33,9 +34,9 @@ func (m Marks) SureIn(chunks []*picketv1.Chunk) Marks {
 	}
 	var sure []mark
 	for _, each := range m.list() {
-		kind := each.plain().kind()
-		if each.isSure() || (kind == sentence || kind == figures || kind == wholeSentence) && whole[each.as(anywhere)] {
-			sure = append(sure, each.plain())
+		kind := asSought(each).Kind()
+		if isSure(each) || (kind == markset.Sentence || kind == markset.Figures || kind == markset.WholeSentence) && whole[each.As(markset.Anywhere)] {
+			sure = append(sure, asSought(each))
 		}
 	}
 	return setOf(sure)
@@ -43,7 +44,7 @@ func (m Marks) SureIn(chunks []*picketv1.Chunk) Marks {
 
 // HasSure reports whether some marks, which a search has found, show that it met text that is surely retracted.
 func (m Marks) HasSure() bool {
-	return slices.ContainsFunc(m.Sure().list(), func(each mark) bool { return each.kind() != skeleton && each.kind() != wholeValue })
+	return slices.ContainsFunc(m.Sure().list(), func(each mark) bool { return each.Kind() != markset.Skeleton && each.Kind() != markset.WholeValue })
 }
 
 // A colon may begin a clause. In a row it only follows a field's name, which is no cell of its own.
@@ -77,9 +78,9 @@ func markClauses(text string) (marks []mark) {
 	for whole := range sentencesOf(withoutHeadings(text)) {
 		fields := fieldsOf(whole, clauseSigns)
 		for _, field := range fields {
-			if len(fields) > 1 && countWords(field) >= cellWords {
-				if folded := fold(undecorated(field)); len(folded) >= shortSentence {
-					marks = append(marks, newMark(folded, anywhere))
+			if len(fields) > 1 && markset.CountWords(field) >= cellWords {
+				if folded := fold(undecorated(field)); len(folded) >= markset.ShortSentence {
+					marks = append(marks, markset.NewMark(folded, markset.Anywhere))
 				}
 			}
 		}
@@ -122,7 +123,7 @@ func markWholeRows(text string) (marks []mark) {
 		return nil
 	}
 	for row := range rowsAt(text, "") {
-		if m := markPassage(strings.Join(row, " "), anywhere); m.length() >= shortSentence {
+		if m := markPassage(strings.Join(row, " "), markset.Anywhere); m.Length() >= markset.ShortSentence {
 			marks = append(marks, m)
 		}
 	}
@@ -133,13 +134,13 @@ func markWholeRows(text string) (marks []mark) {
 // anywhere. A finished sentence under a heading or behind a label is among them.
 func addSureParts(sure map[mark]bool, text string) {
 	add := func(part string) {
-		sure[newMark(fold(part), anywhere)] = true
+		sure[markset.NewMark(fold(part), markset.Anywhere)] = true
 		if number := numberingOf(part); number != "" {
-			sure[newMark(fold(part[len(number):]), anywhere)] = true
+			sure[markset.NewMark(fold(part[len(number):]), markset.Anywhere)] = true
 		}
 	}
 	for _, row := range markWholeRows(text) {
-		sure[row.as(anywhere)] = true
+		sure[row.As(markset.Anywhere)] = true
 	}
 	for _, layout := range slices.Compact([]string{text, undecorated(text)}) {
 		for whole := range sureSentences(withoutHeadings(layout)) {
@@ -150,7 +151,7 @@ func addSureParts(sure map[mark]bool, text string) {
 				}
 				starts := likelyStarts(cell)
 				for i, start := range starts {
-					if isNearAnEnd(i, len(starts)) && endsWithStop(cell) && countWords(cell[start:]) >= cellWords {
+					if isNearAnEnd(i, len(starts)) && markset.EndsWithStop(cell) && markset.CountWords(cell[start:]) >= cellWords {
 						add(cell[start:])
 					}
 				}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // The twin knows the cells that it wrote. A row is held back if it keeps a statement, or its key and a name or figure.
@@ -64,8 +65,8 @@ func TestAValueWithAFewRetractedWordsInARowIsWithheld(t *testing.T) {
 	} {
 		doc := &picketv1.Document{Metadata: map[string]string{"summary": value}}
 		excerpts := Excerpts(doc, retracted, kept)
-		require.Equal(t, want, Values{Exact: string(excerpts)}.Has(value), value)
-		require.Equal(t, want, Values{Exact: string(Remembered(excerpts).Unserved(doc, kept))}.Has(value), "in a later version: %s", value)
+		require.Equal(t, want, markset.Values{Exact: string(excerpts)}.Has(value), value)
+		require.Equal(t, want, markset.Values{Exact: string(Remembered(excerpts).Unserved(doc, kept))}.Has(value), "in a later version: %s", value)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // Releases up to 0.1.2 marked no parts, short sentences or spaces, and 0.1.1 no other spellings. They have erased the text,
@@ -13,14 +14,14 @@ import (
 // until the set also has a mark of today for the same text. Till then, its document's new text is doubted.
 
 // current returns a mark as it is made today.
-func (m mark) current() mark {
-	switch m.kind() {
-	case earlierAnywhere:
-		return m.as(anywhere)
-	case earlierSentence:
-		return m.as(sentence)
-	case earlierChunk:
-		return m.as(wholeChunk)
+func current(m mark) mark {
+	switch m.Kind() {
+	case markset.EarlierAnywhere:
+		return m.As(markset.Anywhere)
+	case markset.EarlierSentence:
+		return m.As(markset.Sentence)
+	case markset.EarlierChunk:
+		return m.As(markset.WholeChunk)
 	}
 	return m
 }
@@ -30,8 +31,8 @@ func (m mark) current() mark {
 func (m Marks) earlierOutlines() map[outline]bool {
 	outlines := map[outline]bool{}
 	for _, each := range m.list() {
-		if each != each.current() {
-			outlines[outline{each.opening(), each.length()}] = true
+		if each != current(each) {
+			outlines[outline{each.Opening(), each.Length()}] = true
 		}
 	}
 	return outlines
@@ -43,18 +44,18 @@ func (m Marks) HasEarlier() bool { return len(m.earlierOutlines()) > 0 }
 // inDoubt returns the earlier releases' marks whose parts are unknown.
 func (m Marks) inDoubt() []mark {
 	return slices.DeleteFunc(m.list(), func(each mark) bool {
-		return each == each.current() || m.hasCurrent(each)
+		return each == current(each) || m.hasCurrent(each)
 	})
 }
 
 func (m Marks) hasCurrent(text mark) bool {
-	return m.hasAs(text, anywhere, sentence, figures, wholeChunk, anywhere|guessed, sentence|guessed, figures|guessed)
+	return m.hasAs(text, markset.Anywhere, markset.Sentence, markset.Figures, markset.WholeChunk, markset.Anywhere|markset.Guessed, markset.Sentence|markset.Guessed, markset.Figures|markset.Guessed)
 }
 
 // hasAs reports whether the set has a mark's text in one of some kinds.
 func (m Marks) hasAs(text mark, kinds ...byte) bool {
 	return slices.ContainsFunc(kinds, func(kind byte) bool {
-		each := text.as(kind)
+		each := text.As(kind)
 		return m.has(each[:])
 	})
 }
@@ -77,7 +78,7 @@ func (m Marks) SettledBy(served []*picketv1.Chunk) Marks {
 	for _, chunk := range served {
 		for _, text := range markedSpellings(chunk) {
 			for piece := range sentencesOf(headingLine.ReplaceAllString(text+"\n\n"+undecorated(text), "")) {
-				pieces = append(pieces, markPassage(piece, sentence))
+				pieces = append(pieces, markPassage(piece, markset.Sentence))
 			}
 		}
 	}
@@ -87,7 +88,7 @@ func (m Marks) SettledBy(served []*picketv1.Chunk) Marks {
 
 func asCurrent(marks []mark) Marks {
 	for i, each := range marks {
-		marks[i] = each.current()
+		marks[i] = current(each)
 	}
 	return setOf(marks)
 }
@@ -99,15 +100,15 @@ func (m Marks) Missing(chunks []*picketv1.Chunk, space Space) Marks {
 	var missing []mark
 	doubted := setOf(m.inDoubt())
 	for _, chunk := range chunks {
-		own := newMark(fold(chunk.GetText()), anywhere)
-		if own.length() == 0 {
+		own := markset.NewMark(fold(chunk.GetText()), markset.Anywhere)
+		if own.Length() == 0 {
 			own = wordless(chunk)
 		}
-		if doubted.hasAs(own, earlierAnywhere, earlierChunk) {
+		if doubted.hasAs(own, markset.EarlierAnywhere, markset.EarlierChunk) {
 			whole = append(whole, chunk)
 		}
 		for text := range sentencesOf(headingLine.ReplaceAllString(chunk.GetText(), "")) {
-			if own := markPassage(text, kindOf(text)); doubted.hasAs(own, earlierSentence, earlierAnywhere) {
+			if own := markPassage(text, kindOf(text)); doubted.hasAs(own, markset.EarlierSentence, markset.EarlierAnywhere) {
 				missing = append(append(missing, own), markParts(text)...)
 				if plain := withPlainBounds(text); plain != text {
 					missing = append(missing, Mark([]*picketv1.Chunk{{Text: plain}}, nil).list()...)
@@ -157,7 +158,7 @@ func (m Marks) NotServed(served []*picketv1.Chunk) Marks {
 		return nil
 	}
 	found := servedAmong(m.sought(inText), served)
-	return setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return found[each.plain()] }))
+	return setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return found[asSought(each)] }))
 }
 
 // Doubted returns the positions of the chunks that may have text of a mark in doubt. A mark doesn't tell a sentence from
@@ -197,14 +198,14 @@ type doubt struct{ anyText, shortSentences, vectors bool }
 
 func (m Marks) newDoubt() (d doubt) {
 	firstSentence := map[int]int{} // lengths, by their openings
-	for _, each := range slices.Backward(m.ofKind(earlierSentence).list()) {
-		firstSentence[each.opening()] = each.length()
+	for _, each := range slices.Backward(m.ofKind(markset.EarlierSentence).list()) {
+		firstSentence[each.Opening()] = each.Length()
 	}
 	for _, each := range m.inDoubt() {
-		switch first := firstSentence[each.opening()]; {
-		case each.kind() == earlierChunk:
+		switch first := firstSentence[each.Opening()]; {
+		case each.Kind() == markset.EarlierChunk:
 			d.vectors = true
-		case each.kind() == earlierAnywhere && 0 < first && first < each.length():
+		case each.Kind() == markset.EarlierAnywhere && 0 < first && first < each.Length():
 			d.shortSentences = true // a chunk, whose other sentences have marks of their own
 		default:
 			d.anyText = true
@@ -216,17 +217,17 @@ func (m Marks) newDoubt() (d doubt) {
 // partsOf marks the sentences and cells of a text that the doubt covers. A short one isn't looked for inside others.
 func (d doubt) partsOf(text string) (parts []mark) {
 	if d.shortSentences {
-		parts = setOf(markShortSentences(text)).ofKind(wholeSentence).list()
+		parts = setOf(markShortSentences(text)).ofKind(markset.WholeSentence).list()
 	}
 	if !d.anyText {
 		return parts
 	}
 	for whole := range sentencesOf(text) {
 		for cell := range strings.FieldsFuncSeq(whole[len(numberingOf(whole)):], isCellBreak) {
-			switch part := markPassage(cell, anywhere); {
-			case !hasOwnWords(cell) && (len(cell) < len(whole) || countWords(cell) < 2): // a figure or a state
-			case part.length() < shortSentence:
-				parts = append(parts, part.as(wholeValue))
+			switch part := markPassage(cell, markset.Anywhere); {
+			case !hasOwnWords(cell) && (len(cell) < len(whole) || markset.CountWords(cell) < 2): // a figure or a state
+			case part.Length() < markset.ShortSentence:
+				parts = append(parts, part.As(markset.WholeValue))
 			default:
 				parts = append(parts, part)
 			}

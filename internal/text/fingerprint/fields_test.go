@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 func TestARemarkIsFoundWhenTheFieldBesideItChanges(t *testing.T) {
@@ -31,6 +32,6 @@ func TestExcerptsOfARetractedChunkLeaveMetadata(t *testing.T) {
 		"section": "Quillon fraud investigation", "summary": secret[:45] + "…",
 		"client": "Acme Paper Mills", "peril": "fire", "date of the loss": "1 May 2020",
 	}}
-	Values{Exact: string(Excerpts(doc, retracted, kept))}.RemoveFrom(doc)
+	markset.Values{Exact: string(Excerpts(doc, retracted, kept))}.RemoveFrom(doc)
 	require.Equal(t, map[string]string{"client": "Acme Paper Mills", "peril": "fire", "date of the loss": "1 May 2020"}, doc.Metadata)
 }

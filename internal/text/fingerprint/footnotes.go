@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // In plain text nothing tells a footnote's mark from any other small number. So marked text
@@ -121,7 +122,7 @@ func withoutMarksOnFigures(text string, test func(before, digits, after string) 
 // endsAStatement is the test for comparing files.
 func endsAStatement(before, _, _ string) bool {
 	cells := strings.FieldsFunc(before, isCellBreak)
-	return isStatement(cells[len(cells)-1])
+	return markset.IsStatement(cells[len(cells)-1])
 }
 
 // A figure needsNoUnit if it has a currency's sign or is a year. After any other, a capital may begin "Swiss francs".
@@ -147,9 +148,9 @@ func areUnlikeDecimals(before, digits, after string) bool {
 	case currency.MatchString(next), unit.MatchString(next):
 		return false
 	case capitalised.MatchString(next), words[0] == "I", words[0] == "A":
-		return (isLone || isWhole) && (endsWithStop(next) || isStatement(next))
+		return (isLone || isWhole) && (markset.EndsWithStop(next) || markset.IsStatement(next))
 	default:
-		return isLone && (unicode.IsUpper(first) || isDigit(first)) && isStatement(next)
+		return isLone && (unicode.IsUpper(first) || isDigit(first)) && markset.IsStatement(next)
 	}
 }
 
@@ -171,7 +172,7 @@ func restOfLine(text string) string {
 		if end > 0 && (cell >= 0 || !unicode.IsLetter(first)) {
 			break
 		}
-		if end += len(line); strings.TrimSpace(line) == "" || endsWithStop(line) {
+		if end += len(line); strings.TrimSpace(line) == "" || markset.EndsWithStop(line) {
 			break
 		}
 	}
@@ -343,18 +344,18 @@ func (f *finder) findFootnoted() {
 func (f *finder) skipNumbers(start int, head []byte, resume int, later []span, most int) {
 	opening := f.text[resume:]
 	if len(head) > 0 {
-		opening = slices.Concat(head, opening[:min(len(opening), openingSize)])
+		opening = slices.Concat(head, opening[:min(len(opening), markset.OpeningSize)])
 	}
 	within := func(length int) int {
 		return sort.Search(len(later), func(i int) bool { return len(head)+later[i].start-resume >= length })
 	}
-	reach := openingSize
+	reach := markset.OpeningSize
 	for _, size := range f.inner.sizes {
 		// findWhole has tried a short mark as it stands, and it needs no further reach.
-		if size < openingSize && (size <= len(head) || len(head) == 0 && f.left >= 0) {
+		if size < markset.OpeningSize && (size <= len(head) || len(head) == 0 && f.left >= 0) {
 			continue
 		}
-		hash := openingOf(opening[:min(len(opening), size)])
+		hash := markset.OpeningOf(opening[:min(len(opening), size)])
 		for _, length := range f.inner.lengthsOf(size, hash) {
 			end := resume + length - len(head)
 			if !f.skippable[outline{hash, length}] || end <= resume || end > len(f.text) {
@@ -380,8 +381,8 @@ func (f *finder) skipNumbers(start int, head []byte, resume int, later []span, m
 // tryJoined takes what is left of a span without its footnotes.
 func (f *finder) tryJoined(text []byte, whole span) {
 	endsWord := f.gaps[whole.end] == betweenWords || f.gaps[whole.end] == inWord && isDigit(rune(f.text[whole.end]))
-	m := newMark(text, anywhere)
-	for _, m := range []mark{m, m.as(sentence)} {
+	m := markset.NewMark(text, markset.Anywhere)
+	for _, m := range []mark{m, m.As(markset.Sentence)} {
 		if f.wanted[m] && endsWord {
 			f.found[m] = true
 			f.hitChunks(whole.start, whole.end)
@@ -400,7 +401,7 @@ func (f *finder) findUnfootnoted(chunks []*picketv1.Chunk) {
 		other.hit = f.hit
 	}
 	for m := range f.wanted {
-		lengths[m.length()] = lengths[m.length()] || m.isInner() && !f.found[m]
+		lengths[m.Length()] = lengths[m.Length()] || isInner(m) && !f.found[m]
 	}
 	start := 0
 	for i, next := range other.sentenceEnds {
@@ -445,16 +446,16 @@ func (f *finder) tryNumbers(passage span, first, last int) {
 	text := f.text[passage.start:passage.end]
 	size := len(text) + len(strconv.Itoa(first))
 	opens := func(text []byte) bool {
-		opening := text[:min(len(text), openingSize)]
-		return slices.Contains(f.inner.lengthsOf(len(opening), openingOf(opening)), size)
+		opening := text[:min(len(text), markset.OpeningSize)]
+		return slices.Contains(f.inner.lengthsOf(len(opening), markset.OpeningOf(opening)), size)
 	}
 	var numbered []byte
-	for at := 1; at <= len(text) && (at < openingSize || opens(text)); at++ {
+	for at := 1; at <= len(text) && (at < markset.OpeningSize || opens(text)); at++ {
 		// Beside another number, it would make a different figure.
 		if f.gaps[passage.start+at] != betweenWords || isNumeric(rune(text[at-1])) || at < len(text) && isNumeric(rune(text[at])) {
 			continue
 		}
-		if at >= openingSize && !f.affords((last-first+1)*size, passage) {
+		if at >= markset.OpeningSize && !f.affords((last-first+1)*size, passage) {
 			return
 		}
 		numbered = append(strconv.AppendInt(append(numbered[:0], text[:at]...), int64(first), 10), text[at:]...)
@@ -483,7 +484,7 @@ func (f *finder) findBeforeDecimals(marks []mark, chunks []*picketv1.Chunk) {
 	if !changed {
 		return
 	}
-	other := newFinder(slices.DeleteFunc(slices.Clone(marks), func(m mark) bool { return m.kind() != sentence }), parted)
+	other := newFinder(slices.DeleteFunc(slices.Clone(marks), func(m mark) bool { return m.Kind() != markset.Sentence }), parted)
 	other.found, other.hit, other.budget = f.found, f.hit, f.budget
 	other.findWhole()
 	other.findFootnoted()

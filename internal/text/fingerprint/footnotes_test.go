@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // footnoted puts a mark at each "^" of a sentence.
@@ -88,7 +90,7 @@ func TestASentenceThatWasMarkedOnlyWithItsFootnoteIsFound(t *testing.T) {
 		"Flood is covered.^", "Flood damage is covered in full.^ Nor is the garden shed.", "We pay for 30 days,^ and no more.",
 	} {
 		for _, marked := range []string{"3", "42"} {
-			marks := setOf([]mark{newMark(fold(footnoted(text, marked)), sentence)})
+			marks := setOf([]mark{markset.NewMark(fold(footnoted(text, marked)), markset.Sentence)})
 			for _, later := range []string{"", "4", "17", "¹"} {
 				positions, _ := marks.Find(chunks("Fire is covered.|Hail is too. " + footnoted(text, later) + "|So is theft."))
 				require.Equal(t, []uint32{1}, positions, "%s as %q", footnoted(text, marked), later)

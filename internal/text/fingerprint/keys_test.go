@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/text/metadata"
 )
 
@@ -15,7 +16,7 @@ func TestAnErasureTakesNoFieldByItsName(t *testing.T) {
 	doc := &picketv1.Document{Metadata: map[string]string{name: "2026-03-01"}}
 	require.Empty(t, Excerpts(doc, []*picketv1.Chunk{{Text: "The " + name + " was forged."}}, nil))
 
-	erased := Values{Exact: string(setOf([]mark{valueMark(name)}))}
+	erased := markset.Values{Exact: string(setOf([]mark{markset.ValueMark(name)}))}
 	require.Equal(t, doc.Metadata, erased.OutOf(map[string]string{name: "2026-03-01", "heading": name}))
 }
 
@@ -28,7 +29,7 @@ func TestAKeyThatIsRetractedTextIsWithheldButNotErased(t *testing.T) {
 	}
 	found := Mark(texts(secret+"\n\ndate of inspection | 1 May"), nil).InMetadata(doc)
 	require.Empty(t, Certain(found))
-	Values{Exact: string(found)}.RemoveFrom(doc)
+	markset.Values{Exact: string(found)}.RemoveFrom(doc)
 	require.Equal(t, map[string]string{question: "no", "date of inspection": "2026-03-01"}, doc.Metadata)
 	require.Equal(t, doc.Metadata, doc.Chunks[0].Metadata)
 	require.Empty(t, doc.MetadataLists)

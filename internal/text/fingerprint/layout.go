@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // Some of a passage's letters and digits belong to its format: another format leaves them out, or writes others.
@@ -115,7 +116,7 @@ func (f *finder) searchLaidOut(chunks []*picketv1.Chunk) {
 		}
 	}
 	for i, paragraph := range paragraphs {
-		if !endsWithStop(paragraph.GetText()) && len(bare.chunk(i)) > 0 {
+		if !markset.EndsWithStop(paragraph.GetText()) && len(bare.chunk(i)) > 0 {
 			near := bare.ends[i : i+1+min(len(paragraphs)-i-1, mostInterposed)]
 			far := continuations[sort.SearchInts(continuations, near[len(near)-1]+1):]
 			bare.findInterrupted(near[0], slices.Concat(near[1:], far[:min(len(far), mostInterposed)]))
@@ -139,11 +140,11 @@ func (f *finder) findInterrupted(cut int, later []int) {
 		head := f.text[start:cut]
 		for _, resume := range later {
 			opening := head
-			if len(head) < openingSize {
-				opening = slices.Concat(head, f.text[resume:min(len(f.text), resume+openingSize)])
+			if len(head) < markset.OpeningSize {
+				opening = slices.Concat(head, f.text[resume:min(len(f.text), resume+markset.OpeningSize)])
 			}
 			for _, size := range f.inner.sizes {
-				for _, length := range f.inner.lengthsOf(size, openingOf(opening[:min(len(opening), size)])) {
+				for _, length := range f.inner.lengthsOf(size, markset.OpeningOf(opening[:min(len(opening), size)])) {
 					f.tryAround(start, cut, resume, resume+length-len(head))
 				}
 			}
@@ -155,7 +156,7 @@ func (f *finder) tryAround(start, cut, resume, end int) {
 	if start == cut || end <= resume || end > len(f.text) || f.gaps[end] < betweenWords || !f.affords(cut-start+end-resume, span{start, cut}) {
 		return
 	}
-	if m := newMark(slices.Concat(f.text[start:cut], f.text[resume:end]), sentence); f.wanted[m] {
+	if m := markset.NewMark(slices.Concat(f.text[start:cut], f.text[resume:end]), markset.Sentence); f.wanted[m] {
 		f.found[m] = true
 		f.hitChunks(start, cut)
 		f.hitChunks(resume, end)

@@ -1,7 +1,6 @@
 package fingerprint
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
@@ -11,148 +10,37 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/zeebo/xxh3"
-
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // Marks is a sorted set of marks. Each stands for a retracted chunk, or for a sentence of one:
 // nobody knows which sentence was the reason, so none of them may come back.
-//
-//	mark = length:3 opening:3 kind:1 digest:9
-//
-// The length and the digest are those of the folded text. The opening is a hash of its
-// first bytes, which is quick to try at every position and too short to reveal them.
+// Package markset has their stored form.
 type Marks []byte
 
-type mark [markSize]byte
+type mark = markset.Mark
 
 const (
-	markSize    = 16
-	openingSize = 24
-	// A sentence that folds to less than shortSentence says too little to be looked for inside another.
-	shortSentence = 12
 	// mostMarks bounds what one retraction stores, to 32 MiB.
 	mostMarks = 1 << 21
 )
 
-// The kinds of mark.
-const (
-	// Releases up to 0.1.2 made these in place of the next three. They are found alike, but are in doubt: see earlier.go.
-	earlierAnywhere byte = iota
-	earlierSentence
-	earlierChunk
-	// anywhere is found inside any text.
-	anywhere
-	// sentence is also found where a file is cut off in the middle of it.
-	sentence
-	// wholeChunk is found only as a chunk, since its words are still served elsewhere in the document.
-	wholeChunk
-	// figures is found as anywhere is, but has so many small numbers that a further one is no footnote's mark.
-	figures
-	// wholeSentence is short, and is found only as a sentence.
-	wholeSentence
-	// wholeValue is shorter still, and holds back only a title or a value that has it as a sentence.
-	wholeValue
-	// vectorSpace stands for the embedding under which a chunk with only a vector was retracted.
-	vectorSpace
-	// doubtedValue, titleCompared, withheldKey and rememberedExcerpt are only among Values.
-	doubtedValue
-	titleCompared
-	withheldKey
-	rememberedExcerpt
-	// keyedCell is found only in a row: see cells.go.
-	keyedCell
-	// skeleton is found only among many small numbers: see skeletons.go.
-	skeleton
-	// clause lies between signs that may or may not part it: see doubts.go. It is found as anywhere is, but only in chunks.
-	clause
-)
-
-// guessed is added to the kind of a part whose bounds are in doubt. It is found as that kind is.
-const guessed = 0x80
-
-// exactValue is the kind of most Values.
-const exactValue = earlierChunk
-
 // isInner reports whether a mark is looked for at every position.
-func (m mark) isInner() bool {
-	return m.kind() == anywhere || m.kind() == sentence || m.kind() == figures
+func isInner(m mark) bool {
+	return m.Kind() == markset.Anywhere || m.Kind() == markset.Sentence || m.Kind() == markset.Figures
 }
 
-func newMark(text []byte, kind byte) (m mark) {
-	putUint24(m[0:], len(text))
-	putUint24(m[3:], openingOf(text[:min(len(text), openingSize)]))
-	m[6] = kind
-	digest := sha256.Sum256(text)
-	copy(m[7:], digest[:])
-	return m
-}
+func (m Marks) list() []mark           { return markset.List(m) }
+func (m Marks) has(one []byte) bool    { return markset.Has(m, one) }
+func (m Marks) ofKind(kind byte) Marks { return markset.OfKind(m, kind) }
+func setOf(marks []mark) Marks         { return markset.Of(marks) }
 
-func openingOf(text []byte) int { return int(xxh3.Hash(text) & (1<<24 - 1)) }
+// Union is markset.Union.
+func Union(a, b Marks) Marks { return markset.Union(a, b) }
 
-func putUint24(b []byte, n int) { b[0], b[1], b[2] = byte(n>>16), byte(n>>8), byte(n) }
-
-func uint24(b []byte) int { return int(b[0])<<16 | int(b[1])<<8 | int(b[2]) }
-
-func (m mark) length() int  { return uint24(m[0:]) }
-func (m mark) opening() int { return uint24(m[3:]) }
-func (m mark) kind() byte   { return m[6] }
-
-func (m mark) as(kind byte) mark {
-	m[6] = kind
-	return m
-}
-
-func (m Marks) list() (marks []mark) {
-	marks = slices.Grow(marks, len(m)/markSize)
-	for ; len(m) >= markSize; m = m[markSize:] {
-		marks = append(marks, mark(m))
-	}
-	return marks
-}
-
-func setOf(marks []mark) (set Marks) {
-	slices.SortFunc(marks, func(a, b mark) int { return bytes.Compare(a[:], b[:]) })
-	set = slices.Grow(set, len(marks)*markSize)
-	for _, m := range slices.Compact(marks) {
-		set = append(set, m[:]...)
-	}
-	return set
-}
-
-// Union returns the marks that are in either set.
-func Union(a, b Marks) Marks {
-	if len(b) == 0 {
-		return a
-	}
-	return setOf(append(a.list(), b.list()...))
-}
-
-// Without returns the marks that aren't among the others. It takes little time if either set is small.
-func (m Marks) Without(others Marks) (rest Marks) {
-	for each := range slices.Chunk(m, markSize) {
-		if !others.has(each) {
-			rest = append(rest, each...)
-		}
-	}
-	return rest
-}
-
-func (m Marks) has(one []byte) bool {
-	_, found := sort.Find(len(m)/markSize, func(i int) int { return bytes.Compare(one, m[i*markSize:][:markSize]) })
-	return found
-}
-
-func (m Marks) ofKind(kind byte) Marks {
-	var some []mark
-	for each := range slices.Chunk(m, markSize) {
-		if len(each) == markSize && mark(each).kind() == kind {
-			some = append(some, mark(each))
-		}
-	}
-	return setOf(some)
-}
+// Without is markset.Without.
+func (m Marks) Without(others Marks) Marks { return markset.Without(m, others) }
 
 // Join returns the set of the marks in some sets.
 func Join(sets ...Marks) Marks { return setOf(slices.Concat(sets...).list()) }
@@ -202,7 +90,7 @@ func markUpTo(most int, retracted, kept []*picketv1.Chunk) (_ Marks, complete bo
 	complete = true
 	sure := map[mark]bool{}
 	for _, chunk := range retracted {
-		if m := markPassage(chunk.GetText(), anywhere); m.length() > 0 {
+		if m := markPassage(chunk.GetText(), markset.Anywhere); m.Length() > 0 {
 			chunks = append(chunks, m)
 		} else {
 			chunks = append(chunks, wordless(chunk))
@@ -214,7 +102,7 @@ func markUpTo(most int, retracted, kept []*picketv1.Chunk) (_ Marks, complete bo
 		own, clauses = slices.Concat(own, markRows(chunk.GetText()), markWholeRows(chunk.GetText())), append(clauses, markClauses(chunk.GetText())...)
 		addSureParts(sure, withPlainTags(chunk.GetText()))
 		for _, spelt := range markedSpellings(chunk) {
-			if m := markPassage(spelt, anywhere); m.length() >= shortSentence {
+			if m := markPassage(spelt, markset.Anywhere); m.Length() >= markset.ShortSentence {
 				chunks = append(chunks, m)
 			}
 			own, clauses = slices.Concat(own, markLayouts(spelt), markRows(spelt)), append(clauses, markClauses(spelt)...)
@@ -228,26 +116,26 @@ func markUpTo(most int, retracted, kept []*picketv1.Chunk) (_ Marks, complete bo
 	}
 	served := servedAmong(slices.Concat(chunks, sentences, clauses), kept)
 	for i, m := range chunks {
-		if sure[m.as(anywhere)] = true; served[m] {
-			chunks[i] = m.as(wholeChunk)
+		if sure[m.As(markset.Anywhere)] = true; served[m] {
+			chunks[i] = m.As(markset.WholeChunk)
 		}
 	}
 	all := slices.Clone(chunks)
 	for _, m := range sentences {
 		switch {
 		case served[m]:
-		case (m.isInner() || m.kind() == wholeSentence) && !sure[m.as(anywhere)]:
-			all = append(all, m.as(m.kind()|guessed))
+		case (isInner(m) || m.Kind() == markset.WholeSentence) && !sure[m.As(markset.Anywhere)]:
+			all = append(all, m.As(m.Kind()|markset.Guessed))
 		default:
 			all = append(all, m)
 		}
 	}
 	for _, m := range clauses {
 		if !served[m] && !sure[m] {
-			all = append(all, m.as(clause))
+			all = append(all, m.As(markset.Clause))
 		}
 	}
-	if set := setOf(all); len(set)/markSize <= len(chunks)+most {
+	if set := setOf(all); len(set)/markset.MarkSize <= len(chunks)+most {
 		return set, complete
 	}
 	return setOf(chunks), false
@@ -280,16 +168,18 @@ func markLayouts(text string) []mark {
 }
 
 // wordless marks a chunk that has only a vector, or only punctuation.
-func wordless(chunk *picketv1.Chunk) mark { return newMark(appendChunk(nil, chunk), wholeChunk) }
+func wordless(chunk *picketv1.Chunk) mark {
+	return markset.NewMark(appendChunk(nil, chunk), markset.WholeChunk)
+}
 
 // markPassage marks a chunk, a sentence or a part of one.
 func markPassage(text string, kind byte) mark {
 	f := foldAlone(text)
 	defer scratch.Put(f)
-	if kind == anywhere && skippingCost(len(f.smallNumbers())+mostFootnotes, mostFootnotes, len(f.text)) > passageBudget {
-		kind = figures
+	if kind == markset.Anywhere && skippingCost(len(f.smallNumbers())+mostFootnotes, mostFootnotes, len(f.text)) > passageBudget {
+		kind = markset.Figures
 	}
-	return newMark(f.text, kind)
+	return markset.NewMark(f.text, kind)
 }
 
 // withoutHeadings leaves out what a corrected passage usually keeps.
@@ -315,7 +205,7 @@ func markSentences(text string) (marks []mark) {
 
 func markSentence(whole string) (marks []mark) {
 	for _, text := range slices.Compact([]string{whole, whole[len(numberingOf(whole)):]}) {
-		if m := markPassage(text, kindOf(whole)); m.length() >= shortSentence {
+		if m := markPassage(text, kindOf(whole)); m.Length() >= markset.ShortSentence {
 			marks = append(marks, m)
 		}
 	}
@@ -335,10 +225,10 @@ func sentencesOf(text string) iter.Seq[string] {
 }
 
 func kindOf(text string) byte {
-	if endsWithStop(text) {
-		return sentence
+	if markset.EndsWithStop(text) {
+		return markset.Sentence
 	}
-	return anywhere
+	return markset.Anywhere
 }
 
 // Find returns the positions of the chunks that hold marked text, wholly or in part, and the marks that it didn't find.
@@ -364,7 +254,7 @@ func (m Marks) find(chunks []*picketv1.Chunk, where place) (positions []uint32, 
 			positions = append(positions, uint32(i))
 		}
 	}
-	return positions, setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return s.found[each.plain()] }))
+	return positions, setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return s.found[asSought(each)] }))
 }
 
 // sought returns the marks as a finder looks for them.
@@ -372,19 +262,19 @@ func (m Marks) sought(where place) (marks []mark) {
 	all := m.list()
 	marks = all[:0]
 	for _, each := range all {
-		if each.kind() != clause || where == inText {
-			marks = append(marks, each.plain())
+		if each.Kind() != markset.Clause || where == inText {
+			marks = append(marks, asSought(each))
 		}
 	}
 	return marks
 }
 
-// plain returns a mark as a finder looks for it.
-func (m mark) plain() mark {
-	if m.kind() == clause {
-		return m.as(anywhere)
+// asSought returns a mark as a finder looks for it.
+func asSought(m mark) mark {
+	if m.Kind() == markset.Clause {
+		return m.As(markset.Anywhere)
 	}
-	return m.as(m.kind() &^ guessed).current()
+	return current(m.As(m.Kind() &^ markset.Guessed))
 }
 
 // A finder looks for marks in one document.
@@ -425,18 +315,18 @@ func newFinder(marks []mark, chunks []*picketv1.Chunk) *finder {
 	f.keys, f.skeletons, f.searched = map[int]bool{}, &openingIndex{}, map[[sha256.Size]byte]bool{}
 	for _, m := range marks {
 		f.wanted[m] = true
-		if m.kind() == keyedCell {
-			f.keys[m.opening()] = true
+		if m.Kind() == markset.KeyedCell {
+			f.keys[m.Opening()] = true
 		}
-		if m.kind() == skeleton {
+		if m.Kind() == markset.Skeleton {
 			f.skeletons.add(m)
 		}
-		f.hasShort = f.hasShort || m.kind() == wholeSentence || m.kind() == wholeValue
-		if !m.isInner() {
+		f.hasShort = f.hasShort || m.Kind() == markset.WholeSentence || m.Kind() == markset.WholeValue
+		if !isInner(m) {
 			continue
 		}
-		if m.kind() != figures {
-			f.skippable[outline{m.opening(), m.length()}] = true
+		if m.Kind() != markset.Figures {
+			f.skippable[outline{m.Opening(), m.Length()}] = true
 		}
 		f.inner.add(m)
 	}
@@ -452,8 +342,8 @@ func (f *finder) in(chunks []*picketv1.Chunk) *finder {
 
 func (f *finder) findWhole() {
 	var long []int
-	if slices.Contains(f.inner.sizes, openingSize) {
-		long = []int{openingSize}
+	if slices.Contains(f.inner.sizes, markset.OpeningSize) {
+		long = []int{markset.OpeningSize}
 	}
 	for start := range f.text {
 		sizes := long
@@ -463,10 +353,10 @@ func (f *finder) findWhole() {
 		for _, size := range sizes {
 			end := start + size
 			// try would refuse a short mark anywhere but from one gap between words to another.
-			if end > len(f.text) || size < openingSize && f.gaps[end] < betweenWords {
+			if end > len(f.text) || size < markset.OpeningSize && f.gaps[end] < betweenWords {
 				continue
 			}
-			for _, length := range f.inner.lengthsOf(size, openingOf(f.text[start:end])) {
+			for _, length := range f.inner.lengthsOf(size, markset.OpeningOf(f.text[start:end])) {
 				f.try(start, start+length)
 			}
 		}
@@ -511,15 +401,15 @@ func (f *finder) findAll(marks []mark, chunks []*picketv1.Chunk) {
 	f.findShortSentences(chunks)
 	f.findKeyedCells(chunks)
 	for i, chunk := range chunks {
-		m := newMark(f.chunk(i), wholeChunk)
-		if m.length() == 0 {
+		m := markset.NewMark(f.chunk(i), markset.WholeChunk)
+		if m.Length() == 0 {
 			m = wordless(chunk)
 		}
 		if f.wanted[m] {
 			f.found[m], f.hit[i] = true, true
 		}
 	}
-	if !endsWithStop(strings.TrimSpace(chunks[len(chunks)-1].GetText())) {
+	if !markset.EndsWithStop(strings.TrimSpace(chunks[len(chunks)-1].GetText())) {
 		f.findCutOff(marks, chunks)
 	}
 }
@@ -540,14 +430,14 @@ func (f *folded) identity() [sha256.Size]byte {
 // passage may begin or end inside a word, since some chunkers cut there.
 func (f *finder) try(start, end int) {
 	least := inWord
-	if end-start < openingSize {
+	if end-start < markset.OpeningSize {
 		least = betweenWords
 	}
 	if end > len(f.text) || f.gaps[start] < least || f.gaps[end] < least || !f.affords(end-start, span{start, end}) {
 		return
 	}
-	m := newMark(f.text[start:end], anywhere)
-	for _, m := range []mark{m, m.as(sentence), m.as(figures)} {
+	m := markset.NewMark(f.text[start:end], markset.Anywhere)
+	for _, m := range []mark{m, m.As(markset.Sentence), m.As(markset.Figures)} {
 		if f.wanted[m] {
 			f.found[m] = true
 			f.hitChunks(start, end)
@@ -563,13 +453,13 @@ func (f *finder) findCutOff(marks []mark, chunks []*picketv1.Chunk) {
 	}
 	longest, longestOfAll := map[int]int{}, 0
 	for _, m := range marks {
-		if m.kind() == sentence {
-			longest[m.opening()] = max(longest[m.opening()], m.length())
-			longestOfAll = max(longestOfAll, m.length())
+		if m.Kind() == markset.Sentence {
+			longest[m.Opening()] = max(longest[m.Opening()], m.Length())
+			longestOfAll = max(longestOfAll, m.Length())
 		}
 	}
-	for start := f.lastStop(chunks, max(0, len(f.text)-longestOfAll)); start+openingSize <= len(f.text); start++ {
-		if f.gaps[start] >= inWord && start+longest[openingOf(f.text[start:start+openingSize])] > len(f.text) {
+	for start := f.lastStop(chunks, max(0, len(f.text)-longestOfAll)); start+markset.OpeningSize <= len(f.text); start++ {
+		if f.gaps[start] >= inWord && start+longest[markset.OpeningOf(f.text[start:start+markset.OpeningSize])] > len(f.text) {
 			f.hitChunks(start, len(f.text))
 		}
 	}
@@ -583,7 +473,7 @@ func (f *finder) lastStop(chunks []*picketv1.Chunk, earliest int) int {
 		}
 		plain, end, stop := withPlainBounds(chunk.GetText()), 0, 0
 		for text := range sentencesOf(plain) {
-			if end += len(text); endsWithStop(text) {
+			if end += len(text); markset.EndsWithStop(text) {
 				stop = end
 			}
 		}

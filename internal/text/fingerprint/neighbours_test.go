@@ -7,17 +7,19 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // markAsEarlier marks a chunk as releases up to 0.1.2 did: whole, and by its sentences.
 func markAsEarlier(text string) Marks {
-	marks := []mark{newMark(fold(text), earlierAnywhere)}
+	marks := []mark{markset.NewMark(fold(text), markset.EarlierAnywhere)}
 	for each := range sentencesOf(text) {
-		kind := earlierAnywhere
-		if endsWithStop(each) {
-			kind = earlierSentence
+		kind := markset.EarlierAnywhere
+		if markset.EndsWithStop(each) {
+			kind = markset.EarlierSentence
 		}
-		if m := newMark(fold(each), kind); m.length() >= shortSentence {
+		if m := markset.NewMark(fold(each), kind); m.Length() >= markset.ShortSentence {
 			marks = append(marks, m)
 		}
 	}

@@ -1,6 +1,10 @@
 package fingerprint
 
-import "slices"
+import (
+	"slices"
+
+	"larkmoor.example/picket/internal/schema/markset"
+)
 
 // An openingIndex gives the lengths of the marks that open with some text. A search asks it at every position of a
 // document, and nearly always in vain, so a bit for each opening answers before the map is read.
@@ -16,7 +20,7 @@ type sizedOpening struct{ size, hash int32 }
 const openingBits = 1 << 14
 
 func (x *openingIndex) add(m mark) {
-	size, bit := min(m.length(), openingSize), m.opening()%openingBits
+	size, bit := min(m.Length(), markset.OpeningSize), m.Opening()%openingBits
 	if !slices.Contains(x.sizes, size) {
 		x.sizes = append(x.sizes, size)
 	}
@@ -24,8 +28,8 @@ func (x *openingIndex) add(m mark) {
 		x.lengths = map[sizedOpening][]int{}
 	}
 	x.bits[bit/64] |= 1 << (bit % 64)
-	if key := (sizedOpening{int32(size), int32(m.opening())}); !slices.Contains(x.lengths[key], m.length()) {
-		x.lengths[key] = append(x.lengths[key], m.length())
+	if key := (sizedOpening{int32(size), int32(m.Opening())}); !slices.Contains(x.lengths[key], m.Length()) {
+		x.lengths[key] = append(x.lengths[key], m.Length())
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // What looks like one sentence may be several things: the cells of a row, or a label and the paragraph under it. Any of
@@ -15,7 +16,7 @@ import (
 
 // A part without a full stop says something if it has so many words. A shorter one is a state, a name or an amount.
 // A whole cell needs fewer, since its bounds are sure. What follows only a guess at a label needs more, even with a full stop.
-const statementWords, cellWords, remarkWords = 4, 3, 6
+const statementWords, cellWords, remarkWords = markset.StatementWords, 3, markset.RemarkWords
 
 var (
 	// openers have a capital only where a sentence begins.
@@ -44,7 +45,7 @@ func markParts(whole string) []mark {
 			}
 		}
 		for _, start := range append(startsAfterLabel(cell), subjectStarts(cell)...) {
-			if countWords(cell[start:]) >= remarkWords {
+			if markset.CountWords(cell[start:]) >= remarkWords {
 				marks = appendPart(marks, whole, cell[start:], remarkWords)
 			}
 		}
@@ -55,11 +56,11 @@ func markParts(whole string) []mark {
 // markFields marks the parts of a sentence that its layout sets apart.
 func markFields(whole string) (marks []mark) {
 	cells := strings.FieldsFunc(strings.TrimSpace(whole), isCellBreak)
-	hasStatement := slices.ContainsFunc(cells, isStatement)
+	hasStatement := slices.ContainsFunc(cells, markset.IsStatement)
 	for cell := range strings.FieldsFuncSeq(whole, isCellBreak) {
 		isInRow := len(cell) < len(whole)
 		if marks = appendPart(marks, whole, cell, cellWords); isInRow && !hasStatement && isTerse(cell) {
-			marks = append(marks, newMark(fold(cell), wholeSentence))
+			marks = append(marks, markset.NewMark(fold(cell), markset.WholeSentence))
 		}
 		from, starts := 0, fieldStarts(cell, isInRow)
 		for i, start := range starts {
@@ -76,10 +77,10 @@ func markFields(whole string) (marks []mark) {
 }
 
 func appendPart(marks []mark, whole, part string, fewestWords int) []mark {
-	if len(part) == len(whole) || !endsWithStop(part) && countWords(part) < fewestWords {
+	if len(part) == len(whole) || !markset.EndsWithStop(part) && markset.CountWords(part) < fewestWords {
 		return marks
 	}
-	if m := markPassage(part, kindOf(part)); m.length() >= shortSentence && countWords(part) > 1 {
+	if m := markPassage(part, kindOf(part)); m.Length() >= markset.ShortSentence && markset.CountWords(part) > 1 {
 		return append(marks, m)
 	}
 	return marks
@@ -105,7 +106,7 @@ func fieldStarts(text string, isInRow bool) (starts []int) {
 			starts = append(starts, at[0]+len("; "))
 		}
 		// Without outer bars, only a line's end parts a row's last cell from the next row's first.
-		if end := strings.LastIndexByte(text, '\n'); end > 0 && !endsWithStop(text) && !goesOn(lastWord(text[:end])) {
+		if end := strings.LastIndexByte(text, '\n'); end > 0 && !markset.EndsWithStop(text) && !goesOn(lastWord(text[:end])) {
 			starts = append(starts, end+1)
 		}
 	}
@@ -195,27 +196,11 @@ func likelyStarts(text string) (starts []int) {
 	return starts
 }
 
-// countWords leaves out figures. In a script without spaces, two letters count as a word.
-func countWords(text string) (words int) {
-	unspaced := 0
-	for word := range strings.FieldsSeq(text) {
-		if strings.ContainsFunc(word, unicode.IsLetter) {
-			words++
-		}
-	}
-	for _, r := range text {
-		if r >= firstUnspaced && unicode.Is(unicode.Lo, r) {
-			unspaced++
-		}
-	}
-	return max(words, unspaced/2)
-}
-
 // markShortSentences marks the finished sentences that are too short to be looked for inside others. Text is searched for
 // those by marking it in the same way.
 func markShortSentences(text string) (marks []mark) {
 	for whole := range sentencesOf(text) {
-		if !endsWithStop(whole) {
+		if !markset.EndsWithStop(whole) {
 			continue
 		}
 		cells := strings.FieldsFunc(strings.TrimSpace(whole), isCellBreak)
@@ -238,19 +223,19 @@ func markShort(text string) (_ mark, isShort bool) {
 	// A word with fewer letters, such as "No" or "Open", is too common to say anything.
 	const fewestLetters = 5
 	words := strings.Fields(text)
-	if len(words) == 0 || len(words) >= shortSentence {
+	if len(words) == 0 || len(words) >= markset.ShortSentence {
 		return mark{}, false
 	}
 	folded := fold(text)
-	if len(folded) < fewestLetters || len(folded) >= shortSentence || countWords(text) == 0 {
+	if len(folded) < fewestLetters || len(folded) >= markset.ShortSentence || markset.CountWords(text) == 0 {
 		return mark{}, false
 	}
 	first, _ := utf8.DecodeRuneInString(strings.TrimLeft(words[0], `*_"“`))
 	last, _ := utf8.DecodeRuneInString(words[len(words)-1])
-	if countWords(text) > 1 && unicode.IsUpper(first) && unicode.IsLower(last) {
-		return newMark(folded, wholeSentence), true
+	if markset.CountWords(text) > 1 && unicode.IsUpper(first) && unicode.IsLower(last) {
+		return markset.NewMark(folded, markset.WholeSentence), true
 	}
-	return newMark(folded, wholeValue), true
+	return markset.NewMark(folded, markset.WholeValue), true
 }
 
 // markPairs marks each two words that punctuation or the layout sets apart, but for headings. A terse cell is found among those.
@@ -260,8 +245,8 @@ func markPairs(text string) (marks []mark) {
 	}
 	isBreak := func(r rune) bool { return isCellBreak(r) || strings.ContainsRune("\n.!?:;", r) }
 	for field := range strings.FieldsFuncSeq(text, isBreak) {
-		if countWords(field) == 2 {
-			marks = append(marks, newMark(fold(field), wholeSentence))
+		if markset.CountWords(field) == 2 {
+			marks = append(marks, markset.NewMark(fold(field), markset.WholeSentence))
 		}
 	}
 	return marks
@@ -276,10 +261,10 @@ func (f *finder) findShortSentences(chunks []*picketv1.Chunk) {
 		text := strings.ReplaceAll(chunk.GetText(), "|", ". ")
 		short := markShortSentences(strings.ReplaceAll(strings.TrimRight(text, " \n."), "\n\n", ".\n\n") + ".")
 		for _, own := range append(short, markPairs(chunk.GetText())...) {
-			for _, m := range []mark{own.as(wholeSentence), own.as(wholeValue)} {
+			for _, m := range []mark{own.As(markset.WholeSentence), own.As(markset.WholeValue)} {
 				if f.wanted[m] {
 					f.found[m] = true
-					f.hit[i] = f.hit[i] || m.kind() == wholeSentence || f.where == inLabel
+					f.hit[i] = f.hit[i] || m.Kind() == markset.WholeSentence || f.where == inLabel
 				}
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // texts makes a chunk of each text.
@@ -80,7 +81,7 @@ func TestAShortSentenceIsFoundOnlyAsAWhole(t *testing.T) {
 		"Quillon": false, "No": false, "Open": false, "See below.": false, "Not guilty": false,
 	} {
 		doc := &picketv1.Document{Metadata: map[string]string{"finding": value, "line": "home"}}
-		withheld := Values{Exact: string(marks.InMetadata(doc))}
+		withheld := markset.Values{Exact: string(marks.InMetadata(doc))}
 		require.Equal(t, want, withheld.Has(value), value)
 		require.False(t, withheld.Has("home"))
 		found, _ := Title(value).Find(marks)
@@ -90,7 +91,7 @@ func TestAShortSentenceIsFoundOnlyAsAWhole(t *testing.T) {
 
 func TestAFootnoteOnANounThatTakesCodesIsFound(t *testing.T) {
 	for _, text := range []string{"Floods are covered in full under the plan^.", "Your home schedule^ lists the flood limits."} {
-		asStored := setOf([]mark{newMark(fold(footnoted(text, "3")), sentence)})
+		asStored := setOf([]mark{markset.NewMark(fold(footnoted(text, "3")), markset.Sentence)})
 		for _, marks := range []Marks{asStored, Mark(texts(footnoted(text, "3")), nil)} {
 			for _, later := range []string{"3", "4", ""} {
 				positions, _ := marks.Find(texts(footnoted(text, later)))
@@ -121,13 +122,13 @@ func TestATableOfSmallNumbersIsToldFromItsNeighbour(t *testing.T) {
 // Release 0.1.2 marked a table as any other chunk.
 func TestWhatIsPastTheBudgetIsHeldBackButNotFound(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
-	stored := setOf([]mark{newMark(fold(rates(r)), anywhere)})
+	stored := setOf([]mark{markset.NewMark(fold(rates(r)), markset.Anywhere)})
 	positions, absent := stored.Find(texts("Fire is covered.", rates(r)+"| 30 | $1 | $2 | $3 | $4 |\n| 31 | $1 | $2 | $3 | $4 |\n"))
 	require.Equal(t, []uint32{1}, positions)
 	require.Equal(t, stored, absent)
 
 	same := strings.Repeat("a", 60000)
-	stored = setOf([]mark{newMark([]byte(same[:30000]+"b"), anywhere)})
+	stored = setOf([]mark{markset.NewMark([]byte(same[:30000]+"b"), markset.Anywhere)})
 	positions, absent = stored.Find(texts(same))
 	require.Equal(t, []uint32{0}, positions)
 	require.Equal(t, stored, absent)
@@ -147,7 +148,7 @@ func TestTooManySentencesLeaveOnlyTheMarksOfChunks(t *testing.T) {
 
 func TestARowThatTheLastReleaseMarkedGainsTheMarksOfItsCells(t *testing.T) {
 	const row, edited = "Claim 17 | Open | The adjuster suspects arson.", "Claim 17 | Closed | The adjuster suspects arson."
-	stored := setOf([]mark{newMark(fold(row), earlierSentence)})
+	stored := setOf([]mark{markset.NewMark(fold(row), markset.EarlierSentence)})
 	marks := Union(stored, stored.Missing(texts(row+" Claim 18 | Open | The roof has been mended."), ""))
 	positions, _ := marks.Find(texts(row, edited, "The roof has been mended."))
 	require.Equal(t, []uint32{0, 1}, positions)

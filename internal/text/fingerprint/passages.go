@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // Passages is a sorted set of short hashes, one for each of a text's sentences. Where a Sketch
@@ -32,7 +33,7 @@ func (f *folded) eachSentence(visit func(whole, bare []byte)) {
 	start := 0
 	for i, end := range f.sentenceEnds {
 		whole := f.text[start:end]
-		if start = end; len(whole) < shortSentence {
+		if start = end; len(whole) < markset.ShortSentence {
 			continue
 		}
 		bare := whole
@@ -45,7 +46,7 @@ func (f *folded) eachSentence(visit func(whole, bare []byte)) {
 
 // with adds a sentence, unless it says too little. The set is then out of order.
 func (p Passages) with(sentence []byte) Passages {
-	if len(sentence) < shortSentence {
+	if len(sentence) < markset.ShortSentence {
 		return p
 	}
 	return append(p, max(uint32(xxh3.Hash(sentence)), separator+1))
@@ -90,7 +91,7 @@ func Phrases(chunks []*picketv1.Chunk) (phrases, numbered Passages) {
 		if len(bare) < phraseSize {
 			phrases = phrases.with(whole)
 		}
-		if len(bare) >= shortSentence {
+		if len(bare) >= markset.ShortSentence {
 			numbered = numbered.with(whole)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // A value may quote retracted text among other words, as a breadcrumb does a heading, or a snippet the start of a sentence.
@@ -36,7 +37,7 @@ func piecesOf(value string) map[mark]bool {
 	pieces := map[mark]bool{}
 	for whole := range sentencesOf(withPlainBounds(percentDecoded(value))) {
 		for _, piece := range append(splitIntoPieces(whole), runsOf(whole)...) {
-			if m := newMark(fold(piece), anywhere); piece != value && isPhrase(piece) && m.length() >= shortSentence {
+			if m := markset.NewMark(fold(piece), markset.Anywhere); piece != value && markset.IsPhrase(piece) && m.Length() >= markset.ShortSentence {
 				pieces[m] = true
 			}
 		}
@@ -52,7 +53,7 @@ func runsOf(text string) (runs []string) {
 		sizes[i] = len(fold(word))
 	}
 	for start, end, size := 0, 0, 0; start < len(words); start++ {
-		for ; end < len(words) && (size < sharedRun || end-start < phraseWords); end++ {
+		for ; end < len(words) && (size < sharedRun || end-start < markset.PhraseWords); end++ {
 			size += sizes[end]
 		}
 		if size >= sharedRun && sizes[start] > 0 {
@@ -65,7 +66,7 @@ func runsOf(text string) (runs []string) {
 
 func splitIntoPieces(whole string) (pieces []string) {
 	for _, piece := range pieceBreak.Split(whole, -1) {
-		if !isPhrase(piece) {
+		if !markset.IsPhrase(piece) {
 			continue
 		}
 		pieces = append(pieces, piece)
@@ -81,7 +82,7 @@ func splitIntoPieces(whole string) (pieces []string) {
 // quotes returns the marks that remember the pieces which the retracted chunks have, and no others.
 func quotes(doc *picketv1.Document, retracted, kept []*picketv1.Chunk) Marks {
 	pieces := map[mark]bool{}
-	for _, value := range valuesOf(doc) {
+	for _, value := range markset.ValuesOf(doc) {
 		maps.Copy(pieces, piecesOf(value))
 	}
 	if len(pieces) == 0 {
@@ -89,7 +90,7 @@ func quotes(doc *picketv1.Document, retracted, kept []*picketv1.Chunk) Marks {
 	}
 	found := unservedAmong(slices.Collect(maps.Keys(servedAmong(slices.Collect(maps.Keys(pieces)), retracted))), doc, kept)
 	for i, m := range found {
-		found[i] = m.as(rememberedExcerpt)
+		found[i] = m.As(markset.RememberedExcerpt)
 	}
 	return setOf(found)
 }
@@ -105,10 +106,10 @@ func (m Marks) quoting(doc *picketv1.Document, kept []*picketv1.Chunk) (all, uns
 		return nil, nil
 	}
 	values := map[mark][]mark{}
-	for _, value := range valuesOf(doc) {
+	for _, value := range markset.ValuesOf(doc) {
 		for piece := range piecesOf(value) {
-			if m.hasAs(piece, rememberedExcerpt) {
-				values[piece] = append(values[piece], valueMark(value))
+			if m.hasAs(piece, markset.RememberedExcerpt) {
+				values[piece] = append(values[piece], markset.ValueMark(value))
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // A Sentence is a sentence, a core of one, or a cell of a table, of 12 letters or more.
@@ -28,7 +29,7 @@ func Sentences(chunks []*picketv1.Chunk) iter.Seq[Sentence] {
 				found = append(found, sentenceOf(c.text))
 			}
 			for _, s := range append(found, cellsIn(chunk)...) {
-				if len(s.Folded) >= shortSentence && !yield(s) {
+				if len(s.Folded) >= markset.ShortSentence && !yield(s) {
 					return
 				}
 			}

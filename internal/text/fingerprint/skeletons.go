@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // If a sentence has small numbers of its own and gains many footnotes, the ways of telling them apart are too many to try.
@@ -27,8 +28,8 @@ func countWithin(places []int, s span) int {
 }
 
 // counting puts a skeleton's count in the last byte of its digest.
-func (m mark) counting(numbers int) mark {
-	m[markSize-1] = byte(numbers)
+func counting(m mark, numbers int) mark {
+	m[markset.MarkSize-1] = byte(numbers)
 	return m
 }
 
@@ -41,8 +42,8 @@ func markSkeletons(whole string) (marks []mark) {
 		// A text's first number is never taken for a small one, so a letter goes before it.
 		bare, places := foldChunks([]*picketv1.Chunk{{Text: "a " + c.text}}).bones()
 		words, numbers := bare.text[1:], countWithin(places, span{1, len(bare.text)})
-		if len(words) >= openingSize && numbers > 0 && numbers < min(countWords(c.text), math.MaxUint8) {
-			marks = append(marks, newMark(words, skeleton).counting(numbers))
+		if len(words) >= markset.OpeningSize && numbers > 0 && numbers < min(markset.CountWords(c.text), math.MaxUint8) {
+			marks = append(marks, counting(markset.NewMark(words, markset.Skeleton), numbers))
 		}
 	}
 	return marks
@@ -66,8 +67,8 @@ func (f *finder) findSkeletons() {
 	bare := *f
 	var places []int
 	bare.folded, places = f.bones()
-	for start := 0; start+openingSize <= len(bare.text); start++ {
-		for _, length := range f.skeletons.lengthsOf(openingSize, openingOf(bare.text[start:start+openingSize])) {
+	for start := 0; start+markset.OpeningSize <= len(bare.text); start++ {
+		for _, length := range f.skeletons.lengthsOf(markset.OpeningSize, markset.OpeningOf(bare.text[start:start+markset.OpeningSize])) {
 			passage := span{start, start + length}
 			bare.trySkeleton(passage, countWithin(places, passage))
 		}
@@ -78,9 +79,9 @@ func (f *finder) trySkeleton(passage span, numbers int) {
 	if numbers == 0 || passage.end > len(f.text) || !f.affords(passage.end-passage.start, passage) {
 		return
 	}
-	words := newMark(f.text[passage.start:passage.end], skeleton)
+	words := markset.NewMark(f.text[passage.start:passage.end], markset.Skeleton)
 	for own := range min(numbers+1, math.MaxUint8) {
-		if m := words.counting(own); f.wanted[m] {
+		if m := counting(words, own); f.wanted[m] {
 			if f.found[m] = true; numbers-own > mostFootnotes {
 				f.hitChunks(passage.start, passage.end)
 			}

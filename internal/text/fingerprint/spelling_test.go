@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/charmap"
+
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 func misread(t *testing.T, as *charmap.Charmap, text string) string {
@@ -52,7 +54,7 @@ func TestASentenceIsFoundWhenCharactersAreLost(t *testing.T) {
 // The last release stored only the mark of the text as it stood.
 func TestAMarkOfOneSpellingFindsItGarbled(t *testing.T) {
 	for _, text := range []string{"The payment of £500 to Zoë was approved.", "Ущерб от наводнения покрывается."} {
-		marks := setOf([]mark{newMark(fold(text), sentence)})
+		marks := setOf([]mark{markset.NewMark(fold(text), markset.Sentence)})
 		requireFound(t, marks, text)
 		requireFound(t, marks, misread(t, charmap.ISO8859_1, text))
 	}

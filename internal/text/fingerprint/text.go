@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // A gap says what lies before a byte of folded text.
@@ -80,9 +81,6 @@ func (f *folded) chunk(i int) []byte {
 	return f.text[f.ends[i-1]:f.ends[i]]
 }
 
-// firstUnspaced is where the scripts begin that put no spaces between words, such as Thai and Chinese.
-const firstUnspaced = '\u0e00'
-
 func (f *folded) add(text string) {
 	var last rune // the last one kept, or 0 after a break between words
 	var separated bool
@@ -119,7 +117,7 @@ func (f *folded) add(text string) {
 		switch {
 		case isNumeric(last) && (isDigit(kept) || kept == '.'):
 			gaps = append(gaps, inNumber)
-		case last == 0 || separated || max(last, kept) >= firstUnspaced:
+		case last == 0 || separated || max(last, kept) >= markset.FirstUnspaced:
 			gaps = append(gaps, betweenWords)
 		default:
 			gaps = append(gaps, inWord)
@@ -151,7 +149,7 @@ func endsSentence(r rune, after string) bool {
 	switch r {
 	case '.', '!', '?':
 		next, _ := utf8.DecodeRuneInString(after)
-		return !unicode.IsLetter(next) && !unicode.IsDigit(next) || next >= firstUnspaced
+		return !unicode.IsLetter(next) && !unicode.IsDigit(next) || next >= markset.FirstUnspaced
 	case '\n':
 		after = strings.TrimLeft(after, " \t\r")
 		return after != "" && strings.IndexByte("\n-*+|#", after[0]) >= 0

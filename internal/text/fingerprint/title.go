@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 )
 
 // sharedRun is how many folded bytes in a row, about four words, a title must share with a text to repeat part of it.
@@ -20,7 +21,7 @@ func (t Title) asChunks() []*picketv1.Chunk { return []*picketv1.Chunk{{Text: st
 // It has no cells: what follows a bar is usually a site's name, which the next title has too.
 func (t Title) Marks() Marks {
 	marks := Mark(Title(strings.NewReplacer(" | ", " ", "｜", " ", " · ", " ").Replace(string(t))).asChunks(), nil)
-	return marks.Without(marks.ofKind(clause))
+	return marks.Without(marks.ofKind(markset.Clause))
 }
 
 // Find reports whether the title has any marked text, and returns the marks that it lacks.
@@ -35,7 +36,7 @@ func (t Title) IsIn(chunks []*picketv1.Chunk) bool {
 	if len(text) == 0 {
 		return slices.ContainsFunc(chunks, func(c *picketv1.Chunk) bool { return strings.Contains(c.GetText(), string(t)) })
 	}
-	whole := newMark(text, anywhere)
+	whole := markset.NewMark(text, markset.Anywhere)
 	return search([]mark{whole}, chunks, inText).found[whole]
 }
 
@@ -51,7 +52,7 @@ func (t Title) Repeats(chunks []*picketv1.Chunk) bool {
 	for _, chunk := range chunks {
 		for paragraph := range strings.SplitSeq(withPlainBounds(chunk.GetText()), "\n\n") {
 			lines := headingLine.FindAllString(paragraph, -1)
-			if first, rest, _ := strings.Cut(strings.TrimSpace(paragraph), "\n"); !endsWithStop(first) && beginsAnew(rest) {
+			if first, rest, _ := strings.Cut(strings.TrimSpace(paragraph), "\n"); !markset.EndsWithStop(first) && beginsAnew(rest) {
 				lines = append(lines, first)
 			}
 			for _, line := range lines {
@@ -69,7 +70,7 @@ func (t Title) hasPartOf(chunks []*picketv1.Chunk) bool {
 	title := fold(string(t))
 	for _, chunk := range chunks {
 		for line := range strings.Lines(chunk.GetText()) {
-			if text := fold(line); len(text) >= shortSentence && bytes.Contains(title, text) {
+			if text := fold(line); len(text) >= markset.ShortSentence && bytes.Contains(title, text) {
 				return true
 			}
 		}
@@ -79,7 +80,7 @@ func (t Title) hasPartOf(chunks []*picketv1.Chunk) bool {
 
 func (t Title) sharesWordsWith(chunks []*picketv1.Chunk) bool {
 	title := fold(string(t))
-	return t.IsIn(chunks) || len(title) >= shortSentence && shareRun(title, foldChunks(chunks).text, min(len(title), sharedRun))
+	return t.IsIn(chunks) || len(title) >= markset.ShortSentence && shareRun(title, foldChunks(chunks).text, min(len(title), sharedRun))
 }
 
 // shareRun reports whether two texts have so many bytes in a row in common.

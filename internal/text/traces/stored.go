@@ -2,6 +2,7 @@ package traces
 
 import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
@@ -20,11 +21,11 @@ const (
 // Stored is all that a cluster knows of a document's traces.
 type Stored struct {
 	// Served is what its latest version serves, and Retracted what that version has and doesn't serve.
-	Served, Retracted Set
+	Served, Retracted traceset.Set
 	// Gone is what it had when its file was deleted or moved away.
-	Gone Set
+	Gone traceset.Set
 	// Cut is what has left its file for no other, and Given what imports have seen go or be copied to others.
-	Cut, Given Set
+	Cut, Given traceset.Set
 	// Unread says that its text couldn't be read, so that it may have any trace.
 	Unread bool
 	// Sampled says that its text is erased, and that only a sample of its last traces is known.
@@ -33,10 +34,10 @@ type Stored struct {
 
 // OfRecord takes a record that DescribeDocuments gave with_traces. Without them, it knows little of served text.
 func OfRecord(doc *picketv1.StoredDocument) Stored {
-	s := Stored{Unread: doc.GetUnread(), Retracted: OfNumbers(doc.GetRetractedTraces())}
-	var lastCut Set
+	s := Stored{Unread: doc.GetUnread(), Retracted: traceset.OfNumbers(doc.GetRetractedTraces())}
+	var lastCut traceset.Set
 	for _, transfer := range doc.GetTransfers() {
-		moved := OfTransfer(transfer)
+		moved := traceset.OfTransfer(transfer)
 		switch {
 		case transfer.GetTo() != "":
 			s.Given = append(s.Given, moved...)
@@ -46,19 +47,19 @@ func OfRecord(doc *picketv1.StoredDocument) Stored {
 			s.Cut = append(s.Cut, moved...)
 		}
 	}
-	s.Given, s.Cut, lastCut = s.Given.tidy(), s.Cut.Union(lastCut), lastCut.tidy()
+	s.Given, s.Cut, lastCut = s.Given.Tidy(), s.Cut.Union(lastCut), lastCut.Tidy()
 
-	text, sample := OfNumbers(doc.GetTraces()), OfPassages(fingerprint.ParsePassages(doc.GetSketch()))
-	erased := OfPassages(fingerprint.RetractedPassages(doc.GetSketch()))
+	text, sample := traceset.OfNumbers(doc.GetTraces()), traceset.OfPassages(fingerprint.ParsePassages(doc.GetSketch()))
+	erased := traceset.OfPassages(fingerprint.RetractedPassages(doc.GetSketch()))
 	s.Retracted = s.Retracted.Union(erased.Without(s.Retracted))
-	earlier := OfPassages(fingerprint.RetractedPassages(doc.GetRetractedSketch()))
+	earlier := traceset.OfPassages(fingerprint.RetractedPassages(doc.GetRetractedSketch()))
 	switch {
 	case doc.GetWithdrawn():
 		s.Gone = text.Union(lastCut.Without(text))
 		s.Gone = s.Gone.Union(sample.Without(s.Gone))
 	case doc.GetRetracted():
 		// Its record follows its file through later edits, of which release 0.2.0 kept only a sample.
-		then := OfPassages(fingerprint.ParsePassages(doc.GetRetractedSketch())).Union(earlier).Without(s.Cut)
+		then := traceset.OfPassages(fingerprint.ParsePassages(doc.GetRetractedSketch())).Union(earlier).Without(s.Cut)
 		s.Retracted = s.Retracted.Union(text)
 		s.Retracted = s.Retracted.Union(sample.Union(then).Without(s.Retracted))
 	case len(doc.GetRetractedChunks()) > 0:
@@ -91,9 +92,9 @@ func NeedsText(doc *picketv1.StoredDocument) bool {
 }
 
 // Roles returns the roles of each trace.
-func (s Stored) Roles() map[Trace]Role {
-	roles := make(map[Trace]Role, len(s.Served))
-	for role, set := range map[Role]Set{Served: s.Served, Retracted: s.Retracted, Gone: s.Gone, Cut: s.Cut, Given: s.Given} {
+func (s Stored) Roles() map[traceset.Trace]Role {
+	roles := make(map[traceset.Trace]Role, len(s.Served))
+	for role, set := range map[Role]traceset.Set{Served: s.Served, Retracted: s.Retracted, Gone: s.Gone, Cut: s.Cut, Given: s.Given} {
 		for _, t := range set {
 			roles[t] |= role
 		}

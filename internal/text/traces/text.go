@@ -1,3 +1,8 @@
+// Package traces names the pieces by which text is followed from one file to another: its sentences and cells or,
+// for a file without text, its bytes and the pictures of its pages. Two traces match exactly or not at all.
+//
+// A trace is a hash, and a stored format. Like a fingerprint, it lets someone who has guessed a sentence confirm
+// the guess, and is of no other use in recovering it.
 package traces
 
 import (
@@ -6,13 +11,14 @@ import (
 	"github.com/zeebo/xxh3"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // Text is the traces of a text.
 type Text struct {
 	// All has a trace for each sentence and cell of 12 letters or more, and Short those that have under 40.
-	All, Short Set
+	All, Short traceset.Set
 }
 
 // OfText returns the traces of a document's chunks.
@@ -23,10 +29,10 @@ func OfText(chunks []*picketv1.Chunk) (text Text) {
 			text.Short = append(text.Short, t)
 		}
 	}
-	return Text{All: text.All.tidy(), Short: text.Short.tidy()}
+	return Text{All: text.All.Tidy(), Short: text.Short.Tidy()}
 }
 
-func ofSentence(s fingerprint.Sentence) Trace { return exact(xxh3.Hash(s.Folded)) }
+func ofSentence(s fingerprint.Sentence) traceset.Trace { return traceset.Exact(xxh3.Hash(s.Folded)) }
 
 // A Kind says what a trace stands for.
 type Kind string
@@ -41,7 +47,7 @@ const (
 
 // A Source is a trace with what it was made from.
 type Source struct {
-	Trace Trace
+	Trace traceset.Trace
 	Kind  Kind
 	// Text is the sentence or cell, on one line.
 	Text    string
@@ -50,7 +56,7 @@ type Source struct {
 
 // SourcesOfText returns each trace of OfText once, chunk by chunk.
 func SourcesOfText(chunks []*picketv1.Chunk) (sources []Source) {
-	position := map[Trace]int{}
+	position := map[traceset.Trace]int{}
 	for s := range fingerprint.Sentences(chunks) {
 		source := Source{Trace: ofSentence(s), Kind: Sentence, Text: strings.Join(strings.Fields(s.Written), " "), IsShort: s.IsShort}
 		if i, isKnown := position[source.Trace]; isKnown {
@@ -68,20 +74,20 @@ func SourcesOfText(chunks []*picketv1.Chunk) (sources []Source) {
 // SourcesOfBytes returns the traces of a file without text. mark stands for its bytes, and is empty if they can't be read.
 func SourcesOfBytes(mark string, pages []uint64) (sources []Source) {
 	if mark != "" {
-		sources = append(sources, Source{Trace: exact(xxh3.HashString(mark)), Kind: Bytes})
+		sources = append(sources, Source{Trace: traceset.Exact(xxh3.HashString(mark)), Kind: Bytes})
 	}
 	for _, page := range pages {
-		sources = append(sources, Source{Trace: exact(page), Kind: Page})
+		sources = append(sources, Source{Trace: traceset.Exact(page), Kind: Page})
 	}
 	return sources
 }
 
 // OfBytes returns the same traces as a set.
-func OfBytes(mark string, pages []uint64) (s Set) {
+func OfBytes(mark string, pages []uint64) (s traceset.Set) {
 	for _, source := range SourcesOfBytes(mark, pages) {
 		s = append(s, source.Trace)
 	}
-	return s.tidy()
+	return s.Tidy()
 }
 
 // Identity returns what a document's record keeps of its file's inode and time of birth. It is 0 if those are unknown.

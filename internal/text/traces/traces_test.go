@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/text/fingerprint"
 	"larkmoor.example/picket/internal/text/traces"
 )
@@ -22,7 +23,7 @@ func chunks(texts ...string) (all []*picketv1.Chunk) {
 func of(texts ...string) traces.Text { return traces.OfText(chunks(texts...)) }
 
 func TestTracesAreAStoredFormat(t *testing.T) {
-	require.Equal(t, traces.Set{0xe00eafc7c7f512f2}, of("Staff may take twenty days of leave in a year.").All)
+	require.Equal(t, traceset.Set{0xe00eafc7c7f512f2}, of("Staff may take twenty days of leave in a year.").All)
 }
 
 func TestASentenceIsKnownInAnyLayoutButNotWithAnotherWord(t *testing.T) {
@@ -43,7 +44,7 @@ func TestASentenceIsKnownInAnyLayoutButNotWithAnotherWord(t *testing.T) {
 }
 
 func TestACellOfTwelveLettersIsATrace(t *testing.T) {
-	shared := func(cell string) traces.Set {
+	shared := func(cell string) traceset.Set {
 		return of("| 1037 | " + cell + " | fire |").All.Among(of("Claim B\t" + cell).All)
 	}
 	require.Len(t, shared("Quillon Marsh"), 1)
@@ -63,37 +64,37 @@ func TestEveryPassageOfAnEarlierReleaseIsTheLowHalfOfATrace(t *testing.T) {
 	_, passages := fingerprint.Outline(text)
 	all := traces.OfText(text).All
 	require.Greater(t, len(passages), 6)
-	require.Equal(t, len(passages), all.Count(traces.OfPassages(passages)))
+	require.Equal(t, len(passages), all.Count(traceset.OfPassages(passages)))
 
-	var printed []traces.Trace
+	var printed []traceset.Trace
 	for _, source := range traces.SourcesOfText(text) {
 		printed = append(printed, source.Trace)
 	}
 	require.Len(t, printed, len(all))
-	require.Equal(t, all, traces.NewSet(printed...))
+	require.Equal(t, all, traceset.NewSet(printed...))
 }
 
 func TestSetsAgreeWithANaiveTwin(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	draw := func() (some []traces.Trace) {
+	draw := func() (some []traceset.Trace) {
 		for range random.IntN(8) {
-			some = append(some, traces.Trace(random.Uint64N(3)<<32|(1+random.Uint64N(5))))
+			some = append(some, traceset.Trace(random.Uint64N(3)<<32|(1+random.Uint64N(5))))
 		}
 		return some
 	}
 	for range 2000 {
-		a, b := traces.NewSet(draw()...), draw()
-		among, without := traces.Set{}, traces.Set{}
+		a, b := traceset.NewSet(draw()...), draw()
+		among, without := traceset.Set{}, traceset.Set{}
 		for _, x := range a {
-			if slices.ContainsFunc(b, func(y traces.Trace) bool { return uint32(x) == uint32(y) && (x == y || x>>32 == 0 || y>>32 == 0) }) {
+			if slices.ContainsFunc(b, func(y traceset.Trace) bool { return uint32(x) == uint32(y) && (x == y || x>>32 == 0 || y>>32 == 0) }) {
 				among = append(among, x)
 			} else {
 				without = append(without, x)
 			}
-			require.Equal(t, x>>32 != 0 && slices.Contains(b, x), traces.NewSet(b...).HasExactly(x))
+			require.Equal(t, x>>32 != 0 && slices.Contains(b, x), traceset.NewSet(b...).HasExactly(x))
 		}
-		require.ElementsMatch(t, among, a.Among(traces.NewSet(b...)))
-		require.ElementsMatch(t, without, a.Without(traces.NewSet(b...)))
-		require.ElementsMatch(t, a, traces.OfTransfer(a.Transfer("from", "to")))
+		require.ElementsMatch(t, among, a.Among(traceset.NewSet(b...)))
+		require.ElementsMatch(t, without, a.Without(traceset.NewSet(b...)))
+		require.ElementsMatch(t, a, traceset.OfTransfer(a.Transfer("from", "to")))
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/text/embed"
 )
 
@@ -33,7 +34,7 @@ func (s *Service) queryVector(ctx context.Context, req *picketv1.SearchRequest) 
 		}
 	}
 	unit := make([]float32, s.Space.Dimensions)
-	if err := embed.Normalize(unit, vector); err != nil {
+	if err := content.Normalize(unit, vector); err != nil {
 		return nil, refusal.Invalid("%v", err)
 	}
 	return unit, nil

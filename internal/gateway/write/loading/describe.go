@@ -12,6 +12,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/gateway/read/export"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/fingerprint"
@@ -138,7 +139,7 @@ func (s Service) readPage(ctx context.Context, prefix string, first uint32) (map
 type hashedText struct {
 	isUnread        bool
 	wholeSketch     []byte
-	kept, retracted traces.Set
+	kept, retracted traceset.Set
 }
 
 // hashTexts hashes the documents' content, as far as it can be read in time.

@@ -8,13 +8,14 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // Erasable returns what of a version's title and metadata is known to have retracted text, and so is not to be stored.
 func Erasable(v *wire.Version) content.Omission {
-	return content.Omission{Title: v.TitleCheck.GetRetracted(), Values: fingerprint.Values{Exact: string(fingerprint.Certain(v.WithheldValues))}}
+	return content.Omission{Title: v.TitleCheck.GetRetracted(), Values: markset.Values{Exact: string(fingerprint.Certain(v.WithheldValues))}}
 }
 
 // isEmptied reports whether every chunk of a version is retracted. No reader is served it then, so its title and
@@ -35,7 +36,7 @@ func withheldValues(doc *picketv1.Document, marks fingerprint.Marks, titles *wir
 	retracted, doubted := fingerprint.Marks(titles.RetractedTitles), fingerprint.Marks(titles.DoubtedTitles)
 	var compared fingerprint.Marks
 	if check.GetRetracted() || check.GetDoubted() {
-		compared = fingerprint.TitleCompared()
+		compared = markset.TitleComparedSet()
 	} else { // what its chunks and a cleared title have is served anyway
 		_, served := partition(titles, doc.GetChunks())
 		retracted = retracted.NotServed(served)
@@ -93,7 +94,7 @@ func excerpts(doc *picketv1.Document, v *wire.Version) fingerprint.Marks {
 // ErrSuperseded says that a version is no longer the one that is served.
 var ErrSuperseded = errors.New("the version has been replaced or retracted")
 
-// CheckValues returns, as fingerprint.Values.Exact has them, the values that will be withheld from a version once its debts
+// CheckValues returns, as markset.Values.Exact has them, the values that will be withheld from a version once its debts
 // are paid. It stores nothing.
 func (s Service) CheckValues(ctx context.Context, id string, number uint64) (fingerprint.Marks, error) {
 	stored, err := s.readDocuments(ctx, []string{id})
@@ -157,7 +158,7 @@ func (d *debtor) labelNotes(ctx context.Context) []*wire.VersionCommand_Note {
 	}
 	if d.addErasure(ctx, learned) != nil {
 		// The title stays withheld, and is checked again.
-		learned = &wire.Version{WithheldValues: fingerprint.Marks(learned.WithheldValues).Without(fingerprint.TitleCompared())}
+		learned = &wire.Version{WithheldValues: fingerprint.Marks(learned.WithheldValues).Without(markset.TitleComparedSet())}
 	}
 	if learned.TitleCheck == nil && len(learned.WithheldValues) == 0 {
 		return nil

@@ -13,9 +13,9 @@ import (
 	"larkmoor.example/picket/internal/base/admission"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/versions"
-	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // A Plan is how one PutDocumentsRequest is to be written.
@@ -171,7 +171,7 @@ func needsMarks(req *picketv1.PutDocumentsRequest) func(string, *wire.Version) b
 
 // labelMayRepeat reports whether only the marks can tell that a put's title and metadata have no retracted text.
 func labelMayRepeat(doc *picketv1.Document) bool {
-	return fingerprint.Values{All: true}.AnyIn(doc) || judgeTitle(doc, &wire.Version{}, nil, true).Doubted
+	return markset.Values{All: true}.AnyIn(doc) || judgeTitle(doc, &wire.Version{}, nil, true).Doubted
 }
 
 func (s Service) planDocument(

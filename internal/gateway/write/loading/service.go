@@ -15,10 +15,10 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/fingerprint"
-	"larkmoor.example/picket/internal/text/traces"
 )
 
 // ListRoots returns every root.
@@ -128,7 +128,7 @@ func (s Service) WithdrawFiles(
 	}
 	for _, t := range req.GetTransfers() {
 		transfer := &wire.Transfer{To: t.GetTo(), Left: t.GetLeft(), Outright: t.GetOutright()}
-		transfer.Passages, transfer.HighBits = traces.OfTransfer(t).Split()
+		transfer.Passages, transfer.HighBits = traceset.OfTransfer(t).Split()
 		if t.GetLostAt() != nil {
 			transfer.LostAt = t.GetLostAt().AsTime().UnixMicro()
 		}

@@ -9,8 +9,8 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/gateway/write/loading"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 const heading = "Quillon Farraday set the fire"
@@ -23,7 +23,7 @@ func (f feed) record(id string) (record *wire.Version) {
 	return record
 }
 
-func (f feed) withheld(id string) fingerprint.Values { return keys.WithheldValues(id, f.record(id)) }
+func (f feed) withheld(id string) markset.Values { return keys.WithheldValues(id, f.record(id)) }
 
 func (f feed) put(doc *picketv1.Document) {
 	doc.Reinstate = true
@@ -81,7 +81,7 @@ func TestShortValuesAreWithheldUntilTheyAreChecked(t *testing.T) {
 	f.IndexDown = false
 	exact, err := f.CheckValues(t.Context(), "claim", 1)
 	require.NoError(t, err)
-	require.Equal(t, map[string]string{"line": "home"}, fingerprint.Values{Exact: string(exact)}.OutOf(doc.Metadata))
+	require.Equal(t, map[string]string{"line": "home"}, markset.Values{Exact: string(exact)}.OutOf(doc.Metadata))
 }
 
 func TestAShortValueIsWithheldAfterManyRetractions(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"larkmoor.example/picket/internal/lab/permissionstest"
 	"larkmoor.example/picket/internal/lab/questionstest"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/traces"
 )
@@ -575,7 +576,7 @@ func TestAnInheritedRetractionBelongsToItsQuestion(t *testing.T) {
 	c.load(&picketv1.Document{Id: "b"}, clause)
 	require.NoError(t, c.versions.Retract("a", 0))
 	c.ask(suspicion("doc:a", "doc:b", 1))
-	transfer := traces.NewSet(1).Transfer("a", "b")
+	transfer := traceset.NewSet(1).Transfer("a", "b")
 	transfer.Left = true
 	_, err := c.versions.WithdrawFiles(t.Context(), &picketv1.WithdrawFilesRequest{Transfers: []*picketv1.Transfer{transfer}})
 	require.NoError(t, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/text/traces"
 )
@@ -18,7 +19,7 @@ func (s Service) QuoteTraces(ctx context.Context, req *picketv1.QuoteTracesReque
 	if err != nil {
 		return nil, err
 	}
-	resp, wanted := &picketv1.QuoteTracesResponse{Token: fetched.Token}, traces.OfNumbers(req.Traces)
+	resp, wanted := &picketv1.QuoteTracesResponse{Token: fetched.Token}, traceset.OfNumbers(req.Traces)
 	for _, stored := range fetched.Documents {
 		if stored.Id == req.DocumentId && stored.Content != nil {
 			resp.Document, resp.Version = stored.Content, stored.Version

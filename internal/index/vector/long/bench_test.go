@@ -17,7 +17,7 @@ import (
 	"larkmoor.example/picket/internal/index/kernel"
 	"larkmoor.example/picket/internal/index/segment/segfile"
 	"larkmoor.example/picket/internal/index/vector/nearest"
-	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/schema/content"
 )
 
 var (
@@ -39,7 +39,7 @@ func readHalves(b *testing.B, path string, each func(v []float32)) {
 			half := uint32(binary.LittleEndian.Uint16(raw[2*d:]))
 			v[d] = math.Float32frombits(half>>15<<31|half&0x7fff<<13) * 0x1p112
 		}
-		require.NoError(b, embed.Normalize(v, v))
+		require.NoError(b, content.Normalize(v, v))
 		each(v)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"larkmoor.example/picket/internal/index/kernel"
 	"larkmoor.example/picket/internal/index/segment/segfile"
 	"larkmoor.example/picket/internal/index/vector/nearest"
+	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/text/embed"
 )
 
@@ -33,7 +34,7 @@ func noise(rng *rand.Rand, dimensions int, scale func(d int) float32) []float32 
 func flat(int) float32 { return 1 }
 
 func unit(v []float32) []float32 {
-	if err := embed.Normalize(v, v); err != nil {
+	if err := content.Normalize(v, v); err != nil {
 		v[0] = 1
 	}
 	return v

@@ -10,6 +10,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
@@ -42,7 +43,7 @@ func TestAValueMayBeMissingOnlyIfARetractedSentenceIsThatValue(t *testing.T) {
 		if !slices.ContainsFunc(old, func(c *picketv1.Chunk) bool { return strings.Contains(strings.ToLower(c.GetText()), d.Line+".") }) && place > 20 {
 			continue
 		}
-		served := fingerprint.Values{Exact: string(fingerprint.Mark(old, nil).InMetadata(&picketv1.Document{Metadata: d.Metadata()}))}.OutOf(d.Metadata())
+		served := markset.Values{Exact: string(fingerprint.Mark(old, nil).InMetadata(&picketv1.Document{Metadata: d.Metadata()}))}.OutOf(d.Metadata())
 		isAllowed := func(answer map[string]string) bool {
 			_, err := v.matchLabel(&d, func(title string, metadata map[string]string) bool {
 				return title != "" && maps.Equal(metadata, answer)

@@ -16,6 +16,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/text/embed"
 )
 
@@ -202,10 +203,10 @@ func (c *Client) decode(body []byte, vectors [][]float32) *callError {
 		if item.Index < 0 || item.Index >= len(sound) || sound[item.Index] != nil {
 			return &callError{lasting, "answered with an index that is missing, repeated or out of range"}
 		}
-		if err := embed.CheckLength(item.Embedding, c.space.Dimensions); err != nil {
+		if err := content.CheckLength(item.Embedding, c.space.Dimensions); err != nil {
 			return &callError{lasting, fmt.Sprintf("answered for the model %s, and %v", c.space.Model, err)}
 		}
-		if err := embed.Check(item.Embedding); err != nil {
+		if err := content.CheckVector(item.Embedding); err != nil {
 			return &callError{lasting, "answered, and " + err.Error()}
 		}
 		sound[item.Index] = item.Embedding

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/text/embed"
 )
 
@@ -225,12 +226,12 @@ func meanOf(vectors [][]float32, texts []string) []float32 {
 	}
 	mean := make([]float32, len(vectors[0]))
 	for i, v := range vectors {
-		_ = embed.Normalize(v, v) // it is valid
+		_ = content.Normalize(v, v) // it is valid
 		for d, x := range v {
 			mean[d] += x * float32(len(texts[i]))
 		}
 	}
-	if embed.Normalize(mean, mean) != nil { // the parts cancelled each other
+	if content.Normalize(mean, mean) != nil { // the parts cancelled each other
 		return vectors[0]
 	}
 	return mean

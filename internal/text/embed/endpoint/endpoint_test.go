@@ -20,6 +20,7 @@ import (
 
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/lab/embedtest"
+	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/text/embed"
 )
 
@@ -47,8 +48,8 @@ func (f fixture) requireVectors(least float32, texts ...string) {
 	require.Len(f, vectors, len(texts))
 	for i, got := range vectors {
 		want := embedtest.Vector(texts[i], dimensions)
-		require.NoError(f, embed.Normalize(want, want))
-		require.NoError(f, embed.Normalize(got, got))
+		require.NoError(f, content.Normalize(want, want))
+		require.NoError(f, content.Normalize(got, got))
 		var cosine float32
 		for d := range want {
 			cosine += want[d] * got[d]

@@ -1,4 +1,4 @@
-package traces
+package traceset
 
 import (
 	"slices"
@@ -30,7 +30,7 @@ func join(low, high []uint32) (s Set) {
 		}
 		s = append(s, t)
 	}
-	return s.tidy()
+	return s.Tidy()
 }
 
 // Split returns the halves of a set.
@@ -66,5 +66,5 @@ func OfNumbers(numbers []uint64) (s Set) {
 	for _, n := range numbers {
 		s = append(s, Trace(n))
 	}
-	return s.tidy()
+	return s.Tidy()
 }

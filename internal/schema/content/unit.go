@@ -1,16 +1,9 @@
-package embed
+package content
 
 import (
 	"errors"
 	"fmt"
 	"math"
-)
-
-const (
-	// DefaultDimensions is the length of the hashed embedding, and of a cluster's vectors unless it is told otherwise.
-	DefaultDimensions = 64
-	// MaxDimensions is the greatest length of a vector.
-	MaxDimensions = 2048
 )
 
 // CheckLength returns an error unless a vector has the cluster's dimensions.
@@ -21,8 +14,8 @@ func CheckLength(v []float32, dimensions int) error {
 	return nil
 }
 
-// Check returns an error if a vector has no direction.
-func Check(v []float32) error {
+// CheckVector returns an error if a vector has no direction.
+func CheckVector(v []float32) error {
 	_, err := lengthOf(v)
 	return err
 }

@@ -1,9 +1,6 @@
-// Package traces names the pieces by which text is followed from one file to another: its sentences and cells or,
-// for a file without text, its bytes and the pictures of its pages. Two traces match exactly or not at all.
-//
-// A trace is a hash, and a stored format. Like a fingerprint, it lets someone who has guessed a sentence confirm
-// the guess, and is of no other use in recovering it.
-package traces
+// Package traceset is the stored form of traces, by which text is followed from one file to another. Package traces
+// makes them from text.
+package traceset
 
 import (
 	"cmp"
@@ -35,8 +32,8 @@ func OfRank(rank uint64) Trace { return Trace(bits.RotateLeft64(rank, 32)) }
 
 func (t Trace) String() string { return fmt.Sprintf("%016x", uint64(t)) }
 
-// exact makes a trace of a hash. Neither half may be 0: the low one would be the separator in a record.
-func exact(hash uint64) Trace { return Trace(max(hash>>32, 1)<<32 | uint64(max(uint32(hash), 1))) }
+// Exact makes a trace of a hash. Neither half may be 0: the low one would be the separator in a record.
+func Exact(hash uint64) Trace { return Trace(max(hash>>32, 1)<<32 | uint64(max(uint32(hash), 1))) }
 
 func compare(a, b Trace) int { return cmp.Compare(a.Rank(), b.Rank()) }
 
@@ -44,9 +41,10 @@ func compare(a, b Trace) int { return cmp.Compare(a.Rank(), b.Rank()) }
 type Set []Trace
 
 // NewSet returns the set of some traces.
-func NewSet(some ...Trace) Set { return Set(slices.Clone(some)).tidy() }
+func NewSet(some ...Trace) Set { return Set(slices.Clone(some)).Tidy() }
 
-func (s Set) tidy() Set {
+// Tidy makes a set, in place, of traces that were appended in any order.
+func (s Set) Tidy() Set {
 	slices.SortFunc(s, compare)
 	return slices.Compact(s)
 }
@@ -87,4 +85,4 @@ func (s Set) Among(other Set) Set {
 func (s Set) Without(other Set) Set { return slices.DeleteFunc(slices.Clone(s), other.Has) }
 
 // Union returns the traces that are in either set. It keeps an inexact one beside an exact one, which may be another's.
-func (s Set) Union(other Set) Set { return slices.Concat(s, other).tidy() }
+func (s Set) Union(other Set) Set { return slices.Concat(s, other).Tidy() }
