@@ -44,7 +44,7 @@ linters:
           deny: *others
           allow:
             - larkmoor.example/picket/internal/base
-            - larkmoor.example/picket/internal/text
+            - larkmoor.example/picket/internal/text/metadata
             - larkmoor.example/picket/internal/schema
         text:
           list-mode: lax
@@ -136,6 +136,15 @@ linters:
             - larkmoor.example/picket/internal/fanout
             - larkmoor.example/picket/internal/operator
             - larkmoor.example/picket/internal/audit
+        migrate:
+          list-mode: lax
+          files: ["**/internal/migrate/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/schema
+            - larkmoor.example/picket/internal/store
+            - larkmoor.example/picket/internal/audit/past
         gateway:
           list-mode: lax
           files: ["**/internal/gateway/**", "!$test"]
@@ -149,6 +158,7 @@ linters:
             - larkmoor.example/picket/internal/store
             - larkmoor.example/picket/internal/fanout
             - larkmoor.example/picket/internal/audit
+            - larkmoor.example/picket/internal/migrate
             - larkmoor.example/picket/internal/gateway
         node:
           list-mode: lax

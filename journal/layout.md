@@ -23,4 +23,4 @@ the first list of secrets is a write, and a load waits for the index by a search
 - Exporting a method can change what a call means without an error. `searchHost.AtSnapshot` wrapped `atSnapshot`, and `longSearcher.start` wrapped `Start`. Each would have called itself.
   In the other direction, `marks.setSpan` overrode the embedded bitmap's, and stopped doing so when only that one was exported. An interface's missing method showed it.
 - I expected retention to come out of `write` as a package. It can't yet: a put copies what a hold covers, and copying stages content as a put does.
-- `schema` still imports `text`, for the types of fingerprints that records store.
+- `schema` imported `text`, for the types of fingerprints that records store. Those are now `schema/markset` and `schema/traceset`. The tests of whether a value could be a sentence came along, since a record withholds values by them. Only `text/metadata` is still imported.

@@ -11,8 +11,8 @@ import (
 
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // Release 0.1.1 dropped a retraction whose text it couldn't read when the correction was put. Only the store's history
@@ -79,7 +79,7 @@ func (d droppedRetractions) note(_ *wire.Change, op *wire.Op) error {
 	// the title is checked.
 	replacesUnmarked := keys.Unmarked(&was) && was.RetractedAt > 0 && is.Number > was.Number && !is.Retracted
 	isKnown := keys.IsForgotten(&is) || len(is.Debts) > 0 || is.MarkPages > 0 || is.TitleCheck != nil ||
-		len(fingerprint.Marks(is.Marks).Without(was.Marks)) > 0
+		len(markset.Without(is.Marks, was.Marks)) > 0
 	if id := string(keys.Name(op.Key)); d[id] || replacesUnmarked && !isKnown {
 		d[id] = true
 		for _, to := range append(is.AlsoMovedTo, is.MovedTo) {

@@ -32,9 +32,8 @@ func TestOnlyContentWithMarksHasTheNewerFormat(t *testing.T) {
 func TestAChunksMetadataIsNoPartOfItsText(t *testing.T) {
 	plain, rich := sealer.Encode(key.ID, sample()), sealer.Encode(key.ID, marked())
 	require.Equal(t, "flood exclusion", rich.Text(1))
-	var want, got [dimensions]float32
-	require.True(t, plain.StoredVector(1, want[:]) && rich.StoredVector(1, got[:]))
-	require.Equal(t, want, got)
+	require.Equal(t, plain.Text(1), rich.Text(1))
+	require.True(t, plain.LacksVector(1) && rich.LacksVector(1))
 }
 
 func TestAChunksMetadataIsSealedAndErasedWithIt(t *testing.T) {

@@ -10,7 +10,8 @@ import (
 )
 
 func TestAChunkWithoutAVectorHasItsTextsUntilItIsBlank(t *testing.T) {
-	doc := &picketv1.Document{Id: "policy", Chunks: []*picketv1.Chunk{{Text: "flood exclusion"}}}
+	chunk := &picketv1.Chunk{Text: "flood exclusion", Metadata: map[string]string{"heading": "no part of the text"}}
+	doc := &picketv1.Document{Id: "policy", Chunks: []*picketv1.Chunk{chunk}}
 	blob := content.NewSealer([]byte("secret")).Encode(1, doc)
 	var got [DefaultDimensions]float32
 	require.True(t, ChunkVector(blob, 0, got[:]))
