@@ -31,3 +31,7 @@ func project(codes, directions []Code, of []uint16, out []Projection) {
 func setResidualBits(codes, directions []Code, of []uint16, residuals []Residual) {
 	setResidualBitsPortable(codes, directions, of, residuals)
 }
+
+func blendWith(codes []Code, other *Code, blends []Blend, out []Code) {
+	blendWithPortable(codes, other, blends, out)
+}

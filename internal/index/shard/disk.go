@@ -76,7 +76,7 @@ func (s *Shard) loadSegment(ctx context.Context, path string) (*segment, error) 
 	if err != nil {
 		return nil, cmp.Or(reading.Wait(), err)
 	}
-	if err := cmp.Or(s.makeCells(ctx, vectors), reading.Wait()); err != nil {
+	if err := cmp.Or(s.deriveVectors(ctx, vectors), reading.Wait()); err != nil {
 		vectors.Close()
 		return nil, err
 	}
@@ -92,10 +92,10 @@ func (s *Shard) loadSegment(ctx context.Context, path string) (*segment, error) 
 	return seg, nil
 }
 
-// makeCells makes what an engine keeps only in memory, if it has anything of the kind.
-func (s *Shard) makeCells(ctx context.Context, vectors vector.Set) error {
+// deriveVectors makes what an engine keeps only in memory, if it has anything of the kind.
+func (s *Shard) deriveVectors(ctx context.Context, vectors vector.Set) error {
 	if seg, ok := vectors.(*nearest.Segment); ok {
-		return seg.MakeCells(ctx, s.idle)
+		return seg.Derive(ctx, s.idle)
 	}
 	return nil
 }

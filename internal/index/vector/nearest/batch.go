@@ -33,7 +33,9 @@ func (s *Searcher) firstLook(start int32, parts []part, tiles int) {
 	likely, _ := s.batchCuts()
 	for all := false; !all && !s.stopped; {
 		all = s.pick(start, parts, likely, edge)
-		s.scorePicked()
+		if s.scorePicked(); !s.window.walking {
+			s.followInRowOrder()
+		}
 		if edge -= edgeStep; edge < -3*edgeStep {
 			edge = math.MinInt8
 		}
@@ -91,7 +93,7 @@ func (s *Searcher) firstEdge(tiles int) int {
 // It reports whether edge made no difference.
 func (s *Searcher) pick(start int32, parts []part, cuts *cutTable, edge int) (all bool) {
 	b, end := &s.batch, parts[len(parts)-1].end
-	all = s.cuts.set(parts, start, cuts, s.top.kthScore, edge)
+	all = s.cuts.set(parts, start, cuts, s.need(), edge)
 	b.picked = append(b.picked, s.picker.Pick(b.tiles[start:end], b.sums[start:end], s.cuts[:], b.pending[start:end])...)
 	return all
 }

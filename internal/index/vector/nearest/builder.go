@@ -76,5 +76,5 @@ func (s *Segment) index(j job, signs iter.Seq[uint64]) error {
 		s.signs.set(row, rowSigns)
 		row++
 	}
-	return s.makeCells(j)
+	return s.derive(j)
 }

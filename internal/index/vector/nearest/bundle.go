@@ -31,7 +31,7 @@ func (s *Segment) Bundle(runs []Run) (*Bundle, error) {
 	for i, r := range runs {
 		for row := r.Start; row < r.End; row++ {
 			b.rows[position] = row
-			b.set(position, s.signs.get(row))
+			b.set(position, s.scanned.get(row))
 			position++
 		}
 		if i%512 == 0 {

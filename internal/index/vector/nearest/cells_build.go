@@ -1,9 +1,6 @@
 package nearest
 
 import (
-	"cmp"
-	"context"
-	"math/rand/v2"
 	"runtime"
 
 	"larkmoor.example/picket/internal/index/kernel"
@@ -27,34 +24,17 @@ func cellsFor(rows int) int {
 	return max(1, min(most, rows/minCellRows)/kernel.PanelRows) * kernel.PanelRows
 }
 
-// MakeCells follows Load, before any search. Without it searches are only slower. While idle reports that no searches
-// are arriving it uses several cores, and otherwise a part of one.
-func (s *Segment) MakeCells(ctx context.Context, idle func() bool) error {
-	st := s.store.Load()
-	defer runtime.KeepAlive(st)
-	return cmp.Or(segfile.Guard(func() error { return s.makeCells(job{ctx: ctx, idle: idle}) }), st.file.Damage())
-}
-
-// makeCells gives a large segment its cells. They are never saved or sent, and their seed is drawn afresh. So no two
-// copies of a shard have the same ones, however they came by their segments, which Copies relies on.
-func (s *Segment) makeCells(j job) error {
-	if s.rows < minCellsRows {
-		return nil
-	}
-	return s.buildCells(j.resting(), rand.Uint64())
-}
-
 func (s *Segment) buildCells(j job, seed uint64) error {
 	st := s.store.Load()
 	defer runtime.KeepAlive(st)
 	cs, cellOf := &cells{directions: randomDirections(cellsFor(s.rows), seed)}, make([]uint16, s.rows)
-	if err := cs.assign(j, st.codes, cellOf); err != nil {
+	if err := cs.assign(j, s.centring, st.codes, cellOf); err != nil {
 		return err
 	}
 	if err := cs.layOut(j, s.memory, cellOf); err != nil {
 		return err
 	}
-	if err := cs.fill(j, st, cellOf); err != nil {
+	if err := cs.fill(j, s.centring, st, cellOf); err != nil {
 		return err
 	}
 	for i := range cs.reaches {
@@ -94,21 +74,22 @@ func (cs *cells) layOut(j job, memory *pages.Arena, cellOf []uint16) error {
 }
 
 // fill deals the rows to their cells, in row order, and gives each cell the span of their alignments.
-func (cs *cells) fill(j job, st *store, cellOf []uint16) error {
-	const step = stripeRows / 8
+func (cs *cells) fill(j job, centring *centring, st *store, cellOf []uint16) error {
+	const step = centredRows // which divides a stripe
+	var buffer [centredRows]kernel.Code
 	next := make([]uint32, len(cs.list))
 	for c := range next {
 		next[c] = cs.startsOf(uint32(c))[0]
 	}
 	projections, residuals := make([]kernel.Projection, step), make([]kernel.Residual, step)
 	return j.inSteps(len(cellOf), step, func(start, end int) {
-		codes, of := st.codes[start:end], cellOf[start:end]
+		codes, of := centring.apply(st.codes[start:end], &buffer), cellOf[start:end]
 		kernel.Project(codes, cs.codes, of, projections)
 		for i, c := range of {
 			residuals[i] = cs.list[c].admit(projections[i])
 		}
 		kernel.SetResidualBits(codes, cs.codes, of, residuals)
-		st.file.Verify(segfile.Bytes(codes))
+		st.file.Verify(segfile.Bytes(st.codes[start:end]))
 		for i, c := range of {
 			cs.set(next[c], residuals[i].Signs)
 			cs.halves.set(next[c], residuals[i].Halves)

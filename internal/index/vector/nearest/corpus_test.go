@@ -34,6 +34,7 @@ type corpusKind struct {
 var corpora = []corpusKind{
 	{"uniform", uniformCorpus},
 	{"clustered", clusteredCorpus},
+	{"crowded", crowdedCorpus},
 	{"by-topic", byTopicCorpus},
 	{"duplicates", duplicatesCorpus},
 	{"text", textCorpus},
@@ -79,6 +80,13 @@ func topicAt(x float64) int {
 
 func clusteredCorpus(_ testing.TB, rows, queries int) corpus {
 	return drawCorpus(rows, queries, func(rng *rand.Rand, _ int) Vector { return near(rng, topics[topicAt(rng.Float64())], 1) })
+}
+
+// crowdedCorpus has topics round a common mean, as the vectors of a learned model do.
+func crowdedCorpus(_ testing.TB, rows, queries int) corpus {
+	return drawCorpus(rows, queries, func(rng *rand.Rand, _ int) Vector {
+		return plus(near(rng, topics[topicAt(rng.Float64())], 1), 0.5+2*rng.Float32(), topics[1500])
+	})
 }
 
 // byTopicCorpus keeps each topic's rows together, so that runs, like permissions, follow topics.

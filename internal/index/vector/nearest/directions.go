@@ -83,18 +83,18 @@ func scaleOf(code *kernel.Code) float32 {
 }
 
 // assign sets cellOf to each row's nearest direction.
-func (ds *directions) assign(j job, rows []kernel.Code, cellOf []uint16) error {
-	const step = 8 * kernel.PanelRows
-	return j.inParallel(len(rows), step, func(start, end int) {
+func (ds *directions) assign(j job, centring *centring, codes []kernel.Code, cellOf []uint16) error {
+	return j.inParallel(len(codes), centredRows, func(start, end int) {
+		var buffer [centredRows]kernel.Code
+		rows, cellOf := centring.apply(codes[start:end], &buffer), cellOf[start:end]
 		// Rows are listed by their bases, so that each panel stays in the first-level cache while its rows pass it.
-		var last [kernel.MaxBases]int16 // positions in the step, plus one
-		var previous [step]int16
-		for first := start; first < end; first += kernel.PanelRows {
-			some := rows[first:min(first+kernel.PanelRows, end)]
+		var last [kernel.MaxBases]int16 // rows plus one
+		var previous [centredRows]int16
+		for first := 0; first < len(rows); first += kernel.PanelRows {
+			some := rows[first:min(first+kernel.PanelRows, len(rows))]
 			bases := ds.nearestBases(some)
 			for i, basis := range bases[:len(some)] {
-				at := first - start + i
-				previous[at], last[basis] = last[basis], int16(at+1)
+				previous[first+i], last[basis] = last[basis], int16(first+i+1)
 			}
 		}
 		var factor kernel.Factor
@@ -102,7 +102,7 @@ func (ds *directions) assign(j job, rows []kernel.Code, cellOf []uint16) error {
 		found := make([]uint32, 0, kernel.PanelRows)
 		for basis, next := range last {
 			for ; next > 0; next = previous[next-1] {
-				row := start + int(next) - 1
+				row := next - 1
 				factor.Set(&rows[row])
 				best := kernel.Multiply(ds.panels[basis:basis+1], &factor, products[:])
 				cellOf[row] = uint16(basis*kernel.PanelRows) + uint16(kernel.Between(products[:], best-1, best, found)[0])

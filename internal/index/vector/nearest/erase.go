@@ -44,6 +44,7 @@ func (s *Segment) Erase(runs []Run, path string) error {
 			erased.add(row)
 			st.blank(row)
 			s.signs.blank(row)
+			s.scanned.blank(row)
 		}
 		codeChanges = append(codeChanges, changeOf(codesArray, st.codes, int(r.Start), int(r.End)))
 		changes = append(changes, changeOf(signsArray, s.signs.tiles, int(r.Start/tileRows), tilesFor(int(r.End))))

@@ -42,7 +42,7 @@ func (s *Segment) Save(path string) error {
 	return segfile.Save(path, format, s.arrays(st)...)
 }
 
-// Load opens a saved segment, which then needs MakeCells and Warm. Its error may wrap segfile.ErrFormat or
+// Load opens a saved segment, which then needs Derive and Warm. Its error may wrap segfile.ErrFormat or
 // segfile.ErrDamaged.
 func Load(path string) (*Segment, error) {
 	file, err := segfile.Open(path, format)
@@ -70,5 +70,6 @@ func (s *Segment) readSigns(file *segfile.File) error {
 		return fmt.Errorf("%w: its arrays don't agree", segfile.ErrDamaged)
 	}
 	s.signs.tiles = pages.Allocate[kernel.Tile](s.memory, tiles)
+	s.scanned = s.signs
 	return cmp.Or(s.memory.Err(), file.Copy(signsArray, segfile.Bytes(s.signs.tiles)))
 }

@@ -44,8 +44,9 @@ func (s *Searcher) plan() {
 		s.scoreAll()
 		return
 	}
+	s.target.start(s.seg.centring, &s.query, s.top.kthScore)
 	if !s.startWalk(rows, cost) {
-		s.scanRuns(&s.seg.signs, s.filter.Runs)
+		s.scanRuns(&s.seg.scanned, s.filter.Runs)
 		s.scanBundled()
 		return
 	}
@@ -75,14 +76,14 @@ func (s *Searcher) startWalk(rows, rowOrderCost int) bool {
 	if rowCost-walkCost < 2*len(cs.list)*directionCost {
 		return false
 	}
-	w.start(cs, &s.query, copies)
+	w.start(cs, &s.target, copies)
 	w.budget, s.share = rowCost, s.sketch.set(s.regions, s.seg.rows)
 	return true
 }
 
 // review judges the rest of the walk by the kth score that it has reached.
 func (s *Searcher) review() {
-	rowCost, walkCost := s.keepWalking(s.walk.ahead(s.top.kthScore, 4))
+	rowCost, walkCost := s.keepWalking(s.walk.ahead(s.need(), 4))
 	if walkCost > rowCost {
 		s.stopWalking()
 	}
@@ -90,7 +91,7 @@ func (s *Searcher) review() {
 }
 
 func (s *Searcher) scanUnwalked() {
-	s.scanRuns(&s.seg.signs, s.unwalked)
+	s.scanRuns(&s.seg.scanned, s.unwalked)
 	s.unwalked = s.unwalked[:0]
 }
 

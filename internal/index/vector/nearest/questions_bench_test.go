@@ -24,7 +24,7 @@ var (
 // BenchmarkQuestions is TestRecallOfEveryKindOfQuestion at any size, as corpus/user/kind/copies at hand. The planner
 // makes its own choices. Run it with -benchtime 1x: each operation asks all of a kind's questions.
 func BenchmarkQuestions(b *testing.B) {
-	kinds := corpora[:2]
+	kinds := corpora[:3]
 	if *benchFiles != "" {
 		kinds = fileCorpora(b, *benchFiles)
 	}

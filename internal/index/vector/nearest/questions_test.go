@@ -147,7 +147,7 @@ func newExam(t testing.TB, c corpus, seed uint64) *exam {
 	e.copies = make([]*Segment, MostCopies)
 	inParallel(MostCopies, func(i int) {
 		seg := newSegment(first.rows) // which shares all but its cells
-		seg.signs = first.signs
+		seg.signs, seg.scanned, seg.centring = first.signs, first.scanned, first.centring
 		seg.store.Store(first.store.Load())
 		assert.NoError(t, seg.buildCells(job{ctx: t.Context()}, seed<<8+uint64(i)))
 		e.copies[i] = seg
@@ -278,7 +278,7 @@ func (e *exam) ask(s *Searcher, q *question, copies Copies) (o outcome) {
 }
 
 func TestRecallOfEveryKindOfQuestion(t *testing.T) {
-	for _, kind := range corpora[:2] {
+	for _, kind := range corpora[:3] {
 		t.Run(kind.name, func(t *testing.T) {
 			e := newExam(t, kind.make(t, 200_000, 150), 1)
 			groups := slices.Collect(slices.Chunk(e.questions, len(e.queries)))

@@ -27,7 +27,7 @@ func TestAWalkReachesNearlyEveryRowAtTheKthScore(t *testing.T) {
 	}
 	for _, count := range []int{kernel.PanelRows, 512, maxCells} {
 		ds := randomDirections(count, 1)
-		require.NoError(t, ds.assign(job{ctx: t.Context()}, codes, cellOf))
+		require.NoError(t, ds.assign(job{ctx: t.Context()}, nil, codes, cellOf))
 		for _, score := range []float32{0.2, 0.5, 0.7, 0.9, 0.999} {
 			cosines := make([]float32, len(rows))
 			for i, cell := range cellOf {

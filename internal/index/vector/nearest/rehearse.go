@@ -56,9 +56,10 @@ func (r *rehearsal) usualWalks() (usual [MostCopies]effort) {
 		filter.Allow = func(row uint32) bool { return row != own }
 		s.start(decode(&st.codes[own], &st.tails[own]), rehearsalK, -2)
 		s.Search(r.seg, filter, 0)
+		s.target.start(r.seg.centring, &s.query, s.top.kthScore)
 		for i := range efforts {
-			s.walk.start(r.seg.cells, &s.query, i+1)
-			efforts[i] = append(efforts[i], s.walk.ahead(s.top.kthScore, 1))
+			s.walk.start(r.seg.cells, &s.target, i+1)
+			efforts[i] = append(efforts[i], s.walk.ahead(s.need(), 1))
 		}
 	})
 	if r.err = cmp.Or(r.err, r.ctx.Err()); r.err != nil {

@@ -1,5 +1,7 @@
 package nearest
 
+import "larkmoor.example/picket/internal/index/kernel"
+
 // wholeRows is the part for signs of whole rows. Those are their own residuals, with no part along any direction.
 var wholeRows = part{span: span{alignment{0, 1}, alignment{0, 1}}, perTable: 1, table: queryTable}
 
@@ -16,6 +18,16 @@ func (s *Searcher) scanRuns(sheet *sheet, runs []Run) {
 	s.scanWindow()
 	s.scoreDoubtful()
 	s.finish()
+}
+
+// followInRowOrder moves the target if it has drifted. The few rows that a stream has listed are judged first, and the
+// batch is summed again.
+func (s *Searcher) followInRowOrder() {
+	if s.target.hasDrifted(s.top.kthScore) {
+		s.scoreDoubtful()
+		s.target.follow(s.top.kthScore)
+		kernel.Scan(s.window.sheet.tiles, s.batch.tiles, &s.target.table, s.batch.sums)
+	}
 }
 
 // fewRows cost about as much to score as to scan. A search that sees no more than this in all is exact.

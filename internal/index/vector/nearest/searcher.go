@@ -12,6 +12,7 @@ type Searcher struct {
 
 	original, exact Vector
 	query           query
+	target          target
 	top             top
 	window          window
 	cuts            cuts
@@ -81,6 +82,9 @@ func (s *Searcher) Search(seg *Segment, filter Filter, tag uint32) (complete boo
 	}
 	return !s.stopped
 }
+
+// need returns the cosine with the target that a row needs to reach the kth score.
+func (s *Searcher) need() float32 { return s.target.need(s.top.kthScore) }
 
 // hasKthScore reports whether the score to beat comes from rows that have been found. The minimum of a search that
 // copies share is such a score, from the copy that searched first.

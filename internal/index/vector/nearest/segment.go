@@ -58,7 +58,10 @@ type Segment struct {
 	store  atomic.Pointer[store]
 	memory *pages.Arena // of the signs and the cells
 	signs  sheet        // in row order
-	cells  *cells       // nil in a small segment
+	// scanned is the same, unless the segment has a centring. That applies to its cells and bundles too.
+	scanned  sheet
+	centring *centring
+	cells    *cells // nil in a small segment
 	// fileHasCells says that it was loaded from a file of 0.2.0, which has a further copy of each row's signs.
 	fileHasCells bool
 
@@ -80,5 +83,5 @@ func (s *Segment) Close() {
 		cold.free() // a file can't be shredded while it is mapped
 	}
 	s.memory.Free()
-	s.signs, s.cells = sheet{}, nil
+	s.signs, s.scanned, s.cells = sheet{}, sheet{}, nil
 }

@@ -38,7 +38,7 @@ type doubtfulRow struct {
 func (s *Searcher) addLongRun(run Run) {
 	for run.rows() >= longRun && !s.stopped {
 		end := run.Start + uint32(min(run.rows(), windowRows))
-		switch cut := s.signCuts().at(s.top.kthScore); {
+		switch cut := s.signCuts().at(s.need()); {
 		case cut < streamCut:
 			// A full window may raise the cut enough. A short one would only score rows that a full one spares.
 			if s.addRun(Run{run.Start, end}); len(s.window.tiles) >= s.window.limit {
@@ -59,10 +59,11 @@ func (s *Searcher) addLongRun(run Run) {
 // streamGroups lists the rows of some whole groups whose sums exceed cut.
 func (s *Searcher) streamGroups(run Run, cut int) {
 	st, tiles := &s.stream, s.window.sheet.tiles[run.Start/tileRows:run.End/tileRows]
-	st.list(st.Stream(tiles, &s.query.table, int8(cut)), run.Start, likelyCuts.at(s.top.kthScore))
+	st.list(st.Stream(tiles, &s.target.table, int8(cut)), run.Start, likelyCuts.at(s.need()))
 	s.spend(len(tiles) * streamTileCost)
 	if len(st.likely) >= likelyRows {
 		s.scoreLikely()
+		s.followInRowOrder()
 	}
 	if len(st.doubtful) >= mostDoubtful {
 		s.scoreDoubtful()
@@ -95,7 +96,7 @@ func (s *Searcher) scoreDoubtful() {
 	st := &s.stream
 	s.scoreLikely()
 	for part := range slices.Chunk(st.doubtful, 4*scoreRows) {
-		cut, n := s.signCuts().at(s.top.kthScore), 0
+		cut, n := s.signCuts().at(s.need()), 0
 		picked := slices.Grow(st.likely, len(part))[:len(part)]
 		for _, d := range part { // without a branch
 			picked[n] = d.position

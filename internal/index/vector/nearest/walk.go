@@ -1,6 +1,7 @@
 package nearest
 
 import (
+	"math"
 	"slices"
 
 	"larkmoor.example/picket/internal/index/kernel"
@@ -13,10 +14,12 @@ type walk struct {
 	budget int // what the regions would cost in row order
 
 	factor   kernel.Factor
-	products []kernel.Products // of the query with every direction
+	products []kernel.Products // of the target with every direction
+	angle    float64           // that the target had then
 
 	next int16    // cells with products above it are done, or in the band
 	band []uint32 // the cells of the current step that are still to be added
+	done []uint32
 
 	scratch, sample []uint32
 	touched         int // keeps touch's loads alive
@@ -30,15 +33,23 @@ const (
 	bandWidth = productScale / 50
 )
 
-func (w *walk) start(cs *cells, q *query, copies int) {
+func (w *walk) start(cs *cells, t *target, copies int) {
+	w.cells, w.products = cs, slices.Grow(w.products[:0], len(cs.panels))[:len(cs.panels)]
+	w.reach, w.done = cs.reaches[copies-1], w.done[:0]
+	w.aim(t)
+}
+
+// aim begins from the cells that are nearest to the target, other than those that are done.
+func (w *walk) aim(t *target) {
 	var code kernel.Code
-	for d, x := range &q.rotated {
+	for d, x := range &t.rotated {
 		code[d] = int8(round(x * codeScale))
 	}
-	w.cells, w.products = cs, slices.Grow(w.products[:0], len(cs.panels))[:len(cs.panels)]
 	w.factor.Set(&code)
-	w.next = kernel.Multiply(cs.panels, &w.factor, w.products)
-	w.reach, w.band = cs.reaches[copies-1], nil
+	w.next, w.band, w.angle = kernel.Multiply(w.cells.panels, &w.factor, w.products), nil, t.angle
+	for _, index := range w.done {
+		w.products[index/kernel.PanelRows][index%kernel.PanelRows] = math.MinInt16
+	}
 }
 
 // along returns about the cosine between the query and a cell's direction.

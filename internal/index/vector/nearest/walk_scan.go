@@ -6,11 +6,15 @@ import "larkmoor.example/picket/internal/index/kernel"
 // and cells within reach remain.
 func (s *Searcher) walkCells(budget int) (done bool) {
 	w, start := &s.walk, s.spent
+	if w.angle != s.target.angle {
+		w.aim(&s.target)
+	}
 	s.begin(&w.cells.sheet, true)
 	defer s.finish()
 	for len(s.regions) > 0 && !s.stopped {
 		if len(w.band) == 0 {
-			if !w.step(s.top.kthScore) {
+			s.followInCellOrder()
+			if !w.step(s.need()) {
 				return true
 			}
 			w.touch(s.regions)
@@ -20,10 +24,20 @@ func (s *Searcher) walkCells(budget int) (done bool) {
 				return false
 			}
 			s.addCell(w.band[0])
-			w.band = w.band[1:]
+			w.done, w.band = append(w.done, w.band[0]), w.band[1:]
 		}
 	}
 	return true
+}
+
+// followInCellOrder moves the target if it has drifted, once the cells that were added for it have been searched.
+func (s *Searcher) followInCellOrder() {
+	if s.target.hasDrifted(s.top.kthScore) {
+		s.scanWindow()
+		s.secondLook()
+		s.target.follow(s.top.kthScore)
+		s.walk.aim(&s.target)
+	}
 }
 
 // The part of the query along a cell's direction only adds noise to the sums. A table without it pays from this
@@ -37,7 +51,7 @@ func (s *Searcher) addCell(index uint32) {
 	p := part{span: c.span, along: w.along(index), perTable: 1, table: queryTable}
 	if p.along > ownTableAlong {
 		var product [1]int32
-		kernel.Dots(w.cells.codes, []uint32{index}, &s.query.words, product[:])
+		kernel.Dots(w.cells.codes, []uint32{index}, &s.target.words, product[:])
 		p.along = float32(product[0]) * c.scale * (1.0 / queryScale)
 		if float32(w.cells.rowsIn(index, s.regions))*p.along*p.along > ownTableRows {
 			p.table, p.perTable = int32(index), 1/across(p.along)
@@ -58,7 +72,7 @@ func (s *Searcher) fillTable(table *kernel.Table, p *part) {
 	along := whole * p.along * w.cells.list[p.table].scale
 	var weights kernel.Weights
 	for d, x := range &w.cells.codes[p.table] {
-		weights[d] = int32(s.query.rotated[d]*whole - float32(x)*along)
+		weights[d] = int32(s.target.rotated[d]*whole - float32(x)*along)
 	}
 	table.Fill(&weights)
 }

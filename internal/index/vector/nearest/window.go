@@ -112,10 +112,10 @@ func (s *Searcher) scanWindow() {
 	w.pad()
 	start, firstPart := int32(len(b.tiles)), len(b.parts)
 	s.sumSigns()
-	if !w.walking && s.signCuts().at(s.top.kthScore) < lowCut {
+	if !w.walking && s.signCuts().at(s.need()) < lowCut {
 		w.passOnAll(&b.tileList)
 	} else {
-		s.cuts.set(w.parts, 0, s.signCuts(), s.top.kthScore, math.MinInt8)
+		s.cuts.set(w.parts, 0, s.signCuts(), s.need(), math.MinInt8)
 		w.passOn(s.picker.Sift(w.sums, s.cuts[:len(w.tiles)], w.pending), &b.tileList)
 	}
 	if w.walking {
@@ -148,7 +148,7 @@ func (s *Searcher) sumSigns() {
 	kernel.Fetch(w.sheet.tiles, w.tiles, w.pieces)
 	start := int32(0)
 	for parts := w.parts; len(parts) > 0; {
-		run, n := tableRun{table: &s.query.table}, 1
+		run, n := tableRun{table: &s.target.table}, 1
 		for n < len(parts) && parts[n].table == parts[0].table {
 			n++
 		}
