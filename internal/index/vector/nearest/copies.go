@@ -66,5 +66,5 @@ func (s *Searcher) costWith(e effort) (cost int) {
 	for i := range s.regions {
 		cost += min(s.regions[i].rowCost, s.regions[i].walkCost(e))
 	}
-	return cost
+	return cost * 8 / 5 // scoring and the filter add about so much, in either order
 }
