@@ -36,14 +36,14 @@ These are the lines of the files that `consistency/doc.go` names, comments and b
 
 | part | files | lines |
 | --- | --- | --- |
-| **A read:** gate 880, rule 395, fence 1,237, closed pairs and time 316, mirror 2,042, seals 721, labels 832 | 53 | **6,423** |
+| **A read:** gate 880, rule 395, fence 1,163, closed pairs and time 316, mirror 2,042, seals 721, labels 832 | 52 | **6,349** |
 | The asker's credential | 7 | 1,189 |
 | Scores by words | 8 | 882 |
-| Writes | 43 | 7,502 |
+| Writes | 44 | 7,576 |
 | Recovery | 20 | 2,326 |
 | Legal holds | 7 | 1,234 |
 
-So a read rests on 6,423 lines given the stores and the user's name, and on 8,494 with credentials and scores. Generated code, the transport and libraries aren't counted.
+So a read rests on 6,349 lines given the stores and the user's name, and on 8,420 with credentials and scores. Generated code, the transport and libraries aren't counted.
 The figure for writes has only the first file of each state machine. Most of the fall from 27,500 comes from stating the premises apart. The gate itself took out only
 `fanout/fetch.go` and the search's seven files, about 1,000 lines, and has about 860.
 

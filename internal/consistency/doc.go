@@ -73,7 +73,6 @@
 //	consistency/fence/round.go     counting its replies
 //	consistency/fence/fence.go     a fence of both stores
 //	consistency/quorum/quorum.go   which replies make a majority
-//	store/quorum.go                waiting for a majority of one store, as an export and a write do
 //	store/client.go                polling one replica
 //	store/client_link.go           when polls are sent
 //	store/feed/feed.go             a replica's answer, and its recent changes
@@ -207,6 +206,7 @@
 //
 //	gateway/write/write.go       the steps of every write
 //	store/client_write.go        proposing, and then waiting for the majority
+//	store/quorum.go              the rule for acknowledging
 //	store/ahead.go               its polls, sent beside the write
 //	store/feed/waiters.go        answers that wait for a revision
 //	store/feed/request.go        answers that wait for a request
