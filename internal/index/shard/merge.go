@@ -195,7 +195,7 @@ func (s *Shard) mergeVectors(
 		var next sets.Run // in remade
 		for _, o := range origins {
 			from, rows := inputs[o.input].vectors, inputs[o.input].RowsOf(o.slot)
-			if remade.damaged[o.input] {
+			if remade.replaced[o.input] {
 				next = sets.Run{Start: next.End, End: next.End + rows.End - rows.Start}
 				from, rows = remade.vectors, next
 			}
@@ -215,7 +215,7 @@ func (s *Shard) mergeVectors(
 		return nil, "", err
 	}
 	for i, seg := range inputs {
-		if !remade.damaged[i] && s.hasDamagedVectors(ctx, seg) {
+		if !remade.replaced[i] && s.hasDamagedVectors(ctx, seg) {
 			err = errVectorsLost
 		}
 	}

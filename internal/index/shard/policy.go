@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"slices"
 	"time"
+
+	"larkmoor.example/picket/internal/cluster/protocol"
 )
 
 // tuning holds the sizes that steer merges. Tests shrink them.
@@ -24,6 +26,8 @@ type tuning struct {
 	retryPause time.Duration
 	// freeBytes says how much of a directory's disk segments may take.
 	freeBytes func(dir string) int
+	// inForce says whether the formats of a protocol may be stored yet.
+	inForce func(protocol uint32) bool
 	// Unwanted postings wait up to so long for each byte of work that purging them takes, beyond the free ones.
 	purgeWaitPerByte time.Duration
 	freePurgeBytes   int
@@ -43,7 +47,7 @@ type tuning struct {
 var defaultTuning = tuning{
 	batchRows: 32 << 10, tailRows: 256, saveRows: 32 << 10, minorRows: 128 << 10, costlyRows: 1 << 20,
 	backlog: 1024, refusals: 48, mostAsked: 8192, documents: 512, graftWork: 1, largePostings: 32 << 20, heapPostings: 256 << 20,
-	batchBytes: 32 << 20, retryPause: 2 * time.Second, freeBytes: freeBytes,
+	batchBytes: 32 << 20, retryPause: 2 * time.Second, freeBytes: freeBytes, inForce: protocol.InForce,
 	purgeWaitPerByte: time.Hour / 1e9, freePurgeBytes: 32 << 20,
 	rewriteRate: 15000, loadRatio: 1.0 / 4, quietRatio: 32, parallelRows: leastParallelRows(),
 }
@@ -129,7 +133,7 @@ func (s *Shard) dueMergeWithin(ratio float64, limit, room int) (due []*segment) 
 			outweighed := float64(seg.liveRows) <= s.ratioFor(seg, ratio)*float64(smaller.rows)
 			switch {
 			case smaller.rows > 0 && (seg.liveRows < s.tuning.tailRows || outweighed),
-				5*seg.liveRows < 4*seg.Rows(), seg.spoilt,
+				5*seg.liveRows < 4*seg.Rows(), seg.spoilt, s.engine.IsOutdated(seg.vectors),
 				!loading && seg.scattered():
 				due = idle[i:]
 			}

@@ -66,18 +66,19 @@ type Shard struct {
 	log    *slog.Logger
 	tuning tuning
 
-	view            atomic.Pointer[view] // nil once closed
-	stats           atomic.Pointer[Stats]
-	searchers       sync.Pool
-	searched        atomic.Int64 // when the latest search began, in nanoseconds since 1970
-	searchedByWords atomic.Bool  // since the postings were last touched
-	eraseDue        atomic.Bool
-	erasures        atomic.Int64
-	wordLosses      atomic.Int64                     // how often a segment has dropped its postings
-	hurriedUntil    atomic.Int64                     // a count of erasures
-	minorSteps      atomic.Int64                     // how many the worker for small merges has ended
-	hurriedAtStep   atomic.Int64                     // the one that it was in
-	exchange        atomic.Pointer[segcopy.Exchange] // nil unless shared
+	view             atomic.Pointer[view] // nil once closed
+	stats            atomic.Pointer[Stats]
+	searchers        sync.Pool
+	searched         atomic.Int64 // when the latest search began, in nanoseconds since 1970
+	searchedByWords  atomic.Bool  // since the postings were last touched
+	searchedByVector atomic.Bool  // likewise
+	eraseDue         atomic.Bool
+	erasures         atomic.Int64
+	wordLosses       atomic.Int64                     // how often a segment has dropped its postings
+	hurriedUntil     atomic.Int64                     // a count of erasures
+	minorSteps       atomic.Int64                     // how many the worker for small merges has ended
+	hurriedAtStep    atomic.Int64                     // the one that it was in
+	exchange         atomic.Pointer[segcopy.Exchange] // nil unless shared
 
 	// Written under mu, read by searches. Names give the keys that stand for them everywhere else.
 	principalNames, folderNames names.Table
@@ -131,7 +132,7 @@ type place struct{ segment, slot uint32 }
 // can be recomputed, so trouble with the disk is only logged.
 func Open(dir string, space embed.Space, source Source, log *slog.Logger) *Shard {
 	tuning := defaultTuning
-	if !space.IsHashed() {
+	if vector.IsLong(space) {
 		tuning = tuning.forLongVectors()
 	}
 	// Replicas see the same writes. Without jitter they would all merge at once.
@@ -141,7 +142,7 @@ func Open(dir string, space embed.Space, source Source, log *slog.Logger) *Shard
 
 func open(dir string, space embed.Space, source Source, log *slog.Logger, tuning tuning) *Shard {
 	s := &Shard{
-		dir: dir, space: space, engine: vector.EngineFor(space), source: source, log: log, tuning: tuning,
+		dir: dir, space: space, engine: vector.EngineFor(space, tuning.inForce), source: source, log: log, tuning: tuning,
 		folderRules: sets.NewMultimap(), viewers: sets.NewMultimap(), walls: sets.NewMultimap(), retracted: sets.NewMultimap(),
 		folders:   access.NewFolders(tuning.graftWork),
 		docs:      map[docKey]doc{},

@@ -18,3 +18,7 @@ type onlyTurn struct{}
 func (onlyTurn) Yield() bool                     { return true }
 func (onlyTurn) Wait(read func())                { read() }
 func (onlyTurn) Borrow(func() bool, func()) bool { return false }
+
+// Wait and Borrow pass the search's turn on to the engine.
+func (q *searcher) Wait(read func())                          { q.turn.Wait(read) }
+func (q *searcher) Borrow(step func() bool, done func()) bool { return q.turn.Borrow(step, done) }

@@ -233,7 +233,7 @@ func openTyped(b *testing.B) (*madeCorpus, *Shard) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	c.churn(b, s)
-	s.keepWords(pages.Spare, func() bool { return true }) // as a node does once searches by words arrive
+	s.keep(s.eachWordsFile, pages.Spare, func() bool { return true }) // as a node does once searches by words arrive
 	size := 0
 	for _, p := range s.view.Load().parts {
 		size += p.segment.words().index.Load().Size()

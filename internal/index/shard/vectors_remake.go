@@ -22,6 +22,7 @@ func (s *Shard) WithVectors(search func()) (complete bool) {
 		return false
 	}
 	defer v.release()
+	s.searchedByVector.Store(true)
 	sound := func() bool {
 		return !slices.ContainsFunc(v.parts, func(p part) bool { return s.hasMetDamage(p.segment) })
 	}
@@ -52,28 +53,28 @@ func (s *Shard) hasMetDamage(seg *segment) bool {
 	return seg.damagedVectors.Load()
 }
 
-// remadeVectors stand in for those of a merge's damaged inputs.
+// remadeVectors stand in for those of a merge's damaged or outdated inputs.
 type remadeVectors struct {
-	damaged []bool // by input
+	replaced []bool // by input
 	// vectors has the rows that come from those inputs, in the merge's order. It is nil if there are none.
 	vectors vector.Set
 }
 
-// remakeVectors makes from content the vectors of the origins whose inputs are damaged. It returns the origins without
+// remakeVectors makes from content the vectors of the origins whose inputs can't be copied. It returns the origins without
 // those that it found dead, whose content may have been erased. The caller closes the vectors, even after an error.
 func (s *Shard) remakeVectors(ctx context.Context, inputs []*segment, origins []ranked) (remadeVectors, []ranked, error) {
-	remade := remadeVectors{damaged: make([]bool, len(inputs))}
+	remade := remadeVectors{replaced: make([]bool, len(inputs))}
 	for i, seg := range inputs {
-		remade.damaged[i] = s.hasDamagedVectors(ctx, seg)
+		remade.replaced[i] = s.engine.IsOutdated(seg.vectors) || s.hasDamagedVectors(ctx, seg)
 	}
-	if !slices.Contains(remade.damaged, true) {
+	if !slices.Contains(remade.replaced, true) {
 		return remade, origins, nil
 	}
 	builder, kept := s.engine.NewBuilder(len(origins), false), make([]ranked, 0, len(origins))
 	var rows uint32
 	var erased []sets.Run // content may still have their chunks
 	for _, o := range origins {
-		if !remade.damaged[o.input] {
+		if !remade.replaced[o.input] {
 			kept = append(kept, o)
 			continue
 		}

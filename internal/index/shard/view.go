@@ -90,8 +90,12 @@ func (v *view) release() {
 		return
 	}
 	for i := range v.parts {
-		if seg := v.parts[i].segment; seg.refs.Add(-1) == 0 {
-			go seg.close() // a search must not wait for an unmap
-		}
+		v.parts[i].segment.release()
+	}
+}
+
+func (seg *segment) release() {
+	if seg.refs.Add(-1) == 0 {
+		go seg.close() // a search must not wait for an unmap
 	}
 }

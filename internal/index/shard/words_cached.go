@@ -10,12 +10,13 @@ import (
 	"larkmoor.example/picket/internal/index/inverted"
 	"larkmoor.example/picket/internal/index/pages"
 	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/index/vector"
 )
 
 // While searches by words arrive, the files of postings are copied into private memory, as far as there is some to spare.
 // Searches needn't verify what they read there, and the text of results, which streams through the page cache, can't push
 // it out. The rest stays mapped, and is touched now and then. journal/postings-in-memory.md and
-// checking-postings-once.md have the figures.
+// checking-postings-once.md have the figures. The codes of long vectors are copied likewise, into what memory is left.
 const (
 	// keepInterval is short, since the system can't take a copy back as it would a cached page.
 	keepInterval  = time.Second
@@ -37,10 +38,13 @@ func (s *Shard) keepWordsCached(ctx context.Context) {
 		})
 	})
 	clock.Every(ctx, keepInterval, func() {
-		s.giveBackWords(pages.Spare)
+		s.giveBackCopies(pages.Spare)
 		if s.searchedByWords.Swap(false) {
-			s.keepWords(pages.Spare, resting(ctx, keepRestFactor))
+			s.keep(s.eachWordsFile, pages.Spare, resting(ctx, keepRestFactor))
 			touchDue.Store(true)
+		}
+		if s.searchedByVector.Swap(false) {
+			s.keep(s.eachVectorsFile, pages.Spare, resting(ctx, keepRestFactor))
 		}
 	})
 }
@@ -54,12 +58,12 @@ func resting(ctx context.Context, factor int) func() bool {
 	}
 }
 
-// keepWords copies postings into memory while there is some to spare.
-func (s *Shard) keepWords(spare func() int, rest func() bool) {
+// keep copies files into memory while there is some to spare.
+func (s *Shard) keep(eachFile func(func(*segfile.File)), spare func() int, rest func() bool) {
 	hasRoom := func() bool { return spare() > keepMargin }
-	s.eachWordsFile(func(f *segfile.File) {
+	eachFile(func(f *segfile.File) {
 		if err := f.Keep(hasRoom, rest); err != nil {
-			s.log.Warn("cannot read a segment's postings into memory", "error", err)
+			s.log.Warn("cannot read a segment's file into memory", "error", err)
 			if segfile.IsUnsound(err) {
 				s.hurryScrubs()
 			}
@@ -67,14 +71,36 @@ func (s *Shard) keepWords(spare func() int, rest func() bool) {
 	})
 }
 
-// giveBackWords frees as much of the copies as memory is short.
-func (s *Shard) giveBackWords(spare func() int) {
+// giveBackCopies frees as much of the copies as memory is short.
+func (s *Shard) giveBackCopies(spare func() int) {
 	short, freed := sync.OnceValue(func() int { return -spare() }), 0
-	s.eachWordsFile(func(f *segfile.File) {
+	giveBack := func(f *segfile.File) {
 		if f.Copied() > 0 {
 			freed += f.GiveBack(short() - freed)
 		}
-	})
+	}
+	s.eachVectorsFile(giveBack)
+	s.eachWordsFile(giveBack)
+}
+
+// eachVectorsFile holds only the segments that have such a file, where a view would keep all of them from being freed.
+func (s *Shard) eachVectorsFile(visit func(*segfile.File)) {
+	v := s.acquire()
+	if v == nil {
+		return
+	}
+	var held []*segment
+	for i := range v.parts {
+		if seg := v.parts[i].segment; vector.FileOf(seg.vectors) != nil {
+			seg.refs.Add(1)
+			held = append(held, seg)
+		}
+	}
+	v.release()
+	for _, seg := range held {
+		visit(vector.FileOf(seg.vectors))
+		seg.release()
+	}
 }
 
 func (s *Shard) eachWordsFile(visit func(*segfile.File)) {

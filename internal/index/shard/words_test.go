@@ -42,9 +42,9 @@ func (w *twin) checkWords(q *query) {
 	}
 	switch random.IntN(8) { // so that erasures, merges and damage meet postings with and without a copy in memory
 	case 0, 1:
-		w.shard.keepWords(func() int { return math.MaxInt }, func() bool { return true })
+		w.shard.keep(w.shard.eachWordsFile, func() int { return math.MaxInt }, func() bool { return true })
 	case 2:
-		w.shard.giveBackWords(func() int { return -math.MaxInt })
+		w.shard.giveBackCopies(func() int { return -math.MaxInt })
 	}
 	terms := keyword.Parse(text)
 	req := proto.CloneOf(q.ShardSearchRequest)

@@ -20,13 +20,19 @@ type Engine interface {
 	Load(path string) (Set, error)
 	// ReadsFiles reports whether a set goes on reading from the file that it was saved to.
 	ReadsFiles() bool
-	NewSearcher(from Originals) Searcher
+	// IsOutdated reports whether a set is of a kind that the engine no longer makes. It can be searched, but not merged, so
+	// its rows must be made again from content.
+	IsOutdated(Set) bool
+	NewSearcher(Host) Searcher
 }
 
-// Originals reads the vectors that rows were made from.
-type Originals interface {
+// A Host gives a searcher the vectors that rows were made from, and shares the node's cores with it.
+type Host interface {
 	PrefetchOriginals(rows []nearest.Hit)
 	ReadOriginal(tag, row uint32, into []float32) bool
+	// Wait and Borrow mean what those fields of long.Searcher do.
+	Wait(read func())
+	Borrow(step func() (more bool), done func()) bool
 }
 
 // A Set is the vectors of one segment.
@@ -64,25 +70,36 @@ type Searcher interface {
 	Similarity(in Set, row uint32) float32
 }
 
-// EngineFor chooses the engine of a shard.
-func EngineFor(space embed.Space) Engine {
+// IsLong reports whether a space's vectors are too long for the package nearest.
+func IsLong(space embed.Space) bool { return space.Dimensions > len(nearest.Vector{}) }
+
+// EngineFor chooses the engine of a shard. It is told which protocols are in force, since those say what may be stored.
+func EngineFor(space embed.Space, inForce func(protocol uint32) bool) Engine {
 	if space.IsHashed() {
-		return hashedEngine{}
+		return nearestEngine{read: embed.ChunkVector, dimensions: embed.DefaultDimensions}
 	}
-	return longEngine{long.New(space.Dimensions), space.Dimensions}
+	forLong := longEngine{long.New(space.Dimensions), space.Dimensions}
+	if IsLong(space) {
+		return forLong
+	}
+	return &changeover{short: nearestEngine{content.Blob.StoredVector, space.Dimensions}, old: forLong, inForce: inForce}
 }
 
-// hashedEngine is the package nearest, which is made for the default space.
-type hashedEngine struct{}
+// nearestEngine is the package nearest. Shorter vectors than it takes are padded with zeros.
+type nearestEngine struct {
+	// read gives a chunk's vector, or zeros if it has none.
+	read       func(from content.Blob, chunk int, into []float32) bool
+	dimensions int
+}
 
-func (hashedEngine) NewBuilder(rows int, parallel bool) Builder {
+func (e nearestEngine) NewBuilder(rows int, parallel bool) Builder {
 	if parallel {
-		return &parallelBuilder{builder: nearest.NewBuilder(rows)}
+		return &parallelBuilder{engine: e, builder: nearest.NewBuilder(rows)}
 	}
-	return hashedBuilder{nearest.NewBuilder(rows)}
+	return nearestBuilder{nearest.NewBuilder(rows), e}
 }
 
-func (hashedEngine) Merge(
+func (nearestEngine) Merge(
 	ctx context.Context, origins iter.Seq2[Set, sets.Run], path string, idle func() bool,
 ) (Set, error) {
 	each := func(yield func(nearest.Origin) bool) {
@@ -93,43 +110,52 @@ func (hashedEngine) Merge(
 	return nearest.Merge{Origins: each, Path: path, Idle: idle}.Run(ctx)
 }
 
-func (hashedEngine) Load(path string) (Set, error) { return nearest.Load(path) }
+func (nearestEngine) Load(path string) (Set, error) { return nearest.Load(path) }
 
-func (hashedEngine) ReadsFiles() bool { return false }
+func (nearestEngine) ReadsFiles() bool { return false }
 
-func (hashedEngine) NewSearcher(from Originals) Searcher {
+func (nearestEngine) IsOutdated(Set) bool { return false }
+
+func (e nearestEngine) NewSearcher(host Host) Searcher {
 	s := nearest.NewSearcher()
-	s.Exact = func(tag, row uint32, into *nearest.Vector) bool { return from.ReadOriginal(tag, row, into[:]) }
-	s.BeforeExact = from.PrefetchOriginals
-	return hashedSearcher{s}
+	s.Exact = func(tag, row uint32, into *nearest.Vector) bool {
+		return host.ReadOriginal(tag, row, into[:e.dimensions])
+	}
+	s.BeforeExact = host.PrefetchOriginals
+	return nearestSearcher{s}
 }
 
-type hashedBuilder struct{ *nearest.Builder }
+type nearestBuilder struct {
+	*nearest.Builder
+	engine nearestEngine
+}
 
-func (b hashedBuilder) Add(blob content.Blob) {
+func (b nearestBuilder) Add(blob content.Blob) {
 	var v nearest.Vector
 	for i := range blob.Chunks() {
-		embed.ChunkVector(blob, i, v[:])
+		b.engine.read(blob, i, v[:b.engine.dimensions])
 		b.Builder.Add(&v)
 	}
 }
 
-func (b hashedBuilder) Finish(ctx context.Context) (Set, error) { return b.Builder.Finish(ctx) }
+func (b nearestBuilder) Finish(ctx context.Context) (Set, error) { return b.Builder.Finish(ctx) }
 
-type hashedSearcher struct{ *nearest.Searcher }
+type nearestSearcher struct{ *nearest.Searcher }
 
-func (s hashedSearcher) Start(query []float32, k int, minScore float32) {
-	s.Searcher.Start((*nearest.Vector)(query), k, minScore)
+func (s nearestSearcher) Start(query []float32, k int, minScore float32) {
+	var padded nearest.Vector
+	copy(padded[:], query)
+	s.Searcher.Start(&padded, k, minScore)
 }
 
-func (s hashedSearcher) Search(in Set, filter nearest.Filter, tag uint32) bool {
+func (s nearestSearcher) Search(in Set, filter nearest.Filter, tag uint32) bool {
 	return s.Searcher.Search(in.(*nearest.Segment), filter, tag)
 }
 
-func (s hashedSearcher) AppendEstimates(to []float32, in Set, rows []uint32) []float32 {
+func (s nearestSearcher) AppendEstimates(to []float32, in Set, rows []uint32) []float32 {
 	return s.Searcher.AppendEstimates(to, in.(*nearest.Segment), rows)
 }
 
-func (s hashedSearcher) Similarity(in Set, row uint32) float32 {
+func (s nearestSearcher) Similarity(in Set, row uint32) float32 {
 	return s.Searcher.Similarity(in.(*nearest.Segment), row)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 
+	"larkmoor.example/picket/internal/index/segment/segfile"
 	"larkmoor.example/picket/internal/index/sets"
 	"larkmoor.example/picket/internal/index/vector/long"
 	"larkmoor.example/picket/internal/index/vector/nearest"
@@ -38,15 +39,30 @@ func (e longEngine) Load(path string) (Set, error) {
 
 func (longEngine) ReadsFiles() bool { return true }
 
-func (e longEngine) NewSearcher(from Originals) Searcher {
+func (longEngine) IsOutdated(Set) bool { return false }
+
+func (e longEngine) NewSearcher(host Host) Searcher {
 	s := e.Engine.NewSearcher()
-	s.Exact, s.BeforeExact = from.ReadOriginal, from.PrefetchOriginals
+	s.Exact, s.BeforeExact, s.Wait, s.Borrow = host.ReadOriginal, host.PrefetchOriginals, host.Wait, host.Borrow
 	return longSearcher{s}
 }
 
 type longSet struct{ *long.Segment }
 
-// Warm does nothing: the codes are meant to stay in their file.
+func isLong(set Set) bool {
+	_, ok := set.(longSet)
+	return ok
+}
+
+// FileOf returns the file that searches of a set go on reading, or nil. It is valid until the set is closed.
+func FileOf(set Set) *segfile.File {
+	if s, ok := set.(longSet); ok {
+		return s.File()
+	}
+	return nil
+}
+
+// Warm does nothing, since the codes may not fit the memory. The shard copies as much of their file as does.
 func (longSet) Warm() error { return nil }
 
 type longBuilder struct {

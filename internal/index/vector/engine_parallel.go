@@ -7,15 +7,15 @@ import (
 
 	"larkmoor.example/picket/internal/index/vector/nearest"
 	"larkmoor.example/picket/internal/schema/content"
-	"larkmoor.example/picket/internal/text/embed"
 )
 
 // sharedRows is how many rows a parallelBuilder gathers: a few milliseconds of embedding.
 const sharedRows = 512
 
-// A parallelBuilder is a hashedBuilder that works out its vectors on two cores. Embedding
+// A parallelBuilder is a nearestBuilder that works out its vectors on two cores. Embedding
 // text is most of what a load of chunks without vectors costs. It keeps blobs until finish.
 type parallelBuilder struct {
+	engine  nearestEngine
 	builder *nearest.Builder
 	waiting []chunkOf
 	vectors []nearest.Vector
@@ -39,7 +39,7 @@ func (b *parallelBuilder) addWaiting() {
 	b.vectors = slices.Grow(b.vectors[:0], rows)[:rows]
 	fill := func(from, to int) {
 		for row := from; row < to; row++ {
-			embed.ChunkVector(b.waiting[row].blob, b.waiting[row].position, b.vectors[row][:])
+			b.engine.read(b.waiting[row].blob, b.waiting[row].position, b.vectors[row][:b.engine.dimensions])
 		}
 	}
 	var helper sync.WaitGroup

@@ -26,6 +26,9 @@ func Guard(work func() error) (err error) {
 	return work()
 }
 
+// Fail ends the work of a Guard with the error of another, such as that of a goroutine which the work has started.
+func Fail(err error) { panic(mismatch{err}) }
+
 // A mismatch is what Verify panics with.
 type mismatch struct{ error }
 

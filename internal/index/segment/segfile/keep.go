@@ -29,7 +29,7 @@ func (f *File) part(i int) []byte { return f.mapped[i*partBytes : min((i+1)*part
 // Keep copies the file into private memory, from its end to its start, for as long as hasRoom is true. It calls rest after
 // each part, and stops if that returns false.
 func (f *File) Keep(hasRoom, rest func() bool) error {
-	for i := len(f.states) - 1; i >= 0; i-- {
+	for i := len(f.states) - 1; i >= f.firstKept; i-- {
 		if f.states[i].Load() != partMapped {
 			continue
 		}
@@ -42,6 +42,9 @@ func (f *File) Keep(hasRoom, rest func() bool) error {
 	}
 	return nil
 }
+
+// KeepFrom says that the arrays before one are no longer read, so that Keep needn't copy them. It must precede any Keep.
+func (f *File) KeepFrom(array int) { f.firstKept = int(f.header.offset(array) / partBytes) }
 
 func (f *File) copyPart(i int) error {
 	part := f.part(i)

@@ -18,6 +18,8 @@ type File struct {
 	file   *os.File
 	header header
 	mapped []byte
+	// firstKept is the first part that Keep copies.
+	firstKept int
 
 	// blockSums are what Verify goes by. They are read and written atomically.
 	blockSums []uint32

@@ -1,9 +1,9 @@
 package long
 
 import (
+	"bytes"
 	"encoding/binary"
 	"flag"
-	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -15,36 +15,34 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/index/kernel"
-	"larkmoor.example/picket/internal/index/segment/segfile"
 	"larkmoor.example/picket/internal/index/vector/nearest"
 	"larkmoor.example/picket/internal/schema/content"
 )
 
 var (
-	benchSet = flag.String("set", "", "DIR/SET, with the files of peers/faiss/long")
-	tuning   = flag.Bool("tuning", false, "time the first half of the queries, on which settings may be chosen")
-	reuse    = flag.Bool("reuse", false, "keep the segment beside the set, and load it if it is there")
+	benchSet        = flag.String("set", "", "DIR/SET, with the files of peers/faiss/long/data.py")
+	benchDimensions = flag.Int("dimensions", 768, "of the set")
+	benchKernel     = flag.String("kernel", kernel.Name(), "to search with")
+	reuse           = flag.Bool("reuse", false, "keep the segment beside the set, and load it if it is there")
 )
 
-const benchDimensions, benchHits, benchRun = 768, 10, 256
+const benchHits = 10
 
-// readHalves calls each with the unit vectors in a file of float16s.
-func readHalves(b *testing.B, path string, each func(v []float32)) {
-	f, err := os.Open(path)
-	require.NoError(b, err)
-	defer f.Close()
-	v, raw := make([]float32, benchDimensions), make([]byte, 2*benchDimensions)
-	for n, _ := f.Read(raw); n == len(raw); n, _ = f.Read(raw) {
-		for d := range v {
-			half := uint32(binary.LittleEndian.Uint16(raw[2*d:]))
-			v[d] = math.Float32frombits(half>>15<<31|half&0x7fff<<13) * 0x1p112
-		}
-		require.NoError(b, content.Normalize(v, v))
-		each(v)
+// halves is a file of vectors, in float16s.
+type halves struct{ *os.File }
+
+// read reports whether the file has the row.
+func (h halves) read(row uint32, into []float32) bool {
+	raw := make([]byte, 2*len(into))
+	_, err := h.ReadAt(raw, int64(row)*int64(len(raw)))
+	for d := range into {
+		half := uint32(binary.LittleEndian.Uint16(raw[2*d:]))
+		into[d] = math.Float32frombits(half>>15<<31|half&0x7fff<<13) * 0x1p112
 	}
+	return err == nil && content.Normalize(into, into) == nil
 }
 
-func benchSegment(b *testing.B, e *Engine) *Segment {
+func benchSegment(b *testing.B, e *Engine, base halves) *Segment {
 	path := filepath.Join(b.TempDir(), "segment")
 	if *reuse {
 		path = *benchSet + ".segment"
@@ -52,8 +50,10 @@ func benchSegment(b *testing.B, e *Engine) *Segment {
 			return seg
 		}
 	}
-	builder := e.NewBuilder()
-	readHalves(b, *benchSet+".base.f16", builder.Add)
+	builder, v := e.NewBuilder(), make([]float32, e.dimensions)
+	for row := uint32(0); base.read(row, v); row++ {
+		builder.Add(v)
+	}
 	start := time.Now()
 	seg, err := builder.Finish(b.Context(), path)
 	require.NoError(b, err)
@@ -61,86 +61,94 @@ func benchSegment(b *testing.B, e *Engine) *Segment {
 	return seg
 }
 
-// A benchQuery is one line of SET.truth, which the FAISS harness writes: a query's runs, and its exact answer.
-type benchQuery struct {
-	runs []nearest.Run
-	best []uint32
+// A question is one of those that peers/faiss/long/questions.py writes.
+type question struct {
+	vector []float32
+	tenth  float32
+	runs   []nearest.Run
 }
 
-func readTruth(b *testing.B, rows int) map[string][]benchQuery {
-	text, err := os.ReadFile(*benchSet + ".truth")
+// readQuestions returns the questions by USER/KIND, and those names in order.
+func readQuestions(b *testing.B) (names []string, byName map[string][]question) {
+	data, err := os.ReadFile(*benchSet + ".questions")
 	require.NoError(b, err)
-	byShare := map[string][]benchQuery{}
-	for line := range strings.Lines(string(text)) {
-		var q benchQuery
-		fields := strings.Fields(line)
-		for i, field := range fields[1:] {
-			var n uint32
-			_, err := fmt.Sscan(field, &n)
-			require.NoError(b, err)
-			if i < benchHits {
-				q.best = append(q.best, n)
+	byName = map[string][]question{}
+	for r := bytes.NewReader(data); r.Len() > 0; {
+		var label [32]byte
+		var count uint32
+		q := question{vector: make([]float32, *benchDimensions)}
+		for _, field := range []any{&label, q.vector, &q.tenth, &count} {
+			require.NoError(b, binary.Read(r, binary.LittleEndian, field))
+		}
+		ends := make([]uint32, 2*count)
+		require.NoError(b, binary.Read(r, binary.LittleEndian, ends))
+		for pair := range slices.Chunk(ends, 2) {
+			if n := len(q.runs); n > 0 && q.runs[n-1].End == pair[0] {
+				q.runs[n-1].End = pair[1]
 			} else {
-				q.runs = append(q.runs, nearest.Run{Start: n * benchRun, End: min((n+1)*benchRun, uint32(rows))})
+				q.runs = append(q.runs, nearest.Run{Start: pair[0], End: pair[1]})
 			}
 		}
-		if q.runs == nil {
-			q.runs = []nearest.Run{{End: uint32(rows)}}
-		}
-		byShare[fields[0]] = append(byShare[fields[0]], q)
+		name := strings.ReplaceAll(strings.TrimRight(string(label[:]), "\x00"), " ", "/")
+		names, byName[name] = append(names, name), append(byName[name], q)
 	}
-	return byShare
+	return slices.Compact(names), byName
 }
 
-// BenchmarkSearch reports recall apart for the even queries, which are like rows, and the odd ones.
+// BenchmarkSearch times each kind of question for each kind of user, as WAY/USER/KIND. The ways are with the codes in the
+// page cache, with a private copy of them, and with that and idle cores. Give it -benchtime 100x.
 func BenchmarkSearch(b *testing.B) {
 	if *benchSet == "" {
 		b.Skip("it needs -set: see peers/faiss/long/compare.sh")
 	}
-	e := New(benchDimensions)
-	seg := benchSegment(b, e)
+	require.NoError(b, kernel.Use(*benchKernel))
+	file, err := os.Open(*benchSet + ".base.f16")
+	require.NoError(b, err)
+	defer file.Close()
+	e, base := New(*benchDimensions), halves{file}
+	seg := benchSegment(b, e, base)
 	defer seg.Close()
-	resident := 0
-	for _, array := range seg.arrays() {
-		resident += len(array)
-	}
-	for page := range slices.Chunk(segfile.Bytes(seg.codes), 4096) { // as after many searches
-		resident += int(page[0]) >> 8
-	}
-	b.Logf("%d resident bytes a row", resident/seg.Rows())
-	var vectors [][]float32
-	readHalves(b, *benchSet+".query.f16", func(v []float32) { vectors = append(vectors, slices.Clone(v)) })
-	truth, count, first := readTruth(b, seg.Rows()), len(vectors)/2, len(vectors)/2
-	if *tuning {
-		first = 0
-	}
-
-	defer kernel.Use(kernel.Name()) //nolint:errcheck // it is in use
-	for _, share := range []string{"0.05%", "0.5%", "3%", "20%", "100%"} {
-		for _, name := range kernel.Available() {
-			b.Run(share+"/"+name, func(b *testing.B) {
-				require.NoError(b, kernel.Use(name))
+	names, questions := readQuestions(b)
+	yes := func() bool { return true }
+	seg.file.Touch(yes)
+	for _, way := range []struct {
+		name string
+		idle int
+	}{{"cached", 0}, {"copied", 0}, {"2cores", 1}, {"4cores", 3}} {
+		for _, name := range names {
+			b.Run(way.name+"/"+name, func(b *testing.B) {
 				s := e.NewSearcher()
-				var found [2]float64
-				var blocks, records, codes, i int
-				for ; b.Loop(); i++ {
-					at := first + i%count
-					s.Start(vectors[at], benchHits, noMinimum)
-					s.Search(seg, nearest.Filter{Runs: truth[share][at].runs}, 0)
-					for _, h := range s.Hits() {
-						if slices.Contains(truth[share][at].best, h.Row) {
-							found[i%2]++
-						}
-					}
-					blocks, records, codes = blocks+s.Work().Blocks, records+s.Work().Records, codes+s.Work().Codes
-				}
-				n := float64(i)
-				b.ReportMetric((found[0]+found[1])/benchHits/n, "recall")
-				b.ReportMetric(2*found[1]/benchHits/n, "odd-recall")
-				b.ReportMetric(float64(blocks)/2/n, "sketch-KiB")
-				b.ReportMetric(float64(records)/n, "records")
-				b.ReportMetric(float64(codes)/n, "codes")
+				s.Exact = func(_, row uint32, into []float32) bool { return base.read(row, into) }
+				s.Borrow = idleCores(way.idle, math.MaxInt)
+				timeQuestions(b, s, seg, questions[name])
 			})
 		}
+		require.NoError(b, seg.file.Keep(yes, yes))
 	}
+}
+
+func timeQuestions(b *testing.B, s *Searcher, seg *Segment, questions []question) {
+	var answers [][]nearest.Hit
+	var work Work
+	for b.Loop() {
+		q := questions[len(answers)%len(questions)]
+		s.Start(q.vector, benchHits, noMinimum)
+		s.Search(seg, nearest.Filter{Runs: q.runs}, 0)
+		answers = append(answers, slices.Clone(s.Hits()))
+		work.add(s.Work())
+	}
+	found, n := 0, float64(len(answers))
+	row, query := seg.engine.newVector(), seg.engine.newVector()
+	for i, hits := range answers {
+		q := questions[i%len(questions)]
+		for _, h := range hits {
+			if s.Exact(0, h.Row, row[:copy(query, q.vector)]) && kernel.FloatDot(query, row) >= q.tenth-2e-6 {
+				found++
+			}
+		}
+	}
+	b.ReportMetric(float64(found)/benchHits/n, "recall")
+	b.ReportMetric(float64(work.Blocks)/2/n, "sketch-KiB")
+	b.ReportMetric(float64(work.Records)/n, "records")
+	b.ReportMetric(float64(work.Codes)/n, "codes")
 }

@@ -22,12 +22,14 @@ type Engine struct {
 
 	// recordsFrom is the number of rows from which a segment has records. Tests lower it.
 	recordsFrom int
+	// shareRows is the size of a share of a split search. Tests lower it.
+	shareRows int
 }
 
 // New returns the engine for vectors of 1 to 2,048 dimensions.
 func New(dimensions int) *Engine {
 	e := &Engine{dimensions: dimensions, slices: (dimensions + kernel.Dim - 1) / kernel.Dim, recordsFrom: 128 << 10}
-	e.width = e.slices * kernel.Dim
+	e.width, e.shareRows = e.slices*kernel.Dim, shareBlocks/e.slices*blockRows
 	e.stages = (bits.Len(uint(e.width-1)) + 1) &^ 1
 	random := rand.NewPCG(0x9e3779b97f4a7c15, 0xbf58476d1ce4e5b9)
 	e.flips = make([][]float32, 2)

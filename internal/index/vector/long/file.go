@@ -88,8 +88,14 @@ func (b *Builder) saveAndMap(ctx context.Context, seg *Segment, path string) (er
 		_ = segfile.Remove(path) // otherwise the shard's sweep does
 		return err
 	}
-	seg.builtAt, seg.codes = path, segfile.Values[int8](seg.file.Array(codesArray))
+	seg.builtAt = path
+	seg.mapCodes()
 	return nil
+}
+
+func (s *Segment) mapCodes() {
+	s.codes = segfile.Values[int8](s.file.Array(codesArray))
+	s.file.KeepFrom(codesArray)
 }
 
 // Load reads a saved segment's sketches into memory, and maps its codes. The error for a segment of another format, or
@@ -121,7 +127,7 @@ func (s *Segment) read() (err error) {
 	s.scales = readArray[float32](s, scalesArray, &err)
 	s.sketch = sketch{readArray[kernel.LongBlock](s, sketchArray, &err), 1 + e.slices}
 	s.records = records{readArray[kernel.Line](s, recordsArray, &err), e.recordLines()}
-	s.codes = segfile.Values[int8](s.file.Array(codesArray))
+	s.mapCodes()
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"larkmoor.example/picket/internal/index/kernel"
+	"larkmoor.example/picket/internal/index/vector/nearest"
 )
 
 const (
@@ -18,6 +19,7 @@ const (
 
 // A window is some groups of a sketch that are scanned together.
 type window struct {
+	limit  int // of the groups
 	groups []uint32
 	masks  []uint64 // the places in each that count
 	bounds [largestWindow]kernel.Bounds
@@ -27,11 +29,11 @@ type window struct {
 }
 
 // add appends the places from start up to end, as far as the window may grow, and returns the first one left out.
-func (w *window) add(start, end uint32, limit int) uint32 {
+func (w *window) add(start, end uint32) uint32 {
 	for start < end {
 		group := start / blockRows
 		if n := len(w.groups); n == 0 || w.groups[n-1] != group {
-			if n == limit {
+			if n == w.limit {
 				break
 			}
 			w.groups, w.masks = append(w.groups, group), append(w.masks, 0)
@@ -43,22 +45,20 @@ func (w *window) add(start, end uint32, limit int) uint32 {
 	return start
 }
 
-// scanRuns reads the sketch of every row in the filter, and assumes nothing about the data.
-func (s *Searcher) scanRuns() {
-	s.candidates.reset()
-	limit := firstWindow
-	for _, run := range s.filter.Runs {
-		for at := s.window.add(run.Start, run.End, limit); at < run.End; at = s.window.add(at, run.End, limit) {
+// scanRuns reads the sketch of every row in some runs, and assumes nothing about the data. It leaves candidates.
+func (s *Searcher) scanRuns(runs []nearest.Run) {
+	w := &s.window
+	for _, run := range runs {
+		for at := w.add(run.Start, run.End); at < run.End; at = w.add(at, run.End) {
 			s.scanWindow()
 			if s.catchUp(); s.stopped {
 				return
 			}
-			limit = min(2*limit, largestWindow)
+			w.limit = min(2*w.limit, largestWindow)
 		}
 	}
 	s.scanWindow()
 	s.catchUp()
-	s.scoreRemaining()
 }
 
 // slicesFor returns how many slices to read. The higher the score to beat, the fewer it takes to rule out most rows.

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"larkmoor.example/picket/internal/index/kernel"
 	"larkmoor.example/picket/internal/index/vector/nearest"
 )
 
@@ -108,7 +107,6 @@ func (s *Searcher) scoreCandidates(list []candidate) {
 
 // scoreAll scores every row of the filter.
 func (s *Searcher) scoreAll() {
-	s.candidates.reset()
 	for _, run := range s.filter.Runs {
 		for row := run.Start; row < run.End; row++ {
 			s.candidates.list = append(s.candidates.list, candidate{row: row, bound: math.MaxFloat32})
@@ -124,7 +122,7 @@ func (s *Searcher) score(rows []uint32) {
 	if len(rows) == 0 || s.stopped {
 		return
 	}
-	seg.readCodes(rows, func() { kernel.LongDots(seg.codes, rows, s.query.rounded, c.dots[:]) })
+	s.multiply(seg, rows, c.dots[:])
 	s.work.Codes += len(rows)
 
 	var scores [scoreRows]float32

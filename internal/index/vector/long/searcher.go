@@ -24,6 +24,11 @@ type Searcher struct {
 	Exact func(tag, row uint32, into []float32) bool
 	// BeforeExact, if set, is told of the rows that Exact is about to be asked for.
 	BeforeExact func([]nearest.Hit)
+	// Wait runs a function that waits for the disk. It may let other searches have the core meanwhile.
+	Wait func(read func())
+	// Borrow, if set, runs step over and over on an idle core, until it returns false or the core is wanted, and then calls
+	// done. It reports whether there was such a core. A filter's Allow is then called from several goroutines at once.
+	Borrow func(step func() (more bool), done func()) bool
 
 	original, scratch []float32
 	query             query
@@ -40,6 +45,8 @@ type Searcher struct {
 	candidates candidates
 	refusals   int // counted as Filter.MostRefusals says
 	stopped    bool
+	split      split
+	share      []nearest.Run // of the split
 }
 
 // Work counts what a search has read.
@@ -48,9 +55,14 @@ type Work struct {
 	Blocks, Records, Codes int
 }
 
+func (w *Work) add(more Work) {
+	*w = Work{w.Blocks + more.Blocks, w.Records + more.Records, w.Codes + more.Codes}
+}
+
 // NewSearcher returns a searcher for one goroutine.
 func (e *Engine) NewSearcher() *Searcher {
 	return &Searcher{
+		Wait:     func(read func()) { read() },
 		original: e.newVector(), scratch: e.newVector(), query: e.newQuery(), top: top{codeError: e.codeError()},
 	}
 }
@@ -72,12 +84,16 @@ func (s *Searcher) Search(seg *Segment, filter nearest.Filter, tag uint32) (comp
 	if s.top.k == 0 || rows == 0 {
 		return true
 	}
-	s.seg, s.filter, s.tag, s.refusals, s.stopped = seg, filter, tag, 0, false
+	s.begin(seg, filter, tag)
 	if rows <= fewRows {
 		s.scoreAll()
 	} else {
-		s.query.centre(seg.mean)
-		s.scanRuns()
+		if s.query.centre(seg.mean); s.Borrow != nil && rows > sharesPerHelper*seg.engine.shareRows {
+			s.scanShares(rows)
+		} else {
+			s.scanRuns(filter.Runs)
+		}
+		s.scoreRemaining()
 	}
 	s.seg, s.filter = nil, nearest.Filter{}
 	runtime.KeepAlive(seg)
@@ -85,6 +101,12 @@ func (s *Searcher) Search(seg *Segment, filter nearest.Filter, tag uint32) (comp
 		s.visible += rows
 	}
 	return !s.stopped
+}
+
+func (s *Searcher) begin(seg *Segment, filter nearest.Filter, tag uint32) {
+	s.seg, s.filter, s.tag, s.refusals, s.stopped = seg, filter, tag, 0, false
+	s.window.limit = firstWindow
+	s.candidates.reset()
 }
 
 // Hits returns the result, best first. It is valid until the next Start.

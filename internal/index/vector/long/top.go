@@ -75,6 +75,16 @@ func (t *top) add(h nearest.Hit) {
 	t.hits = t.hits[:n]
 }
 
+// addAll takes those of some hits that are good enough. They are in order.
+func (t *top) addAll(hits []nearest.Hit) {
+	for _, h := range hits {
+		if h.Score < t.least() {
+			break
+		}
+		t.add(h)
+	}
+}
+
 // doubtful returns the hits around the kth, if so many of them tie that it takes the original vectors to choose. Ties
 // of two or three rows cost little recall, and are left.
 func (t *top) doubtful() []nearest.Hit {
