@@ -16,3 +16,7 @@ var (
 	multiplyFloats = multiplyFloatsPortable
 	butterflies    = butterfliesPortable
 )
+
+func keepAgreeing(lines []Line, list []uint32, t *Tally, masks []Line) {
+	keepAgreeingPortable(lines, list, t, masks)
+}

@@ -84,6 +84,9 @@ func (b *Builder) build(ctx context.Context, seg *Segment, path string) error {
 	if err := b.sketchRows(ctx, seg); err != nil {
 		return err
 	}
+	if err := seg.makeColumns(ctx); err != nil {
+		return err
+	}
 	if path == "" {
 		return b.copyCodes(ctx, seg)
 	}

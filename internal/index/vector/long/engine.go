@@ -29,7 +29,7 @@ type Engine struct {
 // New returns the engine for vectors of 1 to 2,048 dimensions.
 func New(dimensions int) *Engine {
 	e := &Engine{dimensions: dimensions, slices: (dimensions + kernel.Dim - 1) / kernel.Dim, recordsFrom: 128 << 10}
-	e.width, e.shareRows = e.slices*kernel.Dim, shareBlocks/e.slices*blockRows
+	e.width, e.shareRows = e.slices*kernel.Dim, shareBlocks/e.slices/kernel.LineWords*lineRows
 	e.stages = (bits.Len(uint(e.width-1)) + 1) &^ 1
 	random := rand.NewPCG(0x9e3779b97f4a7c15, 0xbf58476d1ce4e5b9)
 	e.flips = make([][]float32, 2)

@@ -134,7 +134,7 @@ func (s *Segment) read() (err error) {
 	if !s.valid() {
 		return fmt.Errorf("%w: its arrays don't add up", segfile.ErrDamaged)
 	}
-	return nil
+	return s.makeColumns(context.Background())
 }
 
 // readArray copies an array of the segment's file into its arena. If it can't, it sets *failure.

@@ -25,10 +25,11 @@ type query struct {
 	rotated []float32
 	rounded []int16
 
-	centred  []float32 // rotated, less the mean
-	atMean   float32   // the mean's score
-	distance float32   // from the mean
-	tables   []kernel.LongTable
+	centred     []float32 // rotated, less the mean
+	atMean      float32   // the mean's score
+	meanSquared float32   // its own length, squared
+	distance    float32   // from the mean
+	tables      []kernel.LongTable
 	// perSlice is the sum of signs that each slice gives when centred has an inner product of 1 with a unit residual.
 	perSlice int
 
@@ -36,6 +37,7 @@ type query struct {
 	errors, deviations []float32
 
 	planes planes
+	tally  tally
 	whole  []int32 // scratch
 }
 
@@ -64,7 +66,8 @@ func (q *query) round() {
 // centre makes the query ready for the sketches around a mean.
 func (q *query) centre(mean []float32) {
 	kernel.AddScaled(q.centred, q.rotated, mean, -1)
-	q.atMean, q.planes.ready = kernel.FloatDot(q.rotated, mean), false
+	q.atMean, q.meanSquared = kernel.FloatDot(q.rotated, mean), kernel.FloatDot(mean, mean)
+	q.planes.ready, q.tally.ready = false, false
 	var total, longest float32
 	for i := range q.tables {
 		slice := q.centred[i*kernel.Dim:][:kernel.Dim]

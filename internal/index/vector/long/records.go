@@ -92,7 +92,7 @@ func (q *query) preparePlanes() *planes {
 
 // screen makes candidates of the rows that their records can't rule out.
 func (s *Searcher) screen(rows []uint32) {
-	const together = 64
+	const together = 256
 	var sums [together]int32
 	p, r, list := s.query.preparePlanes(), s.seg.records, s.candidates.list
 	base, cut := s.query.atMean+2.0/factorUnit, s.top.kthScore

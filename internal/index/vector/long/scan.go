@@ -10,7 +10,9 @@ import (
 
 const (
 	// The first window of a search is small, since all of its rows are candidates until there is a score to beat.
-	firstWindow, largestWindow = 8, 64
+	firstWindow, largestWindow = 8, 512
+	// slicedGroups are scanned by their slices together, and fit a processor's cache.
+	slicedGroups = 64
 	// With so many rows left in a group, the rest of its slices are cheaper to read than their codes, or their records.
 	crowdedForCodes, crowdedForRecords = 2, 10
 	// cachedBlocks is the size of a sketch that stays in a processor's cache.
@@ -22,7 +24,11 @@ type window struct {
 	limit  int // of the groups
 	groups []uint32
 	masks  []uint64 // the places in each that count
-	bounds [largestWindow]kernel.Bounds
+	bounds [slicedGroups]kernel.Bounds
+
+	// The lines of the columns that stand in for some of the groups, and the rows in each that count.
+	lines     []uint32
+	lineMasks []kernel.Line
 
 	kept    []uint32 // rows that wait to be screened
 	fetched uint8    // keeps alive the loads that only fill the cache
@@ -50,15 +56,13 @@ func (s *Searcher) scanRuns(runs []nearest.Run) {
 	w := &s.window
 	for _, run := range runs {
 		for at := w.add(run.Start, run.End); at < run.End; at = w.add(at, run.End) {
-			s.scanWindow()
-			if s.catchUp(); s.stopped {
+			if s.scanWindow(); s.stopped {
 				return
 			}
 			w.limit = min(2*w.limit, largestWindow)
 		}
 	}
 	s.scanWindow()
-	s.catchUp()
 }
 
 // slicesFor returns how many slices to read. The higher the score to beat, the fewer it takes to rule out most rows.
@@ -70,10 +74,27 @@ func (s *Searcher) slicesFor() int {
 	return s.query.slicesFor(s.top.kthScore-s.query.atMean, s.seg.radius, rarity)
 }
 
-// scanWindow empties the window, and keeps for catchUp the rows that it can't rule out.
+// scanWindow empties the window.
 func (s *Searcher) scanWindow() {
-	w, all := &s.window, s.query.engine.slices
-	if slices := s.slicesFor(); slices < all && s.seg.hasRecords() {
+	w := &s.window
+	if s.seg.hasRecords() && w.limit > firstWindow { // a search that ends with its first window is spared the planning
+		s.tallyCrowded(s.slicesFor())
+		s.catchUp()
+	}
+	groups, masks := w.groups, w.masks
+	for at := 0; at < len(groups) && !s.stopped; at += slicedGroups {
+		end := min(at+slicedGroups, len(groups))
+		w.groups, w.masks = groups[at:end], masks[at:end]
+		s.scanGroups()
+		s.catchUp()
+	}
+	w.groups, w.masks = groups[:0], masks[:0]
+}
+
+// scanGroups reads the slices of the window's groups, and keeps for catchUp the rows that it can't rule out.
+func (s *Searcher) scanGroups() {
+	w, all, slices := &s.window, s.query.engine.slices, s.slicesFor()
+	if slices < all && s.seg.hasRecords() {
 		s.scanSlices(slices)
 		w.keepSparse()
 	} else if slices < all {
@@ -147,9 +168,12 @@ func (s *Searcher) collect(scale boundScale, crowded int) {
 
 // keepSparse is collect for rows whose records are to be read first.
 func (w *window) keepSparse() {
-	w.takeSparse(crowdedForRecords, func(i int) {
-		for mask := w.masks[i]; mask != 0; mask &= mask - 1 {
-			w.kept = append(w.kept, w.groups[i]*blockRows+uint32(bits.TrailingZeros64(mask)))
-		}
-	})
+	w.takeSparse(crowdedForRecords, func(i int) { w.keep(w.groups[i], w.masks[i]) })
+}
+
+// keep has some rows of a group screened.
+func (w *window) keep(group uint32, mask uint64) {
+	for ; mask != 0; mask &= mask - 1 {
+		w.kept = append(w.kept, group*blockRows+uint32(bits.TrailingZeros64(mask)))
+	}
 }

@@ -11,7 +11,7 @@ const (
 	// scoreRows are scored together, so that their cache misses overlap.
 	scoreRows = 16
 	// maxCandidates bounds those that wait.
-	maxCandidates = 32 << 10
+	maxCandidates = 256 << 10
 )
 
 // A candidate is a row that its sketch can't rule out.

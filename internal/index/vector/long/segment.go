@@ -35,6 +35,7 @@ type Segment struct {
 	sketch sketch
 
 	records records // none in a small segment
+	columns columns // likewise
 }
 
 func (e *Engine) newSegment() *Segment {
@@ -55,6 +56,7 @@ func (s *Segment) hasRecords() bool { return len(s.records.lines) > 0 }
 func (s *Segment) blank(row int) {
 	if s.sketch.blank(row); s.hasRecords() {
 		s.records.blank(row)
+		s.columns.blank(row)
 	}
 }
 
@@ -64,5 +66,5 @@ func (s *Segment) Close() {
 	if s.file != nil {
 		s.file.Close()
 	}
-	s.file, s.codes, s.scales, s.sketch, s.records = nil, nil, nil, sketch{}, records{}
+	s.file, s.codes, s.scales, s.sketch, s.records, s.columns = nil, nil, nil, sketch{}, records{}, columns{}
 }

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// shareBlocks is the size of the sketches in one share of a split, which take about 0.1 ms.
-	shareBlocks = 4 << 10
+	// shareBlocks is the size of the sketches in one share of a split, which take up to 0.3 ms.
+	shareBlocks = 6 << 10
 	// sharesPerHelper is how many must be left to repay waking another core.
-	sharesPerHelper = 4
+	sharesPerHelper = 2
 	// mostHelpers is about where the bandwidth of memory runs out.
 	mostHelpers = 7
 )

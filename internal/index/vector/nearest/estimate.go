@@ -27,6 +27,9 @@ func (s *Searcher) Similarity(seg *Segment, row uint32) float32 {
 	s.asking[0] = row
 	st.dots(s.asking[:1], &s.query, s.dots[:])
 	score := s.query.refine(float32(s.dots[0])*(1.0/dotScale), &st.codes[row], &st.tails[row])
+	if !st.hasVector(row) {
+		score = 0
+	}
 	st.verify(row, row+1)
 	return score
 }
