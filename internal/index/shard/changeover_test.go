@@ -77,7 +77,7 @@ func TestAShortModelsSegmentsServeWhileTheyChangeEngines(t *testing.T) {
 
 // At 64 dimensions, such a chunk must not be given the built-in embedding of its text, which is of another space.
 func TestAModelsChunkWithoutAVectorIsFoundOnlyByItsWords(t *testing.T) {
-	for _, dimensions := range []int{2, 64, 100} {
+	for _, dimensions := range []int{8, 64, 100} {
 		tuning := small
 		tuning.inForce = func(uint32) bool { return true }
 		w := newTwinIn(t, embed.Space{Dimensions: dimensions, Model: "any"}, 1, tuning)

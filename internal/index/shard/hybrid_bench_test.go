@@ -19,13 +19,15 @@ import (
 func BenchmarkHybrid(b *testing.B) {
 	c, s := openTyped(b)
 	defer s.Close()
-	var asked [3][]*wire.ShardSearchRequest
+	var asked [5][]*wire.ShardSearchRequest
 	groups := map[string][]int{}
 	for i := range *typedQueries {
 		t := c.typedSearch(s, c.TypedQuery(1, uint64(i)), uint64(i))
 		words, vector := proto.CloneOf(t.req), proto.CloneOf(t.req)
 		words.Vector, vector.Keywords = nil, nil
-		asked[0], asked[1], asked[2] = append(asked[0], words), append(asked[1], vector), append(asked[2], t.req)
+		for way, req := range []*wire.ShardSearchRequest{words, vector, t.req, s.withFloor(words), s.withFloor(t.req)} {
+			asked[way] = append(asked[way], req)
+		}
 		for _, name := range []string{"all", "user: " + c.Users[t.User].Kind.String(), "query: " + t.Kind.String()} {
 			groups[name] = append(groups[name], i)
 		}
@@ -42,8 +44,11 @@ func BenchmarkHybrid(b *testing.B) {
 			}
 		}
 		for _, name := range slices.Sorted(maps.Keys(groups)) {
-			fmt.Fprintf(b.Output(), "%-26s mean and p99 in µs: words %s, vector %s, both %s\n", name,
-				meanAndTail(times[0], groups[name]), meanAndTail(times[1], groups[name]), meanAndTail(times[2], groups[name]))
+			line := fmt.Sprintf("%-26s", name)
+			for way, label := range []string{"words", "vector", "both", "with a floor: words", "both"} {
+				line += fmt.Sprintf(" %s %s,", label, meanAndTail(times[way], groups[name]))
+			}
+			fmt.Fprintln(b.Output(), line, "as mean and p99 in µs")
 		}
 	})
 	b.Run("recall", func(b *testing.B) {
@@ -59,6 +64,16 @@ func BenchmarkHybrid(b *testing.B) {
 			}
 		}
 	})
+}
+
+// withFloor gives a search about the floor that a pilot would: the score of the third best document in one shard.
+func (s *Shard) withFloor(req *wire.ShardSearchRequest) *wire.ShardSearchRequest {
+	pilot, floored := proto.CloneOf(req), proto.CloneOf(req)
+	pilot.Limit, pilot.Selection.MaxPerDocument = req.Limit/2, 1
+	if hits := s.Search(pilot); len(hits) == int(pilot.Limit) {
+		floored.Floor = hits[len(hits)-1].Score
+	}
+	return floored
 }
 
 func meanAndTail(times []time.Duration, which []int) string {

@@ -11,12 +11,18 @@ import (
 	"larkmoor.example/picket/internal/index/access"
 	"larkmoor.example/picket/internal/index/inverted"
 	"larkmoor.example/picket/internal/index/segment/catalog"
+	"larkmoor.example/picket/internal/index/vector"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 // A model runs the merge policy on sizes alone.
 type model struct {
 	Shard
 	rewritten, costly, most int
+}
+
+func newModel() *model {
+	return &model{Shard: Shard{engine: vector.EngineFor(embed.DefaultSpace, defaultTuning.inForce), tuning: defaultTuning}}
 }
 
 func (m *model) add(rows int) {
@@ -51,7 +57,7 @@ func (m *model) merge(inflow float64) {
 
 func TestLoadIsClusteredOnce(t *testing.T) {
 	for _, inflow := range []float64{8_000, 25_000, 400_000} {
-		m := &model{Shard: Shard{tuning: defaultTuning}}
+		m := newModel()
 		for range 5000 {
 			m.add(1500)
 			m.merge(inflow)
@@ -68,7 +74,7 @@ func TestLoadIsClusteredOnce(t *testing.T) {
 func TestLargeShardIsClusteredOnce(t *testing.T) {
 	for _, batch := range []int{500, 8000} {
 		for _, inflow := range []float64{25_000, 100_000} {
-			m := &model{Shard: Shard{tuning: defaultTuning}}
+			m := newModel()
 			for range 25_000_000 / batch {
 				m.add(batch)
 				m.merge(inflow)
@@ -80,7 +86,7 @@ func TestLargeShardIsClusteredOnce(t *testing.T) {
 }
 
 func TestEndlessLoadKeepsSegmentsBounded(t *testing.T) {
-	m := &model{Shard: Shard{tuning: defaultTuning}}
+	m := newModel()
 	for range 5000 {
 		m.add(30_000)
 		m.merge(25_000)
@@ -89,7 +95,7 @@ func TestEndlessLoadKeepsSegmentsBounded(t *testing.T) {
 }
 
 func TestTrickleKeepsFewSegments(t *testing.T) {
-	m := &model{Shard: Shard{tuning: defaultTuning}}
+	m := newModel()
 	m.add(7_500_000)
 	for range 36_000 { // an hour of a shard's share of new versions
 		m.add(14)
@@ -101,7 +107,7 @@ func TestTrickleKeepsFewSegments(t *testing.T) {
 }
 
 func TestEndlessNewVersionsAreNotTakenForALoad(t *testing.T) {
-	m := &model{Shard: Shard{tuning: defaultTuning}}
+	m := newModel()
 	m.add(10_000_000)
 	for range 3600 { // an hour
 		m.segments[0].liveRows -= 4000

@@ -1,10 +1,9 @@
 // FAISS on long vectors: one thread, one query a call, the top ten by inner product among some runs of rows.
 //
-//   bench DIR/SET truth     writes DIR/SET.truth: each query's exact answer and runs, at each share
-//   bench DIR/SET           reads lines "INDEX SHARE [EFFORT REFINE]"
+//   bench DIR/SET DIMENSIONS RECALL      reads lines "INDEX USER [EFFORT REFINE]"
 //
-// A line without settings is tuned on the first half of the queries: the quickest that reach recall 0.96. Either way
-// it is timed on the second half. INDEX is [pcaN-]LAYOUT-CODE:
+// A line without settings is tuned: the quickest that reach the recall on every kind of question. It is timed on the same
+// questions, which favours FAISS. INDEX is [pcaN-]LAYOUT-CODE:
 //
 //   pcaN     the N principal components, rotated at random, with the mean taken out. Without it, only the mean is.
 //   LAYOUT   runs (an inverted list for each run; only the visible ones are searched), ivfN (with a bitmap, which
@@ -29,17 +28,18 @@
 using namespace faiss;
 using namespace std;
 
-const idx_t D = 768, K = 10, RUN = 256, SAMPLE = 1 << 17;
-const double TARGET = 0.96;
-const vector<pair<string, double>> SHARES = {{"0.05%", .0005}, {"0.5%", .005}, {"3%", .03}, {"20%", .2}, {"100%", 1}};
+const idx_t K = 10, RUN = 256, SAMPLE = 1 << 17;
 
-struct Truth {
-  vector<idx_t> best, runs;  // no runs means all
+struct Question {
+  vector<float> query;
+  float tenth;
+  vector<idx_t> runs;
 };
 
-vector<float> base, queries;
-idx_t N, NQ, RUNS;
-map<string, vector<Truth>> truths;
+vector<float> base;
+idx_t D, N, RUNS;
+double TARGET;
+map<string, map<string, vector<Question>>> questions;  // by user and kind
 
 double now() {
   timespec t;
@@ -70,42 +70,16 @@ vector<idx_t> bestOf(const float* query, const vector<idx_t>& rows) {
   return order;
 }
 
-void writeTruth(const string& path) {
-  mt19937_64 random(7);
-  vector<idx_t> all(N / RUN);
-  iota(all.begin(), all.end(), 0);
-  ofstream out(path);
-  const idx_t step = 100;
-  vector<float> scores(step * N);
-  for (idx_t first = 0; first < NQ; first += step) {
-    LinearTransform product(D, step);
-    product.A.assign(&queries[first * D], &queries[(first + step) * D]);
-    product.is_trained = true;
-    product.apply_noalloc(N, base.data(), scores.data());
-    for (idx_t q = 0; q < step; q++)
-      for (auto& [name, share] : SHARES) {
-        vector<idx_t> runs;
-        vector<pair<float, idx_t>> rows;
-        if (share < 1) sample(all.begin(), all.end(), back_inserter(runs), lround(all.size() * share), random);
-        for (idx_t r : runs)
-          for (idx_t i = r * RUN; i < (r + 1) * RUN; i++) rows.push_back({-scores[i * step + q], i});
-        for (idx_t i = 0; share == 1 && i < N; i++) rows.push_back({-scores[i * step + q], i});
-        partial_sort(rows.begin(), rows.begin() + K, rows.end());
-        out << name;
-        for (idx_t i = 0; i < K; i++) out << ' ' << rows[i].second;
-        for (idx_t r : runs) out << ' ' << r;
-        out << '\n';
-      }
-  }
-}
-
-void readTruth(const string& path) {
+void readQuestions(const string& path) {
   ifstream in(path);
-  for (string line, share; getline(in, line);) {
-    istringstream fields(line);
-    fields >> share;
-    vector<idx_t> numbers{istream_iterator<idx_t>(fields), {}};
-    truths[share].push_back({{numbers.begin(), numbers.begin() + K}, {numbers.begin() + K, numbers.end()}});
+  for (char name[32]; in.read(name, sizeof name);) {
+    string user, kind;
+    istringstream(name) >> user >> kind;
+    Question q{vector<float>(D)};
+    uint32_t count, run[2];
+    in.read((char*)q.query.data(), 4 * D).read((char*)&q.tenth, 4).read((char*)&count, 4);
+    while (count-- > 0 && in.read((char*)run, sizeof run)) q.runs.push_back(run[0] / RUN);
+    questions[user][kind].push_back(q);
   }
 }
 
@@ -143,7 +117,7 @@ struct Space {
 };
 
 struct Result {
-  double recall, seconds;
+  double recall = 1, seconds = 0, usualSeconds = 0;  // the worst kind's, the mean of all kinds, and of usual questions
 };
 
 struct Peer {
@@ -216,65 +190,67 @@ struct Peer {
     index = own(ivf);
   }
 
-  vector<idx_t> search(idx_t q, const Truth& truth, IDSelector* selector, idx_t effort, idx_t refine) {
+  vector<idx_t> search(const Question& q, IDSelector* selector, idx_t effort, idx_t refine) {
     idx_t k = K * refine;
     vector<float> distances(k);
     vector<idx_t> rows(k, -1);
     // Residual codes are searched by inner product, which has one table for all lists. The query then keeps its mean.
-    if (index->metric_type == METRIC_L2) space.transform->apply_noalloc(1, &queries[q * D], query.data());
-    else copy_n(&queries[q * D], D, query.data());
+    if (index->metric_type == METRIC_L2) space.transform->apply_noalloc(1, q.query.data(), query.data());
+    else copy_n(q.query.data(), D, query.data());
     SearchParametersIVF lists;
     SearchParametersHNSW graph;
     lists.sel = graph.sel = selector, lists.nprobe = graph.efSearch = effort;
     if (auto fast = dynamic_cast<IndexIVFFastScan*>(index)) fast->implem = 10 + (k > 20), fast->nprobe = effort;
     if (is("runs")) {
-      lists.nprobe = truth.runs.size();
-      ((IndexIVF*)index)->search_preassigned(1, query.data(), k, truth.runs.data(), zeros.data(), distances.data(),
+      lists.nprobe = q.runs.size();
+      ((IndexIVF*)index)->search_preassigned(1, query.data(), k, q.runs.data(), zeros.data(), distances.data(),
                                              rows.data(), false, &lists);
     } else {
       index->search(1, query.data(), k, distances.data(), rows.data(), is("ivf") ? (SearchParameters*)&lists : &graph);
     }
     rows.erase(remove(rows.begin(), rows.end(), -1), rows.end());
-    return refine == 1 ? rows : bestOf(&queries[q * D], rows);
+    return refine == 1 ? rows : bestOf(q.query.data(), rows);
   }
 
-  Result measure(const string& share, idx_t effort, idx_t refine, idx_t first, idx_t count) {
-    double found = 0, seconds = 0;
-    for (idx_t q = first; q < first + count; q++) {
-      const Truth& truth = truths[share][q];
-      IDSelectorBitmap bitmap(bits.size(), bits.data());
-      bool filtered = !is("runs") && !truth.runs.empty();
-      if (filtered) fill(bits.begin(), bits.end(), 0);
-      for (idx_t r : truth.runs) fill_n(&bits[r * RUN / 8], RUN / 8, 255);
-      auto start = chrono::steady_clock::now();
-      vector<idx_t> rows = search(q, truth, filtered ? &bitmap : nullptr, effort, refine);
-      seconds += chrono::duration<double>(chrono::steady_clock::now() - start).count();
-      for (idx_t row : rows) found += std::count(truth.best.begin(), truth.best.end(), row);
+  // Asks so many questions of each kind, at most.
+  Result measure(const string& user, idx_t effort, idx_t refine, size_t most) {
+    Result result;
+    for (auto& [kind, asked] : questions[user]) {
+      double found = 0, seconds = 0;
+      size_t count = min(most, asked.size());
+      for (const Question& q : span(asked).first(count)) {
+        IDSelectorBitmap bitmap(bits.size(), bits.data());
+        bool filtered = !is("runs") && idx_t(q.runs.size()) < N / RUN;
+        if (filtered) fill(bits.begin(), bits.end(), 0);
+        for (idx_t r : q.runs) fill_n(&bits[r * RUN / 8], RUN / 8, 255);
+        double start = now();
+        vector<idx_t> rows = search(q, filtered ? &bitmap : nullptr, effort, refine);
+        seconds += (now() - start) / count;
+        for (idx_t row : rows) found += fvec_inner_product(q.query.data(), &base[row * D], D) >= q.tenth - 2e-6;
+      }
+      result.recall = min(result.recall, found / K / count), result.seconds += seconds / questions[user].size();
+      if (kind == "usual") result.usualSeconds = seconds;
     }
-    return {found / K / count, seconds / count};
+    return result;
   }
 
   // Returns the effort and refinement that reach the target in the least processor time, or zeros.
-  pair<idx_t, idx_t> tune(const string& share) {
+  pair<idx_t, idx_t> tune(const string& user) {
     vector<idx_t> refinements = {1, 2, 3};
-    if (code[0] == 'p' || space.d < D) refinements = {2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128, 256, 512};
+    if (code[0] == 'p' || space.d < D) refinements = {2, 4, 8, 16, 32, 64, 128, 256};
     pair<idx_t, idx_t> best;
-    double least = 0.03;
+    double least = 0.1;
     auto trial = [&](idx_t effort, idx_t refine) {
-      double start = now();
-      Result r = measure(share, effort, refine, 0, 20);
-      idx_t count = clamp<idx_t>(0.4 / r.seconds, 40, NQ / 2) / 2 * 2;
-      if (r.recall > TARGET - 0.15 && r.seconds < 3 * least) start = now(), r = measure(share, effort, refine, 0, count);
-      else count = 20;
-      return Result{r.recall, (now() - start) / count};
+      Result r = measure(user, effort, refine, 10);
+      return r.recall > TARGET - 0.04 && r.seconds < 1.5 * least ? measure(user, effort, refine, SIZE_MAX) : r;
     };
     for (idx_t refine : refinements) {
-      idx_t low = 0, high = min<idx_t>(mostEffort, is("hnsw") ? 16 : 4);
+      idx_t low = 0, high = min<idx_t>(mostEffort, 16);
       Result r, before{};
       while ((r = trial(high, refine)).recall < TARGET && high < mostEffort && r.seconds < least &&
              (high < 64 || r.recall > before.recall + 0.003))
         low = high, high = min(mostEffort, 2 * high), before = r;
-      while (r.recall >= TARGET && high - low > max<idx_t>(1, high / 12)) {
+      while (r.recall >= TARGET && high - low > max<idx_t>(1, high / 5)) {
         idx_t middle = (low + high) / 2;
         if (Result at = trial(middle, refine); at.recall >= TARGET) high = middle, r = at;
         else low = middle;
@@ -288,19 +264,19 @@ struct Peer {
   }
 };
 
-int main(int argc, char** argv) {
+int main(int, char** argv) {
   string set = argv[1];
-  base = readHalves(set + ".base.f16"), queries = readHalves(set + ".query.f16");
-  N = base.size() / D, NQ = queries.size() / D, RUNS = (N + RUN - 1) / RUN;
-  if (argc > 2) return writeTruth(set + ".truth"), 0;
-  readTruth(set + ".truth");
+  D = stoi(argv[2]), TARGET = stod(argv[3]);
+  base = readHalves(set + ".base.f16");
+  N = base.size() / D, RUNS = (N + RUN - 1) / RUN;
+  readQuestions(set + ".questions");
 
   unique_ptr<Space> space;
   unique_ptr<Peer> peer;
   int threads = omp_get_max_threads();
-  for (string line, name, share; getline(cin, line);) {
+  for (string line, name, user; getline(cin, line);) {
     idx_t effort = 0, refine = 0;
-    istringstream(line) >> name >> share >> effort >> refine;
+    istringstream(line) >> name >> user >> effort >> refine;
     smatch parts;
     if (!regex_match(name, parts, regex("(?:pca([0-9]+)-)?(\\w+)-(\\w+)"))) return cerr << "bad index " << name << endl, 1;
     if (!peer || peer->name != name) {
@@ -311,16 +287,14 @@ int main(int argc, char** argv) {
       peer.reset(new Peer(name, parts[2], parts[3], *space));
     }
     omp_set_num_threads(1);
-    if (!effort) tie(effort, refine) = peer->tune(share);
+    if (!effort) tie(effort, refine) = peer->tune(user);
     if (!effort) {
-      cout << name << ' ' << share << " missed" << endl;
+      cout << name << ' ' << user << " missed" << endl;
       continue;
     }
-    vector<Result> passes = {peer->measure(share, effort, refine, NQ / 2, NQ / 2)};
-    while (passes.size() < 3 && passes[0].seconds < 0.003) passes.push_back(peer->measure(share, effort, refine, NQ / 2, NQ / 2));
-    sort(passes.begin(), passes.end(), [](Result a, Result b) { return a.seconds < b.seconds; });
-    Result r = passes[passes.size() / 2];
-    printf("%s %s %ld %ld recall=%.3f us=%.1f\n", name.c_str(), share.c_str(), effort, refine, r.recall, r.seconds * 1e6);
+    Result r = peer->measure(user, effort, refine, SIZE_MAX);
+    printf("%s %s %ld %ld worst_recall=%.3f usual_us=%.0f mean_us=%.0f\n", name.c_str(), user.c_str(), effort, refine, r.recall,
+           r.usualSeconds * 1e6, r.seconds * 1e6);
     fflush(stdout);
   }
 }
