@@ -47,8 +47,13 @@ func (b *batch) fill(runs []Run, row uint32, most int) (left []Run, next uint32)
 		masks[n] |= before
 		n += count
 	}
-	b.groups, b.masks, b.stretches = groups[:n], masks[:n], b.stretches[:0]
+	b.take(groups[:n], masks[:n])
 	return runs, row
+}
+
+// take makes some groups the batch.
+func (b *batch) take(groups []uint32, masks []uint64) {
+	b.groups, b.masks, b.stretches = groups, masks, b.stretches[:0]
 }
 
 // dropEmpty leaves out the groups that have no rows in question.
@@ -58,7 +63,7 @@ func (b *batch) dropEmpty() {
 		groups[kept], masks[kept] = groups[i], mask
 		kept += int((mask | -mask) >> 63)
 	}
-	b.groups, b.masks, b.stretches = groups[:kept], masks[:kept], b.stretches[:0]
+	b.take(groups[:kept], masks[:kept])
 }
 
 // findStretches lists the stretches, unless it has since the groups last changed.
@@ -93,7 +98,7 @@ func (b *batch) keepTerm(l *list) (work int) {
 	}
 	b.clearSums()
 	work = b.addSparse(l, &presence)
-	kernel.KeepSummed(b.masks, b.sums[:])
+	kernel.KeepSummed(b.masks, b.sums[:], 1)
 	return work + 2*len(b.groups)
 }
 

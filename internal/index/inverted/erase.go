@@ -121,8 +121,12 @@ func (x *Index) eraseWordings(path string, runs []Run, unwanted Unwanted) error 
 const mostChanges = 1 << 16
 
 // ErasePostings durably blanks some rows' pairs and postings in the index's file, which is at path, and the terms that only
-// they had. It notes there that nothing is unwanted. It calls rest after every millisecond or so of work.
+// they had. It notes there that nothing is unwanted. It drops the bounds, which must be made again. It calls rest after
+// every millisecond or so of work.
 func (x *Index) ErasePostings(ctx context.Context, path string, rows RowSet, rest func()) error {
+	x.deriving.Lock()
+	defer x.deriving.Unlock()
+	defer x.replaceBounds(nil)
 	return segfile.Guard(func() error { return x.erasePostings(ctx, path, rows, rest) })
 }
 

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"larkmoor.example/picket/internal/index/kernel"
@@ -55,6 +56,14 @@ type Index struct {
 	shortest []uint8
 	// These are kept out of the file, like the lengths, so that they need no verifying.
 	pairsStart, terms int
+
+	// boundsMu guards bounds, which may be nil. deriving is held while they are made or dropped, and while postings are
+	// erased, so that no bounds outlive the postings that they came from.
+	boundsMu sync.RWMutex
+	bounds   *bounds
+	deriving sync.Mutex
+	// lastBoundsSize outlasts the bounds, so that those which didn't fit the memory are not made over and over.
+	lastBoundsSize atomic.Int64
 
 	file *segfile.File // nil if it is in the heap
 	// users counts those that have acquired it, and its maker until the first Release.
@@ -197,7 +206,10 @@ func (x *Index) Acquire() bool {
 // Release ends one use. The last closes the index.
 func (x *Index) Release() {
 	if x.users.Add(-1) == 0 && x.file != nil {
-		go x.file.Close() // a search must not wait for an unmap
+		go func() { // a search must not wait for an unmap
+			x.replaceBounds(nil) // first, since an erasure waits only for the file
+			x.file.Close()
+		}()
 	}
 }
 

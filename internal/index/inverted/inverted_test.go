@@ -112,22 +112,29 @@ func best(hits []hit, k int) []hit {
 	return hits[:min(k, len(hits))]
 }
 
-// checkSearches compares random searches of an index with reading each of its chunks.
+func randomScorer(random *rand.Rand) (text string, scorer *keyword.Scorer) {
+	text = prose(random, 1+random.IntN(1<<random.IntN(7)))
+	if random.IntN(4) == 0 {
+		text = `"` + prose(random, 1+random.IntN(3)) + `" ` + prose(random, random.IntN(3))
+	}
+	query := keyword.Parse(text)
+	weights := query.Weigh(nil)
+	for i := range weights {
+		weights[i] = byte(1 + random.IntN(60))
+	}
+	return text, query.Scorer(weights)
+}
+
+// checkSearches compares random searches of an index, without bounds and with them, with reading each of its chunks.
 func checkSearches(t *testing.T, random *rand.Rand, x *Index, chunks []chunk, searches int) {
 	r := keyword.NewReader()
 	defer r.Close()
 	var s Searcher
+	makeBounds(t, x)
+	made := x.bounds
 	for range searches {
-		text := prose(random, 1+random.IntN(1<<random.IntN(7)))
-		if random.IntN(4) == 0 {
-			text = `"` + prose(random, 1+random.IntN(3)) + `" ` + prose(random, random.IntN(3))
-		}
-		query := keyword.Parse(text)
-		weights := query.Weigh(nil)
-		for i := range weights {
-			weights[i] = byte(1 + random.IntN(60))
-		}
-		scorer, runs, k := query.Scorer(weights), randomRuns(random, len(chunks)), 1<<random.IntN(8)
+		text, scorer := randomScorer(random)
+		runs, k := randomRuns(random, len(chunks)), 1<<random.IntN(8)
 
 		var want []hit
 		for _, run := range runs {
@@ -140,18 +147,20 @@ func checkSearches(t *testing.T, random *rand.Rand, x *Index, chunks []chunk, se
 		}
 		for _, name := range kernel.Available() { // the fastest is last, and stays in use
 			require.NoError(t, kernel.Use(name))
-			var got []hit
-			effort := &Effort{Yield: func() bool { return true }}
-			s.Search(x, scorer, runs, 0, effort, func(row uint32, points keyword.Points) keyword.Points {
-				if r.Read(chunks[row].title, chunks[row].text); query.PhrasesIn(r) {
-					got = best(append(got, hit{row, points}), k)
-				}
-				if len(got) < k {
-					return 0
-				}
-				return got[k-1].points
-			})
-			require.Equal(t, best(want, k), got, "%s: %s", name, text)
+			for _, x.bounds = range []*bounds{nil, made} {
+				var got []hit
+				effort := &Effort{Yield: func() bool { return true }}
+				s.Search(x, scorer, runs, 0, effort, func(row uint32, points keyword.Points) keyword.Points {
+					if r.Read(chunks[row].title, chunks[row].text); scorer.PhrasesIn(r) {
+						got = best(append(got, hit{row, points}), k)
+					}
+					if len(got) < k {
+						return 0
+					}
+					return got[k-1].points
+				})
+				require.Equal(t, best(want, k), got, "%s: %s", name, text)
+			}
 		}
 	}
 }

@@ -64,7 +64,13 @@ type Searcher struct {
 	// lone has the posting that each sum stands for, if the index has only one of the terms and no other posting has that sum.
 	lone [math.MaxUint8 + 1]keyword.Posting
 
+	blocks  blockSearch
+	refiner refiner
+	graded  []rowPosting
+
 	batch
+	// within has the runs from the batch on. A batch of blocks may have rows outside them.
+	within    []Run
 	postings  []keyword.Posting // by number in the query
 	promising []promisingRow
 	pending   []pendingRow
@@ -100,21 +106,42 @@ func (s *Searcher) Search(
 		return
 	}
 	runs = s.withPostings(runs)
-	for row, size := uint32(0), firstBatch; len(runs) > 0 && !effort.stopped; size = min(2*size, batchGroups) {
-		if runs, row = s.fill(runs, row, size); len(s.groups) == 0 {
-			break
-		}
-		s.skipPlainLists()
-		if s.keepRequired() {
-			s.offerPromising(s.keepPromising())
-			for i := range s.terms {
-				x.verifyList(&s.terms[i].list, &s.batch)
-			}
+	if b := s.boundsFor(runs); b != nil {
+		defer b.readers.Done()
+		s.searchBlocks(b, runs)
+	} else {
+		s.searchRuns(runs)
+	}
+	for i := range s.terms {
+		x.verifyPlain(s.terms[i].wholePlain)
+	}
+}
+
+// boundsFor acquires the index's bounds, if it has any and they are worth using.
+func (s *Searcher) boundsFor(runs []Run) *bounds {
+	if len(runs) < leastRowsBounded && nearest.CountRows(runs) < leastRowsBounded {
+		return nil
+	}
+	return s.index.acquireBounds()
+}
+
+func (s *Searcher) searchRuns(runs []Run) {
+	s.within = runs
+	for row, size := uint32(0), firstBatch; len(runs) > 0 && !s.effort.stopped; size = min(2*size, batchGroups) {
+		if runs, row = s.fill(runs, row, size); len(s.groups) > 0 {
+			s.searchBatch()
 		}
 	}
 	s.offerPending()
-	for i := range s.terms {
-		x.verifyPlain(s.terms[i].wholePlain)
+}
+
+func (s *Searcher) searchBatch() {
+	s.skipPlainLists()
+	if s.keepRequired() {
+		s.offerPromising(s.keepPromising())
+		for i := range s.terms {
+			s.index.verifyList(&s.terms[i].list, &s.batch)
+		}
 	}
 }
 
@@ -160,6 +187,8 @@ func (s *Searcher) openTerms() bool {
 func (s *Searcher) finish() {
 	clear(s.terms)
 	clear(s.dense)
+	clear(s.blocks.terms)
+	clear(s.blocks.dense)
 	s.pending = s.pending[:0] // damage may have cut the search short
 	s.index, s.scorer, s.effort, s.collect = nil, nil, nil, nil
 }
@@ -179,9 +208,7 @@ func (s *Searcher) withPostings(runs []Run) []Run {
 	}
 	s.sampled, s.narrowed = s.sampled[:0], s.narrowed[:0]
 	for i := range s.terms {
-		s.sampled = s.terms[i].appendRun(s.sampled, Run{End: uint32(s.index.Rows())})
-		v := s.index.newListVerifier(&s.terms[i].list)
-		v.verifyRun(Run{End: uint32(s.index.Rows())})
+		s.sampled = s.index.appendAll(s.sampled, &s.terms[i].list)
 	}
 	slices.Sort(s.sampled)
 	next := uint32(0)
@@ -233,9 +260,21 @@ func (s *Searcher) keepPromising() []uint8 {
 			s.effort.Spend(s.addSparse(&t.list, &t.table) / postingsPerEffort)
 		}
 	}
-	kernel.AddDense(s.sums[:], s.dense, s.groups)
-	s.effort.Spend(len(s.groups) + 3*len(s.dense)*len(s.groups)/postingsPerEffort)
+	s.addDense(s.dense)
 	return kernel.KeepReaching(&s.room.reached, s.masks, s.sums[:], s.index.groupLengths(), s.groups, &s.cuts)
+}
+
+func (s *Searcher) addDense(lists []kernel.Dense) {
+	kernel.AddDense(s.sums[:], lists, s.groups)
+	s.effort.Spend(len(s.groups) + 3*len(lists)*len(s.groups)/postingsPerEffort)
+}
+
+// inUnits rounds up what each posting earns.
+func inUnits(atMost *[keyword.Postings]keyword.Points, unit float32) (table kernel.NibbleTable) {
+	for p := 1; p < len(table); p++ {
+		table[p] = uint8(float32(atMost[p])/unit + 1)
+	}
+	return table
 }
 
 // scale chooses the unit of the sums, and says which sums can have the points that are wanted.
@@ -247,10 +286,7 @@ func (s *Searcher) scale() {
 	}
 	s.unit = float32(top) / unitsOfTop
 	for i := range s.terms {
-		t := &s.terms[i]
-		for p := 1; p < len(t.table); p++ {
-			t.table[p] = uint8(float32(t.atMost[p])/s.unit + 1)
-		}
+		s.terms[i].table = inUnits(&s.terms[i].atMost, s.unit)
 	}
 	if clear(s.lone[:]); len(s.terms) == 1 {
 		table := s.terms[0].table[:]
@@ -280,7 +316,7 @@ func (s *Searcher) offerPromising(reached []uint8) {
 	for _, i := range reached {
 		for mask := s.masks[i]; mask != 0; mask &= mask - 1 {
 			bit := uint32(bits.TrailingZeros64(mask)) % groupRows
-			if p := s.promise(s.groups[i]*groupRows+bit, s.sums[i][bit]); p.bound() >= s.least {
+			if p := s.promise(s.groups[i]*groupRows+bit, s.sums[i][bit]); p.bound() >= s.least && s.isWithin(p.row()) {
 				s.promising = append(s.promising, p)
 			}
 		}
@@ -299,6 +335,14 @@ func (s *Searcher) offerPromising(reached []uint8) {
 	if s.least == 0 {
 		s.offerPending()
 	}
+}
+
+// isWithin reports whether the runs have a row. It must be asked about rising rows.
+func (s *Searcher) isWithin(row uint32) bool {
+	if len(s.within) > 0 && s.within[0].End <= row {
+		s.within = nearest.SkipTo(s.within, row)
+	}
+	return len(s.within) > 0 && s.within[0].Start <= row
 }
 
 // promise bounds a row's points by its sum and its own length, where step 2 knew only a class of lengths.

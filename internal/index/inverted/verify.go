@@ -20,6 +20,24 @@ func (x *Index) verifyList(l *list, b *batch) {
 	}
 }
 
+// verifyBlocks is verifyList for some rising blocks.
+func (x *Index) verifyBlocks(l *list, blocks []uint32) {
+	if x.file.IsCopied(l.encoded) {
+		return
+	}
+	v := x.newListVerifier(l)
+	for _, block := range blocks {
+		v.verifyRun(Run{Start: block * blockRows, End: block*blockRows + 1})
+	}
+}
+
+// appendAll appends all of a list's postings, and verifies them.
+func (x *Index) appendAll(to []rowPosting, l *list) []rowPosting {
+	to = l.appendRun(to, Run{End: uint32(x.Rows())})
+	x.file.Verify(l.encoded)
+	return to
+}
+
 func (x *Index) verifyPlain(postings []rowPosting) { x.file.Verify(segfile.Bytes(postings)) }
 
 // A listVerifier covers a dense or windowed list for some rising runs.

@@ -49,8 +49,12 @@ func sampleOf(word string, runs []Run) question {
 	}
 }
 
+func offsetInFile(x *Index, ofBody []byte) int64 {
+	return 4096 + int64(uintptr(unsafe.Pointer(&ofBody[0]))-uintptr(unsafe.Pointer(&x.body[0])))
+}
+
 func TestAnAnswerFromADamagedFileIsTheTwinsOrRefused(t *testing.T) {
-	const rows, stretch = 9000, 512
+	const rows = 9000
 	random := rand.New(rand.NewPCG(5, 5))
 	chunks := randomChunks(random, rows)
 	twin, runs := build(chunks, pieceRecords), []Run{{Start: 1100, End: 1300}, {Start: 6000, End: 6200}, {Start: 8900, End: rows}}
@@ -60,6 +64,28 @@ func TestAnAnswerFromADamagedFileIsTheTwinsOrRefused(t *testing.T) {
 		questions = append(questions, searchFor(word, runs), sampleOf(word, runs))
 	}
 	questions = append(questions, searchFor("w1090 C-7", []Run{{End: rows}}))
+	checkUnderDamage(t, random, twin, x, path, questions)
+}
+
+func TestABoundedAnswerFromADamagedFileIsTheTwinsOrRefused(t *testing.T) {
+	const rows = 5000
+	random := rand.New(rand.NewPCG(5, 6))
+	chunks := randomChunks(random, rows)
+	x, path := saved(t, chunks)
+	makeBounds(t, x)
+	var questions []question
+	for _, text := range []string{"w5 w7 w20 w25 w30 w40 w200", "w10 w11 w12 w50 w300", `"w2 w3"`} {
+		query, s := keyword.Parse(text), new(Searcher)
+		scorer, runs := query.Scorer(query.Weigh(nil)), []Run{{End: rows}}
+		floor := bestOf(s, x, scorer, runs, 0, 5)[4].points
+		questions = append(questions, func(x *Index) []hit { return bestOf(s, x, scorer, runs, floor, 5) })
+	}
+	checkUnderDamage(t, random, build(chunks, pieceRecords), x, path, questions)
+}
+
+// checkUnderDamage damages each stretch of an index's file in turn.
+func checkUnderDamage(t *testing.T, random *rand.Rand, twin, x *Index, path string, questions []question) {
+	const stretch = 512
 	var want [][]hit
 	for _, q := range questions {
 		want = append(want, q(twin))
@@ -108,7 +134,7 @@ func TestDamageAtTheEndOfAShortListIsNoticed(t *testing.T) {
 	defer f.Close()
 	for _, c := range chunks[:words] {
 		last := segfile.Bytes(x.list(keyword.Parse(c.text).Terms[0].Term).plain[each-1:])
-		at := 4096 + int64(uintptr(unsafe.Pointer(&last[0]))-uintptr(unsafe.Pointer(&x.body[0])))
+		at := offsetInFile(x, last)
 		sound, all := slices.Clone(last), []Run{{End: words * each}}
 		_, err = f.WriteAt(make([]byte, len(last)), at)
 		require.NoError(t, err)

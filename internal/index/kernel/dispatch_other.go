@@ -13,11 +13,13 @@ var (
 	multiply = multiplyPortable
 	between  = betweenPortable
 
-	addDense     = addDensePortable
-	listAddends  = listAddendsPortable
-	keepPresent  = keepPresentPortable
-	keepSummed   = keepSummedPortable
-	keepReaching = keepReachingPortable
+	addDense      = addDensePortable
+	listAddends   = listAddendsPortable
+	findRows      = findRowsPortable
+	keepPresent   = keepPresentPortable
+	keepSummed    = keepSummedPortable
+	selectAtLeast = selectAtLeastPortable
+	keepReaching  = keepReachingPortable
 )
 
 func nearestBases(vectors *[Dim]Products, bases []Basis, out *Products) {

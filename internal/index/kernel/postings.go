@@ -1,5 +1,10 @@
 package kernel
 
+import (
+	"math/bits"
+	"slices"
+)
+
 // These are the inner loops of keyword search. They work on groups of rows that may lie anywhere in a segment, and
 // keep a byte for each row, which saturates.
 
@@ -63,17 +68,46 @@ func keepPresentPortable(masks []uint64, nibbles []Nibbles, groups []uint32) {
 	}
 }
 
-// KeepSummed clears the bits of masks[i] whose rows have zero in sums[i].
-func KeepSummed(masks []uint64, sums []RowBytes) { keepSummed(masks, sums[:len(masks)]) }
+// KeepSummed clears the bits of masks[i] whose rows have less than so much in sums[i].
+func KeepSummed(masks []uint64, sums []RowBytes, least uint8) {
+	keepSummed(masks, sums[:len(masks)], least)
+}
 
-func keepSummedPortable(masks []uint64, sums []RowBytes) {
+func keepSummedPortable(masks []uint64, sums []RowBytes, least uint8) {
 	for i := range sums {
-		for row, sum := range &sums[i] {
-			if sum == 0 {
-				masks[i] &^= 1 << row
-			}
+		masks[i] &= atLeastPortable(&sums[i], least)
+	}
+}
+
+func atLeastPortable(sums *RowBytes, least uint8) (rows uint64) {
+	for row, sum := range sums {
+		if sum >= least {
+			rows |= 1 << row
 		}
 	}
+	return rows
+}
+
+// A Subset is some rows of the group at a place among the sums.
+type Subset struct {
+	Place uint32
+	Mask  uint64
+}
+
+// SelectAtLeast returns the rows of some subsets that have at least so much in the sums, and counts them. It leaves out empty
+// subsets. It overwrites room, which may be the subsets themselves.
+func SelectAtLeast(room, subsets []Subset, sums []RowBytes, least uint8) (selected []Subset, rows int) {
+	return selectAtLeast(slices.Grow(room[:0], len(subsets))[:len(subsets)], subsets, sums, least)
+}
+
+func selectAtLeastPortable(room, subsets []Subset, sums []RowBytes, least uint8) (selected []Subset, rows int) {
+	selected = room[:0]
+	for _, s := range subsets {
+		if s.Mask &= atLeastPortable(&sums[s.Place], least); s.Mask != 0 {
+			selected, rows = append(selected, s), rows+bits.OnesCount64(s.Mask)
+		}
+	}
+	return selected, rows
 }
 
 // AddSaturated returns the sum of two bytes, or 255.

@@ -3,6 +3,7 @@
 package kernel
 
 import (
+	"math/bits"
 	"runtime"
 	"simd/archsimd"
 	"slices"
@@ -27,6 +28,7 @@ func addDense(sums []RowBytes, lists []Dense, groups []uint32) {
 		return
 	}
 	for some := range slices.Chunk(lists, 4) {
+		touchDense(some, groups)
 		if len(some) == 1 {
 			addOneDense(sums, some[0], groups)
 			continue
@@ -36,6 +38,17 @@ func addDense(sums []RowBytes, lists []Dense, groups []uint32) {
 		copy(four[:], some)
 		addFourDense(sums, &four, groups)
 	}
+}
+
+// touchDense loads some groups of up to four lists, in a loop so tight that the cache misses overlap.
+func touchDense(lists []Dense, groups []uint32) {
+	last, touched := len(lists)-1, uint8(0)
+	a := lists[0].Nibbles
+	b, c, d := lists[min(1, last)].Nibbles[:len(a)], lists[min(2, last)].Nibbles[:len(a)], lists[last].Nibbles[:len(a)]
+	for _, group := range groups {
+		touched += a[group][0] + b[group][0] + c[group][0] + d[group][0]
+	}
+	runtime.KeepAlive(touched)
 }
 
 func addOneDense(sums []RowBytes, list Dense, groups []uint32) {
@@ -99,18 +112,33 @@ func reaching(sums, cuts archsimd.Uint8x32) uint64 {
 	return uint64(sums.Max(cuts).Equal(sums).ToBits())
 }
 
-func keepSummed(masks []uint64, sums []RowBytes) {
+func keepSummed(masks []uint64, sums []RowBytes, least uint8) {
 	if active == portable {
-		keepSummedPortable(masks, sums)
+		keepSummedPortable(masks, sums, least)
 		return
 	}
-	one := archsimd.BroadcastUint8x32(1)
+	cut := archsimd.LoadUint8x32(&sameBytes[least])
 	masks = masks[:len(sums)]
 	for i := range sums {
-		first, second := archsimd.LoadUint8x32Slice(sums[i][:32]), archsimd.LoadUint8x32Slice(sums[i][32:])
-		masks[i] &= reaching(first, one) | reaching(second, one)<<32
+		first, second := halves(&sums[i])
+		masks[i] &= reaching(archsimd.LoadUint8x32(first), cut) | reaching(archsimd.LoadUint8x32(second), cut)<<32
 	}
 	archsimd.ClearAVXUpperBits()
+}
+
+func selectAtLeast(room, subsets []Subset, sums []RowBytes, least uint8) (selected []Subset, rows int) {
+	if active == portable {
+		return selectAtLeastPortable(room, subsets, sums, least)
+	}
+	cut, n := archsimd.LoadUint8x32(&sameBytes[least]), uint64(0)
+	for _, s := range subsets {
+		first, second := halves(&sums[s.Place])
+		mask := s.Mask & (reaching(archsimd.LoadUint8x32(first), cut) | reaching(archsimd.LoadUint8x32(second), cut)<<32)
+		room[n].Place, room[n].Mask = s.Place, mask
+		n, rows = n+(mask|-mask)>>63, rows+bits.OnesCount64(mask)
+	}
+	archsimd.ClearAVXUpperBits()
+	return room[:n], rows
 }
 
 func keepReaching(room *Reached, masks []uint64, sums []RowBytes, lengths Lengths, groups []uint32, cuts *Cuts) []uint8 {

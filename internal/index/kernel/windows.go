@@ -1,6 +1,9 @@
 package kernel
 
-import "runtime"
+import (
+	"runtime"
+	"slices"
+)
 
 // WindowRows is the number of rows in a window of a Windowed list.
 const WindowRows = 1 << 12
@@ -17,6 +20,18 @@ type Windowed struct {
 func (l *Windowed) Guess(row uint32) (at, start, end uint32) {
 	start, end = l.Starts[row/WindowRows], l.Starts[row/WindowRows+1]
 	return start + (end-start)*(row%WindowRows)/WindowRows, start, end
+}
+
+// touch loads the postings around some guesses, in a loop so tight that the cache misses overlap.
+func (l *Windowed) touch(guesses []uint32) {
+	const margin = listStep / 2 // for a guess's error
+	postings, touched := l.Postings, uint16(0)
+	for _, at := range guesses {
+		if before, after := uint(at)-margin, uint(at)+margin-1; before < uint(len(postings)) && after < uint(len(postings)) {
+			touched += postings[before] + postings[after]
+		}
+	}
+	runtime.KeepAlive(touched)
 }
 
 // From returns the postings from a row to the end of its window.
@@ -53,6 +68,7 @@ type Addends struct {
 	// A kernel may write one step past the end.
 	places, values [MostGroups*WordGroupRows + listStep]uint16
 	count          uint32
+	guesses        [MostGroups]uint32
 }
 
 // listStep is how many postings a kernel looks at together.
@@ -61,13 +77,11 @@ const listStep = 32
 // AddWindowed adds to each row's sum what the table has for its posting, and counts the postings. It uses the addends
 // as room.
 func AddWindowed(sums *RowSums, l *Windowed, stretches []Stretch, table *NibbleTable, room *Addends) int {
-	const margin = 16 // half a cache line, for the guess's error
-	var touched uint16
-	for _, s := range stretches { // a loop so tight that the cache misses overlap
-		at, _, _ := l.Guess(s.Start)
-		touched += l.Postings[max(0, int(at)-margin)] + l.Postings[min(int(at)+margin, len(l.Postings)-1)]
+	guesses := room.guesses[:len(stretches)]
+	for i, s := range stretches {
+		guesses[i], _, _ = l.Guess(s.Start)
 	}
-	runtime.KeepAlive(touched)
+	l.touch(guesses)
 	room.count = 0
 	listAddends(room, l, stretches, table)
 	places, values := room.places[:room.count], room.values[:room.count]
@@ -90,4 +104,37 @@ func listAddendsPortable(to *Addends, l *Windowed, stretches []Stretch, table *N
 			to.count++
 		}
 	}
+}
+
+// BlockRows is the number of rows in a block.
+const BlockRows = 8
+
+// FindRows gives each block a byte for each of its rows. That is 1 if the list has an entry for the row, and otherwise 0.
+// It is quickest where each block has some. It uses the addends as room.
+func FindRows(present []uint64, l *Windowed, blocks []uint32, room *Addends) {
+	for some := range slices.Chunk(blocks, len(room.guesses)) {
+		guesses := room.guesses[:len(some)]
+		for i, block := range some {
+			guesses[i], _, _ = l.Guess(block * BlockRows)
+		}
+		l.touch(guesses)
+		findRows(present[:len(some)], l, some)
+		present = present[len(some):]
+	}
+}
+
+func findRowsPortable(present []uint64, l *Windowed, blocks []uint32) {
+	for i, block := range blocks {
+		present[i] = l.rowsOf(block)
+	}
+}
+
+func (l *Windowed) rowsOf(block uint32) (rows uint64) {
+	for _, p := range l.From(block * BlockRows) {
+		if uint32(p>>4)/BlockRows != block%(WindowRows/BlockRows) {
+			break
+		}
+		rows |= 1 << (p >> 4 % BlockRows * 8)
+	}
+	return rows
 }

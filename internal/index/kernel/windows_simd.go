@@ -75,3 +75,48 @@ func listAddendsAVX2(to *Addends, l *Windowed, stretches []Stretch, table *Nibbl
 	to.count = n
 	archsimd.ClearAVXUpperBits()
 }
+
+func findRows(present []uint64, l *Windowed, blocks []uint32) {
+	if active == portable {
+		findRowsPortable(present, l, blocks)
+		return
+	}
+	findRowsAVX2(present, l, blocks)
+	for i, rows := range present {
+		if rows == 0 {
+			present[i] = l.rowsOf(blocks[i])
+		}
+	}
+}
+
+// findRowsAVX2 looks at one step of postings around each guess. It gives zero where that may not have all of the block's.
+func findRowsAVX2(present []uint64, l *Windowed, blocks []uint32) {
+	postings, present := l.Postings, present[:len(blocks)]
+	for i, block := range blocks {
+		at, start, end := l.Guess(block * BlockRows)
+		if at, present[i] = max(at, start+listStep/2)-listStep/2, 0; int(at)+listStep > len(postings) {
+			continue
+		}
+		// A posting's high byte is shared by two blocks, so their rows are told apart afterwards.
+		wanted, step := archsimd.LoadUint8x32(&sameBytes[uint8(block/2)]), (*[listStep]uint16)(postings[at:])
+		low := archsimd.LoadUint16x16(half(&step[0], 0)).AsUint8x32().Equal(wanted).ToBits()
+		high := archsimd.LoadUint16x16(half(&step[0], 16)).AsUint8x32().Equal(wanted).ToBits()
+		found := (uint64(low) | uint64(high)<<32) & everyHighByte & (1<<(2*(end-at)) - 1)
+		if edges := 1<<63 | -uint64(at-start)>>63<<1; found == 0 || found&edges != 0 {
+			continue
+		}
+		rowOf := func(bit int) uint64 {
+			p := uint32(step[uint(bit)/2%listStep])
+			return uint64(^(p>>7^block)&1) << (p >> 1 & 56)
+		}
+		// The first, the second and the last posting need no branch, and are nearly always all.
+		last := bits.Len64(found) - 1
+		rest := found & (found - 1)
+		rows := rowOf(bits.TrailingZeros64(found)) | rowOf(min(last, bits.TrailingZeros64(rest))) | rowOf(last)
+		for rest &= (rest - 1) &^ (1 << (last & 63)); rest != 0; rest &= rest - 1 {
+			rows |= rowOf(bits.TrailingZeros64(rest))
+		}
+		present[i] = rows
+	}
+	archsimd.ClearAVXUpperBits()
+}

@@ -18,6 +18,8 @@ const (
 	// Each kind of file has a scrub of its own, which works a hundredth of the time, and rests between passes.
 	scrubRestFactor = 100
 	scrubRest       = time.Second
+	// copiedRestFactor is for postings that searches read from a copy in memory, so that damage can't harm them.
+	copiedRestFactor = 1000
 	// longScrubRest is for the files that only a start or a peer would read.
 	longScrubRest = time.Hour
 )
@@ -45,12 +47,24 @@ func (s *Shard) scrub(ctx context.Context, suffix string, alarm <-chan struct{})
 		case <-time.After(rest):
 		}
 		duty := clock.DutyCycle{RestFactor: scrubRestFactor, LongestRest: time.Second}
+		if suffix == wordsSuffix && s.areWordsCopied() {
+			duty.RestFactor = copiedRestFactor
+		}
 		s.scrubOnce(suffix, func() {
 			if !alarmed && len(alarm) == 0 {
 				duty.Rest(ctx)
 			}
 		})
 	}
+}
+
+func (s *Shard) areWordsCopied() bool {
+	copied := true
+	for _, x := range s.acquireWords() {
+		copied = copied && (x.InHeap() || x.File().Copied() >= x.Size())
+		x.Release()
+	}
+	return copied
 }
 
 // hurryScrubs has all files checked at once. It reports false if that had been asked for already.

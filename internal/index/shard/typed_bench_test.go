@@ -234,11 +234,13 @@ func openTyped(b *testing.B) (*madeCorpus, *Shard) {
 	}
 	c.churn(b, s)
 	s.keep(s.eachWordsFile, pages.Spare, func() bool { return true }) // as a node does once searches by words arrive
-	size := 0
+	s.boundWords(pages.Spare, func() bool { return true })
+	size, bounds := 0, 0
 	for _, p := range s.view.Load().parts {
 		size += p.segment.words().index.Load().Size()
+		bounds += p.segment.words().index.Load().BoundsSize()
 	}
-	fmt.Fprintf(b.Output(), "loaded in %v, merged in %v; %+v; postings have %d bytes a row\n",
-		loaded, time.Since(began), s.Stats(), size / *corpusRows)
+	fmt.Fprintf(b.Output(), "loaded in %v, merged in %v; %+v; postings have %d bytes a row, and bounds %d\n",
+		loaded, time.Since(began), s.Stats(), size / *corpusRows, bounds / *corpusRows)
 	return c, s
 }

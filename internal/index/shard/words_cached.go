@@ -37,14 +37,28 @@ func (s *Shard) keepWordsCached(ctx context.Context) {
 			}
 		})
 	})
-	clock.Every(ctx, keepInterval, func() {
+	var relieved time.Time
+	relieve := func() {
+		relieved = time.Now()
 		s.giveBackCopies(pages.Spare)
+		s.dropBounds(pages.Spare)
+	}
+	clock.Every(ctx, keepInterval, func() {
+		relieve()
+		pause := resting(ctx, keepRestFactor)
+		rest := func() bool {
+			if time.Since(relieved) >= keepInterval { // a large file takes half a minute
+				relieve()
+			}
+			return pause()
+		}
 		if s.searchedByWords.Swap(false) {
-			s.keep(s.eachWordsFile, pages.Spare, resting(ctx, keepRestFactor))
+			s.keep(s.eachWordsFile, pages.Spare, rest)
+			s.boundWords(pages.Spare, rest)
 			touchDue.Store(true)
 		}
 		if s.searchedByVector.Swap(false) {
-			s.keep(s.eachVectorsFile, pages.Spare, resting(ctx, keepRestFactor))
+			s.keep(s.eachVectorsFile, pages.Spare, rest)
 		}
 	})
 }

@@ -40,11 +40,13 @@ func (w *twin) checkWords(q *query) {
 	if random.IntN(4) == 0 {
 		text = `"` + prose(random, 2) + `" ` + text
 	}
-	switch random.IntN(8) { // so that erasures, merges and damage meet postings with and without a copy in memory
+	switch random.IntN(8) { // so that erasures, merges and damage meet postings with and without bounds, and a copy in memory
 	case 0, 1:
 		w.shard.keep(w.shard.eachWordsFile, func() int { return math.MaxInt }, func() bool { return true })
 	case 2:
 		w.shard.giveBackCopies(func() int { return -math.MaxInt })
+	case 3, 4:
+		w.shard.boundWords(func() int { return math.MaxInt }, func() bool { return true })
 	}
 	terms := keyword.Parse(text)
 	req := proto.CloneOf(q.ShardSearchRequest)

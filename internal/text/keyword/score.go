@@ -92,10 +92,9 @@ func (q *Query) Scorer(weights Weights) *Scorer {
 	}
 	kept, keptWeights := q.cut(weights)
 	s := &Scorer{Query: kept, mean: Length(weights[0])}
-	// The conversions keep a compiler from fusing two roundings into one, as some machines could and others not.
 	mean := float32(s.mean.Words())
 	for l := range s.damping {
-		s.damping[l] = saturation * (1 - lengthPull + float32(lengthPull*(float32(Length(l).Words())/mean)))
+		s.damping[l] = dampingOf(Length(l), mean)
 	}
 	boosted := make([]float32, len(kept.Terms))
 	for i := range kept.Terms {
@@ -103,6 +102,11 @@ func (q *Query) Scorer(weights Weights) *Scorer {
 	}
 	s.shareOut(boosted)
 	return s
+}
+
+func dampingOf(length Length, meanWords float32) float32 {
+	// The conversions keep a compiler from fusing two roundings into one, as some machines could and others not.
+	return saturation * (1 - lengthPull + float32(lengthPull*(float32(length.Words())/meanWords)))
 }
 
 // cut returns the query with only the terms that weigh something, and their weights.

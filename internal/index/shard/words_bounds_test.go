@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (w *twin) boundsSize() (size int) {
+	for _, x := range w.shard.acquireWords() {
+		size += x.BoundsSize()
+		x.Release()
+	}
+	return size
+}
+
+// The segments of TestAgreesWithNaiveTwin are mostly too small for a search to use their bounds.
+func TestSearchesWithBoundsAreExactThroughErasuresDamageAndRestarts(t *testing.T) {
+	const docs = 700
+	w := newTwin(t, 1, small)
+	w.grant("folder:f", "user:ana")
+	w.fill("d", docs, in("f"))
+	w.fill("hidden", docs/10, in("closed"))
+	for round := range 6 {
+		for range 20 {
+			w.update(Update{fmt.Sprint("d", w.rng.IntN(docs)), nil})
+		}
+		switch w.awaitMerges(); round % 3 {
+		case 0:
+			w.restart(func() {})
+			w.shard.Settle()
+		case 1:
+			enough := w.shard.Hurry()
+			require.Eventually(t, func() bool {
+				w.shard.Erase()
+				return w.shard.Erasures() >= enough
+			}, time.Minute, time.Millisecond)
+		case 2:
+			for _, path := range w.files(wordsSuffix) {
+				w.garbleSectors(path)
+			}
+			w.scrub()
+		}
+		w.awaitSound()
+		require.Eventually(t, func() bool {
+			w.shard.boundWords(func() int { return math.MaxInt }, func() bool { return true })
+			return w.boundsSize() > 1000
+		}, time.Minute, time.Millisecond)
+		for range 10 {
+			w.checkWords(w.query(1+w.rng.Uint32N(20), "user:ana"))
+		}
+	}
+}
