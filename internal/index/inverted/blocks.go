@@ -38,6 +38,7 @@ type blockSearch struct {
 	sums  []kernel.RowBytes
 
 	unread, chosen, trial []kernel.Subset
+	withForm              batch
 }
 
 type gradedTerm struct {
@@ -46,14 +47,17 @@ type gradedTerm struct {
 	// atMost is what each grade earns, and table is that in units.
 	atMost [keyword.Postings]keyword.Points
 	table  kernel.NibbleTable
+	// If the term was typed in a rare form, table is for the blocks that lack that, and asTyped has what the others earn besides.
+	rareForm keyword.Form
+	asTyped  kernel.NibbleTable
 }
 
 func (s *Searcher) searchBlocks(b *bounds, runs []Run) {
 	c := &s.blocks
 	s.openGrades(b)
-	c.scale(s.least)
+	s.scaleGrades()
 	c.plan(runs)
-	s.addGrades()
+	s.addGrades(b)
 	for wanted, more := firstRound, true; more && !s.effort.stopped; wanted *= roundGrowth {
 		s.effort.Spend(len(c.unread))
 		cut, left := c.cut(s.least), 0
@@ -86,14 +90,18 @@ func (s *Searcher) openGrades(b *bounds) {
 			s.graded = b.appendGrades(s.graded, s.index, s.sampled)
 			g.list = list{count: len(s.graded) - start, plain: s.graded[start:]}
 		}
+		if g.rareForm = s.scorer.TypedForm(t.number); !b.isRare(g.rareForm, g.count) {
+			g.rareForm = keyword.NoForm
+		}
 		g.made = g.plain
 		c.terms = append(c.terms, g)
 	}
 }
 
-// scale chooses the unit of the sums. Each grade is rounded up to whole units, so a small one makes bounds tight. But a sum that
+// scaleGrades chooses the unit of the sums. Each grade is rounded up to whole units, so a small one makes bounds tight. But a sum that
 // saturates bounds nothing. The best row of a long query has about a quarter of what its terms could earn.
-func (c *blockSearch) scale(least keyword.Points) {
+func (s *Searcher) scaleGrades() {
+	c, least := &s.blocks, s.least
 	var total, top keyword.Points
 	for i := range c.terms {
 		most := c.terms[i].atMost[keyword.Postings-1]
@@ -108,6 +116,16 @@ func (c *blockSearch) scale(least keyword.Points) {
 		t := &c.terms[i]
 		if t.table = inUnits(&t.atMost, c.unit); t.form == dense {
 			c.dense = append(c.dense, kernel.Dense{Nibbles: t.nibbles, Table: &t.table})
+		}
+		if t.rareForm == keyword.NoForm {
+			continue
+		}
+		for grade, most := range t.atMost {
+			t.atMost[grade] = s.scorer.AtMostInOtherForms(s.terms[i].number, most)
+		}
+		t.asTyped, t.table = t.table, inUnits(&t.atMost, c.unit)
+		for grade, inOtherForms := range t.table {
+			t.asTyped[grade] -= inOtherForms
 		}
 	}
 }
@@ -144,7 +162,7 @@ func (c *blockSearch) plan(runs []Run) {
 }
 
 // addGrades bounds each planned block, and leaves unread those that may have the points that are wanted.
-func (s *Searcher) addGrades() {
+func (s *Searcher) addGrades(b *bounds) {
 	c := &s.blocks
 	c.spans, c.sums, c.unread = c.spans[:0], c.sums[:0], c.unread[:0]
 	for at := 0; at < len(c.planned) && !s.effort.stopped; at += batchGroups {
@@ -154,8 +172,12 @@ func (s *Searcher) addGrades() {
 		}
 		s.clearSums()
 		for i := range c.terms {
-			if t := &c.terms[i]; t.form != dense {
+			t := &c.terms[i]
+			if t.form != dense {
 				s.effort.Spend(s.addSparse(&t.list, &t.table) / postingsPerEffort)
+			}
+			if t.rareForm != keyword.NoForm {
+				s.addTypedForm(b, t)
 			}
 		}
 		s.addDense(c.dense)

@@ -30,6 +30,7 @@ type bounds struct {
 	grades *keyword.Grades
 	blocks int
 	lists  map[keyword.Term]list
+	forms  forms
 
 	arena *pages.Arena
 	spare []byte // the rest of the latest allocation
@@ -107,13 +108,17 @@ func (b *bounds) derive(ctx context.Context, x *Index, rest func()) error {
 	var postings, grades []rowPosting
 	var encoded []byte
 	work, before := 0, keyword.Term(0)
-	step := func(more int) {
+	step := func(more int) bool {
 		if work += more; work >= workBetweenRests {
 			work = 0
 			rest()
 		}
+		return ctx.Err() == nil
 	}
-	for entries := x.entries(); len(entries) > 0 && ctx.Err() == nil; step(16) {
+	if err := b.forms.derive(x, b.arena, step); err != nil {
+		return err
+	}
+	for entries := x.entries(); len(entries) > 0 && step(16); {
 		term, own, after := cutEntry(entries)
 		l := openList(own, x.Rows())
 		// An entry that repeats the term before it has been erased.

@@ -2,6 +2,7 @@ package inverted
 
 import (
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -37,12 +38,26 @@ func TestBoundsChangeNoAnswer(t *testing.T) {
 	for range 300 {
 		chunks[random.IntN(len(chunks))].text = prose(random, 1+random.IntN(2000))
 	}
+	for i := range chunks { // stems whose forms run from common to very rare
+		for _, stem := range []string{"claim", "claim", "flood"}[:random.IntN(4)] {
+			word := stem + []string{"", "s", "ed", "ing", "ings"}[min(bits.LeadingZeros32(random.Uint32())/4, 4)]
+			if random.IntN(8) == 0 {
+				chunks[i].title += " " + word
+			} else {
+				chunks[i].text += " " + word
+			}
+		}
+	}
 	twin := build(chunks, pieceRecords)
 	x := newIndex(twin.body, twin.directory, twin.columns)
 	makeBounds(t, x)
 	var s Searcher
-	for range 400 {
+	for i := range 600 {
 		text, scorer := randomScorer(random)
+		if i%3 == 0 {
+			text = prose(random, random.IntN(3)) + []string{" claiming", " claimings", " flooded", " claiming flooding"}[random.IntN(4)]
+			scorer = weighAtRandom(random, text)
+		}
 		runs, k, least := randomRuns(random, len(chunks)), 1<<random.IntN(6), keyword.Points(0)
 		if deeper := bestOf(&s, twin, scorer, runs, 0, 2*k); len(deeper) > 0 && random.IntN(2) == 0 {
 			least = deeper[random.IntN(len(deeper))].points

@@ -117,12 +117,16 @@ func randomScorer(random *rand.Rand) (text string, scorer *keyword.Scorer) {
 	if random.IntN(4) == 0 {
 		text = `"` + prose(random, 1+random.IntN(3)) + `" ` + prose(random, random.IntN(3))
 	}
+	return text, weighAtRandom(random, text)
+}
+
+func weighAtRandom(random *rand.Rand, text string) *keyword.Scorer {
 	query := keyword.Parse(text)
 	weights := query.Weigh(nil)
 	for i := range weights {
 		weights[i] = byte(1 + random.IntN(60))
 	}
-	return text, query.Scorer(weights)
+	return query.Scorer(weights)
 }
 
 // checkSearches compares random searches of an index, without bounds and with them, with reading each of its chunks.

@@ -56,3 +56,14 @@ func (b *batch) keepPair(x *Index, hash keyword.PairHash) {
 		masks[i] &= pairs[pairsAt(group, hash, groups)]
 	}
 }
+
+// rowsWithPairs returns the rows of a group that may have all of some pairs. It verifies what it reads.
+func (x *Index) rowsWithPairs(group uint32, hashes []keyword.PairHash) uint64 {
+	rows := ^uint64(0)
+	for _, hash := range hashes {
+		bits := x.pairs()[pairsAt(group, hash, uint32(groupsOf(x.Rows()))):][:1]
+		rows &= bits[0]
+		x.file.Verify(segfile.Bytes(bits))
+	}
+	return rows
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"math/bits"
+	"runtime"
 	"slices"
 
 	"larkmoor.example/picket/internal/index/kernel"
@@ -53,7 +54,9 @@ type Searcher struct {
 	terms    []searchTerm  // those that the index has
 	required []*searchTerm // those that step 1 uses, the rarest first
 	pairs    []keyword.PairHash
-	dense    []kernel.Dense // the lists and tables of the terms that have that form
+	// typedPairs are those of the only term that the index has, if it has just one.
+	typedPairs []keyword.PairHash
+	dense      []kernel.Dense // the lists and tables of the terms that have that form
 
 	// How step 2 is set up, for the points that were wanted at the time.
 	scaledFor keyword.Points
@@ -74,11 +77,11 @@ type Searcher struct {
 	postings  []keyword.Posting // by number in the query
 	promising []promisingRow
 	pending   []pendingRow
+	finished  []promisingRow // whose bounds are exact
 	rows      []uint32
 	bounds    []keyword.Points
 	narrowed  []Run
 	sampled   []rowPosting
-	touched   uint32 // keeps alive the loads that only fill the cache
 }
 
 type searchTerm struct {
@@ -175,6 +178,9 @@ func (s *Searcher) openTerms() bool {
 		if query[t.number].Required && t.count < s.index.Rows()-s.index.Rows()/4 {
 			s.required = append(s.required, t)
 		}
+	}
+	if s.typedPairs = s.typedPairs[:0]; len(s.terms) == 1 {
+		s.typedPairs = s.scorer.AppendTypedPairs(s.typedPairs, s.terms[0].number)
 	}
 	slices.SortFunc(s.required, func(a, b *searchTerm) int { return a.count - b.count })
 	for class := range s.stretch {
@@ -306,6 +312,10 @@ func (s *Searcher) scale() {
 // A promisingRow is a row below a bound on its points, so that sorting them sorts by the bounds.
 type promisingRow uint64
 
+func boundRow(row uint32, bound keyword.Points) promisingRow {
+	return promisingRow(bound)<<32 | promisingRow(row)
+}
+
 func (p promisingRow) row() uint32           { return uint32(p) }
 func (p promisingRow) bound() keyword.Points { return keyword.Points(p >> 32) }
 
@@ -314,9 +324,14 @@ func (p promisingRow) bound() keyword.Points { return keyword.Points(p >> 32) }
 func (s *Searcher) offerPromising(reached []uint8) {
 	s.promising = s.promising[:0]
 	for _, i := range reached {
+		asTyped := s.index.rowsWithPairs(s.groups[i], s.typedPairs)
 		for mask := s.masks[i]; mask != 0; mask &= mask - 1 {
 			bit := uint32(bits.TrailingZeros64(mask)) % groupRows
-			if p := s.promise(s.groups[i]*groupRows+bit, s.sums[i][bit]); p.bound() >= s.least && s.isWithin(p.row()) {
+			p := s.promise(s.groups[i]*groupRows+bit, s.sums[i][bit])
+			if asTyped>>bit&1 == 0 {
+				p = boundRow(p.row(), s.scorer.AtMostInOtherForms(s.terms[0].number, p.bound()))
+			}
+			if p.bound() >= s.least && s.isWithin(p.row()) {
 				s.promising = append(s.promising, p)
 			}
 		}
@@ -354,7 +369,7 @@ func (s *Searcher) promise(row uint32, sum uint8) promisingRow {
 	case sum < math.MaxUint8:
 		bound = 1 + keyword.Points(float32(sum)*s.unit*s.scorer.Stretch(s.usual, min(length, s.usual)))
 	}
-	return promisingRow(bound)<<32 | promisingRow(row)
+	return boundRow(row, bound)
 }
 
 // score leaves a row pending if it may have enough points.
@@ -368,21 +383,25 @@ func (s *Searcher) score(row uint32) {
 	}
 }
 
-// offerPending finishes the pending rows, the best first.
+// offerPending finishes the pending rows, and offers those that have enough points, the best first.
 func (s *Searcher) offerPending() {
 	s.sift()
 	s.touchWordings(s.pending)
-	s.prepare(s.pending)
-	slices.SortFunc(s.pending, func(a, b pendingRow) int { return int(b.sum.AtMost() - a.sum.AtMost()) })
+	s.finished = s.finished[:0]
 	for _, p := range s.pending {
-		if p.sum.AtMost() < s.least || s.effort.stopped {
-			break
-		}
 		if points, ok := s.finishRow(p); ok && points >= s.least {
-			s.least = s.collect(p.row, points)
+			s.finished = append(s.finished, boundRow(p.row, points))
 		}
 	}
 	s.pending = s.pending[:0]
+	slices.Sort(s.finished)
+	s.prepare(s.finished)
+	for _, p := range slices.Backward(s.finished) {
+		if p.bound() < s.least || s.effort.stopped {
+			break
+		}
+		s.least = s.collect(p.row(), p.bound())
+	}
 }
 
 // sift leaves out the rows of a phrase, since their wordings rule out more of them, and for less.
@@ -418,35 +437,32 @@ func (s *Searcher) finishRow(p pendingRow) (keyword.Points, bool) {
 	return points, ok
 }
 
-// prepare leaves out the rows of a phrase, most of which will lack it.
-func (s *Searcher) prepare(pending []pendingRow) {
-	if s.Prepare == nil || s.scorer.HasPhrases() {
+func (s *Searcher) prepare(finished []promisingRow) {
+	if s.Prepare == nil || len(finished) == 0 {
 		return
 	}
 	s.rows = s.rows[:0]
-	for _, p := range pending {
-		s.rows = append(s.rows, p.row)
+	for _, p := range finished {
+		s.rows = append(s.rows, p.row())
 	}
 	s.Prepare(s.rows)
 }
 
 // touchWordings loads the wordings that some rows need, in loops so tight that the cache misses overlap.
 func (s *Searcher) touchWordings(rows []pendingRow) {
-	const cacheLine = 64
-	x, touched := s.index, s.touched
+	x, n := s.index, 0
+	var starts, ends [rowsAtOnce]uint64
 	for _, p := range rows {
 		if s.scorer.NeedsWording(p.sum) {
-			touched += uint32(x.wordingEnds[p.row])
+			starts[n], ends[n] = x.wordingEnds[p.row], x.wordingEnds[p.row+1]
+			n++
 		}
 	}
-	for _, p := range rows {
-		if !s.scorer.NeedsWording(p.sum) {
-			continue
-		}
-		wording := x.wording(p.row)
-		for at := 0; at < min(len(wording), 5*cacheLine); at += cacheLine {
-			touched += uint32(wording[at])
-		}
+	body, touched := x.body, byte(0)
+	for i, at := range starts[:n] {
+		last := max(ends[i], at+1) - 1
+		touched += body[at] + body[min(at+cacheLine, last)] + body[min(at+2*cacheLine, last)] +
+			body[min(at+3*cacheLine, last)] + body[min(at+4*cacheLine, last)]
 	}
-	s.touched = touched
+	runtime.KeepAlive(touched)
 }

@@ -46,6 +46,9 @@ type Points int32
 // fullPoints is a score of 1, which no chunk quite reaches. A float32 holds every lesser number exactly.
 const fullPoints = 1 << 24
 
+// roundingPoints is what a bound allows for the rounding of floats.
+const roundingPoints = 4
+
 // Score returns the points as a share of the most that the query allows.
 func (p Points) Score() float32 { return float32(p) / fullPoints }
 
@@ -216,7 +219,7 @@ func (s *Scorer) AtMost(term int, p Posting, length Length) Points {
 	if p == 0 {
 		return 0
 	}
-	return s.earned(term, p, length) + s.worth[term].adjacent + 4 // for the rounding of floats
+	return s.earned(term, p, length) + s.worth[term].adjacent + roundingPoints
 }
 
 // Stretch returns a factor which makes bounds for one length hold for a shorter one.

@@ -1,6 +1,9 @@
 package keyword
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // A term matches every form of its stem, and stop words match nothing. But a chunk that has the word as it was typed
 // should come first: "insurer" before "insurance", and for "wei he", "Wei He" before "Wei Lin". A Wording has both the forms
@@ -34,6 +37,62 @@ func (s spelling) typedForm(i int) (f typedForm) {
 		f.after = s.words[i+1].code.stem
 	}
 	return f
+}
+
+// A Form stands for one spelling of a word that is not a stop word, and for a few others by chance. It is below Forms.
+type Form uint16
+
+const (
+	formValues = 256 - firstHashByte
+	// NoForm is that of no word.
+	NoForm Form = formValues * formValues
+	// Forms is the number of different ones.
+	Forms = int(NoForm) + 1
+)
+
+func formOf(stem, form byte) uint32 {
+	return uint32(stem-firstHashByte)*formValues + uint32(form-firstHashByte)
+}
+
+// MarkForms sets some bits in the mark of each form that the wording has, and maybe in that of NoForm.
+func (w Wording) MarkForms(marks *[Forms]uint64, bits uint64) {
+	// The bytes of the words that have forms are gathered first, since a word's size can't be predicted.
+	var kept [512]byte
+	n := 0
+	for some := range slices.Chunk(w, len(kept)-1) {
+		for _, b := range some {
+			kept[uint(n)%uint(len(kept))] = b
+			n += (int(b) + formValues) >> 8
+		}
+		for at := 1; at < n; at += 2 {
+			marks[formOf(kept[at-1], kept[at])] |= bits
+		}
+		kept[0], n = kept[max(n, 1)-1], n%2
+	}
+}
+
+// TypedForm returns the form without which a term loses points, or NoForm.
+func (s *Scorer) TypedForm(term int) Form {
+	word := s.Terms[term].typed.word
+	if s.typed>>term&1 == 0 || word.stem < firstHashByte || word.form < firstHashByte {
+		return NoForm
+	}
+	return Form(formOf(word.stem, word.form))
+}
+
+// AppendTypedPairs appends the hashes of a term's TypedForm with each stop word that was typed beside it.
+func (s *Scorer) AppendTypedPairs(to []PairHash, term int) []PairHash {
+	if s.TypedForm(term) == NoForm {
+		return to
+	}
+	f := s.Terms[term].typed
+	return Wording(bytes.Trim([]byte{f.before, f.word.stem, f.word.form, f.after}, "\x00")).AppendPairs(to)
+}
+
+// AtMostInOtherForms lowers a term's bound to one for the chunks that lack its TypedForm, or one of its typed pairs.
+func (s *Scorer) AtMostInOtherForms(term int, atMost Points) Points {
+	adjacent := min(atMost, s.worth[term].adjacent+roundingPoints)
+	return adjacent + Points(s.keptByOtherForm*float32(atMost-adjacent))
 }
 
 // lacksIn counts what a wording lacks of the form at its best place: the word itself, and each neighbour.
