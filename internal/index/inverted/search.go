@@ -44,6 +44,8 @@ type Searcher struct {
 	// Sift, if it is set, is told of some rows before their wordings are read, with the most points that each may have. It
 	// spares that reading for those that it doesn't want at any rate, by setting their points below zero.
 	Sift func(rows []uint32, atMost []keyword.Points)
+	// SiftFirst has Sift told of rows sooner, before their postings are looked up. That pays if it rules out most of them.
+	SiftFirst bool
 
 	index   *Index
 	scorer  *keyword.Scorer
@@ -336,6 +338,9 @@ func (s *Searcher) offerPromising(reached []uint8) {
 			}
 		}
 	}
+	if s.SiftFirst {
+		s.promising = sifted(s, s.promising)
+	}
 	if len(s.promising) > rowsAtOnce && len(s.promising) <= mostSorted {
 		slices.Sort(s.promising)
 	}
@@ -410,18 +415,29 @@ func (s *Searcher) sift() {
 	if s.Sift == nil || s.scorer.HasPhrases() || !slices.ContainsFunc(s.pending, needsWording) {
 		return
 	}
+	s.pending = sifted(s, s.pending)
+}
+
+func (p promisingRow) bounded() (uint32, keyword.Points) { return p.row(), p.bound() }
+func (p pendingRow) bounded() (uint32, keyword.Points)   { return p.row, p.sum.AtMost() }
+
+// sifted returns the rows of a list that s.Sift wants.
+func sifted[Row interface {
+	bounded() (uint32, keyword.Points)
+}](s *Searcher, list []Row) []Row {
 	s.rows, s.bounds = s.rows[:0], s.bounds[:0]
-	for _, p := range s.pending {
-		s.rows, s.bounds = append(s.rows, p.row), append(s.bounds, p.sum.AtMost())
+	for _, each := range list {
+		row, bound := each.bounded()
+		s.rows, s.bounds = append(s.rows, row), append(s.bounds, bound)
 	}
 	s.Sift(s.rows, s.bounds)
-	kept := s.pending[:0]
-	for i, p := range s.pending {
+	kept := list[:0]
+	for i, each := range list {
 		if s.bounds[i] >= 0 {
-			kept = append(kept, p)
+			kept = append(kept, each)
 		}
 	}
-	s.pending = kept
+	return kept
 }
 
 // finishRow returns a row's points, and whether it may match.

@@ -14,12 +14,10 @@ import (
 
 // journal/hybrid-recall.md and journal/hybrid-cost.md have the measurements behind these.
 const (
-	// A fusion starts from spareNeighbours more than twice its limit, and one more for each neighbourDivisor in the square
+	// A fusion starts from spareNeighbours more than its limit, and one more for each neighbourDivisor in the square
 	// root of the limit times the matches. More neighbours leave fewer matches to look at, and this evens the two costs.
-	spareNeighbours, neighbourDivisor = 16, 8
-	// estimatedAtOnce is how many matches wait for their similarities, so that the cache misses overlap.
-	estimatedAtOnce  = 32
-	estimatingEffort = 8
+	spareNeighbours, neighbourDivisor = 8, 48
+	estimatingEffort                  = 8
 	// noSimilarity is below that of any row.
 	noSimilarity = -2
 )
@@ -50,13 +48,9 @@ type fusion struct {
 	best  matches
 	limit int
 
-	// These run side by side, for the matches that wait.
-	rows         []uint32
-	points       []keyword.Points
 	similarities []float32
-
-	further []neighbour // of step 3
-	runs    []sets.Run
+	further      []neighbour // of step 3
+	runs         []sets.Run
 }
 
 // A neighbour is a row that the engine has found, with its part as the tag.
@@ -82,7 +76,7 @@ func (f *fusion) pass(limit int) []Hit {
 	f.best, f.limit = make(matches, 0, limit), limit
 	expected := f.planParts()
 	if f.passes++; f.passes == 1 {
-		count := 2*limit + spareNeighbours + int(math.Sqrt(float64(limit*expected)))/neighbourDivisor
+		count := limit + spareNeighbours + int(math.Sqrt(float64(limit*expected)))/neighbourDivisor
 		if expected > count {
 			f.neighbours, f.reach = f.findNearest(f.neighbours, count, noSimilarity)
 		} else {
@@ -168,16 +162,19 @@ func (f *fusion) eachPartOf(list []neighbour, visit func([]neighbour)) {
 	}
 }
 
-// scoreWords gives some neighbours in the current part their points.
+// scoreWords gives some neighbours in the current part their points. It leaves at zero those that are too few to win.
 func (f *fusion) scoreWords(list []neighbour) {
 	f.runs = f.runs[:0]
+	var highest float32
 	for _, n := range list {
+		highest = max(highest, n.Score)
 		f.runs = sets.AppendRun(f.runs, sets.Run{Start: n.Row, End: n.Row + 1})
 	}
-	f.searchRuns(f.runs, 0, func(row uint32, points keyword.Points) keyword.Points {
+	least := f.scorer.PointsToReach(f.toBeat(), highest+vector.EstimateError)
+	f.searchRuns(f.runs, least, func(row uint32, points keyword.Points) keyword.Points {
 		at, _ := findRow(list, list[0].Tag, row)
 		list[at].points = points
-		return 0
+		return least
 	})
 }
 
@@ -197,23 +194,15 @@ func (f *fusion) searchMatches(part uint32) {
 	if len(f.plans[part]) == 0 || !f.enter(part) {
 		return
 	}
-	least := f.scorer.PointsToReach(f.toBeat(), f.reach)
-	catchUp := func() {
-		f.admitWaiting(part)
-		least = f.scorer.PointsToReach(f.toBeat(), f.reach)
-	}
-	f.postings.Sift = func(rows []uint32, atMost []keyword.Points) {
-		catchUp()
-		f.sift(rows, atMost)
-	}
-	defer func() { f.postings.Sift = nil }()
-	f.searchRuns(f.plans[part], least, func(row uint32, points keyword.Points) keyword.Points {
-		if f.rows, f.points = append(f.rows, row), append(f.points, points); len(f.rows) == estimatedAtOnce {
-			catchUp()
+	f.postings.Sift, f.postings.SiftFirst = f.sift, true
+	defer func() { f.postings.Sift, f.postings.SiftFirst = nil, false }()
+	least := func() keyword.Points { return f.scorer.PointsToReach(f.toBeat(), f.reach) }
+	f.searchRuns(f.plans[part], least(), func(row uint32, points keyword.Points) keyword.Points {
+		if _, isNeighbour := findRow(f.neighbours, part, row); !isNeighbour {
+			f.admit(part, row, points)
 		}
-		return least
+		return least()
 	})
-	f.admitWaiting(part)
 }
 
 // sift rules out the rows whose similarities are too low for their points, which is nearly all of them.
@@ -225,19 +214,6 @@ func (f *fusion) sift(rows []uint32, atMost []keyword.Points) {
 			atMost[i] = -1
 		}
 	}
-}
-
-func (f *fusion) admitWaiting(part uint32) {
-	f.sift(f.rows, f.points)
-	for i, row := range f.rows {
-		if f.points[i] < 0 {
-			continue
-		}
-		if _, isNeighbour := findRow(f.neighbours, part, row); !isNeighbour {
-			f.admit(part, row, f.points[i])
-		}
-	}
-	f.rows, f.points = f.rows[:0], f.points[:0]
 }
 
 // searchWordless is step 3. The limit's worth of the nearest rows is enough, since each of them beats any wordless row
