@@ -13,6 +13,8 @@ type Caller struct {
 	Name, User string
 	// Patient says that it has no use for a partial answer, so a stalled shard is waited for until it is down.
 	Patient bool
+	// WantsNeighbours says that it will fetch the chunks beside its winners, so their own text may as well come then.
+	WantsNeighbours bool
 	// OnWait is called when the request has nothing to do but wait, for a silent shard or for its turn.
 	OnWait func()
 	// Reserve is called before a large document is fetched, and may refuse to hold that many bytes.

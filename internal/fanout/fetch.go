@@ -99,6 +99,9 @@ func (x *Index) gatherLarge(ctx context.Context, caller Caller, calls []call, si
 }
 
 func (s *Search) open(c *Candidate, sealed []byte) bool {
+	if len(sealed) > 0 && !c.Text.Verified() {
+		s.index.textCost.notePassage(len(sealed))
+	}
 	return c.Text.Verify(s.index.sealer, &c.label, c.Key, c.Chunk, sealed)
 }
 
@@ -120,7 +123,7 @@ func (s *Search) appendFetches(calls []call, candidates []*Candidate) []call {
 
 func (s *Search) fetchPassages(wanted []*Candidate) call {
 	from, via := wanted[0].source, s.via
-	req := &wire.FetchRequest{MaxBytes: uint64(smallFetch + smallPassage*len(wanted))}
+	req := &wire.FetchRequest{MaxBytes: uint64(smallFetch + smallPassage*len(wanted)), Brief: true}
 	if from.largeText {
 		req.MaxBytes, via = 0, largeRoute
 	}
@@ -132,7 +135,7 @@ func (s *Search) fetchPassages(wanted []*Candidate) call {
 		return s.open(wanted[i], item)
 	}
 	c := fetchCall(from.shard, via, req, take, func(int) { from.largeText = true })
-	c.urgent = true
+	c.urgent = s.share.passages > 0 // otherwise fetches are so many that they share the searches' writes
 	return c
 }
 

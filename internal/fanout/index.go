@@ -36,10 +36,11 @@ type Index struct {
 	dial   func(name string) Peer
 	sealer *content.Sealer
 	// gateway names the node whose zone is preferred, if any is.
-	gateway string
-	outbox  outbox
-	usage   usage
-	self    wakefulness
+	gateway  string
+	outbox   outbox
+	usage    usage
+	textCost textCost
+	self     wakefulness
 	// due is nil unless WatchLag has been called.
 	due atomic.Pointer[dueReading]
 

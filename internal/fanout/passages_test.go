@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,5 +14,31 @@ func TestShardsTogetherBringTheWinnersTextAndAtMostFourTimesThat(t *testing.T) {
 			require.Greater(t, all, limit)
 			require.LessOrEqual(t, all, 4*limit, "%d of %d shards", limit, shards)
 		}
+	}
+}
+
+func TestCandidatesBringNoTextOnlyWhereARoundCostsLess(t *testing.T) {
+	for _, c := range []struct {
+		busy, onDisk, neighbours bool
+		size                     int
+		want                     uint32
+	}{
+		{busy: true, onDisk: true, size: 900, want: 0},
+		{neighbours: true, size: 150, want: 0},
+		{onDisk: true, size: 900, want: 2},
+		{busy: true, size: 900, want: 2},
+		{busy: true, onDisk: true, size: 150, want: 2},
+	} {
+		runScript(t, 20, 1, func(s *script) {
+			change(slices.Concat(s.nodes...), func(n *fakeNode) { n.readsDisk = c.onDisk })
+			for range 2 * meanWeight {
+				s.textCost.notePassage(c.size)
+			}
+			for range 10 {
+				s.setBusy(c.busy)
+				s.search(Caller{WantsNeighbours: c.neighbours}, 10)
+			}
+			change(s.nodes[3], func(n *fakeNode) { require.Equal(s.t, c.want, n.passages, "%+v", c) })
+		})
 	}
 }

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"slices"
 
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -17,8 +20,8 @@ import (
 // See journal/the-pilot.md.
 
 // pilotRequest returns what the pilot is asked besides its samples, which have the user's hints already.
-func (x *Index) pilotRequest(l *Layout, query *wire.ShardSearchRequest) *wire.ShardSearchRequest {
-	share := x.shareOf(l, query)
+func (x *Index) pilotRequest(ctx context.Context, l *Layout, query *wire.ShardSearchRequest) *wire.ShardSearchRequest {
+	share := x.shareOf(callerOf(ctx), len(l.shards), query)
 	return &wire.ShardSearchRequest{
 		Vector: query.Vector, Selection: query.Selection, Keywords: query.Keywords,
 		Limit: uint32(share.askedWithPilot), Passages: uint32(share.passages), Floor: NoMinScore,
@@ -32,35 +35,63 @@ func (s *Sampling) Search(ctx context.Context, weighed *wire.Keywords) *Search {
 		Principals: hints.Principals, Level: hints.Level, Time: hints.Time,
 		Vector: pilot.Vector, Selection: pilot.Selection, Limit: pilot.Limit, Keywords: weighed,
 	}
-	search, share := s.index.newSearch(ctx, s.layout.shards, query, s.need), s.index.shareOf(s.layout, query)
-	floor := float32(NoMinScore)
-	for i := range search.sources {
-		from := &search.sources[i]
-		if from.shard != s.pilot.shard || s.pilot.err != nil {
-			continue
-		}
-		unasked := *from
-		*from = s.pilot
-		floor = search.floorFrom(from, share.mostDocuments)
-		if !bytes.Equal(from.pilotQuery, weighed.Query) { // it is of an older release, or has left the search unfinished
-			*from = unasked
-		}
-	}
+	search, flown := s.index.newSearch(ctx, s.layout.shards, query, s.need), s.pilot
 	s.pilot = source{} // its candidates now belong to this search
-	search.askTheRest(ctx, share, floor)
+	floor := float32(NoMinScore)
+	switch {
+	case flown.err == nil && bytes.Equal(flown.pilotQuery, weighed.Query):
+		from := &search.sources[slices.Index(s.layout.shards, flown.shard)]
+		*from = flown
+		floor = search.followPilot(from)
+	case !s.widened: // the searches of a user who sees little cost little
+		floor = search.askPilot(ctx)
+	}
+	search.askTheRest(ctx, floor)
 	return search
 }
 
-// floorFrom returns a score just below the pilot's best chunk of so many documents, or NoMinScore if it has too few.
+// SearchAfterPilot is Search for words that need no samples, and that many chunks may have.
+func (x *Index) SearchAfterPilot(ctx context.Context, l *Layout, query *wire.ShardSearchRequest, need token.Pair) *Search {
+	s := x.newSearch(ctx, l.shards, query, need)
+	s.askTheRest(ctx, s.askPilot(ctx))
+	return s
+}
+
+// leastForPilotRound is the number of shards from which a floor is worth a round of its own.
+const leastForPilotRound = 4
+
+// askPilot gets a floor from one shard, in a round of its own. That trades time for the shards' work, so it
+// returns NoMinScore at once unless the gateway is busy.
+func (s *Search) askPilot(ctx context.Context) (floor float32) {
+	from := &s.sources[keys.HashBytes(s.query.Keywords.GetQuery())%uint64(len(s.sources))]
+	if len(s.sources) < leastForPilotRound || !s.index.outbox.busy() || from.shard.sound(s.need) == 0 {
+		return NoMinScore
+	}
+	req := s.request(s.share.askedWithPilot, s.share.passages, NoMinScore)
+	req.IsPilot = true
+	calls := []call{s.call(from, s.encode(req), s.share.askedWithPilot, NoMinScore)}
+	s.index.gather(ctx, s.caller, calls)
+	return s.followPilot(from)
+}
+
+// followPilot returns the floor that a pilot's reply gives. If its search was unfinished, it is to be asked with the rest.
+func (s *Search) followPilot(from *source) (floor float32) {
+	if floor = s.floorFrom(from); from.rest > 0 || from.progress == nil {
+		*from = source{shard: from.shard, ceiling: NoMinScore}
+	}
+	return floor
+}
+
+// floorFrom returns a score just below the pilot's best chunk of its share's mostDocuments-th document, or NoMinScore.
 // One document's chunks often win together, so they count as one, unless they would fill the answer by themselves.
-func (s *Search) floorFrom(pilot *source, documents int) float32 {
+func (s *Search) floorFrom(pilot *source) float32 {
 	seen := map[uint64]bool{}
 	for i := 0; ; i++ {
 		c := s.candidate(pilot, i)
 		if c == nil {
 			return NoMinScore
 		}
-		if seen[c.ID] = true; len(seen) == documents || i+1 == int(s.query.Limit) {
+		if seen[c.ID] = true; len(seen) == s.share.mostDocuments || i+1 == int(s.query.Limit) {
 			return math.Nextafter32(c.Score, NoMinScore)
 		}
 	}

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -75,12 +76,19 @@ func TestThePilotIsAskedOnceAndTheOthersAboveItsThirdDocument(t *testing.T) {
 
 func TestNoPilotChangesAnAnswer(t *testing.T) {
 	pilots := map[string]func(*wire.ShardSearchResponse){
-		"whole":         nil,
-		"older release": func(r *wire.ShardSearchResponse) { r.Candidates, r.PilotQuery = nil, nil },
+		"whole": nil,
+		"older release": func(r *wire.ShardSearchResponse) {
+			if r.PilotQuery != nil {
+				r.Candidates, r.PilotQuery = nil, nil
+			}
+		},
 		"unfinished": func(r *wire.ShardSearchResponse) {
-			r.Candidates, r.PilotQuery = r.Candidates[len(r.Candidates)/3:], nil
+			r.Candidates, r.Ceiling = r.Candidates[len(r.Candidates)/3:], math.MaxFloat32
 		},
 		"other weights": func(r *wire.ShardSearchResponse) {
+			if r.PilotQuery == nil {
+				return
+			}
 			r.PilotQuery = []byte("other")
 			for _, c := range r.Candidates {
 				c.Score += 0.1
@@ -109,6 +117,7 @@ func TestNoPilotChangesAnAnswer(t *testing.T) {
 						}
 					})
 					slices.SortFunc(want, descending)
+					s.setBusy(seed%2 == 0)
 					got := s.answer(s.searchWithPilot(limit), limit, hidden)
 					require.Equal(s.t, want[:min(limit, len(want))], got, "%s, %d shards, seed %d", name, shards, seed)
 				}
@@ -124,6 +133,31 @@ func TestAPausedPilotIsReplacedByItsPeer(t *testing.T) {
 			pause(s.nodes[0][paused])
 			got := s.answer(s.searchWithPilot(4), 4, func(uint64) bool { return false })
 			require.Equal(s.t, []float32{0.9, 0.8, 0.7, 0.5}, got)
+		})
+	}
+}
+
+// setBusy makes the gateway count as busy, or not, for the next few rounds.
+func (s *script) setBusy(busy bool) {
+	if s.outbox.gap.Set(0); busy {
+		s.outbox.gap.Set(2 * longestGap)
+	}
+}
+
+func TestOnlyABusyGatewaySpendsARoundOnAPilot(t *testing.T) {
+	for busy, want := range map[bool]int{false: 0, true: 19} {
+		runScript(t, 20, 1, func(s *script) {
+			nodes, floored := slices.Concat(s.nodes...), 0
+			change(nodes, func(n *fakeNode) { n.scores = []float32{0.9, 0.8, 0.7} })
+			s.setBusy(busy)
+			query := &wire.ShardSearchRequest{Limit: 10, Keywords: &wire.Keywords{Query: weighedQuery}}
+			require.True(s.t, s.SearchAfterPilot(s.t.Context(), s.layout, query, token.Pair{}).Complete(0.8))
+			change(nodes, func(n *fakeNode) {
+				if require.Len(s.t, n.floors, 1); n.floors[0] > NoMinScore {
+					floored++
+				}
+			})
+			require.Equal(s.t, want, floored)
 		})
 	}
 }

@@ -19,7 +19,7 @@ const (
 
 	fieldSimilarity, fieldCeiling = 20, 21
 
-	fieldSamples, fieldPilotQuery = 22, 50
+	fieldSamples, fieldPilotQuery, fieldReadsDisk = 22, 50, 51
 )
 
 var errMalformed = errors.New("the replica's reply is malformed")
@@ -35,6 +35,8 @@ type reply struct {
 	rest float32
 	// pilotQuery is the query that the candidates answer, in a reply that has samples too.
 	pilotQuery []byte
+	// readsDisk says that the replica's text is not all in memory.
+	readsDisk bool
 	// copies, if above 1, says that it is the share of one of so many replicas (copies.go).
 	copies int
 
@@ -52,6 +54,8 @@ func parseReply(encoded, knownCovers []byte) (r reply, err error) {
 		case fieldProgress:
 			r.progress = &wire.Progress{}
 			err = r.progress.UnmarshalVT(f.bytes)
+		case fieldReadsDisk:
+			r.readsDisk = f.value != 0
 		case fieldPilotQuery:
 			r.pilotQuery = f.bytes
 		case fieldCopies:

@@ -37,7 +37,7 @@ func (x *Index) Sample(
 		s.ofSlice.topUp(ctx, nil)
 		return s
 	}
-	s.ofSlice.topUp(ctx, x.pilotRequest(l, query.Pilot))
+	s.ofSlice.topUp(ctx, x.pilotRequest(ctx, l, query.Pilot))
 	s.pilot = s.ofSlice.search.sources[0]
 	return s
 }

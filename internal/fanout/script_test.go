@@ -44,6 +44,9 @@ type fakeNode struct {
 	// floors has that of each search that it has made. asPilot edits its reply as a pilot.
 	floors  []float32
 	asPilot func(*wire.ShardSearchResponse)
+	// passages is how many its last search asked for.
+	passages  uint32
+	readsDisk bool
 	// revision is how far it has followed both stores, whose history is 1.
 	revision uint64
 	blob     content.Blob
@@ -219,7 +222,10 @@ func (n *fakeNode) search(req *wire.ShardSearchRequest) *wire.ShardSearchRespons
 		return n.sample(req)
 	}
 	resp := &wire.ShardSearchResponse{Progress: n.progress()}
-	n.floors = append(n.floors, req.Floor)
+	n.floors, n.passages, resp.ReadsDisk = append(n.floors, req.Floor), req.Passages, n.readsDisk
+	if req.IsPilot && n.asPilot != nil {
+		defer n.asPilot(resp)
+	}
 	if n.finds != nil {
 		resp.Copies = cmp.Or(req.Copies, min(req.MostCopies, fakeCopies))
 	}

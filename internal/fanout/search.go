@@ -56,7 +56,8 @@ func (s *skip) addTo(req *wire.ShardSearchRequest) {
 // what it finds, and calls these in turn until it has an answer.
 //
 //  1. Index.Search asks one replica of each shard for a little more than the shard's likely share of
-//     the limit. The best candidates bring their text. A slow call is hedged (gather.go), and a stalled
+//     the limit. The best candidates may bring their text (textcost.go). By words, one shard may go first, and
+//     give the others a floor (pilot.go). A slow call is hedged (gather.go), and a stalled
 //     shard is left out (silence.go). A costly search is shared among several replicas (copies.go).
 //  2. Rank merges the shards' lists, best first. The gateway takes candidates until enough have passed
 //     its recheck, and drops the others. The score of the last to pass is minScore.
@@ -72,6 +73,7 @@ type Search struct {
 	via    routeID
 	index  *Index
 	query  *wire.ShardSearchRequest
+	share  share
 	// A replica that lacks need is not heard. One that lacks due is, but its partitions don't count as searched.
 	need, due token.Pair
 	sources   []source
@@ -87,17 +89,17 @@ type Search struct {
 // replicas that have reached need are heard.
 func (x *Index) Search(ctx context.Context, l *Layout, query *wire.ShardSearchRequest, need token.Pair) *Search {
 	s := x.newSearch(ctx, l.shards, query, need)
-	s.askTheRest(ctx, x.shareOf(l, query), NoMinScore)
+	s.askTheRest(ctx, NoMinScore)
 	return s
 }
 
 // askTheRest makes the first call to each shard that has not answered as the pilot.
-func (s *Search) askTheRest(ctx context.Context, share share, floor float32) {
-	ask := share.asked
+func (s *Search) askTheRest(ctx context.Context, floor float32) {
+	ask := s.share.asked
 	if floor > NoMinScore {
-		ask = share.askedWithPilot
+		ask = s.share.askedWithPilot
 	}
-	req := s.request(ask, share.passages, floor)
+	req := s.request(ask, s.share.passages, floor)
 	req.MostCopies = s.mostCopies()
 	body := s.encode(req)
 	calls, asked := make([]call, 0, len(s.sources)), make([]*source, 0, len(s.sources))
@@ -116,6 +118,7 @@ func (s *Search) askTheRest(ctx context.Context, share share, floor float32) {
 func (x *Index) newSearch(ctx context.Context, of []*shard, query *wire.ShardSearchRequest, need token.Pair) *Search {
 	s := &Search{index: x, query: query, need: need, due: x.overdue(ctx), sources: make([]source, len(of))}
 	s.caller, s.via = callerOf(ctx), heavyRoute
+	s.share = x.shareOf(s.caller, len(of), query)
 	if query.Limit <= longReply {
 		s.via = x.usage.route(s.caller.Name)
 	}
@@ -171,6 +174,7 @@ func (s *Search) call(from *source, body []byte, ask int, minScore float32) call
 func (s *Search) readReply(resp, knownCovers []byte) (reply, error) {
 	s.index.SearchBytes.Add(uint64(len(resp)))
 	r, err := parseReply(resp, knownCovers)
+	s.index.textCost.noteReply(r.readsDisk)
 	if err == nil && !pairOf(r.progress).Covers(s.need) {
 		err = errBehind
 	}

@@ -26,12 +26,17 @@ const (
 type cacheWatch struct {
 	// sinceMiss counts the searches and fetches since the last whose text was not all in memory.
 	sinceMiss atomic.Uint64
+	// missed says that the last look found some text that was not.
+	missed atomic.Bool
 	// waiting counts the searches that wait for their text.
 	waiting atomic.Int32
 }
 
 // coldAmong returns those of the chunks that were seen not to be in memory.
 func (n *node) coldAmong(chunks []shard.Hit) (cold []blobstore.ChunkRef) {
+	if len(chunks) == 0 {
+		return nil
+	}
 	if since := n.cache.sinceMiss.Add(1); since > warmAfter && since%lookEvery != 0 {
 		return nil
 	}
@@ -40,7 +45,7 @@ func (n *node) coldAmong(chunks []shard.Hit) (cold []blobstore.ChunkRef) {
 			cold = append(cold, blobstore.ChunkRef{Key: c.Key, Chunk: int(c.Chunk)})
 		}
 	}
-	if len(cold) > 0 {
+	if n.cache.missed.Store(len(cold) > 0); len(cold) > 0 {
 		n.cache.sinceMiss.Store(0)
 		n.metrics.coldReads.Inc()
 	}

@@ -85,8 +85,23 @@ func (n *node) fetch(ctx context.Context, req *wire.FetchRequest) (*wire.FetchRe
 		}
 		return n.appendPassage(nil, key, ref.Chunk, maxPassage)
 	})
+	if req.Brief && !req.Whole {
+		cutRepeatedLabels(refs, resp.Items)
+	}
 	resp.NextSize = nextSize
 	return resp, nil
+}
+
+// cutRepeatedLabels leaves each content's label only in the first of its passages.
+func cutRepeatedLabels(refs []*wire.ChunkRef, passages [][]byte) {
+	labelled := map[uint64]bool{}
+	for i, passage := range passages {
+		if id := refs[i].Content; labelled[id] {
+			passages[i] = content.CutLabel(passage)
+		} else {
+			labelled[id] = len(passage) > 0
+		}
+	}
 }
 
 // loadRefs returns once the chunks are in memory.

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"math"
 	"time"
 
 	"larkmoor.example/picket/internal/index/shard"
@@ -15,7 +16,8 @@ const pilotTime = 2 * time.Millisecond
 // sample draws a request's samples. If they settle the weights of its pilot's query, it makes that search too.
 // The gateway weighs the query for itself, and keeps the hits only if it comes to the same.
 func (w *worker) sample(s *shard.Shard, req *wire.ShardSearchRequest, f *findings) {
-	f.samples, f.hits, f.withText, f.pilotQuery = s.Sample(req), nil, nil, nil
+	f.set(nil, 0) // it may have run before, on a view that has been replaced
+	f.samples, f.pilotQuery = s.Sample(req), nil
 	pilot := req.Pilot
 	query := keyword.DecodeUnweighed(pilot.GetKeywords().GetQuery())
 	if query == nil || len(query.Sampled()) != len(req.SampleTerms) {
@@ -25,18 +27,18 @@ func (w *worker) sample(s *shard.Shard, req *wire.ShardSearchRequest, f *finding
 	if !keyword.Suffices(samples) {
 		return
 	}
-	weighed := &wire.Keywords{Query: query.Encode(query.Weigh(samples)), MinSimilarity: pilot.Keywords.MinSimilarity}
+	f.pilotQuery = query.Encode(query.Weigh(samples))
+	pilot.Keywords.Query = f.pilotQuery
+	pilot.Principals, pilot.Level, pilot.Time = req.Principals, req.Level, req.Time
+	w.searchAsPilot(s, pilot, f)
+}
+
+// searchAsPilot leaves a search unfinished after pilotTime.
+func (w *worker) searchAsPilot(s *shard.Shard, req *wire.ShardSearchRequest, f *findings) {
 	turn := &timedTurn{turn: w.turn, until: w.turn.worked() + pilotTime}
-	hits := s.SearchInTurns(&wire.ShardSearchRequest{
-		Principals: req.Principals, Level: req.Level, Time: req.Time,
-		Vector: pilot.Vector, Selection: pilot.Selection, Keywords: weighed, Limit: pilot.Limit, Floor: pilot.Floor,
-	}, turn)
-	if turn.expired {
-		f.set(hits, 0)
-		return
+	if f.set(s.SearchInTurns(req, turn), req.Passages); turn.expired {
+		f.withText, f.ceiling = nil, math.MaxFloat32
 	}
-	f.set(hits, pilot.Passages)
-	f.pilotQuery = weighed.Query
 }
 
 // summarize returns the samples that a gateway makes of the lists, if it has no others and drops none of their chunks.

@@ -36,7 +36,9 @@ type findings struct {
 	// withText is the first of the hits, which bring their passages.
 	withText []shard.Hit
 	samples  *wire.Samples
-	// pilotQuery is set if the hits are the whole answer to the pilot of a request for samples.
+	// ceiling is set if a pilot has left its search unfinished.
+	ceiling float32
+	// pilotQuery is set if the hits answer the pilot of a request for samples.
 	pilotQuery []byte
 	progress   *wire.Progress
 
@@ -63,6 +65,8 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 		search := func() { f.set(s.SearchInTurns(&req, w.turn), req.Passages) }
 		if len(req.SampleTerms) > 0 {
 			search = func() { w.sample(s, &req, f) }
+		} else if req.IsPilot {
+			search = func() { w.searchAsPilot(s, &req, f) }
 		}
 		switch {
 		case byWordsAlone:
@@ -87,7 +91,7 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 }
 
 func (f *findings) set(hits []shard.Hit, passages uint32) {
-	f.hits, f.withText = hits, hits[:countWithKin(hits, int(passages))]
+	f.hits, f.withText, f.ceiling = hits, hits[:countWithKin(hits, int(passages))], 0
 }
 
 // countWithKin returns how many of the hits to read, if the first few are wanted. Further chunks of the documents that
@@ -115,7 +119,7 @@ func (w *worker) encode(f *findings) ([]byte, error) {
 			PermissionsBegun: p.PermissionsBegun, VersionsBegun: p.VersionsBegun,
 		}
 	}
-	resp.Copies = f.copies
+	resp.Copies, resp.Ceiling, resp.ReadsDisk = f.copies, f.ceiling, w.cache.missed.Load()
 	size := resp.SizeVT()
 	if cap(w.reply) < size {
 		w.reply = make([]byte, 2*size)

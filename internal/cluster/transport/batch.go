@@ -8,7 +8,8 @@ import (
 // longestHold bounds how long a reply waits for those of the calls that it came with.
 const longestHold = 2 * time.Millisecond
 
-// A batch is the calls of the Cancellable method that came in one read. Their caller is so busy that they
+// A batch is the calls of the Cancellable method, and the fetches, that came in one read.
+// Their caller is so busy that they
 // shared a write, so their replies share one too. A slow call holds up only its own batch, and not for long.
 type batch struct {
 	link *link

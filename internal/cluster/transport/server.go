@@ -308,7 +308,7 @@ func (c *session) checkRoom(m Method, size int) error {
 // replyTo hangs up rather than lose a reply, so that no caller waits for ever.
 func (c *session) replyTo(m Method, id uint64) Reply {
 	var with *batch
-	if m == c.server.Cancellable {
+	if m == c.server.Cancellable || m == wire.MethodFetch {
 		with = c.joinBatch()
 	}
 	return func(resp []byte, err error) {

@@ -842,7 +842,9 @@ type ShardSearchResponse struct {
 	// If above 1, the candidates are only a share. Those of so many different replicas make a whole search.
 	Copies uint32 `protobuf:"varint,40,opt,name=copies,proto3" json:"copies,omitempty"`
 	// If set, the candidates answer the request's pilot, with this in place of its Keywords.query.
-	PilotQuery    []byte `protobuf:"bytes,50,opt,name=pilot_query,json=pilotQuery,proto3" json:"pilot_query,omitempty"`
+	PilotQuery []byte `protobuf:"bytes,50,opt,name=pilot_query,json=pilotQuery,proto3" json:"pilot_query,omitempty"`
+	// The last search or fetch that needed text from this replica had to read some from the disk.
+	ReadsDisk     bool `protobuf:"varint,51,opt,name=reads_disk,json=readsDisk,proto3" json:"reads_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -924,6 +926,13 @@ func (x *ShardSearchResponse) GetPilotQuery() []byte {
 		return x.PilotQuery
 	}
 	return nil
+}
+
+func (x *ShardSearchResponse) GetReadsDisk() bool {
+	if x != nil {
+		return x.ReadsDisk
+	}
+	return false
 }
 
 // Answered with Progress, once it has reached both revisions or after wait_ms.
@@ -1909,7 +1918,7 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x13permissions_history\x18\x04 \x01(\x06R\x12permissionsHistory\x12)\n" +
 	"\x10versions_history\x18\x05 \x01(\x06R\x0fversionsHistory\x12+\n" +
 	"\x11permissions_begun\x18\x06 \x01(\x04R\x10permissionsBegun\x12%\n" +
-	"\x0eversions_begun\x18\a \x01(\x04R\rversionsBegun\"\xaa\x02\n" +
+	"\x0eversions_begun\x18\a \x01(\x04R\rversionsBegun\"\xc9\x02\n" +
 	"\x13ShardSearchResponse\x126\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x16.picket.wire.CandidateR\n" +
@@ -1921,7 +1930,9 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\asamples\x18\x16 \x01(\v2\x14.picket.wire.SamplesR\asamples\x12\x16\n" +
 	"\x06copies\x18( \x01(\rR\x06copies\x12\x1f\n" +
 	"\vpilot_query\x182 \x01(\fR\n" +
-	"pilotQueryJ\x04\b\x14\x10\x15\"h\n" +
+	"pilotQuery\x12\x1d\n" +
+	"\n" +
+	"reads_disk\x183 \x01(\bR\treadsDiskJ\x04\b\x14\x10\x15\"h\n" +
 	"\x0fProgressRequest\x12 \n" +
 	"\vpermissions\x18\x01 \x01(\x04R\vpermissions\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\x04R\bversions\x12\x17\n" +

@@ -28,7 +28,7 @@ func (s *search) openWinners(ctx context.Context, v *verdict) (f textFaults, err
 	wanted := append(slices.Clip(v.winners), v.neighbours...)
 	missing, err := s.found.Open(ctx, wanted, func() error { return s.chargeBytes(ctx, v) })
 	f.missing, f.outdated = len(missing) > 0, len(missing) > 0
-	if err != nil || f.outdated && !s.refenced { // the rest would be done again at the newer snapshot
+	if err != nil || f.outdated && !s.refencedForText { // the rest would be done again at the newer snapshot
 		return f, err
 	}
 	if !v.snapshot.CheckValues(ctx, v.passages) {

@@ -34,6 +34,8 @@ type search struct {
 	hints mirror.Hints
 	// refenced says that it has taken another fence since the index first answered.
 	refenced bool
+	// refencedForText says that it has taken one because text had changed, which it may after any earlier fence.
+	refencedForText bool
 	// awaited is what the shards' answers reflected when that was last done.
 	awaited [2]uint64
 	// lostText says that a winner or a neighbour was left out for want of its text.
@@ -50,7 +52,7 @@ func (s *search) run(ctx context.Context, req *picketv1.SearchRequest) (*picketv
 	if err != nil {
 		return nil, err
 	}
-	caller.User = s.user
+	caller.User, caller.WantsNeighbours = s.user, s.context > 0
 	caller.Patient = s.requireComplete || req.WaitForIndex
 	ctx = fanout.WithCaller(ctx, caller)
 	if req.DryRun {
@@ -118,6 +120,8 @@ func (s *search) askUnfenced(ctx context.Context) (err error) {
 	case err != nil:
 	case s.needsSamples():
 		s.guessAndAsk(ctx, now)
+	case s.keywords != nil && s.keywords.terms.Identifiers() == 0: // too few chunks have an identifier to give a floor
+		s.found = s.Index.SearchAfterPilot(ctx, s.layout, s.forShards(s.hints, now), s.indexed)
 	default:
 		s.ask(ctx, now)
 	}
@@ -139,7 +143,8 @@ func (s *search) nextStep(ctx context.Context, v *verdict, round int) (again boo
 	switch {
 	case err != nil:
 		return false, err
-	case faults.outdated && !s.refenced:
+	case faults.outdated && !s.refencedForText:
+		s.refencedForText = true
 		return true, s.refence(ctx)
 	case faults.unmatched && mayAsk && s.keywords.startReadingText():
 		s.ask(ctx, v.time())
