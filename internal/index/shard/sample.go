@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/index/inverted"
-	"larkmoor.example/picket/internal/index/vector/nearest"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/keyword"
@@ -57,7 +56,11 @@ func (q *searcher) drawFromPart(lowest [][]drawn) {
 	}
 	x := q.part.segment.words().acquire()
 	defer x.Release()
-	limit, slice, planned := int(q.req.Limit), keyword.Slice(q.req.SampleSlice), nearest.CountRows(runs)
+	limit, slice := int(q.req.Limit), keyword.Slice(q.req.SampleSlice)
+	runs, planned := x.AppendSlice(q.ofSlice[:0], slice, runs)
+	if q.ofSlice = runs; len(runs) == 0 {
+		return
+	}
 	for i, term := range q.req.SampleTerms {
 		list := slices.Grow(lowest[i], limit+1-len(lowest[i]))
 		// A tier has all the lots up to some number. It is enough if the list is then full of such lots.
@@ -76,20 +79,47 @@ func (q *searcher) drawFromPart(lowest [][]drawn) {
 	}
 }
 
-// addDrawn puts those of q.drawn in a term's list that belong there.
+// addDrawn puts those of q.drawn in a term's list that belong there. A tier may have sixteen times the rows that are
+// wanted, so it first sorts only the lowest, which nearly always suffice.
 func (q *searcher) addDrawn(list []drawn, x *inverted.Index) []drawn {
-	limit := int(q.req.Limit)
-	slices.Sort(q.drawn)
-	for _, d := range q.drawn {
-		if len(list) == limit && d.LeastLot() >= list[limit-1].lot {
-			break
-		}
-		key, chunk := q.part.ChunkAt(d.Row())
-		lot := keyword.LotOf(key.Doc, chunk)
-		if at, known := slices.BinarySearchFunc(list, lot, drawn.compare); !known && q.allows(d.Row()) {
-			list = slices.Insert(list, at, drawn{lot: lot, key: key, chunk: chunk, length: x.Length(d.Row())})
-			list = list[:min(len(list), limit)]
-		}
+	lowest := inverted.LowestFirst(q.drawn, 2*int(q.req.Limit))
+	list, settled := q.addInOrder(list, x, q.drawn[:lowest])
+	if !settled {
+		list, _ = q.addInOrder(list, x, q.drawn[lowest:])
 	}
 	return list
+}
+
+// addInOrder is addDrawn for some rows, and also reports whether no higher lot belongs in the list.
+func (q *searcher) addInOrder(list []drawn, x *inverted.Index, rows []inverted.Drawn) (_ []drawn, settled bool) {
+	const atOnce = 16
+	limit := int(q.req.Limit)
+	tooHigh := func(d inverted.Drawn) bool { return len(list) == limit && d.LeastLot() >= list[limit-1].lot }
+	slices.Sort(rows)
+	for some := range slices.Chunk(rows, atOnce) {
+		if tooHigh(some[0]) {
+			return list, true
+		}
+		// Each step is taken for all of these rows, so that their cache misses overlap.
+		numbers, chunks := make([]uint32, 0, atOnce), make([]drawn, 0, atOnce)
+		for _, d := range some {
+			numbers = append(numbers, d.Row())
+		}
+		q.prepare(numbers)
+		for _, row := range numbers {
+			key, chunk := q.part.ChunkAt(row)
+			chunks = append(chunks, drawn{key: key, chunk: chunk, length: x.Length(row)})
+		}
+		for i, d := range chunks {
+			if tooHigh(some[i]) {
+				return list, true
+			}
+			d.lot = keyword.LotOf(d.key.Doc, d.chunk)
+			if at, known := slices.BinarySearchFunc(list, d.lot, drawn.compare); !known && q.allows(numbers[i]) {
+				list = slices.Insert(list, at, d)
+				list = list[:min(len(list), limit)]
+			}
+		}
+	}
+	return list, false
 }

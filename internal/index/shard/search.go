@@ -98,6 +98,7 @@ type searcher struct {
 	postings *inverted.Searcher // nil until a search has words
 	fusion   *fusion            // nil until one has a vector too
 	drawn    []inverted.Drawn
+	ofSlice  []sets.Run     // the runs that samples are drawn from
 	filter   nearest.Filter // with its functions bound once
 	copies   nearest.Copies
 	touched  uint64 // keeps alive the loads that only fill the cache
