@@ -44,12 +44,14 @@ func (p *process) witnessStores(ctx context.Context) (clients [2]*store.Client, 
 		}
 		keepers = append(keepers, keep)
 	}
-	p.server.Handle(wire.MethodTestify, transport.Handler(func(call context.Context, _ *wire.Empty) (*wire.Testimony, error) {
+	p.server.Handle(wire.MethodTestify, transport.Handler(func(call context.Context, summons *wire.Summons) (*wire.Testimony, error) {
 		of := slices.Index(storeRoles[:], cluster.Role(transport.Caller(call).Role))
 		if of < 0 || clients[of] == nil {
 			return nil, refusal.Invalid("%s is no witness of its caller", p.self.Name)
 		}
-		return &wire.Testimony{Seen: clients[of].Testify(), Gateways: p.voters(cluster.Gateway)}, nil
+		testimony := clients[of].Testify(summons)
+		testimony.Gateways = p.voters(cluster.Gateway)
+		return testimony, nil
 	}))
 	return clients, startKeepers(ctx, keepers), nil
 }

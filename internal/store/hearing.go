@@ -33,13 +33,13 @@ type remoteWitnesses struct {
 }
 
 // Ask implements replica.Witnesses.
-func (w remoteWitnesses) Ask(name string, done func(*wire.Testimony)) {
+func (w remoteWitnesses) Ask(name string, summons *wire.Summons, done func(*wire.Testimony)) {
 	peer := w.incarnation.server.witnesses.To(name)
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), testimonyTimeout)
 		defer cancel()
 		testimony := new(wire.Testimony)
-		if peer.Call(ctx, wire.MethodTestify, &wire.Empty{}, testimony) != nil {
+		if peer.Call(ctx, wire.MethodTestify, summons, testimony) != nil {
 			return
 		}
 		if slices.Contains(w.List().OtherStore, name) && len(w.incarnation.ofThisCluster(testimony.Seen)) == 0 {
@@ -61,5 +61,9 @@ func (l *incarnation) ofThisCluster(points ...*wire.Point) []*wire.Point {
 	return slices.DeleteFunc(points, func(point *wire.Point) bool { return !token.SameOrigin(point.GetHistory(), history) })
 }
 
-// Testify is Witness.Testify.
-func (c *Client) Testify() *wire.Point { return c.witness.Testify() }
+// Testify answers the client's store, which may have gone back.
+func (c *Client) Testify(summons *wire.Summons) *wire.Testimony {
+	c.witness.Advance(summons)
+	seen := c.witness.Testify()
+	return &wire.Testimony{Seen: seen, Synced: summons.Next != nil && c.witness.awaitSync()}
+}

@@ -15,6 +15,8 @@ import (
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/store/disk"
+	"larkmoor.example/picket/internal/store/notepad"
+	"larkmoor.example/picket/internal/store/replica"
 )
 
 // stopLimit is how long a clean stop may take. A full or dead disk never lets one end, and a busy one may need
@@ -51,6 +53,7 @@ type server struct {
 	peers       []*transport.Peer
 	heartbeats  []*transport.Peer // a second connection to each peer, for signs of life
 	witnesses   *transport.Peers
+	notepad     replica.Notepad // nil if the machine has no place for one
 	relays      relays
 	incarnation atomic.Pointer[incarnation] // nil while the files are being opened
 	budgets     struct{ small, bulk, envelopes, relayed budget }
@@ -130,6 +133,7 @@ func (s *server) run(ctx context.Context) error {
 		return fmt.Errorf("lock %s (is %s running already?): %w", s.cfg.Dir, s.cfg.Name, err)
 	}
 	defer lock.Close()
+	defer s.openNotepad()()
 	for _, name := range s.cfg.Voters {
 		peer, second := s.cfg.Dial(name), s.cfg.Dial(name)
 		defer peer.Close()
@@ -149,6 +153,20 @@ func (s *server) run(ctx context.Context) error {
 	go s.upgrade(listening)
 	watching.Go(func() { s.watchDisk(listening) })
 	return s.liveAndRepair(ctx)
+}
+
+// openNotepad returns the function that closes it. A store on another file system than the machine's keeps no note.
+func (s *server) openNotepad() (closePad func()) {
+	if s.cfg.FS != vfs.Default || len(s.cfg.Voters) == 1 {
+		return func() {}
+	}
+	pad, err := notepad.Open(s.cfg.Dir)
+	if err != nil {
+		s.cfg.Log.Warn("can't keep a note in memory, so after a crash this replica will wait for all the others", "error", err)
+		return func() {}
+	}
+	s.notepad = pad
+	return pad.Close
 }
 
 func (s *server) dataDir() string { return s.fs.PathJoin(s.cfg.Dir, "replica") }

@@ -3,6 +3,8 @@ package store
 import (
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -48,6 +50,15 @@ func (w *Witness) Testify() *wire.Point {
 	defer w.mu.Unlock()
 	w.testified++
 	return w.seen
+}
+
+// Advance takes a summons's next point, if it has one, in place of the point that the store has found it to include.
+func (w *Witness) Advance(summons *wire.Summons) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if summons.Next != nil && proto.Equal(w.seen, summons.Kept) {
+		w.see(summons.Next)
+	}
 }
 
 // Attest returns a copy of a request that also names what has been seen, and the function to give

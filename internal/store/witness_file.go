@@ -84,6 +84,8 @@ type witnessFile interface {
 // A keeper says which of a witness's changes are in its file. Its fields need the witness's mu.
 type keeper struct {
 	written, synced uint64
+	// writeFailed and syncFailed say that the file may lack what those count.
+	writeFailed, syncFailed bool
 	// syncEnded is closed and replaced after each sync.
 	syncEnded chan struct{}
 	// awaited holds a signal when an acknowledgment waits for a sync.
@@ -100,11 +102,13 @@ func (w *Witness) keepIn(ctx context.Context, file witnessFile, syncInterval tim
 	syncing.Go(func() { // apart from the writes, so that a slow sync delays none
 		for range written {
 			var through uint64
-			w.locked(func() { through = k.written })
-			complain(file.Sync())
+			var writeFailed bool
+			w.locked(func() { through, writeFailed = k.written, k.writeFailed })
+			err := file.Sync()
+			complain(err)
 			w.locked(func() {
 				close(k.syncEnded)
-				k.synced, k.syncEnded = through, make(chan struct{})
+				k.synced, k.syncFailed, k.syncEnded = through, writeFailed || err != nil, make(chan struct{})
 			})
 			select {
 			case <-time.After(syncInterval):
@@ -123,33 +127,35 @@ func (w *Witness) keepIn(ctx context.Context, file witnessFile, syncInterval tim
 		}
 		var seen *wire.Point
 		var through uint64
+		var err error
 		if w.locked(func() { seen, through = w.seen, w.changes }); seen != nil {
-			_, err := file.WriteAt(encodeWitness(seen), 0)
+			_, err = file.WriteAt(encodeWitness(seen), 0)
 			complain(err)
 		}
-		w.locked(func() { k.written = through })
+		w.locked(func() { k.written, k.writeFailed = through, err != nil })
 		signal(written)
 	}
 }
 
-// awaitSync returns once all that has been seen would outlast a power cut, or after syncTimeout.
-func (w *Witness) awaitSync() {
+// awaitSync returns once all that has been seen would outlast a power cut, or after syncTimeout. It reports whether it would.
+func (w *Witness) awaitSync() bool {
 	var k *keeper
 	var through uint64
 	if w.locked(func() { k, through = w.keeper, w.changes }); k == nil {
-		return
+		return false
 	}
 	for timeout := time.After(syncTimeout); ; {
 		var synced uint64
 		var ended chan struct{}
-		if w.locked(func() { synced, ended = k.synced, k.syncEnded }); synced >= through {
-			return
+		var failed bool
+		if w.locked(func() { synced, failed, ended = k.synced, k.syncFailed, k.syncEnded }); synced >= through {
+			return !failed
 		}
 		signal(k.awaited)
 		select {
 		case <-ended:
 		case <-timeout:
-			return
+			return false
 		}
 	}
 }

@@ -17,6 +17,10 @@ const (
 	LowerExpiry    Bug = "lower-expiry"    // the snapshot's time is the interval's lower end
 	AnyLifeCounts  Bug = "any-life-counts" // a majority may include a replica that has been replaced
 	NoWitnesses    Bug = "no-witnesses"    // no witness, stamp or empty disk shows that a store went back
+	UncheckedNote  Bug = "unchecked-note"  // a note passes an older disk of its incarnation
+	UnvouchedSeal  Bug = "unvouched-seal"  // a sealed replica joins with any bare majority
+	UnbrokenSeal   Bug = "unbroken-seal"   // a hearing ends before the witnesses have synced a new point
+	SealedUnheard  Bug = "sealed-unheard"  // a store that stops while a hearing is due counts as sealed
 )
 
 // Syncs that are left out. The simulation doesn't run their packages, whose own tests drop unsynced writes.
@@ -40,6 +44,7 @@ const (
 // All lists the bugs.
 var All = []Bug{
 	ReusedFence, SkippedRecheck, NoStamps, AckBeforeSync, NoStartupRule, LowerExpiry, AnyLifeCounts, NoWitnesses,
+	UncheckedNote, UnvouchedSeal, UnbrokenSeal, SealedUnheard,
 	UnsyncedTrail, UnsyncedTrailCopy, UnsyncedTrailName, UnsyncedTrailDir,
 	UnsyncedContent, UnsyncedContentName, UnsyncedSalvage, UnsyncedListing, UnsyncedErasure, UnsyncedRemoval,
 }

@@ -14,7 +14,8 @@ import (
 // only a minority of its clocks are ever wrong.
 func (w *world) startFaults() {
 	all := []func(){w.crash, w.powerLoss, w.blackout, w.stopCleanly, w.pause, w.isolate, w.split, w.cutLinks,
-		w.wipe, w.rollBack, w.forget, w.jumpClock, w.crashGateway, w.replace, w.goBack, w.handOver}
+		w.wipe, w.rollBack, w.forget, w.jumpClock, w.crashGateway, w.replace, w.goBack, w.handOver,
+		w.restartAll, w.loseZone}
 	var mix []func()
 	for _, fault := range all {
 		for range w.rand.IntN(3) {
@@ -42,7 +43,7 @@ func (w *world) heal() {
 	clear(w.cuts)
 	w.endReplaced()
 	for _, p := range w.processes() {
-		p.clockError = 0
+		p.clockError, p.loss = 0, 0
 	}
 	for _, n := range w.nodes {
 		n.start()
@@ -99,11 +100,13 @@ func (w *world) crash() {
 func (w *world) powerLoss() {
 	n := w.anyNode()
 	w.restartOnto(n, n.synced(), "power loss")
+	n.note = nil
 }
 
 func (w *world) blackout() {
 	for _, n := range pick(w.rand, w.stores[0], w.stores[1], w.nodes) {
 		w.restartOnto(n, n.synced(), "blackout")
+		n.note = nil
 	}
 }
 

@@ -29,8 +29,6 @@ type gateway struct {
 	waiting   []*query // for the mirror
 	leader    [2]int   // a guess
 	answered  int
-	// witnesses are on the gateway's disk, and outlast its crashes.
-	witnesses [2]store.Witness
 }
 
 func (g *gateway) start() {

@@ -36,12 +36,7 @@ type hold struct{ from, until uint64 }
 func (w *world) goBack() {
 	s := pick(w.rand, token.Stores[:]...)
 	nodes := slices.Clone(w.stores[s])
-	// The model learns the log again from the survivors, so they must have all of its history.
-	unready := func(n *node) bool { return !n.trusted || n.usedCopy == nil || n.replica.MissingHistory() != nil }
-	if w.model.setback != nil || slices.ContainsFunc(nodes, unready) {
-		return
-	}
-	if len(w.model.logs[s].unchecked) > 0 { // those writes might be lost before the model has seen them
+	if !w.mayGoBack(s) {
 		return
 	}
 	w.rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
@@ -69,6 +64,13 @@ func (w *world) goBack() {
 		w.after(w.about(5*time.Second), late.start)
 	}
 	w.operate(s)
+}
+
+func (w *world) mayGoBack(s token.Store) bool {
+	// The model learns the log again from the survivors, so they must have all of its history.
+	unready := func(n *node) bool { return !n.trusted || n.usedCopy == nil || n.replica.MissingHistory() != nil }
+	unseen := len(w.model.logs[s].unchecked) > 0 // those writes might be lost before the model has seen them
+	return w.model.setback == nil && !slices.ContainsFunc(w.stores[s], unready) && !unseen
 }
 
 // rewind has the model forget a store's log, and learn it again from what the replicas show next.

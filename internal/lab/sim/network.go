@@ -31,7 +31,7 @@ func drawWeather(r *rand.Rand) weather {
 
 // send may deliver a message to whichever life the receiver has by then.
 func (w *world) send(from, to *process, deliver func()) {
-	if w.cuts[[2]*process{from, to}] || w.chance(w.weather.loss) {
+	if w.cuts[[2]*process{from, to}] || w.chance(w.weather.loss) || from.zone != to.zone && w.chance(from.loss+to.loss) {
 		return
 	}
 	for again := true; again; again = w.chance(w.weather.repeats) {

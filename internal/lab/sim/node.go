@@ -30,6 +30,8 @@ type node struct {
 	index   int
 	replica *replica.Replica
 	fs      *vfs.MemFS
+	// note is in the memory of the node's machine.
+	note notepad
 	// backup is an older copy of fs.
 	backup *vfs.MemFS
 	// usedCopy is a copy that has the store's history id, and is kept for longer.
@@ -42,11 +44,23 @@ type node struct {
 	trusted  bool
 	observed uint64 // how far the model has read this life's history
 	settling bool
+	// stopped, if set, runs once after a clean stop, in place of the restart.
+	stopped func()
+}
+
+// A notepad implements replica.Notepad.
+type notepad []byte
+
+func (p *notepad) Read() []byte { return *p }
+
+func (p *notepad) Write(note []byte) error {
+	*p = note
+	return nil
 }
 
 func newNode(w *world, s token.Store, index int) *node {
 	name := fmt.Sprint([2]string{"permissions-", "versions-"}[s], index)
-	return &node{process: process{w: w, name: name}, store: s, index: index, fs: vfs.NewCrashableMem()}
+	return &node{process: process{w: w, name: name, zone: index % zones}, store: s, index: index, fs: vfs.NewCrashableMem()}
 }
 
 func (n *node) start() {
@@ -67,12 +81,12 @@ func (n *node) start() {
 	for _, voter := range w.stores[n.store] {
 		voters = append(voters, voter.name)
 	}
-	n.up, n.observed, n.settling = true, 0, false
+	n.up, n.observed, n.settling, n.stopped = true, 0, false, nil
 	w.must(disk.MakeDir(n.fs, "/data"))
 	r, err := replica.Open(replica.Config{
 		Voters: voters, Self: n.index, Machine: machines[n.store], Host: n, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Disk: disk.Disk{FS: n.fs, Dir: "/data", Log: log, OnFault: func(err error) { panic(err) }}, LogKeep: w.logKeep, PageBytes: w.pageBytes,
-		Witnesses: witnesses{n},
+		Witnesses: witnesses{n}, Notepad: &n.note,
 	})
 	n.up, n.replica = err == nil, r
 	w.must(err)
@@ -122,6 +136,11 @@ func (n *node) settleSoon() {
 			n.kill()
 			if n.w.chance(0.5) {
 				n.copyDisk() // with the ticket in it
+			}
+			if stopped := n.stopped; stopped != nil {
+				n.stopped = nil
+				stopped()
+				return
 			}
 			n.w.after(n.w.downtime(), n.start)
 		}
@@ -177,6 +196,11 @@ func (n *node) observe() {
 		return
 	}
 	n.trusted = true
+	for _, other := range w.stores[n.store.Other()] {
+		if witness := &other.witnesses[n.store]; other.up && witness.Seen() == nil {
+			witness.Recall(&wire.Point{History: applied.History, Revision: 1})
+		}
+	}
 	if n.usedCopy == nil || w.chance(0.002) {
 		n.usedCopy = n.synced()
 	}

@@ -24,6 +24,10 @@ var symptoms = map[planted.Bug]string{
 	planted.LowerExpiry:    "expiry: ",
 	planted.AnyLifeCounts:  "saved: ",
 	planted.NoWitnesses:    "going back: ",
+	planted.UncheckedNote:  "durability: |two leaders|though it has not gone back",
+	planted.UnvouchedSeal:  "durability: |two leaders|though it has not gone back",
+	planted.UnbrokenSeal:   "going back: ",
+	planted.SealedUnheard:  "going back: ",
 }
 
 // TestPlantedBugsAreCaught runs itself again for each bug, since a process has only one.
@@ -49,6 +53,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 func hunt(t *testing.T, symptom string) {
 	caught, pattern := false, regexp.MustCompile(symptom)
+	for name, trap := range traps {
+		if err := trap(); err != nil && pattern.MatchString(err.Error()) {
+			t.Logf("%s: %v", name, err)
+			return
+		}
+	}
 	runSeeds(1, 1000, func(seed uint64, result Result) bool {
 		if !caught && result.Violation != nil && pattern.MatchString(result.Violation.Error()) {
 			caught = true
@@ -56,5 +66,5 @@ func hunt(t *testing.T, symptom string) {
 		}
 		return !caught
 	})
-	require.True(t, caught, "no seed showed %q", symptom)
+	require.True(t, caught, "no seed or story showed %q", symptom)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,19 +13,31 @@ import (
 
 // story runs a script in fair weather, under several seeds. The model checks it
 // as it does any run, and then the cluster must recover.
-func story(t *testing.T, voters int, script func(w *world, leader *node, followers []*node)) {
+func story(t *testing.T, voters int, script plot) {
+	require.NoError(t, tell(shape{voters: [2]int{voters, 3}}, script))
+}
+
+type plot func(w *world, leader *node, followers []*node)
+
+// tell returns the first violation in a story.
+func tell(s shape, script plot) error {
+	s.logKeep, s.pageBytes, s.weather = 3, 200, fairWeather
 	for seed := range uint64(5) {
 		w := newWorld(seed, nil)
 		w.calm = true
-		require.NoError(t, w.play(shape{voters: [2]int{voters, 3}, logKeep: 3, pageBytes: 200, weather: fairWeather}, func() {
+		err := w.play(s, func() {
 			w.await("the cluster is up", w.allReady)
 			w.commit(&write{store: token.Versions, version: &versionChange{doc: "d1"}})
 			w.commit(grant(false))
 			leader := w.leader(token.Permissions)
 			script(w, leader, slices.DeleteFunc(slices.Clone(w.stores[token.Permissions]), func(n *node) bool { return n == leader }))
 			w.recover()
-		}).Violation, "seed %d", seed)
+		}).Violation
+		if err != nil {
+			return fmt.Errorf("seed %d: %w", seed, err)
+		}
 	}
+	return nil
 }
 
 func grant(remove bool) *write { return &write{edge: &edge{"doc:d1", "viewer", "user:ana", remove}} }

@@ -7,8 +7,8 @@ import (
 	"larkmoor.example/picket/internal/store/replica"
 )
 
-// witnesses implements replica.Witnesses. Only the gateways remember anything, and the
-// other store's replicas are merely waited for, so that a deadlock between the stores would show.
+// witnesses implements replica.Witnesses. The other store's replicas don't poll. They remember only the store's first
+// revision and what hearings show them, so that most losses have the gateways as their only witnesses.
 type witnesses struct{ *node }
 
 func (n witnesses) List() (list replica.WitnessList) {
@@ -23,14 +23,13 @@ func (n witnesses) List() (list replica.WitnessList) {
 
 func (witnesses) Retired(string) bool { return false }
 
-func (n witnesses) Ask(name string, done func(*wire.Testimony)) {
+func (n witnesses) Ask(name string, summons *wire.Summons, done func(*wire.Testimony)) {
 	w, life, all := n.w, n.life, n.w.processes()
 	witness := all[slices.IndexFunc(all, func(p *process) bool { return p.name == name })]
 	w.send(&n.process, witness, func() {
-		testimony := &wire.Testimony{}
-		if i := slices.IndexFunc(w.gateways, func(g *gateway) bool { return g.name == name }); i >= 0 {
-			testimony.Seen = w.gateways[i].witnesses[n.store].Testify()
-		}
+		memory := &witness.witnesses[n.store]
+		memory.Advance(summons)
+		testimony := &wire.Testimony{Seen: memory.Testify(), Synced: summons.Next != nil}
 		w.send(witness, &n.process, func() {
 			if n.life == life {
 				done(testimony)

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/store"
 )
 
 // epoch is the true time at which every run begins.
@@ -17,22 +18,25 @@ var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // A shape is what differs between runs besides the faults.
 type shape struct {
-	voters     [2]int
-	logKeep    uint64
-	pageBytes  int
-	writeEvery time.Duration
-	faultEvery time.Duration
-	weather    weather
+	voters [2]int
+	// spareGateways is how many there are besides the first two.
+	spareGateways int
+	logKeep       uint64
+	pageBytes     int
+	writeEvery    time.Duration
+	faultEvery    time.Duration
+	weather       weather
 }
 
 func drawShape(r *rand.Rand) shape {
 	return shape{
-		voters:     [2]int{pick(r, 3, 3, 3, 5), pick(r, 1, 3, 3, 3)},
-		logKeep:    pick[uint64](r, 3, 10, 1000),
-		pageBytes:  pick(r, 200, 2000, 1<<20),
-		writeEvery: pick(r, 100*time.Millisecond, 300*time.Millisecond),
-		faultEvery: pick(r, 300*time.Millisecond, time.Second, 2*time.Second),
-		weather:    drawWeather(r),
+		voters:        [2]int{pick(r, 3, 3, 5), pick(r, 1, 3, 3, 3)},
+		spareGateways: pick(r, 0, 1, 1),
+		logKeep:       pick[uint64](r, 3, 10, 1000),
+		pageBytes:     pick(r, 200, 2000, 1<<20),
+		writeEvery:    pick(r, 100*time.Millisecond, 300*time.Millisecond),
+		faultEvery:    pick(r, 300*time.Millisecond, time.Second, 2*time.Second),
+		weather:       drawWeather(r),
 	}
 }
 
@@ -76,8 +80,8 @@ func (w *world) build(s shape) {
 	for _, n := range w.nodes {
 		n.start()
 	}
-	for i := range 2 {
-		w.gateways = append(w.gateways, &gateway{process: process{w: w, name: fmt.Sprint("gateway-", i)}})
+	for i := range 2 + w.spareGateways {
+		w.gateways = append(w.gateways, &gateway{process: process{w: w, name: fmt.Sprint("gateway-", i), zone: i % zones}})
 		w.gateways[i].start()
 	}
 }
@@ -162,9 +166,14 @@ type process struct {
 	name string
 	up   bool
 	life int
+	zone int
+	// loss is the share of its messages to and from other zones that are lost, besides the weather's.
+	loss float64
 	// A paused process does nothing, and keeps its inputs.
 	pausedUntil time.Duration
 	clockError  time.Duration
+	// witnesses are on the process's disk, and outlast its crashes.
+	witnesses [2]store.Witness
 }
 
 // after runs a step of the process's present life.

@@ -18,7 +18,7 @@ const (
 	MethodTimeSync Method = 22
 	// MethodAcceptLoss lets a majority of empty disks go on from what the others hold: Empty, Empty.
 	MethodAcceptLoss Method = 20
-	// MethodTestify is a store's call to a witness, which is any node outside it: Empty, Testimony.
+	// MethodTestify is a store's call to a witness, which is any node outside it: Summons, Testimony.
 	MethodTestify Method = 21
 )
 

@@ -270,7 +270,11 @@ type Greeting struct {
 	// The sender has found that the receiver's data is not of its history.
 	Foreign bool `protobuf:"varint,14,opt,name=foreign,proto3" json:"foreign,omitempty"`
 	// Whom the sender's hearing still waits for, if it leads one, and what the operator can do about each.
-	Unheard       []string `protobuf:"bytes,15,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	Unheard []string `protobuf:"bytes,15,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	// The incarnation whose place on the sender's roster the receiver took. The sender knows of none between them.
+	VouchesFor uint64 `protobuf:"fixed64,16,opt,name=vouches_for,json=vouchesFor,proto3" json:"vouches_for,omitempty"`
+	// The seal of the disk that the sender started on.
+	Seal          *Seal `protobuf:"bytes,17,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +414,177 @@ func (x *Greeting) GetUnheard() []string {
 	return nil
 }
 
+func (x *Greeting) GetVouchesFor() uint64 {
+	if x != nil {
+		return x.VouchesFor
+	}
+	return 0
+}
+
+func (x *Greeting) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+// What a clean stop leaves on a replica's disk.
+type Seal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The disk is the last state of this incarnation.
+	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Digests of its roster, and of its witnesses and their last hearing. They are absent if a hearing was due.
+	Roster        []byte `protobuf:"bytes,2,opt,name=roster,proto3" json:"roster,omitempty"`
+	Witnesses     []byte `protobuf:"bytes,3,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seal) Reset() {
+	*x = Seal{}
+	mi := &file_picket_wire_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seal) ProtoMessage() {}
+
+func (x *Seal) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
+func (*Seal) Descriptor() ([]byte, []int) {
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Seal) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Seal) GetRoster() []byte {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *Seal) GetWitnesses() []byte {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+// What a replica has promised, as it keeps that in its machine's memory.
+type Note struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Roster *Roster                `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
+	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Vote   uint64                 `protobuf:"varint,3,opt,name=vote,proto3" json:"vote,omitempty"`
+	Last   *EntryID               `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
+	// Its minimum log, while its own is below that.
+	MinLog        *EntryID `protobuf:"bytes,5,opt,name=min_log,json=minLog,proto3" json:"min_log,omitempty"`
+	Doubt         uint64   `protobuf:"varint,6,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	HearFromTerms []uint64 `protobuf:"varint,7,rep,packed,name=hear_from_terms,json=hearFromTerms,proto3" json:"hear_from_terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Note) Reset() {
+	*x = Note{}
+	mi := &file_picket_wire_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Note) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Note) ProtoMessage() {}
+
+func (x *Note) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Note.ProtoReflect.Descriptor instead.
+func (*Note) Descriptor() ([]byte, []int) {
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Note) GetRoster() *Roster {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *Note) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Note) GetVote() uint64 {
+	if x != nil {
+		return x.Vote
+	}
+	return 0
+}
+
+func (x *Note) GetLast() *EntryID {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *Note) GetMinLog() *EntryID {
+	if x != nil {
+		return x.MinLog
+	}
+	return nil
+}
+
+func (x *Note) GetDoubt() uint64 {
+	if x != nil {
+		return x.Doubt
+	}
+	return 0
+}
+
+func (x *Note) GetHearFromTerms() []uint64 {
+	if x != nil {
+		return x.HearFromTerms
+	}
+	return nil
+}
+
 // A bulk command that the leader is about to propose, for the receiver to evaluate beforehand.
 type Rehearsal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -423,7 +598,7 @@ type Rehearsal struct {
 
 func (x *Rehearsal) Reset() {
 	*x = Rehearsal{}
-	mi := &file_picket_wire_replica_proto_msgTypes[3]
+	mi := &file_picket_wire_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +610,7 @@ func (x *Rehearsal) String() string {
 func (*Rehearsal) ProtoMessage() {}
 
 func (x *Rehearsal) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[3]
+	mi := &file_picket_wire_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +623,7 @@ func (x *Rehearsal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rehearsal.ProtoReflect.Descriptor instead.
 func (*Rehearsal) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{3}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Rehearsal) GetId() uint64 {
@@ -483,7 +658,7 @@ type Revisions struct {
 
 func (x *Revisions) Reset() {
 	*x = Revisions{}
-	mi := &file_picket_wire_replica_proto_msgTypes[4]
+	mi := &file_picket_wire_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +670,7 @@ func (x *Revisions) String() string {
 func (*Revisions) ProtoMessage() {}
 
 func (x *Revisions) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[4]
+	mi := &file_picket_wire_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +683,7 @@ func (x *Revisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revisions.ProtoReflect.Descriptor instead.
 func (*Revisions) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{4}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Revisions) GetAfter() uint64 {
@@ -535,7 +710,7 @@ type Gaps struct {
 
 func (x *Gaps) Reset() {
 	*x = Gaps{}
-	mi := &file_picket_wire_replica_proto_msgTypes[5]
+	mi := &file_picket_wire_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +722,7 @@ func (x *Gaps) String() string {
 func (*Gaps) ProtoMessage() {}
 
 func (x *Gaps) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[5]
+	mi := &file_picket_wire_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +735,7 @@ func (x *Gaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gaps.ProtoReflect.Descriptor instead.
 func (*Gaps) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{5}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Gaps) GetGaps() []*Revisions {
@@ -582,7 +757,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_picket_wire_replica_proto_msgTypes[6]
+	mi := &file_picket_wire_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +769,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[6]
+	mi := &file_picket_wire_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +782,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{6}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HistoryRequest) GetThrough() *Point {
@@ -638,7 +813,7 @@ type HistoryPage struct {
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_picket_wire_replica_proto_msgTypes[7]
+	mi := &file_picket_wire_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +825,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[7]
+	mi := &file_picket_wire_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +838,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{7}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryPage) GetThrough() *Point {
@@ -700,7 +875,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_picket_wire_replica_proto_msgTypes[8]
+	mi := &file_picket_wire_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +887,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[8]
+	mi := &file_picket_wire_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +900,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{8}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TransferRequest) GetId() uint64 {
@@ -769,7 +944,7 @@ type TransferPage struct {
 
 func (x *TransferPage) Reset() {
 	*x = TransferPage{}
-	mi := &file_picket_wire_replica_proto_msgTypes[9]
+	mi := &file_picket_wire_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +956,7 @@ func (x *TransferPage) String() string {
 func (*TransferPage) ProtoMessage() {}
 
 func (x *TransferPage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[9]
+	mi := &file_picket_wire_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +969,7 @@ func (x *TransferPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferPage.ProtoReflect.Descriptor instead.
 func (*TransferPage) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{9}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TransferPage) GetId() uint64 {
@@ -864,7 +1039,7 @@ type LogEntry struct {
 	Fork     *Fork  `protobuf:"bytes,7,opt,name=fork,proto3" json:"fork,omitempty"`
 	// The leader has heard the witnesses, and the store has all that they have seen.
 	Heard bool `protobuf:"varint,8,opt,name=heard,proto3" json:"heard,omitempty"`
-	// Becomes the store's protocol, if mint becomes its history id.
+	// Becomes the store's protocol, if mint becomes its history id, or if the entry ends a hearing.
 	MintProtocol  uint32 `protobuf:"varint,9,opt,name=mint_protocol,json=mintProtocol,proto3" json:"mint_protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -872,7 +1047,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_picket_wire_replica_proto_msgTypes[10]
+	mi := &file_picket_wire_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1059,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[10]
+	mi := &file_picket_wire_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1072,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{10}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogEntry) GetCommand() []byte {
@@ -979,7 +1154,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_picket_wire_replica_proto_msgTypes[11]
+	mi := &file_picket_wire_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1166,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[11]
+	mi := &file_picket_wire_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1179,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fork) GetFrom() uint64 {
@@ -1053,7 +1228,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_picket_wire_replica_proto_msgTypes[12]
+	mi := &file_picket_wire_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1240,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[12]
+	mi := &file_picket_wire_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1253,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lineage) GetHistory() uint64 {
@@ -1135,6 +1310,8 @@ type LogHeader struct {
 	Roster *Roster `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"`
 	// The store may have lost writes, and needs a Fork in this term or a later one.
 	Doubt uint64 `protobuf:"varint,11,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// It counts only while its incarnation is the roster's own.
+	Seal *Seal `protobuf:"bytes,12,opt,name=seal,proto3" json:"seal,omitempty"`
 	// How many replicas the store has. Format 1 left it out.
 	Voters        uint32 `protobuf:"varint,20,opt,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1143,7 +1320,7 @@ type LogHeader struct {
 
 func (x *LogHeader) Reset() {
 	*x = LogHeader{}
-	mi := &file_picket_wire_replica_proto_msgTypes[13]
+	mi := &file_picket_wire_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1332,7 @@ func (x *LogHeader) String() string {
 func (*LogHeader) ProtoMessage() {}
 
 func (x *LogHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[13]
+	mi := &file_picket_wire_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1345,7 @@ func (x *LogHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHeader.ProtoReflect.Descriptor instead.
 func (*LogHeader) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogHeader) GetFormat() uint32 {
@@ -1248,6 +1425,13 @@ func (x *LogHeader) GetDoubt() uint64 {
 	return 0
 }
 
+func (x *LogHeader) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
 func (x *LogHeader) GetVoters() uint32 {
 	if x != nil {
 		return x.Voters
@@ -1273,7 +1457,7 @@ type StateHeader struct {
 
 func (x *StateHeader) Reset() {
 	*x = StateHeader{}
-	mi := &file_picket_wire_replica_proto_msgTypes[14]
+	mi := &file_picket_wire_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1469,7 @@ func (x *StateHeader) String() string {
 func (*StateHeader) ProtoMessage() {}
 
 func (x *StateHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[14]
+	mi := &file_picket_wire_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1482,7 @@ func (x *StateHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHeader.ProtoReflect.Descriptor instead.
 func (*StateHeader) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{14}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StateHeader) GetPosition() *Position {
@@ -1354,7 +1538,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_picket_wire_replica_proto_msgTypes[15]
+	mi := &file_picket_wire_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1550,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[15]
+	mi := &file_picket_wire_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1563,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{15}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Receipt) GetFingerprint() []byte {
@@ -1443,7 +1627,7 @@ type StateHeader_Mark struct {
 
 func (x *StateHeader_Mark) Reset() {
 	*x = StateHeader_Mark{}
-	mi := &file_picket_wire_replica_proto_msgTypes[16]
+	mi := &file_picket_wire_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1639,7 @@ func (x *StateHeader_Mark) String() string {
 func (*StateHeader_Mark) ProtoMessage() {}
 
 func (x *StateHeader_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[16]
+	mi := &file_picket_wire_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1652,7 @@ func (x *StateHeader_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHeader_Mark.ProtoReflect.Descriptor instead.
 func (*StateHeader_Mark) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{14, 0}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *StateHeader_Mark) GetAgeMs() uint64 {
@@ -1516,7 +1700,7 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\x0eexpects_answer\x18\x0f \x01(\bR\rexpectsAnswer\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd7\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9f\x04\n" +
 	"\bGreeting\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\x06R\tchallenge\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x1f\n" +
@@ -1534,7 +1718,22 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\x06copied\x18\f \x01(\bR\x06copied\x12\x14\n" +
 	"\x05doubt\x18\r \x01(\x04R\x05doubt\x12\x18\n" +
 	"\aforeign\x18\x0e \x01(\bR\aforeign\x12\x18\n" +
-	"\aunheard\x18\x0f \x03(\tR\aunheard\"K\n" +
+	"\aunheard\x18\x0f \x03(\tR\aunheard\x12\x1f\n" +
+	"\vvouches_for\x18\x10 \x01(\x06R\n" +
+	"vouchesFor\x12%\n" +
+	"\x04seal\x18\x11 \x01(\v2\x11.picket.wire.SealR\x04seal\"^\n" +
+	"\x04Seal\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
+	"\x06roster\x18\x02 \x01(\fR\x06roster\x12\x1c\n" +
+	"\twitnesses\x18\x03 \x01(\fR\twitnesses\"\xf2\x01\n" +
+	"\x04Note\x12+\n" +
+	"\x06roster\x18\x01 \x01(\v2\x13.picket.wire.RosterR\x06roster\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04vote\x18\x03 \x01(\x04R\x04vote\x12(\n" +
+	"\x04last\x18\x04 \x01(\v2\x14.picket.wire.EntryIDR\x04last\x12-\n" +
+	"\amin_log\x18\x05 \x01(\v2\x14.picket.wire.EntryIDR\x06minLog\x12\x14\n" +
+	"\x05doubt\x18\x06 \x01(\x04R\x05doubt\x12&\n" +
+	"\x0fhear_from_terms\x18\a \x03(\x04R\rhearFromTerms\"K\n" +
 	"\tRehearsal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x14\n" +
@@ -1586,7 +1785,7 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\vforked_term\x18\x04 \x01(\x04R\n" +
 	"forkedTerm\x12\x1d\n" +
 	"\n" +
-	"heard_term\x18\x05 \x01(\x04R\theardTerm\"\xed\x02\n" +
+	"heard_term\x18\x05 \x01(\x04R\theardTerm\"\x94\x03\n" +
 	"\tLogHeader\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1601,7 +1800,8 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\x05owner\x18\t \x01(\rR\x05owner\x12+\n" +
 	"\x06roster\x18\n" +
 	" \x01(\v2\x13.picket.wire.RosterR\x06roster\x12\x14\n" +
-	"\x05doubt\x18\v \x01(\x04R\x05doubt\x12\x16\n" +
+	"\x05doubt\x18\v \x01(\x04R\x05doubt\x12%\n" +
+	"\x04seal\x18\f \x01(\v2\x11.picket.wire.SealR\x04seal\x12\x16\n" +
 	"\x06voters\x18\x14 \x01(\rR\x06voters\"\xae\x02\n" +
 	"\vStateHeader\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.picket.wire.PositionR\bposition\x12\x12\n" +
@@ -1635,58 +1835,65 @@ func file_picket_wire_replica_proto_rawDescGZIP() []byte {
 	return file_picket_wire_replica_proto_rawDescData
 }
 
-var file_picket_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_picket_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_picket_wire_replica_proto_goTypes = []any{
 	(*Envelope)(nil),         // 0: picket.wire.Envelope
 	(*EntryID)(nil),          // 1: picket.wire.EntryID
 	(*Greeting)(nil),         // 2: picket.wire.Greeting
-	(*Rehearsal)(nil),        // 3: picket.wire.Rehearsal
-	(*Revisions)(nil),        // 4: picket.wire.Revisions
-	(*Gaps)(nil),             // 5: picket.wire.Gaps
-	(*HistoryRequest)(nil),   // 6: picket.wire.HistoryRequest
-	(*HistoryPage)(nil),      // 7: picket.wire.HistoryPage
-	(*TransferRequest)(nil),  // 8: picket.wire.TransferRequest
-	(*TransferPage)(nil),     // 9: picket.wire.TransferPage
-	(*LogEntry)(nil),         // 10: picket.wire.LogEntry
-	(*Fork)(nil),             // 11: picket.wire.Fork
-	(*Lineage)(nil),          // 12: picket.wire.Lineage
-	(*LogHeader)(nil),        // 13: picket.wire.LogHeader
-	(*StateHeader)(nil),      // 14: picket.wire.StateHeader
-	(*Receipt)(nil),          // 15: picket.wire.Receipt
-	(*StateHeader_Mark)(nil), // 16: picket.wire.StateHeader.Mark
-	(*Roster)(nil),           // 17: picket.wire.Roster
-	(*Point)(nil),            // 18: picket.wire.Point
-	(*Op)(nil),               // 19: picket.wire.Op
-	(*Position)(nil),         // 20: picket.wire.Position
+	(*Seal)(nil),             // 3: picket.wire.Seal
+	(*Note)(nil),             // 4: picket.wire.Note
+	(*Rehearsal)(nil),        // 5: picket.wire.Rehearsal
+	(*Revisions)(nil),        // 6: picket.wire.Revisions
+	(*Gaps)(nil),             // 7: picket.wire.Gaps
+	(*HistoryRequest)(nil),   // 8: picket.wire.HistoryRequest
+	(*HistoryPage)(nil),      // 9: picket.wire.HistoryPage
+	(*TransferRequest)(nil),  // 10: picket.wire.TransferRequest
+	(*TransferPage)(nil),     // 11: picket.wire.TransferPage
+	(*LogEntry)(nil),         // 12: picket.wire.LogEntry
+	(*Fork)(nil),             // 13: picket.wire.Fork
+	(*Lineage)(nil),          // 14: picket.wire.Lineage
+	(*LogHeader)(nil),        // 15: picket.wire.LogHeader
+	(*StateHeader)(nil),      // 16: picket.wire.StateHeader
+	(*Receipt)(nil),          // 17: picket.wire.Receipt
+	(*StateHeader_Mark)(nil), // 18: picket.wire.StateHeader.Mark
+	(*Roster)(nil),           // 19: picket.wire.Roster
+	(*Point)(nil),            // 20: picket.wire.Point
+	(*Op)(nil),               // 21: picket.wire.Op
+	(*Position)(nil),         // 22: picket.wire.Position
 }
 var file_picket_wire_replica_proto_depIdxs = []int32{
 	2,  // 0: picket.wire.Envelope.greeting:type_name -> picket.wire.Greeting
-	8,  // 1: picket.wire.Envelope.transfer_request:type_name -> picket.wire.TransferRequest
-	9,  // 2: picket.wire.Envelope.transfer_page:type_name -> picket.wire.TransferPage
-	17, // 3: picket.wire.Envelope.roster:type_name -> picket.wire.Roster
-	6,  // 4: picket.wire.Envelope.history_request:type_name -> picket.wire.HistoryRequest
-	7,  // 5: picket.wire.Envelope.history_page:type_name -> picket.wire.HistoryPage
-	3,  // 6: picket.wire.Envelope.rehearsal:type_name -> picket.wire.Rehearsal
+	10, // 1: picket.wire.Envelope.transfer_request:type_name -> picket.wire.TransferRequest
+	11, // 2: picket.wire.Envelope.transfer_page:type_name -> picket.wire.TransferPage
+	19, // 3: picket.wire.Envelope.roster:type_name -> picket.wire.Roster
+	8,  // 4: picket.wire.Envelope.history_request:type_name -> picket.wire.HistoryRequest
+	9,  // 5: picket.wire.Envelope.history_page:type_name -> picket.wire.HistoryPage
+	5,  // 6: picket.wire.Envelope.rehearsal:type_name -> picket.wire.Rehearsal
 	1,  // 7: picket.wire.Greeting.last:type_name -> picket.wire.EntryID
 	1,  // 8: picket.wire.Greeting.rejoin:type_name -> picket.wire.EntryID
 	1,  // 9: picket.wire.Greeting.committed:type_name -> picket.wire.EntryID
-	4,  // 10: picket.wire.Gaps.gaps:type_name -> picket.wire.Revisions
-	18, // 11: picket.wire.HistoryRequest.through:type_name -> picket.wire.Point
-	18, // 12: picket.wire.HistoryPage.through:type_name -> picket.wire.Point
-	19, // 13: picket.wire.HistoryPage.pairs:type_name -> picket.wire.Op
-	4,  // 14: picket.wire.TransferRequest.history:type_name -> picket.wire.Revisions
-	19, // 15: picket.wire.TransferPage.pairs:type_name -> picket.wire.Op
-	11, // 16: picket.wire.LogEntry.fork:type_name -> picket.wire.Fork
-	1,  // 17: picket.wire.Lineage.terms:type_name -> picket.wire.EntryID
-	1,  // 18: picket.wire.LogHeader.base:type_name -> picket.wire.EntryID
-	17, // 19: picket.wire.LogHeader.roster:type_name -> picket.wire.Roster
-	20, // 20: picket.wire.StateHeader.position:type_name -> picket.wire.Position
-	16, // 21: picket.wire.StateHeader.marks:type_name -> picket.wire.StateHeader.Mark
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	3,  // 10: picket.wire.Greeting.seal:type_name -> picket.wire.Seal
+	19, // 11: picket.wire.Note.roster:type_name -> picket.wire.Roster
+	1,  // 12: picket.wire.Note.last:type_name -> picket.wire.EntryID
+	1,  // 13: picket.wire.Note.min_log:type_name -> picket.wire.EntryID
+	6,  // 14: picket.wire.Gaps.gaps:type_name -> picket.wire.Revisions
+	20, // 15: picket.wire.HistoryRequest.through:type_name -> picket.wire.Point
+	20, // 16: picket.wire.HistoryPage.through:type_name -> picket.wire.Point
+	21, // 17: picket.wire.HistoryPage.pairs:type_name -> picket.wire.Op
+	6,  // 18: picket.wire.TransferRequest.history:type_name -> picket.wire.Revisions
+	21, // 19: picket.wire.TransferPage.pairs:type_name -> picket.wire.Op
+	13, // 20: picket.wire.LogEntry.fork:type_name -> picket.wire.Fork
+	1,  // 21: picket.wire.Lineage.terms:type_name -> picket.wire.EntryID
+	1,  // 22: picket.wire.LogHeader.base:type_name -> picket.wire.EntryID
+	19, // 23: picket.wire.LogHeader.roster:type_name -> picket.wire.Roster
+	3,  // 24: picket.wire.LogHeader.seal:type_name -> picket.wire.Seal
+	22, // 25: picket.wire.StateHeader.position:type_name -> picket.wire.Position
+	18, // 26: picket.wire.StateHeader.marks:type_name -> picket.wire.StateHeader.Mark
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_replica_proto_init() }
@@ -1695,14 +1902,14 @@ func file_picket_wire_replica_proto_init() {
 		return
 	}
 	file_picket_wire_store_proto_init()
-	file_picket_wire_replica_proto_msgTypes[14].OneofWrappers = []any{}
+	file_picket_wire_replica_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_replica_proto_rawDesc), len(file_picket_wire_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1046,20 +1046,76 @@ func (x *RevisionAge) GetLastChange() uint64 {
 	return 0
 }
 
+// A store's question to a witness. It is empty until the store has found all that was testified to.
+type Summons struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If the witness has still seen just kept, it takes next in its place. In any case it syncs what it has seen.
+	Kept          *Point `protobuf:"bytes,1,opt,name=kept,proto3" json:"kept,omitempty"`
+	Next          *Point `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Summons) Reset() {
+	*x = Summons{}
+	mi := &file_picket_wire_store_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Summons) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Summons) ProtoMessage() {}
+
+func (x *Summons) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_store_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Summons.ProtoReflect.Descriptor instead.
+func (*Summons) Descriptor() ([]byte, []int) {
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Summons) GetKept() *Point {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *Summons) GetNext() *Point {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 // What a witness tells a store that may have gone back.
 type Testimony struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest point that the store has shown it. It is absent if the witness remembers none.
 	Seen *Point `protobuf:"bytes,1,opt,name=seen,proto3" json:"seen,omitempty"`
 	// The gateways in its cluster.json, which may be newer than the store's.
-	Gateways      []string `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	Gateways []string `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// It was asked to sync, and seen would now outlast a power cut.
+	Synced        bool `protobuf:"varint,3,opt,name=synced,proto3" json:"synced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_picket_wire_store_proto_msgTypes[12]
+	mi := &file_picket_wire_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1127,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[12]
+	mi := &file_picket_wire_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1140,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Testimony) GetSeen() *Point {
@@ -1099,6 +1155,13 @@ func (x *Testimony) GetGateways() []string {
 		return x.Gateways
 	}
 	return nil
+}
+
+func (x *Testimony) GetSynced() bool {
+	if x != nil {
+		return x.Synced
+	}
+	return false
 }
 
 type FollowRequest struct {
@@ -1118,7 +1181,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_picket_wire_store_proto_msgTypes[13]
+	mi := &file_picket_wire_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1193,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[13]
+	mi := &file_picket_wire_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1206,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FollowRequest) GetAfter() *Point {
@@ -1207,7 +1270,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_picket_wire_store_proto_msgTypes[14]
+	mi := &file_picket_wire_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1282,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[14]
+	mi := &file_picket_wire_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1295,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{14}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Position) GetPoint() *Point {
@@ -1323,7 +1386,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_picket_wire_store_proto_msgTypes[15]
+	mi := &file_picket_wire_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1398,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[15]
+	mi := &file_picket_wire_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1411,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{15}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanRequest) GetBuckets() []byte {
@@ -1406,7 +1469,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_picket_wire_store_proto_msgTypes[16]
+	mi := &file_picket_wire_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1481,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[16]
+	mi := &file_picket_wire_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1494,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{16}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanResponse) GetPosition() *Position {
@@ -1480,7 +1543,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_picket_wire_store_proto_msgTypes[17]
+	mi := &file_picket_wire_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1555,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[17]
+	mi := &file_picket_wire_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1568,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{17}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetRequest) GetKeys() [][]byte {
@@ -1561,7 +1624,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_picket_wire_store_proto_msgTypes[18]
+	mi := &file_picket_wire_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1636,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_store_proto_msgTypes[18]
+	mi := &file_picket_wire_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1649,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_store_proto_rawDescGZIP(), []int{18}
+	return file_picket_wire_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetResponse) GetPosition() *Position {
@@ -1698,10 +1761,14 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x15\n" +
 	"\x06age_us\x18\x02 \x01(\x04R\x05ageUs\x12\x1f\n" +
 	"\vlast_change\x18\x03 \x01(\x04R\n" +
-	"lastChange\"O\n" +
+	"lastChange\"Y\n" +
+	"\aSummons\x12&\n" +
+	"\x04kept\x18\x01 \x01(\v2\x12.picket.wire.PointR\x04kept\x12&\n" +
+	"\x04next\x18\x02 \x01(\v2\x12.picket.wire.PointR\x04next\"g\n" +
 	"\tTestimony\x12&\n" +
 	"\x04seen\x18\x01 \x01(\v2\x12.picket.wire.PointR\x04seen\x12\x1a\n" +
-	"\bgateways\x18\x02 \x03(\tR\bgateways\"\xa4\x01\n" +
+	"\bgateways\x18\x02 \x03(\tR\bgateways\x12\x16\n" +
+	"\x06synced\x18\x03 \x01(\bR\x06synced\"\xa4\x01\n" +
 	"\rFollowRequest\x12(\n" +
 	"\x05after\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05after\x12\x18\n" +
 	"\abuckets\x18\x02 \x01(\fR\abuckets\x12\x17\n" +
@@ -1761,7 +1828,7 @@ func file_picket_wire_store_proto_rawDescGZIP() []byte {
 	return file_picket_wire_store_proto_rawDescData
 }
 
-var file_picket_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_picket_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_picket_wire_store_proto_goTypes = []any{
 	(*Point)(nil),         // 0: picket.wire.Point
 	(*Roster)(nil),        // 1: picket.wire.Roster
@@ -1775,13 +1842,14 @@ var file_picket_wire_store_proto_goTypes = []any{
 	(*PollRequest)(nil),   // 9: picket.wire.PollRequest
 	(*PollResponse)(nil),  // 10: picket.wire.PollResponse
 	(*RevisionAge)(nil),   // 11: picket.wire.RevisionAge
-	(*Testimony)(nil),     // 12: picket.wire.Testimony
-	(*FollowRequest)(nil), // 13: picket.wire.FollowRequest
-	(*Position)(nil),      // 14: picket.wire.Position
-	(*ScanRequest)(nil),   // 15: picket.wire.ScanRequest
-	(*ScanResponse)(nil),  // 16: picket.wire.ScanResponse
-	(*GetRequest)(nil),    // 17: picket.wire.GetRequest
-	(*GetResponse)(nil),   // 18: picket.wire.GetResponse
+	(*Summons)(nil),       // 12: picket.wire.Summons
+	(*Testimony)(nil),     // 13: picket.wire.Testimony
+	(*FollowRequest)(nil), // 14: picket.wire.FollowRequest
+	(*Position)(nil),      // 15: picket.wire.Position
+	(*ScanRequest)(nil),   // 16: picket.wire.ScanRequest
+	(*ScanResponse)(nil),  // 17: picket.wire.ScanResponse
+	(*GetRequest)(nil),    // 18: picket.wire.GetRequest
+	(*GetResponse)(nil),   // 19: picket.wire.GetResponse
 }
 var file_picket_wire_store_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Command.stamp:type_name -> picket.wire.Point
@@ -1799,20 +1867,22 @@ var file_picket_wire_store_proto_depIdxs = []int32{
 	8,  // 12: picket.wire.PollResponse.batch:type_name -> picket.wire.Batch
 	1,  // 13: picket.wire.PollResponse.roster:type_name -> picket.wire.Roster
 	11, // 14: picket.wire.PollResponse.ages:type_name -> picket.wire.RevisionAge
-	0,  // 15: picket.wire.Testimony.seen:type_name -> picket.wire.Point
-	0,  // 16: picket.wire.FollowRequest.after:type_name -> picket.wire.Point
-	0,  // 17: picket.wire.Position.point:type_name -> picket.wire.Point
-	0,  // 18: picket.wire.Position.highest_stamp:type_name -> picket.wire.Point
-	0,  // 19: picket.wire.Position.announced:type_name -> picket.wire.Point
-	14, // 20: picket.wire.ScanResponse.position:type_name -> picket.wire.Position
-	6,  // 21: picket.wire.ScanResponse.ops:type_name -> picket.wire.Op
-	14, // 22: picket.wire.GetResponse.position:type_name -> picket.wire.Position
-	6,  // 23: picket.wire.GetResponse.ops:type_name -> picket.wire.Op
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	0,  // 15: picket.wire.Summons.kept:type_name -> picket.wire.Point
+	0,  // 16: picket.wire.Summons.next:type_name -> picket.wire.Point
+	0,  // 17: picket.wire.Testimony.seen:type_name -> picket.wire.Point
+	0,  // 18: picket.wire.FollowRequest.after:type_name -> picket.wire.Point
+	0,  // 19: picket.wire.Position.point:type_name -> picket.wire.Point
+	0,  // 20: picket.wire.Position.highest_stamp:type_name -> picket.wire.Point
+	0,  // 21: picket.wire.Position.announced:type_name -> picket.wire.Point
+	15, // 22: picket.wire.ScanResponse.position:type_name -> picket.wire.Position
+	6,  // 23: picket.wire.ScanResponse.ops:type_name -> picket.wire.Op
+	15, // 24: picket.wire.GetResponse.position:type_name -> picket.wire.Position
+	6,  // 25: picket.wire.GetResponse.ops:type_name -> picket.wire.Op
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_store_proto_init() }
@@ -1826,7 +1896,7 @@ func file_picket_wire_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_store_proto_rawDesc), len(file_picket_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

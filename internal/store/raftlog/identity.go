@@ -19,3 +19,9 @@ func (l *Log) SaveDoubt(term uint64) error {
 	l.header.Doubt = term
 	return l.write(true, nil)
 }
+
+// SaveSeal makes a clean stop's seal durable.
+func (l *Log) SaveSeal(seal *wire.Seal) error {
+	l.header.Seal = seal
+	return l.write(true, nil)
+}

@@ -12,7 +12,7 @@ import (
 // The hearing. A majority that starts together can't know that it hasn't gone back, so none of it
 // serves until a leader has asked the witnesses what they have seen. No time limit ends that wait,
 // since a dead witness looks like a late one. The hearing ends with an entry in the log: one that
-// says Heard, or a Fork.
+// says Heard, or a Fork. After a clean stop, fewer witnesses will do: see seal.go.
 //
 // Every message between replicas says from which terms a hearing is due. A leader that needed the vote
 // of such a replica therefore knows of it, and so does whoever catches up with that leader.
@@ -33,7 +33,7 @@ type Witnesses interface {
 	// Retired reports whether the operator has given up a node for good.
 	Retired(name string) bool
 	// Ask asks one what it has seen. done runs on the loop, or never.
-	Ask(name string, done func(*wire.Testimony))
+	Ask(name string, summons *wire.Summons, done func(*wire.Testimony))
 }
 
 // A WitnessList names a store's witnesses.
@@ -47,12 +47,34 @@ type WitnessList struct {
 	Shards [][]string
 }
 
+func (l WitnessList) groups() [][]string {
+	return append([][]string{l.Gateways, l.OtherStore}, l.Shards...)
+}
+
+func (l WitnessList) everyone() []string { return slices.Concat(l.groups()...) }
+
+// mostOfEach reports whether a majority of each group passes a test.
+func (l WitnessList) mostOfEach(test func(name string) bool) bool {
+	return !slices.ContainsFunc(l.groups(), func(group []string) bool {
+		return len(slices.DeleteFunc(slices.Clone(group), test)) > (len(group)-1)/2
+	})
+}
+
+// canSpareAGateway reports whether a majority of the gateways is fewer than all, without which a seal gains nothing.
+func (l WitnessList) canSpareAGateway() bool { return len(l.Gateways) > 2 }
+
 // A hearing is one leader's. The next leader begins again.
 type hearing struct {
 	term        uint64
 	began       int
 	askAt       int
 	testimonies map[string]*wire.Testimony
+	// cleared is a point of this leader's that includes all that was testified to, or nil. It was found at clearedAt.
+	cleared   *wire.Point
+	clearedAt int
+	// synced has the witnesses that have synced such a point. The others are shown it at showAt.
+	synced map[string]bool
+	showAt int
 	// ended says that the leader has proposed the entry that ends it.
 	ended bool
 }
@@ -86,20 +108,19 @@ func (r *Replica) hearWitnesses() (points []*wire.Point, enough bool) {
 		return nil, false
 	}
 	if r.hearing == nil || r.hearing.term != r.leading {
-		r.hearing = &hearing{term: r.leading, began: r.ticks, testimonies: map[string]*wire.Testimony{}}
+		r.hearing = &hearing{term: r.leading, began: r.ticks, testimonies: map[string]*wire.Testimony{}, synced: map[string]bool{}}
 	}
 	h, list := r.hearing, r.listWitnesses()
-	everyone := slices.Concat(list.Gateways, list.OtherStore, slices.Concat(list.Shards...))
 	if r.ticks >= h.askAt {
 		h.askAt = r.ticks + askEvery
-		for _, name := range h.silent(everyone) {
-			r.cfg.Witnesses.Ask(name, func(testimony *wire.Testimony) { h.testimonies[name] = testimony })
+		for _, name := range h.silent(list.everyone()) {
+			r.cfg.Witnesses.Ask(name, &wire.Summons{}, func(testimony *wire.Testimony) { h.testimonies[name] = testimony })
 		}
 	}
-	if h.ended || r.ticks < h.began+hearingTicks || len(h.missing(list)) > 0 {
+	if h.ended || r.ticks < h.began+hearingTicks || len(h.missing(list)) > 0 && !r.heardMost(h, list) {
 		return nil, false
 	}
-	for _, name := range everyone {
+	for _, name := range list.everyone() {
 		if seen := h.testimonies[name].GetSeen(); seen != nil {
 			points = append(points, seen)
 		}
@@ -107,10 +128,30 @@ func (r *Replica) hearWitnesses() (points []*wire.Point, enough bool) {
 	return points, true
 }
 
-// endHearing runs once the store is known to have all that the witnesses have seen.
-func (r *Replica) endHearing(h *hearing) {
-	if h.term == r.leading && r.propose(&wire.LogEntry{Heard: true}) {
-		h.ended = true
+// heardMost reports whether a sealed store has heard enough. A witness that remembers nothing may have broken the seal.
+func (r *Replica) heardMost(h *hearing, list WitnessList) bool {
+	remembers := func(name string) bool { return h.testimonies[name].GetSeen() != nil }
+	return r.ticks >= h.began+lastWitnessTicks && list.mostOfEach(remembers) && r.storeIsSealed(list)
+}
+
+// clearHearing runs once the store is known to have all that the witnesses have seen.
+func (r *Replica) clearHearing(h *hearing) {
+	if h.term == r.leading {
+		h.cleared, h.clearedAt = &wire.Point{History: r.history, Revision: r.applied, Term: h.term}, r.ticks
+	}
+}
+
+// isCleared reports whether the hearing needs no further inquiry, as it does if a late witness has named more.
+func (r *Replica) isCleared(testified []*wire.Point) bool {
+	return r.hearing.cleared != nil && r.firstLost(testified) == nil
+}
+
+// endHearing proposes the end of a hearing that is cleared, once the seal is broken.
+func (r *Replica) endHearing() {
+	testified, enough := r.hearWitnesses()
+	if enough && r.isCleared(testified) && r.breakSeal(r.hearing) &&
+		r.propose(&wire.LogEntry{Heard: true, MintProtocol: r.protocolAfterRestart()}) {
+		r.hearing.ended = true
 		r.drain()
 	}
 }
@@ -123,8 +164,10 @@ func (r *Replica) listWitnesses() WitnessList {
 	}
 	list := r.cfg.Witnesses.List()
 	gateways := slices.Clone(list.Gateways)
-	for _, testimony := range r.hearing.testimonies {
-		gateways = append(gateways, testimony.Gateways...)
+	if r.hearing != nil {
+		for _, testimony := range r.hearing.testimonies {
+			gateways = append(gateways, testimony.Gateways...)
+		}
 	}
 	slices.Sort(gateways)
 	list.Gateways = slices.DeleteFunc(slices.Compact(gateways), r.cfg.Witnesses.Retired)
@@ -160,7 +203,12 @@ func (r *Replica) unheard() []string {
 	if r.hearing == nil || r.hearing.term != r.leading {
 		return nil
 	}
-	return r.hearing.missing(r.listWitnesses())
+	h, list := r.hearing, r.listWitnesses()
+	if h.cleared == nil || h.ended {
+		return h.missing(list)
+	}
+	unsynced := slices.DeleteFunc(list.everyone(), func(name string) bool { return h.synced[name] })
+	return []string{strings.Join(unsynced, ", ") + " (most of each kind must save that the store has started: see to their disks)"}
 }
 
 // hearingProgress says how far the leader is with a hearing that is due. A follower has that from its greetings.

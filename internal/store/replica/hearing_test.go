@@ -25,7 +25,7 @@ func (w *scriptedWitnesses) List() WitnessList { return w.list }
 
 func (w *scriptedWitnesses) Retired(name string) bool { return slices.Contains(w.retired, name) }
 
-func (w *scriptedWitnesses) Ask(name string, done func(*wire.Testimony)) {
+func (w *scriptedWitnesses) Ask(name string, _ *wire.Summons, done func(*wire.Testimony)) {
 	if testimony := w.up[name]; testimony != nil {
 		done(testimony)
 	}

@@ -146,7 +146,7 @@ func (r *Replica) investigate() {
 	testified, enough := r.hearWitnesses()
 	switch in := r.inquiry; {
 	case in != nil && (in.index != 0 || r.ticks <= in.deadline): // one at a time
-	case enough:
+	case enough && !r.isCleared(testified):
 		r.inquire(&inquiry{points: testified, ends: r.hearing})
 	case disputed != nil:
 		r.inquire(&inquiry{points: *disputed})
@@ -154,6 +154,9 @@ func (r *Replica) investigate() {
 	if in := r.inquiry; in != nil && in.index != 0 && r.applied >= in.index {
 		r.inquiry = nil
 		r.settleInquiry(in)
+	}
+	if r.leading != 0 && r.applied >= r.forkIndex {
+		r.endHearing()
 	}
 }
 
@@ -165,22 +168,27 @@ func (r *Replica) inquire(in *inquiry) {
 
 // settleInquiry runs once the state has everything that was committed when the points were named.
 func (r *Replica) settleInquiry(in *inquiry) {
-	for _, point := range in.points {
+	if lost := r.firstLost(in.points); lost != nil {
+		r.proposeFork(lost.History, fmt.Sprintf("a node has seen a revision %d that it no longer has", lost.Revision))
+	} else if in.ends != nil {
+		r.clearHearing(in.ends)
+	}
+}
+
+// firstLost returns the first of the points that the state doesn't include, or nil.
+func (r *Replica) firstLost(points []*wire.Point) *wire.Point {
+	for _, point := range points {
 		if feed.Judge(r.lineage, r.applied, point) != feed.Kept {
-			evidence := fmt.Sprintf("a node has seen a revision %d that it no longer has", point.Revision)
-			r.proposeFork(point.History, evidence)
-			return
+			return point
 		}
 	}
-	if in.ends != nil {
-		r.endHearing(in.ends)
-	}
+	return nil
 }
 
 func (r *Replica) proposeFork(lost uint64, evidence string) {
 	fork := &wire.Fork{From: r.history, To: token.Successor(r.history, r.nonce()), Lost: lost, Evidence: evidence}
 	index := r.log.Last().Index + 1
-	if r.propose(&wire.LogEntry{Fork: fork}) {
+	if r.propose(&wire.LogEntry{Fork: fork, MintProtocol: r.protocolAfterRestart()}) {
 		r.cfg.Disk.Log.Error("the store has lost acknowledged writes, and is on hold until picket release",
 			"evidence", evidence)
 		r.forkIndex = index

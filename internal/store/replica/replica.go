@@ -45,6 +45,7 @@ type Config struct {
 	Disk      disk.Disk
 	Host      Host
 	Witnesses Witnesses  // nil: there are none to wait for
+	Notepad   Notepad    // nil: after a crash the replica waits for all its peers
 	Rand      *rand.Rand // must not repeat an earlier incarnation's numbers
 	LogKeep   uint64     // entries; 0: a default
 	PageBytes int        // of transfers, scans and batches; 0: a default
@@ -71,6 +72,7 @@ type Replica struct {
 	outbox
 	incarnations
 	startup
+	notes
 	losses
 	admission
 	applier
@@ -107,6 +109,9 @@ func Open(cfg Config) (*Replica, error) {
 			r.peers = append(r.peers, &peer{index: i, challenge: r.nonce()})
 		}
 	}
+	r.predecessor = entryIn(log.Header().Roster, cfg.Self).incarnation
+	r.readNote()
+	r.readSeal()
 	if err := r.openState(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
@@ -214,7 +219,7 @@ func (r *Replica) countPeers(test func(*peer) bool) (n int) {
 }
 
 func (r *Replica) send(to *peer, m *wire.Envelope) {
-	if r.err == nil {
+	if r.updateNote(); r.err == nil {
 		m.Incarnation, m.ToIncarnation, m.Roster = r.incarnation, to.incarnation, r.roster
 		m.HearFromTerms = r.hearFromTerms
 		r.cfg.Host.Send(to.index, m)

@@ -43,6 +43,8 @@ type incarnations struct {
 	roster *wire.Roster
 	// rival is the newest other incarnation of this replica that a peer knows.
 	rival rosterEntry
+	// predecessor is the incarnation that last used the disk.
+	predecessor uint64
 }
 
 func (r *Replica) self() rosterEntry { return entryIn(r.roster, r.cfg.Self) }
@@ -71,6 +73,7 @@ func (r *Replica) openRoster() {
 func (r *Replica) saveRoster(roster *wire.Roster) {
 	if r.err == nil && !r.fail(r.log.SaveRoster(roster)) {
 		r.roster = roster
+		r.updateNote()
 		r.feed.SetRoster(roster, r.cfg.Self)
 	}
 }
@@ -78,15 +81,24 @@ func (r *Replica) saveRoster(roster *wire.Roster) {
 // learnOf takes a peer's incarnation for the true one, unless a newer one is known.
 func (r *Replica) learnOf(p *peer, heard rosterEntry) {
 	known := entryIn(r.roster, p.index)
-	if known.newerThan(heard) {
+	if known.newerThan(heard) || r.sealed { // a peer that started after the seal gets no answer that counts
 		return
 	}
 	if heard.incarnation != p.incarnation {
 		r.believe(p, heard.incarnation)
 	}
+	if heard.incarnation != known.incarnation {
+		p.replaced = known.incarnation
+	}
 	if heard != known {
 		r.saveRoster(r.rosterWith(p.index, heard))
 	}
+}
+
+// vouchers counts the peers that know of no incarnation between the disk's and this one. Each has synced this one to
+// its roster, so it vouches for the disk to no other.
+func (r *Replica) vouchers() int {
+	return r.countAnswers(func(a *wire.Greeting) bool { return a.VouchesFor == r.predecessor })
 }
 
 // believe begins to hear a peer's incarnation. From here on nothing that its earlier ones said is heard or counted.
@@ -95,10 +107,14 @@ func (r *Replica) believe(p *peer, incarnation uint64) {
 	r.sendAppend(p)
 	replaced := p.incarnation != 0
 	p.incarnation, p.challenge, p.knowsUs = incarnation, r.nonce(), false
-	p.honoured, p.kept, p.confirmed, p.barrier = p.kept, 0, false, nil
+	p.honoured, p.kept, p.confirmed, p.barrier, p.seal = p.kept, 0, false, nil, nil
 	r.forgetProgress(p)
 	if replaced && r.node != nil && r.node.BasicStatus().RaftState == raft.StateCandidate {
 		r.fail(r.node.Campaign()) // standing again is Raft's only way to forget a vote
+	}
+	if replaced && r.node != nil && r.leader == raftID(p.index) { // there is no need to wait out the lease of a dead leader
+		r.standAt = min(r.standAt, r.ticks+1+r.cfg.Rand.IntN(electionSpread/2))
+		r.fail(r.node.ForgetLeader())
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 
 // The start-up rule. A replica can't tell its disk from an older copy, so at
 // every start it may have forgotten votes and acknowledgments. It stays out of
-// Raft until it has learned from the others what it may have promised.
+// Raft until it has learned from the others what it may have promised, or has proof that it
+// has forgotten nothing: see note.go, seal.go and stop.go.
 
 // Times, in ticks.
 const (
@@ -41,6 +42,10 @@ type peer struct {
 	answer *wire.Greeting
 	minLog *wire.EntryID
 
+	// replaced is the incarnation whose place on the roster the present one took, if this process saw that.
+	replaced uint64
+	// seal is the one that the present incarnation started on, or nil.
+	seal *wire.Seal
 	// kept is the proof that its present incarnation has left here. honoured is the
 	// one from its previous incarnation, which is shown to the present one only.
 	kept, honoured uint64
@@ -57,8 +62,11 @@ type startup struct {
 	starting bool
 	// founder says that this incarnation joined a store with no history, so its disk has lost nothing.
 	founder bool
-	// rejoined is an entry that was proposed after this start and committed without us.
+	// rejoined stands in for the logs of peers that didn't answer. It is an entry that was proposed after this start and
+	// committed without us, or the minimum log in the note.
 	rejoined *wire.EntryID
+	// seal is the one that the disk had, or nil.
+	seal *wire.Seal
 }
 
 // compareLogs orders the ends of logs as Raft's elections do.
@@ -68,9 +76,16 @@ func compareLogs(a, b *wire.EntryID) int {
 
 // reachesMinLog reports whether a log is sure to hold whatever this replica
 // helped to commit in earlier incarnations. It backs no other candidate, itself included.
-func (r *Replica) reachesMinLog(last *wire.EntryID) bool {
-	return compareLogs(last, r.rejoined) >= 0 &&
-		!slices.ContainsFunc(r.peers, func(p *peer) bool { return compareLogs(last, p.minLog) < 0 })
+func (r *Replica) reachesMinLog(last *wire.EntryID) bool { return compareLogs(last, r.minLog()) >= 0 }
+
+func (r *Replica) minLog() *wire.EntryID {
+	highest := r.rejoined
+	for _, p := range r.peers {
+		if compareLogs(p.minLog, highest) > 0 {
+			highest = p.minLog
+		}
+	}
+	return highest
 }
 
 func (r *Replica) greetAll() {
@@ -92,6 +107,7 @@ func (r *Replica) greeting(p *peer, echo uint64) *wire.Greeting {
 		Challenge: p.challenge, Echo: echo, Starting: r.starting, Behind: !r.serving && !r.founder,
 		CleanStopProof: p.honoured, Term: r.log.Header().Term, Last: r.log.Last(), Committed: r.lastCommitted(),
 		History: r.history, Copied: r.copied(), Doubt: r.pendingDoubt(), Unheard: r.unheard(),
+		VouchesFor: p.replaced, Seal: r.seal,
 	}
 	if p.barrier != nil && r.committed >= p.barrier.Index && r.log.Holds(p.barrier) && r.leading == p.barrier.Term {
 		greeting.Rejoin = p.barrier
@@ -117,7 +133,7 @@ func (r *Replica) onGreeting(p *peer, m *wire.Envelope) {
 		}
 		return
 	}
-	p.heardAt, r.doubt = r.ticks, max(r.doubt, greeting.Doubt)
+	p.heardAt, p.seal, r.doubt = r.ticks, greeting.Seal, max(r.doubt, greeting.Doubt)
 	r.requireHearing(m.HearFromTerms...)
 	// Only a reply shows that the peer has checked this disk's history.
 	if m.ToIncarnation == r.incarnation && entryIn(m.Roster, r.cfg.Self) == r.self() && greeting.Echo != 0 {
@@ -188,6 +204,8 @@ func (r *Replica) countAnswers(test func(*wire.Greeting) bool) int {
 	return r.countPeers(func(p *peer) bool { return p.answer != nil && test(p.answer) })
 }
 
+func (r *Replica) answers() int { return r.countAnswers(func(*wire.Greeting) bool { return true }) }
+
 func (r *Replica) noHistoryHeard() bool {
 	return r.countAnswers(func(a *wire.Greeting) bool { return a.History != 0 }) == 0
 }
@@ -196,7 +214,6 @@ func (r *Replica) noHistoryHeard() bool {
 func (r *Replica) used() bool { return r.history != 0 || !r.noHistoryHeard() }
 
 func (r *Replica) mayJoin() bool {
-	answers := r.countAnswers(func(*wire.Greeting) bool { return true })
 	switch {
 	case r.stopAsked || r.rival.newerThan(r.self()):
 		return false
@@ -204,13 +221,18 @@ func (r *Replica) mayJoin() bool {
 		return true
 	case r.emptyMajority(): // or it seems so, until answers from before the store's founding are replaced
 		return false
-	case answers == len(r.peers):
+	case r.noteHonoured() && (r.seal == nil || r.majorityBehind()): // only a hearing may follow a store's seal
 		return true
 	default:
-		// The majority's answers void any proof that an earlier incarnation left: one
-		// of its holders is among them.
-		return answers >= r.majority() && r.countAnswers(func(a *wire.Greeting) bool { return a.Rejoin != nil }) > 0
+		return r.heardEnough() || r.sealHonoured()
 	}
+}
+
+// heardEnough reports whether the answers cover all that the replica may have promised, whatever its disk holds.
+func (r *Replica) heardEnough() bool {
+	// The majority's answers void any proof that an earlier incarnation left: one of its holders is among them.
+	return r.answers() == len(r.peers) ||
+		r.answers() >= r.majority() && r.countAnswers(func(a *wire.Greeting) bool { return a.Rejoin != nil }) > 0
 }
 
 // proofHonoured reports whether the disk is as the previous incarnation left it.
@@ -229,11 +251,12 @@ func (r *Replica) join() {
 	if r.copied() && term > 0 {
 		vote = raftID(r.cfg.Self) // the vote on the disk is another replica's
 	}
+	if r.noteHonoured() {
+		r.recallNote()
+	} else {
+		r.takeMinLog()
+	}
 	for _, p := range r.peers {
-		p.minLog = p.answer.GetLast()
-		if compareLogs(p.answer.GetRejoin(), r.rejoined) > 0 {
-			r.rejoined = p.answer.Rejoin
-		}
 		if heard := p.answer.GetTerm(); heard > term || heard == term && heard > 0 && vote == 0 {
 			term, vote = heard, raftID(r.cfg.Self)
 		}
@@ -242,7 +265,7 @@ func (r *Replica) join() {
 		r.doubt = max(term, r.doubt) + 1
 	}
 	r.founder = !r.used()
-	coldStart := r.majorityBehind()
+	coldStart := r.mayHaveGoneBack()
 	if coldStart {
 		r.requireHearing(term + 1)
 	}
@@ -261,7 +284,30 @@ func (r *Replica) join() {
 	}
 	r.starting = false
 	r.startRaft()
-	r.cfg.Disk.Log.Info("joined", "term", term, "revision", r.applied, "proof", r.proofHonoured())
+	r.updateNote()
+	r.cfg.Disk.Log.Info("joined", "term", term, "revision", r.applied,
+		"proof", r.proofHonoured(), "note", r.noteHonoured(), "seal", r.sealHonoured())
+}
+
+func (r *Replica) takeMinLog() {
+	for _, p := range r.peers {
+		p.minLog = p.answer.GetLast()
+		if compareLogs(p.answer.GetRejoin(), r.rejoined) > 0 {
+			r.rejoined = p.answer.Rejoin
+		}
+	}
+}
+
+// mayHaveGoneBack reports whether a joining replica may be one of a majority whose disks have gone back.
+func (r *Replica) mayHaveGoneBack() bool {
+	switch {
+	case r.noteHonoured() && r.seal == nil:
+		return false
+	case r.proofHonoured() || r.heardEnough():
+		return r.majorityBehind()
+	default: // a silent peer may be behind too
+		return r.used() && r.countAnswers(func(a *wire.Greeting) bool { return !a.Behind }) < r.majority()
+	}
 }
 
 // majorityBehind reports whether this replica is one of a majority that have not caught up since they started.

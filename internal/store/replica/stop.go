@@ -33,6 +33,8 @@ type stopping struct {
 	deadline     int // of the present stage
 	noticeSentAt int
 	offered      uint64 // the proof, until it is saved or given up
+	// sealed and proofSaved say what this stop has left on the disk.
+	sealed, proofSaved bool
 }
 
 // Stop begins a clean stop. The host goes on as before until Stopped.
@@ -93,9 +95,14 @@ func (r *Replica) goSilent() {
 	r.silent, r.node, r.leading, r.deadline, r.noticeSentAt = true, nil, 0, r.ticks+noticeTicks, -1
 	r.feed.SetServing(false)
 	r.dropWrites()
-	// A disk that is still in doubt gets no proof.
-	if !r.starting && len(r.peers) > 0 && r.reachesMinLog(r.log.Last()) {
+	if r.starting || !r.reachesMinLog(r.log.Last()) {
+		return // a disk that is still in doubt gets neither proof nor seal
+	}
+	if len(r.peers) > 0 {
 		r.offered = r.nonce()
+	}
+	if r.sealed = r.state.Load().Protocol() >= sealProtocol; r.sealed {
+		r.fail(r.saveSeal())
 	}
 }
 
@@ -116,7 +123,10 @@ func (r *Replica) leaveProof() {
 	}
 	switch needed := r.majority() - 1; {
 	case len(holders) >= needed:
-		r.fail(r.log.SaveProof(r.offered, holders[:needed]))
+		// A start by the note might miss the holders, who would later honour an older copy of the disk.
+		if r.proofSaved = true; !r.fail(r.removeNote()) {
+			r.fail(r.log.SaveProof(r.offered, holders[:needed]))
+		}
 		r.offered = 0
 	case len(live) < needed || r.ticks >= r.deadline:
 		r.offered = 0

@@ -22,10 +22,11 @@ func (s *State) loadProtocol() error {
 // raise, so the entry's own number counts only if the store's isn't higher. It may also propose a mint before it has
 // applied the first, so only the mint that takes effect counts.
 func (s *State) settleProtocol(entry *wire.LogEntry, mints bool) error {
-	if mints && entry.MintProtocol > wire.Protocol {
+	raises := mints || entry.Heard || entry.Fork != nil
+	if raises && entry.MintProtocol > wire.Protocol {
 		return protocol.Own.Check(entry.MintProtocol)
 	}
-	if mints {
+	if raises {
 		s.raiseProtocol(entry.MintProtocol)
 	}
 	if entry.Protocol != 0 { // Raft's own empty entries have none

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"bytes"
+
+	"larkmoor.example/picket/internal/base/planted"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// The note. A replica that has joined keeps a summary of its promises in its machine's memory, where it outlasts a
+// crash of the process. The next incarnation has forgotten nothing if its disk is no older than the note, and if no
+// other incarnation has joined meanwhile on another machine. Enough peers to make a majority with it vouch for that.
+// It then makes an ordinary Raft restart.
+//
+// This assumes that a machine's memory is never restored or cloned unnoticed: see journal/starting-with-a-majority.md.
+
+// A Notepad keeps one note. It may lose the note at any time, but never gives an earlier one than the last written.
+type Notepad interface {
+	// Read returns nil if there is no note.
+	Read() []byte
+	// Write replaces the note, and nil removes it. An error means that the earlier one may still be there.
+	Write(note []byte) error
+}
+
+type notes struct {
+	// inherited is the previous incarnation's note, if the disk has all that it names.
+	inherited *wire.Note
+	// written is this incarnation's latest note.
+	written []byte
+}
+
+// readNote must run before anything is written to the log.
+func (r *Replica) readNote() {
+	note := new(wire.Note)
+	if r.keepsNote() && note.UnmarshalVT(r.cfg.Notepad.Read()) == nil && note.Roster != nil && r.diskHas(note) {
+		r.inherited = note
+	}
+}
+
+// keepsNote is false for an only replica, which has nobody to vouch for it.
+func (r *Replica) keepsNote() bool { return r.cfg.Notepad != nil && len(r.peers) > 0 }
+
+// diskHas allows for a disk that is ahead of the note, as after a crash between a sync and the note.
+func (r *Replica) diskHas(note *wire.Note) bool {
+	header := r.log.Header()
+	if entryIn(header.Roster, r.cfg.Self) != entryIn(note.Roster, r.cfg.Self) {
+		return false
+	}
+	for _, p := range r.peers {
+		if entryIn(note.Roster, p.index).newerThan(entryIn(header.Roster, p.index)) {
+			return false
+		}
+	}
+	hasVote := header.Term > note.Term || header.Term == note.Term && (note.Vote == 0 || header.Vote == note.Vote)
+	return hasVote && r.log.Holds(note.Last) || planted.On(planted.UncheckedNote)
+}
+
+// noteHonoured reports whether the replica is known to have forgotten nothing.
+func (r *Replica) noteHonoured() bool {
+	return r.inherited != nil && r.vouchers()+1 >= r.majority()
+}
+
+// recallNote takes over what the previous incarnation had only in memory.
+func (r *Replica) recallNote() {
+	r.rejoined, r.doubt = r.inherited.MinLog, max(r.doubt, r.inherited.Doubt)
+	r.requireHearing(r.inherited.HearFromTerms...)
+}
+
+// updateNote must run after a sync and before anybody is told of it.
+func (r *Replica) updateNote() {
+	if !r.keepsNote() || r.starting || r.proofSaved || r.err != nil {
+		return
+	}
+	header := r.log.Header()
+	note := wire.Note{
+		Roster: r.roster, Term: header.Term, Vote: header.Vote, Last: r.log.Last(),
+		Doubt: r.doubt, HearFromTerms: r.hearFromTerms,
+	}
+	if !r.reachesMinLog(note.Last) {
+		note.MinLog = r.minLog()
+	}
+	encoded, err := note.MarshalVT()
+	if !r.fail(err) && !bytes.Equal(encoded, r.written) {
+		r.written = encoded
+		r.fail(r.cfg.Notepad.Write(encoded))
+	}
+}
+
+func (r *Replica) removeNote() error {
+	if !r.keepsNote() {
+		return nil
+	}
+	return r.cfg.Notepad.Write(nil)
+}
