@@ -93,7 +93,7 @@ func TestAPowerCutNeedsACommandOnlyForAGatewayThatIsGone(t *testing.T) {
 	c.WaitReady()
 
 	t.Log("a gateway and a minority of each store cost nothing")
-	c.Kill("gateway-0", "permissions-0", "versions-0")
+	c.CutPower("gateway-0", "permissions-0", "versions-0")
 	s.permit("doc:d viewer user:bo")
 	c.Start("permissions-0", "versions-0")
 	rig.Eventually(t, "both have rejoined", func() bool {
@@ -101,7 +101,7 @@ func TestAPowerCutNeedsACommandOnlyForAGatewayThatIsGone(t *testing.T) {
 	})
 
 	t.Log("every gateway returns, and most index nodes don't, until one is started with an empty disk")
-	c.Kill(except(c.All(), "gateway-0")...)
+	c.CutPower(except(c.All(), "gateway-0")...)
 	up := except(c.All(), "index-0-1", "index-0-2")
 	c.Start(up...)
 	awaitMissing(t, c, cluster.Permissions, "index-0-1, index-0-2")
@@ -110,7 +110,7 @@ func TestAPowerCutNeedsACommandOnlyForAGatewayThatIsGone(t *testing.T) {
 	s.sees("bo", "d", true)
 
 	t.Log("a gateway doesn't return")
-	c.Kill(append(up, "index-0-1")...)
+	c.CutPower(append(up, "index-0-1")...)
 	c.Start(except(c.All(), "gateway-0")...)
 	awaitMissing(t, c, cluster.Permissions, "gateway-0")
 	awaitMissing(t, c, cluster.Versions, "gateway-0")

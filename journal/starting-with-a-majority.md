@@ -1,55 +1,93 @@
 # Starting with a majority
 
-**None of this is built yet.** These are the rules that a model check left standing. Today a replica that has crashed waits for all its peers, and a store that
-restarts whole waits for every replica and every gateway. So a crash after a zone's loss, or a clean restart with one dead machine, stops all searches.
+## The problem
+
+A replica that had crashed waited for all its peers, and a store that restarted whole waited for every replica and every gateway. So a crash after a zone's loss,
+or a clean restart with one dead machine, stopped all searches until an operator acted. Three scripts showed that.
 
 The design proposed two proofs that a disk has not gone back: a *note* of term and index in a runtime directory, valid within one boot, and a *seal* that a clean stop leaves
-with replicas and witnesses. **Neither is safe as it was written.** The seal is really two proofs, one for a replica's vote and one for the store's hearing.
+with replicas and witnesses. A model check showed that **neither is safe as it was written.** The seal is really two proofs, one for a replica's vote and one for the store's hearing.
 
-| proof | lets | safe if | cost |
+| proof | lets | script | served after |
 | --- | --- | --- | --- |
-| The note | a crashed replica join with 1 of 2 peers, or 2 of 4 | a machine's memory is never restored or cloned unnoticed | A fault that today's rule survives loses writes |
-| The replica's seal | a cleanly stopped replica join with 3 of 4 peers | one replica's disk is bad at a time (promise 6) | No gain with three replicas, or with two of five dead |
-| The store's seal | a hearing end without a dead gateway | some witness that both broke it and is heard has not gone back | Promise 10 needs a wider exception |
+| The note | a crashed replica join with 1 of 2 peers, or 2 of 4 | `one-crash-after-zone-loss-stops-store` | under 1 s |
+| The replica's seal | a cleanly stopped replica join with 3 of 4 peers | `clean-restart-waits-for-dead-store-replica` | 3 s |
+| The store's seal | a hearing end without a minority of the gateways | `clean-restart-waits-for-dead-gateway` | 4 s |
 
-Build the replica's seal first: it assumes nothing new, and sends no new message. The other two each need a decision about the contract.
+## What is assumed
+
+1. **A machine's memory is never restored or cloned.** Crashes, power cuts, pauses, partitions and old, empty or copied disks are all survived. The note is voided by another boot id, and by a step
+   of over a second between the wall clock and the monotonic one, which a restored machine shows once its clock is set. That is a sign, not a proof: the process may start before the clock is set.
+   No generation number of the hypervisor is read, since I found none that a process could read.
+2. **One replica's disk is bad at a time,** for no write to be lost. That is promise 6 as it was. With more, a loss is noticed as in 3.
+3. **A store that starts on the disks of one clean stop has lost nothing, if no witness that answers within 3 s has seen anything later,** and those that answer and remember anything are
+   a majority of the gateways, of the other store and of each shard. Any later run had such majorities sync a later point first. So a loss goes unseen only if the store and every node that is up are back at that stop,
+   and at least one of each group has truly gone back. The first other witness to return puts the store on hold. If the later run began with a hold, it has no such syncs, and rests on what the witnesses polled until its release.
 
 ## The rules
 
-*Vouching.* When a peer's roster takes a new incarnation of a replica, the peer remembers in memory the entry that it replaced, and names it in its answers to the new one. It *vouches* for
-that entry, if number and nonce both match. The roster is synced before the answer, as it is today. That is the durable breaking: each peer vouches for an incarnation to one successor only.
+*Vouching.* When a peer's roster takes a new incarnation of a replica, the peer remembers in memory the one that it replaced, and names it in its answers to the new one.
+The roster is synced before the answer. That is the durable breaking: each peer vouches for an incarnation to one successor only.
 
 ### The note
 
-1. It holds the incarnation, the term, the last entry's term and index, and the minimum log (the highest of `minLog` and `rejoined`).
-2. Only a replica that has joined writes it: on joining, and after each sync, before any message that follows the sync.
-3. A starting replica may join if the note is of this boot, its disk's term is at least the note's, its log holds the note's last entry, and **enough peers to make a majority with it vouch for the note's incarnation**.
-4. It joins with its vote spent in the highest term that it has or has heard, and keeps the note's minimum log.
-5. A clean stop deletes the note before it saves today's in-memory proof.
-6. The note is void if the machine was restored or cloned. A boot id doesn't show that, since it is restored too. The directory must be in memory, and the note bound to a generation
-   number that the hypervisor changes. Where there is none, the note isn't used. I didn't find out which platforms let a process read one.
+1. It holds the roster, the term and vote, the last entry's term and index, the minimum log, the doubt, and the terms from which hearings are due.
+2. Only a replica that has joined writes it: on joining, and before any message that follows a change. It is one `pwrite` to a tmpfs.
+3. A starting replica may join if its disk has all that the note names, and **enough peers to make a majority with it vouch for the note's incarnation**.
+4. It has then forgotten nothing. So it keeps the note's minimum log in place of its peers' logs, and asks for no hearing.
+5. A clean stop deletes the note before it saves the proof that peers hold in memory. If it leaves no such proof the note stays, and counts only when a majority is behind, which brings a hearing.
 
-From reading the code, not from the model: the note also needs a checksum, the cluster and the replica's name; the roster and `Doubt`, which the disk must not be behind; and `hearFromTerms`,
-which lives only in memory. A replica that can't update its note must delete it or stop. Today's tests for empty and copied disks, and its hearing when a majority starts together, stay.
+The model spent the vote; the code compares it with the disk's. The in-memory proof stays, since nothing else covers the reboot of one replica while another is down.
 
 ### The replica's seal
 
-1. A replica that has gone silent, and has reached its minimum log, syncs its own roster entry as its last write. It needs no peer for that, so all can stop at once.
-2. A starting replica whose disk has that mark may join once **a majority of its peers, not counting itself**, vouch for that entry. It clears the mark as it joins.
+1. A replica that has gone silent, and has reached its minimum log, syncs its own incarnation as its last word. It needs no peer for that, so all can stop at once. Its roster never changes again.
+2. A starting replica whose disk has that mark may join once **a majority of its peers, not counting itself**, vouch for it. It first waits a second for the last peer. Joining changes the roster, which voids the mark.
+3. It counts a silent peer as behind, when it decides whether a hearing is due.
 
 Any incarnation that has joined since is on the rosters of at least 2 of the 4 peers, so one of any 3 refuses. A start that greets its peers and dies before joining spends the seal, or the note, and the next one waits for all.
 
 ### The store's seal
 
-1. Only a leader that is serving, with no hearing due, seals. It stops taking writes and commits `Closing`. Once that is committed, the same leader proposes `Sealed`.
-2. After `Closing`, no leader serves or takes a write without a hearing, even if nobody stopped.
-3. If the log has `Sealed` and no later `Heard`, the hearing needs only a majority of the gateways, of the other store and of each shard. A witness that has seen nothing doesn't count towards those.
-   Today's full hearing remains the other way to end it. A point that the log lacks means a fork, as today.
-4. After **every** hearing, nothing is served until such majorities have synced the point of its `Heard`. That breaks the seal, and witnesses need no new file. Unlike `awaitSync`, it has no time limit.
+1. A replica that was serving, with no hearing due, adds two digests to its seal: of its roster, and of the list of witnesses with the term of the last hearing.
+2. The store is sealed if the running incarnations of 4 of 5 replicas, or of all of 3, started on equal digests, and the second digest is still true.
+3. Its hearing then needs only a majority of the gateways, of the other store and of each shard. A witness that has seen nothing doesn't count. A point that the log lacks means a fork, as before.
+4. **Every** hearing breaks the seal before it logs `Heard`. Once all testimony has been found in the log, each witness that answered is told to take a committed point of the new term in place of
+   the one that it named, and to sync. Majorities must, with no time limit. With two gateways a majority is both, so none of this happens.
 
-Not modelled: the lists of witnesses must be those at the time of the seal, so `Closing` should carry them, and a change to them must first reach the old majorities. With two gateways, a majority is both.
+Why nothing can follow those disks without a hearing: take the first of the four to join again. By a peer's proof it needed two holders, one of them among the four and not yet sealed, whose roster would then differ.
+In any other way it found a majority behind: the note demands that, and any three peers include two of the four. So it jumped the term and asked for a hearing, and the others learn that from it or do the same.
 
-## What was checked
+**The model had another form,** with two log entries: `Closing`, after which no leader serves without a hearing, and `Sealed` once that is committed. I didn't build it. It keeps stopping replicas in Raft until the entries commit, and needs
+a rule for who asks first when they stop one by one. Worse, with one of three replicas dead, a clean restart of a second would close the store and demand a hearing, which it doesn't need now. The rosters already prove the same
+thing. **So rules 1 and 2, and the note's rules 4 and 5, rest on argument and on the simulation, not on the model check.** Rules 3 and 4 are the model's, but that the breaking comes before `Heard`, which saves a second entry.
+
+### What still waits
+
+| case | why |
+| --- | --- |
+| Two of three replicas, or three of five, after a clean stop **and a reboot** | A may have run on with the absent C, and then gone back to its sealed disk. B slept, and can't tell. That is one bad disk, so going on would break promise 6 |
+| The same, with the witnesses' word | A rejoins C by C's proof, with no hearing, so no witness need have synced anything but the gateway that acknowledged, which may be absent. With every gateway heard it could be done, by a hearing *before* joining. That isn't built |
+| One more power cut after a zone's loss | The note is gone, and nothing tells the disk from an older one |
+| A dead gateway after a power cut | It may be a lost write's only witness |
+
+## In the simulation
+
+Random runs now have notes, which reboots erase and old disks don't; zones that are killed, silent, cut off one way or lossy; clean restarts of a whole store with a late replica and a late gateway; and returns to the disks of such a stop.
+Five stories aim at one rule each. A bug is planted in each proof:
+
+| bug | random seeds, of 1,000 | story | the checker says |
+| --- | --- | --- | --- |
+| `unchecked-note`: the log and vote aren't compared | seed 14 | an older disk under a note | durability |
+| `unvouched-seal`: any bare majority will do | seed 209 | a sealed disk returns | two leaders; durability |
+| `unbroken-seal`: no witness syncs | none | a sealed store returns | going back |
+| `sealed-unheard`: a stop during a hearing seals | none | a clean stop follows a loss | going back |
+
+The last two need a loss that only the absent gateway has seen, and in random runs the others poll four times a second.
+
+## The model check
+
+It came before the code. "Today" means the rules before this change, and "rule 6" that a restore voids the note.
 
 Two breadth-first searches, added to the design's model of the start-up rule. They are not in this repository. Counts are of states up to renaming, and every "holds" is exhaustive within its bounds.
 
@@ -84,7 +122,7 @@ no write is missing from a store that serves, unless the gateway that acknowledg
 | As narrowed; two go back, one in each group | **fails** in 26 steps | 1,479,965 |
 
 An election or a round of replication is one step here, so votes in flight across a restart aren't covered. That is why *exact* is there: a replica that has forgotten nothing makes an ordinary Raft restart.
-Also left out: bad disks on two different replicas, the leader's barrier, changes of membership, compaction, torn notes, and the two models together. The simulation has not run any of this.
+Also left out: bad disks on two different replicas, the leader's barrier, changes of membership, compaction, torn notes, and the two models together.
 
 ## Counterexamples that no rule mends
 
@@ -96,7 +134,7 @@ Today's rule survives both. It already fails if the image brings back a *running
 Gateways 0 and 2 see an unbroken seal. Today's hearing would wait for gateway 1. A second group of witnesses means one more disk that must go back, and by counting so does each further one. But if all that answer have, it looks exactly like a clean restart with a dead gateway.
 So serving in that case and promise 10 as it is worded exclude each other. Its exception would have to cover "after a clean stop, the store goes back together with every witness that broke its seal and is heard".
 
-## Planted bugs
+## Bugs planted in the model
 
 Each was caught. Several are the design's wording, or my own first version.
 
@@ -120,37 +158,9 @@ Each was caught. Several are the design's wording, or my own first version.
 | An empty witness counts | It has forgotten the breaking | 726,156 |
 | A short hearing after a power cut | The dead gateway is the only witness | 26,193 |
 
-## The three scripts
-
-I gave the model each script's faults and searched for a state that serves. The scripts themselves still fail, since the product is unchanged.
-
-| script | today's rules | these rules |
-| --- | --- | --- |
-| `one-crash-after-zone-loss-stops-store` | never commits | commits in 5 steps, by the note. It needs a generation number, or the operator's word that machines are never restored with their memory |
-| `clean-restart-waits-for-dead-store-replica` | never commits | commits in 7 steps, by the replica's seal. The model starts one replica; the other three are symmetric |
-| `clean-restart-waits-for-dead-gateway` | never serves | serves in 11 steps, by the store's seal |
-
-The last script signals all replicas at once, and the model takes sealing for granted. So a stopping replica must stay in Raft until `Sealed` is committed or a deadline passes. For stops one by one, the replica
-whose going would leave no majority asks for the seal first. A seal that isn't made costs only today's wait.
-
 ## Wrong guesses
 
 - I began with a seal that the stop hands to its holders. The scripts stop the gateways first and all replicas at once, so nobody is there to take it. Holders need only remember what came *later*, and rosters and witness files already do.
 - I expected the roster to catch a restored machine. It does only if another incarnation has started since the image.
 - My first store's seal was one entry, and the search found nothing against it, because the model committed every entry at once. I added an uncommitted one, and it failed in nine steps.
 - With five voters, my first checks ran through 11 million states without catching a seal below the minimum log. Three peers' logs hide it when elections are one step. *Exact* caught it at once.
-
-## Where each rule goes
-
-Files are in `internal/store/replica` unless a path says otherwise.
-
-| rule | place |
-| --- | --- |
-| Vouching | `learnOf` in `roster.go` keeps the replaced entry, but not when an incarnation only renumbers itself. `greeting` in `startup.go` sends it |
-| Writing the note | After `log.Save` in `drain` (`consensus.go`) and in `join`; after `switchState` (`transfer.go`); and in `saveRoster` and wherever the minimum log or `hearFromTerms` changes, once joined. It comes through `Config`, so that the simulation can restore it |
-| Reading the note or the mark | `Open` in `replica.go`, before `openRoster` replaces the old entry |
-| Joining by either | Two more cases in `mayJoin`, after `emptyMajority`. `join` spends the vote and restores the minimum log |
-| The mark; deleting the note | `goSilent` in `stop.go`, under its test of `reachesMinLog`; a field of the log's header, beside `SaveProof`. Today's proof stays, for three replicas |
-| `Closing`, `Sealed` | A stage of `continueStopping` before the handover; `internal/store/state/lineage.go`, beside `HeardTerm`; `hearingDue` |
-| The short hearing | `missing` in `hearing.go` |
-| Breaking | Between `endHearing` and `catchUp`, with a further entry so that followers know. A store that isn't serving shows no point, so the leader sends it, by a new call beside `MethodTestify` in `internal/node/witness.go` |

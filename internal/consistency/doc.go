@@ -177,13 +177,17 @@
 //
 // Each store is a Raft log, and its replicas turn the same commands into the same keys. A
 // replica can't tell its disk from an older copy, so after a start it neither votes nor answers
-// until its peers have told it what it may have promised.
+// until its peers have told it what it may have promised, or it has proof that it has forgotten
+// nothing. Disks may go back, but a machine's memory is never restored or cloned.
 //
 //	store/replica/consensus.go             Raft
 //	store/replica/outbox.go                its messages, which are joined, delayed or left out only as a network might
 //	store/raftlog/raftlog.go               the log, synced before it is acknowledged
 //	store/replica/startup.go               the rule for starting
-//	store/replica/stop.go                  its exception, a clean stop
+//	store/replica/stop.go                  the proof that a clean stop leaves with peers
+//	store/replica/seal.go                  the seal that it leaves on the disk
+//	store/replica/note.go                  the note that outlasts a crash
+//	store/notepad/notepad.go               where that is kept, and what voids it
 //	store/replica/transfer.go              copying a peer's state
 //	store/state/transfer.go                what is copied
 //	store/replica/apply.go                 applying entries, and then publishing their revisions
@@ -281,7 +285,9 @@
 // no time limit, and then logs either that nothing is lost, or the hold. No write comes before that. The gateway that acknowledged a write had seen
 // it, and counts no reply to a poll from before it was asked. Every message between replicas says that a
 // hearing is due, so no leader that needs such a replica's vote can miss it. A witness answers from its
-// own file, so the stores don't wait for each other to serve.
+// own file, so the stores don't wait for each other to serve. A store that starts on the disks of one clean stop
+// needs only a majority of the gateways, since whatever followed that stop began with a hearing, which had a majority
+// of each kind of witness sync a later point. So that misses a loss only if all that answer are back at that stop.
 //
 // A gateway syncs that file before it acknowledges a write, unless its disk takes over a second. So a loss goes
 // unseen only if that gateway's disk fails or goes back too, and no other witness that is heard has seen the write.

@@ -11,6 +11,7 @@ import (
 
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/supervise"
+	"larkmoor.example/picket/internal/store/notepad"
 )
 
 // HasLeft reports whether a node's process has stopped because the test moved or retired the node.
@@ -51,6 +52,15 @@ func (c *Cluster) Kill(names ...string) {
 	for _, name := range names {
 		<-c.processes[name].Done()
 		delete(c.processes, name)
+	}
+}
+
+// CutPower is Kill, and the nodes also lose what they kept in their machines' memory. Unsynced writes stay.
+func (c *Cluster) CutPower(names ...string) {
+	c.t.Helper()
+	c.Kill(names...)
+	for _, name := range names {
+		require.NoError(c.t, notepad.Erase(c.stoppedDisk(name)))
 	}
 }
 

@@ -53,6 +53,16 @@ func Open(dataDir string) (*Pad, error) {
 	return open(dir, dataDir, thisBoot)
 }
 
+// Erase does to a stopped replica's note what a reboot would.
+func Erase(dataDir string) error {
+	pad, err := Open(dataDir)
+	if err != nil {
+		return nil //nolint:nilerr // the replica can't read one either
+	}
+	defer pad.Close()
+	return pad.Write(nil)
+}
+
 func open(dir, dataDir string, thisBoot boot) (*Pad, error) {
 	dataDir, err := filepath.Abs(dataDir)
 	if err != nil {
