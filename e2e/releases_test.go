@@ -74,6 +74,7 @@ func testOldCluster(t *testing.T, old string, kept keptByClients) {
 	config, err := cluster.Load(old)
 	require.NoError(t, err)
 	require.Equal(t, c.All(), cluster.Names(config.Nodes))
+	require.Contains(t, mustRun(t, "upgrade", "status", "--dir", c.Dir), "There is nothing to finalize.")
 
 	check := func() {
 		s := open(t, c)
