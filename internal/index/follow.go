@@ -21,7 +21,8 @@ const (
 	followWait = time.Second
 	// A store sends each change at once, but after followBurst replies only one each followEvery. A steady
 	// stream of writes then costs it and this node one message for many, unless somebody is waiting for them.
-	followEvery = 100 * time.Millisecond
+	// It is just under the 250 ms after which a witness that has seen no progress polls every replica of the store.
+	followEvery = 225 * time.Millisecond
 	followBurst = 20
 	// largeBatch is the number of ops from which a batch was worth its message.
 	largeBatch = 256
@@ -42,7 +43,9 @@ type feed struct {
 	begun atomic.Uint64
 }
 
-func (r *replica) follow(f *feed) {
+// follow applies a store's changes. When it has to pause, it goes on at a multiple of followEvery after origin. Both
+// feeds then share one wake-up, which costs more than the few changes that they bring.
+func (r *replica) follow(f *feed, origin time.Time) {
 	pace := rate.NewLimiter(rate.Every(followEvery), followBurst)
 	for {
 		wanted := r.progressWanted.Done()
@@ -66,7 +69,7 @@ func (r *replica) follow(f *feed) {
 		}
 		turn := pace.Reserve()
 		select {
-		case <-time.After(turn.Delay()):
+		case <-time.After(followEvery - time.Since(origin)%followEvery):
 		case <-wanted:
 			turn.Cancel()
 		case <-r.ctx.Done():

@@ -80,8 +80,9 @@ func (n *node) runReplica(ctx context.Context) error {
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.close()
 	if r.begin() {
-		r.tasks.Go(func() { r.follow(&r.permissions) })
-		r.tasks.Go(func() { r.follow(&r.versions) })
+		began := time.Now()
+		r.tasks.Go(func() { r.follow(&r.permissions, began) })
+		r.tasks.Go(func() { r.follow(&r.versions, began) })
 		r.tasks.Go(r.reclaim)
 		r.tasks.Go(r.findLostRetractions)
 		r.tasks.Go(r.repairStandIns)
