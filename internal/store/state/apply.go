@@ -141,7 +141,7 @@ func (s *State) execute(machine Machine, batch *pebble.Batch, entry *wire.LogEnt
 		Time: entry.Time, Author: command.Author, Source: command.Source,
 	}
 	s.noteChange(change)
-	s.common.learn(tx.readCommon)
+	s.common.learn(tx)
 	err = errors.Join(tx.writeTo(batch), s.recordClosings(batch, tx.guard), encode(batch, historyKey(revision), change))
 	return Effect{Change: change, Outcome: s.outcome(revision, evaluated.result, command.Signer)}, err
 }

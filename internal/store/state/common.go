@@ -12,10 +12,13 @@ const (
 	mostCommonKeys = 1 << 18
 	// mostCommonBytes bounds each of their values.
 	mostCommonBytes = 32
+	// smallCommand is the size up to which a command's reads are kept. A load's would only push the others out.
+	smallCommand = 1 << 10
 )
 
 // commonKeys repeats in memory the short records that many commands read and few change: the marks of names,
-// folders' heights, and control records such as the epoch. Any key may be missing here.
+// folders' heights, and control records such as the epoch. It also has whatever small commands have read lately,
+// such as the walls of a group that people keep leaving. Any key may be missing here.
 //
 // Only the writer changes it, along with the database. So only the writer may read it, and a rehearsal,
 // which is discarded if a key that it has read changes.
@@ -48,20 +51,18 @@ func (c *commonKeys) forget(ops []*wire.Op) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, op := range ops {
-		if isCommon(op.Key) {
-			delete(c.keys, string(op.Key))
-		}
+		delete(c.keys, string(op.Key))
 	}
 }
 
-// learn takes the slots that an accepted command has read and left alone. Of absent keys, only
-// control records are asked for again.
-func (c *commonKeys) learn(slots []*slot) {
+// learn takes the slots that an accepted command has read and left alone. Of a large command's absent
+// keys, only control records are asked for again.
+func (c *commonKeys) learn(tx *txn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, s := range slots {
+	for _, s := range tx.readCommon {
 		key := s.key[1:]
-		if s.dirty || len(s.value) > mostCommonBytes || !s.exists && keys.BucketOf(key) != keys.Control {
+		if s.dirty || len(s.value) > mostCommonBytes || !s.exists && !tx.isSmall && keys.BucketOf(key) != keys.Control {
 			continue
 		}
 		if c.keys == nil || len(c.keys) >= mostCommonKeys {

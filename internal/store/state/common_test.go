@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,18 +35,54 @@ var renamer = machineFunc(func(tx Txn, body []byte) (read []byte, _ error) {
 	return read, nil
 })
 
-func TestCommonKeysChangeNothingButTheTime(t *testing.T) {
+// lister is like renamer, for other keys of several lengths, which it also reads by their prefixes.
+var lister = machineFunc(func(tx Txn, body []byte) (read []byte, _ error) {
+	random := rand.New(rand.NewChaCha8([32]byte(body)))
+	for range 1 + random.IntN(8) {
+		key := keys.Bucket(random.IntN(2)).Key("")
+		for range random.IntN(4) {
+			key = append(key, []string{"a", strings.Repeat("b", 63)}[random.IntN(2)]...)
+		}
+		switch n := random.IntN(40); {
+		case n < 8:
+			value, ok, _ := tx.Get(key)
+			read = fmt.Append(read, value, ok)
+		case n < 16:
+			ok, _ := tx.HasPrefix(key)
+			read = fmt.Append(read, ok)
+		case n < 30:
+			_ = tx.Scan(key[:len(key)-n%2], func(key, value []byte) { read = fmt.Append(read, keys.HashBytes(key), value) })
+		case n < 34:
+			_ = tx.Set(key, body[:n%2])
+		case n < 39:
+			_ = tx.Delete(key)
+		default:
+			return nil, errors.New("rejected")
+		}
+	}
+	return read, nil
+})
+
+func TestCommonKeysChangeNothingButTheTime(t *testing.T) { compareWithForgetful(t, renamer, 32) }
+
+func TestRecentReadsChangeNothingButTheTime(t *testing.T) {
+	require.Positive(t, compareWithForgetful(t, lister, 32, 32, 32, smallCommand+1).scans.bytes)
+}
+
+// compareWithForgetful applies commands of some sizes to two states, and returns the one that keeps what it has read.
+func compareWithForgetful(t *testing.T, machine machineFunc, sizes ...int) *State {
 	forgetful, knowing, seeds := newFixture(t), newFixture(t), rand.NewChaCha8([32]byte{})
 	draw := func() *wire.Command {
 		command := &wire.Command{Body: make([]byte, 32)}
 		_, _ = seeds.Read(command.Body)
+		command.Body = append(command.Body, make([]byte, sizes[int(command.Body[1])%len(sizes)]-32)...)
 		return command
 	}
 	known := 0
 	apply := func(command *wire.Command) {
-		forgetful.common.keys = nil
-		want := forgetful.apply(renamer, &wire.LogEntry{Protocol: wire.Protocol}, command)
-		got := knowing.apply(renamer, &wire.LogEntry{Protocol: wire.Protocol}, command)
+		forgetful.common.keys, forgetful.scans = nil, recentScans{}
+		want := forgetful.apply(machine, &wire.LogEntry{Protocol: wire.Protocol}, command)
+		got := knowing.apply(machine, &wire.LogEntry{Protocol: wire.Protocol}, command)
 		require.Equal(t, fmt.Sprint(want), fmt.Sprint(got))
 		known += len(knowing.common.keys)
 	}
@@ -56,11 +93,12 @@ func TestCommonKeysChangeNothingButTheTime(t *testing.T) {
 			for range round % 3 { // these come after the rehearsal has begun, and before it reads
 				apply(draw())
 			}
-			return renamer(tx, body)
+			return machine(tx, body)
 		})
 		require.NoError(t, knowing.Rehearse(overtaken, encoded))
 		apply(command)
 	}
 	require.Equal(t, forgetful.dump(), knowing.dump())
 	require.Greater(t, known, 2000, "keys were known")
+	return knowing.State
 }

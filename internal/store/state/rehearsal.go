@@ -68,6 +68,7 @@ func (s *State) Rehearse(machine Machine, encoded []byte) error {
 // noteChange tells what is kept in memory, and the rehearsal if there is one, what an entry is about to write.
 func (s *State) noteChange(change *wire.Change) {
 	s.common.forget(change.GetOps())
+	s.scans.forget(change.GetOps())
 	s.stored.add(change.GetOps())
 	r := s.rehearsal
 	if r == nil {
@@ -94,6 +95,7 @@ func (s *State) evaluateEntry(machine Machine, entry *wire.LogEntry, command *wi
 		}
 	}
 	e := evaluation{tx: s.commandTxn(g, command)}
+	e.tx.isSmall = len(command.Body) <= smallCommand
 	e.result, e.rejection = evaluate(machine, e.tx, command)
 	return e, e.tx.close()
 }

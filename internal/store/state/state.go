@@ -65,8 +65,9 @@ type State struct {
 	protocol  atomic.Uint32
 	ids       idFilter
 	gaps      atomic.Pointer[Gaps]
-	// common and stored spare commands some of their reads.
+	// common, scans and stored spare commands some of their reads.
 	common commonKeys
+	scans  recentScans
 	stored keyFilter
 	// writing keeps Apply apart from Fill and from the start of a rehearsal.
 	writing   sync.Mutex
@@ -97,7 +98,7 @@ func spanPolicy(start []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
 // Open opens or creates a generation.
 func Open(d disk.Disk, generation uint64) (*State, error) {
 	options := &pebble.Options{DisableWAL: true, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
-		CacheSize: 256 << 20, L0CompactionThreshold: 4, L0StopWritesThreshold: 100, LBaseMaxBytes: 256 << 20}
+		CacheSize: 256 << 20, L0CompactionThreshold: 2 * compactedSublevels, L0StopWritesThreshold: 100, LBaseMaxBytes: 256 << 20}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 256 << 10, FilterPolicy: bloom.FilterPolicy(10),
 		Compression: func() *sstable.CompressionProfile { return sstable.ZstdCompression }}
@@ -114,6 +115,10 @@ func Open(d disk.Disk, generation uint64) (*State, error) {
 	s.running.Store(db)
 	return s, nil
 }
+
+// Level 0 is compacted from compactedSublevels on, which Pebble counts double. Each flush adds one, and a compaction
+// rewrites all of the level below, so small writes gain by waiting for several.
+const compactedSublevels = 5
 
 // manySublevels of level 0 make every read slow. Letting a load build up that many costs its reads
 // less than it saves, since each compaction rewrites the whole level below however little it brings.

@@ -71,6 +71,8 @@ type txn struct {
 	state *State
 	// readCommon has the slots that the common keys could have spared a read.
 	readCommon []*slot
+	// isSmall is set for the writer's small commands, which read the same few records again and again.
+	isSmall bool
 
 	// points reads single keys. Unlike DB.Get, it uses the lowest level's bloom filters.
 	points *pebble.Iterator
@@ -139,7 +141,7 @@ func (t *txn) recall(key []byte, s *slot) bool {
 	if t.state == nil {
 		return false
 	}
-	if isCommon(key) {
+	if t.isSmall || isCommon(key) {
 		if t.state.common.fill(key, s) {
 			return true
 		}
@@ -180,7 +182,35 @@ func (t *txn) write(key, value []byte, exists bool) error {
 	return nil
 }
 
-func (t *txn) HasPrefix(prefix []byte) (_ bool, err error) {
+// fewWrites are quick to compare with a prefix.
+const fewWrites = 32
+
+// sharesScan reports whether State.scans may answer for a prefix, and learn what is under it.
+func (t *txn) sharesScan(prefix []byte) bool {
+	isUnder := func(s *slot) bool { return bytes.HasPrefix(s.key[1:], prefix) }
+	return t.isSmall && len(prefix) >= 2 && len(t.dirty) <= fewWrites && !slices.ContainsFunc(t.dirty, isUnder)
+}
+
+func (t *txn) recallScan(prefix []byte) (pairs []pair, ok bool) {
+	if t.sharesScan(prefix) {
+		pairs, ok = t.state.scans.found[string(prefix)]
+	}
+	return pairs, ok
+}
+
+func (t *txn) HasPrefix(prefix []byte) (bool, error) {
+	if pairs, ok := t.recallScan(prefix); ok {
+		return len(pairs) > 0, nil
+	}
+	found, err := t.seek(prefix)
+	if !found && err == nil && t.sharesScan(prefix) {
+		t.state.scans.learn(prefix, nil, 0)
+	}
+	return found, err
+}
+
+// seek leaves t.ranges at the first key under a prefix, and reports whether there is one.
+func (t *txn) seek(prefix []byte) (_ bool, err error) {
 	bounds := prefixBounds(prefix)
 	if t.ordered == nil {
 		t.ordered, t.unordered = t.db.NewIndexedBatch(), map[keys.Bucket][]*slot{}
@@ -225,19 +255,35 @@ func (t *txn) dependOn(prefix []byte) {
 }
 
 func (t *txn) Scan(prefix []byte, visit func(key, value []byte)) error {
-	more, err := t.HasPrefix(prefix) // which leaves the iterator at the first key
+	if pairs, ok := t.recallScan(prefix); ok {
+		for _, p := range pairs {
+			visit(p.key, p.value)
+		}
+		return nil
+	}
+	more, err := t.seek(prefix)
 	if err != nil {
 		return err
 	}
 	t.dependOn(prefix)
+	var pairs []pair
+	size, shared := 0, t.sharesScan(prefix)
 	for ; more; more = t.ranges.Next() {
 		value, err := t.ranges.ValueAndErr()
 		if err != nil {
 			return t.fail(err)
 		}
-		visit(t.ranges.Key()[1:], value)
+		key := t.ranges.Key()[1:]
+		size += len(key) + len(value) + pairOverhead
+		if shared = shared && size <= mostScanBytes; shared {
+			pairs = append(pairs, pair{bytes.Clone(key), bytes.Clone(value)})
+		}
+		visit(key, value)
 	}
-	return t.fail(t.ranges.Error())
+	if err = t.ranges.Error(); err == nil && shared {
+		t.state.scans.learn(prefix, pairs, size)
+	}
+	return t.fail(err)
 }
 
 // prefixBounds limits an iterator to the machine's keys under a prefix.
