@@ -16,6 +16,7 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/index/blobstore"
+	"larkmoor.example/picket/internal/index/pages"
 	"larkmoor.example/picket/internal/index/segment/segcopy"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -47,7 +48,7 @@ const (
 	retryPause = 100 * time.Millisecond
 	// The scrub works a hundredth of the time, reads at most 16 MiB a second, and rests between passes.
 	scrubRestFactor = 100
-	scrubPause      = time.Second / 16
+	scrubPause      = time.Second / 4
 	scrubRest       = time.Hour
 )
 
@@ -103,6 +104,7 @@ func Run(ctx context.Context, config Config) error {
 	defer tasks.Wait()
 	defer cancel()
 	n.serveSearches(ctx, &tasks)
+	tasks.Go(func() { keepHeapInHugePages(ctx) })
 	n.serveContent()
 	n.serveSegments()
 	n.Server.Handle(wire.MethodRemains, transport.Handler(n.remains))
@@ -133,13 +135,23 @@ func (n *node) damaged(slot blobstore.Slot) {
 }
 
 func (n *node) scrub(ctx context.Context) {
-	duty := clock.DutyCycle{RestFactor: scrubRestFactor, LeastRest: scrubPause, LongestRest: time.Second}
+	duty := clock.DutyCycle{RestFactor: scrubRestFactor, LeastRest: scrubPause, LongestRest: 4 * time.Second}
 	pause := func() error {
 		duty.Rest(ctx)
 		return ctx.Err()
 	}
 	for n.blobs.Scrub(pause) == nil && clock.Sleep(ctx, scrubRest) {
 		continue
+	}
+}
+
+// keepHeapInHugePages spares searches most of their page walks. Rules, catalogs and slots lie all over a heap of
+// about a gigabyte, and a search reads a few hundred lines of it, nearly all cold.
+func keepHeapInHugePages(ctx context.Context) {
+	const interval, restFactor = 30 * time.Second, 30
+	for clock.Sleep(ctx, interval) {
+		duty := clock.DutyCycle{RestFactor: restFactor, LongestRest: 5 * time.Second}
+		pages.CollapseHeap(func() bool { return duty.Rest(ctx) })
 	}
 }
 

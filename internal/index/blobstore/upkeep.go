@@ -169,13 +169,13 @@ func (d *Store) itemsOf(files ...*file) map[uint32][]item {
 }
 
 // Scrub reads every blob, so that Options.Damaged hears of damage while other
-// copies are still sound. It calls pause after each MiB, and stops if that fails.
+// copies are still sound. It calls pause after each 4 MiB, and stops if that fails.
 func (d *Store) Scrub(pause func() error) error {
 	size := 0
 	for _, items := range d.itemsOf(d.allFiles()...) {
 		for _, it := range items {
 			_, _ = d.Read(it.Slot) // it reports damage itself
-			for size += int(it.size); size >= 1<<20; size -= 1 << 20 {
+			for size += int(it.size); size >= 4<<20; size -= 4 << 20 {
 				if err := pause(); err != nil {
 					return err
 				}
