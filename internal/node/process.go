@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/prometheus/procfs"
 
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport/connlimit"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -88,8 +89,6 @@ func leastGarbage(role cluster.Role) uint64 {
 // a full mirror, and collects many times a second on a small one.
 func paceCollector(ctx context.Context, leastGarbage uint64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	tick := time.NewTicker(250 * time.Millisecond)
-	defer tick.Stop()
 	for percent := 100; ; {
 		metrics.Read(live)
 		// Setting it stops the world, so small drifts are left alone.
@@ -97,9 +96,7 @@ func paceCollector(ctx context.Context, leastGarbage uint64) {
 			percent = want
 			debug.SetGCPercent(percent)
 		}
-		select {
-		case <-tick.C:
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, clock.OnBeat(250*time.Millisecond)) {
 			return
 		}
 	}

@@ -27,3 +27,14 @@ func Every(ctx context.Context, interval time.Duration, do func()) {
 		}
 	}
 }
+
+const beat = 250 * time.Millisecond
+
+var firstBeat = time.Now()
+
+// OnBeat changes a wait of 250 ms or more by up to 125 ms, so that it ends on one of the process's beats. The chores
+// that wait so share their wake-ups, which cost an idle node more than they do. Repeated waits keep their length.
+func OnBeat(wait time.Duration) time.Duration {
+	now := time.Since(firstBeat)
+	return (now + wait).Round(beat) - now
+}

@@ -3,6 +3,8 @@ package transport
 import (
 	"sync/atomic"
 	"time"
+
+	"larkmoor.example/picket/internal/base/clock"
 )
 
 // Each end of a link looks at it once a pulse. Pulses are counted, not timed, so waking from a pause doesn't blame the
@@ -62,11 +64,9 @@ func (s *serverLiveness) pulse(heard, spoke bool) (sendHeartbeat, dead bool) {
 // watch sends the link's heartbeats, and closes it once it is dead or done is closed.
 func (l *link) watch(life liveness, done <-chan struct{}) {
 	defer l.socket.Close()
-	ticker := time.NewTicker(pulse)
-	defer ticker.Stop()
 	for {
 		select {
-		case <-ticker.C:
+		case <-time.After(clock.OnBeat(pulse)):
 		case <-done:
 			return
 		}
