@@ -3,7 +3,6 @@ package access
 import (
 	"runtime"
 	"slices"
-	"sort"
 
 	"larkmoor.example/picket/internal/index/pace"
 	"larkmoor.example/picket/internal/index/sets"
@@ -26,6 +25,28 @@ type FolderMap struct {
 	// Starts says where among the pieces each occupied position's rows begin, by its rank, and where the last ones end.
 	Starts []PieceRow
 	Groups int
+	// Crowded has a bit for each 64 positions, which is set if they have crowdedRows or more. It is nil if none have.
+	Crowded sets.Bitmap
+}
+
+// crowdedRows makes folders of about 64 rows each. From there on, a plan gains by leaving out a single folder.
+const crowdedRows = 64 * 64
+
+func crowdedOf(groups []Group, positions []uint32, size uint32) (crowded sets.Bitmap) {
+	if len(groups) == 0 || groups[len(groups)-1].Rows.End < crowdedRows {
+		return nil
+	}
+	rows := make([]uint32, size/64+1)
+	for i, g := range groups {
+		word := positions[i] / 64
+		if rows[word] += g.Rows.End - g.Rows.Start; rows[word] >= crowdedRows {
+			if crowded == nil {
+				crowded = sets.NewBitmap(len(rows))
+			}
+			crowded.Set(word)
+		}
+	}
+	return crowded
 }
 
 // A PieceRow is a row in one of a folderMap's pieces.
@@ -41,6 +62,7 @@ func NewFolderMap(groups []Group, o *Order) *FolderMap {
 		size = max(size, positions[i]+1)
 	}
 	m := &FolderMap{Order: o, occupied: newPositionSet(slices.Clone(positions), int(size)), Groups: len(groups)}
+	m.Crowded = crowdedOf(groups, positions, size)
 	sorted, first := m.sortByPosition(groups, positions)
 	m.Starts = make([]PieceRow, len(first))
 	for rank := range len(first) - 1 {
@@ -84,13 +106,8 @@ func (m *FolderMap) Breaks() int { return max(0, len(m.pieces)-2) }
 
 // AppendRuns appends the rows of the folders in sorted spans of positions.
 func (m *FolderMap) AppendRuns(runs []sets.Run, positions []sets.Span) []sets.Run {
-	if few := m.occupied.sparse; m.occupied.dense == nil && len(few) < len(positions) {
-		for rank, position := range few {
-			if Covers(positions, position) {
-				runs = m.appendBetween(runs, m.Starts[rank], m.Starts[rank+1])
-			}
-		}
-		return runs
+	if m.occupied.dense == nil {
+		return m.appendSparse(runs, positions)
 	}
 	// Each of these loops is so tight that its cache misses overlap.
 	var ranks [128]sets.Span
@@ -116,6 +133,33 @@ func (m *FolderMap) AppendRuns(runs []sets.Run, positions []sets.Span) []sets.Ru
 	return runs
 }
 
+// appendSparse is AppendRuns for a segment with few folders.
+func (m *FolderMap) appendSparse(runs []sets.Run, positions []sets.Span) []sets.Run {
+	const stride = 16
+	occupied, rank := m.occupied.sparse, 0
+	rankOf := func(position uint32) int {
+		for rank+stride < len(occupied) && occupied[rank+stride] < position {
+			rank += stride
+		}
+		for rank < len(occupied) && occupied[rank] < position {
+			rank++
+		}
+		return rank
+	}
+	for _, s := range positions {
+		if rank == len(occupied) {
+			break
+		}
+		if s.End <= occupied[rank] {
+			continue
+		}
+		if from, to := rankOf(s.Start), rankOf(s.End); from < to {
+			runs = m.appendBetween(runs, m.Starts[from], m.Starts[to])
+		}
+	}
+	return runs
+}
+
 // appendBetween appends the runs of the rows that lie between from and to, which is left out.
 func (m *FolderMap) appendBetween(runs []sets.Run, from, to PieceRow) []sets.Run {
 	if from.piece == to.piece {
@@ -124,12 +168,6 @@ func (m *FolderMap) appendBetween(runs []sets.Run, from, to PieceRow) []sets.Run
 	runs = append(runs, sets.Run{Start: from.row, End: m.pieces[from.piece].End})
 	runs = append(runs, m.pieces[from.piece+1:to.piece]...)
 	return sets.AppendRun(runs, sets.Run{Start: m.pieces[to.piece].Start, End: to.row})
-}
-
-// Covers reports whether one of the spans has a position.
-func Covers(sorted []sets.Span, position uint32) bool {
-	i := sort.Search(len(sorted), func(i int) bool { return sorted[i].End > position })
-	return i < len(sorted) && sorted[i].Start <= position
 }
 
 // A positionSet counts its members below any position. A sparse one is a sorted list, so that a small segment costs

@@ -117,12 +117,12 @@ func (f *Folders) graft(id FolderID) {
 
 const (
 	// graftCost is about how many folders can be ordered in the time that one graft adds to the making of a tree.
-	graftCost = 2
+	graftCost = 8
 	// floodFactor is how far grafts may pass their allowance before the writer stops to order the folders itself.
 	// Only a flood of changes outruns the worker by that much.
 	floodFactor = 4
 	// ReorderRest is how many times as long as a reordering took the next one waits, unless grafts cost more.
-	ReorderRest = 50
+	ReorderRest = 400
 )
 
 func (f *Folders) Tree() *Tree {

@@ -26,16 +26,15 @@ func (masks LevelMasks) Above(level uint32) sets.Bitmap {
 	return nil
 }
 
-// masksOf returns the levelMasks that some folders make by themselves. mark sets the positions of one.
-func (f *Folders) masksOf(leveled []FolderID, size int, mark func(spanSetter, FolderID)) LevelMasks {
+// masksOf returns the levelMasks of an order.
+func (f *Folders) masksOf(o *Order) LevelMasks {
 	byLevel := map[uint8]sets.Bitmap{}
-	for _, id := range leveled {
-		if level := f.Level[id]; level > 0 {
-			if byLevel[level] == nil {
-				byLevel[level] = sets.NewBitmap(size)
-			}
-			mark(byLevel[level], id)
+	for _, id := range o.leveled {
+		level := f.Level[id]
+		if byLevel[level] == nil {
+			byLevel[level] = sets.NewBitmap(len(o.subtree))
 		}
+		byLevel[level].SetSpan(o.subtree[id])
 	}
 	return NewLevelMasks(byLevel)
 }
@@ -60,21 +59,37 @@ func (f *Folders) graftedMasks(t *Tree, grafted []FolderID) (masks LevelMasks) {
 			leveled = append(leveled, t.leveled[t.leveledBefore(s.Start):t.leveledBefore(s.End)]...)
 		}
 	}
-	inside := f.masksOf(leveled, t.Size(), t.Mark)
-	var levels []uint8
-	for _, mask := range slices.Concat(t.levelMasks, inside) {
-		levels = append(levels, mask.level)
+	var inUse [256]bool
+	for _, mask := range t.levelMasks {
+		inUse[mask.level] = true
 	}
-	slices.Sort(levels)
-	for _, level := range slices.Compact(levels) {
+	levels := make([]uint8, len(leveled))
+	for i, id := range leveled {
+		levels[i], inUse[f.Level[id]] = f.Level[id], true
+	}
+	var inside Subtrees
+	var roots []FolderID
+	for level := 1; level < len(inUse); level++ {
+		if !inUse[level] {
+			continue
+		}
 		positions := sets.NewBitmap(t.Size())
 		copy(positions, t.levelMasks.Above(uint32(level)-1))
 		for _, g := range grafted {
 			positions.ClearSpan(t.spanOf(g))
 		}
-		positions.Add(inside.Above(uint32(level) - 1))
-		t.Inherit(positions, []sets.Span{positions.Whole()})
-		masks = append(masks, levelMask{level, positions})
+		roots = roots[:0]
+		for i, id := range leveled {
+			if int(levels[i]) >= level || i < len(grafted) && positions.Has(t.Position(f.Parent[id])) {
+				roots = append(roots, id)
+			}
+		}
+		inside.Reset(t)
+		inside.Add(t, roots)
+		for _, span := range inside.Spans {
+			positions.SetSpan(span)
+		}
+		masks = append(masks, levelMask{uint8(level), positions})
 	}
 	f.GraftWork += len(leveled) - len(grafted)
 	return masks

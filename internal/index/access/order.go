@@ -52,47 +52,12 @@ func (f *Folders) sortByKey() {
 }
 
 func (f *Folders) newOrder() *Order {
-	n := len(f.Keys)
 	f.sortByKey()
-	child, sibling := make([]FolderID, n), make([]FolderID, n)
+	o := &Order{subtree: f.subtrees(), byKey: f.ByKey, sortedKeys: make([]uint64, len(f.ByKey))}
 	var pace pace.Pacer
-	o := &Order{subtree: make([]sets.Span, n), byKey: f.ByKey, sortedKeys: make([]uint64, len(f.ByKey))}
 	for i, id := range f.ByKey {
 		pace.Step(1)
 		o.sortedKeys[i] = atomic.LoadUint64(&f.Keys[id])
-		sibling[id], child[f.Parent[id]] = child[f.Parent[id]], id
-	}
-	o.subtree[NoFolder] = sets.Span{Start: 0, End: 1}
-	next := uint32(1)
-	for _, id := range f.Free {
-		o.subtree[id], next = sets.Span{Start: next, End: next + 1}, next+1
-	}
-	walk := func(root FolderID) {
-		o.subtree[root].Start, next = next, next+1
-		for at := root; ; {
-			pace.Step(1)
-			if c := child[at]; c != NoFolder {
-				if child[at] = sibling[c]; c != root {
-					o.subtree[c].Start, next, at = next, next+1, c
-				}
-				continue
-			}
-			if o.subtree[at].End = next; at == root {
-				return
-			}
-			at = f.Parent[at]
-		}
-	}
-	for root := child[NoFolder]; root != NoFolder; root = sibling[root] {
-		walk(root)
-	}
-	// No revision holds a cycle, but part of one's changes might. Cut it anywhere.
-	for id := 1; int(next) < n; id++ {
-		if o.subtree[id].End == 0 {
-			root := f.cycleAbove(FolderID(id))
-			walk(root)
-			f.graft(root) // so that it has its parent again once the cycle is gone
-		}
 	}
 	for id, level := range f.Level {
 		if level > 0 {
@@ -100,15 +65,75 @@ func (f *Folders) newOrder() *Order {
 		}
 	}
 	slices.SortFunc(o.leveled, o.compare)
-	o.levelMasks = f.masksOf(o.leveled, n, func(b spanSetter, id FolderID) { b.SetSpan(o.subtree[id]) })
+	o.levelMasks = f.masksOf(o)
 	return o
 }
 
-// cycleAbove returns a folder in the cycle that id's chain runs into.
-func (f *Folders) cycleAbove(id FolderID) FolderID {
-	slow, fast := id, f.Parent[id]
-	for slow != fast {
-		slow, fast = f.Parent[slow], f.Parent[f.Parent[fast]]
+// subtrees returns each folder's span of positions. It computes them from the subtrees' sizes, because a walk of the
+// tree would wait for one cache miss after another, and these loops let them overlap.
+func (f *Folders) subtrees() []sets.Span {
+	nodes, bottomUp := f.measure()
+	var pace pace.Pacer
+	// Position 0 is NoFolder's, and the free numbers come next.
+	nodes[NoFolder].taken = uint32(len(f.Free))
+	for _, id := range slices.Backward(f.ByKey) {
+		pace.Step(1)
+		node := &nodes[id]
+		node.offset = nodes[node.parent].taken
+		nodes[node.parent].taken += node.size
 	}
-	return slow
+	for i, id := range f.Free {
+		nodes[id].offset = uint32(i)
+	}
+	spans := make([]sets.Span, len(nodes))
+	spans[NoFolder].End = 1
+	for _, id := range slices.Backward(bottomUp) {
+		pace.Step(1)
+		start := spans[nodes[id].parent].Start + 1 + nodes[id].offset
+		spans[id] = sets.Span{Start: start, End: start + nodes[id].size}
+	}
+	return spans
+}
+
+// A node is a folder that is being ordered.
+type node struct {
+	parent FolderID
+	// size counts the folders of its subtree, and offset those of its earlier siblings' subtrees.
+	size, offset uint32
+	// taken counts the positions that its children have been given so far.
+	taken uint32
+}
+
+// measure returns a node with its size for each folder, and the folders in an order that has each before its parent.
+func (f *Folders) measure() (nodes []node, bottomUp []FolderID) {
+	var pace pace.Pacer
+	nodes, bottomUp = make([]node, len(f.Parent)), make([]FolderID, 0, len(f.Parent))
+	unmeasured := make([]int32, len(nodes)) // each folder's children that have no size yet, or -1 once it has its own
+	for id, parent := range f.Parent {
+		pace.Step(1)
+		nodes[id] = node{parent: parent, size: 1}
+		unmeasured[parent]++
+	}
+	climb := func(id FolderID) {
+		for ; id != NoFolder && unmeasured[id] == 0; id = nodes[id].parent {
+			pace.Step(1)
+			unmeasured[id], bottomUp = -1, append(bottomUp, id)
+			nodes[nodes[id].parent].size += nodes[id].size
+			unmeasured[nodes[id].parent]--
+		}
+	}
+	for id := range FolderID(len(nodes)) {
+		climb(id)
+	}
+	// Only cycles are left. No revision holds one, but part of one's changes might. Cut each anywhere.
+	for id := FolderID(1); len(bottomUp) < len(nodes)-1; id++ {
+		if unmeasured[id] > 0 {
+			parent := nodes[id].parent
+			nodes[id].parent = NoFolder
+			unmeasured[parent]--
+			climb(parent)
+			f.graft(id) // so that it has its parent again once the cycle is gone
+		}
+	}
+	return nodes, bottomUp
 }

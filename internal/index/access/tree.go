@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"sort"
 	"sync/atomic"
 
 	"larkmoor.example/picket/internal/index/sets"
@@ -12,7 +11,7 @@ import (
 
 // A Tree is an immutable picture of the folders: an order, and the grafts since it was made.
 //
-// A graft's positions are those of its span, less those of other grafts inside it. A rule marks the positions below
+// A graft's positions are those of its span, less those of other grafts inside it. A rule covers the positions below
 // its folder as far as the next grafts, and then each graft inherits from the position of its parent.
 type Tree struct {
 	*Order
@@ -63,64 +62,6 @@ func (t *Tree) indexPieces() {
 	for i, p := range t.pieces {
 		for len(t.firstPieces)*blockPositions < int(p.End) {
 			t.firstPieces = append(t.firstPieces, int32(i))
-		}
-	}
-}
-
-// A spanSetter is a bitmap or a search's marks.
-type spanSetter interface {
-	Has(position uint32) bool
-	SetSpan(sets.Span)
-}
-
-// Mark sets the positions at and below a folder, other than those of the grafts below it.
-func (t *Tree) Mark(b spanSetter, id FolderID) {
-	if s := t.spanOf(id); len(t.pieces) == 0 || s.End-s.Start == 1 {
-		b.SetSpan(s)
-	} else {
-		t.markPieces(b, t.pieceAt(s.Start), s)
-	}
-}
-
-// markPieces sets a piece and the later ones of its graft, as far as they lie within a span.
-func (t *Tree) markPieces(b spanSetter, first int32, within sets.Span) {
-	for p := &t.pieces[first]; p.Start < within.End; p = &t.pieces[p.next] {
-		b.SetSpan(sets.Span{Start: max(p.Start, within.Start), End: min(p.End, within.End)})
-		if p.next == 0 {
-			return
-		}
-	}
-}
-
-// Inherit follows the marking, and sets each graft whose parent is set. It looks only at grafts whose parents lie in
-// some sorted spans of words, outside which nothing is marked, or in the grafts that it sets.
-func (t *Tree) Inherit(b spanSetter, words []sets.Span) {
-	for _, w := range words {
-		if len(t.grafts) == 0 || int(w.Start)*64 >= t.Size() {
-			return
-		}
-		near := t.pieces[t.pieceAt(w.Start*64)].children
-		earlier := sort.Search(int(near.End-near.Start), func(i int) bool { return t.grafts[int(near.Start)+i].parent/64 >= w.Start })
-		for rest := t.grafts[int(near.Start)+earlier:]; len(rest) > 0 && rest[0].parent/64 < w.End; rest = rest[1:] {
-			if b.Has(rest[0].parent) {
-				t.markGraft(b, rest[0])
-			}
-		}
-	}
-}
-
-// markGraft sets a graft and those below it.
-func (t *Tree) markGraft(b spanSetter, g graft) {
-	if b.Has(t.pieces[g.first].Start) {
-		return // its folder is set, so the whole of it is; this also ends a passing cycle
-	}
-	for p := &t.pieces[g.first]; ; p = &t.pieces[p.next] {
-		b.SetSpan(p.Span)
-		for _, child := range t.grafts[p.children.Start:p.children.End] {
-			t.markGraft(b, child)
-		}
-		if p.next == 0 {
-			return
 		}
 	}
 }

@@ -18,7 +18,7 @@ func (b Bitmap) Cleared(size int) Bitmap {
 	return b
 }
 
-func (b Bitmap) Has(i uint32) bool { return b.word(i/64)>>(i%64)&1 != 0 }
+func (b Bitmap) Has(i uint32) bool { return b.Word(i/64)>>(i%64)&1 != 0 }
 
 func (b Bitmap) Set(i uint32) { b[i/64] |= 1 << (i % 64) }
 
@@ -61,29 +61,20 @@ func (b Bitmap) Add(other Bitmap) {
 	}
 }
 
-// Whole returns the span of all the words.
-func (b Bitmap) Whole() Span { return Span{0, uint32(len(b))} }
-
-// word returns 0 beyond the bitmap's end.
-func (b Bitmap) word(i uint32) uint64 {
+// Word returns 0 beyond the bitmap's end.
+func (b Bitmap) Word(i uint32) uint64 {
 	if int(i) < len(b) {
 		return b[i]
 	}
 	return 0
 }
 
-// AppendSpans appends the stretches of bits that are in some words of b, and in neither of two other bitmaps, which
-// may be nil. The last bit of those words must be clear.
-func (b Bitmap) AppendSpans(spans []Span, words Span, except, nor Bitmap) []Span {
-	return appendStretches(spans, words, func(i uint32) uint64 { return b[i] &^ except.word(i) &^ nor.word(i) })
-}
-
-// appendStretches appends the stretches of bits in some words, whose last bit must be clear.
-func appendStretches(spans []Span, words Span, wordAt func(uint32) uint64) []Span {
+// AppendSpans appends the stretches of bits that are in b and not in another bitmap, which may be nil.
+func (b Bitmap) AppendSpans(spans []Span, except Bitmap) []Span {
 	var carry uint64
 	var start uint32
-	for i := words.Start; i < words.End; i++ {
-		word := wordAt(i)
+	for i := range uint32(len(b)) {
+		word := b[i] &^ except.Word(i)
 		if word == -carry {
 			continue // all of it is as the bit before
 		}

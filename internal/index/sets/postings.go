@@ -1,6 +1,8 @@
 package sets
 
 import (
+	"runtime"
+
 	"larkmoor.example/picket/internal/index/pace"
 )
 
@@ -111,10 +113,18 @@ func (p *Postings) AppendLists(lists [][]Run, keys *HashSet) [][]Run {
 		}
 		return lists
 	}
+	var touched uint32 // by loops so tight that their cache misses overlap
+	for _, key := range keys.Members {
+		touched |= p.cells[Home(key, len(p.cells))].End
+	}
 	for _, key := range keys.Members {
 		if runs := p.Get(key); len(runs) > 0 {
 			lists = append(lists, runs)
 		}
 	}
+	for _, runs := range lists {
+		touched |= runs[0].End | runs[len(runs)/2].End | runs[len(runs)-1].End
+	}
+	runtime.KeepAlive(touched)
 	return lists
 }

@@ -28,46 +28,54 @@ type RunSet struct {
 }
 
 // Normalize sorts the runs, all below rows, and joins those that touch.
-func (s *RunSet) Normalize(rows int) {
-	if len(s.Runs) < 2 {
-		return
+func (s *RunSet) Normalize(rows int) { s.Runs, s.Spare = normalize(s.Runs, s.Spare, rows) }
+
+// normalize sorts ranges, all below size, and joins those that touch. It returns them in the memory of either slice,
+// and the other for the next call.
+func normalize[T Run | Span](ranges, spare []T, size int) (normal, unused []T) {
+	switch {
+	case len(ranges) < 2:
+		return ranges, spare
+	case len(ranges) < 24:
+		slices.SortFunc(ranges, func(a, b T) int { return int(Run(a).Start) - int(Run(b).Start) })
+	default:
+		ranges, spare = radixSort(ranges, slices.Grow(spare[:0], len(ranges))[:len(ranges)], bits.Len(uint(size)))
 	}
-	if len(s.Runs) < 24 {
-		slices.SortFunc(s.Runs, func(a, b Run) int { return int(a.Start) - int(b.Start) })
-	} else {
-		s.radixSort(bits.Len(uint(rows)))
+	n, last := 0, Run(ranges[0])
+	for _, r := range ranges[1:] {
+		// Whether two touch is a toss-up, so this is written for conditional moves.
+		ranges[n] = T(last)
+		apart := uint32((int64(last.End) - int64(Run(r).Start)) >> 63)
+		n += int(apart & 1)
+		last = Run{Start: last.Start&^apart | Run(r).Start&apart, End: max(last.End, Run(r).End)}
 	}
-	n := 0
-	for _, r := range s.Runs[1:] {
-		if r.Start <= s.Runs[n].End {
-			s.Runs[n].End = max(s.Runs[n].End, r.End)
-		} else {
-			n++
-			s.Runs[n] = r
-		}
-	}
-	s.Runs = s.Runs[:n+1]
+	ranges[n] = T(last)
+	return ranges[:n+1], spare
 }
 
-func (s *RunSet) radixSort(width int) {
-	from, to := s.Runs, slices.Grow(s.Spare[:0], len(s.Runs))[:len(s.Runs)]
-	for shift := 0; shift < width; shift += 8 {
-		var next [256]uint32
-		for _, r := range from {
-			next[uint8(r.Start>>(shift&31))]++
-		}
-		total := uint32(0)
+// radixSort sorts ranges by their starts, which have so many bits, with the help of as long a slice.
+func radixSort[T Run | Span](from, to []T, width int) (sorted, unused []T) {
+	var counts [4][256]uint32
+	for _, r := range from {
+		start := Run(r).Start
+		counts[0][uint8(start)]++
+		counts[1][uint8(start>>8)]++
+		counts[2][uint8(start>>16)]++
+		counts[3][uint8(start>>24)]++
+	}
+	for pass := 0; 8*pass < width; pass++ {
+		next, total := &counts[pass], uint32(0)
 		for i, n := range next {
 			next[i], total = total, total+n
 		}
 		for _, r := range from {
-			digit := uint8(r.Start >> (shift & 31))
-			to[next[digit]] = r
-			next[digit]++
+			digit := uint8(Run(r).Start >> (8 * pass & 31))
+			at := next[digit]
+			next[digit], to[at] = at+1, r
 		}
 		from, to = to, from
 	}
-	s.Runs, s.Spare = from, to
+	return from, to
 }
 
 // Intersect returns the rows in two normal lists, of which the first may be

@@ -103,8 +103,8 @@ func (q *searcher) scanWithBundles(tag uint32, mostRefusals int) (complete bool)
 	if p.bundles == nil || q.within.set || q.window.part != nil || !q.resolveWhere() {
 		return false
 	}
-	most := p.Rows() - p.Rows()/4
-	if len(q.principals.Members) >= manyPrincipals && nearest.CountRows(p.byFolder.AppendRuns(q.set.Runs[:0], q.open)) >= most {
+	open, most := q.openFolders(), p.Rows()-p.Rows()/4
+	if len(q.principals.Members) >= manyPrincipals && nearest.CountRows(p.byFolder.AppendRuns(q.set.Runs[:0], open)) >= most {
 		return q.scan(q.selected(q.wholePart()), tag, mostRefusals)
 	}
 	q.bundled = q.bundled[:0]

@@ -14,8 +14,8 @@
 // document's own viewers (commonest first), then by its metadata. What one user may see is therefore a few long runs.
 // A search brings the user's principals, and goes through these steps.
 //
-//  1. It marks the folders that are granted and those that are walled, at a cost that follows the user's rules
-//     (search.go).
+//  1. It lists the spans of folders that are granted and those that are walled, at a cost that follows the user's
+//     rules (folders.go).
 //  2. It turns the open folders into runs of each segment, and adds the bundles of documents that name one of the
 //     principals (plan.go).
 //  3. It narrows the runs by the filters, through sorted values or columns, unless that costs more than refusing rows
@@ -37,7 +37,7 @@
 //   - When a viewer or wall comes or goes, or a document moves, one list is edited. The change joins a backlog, which
 //     is folded in after some thousands. That takes about 8 µs.
 //   - A folder that is made, moves or changes level is grafted onto its parent, and all folders are ordered again
-//     every few seconds. A batch takes 0.3 ms among a million folders.
+//     every twenty seconds or so. A batch takes 0.3 ms among a million folders.
 //   - A new version makes a tiny segment, and marks the old rows dead. That takes about 55 µs. So does a title that is
 //     withheld or cleared (title.go).
 //

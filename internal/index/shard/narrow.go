@@ -46,11 +46,12 @@ func (q *searcher) dropHidden(runs []sets.Run) (documents int) {
 	for _, r := range runs {
 		q.planned.SetSpan(p.SlotsOf(r))
 	}
+	q.applyRules()
 	p.hidden.mark(q.hidden, q.principals.Members, q.req.Level, q.req.Time)
 	for _, slot := range p.changed {
 		q.hidden.ClearSpan(sets.Span{Start: slot, End: slot + 1})
 	}
-	q.slots = q.planned.AppendSpans(q.slots[:0], q.planned.Whole(), q.hidden, nil)
+	q.slots = q.planned.AppendSpans(q.slots[:0], q.hidden)
 	for _, s := range q.slots {
 		documents += int(s.End - s.Start)
 	}

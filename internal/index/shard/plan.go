@@ -5,8 +5,12 @@ import (
 	"larkmoor.example/picket/internal/index/vector/nearest"
 )
 
-// manyRuns is where sorting runs starts to cost more than it saves a user who sees most rows.
-const manyRuns = 1024
+const (
+	// manyRuns is where sorting runs starts to cost more than it saves a user who sees most rows. It does so from
+	// someRuns on if the gaps between them have fewer than gapRows on average.
+	manyRuns, someRuns = 1024, 64
+	gapRows            = 64
+)
 
 // plan returns runs that hold every row of the part that the search may
 // return. They are valid until the next call, and must not be changed.
@@ -36,7 +40,7 @@ func (q *searcher) selected(runs []sets.Run) []sets.Run {
 // than those in walled folders, and those that byViewer leaves out.
 func (q *searcher) reachable(byViewer *sets.Postings) []sets.Run {
 	p := q.part
-	runs := p.byFolder.AppendRuns(q.set.Runs[:0], q.open)
+	runs := p.byFolder.AppendRuns(q.set.Runs[:0], q.openFolders())
 	q.lists = byViewer.AppendLists(q.lists[:0], &q.principals)
 	if q.wide(runs) {
 		return q.wholePart()
@@ -48,6 +52,9 @@ func (q *searcher) reachable(byViewer *sets.Postings) []sets.Run {
 		if q.principals.Has(g.principal) {
 			runs = append(runs, g.rows)
 		}
+	}
+	for _, g := range p.moved { // so that the cache misses overlap
+		q.touched += uint64(q.view.tree.Position(g.Folder))
 	}
 	for _, g := range p.moved {
 		if q.granted.Has(q.view.tree.Position(g.Folder)) {
@@ -72,10 +79,13 @@ func (q *searcher) wide(byFolder []sets.Run) bool {
 			longest = list
 		}
 	}
-	if count < manyRuns {
+	if count < someRuns {
 		return false
 	}
 	// Lists overlap, so only one of them can be counted on.
 	most := q.part.Rows() - q.part.Rows()/4
+	if count < manyRuns {
+		most = max(most, q.part.Rows()-count*gapRows)
+	}
 	return nearest.CountRows(byFolder) >= most || nearest.CountRows(longest) >= most
 }

@@ -1,16 +1,13 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
-	"larkmoor.example/picket/internal/index/access"
 	"larkmoor.example/picket/internal/index/inverted"
 	"larkmoor.example/picket/internal/index/sets"
 	"larkmoor.example/picket/internal/index/vector"
 	"larkmoor.example/picket/internal/index/vector/nearest"
 	"larkmoor.example/picket/internal/schema/content"
-	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/metadata"
 )
@@ -110,20 +107,14 @@ type searcher struct {
 	turn      Turn
 	abandoned bool // the turn has said to stop
 
-	principals, closed, skipped sets.HashSet
-	wallsOnly                   sets.HashSet // the groups of which the user has the walls, and no grants
-	rules                       []uint64     // the folderRules that name the user
-
-	// By position in the view's tree, counting the folders above.
-	granted sets.Marks  // the user is a viewer
-	walled  sets.Marks  // a wall keeps the user out
-	tooHigh sets.Bitmap // a level keeps the user out; it belongs to the tree
-	open    []sets.Span // granted, and seldom either of the others
+	userAccess
+	skipped sets.HashSet
 
 	// What the search wants of that. Conditions and their numbers belong to the part.
 	where      metadata.Where
 	conditions []condition
 	numbers    []sets.Span
+	meeting    []sets.Span // slots that meet the conditions
 	within     within
 	shown      map[uint64]uint32 // the chunks of each content on earlier pages, if there is a cap
 	full       []content.Key     // documents that have reached the cap in an earlier pass
@@ -164,9 +155,7 @@ func (q *searcher) ReadOriginal(tag, row uint32, into []float32) bool {
 func (q *searcher) start(v *view, req *wire.ShardSearchRequest) {
 	q.view, q.req, q.floor = v, req, req.Floor
 	q.shard.searched.Store(time.Now().UnixNano())
-	q.principals.Reset(q.shard.principalNames.AppendKeys(q.principals.Members[:0], req.Principals))
-	q.wallsOnly.Reset(q.shard.principalNames.AppendKeys(q.wallsOnly.Members[:0], wallsOnlyAmong(req.Principals)))
-	q.closed.Reset(q.shard.folderNames.AppendKeys(q.closed.Members[:0], req.ClosedFolders))
+	q.rulesApplied, q.foldersOpened = false, false
 	q.where = metadata.WhereOf(req.Selection.GetWhere())
 	skips := q.skipShown(q.skipped.Members[:0])
 	skips = append(skips, req.Skip...)
@@ -174,19 +163,7 @@ func (q *searcher) start(v *view, req *wire.ShardSearchRequest) {
 		skips = append(skips, chunkKey(ref.Content, ref.Chunk))
 	}
 	q.skipped.Reset(skips)
-	q.markFolders()
 	q.markWithin()
-}
-
-// wallsOnlyAmong returns the groups that are hinted at as walls-only. With their hint, they are no principal's name.
-func wallsOnlyAmong(principals [][]byte) (groups [][]byte) {
-	for _, name := range slices.Backward(principals) {
-		if len(name) == 0 || name[0] != keys.WallsOnlyHint {
-			break
-		}
-		groups = append(groups, name[1:])
-	}
-	return groups
 }
 
 // finish lets go of the view, so that an idle searcher keeps no segment alive, and offers the searcher for reuse.
@@ -201,50 +178,6 @@ func (q *searcher) finish() {
 
 // chunkKey is as unlikely to be another's as the random content id that it is made from.
 func chunkKey(id uint64, chunk uint32) uint64 { return sets.Mix(id) + uint64(chunk) }
-
-// mostOverlooked is how many of 64 granted folders in a row may be closed, for a search by words to take them all.
-const mostOverlooked = 4
-
-// markFolders applies the folders' rules to the user.
-func (q *searcher) markFolders() {
-	t := q.view.tree
-	q.granted.Reset(t.Size())
-	q.walled.Reset(t.Size())
-	q.tooHigh = t.LevelMasks.Above(q.req.Level)
-	q.rules = q.shard.folderRules.AppendValues(q.rules[:0], q.principals.Members)
-	for rules := range slices.Chunk(q.rules, 64) {
-		for _, rule := range rules { // so that the cache misses overlap
-			q.touched += uint64(t.Position(access.FolderRule(rule).Folder()))
-		}
-		for _, rule := range rules {
-			q.applyRule(access.FolderRule(rule))
-		}
-	}
-	for _, rule := range q.shard.folderRules.AppendValues(nil, q.wallsOnly.Members) {
-		if access.FolderRule(rule).Wall() {
-			q.applyRule(access.FolderRule(rule))
-		}
-	}
-	t.Inherit(&q.granted, q.granted.UsedWords())
-	t.Inherit(&q.walled, q.walled.UsedWords())
-	q.wallBelowClosedParents()
-	// By words, a gap in the runs costs more than searching the few rows in it, and refusing those that score.
-	overlooked := 0
-	if q.req.Keywords != nil || len(q.req.SampleTerms) > 0 {
-		overlooked = mostOverlooked
-	}
-	q.open = q.granted.AppendSpans(q.open[:0], q.walled.Bitmap, q.tooHigh, overlooked)
-}
-
-func (q *searcher) applyRule(rule access.FolderRule) {
-	switch t := q.view.tree; {
-	case int(rule.Folder()) >= t.Size(): // newer than the view
-	case rule.Wall():
-		t.Mark(&q.walled, rule.Folder())
-	case len(q.closed.Members) == 0 || !q.closed.Has(t.Key(rule.Folder())):
-		t.Mark(&q.granted, rule.Folder())
-	}
-}
 
 // prepare loads what allows will read about some rows, in loops so tight that the cache misses overlap.
 func (q *searcher) prepare(rows []uint32) {
@@ -281,8 +214,9 @@ func (q *searcher) allowsDocument(slot *slot, st state) bool {
 	if expires := slot.expires.Load(); expires != never && q.req.Time >= expires {
 		return false
 	}
+	q.applyRules()
 	position := q.view.tree.Position(st.folder())
-	if q.walled.Has(position) || q.tooHigh.Has(position) {
+	if q.isClosed(position) {
 		return false
 	}
 	if st.is(hasWalls) {
@@ -304,27 +238,4 @@ func (q *searcher) wants(slot, row uint32) bool {
 // wantsDocument is the part of that which holds for all of a document's chunks.
 func (q *searcher) wantsDocument(slot uint32) bool {
 	return allHold(q.conditions, q.part.Catalog, slot) && q.isWithin(slot) && !q.skipped.Has(q.part.ID(slot))
-}
-
-// wallBelowClosedParents adds to q.walled what lies below a walls-only parent that a wall or a level closes.
-// Each pass follows at least one more such link of a chain.
-func (q *searcher) wallBelowClosedParents() {
-	t := q.view.tree
-	for marked := true; marked; {
-		marked = false
-		for _, link := range t.WallsOnly {
-			if at := t.Position(link.Parent); !q.walled.Has(at) && !q.tooHigh.Has(at) {
-				continue
-			}
-			for _, child := range link.Children {
-				if !q.walled.Has(t.Position(child)) {
-					t.Mark(&q.walled, child)
-					marked = true
-				}
-			}
-		}
-		if marked {
-			t.Inherit(&q.walled, q.walled.UsedWords())
-		}
-	}
 }

@@ -185,9 +185,6 @@ func TestASearchTouchesOnlyTheFoldersThatItMaySee(t *testing.T) {
 	v, q := w.shard.acquire(), newSearcher(w.shard)
 	defer v.release()
 	q.start(v, w.query(10, "user:ana").ShardSearchRequest)
-	words := uint32(0)
-	for _, s := range slices.Concat(q.granted.UsedWords(), q.walled.UsedWords()) {
-		words += s.End - s.Start
-	}
-	require.LessOrEqual(t, words, uint32(5))
+	require.Len(t, q.openFolders(), 2, "the desk, and the claim that has moved there")
+	require.Equal(t, q.open, slices.Concat(q.granted.Spans, q.walled.Spans))
 }

@@ -111,7 +111,7 @@ type Shard struct {
 	running context.Context // until stop
 	stop    context.CancelFunc
 	workers sync.WaitGroup
-	wakes   []chan struct{}
+	wakes   [3]chan struct{}
 	alarms  []chan struct{} // one for each scrub
 }
 

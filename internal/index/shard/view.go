@@ -6,6 +6,7 @@ import (
 
 	"larkmoor.example/picket/internal/index/access"
 	"larkmoor.example/picket/internal/index/segment/catalog"
+	"larkmoor.example/picket/internal/index/sets"
 )
 
 // A view is what one search reads. It keeps its segments' vectors open.
@@ -13,6 +14,8 @@ type view struct {
 	refs  atomic.Int32
 	tree  *access.Tree
 	parts []part
+	// crowded joins what the parts' folder maps have by that name.
+	crowded sets.Bitmap
 }
 
 // A part is a segment with its index as of one view.
@@ -24,11 +27,13 @@ type part struct {
 
 // publish makes the writer's state the view of later searches. It needs s.mu.
 func (s *Shard) publish() {
+	filesFreed := false
 	s.segments = slices.DeleteFunc(s.segments, func(seg *segment) bool {
 		gone := seg.liveRows == 0 && !seg.loaded && !seg.busy
 		if gone {
 			delete(s.byNumber, seg.number)
 			s.abandon(seg)
+			filesFreed = filesFreed || seg.file != ""
 		}
 		return gone
 	})
@@ -42,6 +47,10 @@ func (s *Shard) publish() {
 		if seg.index.byFolder.Order != v.tree.Order {
 			seg.index.byFolder = access.NewFolderMap(seg.index.groups, v.tree.Order)
 		}
+		if crowded := seg.index.byFolder.Crowded; crowded != nil {
+			v.crowded = append(v.crowded, make(sets.Bitmap, max(0, len(crowded)-len(v.crowded)))...)
+			v.crowded.Add(crowded)
+		}
 		seg.refs.Add(1)
 		v.parts[i] = part{seg.Catalog, seg.index, seg}
 		s.count(seg, stats)
@@ -50,7 +59,7 @@ func (s *Shard) publish() {
 	if old := s.view.Swap(v); old != nil {
 		old.release()
 	}
-	s.wake()
+	s.wakeDue(filesFreed || len(s.abandoned) > 0)
 }
 
 // count adds a segment to the stats. It needs s.mu.

@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"larkmoor.example/picket/internal/index/access"
 	"larkmoor.example/picket/internal/index/pace"
 	"larkmoor.example/picket/internal/index/segment/catalog"
 	"larkmoor.example/picket/internal/index/sets"
@@ -70,7 +69,7 @@ func (c *condition) has(number uint32) bool {
 	if len(c.numbers) == 1 {
 		return number-c.numbers[0].Start < c.numbers[0].End-c.numbers[0].Start
 	}
-	return access.Covers(c.numbers, number)
+	return sets.Covers(c.numbers, number)
 }
 
 func (c *condition) holds(p *catalog.Catalog, slot uint32) bool {
@@ -184,30 +183,65 @@ func (q *searcher) rowsMeeting(c *condition) []sets.Run {
 	return q.other.Runs
 }
 
-// scanWhere tests each document of the runs, 64 at a time.
+// scanWhere tests each document of the runs. Most runs are a document or two, far from the last, so it takes many
+// through each step together, and their cache misses overlap.
 func (q *searcher) scanWhere(conditions []condition, runs []sets.Run) []sets.Run {
 	p, kept := q.part.Catalog, q.set.Spare[:0]
+	var room [64]sets.Span
 	var pace pace.Pacer
-	for _, r := range runs {
-		slots := p.SlotsOf(r)
-		for start := slots.Start; start < slots.End; start += 64 {
-			some := sets.Span{Start: start, End: min(start+64, slots.End)}
-			met := ^uint64(0) >> (64 - (some.End - start))
-			for i := 0; i < len(conditions) && met != 0; i++ {
-				pace.Step(1)
-				met = conditions[i].sift(p, some, met)
-			}
-			for met != 0 {
-				first := bits.TrailingZeros64(met)
-				end := first + bits.TrailingZeros64(^(met >> first))
-				entries := p.Entries[start:]
-				kept = sets.AppendRun(kept, sets.Run{Start: entries[first].Rows, End: entries[end].Rows})
-				met &^= 1<<end - 1
-			}
+	for some := range slices.Chunk(runs, len(room)) {
+		spans := room[:len(some)]
+		for i, r := range some {
+			spans[i] = p.SlotsOf(r)
+		}
+		for i := range conditions {
+			q.touched += conditions[i].touch(spans)
+		}
+		q.meeting = q.meeting[:0]
+		for _, slots := range spans {
+			q.meeting = appendMeeting(q.meeting, conditions, p, slots, &pace)
+		}
+		for _, slots := range q.meeting {
+			kept = append(kept, sets.Run{Start: p.Entries[slots.Start].Rows, End: p.Entries[slots.End].Rows})
 		}
 	}
 	q.set.Runs, q.set.Spare = kept, q.set.Runs
 	return kept
+}
+
+// appendMeeting appends the stretches of some slots that meet all the conditions. It tests 64 at a time.
+func appendMeeting(meeting []sets.Span, conditions []condition, p *catalog.Catalog, slots sets.Span, pace *pace.Pacer) []sets.Span {
+	for start := slots.Start; start < slots.End; start += 64 {
+		some := sets.Span{Start: start, End: min(start+64, slots.End)}
+		met := ^uint64(0) >> (64 - (some.End - start))
+		for i := 0; i < len(conditions) && met != 0; i++ {
+			pace.Step(1)
+			met = conditions[i].sift(p, some, met)
+		}
+		for met != 0 {
+			first := uint32(bits.TrailingZeros64(met))
+			end := first + uint32(bits.TrailingZeros64(^(met >> first)))
+			if last := len(meeting) - 1; last >= 0 && meeting[last].End == start+first {
+				meeting[last].End = start + end
+			} else {
+				meeting = append(meeting, sets.Span{Start: start + first, End: start + end})
+			}
+			met &^= 1<<end - 1
+		}
+	}
+	return meeting
+}
+
+// touch brings the column's first value for each span of slots into the cache.
+func (c *condition) touch(spans []sets.Span) (sum uint64) {
+	for _, slots := range spans {
+		if c.column.Narrow != nil {
+			sum += uint64(c.column.Narrow[slots.Start])
+		} else if c.column.Wide != nil {
+			sum += uint64(c.column.Wide[slots.Start])
+		}
+	}
+	return sum
 }
 
 // sift takes a bit for each of up to 64 slots, and clears those of the slots that don't meet the condition.

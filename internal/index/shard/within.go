@@ -1,15 +1,17 @@
 package shard
 
 import (
+	"slices"
+
+	"larkmoor.example/picket/internal/index/access"
 	"larkmoor.example/picket/internal/index/sets"
 )
 
 // within is the part of the corpus that a search has named: some folders with all below them, and some documents.
 type within struct {
 	set bool // false if the search named nothing, and so wants all
-	// folders has positions in the view's tree, and spans lists them.
-	folders sets.Marks
-	spans   []sets.Span
+	// folders has positions in the view's tree.
+	folders access.Subtrees
 	keys    sets.HashSet
 	// documents has the content ids of the named documents in the part being searched.
 	documents sets.HashSet
@@ -21,19 +23,15 @@ func (q *searcher) markWithin() {
 	if w.set = len(selection.GetFolders())+len(selection.GetDocuments()) > 0; !w.set {
 		return
 	}
-	w.folders.Reset(t.Size())
 	w.keys.Reset(q.shard.folderNames.AppendKeys(w.keys.Members[:0], selection.Folders))
-	for id := range t.WithKeys(&w.keys) {
-		t.Mark(&w.folders, id)
-	}
-	t.Inherit(&w.folders, w.folders.UsedWords())
-	w.spans = w.folders.AppendSpans(w.spans[:0], nil, nil, 0)
+	w.folders.Reset(t)
+	w.folders.Add(t, slices.Collect(t.WithKeys(&w.keys)))
 }
 
 // rowsWithin returns runs, in q.other, that hold every row of the part that the search has named.
 func (q *searcher) rowsWithin() []sets.Run {
 	p, w := q.part, &q.within
-	runs, ids := p.byFolder.AppendRuns(q.other.Runs[:0], w.spans), w.documents.Members[:0]
+	runs, ids := p.byFolder.AppendRuns(q.other.Runs[:0], w.folders.Spans), w.documents.Members[:0]
 	for _, g := range p.moved {
 		if w.folders.Has(q.view.tree.Position(g.Folder)) {
 			runs = append(runs, g.Rows)

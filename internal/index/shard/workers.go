@@ -4,6 +4,15 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"larkmoor.example/picket/internal/base/clock"
+)
+
+// The workers, as indexes of Shard.wakes.
+const (
+	mergeWorker = iota
+	diskWorker
+	indexWorker
 )
 
 // startWorkers starts one worker that keeps the small segments few, one for large merges and the disk, and one that
@@ -11,7 +20,7 @@ import (
 func (s *Shard) startWorkers() {
 	ctx, stop := context.WithCancel(context.Background())
 	s.running, s.stop = ctx, stop
-	s.wakes = []chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)}
+	s.wakes = [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)}
 	loaded := slices.Clone(s.segments)
 	s.workers.Go(func() { s.openWords(loaded) })
 	s.workers.Go(func() { s.keepWordsCached(ctx) })
@@ -21,7 +30,7 @@ func (s *Shard) startWorkers() {
 		s.workers.Go(func() { s.scrub(ctx, suffix, alarm) })
 	}
 	s.workers.Go(func() {
-		work(ctx, s.wakes[0], func() bool {
+		work(ctx, s.wakes[mergeWorker], func() bool {
 			defer s.endMinorStep()
 			s.measureRoom()
 			return s.merge(ctx, s.tuning.minorRows)
@@ -29,7 +38,7 @@ func (s *Shard) startWorkers() {
 	})
 	s.workers.Go(func() {
 		disk := disk{shard: s}
-		work(ctx, s.wakes[1], func() bool {
+		work(ctx, s.wakes[diskWorker], func() bool {
 			s.warm()
 			disk.eraseIfDue()
 			disk.shred()
@@ -38,7 +47,7 @@ func (s *Shard) startWorkers() {
 		})
 	})
 	s.workers.Go(func() {
-		work(ctx, s.wakes[2], func() bool {
+		work(ctx, s.wakes[indexWorker], func() bool {
 			reordered := s.reorderIfDue()
 			return s.trimBacklog() || reordered
 		})
@@ -53,12 +62,27 @@ func (s *Shard) endMinorStep() {
 }
 
 func (s *Shard) wake() {
-	for _, wake := range s.wakes {
+	for worker := range s.wakes {
+		s.wakeIf(true, worker)
+	}
+}
+
+func (s *Shard) wakeIf(due bool, worker int) {
+	if due {
 		select {
-		case wake <- struct{}{}:
+		case s.wakes[worker] <- struct{}{}:
 		default:
 		}
 	}
+}
+
+// wakeDue wakes only the workers that a new view gives something to do, since most changes give them nothing. Whatever
+// it misses, they find within half a second. It needs s.mu.
+func (s *Shard) wakeDue(filesFreed bool) {
+	stats := s.stats.Load()
+	s.wakeIf(s.dueMerge(s.ratio(), s.tuning.minorRows) != nil, mergeWorker)
+	s.wakeIf(filesFreed || stats.Merging || stats.PutOff != "" || s.eraseDue.Load() || s.isHurried(), diskWorker)
+	s.wakeIf(s.folders.ReorderDue() || s.dueTrim(time.Now()) != nil, indexWorker)
 }
 
 // work repeats a step, resting whenever it reports that it did nothing.
@@ -68,25 +92,32 @@ func work(ctx context.Context, wake <-chan struct{}, step func() bool) {
 			select {
 			case <-ctx.Done():
 			case <-wake:
-			case <-time.After(500 * time.Millisecond): // the inflow decays without a wake
+			case <-time.After(clock.OnBeat(500 * time.Millisecond)): // the inflow decays without a wake
 			}
 		}
 	}
+}
+
+// dueTrim picks a segment whose index should be made again. It needs s.mu.
+func (s *Shard) dueTrim(now time.Time) *segment {
+	for _, seg := range s.segments {
+		overdue := seg.index.backlog() > s.backlogLimit(seg) || now.UnixMicro() >= seg.index.hidden.staleAt
+		if overdue && !seg.loaded && now.After(seg.nextTrim) {
+			return seg
+		}
+	}
+	return nil
 }
 
 // trimBacklog makes one overdue index again, outside the mutex, and reports whether there was one.
 func (s *Shard) trimBacklog() bool {
 	s.mu.Lock()
 	start := time.Now()
-	at := slices.IndexFunc(s.segments, func(seg *segment) bool {
-		overdue := seg.index.backlog() > s.backlogLimit(seg) || start.UnixMicro() >= seg.index.hidden.staleAt
-		return overdue && !seg.loaded && start.After(seg.nextTrim)
-	})
-	if at < 0 {
+	seg := s.dueTrim(start)
+	if seg == nil {
 		s.mu.Unlock()
 		return false
 	}
-	seg := s.segments[at]
 	before, order := seg.index, s.folders.Order
 	defer s.acquire().release() // a merge must not close the segment's vectors meanwhile
 	s.mu.Unlock()
