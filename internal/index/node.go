@@ -148,7 +148,7 @@ func (n *node) scrub(ctx context.Context) {
 // keepHeapInHugePages spares searches most of their page walks. Rules, catalogs and slots lie all over a heap of
 // about a gigabyte, and a search reads a few hundred lines of it, nearly all cold.
 func keepHeapInHugePages(ctx context.Context) {
-	const interval, restFactor = 30 * time.Second, 30
+	const interval, restFactor = time.Minute, 30
 	for clock.Sleep(ctx, interval) {
 		duty := clock.DutyCycle{RestFactor: restFactor, LongestRest: 5 * time.Second}
 		pages.CollapseHeap(func() bool { return duty.Rest(ctx) })
