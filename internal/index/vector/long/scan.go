@@ -77,8 +77,8 @@ func (s *Searcher) slicesFor() int {
 // scanWindow empties the window.
 func (s *Searcher) scanWindow() {
 	w := &s.window
-	if s.seg.hasRecords() && w.limit > firstWindow { // a search that ends with its first window is spared the planning
-		s.tallyCrowded(s.slicesFor())
+	if s.seg.hasRecords() {
+		s.tallyCrowded()
 		s.catchUp()
 	}
 	groups, masks := w.groups, w.masks

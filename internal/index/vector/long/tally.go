@@ -34,8 +34,8 @@ type choice struct {
 	size, deviation float64
 }
 
-// Reading a cache line by itself costs so many times what it does in a stream: one of a record, and one of a column.
-const recordLineCost, loneLineCost = 3, 2.2
+// cost is about how many cache lines can be read in a stream, in the time that it takes to screen one row.
+func (r records) cost() float32 { return 3 + 2*float32(r.stride) }
 
 // sortColumns orders the columns for a query. A rough order is as good as the exact one.
 func (t *tally) sortColumns(q *query, stride int) {
@@ -147,7 +147,7 @@ func (s *Searcher) planTally() *tally {
 	for _, choice := range t.choices {
 		need := choice.needed(usual, q.engine.width)
 		passing := choice.passing(need, t.spread)
-		if cost := float64(choice.columns) + passing*lineRows*recordLineCost*float64(s.seg.records.stride); cost < leastCost {
+		if cost := float64(choice.columns) + passing*lineRows*float64(s.seg.records.cost()); cost < leastCost {
 			leastCost, t.chosen, t.usualNeed, t.passing = cost, choice, need, float32(passing)
 		}
 	}
@@ -163,23 +163,22 @@ func (s *Searcher) planTally() *tally {
 	return t
 }
 
-// tallyCrowded takes out of the window the groups that cost less by the columns than by so many slices, which are those
-// that share a line with enough others. It keeps for catchUp the rows of those that it can't rule out.
-func (s *Searcher) tallyCrowded(slices int) {
-	w, t := &s.window, s.planTally()
-	saved := float32(kernel.LineWords*slices+kernel.LineWords/2) - t.passing*blockRows*recordLineCost*float32(s.seg.records.stride)
+// tallyCrowded takes out of the window the groups that cost less by the columns than by their slices. Those lie close to
+// others, since a column's line is dear unless it is read in a stream. It keeps for catchUp the rows that it can't rule out.
+func (s *Searcher) tallyCrowded() {
+	w, t := &s.window, &s.query.tally
 	w.lines, w.lineMasks = w.lines[:0], w.lineMasks[:0]
-	left := 0
+	left, enough := 0, 0
 	for first, end := 0, 0; first < len(w.groups); first = end {
 		line, mask := w.groups[first]/kernel.LineWords, kernel.Line{}
 		for ; end < len(w.groups) && w.groups[end]/kernel.LineWords == line; end++ {
 			mask[w.groups[end]%kernel.LineWords] = w.masks[end]
 		}
-		cost := float32(len(t.Columns) + kernel.ClassBits)
-		if !w.isDenseAround(first) {
-			cost *= loneLineCost
+		dense := w.isDenseAround(first)
+		if dense && enough == 0 { // scattered runs are spared the planning
+			enough = s.groupsWorthALine()
 		}
-		if float32(end-first)*saved > cost {
+		if dense && end-first >= enough {
 			w.lines, w.lineMasks = append(w.lines, line), append(w.lineMasks, mask)
 			for _, word := range mask {
 				t.counted += bits.OnesCount64(word)
@@ -189,7 +188,9 @@ func (s *Searcher) tallyCrowded(slices int) {
 			left += copy(w.masks[left:], w.masks[first:end])
 		}
 	}
-	w.groups, w.masks = w.groups[:left], w.masks[:left]
+	if w.groups, w.masks = w.groups[:left], w.masks[:left]; len(w.lines) == 0 {
+		return
+	}
 
 	kernel.KeepAgreeing(s.seg.columns.lines, w.lines, &t.Tally, w.lineMasks)
 	s.work.Blocks += len(w.lines) * (len(t.Columns) + kernel.ClassBits) / kernel.LineWords
@@ -201,8 +202,20 @@ func (s *Searcher) tallyCrowded(slices int) {
 	}
 }
 
-// isDenseAround reports whether the window has most of the groups of the two lines before one of its own, or after it.
+// groupsWorthALine returns how many groups cost more by their slices than a line of the columns does.
+func (s *Searcher) groupsWorthALine() int {
+	const slicesPassing = 0.03 // of the rows go on to their records, unless all slices are read
+	t, slices := s.planTally(), s.slicesFor()
+	morePassing := t.passing
+	if slices < s.query.engine.slices {
+		morePassing -= slicesPassing
+	}
+	saved := (float32(slices)+0.5)*kernel.LineWords - morePassing*blockRows*s.seg.records.cost()
+	return 1 + int(float32(len(t.Columns)+kernel.ClassBits)/max(saved, 1))
+}
+
+// isDenseAround reports whether the window has most of the groups of the four lines before one of its own, or after it.
 func (w *window) isDenseAround(i int) bool {
-	const near, within = 2 * kernel.LineWords, 3 * kernel.LineWords
+	const near, within = 3 * kernel.LineWords, 4 * kernel.LineWords
 	return i >= near && w.groups[i]-w.groups[i-near] <= within || i+near < len(w.groups) && w.groups[i+near]-w.groups[i] <= within
 }
