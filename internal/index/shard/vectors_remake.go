@@ -70,7 +70,13 @@ func (s *Shard) remakeVectors(ctx context.Context, inputs []*segment, origins []
 	if !slices.Contains(remade.replaced, true) {
 		return remade, origins, nil
 	}
-	builder, kept := s.engine.NewBuilder(len(origins), false), make([]ranked, 0, len(origins))
+	var room uint32 // a builder that had to grow would need the memory twice
+	for _, o := range origins {
+		if old := inputs[o.input].RowsOf(o.slot); remade.replaced[o.input] {
+			room += old.End - old.Start
+		}
+	}
+	builder, kept := s.engine.NewBuilder(int(room), false), make([]ranked, 0, len(origins))
 	var rows uint32
 	var erased []sets.Run // content may still have their chunks
 	for _, o := range origins {
