@@ -103,3 +103,15 @@ func TestBenchNamesTheWrongFlag(t *testing.T) {
 		require.ErrorContains(t, err, "picket: "+flag)
 	}
 }
+
+func TestBenchRidesOutAZonesLossAndOneMoreCrash(t *testing.T) {
+	t.Parallel()
+	rig.Reserve(t)
+	out := bench(t, "--shards", "1", "--replicas", "3", "--gateways", "3", "--event", "zone-and-crash", "--pause-for", "4s", "--duration", "6s")
+	require.Contains(t, out, "the longest gap between answers")
+
+	_, err := rig.Run(t, "bench", "--event", "zone-killed")
+	require.ErrorContains(t, err, "needs three zones")
+	_, err = rig.Run(t, "bench", "--event", "upgrade")
+	require.ErrorContains(t, err, "--upgrade-from")
+}

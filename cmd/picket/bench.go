@@ -15,6 +15,7 @@ import (
 	"larkmoor.example/picket/internal/lab/bench"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 	"larkmoor.example/picket/internal/lab/bench/model"
+	"larkmoor.example/picket/internal/lab/chaos/faults"
 	"larkmoor.example/picket/internal/text/embed"
 )
 
@@ -23,6 +24,8 @@ type benchFlags struct {
 	shape   cluster.Options
 	load    bench.LoadOptions
 	options bench.Options
+	// upgradeFrom is the build that the temporary cluster begins with, if that is an earlier one.
+	upgradeFrom string
 
 	dir, binary, data, workload, vectors, protocol, part, jsonFile, timelineFile string
 	skipLoad, loadOnly                                                           bool
@@ -85,10 +88,13 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 	f.Float64Var(&o.PermissionRate, "permission-rate", o.PermissionRate, "permission changes a second")
 	f.Float64Var(&o.DocumentRate, "document-rate", o.DocumentRate, "new versions and retractions a second")
 	f.Float64Var(&o.FolderRate, "folder-rate", o.FolderRate, "folders made or moved a second, in the claims workload")
-	f.StringVar(&o.Event, "event", "", "one of "+strings.Join(bench.Events, ", "))
+	f.StringVar(&o.Event, "event", "", "one of "+strings.Join(bench.Events, ", ")+
+		";\nthose of zones, and upgrade, put the temporary cluster in three zones")
 	f.DurationVar(&o.EventAt, "event-at", o.EventAt, "when the event happens, after the warm-up")
 	f.StringSliceVar(&o.Pause, "pause", nil, "`nodes` of the temporary cluster that stop at the event, such as index-0-0")
-	f.DurationVar(&o.PauseFor, "pause-for", o.PauseFor, "how long they stop")
+	f.DurationVar(&o.PauseFor, "pause-for", o.PauseFor, "how long they stop, or the zone fails")
+	f.BoolVar(&o.SpareLeaders, "spare-leaders", false, "the zone that fails has neither store's leader, in place of both")
+	f.StringVar(&b.upgradeFrom, "upgrade-from", "", "with --event upgrade: the earlier picket `file` that the cluster begins with")
 	f.StringSliceVar(&o.Neighbour, "neighbour", nil,
 		"`kinds` of noise that a second key makes meanwhile: "+strings.Join(bench.NoiseKinds(), ", "))
 	f.StringSliceVar(&o.Paste, "paste", nil, "`kinds` of costly queries beside typed ones, by the same key: "+strings.Join(bench.PasteKinds, ", "))
@@ -112,6 +118,10 @@ func (b *benchFlags) validate() error {
 		return fmt.Errorf("--part is i/n, with i from 0 to n-1 and n at most 1000, not %q", b.part)
 	case b.load.Parts > 1 && !b.loadOnly:
 		return errors.New("--part needs --load-only")
+	case (b.options.Event == bench.Upgrade) != (b.upgradeFrom != ""):
+		return errors.New("--event upgrade and --upgrade-from need each other")
+	case b.options.NeedsZones() && b.dir != "":
+		return fmt.Errorf("--event %s needs the temporary cluster, so leave out --dir", b.options.Event)
 	case b.options.ExtraLoad && !b.skipLoad:
 		return errors.New("--extra-load needs --skip-load")
 	case b.dir == "" && (b.skipLoad || b.loadOnly || b.binary != ""):
@@ -167,6 +177,9 @@ func (b *benchFlags) open(cmd *cobra.Command) (*bench.Cluster, error) {
 	binary, err := os.Executable()
 	if err != nil {
 		return nil, err
+	}
+	if b.options.NeedsZones() {
+		return bench.StartInZones(cmd.Context(), binary, b.data, faults.Shape{Options: b.shape, UpgradeFrom: b.upgradeFrom}, b.protocol)
 	}
 	return bench.StartCluster(cmd.Context(), binary, b.data, b.shape, b.protocol, cmd.ErrOrStderr())
 }

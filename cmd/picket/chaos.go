@@ -58,6 +58,7 @@ Faults: ` + strings.Join(faults.Names(), ", ") + ".",
 	flags.StringVar(&o.Dir, "dir", "picket-chaos", "a new directory for the cluster; with --faults none, an existing cluster's")
 	flags.StringVar(&o.Record, "record", "", "the record's file (default DIR/chaos-TIME.record)")
 	flags.StringSliceVar(&o.Faults, "faults", nil, "the kinds of fault to inject, or none (default all)")
+	flags.StringVar(&o.UpgradeFrom, "upgrade-from", "", "an earlier picket `file` to begin with; nodes change builds under the faults, until the upgrade is finalized")
 	flags.DurationVar(&o.Gap, "gap", 5*time.Second, "a fault starts between this and twice this after the last")
 	flags.Uint64Var(&o.Seed, "seed", 1, "chooses the company, its calls and the faults")
 	flags.DurationVar(&o.Duration, "duration", 3*time.Minute, "how long the load and the faults last")

@@ -40,6 +40,8 @@ type Cluster struct {
 	// Only for a cluster from StartCluster.
 	temporary string
 	nodes     *supervise.Supervisor
+	// zones takes the place of nodes in a cluster from StartInZones.
+	zones *zones
 }
 
 // Connect opens the running cluster whose directory is dir. If it runs another release, binary is that release's picket.
@@ -139,6 +141,9 @@ func (c *Cluster) Close() error {
 	var err error
 	if c.nodes != nil {
 		err = c.nodes.Stop()
+	}
+	if c.zones != nil {
+		err = c.zones.close()
 	}
 	if c.temporary != "" {
 		err = errors.Join(err, os.RemoveAll(c.temporary))

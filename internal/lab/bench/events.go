@@ -21,7 +21,7 @@ const (
 )
 
 // Events lists them.
-var Events = []string{RemoveGroup, RetractionStorm, ReissueStorm}
+var Events = append([]string{RemoveGroup, RetractionStorm, ReissueStorm}, zoneEvents()...)
 
 // A storm writes stormBatch documents at a time, and so many a second.
 const stormBatch, retractionRate, reissueRate = 10, 1000, 2000
@@ -51,6 +51,8 @@ func (r *run) stageEvent(ctx, more context.Context, at time.Time) {
 		if err := r.set(ctx, larkmoor.LibraryToggle, true); err != nil {
 			r.abort(err)
 		}
+	default:
+		r.stageInZones(more)
 	}
 }
 

@@ -34,9 +34,11 @@ type Options struct {
 	// Event, if set, happens EventAt after the warm-up.
 	Event   string        `json:"event,omitempty"`
 	EventAt time.Duration `json:"event_at_ns,omitempty"`
-	// Pause names the nodes that stop at the event, for PauseFor.
+	// Pause names the nodes that stop at the event, for PauseFor. A zone fails for as long.
 	Pause    []string      `json:"pause,omitempty"`
 	PauseFor time.Duration `json:"pause_for_ns,omitempty"`
+	// SpareLeaders has a zone with neither store's leader fail, in place of one with both.
+	SpareLeaders bool `json:"spare_leaders,omitempty"`
 	// Neighbour lists the kinds of noise that a second key makes throughout. See NoiseKinds.
 	Neighbour []string `json:"neighbour,omitempty"`
 

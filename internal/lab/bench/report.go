@@ -79,6 +79,8 @@ type EventReport struct {
 	// Reissues are the puts of a ReissueStorm, and Reissued their documents.
 	Reissues Latency `json:"reissues,omitzero"`
 	Reissued int64   `json:"reissued,omitempty"`
+	// Zones is set for an event that needs them.
+	Zones *ZonesReport `json:"zones,omitempty"`
 }
 
 // Answered is the complete answers a second.
@@ -115,6 +117,9 @@ func (r *run) report(stages []*Stage) *Report {
 			}
 		}
 		report.Event.Partial = summarise(partial)
+		if r.NeedsZones() {
+			report.Event.Zones = r.reportZones(at, stages[0].End)
+		}
 	}
 	if r.ExtraLoad {
 		return report

@@ -42,11 +42,13 @@ type run struct {
 	// readable holds, by kind, some users and documents that they see, for gets.
 	readable [larkmoor.Kinds][]model.Question
 
-	abort      context.CancelCauseFunc
-	background sync.WaitGroup
-	documents  *keys
-	eventTime  time.Time
-	neighbour  *neighbour // or nil
+	abort       context.CancelCauseFunc
+	background  sync.WaitGroup
+	documents   *keys
+	eventTime   time.Time
+	eventLasted time.Duration
+	zones       *zones     // or nil
+	neighbour   *neighbour // or nil
 
 	revocations, grants, puts, retractions, eventWrites timings
 	foldersMade, foldersMoved                           timings
@@ -92,6 +94,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	}
 	fmt.Fprintln(r.Progress, "resetting what runs change")
 	if err := r.reset(ctx); err != nil {
+		return err
+	}
+	if err := r.prepareZones(ctx); err != nil {
 		return err
 	}
 	r.prepared = r.acknowledged()

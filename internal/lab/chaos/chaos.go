@@ -38,7 +38,9 @@ type Options struct {
 	Dir string
 	// Binary is the picket program that runs the nodes.
 	Binary string
-	Shape  cluster.Options
+	// UpgradeFrom, if set, is an earlier build. The cluster begins with that, and is upgraded during the run.
+	UpgradeFrom string
+	Shape       cluster.Options
 	// Faults names the kinds to inject. Empty means all.
 	Faults []string
 	// Gap is the least time between the starts of two faults, and half of the usual most.
@@ -67,6 +69,8 @@ func (o Options) validate() error {
 	switch {
 	case o.Duration <= 0 || o.Gap <= 0 || o.ClockSlack < 0:
 		return errors.New("--duration and --gap must be positive, and --clock-slack not negative")
+	case slices.Contains(o.faults(), faults.Upgrade) != (o.UpgradeFrom != ""):
+		return errors.New("--upgrade-from and the fault upgrade need each other")
 	case o.Documents < 20:
 		return errors.New("--documents must be at least 20")
 	case !(o.Queries >= 1 && o.Queries <= 1e5 && o.Writes >= 1 && o.Writes <= 1e5):
@@ -83,7 +87,7 @@ func (o Options) faults() []string {
 	case !o.ownCluster():
 		return nil
 	case len(o.Faults) == 0:
-		return faults.Names()
+		return slices.DeleteFunc(faults.Names(), func(name string) bool { return name == faults.Upgrade && o.UpgradeFrom == "" })
 	case slices.Contains(o.Faults, faults.Restore) || slices.Contains(o.Faults, faults.CatchUp):
 		return append(slices.Clone(o.Faults), "backup")
 	}

@@ -96,7 +96,7 @@ func (r *run) startRig() (*faults.Rig, error) {
 	// Moves and new shards take ports, and stop when these run out.
 	sparePorts := min(128+6*int(r.Duration/r.Gap), 2048)
 	picket := command.Runner{Binary: r.Binary, Dir: r.Dir, Recorder: r.recorder}
-	return faults.Start(r.ctx, r.abandon, picket, shape, sparePorts)
+	return faults.Start(r.ctx, r.abandon, picket, faults.Shape{Options: shape, UpgradeFrom: r.UpgradeFrom}, sparePorts)
 }
 
 // phase does nothing once the run has been abandoned, and abandons it if do fails or hangs.

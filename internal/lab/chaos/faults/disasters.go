@@ -51,7 +51,7 @@ func (r *Rig) restore(seed uint64, survivors history.Stores, inspect func(*load.
 	r.following.Unlock()
 	shape := cluster.Options{Shards: 1, Replicas: 3, StoreReplicas: 3, Gateways: 2}
 	shape.Settings.Embedding = r.currentConfig().Settings.Embedding
-	target, err := Start(r.ctx, r.abandon, picket, shape, 0)
+	target, err := Start(r.ctx, r.abandon, picket, Shape{Options: shape}, 0)
 	if err != nil {
 		return err
 	}

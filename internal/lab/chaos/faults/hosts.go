@@ -82,6 +82,7 @@ func (r *Rig) hasRetired(name string) bool {
 func (r *Rig) host(config *cluster.Config, listed cluster.Node) (n *node, isNew bool, err error) {
 	if known := r.where(func(n *node) bool { return n.Name == listed.Name }); len(known) == 0 {
 		n = &node{Node: listed, rig: r}
+		n.upgraded.Store(r.currentConfig() != nil) // a host that is added later gets the later build
 	} else if n = known[0]; n.Addr == listed.Addr {
 		return n, false, nil
 	} else {

@@ -20,6 +20,8 @@ var kinds = []kind{
 	{"kill", 3, func(t *turn) plan { return t.down([]*node{t.one()}, (*node).kill, t.awhile()) }},
 	{"restart", 2, func(t *turn) plan { return t.down([]*node{t.one()}, (*node).stop, t.between(0, 2*time.Second)) }},
 	{"kill-all", 1, func(t *turn) plan { return t.down(t.all(), (*node).kill, t.between(0, time.Second)) }},
+	{"reboot-all", 1, func(t *turn) plan { return t.down(t.all(), (*node).cutPower, t.between(0, time.Second)) }},
+	{"restart-all", 1, (*turn).restartAll},
 	{"pause", 2, func(t *turn) plan { return t.pause([]*node{t.one()}, t.awhile()) }},
 	{"long-pause", 1, func(t *turn) plan { return t.pause([]*node{t.one()}, t.long()) }},
 	{"pause-shard", 1, func(t *turn) plan { return t.pause(t.group(t.one(cluster.Index)), t.long()) }},
@@ -30,6 +32,7 @@ var kinds = []kind{
 	{"partition", 2, (*turn).partition},
 	{"one-way", 2, (*turn).oneWay},
 	{"split", 1, (*turn).split},
+	{"zone", 3, (*turn).loseZone},
 	{"cut-index", 1, (*turn).cutIndex},
 	{"slow", 1, func(t *turn) plan {
 		return t.degrade(proxy.Condition{Delay: t.between(5*time.Millisecond, 150*time.Millisecond)})
@@ -75,6 +78,7 @@ var jobs = []job{
 	{"reorganize", 0.5, func(t *turn) error { return t.clients.Reorganize(t.r, t.picket) }},
 	{"scim", 0.2, func(t *turn) error { return t.clients.Provision(t.r, t.picket) }},
 	{"holds", 1, (*turn).litigate},
+	{Upgrade, 0.5, (*turn).upgrade},
 }
 
 // IsJob reports whether a kind of fault is one that the operator repeats throughout a run.
@@ -120,6 +124,19 @@ func (t *turn) pause(nodes []*node, d time.Duration) plan {
 		each(nodes, (*node).pause)
 		t.hold(d)
 		each(nodes, (*node).resume)
+	}}
+}
+
+// restartAll shuts every machine down cleanly. A store's replica and a gateway boot late.
+func (t *turn) restartAll() plan {
+	nodes, late, d := t.all(), []*node{t.store()[0], t.one(cluster.Gateway)}, t.between(6*time.Second, 12*time.Second)
+	return plan{nodes: nodes, run: func() {
+		t.announce(late, "boot %v after the others", d)
+		each(nodes, (*node).stop)
+		each(nodes, (*node).cutPower)
+		each(slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(late, n) }), (*node).start)
+		t.hold(d)
+		each(late, (*node).start)
 	}}
 }
 

@@ -9,6 +9,7 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/supervise"
 	"larkmoor.example/picket/internal/lab/chaos/history"
+	"larkmoor.example/picket/internal/store/notepad"
 )
 
 // restartDelay is how long the supervisor leaves a node that exited by itself.
@@ -27,6 +28,8 @@ type node struct {
 	retired atomic.Bool
 	// unreachable is set while the operator can't copy files to it.
 	unreachable atomic.Bool
+	// upgraded is set while it is to run the later of two builds.
+	upgraded atomic.Bool
 	// view is the cluster.json that it was last given. It needs rig.following.
 	view *cluster.Config
 
@@ -47,7 +50,7 @@ func (n *node) launch() {
 	if n.ended {
 		return
 	}
-	process, err := supervise.Start(n.rig.picket.Binary, n.dir, n.Name, "--clock-offset="+n.offset.String())
+	process, err := supervise.Start(n.binary(), n.dir, n.Name, "--clock-offset="+n.offset.String())
 	if n.rig.must(err) {
 		n.process = process
 		go n.supervise(process)
@@ -96,6 +99,12 @@ func (n *node) kill() {
 		n.process = nil
 		return p.Kill()
 	})
+}
+
+// cutPower is kill, and the node also loses what it kept in its machine's memory. Unsynced writes stay.
+func (n *node) cutPower() {
+	n.kill()
+	n.rig.must(notepad.Erase(n.DataDir))
 }
 
 // mayBeDamaged reports whether a fault has damaged a file that the node may not have read since.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"larkmoor.example/picket/internal/cluster"
@@ -37,6 +38,9 @@ type Rig struct {
 	network  *proxy.Network
 	// lastPort is the highest port that is set aside for the cluster.
 	lastPort int
+	// earlierBinary, if set, runs the nodes that haven't been upgraded, until finalizing is set.
+	earlierBinary string
+	finalizing    atomic.Bool
 
 	// following is held while the nodes are brought in line with the operator's directory.
 	following sync.Mutex
@@ -58,7 +62,7 @@ type Rig struct {
 // The operator may take up to sparePorts more ports. The rig calls abandon if it later
 // fails to do something to a node.
 func Start(
-	ctx context.Context, abandon context.CancelCauseFunc, picket command.Runner, shape cluster.Options, sparePorts int,
+	ctx context.Context, abandon context.CancelCauseFunc, picket command.Runner, shape Shape, sparePorts int,
 ) (*Rig, error) {
 	var err error
 	shape.BasePort, err = cluster.FreeBasePort(shape.Ports() + sparePorts)
@@ -69,7 +73,7 @@ func Start(
 	if err != nil {
 		return nil, err
 	}
-	if _, err := cluster.Init(picket.Dir, shape); err != nil {
+	if err := os.MkdirAll(picket.Dir, 0o750); err != nil {
 		return nil, err
 	}
 	log, err := os.Create(filepath.Join(picket.Dir, "commands.log"))
@@ -78,7 +82,7 @@ func Start(
 	}
 	picket.Log = log
 	r := &Rig{
-		abandon: abandon, picket: picket, recorder: picket.Recorder, network: proxy.New(),
+		abandon: abandon, picket: picket, recorder: picket.Recorder, network: proxy.New(), earlierBinary: shape.UpgradeFrom,
 		lastPort: shape.BasePort + shape.Ports() + sparePorts - 1,
 		routes:   map[[2]string]string{}, lives: map[string]int{},
 	}
@@ -90,7 +94,10 @@ func Start(
 		follower.Wait()
 		_ = log.Close() // it is only for people
 	}
-	if err := r.follow(); err != nil {
+	if err = shape.init(ctx, picket); err == nil {
+		err = r.follow()
+	}
+	if err != nil {
 		r.Close()
 		return nil, err
 	}

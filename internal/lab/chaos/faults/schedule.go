@@ -137,13 +137,16 @@ func (t *turn) begin(k kind) error {
 		}
 	}
 	window := t.recorder.Start(t.severity(p))
-	t.running.Go(func() {
-		p.run()
-		window.End = history.Now()
-		t.recorder.Add(window)
-		t.claim(p, false)
-	})
+	t.running.Go(func() { t.carryOut(p, window) })
 	return nil
+}
+
+// carryOut runs a plan whose nodes are claimed, records its window, and releases them.
+func (t *turn) carryOut(p plan, window *history.Event) {
+	p.run()
+	window.End = history.Now()
+	t.recorder.Add(window)
+	t.claim(p, false)
 }
 
 // severity counts the nodes of the other faults in force too.
