@@ -160,6 +160,17 @@ linters:
             - larkmoor.example/picket/internal/audit
             - larkmoor.example/picket/internal/migrate
             - larkmoor.example/picket/internal/gateway
+        controller:
+          list-mode: lax
+          files: ["**/internal/controller/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
+            - larkmoor.example/picket/internal/schema
+            - larkmoor.example/picket/internal/cluster
+            - larkmoor.example/picket/internal/consistency/token
+            - larkmoor.example/picket/internal/store
+            - larkmoor.example/picket/internal/audit
         node:
           list-mode: lax
           files: ["**/internal/node/**", "!$test"]
@@ -176,6 +187,7 @@ linters:
             - larkmoor.example/picket/internal/operator
             - larkmoor.example/picket/internal/audit
             - larkmoor.example/picket/internal/gateway
+            - larkmoor.example/picket/internal/controller
             - larkmoor.example/picket/internal/node
         ingest:
           list-mode: lax

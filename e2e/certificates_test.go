@@ -70,7 +70,9 @@ func TestAReplacedOrRetiredNodeIsRefusedWhateverTheHostsFilesSay(t *testing.T) {
 	rig.Eventually(t, "the index node has heard", func() bool {
 		return c.Status("index-0-0") != nil && replaced() == nil
 	})
-	require.Contains(t, picketFails(t, "not every node", "status", "--dir", c.Dir), "another cluster.json")
+	rig.Eventually(t, "every node has learnt of both changes", func() bool {
+		return !strings.Contains(picketFails(t, "not every node", "status", "--dir", c.Dir), "another cluster.json")
+	})
 	c.Kill("gateway-1")
 	picketFails(t, "was revoked", "node", "--dir", filepath.Join(c.Dir, "views", "gateway-1"), "--name", "gateway-1")
 

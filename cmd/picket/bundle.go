@@ -18,7 +18,7 @@ func bundleCommand() *cobra.Command {
 		Short: "Write a directory with only the keys that one host needs",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config, err := cluster.Load(dir)
+			config, err := cluster.LoadLatest(cmd.Context(), dir)
 			if err != nil {
 				return err
 			}
@@ -29,6 +29,9 @@ func bundleCommand() *cobra.Command {
 			for _, name := range names {
 				node, ok := config.Node(name)
 				if !ok {
+					node, ok = config.Process(name)
+				}
+				if !ok {
 					return fmt.Errorf("the cluster has no node %q", name)
 				}
 				nodes = append(nodes, node)
@@ -36,7 +39,10 @@ func bundleCommand() *cobra.Command {
 			if err := config.Bundle(out, nodes, admin); err != nil {
 				return err
 			}
-			holders := cluster.Names(nodes)
+			var holders []string
+			for _, node := range nodes {
+				holders = append(holders, node.ProcessName())
+			}
 			if admin {
 				holders = append(holders, cluster.Admin)
 			}
@@ -45,8 +51,8 @@ func bundleCommand() *cobra.Command {
 		},
 	}
 	dirFlag(cmd, &dir)
-	cmd.Flags().StringVar(&host, "host", "", "include every node of this host")
-	cmd.Flags().StringSliceVar(&names, "name", nil, "include these nodes")
+	cmd.Flags().StringVar(&host, "host", "", "include every node and spare of this host")
+	cmd.Flags().StringSliceVar(&names, "name", nil, "include these nodes and spares")
 	cmd.Flags().BoolVar(&admin, "admin", false, "include the keys that status, import and the other commands need")
 	cmd.Flags().StringVar(&out, "out", "", "the directory to make (required)")
 	requireFlags(cmd, "out")

@@ -82,13 +82,14 @@ func addInitFlags(cmd *cobra.Command) *initFlags {
 	f.shape.IntVar(&f.options.StoreReplicas, "store-replicas", cluster.DefaultStoreReplicas, "replicas of each store; five are advised in production")
 	f.shape.IntVar(&f.options.Gateways, "gateways", cluster.DefaultGateways, "gateways")
 	f.shape.IntVar(&f.options.BasePort, "base-port", cluster.DefaultBasePort, "the first port on each host")
-	f.shape.StringVar(&f.hosts, "hosts", "", "a `FILE` with a line \"ROLE HOST [ZONE]\" for each node, which sets the counts")
+	f.shape.StringVar(&f.hosts, "hosts", "", "a `FILE` with a line \"ROLE HOST [ZONE]\" for each node and spare, which sets the counts")
 	acceptRiskFlag(f.shape, &f.options.AcceptRisk)
 	f.shape.BoolVar(&f.options.TLS, "tls", false, "make gateways speak TLS on loopback too")
 	f.shape.StringArrayVar(&f.options.Balancers, "load-balancer", nil,
 		"a DNS `NAME` or IP address for every gateway's certificate; may be repeated, and implies --tls")
 	f.shape.DurationVar(&f.options.Settings.KeepSuperseded, "keep-superseded", 0, "how long auditors can read a replaced version")
 	f.shape.DurationVar(&f.options.Settings.HistoryKeep, "history-keep", cluster.DefaultHistoryKeep, "how long the stores keep their history for audits")
+	repairAfterFlag(f.shape, &f.options.RepairAfter)
 	addEmbeddingFlags(f.shape, &f.options.Settings.Embedding)
 	f.shape.Func("trail-sync", "", checkTrailSync)
 	_ = f.shape.MarkHidden("trail-sync") // it has just been defined

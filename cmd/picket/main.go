@@ -22,7 +22,7 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		initCommand(), upCommand(), nodeCommand(), statusCommand(), bundleCommand(), moveCommand(), shardCommand(),
-		copyCommand(), gatewayCommand(), zonesCommand(), settingsCommand(), resetClockCommand(), upgradeCommand(),
+		copyCommand(), gatewayCommand(), spareCommand(), zonesCommand(), settingsCommand(), resetClockCommand(), upgradeCommand(),
 		backupCommand(), restoreCommand(), catchUpCommand(), releaseCommand(), acceptLossCommand(),
 		importCommand(), syncCommand(), exportCommand(), liftCommand(), reviewCommand(), searchCommand(), retractCommand(),
 		expireCommand(), holdCommand(), purgeCommand(),

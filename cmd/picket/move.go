@@ -56,9 +56,8 @@ func moveCommand() *cobra.Command {
 				return err
 			}
 			out := cmd.OutOrStdout()
-			fmt.Fprintf(out, "%s is now at %s, and its old certificate is revoked.\n", name, node.Addr)
+			fmt.Fprintf(out, "%s is now at %s, and its old certificate is revoked.%s\n", name, node.Addr, config.CopyAdvice())
 			sayRisks(out, config)
-			fmt.Fprintf(out, "Copy cluster.json to any other hosts.\n")
 			fmt.Fprintf(out, "Unless %s shares this directory, give it the new keys:\n  %s\n", node.Host(),
 				display.Command(os.Args[0], "bundle", "--dir", dir, "--name", name, "--out", "OUT"))
 			fmt.Fprintf(out, "Unless picket up runs the node, start it there:\n  %s\n",

@@ -34,7 +34,7 @@ func nodeCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the cluster's directory")
-	cmd.Flags().StringVar(&name, "name", "", "the node's name, such as index-0-1")
+	cmd.Flags().StringVar(&name, "name", "", "the node's name, such as index-0-1; a spare keeps its own, whatever place it takes")
 	cmd.Flags().StringVar(&data, "data", "",
 		"keep the node's state and rotated keys in `DATA`/NAME, so that --dir may be read-only")
 	cmd.Flags().StringVar(&listen.Nodes, "listen", "", "listen for other nodes at this `HOST:PORT`, as behind a port mapping")

@@ -38,6 +38,7 @@ func statusCommand() *cobra.Command {
 			if report.Healthy() {
 				failure = errors.New("the cluster would not survive the loss of one host or zone")
 			}
+			checker.CheckSpares(cmd.Context(), &report)
 			status.CheckAdminKey(checker.Config(), &report)
 			status.CheckLayout(checker.Config(), &report)
 			if asJSON {

@@ -21,7 +21,7 @@ func zonesCommand() *cobra.Command {
 		Short: "Show each host's zone and nodes, and which hosts or zones must not be lost",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config, err := cluster.Load(dir)
+			config, err := cluster.LoadLatest(cmd.Context(), dir)
 			if err != nil {
 				return err
 			}
@@ -38,7 +38,7 @@ func zonesCommand() *cobra.Command {
 				return err
 			}
 			sayRisks(out, config)
-			_, err := fmt.Fprintln(out, "Saved. Copy cluster.json to any other hosts.")
+			_, err := fmt.Fprintln(out, "Saved."+config.CopyAdvice())
 			return err
 		})
 	}
@@ -71,7 +71,7 @@ func listZones(out io.Writer, config *cluster.Config) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "HOST\tZONE\tNODES")
 	for _, site := range config.Sites() {
-		nodes := slices.DeleteFunc(slices.Clone(config.Nodes), func(node cluster.Node) bool {
+		nodes := slices.DeleteFunc(config.Processes(), func(node cluster.Node) bool {
 			return config.Zones.Site(node.Host()) != site
 		})
 		fmt.Fprintf(table, "%s\t%s\t%s\n", site.Host, site.Zone, strings.Join(cluster.Names(nodes), " "))

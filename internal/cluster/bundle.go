@@ -12,7 +12,7 @@ import (
 // and only the keys that they need. With admin, the command line works there
 // too. The CA's key is never in a bundle.
 func (c *Config) Bundle(dir string, nodes []Node, admin bool) error {
-	config, err := c.encode()
+	config, err := c.Encode()
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (c *Config) CopyKeys(dir string, nodes []Node, admin bool) error {
 // HasKeysOf reports whether the directory is meant to run a node. Any other
 // fault of its keys is for the node to report.
 func (c *Config) HasKeysOf(node Node) bool {
-	_, err := os.Stat(c.keyPath(node.Name))
+	_, err := os.Stat(c.keyPath(node.ProcessName()))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
@@ -53,11 +53,13 @@ func keysNeeded(nodes []Node, admin bool) []string {
 		files = append(files, filepath.Join(name, pair+certExtension), filepath.Join(name, pair+keyExtension))
 	}
 	for _, node := range nodes {
-		addPair(node.Name, nodePair)
+		addPair(node.ProcessName(), nodePair)
 		if node.Role == Gateway {
 			files = append(files, adminKeyFile, secretFile)
 		}
-		if node.SpeaksTLS() {
+		if node.SpeaksTLS() && node.certifiedRole() == Spare {
+			files = append(files, filepath.Join(node.ProcessName(), encryptedAPIFile))
+		} else if node.SpeaksTLS() {
 			addPair(node.Name, apiPair)
 		}
 	}

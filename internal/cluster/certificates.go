@@ -25,8 +25,8 @@ const rotateAdvice = "picket rotate certificates issues a new one"
 
 // check returns an error unless other nodes would take the keys for this node's.
 func (k *keys) check(self Node) error {
-	if id := transport.IdentityOf(k.pair.Leaf); id.Name != self.Name || id.Role != string(self.Role) {
-		return fmt.Errorf("the certificate is that of %q, not of %s", id.Name, self.Name)
+	if id := transport.IdentityOf(k.pair.Leaf); id.Name != self.ProcessName() || id.Role != string(self.certifiedRole()) {
+		return fmt.Errorf("the certificate is that of %q, not of %s", id.Name, self.ProcessName())
 	}
 	_, err := k.pair.Leaf.Verify(x509.VerifyOptions{Roots: poolOf(k.authorities)})
 	return err
@@ -36,7 +36,7 @@ func (k *keys) check(self Node) error {
 func (k *Keyring) Check(self Node) error {
 	if err := k.keys.Load().check(self); err != nil {
 		return fmt.Errorf("the certificate in %s can't be used (%w): picket bundle copies the right one, and %s",
-			k.live.Config().keyPath(self.Name), err, rotateAdvice)
+			k.live.Config().keyPath(self.ProcessName()), err, rotateAdvice)
 	}
 	return k.AdmitSelf()
 }
@@ -52,7 +52,7 @@ func (k *Keyring) Describe(self Node, status *wire.NodeStatus) (firstExpiry time
 				ca, "picket rotate certificates --ca begin makes a new one"))
 		}
 	}
-	onDisk, err := config.loadKeys(self.Name)
+	onDisk, err := config.loadKeys(self.ProcessName())
 	if err == nil {
 		err = onDisk.check(self)
 	}
@@ -60,7 +60,7 @@ func (k *Keyring) Describe(self Node, status *wire.NodeStatus) (firstExpiry time
 		status.Faults = append(status.Faults, fmt.Sprintf("it couldn't start again with the keys on its disk (%v): %s",
 			err, rotateAdvice))
 	}
-	if self.SpeaksTLS() {
+	if self.Role == Gateway && self.SpeaksTLS() {
 		expiries = append(expiries, config.describeAPI(self, held.authorities, status))
 	}
 	return slices.MinFunc(expiries, time.Time.Compare)
@@ -80,7 +80,7 @@ func noteExpiry(status *wire.NodeStatus, what string, cert *x509.Certificate, ad
 }
 
 func (c *Config) describeAPI(self Node, authorities []*x509.Certificate, status *wire.NodeStatus) (expiry time.Time) {
-	pair, err := c.loadPair(c.keyPath(self.Name, apiPair))
+	pair, err := c.loadPair(c.keyPath(self.ProcessName(), apiPair))
 	if err != nil {
 		status.Faults = append(status.Faults, fmt.Sprintf("its API certificate can't be read (%v): %s",
 			err, rotateAdvice))
@@ -112,7 +112,7 @@ func (c *Config) describeAPI(self Node, authorities []*x509.Certificate, status 
 // hasOutsideAPICertificate reports whether the operator has given a gateway a valid
 // certificate from a CA that is no Picket cluster's. That one is theirs to replace.
 func (c *Config) hasOutsideAPICertificate(gateway Node) bool {
-	pair, err := c.loadPair(c.keyPath(gateway.Name, apiPair))
+	pair, err := c.loadPair(c.keyPath(gateway.ProcessName(), apiPair))
 	if err != nil {
 		return false
 	}

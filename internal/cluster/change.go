@@ -20,8 +20,9 @@ func (c *Config) Move(name, host string) (Node, error) {
 	old, _ := c.Node(name)
 	*c = *planned
 	c.vacate(old)
+	err = c.saveWithNewKeys(name)
 	moved, _ := c.Node(name)
-	return moved, c.saveWithNewKeys(moved)
+	return moved, err
 }
 
 // Moved returns the layout that Move would make, and changes nothing.
@@ -49,6 +50,10 @@ func (c *Config) readdress(old Node, host string) (Node, error) {
 	}
 	ports := c.portCounter(c.basePort())
 	moved := old
+	moved.Holder, moved.Crowds = "", false
+	if old.Holder != "" {
+		moved.DataDir = filepath.Join(c.Dir, dataDir, old.Name)
+	}
 	if err := checkHost(host); err != nil {
 		return Node{}, err
 	}
@@ -63,22 +68,42 @@ func (c *Config) readdress(old Node, host string) (Node, error) {
 
 // saveWithNewKeys also revokes whatever certificates the nodes' names have had.
 // The keys come first: whoever finds the new cluster.json finds them too.
-func (c *Config) saveWithNewKeys(nodes ...Node) error {
+func (c *Config) saveWithNewKeys(names ...string) error {
 	ca, err := c.Authority()
 	if err != nil {
 		return err
 	}
 	c.Generation = c.NextGeneration()
-	if err := c.makeNodeKeys(ca, nodes, c.Generation); err != nil {
+	for _, nodes := range [][]Node{c.Nodes, c.Spares} {
+		for i, node := range nodes {
+			if slices.Contains(names, node.Name) {
+				nodes[i].Generation = c.Generation
+			}
+		}
+	}
+	if err := c.makeNodeKeys(ca, c.named(names), c.Generation); err != nil {
 		return err
 	}
-	if err := c.Revoke(ca, c.Generation, Names(nodes)...); err != nil {
+	if err := errors.Join(c.Revoke(ca, c.Generation, names...), c.Revoke(ca, forEver, c.formerHolders()...)); err != nil {
 		return err
 	}
 	return c.Save()
 }
 
-// Retire takes nodes out of the configuration, revokes their names for good, and
+func (c *Config) named(names []string) []Node {
+	return slices.DeleteFunc(c.Processes(), func(node Node) bool { return !slices.Contains(names, node.Name) })
+}
+
+// formerHolders names the spares that have had a place and lost it. The membership refuses them already, but a
+// revocation also travels with every reply.
+func (c *Config) formerHolders() []string {
+	return slices.DeleteFunc(slices.Clone(c.Spent), func(name string) bool {
+		_, holds := c.Process(name)
+		return holds
+	})
+}
+
+// Retire takes nodes or spares out of the configuration, revokes their names for good, and
 // deletes their keys. Their data stays.
 func (c *Config) Retire(nodes ...Node) error {
 	ca, err := c.Authority()
@@ -86,10 +111,12 @@ func (c *Config) Retire(nodes ...Node) error {
 		return err
 	}
 	c.Generation = c.NextGeneration()
-	c.Nodes = c.where(func(node Node) bool { return !slices.Contains(nodes, node) })
-	c.vacate(nodes...)
+	leaving := c.named(Names(nodes)) // a spare may have taken one's place since the caller looked
+	leaves := func(node Node) bool { return slices.Contains(leaving, node) }
+	c.Nodes, c.Spares = slices.DeleteFunc(slices.Clone(c.Nodes), leaves), slices.DeleteFunc(slices.Clone(c.Spares), leaves)
+	c.vacate(leaving...)
 	c.forgetUnused()
-	if err := c.Revoke(ca, forEver, Names(nodes)...); err != nil {
+	if err := c.Revoke(ca, forEver, append(Names(nodes), c.formerHolders()...)...); err != nil {
 		return err
 	}
 	if err := c.Save(); err != nil {
@@ -126,11 +153,11 @@ func (c *Config) NextShard() int {
 	return next
 }
 
-// Add gives ports, a data directory and keys to index nodes or gateways from
-// NewNode, and returns them. The stores' membership is fixed at Init.
+// Add gives ports, a data directory and keys to index nodes, gateways or spares from
+// NewNode, and returns them. The stores' sizes are fixed at Init.
 func (c *Config) Add(nodes ...Node) ([]Node, error) {
-	if slices.ContainsFunc(nodes, func(node Node) bool { return node.Role != Index && node.Role != Gateway }) {
-		return nil, errors.New("only index nodes and gateways can be added")
+	if slices.ContainsFunc(nodes, func(node Node) bool { return node.Role == Permissions || node.Role == Versions }) {
+		return nil, errors.New("only index nodes, gateways and spares can be added")
 	}
 	grown := c.Clone()
 	if err := grown.place(nodes, c.basePort(), c.CAFile() != ""); err != nil {
@@ -139,10 +166,9 @@ func (c *Config) Add(nodes ...Node) ([]Node, error) {
 	if err := grown.checkRisks(c); err != nil {
 		return nil, err
 	}
-	added := slices.Clone(grown.Nodes[len(c.Nodes):])
-	if err := grown.saveWithNewKeys(added...); err != nil {
+	if err := grown.saveWithNewKeys(Names(nodes)...); err != nil {
 		return nil, err
 	}
 	*c = *grown
-	return added, nil
+	return c.named(Names(nodes)), nil
 }

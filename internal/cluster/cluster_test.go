@@ -93,10 +93,10 @@ func TestHosts(t *testing.T) {
 
 func TestBadConfigurationsAreRefused(t *testing.T) {
 	config := mustInit(t, Options{})
-	good, err := config.encode()
+	good, err := config.Encode()
 	require.NoError(t, err)
 	for _, edit := range [][3]string{
-		{`"format": 5`, `"format": 6, "new": 1`, "format 6"},
+		{`"format": 6`, `"format": 7, "new": 1`, "format 7"},
 		{`"history_keep"`, `"history_kept"`, "history_kept"},
 		{`"1m0s"`, `"-1m"`, "positive"},
 		{`http://127.0.0.1:7400`, `http://gateway.test:7400`, "must be https"},

@@ -19,6 +19,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -27,12 +28,18 @@ const (
 	configFile = "cluster.json"
 	dataDir    = "data"
 	// Format 2 added generation and revoked, format 3 serving copies and ports_used, format 4 vacated,
-	// and format 5 zones, accepted_risks, load_balancers and the settings' revision.
-	configFormat = 5
+	// format 5 zones, accepted_risks, load_balancers and the settings' revision, and format 6 spares and all that a
+	// merge needs.
+	configFormat = 6
+	// unsharedFormat is written until the cluster's protocol is 6, since a node may still go back to a binary that
+	// reads no other.
+	unsharedFormat = 5
 )
 
 // ErrNoCluster means that a directory holds no cluster.
 var ErrNoCluster = errors.New("holds no cluster")
+
+var errNewerFormat = errors.New("run a newer release")
 
 // Config describes a cluster. One from Live.Config is shared: Clone it before
 // changing it.
@@ -54,6 +61,23 @@ type Config struct {
 	// Balancers has the DNS names and IP addresses of load balancers, which every gateway's API certificate is given.
 	Balancers []string
 
+	// Shared says that the nodes keep the membership themselves, as they do from protocol 6 on. See merge.go. The
+	// fields below need it.
+	Shared bool
+	// Spares wait for a node's place, and Spent names those that have been given one.
+	Spares []Node
+	Spent  []string
+	// RepairAfter is 0 for the default. See RepairDelay.
+	RepairAfter time.Duration
+	// Affirmed has the places that were vacated, and that the operator has affirmed to be off.
+	Affirmed []Place
+	// Changed has the generation at which a command last changed each setting.
+	Changed map[string]uint64
+	// CAs has a fingerprint of every CA that the cluster has had, which tells its membership from another cluster's.
+	CAs []string
+
+	// saved is the configuration as Edit found it or last saved it. It is nil outside Edit.
+	saved *Config
 	// overlay, if set, is the directory that takes all writes to keys/. See overlay.go.
 	overlay string
 }
@@ -70,6 +94,13 @@ type stored struct {
 	Zones      Zones          `json:"zones,omitempty"`
 	Accepted   []Exposure     `json:"accepted_risks,omitempty"`
 	Balancers  []string       `json:"load_balancers,omitempty"`
+
+	Spares      []Node            `json:"spares,omitempty"`
+	Spent       []string          `json:"spent_spares,omitempty"`
+	RepairAfter duration          `json:"repair_after,omitzero"`
+	Affirmed    []Place           `json:"affirmed_off,omitempty"`
+	Changed     map[string]uint64 `json:"changed,omitempty"`
+	CAs         []string          `json:"cas,omitempty"`
 }
 
 // Load reads and checks the configuration in dir.
@@ -101,8 +132,11 @@ func parse(dir string, data []byte) (*Config, error) {
 	if err := json.Unmarshal(data, &head); err != nil {
 		return nil, err
 	}
-	if head.Format < 1 || head.Format > configFormat {
-		return nil, fmt.Errorf("has format %d, and this picket reads up to %d", head.Format, configFormat)
+	if head.Format < 1 {
+		return nil, errors.New("has no format number")
+	}
+	if head.Format > configFormat {
+		return nil, fmt.Errorf("has format %d, and this picket reads up to %d: %w", head.Format, configFormat, errNewerFormat)
 	}
 	var file stored
 	if err := decodeStrictly(data, &file); err != nil {
@@ -110,13 +144,20 @@ func parse(dir string, data []byte) (*Config, error) {
 	}
 	config := &Config{Dir: dir, Settings: file.Settings.withDefaults(), Nodes: file.Nodes,
 		Generation: file.Generation, Revoked: file.Revoked, PortsUsed: file.PortsUsed, Vacated: file.Vacated,
-		Zones: file.Zones, Accepted: file.Accepted, Balancers: file.Balancers}
+		Zones: file.Zones, Accepted: file.Accepted, Balancers: file.Balancers,
+		Shared: file.Format > unsharedFormat, Spares: file.Spares, Spent: file.Spent, RepairAfter: time.Duration(file.RepairAfter),
+		Affirmed: file.Affirmed, Changed: file.Changed, CAs: file.CAs}
 	if err := config.check(); err != nil {
 		return nil, err
 	}
-	for i, node := range config.Nodes {
-		if !filepath.IsAbs(node.DataDir) {
-			config.Nodes[i].DataDir = filepath.Join(dir, node.DataDir)
+	if !config.Shared {
+		config.deriveGenerations()
+	}
+	for _, nodes := range [][]Node{config.Nodes, config.Spares} {
+		for i, node := range nodes {
+			if !filepath.IsAbs(node.DataDir) {
+				nodes[i].DataDir = filepath.Join(dir, node.DataDir)
+			}
 		}
 	}
 	return config, nil
@@ -132,7 +173,7 @@ func decodeStrictly(data []byte, into any) error {
 func (c *Config) check() error {
 	names := map[string]bool{}
 	dataDirs := map[string]bool{}
-	for _, node := range c.Nodes {
+	for _, node := range c.Processes() {
 		if err := node.check(); err != nil {
 			return fmt.Errorf("node %q: %w", node.Name, err)
 		}
@@ -143,7 +184,8 @@ func (c *Config) check() error {
 		if c.IsRetired(node.Name) {
 			return fmt.Errorf("node %q: it was retired, and names are never used again", node.Name)
 		}
-		if names[node.Name] || dataDirs[dir] {
+		// A store that has gone back may give a spare a second place. It takes only one, and the other is repaired again.
+		if names[node.Name] || dataDirs[dir] && node.Holder == "" {
 			return fmt.Errorf("node %q: another node has its name or data_dir", node.Name)
 		}
 		names[node.Name], dataDirs[dir] = true, true
@@ -165,30 +207,44 @@ func (c *Config) check() error {
 			}
 		}
 	}
-	return errors.Join(c.checkShards(), c.Zones.check(), c.checkBalancers(), c.Settings.check())
+	return errors.Join(c.checkShards(), c.checkSpares(), c.Zones.check(), c.checkBalancers(), c.Settings.check())
 }
 
 // Save replaces cluster.json in one step; commands call it within Edit. Running nodes notice within a second.
 func (c *Config) Save() error {
-	data, err := c.encode()
+	if before := c.saved; before != nil {
+		c.saved = nil
+		c.recordChanges(before)
+		c.saved = c.Clone()
+	}
+	data, err := c.Encode()
 	if err != nil {
 		return err
 	}
 	return replaceFile(filepath.Join(c.Dir, configFile), data, 0o644)
 }
 
-// encode keeps data directories relative where it can, so that the directory
-// can be copied to other hosts.
-func (c *Config) encode() ([]byte, error) {
+// Encode returns the contents of cluster.json. It keeps data directories relative where it can, so that they hold on
+// other hosts.
+func (c *Config) Encode() ([]byte, error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
-	file := stored{Format: configFormat, Settings: c.Settings, Nodes: slices.Clone(c.Nodes),
+	file := stored{Format: unsharedFormat, Settings: c.Settings, Nodes: slices.Clone(c.Nodes),
 		Generation: c.Generation, Revoked: c.Revoked, PortsUsed: c.PortsUsed, Vacated: c.Vacated,
 		Zones: c.Zones, Accepted: c.Accepted, Balancers: c.Balancers}
-	for i, node := range file.Nodes {
-		if relative, err := filepath.Rel(c.Dir, node.DataDir); err == nil && filepath.IsLocal(relative) {
-			file.Nodes[i].DataDir = relative
+	if c.Shared {
+		file.Format, file.Spares, file.Spent = configFormat, slices.Clone(c.Spares), c.Spent
+		file.RepairAfter, file.Affirmed, file.Changed, file.CAs = duration(c.RepairAfter), c.Affirmed, c.Changed, c.CAs
+	}
+	for _, nodes := range [][]Node{file.Nodes, file.Spares} {
+		for i, node := range nodes {
+			if relative, err := filepath.Rel(c.Dir, node.DataDir); err == nil && filepath.IsLocal(relative) {
+				nodes[i].DataDir = relative
+			}
+			if !c.Shared {
+				nodes[i].Generation = 0
+			}
 		}
 	}
 	data, err := json.MarshalIndent(file, "", "  ")
@@ -201,7 +257,9 @@ func (c *Config) Clone() *Config {
 	clone.Nodes, clone.Revoked = slices.Clone(c.Nodes), slices.Clone(c.Revoked)
 	clone.PortsUsed, clone.Vacated = maps.Clone(c.PortsUsed), slices.Clone(c.Vacated)
 	clone.Zones, clone.Accepted = maps.Clone(c.Zones), slices.Clone(c.Accepted)
-	clone.Balancers = slices.Clone(c.Balancers)
+	clone.Balancers, clone.CAs = slices.Clone(c.Balancers), slices.Clone(c.CAs)
+	clone.Spares, clone.Spent = slices.Clone(c.Spares), slices.Clone(c.Spent)
+	clone.Affirmed, clone.Changed = slices.Clone(c.Affirmed), maps.Clone(c.Changed)
 	return &clone
 }
 
@@ -212,7 +270,11 @@ func (c *Config) storeSizes() string {
 
 // Digest covers what must be the same on every host. Addresses may differ, as behind proxies.
 func (c *Config) Digest() uint64 {
-	return xxhash.Sum64(fmt.Append(nil, c.Settings, c.Generation, Names(c.Nodes), c.Zones))
+	names := Names(c.Nodes)
+	if c.Shared && c.Generation > 0 { // hosts may have learnt of new nodes in different orders
+		slices.Sort(names)
+	}
+	return xxhash.Sum64(fmt.Append(nil, c.Settings, c.Generation, names, c.Zones))
 }
 
 // Node finds a node by its name.
@@ -264,13 +326,13 @@ func Names(nodes []Node) []string {
 	return names
 }
 
-// OnHost returns the nodes that run on a host.
+// OnHost returns the nodes and spares that run on a host.
 func (c *Config) OnHost(host string) []Node {
-	return c.where(func(node Node) bool { return node.Host() == host })
+	return slices.DeleteFunc(c.Processes(), func(node Node) bool { return node.Host() != host })
 }
 
 // OnlyHost returns the host of a cluster that is all on one machine.
 func (c *Config) OnlyHost() (host string, ok bool) {
 	host = c.Nodes[0].Host()
-	return host, len(c.OnHost(host)) == len(c.Nodes)
+	return host, len(c.OnHost(host)) == len(c.Processes())
 }

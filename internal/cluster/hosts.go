@@ -14,6 +14,9 @@ const loopback = "127.0.0.1"
 // Hosts names, for each role, the host of each of its nodes.
 type Hosts map[Role][]string
 
+// lineRoles are the roles of a hosts file.
+var lineRoles = append(slices.Clone(Roles), Spare)
+
 var hostName = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]*[A-Za-z0-9])?$`)
 
 // ReadHosts reads a file with a line "ROLE HOST [ZONE]" for each node. A host's zone need be on only one of
@@ -30,8 +33,8 @@ func ReadHosts(path string) (Hosts, Zones, error) {
 		if len(fields) == 0 {
 			continue
 		}
-		if len(fields) < 2 || len(fields) > 3 || !slices.Contains(Roles, Role(fields[0])) {
-			return nil, nil, fmt.Errorf("%s:%d: want ROLE HOST [ZONE], where ROLE is one of %v", path, i+1, Roles)
+		if len(fields) < 2 || len(fields) > 3 || !slices.Contains(lineRoles, Role(fields[0])) {
+			return nil, nil, fmt.Errorf("%s:%d: want ROLE HOST [ZONE], where ROLE is one of %v", path, i+1, lineRoles)
 		}
 		err := checkHost(fields[1])
 		if err == nil && len(fields) == 3 {

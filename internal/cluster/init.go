@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 )
 
 // The shape of a cluster when Options leaves it open.
@@ -44,13 +45,15 @@ type Options struct {
 	// Balancers has the names of load balancers, for the gateways' certificates. Any implies TLS.
 	Balancers []string
 	Settings  Settings
+	// RepairAfter is as in Config.
+	RepairAfter time.Duration
 }
 
 // Ports is how many ports the cluster takes when it is all on one machine.
 func (o Options) Ports() int {
 	hosts := o.hosts()
-	ports := len(hosts[Gateway])
-	for _, role := range Roles {
+	ports := len(hosts[Gateway]) + len(hosts[Spare])
+	for _, role := range lineRoles {
 		ports += 2 * len(hosts[role])
 	}
 	return ports
@@ -82,7 +85,7 @@ func (o Options) nodes() ([]Node, error) {
 		return nil, err
 	}
 	var nodes []Node
-	for _, role := range Roles {
+	for _, role := range lineRoles {
 		hosts := o.hosts()[role]
 		if role != Index {
 			for i, host := range hosts {
@@ -114,7 +117,7 @@ func Init(dir string, options Options) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := &Config{Dir: dir, Settings: options.Settings.withDefaults()}
+	config := &Config{Dir: dir, Settings: options.Settings.withDefaults(), Shared: true, RepairAfter: options.RepairAfter}
 	if len(options.Zones) > 0 {
 		config.Zones = maps.Clone(options.Zones)
 	}
@@ -158,7 +161,7 @@ func claimDir(dir string) error {
 	return os.Mkdir(filepath.Join(dir, keysDir), 0o700)
 }
 
-// place appends nodes to the configuration, with ports and data directories.
+// place appends nodes and spares to the configuration, with ports and data directories.
 func (c *Config) place(nodes []Node, base int, alwaysTLS bool) error {
 	c.Nodes = append(c.Nodes, nodes...)
 	nodes = c.Nodes[len(c.Nodes)-len(nodes):]
@@ -167,7 +170,7 @@ func (c *Config) place(nodes []Node, base int, alwaysTLS bool) error {
 		if err := checkHost(node.Host()); err != nil {
 			return err
 		}
-		if node.Role != Gateway {
+		if !node.mayServeAPI() {
 			continue
 		}
 		scheme := "https://"
@@ -183,5 +186,7 @@ func (c *Config) place(nodes []Node, base int, alwaysTLS bool) error {
 	for i, node := range nodes {
 		nodes[i].MetricsAddr = ports.take(node.Host())
 	}
+	c.Spares = append(c.Spares, c.ByRole(Spare)...)
+	c.Nodes = c.where(func(node Node) bool { return node.Role != Spare })
 	return errors.Join(ports.check(), c.check())
 }

@@ -28,8 +28,9 @@ func (c *Config) NextGeneration() uint64 {
 			highest = max(highest, revocation.Below)
 		}
 	}
-	for _, name := range append(Names(c.Nodes), Admin) {
-		highest = max(highest, c.generationOnDisk(name))
+	highest = max(highest, c.generationOnDisk(Admin))
+	for _, node := range c.Processes() {
+		highest = max(highest, c.generationOnDisk(node.ProcessName()))
 	}
 	return max(highest+1, uint64(time.Now().UnixMilli()))
 }
@@ -45,13 +46,18 @@ func (c *Config) generationOnDisk(name string) uint64 {
 
 // Issue writes new keys for a node, and returns the request that gives them to a running one.
 func (c *Config) Issue(ca Authority, node Node, generation uint64) (*wire.InstallRequest, error) {
-	pair, err := ca.issueNode(node.Name, string(node.Role), generation)
+	pair, err := ca.issueNode(node.ProcessName(), string(node.certifiedRole()), generation)
 	if err != nil {
 		return nil, err
 	}
 	req := &wire.InstallRequest{NodePair: pair}
 	if node.SpeaksTLS() {
 		if req.ApiPair, err = ca.issueAPI(append([]string{node.apiHost()}, c.Balancers...)...); err != nil {
+			return nil, err
+		}
+	}
+	if node.SpeaksTLS() && node.certifiedRole() == Spare {
+		if req.ApiPair, err = c.encryptAPI(req.ApiPair); err != nil {
 			return nil, err
 		}
 	}
@@ -66,11 +72,22 @@ func (c *Config) IssueAdmin(ca Authority, generation uint64) error {
 
 func (c *Config) writePairs(node Node, req *wire.InstallRequest) error {
 	if len(req.ApiPair) > 0 && !c.hasOutsideAPICertificate(node) {
-		if err := c.writePair(c.keyPath(node.Name, apiPair), req.ApiPair); err != nil {
+		if err := c.writeAPIPair(node, req.ApiPair); err != nil {
 			return err
 		}
 	}
-	return c.writePair(c.keyPath(node.Name, nodePair), req.NodePair)
+	return c.writePair(c.keyPath(node.ProcessName(), nodePair), req.NodePair)
+}
+
+// writeAPIPair takes the pair as Issue has made it, which for a spare is encrypted.
+func (c *Config) writeAPIPair(node Node, pair []byte) error {
+	if node.certifiedRole() != Spare {
+		return c.writePair(c.keyPath(node.Name, apiPair), pair)
+	}
+	if err := c.writeKey(c.keyPath(node.ProcessName(), encryptedAPIFile), pair); err != nil || node.Role != Gateway {
+		return err
+	}
+	return c.decryptAPI(node)
 }
 
 // makeAuthority gives a new cluster its CA.

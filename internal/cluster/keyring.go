@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -15,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -31,7 +33,7 @@ type storedRevocations struct {
 }
 
 // A Keyring is one process's certificate, and its knowledge of which others still
-// count. It implements transport.Trust and transport.Gossiper.
+// count. It implements transport.Trust, transport.Gossiper and transport.Resolver.
 //
 // A node keeps the certificate that it started with until Install gives it another.
 // If it followed its files, a replaced node that shares a directory with its
@@ -62,6 +64,9 @@ type admitted struct {
 	config *Config
 	// from has the lowest generation that counts, for each name that does.
 	from map[string]uint64
+	// holders has the spare that has taken each node's place, and places has the reverse.
+	holders map[string]string
+	places  map[string]Node
 	// encoded is the wire.Revocations, or nil if there are none.
 	encoded *[]byte
 }
@@ -129,18 +134,39 @@ func (k *Keyring) table() *admitted {
 
 // Admit implements transport.Trust.
 func (k *Keyring) Admit(id transport.Identity) error {
-	switch from, listed := k.table().from[id.Name]; {
+	table, certified := k.table(), cmp.Or(id.Holder, id.Name)
+	switch from, listed := table.from[certified]; {
 	case from == forEver:
-		return fmt.Errorf("%s is retired", id.Name)
+		return fmt.Errorf("%s is retired", certified)
+	case table.holders[id.Name] != id.Holder && table.holders[id.Name] != "" && !planted.On(planted.ReplacedAdmitted):
+		return fmt.Errorf("%s has taken the place of %s", table.holders[id.Name], id.Name)
+	case !listed && slices.Contains(table.config.Spent, certified):
+		return fmt.Errorf("%s has lost the place that it had taken, and a spare is used only once", certified)
+	case !listed && table.config.Shared:
+		return fmt.Errorf("%s has not heard of %s; if that is new, picket status tells the cluster of it", k.name, certified)
 	case !listed:
 		return fmt.Errorf("%s is not in the cluster.json of %s; if it is new, copy that file to every host",
 			id.Name, k.name)
 	case id.Generation < from:
 		return fmt.Errorf("this certificate of %s was revoked by picket move or picket rotate; picket "+
-			"bundle gives the new one", id.Name)
+			"bundle gives the new one", certified)
 	}
 	return nil
 }
+
+// Resolve implements transport.Resolver.
+func (k *Keyring) Resolve(id transport.Identity) transport.Identity {
+	if id.Role != string(Spare) {
+		return id
+	}
+	if node, ok := k.table().places[id.Name]; ok {
+		id.Name, id.Role, id.Holder = node.Name, string(node.Role), id.Name
+	}
+	return id
+}
+
+// CertifiedName implements transport.Resolver.
+func (k *Keyring) CertifiedName(node string) string { return cmp.Or(k.table().holders[node], node) }
 
 // derive needs k.mu.
 func (k *Keyring) derive() *admitted {
@@ -151,8 +177,13 @@ func (k *Keyring) derive() *admitted {
 		}
 	}
 	table := &admitted{config: config, from: map[string]uint64{Admin: 0}}
-	for _, node := range config.Nodes {
-		table.from[node.Name] = 0
+	table.holders, table.places = map[string]string{}, map[string]Node{}
+	for _, node := range config.Processes() {
+		table.from[node.Name], table.from[node.ProcessName()] = 0, 0
+		if node.Holder != "" {
+			table.holders[node.Name] = node.Holder
+			table.places[node.Holder], _ = config.Process(node.Holder)
+		}
 	}
 	for _, r := range k.revoked {
 		if _, listed := table.from[r.Name]; listed || r.Below == forEver {
@@ -183,7 +214,7 @@ func (k *Keyring) RetiredGateways() (n int) {
 }
 
 // AdmitSelf returns an error once the process's own certificate no longer counts.
-func (k *Keyring) AdmitSelf() error { return k.Admit(k.keys.Load().id) }
+func (k *Keyring) AdmitSelf() error { return k.Admit(k.Resolve(k.keys.Load().id)) }
 
 // Revocations returns all that the process knows.
 func (k *Keyring) Revocations() *wire.Revocations {
@@ -294,7 +325,7 @@ func (k *Keyring) Install(self Node, req *wire.InstallRequest) error {
 		}
 	}
 	if len(req.NodePair) > 0 {
-		if next.id.Generation < config.generationOnDisk(self.Name) {
+		if next.id.Generation < config.generationOnDisk(self.ProcessName()) {
 			return errors.New("a later command has issued a newer certificate")
 		}
 		if err := config.writePairs(self, req); err != nil {

@@ -35,12 +35,13 @@ func (c *Config) makeKeys() error {
 	if err != nil {
 		return err
 	}
+	c.CAs = c.everyCA()
 	generation := c.NextGeneration()
 	return errors.Join(
 		writeSecret(c.keyPath(secretFile), []byte(encodeSecrets(NewGatewaySecret()))),
 		writeSecret(c.keyPath(adminKeyFile), []byte(newAdminKey()+"\n")),
 		c.IssueAdmin(ca, generation),
-		c.makeNodeKeys(ca, c.Nodes, generation),
+		c.makeNodeKeys(ca, c.Processes(), generation),
 	)
 }
 
@@ -90,7 +91,7 @@ func (c *Config) GatewayTLS(name string) (*tls.Config, error) {
 	if !node.SpeaksTLS() {
 		return nil, nil
 	}
-	certificate := &apiCertificate{path: c.keyPath(name, apiPair), read: c.readKey}
+	certificate := &apiCertificate{path: c.keyPath(node.ProcessName(), apiPair), read: c.readKey}
 	if _, err := certificate.get(nil); err != nil {
 		return nil, fmt.Errorf("reading the API certificate of %s: %w", name, err)
 	}

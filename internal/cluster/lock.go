@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,12 +9,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
 )
 
 const (
+	lockFile  = "cluster.lock"
 	lockEvery = 10 * time.Millisecond
 	// quietWait is how long a command waits for another before it says so.
 	quietWait = time.Second
@@ -24,6 +27,7 @@ const (
 
 // Edit runs change on the configuration as it is now, while no other command
 // can change cluster.json or the certificates. Change must save what it changes.
+// The directory first learns what the cluster knows, and the cluster is then told of the change.
 func Edit(ctx context.Context, dir string, out io.Writer, change func(*Config) error) error {
 	if _, err := Load(dir); err != nil {
 		return err
@@ -31,7 +35,7 @@ func Edit(ctx context.Context, dir string, out io.Writer, change func(*Config) e
 	waiting := time.AfterFunc(quietWait, func() {
 		fmt.Fprintf(out, "Waiting for another command that is changing %s.\n", dir)
 	})
-	lock, err := takeLock(ctx, filepath.Join(dir, "cluster.lock"))
+	lock, err := takeLock(ctx, filepath.Join(dir, lockFile))
 	waiting.Stop()
 	if err != nil {
 		return err
@@ -41,7 +45,27 @@ func Edit(ctx context.Context, dir string, out io.Writer, change func(*Config) e
 	if err != nil {
 		return err
 	}
-	return change(config)
+	live := Fixed(config)
+	if _, err := live.exchange(ctx); err != nil {
+		return err
+	}
+	if config = live.Config().Clone(); live.isFileBehind() {
+		if err := config.Save(); err != nil {
+			return err
+		}
+	}
+	before := live.Config()
+	config.saved = before
+	err = change(config)
+	if live.Reload(); !before.Shared || live.Config().ChangesDigest() == before.ChangesDigest() && slices.Equal(config.everyCA(), before.CAs) {
+		return err
+	}
+	// Even a command that fails or is interrupted may have saved something.
+	delivered, exchangeErr := live.exchange(context.WithoutCancel(ctx))
+	if !delivered {
+		fmt.Fprintln(out, "No store or gateway has heard of this change. Once one is up, picket status tells it.")
+	}
+	return cmp.Or(err, exchangeErr)
 }
 
 // LockDir keeps a second supervisor out until the lock is closed.

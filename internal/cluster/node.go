@@ -20,12 +20,14 @@ const (
 	Versions    Role = "versions"
 	Index       Role = "index"
 	Gateway     Role = "gateway"
+	// Spare is the role of a process that has none yet. See spares.go.
+	Spare Role = "spare"
 )
 
 // Admin is the name and the role under which the command line calls nodes.
 const Admin = "admin"
 
-// Roles lists every role.
+// Roles lists every role that a cluster needs.
 var Roles = []Role{Permissions, Versions, Index, Gateway}
 
 // Node is one process of a cluster.
@@ -48,6 +50,12 @@ type Node struct {
 	// MetricsAddr is the host:port of the node's Prometheus metrics.
 	MetricsAddr string `json:"metrics_addr,omitempty"`
 	DataDir     string `json:"data_dir"`
+	// Generation is the configuration's when the node was added, moved or replaced. It is 0 for those of picket init.
+	Generation uint64 `json:"generation,omitempty"`
+	// Holder names the spare that has taken the node's place, if one has.
+	Holder string `json:"holder,omitempty"`
+	// Crowds says that a repair has put the node in a zone with most of its group's voters, for want of another.
+	Crowds bool `json:"crowds_zone,omitempty"`
 }
 
 func nodeName(role Role, shard, replica int) string {
@@ -58,7 +66,7 @@ func nodeName(role Role, shard, replica int) string {
 }
 
 func (n Node) check() error {
-	if !slices.Contains(Roles, n.Role) {
+	if !slices.Contains(Roles, n.Role) && n.Role != Spare {
 		return fmt.Errorf("role %q is none of %v", n.Role, Roles)
 	}
 	if want := nodeName(n.Role, n.Shard, n.Replica); n.Name != want || n.Shard < 0 || n.Replica < 0 {
@@ -73,7 +81,7 @@ func (n Node) check() error {
 	if n.DataDir == "" {
 		return errors.New("data_dir is missing")
 	}
-	if n.Role != Gateway {
+	if !n.mayServeAPI() {
 		return nil
 	}
 	api, err := url.Parse(n.URL)
@@ -85,6 +93,9 @@ func (n Node) check() error {
 	}
 	return nil
 }
+
+// mayServeAPI reports whether the node needs a URL.
+func (n Node) mayServeAPI() bool { return n.Role == Gateway || n.Role == Spare }
 
 // Host is the machine that the node runs on.
 func (n Node) Host() string {
@@ -131,13 +142,13 @@ func isLoopback(host string) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-// LocalNodes returns the nodes whose host is this machine.
+// LocalNodes returns the nodes and spares whose host is this machine.
 func (c *Config) LocalNodes(ctx context.Context) ([]Node, error) {
 	own, err := net.InterfaceAddrs()
 	if err != nil {
 		return nil, err
 	}
-	return c.where(func(node Node) bool { return isLocal(ctx, node.Host(), own) }), ctx.Err()
+	return slices.DeleteFunc(c.Processes(), func(node Node) bool { return !isLocal(ctx, node.Host(), own) }), ctx.Err()
 }
 
 // isLocal reports whether a host is this machine, which has those addresses.

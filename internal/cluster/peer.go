@@ -14,7 +14,10 @@ func (l *Live) Peer(tlsConfig *tls.Config, name string) *transport.Peer {
 // addrOf follows a node's address, so that each dial goes to where it is then.
 func (l *Live) addrOf(name string) func() string {
 	return func() string {
-		node, _ := l.Config().Node(name) // dialling "" fails, as it should for a node that is gone
+		node, ok := l.Config().Node(name)
+		if !ok {
+			node, _ = l.Config().Process(name) // dialling "" fails, as it should for a node that is gone
+		}
 		return node.Addr
 	}
 }

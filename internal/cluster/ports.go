@@ -27,7 +27,7 @@ func (c *Config) portCounter(base int) *portCounter {
 	for host, port := range c.PortsUsed {
 		counter.next[counter.machine(host)] = max(counter.next[counter.machine(host)], port+1)
 	}
-	for _, node := range c.Nodes {
+	for _, node := range c.Processes() {
 		machine := counter.machine(node.Host())
 		for _, port := range node.ports() {
 			counter.next[machine] = max(counter.next[machine], port+1)

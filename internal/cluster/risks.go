@@ -32,6 +32,8 @@ type Risk struct {
 	Voters []string
 	// Accepted says that the operator has chosen to run so.
 	Accepted bool
+	// ByRepair says that a repair has brought it about, because a zone was lost and no other had a spare.
+	ByRepair bool
 }
 
 func (r Risk) String() string {
@@ -87,13 +89,14 @@ func (c *Config) everyRisk() []Risk {
 	}
 	for i, risk := range risks {
 		risks[i].Accepted = slices.Contains(c.Accepted, risk.Exposure)
+		risks[i].ByRepair = risk.Loss == LossOfZone && slices.ContainsFunc(c.named(risk.Voters), func(node Node) bool { return node.Crowds })
 	}
 	return risks
 }
 
 // isConfined reports whether one such loss would take the whole cluster. Nobody expects it to survive that.
 func (c *Config) isConfined(loss Loss) bool {
-	sites := c.Sites()
+	sites := c.Zones.machines(c.Nodes)
 	first, last := sites[0], sites[len(sites)-1]
 	return first == last || loss == LossOfZone && first.Zone != "" && first.Zone == last.Zone
 }

@@ -103,9 +103,10 @@ func (c *Config) NewGateway(host string) Node { return c.newUnused(Gateway, 0, h
 
 // newUnused describes a node whose name the cluster has never had.
 func (c *Config) newUnused(role Role, shard int, host string) Node {
+	used := append(Names(c.Processes()), c.Spent...)
 	for replica := 0; ; replica++ {
 		node := NewNode(role, shard, replica, host)
-		if _, listed := c.Node(node.Name); !listed && !c.IsRetired(node.Name) {
+		if !slices.Contains(used, node.Name) && !c.IsRetired(node.Name) {
 			return node
 		}
 	}

@@ -21,7 +21,7 @@ func (n Node) Place() Place { return Place{Name: n.Name, Addr: n.Addr} }
 func (c *Config) vacate(nodes ...Node) {
 	c.leavePorts(nodes...)
 	for _, node := range nodes {
-		if _, moved := c.Node(node.Name); moved || node.Role != Index {
+		if _, moved := c.Node(node.Name); moved || node.Role != Index && node.Role != Spare {
 			c.Vacated = append(c.Vacated, node.Place())
 		}
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,18 +22,25 @@ const (
 	loadEvery, initTime = 50 * time.Millisecond, 10 * time.Second
 )
 
-// Live is a configuration that follows cluster.json, so that nodes can move and
+// Live is a configuration that follows cluster.json and the cluster's membership, so that nodes can move and
 // shards be added without restarts.
 type Live struct {
+	// config is file merged with learnt.
 	config atomic.Pointer[Config]
+	learnt atomic.Pointer[membership]
 
 	mu       sync.Mutex // held while loading
+	file     *Config
 	reported string
+
+	// learning is held while the membership is saved, and is taken before mu.
+	learning sync.Mutex
+	saveTo   string // or nowhere
 }
 
-// Fixed returns a Live that never changes.
+// Fixed returns a Live that doesn't change by itself.
 func Fixed(config *Config) *Live {
-	live := &Live{}
+	live := &Live{file: config}
 	live.config.Store(config)
 	return live
 }
@@ -71,27 +79,46 @@ func (l *Live) Follow(ctx context.Context) {
 func (l *Live) Reload() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	config, err := Load(l.Config().Dir)
-	if sizes := l.Config().storeSizes(); err == nil && config.storeSizes() != sizes {
-		err = fmt.Errorf("the stores have %s, and those numbers can't be changed", sizes)
-	}
-	if space := l.Config().Settings.Embedding.Space; err == nil && config.Settings.Embedding.Space != space {
-		err = fmt.Errorf("the cluster's vectors have %s, and that can't be changed", space)
-	}
+	file, err := Load(l.file.Dir)
 	if err == nil {
-		err = l.Config().checkSameVoters(config)
-	}
-	if err != nil {
-		if err.Error() != l.reported {
-			l.reported = err.Error()
-			slog.Warn("keeping the last good configuration", "error", err)
+		if file.overlay = l.file.overlay; !reflect.DeepEqual(file, l.file) {
+			err = l.adopt(file)
 		}
-		return
 	}
-	l.reported, config.overlay = "", l.Config().overlay
+	switch {
+	case err == nil:
+		l.reported = ""
+	case err.Error() != l.reported:
+		l.reported = err.Error()
+		slog.Warn("keeping the last good configuration", "error", err)
+	}
+}
+
+// adopt needs l.mu.
+func (l *Live) adopt(file *Config) error {
+	config := file
+	if learnt, _ := l.Membership(); learnt != nil {
+		config = file.Merge(learnt)
+	}
+	if err := l.Config().checkSuccessor(config); err != nil {
+		return err
+	}
+	l.file = file
 	if !reflect.DeepEqual(config, l.Config()) {
 		l.config.Store(config)
 	}
+	return nil
+}
+
+// checkSuccessor refuses a later configuration that changes what a running node can't.
+func (c *Config) checkSuccessor(later *Config) error {
+	if sizes := c.storeSizes(); later.storeSizes() != sizes {
+		return fmt.Errorf("the stores have %s, and those numbers can't be changed", sizes)
+	}
+	if space := c.Settings.Embedding.Space; later.Settings.Embedding.Space != space {
+		return fmt.Errorf("the cluster's vectors have %s, and that can't be changed", space)
+	}
+	return cmp.Or(c.checkSameVoters(later), later.check())
 }
 
 // Broken returns why cluster.json was last found not to load, or "" if it did.

@@ -123,8 +123,10 @@ func (c *Config) SetZones(hosts ...string) error {
 }
 
 // Sites returns each machine of the cluster once, by zone and host.
-func (c *Config) Sites() []Site {
-	sites := c.Zones.Sites(c.Nodes)
+func (c *Config) Sites() []Site { return c.Zones.machines(c.Processes()) }
+
+func (z Zones) machines(nodes []Node) []Site {
+	sites := z.Sites(nodes)
 	slices.SortFunc(sites, compareSites)
 	return slices.Compact(sites)
 }

@@ -58,8 +58,8 @@ func (p *process) install(ctx context.Context, req *wire.InstallRequest) (*wire.
 	return &wire.Empty{}, nil
 }
 
-// spreadRevocations exchanges revocations with other nodes, for hosts whose cluster.json lacks them: with all of
-// them at the start, and then with each in turn. It closes started once the first exchanges have ended.
+// spreadRevocations exchanges revocations with other nodes, and asks them for the membership: all of
+// them at the start, and then each in turn. It closes started once the first exchanges have ended.
 func (p *process) spreadRevocations(ctx context.Context, started chan<- struct{}) {
 	var first sync.WaitGroup
 	for _, name := range p.gossipPartners() {
@@ -89,12 +89,13 @@ func (p *process) exchangeRevocations(ctx context.Context, name string) {
 	var heard wire.Revocations
 	_ = p.partners.To(name).Call(ctx, wire.MethodRevocations, p.keys.Revocations(), &heard) // it has another turn
 	p.learn(&heard)
+	p.askMembership(ctx, name)
 }
 
 // appendKeys adds what is known of certificates and the configuration to an encoded wire.NodeStatus.
 func (p *process) appendKeys(status []byte) []byte {
 	config := p.live.Config().Clone()
-	config.Settings = p.settings
+	config.Settings.LogKeep, config.Settings.Embedding = p.settings.LogKeep, p.settings.Embedding // they need a restart
 	more := &wire.NodeStatus{Config: config.Digest(), OldConnections: uint32(p.server.OldConnections())}
 	p.keys.Describe(p.self, more)
 	if broken := p.live.Broken(); broken != "" {

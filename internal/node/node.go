@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"larkmoor.example/picket/internal/audit/copies"
 	"larkmoor.example/picket/internal/audit/trail"
@@ -23,6 +24,7 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/controller"
 	"larkmoor.example/picket/internal/gateway"
 	"larkmoor.example/picket/internal/gateway/view"
 	"larkmoor.example/picket/internal/index"
@@ -50,14 +52,39 @@ type process struct {
 	partners *transport.Peers
 	// saveFailed is set once that has been logged.
 	saveFailed atomic.Bool
+	misfitLog  rate.Sometimes
+	// controller is set on the version store's replicas.
+	controller atomic.Pointer[controller.Live]
 }
 
 // Listen has the addresses that a node listens on, where they differ from those that others reach it by.
 type Listen struct{ Nodes, API, Metrics string }
 
-// Run serves as the named node of the cluster in dir, until ctx ends. If data is set, the node's data
+// Run serves as the named node or spare of the cluster in dir, until ctx ends. If data is set, the node's data
 // directory is the one of its name there, and it writes nothing to dir.
 func Run(ctx context.Context, dir, data, name string, listen Listen, wall clock.Clock, log *slog.Logger) error {
+	for {
+		if err := runAs(ctx, dir, data, name, listen, wall, log); !errors.Is(err, errPlaced) {
+			return err
+		}
+	}
+}
+
+// findSelf returns the node or spare that a process of that name is.
+func findSelf(config *cluster.Config, name string) (cluster.Node, error) {
+	if self, ok := config.Process(name); ok {
+		return self, nil
+	}
+	if node, ok := config.Node(name); ok {
+		return node, fmt.Errorf("%s has taken the place of %s, at %s", node.Holder, name, node.Addr)
+	}
+	return cluster.Node{}, fmt.Errorf("%s has no node %q; its nodes are %s", config.Dir, name, strings.Join(cluster.Names(config.Processes()), ", "))
+}
+
+// runAs is Run for as long as the process has one role.
+func runAs(ctx context.Context, dir, data, name string, listen Listen, wall clock.Clock, log *slog.Logger) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	var dataDir string
 	if data != "" {
 		dataDir = filepath.Join(data, name)
@@ -66,19 +93,23 @@ func Run(ctx context.Context, dir, data, name string, listen Listen, wall clock.
 	if err != nil {
 		return err
 	}
-	config := live.Config()
-	self, ok := config.Node(name)
-	if !ok {
-		return fmt.Errorf("%s has no node %q; its nodes are %s", dir, name, strings.Join(cluster.Names(config.Nodes), ", "))
+	self, err := findSelf(live.Config(), name)
+	if err != nil {
+		return err
 	}
-	self.DataDir = cmp.Or(dataDir, self.DataDir)
+	dataDir = cmp.Or(dataDir, self.DataDir)
 	keys, err := cluster.OpenKeyring(live, name)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(keys.RememberIn(self.DataDir), keys.Check(self)); err != nil {
+	if err := errors.Join(live.RememberIn(dataDir), keys.RememberIn(dataDir), keys.Check(self)); err != nil {
 		return err
 	}
+	config := live.Config()
+	if self, err = findSelf(config, name); err != nil { // the disk may know of a place that the bundle doesn't
+		return err
+	}
+	self.DataDir = dataDir
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", cmp.Or(listen.Nodes, self.ListenAddr()))
 	if err != nil {
 		return fmt.Errorf("is %s already running? %w", name, err)
@@ -96,12 +127,11 @@ func Run(ctx context.Context, dir, data, name string, listen Listen, wall clock.
 	if err != nil {
 		return fmt.Errorf("%s can't start: %w", name, err)
 	}
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
 	p := &process{
 		self: self, listen: listen, live: live, settings: config.Settings,
 		keys: keys, server: transport.NewServerWith(keys), dial: keys.Peer,
-		clock: wall, log: log.With("node", name), metrics: prometheus.NewRegistry(),
+		clock: wall, log: log.With("node", self.Name), metrics: prometheus.NewRegistry(),
+		misfitLog: rate.Sometimes{Interval: time.Minute},
 	}
 	p.server.Allow = p.allow
 	p.server.OnRefused = func(caller transport.Identity, why error) {
@@ -109,17 +139,22 @@ func Run(ctx context.Context, dir, data, name string, listen Listen, wall clock.
 	}
 	p.server.Cancellable = wire.MethodSearch
 	p.server.Amend = map[wire.Method]func([]byte) []byte{
-		wire.MethodStatus: func(status []byte) []byte { return p.appendDisk(p.appendRetention(p.appendKeys(appendUsage(status)))) },
-	}
-	p.serveKeys()
-	p.serveProtocols(record)
-	defer p.server.Close()
-	go func() { _ = p.server.Serve(listener) }() // it ends only with Close
-	if err := p.serveMetrics(ctx, cmp.Or(listen.Metrics, self.MetricsListenAddr())); err != nil {
-		return err
+		wire.MethodStatus: func(status []byte) []byte {
+			return p.appendRepairs(p.appendDisk(p.appendRetention(p.appendKeys(appendUsage(status)))))
+		},
 	}
 	p.partners = transport.NewPeers(p.dial)
 	defer p.partners.Close()
+	p.serveKeys()
+	p.serveMembership()
+	p.serveProtocols(record)
+	defer p.server.Close()
+	go func() { _ = p.server.Serve(listener) }() // it ends only with Close
+	scrapers, err := p.serveMetrics(ctx, cmp.Or(listen.Metrics, self.MetricsListenAddr()))
+	if err != nil {
+		return err
+	}
+	defer scrapers.Close() // a spare that is given a place needs the port again at once
 	informed := make(chan struct{})
 	go p.spreadRevocations(ctx, informed)
 	go func() { stop(p.watchSelf(ctx, lock)) }()
@@ -129,15 +164,24 @@ func Run(ctx context.Context, dir, data, name string, listen Listen, wall clock.
 		go paceCollector(ctx, leastGarbage(self.Role))
 	}
 	p.log.Info("starting", "role", self.Role, "address", self.Addr)
-	if self.Role == cluster.Gateway {
+	switch self.Role {
+	case cluster.Gateway:
 		<-informed // or it might acknowledge a write to stores that have been replaced
-		err = p.runUntilDrained(ctx)
-	} else {
+		if keys.AdmitSelf() != nil {
+			<-ctx.Done() // watchSelf says why
+		} else if err = p.becomeGateway(ctx); err == nil {
+			err = p.runUntilDrained(ctx)
+		}
+	case cluster.Spare:
+		p.waitAsSpare(ctx)
+	default:
 		err = p.run(ctx)
 	}
 	switch cause := context.Cause(ctx); {
 	case errors.Is(cause, errLeft):
 		return nil
+	case errors.Is(cause, errPlaced):
+		return cause
 	case errors.Is(cause, protocol.ErrUnspoken):
 		return fmt.Errorf("%s can't join: %w", name, cause)
 	case errors.Is(cause, errDataGone):
@@ -164,6 +208,9 @@ func (p *process) watchSelf(ctx context.Context, lock cluster.DataLock) error {
 			p.learn(nil) // saves what it may only just have heard, so that it won't start again
 			return errLeft
 		}
+		if now, listed := p.live.Config().Process(p.self.ProcessName()); listed && p.self.Role == cluster.Spare && now.Role != cluster.Spare {
+			return errPlaced
+		}
 		if lock.Lost() {
 			p.server.Close()
 			return errDataGone
@@ -186,6 +233,7 @@ func (p *process) run(ctx context.Context) error {
 	case cluster.Permissions:
 		return p.runStore(ctx, permissions.Machine{})
 	case cluster.Versions:
+		go p.control(ctx, stores[0])
 		return p.runStore(ctx, versions.Machine{})
 	case cluster.Index:
 		if err := p.checkSpace(); err != nil {
@@ -201,6 +249,7 @@ func (p *process) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		p.serveTrailSearch(stores[1])
 		return gateway.Run(ctx, view.Config{
 			Node: p.self, Cluster: p.live, Server: p.server, Dial: p.dial, Log: p.log, Metrics: p.metrics, Clock: p.clock,
 			Stores: stores, Space: p.settings.Embedding.Space, Endpoint: embedder, Revocations: p.keys,
@@ -231,10 +280,12 @@ func (p *process) allow(caller transport.Identity, m wire.Method) bool {
 	role := cluster.Role(caller.Role)
 	trusted := role == cluster.Gateway || role == "admin"
 	switch m {
-	case wire.MethodStatus, wire.MethodRevocations, wire.MethodPoll, wire.MethodFollow, wire.MethodScan, wire.MethodGet:
+	case wire.MethodStatus, wire.MethodPoll, wire.MethodFollow, wire.MethodScan, wire.MethodGet:
+		return role != cluster.Spare
+	case wire.MethodRevocations, wire.MethodMembership, wire.MethodProtocols, wire.MethodStoreProtocol:
 		return true
-	case wire.MethodProtocols, wire.MethodStoreProtocol:
-		return true
+	case wire.MethodPublish, wire.MethodReach, wire.MethodFindTrail:
+		return role == cluster.Admin || role == cluster.Versions
 	case wire.MethodPromiseProtocol:
 		return role == "admin"
 	case wire.MethodTestify:

@@ -26,10 +26,10 @@ import (
 const maxScrapers = 64
 
 // serveMetrics serves Prometheus and the probes, and to the node's own host a CPU profile, until ctx ends.
-func (p *process) serveMetrics(ctx context.Context, address string) error {
+func (p *process) serveMetrics(ctx context.Context, address string) (net.Listener, error) {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registerUsage(p.metrics)
@@ -44,7 +44,7 @@ func (p *process) serveMetrics(ctx context.Context, address string) error {
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	go func() { _ = server.Serve(connlimit.Wrap(listener, maxScrapers, 0.05)) }() // it ends only with Close
-	return nil
+	return listener, nil
 }
 
 func localOnly(next http.HandlerFunc) http.HandlerFunc {

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -15,6 +17,8 @@ import (
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/store"
 )
+
+const syncEvery = 5 * time.Second
 
 // A Session calls nodes as cluster.Admin. It is safe for concurrent use.
 type Session struct {
@@ -38,14 +42,25 @@ func Open(ctx context.Context, dir string, out io.Writer) (*Session, error) {
 	if s.Cluster, err = cluster.Watch(ctx, dir); err == nil {
 		s.keys, err = cluster.OpenKeyring(s.Cluster, cluster.Admin)
 	}
+	if err == nil {
+		err = s.Cluster.Sync(ctx)
+	}
 	if err != nil {
 		end()
 		return nil, err
 	}
+	go s.followMembership(ctx)
 	for i, role := range []cluster.Role{token.Permissions: cluster.Permissions, token.Versions: cluster.Versions} {
 		s.Stores[i] = store.NewClient(cluster.Names(s.Cluster.Config().ByRole(role)), s.Dial)
 	}
 	return s, nil
+}
+
+// followMembership lets a long command go on when a spare takes a node's place.
+func (s *Session) followMembership(ctx context.Context) {
+	for clock.Sleep(ctx, syncEvery) {
+		_ = s.Cluster.Sync(ctx) // the last good membership stays, and Edit reports the error
+	}
 }
 
 // Close ends the session's connections, but not those from Dial.

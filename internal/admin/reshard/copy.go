@@ -44,8 +44,7 @@ func AddCopies(ctx context.Context, s *operator.Session, shard int, hosts []stri
 	if err := finishAdding(ctx, s, names); err != nil {
 		return err
 	}
-	s.Say("%s caught up. Each gateway sends searches there once it has the new cluster.json.",
-		strings.Join(names, ", "))
+	s.Say("%s caught up.%s", strings.Join(names, ", "), s.Cluster.Config().CopyAdvice())
 	return nil
 }
 
@@ -183,8 +182,8 @@ func retireNodes(ctx context.Context, config *cluster.Config, nodes ...cluster.N
 }
 
 func sayRetired(s *operator.Session, what string, nodes []cluster.Node) {
-	s.Say("Retired %s, and revoked the certificates. Copy cluster.json to any other hosts. "+
-		"Retired nodes stop by themselves; disable their services, and remove their data:", what)
+	s.Say("Retired %s, and revoked the certificates.%s "+
+		"Retired nodes stop by themselves; disable their services, and remove their data:", what, s.Cluster.Config().CopyAdvice())
 	for _, node := range nodes {
 		s.Say("  %s    # on %s", node.DataDir, node.Host())
 	}

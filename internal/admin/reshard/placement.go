@@ -112,8 +112,7 @@ func addNodes(s *operator.Session, config *cluster.Config, shard int, hosts []st
 
 func sayHowToStart(s *operator.Session, config *cluster.Config, nodes []cluster.Node) {
 	if _, ok := config.OnlyHost(); !ok {
-		s.Say("Copy that file to every host. Give each new node its keys, by copying keys/ too or with " +
-			"picket bundle --name NAME.")
+		s.Say("Give each new node a bundle, from picket bundle --name NAME.%s", config.CopyAdvice())
 	}
 	s.Say("Unless picket up runs them, start the new nodes:")
 	for _, node := range nodes {

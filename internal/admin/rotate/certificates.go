@@ -46,7 +46,7 @@ func Certificates(ctx context.Context, s *operator.Session, stage CAStage, skipU
 		return fmt.Errorf("--ca must be %s or %s, not %q", BeginCA, FinishCA, stage)
 	}
 	return s.Edit(ctx, func(config *cluster.Config) (err error) {
-		r := &certificateRotation{session: s, config: config, nodes: slices.Clone(config.Nodes),
+		r := &certificateRotation{session: s, config: config, nodes: config.Processes(),
 			skipUnreachable: skipUnreachable}
 		if r.ca, err = config.Authority(); err != nil {
 			return err
@@ -162,7 +162,7 @@ func (r *certificateRotation) replaceAll(ctx context.Context) error {
 		return err
 	}
 	requests := map[string]*wire.InstallRequest{}
-	for _, node := range r.config.Nodes {
+	for _, node := range r.config.Processes() {
 		req, err := r.config.Issue(r.ca, node, generation)
 		if err != nil {
 			return err
@@ -200,7 +200,11 @@ func (r *certificateRotation) replaceConnections(ctx context.Context) error {
 }
 
 func (r *certificateRotation) revokeBelow(ctx context.Context, generation uint64) error {
-	if err := r.config.Revoke(r.ca, generation, append(cluster.Names(r.nodes), cluster.Admin)...); err != nil {
+	names := []string{cluster.Admin}
+	for _, node := range r.nodes {
+		names = append(names, node.ProcessName())
+	}
+	if err := r.config.Revoke(r.ca, generation, names...); err != nil {
 		return err
 	}
 	if err := r.config.Save(); err != nil {

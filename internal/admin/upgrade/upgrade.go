@@ -158,8 +158,21 @@ func Finalize(ctx context.Context, s *operator.Session) error {
 	if err := awaitUse(ctx, s, next); err != nil {
 		return err
 	}
+	if err := awaitMembership(ctx, s, next); err != nil {
+		return err
+	}
 	s.Say("The cluster's protocol is %d, and every node uses it.", next)
 	return nil
+}
+
+// awaitMembership returns once the version store has taken in cluster.json, and this directory knows of that.
+func awaitMembership(ctx context.Context, s *operator.Session, inForce uint32) error {
+	return s.Await(ctx, func() (string, error) {
+		if err := s.Cluster.Sync(ctx); err != nil || inForce < cluster.SharedFrom || s.Cluster.Config().Shared {
+			return "", err
+		}
+		return "the version store to record the membership", nil
+	})
 }
 
 // raise has every node promise first. A node that has gone back since it was asked can't promise, and one that has

@@ -41,10 +41,23 @@ const (
 	UnsyncedRemoval     Bug = "unsynced-removal"      // the removal of a content file is not synced
 )
 
+// Rules of membership and repair that are left out, for the seeded histories of packages cluster and controller.
+const (
+	LastCopyWins      Bug = "last-copy-wins"      // an older copy of the membership undoes a move
+	ReplacedAdmitted  Bug = "replaced-admitted"   // a node's certificate still counts after a spare has taken its place
+	RepairsMinority   Bug = "repairs-minority"    // a replica is replaced although its group has no sound majority
+	RepairsTogether   Bug = "repairs-together"    // a replica is replaced while another of its group is catching up
+	ForgetsWitness    Bug = "forgets-witness"     // a gateway is replaced while a store waits to hear from it
+	ForgetsTrail      Bug = "forgets-trail"       // a node is replaced although it may have the last copy of a trail
+	SealsOnIndexHost  Bug = "seals-on-index-host" // a gateway and an index node are put on one host
+	UncheckedDecision Bug = "unchecked-decision"  // a controller overwrites a membership that has changed since it read it
+)
+
 // All lists the bugs.
 var All = []Bug{
 	ReusedFence, SkippedRecheck, NoStamps, AckBeforeSync, NoStartupRule, LowerExpiry, AnyLifeCounts, NoWitnesses,
 	UncheckedNote, UnvouchedSeal, UnbrokenSeal, SealedUnheard,
 	UnsyncedTrail, UnsyncedTrailCopy, UnsyncedTrailName, UnsyncedTrailDir,
 	UnsyncedContent, UnsyncedContentName, UnsyncedSalvage, UnsyncedListing, UnsyncedErasure, UnsyncedRemoval,
+	LastCopyWins, ReplacedAdmitted, RepairsMinority, RepairsTogether, ForgetsWitness, ForgetsTrail, SealsOnIndexHost, UncheckedDecision,
 }

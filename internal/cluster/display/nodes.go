@@ -18,11 +18,12 @@ type nodeIdentity struct {
 	Addr        string `json:"addr"`
 	MetricsAddr string `json:"metrics_addr,omitempty"`
 	DataDir     string `json:"data_dir"`
+	Holder      string `json:"holder,omitempty"`
 }
 
 func identity(node cluster.Node) nodeIdentity {
 	id := nodeIdentity{
-		Name: node.Name, Role: node.Role, Copy: node.Copy,
+		Name: node.Name, Role: node.Role, Copy: node.Copy, Holder: node.Holder,
 		URL: node.URL, Addr: node.Addr, MetricsAddr: node.MetricsAddr, DataDir: node.DataDir,
 	}
 	if node.Role == cluster.Index {
@@ -34,7 +35,7 @@ func identity(node cluster.Node) nodeIdentity {
 // Nodes prints where a cluster's nodes listen.
 func Nodes(out io.Writer, config *cluster.Config) error {
 	rows := [][]string{{"NODE", "ADDRESS", "METRICS", "API"}}
-	for _, node := range config.Nodes {
+	for _, node := range config.Processes() {
 		rows = append(rows, []string{node.Name, node.Addr, node.MetricsAddr, node.URL})
 	}
 	return table(out, rows)

@@ -20,7 +20,14 @@ func Status(out io.Writer, report status.Report) error {
 		if node.Status != nil && node.Node.Role != cluster.Permissions {
 			versions = fmt.Sprint(node.Status.GetVersions())
 		}
-		rows = append(rows, []string{node.Node.Name, node.Node.Addr, string(node.State), permissions, versions, detail(node)})
+		address := node.Node.Addr
+		if node.Node.Holder != "" {
+			address += " (" + node.Node.Holder + ")"
+		}
+		rows = append(rows, []string{node.Node.Name, address, string(node.State), permissions, versions, detail(node)})
+	}
+	for _, spare := range report.Spares {
+		rows = append(rows, []string{spare.Node.Name, spare.Node.Addr, string(spare.State), "-", "-", ""})
 	}
 	if err := table(out, rows); err != nil {
 		return err
@@ -102,7 +109,12 @@ func StatusJSON(out io.Writer, report status.Report) error {
 			UncertaintyMicros: status.GetUncertaintyMicros(), ResidentBytes: status.GetResidentBytes(),
 		})
 	}
+	spares := []nodeJSON{}
+	for _, spare := range report.Spares {
+		spares = append(spares, nodeJSON{nodeIdentity: identity(spare.Node), State: spare.State, Problem: spare.Problem})
+	}
 	return JSON(out, map[string]any{
+		"spares":   spares,
 		"healthy":  report.Healthy(),
 		"problems": append([]string{}, report.Problems...),
 		"warnings": append([]string{}, report.Warnings...),

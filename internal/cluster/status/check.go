@@ -4,6 +4,7 @@ package status
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,17 +18,20 @@ import (
 const (
 	statusTimeout = 2 * time.Second
 	checkEvery    = 50 * time.Millisecond
+	syncEvery     = time.Second
 )
 
-const otherConfig = "it runs by another cluster.json than this one: copy the current file to every host, " +
-	"and restart the node if settings have changed"
+const otherConfig = "it runs by another cluster.json than this one: restart it if log_keep or the embedding has " +
+	"changed, and otherwise copy the current file to its host"
 
 // Checker asks nodes how they are.
 type Checker struct {
-	live    *cluster.Live
-	follows bool
-	peers   *transport.Peers
-	keyring *cluster.Keyring // if the Checker has its own
+	live     *cluster.Live
+	follows  bool
+	syncedAt time.Time
+	syncErr  error
+	peers    *transport.Peers
+	keyring  *cluster.Keyring // if the Checker has its own
 }
 
 // NewChecker returns a Checker of every node, which asks as Admin. Close it after use.
@@ -45,8 +49,8 @@ func CheckerOver(config *cluster.Config, dial func(name string) *transport.Peer)
 	return &Checker{live: cluster.Fixed(config), peers: transport.NewPeers(dial)}
 }
 
-// FollowConfig has each round read cluster.json again, so that a wait sees the nodes that other commands add, move
-// and retire meanwhile.
+// FollowConfig has each round follow cluster.json and the cluster's membership, so that a wait sees the nodes that
+// are added, moved, replaced and retired meanwhile.
 func (c *Checker) FollowConfig() { c.follows = true }
 
 // Config returns the configuration of the latest round.
@@ -57,15 +61,36 @@ func (c *Checker) Close() { c.peers.Close() }
 
 // Ask returns what each node says now, in the configuration's order.
 func (c *Checker) Ask(ctx context.Context) []Answer {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
 	if c.follows {
-		c.live.Reload()
+		if c.live.Reload(); time.Since(c.syncedAt) > syncEvery {
+			c.syncErr = c.live.Sync(ctx)
+			c.syncedAt = time.Now()
+		}
 	}
 	config := c.Config()
-	answers := make([]Answer, len(config.Nodes))
+	return c.ask(ctx, config, config.Nodes)
+}
+
+// CheckSpares adds the spares to a report. The cluster is whole without them, so their problems are warnings.
+func (c *Checker) CheckSpares(ctx context.Context, report *Report) {
+	config := c.Config()
+	for _, answer := range c.ask(ctx, config, config.Spares) {
+		spare := NodeReport{Answer: answer, State: Ready}
+		if answer.Status == nil {
+			spare.State, spare.Problem = judgeNode(answer, Revisions{})
+		}
+		report.Spares = append(report.Spares, spare)
+	}
+	report.Warnings = slices.Concat(report.Warnings, complaints(report.Spares, false),
+		byText(report.Spares, NodeReport.faults), byText(report.Spares, NodeReport.warnings))
+}
+
+func (c *Checker) ask(ctx context.Context, config *cluster.Config, nodes []cluster.Node) []Answer {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	answers := make([]Answer, len(nodes))
 	var asking sync.WaitGroup
-	for i, node := range config.Nodes {
+	for i, node := range nodes {
 		asking.Go(func() {
 			answer := Answer{Node: node, Status: &wire.NodeStatus{}}
 			if answer.Err = c.peers.To(node.Name).Call(ctx, wire.MethodStatus, &wire.Empty{}, answer.Status); answer.Err != nil {
@@ -96,6 +121,9 @@ func (c *Checker) Wait(ctx context.Context) Report {
 		}
 		report := Judge(answers, goal)
 		c.judgeOwnCertificate(&report)
+		if c.syncErr != nil {
+			report.Problems = append(report.Problems, c.syncErr.Error())
+		}
 		if report.Healthy() {
 			return report
 		}

@@ -7,12 +7,16 @@ import (
 )
 
 // CheckLayout adds a problem for each host or zone that the cluster can't afford to lose, or a warning if the
-// operator has accepted that. Waiting mends none of these, so Wait leaves them out.
+// operator has accepted that or a lost zone has left no choice.
+// Waiting mends none of these, so Wait leaves them out.
 func CheckLayout(c *cluster.Config, report *Report) {
 	for _, risk := range c.Risks() {
-		if risk.Accepted {
+		switch {
+		case risk.Accepted:
 			report.Warnings = append(report.Warnings, risk.String())
-		} else {
+		case risk.ByRepair:
+			report.Warnings = append(report.Warnings, risk.String()+": they are spread again once a third zone has spares")
+		default:
 			report.Problems = append(report.Problems,
 				risk.String()+": spread them with picket move, or run picket zones accept-risk")
 		}

@@ -49,6 +49,8 @@ func (n NodeReport) warnings() []string { return n.Status.GetWarnings() }
 // Report is the state of a cluster.
 type Report struct {
 	Nodes []NodeReport
+	// Spares is set by Checker.CheckSpares.
+	Spares []NodeReport
 	// Problems has those of whole stores and shards first, then each node's.
 	Problems []string
 	// Warnings are what ready nodes complain of.

@@ -75,27 +75,34 @@ func Run(ctx context.Context, binary string, config *cluster.Config, out io.Writ
 	return s, nil
 }
 
+// An instance is what a process was started as. That stays the same when a spare takes a node's place.
+type instance struct{ name, addr, metricsAddr, dataDir string }
+
+func instanceOf(node cluster.Node) instance {
+	return instance{node.ProcessName(), node.Addr, node.MetricsAddr, node.DataDir}
+}
+
 // follow runs the given nodes, and then whichever ones cluster.json puts on this
 // machine, as shards come and go and nodes move. A node waits for its keys,
 // which may be another bundle's, or arrive after cluster.json does.
 func (s *Supervisor) follow(ctx context.Context, live *cluster.Live, local []cluster.Node) {
-	stops := map[cluster.Node]func(){}
+	stops := map[instance]func(){}
 	var skipped []string
 	for config := s.config; ctx.Err() == nil; {
 		// A node that has moved is stopped before its successor takes its data.
-		for node, stop := range stops {
-			if !slices.Contains(local, node) {
-				s.say("%s has moved or been retired; stopping it.", node.Name)
+		for running, stop := range stops {
+			if !slices.ContainsFunc(local, func(node cluster.Node) bool { return instanceOf(node) == running }) {
+				s.say("%s has moved or been retired; stopping it.", running.name)
 				stop()
-				delete(stops, node)
+				delete(stops, running)
 			}
 		}
 		var keyless []string
 		for _, node := range local {
 			switch {
-			case stops[node] != nil:
+			case stops[instanceOf(node)] != nil:
 			case config.HasKeysOf(node):
-				stops[node] = s.start(ctx, node.Name)
+				stops[instanceOf(node)] = s.start(ctx, node.ProcessName())
 			case !slices.Contains(skipped, node.Name):
 				keyless = append(keyless, node.Name)
 			}
@@ -138,6 +145,7 @@ func (s *Supervisor) WaitReady() error {
 		return err
 	}
 	defer checker.Close()
+	checker.FollowConfig()
 	for {
 		ctx, cancel := context.WithTimeout(s.startup, 15*time.Second)
 		report := checker.Wait(ctx)

@@ -67,8 +67,9 @@ const (
 const (
 	MethodMembership  Method = 150 // to any node, even from one that has been replaced: Membership with only its digest, Membership
 	MethodPublish     Method = 151 // to any node: Membership, Empty
-	MethodReach       Method = 152 // to a replica of the version store: ReachRequest, ReachResponse
+	MethodReach       Method = 152 // to any node, which tries the named one if there is any: ReachRequest, ReachResponse
 	MethodGatewayKeys Method = 153 // from one gateway to another: Empty, GatewayKeys
+	MethodFindTrail   Method = 154 // to a gateway, which refuses unless another's trail has a copy: ListTrailRequest, Empty
 )
 
 // MethodListingPage is answered by gateways: ListingPage, a response of picket.v1.AccessService.

@@ -1,0 +1,105 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/base/durable"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store"
+)
+
+const (
+	// witnessingFile, in the data directory of a spare that is a gateway, says that it has seen all that its
+	// predecessor acknowledged. It is empty.
+	witnessingFile = "witnessing"
+	takeOverRetry  = 200 * time.Millisecond
+)
+
+// errPlaced ends a spare's wait, and the process starts again as the node.
+var errPlaced = errors.New("the spare has been given a place")
+
+// waitAsSpare returns when ctx ends, which watchSelf sees to once the spare has a place.
+func (p *process) waitAsSpare(ctx context.Context) {
+	// A spare may be asked under a node's name before it knows of that itself, so its status is never ready.
+	p.reportProblem("a spare, which has yet to hear of a place")
+	p.probes.setCheck(func(context.Context) bool { return true })
+	<-ctx.Done()
+}
+
+func (p *process) reportProblem(problem string) {
+	p.server.Handle(wire.MethodStatus, transport.Handler(func(context.Context, *wire.Empty) (*wire.NodeStatus, error) {
+		return &wire.NodeStatus{Problem: problem}, nil
+	}))
+}
+
+// becomeGateway does what a spare must before it runs as a gateway. Any gateway then helps the next spare.
+func (p *process) becomeGateway(ctx context.Context) error {
+	for p.self.Holder != "" {
+		err := errors.Join(p.succeedWitness(ctx), p.fetchGatewayKeys(ctx))
+		if err == nil {
+			break
+		}
+		if p.reportProblem("taking over from its predecessor: " + refusal.Message(err)); !clock.Sleep(ctx, takeOverRetry) {
+			return ctx.Err()
+		}
+	}
+	p.server.Handle(wire.MethodGatewayKeys, transport.Handler(func(context.Context, *wire.Empty) (*wire.GatewayKeys, error) {
+		return p.live.Config().GatewayKeys()
+	}))
+	return nil
+}
+
+// succeedWitness fences both stores, and syncs what they show. Until then this gateway gives no testimony, so a store
+// that may have gone back waits for it as it would have for its predecessor.
+//
+// A replica answers a spare's poll only if it knows of the replacement, and from then on it refuses the predecessor.
+// An acknowledgment needs one replica of the fence's majority, so the fence covers every one that the predecessor gave.
+func (p *process) succeedWitness(ctx context.Context) error {
+	done := filepath.Join(p.self.DataDir, witnessingFile)
+	if _, err := os.Stat(done); err == nil {
+		return nil
+	}
+	for _, role := range storeRoles {
+		if err := p.witnessFence(ctx, role); err != nil {
+			return err
+		}
+	}
+	return errors.Join(os.WriteFile(done, nil, 0o600), durable.SyncDir(p.self.DataDir))
+}
+
+func (p *process) witnessFence(ctx context.Context, of cluster.Role) error {
+	client := store.NewClient(p.voters(of), p.dial)
+	defer client.Close()
+	keep, err := client.RecallWitness(filepath.Join(p.self.DataDir, store.WitnessPrefix+string(of)), gatewaySyncInterval, p.log)
+	if err != nil {
+		return err
+	}
+	defer startKeepers(ctx, []func(context.Context){keep})()
+	_, err = client.Fence(ctx)
+	return err
+}
+
+func (p *process) fetchGatewayKeys(ctx context.Context) error {
+	config := p.live.Config()
+	keys, err := config.GatewayKeys()
+	for _, name := range p.voters(cluster.Gateway) {
+		if err != nil && name != p.self.Name {
+			brief, cancel := context.WithTimeout(ctx, exchangeEvery)
+			keys = &wire.GatewayKeys{}
+			err = p.partners.To(name).Call(brief, wire.MethodGatewayKeys, &wire.Empty{}, keys)
+			cancel()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return config.TakeGatewayKeys(p.self, keys)
+}
