@@ -171,6 +171,9 @@ func (b *balancer) pick(eligible func(i int) bool) int {
 		if b.gateways[i].avoided() {
 			b.gateways[i].probe()
 			load = 1000*time.Hour + b.gateways[i].silence(0)
+		} else if b.gateways[i].stalled.Load() {
+			b.gateways[i].probe()
+			load += time.Hour
 		}
 		if best < 0 || load < least {
 			best, least = i, load

@@ -198,6 +198,7 @@ func (c *call) advance(ctx context.Context) (time.Duration, bool) {
 			c.transport.CloseIdleConnections() // whatever ended that one may have ended these
 			c.start(ctx, c.pick(func(int) bool { return true }))
 		}
+		c.evadeStall(ctx)
 		return c.patience / 2, true
 	}
 	if i := c.pick(func(i int) bool { return !c.attempts[i].tried && !c.attempts[i].running }); i >= 0 {
@@ -212,6 +213,22 @@ func (c *call) advance(ctx context.Context) (time.Duration, bool) {
 	}
 	c.backoff = min(2*c.backoff, lastBackoff)
 	return c.backoff/2 + rand.N(c.backoff/2), true
+}
+
+// evadeStall repeats a read that waits only at stalled gateways, if there is a sound one. A store that is slow for
+// everybody stalls them all, and so gets no more load.
+func (c *call) evadeStall(ctx context.Context) {
+	for i, attempt := range c.attempts {
+		if c.isWrite || attempt.running && !c.gateways[i].stalled.Load() {
+			return
+		}
+	}
+	isSound := func(i int) bool {
+		return !c.attempts[i].tried && !c.gateways[i].avoided() && !c.gateways[i].stalled.Load()
+	}
+	if i := c.pick(isSound); i >= 0 {
+		c.start(ctx, i)
+	}
 }
 
 // isOverdue gives a put that may be waiting for its vectors longer than a gateway does, since a copy would be embedded too.

@@ -19,6 +19,8 @@ const (
 	slowest = 200 * time.Millisecond
 	// probeRest spaces the health checks of a gateway that is being avoided.
 	probeRest = 250 * time.Millisecond
+	// stalledRest spaces those of one that is stalled, which is often over in a moment.
+	stalledRest = 10 * time.Millisecond
 )
 
 // gateway is what a Client knows of one gateway.
@@ -34,6 +36,8 @@ type gateway struct {
 	// Either lasts until it serves a call or a health check.
 	failing, silent atomic.Bool
 	probing         atomic.Bool
+	// stalled says that it was waiting unusually long for a store at its last health check.
+	stalled atomic.Bool
 	// embeds says that it has an embedding endpoint.
 	embeds atomic.Bool
 	// usual is a moving mean of the time that its searches take.
@@ -118,6 +122,8 @@ func (g *gateway) probe() {
 			time.Sleep(probeRest)
 		case g.silent.Load(): // it has as much to catch up on as it missed, and meanwhile the others bear its load
 			time.Sleep(min(now()-began, probeRest))
+		case g.stalled.Load():
+			time.Sleep(stalledRest)
 		}
 		if ready {
 			g.failing.Store(false)
@@ -136,6 +142,7 @@ func (g *gateway) ready() bool {
 	}
 	defer resp.Body.Close()
 	g.embeds.Store(resp.Header.Get(header.Embeds) != "")
+	g.stalled.Store(resp.Header.Get(header.Stalled) != "")
 	_, err = io.Copy(io.Discard, resp.Body)
 	g.heard.Store(int64(now()))
 	return err == nil && resp.StatusCode == http.StatusOK

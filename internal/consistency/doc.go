@@ -340,6 +340,7 @@
 //
 //	consistency/quorum/refusal.go           says why a store gave no majority
 //	consistency/fence/ranking.go            chooses the majority that is polled first
+//	consistency/fence/stall.go              tells clients to try another gateway
 //	consistency/mirror/warm.go              loads memory ahead of its use
 //	consistency/mirror/scratch.go           lends memory while changes are applied
 //	consistency/mirror/similar.go           suggests the name that was meant

@@ -88,6 +88,9 @@ func (g *gateway) readyz(w http.ResponseWriter, _ *http.Request) {
 	if g.Endpoint != nil {
 		w.Header().Set(header.Embeds, "1")
 	}
+	if g.Follower != nil && g.Follower.Fencer.Stalled() {
+		w.Header().Set(header.Stalled, "1")
+	}
 	if g.isReady() {
 		_, _ = w.Write([]byte("ready\n"))
 	} else { // it needs no credential, so it names no node

@@ -19,3 +19,7 @@ const Embeds = "Picket-Embeds"
 // Avoid is in every answer of a gateway that has stepped aside for one that reaches more shards. The answer stands, and
 // a client sends its later calls elsewhere until the gateway passes a health check.
 const Avoid = "Picket-Avoid"
+
+// Stalled is in the answer to a health check while the gateway waits unusually long for a store. A client that has a read
+// there sends it to another gateway too.
+const Stalled = "Picket-Stalled"
