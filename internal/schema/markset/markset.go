@@ -4,7 +4,9 @@ package markset
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"sort"
 
@@ -108,12 +110,19 @@ func List(set []byte) (marks []Mark) {
 
 // Of returns the set of some marks. It reorders them.
 func Of(marks []Mark) (set []byte) {
-	slices.SortFunc(marks, func(a, b Mark) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortFunc(marks, compare)
 	set = slices.Grow(set, len(marks)*MarkSize)
 	for _, m := range slices.Compact(marks) {
 		set = append(set, m[:]...)
 	}
 	return set
+}
+
+func compare(a, b Mark) int {
+	if first, other := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:]); first != other {
+		return cmp.Compare(first, other)
+	}
+	return cmp.Compare(binary.BigEndian.Uint64(a[8:]), binary.BigEndian.Uint64(b[8:]))
 }
 
 // Union returns the marks that are in either set.
@@ -126,8 +135,19 @@ func Union(a, b []byte) []byte {
 
 // Without returns the marks that aren't among the others. It takes little time if either set is small.
 func Without(set, others []byte) (rest []byte) {
+	if len(others) == 0 {
+		return append(rest, set...)
+	}
+	next := 0
 	for each := range slices.Chunk(set, MarkSize) {
-		if !Has(others, each) {
+		// Where the sets are much alike, a mark follows the last one that was found.
+		found := len(each) == MarkSize && bytes.HasPrefix(others[next*MarkSize:], each)
+		if !found {
+			next, found = search(others, each)
+		}
+		if found {
+			next++
+		} else {
 			rest = append(rest, each...)
 		}
 	}
@@ -136,8 +156,12 @@ func Without(set, others []byte) (rest []byte) {
 
 // Has reports whether a set has one mark.
 func Has(set, one []byte) bool {
-	_, found := sort.Find(len(set)/MarkSize, func(i int) int { return bytes.Compare(one, set[i*MarkSize:][:MarkSize]) })
+	_, found := search(set, one)
 	return found
+}
+
+func search(set, one []byte) (at int, found bool) {
+	return sort.Find(len(set)/MarkSize, func(i int) int { return bytes.Compare(one, set[i*MarkSize:][:MarkSize]) })
 }
 
 // OfKind returns a set's marks of one kind.

@@ -155,7 +155,7 @@ func (f *finder) findKeyedCells(chunks []*picketv1.Chunk) {
 
 func (f *finder) tryRow(chunk int, row []string) {
 	try := func(m mark) {
-		if f.wanted[m] {
+		if f.wanted.has(m) {
 			f.found[m], f.hit[chunk] = true, true
 		}
 	}
@@ -179,7 +179,7 @@ func (f *finder) tryRow(chunk int, row []string) {
 			}
 			try(keyedMark([]byte(key), cell))
 			try(keyedMark([]byte(key), tagged(cell, loose)))
-			if m := keyedMark([]byte(key), tagged(cell, witness)); f.wanted[m] {
+			if m := keyedMark([]byte(key), tagged(cell, witness)); f.wanted.has(m) {
 				f.found[m] = true
 			}
 		}

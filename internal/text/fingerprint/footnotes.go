@@ -358,7 +358,7 @@ func (f *finder) skipNumbers(start int, head []byte, resume int, later []span, m
 		hash := markset.OpeningOf(opening[:min(len(opening), size)])
 		for _, length := range f.inner.lengthsOf(size, hash) {
 			end := resume + length - len(head)
-			if !f.skippable[outline{hash, length}] || end <= resume || end > len(f.text) {
+			if !f.inner.lookUp(size, hash).skippable[length] || end <= resume || end > len(f.text) {
 				continue
 			}
 			numbers := within(length)
@@ -383,7 +383,7 @@ func (f *finder) tryJoined(text []byte, whole span) {
 	endsWord := f.gaps[whole.end] == betweenWords || f.gaps[whole.end] == inWord && isDigit(rune(f.text[whole.end]))
 	m := markset.NewMark(text, markset.Anywhere)
 	for _, m := range []mark{m, m.As(markset.Sentence)} {
-		if f.wanted[m] && endsWord {
+		if f.wanted.has(m) && endsWord {
 			f.found[m] = true
 			f.hitChunks(whole.start, whole.end)
 		}
@@ -395,22 +395,26 @@ func (f *finder) tryJoined(text []byte, whole span) {
 func (f *finder) findUnfootnoted(chunks []*picketv1.Chunk) {
 	// The last release took a full stop with a digit after it for no end, so its marks may span sentences.
 	const mostSentences = 3
-	other, lengths := f, map[int]bool{}
+	other := f
 	if plain, changed := rewritten(chunks, withoutFootnoteMarks); changed {
 		other = f.in(plain)
 		other.hit = f.hit
 	}
-	for m := range f.wanted {
-		lengths[m.Length()] = lengths[m.Length()] || isInner(m) && !f.found[m]
+	lengths := make([]bool, len(other.text)+3) // a number has two digits at most
+	for _, m := range f.marks {
+		if m.Length() < len(lengths) && !lengths[m.Length()] {
+			lengths[m.Length()] = isInner(m) && !f.found[m]
+		}
 	}
 	start := 0
 	for i, next := range other.sentenceEnds {
+		oneDigit, twoDigits := true, true
 		for _, end := range other.sentenceEnds[i:min(i+mostSentences, len(other.sentenceEnds))] {
-			if lengths[end-start+1] {
-				other.tryNumbers(span{start, end}, 1, 9)
+			if oneDigit && lengths[end-start+1] {
+				oneDigit = other.tryNumbers(span{start, end}, 1, 9)
 			}
-			if lengths[end-start+2] {
-				other.tryNumbers(span{start, end}, 10, 99)
+			if twoDigits && lengths[end-start+2] {
+				twoDigits = other.tryNumbers(span{start, end}, 10, 99)
 			}
 		}
 		start = next
@@ -442,12 +446,16 @@ func rewritten(chunks []*picketv1.Chunk, rewrite func(string) string) (others []
 }
 
 // tryNumbers tries a passage with each of some numbers, which have the same length, after each of its words.
-func (f *finder) tryNumbers(passage span, first, last int) {
+// It reports whether a longer passage with the same start is worth trying, which it isn't if no mark opens like this one.
+func (f *finder) tryNumbers(passage span, first, last int) (tryLonger bool) {
 	text := f.text[passage.start:passage.end]
+	tryLonger = len(text) < markset.OpeningSize
 	size := len(text) + len(strconv.Itoa(first))
 	opens := func(text []byte) bool {
 		opening := text[:min(len(text), markset.OpeningSize)]
-		return slices.Contains(f.inner.lengthsOf(len(opening), markset.OpeningOf(opening)), size)
+		lengths := f.inner.lengthsOf(len(opening), markset.OpeningOf(opening))
+		tryLonger = tryLonger || len(lengths) > 0
+		return slices.Contains(lengths, size)
 	}
 	var numbered []byte
 	for at := 1; at <= len(text) && (at < markset.OpeningSize || opens(text)); at++ {
@@ -456,7 +464,7 @@ func (f *finder) tryNumbers(passage span, first, last int) {
 			continue
 		}
 		if at >= markset.OpeningSize && !f.affords((last-first+1)*size, passage) {
-			return
+			return true
 		}
 		numbered = append(strconv.AppendInt(append(numbered[:0], text[:at]...), int64(first), 10), text[at:]...)
 		for number := first; number <= last; number++ {
@@ -466,6 +474,7 @@ func (f *finder) tryNumbers(passage span, first, last int) {
 			}
 		}
 	}
+	return tryLonger
 }
 
 // falseDecimals may be a footnote's mark after a full stop, since no other stop and no more of their sentence follows.

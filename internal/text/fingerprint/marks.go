@@ -281,12 +281,11 @@ func asSought(m mark) mark {
 type finder struct {
 	*folded
 	*budget
-	where         place
-	marks         []mark
-	wanted, found map[mark]bool
-	// skippable has the openings and lengths of the marks that may have gained footnotes, and nothing else of them.
-	skippable map[outline]bool
-	// unskeletal has those of the marks that have no skeleton, since an earlier release made them.
+	where  place
+	marks  []mark
+	wanted *markIndex
+	found  map[mark]bool
+	// unskeletal has the openings and lengths of the marks that have no skeleton, since an earlier release made them.
 	unskeletal map[outline]bool
 	// hasShort says that some short sentence is wanted.
 	hasShort bool
@@ -304,31 +303,20 @@ type outline struct{ opening, length int }
 
 func newFinder(marks []mark, chunks []*picketv1.Chunk) *finder {
 	f := &finder{
-		folded: foldChunks(chunks),
-		marks:  marks,
-		wanted: make(map[mark]bool, len(marks)),
-		found:  map[mark]bool{},
-		hit:    make([]bool, len(chunks)),
-		inner:  &openingIndex{},
+		folded:    foldChunks(chunks),
+		marks:     marks,
+		wanted:    newMarkIndex(marks),
+		found:     map[mark]bool{},
+		hit:       make([]bool, len(chunks)),
+		inner:     newOpeningIndex(marks, isInner),
+		skeletons: newOpeningIndex(marks, func(m mark) bool { return m.Kind() == markset.Skeleton }),
 	}
-	f.budget, f.skippable = newBudget(len(f.text)), map[outline]bool{}
-	f.keys, f.skeletons, f.searched = map[int]bool{}, &openingIndex{}, map[[sha256.Size]byte]bool{}
+	f.budget, f.keys, f.searched = newBudget(len(f.text)), map[int]bool{}, map[[sha256.Size]byte]bool{}
 	for _, m := range marks {
-		f.wanted[m] = true
 		if m.Kind() == markset.KeyedCell {
 			f.keys[m.Opening()] = true
 		}
-		if m.Kind() == markset.Skeleton {
-			f.skeletons.add(m)
-		}
 		f.hasShort = f.hasShort || m.Kind() == markset.WholeSentence || m.Kind() == markset.WholeValue
-		if !isInner(m) {
-			continue
-		}
-		if m.Kind() != markset.Figures {
-			f.skippable[outline{m.Opening(), m.Length()}] = true
-		}
-		f.inner.add(m)
 	}
 	return f
 }
@@ -405,7 +393,7 @@ func (f *finder) findAll(marks []mark, chunks []*picketv1.Chunk) {
 		if m.Length() == 0 {
 			m = wordless(chunk)
 		}
-		if f.wanted[m] {
+		if f.wanted.has(m) {
 			f.found[m], f.hit[i] = true, true
 		}
 	}
@@ -438,7 +426,7 @@ func (f *finder) try(start, end int) {
 	}
 	m := markset.NewMark(f.text[start:end], markset.Anywhere)
 	for _, m := range []mark{m, m.As(markset.Sentence), m.As(markset.Figures)} {
-		if f.wanted[m] {
+		if f.wanted.has(m) {
 			f.found[m] = true
 			f.hitChunks(start, end)
 		}
@@ -451,15 +439,26 @@ func (f *finder) findCutOff(marks []mark, chunks []*picketv1.Chunk) {
 	if strings.HasSuffix(strings.TrimSpace(chunks[len(chunks)-1].GetText()), "|") {
 		return
 	}
-	longest, longestOfAll := map[int]int{}, 0
+	known, longestOfAll := map[int]int{}, 0
 	for _, m := range marks {
 		if m.Kind() == markset.Sentence {
-			longest[m.Opening()] = max(longest[m.Opening()], m.Length())
 			longestOfAll = max(longestOfAll, m.Length())
 		}
 	}
+	longest := func(opening int) int {
+		length, ok := known[opening]
+		if !ok && f.inner.mayHave(opening) {
+			for m := range f.inner.withOpening(opening) {
+				if m.Kind() == markset.Sentence {
+					length = max(length, m.Length())
+				}
+			}
+			known[opening] = length
+		}
+		return length
+	}
 	for start := f.lastStop(chunks, max(0, len(f.text)-longestOfAll)); start+markset.OpeningSize <= len(f.text); start++ {
-		if f.gaps[start] >= inWord && start+longest[markset.OpeningOf(f.text[start:start+markset.OpeningSize])] > len(f.text) {
+		if f.gaps[start] >= inWord && start+longest(markset.OpeningOf(f.text[start:start+markset.OpeningSize])) > len(f.text) {
 			f.hitChunks(start, len(f.text))
 		}
 	}

@@ -262,7 +262,7 @@ func (f *finder) findShortSentences(chunks []*picketv1.Chunk) {
 		short := markShortSentences(strings.ReplaceAll(strings.TrimRight(text, " \n."), "\n\n", ".\n\n") + ".")
 		for _, own := range append(short, markPairs(chunk.GetText())...) {
 			for _, m := range []mark{own.As(markset.WholeSentence), own.As(markset.WholeValue)} {
-				if f.wanted[m] {
+				if f.wanted.has(m) {
 					f.found[m] = true
 					f.hit[i] = f.hit[i] || m.Kind() == markset.WholeSentence || f.where == inLabel
 				}

@@ -81,7 +81,7 @@ func (f *finder) trySkeleton(passage span, numbers int) {
 	}
 	words := markset.NewMark(f.text[passage.start:passage.end], markset.Skeleton)
 	for own := range min(numbers+1, math.MaxUint8) {
-		if m := counting(words, own); f.wanted[m] {
+		if m := counting(words, own); f.wanted.has(m) {
 			if f.found[m] = true; numbers-own > mostFootnotes {
 				f.hitChunks(passage.start, passage.end)
 			}

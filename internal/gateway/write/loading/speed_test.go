@@ -78,5 +78,15 @@ func BenchmarkReissue(b *testing.B) {
 			require.NoError(b, store.Retract(id))
 		}
 		b.Run(name+"/reissue", plan(all(1, true)))
+		b.Run(name+"/reissueAfter30", func(b *testing.B) {
+			for n := range uint64(29) {
+				_, err := store.PutDocuments(b.Context(), all(1+n, true))
+				require.NoError(b, err)
+				for _, id := range ids {
+					require.NoError(b, store.Retract(id))
+				}
+			}
+			plan(all(30, true))(b)
+		})
 	}
 }
