@@ -5,12 +5,12 @@ import (
 	"context"
 	"fmt"
 	"math/bits"
-	"runtime"
 	"slices"
 	"time"
 	"unsafe"
 
 	"larkmoor.example/picket/internal/index/kernel"
+	"larkmoor.example/picket/internal/index/pace"
 	"larkmoor.example/picket/internal/index/segment/segfile"
 	"larkmoor.example/picket/internal/index/vector/nearest"
 	"larkmoor.example/picket/internal/text/keyword"
@@ -186,7 +186,7 @@ func (e *eraser) patchFrom(least int) error {
 	// A change that follows from a damaged entry may land in a sound piece, whose new checksum would vouch for it.
 	for part := range slices.Chunk(e.body[e.verified:e.read], 1<<20) {
 		e.file.Verify(part)
-		runtime.Gosched() // lets waiting searches run
+		pace.Yield() // lets waiting searches run
 	}
 	e.verified = e.read
 	changes := e.changes

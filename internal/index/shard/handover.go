@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"runtime"
 	"slices"
 
 	"larkmoor.example/picket/internal/index/access"
@@ -167,6 +166,6 @@ func (h *handover) readdressInTurns() {
 			}
 		}
 		s.mu.Unlock()
-		runtime.Gosched()
+		pace.Yield()
 	}
 }

@@ -6,8 +6,9 @@ import (
 	"hash/crc32"
 	"maps"
 	"os"
-	"runtime"
 	"slices"
+
+	"larkmoor.example/picket/internal/index/pace"
 )
 
 // A Change overwrites some bytes of an array.
@@ -98,7 +99,7 @@ func patch(file *os.File, mapped *File, h *header, pieces []int64, writes map[in
 			copy(b[w.offset:], w.bytes)
 		}
 		sums[i], blockSums[i] = crc32.Checksum(b, castagnoli), appendBlockSums(nil, b)
-		runtime.Gosched() // lets waiting searches run
+		pace.Yield() // lets waiting searches run
 	}
 	for i, piece := range pieces {
 		if err := mapped.write(file, piece*pieceBytes, blockSums[i], writes[piece]...); err != nil {
@@ -127,7 +128,7 @@ func patchFrom(file *os.File, mapped *File, h *header, arrays [][]byte, pieces [
 		if _, err := file.WriteAt(Bytes(sum), h.bodySize()+piece*sumBytes); err != nil {
 			return err
 		}
-		runtime.Gosched() // lets waiting searches run
+		pace.Yield() // lets waiting searches run
 	}
 	return syncFile(file)
 }

@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"larkmoor.example/picket/internal/index/pace"
 )
 
 // A File is a saved file, mapped into memory. It stays readable if the file is removed.
@@ -110,7 +111,7 @@ func (f *File) checkPieces(mapped []byte, sums []uint32, visit func(piece []byte
 				return wrongChecksum(piece * pieceBytes)
 			}
 			piece++
-			runtime.Gosched() // lets waiting searches run
+			pace.Yield() // lets waiting searches run
 		}
 		_ = unix.Madvise(stretch, unix.MADV_DONTNEED) // only advice; the pages stay in the page cache
 		f.uncacheIfCopied(start, len(stretch))
@@ -179,7 +180,7 @@ func (f *File) Copy(i int, into []byte) error {
 			into = into[copy(into, stretch):]
 			f.Verify(stretch)
 			_ = unix.Madvise(stretch, unix.MADV_DONTNEED) // only advice
-			runtime.Gosched()                             // lets waiting searches run
+			pace.Yield()                                  // lets waiting searches run
 		}
 		return nil
 	})

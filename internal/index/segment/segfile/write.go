@@ -7,8 +7,9 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
+
+	"larkmoor.example/picket/internal/index/pace"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
@@ -152,7 +153,7 @@ func (w *Writer) flush() {
 		w.err = w.syncing.Wait()
 		w.syncing.Go(w.file.Sync) // the disk works while the next bytes are made
 	}
-	runtime.Gosched() // lets waiting searches run
+	pace.Yield() // lets waiting searches run
 }
 
 // Commit makes the file durable, and gives it its name. Every array must be full.

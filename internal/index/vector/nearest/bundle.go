@@ -1,11 +1,11 @@
 package nearest
 
 import (
-	"runtime"
 	"slices"
 	"weak"
 
 	"larkmoor.example/picket/internal/index/kernel"
+	"larkmoor.example/picket/internal/index/pace"
 	"larkmoor.example/picket/internal/index/pages"
 )
 
@@ -35,7 +35,7 @@ func (s *Segment) Bundle(runs []Run) (*Bundle, error) {
 			position++
 		}
 		if i%512 == 0 {
-			runtime.Gosched()
+			pace.Yield()
 		}
 	}
 	s.bundles = slices.DeleteFunc(s.bundles, func(p weak.Pointer[Bundle]) bool { return p.Value() == nil })

@@ -5,6 +5,7 @@ import (
 	"runtime"
 
 	"larkmoor.example/picket/internal/index/kernel"
+	"larkmoor.example/picket/internal/index/pace"
 	"larkmoor.example/picket/internal/index/segment/segfile"
 )
 
@@ -107,7 +108,7 @@ func (s *sheet) erase(erased rowBits) {
 			s.blank(uint32(position))
 		}
 		if position%(1<<16) == 0 {
-			runtime.Gosched()
+			pace.Yield()
 		}
 	}
 }

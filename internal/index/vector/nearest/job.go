@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"larkmoor.example/picket/internal/index/pace"
 	"larkmoor.example/picket/internal/index/segment/segfile"
 )
 
@@ -36,7 +37,7 @@ func (j job) resting() job {
 
 // pause lets other goroutines run, and returns an error if the job should end.
 func (j job) pause() error {
-	runtime.Gosched()
+	pace.Yield()
 	if j.rested != nil && j.idle != nil && time.Since(*j.rested) >= workSpell {
 		if !j.idle() {
 			time.Sleep(restFactor * workSpell)
