@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/client"
 	"larkmoor.example/picket/internal/index/pages"
@@ -24,6 +25,7 @@ import (
 
 var (
 	typedDir     = flag.String("dir", "", "where BenchmarkTyped keeps its segments between runs")
+	typedRun     = flag.Uint64("seed", 1, "the seed of BenchmarkTyped's searches")
 	typedQueries = flag.Int("queries", 4000, "searches in each case of BenchmarkTyped")
 )
 
@@ -35,7 +37,7 @@ const typedShards = 20
 func BenchmarkTyped(b *testing.B) {
 	c, s := openTyped(b)
 	defer s.Close()
-	usual := func(i uint64) larkmoor.TypedQuery { return c.TypedQuery(1, i) }
+	usual := func(i uint64) larkmoor.TypedQuery { return c.TypedQuery(*typedRun, i) }
 	paste := func(kind larkmoor.QueryKind) func(uint64) larkmoor.TypedQuery {
 		return func(i uint64) larkmoor.TypedQuery {
 			return larkmoor.TypedQuery{Kind: kind, User: usual(i).User, Text: c.Paste(kind, 1, i)}
@@ -49,6 +51,10 @@ func BenchmarkTyped(b *testing.B) {
 	}{
 		{"samples", usual, 1, func(t *typedSearch) { t.req = t.samples }},
 		{"words", usual, 1, func(t *typedSearch) { t.req.Vector = nil }},
+		{"floor", usual, 1, func(t *typedSearch) {
+			t.req.Vector = nil
+			t.req.Floor = floorOf(s, t.req)
+		}},
 		{"both", usual, 1, func(*typedSearch) {}},
 		{"shortPaste", paste(larkmoor.ShortPaste), 10, func(t *typedSearch) { t.req.Vector = nil }},
 		{"longPaste", paste(larkmoor.LongPaste), 40, func(t *typedSearch) { t.req.Vector = nil }},
@@ -67,6 +73,17 @@ func BenchmarkTyped(b *testing.B) {
 	}
 }
 
+// floorOf stands in for a pilot, which is another shard like this one: it returns the score of this one's third best document,
+// or its twelfth for a share of 100.
+func floorOf(s *Shard, req *wire.ShardSearchRequest) float32 {
+	pilot := proto.CloneOf(req)
+	pilot.Limit, pilot.Selection.MaxPerDocument = req.Limit-4, 1
+	if hits := s.Search(pilot); len(hits) == int(pilot.Limit) {
+		return hits[len(hits)-1].Score
+	}
+	return req.Floor
+}
+
 // A typedSearch is what a gateway asks of the shard for one query.
 type typedSearch struct {
 	larkmoor.TypedQuery
@@ -75,7 +92,7 @@ type typedSearch struct {
 
 func (c *madeCorpus) typedSearch(s *Shard, q larkmoor.TypedQuery, i uint64) typedSearch {
 	var vector larkmoor.Vector
-	c.Query(1, i, &vector)
+	c.Query(*typedRun, i, &vector)
 	req := c.request(q.User, &vector, 7)
 	req.Passages = 2
 	if i%10 == 0 {
@@ -106,16 +123,26 @@ func (c *madeCorpus) typedSearch(s *Shard, q larkmoor.TypedQuery, i uint64) type
 }
 
 func (c *madeCorpus) timeTyped(b *testing.B, s *Shard, searches []typedSearch) {
-	times := map[string][]time.Duration{}
+	times := make([]time.Duration, len(searches))
 	c.reads.Store(0)
-	for _, t := range searches {
+	for i, t := range searches {
 		began := time.Now()
 		if t.req.Keywords != nil {
 			s.Search(t.req)
 		} else if t.req.Limit > 0 {
 			s.Sample(t.req)
 		}
-		took, user := time.Since(began), c.Users[t.User].Kind.String()
+		times[i] = time.Since(began)
+	}
+	c.reportTyped(b, searches, times)
+	b.ReportMetric(float64(c.reads.Load())/float64(len(searches)), "reads/search")
+}
+
+// reportTyped takes the time of each search.
+func (c *madeCorpus) reportTyped(b *testing.B, searches []typedSearch, ofEach []time.Duration) {
+	times := map[string][]time.Duration{}
+	for i, t := range searches {
+		took, user := ofEach[i], c.Users[t.User].Kind.String()
 		for _, row := range []string{"all", user, user + ", " + t.Kind.String()} {
 			times[row] = append(times[row], took)
 		}
@@ -132,7 +159,6 @@ func (c *madeCorpus) timeTyped(b *testing.B, s *Shard, searches []typedSearch) {
 			b.ReportMetric(float64(mean), "µs/search")
 		}
 	}
-	b.ReportMetric(float64(c.reads.Load())/float64(len(searches)), "reads/search")
 }
 
 // A madeCorpus makes content when it is asked for, so it needs no memory. It counts a search's reads.
