@@ -69,9 +69,10 @@ type Searcher struct {
 	// lone has the posting that each sum stands for, if the index has only one of the terms and no other posting has that sum.
 	lone [math.MaxUint8 + 1]keyword.Posting
 
-	blocks  blockSearch
-	refiner refiner
-	graded  []rowPosting
+	earnings earnings
+	blocks   blockSearch
+	refiner  refiner
+	graded   []rowPosting
 
 	batch
 	// within has the runs from the batch on. A batch of blocks may have rows outside them.
@@ -156,7 +157,7 @@ func (s *Searcher) openTerms() bool {
 	s.postings = append(s.postings[:0], make([]keyword.Posting, len(query))...)
 	s.terms, s.required, s.dense, s.scaledFor = s.terms[:0], s.required[:0], s.dense[:0], -1
 	s.pairs = s.scorer.PhrasePairs()
-	s.usual = s.scorer.MeanLength()
+	s.usual, s.earnings.scored = s.scorer.MeanLength(), 0
 	for i := range query {
 		t := searchTerm{list: s.index.list(query[i].Term), number: i}
 		if t.count == 0 && query[i].Required {
@@ -165,10 +166,7 @@ func (s *Searcher) openTerms() bool {
 		if t.count == 0 {
 			continue
 		}
-		t.wholePlain = t.plain
-		for p := range t.atMost {
-			t.atMost[p] = s.scorer.AtMost(i, keyword.Posting(p), s.usual)
-		}
+		t.wholePlain, t.atMost = t.plain, s.atMostByPosting(i, s.usual)
 		s.terms = append(s.terms, t)
 	}
 	for i := range s.terms {
@@ -345,7 +343,7 @@ func (s *Searcher) offerPromising(reached []uint8) {
 		slices.Sort(s.promising)
 	}
 	for _, p := range slices.Backward(s.promising) {
-		if p.bound() >= s.least {
+		if p.bound() >= s.least && s.mayReach(p.row()) {
 			s.score(p.row())
 		}
 		if len(s.pending) == rowsAtOnce {
