@@ -95,3 +95,27 @@ first, and by its very posting if there is one term. A row that would lose a tie
 
 The bits that I had hoped for gained nothing, not even for the slowest search, and were dropped. So by the least times, one to three real words still cost a shard 19 to 31% more than in 0.2.0.
 The typed workload takes 145 to 158 µs against 135 to 138, and the two changes hardly move it. In five noisier pairs of runs it was 5 to 12% slower.
+
+## Forms among the bounds
+
+[Bounds for blocks](bounds-for-blocks.md) did not help the slowest words, as expected: a rare form of a common stem still had every wording read. A form that no row has was worse than I had known, at 32 ms for 200,000 rows.
+
+| option | |
+| --- | --- |
+| Postings for each form | A new format, and a fifth more index. Not built |
+| Lists of blocks for rare forms, derived in memory | About 13 bytes a row by arithmetic, and two passes over wordings that an erasure may change in between. Not built |
+| **A bit for each of the 25,600 codes of a wording, for each 512 rows** | 6 bytes a row, and one pass. Where the bit is clear, the term is bounded by what other forms keep |
+
+The 128 bits a row had failed because most of them were set. A bit for 512 rows sounds coarser, but it belongs to one code alone. A lone word with a stop word beside it, as in "may any", had the same trouble, and is now looked up among the pairs.
+Pending rows are also finished before they are sorted, so that the losers are neither sorted nor have their rules loaded.
+
+| µs, mean; the slowest. 203,350 rows of real clauses, 400 queries of each kind, least of five passes | one word | two | three | eight | a form that no row has |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 103; 1,317 | 210; 1,792 | 243; 3,077 | 172; 973 | 118; 1,495 |
+| with the word as typed | 127; 3,327 | 469; 18,896 | 218; 3,122 | 170; 944 | 5,247; 32,153 |
+| and checking once, and bounds | 110; 2,714 | 316; 14,694 | 154; 2,849 | 133; 684 | 4,064; 29,573 |
+| and the forms' bits, with finishing first | 69; 363 | 244; 10,242 | 137; 2,701 | 104; 553 | 792; 10,959 |
+| **and the pairs** | 76; 461 | 166; 1,699 | 145; 3,146 | 125; 668 | 841; 11,645 |
+
+Each row is one run on a busy machine. The last four have the same sums of scores. So real queries cost less than in 0.2.0, but **a made-up form of a common stem still costs seven times as much** in the mean, and twice in the median.
+I take that for codes that collide with another word's, and did not confirm it. Long queries still ignore forms, and `U.S.` still misses `US`: the postings have not changed.

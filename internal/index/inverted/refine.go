@@ -15,6 +15,8 @@ import (
 // are only a little over it, so two or three terms settle them, where reading them would enter every list.
 
 const (
+	// leastRefined is the fewest terms for which refining costs less than reading the blocks.
+	leastRefined = 4
 	// refinedAtOnce is how many blocks are refined together, so that their cache misses overlap.
 	refinedAtOnce = 512
 

@@ -28,8 +28,9 @@ const (
 // points that it wants from then on, which never fall.
 type Collect func(row uint32, points keyword.Points) (least keyword.Points)
 
-// A Searcher is the reusable state of one search. It takes the runs a batch at a time, through these steps. The first
-// two read every posting in the runs, at a cost that no query can make worse than its terms' lists. The others see
+// A Searcher is the reusable state of one search. It takes the runs a batch at a time through these steps, or only
+// the best blocks of them if the index has bounds (blocks.go). The first
+// two read every posting in the batch, at a cost that no query can make worse than its terms' lists. The others see
 // few rows, once the least points that are wanted have risen.
 //
 //  1. It keeps only the rows that have each word of the phrases, the rarest first, and may have each pair of them.

@@ -261,6 +261,7 @@ func openTyped(b *testing.B) (*madeCorpus, *Shard) {
 	c.churn(b, s)
 	s.keep(s.eachWordsFile, pages.Spare, func() bool { return true }) // as a node does once searches by words arrive
 	s.boundWords(pages.Spare, func() bool { return true })
+	pages.CollapseHeap(func() bool { return true })
 	size, bounds := 0, 0
 	for _, p := range s.view.Load().parts {
 		size += p.segment.words().index.Load().Size()
