@@ -114,7 +114,11 @@ func Reason(err error) string { return string(refusal.ReasonOf(err)) }
 
 // Search returns the nearest chunks that the user may see.
 func (c *Client) Search(ctx context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {
-	return c.search.Search(ctx, req)
+	resp, err := c.search.Search(ctx, req)
+	if err == nil && !isHeeded(req, resp) {
+		return nil, errUnheeded()
+	}
+	return resp, err
 }
 
 // GetDocument returns a document's current version, if the user may see it.

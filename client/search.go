@@ -6,10 +6,12 @@ import (
 	"iter"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/text/metadata"
 )
 
@@ -26,6 +28,16 @@ func (c *Client) Pages(ctx context.Context, req *picketv1.SearchRequest) iter.Se
 			next.PageToken = page.GetNextPageToken()
 		}
 	}
+}
+
+// isHeeded reports whether a search was sorted and counted as it asked. An older gateway ignores those fields.
+func isHeeded(req *picketv1.SearchRequest, resp *picketv1.SearchResponse) bool {
+	counts := req.GetCount() || len(req.GetFacets()) > 0
+	return req.GetDryRun() || resp.GetSort() == req.GetSort() && (!counts || resp.Total != nil)
+}
+
+func errUnheeded() error {
+	return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "the gateway's release can't sort or count: upgrade the cluster")
 }
 
 // Where is the type of SearchRequest.Where:

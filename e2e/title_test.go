@@ -147,15 +147,18 @@ func TestAStaleShardGivesAWithheldTitleNoWeight(t *testing.T) {
 	c.Cut(c.Role(cluster.Index), storeNodes(c))
 	token := s.strike("struck", 0)
 	words := &pb.SearchRequest{User: "ana", Text: "damage fence", Mode: pb.SearchMode_SEARCH_MODE_KEYWORD}
-	stale, err := s.Search(s.ctx(), words)
+	require.Equal(t, []string{"A fence is a loss.", "Damage to a fence."}, textsOf(s.search(words)))
+	whileStale := s.wordScores(words.Text)
+	stale, err := s.Search(s.ctx(), &pb.SearchRequest{User: "ana", Text: words.Text, Vector: randomVector(seeded(1))})
 	require.NoError(t, err)
-	require.True(t, stale.GetPartial(), "the shard can't catch up")
+	require.True(t, stale.GetPartial(), "a search with a vector waits, and the shard can't catch up")
 	require.Equal(t, []string{"A fence is a loss.", "Damage to a fence."}, textsOf(stale))
 
 	time.AfterFunc(200*time.Millisecond, c.Heal) // most likely while the search waits
 	waited := s.wordScores(words.Text)
 	require.Len(t, waited, 2)
 	require.Equal(t, s.wordScores(words.Text, token), waited)
+	require.Equal(t, waited, whileStale)
 }
 
 // The corrections are staged on the other shard, while no gateway can read the first versions.

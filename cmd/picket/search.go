@@ -11,6 +11,7 @@ import (
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster/display"
+	"larkmoor.example/picket/internal/schema/validate"
 )
 
 func searchCommand() *cobra.Command {
@@ -19,10 +20,11 @@ func searchCommand() *cobra.Command {
 	var page int
 	var asJSON bool
 	cmd := &cobra.Command{
-		Use:   "search --dir DIR --user USER TEXT...",
+		Use:   "search --dir DIR --user USER [TEXT...]",
 		Short: "Show the best chunks that a user may see",
 		Example: "  picket search --dir DIR --user ana --where kind=policy --where 'limit>=5000' flood exclusion\n" +
-			`  picket search --dir DIR --user ana '"burst pipe"' CLM-2026-004417`,
+			`  picket search --dir DIR --user ana '"burst pipe"' CLM-2026-004417` + "\n" +
+			"  picket search --dir DIR --user ana --where status=open --sort opened:desc --facet line",
 		Args: cobra.ArbitraryArgs,
 	}
 	target := addClientFlags(cmd)
@@ -32,6 +34,9 @@ func searchCommand() *cobra.Command {
 		"keyword, vector or hybrid; hybrid if unset, but vector without text, and keyword for text that nothing embeds")
 	cmd.Flags().StringVar(&vectorFile, "vector", "", "a `FILE` with the query's vector as a JSON list, or - for standard input")
 	selection := addSelectionFlags(cmd)
+	cmd.Flags().StringVar(&req.Sort, "sort", "", "show one chunk of each document, in the order of a metadata value: `KEY:asc` or KEY:desc")
+	cmd.Flags().BoolVar(&req.Count, "count", false, "count the matching documents, up to 10,000")
+	cmd.Flags().StringArrayVar(&req.Facets, "facet", nil, "count them by each value of this `KEY` of metadata too; repeat for several")
 	cmd.Flags().Uint32Var(&req.MaxPerDocument, "max-per-document", 0, "show at most this many chunks of one document")
 	cmd.Flags().Uint32Var(&req.Context, "context", 0, "also show this many chunks on each side of a result, up to 10")
 	cmd.Flags().IntVar(&page, "page", 1, "which page of results to show")
@@ -50,14 +55,15 @@ func searchCommand() *cobra.Command {
 			if req.Vector, err = readVector(vectorFile, cmd.InOrStdin()); err != nil {
 				return err
 			}
-		} else if len(args) == 0 {
-			return errors.New("give the text to search for, or --vector")
 		}
 		if req.Mode, err = parseMode(mode); err != nil {
 			return err
 		}
 		if err := selection.apply(req); err != nil {
 			return err
+		}
+		if len(args) == 0 && vectorFile == "" && !validate.ListsDocuments(req) {
+			return errors.New("give the text to search for, --vector, or a filter or --sort to browse by")
 		}
 		c, err := target.dial()
 		if err != nil {

@@ -158,6 +158,18 @@
 //	gateway/read/search/keywords.go   rechecking them, and scoring the winners
 //	gateway/read/search/title.go      matches and samples of a shard that still has a withheld title
 //
+// # Counts, facets and order
+//
+// No count leaves a shard. Shards list documents, each with a chunk that matches, and one is counted or sorted only if that
+// chunk passes the recheck at the answer's snapshot. Values are counted by a shard's hashes, and the text of each is read
+// from the passage of a document that was counted for it. A document with anything withheld is filtered and counted by its
+// passage alone, and each sorted result's place is worked out again from its passage.
+//
+//	consistency/gate/counted.go      the values that may be counted or sorted by
+//	gateway/read/search/listing.go   rechecking a listed document
+//	gateway/read/search/tally.go     counts and facets
+//	gateway/read/search/sorted.go    order
+//
 // # The asker
 //
 // A credential is a control record of the permission store, and is fenced as a query is. A read's

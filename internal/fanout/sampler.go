@@ -142,7 +142,7 @@ func (s *sampler) draw(recheck Rechecker) (samples []keyword.Sample, settled boo
 	clear(s.short)
 	s.lost = false
 	for i, l := range s.lists {
-		if from := &s.search.sources[i]; l != nil && endsTooSoon(l, s.asked[i], samples) {
+		if from := &s.search.sources[i]; l != nil && (endsTooSoon(l, s.asked[i], samples) || from.skip.hasUnsentUntitled()) {
 			s.short[i], s.lost = from.err == nil, s.lost || from.err != nil
 		}
 	}

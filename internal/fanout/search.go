@@ -43,12 +43,15 @@ type skip struct {
 	contents []uint64
 	folders  [][]byte
 	chunks   []*wire.ChunkRef
+	// These name the contents whose titles are withheld.
+	untitled, unsentUntitled []uint64
 }
 
 // addTo does nothing if the skip is nil.
 func (s *skip) addTo(req *wire.ShardSearchRequest) {
 	if s != nil {
 		req.Skip, req.SkipChunks, req.ClosedFolders = s.contents, s.chunks, s.folders
+		req.Untitled = s.sendUntitled()
 	}
 }
 

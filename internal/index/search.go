@@ -36,6 +36,7 @@ type findings struct {
 	// withText is the first of the hits, which bring their passages.
 	withText []shard.Hit
 	samples  *wire.Samples
+	listing  *wire.Listing
 	// ceiling is set if a pilot has left its search unfinished.
 	ceiling float32
 	// pilotQuery is set if the hits answer the pilot of a request for samples.
@@ -54,7 +55,7 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 	var req wire.ShardSearchRequest
 	err := w.decoder.decode(body, &req)
 	dimensions := max(len(req.Vector), len(req.Pilot.GetVector()))
-	byWordsAlone := dimensions == 0 && (req.Keywords != nil || len(req.SampleTerms) > 0)
+	byWordsAlone := dimensions == 0 && (req.Keywords != nil || req.Listing != nil || len(req.SampleTerms) > 0)
 	if err != nil || dimensions != w.space.Dimensions && !byWordsAlone {
 		reply(nil, refusal.Invalid("malformed search"))
 		return
@@ -67,6 +68,9 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 			search = func() { w.sample(s, &req, f) }
 		} else if req.IsPilot {
 			search = func() { w.searchAsPilot(s, &req, f) }
+		}
+		if req.Listing != nil {
+			search = func() { f.listing = s.List(&req, w.turn, w.readValues) }
 		}
 		switch {
 		case byWordsAlone:
@@ -120,6 +124,7 @@ func (w *worker) encode(f *findings) ([]byte, error) {
 		}
 	}
 	resp.Copies, resp.Ceiling, resp.ReadsDisk = f.copies, f.ceiling, w.cache.missed.Load()
+	resp.Listing = f.listing
 	size := resp.SizeVT()
 	if cap(w.reply) < size {
 		w.reply = make([]byte, 2*size)

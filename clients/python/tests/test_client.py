@@ -31,6 +31,21 @@ def test_a_passage_is_found_cited_and_rechecked(client: picket.Client) -> None:
     assert client.check([found.citation, left.citation] * 600, user="ana") == [False, True] * 600
 
 
+def test_documents_are_browsed_sorted_and_counted(client: picket.Client) -> None:
+    claims: list[picket.Document] = [
+        {"id": f"wreck-{amount}", "metadata": {"amount": amount, "line": line}, "chunks": [{"text": "Wreck"}]}
+        for amount, line in [("90", "marine"), ("1000", "marine"), ("200", "motor")]
+    ]
+    share(client, "una", *claims)
+
+    found = client.search(user="una", sort="amount:desc", facets=["line"], limit=2)
+    assert [result.metadata["amount"] for result in found] == ["1000", "200"]
+    assert (found.total, found.total_is_lower_bound) == (3, False)
+    assert found.facets == {"line": picket.Facet({"marine": 2, "motor": 1}, partial=False, left_out=False)}
+    assert client.search("wreck", user="nobody", count=True).total == 0
+    assert client.search("wreck", user="una").total is None
+
+
 def test_times_and_refusals(client: picket.Client) -> None:
     end = datetime(2100, 1, 1, tzinfo=UTC)
     share(client, "bo", {"id": "lease", "chunks": [{"text": "Rent"}], "expires_at": end})

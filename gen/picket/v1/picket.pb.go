@@ -2118,7 +2118,9 @@ type SearchRequest struct {
 	// A user's id, without "user:".
 	User string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	// Text, a vector or both. In text, "quoted phrases" must match exactly, and
-	// identifiers such as CLM-2026-004417 match whole.
+	// identifiers such as CLM-2026-004417 match whole. With a filter, sort, count or
+	// facets both may be absent: each document then gives its first chunk, in the
+	// order of sort, or else of the ids.
 	Text   string    `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
 	Vector []float32 `protobuf:"fixed32,3,rep,packed,name=vector,proto3" json:"vector,omitempty"`
 	// 1 to 1,000; 10 if unset.
@@ -2150,6 +2152,14 @@ type SearchRequest struct {
 	Context uint32 `protobuf:"varint,33,opt,name=context,proto3" json:"context,omitempty"`
 	// The next_page_token of the page before. The user, the query, the filters and max_per_document must be the same.
 	PageToken string `protobuf:"bytes,34,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// "KEY:asc" or "KEY:desc": one result for each matching document, in the order of a metadata value. Numbers and dates
+	// come before text, and documents without the value, or whose value is withheld, come last. Ties go by id.
+	// This, count and facets are for words and filters, and are refused with a vector.
+	Sort string `protobuf:"bytes,40,opt,name=sort,proto3" json:"sort,omitempty"`
+	// Asks for total.
+	Count bool `protobuf:"varint,41,opt,name=count,proto3" json:"count,omitempty"`
+	// Up to 10 keys of metadata whose values are to be counted. This gives total too.
+	Facets []string `protobuf:"bytes,42,rep,name=facets,proto3" json:"facets,omitempty"`
 	// Asks the stores and every shard as usual, but searches nothing and returns
 	// no results. Its time is the least that a search could take on this cluster.
 	DryRun        bool `protobuf:"varint,60,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
@@ -2290,6 +2300,27 @@ func (x *SearchRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *SearchRequest) GetSort() string {
+	if x != nil {
+		return x.Sort
+	}
+	return ""
+}
+
+func (x *SearchRequest) GetCount() bool {
+	if x != nil {
+		return x.Count
+	}
+	return false
+}
+
+func (x *SearchRequest) GetFacets() []string {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
 }
 
 func (x *SearchRequest) GetDryRun() bool {
@@ -2524,13 +2555,21 @@ type SearchResponse struct {
 	// Part of the index could not be searched, so nearer chunks may be missing.
 	// What is returned was checked all the same.
 	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
-	// The mode that was used.
+	// The mode that was used. It is unset if there was neither text nor a vector.
 	Mode SearchMode `protobuf:"varint,20,opt,name=mode,proto3,enum=picket.v1.SearchMode" json:"mode,omitempty"`
 	// How the text was run, for a person to read. It is set only if that may not be what was meant: words such as NOT or
 	// -cargo, which look like operators, are searched as plain words.
 	Interpreted string `protobuf:"bytes,21,opt,name=interpreted,proto3" json:"interpreted,omitempty"`
 	// Set unless there are known to be no more results. It is encrypted, and grows by about 12 bytes for each result so far.
 	NextPageToken string `protobuf:"bytes,30,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// If count or facets is set: the matching documents that the user may see at the snapshot, over all pages.
+	Total *uint32 `protobuf:"varint,40,opt,name=total,proto3,oneof" json:"total,omitempty"`
+	// Over 10,000 match, and total is 10,000. Or else the answer is partial, and some may not have been counted.
+	TotalIsLowerBound bool `protobuf:"varint,41,opt,name=total_is_lower_bound,json=totalIsLowerBound,proto3" json:"total_is_lower_bound,omitempty"`
+	// One for each of the request's, in its order.
+	Facets []*Facet `protobuf:"bytes,42,rep,name=facets,proto3" json:"facets,omitempty"`
+	// The request's sort. A gateway of a release without sorting leaves it empty.
+	Sort          string `protobuf:"bytes,43,opt,name=sort,proto3" json:"sort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2607,6 +2646,159 @@ func (x *SearchResponse) GetNextPageToken() string {
 	return ""
 }
 
+func (x *SearchResponse) GetTotal() uint32 {
+	if x != nil && x.Total != nil {
+		return *x.Total
+	}
+	return 0
+}
+
+func (x *SearchResponse) GetTotalIsLowerBound() bool {
+	if x != nil {
+		return x.TotalIsLowerBound
+	}
+	return false
+}
+
+func (x *SearchResponse) GetFacets() []*Facet {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
+func (x *SearchResponse) GetSort() string {
+	if x != nil {
+		return x.Sort
+	}
+	return ""
+}
+
+// The values that one key of metadata has among the documents of total.
+type Facet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The 100 commonest, by count and then by value. A list's document counts once for each different item.
+	// A withheld value is in no facet.
+	Values []*FacetValue `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	// There are more values than these, or some documents may not have been counted.
+	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Over 10,000 documents match, so there are no values.
+	LeftOut       bool `protobuf:"varint,4,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Facet) Reset() {
+	*x = Facet{}
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Facet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Facet) ProtoMessage() {}
+
+func (x *Facet) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Facet.ProtoReflect.Descriptor instead.
+func (*Facet) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Facet) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Facet) GetValues() []*FacetValue {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *Facet) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *Facet) GetLeftOut() bool {
+	if x != nil {
+		return x.LeftOut
+	}
+	return false
+}
+
+type FacetValue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Value         string                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FacetValue) Reset() {
+	*x = FacetValue{}
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FacetValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FacetValue) ProtoMessage() {}
+
+func (x *FacetValue) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FacetValue.ProtoReflect.Descriptor instead.
+func (*FacetValue) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *FacetValue) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *FacetValue) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type Result struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	DocumentId string                 `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
@@ -2634,7 +2826,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2838,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2851,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Result) GetDocumentId() string {
@@ -2765,7 +2957,7 @@ type ContextChunk struct {
 
 func (x *ContextChunk) Reset() {
 	*x = ContextChunk{}
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2969,7 @@ func (x *ContextChunk) String() string {
 func (*ContextChunk) ProtoMessage() {}
 
 func (x *ContextChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2982,7 @@ func (x *ContextChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextChunk.ProtoReflect.Descriptor instead.
 func (*ContextChunk) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ContextChunk) GetChunk() uint32 {
@@ -2826,7 +3018,7 @@ type Citation struct {
 
 func (x *Citation) Reset() {
 	*x = Citation{}
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +3030,7 @@ func (x *Citation) String() string {
 func (*Citation) ProtoMessage() {}
 
 func (x *Citation) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +3043,7 @@ func (x *Citation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Citation.ProtoReflect.Descriptor instead.
 func (*Citation) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Citation) GetDocumentId() string {
@@ -2887,7 +3079,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3091,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3104,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CheckRequest) GetUser() string {
@@ -2950,7 +3142,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3154,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3167,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CheckResponse) GetAllowed() []bool {
@@ -3010,7 +3202,7 @@ type GetDocumentRequest struct {
 
 func (x *GetDocumentRequest) Reset() {
 	*x = GetDocumentRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3214,7 @@ func (x *GetDocumentRequest) String() string {
 func (*GetDocumentRequest) ProtoMessage() {}
 
 func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3227,7 @@ func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentRequest.ProtoReflect.Descriptor instead.
 func (*GetDocumentRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetDocumentRequest) GetUser() string {
@@ -3075,7 +3267,7 @@ type GetDocumentResponse struct {
 
 func (x *GetDocumentResponse) Reset() {
 	*x = GetDocumentResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3279,7 @@ func (x *GetDocumentResponse) String() string {
 func (*GetDocumentResponse) ProtoMessage() {}
 
 func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3292,7 @@ func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentResponse.ProtoReflect.Descriptor instead.
 func (*GetDocumentResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetDocumentResponse) GetDocument() *Document {
@@ -3147,7 +3339,7 @@ type DecodeTokenRequest struct {
 
 func (x *DecodeTokenRequest) Reset() {
 	*x = DecodeTokenRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3351,7 @@ func (x *DecodeTokenRequest) String() string {
 func (*DecodeTokenRequest) ProtoMessage() {}
 
 func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3364,7 @@ func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenRequest.ProtoReflect.Descriptor instead.
 func (*DecodeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DecodeTokenRequest) GetToken() string {
@@ -3195,7 +3387,7 @@ type DecodeTokenResponse struct {
 
 func (x *DecodeTokenResponse) Reset() {
 	*x = DecodeTokenResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3399,7 @@ func (x *DecodeTokenResponse) String() string {
 func (*DecodeTokenResponse) ProtoMessage() {}
 
 func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3412,7 @@ func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenResponse.ProtoReflect.Descriptor instead.
 func (*DecodeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DecodeTokenResponse) GetPermissionRevision() uint64 {
@@ -3256,7 +3448,7 @@ type EarlierReading_Passage struct {
 
 func (x *EarlierReading_Passage) Reset() {
 	*x = EarlierReading_Passage{}
-	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	mi := &file_picket_v1_picket_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3460,7 @@ func (x *EarlierReading_Passage) String() string {
 func (*EarlierReading_Passage) ProtoMessage() {}
 
 func (x *EarlierReading_Passage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	mi := &file_picket_v1_picket_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3688,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\rnever_expires\x18\x04 \x01(\bR\fneverExpires\x12\x19\n" +
 	"\bbased_on\x18\x05 \x01(\tR\abasedOn\")\n" +
 	"\x11SetExpiryResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xce\x05\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\x90\x06\n" +
 	"\rSearchRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x16\n" +
@@ -3513,7 +3705,10 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x10max_per_document\x18  \x01(\rR\x0emaxPerDocument\x12\x18\n" +
 	"\acontext\x18! \x01(\rR\acontext\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\" \x01(\tR\tpageToken\x12\x17\n" +
+	"page_token\x18\" \x01(\tR\tpageToken\x12\x12\n" +
+	"\x04sort\x18( \x01(\tR\x04sort\x12\x14\n" +
+	"\x05count\x18) \x01(\bR\x05count\x12\x16\n" +
+	"\x06facets\x18* \x03(\tR\x06facets\x12\x17\n" +
 	"\adry_run\x18< \x01(\bR\x06dryRun\x1a9\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -3537,14 +3732,28 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\tdocuments\x18\x02 \x03(\tR\tdocuments\"/\n" +
 	"\x05Match\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\xe8\x01\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\xfc\x02\n" +
 	"\x0eSearchResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.picket.v1.ResultR\aresults\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x18\n" +
 	"\apartial\x18\x03 \x01(\bR\apartial\x12)\n" +
 	"\x04mode\x18\x14 \x01(\x0e2\x15.picket.v1.SearchModeR\x04mode\x12 \n" +
 	"\vinterpreted\x18\x15 \x01(\tR\vinterpreted\x12&\n" +
-	"\x0fnext_page_token\x18\x1e \x01(\tR\rnextPageToken\"\xff\x05\n" +
+	"\x0fnext_page_token\x18\x1e \x01(\tR\rnextPageToken\x12\x19\n" +
+	"\x05total\x18( \x01(\rH\x00R\x05total\x88\x01\x01\x12/\n" +
+	"\x14total_is_lower_bound\x18) \x01(\bR\x11totalIsLowerBound\x12(\n" +
+	"\x06facets\x18* \x03(\v2\x10.picket.v1.FacetR\x06facets\x12\x12\n" +
+	"\x04sort\x18+ \x01(\tR\x04sortB\b\n" +
+	"\x06_total\"}\n" +
+	"\x05Facet\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x06values\x18\x02 \x03(\v2\x15.picket.v1.FacetValueR\x06values\x12\x18\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\x12\x19\n" +
+	"\bleft_out\x18\x04 \x01(\bR\aleftOut\"8\n" +
+	"\n" +
+	"FacetValue\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\tR\x05value\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xff\x05\n" +
 	"\x06Result\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x18\n" +
@@ -3640,7 +3849,7 @@ func file_picket_v1_picket_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_picket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_picket_v1_picket_proto_goTypes = []any{
 	(SearchMode)(0),                  // 0: picket.v1.SearchMode
 	(HeldChange_Reason)(0),           // 1: picket.v1.HeldChange.Reason
@@ -3672,29 +3881,31 @@ var file_picket_v1_picket_proto_goTypes = []any{
 	(*Within)(nil),                   // 27: picket.v1.Within
 	(*Match)(nil),                    // 28: picket.v1.Match
 	(*SearchResponse)(nil),           // 29: picket.v1.SearchResponse
-	(*Result)(nil),                   // 30: picket.v1.Result
-	(*ContextChunk)(nil),             // 31: picket.v1.ContextChunk
-	(*Citation)(nil),                 // 32: picket.v1.Citation
-	(*CheckRequest)(nil),             // 33: picket.v1.CheckRequest
-	(*CheckResponse)(nil),            // 34: picket.v1.CheckResponse
-	(*GetDocumentRequest)(nil),       // 35: picket.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),      // 36: picket.v1.GetDocumentResponse
-	(*DecodeTokenRequest)(nil),       // 37: picket.v1.DecodeTokenRequest
-	(*DecodeTokenResponse)(nil),      // 38: picket.v1.DecodeTokenResponse
-	nil,                              // 39: picket.v1.CheckNamesResponse.LongerEntry
-	nil,                              // 40: picket.v1.Document.MetadataEntry
-	nil,                              // 41: picket.v1.Document.MetadataListsEntry
-	(*EarlierReading_Passage)(nil),   // 42: picket.v1.EarlierReading.Passage
-	nil,                              // 43: picket.v1.Chunk.MetadataEntry
-	nil,                              // 44: picket.v1.SearchRequest.FilterEntry
-	nil,                              // 45: picket.v1.SearchRequest.WhereEntry
-	nil,                              // 46: picket.v1.Result.MetadataEntry
-	nil,                              // 47: picket.v1.Result.MetadataListsEntry
-	nil,                              // 48: picket.v1.Result.ChunkMetadataEntry
-	nil,                              // 49: picket.v1.ContextChunk.MetadataEntry
-	(*timestamppb.Timestamp)(nil),    // 50: google.protobuf.Timestamp
-	(*structpb.Value)(nil),           // 51: google.protobuf.Value
-	(*structpb.ListValue)(nil),       // 52: google.protobuf.ListValue
+	(*Facet)(nil),                    // 30: picket.v1.Facet
+	(*FacetValue)(nil),               // 31: picket.v1.FacetValue
+	(*Result)(nil),                   // 32: picket.v1.Result
+	(*ContextChunk)(nil),             // 33: picket.v1.ContextChunk
+	(*Citation)(nil),                 // 34: picket.v1.Citation
+	(*CheckRequest)(nil),             // 35: picket.v1.CheckRequest
+	(*CheckResponse)(nil),            // 36: picket.v1.CheckResponse
+	(*GetDocumentRequest)(nil),       // 37: picket.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),      // 38: picket.v1.GetDocumentResponse
+	(*DecodeTokenRequest)(nil),       // 39: picket.v1.DecodeTokenRequest
+	(*DecodeTokenResponse)(nil),      // 40: picket.v1.DecodeTokenResponse
+	nil,                              // 41: picket.v1.CheckNamesResponse.LongerEntry
+	nil,                              // 42: picket.v1.Document.MetadataEntry
+	nil,                              // 43: picket.v1.Document.MetadataListsEntry
+	(*EarlierReading_Passage)(nil),   // 44: picket.v1.EarlierReading.Passage
+	nil,                              // 45: picket.v1.Chunk.MetadataEntry
+	nil,                              // 46: picket.v1.SearchRequest.FilterEntry
+	nil,                              // 47: picket.v1.SearchRequest.WhereEntry
+	nil,                              // 48: picket.v1.Result.MetadataEntry
+	nil,                              // 49: picket.v1.Result.MetadataListsEntry
+	nil,                              // 50: picket.v1.Result.ChunkMetadataEntry
+	nil,                              // 51: picket.v1.ContextChunk.MetadataEntry
+	(*timestamppb.Timestamp)(nil),    // 52: google.protobuf.Timestamp
+	(*structpb.Value)(nil),           // 53: google.protobuf.Value
+	(*structpb.ListValue)(nil),       // 54: google.protobuf.ListValue
 }
 var file_picket_v1_picket_proto_depIdxs = []int32{
 	4,  // 0: picket.v1.WritePermissionsRequest.changes:type_name -> picket.v1.PermissionChange
@@ -3705,72 +3916,74 @@ var file_picket_v1_picket_proto_depIdxs = []int32{
 	4,  // 5: picket.v1.HeldChange.change:type_name -> picket.v1.PermissionChange
 	1,  // 6: picket.v1.HeldChange.reason:type_name -> picket.v1.HeldChange.Reason
 	9,  // 7: picket.v1.CheckNamesResponse.unknown:type_name -> picket.v1.UnknownName
-	39, // 8: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
+	41, // 8: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
 	6,  // 9: picket.v1.WritePermissionsResponse.held:type_name -> picket.v1.HeldChange
 	10, // 10: picket.v1.WritePermissionsResponse.still_allowed:type_name -> picket.v1.Relationship
 	16, // 11: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
 	14, // 12: picket.v1.PutDocumentsRequest.load:type_name -> picket.v1.Load
 	2,  // 13: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
-	40, // 14: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
+	42, // 14: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
 	18, // 15: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
-	50, // 16: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
-	50, // 17: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
-	41, // 18: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
+	52, // 16: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
+	52, // 17: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
+	43, // 18: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
 	17, // 19: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
-	42, // 20: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
-	43, // 21: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
+	44, // 20: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
+	45, // 21: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
 	15, // 22: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
 	21, // 23: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
-	50, // 24: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
-	44, // 25: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
+	52, // 24: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
+	46, // 25: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
 	0,  // 26: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
-	45, // 27: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
+	47, // 27: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
 	27, // 28: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
-	51, // 29: picket.v1.Condition.eq:type_name -> google.protobuf.Value
-	52, // 30: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
-	51, // 31: picket.v1.Condition.gt:type_name -> google.protobuf.Value
-	51, // 32: picket.v1.Condition.gte:type_name -> google.protobuf.Value
-	51, // 33: picket.v1.Condition.lt:type_name -> google.protobuf.Value
-	51, // 34: picket.v1.Condition.lte:type_name -> google.protobuf.Value
+	53, // 29: picket.v1.Condition.eq:type_name -> google.protobuf.Value
+	54, // 30: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
+	53, // 31: picket.v1.Condition.gt:type_name -> google.protobuf.Value
+	53, // 32: picket.v1.Condition.gte:type_name -> google.protobuf.Value
+	53, // 33: picket.v1.Condition.lt:type_name -> google.protobuf.Value
+	53, // 34: picket.v1.Condition.lte:type_name -> google.protobuf.Value
 	26, // 35: picket.v1.Condition.not:type_name -> picket.v1.Condition
-	30, // 36: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
+	32, // 36: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
 	0,  // 37: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
-	46, // 38: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
-	28, // 39: picket.v1.Result.matches:type_name -> picket.v1.Match
-	28, // 40: picket.v1.Result.title_matches:type_name -> picket.v1.Match
-	47, // 41: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
-	48, // 42: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
-	31, // 43: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
-	49, // 44: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
-	32, // 45: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
-	16, // 46: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
-	50, // 47: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
-	52, // 48: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	26, // 49: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	52, // 50: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	3,  // 51: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
-	7,  // 52: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
-	13, // 53: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
-	20, // 54: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
-	23, // 55: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
-	25, // 56: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
-	35, // 57: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
-	33, // 58: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
-	37, // 59: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
-	12, // 60: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
-	8,  // 61: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
-	19, // 62: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
-	22, // 63: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
-	24, // 64: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
-	29, // 65: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
-	36, // 66: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
-	34, // 67: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
-	38, // 68: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
-	60, // [60:69] is the sub-list for method output_type
-	51, // [51:60] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	30, // 38: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
+	31, // 39: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
+	48, // 40: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
+	28, // 41: picket.v1.Result.matches:type_name -> picket.v1.Match
+	28, // 42: picket.v1.Result.title_matches:type_name -> picket.v1.Match
+	49, // 43: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
+	50, // 44: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
+	33, // 45: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
+	51, // 46: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
+	34, // 47: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
+	16, // 48: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
+	52, // 49: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
+	54, // 50: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	26, // 51: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	54, // 52: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	3,  // 53: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
+	7,  // 54: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
+	13, // 55: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
+	20, // 56: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
+	23, // 57: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
+	25, // 58: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
+	37, // 59: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
+	35, // 60: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
+	39, // 61: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
+	12, // 62: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
+	8,  // 63: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
+	19, // 64: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
+	22, // 65: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
+	24, // 66: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
+	29, // 67: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
+	38, // 68: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
+	36, // 69: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
+	40, // 70: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
+	62, // [62:71] is the sub-list for method output_type
+	53, // [53:62] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_picket_proto_init() }
@@ -3791,13 +4004,14 @@ func file_picket_v1_picket_proto_init() {
 	file_picket_v1_picket_proto_msgTypes[13].OneofWrappers = []any{}
 	file_picket_v1_picket_proto_msgTypes[18].OneofWrappers = []any{}
 	file_picket_v1_picket_proto_msgTypes[23].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_picket_proto_rawDesc), len(file_picket_v1_picket_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -112,6 +112,7 @@ func (s *Service) describe(req, resp any) (entry *wire.TrailEntry, err error) {
 			Call:    wire.TrailEntry_CALL_SEARCH,
 			Partial: resp.Partial,
 			Shown:   shownResults(resp.Results),
+			Counted: counted(resp),
 		}, resp.Snapshot
 	case *picketv1.GetDocumentResponse:
 		shown := []*wire.TrailEntry_Shown{shownDocument(resp.Document, resp.Version)}
@@ -178,6 +179,22 @@ func shownResults(results []*picketv1.Result) []*wire.TrailEntry_Shown {
 		room[i].Chunks, room[i].Hashes = chunks[first:], hashes[first*trail.TextHashSize:]
 	}
 	return shown
+}
+
+// counted returns nil unless a search has counted. Values are kept as hashes, as text is, so that none outlives its erasure.
+func counted(resp *picketv1.SearchResponse) *wire.Counted {
+	if resp.Total == nil {
+		return nil
+	}
+	c := &wire.Counted{Total: resp.GetTotal(), IsLowerBound: resp.TotalIsLowerBound}
+	for _, facet := range resp.Facets {
+		recorded := &wire.Counted_Facet{Key: facet.Key}
+		for _, v := range facet.Values {
+			recorded.Counts, recorded.Hashes = append(recorded.Counts, v.Count), trail.AppendTextHash(recorded.Hashes, v.Value)
+		}
+		c.Facets = append(c.Facets, recorded)
+	}
+	return c
 }
 
 func shownCitations(citations []*picketv1.Citation, allowed []bool) (shown []*wire.TrailEntry_Shown) {

@@ -142,6 +142,9 @@ func (w wordSearch) searchRuns(runs []sets.Run, least keyword.Points, collect in
 	if len(runs) == 0 {
 		return
 	}
+	if len(w.req.Untitled) > 0 {
+		collect = w.withoutTitles(least, collect)
+	}
 	x := w.part.segment.words().acquire()
 	defer x.Release()
 	w.postings.Search(x, w.scorer, runs, least, w.effort, collect)

@@ -60,11 +60,18 @@ func (r *run) search(ctx context.Context, to Reader, a *model.Answer, due time.T
 	if q.Text == "" || r.By == model.ByBoth {
 		req.Vector = r.world.Widen(&vector)
 	}
+	if q.Counted {
+		req.Facets = model.SearchBoxFacets
+	}
+	if q.Sorted {
+		req.Sort = model.SearchBoxSort
+	}
 	if a.SecondPage {
 		req.PageToken = r.pages.takeToken(&a.Question)
 	}
 	resp, err := to.Search(ctx, req)
 	a.Took = time.Since(due)
+	a.Counts = model.CountsOf(resp)
 	// The neighbour reads no second pages.
 	if token := resp.GetNextPageToken(); q.SecondPage && !a.SecondPage && token != "" && to == Reader(r.system) {
 		r.pages.add(a.Question, token)

@@ -45,6 +45,9 @@ type Options struct {
 	// Paste lists the kinds of pasting beside typed searches. See PasteKinds.
 	Paste []string `json:"paste,omitempty"`
 
+	// SearchBox has a tenth of the typed searches ask for a count and two facets, and another tenth for a sort.
+	SearchBox bool `json:"search_box,omitempty"`
+
 	// ExtraLoad makes a run that only reads, beside one on another machine. It can't know what that one
 	// writes, so it checks nothing.
 	ExtraLoad bool `json:"extra_load,omitempty"`
@@ -99,7 +102,7 @@ func (o *Options) Validate() error {
 
 // terms returns what every search of a run has in common.
 func (o *Options) terms() model.Terms {
-	return model.Terms{Filter: o.Filter, Ranges: o.Ranges, By: o.By}
+	return model.Terms{Filter: o.Filter, Ranges: o.Ranges, By: o.By, SearchBox: o.SearchBox}
 }
 
 func (o *Options) validateNeighbour() error {

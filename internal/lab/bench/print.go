@@ -65,6 +65,9 @@ func (r *Report) String() string {
 		fmt.Fprintf(&out, "compared %d answers with exact search, of which %d were identical; %d had to start with a claim's document\n",
 			v.Compared, v.Identical, v.ClaimNumbers)
 	}
+	if r.Options.SearchBox {
+		fmt.Fprintf(&out, "compared the counts or the order of %d answers with exact search\n", r.Verdict.Listings)
+	}
 	fmt.Fprintf(&out, "checked %d answers: %d violations\n", r.Verdict.Checked, r.Verdict.Violations)
 	s := r.Headline()
 	fmt.Fprintf(&out, "RESULT worst_p99_ms=%v min_recall=%.4f violations=%d failed=%d rate=%.0f cpu_ms=%.3f\n",

@@ -41,6 +41,8 @@ func (o *Options) ValidateFor(corpus larkmoor.Config) error {
 	switch typed := o.areTyped(corpus); {
 	case len(o.Paste) > 0 && !typed:
 		return errors.New("--paste needs --workload typed, and searches by text or both")
+	case o.SearchBox && (!typed || o.By != model.ByText):
+		return errors.New("--search-box needs --workload typed, and searches by text")
 	case typed && len(o.Filter)+len(o.Ranges) > 0:
 		return errors.New("--filter and --range don't go with typed searches, which bring their own")
 	}
@@ -176,7 +178,7 @@ func (r *run) reportQueries(s *Stage) {
 			pastes.add(name, a)
 		} else {
 			kinds.add(name, a)
-			for _, option := range optionsOf(a, terms.Query(r.world, &a.Question)) {
+			for _, option := range optionsOf(a, terms.Query(r.world, &a.Question), r.world.Users[a.User].Kind == larkmoor.Auditor) {
 				options.add(option, a)
 			}
 		}
@@ -185,10 +187,12 @@ func (r *run) reportQueries(s *Stage) {
 	s.Queries, s.Pastes = append(kinds.rows(), options.rows()...), pastes.rows()
 }
 
-func optionsOf(a *model.Answer, q larkmoor.TypedQuery) (names []string) {
+func optionsOf(a *model.Answer, q larkmoor.TypedQuery, isAuditor bool) (names []string) {
 	for name, has := range map[string]bool{
 		"any, with a filter": q.Filter != nil, "any, with a range": q.Ranges != nil, "any, with context": q.Context > 0,
 		"any, with max_per_document": q.MaxPerDocument > 0, "any, second page": a.SecondPage, "any, limit 100": a.Limit == wideLimit,
+		"any, with a count and facets": q.Counted, "any, sorted": q.Sorted,
+		"auditor's, with a count and facets": q.Counted && isAuditor, "auditor's, sorted": q.Sorted && isAuditor,
 	} {
 		if has {
 			names = append(names, name)

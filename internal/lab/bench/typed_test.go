@@ -66,7 +66,7 @@ func (n *naiveWords) search(req *picketv1.SearchRequest) *picketv1.SearchRespons
 	slices.SortFunc(matches, func(a, b *picketv1.Result) int { return cmp.Compare(b.Score, a.Score) })
 
 	resp, ofDocument := &picketv1.SearchResponse{Snapshot: snapshot}, map[string]uint32{}
-	for _, r := range matches {
+	for _, r := range listNaively(req, resp, matches) {
 		ofDocument[r.DocumentId]++
 		if len(resp.Results) == int(req.Limit) || req.MaxPerDocument > 0 && ofDocument[r.DocumentId] > req.MaxPerDocument {
 			continue

@@ -151,3 +151,10 @@ func decodeBody(body []byte) Body {
 	values, _ := own.decode()
 	return Body{Text: expand(text), ChunkMetadata: values}
 }
+
+// Values returns the document's value for a key, or the items of its list, without checking their seal.
+func (b Blob) Values(key string) []string {
+	label, _ := parseLabel(b.label())
+	values, lists := label.pairs.decode()
+	return metadata.ValuesOf(key, values, lists)
+}

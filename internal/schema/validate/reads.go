@@ -11,8 +11,8 @@ import (
 // Search checks a request. Its tokens are checked where they are decoded.
 func Search(req *picketv1.SearchRequest) error {
 	switch {
-	case req.GetText() == "" && len(req.GetVector()) == 0:
-		return invalid(errors.New("set text, vector or both"))
+	case req.GetText() == "" && len(req.GetVector()) == 0 && !ListsDocuments(req):
+		return invalid(errors.New("set text, vector or both, or else a filter or sort to browse by"))
 	case req.GetLimit() > MaxLimit:
 		return invalid(fmt.Errorf("limit is %d; it runs from 1 to %d", req.GetLimit(), MaxLimit))
 	}
@@ -22,6 +22,7 @@ func Search(req *picketv1.SearchRequest) error {
 		checkText("text", req.GetText(), MaxQueryText),
 		checkVector(req.GetVector()),
 		checkMode(req),
+		checkListing(req),
 		checkCount("at_least", len(req.GetAtLeast()), MaxTokens),
 		checkCount("filter", len(req.GetFilter()), MaxFilterPairs),
 		checkPairs("filter", req.GetFilter()),

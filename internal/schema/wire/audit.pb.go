@@ -135,7 +135,7 @@ func (x Anchor_End) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Anchor_End.Descriptor instead.
 func (Anchor_End) EnumDescriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{2, 0}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // A decoded token.
@@ -234,7 +234,9 @@ type TrailEntry struct {
 	// 0 is unknown.
 	BeganAfter int64 `protobuf:"varint,10,opt,name=began_after,json=beganAfter,proto3" json:"began_after,omitempty"`
 	// The client id that a member of staff signed in with.
-	Application   string `protobuf:"bytes,60,opt,name=application,proto3" json:"application,omitempty"`
+	Application string `protobuf:"bytes,60,opt,name=application,proto3" json:"application,omitempty"`
+	// Set if a search counted documents. Those are not among the shown.
+	Counted       *Counted `protobuf:"bytes,61,opt,name=counted,proto3" json:"counted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +348,74 @@ func (x *TrailEntry) GetApplication() string {
 	return ""
 }
 
+func (x *TrailEntry) GetCounted() *Counted {
+	if x != nil {
+		return x.Counted
+	}
+	return nil
+}
+
+// What a search's count and facets told.
+type Counted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Total         uint32                 `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
+	IsLowerBound  bool                   `protobuf:"varint,2,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
+	Facets        []*Counted_Facet       `protobuf:"bytes,3,rep,name=facets,proto3" json:"facets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Counted) Reset() {
+	*x = Counted{}
+	mi := &file_picket_wire_audit_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Counted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Counted) ProtoMessage() {}
+
+func (x *Counted) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_audit_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Counted.ProtoReflect.Descriptor instead.
+func (*Counted) Descriptor() ([]byte, []int) {
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Counted) GetTotal() uint32 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *Counted) GetIsLowerBound() bool {
+	if x != nil {
+		return x.IsLowerBound
+	}
+	return false
+}
+
+func (x *Counted) GetFacets() []*Counted_Facet {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
 // How far one chain had got on disk. It is a control record of the version store.
 type Anchor struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -374,7 +444,7 @@ type Anchor struct {
 
 func (x *Anchor) Reset() {
 	*x = Anchor{}
-	mi := &file_picket_wire_audit_proto_msgTypes[2]
+	mi := &file_picket_wire_audit_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +456,7 @@ func (x *Anchor) String() string {
 func (*Anchor) ProtoMessage() {}
 
 func (x *Anchor) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[2]
+	mi := &file_picket_wire_audit_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +469,7 @@ func (x *Anchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Anchor.ProtoReflect.Descriptor instead.
 func (*Anchor) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{2}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Anchor) GetNumber() uint64 {
@@ -492,7 +562,7 @@ type ClosedChain struct {
 
 func (x *ClosedChain) Reset() {
 	*x = ClosedChain{}
-	mi := &file_picket_wire_audit_proto_msgTypes[3]
+	mi := &file_picket_wire_audit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +574,7 @@ func (x *ClosedChain) String() string {
 func (*ClosedChain) ProtoMessage() {}
 
 func (x *ClosedChain) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[3]
+	mi := &file_picket_wire_audit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +587,7 @@ func (x *ClosedChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedChain.ProtoReflect.Descriptor instead.
 func (*ClosedChain) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{3}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClosedChain) GetFormat() uint32 {
@@ -554,7 +624,7 @@ type ListTrailRequest struct {
 
 func (x *ListTrailRequest) Reset() {
 	*x = ListTrailRequest{}
-	mi := &file_picket_wire_audit_proto_msgTypes[4]
+	mi := &file_picket_wire_audit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +636,7 @@ func (x *ListTrailRequest) String() string {
 func (*ListTrailRequest) ProtoMessage() {}
 
 func (x *ListTrailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[4]
+	mi := &file_picket_wire_audit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +649,7 @@ func (x *ListTrailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrailRequest.ProtoReflect.Descriptor instead.
 func (*ListTrailRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{4}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListTrailRequest) GetAnchor() bool {
@@ -612,7 +682,7 @@ type ListTrailResponse struct {
 
 func (x *ListTrailResponse) Reset() {
 	*x = ListTrailResponse{}
-	mi := &file_picket_wire_audit_proto_msgTypes[5]
+	mi := &file_picket_wire_audit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +694,7 @@ func (x *ListTrailResponse) String() string {
 func (*ListTrailResponse) ProtoMessage() {}
 
 func (x *ListTrailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[5]
+	mi := &file_picket_wire_audit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +707,7 @@ func (x *ListTrailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrailResponse.ProtoReflect.Descriptor instead.
 func (*ListTrailResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{5}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListTrailResponse) GetFiles() []string {
@@ -686,7 +756,7 @@ type ReadTrailRequest struct {
 
 func (x *ReadTrailRequest) Reset() {
 	*x = ReadTrailRequest{}
-	mi := &file_picket_wire_audit_proto_msgTypes[6]
+	mi := &file_picket_wire_audit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +768,7 @@ func (x *ReadTrailRequest) String() string {
 func (*ReadTrailRequest) ProtoMessage() {}
 
 func (x *ReadTrailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[6]
+	mi := &file_picket_wire_audit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +781,7 @@ func (x *ReadTrailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTrailRequest.ProtoReflect.Descriptor instead.
 func (*ReadTrailRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{6}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadTrailRequest) GetFile() string {
@@ -747,7 +817,7 @@ type ReadTrailResponse struct {
 
 func (x *ReadTrailResponse) Reset() {
 	*x = ReadTrailResponse{}
-	mi := &file_picket_wire_audit_proto_msgTypes[7]
+	mi := &file_picket_wire_audit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +829,7 @@ func (x *ReadTrailResponse) String() string {
 func (*ReadTrailResponse) ProtoMessage() {}
 
 func (x *ReadTrailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[7]
+	mi := &file_picket_wire_audit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +842,7 @@ func (x *ReadTrailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTrailResponse.ProtoReflect.Descriptor instead.
 func (*ReadTrailResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{7}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadTrailResponse) GetData() []byte {
@@ -802,7 +872,7 @@ type WriteTrailRequest struct {
 
 func (x *WriteTrailRequest) Reset() {
 	*x = WriteTrailRequest{}
-	mi := &file_picket_wire_audit_proto_msgTypes[8]
+	mi := &file_picket_wire_audit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +884,7 @@ func (x *WriteTrailRequest) String() string {
 func (*WriteTrailRequest) ProtoMessage() {}
 
 func (x *WriteTrailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[8]
+	mi := &file_picket_wire_audit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +897,7 @@ func (x *WriteTrailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteTrailRequest.ProtoReflect.Descriptor instead.
 func (*WriteTrailRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{8}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteTrailRequest) GetGateway() string {
@@ -868,7 +938,7 @@ type WriteTrailResponse struct {
 
 func (x *WriteTrailResponse) Reset() {
 	*x = WriteTrailResponse{}
-	mi := &file_picket_wire_audit_proto_msgTypes[9]
+	mi := &file_picket_wire_audit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +950,7 @@ func (x *WriteTrailResponse) String() string {
 func (*WriteTrailResponse) ProtoMessage() {}
 
 func (x *WriteTrailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[9]
+	mi := &file_picket_wire_audit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +963,7 @@ func (x *WriteTrailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteTrailResponse.ProtoReflect.Descriptor instead.
 func (*WriteTrailResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{9}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteTrailResponse) GetShort() bool {
@@ -914,7 +984,7 @@ type PruneTrailRequest struct {
 
 func (x *PruneTrailRequest) Reset() {
 	*x = PruneTrailRequest{}
-	mi := &file_picket_wire_audit_proto_msgTypes[10]
+	mi := &file_picket_wire_audit_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +996,7 @@ func (x *PruneTrailRequest) String() string {
 func (*PruneTrailRequest) ProtoMessage() {}
 
 func (x *PruneTrailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[10]
+	mi := &file_picket_wire_audit_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1009,7 @@ func (x *PruneTrailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneTrailRequest.ProtoReflect.Descriptor instead.
 func (*PruneTrailRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{10}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PruneTrailRequest) GetGateway() string {
@@ -969,7 +1039,7 @@ type ListingPage struct {
 
 func (x *ListingPage) Reset() {
 	*x = ListingPage{}
-	mi := &file_picket_wire_audit_proto_msgTypes[11]
+	mi := &file_picket_wire_audit_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1051,7 @@ func (x *ListingPage) String() string {
 func (*ListingPage) ProtoMessage() {}
 
 func (x *ListingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[11]
+	mi := &file_picket_wire_audit_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1064,7 @@ func (x *ListingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListingPage.ProtoReflect.Descriptor instead.
 func (*ListingPage) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListingPage) GetGateway() string {
@@ -1037,7 +1107,7 @@ type ChangesCursor struct {
 
 func (x *ChangesCursor) Reset() {
 	*x = ChangesCursor{}
-	mi := &file_picket_wire_audit_proto_msgTypes[12]
+	mi := &file_picket_wire_audit_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1119,7 @@ func (x *ChangesCursor) String() string {
 func (*ChangesCursor) ProtoMessage() {}
 
 func (x *ChangesCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[12]
+	mi := &file_picket_wire_audit_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1132,7 @@ func (x *ChangesCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesCursor.ProtoReflect.Descriptor instead.
 func (*ChangesCursor) Descriptor() ([]byte, []int) {
-	return file_picket_wire_audit_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangesCursor) GetEnd() *Moment {
@@ -1092,7 +1162,7 @@ type TrailEntry_Shown struct {
 
 func (x *TrailEntry_Shown) Reset() {
 	*x = TrailEntry_Shown{}
-	mi := &file_picket_wire_audit_proto_msgTypes[13]
+	mi := &file_picket_wire_audit_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1174,7 @@ func (x *TrailEntry_Shown) String() string {
 func (*TrailEntry_Shown) ProtoMessage() {}
 
 func (x *TrailEntry_Shown) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_audit_proto_msgTypes[13]
+	mi := &file_picket_wire_audit_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,6 +1218,67 @@ func (x *TrailEntry_Shown) GetHashes() []byte {
 	return nil
 }
 
+type Counted_Facet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// For each value, its count, and the first 16 bytes of the SHA-256 of its text.
+	Counts        []uint32 `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	Hashes        []byte   `protobuf:"bytes,3,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Counted_Facet) Reset() {
+	*x = Counted_Facet{}
+	mi := &file_picket_wire_audit_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Counted_Facet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Counted_Facet) ProtoMessage() {}
+
+func (x *Counted_Facet) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_audit_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Counted_Facet.ProtoReflect.Descriptor instead.
+func (*Counted_Facet) Descriptor() ([]byte, []int) {
+	return file_picket_wire_audit_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *Counted_Facet) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Counted_Facet) GetCounts() []uint32 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *Counted_Facet) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 var File_picket_wire_audit_proto protoreflect.FileDescriptor
 
 const file_picket_wire_audit_proto_rawDesc = "" +
@@ -1158,7 +1289,7 @@ const file_picket_wire_audit_proto_rawDesc = "" +
 	"\x13permission_revision\x18\x02 \x01(\x04R\x12permissionRevision\x12'\n" +
 	"\x0fversion_history\x18\x03 \x01(\x06R\x0eversionHistory\x12)\n" +
 	"\x10version_revision\x18\x04 \x01(\x04R\x0fversionRevision\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"\x8a\x05\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"\xba\x05\n" +
 	"\n" +
 	"TrailEntry\x120\n" +
 	"\x04call\x18\x01 \x01(\x0e2\x1c.picket.wire.TrailEntry.CallR\x04call\x12\x16\n" +
@@ -1174,7 +1305,8 @@ const file_picket_wire_audit_proto_rawDesc = "" +
 	"\vbegan_after\x18\n" +
 	" \x01(\x03R\n" +
 	"beganAfter\x12 \n" +
-	"\vapplication\x18< \x01(\tR\vapplication\x1am\n" +
+	"\vapplication\x18< \x01(\tR\vapplication\x12.\n" +
+	"\acounted\x18= \x01(\v2\x14.picket.wire.CountedR\acounted\x1am\n" +
 	"\x05Shown\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1186,7 +1318,15 @@ const file_picket_wire_audit_proto_rawDesc = "" +
 	"\x14CALL_FETCH_DOCUMENTS\x10\x02\x12\x0e\n" +
 	"\n" +
 	"CALL_CHECK\x10\x03\x12\x12\n" +
-	"\x0eCALL_READ_KEPT\x10\x04\"\xb1\x03\n" +
+	"\x0eCALL_READ_KEPT\x10\x04\"\xc4\x01\n" +
+	"\aCounted\x12\x14\n" +
+	"\x05total\x18\x01 \x01(\rR\x05total\x12$\n" +
+	"\x0eis_lower_bound\x18\x02 \x01(\bR\fisLowerBound\x122\n" +
+	"\x06facets\x18\x03 \x03(\v2\x1a.picket.wire.Counted.FacetR\x06facets\x1aI\n" +
+	"\x05Facet\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
+	"\x06counts\x18\x02 \x03(\rR\x06counts\x12\x16\n" +
+	"\x06hashes\x18\x03 \x01(\fR\x06hashes\"\xb1\x03\n" +
 	"\x06Anchor\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +
@@ -1260,40 +1400,44 @@ func file_picket_wire_audit_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_audit_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_picket_wire_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_picket_wire_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_picket_wire_audit_proto_goTypes = []any{
 	(TrailEntry_Call)(0),       // 0: picket.wire.TrailEntry.Call
 	(Anchor_End)(0),            // 1: picket.wire.Anchor.End
 	(*Moment)(nil),             // 2: picket.wire.Moment
 	(*TrailEntry)(nil),         // 3: picket.wire.TrailEntry
-	(*Anchor)(nil),             // 4: picket.wire.Anchor
-	(*ClosedChain)(nil),        // 5: picket.wire.ClosedChain
-	(*ListTrailRequest)(nil),   // 6: picket.wire.ListTrailRequest
-	(*ListTrailResponse)(nil),  // 7: picket.wire.ListTrailResponse
-	(*ReadTrailRequest)(nil),   // 8: picket.wire.ReadTrailRequest
-	(*ReadTrailResponse)(nil),  // 9: picket.wire.ReadTrailResponse
-	(*WriteTrailRequest)(nil),  // 10: picket.wire.WriteTrailRequest
-	(*WriteTrailResponse)(nil), // 11: picket.wire.WriteTrailResponse
-	(*PruneTrailRequest)(nil),  // 12: picket.wire.PruneTrailRequest
-	(*ListingPage)(nil),        // 13: picket.wire.ListingPage
-	(*ChangesCursor)(nil),      // 14: picket.wire.ChangesCursor
-	(*TrailEntry_Shown)(nil),   // 15: picket.wire.TrailEntry.Shown
+	(*Counted)(nil),            // 4: picket.wire.Counted
+	(*Anchor)(nil),             // 5: picket.wire.Anchor
+	(*ClosedChain)(nil),        // 6: picket.wire.ClosedChain
+	(*ListTrailRequest)(nil),   // 7: picket.wire.ListTrailRequest
+	(*ListTrailResponse)(nil),  // 8: picket.wire.ListTrailResponse
+	(*ReadTrailRequest)(nil),   // 9: picket.wire.ReadTrailRequest
+	(*ReadTrailResponse)(nil),  // 10: picket.wire.ReadTrailResponse
+	(*WriteTrailRequest)(nil),  // 11: picket.wire.WriteTrailRequest
+	(*WriteTrailResponse)(nil), // 12: picket.wire.WriteTrailResponse
+	(*PruneTrailRequest)(nil),  // 13: picket.wire.PruneTrailRequest
+	(*ListingPage)(nil),        // 14: picket.wire.ListingPage
+	(*ChangesCursor)(nil),      // 15: picket.wire.ChangesCursor
+	(*TrailEntry_Shown)(nil),   // 16: picket.wire.TrailEntry.Shown
+	(*Counted_Facet)(nil),      // 17: picket.wire.Counted.Facet
 }
 var file_picket_wire_audit_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.TrailEntry.call:type_name -> picket.wire.TrailEntry.Call
 	2,  // 1: picket.wire.TrailEntry.snapshot:type_name -> picket.wire.Moment
 	2,  // 2: picket.wire.TrailEntry.presented:type_name -> picket.wire.Moment
 	2,  // 3: picket.wire.TrailEntry.floor:type_name -> picket.wire.Moment
-	15, // 4: picket.wire.TrailEntry.shown:type_name -> picket.wire.TrailEntry.Shown
-	1,  // 5: picket.wire.Anchor.end:type_name -> picket.wire.Anchor.End
-	2,  // 6: picket.wire.Anchor.acknowledged:type_name -> picket.wire.Moment
-	4,  // 7: picket.wire.ClosedChain.anchor:type_name -> picket.wire.Anchor
-	2,  // 8: picket.wire.ChangesCursor.end:type_name -> picket.wire.Moment
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	16, // 4: picket.wire.TrailEntry.shown:type_name -> picket.wire.TrailEntry.Shown
+	4,  // 5: picket.wire.TrailEntry.counted:type_name -> picket.wire.Counted
+	17, // 6: picket.wire.Counted.facets:type_name -> picket.wire.Counted.Facet
+	1,  // 7: picket.wire.Anchor.end:type_name -> picket.wire.Anchor.End
+	2,  // 8: picket.wire.Anchor.acknowledged:type_name -> picket.wire.Moment
+	5,  // 9: picket.wire.ClosedChain.anchor:type_name -> picket.wire.Anchor
+	2,  // 10: picket.wire.ChangesCursor.end:type_name -> picket.wire.Moment
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_audit_proto_init() }
@@ -1307,7 +1451,7 @@ func file_picket_wire_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_audit_proto_rawDesc), len(file_picket_wire_audit_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

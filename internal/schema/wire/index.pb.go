@@ -68,7 +68,12 @@ type ShardSearchRequest struct {
 	// keyword.Query.EncodeUnweighed. The replica may weigh that by its samples, and answer it too.
 	Pilot *ShardSearchRequest `protobuf:"bytes,50,opt,name=pilot,proto3" json:"pilot,omitempty"`
 	// No other shard is asked until this one answers, so a long search may stop early. Its reply then has a ceiling.
-	IsPilot       bool `protobuf:"varint,51,opt,name=is_pilot,json=isPilot,proto3" json:"is_pilot,omitempty"`
+	IsPilot bool `protobuf:"varint,51,opt,name=is_pilot,json=isPilot,proto3" json:"is_pilot,omitempty"`
+	// If set, it asks for a listing, and has no vector.
+	Listing *ListingRequest `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	// Sorted content ids whose titles are withheld, whether or not the replica has heard so. It is for samples, and for
+	// searches without a vector, from protocol 6.
+	Untitled      []uint64 `protobuf:"fixed64,61,rep,packed,name=untitled,proto3" json:"untitled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +260,20 @@ func (x *ShardSearchRequest) GetIsPilot() bool {
 		return x.IsPilot
 	}
 	return false
+}
+
+func (x *ShardSearchRequest) GetListing() *ListingRequest {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
+}
+
+func (x *ShardSearchRequest) GetUntitled() []uint64 {
+	if x != nil {
+		return x.Untitled
+	}
+	return nil
 }
 
 // Which of the chunks that a user may see a search wants.
@@ -844,7 +863,8 @@ type ShardSearchResponse struct {
 	// If set, the candidates answer the request's pilot, with this in place of its Keywords.query.
 	PilotQuery []byte `protobuf:"bytes,50,opt,name=pilot_query,json=pilotQuery,proto3" json:"pilot_query,omitempty"`
 	// The last search or fetch that needed text from this replica had to read some from the disk.
-	ReadsDisk     bool `protobuf:"varint,51,opt,name=reads_disk,json=readsDisk,proto3" json:"reads_disk,omitempty"`
+	ReadsDisk     bool     `protobuf:"varint,51,opt,name=reads_disk,json=readsDisk,proto3" json:"reads_disk,omitempty"`
+	Listing       *Listing `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,6 +953,13 @@ func (x *ShardSearchResponse) GetReadsDisk() bool {
 		return x.ReadsDisk
 	}
 	return false
+}
+
+func (x *ShardSearchResponse) GetListing() *Listing {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
 }
 
 // Answered with Progress, once it has reached both revisions or after wait_ms.
@@ -1844,7 +1871,7 @@ var File_picket_wire_index_proto protoreflect.FileDescriptor
 
 const file_picket_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"\x17picket/wire/index.proto\x12\vpicket.wire\"\xf4\x05\n" +
+	"\x17picket/wire/index.proto\x12\vpicket.wire\x1a\x19picket/wire/listing.proto\"\xc7\x06\n" +
 	"\x12ShardSearchRequest\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
@@ -1872,7 +1899,9 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"mostCopies\x12\x16\n" +
 	"\x06copies\x18) \x01(\rR\x06copies\x125\n" +
 	"\x05pilot\x182 \x01(\v2\x1f.picket.wire.ShardSearchRequestR\x05pilot\x12\x19\n" +
-	"\bis_pilot\x183 \x01(\bR\aisPilotJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\xe2\x01\n" +
+	"\bis_pilot\x183 \x01(\bR\aisPilot\x125\n" +
+	"\alisting\x18< \x01(\v2\x1b.picket.wire.ListingRequestR\alisting\x12\x1a\n" +
+	"\buntitled\x18= \x03(\x06R\buntitledJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\xe2\x01\n" +
 	"\tSelection\x12)\n" +
 	"\x05where\x18\x01 \x03(\v2\x13.picket.wire.ClauseR\x05where\x12\x18\n" +
 	"\afolders\x18\x02 \x03(\fR\afolders\x12\x1c\n" +
@@ -1918,7 +1947,7 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x13permissions_history\x18\x04 \x01(\x06R\x12permissionsHistory\x12)\n" +
 	"\x10versions_history\x18\x05 \x01(\x06R\x0fversionsHistory\x12+\n" +
 	"\x11permissions_begun\x18\x06 \x01(\x04R\x10permissionsBegun\x12%\n" +
-	"\x0eversions_begun\x18\a \x01(\x04R\rversionsBegun\"\xc9\x02\n" +
+	"\x0eversions_begun\x18\a \x01(\x04R\rversionsBegun\"\xf9\x02\n" +
 	"\x13ShardSearchResponse\x126\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x16.picket.wire.CandidateR\n" +
@@ -1932,7 +1961,8 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\vpilot_query\x182 \x01(\fR\n" +
 	"pilotQuery\x12\x1d\n" +
 	"\n" +
-	"reads_disk\x183 \x01(\bR\treadsDiskJ\x04\b\x14\x10\x15\"h\n" +
+	"reads_disk\x183 \x01(\bR\treadsDisk\x12.\n" +
+	"\alisting\x18< \x01(\v2\x14.picket.wire.ListingR\alistingJ\x04\b\x14\x10\x15\"h\n" +
 	"\x0fProgressRequest\x12 \n" +
 	"\vpermissions\x18\x01 \x01(\x04R\vpermissions\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\x04R\bversions\x12\x17\n" +
@@ -2030,27 +2060,31 @@ var file_picket_wire_index_proto_goTypes = []any{
 	(*RemainsResponse)(nil),     // 22: picket.wire.RemainsResponse
 	(*HoldsRequest_Vouch)(nil),  // 23: picket.wire.HoldsRequest.Vouch
 	(*ErasedResponse_Blob)(nil), // 24: picket.wire.ErasedResponse.Blob
+	(*ListingRequest)(nil),      // 25: picket.wire.ListingRequest
+	(*Listing)(nil),             // 26: picket.wire.Listing
 }
 var file_picket_wire_index_proto_depIdxs = []int32{
 	5,  // 0: picket.wire.ShardSearchRequest.skip_chunks:type_name -> picket.wire.ChunkRef
 	1,  // 1: picket.wire.ShardSearchRequest.selection:type_name -> picket.wire.Selection
 	3,  // 2: picket.wire.ShardSearchRequest.keywords:type_name -> picket.wire.Keywords
 	0,  // 3: picket.wire.ShardSearchRequest.pilot:type_name -> picket.wire.ShardSearchRequest
-	2,  // 4: picket.wire.Selection.where:type_name -> picket.wire.Clause
-	6,  // 5: picket.wire.ShardSearchResponse.candidates:type_name -> picket.wire.Candidate
-	7,  // 6: picket.wire.ShardSearchResponse.progress:type_name -> picket.wire.Progress
-	4,  // 7: picket.wire.ShardSearchResponse.samples:type_name -> picket.wire.Samples
-	5,  // 8: picket.wire.FetchRequest.refs:type_name -> picket.wire.ChunkRef
-	13, // 9: picket.wire.HoldsRequest.slots:type_name -> picket.wire.Slot
-	23, // 10: picket.wire.HoldsRequest.vouch:type_name -> picket.wire.HoldsRequest.Vouch
-	13, // 11: picket.wire.CopyRequest.slots:type_name -> picket.wire.Slot
-	13, // 12: picket.wire.ListResponse.slots:type_name -> picket.wire.Slot
-	24, // 13: picket.wire.ErasedResponse.blobs:type_name -> picket.wire.ErasedResponse.Blob
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	25, // 4: picket.wire.ShardSearchRequest.listing:type_name -> picket.wire.ListingRequest
+	2,  // 5: picket.wire.Selection.where:type_name -> picket.wire.Clause
+	6,  // 6: picket.wire.ShardSearchResponse.candidates:type_name -> picket.wire.Candidate
+	7,  // 7: picket.wire.ShardSearchResponse.progress:type_name -> picket.wire.Progress
+	4,  // 8: picket.wire.ShardSearchResponse.samples:type_name -> picket.wire.Samples
+	26, // 9: picket.wire.ShardSearchResponse.listing:type_name -> picket.wire.Listing
+	5,  // 10: picket.wire.FetchRequest.refs:type_name -> picket.wire.ChunkRef
+	13, // 11: picket.wire.HoldsRequest.slots:type_name -> picket.wire.Slot
+	23, // 12: picket.wire.HoldsRequest.vouch:type_name -> picket.wire.HoldsRequest.Vouch
+	13, // 13: picket.wire.CopyRequest.slots:type_name -> picket.wire.Slot
+	13, // 14: picket.wire.ListResponse.slots:type_name -> picket.wire.Slot
+	24, // 15: picket.wire.ErasedResponse.blobs:type_name -> picket.wire.ErasedResponse.Blob
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_index_proto_init() }
@@ -2058,6 +2092,7 @@ func file_picket_wire_index_proto_init() {
 	if File_picket_wire_index_proto != nil {
 		return
 	}
+	file_picket_wire_listing_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

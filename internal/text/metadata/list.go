@@ -77,3 +77,11 @@ func IsExactly(x float64, text string) bool {
 }
 
 var plainDecimal = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.\d+)?$`)
+
+// ValuesOf returns a document's value for a key, or else the items of its list.
+func ValuesOf(key string, values map[string]string, lists Lists) []string {
+	if value, found := values[key]; found {
+		return []string{value}
+	}
+	return Items(lists[key])
+}

@@ -36,6 +36,9 @@ class SearchOptions(TypedDict, total=False):
     filter: Mapping[str, str]
     where: Mapping[str, Condition]
     within: Within
+    sort: str
+    count: bool
+    facets: Sequence[str]
     max_per_document: int
     context: int
     page_token: str
@@ -160,6 +163,21 @@ def _passage(document: str, version: int, position: int, chunk: Json) -> Passage
 
 
 @dataclass(frozen=True)
+class Facet:
+    values: dict[str, int]
+    """How many of the matching documents have each value, the commonest first."""
+    partial: bool
+    """There may be more values, or higher counts."""
+    left_out: bool
+    """Too many documents match for their values to be counted."""
+
+    @classmethod
+    def from_json(cls, facet: Json) -> Self:
+        values = {counted.get("value", ""): counted["count"] for counted in facet.get("values", [])}
+        return cls(values, facet.get("partial", False), facet.get("leftOut", False))
+
+
+@dataclass(frozen=True)
 class Results:
     """One page of results, best first. It can be iterated."""
 
@@ -169,6 +187,10 @@ class Results:
     next_page_token: str
     interpreted: str = ""
     """How the text was run, if that may not be what was meant."""
+    total: int | None = None
+    """The matching documents over all pages, if count or facets was set."""
+    total_is_lower_bound: bool = False
+    facets: dict[str, Facet] = field(default_factory=dict)
 
     def __iter__(self) -> Iterator[Result]:
         return iter(self.results)
@@ -178,9 +200,16 @@ class Results:
 
     @classmethod
     def from_json(cls, answer: Json) -> Self:
-        results = [Result.from_json(result) for result in answer.get("results", [])]
-        partial, interpreted = answer.get("partial", False), answer.get("interpreted", "")
-        return cls(results, answer["snapshot"], partial, answer.get("nextPageToken", ""), interpreted)
+        return cls(
+            results=[Result.from_json(result) for result in answer.get("results", [])],
+            snapshot=answer["snapshot"],
+            partial=answer.get("partial", False),
+            next_page_token=answer.get("nextPageToken", ""),
+            interpreted=answer.get("interpreted", ""),
+            total=answer.get("total"),
+            total_is_lower_bound=answer.get("totalIsLowerBound", False),
+            facets={facet["key"]: Facet.from_json(facet) for facet in answer.get("facets", [])},
+        )
 
 
 @dataclass(frozen=True)

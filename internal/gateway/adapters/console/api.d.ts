@@ -10,8 +10,15 @@ type Result = {
   matches?: Match[]; titleMatches?: Match[]; metadataLists?: Record<string, string[]>; chunkMetadata?: Record<string, string>;
 };
 type Condition = { eq?: string; oneOf?: string[]; gte?: string; lte?: string; not?: Condition };
-type Query = { user: string; text: string; limit: number; where: Record<string, Condition>; within?: { folders: string[] } };
-type Found = { results?: Result[]; snapshot: string; partial?: boolean; interpreted?: string; nextPageToken?: string };
+type Query = {
+  user: string; text: string; limit: number; where: Record<string, Condition>; within?: { folders: string[] };
+  sort: string; count: boolean; facets: string[];
+};
+type Facet = { key: string; values?: { value?: string; count: number }[]; partial?: boolean; leftOut?: boolean };
+type Found = {
+  results?: Result[]; snapshot: string; partial?: boolean; interpreted?: string; nextPageToken?: string;
+  total?: number; totalIsLowerBound?: boolean; facets?: Facet[];
+};
 type Whole = { document: { id: string; title?: string; chunks?: { text?: string }[] }; version: string; titleWithheld?: boolean; metadataWithheld?: boolean };
 type Paged = { nextPageToken?: string };
 type Listing = Paged & { total?: string; snapshot: string };

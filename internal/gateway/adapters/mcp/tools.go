@@ -99,21 +99,55 @@ func listsOf(stored map[string]*structpb.ListValue) map[string][]string {
 }
 
 type searchInput struct {
-	Query     string         `json:"query" jsonschema:"what to look for; a phrase in double quotes must match exactly"`
+	Query     string         `json:"query,omitempty" jsonschema:"what to look for; a phrase in double quotes must match exactly. Leave it out to list documents by where, folders or sort"`
 	Limit     uint32         `json:"limit,omitempty" jsonschema:"how many passages, up to 100; 10 by default"`
 	Where     map[string]any `json:"where,omitempty" jsonschema:"a condition for each metadata key, made of eq, one_of, gt, gte, lt, lte, exists and not"`
 	Folders   []string       `json:"folders,omitempty" jsonschema:"searches only below these folders"`
+	Sort      string         `json:"sort,omitempty" jsonschema:"KEY:asc or KEY:desc, for one passage of each document in the order of a metadata value"`
+	Count     bool           `json:"count,omitempty" jsonschema:"counts the documents that have any of the words, up to 10,000"`
+	Facets    []string       `json:"facets,omitempty" jsonschema:"metadata keys by whose values to count those documents"`
 	PageToken string         `json:"page_token,omitempty" jsonschema:"the next_page_token of the same search"`
 	// arguments are as they were sent. In Where, long numbers have been rounded.
 	arguments json.RawMessage
 }
 
 type searchOutput struct {
-	Results       []passage `json:"results"`
-	Partial       bool      `json:"partial,omitempty" jsonschema:"part of the index was not searched"`
-	Interpreted   string    `json:"interpreted,omitempty" jsonschema:"how the query was run, if that may not be what was meant"`
-	NextPageToken string    `json:"next_page_token,omitempty"`
-	Snapshot      string    `json:"snapshot,omitempty" jsonschema:"the token of the snapshot at which this was allowed"`
+	Results           []passage `json:"results"`
+	Partial           bool      `json:"partial,omitempty" jsonschema:"part of the index was not searched"`
+	Interpreted       string    `json:"interpreted,omitempty" jsonschema:"how the query was run, if that may not be what was meant"`
+	Total             *uint32   `json:"total,omitempty" jsonschema:"the matching documents, over all pages"`
+	TotalIsLowerBound bool      `json:"total_is_lower_bound,omitempty"`
+	Facets            []facet   `json:"facets,omitempty"`
+	NextPageToken     string    `json:"next_page_token,omitempty"`
+	Snapshot          string    `json:"snapshot,omitempty" jsonschema:"the token of the snapshot at which this was allowed"`
+}
+
+type facet struct {
+	Key     string       `json:"key"`
+	Values  []facetValue `json:"values"`
+	Partial bool         `json:"partial,omitempty" jsonschema:"there may be more values, or higher counts"`
+	LeftOut bool         `json:"left_out,omitempty" jsonschema:"too many documents match for their values to be counted"`
+}
+
+type facetValue struct {
+	Value string `json:"value"`
+	Count uint32 `json:"count"`
+}
+
+// facetsOf gives each facet an equal share of mostTextBytes.
+func facetsOf(found []*picketv1.Facet) (facets []facet) {
+	for _, f := range found {
+		shown, room := facet{Key: f.Key, Values: []facetValue{}, Partial: f.Partial, LeftOut: f.LeftOut}, mostTextBytes/len(found)
+		for _, v := range f.Values {
+			if room -= len(v.Value); room < 0 {
+				shown.Partial = true
+				break
+			}
+			shown.Values = append(shown.Values, facetValue{v.Value, v.Count})
+		}
+		facets = append(facets, shown)
+	}
+	return facets
 }
 
 func (t tools) search(ctx context.Context, in searchInput) (out searchOutput, err error) {
@@ -132,12 +166,17 @@ func (t tools) search(ctx context.Context, in searchInput) (out searchOutput, er
 		return out, fmt.Errorf(`where must look like {"amount": {"gte": 1000}}: %w`, err)
 	}
 	req.User, req.Text, req.Limit, req.PageToken = t.user, in.Query, in.Limit, in.PageToken
+	req.Sort, req.Count, req.Facets = in.Sort, in.Count, in.Facets
 	if len(in.Folders) > 0 {
 		req.Within = &picketv1.Within{Folders: in.Folders}
 	}
 	found, err := t.api.Search(ctx, req)
+	if err != nil {
+		return out, err
+	}
 	out = searchOutput{Results: []passage{}, Partial: found.GetPartial(), NextPageToken: found.GetNextPageToken()}
 	out.Snapshot, out.Interpreted = found.GetSnapshot(), found.GetInterpreted()
+	out.Total, out.TotalIsLowerBound, out.Facets = found.Total, found.TotalIsLowerBound, facetsOf(found.Facets)
 	// Passages past the cap are only cited. Cutting one could drop its exception, and leaving it out would make pages skip it.
 	size := 0
 	for _, r := range found.GetResults() {
@@ -149,7 +188,7 @@ func (t tools) search(ctx context.Context, in searchInput) (out searchOutput, er
 		size += p.size()
 		out.Results = append(out.Results, p)
 	}
-	return out, err
+	return out, nil
 }
 
 type getInput struct {

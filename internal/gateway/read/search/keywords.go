@@ -12,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/keyword"
 )
@@ -40,6 +41,8 @@ type keywords struct {
 	// titlesAreLate says that they didn't in time.
 	titlesChanged token.Point
 	titlesAreLate bool
+	// withVector says that the search is by a vector too.
+	withVector bool
 }
 
 // places says where the words matched, in a chunk that was shown with this title.
@@ -96,6 +99,7 @@ func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q 
 	if q.mode == picketv1.SearchMode_SEARCH_MODE_HYBRID && (len(req.Vector) > 0 || !s.Space.IsHashed()) {
 		q.vector, err = s.queryVector(ctx, req)
 	}
+	q.keywords.withVector = len(q.vector) > 0
 	return err
 }
 
@@ -103,7 +107,7 @@ func (s *Service) modeOf(req *picketv1.SearchRequest) picketv1.SearchMode {
 	switch {
 	case req.Text == "" || req.Mode == picketv1.SearchMode_SEARCH_MODE_VECTOR:
 		return picketv1.SearchMode_SEARCH_MODE_VECTOR
-	case req.Mode == picketv1.SearchMode_SEARCH_MODE_KEYWORD || len(req.Vector) == 0 && !s.embeds():
+	case req.Mode == picketv1.SearchMode_SEARCH_MODE_KEYWORD || len(req.Vector) == 0 && !s.embeds(), validate.ListsDocuments(req):
 		return picketv1.SearchMode_SEARCH_MODE_KEYWORD
 	}
 	return picketv1.SearchMode_SEARCH_MODE_HYBRID
@@ -219,7 +223,7 @@ func (r sampleRechecker) Warm(n int, doc func(i int) string) { r.snap.Warm(n, do
 
 func (r sampleRechecker) Recheck(c *fanout.Candidate) {
 	if passage, ok := r.snap.Admit(c.Key, c.Chunk, nil); ok {
-		r.keywords.dropIfTitleIsStale(r.snap, c, passage.TitleChanged())
+		r.keywords.dropIfTitleIsStale(r.snap, c, &passage)
 	} else if r.snap.AllowsSome(c.Key) {
 		c.DropChunk()
 	} else {

@@ -9,19 +9,26 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 const defaultLimit = 10
+
+// tallyWork is how many results cost a gateway about as much as the longest count does.
+const tallyWork = 100
 
 // A query is a valid search request.
 type query struct {
 	user string
 	mode picketv1.SearchMode
-	// It has a vector, keywords or both.
+	// It has a vector, keywords or both, unless it has an order.
 	vector   []float32
 	keywords *keywords
 	limit    int
 	selection
+	// order is nil unless documents are sorted or browsed, and tally unless they are counted.
+	order *metadata.Order
+	tally *tally
 	// context is how many chunks each result brings from each side.
 	context         uint32
 	requireComplete bool
@@ -40,7 +47,18 @@ func (s *Service) parse(ctx context.Context, req *picketv1.SearchRequest) (q que
 	if q.selection, err = parseSelection(s.Tokens, req); err != nil {
 		return q, err
 	}
-	err = s.parseMode(ctx, req, &q)
+	if err = q.parseListing(req); err != nil {
+		return q, err
+	}
+	if q.order != nil {
+		q.maxPerDocument = 1
+	}
+	if req.Text == "" && len(req.Vector) == 0 {
+		return q, nil
+	}
+	if err = s.parseMode(ctx, req, &q); err == nil && q.order != nil {
+		err = q.weighEvenly()
+	}
 	return q, err
 }
 
@@ -50,6 +68,9 @@ func (q *query) work() int {
 	work := q.limit*(1+2*int(q.context)) + len(q.page.Contents)/4
 	if q.keywords != nil {
 		work += len(q.keywords.terms.Terms)
+	}
+	if q.tally != nil {
+		work += tallyWork
 	}
 	return work
 }

@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/fanout"
@@ -22,6 +23,11 @@ type verdict struct {
 	// minScore is the score to beat, and dropped says that some candidate above it failed.
 	minScore float32
 	dropped  bool
+	// count and facets are those of the search's tally.
+	count  *count
+	facets []*picketv1.Facet
+	// tooManyTexts says that the documents can't be sorted.
+	tooManyTexts bool
 }
 
 func (v *verdict) time() int64 { return v.snapshot.Token().Time }
@@ -45,13 +51,14 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 				case !ok || !s.isWithin(snap, c.Doc) || s.page.shown[idOf(c)]:
 					v.dropped = true
 					s.drop(snap, c)
-				case s.keywords.dropIfTitleIsStale(snap, c, passage.TitleChanged()):
+				case s.keywords.dropIfTitleIsStale(snap, c, &passage):
 				case quota.take(c):
 					v.winners, v.passages = append(v.winners, c), append(v.passages, passage)
 				}
 			}
 		}
 		s.recheckNeighbours(v)
+		s.recheckTally(v)
 		if len(v.winners) == s.limit {
 			v.minScore = v.winners[s.limit-1].Score
 		}

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"context"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -44,15 +45,16 @@ func errIncomplete() error {
 }
 
 func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
-	lost := s.lostText || s.keywords.lacksSamples() || s.droppedStaleTitles() || s.mayLackChunks(v)
+	lost := s.lostText || s.keywords.lacksSamples() || s.droppedStaleTitles() || s.mayLackChunks(v) || s.tally.isShort(v)
 	resp, err := v.snapshot.Respond(v.passages)
 	if err != nil {
 		return nil, err
 	}
 	resp.Mode, resp.Interpreted = s.mode, s.keywords.interpreted()
+	s.tally.addTo(resp, v)
 	resp.Partial = lost || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints)
 	if resp.Partial {
-		if err := s.found.Overloaded(); err != nil {
+		if err := cmp.Or(s.found.Overloaded(), s.tally.overloaded()); err != nil {
 			return nil, err
 		}
 		if s.requireComplete {

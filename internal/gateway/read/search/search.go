@@ -58,6 +58,9 @@ func (s *search) run(ctx context.Context, req *picketv1.SearchRequest) (*picketv
 	if req.DryRun {
 		return s.dryRun(ctx)
 	}
+	if s.order != nil {
+		return s.runSorted(ctx, req.Sort)
+	}
 	watch := s.metrics.steps.start()
 	s.read.BeginFence()
 	if err := s.askUnfenced(ctx); err != nil { // while the fence is on its way
@@ -81,6 +84,9 @@ func (s *search) run(ctx context.Context, req *picketv1.SearchRequest) (*picketv
 		}
 		watch.end(stepRecheck)
 		again, err := s.nextStep(ctx, v, round)
+		if !again && err == nil {
+			again, err = s.settleTally(ctx, v)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -89,7 +95,11 @@ func (s *search) run(ctx context.Context, req *picketv1.SearchRequest) (*picketv
 			return s.respond(v)
 		}
 	}
-	return nil, refusal.Unavailable(refusal.Incomplete, "the results kept changing while they were being read")
+	return nil, errKeptChanging()
+}
+
+func errKeptChanging() error {
+	return refusal.Unavailable(refusal.Incomplete, "the results kept changing while they were being read")
 }
 
 func (s *search) prepare(ctx context.Context, req *picketv1.SearchRequest) (err error) {

@@ -4,23 +4,35 @@ import (
 	"context"
 	"time"
 
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A shard indexes a document again when its title is withheld or cleared. Until it has, its matches, scores and
-// samples of that document are wrong. So a search by words drops those, waits for the shard, and begins again.
+// samples of that document are wrong. So a search by words drops those.
+//
+// If the title is withheld, it asks again, and tells the shard so. To wait would show that the query matched the title.
+// If the title has been cleared, or the search has a vector too, it waits for the shard, and begins again.
 
 // titleTimeout bounds that wait. After it, the answer is partial.
 const titleTimeout = 2 * time.Second
 
 // dropIfTitleIsStale drops a candidate whose shard had not heard of the last change to its title.
-func (k *keywords) dropIfTitleIsStale(snap *gate.Snapshot, c *fanout.Candidate, changed uint64) bool {
-	at := snap.Token().Pair[token.Versions]
+func (k *keywords) dropIfTitleIsStale(snap *gate.Snapshot, c *fanout.Candidate, passage *gate.Passage) bool {
+	at, changed := snap.Token().Pair[token.Versions], passage.TitleChanged()
 	// A restored record may name a revision of another history.
 	if k == nil || changed <= c.Reflects() || changed > at.Revision {
 		return false
+	}
+	if withheld, _ := passage.Withholds(); withheld && !k.withVector && protocol.InForce(wire.ListingProtocol) {
+		isStale := !c.IsUntitled()
+		if isStale {
+			c.DropTitle()
+		}
+		return isStale
 	}
 	c.DropDocument()
 	k.titlesChanged = token.Point{History: at.History, Revision: max(k.titlesChanged.Revision, changed)}

@@ -55,6 +55,8 @@ type TypedQuery struct {
 	Context, MaxPerDocument uint32
 	// SecondPage says that the user goes on to the second page, if there is one.
 	SecondPage bool
+	// In a run for a search box, a tenth ask for a count and two facets, and another tenth for the newest first.
+	Counted, Sorted bool
 }
 
 // listClaims sorts the claims by who would look for them.

@@ -25,6 +25,8 @@ type Terms struct {
 	Ranges []larkmoor.Range
 	// By is ByVector if empty.
 	By string
+	// SearchBox says that some typed searches count, and some sort.
+	SearchBox bool
 	// Quiet says that nothing was written during the run, so that no chunk can have been indexed late.
 	Quiet bool
 }
@@ -39,7 +41,12 @@ func (t *Terms) Query(w *larkmoor.World, q *Question) larkmoor.TypedQuery {
 	case !w.Typed:
 		plain.Text = w.QueryText(q.Run, q.Number)
 	case !q.Kind.IsNoise():
-		return w.TypedQuery(q.Run, q.Number)
+		typed := w.TypedQuery(q.Run, q.Number)
+		// A long question is not asked like that, so an eighth of the others makes a tenth of all.
+		if t.SearchBox && typed.Kind != larkmoor.Question {
+			typed.Counted, typed.Sorted = q.Number%8 == 0, q.Number%8 == 4
+		}
+		return typed
 	default:
 		plain.Text = w.Paste(q.Kind, q.Run, q.Number)
 	}
@@ -68,6 +75,8 @@ type Verdict struct {
 	// ten results and their scores.
 	Compared  int `json:"compared_by_words,omitempty"`
 	Identical int `json:"identical_by_words,omitempty"`
+	// Listings counts the answers whose counts or order were compared with exact search.
+	Listings int `json:"compared_listings,omitempty"`
 	// ClaimNumbers counts the answers that had to start with a claim's document.
 	ClaimNumbers int `json:"claim_numbers,omitempty"`
 
@@ -139,7 +148,7 @@ func (h *History) checkAnswer(a *Answer, hits []Hit, terms Terms) error {
 		} else {
 			seen[key] = true
 		}
-		if err == nil && i > 0 && hit.Score > hits[i-1].Score {
+		if err == nil && i > 0 && !h.areInOrder(hits[i-1], hit, asked.Sorted) {
 			err = fmt.Errorf("out of order")
 		}
 		if err != nil {

@@ -34,6 +34,8 @@ type wordSurvey struct {
 	census *keyword.Census
 	// all is of the chunks that the user may see, and owed of those among them that were indexed before the run.
 	all, owed finding
+	// These are the same for documents, if the search counts or sorts them.
+	documents, owedDocuments documentList
 }
 
 // compareWords compares samples of the first pages of queries that count whole with exact search.
@@ -57,6 +59,15 @@ func (h *History) compareWords(log *Log, terms Terms, perKind int, verdict *Verd
 	var recalls, shares [larkmoor.Kinds][]float64
 	for _, s := range surveys {
 		kind, hits := h.World.Users[s.answer.User].Kind, log.hitsOf(s.answer)
+		if err := s.checkListing(hits, terms.Quiet); err != nil {
+			verdict.add(s.answer, fmt.Errorf("for %q: %w", s.asked.Text, err))
+		}
+		if s.asked.Counted || s.asked.Sorted {
+			verdict.Listings++
+		}
+		if s.asked.Sorted {
+			continue
+		}
 		recall, identical, err := s.judge(hits[:min(len(hits), recallDepth)], terms.Quiet)
 		if err != nil {
 			verdict.add(s.answer, fmt.Errorf("for %q: %w", s.asked.Text, err))
@@ -230,6 +241,12 @@ func (s *wordSurvey) offer(d *document, visible uint32, scores []float32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.all.visible += int(visible)
+	if len(scores) > 0 && (s.asked.Counted || s.asked.Sorted) {
+		s.documents.admit(&d.Doc)
+		if steady > 0 {
+			s.owedDocuments.admit(&d.Doc)
+		}
+	}
 	for _, score := range scores {
 		s.all.admit(score)
 		if steady > 0 {

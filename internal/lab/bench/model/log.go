@@ -78,6 +78,7 @@ type Answer struct {
 	BadToken bool
 	// Rejected means that it failed as invalid, which a request past a stated limit does.
 	Rejected bool
+	Counts   Counts
 
 	first, count int // its hits in the Log
 }

@@ -2,6 +2,7 @@
 
 import { explain, forgetExplanation } from "./access.js";
 import { call, may, misspelt } from "./api.js";
+import { arrangement, facetItem, forgetArrangement, startArrangement, totalOf } from "./arrangement.js";
 import { onChange } from "./changes.js";
 import { button, byId, duration, el, field, fill, name, onSubmit, plural, titled } from "./dom.js";
 import { addFilter, conditions, forgetFilters, startFilters, suggestFields } from "./filters.js";
@@ -20,6 +21,7 @@ const formFields = ["user", "query", "limit"];
 
 const results = live((notice) => {
   fill("summary");
+  fill("facets");
   fill("gone");
   fill("results", notice);
 }, () => (field("watch").checked ? 1000 : 60_000));
@@ -46,6 +48,7 @@ export function startSearch(caller, link) {
   field(values.user ? "query" : "user").focus();
   shownUser = field("user").value;
   startFilters(search);
+  startArrangement(search);
   onSubmit("search-form", search);
   onChange(results.repeat);
   addEventListener("verdict", () => results.repeat());
@@ -65,16 +68,19 @@ function forgetOtherUser() {
   sessionStorage.removeItem(formItem);
   showNoSearch();
   forgetFilters();
+  forgetArrangement();
   forgetExplanation();
 }
 
 function search() {
   forgetOtherUser();
   const [user, text, limit] = formFields.map((id) => field(id).value);
-  if (!user || !text) return showNoSearch();
+  const query = { user, text, limit: Number(limit), ...conditions(), ...arrangement(), count: !text };
+  const browses = Object.keys(query.where).length > 0 || query.within || query.sort || query.facets.length > 0;
+  if (!user || !(text || browses)) return showNoSearch();
   shownUser = user;
   sessionStorage.setItem(formItem, JSON.stringify({ user, query: text, limit }));
-  return turnTo({ user, text, limit: Number(limit), ...conditions() }, []);
+  return turnTo(query, []);
 }
 
 /**
@@ -116,7 +122,8 @@ function nothingFound({ query, tokens }, partial) {
  * @param {number} took
  * @param {string} doubt about the query's names
  */
-function show(page, { results = [], partial, interpreted, nextPageToken }, snapshot, took, doubt) {
+function show(page, found, snapshot, took, doubt) {
+  const { results = [], facets = [], partial, interpreted, nextPageToken } = found;
   const { query, tokens, seen } = page;
   const { user } = query;
   for (const result of results) seen.set(result.documentId, result.snapshot);
@@ -125,8 +132,9 @@ function show(page, { results = [], partial, interpreted, nextPageToken }, snaps
   const turn = (/** @type {string[]} */ to) => turnTo(query, to).then(() => byId("results").querySelector("button")?.focus());
   suggestFields(results);
   fill("summary",
-    el("div", el("b", plural(results.length, "result")), " for ", name(user), ` in ${duration(took)}`, tokens.length > 0 && `, page ${tokens.length + 1}`),
+    el("div", el("b", plural(results.length, "result")), totalOf(found), " for ", name(user), ` in ${duration(took)}`, tokens.length > 0 && `, page ${tokens.length + 1}`),
     el("div.faint.expert", inFull(snapshot)));
+  fill("facets", ...facets.map(facetItem));
   fill("gone", gone.length > 0 && el("div.notice.gone",
     el("b", `${plural(gone.length, "document")} no longer in these results`),
     el("ul", ...gone.map(([id, before]) => goneItem(user, id, before)))));

@@ -1,0 +1,20 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/audit/trail"
+)
+
+func TestTheTrailRecordsCountsWithoutTheirValues(t *testing.T) {
+	require.Nil(t, counted(&picketv1.SearchResponse{}))
+	line := &picketv1.Facet{Key: "line", Values: []*picketv1.FacetValue{{Value: "marine", Count: 2}}}
+	recorded := counted(&picketv1.SearchResponse{Total: new(uint32(3)), Facets: []*picketv1.Facet{line}})
+	require.EqualValues(t, 3, recorded.Total)
+	require.Equal(t, []uint32{2}, recorded.Facets[0].Counts)
+	require.Equal(t, trail.AppendTextHash(nil, "marine"), recorded.Facets[0].Hashes)
+	require.NotContains(t, recorded.String(), "marine")
+}

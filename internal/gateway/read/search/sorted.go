@@ -1,0 +1,219 @@
+package search
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/gate"
+	"larkmoor.example/picket/internal/consistency/mirror"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/keyword"
+	"larkmoor.example/picket/internal/text/metadata"
+)
+
+// A sortedSearch returns one chunk of each matching document, in the order of a value of their metadata, or of their ids.
+//
+// Each shard lists its first documents, and the first that pass the recheck win. A winner's place is then worked out
+// again from what the gate shows of its label. A withheld value can only move it later, so no document that belongs
+// before the winners is missed, and a stale shard changes no order.
+type sortedSearch struct {
+	*search
+	listing listing
+	// corrected has the keys of the documents that their shards had misplaced, by content id.
+	corrected map[uint64]metadata.SortKey
+	// winners has the documents of the latest verdict's.
+	winners []placed
+}
+
+// A placed document has a place in the order.
+type placed struct {
+	*fanout.Listed
+	key metadata.SortKey
+}
+
+func (s *sortedSearch) compare(a, b placed) int {
+	return cmp.Or(s.order.Compare(a.key, b.key), cmp.Compare(a.Doc, b.Doc))
+}
+
+// weighEvenly spares a sorted search its samples, since its scores only choose among the chunks of one document.
+func (q *query) weighEvenly() error {
+	weights := q.keywords.terms.Weigh(nil)
+	if slices.Contains(weights, 0) {
+		return refusal.Invalid("a search with sort may have up to %d words besides its phrases and identifiers", keyword.KeptTerms)
+	}
+	q.useWeights(weights)
+	return nil
+}
+
+func (s *search) runSorted(ctx context.Context, sort string) (*picketv1.SearchResponse, error) {
+	resp, err := (&sortedSearch{search: s, corrected: map[uint64]metadata.SortKey{}}).run(ctx)
+	if err == nil {
+		resp.Sort = sort
+	}
+	return resp, err
+}
+
+func (s *sortedSearch) run(ctx context.Context) (*picketv1.SearchResponse, error) {
+	s.read.BeginFence()
+	now := max(s.read.Bound().Time, s.Clock.Now().UnixMicro())
+	hints, err := s.read.UnfencedHints(ctx, now)
+	if err != nil {
+		return nil, err
+	}
+	s.ask(ctx, hints, now)
+	for range maxRounds {
+		v, err := s.recheck(ctx)
+		if err != nil {
+			return nil, err
+		}
+		again, err := s.nextStep(ctx, v)
+		if !again && err == nil {
+			again, err = s.settleTally(ctx, v)
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		if !again {
+			return s.respond(v)
+		}
+	}
+	return nil, errKeptChanging()
+}
+
+func (s *sortedSearch) ask(ctx context.Context, hints mirror.Hints, time int64) {
+	req := s.forShards(hints, time)
+	req.Listing = &wire.ListingRequest{Order: &wire.Order{Key: s.order.Key, Descending: s.order.Descending}}
+	s.list(ctx, &s.listing, hints, req)
+	s.found, s.hints = s.listing.Search, hints
+}
+
+// recheck takes the first documents that one snapshot allows.
+func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
+	var all []placed
+	for list := range s.listing.Lists() {
+		for i := 0; i < len(list.Documents) && !list.TooManyTexts; i++ {
+			d := &list.Documents[i]
+			key, isCorrected := s.corrected[d.ID]
+			if !isCorrected {
+				key = d.SortKey()
+			}
+			all = append(all, placed{d, key})
+		}
+	}
+	slices.SortFunc(all, s.compare)
+	v, quota := &verdict{minScore: fanout.NoMinScore}, s.newQuota()
+	s.winners = s.winners[:0]
+	return v, s.read.At(ctx, func(snap *gate.Snapshot) {
+		if v.snapshot, v.hints = snap, snap.Hints(); s.listing.needsFence(snap) {
+			return
+		}
+		for i := 0; i < len(all) && len(v.winners) < s.limit; i++ {
+			c := all[i].Candidate()
+			if passage, ok := s.admitListed(snap, all[i].Listed, &c.Text); ok && quota.take(c) {
+				s.winners, v.winners, v.passages = append(s.winners, all[i]), append(v.winners, c), append(v.passages, passage)
+			}
+		}
+		v.tooManyTexts = s.hasTooManyTexts(snap)
+		s.recheckNeighbours(v)
+		s.recheckTally(v)
+	})
+}
+
+// hasTooManyTexts believes a shard that won't sort only if the user may see all the documents that it blames.
+func (s *sortedSearch) hasTooManyTexts(snap *gate.Snapshot) bool {
+	for list := range s.listing.Lists() {
+		if !list.TooManyTexts {
+			continue
+		}
+		allPass := true
+		for i := range list.Documents {
+			_, ok := s.admitListed(snap, &list.Documents[i], nil)
+			allPass = allPass && ok
+		}
+		if allPass {
+			return true
+		}
+		list.Repeat()
+	}
+	return false
+}
+
+// nextStep does the next thing that the verdict calls for, and reports whether to recheck again. Otherwise every winner
+// has its text.
+func (s *sortedSearch) nextStep(ctx context.Context, v *verdict) (again bool, err error) {
+	l := &s.listing
+	switch {
+	case l.asks < maxAsks && !v.hints.Equal(l.hints):
+		s.ask(ctx, v.hints, v.time())
+		return true, nil
+	case l.needsFence(v.snapshot):
+		return true, s.refenceFor(ctx, l)
+	case v.tooManyTexts:
+		return false, refusal.Invalid("the matching documents have over %d different texts for %q, which is too many to sort: "+
+			"narrow the search, or sort by a number or a date", metadata.MaxSortedTexts, s.order.Key)
+	}
+	current, err := s.openListed(ctx, l, v)
+	switch {
+	case err != nil:
+		return false, err
+	case !current && !s.refenced:
+		s.refenced = true
+		return true, s.refenceFor(ctx, l)
+	case !s.confirmWinners(v):
+		return true, nil
+	}
+	s.lostText = s.lostText || !current
+	for list := range l.Lists() {
+		if list.More && s.mayHoldEarlier(&list.Documents[len(list.Documents)-1]) {
+			list.Extend()
+		}
+	}
+	return s.relist(ctx, l), nil
+}
+
+// mayHoldEarlier reports whether a shard whose list was cut off after a document may have one that should win.
+func (s *sortedSearch) mayHoldEarlier(last *fanout.Listed) bool {
+	return len(s.winners) < s.limit || s.compare(placed{last, last.SortKey()}, s.winners[s.limit-1]) < 0
+}
+
+// confirmWinners holds each winner to the filter, the words and its place, and reports whether all stand.
+func (s *sortedSearch) confirmWinners(v *verdict) (stand bool) {
+	stand = true
+	for i, d := range s.winners {
+		passage := &v.passages[i]
+		if passes, undecided := passage.Passes(s.where); !passes || !s.score(v.winners[i], passage) {
+			d.Drop()
+			s.lostText, stand = s.lostText || undecided || !passage.IsOpen(), false
+			continue
+		}
+		var key metadata.SortKey
+		if s.order.Key != "" {
+			values, undecided := passage.Values(s.order.Key)
+			key, s.lostText = s.order.KeyOf(values), s.lostText || undecided
+		}
+		if !bytes.Equal(key, d.key) {
+			s.corrected[d.ID], stand = key, false
+		}
+	}
+	return stand
+}
+
+// score gives a winner the score of its sealed text, and reports whether that matches.
+func (s *sortedSearch) score(c *fanout.Candidate, passage *gate.Passage) bool {
+	if s.keywords == nil {
+		return true
+	}
+	r := keyword.NewReader()
+	defer r.Close()
+	title, text := passage.Words()
+	r.Read(title, text)
+	points, matches := s.keywords.scorer.Score(r)
+	inTitle, inText := s.keywords.scorer.Matches(r)
+	c.Score, s.keywords.confirmed[c] = points.Score(), places{title, inTitle, inText}
+	return matches
+}

@@ -1,0 +1,291 @@
+package search
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/metadata"
+)
+
+// A tally counts the documents that match a search, and their values for some keys.
+//
+// Shards have only hashes of values, and reading 10,000 sealed labels would cost far more than the recheck. So values
+// are counted by their hashes, and the text of each that is returned comes through the gate, from one of the documents
+// that were counted for it. A document whose label has anything withheld is not taken at its shard's word: it is
+// filtered and counted by what the gate shows of it.
+type tally struct {
+	listing
+	keys []string
+	// words is the query that the listing answers. A long one's terms depend on its weights.
+	words []byte
+	// refenced says that it has taken a fence for want of some text.
+	refenced bool
+}
+
+// A count is a tally's outcome at one snapshot.
+type count struct {
+	total int
+	// values has an entry for each of the listing's, and then those that only doubted documents have.
+	values []countedValue
+	// toOpen has the doubted documents, which are not counted yet, and after them the witnesses.
+	toOpen  verdict
+	doubted int
+	// lost says that some document or value could not be read.
+	lost bool
+}
+
+type countedValue struct {
+	fanout.FacetValue
+	documents int
+	// last is the total when it was last counted, so that a list which has it twice counts once.
+	last int
+	// witness is the place in toOpen of a document that has it.
+	witness int
+}
+
+func (c *count) isOver() bool { return c.total > validate.MaxCounted }
+
+func (v *countedValue) add(document int) {
+	if v.last != document {
+		v.documents, v.last = v.documents+1, document
+	}
+}
+
+func (s *search) queryWords() []byte {
+	if s.keywords == nil {
+		return nil
+	}
+	return s.keywords.request.Query
+}
+
+// needsListing reports whether the tally should ask the shards afresh.
+func (s *search) needsListing(v *verdict) bool {
+	t := s.tally
+	return t.Listing == nil || !bytes.Equal(t.words, s.queryWords()) || t.asks < maxAsks && !v.hints.Equal(t.hints)
+}
+
+// recheckTally sets the verdict's count, unless the tally has no lists that suit its snapshot.
+func (s *search) recheckTally(v *verdict) {
+	t, snap := s.tally, v.snapshot
+	if t == nil || s.needsListing(v) || t.needsFence(snap) {
+		return
+	}
+	c := &count{values: make([]countedValue, len(t.Values)), toOpen: verdict{snapshot: snap}}
+	v.count = c
+	var doubted, witnesses []*fanout.Listed
+	seen := make(contentSet, t.Size())
+	for list := range t.Lists() {
+		for batch := range slices.Chunk(list.Documents, warmedAtOnce) {
+			snap.Warm(len(batch), func(i int) string { return batch[i].Doc })
+			for i := range batch {
+				d := &batch[i]
+				passage, ok := s.admitListed(snap, d, nil)
+				switch _, withholds := passage.Withholds(); {
+				case !ok || !seen.add(d.ID):
+				case (withholds || d.WithoutValues()) && len(t.keys)+len(s.where) > 0:
+					doubted = append(doubted, d)
+				case c.addListed(d, len(witnesses)):
+					witnesses = append(witnesses, d)
+				}
+			}
+			if c.isOver() {
+				return
+			}
+		}
+	}
+	c.doubted = len(doubted)
+	for i := range c.values {
+		c.values[i].FacetValue = t.Values[i]
+		c.values[i].witness += c.doubted
+	}
+	for _, d := range append(doubted, witnesses...) {
+		passage, _ := snap.Admit(d.Key, d.Chunk, &d.Candidate().Text)
+		c.toOpen.winners, c.toOpen.passages = append(c.toOpen.winners, d.Candidate()), append(c.toOpen.passages, passage)
+	}
+}
+
+// A contentSet is needed because two shards hold a partition while it moves.
+type contentSet map[uint64]struct{}
+
+func (s contentSet) add(id uint64) (isNew bool) {
+	before := len(s)
+	s[id] = struct{}{}
+	return len(s) > before
+}
+
+// warmedAtOnce is about as many rechecks as find their rows still in the processor's nearest caches.
+const warmedAtOnce = 128
+
+// addListed counts a document by its shard's word, and reports whether it is the first with any of its values.
+func (c *count) addListed(d *fanout.Listed, witness int) (isWitness bool) {
+	c.total++
+	for _, number := range d.Values() {
+		value := &c.values[number]
+		if value.documents == 0 {
+			value.witness, isWitness = witness, true
+		}
+		value.add(c.total)
+	}
+	return isWitness
+}
+
+// settleTally does the next thing that the tally calls for, and reports whether to recheck again. Otherwise the
+// verdict has its facets.
+func (s *search) settleTally(ctx context.Context, v *verdict) (again bool, err error) {
+	t, c := s.tally, v.count
+	switch {
+	case t == nil:
+		return false, nil
+	case s.needsListing(v):
+		s.listForTally(ctx, v)
+		return true, ctx.Err()
+	case c == nil:
+		return true, s.refenceFor(ctx, &t.listing)
+	case c.isOver():
+		return false, nil
+	}
+	for list := range t.Lists() {
+		list.Extend()
+	}
+	current, err := s.countDoubted(ctx, c)
+	if err != nil || c.isOver() {
+		return false, err
+	}
+	if s.relist(ctx, &t.listing) {
+		return true, ctx.Err()
+	}
+	named, err := s.nameFacets(ctx, v)
+	if err != nil || current && named || t.refenced {
+		return false, err
+	}
+	t.refenced = true
+	return true, s.refenceFor(ctx, &t.listing)
+}
+
+// listForTally asks for the documents of all pages.
+func (s *search) listForTally(ctx context.Context, v *verdict) {
+	t, req := s.tally, s.forShards(v.hints, v.time())
+	if sel := req.Selection; sel != nil {
+		req.Selection = &wire.Selection{Where: sel.Where, Folders: sel.Folders, Documents: sel.Documents}
+	}
+	req.Limit, req.Listing, t.words = validate.MaxCounted+1, &wire.ListingRequest{Facets: t.keys}, s.queryWords()
+	s.list(ctx, &t.listing, v.hints, req)
+}
+
+// countDoubted filters and counts the doubted documents by what may be shown of their labels.
+func (s *search) countDoubted(ctx context.Context, c *count) (current bool, err error) {
+	if c.doubted == 0 {
+		return true, nil
+	}
+	doubted := &verdict{snapshot: c.toOpen.snapshot, winners: c.toOpen.winners[:c.doubted], passages: c.toOpen.passages[:c.doubted]}
+	if current, err = s.openListed(ctx, &s.tally.listing, doubted); err != nil {
+		return false, err
+	}
+	numbers := make(map[fanout.FacetValue]int, len(c.values))
+	for i := range c.values {
+		numbers[c.values[i].FacetValue] = i
+	}
+	for i := range doubted.passages {
+		passage := &doubted.passages[i]
+		if passes, undecided := passage.Passes(s.where); !passes {
+			c.lost = c.lost || undecided || !passage.IsOpen()
+			continue
+		}
+		c.total++
+		for facet, key := range s.tally.keys {
+			texts, undecided := passage.Values(key)
+			c.lost = c.lost || undecided
+			for _, text := range texts {
+				value := fanout.FacetValue{Facet: facet, Value: metadata.ValueOf([]byte(text))}
+				if _, known := numbers[value]; !known {
+					numbers[value], c.values = len(c.values), append(c.values, countedValue{FacetValue: value})
+				}
+				c.values[numbers[value]].witness = i
+				c.values[numbers[value]].add(c.total)
+			}
+		}
+	}
+	return current, nil
+}
+
+// nameFacets sets the verdict's facets to the commonest values, whose text it reads from their witnesses.
+func (s *search) nameFacets(ctx context.Context, v *verdict) (current bool, err error) {
+	c := v.count
+	// Where values tie for the last place their hashes choose, which depend on nothing else.
+	slices.SortFunc(c.values, func(a, b countedValue) int { return cmp.Or(b.documents-a.documents, a.Compare(b.Value)) })
+	v.facets = s.tally.emptyFacets()
+	var kept []countedValue
+	witnesses, sizes := &verdict{snapshot: v.snapshot}, make([]int, len(v.facets))
+	places := map[int]bool{}
+	for _, value := range c.values {
+		if value.documents == 0 {
+			break
+		}
+		if sizes[value.Facet]++; sizes[value.Facet] > validate.MaxFacetValues {
+			v.facets[value.Facet].Partial = true
+		} else if kept = append(kept, value); !places[value.witness] {
+			places[value.witness] = true
+			witnesses.winners = append(witnesses.winners, c.toOpen.winners[value.witness])
+			witnesses.passages = append(witnesses.passages, c.toOpen.passages[value.witness])
+		}
+	}
+	if current, err = s.openListed(ctx, &s.tally.listing, witnesses); err != nil {
+		return false, err
+	}
+	for _, value := range kept {
+		facet := v.facets[value.Facet]
+		texts, _ := c.toOpen.passages[value.witness].Values(facet.Key)
+		if at := slices.IndexFunc(texts, func(text string) bool { return metadata.ValueOf([]byte(text)) == value.Value }); at >= 0 {
+			facet.Values = append(facet.Values, &picketv1.FacetValue{Value: texts[at], Count: uint32(value.documents)})
+		} else {
+			c.lost = true
+		}
+	}
+	for _, facet := range v.facets {
+		slices.SortFunc(facet.Values, func(a, b *picketv1.FacetValue) int {
+			return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.Value, b.Value))
+		})
+	}
+	return current, nil
+}
+
+func (t *tally) emptyFacets() (facets []*picketv1.Facet) {
+	for _, key := range t.keys {
+		facets = append(facets, &picketv1.Facet{Key: key})
+	}
+	return facets
+}
+
+// isShort reports whether some documents that belong in the verdict's count may be missing from it.
+func (t *tally) isShort(v *verdict) bool {
+	return t != nil && !v.count.isOver() && (v.count.lost || !t.isComplete(v))
+}
+
+// overloaded returns a shard's refusal, if one shed the tally's call.
+func (t *tally) overloaded() error {
+	if t == nil {
+		return nil
+	}
+	return t.Overloaded()
+}
+
+// addTo does nothing if the tally is nil.
+func (t *tally) addTo(resp *picketv1.SearchResponse, v *verdict) {
+	if t == nil {
+		return
+	}
+	isOver, isShort := v.count.isOver(), t.isShort(v)
+	resp.Total, resp.TotalIsLowerBound = new(uint32(min(v.count.total, validate.MaxCounted))), isOver || isShort
+	if resp.Facets = v.facets; isOver {
+		resp.Facets = t.emptyFacets()
+	}
+	for _, facet := range resp.Facets {
+		facet.LeftOut, facet.Partial = isOver, facet.Partial || isShort
+	}
+}

@@ -1,0 +1,49 @@
+package validate
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+)
+
+// The stated limits of counts and facets.
+const (
+	MaxCounted     = 10_000
+	MaxFacets      = 10
+	MaxFacetValues = 100
+	// maxKeyText bounds a key that a search sorts or counts by.
+	maxKeyText = 1 << 10
+)
+
+// ListsDocuments reports whether a search counts, sorts or browses documents.
+func ListsDocuments(req *picketv1.SearchRequest) bool {
+	isFiltered := len(req.GetFilter())+len(req.GetWhere()) > 0 || req.GetWithin() != nil
+	return req.GetSort() != "" || req.GetCount() || len(req.GetFacets()) > 0 ||
+		isFiltered && req.GetText() == "" && len(req.GetVector()) == 0
+}
+
+func checkListing(req *picketv1.SearchRequest) error {
+	if !ListsDocuments(req) {
+		return nil
+	}
+	if len(req.Vector) > 0 || req.MinSimilarity != 0 ||
+		req.Mode == picketv1.SearchMode_SEARCH_MODE_VECTOR || req.Mode == picketv1.SearchMode_SEARCH_MODE_HYBRID {
+		return errors.New("sort, count, facets and a search without text are only for words and filters, " +
+			"since every chunk is somewhat near a vector: leave out vector, mode and min_similarity")
+	}
+	if err := cmp.Or(checkCount("facets", len(req.Facets), MaxFacets), checkText("sort", req.Sort, maxKeyText)); err != nil {
+		return err
+	}
+	for i, key := range req.Facets {
+		if key == "" || slices.Contains(req.Facets[:i], key) {
+			return fmt.Errorf("facets[%d] is %.80q; each must be a different key of metadata", i, key)
+		}
+		if err := checkText(fmt.Sprintf("facets[%d]", i), key, maxKeyText); err != nil {
+			return err
+		}
+	}
+	return nil
+}
