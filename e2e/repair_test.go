@@ -250,6 +250,36 @@ func TestCommandsNeedNoCopyingAndAStaleDirectoryUndoesNothing(t *testing.T) {
 	s.sees("ana", "memo", true)
 }
 
+func TestAHostWhoseBundleNamesNoLivingNodeJoinsByAnAddress(t *testing.T) {
+	d := deploy(t, map[cluster.Role]string{
+		cluster.Permissions: "a", cluster.Versions: "a", cluster.Index: "aaa", cluster.Gateway: "a", cluster.Spare: "a",
+	})
+	d.Stop("spare-0")
+	for _, name := range []string{"gateway-0", "permissions-0", "versions-0"} {
+		d.Stop(name)
+		mustRun(t, "move", "--dir", d.Dir, "--name", name, "--host", "127.2.1.1=a")
+		require.NoError(t, os.RemoveAll(filepath.Join(d.bundles, name)))
+		d.run(name)
+		d.awaitWhole()
+	}
+	d.Kill("index-0-2")
+	d.repairAfter("5s")
+	picketFails(t, "HOST:PORT", "node", "--dir", d.Dir, "--name", "spare-0", "--join", "127.2.1.1")
+	addrs := d.Shard(0)[0].Addr + "," + d.ByRole(cluster.Gateway)[0].Addr
+	d.StartWith("spare-0", append(d.flags("spare-0"), "--join", addrs)...)
+	rig.Eventually(t, "the spare has a place", func() bool { return strings.Contains(d.Log("spare-0"), `"role":"index"`) })
+	require.Contains(t, d.Log("spare-0"), "index-0-0 is not one of the cluster's store replicas or gateways")
+	d.awaitWhole()
+
+	old, err := cluster.Load(filepath.Join(d.bundles, "spare-0"))
+	require.NoError(t, err)
+	live := cluster.Fixed(old)
+	keyring, err := cluster.OpenKeyring(live, "spare-0")
+	require.NoError(t, err)
+	require.NoError(t, keyring.Join(t.Context(), d.ByRole(cluster.Versions)[0].Addr))
+	require.Equal(t, d.ChangesDigest(), live.Config().ChangesDigest())
+}
+
 func TestTheFileOfEveryReleaseIsTakenIntoTheStore(t *testing.T) {
 	t.Parallel()
 	archives, err := filepath.Glob("testdata/*.tar.gz")

@@ -149,3 +149,19 @@ func TestAnAnswerStartsTheDelayAgain(t *testing.T) {
 	require.Empty(t, m.config.Spent)
 	require.NotNil(t, m.round(c).Next)
 }
+
+// BenchmarkARoundAfterAZoneIsLost has the reference cluster's 76 nodes. The store's leader pays this once a second.
+func BenchmarkARoundAfterAZoneIsLost(b *testing.B) {
+	config := layout(b, map[cluster.Role]string{
+		cluster.Permissions: "aabbc", cluster.Versions: "aabbc", cluster.Index: strings.Repeat("abc", 20),
+		cluster.Gateway: "abcabc", cluster.Spare: strings.Repeat("abc", 13),
+	})
+	o := Observation{Config: config, Health: map[string]Health{}}
+	for _, node := range config.Processes() {
+		isUp := config.Zones[node.Host()] != "a"
+		o.Health[node.Name] = Health{Answers: isUp, Sound: isUp, For: config.RepairDelay()}
+	}
+	for b.Loop() {
+		require.NotNil(b, Decide(o).Next)
+	}
+}

@@ -16,7 +16,7 @@ import (
 )
 
 // layout makes a cluster with each node and spare on a host of its own. Each letter is one's zone.
-func layout(t *testing.T, zonesOf map[cluster.Role]string) *cluster.Config {
+func layout(t testing.TB, zonesOf map[cluster.Role]string) *cluster.Config {
 	options := cluster.Options{Hosts: cluster.Hosts{}, Zones: cluster.Zones{}, RepairAfter: 3 * time.Second, Shards: 2}
 	for role, zones := range zonesOf {
 		for i, zone := range zones {

@@ -13,25 +13,21 @@ import (
 // chooseSpare returns the fitting spare that is farthest from the rest of the node's group, or says why none fits.
 func (o Observation) chooseSpare(config *cluster.Config, node cluster.Node) (_ cluster.Node, whyNone string) {
 	peers := filter(groupOf(config, node), func(peer cluster.Node) bool { return peer != node && (node.Copy || !peer.Copy) })
-	sites := config.Zones.Sites(peers)
+	sites, perHost := config.Zones.Sites(peers), 1
+	if node.Role != cluster.Gateway && !node.Copy {
+		perHost = cluster.Minority(len(peers) + 1)
+	}
 	crowding := func(spare cluster.Node) cluster.Crowding {
-		return cluster.CrowdingAt(config.Zones.Site(spare.Host()), sites, 1)
+		return cluster.CrowdingAt(config.Zones.Site(spare.Host()), sites, perHost)
 	}
 	spares := filter(config.Spares, func(spare cluster.Node) bool { return o.of(spare).Answers })
 	slices.SortStableFunc(spares, func(a, b cluster.Node) int { return crowding(a).Compare(crowding(b)) })
-	var lastResort []cluster.Node
 	for _, spare := range spares {
-		switch why := o.whyUnfit(config, node, spare); {
-		case why != "":
-			whyNone = cmp.Or(whyNone, fmt.Sprintf("no spare fits (with %s, %s)", spare.Name, why))
-		case crowds(config, node, spare):
-			lastResort = append(lastResort, spare)
-		default:
+		why := o.whyUnfit(config, node, spare)
+		if why == "" {
 			return spare, ""
 		}
-	}
-	if len(lastResort) > 0 {
-		return lastResort[0], ""
+		whyNone = cmp.Or(whyNone, fmt.Sprintf("no spare fits (with %s, %s)", spare.Name, why))
 	}
 	return cluster.Node{}, cmp.Or(whyNone, "no free spare answers")
 }

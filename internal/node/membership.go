@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"larkmoor.example/picket/internal/audit/copies"
 	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport"
@@ -14,6 +16,8 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
 )
+
+const joinTimeout = 5 * time.Second
 
 // serveMembership answers the calls of operators, the controller and other nodes about who is in the cluster.
 func (p *process) serveMembership() {
@@ -45,6 +49,21 @@ func (p *process) askMembership(ctx context.Context, name string) {
 	_ = p.partners.To(name).Call(ctx, wire.MethodMembership, &wire.Membership{Digest: known.GetDigest()}, &heard) // it has another turn
 	if err := p.live.Learn(heard.Encoded); err != nil {
 		p.misfitLog.Do(func() { p.log.Warn("keeping the last good membership", "from", name, "error", err) })
+	}
+}
+
+// join asks at the addresses in turn, until one has given the membership or ctx ends. The node runs meanwhile, so that
+// an address that has gone out of use holds up no restart.
+func (p *process) join(ctx context.Context, addrs []string) {
+	for turn := 0; len(addrs) > 0; turn++ {
+		brief, cancel := context.WithTimeout(ctx, joinTimeout)
+		err := p.keys.Join(brief, addrs[turn%len(addrs)])
+		if cancel(); err != nil && turn < len(addrs) {
+			p.log.Warn("can't join at this address yet", "address", addrs[turn], "error", err)
+		}
+		if err == nil || !clock.Sleep(ctx, exchangeEvery) {
+			return
+		}
 	}
 }
 

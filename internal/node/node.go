@@ -61,10 +61,11 @@ type process struct {
 type Listen struct{ Nodes, API, Metrics string }
 
 // Run serves as the named node or spare of the cluster in dir, until ctx ends. If data is set, the node's data
-// directory is the one of its name there, and it writes nothing to dir.
-func Run(ctx context.Context, dir, data, name string, listen Listen, wall clock.Clock, log *slog.Logger) error {
+// directory is the one of its name there, and it writes nothing to dir. join has addresses at which to ask for the
+// membership, beside those in dir.
+func Run(ctx context.Context, dir, data, name string, listen Listen, join []string, wall clock.Clock, log *slog.Logger) error {
 	for {
-		if err := runAs(ctx, dir, data, name, listen, wall, log); !errors.Is(err, errPlaced) {
+		if err := runAs(ctx, dir, data, name, listen, join, wall, log); !errors.Is(err, errPlaced) {
 			return err
 		}
 	}
@@ -82,7 +83,7 @@ func findSelf(config *cluster.Config, name string) (cluster.Node, error) {
 }
 
 // runAs is Run for as long as the process has one role.
-func runAs(ctx context.Context, dir, data, name string, listen Listen, wall clock.Clock, log *slog.Logger) error {
+func runAs(ctx context.Context, dir, data, name string, listen Listen, join []string, wall clock.Clock, log *slog.Logger) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var dataDir string
@@ -155,6 +156,7 @@ func runAs(ctx context.Context, dir, data, name string, listen Listen, wall cloc
 		return err
 	}
 	defer scrapers.Close() // a spare that is given a place needs the port again at once
+	go p.join(ctx, join)
 	informed := make(chan struct{})
 	go p.spreadRevocations(ctx, informed)
 	go func() { stop(p.watchSelf(ctx, lock)) }()
