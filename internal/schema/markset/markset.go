@@ -138,16 +138,8 @@ func Without(set, others []byte) (rest []byte) {
 	if len(others) == 0 {
 		return append(rest, set...)
 	}
-	next := 0
 	for each := range slices.Chunk(set, MarkSize) {
-		// Where the sets are much alike, a mark follows the last one that was found.
-		found := len(each) == MarkSize && bytes.HasPrefix(others[next*MarkSize:], each)
-		if !found {
-			next, found = search(others, each)
-		}
-		if found {
-			next++
-		} else {
+		if !Has(others, each) {
 			rest = append(rest, each...)
 		}
 	}
@@ -156,12 +148,8 @@ func Without(set, others []byte) (rest []byte) {
 
 // Has reports whether a set has one mark.
 func Has(set, one []byte) bool {
-	_, found := search(set, one)
+	_, found := sort.Find(len(set)/MarkSize, func(i int) int { return bytes.Compare(one, set[i*MarkSize:][:MarkSize]) })
 	return found
-}
-
-func search(set, one []byte) (at int, found bool) {
-	return sort.Find(len(set)/MarkSize, func(i int) int { return bytes.Compare(one, set[i*MarkSize:][:MarkSize]) })
 }
 
 // OfKind returns a set's marks of one kind.

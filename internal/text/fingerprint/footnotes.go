@@ -408,13 +408,12 @@ func (f *finder) findUnfootnoted(chunks []*picketv1.Chunk) {
 	}
 	start := 0
 	for i, next := range other.sentenceEnds {
-		oneDigit, twoDigits := true, true
 		for _, end := range other.sentenceEnds[i:min(i+mostSentences, len(other.sentenceEnds))] {
-			if oneDigit && lengths[end-start+1] {
-				oneDigit = other.tryNumbers(span{start, end}, 1, 9)
+			if lengths[end-start+1] {
+				other.tryNumbers(span{start, end}, 1, 9)
 			}
-			if twoDigits && lengths[end-start+2] {
-				twoDigits = other.tryNumbers(span{start, end}, 10, 99)
+			if lengths[end-start+2] {
+				other.tryNumbers(span{start, end}, 10, 99)
 			}
 		}
 		start = next
@@ -446,16 +445,12 @@ func rewritten(chunks []*picketv1.Chunk, rewrite func(string) string) (others []
 }
 
 // tryNumbers tries a passage with each of some numbers, which have the same length, after each of its words.
-// It reports whether a longer passage with the same start is worth trying, which it isn't if no mark opens like this one.
-func (f *finder) tryNumbers(passage span, first, last int) (tryLonger bool) {
+func (f *finder) tryNumbers(passage span, first, last int) {
 	text := f.text[passage.start:passage.end]
-	tryLonger = len(text) < markset.OpeningSize
 	size := len(text) + len(strconv.Itoa(first))
 	opens := func(text []byte) bool {
 		opening := text[:min(len(text), markset.OpeningSize)]
-		lengths := f.inner.lengthsOf(len(opening), markset.OpeningOf(opening))
-		tryLonger = tryLonger || len(lengths) > 0
-		return slices.Contains(lengths, size)
+		return slices.Contains(f.inner.lengthsOf(len(opening), markset.OpeningOf(opening)), size)
 	}
 	var numbered []byte
 	for at := 1; at <= len(text) && (at < markset.OpeningSize || opens(text)); at++ {
@@ -464,7 +459,7 @@ func (f *finder) tryNumbers(passage span, first, last int) (tryLonger bool) {
 			continue
 		}
 		if at >= markset.OpeningSize && !f.affords((last-first+1)*size, passage) {
-			return true
+			return
 		}
 		numbered = append(strconv.AppendInt(append(numbered[:0], text[:at]...), int64(first), 10), text[at:]...)
 		for number := first; number <= last; number++ {
@@ -474,7 +469,6 @@ func (f *finder) tryNumbers(passage span, first, last int) (tryLonger bool) {
 			}
 		}
 	}
-	return tryLonger
 }
 
 // falseDecimals may be a footnote's mark after a full stop, since no other stop and no more of their sentence follows.
