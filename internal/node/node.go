@@ -162,6 +162,9 @@ func runAs(ctx context.Context, dir, data, name string, listen Listen, join []st
 	go func() { stop(p.watchSelf(ctx, lock)) }()
 	go func() { stop(p.followProtocol(ctx, record)) }()
 	chooseThreads(config, self)
+	if self.Role == cluster.Index {
+		relaxTimers()
+	}
 	if os.Getenv("GOGC") == "" {
 		go paceCollector(ctx, leastGarbage(self.Role))
 	}
