@@ -105,23 +105,29 @@ type stored struct {
 
 // Load reads and checks the configuration in dir.
 func Load(dir string) (*Config, error) {
+	config, _, err := loadUnless(dir, nil)
+	return config, err
+}
+
+// loadUnless is Load, and also returns the file's bytes. If those are the known ones, it returns no configuration.
+func loadUnless(dir string, known []byte) (*Config, []byte, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	path := filepath.Join(dir, configFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s %w: check --dir, or make one with picket init", dir, ErrNoCluster)
+		return nil, nil, fmt.Errorf("%s %w: check --dir, or make one with picket init", dir, ErrNoCluster)
 	}
-	if err != nil {
-		return nil, err
+	if err != nil || known != nil && bytes.Equal(data, known) {
+		return nil, data, err
 	}
 	config, err := parse(dir, data)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return config, nil
+	return config, data, nil
 }
 
 func parse(dir string, data []byte) (*Config, error) {

@@ -32,6 +32,8 @@ type Live struct {
 	mu       sync.Mutex // held while loading
 	file     *Config
 	reported string
+	// fileBytes are those that file was last read from, so that it is parsed only when they change.
+	fileBytes []byte
 
 	// learning is held while the membership is saved, and is taken before mu.
 	learning sync.Mutex
@@ -79,15 +81,15 @@ func (l *Live) Follow(ctx context.Context) {
 func (l *Live) Reload() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	file, err := Load(l.file.Dir)
-	if err == nil {
+	file, data, err := loadUnless(l.file.Dir, l.fileBytes)
+	if file != nil {
 		if file.overlay = l.file.overlay; !reflect.DeepEqual(file, l.file) {
 			err = l.adopt(file)
 		}
 	}
 	switch {
 	case err == nil:
-		l.reported = ""
+		l.reported, l.fileBytes = "", data
 	case err.Error() != l.reported:
 		l.reported = err.Error()
 		slog.Warn("keeping the last good configuration", "error", err)
