@@ -1,11 +1,11 @@
 package fingerprint
 
 import (
-	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
+	"larkmoor.example/picket/internal/base/lazy"
 	"larkmoor.example/picket/internal/schema/markset"
 )
 
@@ -36,13 +36,13 @@ func plainBreak(r rune) rune {
 const tagPattern = `<(/?)([a-zA-Z][\w:-]*)(?:\s[^<>]*)?/?>`
 
 var (
-	tag    = regexp.MustCompile(tagPattern)
-	tagRun = regexp.MustCompile(`(?:\s*` + tagPattern + `)+\s*`)
+	tag    = lazy.NewRegexp(tagPattern)
+	tagRun = lazy.NewRegexp(`(?:\s*` + tagPattern + `)+\s*`)
 	// inlineTags stand within a sentence. Any other element is a block, or else a cell, as the fields of XML are.
 	inlineTags = wordSet(`a abbr b bdi bdo big cite code data del dfn em font i ins kbd mark q s samp small span strike strong sub sup time tt u var
 		emphasis emph bold italic underline hi sc monospace literal phrase ph xref ulink uicontrol superscript subscript`)
 	blockTags  = wordSet(`p div li ul ol dl hr tr row table caption blockquote pre section article h1 h2 h3 h4 h5 h6`)
-	headingTag = regexp.MustCompile(`(?i)<h[1-6][\s>]`)
+	headingTag = lazy.NewRegexp(`(?i)<h[1-6][\s>]`)
 )
 
 // withPlainTags puts the strongest of their breaks in place of adjacent tags.
@@ -97,8 +97,8 @@ func lastRune(text string) rune {
 // Thai and Lao have only a space between sentences. They also put one around names and figures, which are shorter,
 // and before "in the amount of".
 var (
-	spaceAsStop       = regexp.MustCompile(`([\p{Thai}\p{Lao}]{24}) +([\p{Thai}\p{Lao}])`)
-	spaceBeforeAmount = regexp.MustCompile(` +((?:เป็น(?:จำนวน|เงิน|เวลา)+|จำนวน|ไม่เกิน|ภายใน|ในอัตรา) ?\p{Nd})`)
+	spaceAsStop       = lazy.NewRegexp(`([\p{Thai}\p{Lao}]{24}) +([\p{Thai}\p{Lao}])`)
+	spaceBeforeAmount = lazy.NewRegexp(` +((?:เป็น(?:จำนวน|เงิน|เวลา)+|จำนวน|ไม่เกิน|ภายใน|ในอัตรา) ?\p{Nd})`)
 )
 
 // withPlainStops respells the ends of sentences that sentenceBreak misses.
@@ -133,15 +133,15 @@ func isPlainStop(stop, after string) bool {
 
 var (
 	// A stop that touches the next word ends a sentence only between two plain words: not in an address, a file's name or initials.
-	plainLastWord  = regexp.MustCompile(`(?:(?:^|[\s\pZ|])[^\s./@]*[\pL\pM\d][\pL\pM\d%\p{Pe}\p{Pf}"]|\p{Lo}\pM*)$`)
-	plainFirstWord = regexp.MustCompile(`^[\p{Ps}¿¡]?(?:\p{Lo}|\p{Lu}[\pL\pM'’-]*[,:;.!?]?(?:[\s\pZ]|$))`)
+	plainLastWord  = lazy.NewRegexp(`(?:(?:^|[\s\pZ|])[^\s./@]*[\pL\pM\d][\pL\pM\d%\p{Pe}\p{Pf}"]|\p{Lo}\pM*)$`)
+	plainFirstWord = lazy.NewRegexp(`^[\p{Ps}¿¡]?(?:\p{Lo}|\p{Lu}[\pL\pM'’-]*[,:;.!?]?(?:[\s\pZ]|$))`)
 	// Nor does it within a name, such as "St.Mary's" or "ASP.NET", or a sum such as "CHF 1200.-".
-	nameStart = regexp.MustCompile(`(?:^|[\s(])(?:St|Mt|Ph|Mrs?|Ms|Dr|Prof)$`)
-	nameEnd   = regexp.MustCompile(`^(?:NET|COM|Ltd|LTD|Inc|KG)\b`)
-	wholeSum  = regexp.MustCompile(`(?:` + currencyCode + `|Fr\.|\p{Sc})\pZ?\d[\d'’,.]*$`)
+	nameStart = lazy.NewRegexp(`(?:^|[\s(])(?:St|Mt|Ph|Mrs?|Ms|Dr|Prof)$`)
+	nameEnd   = lazy.NewRegexp(`^(?:NET|COM|Ltd|LTD|Inc|KG)\b`)
+	wholeSum  = lazy.NewRegexp(`(?:` + currencyCode + `|Fr\.|\p{Sc})\pZ?\d[\d'’,.]*$`)
 	// longLastWord is too long for most abbreviations, and raisedNumber is a footnote's mark.
-	longLastWord = regexp.MustCompile(`(?:\p{Ll}{4}|\d{3})$`)
-	raisedNumber = regexp.MustCompile(`^\d{1,3}(?:,\d{1,2})*[\pZ]`)
+	longLastWord = lazy.NewRegexp(`(?:\p{Ll}{4}|\d{3})$`)
+	raisedNumber = lazy.NewRegexp(`^\d{1,3}(?:,\d{1,2})*[\pZ]`)
 )
 
 // isEnd takes a stop with its closers, and the text around it.

@@ -2,13 +2,13 @@ package fingerprint
 
 import (
 	"iter"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/lazy"
 	"larkmoor.example/picket/internal/schema/markset"
 )
 
@@ -19,7 +19,7 @@ var (
 	// stockAnswers are states.
 	stockAnswers = wordSet(`yes no y n x na none nil true false ok tbc tbd unknown other new open closed shut pending active inactive`)
 	// headerRule is the line under the header of a table in Markdown.
-	headerRule = regexp.MustCompile(`^[ :|]*-[ :-]*\|[ :|-]*\s*$`)
+	headerRule = lazy.NewRegexp(`^[ :|]*-[ :-]*\|[ :|-]*\s*$`)
 )
 
 // Release 0.2.0 marked some cells with a tag. A loose one is found as any other is, and a witness holds nothing back.

@@ -1,12 +1,12 @@
 package fingerprint
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
+	"larkmoor.example/picket/internal/base/lazy"
 	"larkmoor.example/picket/internal/schema/markset"
 )
 
@@ -51,7 +51,7 @@ func delimitersIn(line string) (signs []rune) {
 }
 
 // fieldName is as in `; note=`, `, "note": ` or `，备注：`. One of its groups is the name.
-var fieldName = regexp.MustCompile(`(?:^|[,;{，；])\s*["']?(\pL[\pL\d_-]{0,23}(?: \pL+)?)["']?(?: ?= ?|: |：|["']:)| (\pL[\w-]*)=`)
+var fieldName = lazy.NewRegexp(`(?:^|[,;{，；])\s*["']?(\pL[\pL\d_-]{0,23}(?: \pL+)?)["']?(?: ?= ?|: |：|["']:)| (\pL[\w-]*)=`)
 
 func withPlainFields(line string) string {
 	if !strings.Contains(line, "=") && !strings.Contains(line, "：") && strings.Count(line, ":") < 2 {
@@ -72,10 +72,10 @@ func withPlainFields(line string) string {
 }
 
 var (
-	cellStart = regexp.MustCompile(`^["']?[-\p{Sc}]?[\pL\pN]`)
-	rowKey    = regexp.MustCompile(`^[\s(\["']*[A-Za-z#/-]*\d[\w/-]*["']? ?$`)
+	cellStart = lazy.NewRegexp(`^["']?[-\p{Sc}]?[\pL\pN]`)
+	rowKey    = lazy.NewRegexp(`^[\s(\["']*[A-Za-z#/-]*\d[\w/-]*["']? ?$`)
 	// introduction begins a phrase that a comma and the main clause follow.
-	introduction = regexp.MustCompile(`^\s*(?:After|Before|If|When|While|Unless|Although|Since|Following|During|In|On|For|According) `)
+	introduction = lazy.NewRegexp(`^\s*(?:After|Before|If|When|While|Unless|Although|Since|Following|During|In|On|For|According) `)
 )
 
 // partedAt puts a bar for each such sign that parts two cells, if the line is a row.

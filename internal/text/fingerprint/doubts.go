@@ -2,13 +2,13 @@ package fingerprint
 
 import (
 	"iter"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/lazy"
 	"larkmoor.example/picket/internal/schema/markset"
 )
 
@@ -99,7 +99,7 @@ func mayGoOn(piece, rest string) bool {
 }
 
 // shortLastWord is short enough for an abbreviation or a day.
-var shortLastWord = regexp.MustCompile(`(?:^|[^\pL\d])(?:\pL{1,3}|\p{Lu}\pL{3}|\d\d?)$`)
+var shortLastWord = lazy.NewRegexp(`(?:^|[^\pL\d])(?:\pL{1,3}|\p{Lu}\pL{3}|\d\d?)$`)
 
 // sureSentences gives a text's sentences, but ends none at a stop after which it may go on.
 func sureSentences(text string) iter.Seq[string] {

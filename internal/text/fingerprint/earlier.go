@@ -1,11 +1,11 @@
 package fingerprint
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/lazy"
 	"larkmoor.example/picket/internal/schema/markset"
 )
 
@@ -124,13 +124,13 @@ func (m Marks) Missing(chunks []*picketv1.Chunk, space Space) Marks {
 	return Join(setOf(missing), Mark(whole, nil), space.Mark(whole), asCurrent(doubted.Without(elsewhere).list())).Without(m)
 }
 
-var earlierNoteLetter = regexp.MustCompile(`(\pL+\p{Ll}{2}[.,;:!?"'”’]*)(?: ?\((?:[a-z]|[ivx]{2,4})\)| ?\[[a-z]\]|\(\d{1,2}\)|[ᵃᵇᶜᵈᵉᶠᵍʰ])`)
+var earlierNoteLetter = lazy.NewRegexp(`(\pL+\p{Ll}{2}[.,;:!?"'”’]*)(?: ?\((?:[a-z]|[ivx]{2,4})\)| ?\[[a-z]\]|\(\d{1,2}\)|[ᵃᵇᶜᵈᵉᶠᵍʰ])`)
 
 // earlierDecorations differ in their Roman numerals.
 var earlierDecorations = func() (earlier []decoration) {
 	numerals := strings.NewReplacer("[a-z]|"+roman, "[a-z]|[ivx]{1,5}", roman, "[ivx]{1,5}|[IVX]{1,5}")
 	for _, d := range decorations {
-		earlier = append(earlier, decoration{d.mayMatch, regexp.MustCompile(numerals.Replace(d.pattern.String()))})
+		earlier = append(earlier, decoration{d.mayMatch, lazy.NewRegexp(numerals.Replace(d.pattern.String()))})
 	}
 	return earlier
 }()

@@ -1,7 +1,6 @@
 package fingerprint
 
 import (
-	"regexp"
 	"slices"
 	"sort"
 	"strconv"
@@ -10,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/lazy"
 	"larkmoor.example/picket/internal/schema/markset"
 )
 
@@ -24,8 +24,8 @@ const (
 // Plain digits are a footnote's mark, which may go or change, where they touch the end of a word or of its punctuation.
 // After a word that takes a number, as in "tier2" or "art.5", they are a code.
 var (
-	plainMark = regexp.MustCompile(`(\pL*\p{Ll}{3}[.,;:!?"'”’)]*)[1-9]\d{0,2}(?:,\d{1,2})*([.,;:!?"'”’)]*(?:\s|$))`)
-	code      = regexp.MustCompile(`^(?i:` + takesACode + `)\d`)
+	plainMark = lazy.NewRegexp(`(\pL*\p{Ll}{3}[.,;:!?"'”’)]*)[1-9]\d{0,2}(?:,\d{1,2})*([.,;:!?"'”’)]*(?:\s|$))`)
+	code      = lazy.NewRegexp(`^(?i:` + takesACode + `)\d`)
 )
 
 const takesACode = `art\.|para\.|sec\.|annex|band|category|class|clause|code|form|grade|group|item|level|` +
@@ -33,7 +33,7 @@ const takesACode = `art\.|para\.|sec\.|annex|band|category|class|clause|code|for
 
 // A code stands without an article, as in "in tier2". In "under the plan3" the word is a plain noun, which may have a footnote.
 var (
-	mayBeCode  = regexp.MustCompile(`(\pL+)([ \n]+(?i:` + takesACode + `))[1-9]\d{0,2}(?:,\d{1,2})*\b`)
+	mayBeCode  = lazy.NewRegexp(`(\pL+)([ \n]+(?i:` + takesACode + `))[1-9]\d{0,2}(?:,\d{1,2})*\b`)
 	codeWords  = wordSet(strings.ReplaceAll(takesACode, "|", " "))
 	beforeCode = wordSet(`and or of in into to from for by at on as under over with within without per see than is are`)
 )
@@ -65,8 +65,8 @@ func hasDigitOnWord(text string) bool {
 
 // A letter in brackets is a note's mark too, unless it follows such a word, or a number.
 var (
-	noteLetter = regexp.MustCompile(`(\pL+\p{Ll}[.,;:!?"'”’]*)(?: ?\((?:[a-z]|` + roman + `)\)| ?\[[a-z]\]|\(\d{1,2}\)|[ᵃᵇᶜᵈᵉᶠᵍʰ])$`)
-	cited      = regexp.MustCompile(`^(?i:(?:sub)?(?:article|paragraph|point|rule|` + takesACode + `)s?) ?[(\[]`)
+	noteLetter = lazy.NewRegexp(`(\pL+\p{Ll}[.,;:!?"'”’]*)(?: ?\((?:[a-z]|` + roman + `)\)| ?\[[a-z]\]|\(\d{1,2}\)|[ᵃᵇᶜᵈᵉᶠᵍʰ])$`)
+	cited      = lazy.NewRegexp(`^(?i:(?:sub)?(?:article|paragraph|point|rule|` + takesACode + `)s?) ?[(\[]`)
 )
 
 // withoutNoteLetters gives the pattern, which is slow, only what comes just before a bracket closes or a letter is raised.
@@ -127,8 +127,8 @@ func endsAStatement(before, _, _ string) bool {
 
 // A figure needsNoUnit if it has a currency's sign or is a year. After any other, a capital may begin "Swiss francs".
 var (
-	needsNoUnit = regexp.MustCompile(`(?:\p{Sc} ?[\d,]+|\b(?:19|20)\d\d)\.$`)
-	hundreds    = regexp.MustCompile(`\d{3}\.$`)
+	needsNoUnit = lazy.NewRegexp(`(?:\p{Sc} ?[\d,]+|\b(?:19|20)\d\d)\.$`)
+	hundreds    = lazy.NewRegexp(`\d{3}\.$`)
 )
 
 // areUnlikeDecimals is the test for retracted text, in which other decimals are usually the correction. It needs
@@ -157,7 +157,7 @@ func areUnlikeDecimals(before, digits, after string) bool {
 const currencyCode = `USD|EUR|GBP|CHF|JPY|CNY|CAD|AUD|NZD|INR|SEK|NOK|DKK`
 
 // currency is a code, or a name with which its line or sentence ends.
-var currency = regexp.MustCompile(`^(?:(?:` + currencyCode + `)\b|` +
+var currency = lazy.NewRegexp(`^(?:(?:` + currencyCode + `)\b|` +
 	`(?:\p{Lu}\S* ){0,2}(?i:dollars|euros?|pounds|sterling|francs|yen|yuan|rupees|pesos|kron[eo]r)(?:\.|\s*\n|\s*$))`)
 
 // restOfLine returns a text up to the end of its cell or line. A line that breaks off between two words goes on in the next.
@@ -184,7 +184,7 @@ func withoutPlainMarks(text string) string {
 }
 
 // likelyMark is a plain word with a number below 100, or with any after its punctuation. The group is that punctuation.
-var likelyMark = regexp.MustCompile(`^[^\pL\d]*[\pL'’–—-]+(?:["'”’)]*\d{1,2}(?:,\d{1,2})*[^\pL\d]*|([^\pL\d]+)\d+(?:,\d+)*)$`)
+var likelyMark = lazy.NewRegexp(`^[^\pL\d]*[\pL'’–—-]+(?:["'”’)]*\d{1,2}(?:,\d{1,2})*[^\pL\d]*|([^\pL\d]+)\d+(?:,\d+)*)$`)
 
 // isLikelyMark tells a footnote's mark from the end of a reference, such as "claim470", "claims.leeds.17" or "ref.17 is".
 // Within a document any may be a mark. Between files, a reference is often all that tells two letters' sentences apart.
@@ -231,9 +231,9 @@ func withoutMarksWhere(text string, test func(word, rest string) bool) string {
 const markDigits = `[1-9]\d?(?:,\d{1,2})*`
 
 var (
-	markAnywhere = regexp.MustCompile(`^([^\pL\d]*(?:(?i:ltd|inc|co|corp|plc|llc|llp|bros|etc|jr|sr|\pL(?:\.\pL)+)\.[,;)]?|Ltd|Inc|` +
+	markAnywhere = lazy.NewRegexp(`^([^\pL\d]*(?:(?i:ltd|inc|co|corp|plc|llc|llp|bros|etc|jr|sr|\pL(?:\.\pL)+)\.[,;)]?|Ltd|Inc|` +
 		`\pL{2,}["”’)]*[,;"”)]|(?:19|20)\d\d,|\d+(?:,\d{3})+,|[\d.,]*\d[%)”][.,;]?))` + markDigits + `([.,;]?)$`)
-	markAtTheEnd = regexp.MustCompile(`^((?:[^\pL\d]*(?:\pL{2,}|[\d.,]*\d(?:k|m|bn|p|st|nd|rd|th))|(?:19|20)\d\d)["”’)]*\.["”’)]*)` +
+	markAtTheEnd = lazy.NewRegexp(`^((?:[^\pL\d]*(?:\pL{2,}|[\d.,]*\d(?:k|m|bn|p|st|nd|rd|th))|(?:19|20)\d\d)["”’)]*\.["”’)]*)` +
 		markDigits + `$`)
 	beforeNumber = wordSet(`no nos nr pp cl ch ss id rs art para sec fig vol ref reg rev ver sch tab apt ext
 		jan feb mar apr jun jul aug sep oct nov dec`)
@@ -268,7 +268,7 @@ func beginsAnew(rest string) bool {
 }
 
 // markOnFigure's group is the mark.
-var markOnFigure = regexp.MustCompile(`\d\.(` + markDigits + `)(?:\s|$)`)
+var markOnFigure = lazy.NewRegexp(`\d\.(` + markDigits + `)(?:\s|$)`)
 
 func withoutPlainMark(word string) string {
 	if code.MatchString(word) {
@@ -420,7 +420,7 @@ func (f *finder) findUnfootnoted(chunks []*picketv1.Chunk) {
 	}
 }
 
-var superscripts = regexp.MustCompile(`[⁰¹²³⁴-⁹]+`)
+var superscripts = lazy.NewRegexp(`[⁰¹²³⁴-⁹]+`)
 
 // mayHaveSuperscripts looks for the bytes that those begin with.
 func mayHaveSuperscripts(text string) bool {
@@ -472,7 +472,7 @@ func (f *finder) tryNumbers(passage span, first, last int) {
 }
 
 // falseDecimals may be a footnote's mark after a full stop, since no other stop and no more of their sentence follows.
-var falseDecimals = regexp.MustCompile(`(\d\.)\d{1,3}(\s+[^\s\p{Ll}]|\s*$| *\t|\s*\n[^\n|\t]*[|\t])`)
+var falseDecimals = lazy.NewRegexp(`(\d\.)\d{1,3}(\s+[^\s\p{Ll}]|\s*$| *\t|\s*\n[^\n|\t]*[|\t])`)
 
 func withoutDecimals(text string) string {
 	if !anyAfter(text, ".", mayEndWithMark) {

@@ -3,7 +3,6 @@ package fingerprint
 import (
 	"bytes"
 	"html"
-	"regexp"
 	"slices"
 	"sort"
 	"strings"
@@ -11,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/lazy"
 	"larkmoor.example/picket/internal/schema/markset"
 )
 
@@ -20,24 +20,24 @@ var decorations = slices.Concat(inlineDecorations, clauseDecorations)
 
 var inlineDecorations = []decoration{
 	// Markdown's pictures, the targets of its links, its raised numbers and its tags.
-	{has("]"), regexp.MustCompile(`!\[[^\]\n]*\]\([^)\n]*\)|\]\((?:[^()\n]|\([^()\n]*\))*\)|\]\[[^\]\n]*\]`)},
-	{has("<"), regexp.MustCompile(`(?i:<sup>\s*(?:<a [^<>]*>)?[\[(]?\d{1,3}(?:, ?\d{1,3})*[\])]?(?:</a>)?\s*</sup>)|</?[a-zA-Z]+(?:\s[^<>]*)?/?>`)},
+	{has("]"), lazy.NewRegexp(`!\[[^\]\n]*\]\([^)\n]*\)|\]\((?:[^()\n]|\([^()\n]*\))*\)|\]\[[^\]\n]*\]`)},
+	{has("<"), lazy.NewRegexp(`(?i:<sup>\s*(?:<a [^<>]*>)?[\[(]?\d{1,3}(?:, ?\d{1,3})*[\])]?(?:</a>)?\s*</sup>)|</?[a-zA-Z]+(?:\s[^<>]*)?/?>`)},
 	// The marks of footnotes.
-	{has("^"), regexp.MustCompile(`\^\d{1,3}(?:,\d{1,3})*\^`)},
-	{mayHaveFootnotes, regexp.MustCompile(`\[\^[^\]\s]+\]|\[\d{1,3}\]|[⁰¹²³⁴-⁹]+`)},
+	{has("^"), lazy.NewRegexp(`\^\d{1,3}(?:,\d{1,3})*\^`)},
+	{mayHaveFootnotes, lazy.NewRegexp(`\[\^[^\]\s]+\]|\[\d{1,3}\]|[⁰¹²³⁴-⁹]+`)},
 }
 
 var clauseDecorations = []decoration{
 	// The numbers and letters of clauses: within a sentence, after one, and at the start of a line.
-	{has(")"), regexp.MustCompile(`([:;,] (?:and |or )?)\(?(?:[a-z]|` + roman + `|\d{1,2})\)\s`)},
-	{mayHaveClauseAfterStop, regexp.MustCompile(`(\. )` + clauseNumber)},
-	{mayHaveClauseOnALine, regexp.MustCompile(`(\n[ \t>*_|+-]*)` + clauseNumber)},
+	{has(")"), lazy.NewRegexp(`([:;,] (?:and |or )?)\(?(?:[a-z]|` + roman + `|\d{1,2})\)\s`)},
+	{mayHaveClauseAfterStop, lazy.NewRegexp(`(\. )` + clauseNumber)},
+	{mayHaveClauseOnALine, lazy.NewRegexp(`(\n[ \t>*_|+-]*)` + clauseNumber)},
 }
 
 type decoration struct {
 	// A text that fails this test is spared the pattern, which is slow.
 	mayMatch func(text string) bool
-	pattern  *regexp.Regexp
+	pattern  *lazy.Regexp
 }
 
 // A number without a bracket or a full stop is that of a clause only if a capital follows it.

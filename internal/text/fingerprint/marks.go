@@ -4,13 +4,13 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
-	"regexp"
 	"slices"
 	"sort"
 	"strings"
 	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/lazy"
 	"larkmoor.example/picket/internal/schema/markset"
 )
 
@@ -46,10 +46,10 @@ func (m Marks) Without(others Marks) Marks { return markset.Without(m, others) }
 func Join(sets ...Marks) Marks { return setOf(slices.Concat(sets...).list()) }
 
 var (
-	headingLine = regexp.MustCompile(`(?m)^ {0,3}#{1,6}[ \t].*$`)
+	headingLine = lazy.NewRegexp(`(?m)^ {0,3}#{1,6}[ \t].*$`)
 	// A sentence also ends with its paragraph, and before an item of a list or a row of a table.
 	// Stored marks were cut by this pattern, so other ends belong in bounds.go.
-	sentenceBreak = regexp.MustCompile(`[.!?]["'”’)*_]*(?:\s|$)|[。！？]|\n\s*(?:\n|[-*+|] )`)
+	sentenceBreak = lazy.NewRegexp(`[.!?]["'”’)*_]*(?:\s|$)|[。！？]|\n\s*(?:\n|[-*+|] )`)
 )
 
 // firstSentence returns the length of a text's first sentence. The pattern is slow, so it gets only the signs that are

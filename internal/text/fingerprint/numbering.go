@@ -1,9 +1,10 @@
 package fingerprint
 
 import (
-	"regexp"
 	"strings"
 	"unicode"
+
+	"larkmoor.example/picket/internal/base/lazy"
 )
 
 // A clause that moves gets another number. So a sentence is known both with and without the one that it begins with.
@@ -21,14 +22,14 @@ const (
 )
 
 // numbering's group that matches ends where the clause's words begin. Without a bracket, a capital must follow.
-var numbering = regexp.MustCompile(`^[\s>*_|#+§•"'”’)-]*(?:` +
+var numbering = lazy.NewRegexp(`^[\s>*_|#+§•"'”’)-]*(?:` +
 	`((?:` + clauseLabel + `)?(?:` + numeral + `\s*)?(?:` + bracketed + `)+)|` +
 	`(` + clauseLabel + `(?:[IVXL]{1,8}|[A-Z])|(?:` + clauseLabel + `)?` + numeral + `)[*_:]*[\s|:–—-]+[*_"“]*\p{Lu})`)
 
 var clauseLabels = wordSet(strings.ReplaceAll(labelWords, "|", " "))
 
 // unit can't begin a clause, as "GB residents" or "TB of the lungs" can.
-var unit = regexp.MustCompile(`^ ?(?:[KMG]B|[KMGTP](?:iB|bps|bit|Hz|Wh?)|` + currencyCode + `) (?:of|per) `)
+var unit = lazy.NewRegexp(`^ ?(?:[KMG]B|[KMGTP](?:iB|bps|bit|Hz|Wh?)|` + currencyCode + `) (?:of|per) `)
 
 // isQuantity reports whether a place in a text lies between a figure and its unit.
 func isQuantity(text string, at int) bool {

@@ -1,13 +1,13 @@
 package fingerprint
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/lazy"
 	"larkmoor.example/picket/internal/schema/markset"
 )
 
@@ -89,11 +89,11 @@ func appendPart(marks []mark, whole, part string, fewestWords int) []mark {
 // fieldBreak is a gap between columns, a dash or a colon, and namedLine begins with the name of a field.
 // labelLine is a first line that is too short to have been wrapped. Readers of files put a paragraphBreak within a cell.
 var (
-	fieldBreak     = regexp.MustCompile(`\S(?: {2,}| -{1,2} | ?— ?| – |:[*_]*\s+)`)
-	namedLine      = regexp.MustCompile(`\n *\pL+: `)
-	labelLine      = regexp.MustCompile(`^\s*(?:\S+ +){0,2}(\S+) *\r?\n`)
-	paragraphBreak = regexp.MustCompile(`; \p{Lu}`)
-	capitalised    = regexp.MustCompile(`^\p{Lu}\p{Ll}`)
+	fieldBreak     = lazy.NewRegexp(`\S(?: {2,}| -{1,2} | ?— ?| – |:[*_]*\s+)`)
+	namedLine      = lazy.NewRegexp(`\n *\pL+: `)
+	labelLine      = lazy.NewRegexp(`^\s*(?:\S+ +){0,2}(\S+) *\r?\n`)
+	paragraphBreak = lazy.NewRegexp(`; \p{Lu}`)
+	capitalised    = lazy.NewRegexp(`^\p{Lu}\p{Ll}`)
 )
 
 // fieldStarts returns where the layout begins a field, whatever its first letter.

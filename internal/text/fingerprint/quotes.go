@@ -3,11 +3,11 @@ package fingerprint
 import (
 	"encoding/hex"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/lazy"
 	"larkmoor.example/picket/internal/schema/markset"
 )
 
@@ -15,12 +15,12 @@ import (
 // Such a piece is remembered by itself, so it withholds any value that has it for as long as no chunk serves it.
 
 var (
-	escape     = regexp.MustCompile(`%(?:25)*([[:xdigit:]]{2})`)
-	pieceBreak = regexp.MustCompile(`[>›»→/|:…–—=&#]| - `)
+	escape     = lazy.NewRegexp(`%(?:25)*([[:xdigit:]]{2})`)
+	pieceBreak = lazy.NewRegexp(`[>›»→/|:…–—=&#]| - `)
 	// innerBreaks may as well be part of what is quoted, so each is tried by itself.
-	innerBreaks = []*regexp.Regexp{
-		regexp.MustCompile(`[·•]`), regexp.MustCompile(`[·•;]`), regexp.MustCompile(`[\p{Ps}\p{Pe}]`),
-		regexp.MustCompile(`["“”„«»]`), regexp.MustCompile(`\B['‘’]|['‘’]\B|[·•;"“”«»\p{Ps}\p{Pe}]`),
+	innerBreaks = []*lazy.Regexp{
+		lazy.NewRegexp(`[·•]`), lazy.NewRegexp(`[·•;]`), lazy.NewRegexp(`[\p{Ps}\p{Pe}]`),
+		lazy.NewRegexp(`["“”„«»]`), lazy.NewRegexp(`\B['‘’]|['‘’]\B|[·•;"“”«»\p{Ps}\p{Pe}]`),
 	}
 )
 

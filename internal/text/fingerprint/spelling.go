@@ -1,7 +1,6 @@
 package fingerprint
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -11,6 +10,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/lazy"
 )
 
 // A file that passes through another program may lose its accents, have its UTF-8 misread, or have a question mark for
@@ -51,7 +51,7 @@ func umlautsSpeltOut(text string) string {
 }
 
 // lost finds the characters that a decoder gave up on, each with the figure beside it, if there is one.
-var lost = regexp.MustCompile(`(\d ?)?\x{fffd}+( ?\d)?`)
+var lost = lazy.NewRegexp(`(\d ?)?\x{fffd}+( ?\d)?`)
 
 // guessesAtLost returns readings in which U+FFFD is what it most often stands for: a currency's sign beside a figure,
 // and otherwise a vowel. A digest can only be met exactly, so each is tried.
