@@ -224,7 +224,11 @@ func TestTiersHoldTheLowestLots(t *testing.T) {
 					}
 				}
 			}
-			for _, d := range s.AppendTier(nil, x, keyword.Parse("w2").Terms[0].Term, tier, slice, runs) {
+			term := keyword.Parse("w2").Terms[0].Term
+			ofSlice, _ := x.AppendSlice(nil, slice, runs)
+			drawn := s.AppendTier(nil, x, term, tier, slice, runs)
+			require.True(t, slices.Equal(drawn, s.AppendTier(nil, x, term, tier, slice, ofSlice)))
+			for _, d := range drawn {
 				got = append(got, d.Row())
 				require.Less(t, keyword.LotOf(chunks[d.Row()].doc, chunks[d.Row()].position)-d.LeastLot(), keyword.Lot(1<<38))
 			}

@@ -42,6 +42,10 @@ func sampleOf(word string, runs []Run) question {
 	term, s := keyword.Parse(word).Terms[0].Term, new(Searcher)
 	return func(x *Index) []hit {
 		hits := []hit{{row: uint32(x.Count(term))}}
+		ofSlice, _ := x.AppendSlice(nil, 7, runs)
+		for _, r := range ofSlice {
+			hits = append(hits, hit{r.Start, keyword.Points(r.End)})
+		}
 		for _, d := range s.AppendTier(nil, x, term, 0, keyword.Everything, runs) {
 			hits = append(hits, hit{d.Row(), keyword.Points(x.Length(d.Row()))}, hit{row: uint32(d.LeastLot() >> 32)})
 		}
