@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/google/jsonschema-go/jsonschema"
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 	"google.golang.org/protobuf/types/known/structpb"
 
@@ -41,13 +42,23 @@ func NewServer(api picketv1connect.SearchServiceClient, user, version string) *s
 
 func addTool[In, Out any](server *sdk.Server, name, description string, run func(context.Context, In) (Out, error)) {
 	hints := &sdk.ToolAnnotations{ReadOnlyHint: true, OpenWorldHint: new(false)}
-	sdk.AddTool(server, &sdk.Tool{Name: name, Description: description, Annotations: hints},
-		func(ctx context.Context, call *sdk.CallToolRequest, in In) (*sdk.CallToolResult, Out, error) {
+	schema, err := jsonschema.For[Out](nil)
+	if err != nil {
+		panic(err) // the types are fixed
+	}
+	// The handler encodes its own output. Given a value, the library would decode that again, only to check it against the
+	// schema that was made from its type.
+	sdk.AddTool(server, &sdk.Tool{Name: name, Description: description, Annotations: hints, OutputSchema: schema},
+		func(ctx context.Context, call *sdk.CallToolRequest, in In) (*sdk.CallToolResult, any, error) {
 			if search, ok := any(&in).(*searchInput); ok {
 				search.arguments = call.Params.Arguments
 			}
 			out, err := run(ctx, in)
-			return nil, out, err
+			if err != nil {
+				return nil, nil, err
+			}
+			encoded, err := json.Marshal(out)
+			return &sdk.CallToolResult{StructuredContent: out, Content: []sdk.Content{&sdk.TextContent{Text: string(encoded)}}}, nil, err
 		})
 }
 
