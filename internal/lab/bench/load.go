@@ -83,8 +83,7 @@ func loadDocuments(ctx context.Context, system System, world *larkmoor.World, op
 	docs := sequence[uint32](world.Documents*options.Part/options.Parts, world.Documents*(options.Part+1)/options.Parts)
 	var chunks, lastShown atomic.Int64
 	began := time.Now()
-	perWrite := documentsPerWrite * len(larkmoor.Vector{}) / len(world.Widen(new(larkmoor.Vector)))
-	err := inBatches(ctx, options.Workers, docs, perWrite, func(ctx context.Context, batch []uint32) error {
+	err := inBatches(ctx, options.Workers, docs, documentsPerPut(world), func(ctx context.Context, batch []uint32) error {
 		n, err := loadBatch(ctx, system, world, batch)
 		if err != nil {
 			return err
@@ -96,6 +95,11 @@ func loadDocuments(ctx context.Context, system System, world *larkmoor.World, op
 		return nil
 	})
 	return chunks.Load(), err
+}
+
+// documentsPerPut is fewer where vectors are longer, so that a put fits a request even as JSON.
+func documentsPerPut(world *larkmoor.World) int {
+	return documentsPerWrite * len(larkmoor.Vector{}) / len(world.Widen(new(larkmoor.Vector)))
 }
 
 // loadBatch writes some documents' rules and then their content.

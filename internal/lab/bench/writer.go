@@ -150,7 +150,7 @@ func (w *writer) reset(ctx context.Context) error {
 	if err := inBatches(ctx, workers, sequence[int](0, len(w.world.Moves)), changesPerWrite, moveBack); err != nil {
 		return err
 	}
-	return inBatches(ctx, workers, sequence[int](0, len(w.world.Volatile)), documentsPerWrite, func(ctx context.Context, volatile []int) error {
+	return inBatches(ctx, workers, sequence[int](0, len(w.world.Volatile)), documentsPerPut(w.world), func(ctx context.Context, volatile []int) error {
 		// An earlier run's retraction may have left a title withheld, and only a second put brings it back.
 		if err := w.put(ctx, volatile, 0, 0); err != nil {
 			return err

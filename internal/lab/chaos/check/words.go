@@ -67,6 +67,9 @@ func (s *search) scoreWords(v *version, position int, room float64) (score float
 	return s.scoreTitled(v, v.GetTitle(), position, room)
 }
 
+// typical is what a similarity of 1 adds to a lone word's score, before the sum is scaled.
+const typical = 1 / (1 + k1) / mostScore
+
 // scoreTitled is scoreWords for the title that a chunk was shown with.
 func (s *search) scoreTitled(v *version, title string, position int, room float64) (score float64, matches bool) {
 	text := split(v.Chunks[position].GetText())
@@ -86,7 +89,6 @@ func (s *search) scoreTitled(v *version, title string, position int, room float6
 	if !s.isHybrid() {
 		return score, times > 0
 	}
-	const typical = 1 / (1 + k1) / mostScore
 	cosine := v.cosine(position, s.req.GetVector(), length(s.req.GetVector()))
 	minSimilarity := min(max(5/math.Sqrt(float64(len(s.req.GetVector()))), 0.35), 0.9)
 	near := !s.words.phrase && cosine+room >= minSimilarity
@@ -99,8 +101,9 @@ func (s *search) judgeWords(r *picketv1.Result, v *version) {
 	score, matches := s.scoreTitled(v, r.GetTitle(), int(r.GetChunk()), scoreError)
 	s.expect(WellFormed, s.event, matches, "%q doesn't match %v", s.req.GetText(), r)
 	if matches && len(s.words.words) == 1 && len(split(r.GetText())) <= exactLength {
-		off := math.Abs(score - float64(r.GetScore()))
-		s.expect(Scores, s.event, off <= 1e-4, "the exact score is %f in %v", score, r)
+		agrees := func(score float64) bool { return math.Abs(score-float64(r.GetScore())) <= 1e-4 }
+		explained := agrees(score) || s.isHybrid() && slices.ContainsFunc(s.asRounded(score, v, int(r.GetChunk())), agrees)
+		s.expect(Scores, s.event, explained, "the exact score is %f in %v", score, r)
 	}
 }
 
@@ -115,4 +118,15 @@ func (s *search) matching(visible []chunk) []chunk {
 		_, matches := s.scoreWords(c.version, c.position, room)
 		return !matches
 	})
+}
+
+// asRounded returns an exact hybrid score with each engine's similarity in place of the cosine.
+func (s *search) asRounded(exact float64, v *version, position int) (scores []float64) {
+	cosine := v.cosine(position, s.req.GetVector(), length(s.req.GetVector()))
+	for _, similarity := range similaritiesAlone(v.Chunks[position].GetVector(), s.req.GetVector()) {
+		if math.Abs(similarity-cosine) <= scoreError {
+			scores = append(scores, exact+(min(max(0, similarity), 1)-max(0, cosine))*typical/(1+typical))
+		}
+	}
+	return scores
 }
