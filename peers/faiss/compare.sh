@@ -15,11 +15,15 @@ mkdir -p "${1:?usage: compare.sh WORK_DIR SET [FLAG...]}"
 work=$(realpath "$1") set=${2:?usage: compare.sh WORK_DIR SET [FLAG...]}
 shift 2
 read -ra faiss <<<"${FAISS_FLAGS:?set FAISS_FLAGS}"
-read -ra indexes <<<"${INDEXES:-runs-pq16 runs-pq32 ivf4096-pq32r ivf4096-pq64r}"
+case $set in
+  clustered) indexes=(runs-pq32 ivf4096-pq32r ivf4096-pq64r) ;;
+  uniform) indexes=(runs-pq32 ivf4096-pq32r) ;;
+  *) indexes=(runs-l2-pq32 runs-l2-pq64 ivf1024-l2-pq32 ivf1024-l2-pq32r ivf4096-l2-pq32r) ;;
+esac
 
 g++ -O3 -std=c++20 -march=native -fopenmp "$here/worst.cpp" "${faiss[@]}" -o "$work/worst"
 GOEXPERIMENT=simd go test -C "$here/../.." ./internal/index/vector/nearest -run '^$' -timeout 0 -benchtime 1x \
-  -bench "Questions/^$set\$" -queries 200 -export "$work" "$@" | tee "$work/picket.$set" | grep /usual/
+  -bench "Questions/^$set\$///[16]" -queries 200 -export "$work" "$@" | tee "$work/picket.$set" | grep /usual/
 echo "Picket's worst recall: $(sed -En 's/.*\s([0-9.]+) recall.*/\1/p' "$work/picket.$set" | sort -n | sed -n 1p)"
 OPENBLAS_NUM_THREADS=1 GLIBC_TUNABLES=glibc.malloc.hugetlb=1 \
   "$work/worst" "$work/$set" "${RECALL:-0.97}" "${indexes[@]}" | tee "$work/faiss.$set"

@@ -4,9 +4,10 @@
 //   worst STEM RECALL INDEX...
 //
 // It reads STEM.rows and STEM.questions, which BenchmarkQuestions exports. For each user it prints the quickest setting
-// of any index on usual questions, tuned once for those alone, and once for every kind. INDEX is LAYOUT-CODE:
+// of any index on usual questions, tuned once for those alone, and once for every kind. INDEX is LAYOUT-[l2-]CODE:
 //
 //   LAYOUT   runs (a list for every 4,096 rows; only the visible ones are searched) or ivfN (N lists by k-means)
+//   l2       orders by distance, which gives unit vectors the same order, and suits those with a common mean
 //   CODE     pqM (M 4-bit fast-scan codes) or pqMr (of residuals). The best few are scored again in float32.
 //
 // In FAISS's favour, it is tuned on the questions that it is timed on, and its bitmap of visible rows is free.
@@ -25,6 +26,7 @@ using namespace faiss;
 using namespace std;
 
 const idx_t D = 64, K = 10, RUN = 4096;
+const size_t FEW = 16;  // questions
 
 struct Question {
   array<float, D> query;
@@ -66,17 +68,16 @@ map<string, Kinds> readQuestions(const string& path) {
 }
 
 // Assigns rows on every core, with a BLAS of one thread.
-struct ParallelFlat : IndexFlatIP {
-  using IndexFlatIP::IndexFlatIP;
+struct ParallelFlat : IndexFlat {
+  using IndexFlat::IndexFlat;
   void search(idx_t n, const float* x, idx_t k, float* scores, idx_t* labels, const SearchParameters* = nullptr) const override {
 #pragma omp parallel for schedule(dynamic) if (n > 1)
-    for (idx_t i = 0; i < n; i += 256)
-      knn_inner_product(x + i * D, get_xb(), D, min<idx_t>(256, n - i), ntotal, k, scores + i * k, labels + i * k);
+    for (idx_t i = 0; i < n; i += 256) IndexFlat::search(min<idx_t>(256, n - i), x + i * D, k, scores + i * k, labels + i * k);
   }
 };
 
 struct Layout {
-  ParallelFlat centres{D};
+  ParallelFlat centres{D, METRIC_INNER_PRODUCT};
   vector<idx_t> listOf;
 };
 
@@ -85,13 +86,14 @@ Layout& layoutFor(const string& name) {
   Layout& l = layouts[name];
   if (!l.listOf.empty()) return l;
   l.listOf.resize(N);
-  if (name == "runs") {
+  if (name.ends_with("l2")) l.centres.metric_type = METRIC_L2;
+  if (name.starts_with("runs")) {
     l.centres.add((N + RUN - 1) / RUN, rows);  // they are never searched
     for (idx_t row = 0; row < N; row++) l.listOf[row] = row / RUN;
     return l;
   }
   ClusteringParameters parameters;
-  parameters.spherical = true, parameters.niter = 10, parameters.max_points_per_centroid = 100;
+  parameters.spherical = !name.ends_with("l2"), parameters.niter = 10, parameters.max_points_per_centroid = 100;
   Clustering(D, stoi(name.substr(3)), parameters).train(N, rows, l.centres);
   l.centres.assign(N, rows, l.listOf.data());
   return l;
@@ -99,8 +101,8 @@ Layout& layoutFor(const string& name) {
 
 IndexIVFPQFastScan* build(const string& name) {
   const idx_t SAMPLE = 16384;
-  Layout& l = layoutFor(name.substr(0, name.find('-')));
-  IndexIVFPQ index(&l.centres, D, l.centres.ntotal, stoi(name.substr(name.find("pq") + 2)), 4, METRIC_INNER_PRODUCT);
+  Layout& l = layoutFor(name.substr(0, name.rfind('-')));
+  IndexIVFPQ index(&l.centres, D, l.centres.ntotal, stoi(name.substr(name.find("pq") + 2)), 4, l.centres.metric_type);
   index.by_residual = name.back() == 'r';
   vector<float> sample;
   for (idx_t row = 0; row < N; row += N / SAMPLE)
@@ -146,25 +148,36 @@ double ask(const Setting& s, const Question& q, double& seconds) {
 }
 
 // Returns the mean recall of some questions, and their mean time.
-pair<double, double> measure(const Setting& s, const vector<Question>& questions, int threads) {
+pair<double, double> measure(const Setting& s, span<const Question> questions, int threads) {
   s.built->implem = s.rescored > 20 ? 11 : 10;  // a reservoir or a heap, for one query
+  s.built->nprobe = s.probes;                   // its tables go by this, and not by the parameters
   double recall = 0, seconds = 0;
 #pragma omp parallel for num_threads(threads) schedule(dynamic) reduction(+ : recall, seconds)
   for (size_t i = 0; i < questions.size(); i++) recall += ask(s, questions[i], seconds);
   return {recall / questions.size(), seconds / questions.size()};
 }
 
+// Reports whether some questions reach a recall. It gives up as soon as they have missed too much.
+bool reaches(const Setting& s, span<const Question> questions, double recall, int threads) {
+  double spare = (1 - recall) * questions.size();
+  for (size_t at = 0; at < questions.size() && spare >= 0; at += FEW) {
+    auto some = questions.subspan(at, min(FEW, questions.size() - at));
+    spare -= (1 - measure(s, some, threads).first) * some.size();
+  }
+  return spare >= 0;
+}
+
 // Returns the quickest setting on usual questions with which all of some kinds reach the recall.
 Setting tune(const vector<Setting>& indexes, Kinds& all, vector<string> kinds, double recall, int threads) {
   // The quickest untried setting goes next, so none that is slower than the winner is ever graded.
   multimap<double, Setting> untried;
-  auto add = [&](Setting s) { untried.emplace(measure(s, all["usual"], threads).second, s); };
+  auto add = [&](Setting s) { untried.emplace(measure(s, span(all["usual"]).first(FEW), threads).second, s); };
   for (Setting s : indexes)
-    for (idx_t rescored : {15, 20, 40, 100, 300, 1000, 4000}) s.probes = 1, s.rescored = rescored, add(s);
+    for (idx_t rescored : {20, 40, 100, 300, 1000}) s.probes = 1, s.rescored = rescored, add(s);
   while (!untried.empty()) {
     Setting s = untried.extract(untried.begin()).mapped();
-    auto failed = ranges::find_if(kinds, [&](auto& kind) { return measure(s, all[kind], threads).first < recall; });
-    if (failed == kinds.end()) return s.seconds = measure(s, all["usual"], 1).second, s;
+    auto failed = ranges::find_if(kinds, [&](auto& kind) { return !reaches(s, all[kind], recall, threads); });
+    if (failed == kinds.end()) return s.seconds = min(measure(s, all["usual"], 1).second, measure(s, all["usual"], 1).second), s;
     rotate(kinds.begin(), failed, failed + 1);  // it will probably fail first again
     idx_t lists = s.built->nlist;
     if (!s.byRuns() && s.probes < lists) s.probes = min(lists, s.probes * 3 / 2 + 1), add(s);
