@@ -16,8 +16,7 @@ work=$(realpath "$1") set=${2:?usage: compare.sh WORK_DIR SET [FLAG...]}
 shift 2
 read -ra faiss <<<"${FAISS_FLAGS:?set FAISS_FLAGS}"
 case $set in
-  clustered) indexes=(runs-pq32 ivf4096-pq32r ivf4096-pq64r) ;;
-  uniform) indexes=(runs-pq32 ivf4096-pq32r) ;;
+  clustered | uniform) indexes=(runs-pq32 runs-pq64 ivf4096-pq64r) ;;
   *) indexes=(runs-l2-pq32 runs-l2-pq64 ivf1024-l2-pq32 ivf1024-l2-pq32r ivf4096-l2-pq32r) ;;
 esac
 

@@ -114,12 +114,18 @@ type exam struct {
 	copies    []*Segment
 }
 
-// newExam plants rows in the corpus. Each of its queries gives a question of each kind, for each user.
+// newExam plants rows in the corpus. Each user has as many questions of each kind as it has queries. Those are the usual
+// ones. The others begin as rows that are taken out, each its own, so that none is answered by another's planted rows.
 func newExam(t testing.TB, c corpus, seed uint64) *exam {
-	e, rng := &exam{corpus: c}, rand.New(rand.NewPCG(seed, 16))
+	rng := rand.New(rand.NewPCG(seed, 16))
+	heldOut := c.holdOut(rng, len(users)*len(questionKinds)*len(c.queries))
+	e := &exam{corpus: c}
 	for _, u := range users {
 		for _, kind := range questionKinds {
 			for _, usual := range c.queries {
+				if kind.planted > 0 {
+					usual = heldOut[len(e.questions)]
+				}
 				q := &question{user: u.name, kind: kind.name, vector: usual, runs: u.runs(rng, len(c.rows))}
 				q.topic, q.subject = c.topicOf(rng, &usual), near(rng, Vector{}, 1)
 				if kind.ask != nil {
@@ -153,6 +159,16 @@ func newExam(t testing.TB, c corpus, seed uint64) *exam {
 		e.copies[i] = seg
 	})
 	return e
+}
+
+// holdOut takes some rows out at random.
+func (c *corpus) holdOut(rng *rand.Rand, n int) (taken []Vector) {
+	for range n {
+		row, last := rng.IntN(len(c.rows)), len(c.rows)-1
+		taken = append(taken, c.rows[row])
+		c.rows[row], c.rows = c.rows[last], c.rows[:last]
+	}
+	return taken
 }
 
 // topicOf returns the mean of the rows of a sample that are nearest to a vector.
