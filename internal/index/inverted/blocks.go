@@ -60,7 +60,8 @@ func (s *Searcher) searchBlocks(b *bounds, runs []Run) {
 	s.addGrades(b)
 	for wanted, more := firstRound, true; more && !s.effort.stopped; wanted *= roundGrowth {
 		s.effort.Spend(len(c.unread))
-		cut, left := c.cut(s.least), 0
+		var left int
+		cut := c.cut(s.least)
 		c.unread, left = kernel.SelectAtLeast(c.unread, c.unread, c.sums, cut)
 		if wanted >= left/looseShare && left >= c.plannedBlocks/4 && wanted > firstRound {
 			wanted = left
@@ -214,7 +215,8 @@ func (s *Searcher) keepRequiredBlocks() bool {
 func (c *blockSearch) choose(cut uint8, unread, wanted int) (blocks int) {
 	c.chosen, blocks = append(c.chosen[:0], c.unread...), unread
 	for low, high := int(cut), math.MaxUint8; low < high && blocks > 2*wanted; {
-		level, count := (low+high+1)/2, 0
+		var count int
+		level := (low + high + 1) / 2
 		if c.trial, count = kernel.SelectAtLeast(c.trial, c.chosen, c.sums, uint8(level)); count < wanted {
 			high = level - 1
 		} else {

@@ -46,7 +46,7 @@ func (x *Index) BoundsSize() int {
 		return 0
 	}
 	defer b.readers.Done()
-	return max(1, b.size)
+	return b.size
 }
 
 // ExpectedBoundsSize returns about how many bytes MakeBounds would take.
@@ -118,6 +118,7 @@ func (b *bounds) derive(ctx context.Context, x *Index, rest func()) error {
 	if err := b.forms.derive(x, b.arena, step); err != nil {
 		return err
 	}
+	b.size = len(segfile.Bytes(b.forms.spans))
 	for entries := x.entries(); len(entries) > 0 && step(16); {
 		term, own, after := cutEntry(entries)
 		l := openList(own, x.Rows())
