@@ -1,0 +1,75 @@
+# Hybrid search cost far more than its two halves, and waited for the disk in its turn
+
+**Problem.** At full size, 600 hybrid searches a second had a p99 of 316 ms, and 1,500 had one of a second. A shard read the original
+vectors of its best hits from content, about 30 a call, while it held one of the node's two workers. With 3 ms added to each cold read,
+a prototype's p99 was 2,494 ms at 47% CPU, and 178 when it scored from memory. Its recall was not known.
+
+All times below are of one busy Zen 5, where equal runs differ by a quarter. The shard has 3M rows of the typed workload (`BenchmarkHybrid`).
+
+## Where the similarity comes from
+
+A comment said that originals were needed because the engine's error depends on the segment's other rows. That was no longer true. A code
+is a row's vector under a fixed rotation, rounded, and merges copy it. Only the scan's estimates depend on other rows, and those set no score.
+
+| option | |
+| --- | --- |
+| Read the originals together, off the worker | Frees the core, but every call still waits for the disk, and 20 shards read for each search. Not built for this |
+| The code alone | Error 0.002, which is about the gap between neighbouring hits |
+| **Code and tail** (for long vectors, the code) | Chosen. Error about 0.0003, at worst 0.001 on learned vectors. No read at all |
+| That, and originals where many rows nearly tie, as vector search does | Whether rows tie would depend on a stale shard's hidden rows, and so would the score |
+
+The ceiling in a shard's reply, and the second round that it caused, went with the reads. The shard's twin now requires, bit for bit, the
+similarity that a row has in a segment of its own document.
+
+**What it costs.** Near-duplicates with the same words come in the order of their roundings. While a cluster is upgraded, old and new
+replicas differ in a score's fourth decimal; pages go by lists of what was shown, so they still neither repeat nor skip.
+
+I overlooked that `picket chaos` held a lone word's hybrid score to 0.0001 of the exact one: 91 of 199,010 checks failed. It now
+also accepts, to the same 0.0001, the score with the similarity that the row has alone in a segment. `TestALargeShardReadsFewVectorsForAHybridSearch`
+and `checkCeiling` gave way to `TestHybridSearchReadsNoContent`, and the test of chunks that lead neither list judges a hit by its exact score.
+
+Three reads remain: originals for a vector search's near-duplicates, text for a misleading phrase, and long codes that aren't in memory. For
+those a search gives up its turn (`index/turn.go`). At most 64 may be away, so that a slow disk still leads to shedding. A node finds out that
+something is cold by sampling, so the first such reads do still hold a worker.
+
+## Recall against exact fusion
+
+The exact answer looks at every visible row, and goes by the original vectors. 150 searches in each group.
+
+| | recall |
+| --- | --- |
+| contractor; staff; manager; auditor | 0.997; 0.997; 0.997; 0.997 |
+| the worst kind of query, claim numbers | 0.991 |
+| 1.1M passages of real text with fastText vectors: the worst of four kinds of query for three kinds of user, 25 searches each | 0.984 |
+
+## What each change gains
+
+Mean µs a call, with variants in turn in one run, after postings had their bounds for blocks. The floor is about what a pilot gives.
+
+| | no floor | with a floor |
+| --- | --: | --: |
+| from memory, planned once, neighbours kept between passes | 1,281 | 924 |
+| + ask a match's similarity before its postings are looked up | 1,156 | 855 |
+| + score only the words of neighbours that could reach the floor (alone) | 1,288 | 887 |
+| + don't ask the rule about neighbours until they would win (alone) | 1,164 | 804 |
+| all three | 1,038 | 729 |
+| all, with 8 + limit + √(limit × matches) / 32 neighbours, in place of 16 + 2 × limit + √ / 8 | 947 | 632 |
+
+Divisors from 32 to 200 are within 5% of each other, and 48 was kept. With so few neighbours, not asking the rule gained only 6%. It was
+dropped, since it let hidden rows take the neighbours' places.
+
+| at the end | words | vector | both | both, over the sum |
+| --- | --: | --: | --: | --: |
+| no floor | 295 | 355 | 903 | 1.39 (1.88 before the table above) |
+| with a floor | 186 | 355 | 722 | 1.33 |
+| claim numbers, which need no neighbours | 41 | 342 | 294 | 0.77 |
+| questions | 593 | 372 | 1,542 | 1.60 |
+
+In turn with the code before any of this, and before the gains of search by words, with no disk to wait for: 1,626, 1,691 and 1,386 µs
+against 1,056, 785 and 858.
+
+**A wrong guess.** I expected planning once to matter. By itself the first row gained no processor time that I could measure: it removes
+waits, and planning was 3% of a call.
+
+**What is left.** The search by words runs against a lower bar than it would alone, since any row may be as similar as the last neighbour.
+A bound on similarity for each block, from the signs that the scan reads anyway, should close most of the gap. It was not built.
