@@ -8,11 +8,14 @@ import "math/bits"
 const (
 	// LineRows is the number of rows in one Line of a column.
 	LineRows = 64 * LineWords
-	// ColumnStep divides the number of a Tally's columns, which is at most MostColumns.
-	ColumnStep, MostColumns = 8, 1016
-	// ClassBits is the number of columns that give each row one of so many Classes.
+	// ColumnStep divides the number of a Tally's columns.
+	ColumnStep = 8
+	// MostColumns bounds that number.
+	MostColumns = 1016
+	// ClassBits is the number of columns that give each row its class.
 	ClassBits = 4
-	Classes   = 1 << ClassBits
+	// Classes is the number of those.
+	Classes = 1 << ClassBits
 
 	// countBits hold a count and its head start, each of which is at most MostColumns.
 	countBits = 11
