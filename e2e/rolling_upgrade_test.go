@@ -161,6 +161,7 @@ func TestARollingUpgradeHasAWayBackUntilItIsFinalized(t *testing.T) {
 		r.wait()
 	}
 	load.stop()
+	r.wait() // for the last put to be indexed
 	require.NotEmpty(t, load.bo)
 	require.Equal(t, load.ana, s.texts("ana"))
 	require.Equal(t, load.bo, s.texts("bo"))

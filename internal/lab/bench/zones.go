@@ -21,6 +21,8 @@ import (
 const (
 	// ZoneAndCrash kills a zone and, halfway through its absence, the permission store's leader, which restarts at once.
 	ZoneAndCrash = zonePrefix + "and-crash"
+	// ZoneRepaired kills a zone for good, and lasts until the cluster is whole again on spares in the other two.
+	ZoneRepaired = zonePrefix + "repaired"
 	// Upgrade takes every node to this build, back and forward again, and finalizes.
 	Upgrade = faults.Upgrade
 
@@ -38,7 +40,7 @@ func zoneEvents() (events []string) {
 	for _, how := range faults.ZoneFaults {
 		events = append(events, zonePrefix+string(how))
 	}
-	return append(events, ZoneAndCrash, Upgrade)
+	return append(events, ZoneAndCrash, ZoneRepaired, Upgrade)
 }
 
 // NeedsZones reports whether the run's event needs a cluster from StartInZones.
@@ -102,6 +104,9 @@ func (r *run) prepareZones(ctx context.Context) (err error) {
 	if r.zones.target, err = r.zones.GatherLeaders(ctx); r.SpareLeaders {
 		r.zones.target = (r.zones.target + 1) % faults.Zones
 	}
+	if err == nil && r.Event == ZoneRepaired {
+		err = r.zones.AddSparesFor(ctx, r.zones.target)
+	}
 	return err
 }
 
@@ -111,6 +116,10 @@ func (r *run) stageInZones(more context.Context) {
 	case Upgrade:
 		if err := z.RollOut(more); err != nil {
 			r.abort(fmt.Errorf("the upgrade failed, or needs a longer --duration: %w", err))
+		}
+	case ZoneRepaired:
+		if err := z.LoseZoneForGood(more, z.target); err != nil {
+			r.abort(fmt.Errorf("the repair failed, or needs a longer --duration: %w", err))
 		}
 	case ZoneAndCrash:
 		defer z.StrikeZone(z.target, faults.Killed)()

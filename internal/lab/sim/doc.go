@@ -10,7 +10,7 @@
 //
 // A seed decides 12 s of overlapping faults: kills, power loss, clean stops, pauses, empty and older disks, replaced
 // replicas that wake, a store that goes back while a gateway boots late, clean restarts of a whole store with machines
-// missing, returns to the disks of such a stop, zones that fail, partitions, clock jumps, and lost, repeated
+// missing, returns to the disks of such a stop, zones that fail and go to spares, partitions, clock jumps, and lost, repeated
 // and stray messages. Then the faults end, and the cluster must recover, with identical replicas.
 // A thousand seeds take a minute on two cores.
 //

@@ -15,7 +15,7 @@ import (
 func (w *world) startFaults() {
 	all := []func(){w.crash, w.powerLoss, w.blackout, w.stopCleanly, w.pause, w.isolate, w.split, w.cutLinks,
 		w.wipe, w.rollBack, w.forget, w.jumpClock, w.crashGateway, w.replace, w.goBack, w.handOver,
-		w.restartAll, w.loseZone}
+		w.restartAll, w.loseZone, w.repairZone}
 	var mix []func()
 	for _, fault := range all {
 		for range w.rand.IntN(3) {

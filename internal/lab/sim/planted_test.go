@@ -30,6 +30,12 @@ var symptoms = map[planted.Bug]string{
 	planted.SealedUnheard:  "going back: ",
 }
 
+// ofRepair has the bugs in membership and in the controller, whose code the simulation doesn't run.
+var ofRepair = []planted.Bug{
+	planted.LastCopyWins, planted.ReplacedAdmitted, planted.RepairsMinority, planted.RepairsTogether,
+	planted.ForgetsWitness, planted.ForgetsTrail, planted.SealsOnIndexHost, planted.UncheckedDecision,
+}
+
 // TestPlantedBugsAreCaught runs itself again for each bug, since a process has only one.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if bug := os.Getenv("PICKET_PLANT"); bug != "" {
@@ -37,7 +43,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		return
 	}
 	for _, bug := range planted.All {
-		if strings.HasPrefix(string(bug), "unsynced-") { // the tests of its own package catch it
+		if strings.HasPrefix(string(bug), "unsynced-") || slices.Contains(ofRepair, bug) { // the tests of its own package catch it
 			continue
 		}
 		t.Run(string(bug), func(t *testing.T) {

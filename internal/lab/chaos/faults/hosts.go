@@ -58,6 +58,10 @@ func (r *Rig) follow() error {
 		}
 	}
 	each(starting, (*node).start)
+	if err := r.startSpares(config); err != nil {
+		return err
+	}
+	redirects := r.config == nil || !maps.Equal(Gateways(r.config), Gateways(config))
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -67,7 +71,7 @@ func (r *Rig) follow() error {
 			r.nodes = append(r.nodes, n)
 		}
 	}
-	if slices.ContainsFunc(starting, func(n *node) bool { return n.Role == cluster.Gateway }) {
+	if redirects {
 		r.redirectClients()
 	}
 	return nil
@@ -88,17 +92,26 @@ func (r *Rig) host(config *cluster.Config, listed cluster.Node) (n *node, isNew 
 	} else {
 		r.keepFormer(n.leaveBehind())
 	}
+	if spare := r.spares[listed.Holder]; spare != nil {
+		n.become(spare, listed)
+		return n, false, nil
+	}
+	return n, true, r.install(config, listed, n)
+}
+
+// install gives a node a new directory, with its bundle. It needs r.following.
+func (r *Rig) install(config *cluster.Config, listed cluster.Node, n *node) error {
 	dir := r.newDir(listed.Name)
 	if err := config.Bundle(dir, []cluster.Node{listed}, false); err != nil {
-		return nil, false, err
+		return err
 	}
 	own, err := cluster.Load(dir)
 	if err != nil {
-		return nil, false, err
+		return err
 	}
-	listed, _ = own.Node(listed.Name)
+	listed, _ = own.Process(listed.ProcessName())
 	n.settleIn(dir, listed)
-	return n, true, nil
+	return nil
 }
 
 // newDir needs r.following.
@@ -113,8 +126,11 @@ func (r *Rig) newDir(name string) string {
 func (r *Rig) copyConfig(config *cluster.Config, n *node) (err error) {
 	view := config.Clone()
 	view.Dir = n.dir
+	for i, spare := range view.Spares {
+		view.Spares[i].DataDir = filepath.Join(n.dir, "data", spare.Name)
+	}
 	for i, peer := range view.Nodes {
-		view.Nodes[i].DataDir = filepath.Join(n.dir, "data", peer.Name)
+		view.Nodes[i].DataDir = filepath.Join(n.dir, "data", peer.ProcessName())
 		if peer.Name == n.Name {
 			continue
 		}

@@ -52,6 +52,7 @@ var kinds = []kind{
 	{"lost-trail", 1, (*turn).lostTrail},
 	{"move", 3, func(t *turn) plan { return t.onDisk(t.one(), t.move) }},
 	{"move-two", 1, (*turn).moveTwo},
+	{Repair, 2, func(t *turn) plan { return t.onDisk(t.one(), t.repair) }},
 	{"clone", 2, func(t *turn) plan { return t.onDisk(t.stateful(), t.clone) }},
 	{"late-write", 2, (*turn).lateWrite},
 	{"kill-voters", 1, (*turn).killVoters},

@@ -132,7 +132,7 @@ func (r *Rig) copyNode(n, gateway *node) (*node, error) {
 	own, misled := n.view.Clone(), gateway.view.Clone()
 	own.Dir = twin.dir
 	for i := range own.Nodes {
-		own.Nodes[i].DataDir = filepath.Join(twin.dir, "data", own.Nodes[i].Name)
+		own.Nodes[i].DataDir = filepath.Join(twin.dir, "data", own.Nodes[i].ProcessName())
 		if own.Nodes[i].Name == n.Name {
 			own.Nodes[i].Addr, own.Nodes[i].MetricsAddr = twin.Addr, ""
 		}

@@ -50,7 +50,7 @@ func (n *node) launch() {
 	if n.ended {
 		return
 	}
-	process, err := supervise.Start(n.binary(), n.dir, n.Name, "--clock-offset="+n.offset.String())
+	process, err := supervise.Start(n.binary(), n.dir, n.ProcessName(), "--clock-offset="+n.offset.String())
 	if n.rig.must(err) {
 		n.process = process
 		go n.supervise(process)
@@ -71,7 +71,7 @@ func (n *node) supervise(process *supervise.Process) {
 		return
 	}
 	if !n.ailing.Load() {
-		n.rig.recorder.Note(history.Crash, fmt.Sprintf("%s exited (%v): see %s", n.Name, err, cluster.LogFile(n.dir, n.Name)))
+		n.rig.recorder.Note(history.Crash, fmt.Sprintf("%s exited (%v): see %s", n.Name, err, cluster.LogFile(n.dir, n.ProcessName())))
 	}
 	time.AfterFunc(restartDelay, func() {
 		n.mu.Lock()
@@ -142,7 +142,7 @@ func (n *node) leaveBehind() *node {
 func (n *node) settleIn(dir string, listed cluster.Node) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.dir, n.Addr, n.URL, n.DataDir = dir, listed.Addr, listed.URL, listed.DataDir
+	n.dir, n.Addr, n.URL, n.DataDir, n.Holder = dir, listed.Addr, listed.URL, listed.DataDir, listed.Holder
 	n.ailing.Store(false)
 	n.damaged.Store(false)
 }

@@ -5,6 +5,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,13 +40,14 @@ type Rig struct {
 	// lastPort is the highest port that is set aside for the cluster.
 	lastPort int
 	// earlierBinary, if set, runs the nodes that haven't been upgraded, until finalizing is set.
-	earlierBinary string
-	finalizing    atomic.Bool
+	earlierBinary         string
+	finalizing, finalized atomic.Bool
 
 	// following is held while the nodes are brought in line with the operator's directory.
 	following sync.Mutex
 	routes    map[[2]string]string // proxies' addresses, by the dialler's name and the real address
 	lives     map[string]int       // how many directories each name has had
+	spares    map[string]*node     // also those that have since been given a place
 
 	mu      sync.Mutex
 	config  *cluster.Config
@@ -84,7 +86,7 @@ func Start(
 	r := &Rig{
 		abandon: abandon, picket: picket, recorder: picket.Recorder, network: proxy.New(), earlierBinary: shape.UpgradeFrom,
 		lastPort: shape.BasePort + shape.Ports() + sparePorts - 1,
-		routes:   map[[2]string]string{}, lives: map[string]int{},
+		routes:   map[[2]string]string{}, lives: map[string]int{}, spares: map[string]*node{},
 	}
 	var cancel context.CancelFunc
 	var follower sync.WaitGroup
@@ -108,7 +110,7 @@ func Start(
 // Close ends every node.
 func (r *Rig) Close() {
 	r.stop()
-	each(slices.Concat(r.all(), r.formerNodes()), (*node).end)
+	each(slices.Concat(r.all(), r.formerNodes(), slices.Collect(maps.Values(r.spares))), (*node).end)
 	r.network.Close()
 }
 

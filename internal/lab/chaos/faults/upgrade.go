@@ -104,6 +104,7 @@ func (t *turn) upgrade() error {
 	}
 	if !slices.ContainsFunc(t.all(), func(n *node) bool { return !n.upgraded.Load() }) {
 		t.finalizing.Store(true)
+		defer t.finalized.Store(true)
 		t.announce(nil, "is finalized")
 		return t.picket.Insist(t.Rig.ctx, t.r, nil, "upgrade finalize")
 	}

@@ -1,0 +1,127 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/cluster"
+)
+
+// repairAfter is how long a node must be silent to lose its place. A rig has spares only while it wants a repair.
+const repairAfter = "3s"
+
+// Repair is the fault in which a spare takes a node's place.
+const Repair = "repair"
+
+// startSpares starts those that are new. It needs r.following.
+func (r *Rig) startSpares(config *cluster.Config) error {
+	for _, listed := range config.Spares {
+		n, known := r.spares[listed.Name]
+		if !known {
+			n = &node{Node: listed, rig: r}
+			n.upgraded.Store(true)
+			if err := r.install(config, listed, n); err != nil {
+				return err
+			}
+		}
+		if err := r.copyConfig(config, n); err != nil {
+			return err
+		}
+		if !known {
+			r.spares[listed.Name] = n
+			n.start()
+		}
+	}
+	return nil
+}
+
+// become makes a spare's process the node's.
+func (n *node) become(spare *node, listed cluster.Node) {
+	spare.mu.Lock()
+	process := spare.process
+	spare.process, spare.ended, listed.DataDir = nil, true, spare.DataDir
+	spare.mu.Unlock()
+	n.settleIn(spare.dir, listed)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process = process; process != nil {
+		go n.supervise(process)
+	}
+}
+
+// AddSparesFor adds as many spares as a zone has nodes, to the other zones in turn, and turns repair on.
+func (r *Rig) AddSparesFor(ctx context.Context, zone int) error {
+	var hosts []string
+	for i := range r.zone(zone) {
+		other := (zone + 1 + i%2) % Zones
+		hosts = append(hosts, fmt.Sprintf("127.9.%d.%d=%s", other, 1+i, zoneNames[other]))
+	}
+	if _, err := r.picket.Run(ctx, "settings", "--repair-after", repairAfter); err != nil {
+		return err
+	}
+	if _, err := r.picket.Run(ctx, "spare add", "--hosts", strings.Join(hosts, ",")); err != nil {
+		return err
+	}
+	if err := r.follow(); err != nil {
+		return err
+	}
+	return Recover(ctx, r.picket.Dir, r.recorder)
+}
+
+// LoseZoneForGood kills a zone, and returns once the cluster is whole again on its spares.
+func (r *Rig) LoseZoneForGood(ctx context.Context, zone int) error {
+	nodes, before := r.zone(zone), r.currentConfig()
+	each(nodes, (*node).cutPower)
+	if err := r.awaitSuccessors(ctx, before, nodes); err != nil {
+		return err
+	}
+	return Recover(ctx, r.picket.Dir, r.recorder)
+}
+
+// awaitSuccessors returns once none of the nodes is where it was before.
+func (r *Rig) awaitSuccessors(ctx context.Context, before *cluster.Config, nodes []*node) error {
+	stays := func(n *node) bool {
+		was, _ := before.Node(n.Name)
+		now, listed := r.currentConfig().Node(n.Name)
+		return listed && now.Addr == was.Addr
+	}
+	for said := []byte(nil); slices.ContainsFunc(nodes, stays); {
+		if !clock.Sleep(ctx, 500*time.Millisecond) {
+			return fmt.Errorf("no spare has taken the place of one of %v: %w\n%s", names(nodes), context.Cause(ctx), said)
+		}
+		// This brings the operator's cluster.json up to date, and fails until the cluster is whole.
+		if output, _ := r.picket.Run(ctx, "status"); len(output) > 0 {
+			said = output
+		}
+	}
+	return nil
+}
+
+// repair freezes a node until the controller has given its place to a spare. Then the node wakes.
+func (t *turn) repair(n *node) plan {
+	if t.earlierBinary != "" && !t.finalized.Load() || !t.hasSparePorts() || len(t.group(n)) == 1 {
+		return plan{run: func() {}}
+	}
+	// It claims every node, since the spare would go to any that another fault silenced first.
+	return plan{nodes: t.all(), run: func() {
+		t.announce([]*node{n}, "is frozen until a spare has its place, and then wakes")
+		ctx, cancel := context.WithTimeout(t.Rig.ctx, recoveryLimit)
+		defer cancel()
+		if !t.must(Recover(ctx, t.picket.Dir, t.recorder)) ||
+			!t.must(t.picket.Insist(ctx, t.r, nil, "settings", "--repair-after", repairAfter)) ||
+			!t.must(t.picket.Insist(ctx, t.r, nil, "spare add", "--hosts", "127.0.0.1")) {
+			return
+		}
+		before := t.currentConfig()
+		n.pause()
+		t.must(t.awaitSuccessors(ctx, before, []*node{n}))
+		former := slices.DeleteFunc(t.formerNodes(), func(old *node) bool { return old.Name != n.Name })
+		each(former, oneOf(t.r, (*node).resume, (*node).reboot))
+		t.hold(t.between(2*time.Second, 4*time.Second))
+		each(former, t.endFormer)
+	}}
+}
