@@ -37,9 +37,10 @@ and the workers' system calls from 0.3 to nearly nothing. Two more changes came 
 
 Ordering a million folders took 237, 240 and 161 ms, and now takes 93, 75 and 62 (`access`'s `BenchmarkReorder`). Alone that would have gained nothing, since its rest was a multiple of its time.
 
-**The price.** Under steady writes a new version is searchable in 275 ms at the p99, where it took about 125. A plan meets some 1,500 grafts in place of 500.
+**The price.** Under steady writes a new version is searchable in 275 ms at the p99, where the slowest probes took 100 to 200. A plan meets some 1,500 grafts in place of 500.
 
-**What is left is flat.** A node with the true 550,000 documents (7.5M short chunks, 20,000 folders, searched only by vector) took 8.8% before the last changes and 7.6 after, in separate runs. In the first, scheduling was 2.8,
+**What is left is flat.** A node with the true 550,000 documents (7.5M short chunks, 20,000 folders, searched only by vector) **gained much less:** it took 8.9% before any of this, 8.8 halfway and 7.6 at the end. Those were separate runs, and the later two had
+more of the probes' searches, which repeat until they succeed. In the second, scheduling was 2.8,
 the sweep 1.2, the scrub of postings 0.9, the probes' searches 0.5, and merges, syncs and erasing 0.4 each. No run had the true rows and the true folders together, or a tunnel for a network.
 
 ## The permission store
@@ -53,7 +54,7 @@ commands of up to 1 KiB have read, by key and by prefix. A test applies seeded c
 | recent reads in memory; applying went from 29 to 20 | 57.4 | 58.5 |
 | and level 0 compacted from five sublevels, not two; compactions went from 8.1 to 2.5, and reads rose by 1 | | 50.1 |
 
-On one machine nearly every write has a batch and a sync of its own, so separate machines spend less on the rest. I didn't time a load with the new threshold.
+On one machine nearly every write has a batch and a sync of its own, so separate machines spend less on the rest. **A load pays a little:** in one run with both builds at once, 1.5M folders were saved in 115 s, against 108.
 
 ## Marks
 

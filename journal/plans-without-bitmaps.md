@@ -22,6 +22,8 @@ Filters take 64 runs through each step together. A search by vector now overlook
 
 I had predicted 40% for words, and got 13 to 28. The means gained less, and nothing in one run. Following grafts costs much of what the bitmaps did.
 
+`TestASearchTouchesOnlyTheFoldersThatItMaySee` counted the bitmaps' words in use, and allowed five. It now wants exactly two spans.
+
 ## Huge pages for the heap
 
 Linux here gives huge pages only on request, and Go doesn't ask. A node now collapses those parts of its heap that are in use, once a minute. Advising the whole heap would be one call, but a first touch
