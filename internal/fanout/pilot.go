@@ -82,7 +82,7 @@ func (s *Search) followPilot(from *source) (floor float32) {
 	return floor
 }
 
-// floorFrom returns a score just below the pilot's best chunk of its share's mostDocuments-th document, or NoMinScore.
+// floorFrom returns a score just below the one at which the pilot's list has mostDocuments, or NoMinScore if it has fewer.
 // One document's chunks often win together, so they count as one, unless they would fill the answer by themselves.
 func (s *Search) floorFrom(pilot *source) float32 {
 	seen := map[uint64]bool{}

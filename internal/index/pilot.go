@@ -28,6 +28,7 @@ func (w *worker) sample(s *shard.Shard, req *wire.ShardSearchRequest, f *finding
 		return
 	}
 	f.pilotQuery = query.Encode(query.Weigh(samples))
+	defer func(unweighed []byte) { pilot.Keywords.Query = unweighed }(pilot.Keywords.Query)
 	pilot.Keywords.Query = f.pilotQuery
 	pilot.Principals, pilot.Level, pilot.Time = req.Principals, req.Level, req.Time
 	w.searchAsPilot(s, pilot, f)

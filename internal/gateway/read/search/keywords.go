@@ -6,6 +6,8 @@ import (
 	"context"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/gate"
@@ -138,7 +140,8 @@ func (s *search) sample(ctx context.Context, time int64, pilot *wire.ShardSearch
 // the shards see those weights: weightsAreStale rechecks the samples before a score can be returned.
 func (s *search) guessAndAsk(ctx context.Context, time int64) {
 	k, pilot := s.keywords, s.forShards(s.hints, time)
-	pilot.Keywords = &wire.Keywords{Query: k.terms.EncodeUnweighed(), MinSimilarity: k.request.MinSimilarity}
+	pilot.Keywords = proto.CloneOf(k.request)
+	pilot.Keywords.Query = k.terms.EncodeUnweighed()
 	s.sample(ctx, time, pilot)
 	samples, settled := k.sampling.Draw(nil)
 	if !settled { // the user may see too little of the slice
