@@ -34,6 +34,11 @@ type membership struct {
 // spare may become one.
 func (r Role) KnowsMembership() bool { return r == Permissions || r == Versions || r == Gateway }
 
+// MembershipSources returns the nodes of those roles.
+func (c *Config) MembershipSources() []Node {
+	return c.where(func(node Node) bool { return node.Role.KnowsMembership() })
+}
+
 // Membership returns what the process has learnt, which must not be changed. Both are nil until it has learnt anything.
 func (l *Live) Membership() (*Config, *wire.Membership) {
 	if known := l.learnt.Load(); known != nil {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -58,10 +59,14 @@ func (c *Config) TakeGatewayKeys(self Node, keys *wire.GatewayKeys) error {
 			return err
 		}
 	}
-	if _, err := c.loadPair(c.keyPath(self.Holder, apiPair)); err == nil || !self.SpeaksTLS() {
+	if !self.SpeaksTLS() || c.hasOutsideAPICertificate(self) {
 		return nil
 	}
-	return c.decryptAPI(self)
+	err := c.decryptAPI(self) // at every start, since the bundle may be new
+	if _, unusable := c.loadPair(c.keyPath(self.Holder, apiPair)); unusable != nil {
+		return cmp.Or(err, unusable)
+	}
+	return nil
 }
 
 // decryptAPI writes the API certificate of a spare that is a gateway in the usual form.

@@ -60,8 +60,7 @@ func (l *Live) exchange(ctx context.Context) (delivered bool, err error) {
 	defer peers.Close()
 	var mu sync.Mutex
 	var digests []uint64
-	sources := l.Config().where(func(node Node) bool { return node.Role.KnowsMembership() })
-	callNodes(ctx, sources, func(ctx context.Context, node Node) bool {
+	callNodes(ctx, l.Config().MembershipSources(), func(ctx context.Context, node Node) bool {
 		_, known := l.Membership()
 		var heard wire.Membership
 		if peers.To(node.Name).Call(ctx, wire.MethodMembership, &wire.Membership{Digest: known.GetDigest()}, &heard) != nil {

@@ -321,6 +321,18 @@
 //	backup/old_side.go                        what the operator must affirm to be off
 //	cluster/old_majority.go                   the same, before a move
 //
+// # Recovery: repair
+//
+// A spare that takes a node's place is that node on an empty disk, so the rosters cover it whatever any copy of the
+// membership says. The controller gives up a disk only while most of its group is sound and both stores serve. A spare
+// gives no testimony as a gateway until it has fenced both stores, at replicas that refuse its predecessor.
+//
+//	cluster/merge.go       copies of the membership, of which none undoes another
+//	cluster/keyring.go     whose certificate stands for a name
+//	controller/decide.go   when a node may be given up
+//	controller/spares.go   keeping the seals' secret from index hosts
+//	node/spare.go          taking over from a witness
+//
 // # Legal holds
 //
 // A legal hold keeps each version as a copy: a document that no request can name, that has no grant, and that has

@@ -59,17 +59,22 @@ func (p *process) install(ctx context.Context, req *wire.InstallRequest) (*wire.
 }
 
 // spreadRevocations exchanges revocations with other nodes, and asks them for the membership: all of
-// them at the start, and then each in turn. It closes started once the first exchanges have ended.
+// them at the start, and then one a second. It closes started once the first exchanges have ended.
 func (p *process) spreadRevocations(ctx context.Context, started chan<- struct{}) {
 	var first sync.WaitGroup
 	for _, name := range p.gossipPartners() {
 		first.Go(func() { p.exchangeRevocations(ctx, name) })
+	}
+	for _, source := range p.live.Config().MembershipSources() {
+		first.Go(func() { p.askMembership(ctx, source.Name) })
 	}
 	first.Wait()
 	close(started)
 	for turn := rand.Uint32(); clock.Sleep(ctx, exchangeEvery); turn++ {
 		partners := p.gossipPartners()
 		p.exchangeRevocations(ctx, partners[turn%uint32(len(partners))])
+		sources := p.live.Config().MembershipSources()
+		p.askMembership(ctx, sources[rand.IntN(len(sources))].Name)
 	}
 }
 
@@ -89,7 +94,6 @@ func (p *process) exchangeRevocations(ctx context.Context, name string) {
 	var heard wire.Revocations
 	_ = p.partners.To(name).Call(ctx, wire.MethodRevocations, p.keys.Revocations(), &heard) // it has another turn
 	p.learn(&heard)
-	p.askMembership(ctx, name)
 }
 
 // appendKeys adds what is known of certificates and the configuration to an encoded wire.NodeStatus.

@@ -39,11 +39,10 @@ func (p *process) serveMembership() {
 	}))
 }
 
-// askMembership learns what another node knows, if its role is to be believed.
+// askMembership learns what a store replica or a gateway knows.
 func (p *process) askMembership(ctx context.Context, name string) {
-	if other, _ := p.live.Config().Node(name); !other.Role.KnowsMembership() {
-		return
-	}
+	ctx, cancel := context.WithTimeout(ctx, exchangeEvery)
+	defer cancel()
 	_, known := p.live.Membership()
 	var heard wire.Membership
 	_ = p.partners.To(name).Call(ctx, wire.MethodMembership, &wire.Membership{Digest: known.GetDigest()}, &heard) // it has another turn
