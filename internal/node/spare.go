@@ -9,6 +9,7 @@ import (
 
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/durable"
+	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport"
@@ -64,7 +65,7 @@ func (p *process) becomeGateway(ctx context.Context) error {
 // An acknowledgment needs one replica of the fence's majority, so the fence covers every one that the predecessor gave.
 func (p *process) succeedWitness(ctx context.Context) error {
 	done := filepath.Join(p.self.DataDir, witnessingFile)
-	if _, err := os.Stat(done); err == nil {
+	if _, err := os.Stat(done); err == nil || planted.On(planted.EarlyTestimony) {
 		return nil
 	}
 	for _, role := range storeRoles {

@@ -53,6 +53,9 @@ const (
 	UncheckedDecision Bug = "unchecked-decision"  // a controller overwrites a membership that has changed since it read it
 )
 
+// EarlyTestimony has a spare testify for a gateway before it has seen the stores. A test in e2e/repair_test.go catches it.
+const EarlyTestimony Bug = "early-testimony"
+
 // All lists the bugs.
 var All = []Bug{
 	ReusedFence, SkippedRecheck, NoStamps, AckBeforeSync, NoStartupRule, LowerExpiry, AnyLifeCounts, NoWitnesses,
@@ -60,4 +63,5 @@ var All = []Bug{
 	UnsyncedTrail, UnsyncedTrailCopy, UnsyncedTrailName, UnsyncedTrailDir,
 	UnsyncedContent, UnsyncedContentName, UnsyncedSalvage, UnsyncedListing, UnsyncedErasure, UnsyncedRemoval,
 	LastCopyWins, ReplacedAdmitted, RepairsMinority, RepairsTogether, ForgetsWitness, ForgetsTrail, SealsOnIndexHost, UncheckedDecision,
+	EarlyTestimony,
 }

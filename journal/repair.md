@@ -1,0 +1,62 @@
+# Repair: spares, and a controller on the version store's leader
+
+## The problem
+
+A cluster served through a zone's loss, and then stayed one failure from stopping until an operator had moved every node by hand.
+
+## Decisions
+
+The rejected options were weighed by argument, and not built.
+
+| question | rejected | why | chosen |
+| --- | --- | --- | --- |
+| Who controls | A gateway with a lease | A lease is one more election and needs clocks, and would still not exclude a paused holder | The version store's leader. Each step is a compare-and-swap, so two at once are harmless |
+| Progress | A record of repairs under way | It can disagree with the nodes | None. A node on a spare that isn't sound yet is the repair under way |
+| A spare's certificate | An intermediate CA in the cluster; or a certificate for every name in each bundle | Existing CAs forbid intermediates, and either lets one host be any node | The spare's own name, which the membership resolves |
+| The seals' secret | In each spare's bundle | Most spares become index nodes | Another gateway sends it. The API certificate, which passes for the load balancer, is in the bundle, encrypted under that secret |
+| A spare that has had a place | Use it again | Its host may have had the secret, and its disk may be the last with something | One place in its life |
+| A lost gateway | Retire it, and add another name | A hearing stops waiting for a retired name at once | It keeps its name, and so its trail and its duty to testify |
+
+**Two zones can't be spread.** With spares only in the surviving zones, a repair gives one of them most of the voters. Refusing leaves every store and shard one host
+from stopping. Going on means that the crowded zone's loss could take the latest writes, where before it would only have stopped the cluster. A host fails far more often than a second zone, so
+the controller goes on, but only while the first zone is wholly silent, and it spreads the voters again when it can. A zone that returns with no spares leaves that warning standing.
+
+**Giving up a witness.** The design's rule was that both stores have served without a break since the gateway was last heard. A new controller can't know that, and the usual case elects one.
+Two checks take its place. A store that serves now has ended any hearing, which needed that gateway or a seal. And the spare gives no testimony until it has fenced both stores, which also
+covers a power cut just after the controller's check. That hearing then waits for the operator, as it would have.
+
+## What failed
+
+- The controller first surveyed a lost gateway's trail itself. Stores may not read trails, so it found no copy and replaced nothing. The first end-to-end run passed only because no response had been anchored yet.
+  It now asks a gateway, and the test waits for an anchor. The survey finds a missing chain or end, but not a missing segment in the middle.
+- A replaced gateway that restarted learnt the membership, and went looking for its successor's keys. It now leaves first.
+- The model missed the planted `repairs-minority` in 1,702 replacements, since it counted a write as kept while any listed disk had it. It now wants a disk that has been up during the round, and sometimes crashes a write's holders.
+- Rating every spare for every lost node took 101 to 125 ms a round at 76 nodes. Taking the first that fits, in order of crowding, takes 45 to 58 ms, on a busy machine.
+
+## Checks
+
+`internal/controller` runs two interleaved controllers on 150 seeded histories, with 1,735 replacements. Each planted bug is caught (`go test -tags planted`):
+
+| bug | by | finding |
+| --- | --- | --- |
+| `repairs-minority`; `repairs-together`; `unchecked-decision` | seed 0 | a lost write; a second empty disk; an undone replacement |
+| `forgets-trail`; `forgets-witness`; `seals-on-index-host` | seeds 1; 4; 5 | a lost trail; a witness given up in a hearing; the secret on an index host |
+| `replaced-admitted` | `internal/cluster` | two certificates stand for one name |
+| `early-testimony` | `TestASpareDoesNotTestifyForAGatewayBeforeItHasSeenTheStores`, run with that build | the hearing doesn't wait |
+
+With real processes: 19 nodes and 8 spares on 4 cores of a machine with a load of 80, 300,000 chunks, 200 searches and 70 changes a second, `repair_after` 5 s, and a zone of 7 nodes lost.
+The runs with and without repair alternated. No search failed, and `picket bench` found no wrong answer in any.
+
+| the zone is | whole after | p99 of all searches, ms | of the worst kind | of the worst second |
+| --- | --- | --- | --- | --- |
+| killed, and not repaired | | 14, 21, 25 | 37, 26, 45 | 39, 71, 54 |
+| killed | 19, 19, 21 s | 34, 53, 53 | 35, 61, 76 | 62, 109, 134 |
+| frozen, and woken once replaced | 47, 49 s | 22, 49 | 22, 73 | 37, 114 |
+
+So here searches did notice: the p99 more than doubled. The spares loaded and then ran on the cores that served, so this can't tell the cost to their peers from their own work. That needs separate machines.
+A frozen zone costs 5 s for each replacement, since every round waits out its timeouts.
+
+## The jobs that gateways race for
+
+Epochs, marking and kept copies stay with the gateways, since moving them would add mechanism. Marking and copying need the seals' secret, the mirror and the index, which the store's leader lacks,
+and marking is shared out among gateways on purpose. Closing an epoch is one compare-and-swap, which a purge hurries with a local flag. An elected closer would still need the swap, and a call for the flag.
