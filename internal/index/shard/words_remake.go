@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/index/inverted"
@@ -28,6 +31,14 @@ type remake struct {
 	pieces     []*inverted.Index
 	rows, size int            // of the pieces
 	places     []placeInPiece // by slot
+}
+
+// mostPiecesAtOnce bounds the memory that a remake takes.
+const mostPiecesAtOnce = 4
+
+// A pieceMaker indexes one piece of a remake, beside others.
+type pieceMaker struct {
+	*remake
 	// err says which chunk could not be read. Postings without it would pass for complete, so the remake fails.
 	err error
 }
@@ -54,9 +65,12 @@ func (r *remake) run(ctx context.Context, w *words, path string) error {
 	}()
 	r.places = make([]placeInPiece, r.catalog.Size())
 	for slots := r.slotsInDiskOrder(); len(slots) > 0; {
-		read := r.readSome(slots)
-		slots = slots[len(read):]
-		if err := r.addPiece(ctx, read); err != nil {
+		var reads [][]readSlot
+		for len(slots) > 0 && len(reads) < min(runtime.GOMAXPROCS(0), mostPiecesAtOnce) {
+			read := r.readSome(slots)
+			reads, slots = append(reads, read), slots[len(read):]
+		}
+		if err := r.addPieces(ctx, reads); err != nil {
 			return err
 		}
 	}
@@ -104,27 +118,54 @@ func (r *remake) wantsAny(rows sets.Run) bool {
 	return false
 }
 
-// addPiece indexes some documents. Once the pieces are large, they go to files.
-func (r *remake) addPiece(ctx context.Context, read []readSlot) error {
+// addPieces indexes several pieces at once, since the shard answers no search by words until all are done.
+func (r *remake) addPieces(ctx context.Context, reads [][]readSlot) error {
+	pieces := make([]*inverted.Index, len(reads))
+	var indexing errgroup.Group
+	for i, read := range reads {
+		indexing.Go(func() error {
+			return segfile.Guard(func() (err error) { // the caller's guard covers only its own goroutine
+				pieces[i], err = (&pieceMaker{remake: r}).index(ctx, uint32(len(r.pieces)+i), read)
+				return err
+			})
+		})
+	}
+	err := indexing.Wait()
+	for _, piece := range pieces {
+		if err == nil {
+			err = r.keep(piece)
+		} else if piece != nil {
+			piece.Release()
+		}
+	}
+	return err
+}
+
+// index makes the piece with that number.
+func (r *pieceMaker) index(ctx context.Context, number uint32, read []readSlot) (*inverted.Index, error) {
 	slices.SortFunc(read, func(a, b readSlot) int { return cmp.Compare(a.slot, b.slot) })
 	b, rows := newWordsBuilder(r.shard), uint32(0)
 	for _, doc := range read {
 		if r.err = cmp.Or(r.err, ctx.Err()); r.err != nil {
 			break
 		}
-		r.places[doc.slot] = placeInPiece{uint32(len(r.pieces)), rows}
+		r.places[doc.slot] = placeInPiece{number, rows}
 		rows += r.addDocument(b, doc)
 	}
 	if r.err != nil {
 		b.discard()
-		return r.err
+		return nil, r.err
 	}
 	made, err := b.finish(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	_ = segfile.Remove(made.unsaved) // what is mapped of it stays readable
-	piece := made.index.Load()
+	return made.index.Load(), nil
+}
+
+// keep adds the next piece. Once the pieces are large, they go to files.
+func (r *remake) keep(piece *inverted.Index) error {
 	if r.rows, r.size = r.rows+piece.Rows(), r.size+piece.Size(); r.size >= r.shard.tuning.largePostings {
 		// The pieces so far stand for all. Those to come need room, and so does the result.
 		all := int(float64(r.size) * float64(r.catalog.Rows()) / float64(r.rows))
@@ -140,7 +181,7 @@ func (r *remake) addPiece(ctx context.Context, read []readSlot) error {
 }
 
 // addDocument returns the number of rows that it has added.
-func (r *remake) addDocument(b *wordsBuilder, doc readSlot) uint32 {
+func (r *pieceMaker) addDocument(b *wordsBuilder, doc readSlot) uint32 {
 	key, rows, untitled := r.catalog.Key(doc.slot), r.catalog.RowsOf(doc.slot), isUntitled(r.catalog, doc.slot)
 	for chunk := range rows.End - rows.Start {
 		title, text, ok := r.textOf(doc, rows.Start+chunk)
@@ -157,7 +198,7 @@ func (r *remake) addDocument(b *wordsBuilder, doc readSlot) uint32 {
 }
 
 // textOf reports whether a row of a document needs postings, and returns its text if so.
-func (r *remake) textOf(doc readSlot, row uint32) (title, text string, ok bool) {
+func (r *pieceMaker) textOf(doc readSlot, row uint32) (title, text string, ok bool) {
 	if !r.wanted(row) || r.err != nil {
 		return "", "", false
 	}
