@@ -57,10 +57,10 @@ func TestNodesThatWaitForOthersAreAliveAndNotReady(t *testing.T) {
 	c.Kill("permissions-1", "permissions-2")
 	awaitReadiness(t, c, http.StatusServiceUnavailable, "permissions-0", "index-0-0", "gateway-0")
 
-	t.Log("after a crash of all, the stores wait for a witness")
+	t.Log("after a power cut, the stores wait for a witness")
 	c.Start("permissions-1", "permissions-2")
 	c.WaitReady()
-	c.Kill(c.All()...)
+	c.CutPower(c.All()...)
 	waiting := slices.DeleteFunc(c.All(), func(name string) bool { return name == "gateway-1" })
 	c.Start(waiting...)
 	awaitReadiness(t, c, http.StatusServiceUnavailable, waiting...)

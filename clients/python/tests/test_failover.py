@@ -214,3 +214,36 @@ def test_the_answer_of_a_gateway_that_has_stepped_aside_stands_and_it_is_avoided
 
     with serving(Gateway) as url:
         asyncio.run(check(url))
+
+
+def test_a_read_leaves_a_gateway_that_is_ready_but_stalled(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(failover, "LEAST_OVERDUE", failover.MOST_OVERDUE)  # so that nothing else repeats the read
+    asked: list[object] = []
+    ended = threading.Event()
+
+    class Gateway(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(200)
+            if asked[:1] == [self.server]:
+                self.send_header("Picket-Stalled", "1")
+            self.end_headers()
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            asked.append(self.server)
+            if asked[0] is self.server:
+                ended.wait()
+                return
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(b'{"snapshot": "now"}')
+
+    async def check(urls: list[str]) -> None:
+        async with picket.AsyncClient(urls, "key") as client:
+            assert not await asyncio.wait_for(client.search("flood", user="ana"), 60)
+
+    with serving(Gateway) as first, serving(Gateway) as second:
+        try:
+            asyncio.run(check([first, second]))
+        finally:
+            ended.set()

@@ -15,7 +15,7 @@ from picket.errors import PicketError, refusal_in
 
 # Times are in seconds.
 FIRST_BACKOFF, LAST_BACKOFF = 0.02, 1.0
-PROBE_TIMEOUT, PROBE_REST = 2.0, 0.25
+PROBE_TIMEOUT, PROBE_REST, STALLED_REST = 2.0, 0.25, 0.01
 # After this much silence, an attempt is no longer waited for.
 HOPELESS = 10.0
 # An attempt is overdue after the least time, and a second more for so many bytes, since a large write takes long.
@@ -32,6 +32,8 @@ class Gateway:
     in_flight: int = 0
     heard: float = 0.0
     avoided: bool = False
+    stalled: bool = False
+    """It was waiting unusually long for a store at its last health check."""
     embeds: bool = False
     probing: asyncio.Task[None] | None = None
 
@@ -54,13 +56,16 @@ class Gateway:
         with contextlib.suppress(httpx.TransportError):
             answer = await self.http.get(self.url + "/readyz", timeout=PROBE_TIMEOUT)
             ready, self.embeds, self.heard = answer.is_success, "Picket-Embeds" in answer.headers, monotonic()
+            self.stalled = "Picket-Stalled" in answer.headers
         if self.avoided or not ready:
             await asyncio.sleep(PROBE_REST)
+        elif self.stalled:
+            await asyncio.sleep(STALLED_REST)
         self.avoided = self.avoided and not ready
 
 
-def _burden(gateway: Gateway) -> tuple[bool, int, float]:
-    return gateway.avoided, gateway.in_flight, random.random()
+def _burden(gateway: Gateway) -> tuple[bool, bool, int, float]:
+    return gateway.avoided, gateway.stalled, gateway.in_flight, random.random()
 
 
 @dataclass(frozen=True)
@@ -181,6 +186,7 @@ class Call:
             if monotonic() - self.last_sent > self._overdue() * 2**self.copies:
                 self.copies += 1
                 self._start(min(self.balancer.gateways, key=_burden), self.balancer.fresh)
+            self._evade_stall()
             return self.policy.patience / 2
         if gateway := self._pick():
             self._start(gateway, self.balancer.http)
@@ -194,6 +200,13 @@ class Call:
         if self.failure is None or self.policy.is_write and self.running and not self.unsure:
             raise PicketError("unavailable", "no gateway answers")
         raise self.failure
+
+    def _evade_stall(self) -> None:
+        """Repeats a read that waits only at stalled gateways, if there is a sound one."""
+        if self.policy.is_write or not all(gateway.stalled for gateway, _ in self.running.values()):
+            return
+        if (gateway := self._pick()) and not gateway.avoided and not gateway.stalled:
+            self._start(gateway, self.balancer.http)
 
     def _overdue(self) -> float:
         """A put that may be waiting for its vectors gets longer than a gateway gives it: a copy is embedded too."""
@@ -216,7 +229,7 @@ class Call:
         busy = self.tried | {gateway for gateway, _ in self.running.values()}
         eligible = [gateway for gateway in self.balancer.gateways if gateway not in busy]
         for gateway in eligible:
-            if gateway.avoided:
+            if gateway.avoided or gateway.stalled:
                 gateway.probe()
         return min(eligible, key=_burden, default=None)
 
