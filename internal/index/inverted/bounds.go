@@ -90,6 +90,10 @@ func (x *Index) MakeBounds(ctx context.Context, rest func()) error {
 		return nil
 	}
 	defer x.deriving.Unlock()
+	if x.file != nil { // it is mapped for searches, which want no reading ahead
+		x.file.ReadAhead(true)
+		defer x.file.ReadAhead(false)
+	}
 	b := &bounds{
 		grades: keyword.NewGrades(x.lengths[:x.Rows()]), blocks: (x.Rows() + blockRows - 1) / blockRows,
 		lists: map[keyword.Term]list{}, arena: pages.NewArena(),

@@ -5,11 +5,29 @@ import (
 	"larkmoor.example/picket/internal/index/segment/segfile"
 )
 
+// keepAndBoundWords copies first, which gains more and sooner. But it leaves room for the bounds, since a part that was given back
+// for them would have to be read from the disk again.
+func (s *Shard) keepAndBoundWords(spare func() int, rest func() bool) {
+	reserved := 0
+	for _, x := range s.acquireWords() {
+		if lacksBounds(x) {
+			reserved += x.ExpectedBoundsSize()
+		}
+		x.Release()
+	}
+	s.keep(s.eachWordsFile, func() int { return spare() - reserved }, rest)
+	s.boundWords(spare, rest)
+}
+
+func lacksBounds(x *inverted.Index) bool {
+	return !x.InHeap() && x.BoundsSize() == 0 && x.File().Damage() == nil
+}
+
 // boundWords gives bounds to the postings that are in files and have none, if there is memory to spare. Bounds save more for
 // their size than copies of files do, so those make way for them.
 func (s *Shard) boundWords(spare func() int, rest func() bool) {
 	for _, x := range s.acquireWords() {
-		if !x.InHeap() && x.BoundsSize() == 0 && x.File().Damage() == nil {
+		if lacksBounds(x) {
 			s.makeBounds(x, spare, rest)
 		}
 		x.Release()

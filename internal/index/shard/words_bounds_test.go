@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"testing"
 	"time"
 
@@ -53,4 +54,24 @@ func TestSearchesWithBoundsAreExactThroughErasuresDamageAndRestarts(t *testing.T
 			w.checkWords(w.query(1+w.rng.Uint32N(20), "user:ana"))
 		}
 	}
+}
+
+func TestCopiesAndThenBoundsGoWhenMemoryIsShort(t *testing.T) {
+	w := newTwin(t, 1, small)
+	w.fill("d", 50, in("f"))
+	w.awaitMerges()
+	w.shard.stop() // so that only the test decides what memory is spare
+	w.shard.workers.Wait()
+	w.shard.running = t.Context()
+	plenty, short, goOn := func() int { return math.MaxInt }, func() int { return -1 << 40 }, func() bool { return true }
+
+	w.shard.keepAndBoundWords(plenty, goOn)
+	require.Equal(t, runtime.GOOS == "linux", w.shard.areWordsCopied())
+	w.shard.giveBackCopies(short)
+	require.False(t, w.shard.areWordsCopied())
+	require.Positive(t, w.boundsSize())
+	w.shard.dropBounds(short)
+	w.shard.keepAndBoundWords(short, goOn)
+	require.False(t, w.shard.areWordsCopied())
+	require.Zero(t, w.boundsSize())
 }

@@ -53,8 +53,7 @@ func (s *Shard) keepWordsCached(ctx context.Context) {
 			return pause()
 		}
 		if s.searchedByWords.Swap(false) {
-			s.keep(s.eachWordsFile, pages.Spare, rest)
-			s.boundWords(pages.Spare, rest)
+			s.keepAndBoundWords(pages.Spare, rest)
 			touchDue.Store(true)
 		}
 		if s.searchedByVector.Swap(false) {
