@@ -10,7 +10,7 @@ Differences under 4% are noise. The floor is the shard's own third best document
 
 `words-and-memory.md` had 19 to 38 ns for a random cache line. That was the loop and not the memory: with three instructions a line, and four lists at once, it is **4 to 6 ns, and 2 in a stream.** So misses overlap only as far as a loop is short.
 A question by a member of staff has 14 terms and 203,000 rows in 927 runs, of which 773 are under 64 rows. That is about 29,000 lines without bounds and 13,000 with them, or 60 µs. It takes seven times that, in loops that
-depend on each other and are entered with a few hundred items. The profile is flat, with no function over a tenth.
+depend on each other and are entered with a few hundred items. The profile is flat, with no function over an eighth.
 
 ## How tight a bound can be
 
@@ -66,3 +66,18 @@ packed postings (199 to 86 bytes a row), and keeping 12 words of a long query (8
 ## The costliest query
 
 A query of stop words scored about a fifth of an auditor's rows, since step 2 allows for a short row as if each term stood once. Such a search now tabulates what each posting earns at each length.
+That took it from 214 to 305 ms down to 82 to 125, in separate runs. It is still the costliest of the workload's pastes, ahead of a scrambled phrase at 80 ms. Those are one shard's times, with a limit of 7 or 16.
+A made-up form of a word that nearly every row has would take about 400 ms, by scaling up [its time on real text](the-word-as-typed.md#forms-among-the-bounds).
+
+## Where it ended
+
+On searches that nothing was tuned to, in turn with the code before checking once, and with the same hits. The new figures include a cheaper plan and a heap in huge pages, which are worth about 80 µs.
+
+| µs a call | mean | p99 |
+| --- | --- | --- |
+| before, without a floor | 1,195, 1,237, 1,196 | 9,294, 9,522, 9,230 |
+| now, without | 396, 436, 455 | 3,069, 3,051, 3,296 |
+| **now, with a floor** | **279, 307, 326** | 2,074, 2,275, 2,583 |
+
+So **the aim of 250 is missed by 12 to 30%,** on a machine that ran the old code 13 to 17% slower than the 1,060 that the aim was set against. Questions are still half of the cost, and refining two fifths of theirs.
+Four last tries gained questions 0 to 2% each, and 4% together, and were dropped: ordering terms by their expected yield, a separate touching loop for dense rows, touching three lines around a guess, and no bounds under 8,192 rows.

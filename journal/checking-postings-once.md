@@ -17,6 +17,14 @@ Those two runs were of separate processes, a minute apart. The copy goes from th
 Verifying follows reading. A search could read damage from the file, and then verify the sound copy that had just replaced it. So a part is marked as changing before the move, the file is checked
 once more after it, and a verifier reads the mark after its checksum. I first had it read the mark before, which fails if it is descheduled in between. Giving a part back is simpler: the mark goes first.
 
+## A merge on a node of 8 GiB
+
+I told a shard of 7.5M rows that it had 7.7 GiB, and merged all of it while checking every search's hits. Nothing enforced the limit, so the page cache was not squeezed as it would be on such a node. Its anonymous memory stayed under 6.6 GiB.
+The benchmark's own heap is larger than a node's, so 0.7 GiB of wordings stayed mapped, and the merge took up to 0.3 more back.
+
+At first, searches took 6 to 9 ms for half a minute after the merge, against 0.7. The new file was copied as far as it fitted, and parts were then given back for the bounds, which had left the page cache by then. Now the copying leaves room for them.
+**One window of 8 s around the handover still had a mean of 4 ms.** I did not find its cause, nor time the old code there. The bounds were back about 55 s after the merge.
+
 ## What it costs
 
 - **The system can't take the copy back.** Before, a node without the privilege locked nothing, and only slowed down when memory ran short. Now it could be killed. So it looks at the host and its control group every second,
