@@ -16,6 +16,8 @@
 // few replicas as it needs (route.go). A lone caller's calls leave at once, and so do hedges and a search's later rounds.
 // A call that its gateway no longer waits for is cancelled, and the replica skips it.
 //
+// A search by vector that sees much of a large shard is shared among several of its replicas (copies.go).
+//
 // # Hedging
 //
 // A call is hedged, or sent to a second replica, after a second in any case, and earlier if all of these hold

@@ -10,7 +10,7 @@ import (
 // directions are those of the cells. They owe nothing to the rows, which a reach relies on.
 //
 // Each panel of them is a basis and its opposite, and all are turned by one random rotation. They cover the sphere as
-// well as directions that are drawn one by one, but a row's nearest is found in a tenth of the time.
+// well as directions that are drawn one by one, but a row's nearest is found in a fraction of the time.
 type directions struct {
 	rotation [dim]kernel.Factor
 	bases    []kernel.Basis

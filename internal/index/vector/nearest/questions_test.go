@@ -88,9 +88,8 @@ func hiddenDuplicate(rng *rand.Rand, q *question, _ Vector) Vector {
 // hidden returns a row with that score, and as little to do with the question's topic as the score allows.
 func hidden(q *question, score float32, rest Vector) Vector {
 	own := apartFrom(q.vector, q.topic)
-	onTopic, onOwn := float32(0.28), float32(1)
-	for ; onTopic < 1; onTopic += 0.01 {
-		if onOwn = (score - onTopic*dot(&q.vector, &q.topic)) / dot(&q.vector, &own); onOwn*onOwn+onTopic*onTopic < 1 {
+	for onTopic := float32(0.28); onTopic < 1; onTopic += 0.01 {
+		if onOwn := (score - onTopic*dot(&q.vector, &q.topic)) / dot(&q.vector, &own); onOwn*onOwn+onTopic*onTopic < 1 {
 			var v Vector
 			addScaled(&v, onTopic, &q.topic)
 			addScaled(&v, onOwn, &own)
