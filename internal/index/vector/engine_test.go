@@ -85,8 +85,8 @@ func (o originals) ReadOriginal(_, row uint32, into []float32) bool { return cop
 func (originals) Wait(read func())                                  { read() }
 func (originals) Borrow(func() bool, func()) bool                   { return false }
 
-// open returns a search of the rows, by the engine that a protocol gives them.
-func (o originals) open(t testing.TB, protocol uint32) func(query []float32, rows int) []nearest.Hit {
+// build gives the rows to the engine that a protocol has for them.
+func (o originals) build(t testing.TB, protocol uint32) (Set, Searcher) {
 	engine := EngineFor(embed.Space{Dimensions: len(o[0]), Model: "short"}, func(p uint32) bool { return p <= protocol })
 	builder, sealer := engine.NewBuilder(len(o), true), content.NewSealer([]byte("a secret for tests"))
 	for some := range slices.Chunk(o, 1000) {
@@ -99,7 +99,12 @@ func (o originals) open(t testing.TB, protocol uint32) func(query []float32, row
 	set, err := builder.Finish(t.Context())
 	require.NoError(t, err)
 	t.Cleanup(set.Close)
-	s := engine.NewSearcher(o)
+	return set, engine.NewSearcher(o)
+}
+
+// open returns a search of the first so many rows.
+func (o originals) open(t testing.TB, protocol uint32) func(query []float32, rows int) []nearest.Hit {
+	set, s := o.build(t, protocol)
 	return func(query []float32, rows int) []nearest.Hit {
 		s.Start(query, hitsWanted, -2)
 		s.Search(set, nearest.Filter{Runs: []nearest.Run{{End: uint32(rows)}}}, 0)
@@ -137,6 +142,31 @@ func TestRecallAndScoresHoldForShortModels(t *testing.T) {
 			recall, worstError := o.judge(o.open(t, shortProtocol), vectors[rows:])
 			assert.GreaterOrEqual(t, recall, 0.96, "%v, seed %d", m, seed)
 			assert.Less(t, worstError, 0.002, "%v, seed %d", m, seed)
+		}
+	}
+}
+
+// Both engines centre a segment on its rows' mean, and hidden rows move that. Copies of a shard also put a row in different
+// segments. Neither may show in a score.
+func TestNoOtherRowChangesAScore(t *testing.T) {
+	const visible, hidden = 1000, 12_000
+	for _, m := range []model{{32, 0.7}, {64, 0.8}, {200, 0.7}} {
+		own := m.vectors(1, visible+hidden)
+		alone, lone := originals(own[:visible]).build(t, shortProtocol)
+		for _, others := range [][][]float32{own[visible:], m.vectors(2, hidden), model{m.dimensions, 0}.vectors(3, hidden)} {
+			set, s := originals(slices.Concat(own[:visible], others)).build(t, shortProtocol)
+			for _, query := range own[visible-10 : visible+10] {
+				lone.Start(query, hitsWanted, -2)
+				s.Start(query, hitsWanted, -2)
+				s.Search(set, nearest.Filter{Runs: []nearest.Run{{End: visible}}}, 0)
+				require.Len(t, s.Estimates(), hitsWanted)
+				for _, h := range s.Estimates() {
+					require.Equal(t, math.Float32bits(lone.Similarity(alone, h.Row)), math.Float32bits(h.Score), m)
+				}
+				for row := range uint32(visible) {
+					require.Equal(t, math.Float32bits(lone.Similarity(alone, row)), math.Float32bits(s.Similarity(set, row)), m)
+				}
+			}
 		}
 	}
 }
