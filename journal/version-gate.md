@@ -13,7 +13,8 @@ its binary's number into every entry. So each upgrade stopped all nodes, for an 
 - Each node asks one replica of each store once a second, and takes the lower. It notes that on its disk before it uses it.
 - `finalize` asks every node, has every node promise, writes to each store, and waits until every node has learnt of it.
 
-Today's range is 5 to 5, so no product code asks `protocol.InForce` yet.
+The range is now 5 to 6. A store whose last command or hearing was logged by 0.2.0 or earlier rises to 6 in the entry that ends its first hearing, since those releases can neither
+run beside this one nor be gone back to. I considered a mark in each node's directory instead, but an empty disk has none, and a dead node would hold up the raise.
 
 ## Options
 
@@ -37,8 +38,8 @@ These were decided by argument. None of the rejected ones was built or measured.
 - A store whose every disk is emptied mints again at its leader's newest. In the middle of an upgrade that ends the way back,
   and nodes with the old binary exit. A cluster that is restored from a backup is new too.
 - If all of a store's disks are put back to before a raise, the other nodes keep the higher protocol. `finalize` raises the store again.
-- The simulation and `picket chaos` have one version. Mixed versions are tested only by `e2e/rolling_upgrade_test.go`, whose
-  protocol 6 differs from 5 in nothing but its number. That test stages the interruptions by making `finalize`'s own calls.
+- The simulation is one binary, so it has one version. `picket chaos` and `picket bench` mix real builds: see [the measurements](zones-under-load.md#the-rolling-upgrade).
+  `e2e/rolling_upgrade_test.go` has a next protocol that differs in nothing but its number, and stages the interruptions by making `finalize`'s own calls.
 
 ## How it was checked
 

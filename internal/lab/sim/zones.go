@@ -110,7 +110,10 @@ func (w *world) restartAll() {
 		n.step(func() {
 			n.replica.Stop()
 			n.stopped = func() {
-				if images[n] = n.synced(); reboot {
+				if n.replica.Status().History != 0 { // a return to an earlier disk would found another store, which the model can't follow
+					images[n] = n.synced()
+				}
+				if reboot {
 					n.note = nil
 				}
 				w.after(w.bootTime(n == late), n.start)

@@ -1,0 +1,67 @@
+# Zones and upgrades under load
+
+## What was measured
+
+The targets for three zones had never been tried under load. `picket bench --event zone-…` now does that with processes. These runs are small: 20,000 chunks in two shards of three, three gateways,
+150 searches by vector and 45 writes a second. The nodes, the driver and its proxies shared **four cores of a busy machine**, so they show stalls and timeouts, and nothing about capacity.
+The zone has both stores' leaders, and fails for 16 s. Each figure is one run's, in ms. No search was refused or partial in any, and no answer was wrong.
+
+| event | p99 before | p99 in the worst 20 s, of the worst kind of user (80) | slowest revocation (3,000) | new version, p99 (30,000) |
+| --- | --- | --- | --- | --- |
+| silent | 28 | 17 | 890 | 128 |
+| mute, before the change below | 20 | 51 | 1,054 | 127 |
+| deaf, before | 23 | **792** | 2,115 | 178 |
+| deaf, after | 18 | 24 | 1,543 | 260 |
+| lossy, before | 42; 31 | **93; 205; 322** | 395; 403 | 279; 387 |
+| lossy, after | 23; 77; 19 | **259**; 60; 60 | 480; 421; 452 | 478; 390; 276 |
+| killed, and then the new leader crashes; five replicas, 200 a second | 62 | 310, of which the crash is a gap of 479 (5,000) | 788 | 150 |
+| killed for good; five replicas; whole on spares in 13 s | 72 | **81** | 863 | 273 |
+
+The client repeats a refused read at another gateway, so a gateway's refusal shows here as time.
+
+## A gateway that is cut off looked healthy
+
+A client gives up on a gateway that answers nothing for 20 ms, and checks its health to tell that from a slow search. A gateway that is cut off from the stores answers those checks at once.
+So the reads that it held waited a second for its refusal. In a lossy zone they waited 200 ms whenever its connections to both remote replicas stalled together.
+
+| option | outcome |
+| --- | --- |
+| Repeat any read that is slow | Not built. It doubles the costliest searches, and adds to an overload |
+| Fail the readiness check sooner | Not built. A load balancer would drop every gateway at each hiccup of a store |
+| The health check says that a fence is overdue | Chosen. The clients repeat a read only at a gateway that doesn't say so |
+
+A round is overdue 15 ms after it is late, which is at twice the usual round trip. A healthy cluster pays one lock for each store in a health check. When a store stalls for everybody, a waiting read
+may be sent to each other gateway once, until the client has found that one stalled too. Clients behind one load balancer's address gain nothing.
+
+One lossy run after the change still had 259 ms. In it no gateway answered for 168 ms, which is something else, and I didn't find what. The machine's disk was shared.
+The proxy stalls a connection for 200 ms at each loss, where TCP on a busy connection recovers in a few round trips. The kernel had no `netem`, so no real loss was tried.
+
+## The rolling upgrade
+
+```sh
+make build bin/picket-3d7133f8
+bin/picket bench --event upgrade --upgrade-from bin/picket-3d7133f8 --workload typed --chunks 20000 --replicas 3 --gateways 3 \
+  --rate 150 --permission-rate 30 --document-rate 15 --folder-rate 10 --event-at 6s --duration 70s
+```
+
+That restarts 15 nodes three times each: forward, back and forward. Then it finalizes. It exits with 1 on a wrong answer, a node that exits or one that doesn't recover; `failed=` counts the refusals.
+
+| searches | took | p99 before | in the worst 20 s (80) | refused, partial or wrong |
+| --- | --- | --- | --- | --- |
+| by vector, at dbd850c9 | 26 s | 18 | **97** | 0 of 14,623 |
+| by words, at 68aff147; the cores were already too few | 39 s | 124 | **95** | 0 of 15,138 |
+
+The rig restarts nearly two nodes a second on the cores that serve, which separate machines would not feel. I didn't run it on more cores to confirm that this is the cause.
+
+## The upgrade from 0.2.0
+
+400,000 chunks of prose in two shards, on the same four cores. Times are from the first SIGTERM, one run each.
+
+| start | all stopped | first answer | full answers by words | making 194,000 rows' postings |
+| --- | --- | --- | --- | --- |
+| 0.2.0 again | 0.5 s | 2.3 s | 2.3 s | |
+| the upgrade | 0.4 s | 2.1 s | 9.1 s | 6.7 s |
+| the upgrade, indexing up to four pieces at once | 0.4 s | 2.2 s | 7.0 s | 4.9 s |
+
+The stop itself is a plain restart's. What grows with the corpus is the postings, whose words have changed. By arithmetic, 25 µs a row is three minutes for a shard of 7.5M rows on two cores,
+during which searches by words are `partial`. Reading the content and merging the pieces are still serial. Four pieces at once take 128 MiB of content in memory, in place of 32.
