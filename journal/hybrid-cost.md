@@ -73,3 +73,17 @@ waits, and planning was 3% of a call.
 
 **What is left.** The search by words runs against a lower bar than it would alone, since any row may be as similar as the last neighbour.
 A bound on similarity for each block, from the signs that the scan reads anyway, should close most of the gap. It was not built.
+
+## On a cluster
+
+`picket bench --workload typed --by both`, on 1.5M chunks with a named model of 64 dimensions. Two shards and everything else shared four cores, with a
+tenth of the usual changes. The runs are in turn with 0.2.0, so they also have the faster engine and the gains of search by words.
+
+| | 0.2.0 | now |
+| --- | --- | --- |
+| 300 a second: worst kind's p99, ms | 224, 856, 820 | 37, 59, 45 |
+| the index's CPU a search, ms | 6.5, 7.0, 6.6 | 3.6, 3.7, 3.0 |
+| 700 a second | over half failed | none failed; p99 159, 122, 70 |
+| the Python client's median, ms | 12.4, 10.9, 13.5 | 12.0, 8.4, 9.9 |
+
+All content was in the page cache. Neither a slow disk nor the full size was run again.

@@ -52,3 +52,18 @@ on one core, 2,700 on two and 1,919 on four; a manager's 1,717, 1,262 and 1,059.
   of 64 rows with some of each share, and saves no reading. Dividing by folder would miss a document that one copy has seen move and another hasn't.
 - **A first pass to learn the kth score.** Knowing it beforehand saves 30 to 45% on usual questions, and 3 to 8 times on rare subjects. But for staff a pass of
   two slices reads as much as it saves, and a rare subject gains only if one shard has k rows of it. This is where the next gain for staff would have to come from.
+
+## On a cluster
+
+700,000 rows of 768 dimensions in two shards, with everything on four cores, in turn with 0.2.0. Worst kind's p99, and CPU a search, in ms.
+
+| | 0.2.0 | now |
+| --- | --- | --- |
+| by vector, 800 a second | 28, 26, 38; 2.41, 2.79, 2.53 | **77, 29, 48**; 2.36, 2.96, 2.77 |
+| as JSON | 32, 61, 156; 2.85, 3.19, 3.03 | 78, 166, 93; 2.92, 3.24, 2.96 |
+| hybrid, 400 a second | 678, 510, 317; 7.14, 7.17, 7.25 | 99, 138, 118; 6.60, 7.05, 6.53 |
+| the Python client's median: by vector; hybrid | 6.7, 8.0, 4.6; 10.7, 11.9, 8.7 | 6.1, 7.5, 5.1; 8.9, 10.2, 7.3 |
+
+Search by vector gained nothing here, where nearly all searches see about 10,000 rows of a shard. Its tail was worse in all three pairs, and the 77
+was one stall of 150 ms. An earlier pair at 800,000 rows gave 35 for 0.2.0 and 31 for the new code. The cause was not found. The runs as JSON also took about
+80 s in all against 50, most of which is putting documents again beforehand. That was not looked into.
