@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 func yes() bool { return true }
@@ -124,4 +125,20 @@ func TestDamageWhileAFileIsCopiedIsNeverPassed(t *testing.T) {
 			require.ErrorIs(t, err, ErrDamaged)
 		}
 	}
+}
+
+// Most users may lock only a few megabytes, and the system makes zeros of unlocked private memory that it is told to drop.
+func TestForgettingSparesACopyThatIsNotLocked(t *testing.T) {
+	f, _, array := openRandom(t, partBytes+5000)
+	require.NoError(t, f.Keep(yes, yes))
+	require.NoError(t, unix.Munlock(f.mapped))
+	requireWhole := func() {
+		read, err := readVerified(f, 0, len(array))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(array, read))
+	}
+	f.Forget()
+	requireWhole()
+	require.NoError(t, f.Copy(0, make([]byte, len(array))))
+	requireWhole()
 }

@@ -179,8 +179,8 @@ func (f *File) Copy(i int, into []byte) error {
 			load(stretch)
 			into = into[copy(into, stretch):]
 			f.Verify(stretch)
-			_ = unix.Madvise(stretch, unix.MADV_DONTNEED) // only advice
-			pace.Yield()                                  // lets waiting searches run
+			f.forget(stretch)
+			pace.Yield() // lets waiting searches run
 		}
 		return nil
 	})
