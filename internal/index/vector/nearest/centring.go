@@ -19,6 +19,8 @@ type centring struct {
 const (
 	// minCentredRows is the size from which a segment may be centred, and how many rows give the mean.
 	minCentredRows = 4096
+	// leastInMean of those must have vectors, since the mean outlives their erasure.
+	leastInMean = 256
 	// A mean shorter than leastShift is not worth a second copy of the signs. Beyond mostShift, a centring would
 	// magnify the rounding of codes too much.
 	leastShift, mostShift = 0.35, 0.93
@@ -38,7 +40,7 @@ func centringFor(codes []kernel.Code) *centring {
 		}
 	}
 	shift := min(mostShift, sqrt(dot(&sum, &sum))/float32(max(rows, 1)))
-	if shift < leastShift {
+	if rows < leastInMean || shift < leastShift {
 		return nil
 	}
 	mean := directionCode(&sum, codeScale)

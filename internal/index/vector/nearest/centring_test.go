@@ -80,3 +80,11 @@ func TestErasureReachesCentredSigns(t *testing.T) {
 	requireErasedFromCells(t, before, seg, erased)
 	requireErasedSigns(t, &before.scanned, &seg.scanned, len(rows), erased)
 }
+
+func TestNoMeanIsACopyOfTheOnlyRowWithAVector(t *testing.T) {
+	rows := make([]Vector, minCentredRows)
+	rows[7] = topics[0]
+	seg := build(t, rows)
+	require.NoError(t, seg.Erase([]Run{{7, 8}}, ""))
+	require.Nil(t, seg.centring)
+}
