@@ -123,10 +123,8 @@ func (s *search) matching(visible []chunk) []chunk {
 // asRounded returns an exact hybrid score with each engine's similarity in place of the cosine.
 func (s *search) asRounded(exact float64, v *version, position int) (scores []float64) {
 	cosine := v.cosine(position, s.req.GetVector(), length(s.req.GetVector()))
-	for _, similarity := range similaritiesAlone(v.Chunks[position].GetVector(), s.req.GetVector()) {
-		if math.Abs(similarity-cosine) <= scoreError {
-			scores = append(scores, exact+(min(max(0, similarity), 1)-max(0, cosine))*typical/(1+typical))
-		}
+	for _, similarity := range roundedCosines(cosine, v.Chunks[position].GetVector(), s.req.GetVector()) {
+		scores = append(scores, exact+(min(max(0, similarity), 1)-max(0, cosine))*typical/(1+typical))
 	}
 	return scores
 }
