@@ -27,6 +27,9 @@ Three things that the first sketch missed:
 - **Another cluster's disk** would have brought its retirements, which nothing undoes. So a membership lists every CA that its cluster has had, and one from a disk counts only if it shares one.
 - **The first release retired nodes without a record.** A merge by union would bring them back from a stale host, so nodes of generation 0 never spread. A shard still comes whole.
 
+A later check found a fourth. With the nodes down, `spare add` in a stale directory chose the name of a spare that had become a gateway, and its new certificate ended that gateway's.
+A merge can't tell two uses of one name apart, so commands that give out names now wait for most of the version store's replicas.
+
 A file of format 5 has no generation for each node. It is derived from the revocation that each move or addition left. Commands keep writing format 5 until a node gives them a membership,
 which none has before protocol 6. So an old binary can read the file for as long as it may come back.
 

@@ -153,11 +153,17 @@ func (c *Config) NextShard() int {
 	return next
 }
 
+// ErrMayBeStale refuses a new name, which the cluster may have given out already. Its new certificate would end that node's.
+var ErrMayBeStale = errors.New("most of the version store's replicas must answer before a name is given out")
+
 // Add gives ports, a data directory and keys to index nodes, gateways or spares from
 // NewNode, and returns them. The stores' sizes are fixed at Init.
 func (c *Config) Add(nodes ...Node) ([]Node, error) {
 	if slices.ContainsFunc(nodes, func(node Node) bool { return node.Role == Permissions || node.Role == Versions }) {
 		return nil, errors.New("only index nodes, gateways and spares can be added")
+	}
+	if c.mayBeStale {
+		return nil, ErrMayBeStale
 	}
 	grown := c.Clone()
 	if err := grown.place(nodes, c.basePort(), c.CAFile() != ""); err != nil {

@@ -78,6 +78,8 @@ type Config struct {
 
 	// saved is the configuration as Edit found it or last saved it. It is nil outside Edit.
 	saved *Config
+	// mayBeStale says that Edit could not bring the configuration up to date.
+	mayBeStale bool
 	// overlay, if set, is the directory that takes all writes to keys/. See overlay.go.
 	overlay string
 }

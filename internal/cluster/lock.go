@@ -46,7 +46,8 @@ func Edit(ctx context.Context, dir string, out io.Writer, change func(*Config) e
 		return err
 	}
 	live := Fixed(config)
-	if _, err := live.exchange(ctx); err != nil {
+	first, err := live.exchange(ctx)
+	if err != nil {
 		return err
 	}
 	if config = live.Config().Clone(); live.isFileBehind() {
@@ -55,14 +56,14 @@ func Edit(ctx context.Context, dir string, out io.Writer, change func(*Config) e
 		}
 	}
 	before := live.Config()
-	config.saved = before
+	config.saved, config.mayBeStale = before, before.Shared && !first.informed
 	err = change(config)
 	if live.Reload(); !before.Shared || live.Config().ChangesDigest() == before.ChangesDigest() && slices.Equal(config.everyCA(), before.CAs) {
 		return err
 	}
 	// Even a command that fails or is interrupted may have saved something.
-	delivered, exchangeErr := live.exchange(context.WithoutCancel(ctx))
-	if !delivered {
+	last, exchangeErr := live.exchange(context.WithoutCancel(ctx))
+	if !last.delivered {
 		fmt.Fprintln(out, "No store or gateway has heard of this change. Once one is up, picket status tells it.")
 	}
 	return cmp.Or(err, exchangeErr)

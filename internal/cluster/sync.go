@@ -50,17 +50,25 @@ func (l *Live) isFileBehind() bool {
 	return l.file.Shared != l.Config().Shared || l.file.ChangesDigest() != l.Config().ChangesDigest()
 }
 
-// exchange learns from the nodes, and tells them of what they lack. It reports whether a store or gateway now has it all.
-func (l *Live) exchange(ctx context.Context) (delivered bool, err error) {
+// exchanged says how far an exchange got.
+type exchanged struct {
+	// informed says that most of the version store's replicas have told what they know.
+	informed bool
+	// delivered says that a store or gateway now has all that this process knows.
+	delivered bool
+}
+
+// exchange learns from the nodes, and tells them of what they lack.
+func (l *Live) exchange(ctx context.Context) (result exchanged, err error) {
 	keyring, keysErr := OpenKeyring(l, Admin)
 	if keysErr != nil {
-		return false, nil //nolint:nilerr // a directory without the operator's keys can ask nobody, and its command says so
+		return result, nil //nolint:nilerr // a directory without the operator's keys can ask nobody, and its command says so
 	}
 	peers := transport.NewPeers(keyring.Peer)
 	defer peers.Close()
 	var mu sync.Mutex
 	var digests []uint64
-	callNodes(ctx, l.Config().MembershipSources(), func(ctx context.Context, node Node) bool {
+	answered := callNodes(ctx, l.Config().MembershipSources(), func(ctx context.Context, node Node) bool {
 		_, known := l.Membership()
 		var heard wire.Membership
 		if peers.To(node.Name).Call(ctx, wire.MethodMembership, &wire.Membership{Digest: known.GetDigest()}, &heard) != nil {
@@ -73,16 +81,19 @@ func (l *Live) exchange(ctx context.Context) (delivered bool, err error) {
 		}
 		return true
 	})
+	result.informed = most(l.Config().ByRole(Versions), func(name string) bool { return slices.Contains(Names(answered), name) })
 	if err != nil || !l.Config().Shared {
-		return false, err
+		return result, err
 	}
 	if err := l.ShareFile(); err != nil {
-		return false, err
+		return result, err
 	}
 	if _, latest := l.Membership(); len(digests) == 0 || slices.Equal(digests, []uint64{latest.Digest}) {
-		return len(digests) > 0, nil
+		result.delivered = len(digests) > 0
+	} else {
+		result.delivered = l.Publish(ctx, peers)
 	}
-	return l.Publish(ctx, peers), nil
+	return result, nil
 }
 
 // Publish sends the membership to every node and spare, and reports whether a store or gateway has taken it. Those

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -84,8 +85,11 @@ func (p *process) witnessFence(ctx context.Context, of cluster.Role) error {
 		return err
 	}
 	defer startKeepers(ctx, []func(context.Context){keep})()
-	_, err = client.Fence(ctx)
-	return err
+	if _, err := client.Fence(ctx); err != nil {
+		return fmt.Errorf("it has yet to see the %s store serve. If that store waits to hear from this gateway, "+
+			"stop it and run picket gateway remove --lost, or picket move", of)
+	}
+	return nil
 }
 
 func (p *process) fetchGatewayKeys(ctx context.Context) error {

@@ -100,7 +100,13 @@ func addOrFind(
 	if len(planned.Nodes) == len(config.Nodes) {
 		return names, nil
 	}
-	added, err := config.Add(planned.Nodes[len(config.Nodes):]...)
+	wanted := planned.Nodes[len(config.Nodes):]
+	added, err := config.Add(wanted...)
+	if errors.Is(err, cluster.ErrMayBeStale) { // the names may be others', which the next attempt must not take for its own
+		for _, node := range wanted {
+			err = errors.Join(err, os.Remove(addingFile(config, node.Name)))
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
