@@ -30,14 +30,15 @@ func (c *Client) Pages(ctx context.Context, req *picketv1.SearchRequest) iter.Se
 	}
 }
 
-// isHeeded reports whether a search was sorted and counted as it asked. An older gateway ignores those fields.
+// isHeeded reports whether a search was ordered and counted as it asked. An older gateway ignores those fields.
 func isHeeded(req *picketv1.SearchRequest, resp *picketv1.SearchResponse) bool {
 	counts := req.GetCount() || len(req.GetFacets()) > 0
-	return req.GetDryRun() || resp.GetSort() == req.GetSort() && (!counts || resp.Total != nil)
+	return req.GetDryRun() ||
+		resp.GetSort() == req.GetSort() && resp.GetPreferredRecent() == (req.GetPreferRecent() != nil) && (!counts || resp.Total != nil)
 }
 
 func errUnheeded() error {
-	return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "the gateway's release can't sort or count: upgrade the cluster")
+	return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "the gateway's release can't sort, count or prefer recent documents: upgrade the cluster")
 }
 
 // Where is the type of SearchRequest.Where:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -144,7 +145,7 @@ func startSecretive(t *testing.T, visible []*pb.Document, random *rand.Rand) sec
 	documents, struck := slices.Clone(visible), &pb.RetractDocumentsRequest{}
 	for i, d := range documents[:12] {
 		d = proto.CloneOf(d)
-		secret := fmt.Sprintf("%cn admission of fault number %d, %s", 'a'+random.IntN(26), i, someWords(random, 4))
+		secret := fmt.Sprintf("%cn admission of fault number %d, %s %s", 'a'+random.IntN(26), i, someWords(random, 4), likeName(random))
 		struck.Retractions = append(struck.Retractions, &pb.Retraction{DocumentId: d.Id, Chunks: []uint32{uint32(len(d.Chunks))}, ExpectedVersion: new(uint64(1))})
 		d.Title, d.Chunks = secret, append(d.Chunks, &pb.Chunk{Text: secret})
 		d.Metadata["claimant"] = secret
@@ -182,19 +183,30 @@ func TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer(t *testing.T) {
 		delete(d.Metadata, "claimant")
 	}
 	both := []secretive{startSecretive(t, visible, seeded(2)), startSecretive(t, visible, seeded(3))}
+	corrected := 0
 	compare := func(when string, queries int, whole bool) {
 		for range queries {
 			q := randomListingQuery(random)
+			mayBeTypo := random.IntN(3) == 0
+			if mayBeTypo {
+				q.Text = likeName(random) + " " + someWords(random, random.IntN(2))
+			}
+			if q.Text != "" && q.Sort == "" && random.IntN(2) == 0 {
+				q.PreferRecent = &pb.Recency{Key: "opened"}
+			}
 			var answers []string
 			for _, c := range both {
 				found, err := c.session.Search(c.session.ctx(), q.SearchRequest)
 				require.NoError(t, err)
 				require.Equal(t, !whole, found.Partial, "%s: %v", when, q)
-				if answers = append(answers, told(found)); whole {
+				if answers = append(answers, told(found)); whole && !mayBeTypo {
 					holdToTwin(t, q, found, visible)
 				}
 			}
 			require.Equal(t, answers[0], answers[1], "%s: %v", when, q)
+			if strings.Contains(answers[0], "Nothing matches") {
+				corrected++
+			}
 		}
 	}
 
@@ -203,7 +215,7 @@ func TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer(t *testing.T) {
 		c.Cut(c.Role(cluster.Index), storeNodes(c.Cluster))
 		tokens = append(tokens, c.hide())
 	}
-	compare("while the shards are stale", 100, true)
+	compare("while the shards are stale", 300, true)
 
 	for _, c := range both {
 		c.Pause(c.Replicas(1)...)
@@ -217,6 +229,7 @@ func TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer(t *testing.T) {
 		c.session.texts("ana", tokens[i]...)
 	}
 	compare("once they have caught up", 100, true)
+	require.Greater(t, corrected, 20)
 }
 
 func TestTheConsoleSortsAndCounts(t *testing.T) {

@@ -22,6 +22,9 @@ func claims(random *rand.Rand, ids []string) (documents []*pb.Document) {
 		for range 1 + random.IntN(3) {
 			d.Chunks = append(d.Chunks, &pb.Chunk{Text: someWords(random, 3+random.IntN(4))})
 		}
+		if random.IntN(8) == 0 {
+			d.Chunks[0].Text += " " + likeName(random)
+		}
 		d.Metadata = map[string]string{
 			"line": oneOf("marine", "marine", "motor", "home"), "amount": fmt.Sprint(random.IntN(2000) - 100),
 			"opened":   fmt.Sprintf("2026-%02d-%02d", 1+random.IntN(12), 1+random.IntN(28)),
@@ -43,6 +46,11 @@ func someWords(random *rand.Rand, count int) string {
 		words[i] = fmt.Sprint("w", int(math.Exp(4*random.Float64())))
 	}
 	return strings.Join(words, " ")
+}
+
+// likeName returns one of 64 names, each of which is a slip from nine others.
+func likeName(random *rand.Rand) string {
+	return fmt.Sprintf("%co%ca%cski", "bknw"[random.IntN(4)], "dlvw"[random.IntN(4)], "lmnr"[random.IntN(4)])
 }
 
 // A listingQuery is a request about claims, with a naive account of what it asks for.
@@ -114,7 +122,9 @@ func (q listingQuery) naive(visible []*pb.Document) (ids []string, facets []map[
 	matching := slices.DeleteFunc(slices.Clone(visible), func(d *pb.Document) bool { return !q.matches(d) })
 	key, _, _ := strings.Cut(q.Sort, ":")
 	first := func(d *pb.Document) string { return slices.MinFunc(append(valuesIn(d, key), ""), q.compareValues) }
-	slices.SortFunc(matching, func(a, b *pb.Document) int { return cmp.Or(q.compareValues(first(a), first(b)), cmp.Compare(a.Id, b.Id)) })
+	slices.SortFunc(matching, func(a, b *pb.Document) int {
+		return cmp.Or(q.compareValues(first(a), first(b)), cmp.Compare(a.Id, b.Id))
+	})
 	for _, d := range matching {
 		ids = append(ids, d.Id)
 	}

@@ -19,6 +19,7 @@ func searchCommand() *cobra.Command {
 	var mode, vectorFile string
 	var page int
 	var asJSON bool
+	recency := &picketv1.Recency{}
 	cmd := &cobra.Command{
 		Use:   "search --dir DIR --user USER [TEXT...]",
 		Short: "Show the best chunks that a user may see",
@@ -35,6 +36,9 @@ func searchCommand() *cobra.Command {
 	cmd.Flags().StringVar(&vectorFile, "vector", "", "a `FILE` with the query's vector as a JSON list, or - for standard input")
 	selection := addSelectionFlags(cmd)
 	cmd.Flags().StringVar(&req.Sort, "sort", "", "show one chunk of each document, in the order of a metadata value: `KEY:asc` or KEY:desc")
+	cmd.Flags().StringVar(&recency.Key, "prefer-recent", "", "rank documents higher, the later their date under this `KEY` of metadata")
+	cmd.Flags().Uint32Var(&recency.Days, "recent-days", 0, "with --prefer-recent: the age at which half of the boost is gone; 365 if unset")
+	cmd.Flags().BoolVar(&req.Plain, "plain", false, "search for the words as they are, and correct no typo")
 	cmd.Flags().BoolVar(&req.Count, "count", false, "count the matching documents, up to 10,000")
 	cmd.Flags().StringArrayVar(&req.Facets, "facet", nil, "count them by each value of this `KEY` of metadata too; repeat for several")
 	cmd.Flags().Uint32Var(&req.MaxPerDocument, "max-per-document", 0, "show at most this many chunks of one document")
@@ -55,6 +59,9 @@ func searchCommand() *cobra.Command {
 			if req.Vector, err = readVector(vectorFile, cmd.InOrStdin()); err != nil {
 				return err
 			}
+		}
+		if recency.Key != "" || recency.Days > 0 {
+			req.PreferRecent = recency
 		}
 		if req.Mode, err = parseMode(mode); err != nil {
 			return err

@@ -44,6 +44,8 @@ def test_documents_are_browsed_sorted_and_counted(client: picket.Client) -> None
     assert found.facets == {"line": picket.Facet({"marine": 2, "motor": 1}, partial=False, left_out=False)}
     assert client.search("wreck", user="nobody", count=True).total == 0
     assert client.search("wreck", user="una").total is None
+    assert client.search("wrekc", user="una", prefer_recent={"key": "opened"}).corrections == {"wrekc": ["wreck"]}
+    assert not PicketRetriever(client=client, user="una").invoke("wrekc")
 
 
 def test_times_and_refusals(client: picket.Client) -> None:
@@ -154,4 +156,4 @@ def test_the_retriever_drops_no_option(client: picket.Client, monkeypatch: pytes
     asked: dict[str, object] = {}
     monkeypatch.setattr(client, "search", lambda _, **options: asked.update(options) or [])
     PicketRetriever(client=client, user="cy", options={"limit": 2}).invoke("hail")
-    assert asked == {"user": "cy", "limit": 2, "require_complete": True}
+    assert asked == {"user": "cy", "limit": 2, "require_complete": True, "plain": True}

@@ -2160,6 +2160,10 @@ type SearchRequest struct {
 	Count bool `protobuf:"varint,41,opt,name=count,proto3" json:"count,omitempty"`
 	// Up to 10 keys of metadata whose values are to be counted. This gives total too.
 	Facets []string `protobuf:"bytes,42,rep,name=facets,proto3" json:"facets,omitempty"`
+	// Searches for the words as they are. Otherwise, one that matches nothing that the user may see is corrected.
+	Plain bool `protobuf:"varint,43,opt,name=plain,proto3" json:"plain,omitempty"`
+	// Ranks recent documents higher. It is for words, and is refused with a vector or with sort.
+	PreferRecent *Recency `protobuf:"bytes,44,opt,name=prefer_recent,json=preferRecent,proto3" json:"prefer_recent,omitempty"`
 	// Asks the stores and every shard as usual, but searches nothing and returns
 	// no results. Its time is the least that a search could take on this cluster.
 	DryRun        bool `protobuf:"varint,60,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
@@ -2323,11 +2327,79 @@ func (x *SearchRequest) GetFacets() []string {
 	return nil
 }
 
+func (x *SearchRequest) GetPlain() bool {
+	if x != nil {
+		return x.Plain
+	}
+	return false
+}
+
+func (x *SearchRequest) GetPreferRecent() *Recency {
+	if x != nil {
+		return x.PreferRecent
+	}
+	return nil
+}
+
 func (x *SearchRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
 	}
 	return false
+}
+
+// A boost by a date in the metadata. A document of today keeps its whole score, and a very old or undated one half.
+type Recency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The age at which a document keeps three quarters; 365 if unset.
+	Days          uint32 `protobuf:"varint,2,opt,name=days,proto3" json:"days,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recency) Reset() {
+	*x = Recency{}
+	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recency) ProtoMessage() {}
+
+func (x *Recency) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recency.ProtoReflect.Descriptor instead.
+func (*Recency) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Recency) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Recency) GetDays() uint32 {
+	if x != nil {
+		return x.Days
+	}
+	return 0
 }
 
 // A condition on one key of a document's metadata. All that is set must hold, and something must be.
@@ -2354,7 +2426,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	mi := &file_picket_v1_picket_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2438,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	mi := &file_picket_v1_picket_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2451,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{23}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Condition) GetEq() *structpb.Value {
@@ -2451,7 +2523,7 @@ type Within struct {
 
 func (x *Within) Reset() {
 	*x = Within{}
-	mi := &file_picket_v1_picket_proto_msgTypes[24]
+	mi := &file_picket_v1_picket_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2535,7 @@ func (x *Within) String() string {
 func (*Within) ProtoMessage() {}
 
 func (x *Within) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[24]
+	mi := &file_picket_v1_picket_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2548,7 @@ func (x *Within) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Within.ProtoReflect.Descriptor instead.
 func (*Within) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{24}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Within) GetFolders() []string {
@@ -2505,7 +2577,7 @@ type Match struct {
 
 func (x *Match) Reset() {
 	*x = Match{}
-	mi := &file_picket_v1_picket_proto_msgTypes[25]
+	mi := &file_picket_v1_picket_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2589,7 @@ func (x *Match) String() string {
 func (*Match) ProtoMessage() {}
 
 func (x *Match) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[25]
+	mi := &file_picket_v1_picket_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2602,7 @@ func (x *Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Match.ProtoReflect.Descriptor instead.
 func (*Match) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{25}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Match) GetStart() uint32 {
@@ -2557,8 +2629,8 @@ type SearchResponse struct {
 	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	// The mode that was used. It is unset if there was neither text nor a vector.
 	Mode SearchMode `protobuf:"varint,20,opt,name=mode,proto3,enum=picket.v1.SearchMode" json:"mode,omitempty"`
-	// How the text was run, for a person to read. It is set only if that may not be what was meant: words such as NOT or
-	// -cargo, which look like operators, are searched as plain words.
+	// How the text was run, for a person to read. It is set only if that may not be what was meant: a typo was corrected, or words
+	// such as NOT or -cargo, which look like operators, were searched as plain words.
 	Interpreted string `protobuf:"bytes,21,opt,name=interpreted,proto3" json:"interpreted,omitempty"`
 	// Set unless there are known to be no more results. It is encrypted, and grows by about 12 bytes for each result so far.
 	NextPageToken string `protobuf:"bytes,30,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
@@ -2568,15 +2640,18 @@ type SearchResponse struct {
 	TotalIsLowerBound bool `protobuf:"varint,41,opt,name=total_is_lower_bound,json=totalIsLowerBound,proto3" json:"total_is_lower_bound,omitempty"`
 	// One for each of the request's, in its order.
 	Facets []*Facet `protobuf:"bytes,42,rep,name=facets,proto3" json:"facets,omitempty"`
-	// The request's sort. A gateway of a release without sorting leaves it empty.
-	Sort          string `protobuf:"bytes,43,opt,name=sort,proto3" json:"sort,omitempty"`
+	// The request's sort, and whether it had prefer_recent. A gateway of a release without them leaves these unset.
+	Sort            string `protobuf:"bytes,43,opt,name=sort,proto3" json:"sort,omitempty"`
+	PreferredRecent bool   `protobuf:"varint,45,opt,name=preferred_recent,json=preferredRecent,proto3" json:"preferred_recent,omitempty"`
+	// The words of the text that were taken for typos. interpreted says the same for a person.
+	Corrections   []*Correction `protobuf:"bytes,44,rep,name=corrections,proto3" json:"corrections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[26]
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2663,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[26]
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2676,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{26}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SearchResponse) GetResults() []*Result {
@@ -2674,6 +2749,75 @@ func (x *SearchResponse) GetSort() string {
 	return ""
 }
 
+func (x *SearchResponse) GetPreferredRecent() bool {
+	if x != nil {
+		return x.PreferredRecent
+	}
+	return false
+}
+
+func (x *SearchResponse) GetCorrections() []*Correction {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
+}
+
+// A word that matches nothing that the user may see, and those that were searched for in its place.
+type Correction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are in small letters, and without accents.
+	Typed string `protobuf:"bytes,1,opt,name=typed,proto3" json:"typed,omitempty"`
+	// Up to three, the likeliest first.
+	Words         []string `protobuf:"bytes,2,rep,name=words,proto3" json:"words,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Correction) Reset() {
+	*x = Correction{}
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Correction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Correction) ProtoMessage() {}
+
+func (x *Correction) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Correction.ProtoReflect.Descriptor instead.
+func (*Correction) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Correction) GetTyped() string {
+	if x != nil {
+		return x.Typed
+	}
+	return ""
+}
+
+func (x *Correction) GetWords() []string {
+	if x != nil {
+		return x.Words
+	}
+	return nil
+}
+
 // The values that one key of metadata has among the documents of total.
 type Facet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2691,7 +2835,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2847,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2860,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Facet) GetKey() string {
@@ -2757,7 +2901,7 @@ type FacetValue struct {
 
 func (x *FacetValue) Reset() {
 	*x = FacetValue{}
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2913,7 @@ func (x *FacetValue) String() string {
 func (*FacetValue) ProtoMessage() {}
 
 func (x *FacetValue) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2926,7 @@ func (x *FacetValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetValue.ProtoReflect.Descriptor instead.
 func (*FacetValue) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FacetValue) GetValue() string {
@@ -2826,7 +2970,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +2982,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +2995,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Result) GetDocumentId() string {
@@ -2957,7 +3101,7 @@ type ContextChunk struct {
 
 func (x *ContextChunk) Reset() {
 	*x = ContextChunk{}
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3113,7 @@ func (x *ContextChunk) String() string {
 func (*ContextChunk) ProtoMessage() {}
 
 func (x *ContextChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3126,7 @@ func (x *ContextChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextChunk.ProtoReflect.Descriptor instead.
 func (*ContextChunk) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ContextChunk) GetChunk() uint32 {
@@ -3018,7 +3162,7 @@ type Citation struct {
 
 func (x *Citation) Reset() {
 	*x = Citation{}
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3174,7 @@ func (x *Citation) String() string {
 func (*Citation) ProtoMessage() {}
 
 func (x *Citation) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3187,7 @@ func (x *Citation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Citation.ProtoReflect.Descriptor instead.
 func (*Citation) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Citation) GetDocumentId() string {
@@ -3079,7 +3223,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3235,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3248,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CheckRequest) GetUser() string {
@@ -3142,7 +3286,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3298,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3311,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CheckResponse) GetAllowed() []bool {
@@ -3202,7 +3346,7 @@ type GetDocumentRequest struct {
 
 func (x *GetDocumentRequest) Reset() {
 	*x = GetDocumentRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3358,7 @@ func (x *GetDocumentRequest) String() string {
 func (*GetDocumentRequest) ProtoMessage() {}
 
 func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3371,7 @@ func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentRequest.ProtoReflect.Descriptor instead.
 func (*GetDocumentRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetDocumentRequest) GetUser() string {
@@ -3267,7 +3411,7 @@ type GetDocumentResponse struct {
 
 func (x *GetDocumentResponse) Reset() {
 	*x = GetDocumentResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3279,7 +3423,7 @@ func (x *GetDocumentResponse) String() string {
 func (*GetDocumentResponse) ProtoMessage() {}
 
 func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3292,7 +3436,7 @@ func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentResponse.ProtoReflect.Descriptor instead.
 func (*GetDocumentResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetDocumentResponse) GetDocument() *Document {
@@ -3339,7 +3483,7 @@ type DecodeTokenRequest struct {
 
 func (x *DecodeTokenRequest) Reset() {
 	*x = DecodeTokenRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[36]
+	mi := &file_picket_v1_picket_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3495,7 @@ func (x *DecodeTokenRequest) String() string {
 func (*DecodeTokenRequest) ProtoMessage() {}
 
 func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[36]
+	mi := &file_picket_v1_picket_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3508,7 @@ func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenRequest.ProtoReflect.Descriptor instead.
 func (*DecodeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{36}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DecodeTokenRequest) GetToken() string {
@@ -3387,7 +3531,7 @@ type DecodeTokenResponse struct {
 
 func (x *DecodeTokenResponse) Reset() {
 	*x = DecodeTokenResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[37]
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3543,7 @@ func (x *DecodeTokenResponse) String() string {
 func (*DecodeTokenResponse) ProtoMessage() {}
 
 func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[37]
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3556,7 @@ func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenResponse.ProtoReflect.Descriptor instead.
 func (*DecodeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{37}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DecodeTokenResponse) GetPermissionRevision() uint64 {
@@ -3448,7 +3592,7 @@ type EarlierReading_Passage struct {
 
 func (x *EarlierReading_Passage) Reset() {
 	*x = EarlierReading_Passage{}
-	mi := &file_picket_v1_picket_proto_msgTypes[41]
+	mi := &file_picket_v1_picket_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3604,7 @@ func (x *EarlierReading_Passage) String() string {
 func (*EarlierReading_Passage) ProtoMessage() {}
 
 func (x *EarlierReading_Passage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[41]
+	mi := &file_picket_v1_picket_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +3832,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\rnever_expires\x18\x04 \x01(\bR\fneverExpires\x12\x19\n" +
 	"\bbased_on\x18\x05 \x01(\tR\abasedOn\")\n" +
 	"\x11SetExpiryResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\x90\x06\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xdf\x06\n" +
 	"\rSearchRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x16\n" +
@@ -3708,7 +3852,9 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"page_token\x18\" \x01(\tR\tpageToken\x12\x12\n" +
 	"\x04sort\x18( \x01(\tR\x04sort\x12\x14\n" +
 	"\x05count\x18) \x01(\bR\x05count\x12\x16\n" +
-	"\x06facets\x18* \x03(\tR\x06facets\x12\x17\n" +
+	"\x06facets\x18* \x03(\tR\x06facets\x12\x14\n" +
+	"\x05plain\x18+ \x01(\bR\x05plain\x127\n" +
+	"\rprefer_recent\x18, \x01(\v2\x12.picket.v1.RecencyR\fpreferRecent\x12\x17\n" +
 	"\adry_run\x18< \x01(\bR\x06dryRun\x1a9\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -3716,7 +3862,10 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"WhereEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.picket.v1.ConditionR\x05value:\x028\x01\"\xda\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.picket.v1.ConditionR\x05value:\x028\x01\"/\n" +
+	"\aRecency\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
+	"\x04days\x18\x02 \x01(\rR\x04days\"\xda\x02\n" +
 	"\tCondition\x12&\n" +
 	"\x02eq\x18\x01 \x01(\v2\x16.google.protobuf.ValueR\x02eq\x121\n" +
 	"\x06one_of\x18\x02 \x01(\v2\x1a.google.protobuf.ListValueR\x05oneOf\x12&\n" +
@@ -3732,7 +3881,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\tdocuments\x18\x02 \x03(\tR\tdocuments\"/\n" +
 	"\x05Match\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\xfc\x02\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\xe0\x03\n" +
 	"\x0eSearchResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.picket.v1.ResultR\aresults\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x18\n" +
@@ -3743,8 +3892,14 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x05total\x18( \x01(\rH\x00R\x05total\x88\x01\x01\x12/\n" +
 	"\x14total_is_lower_bound\x18) \x01(\bR\x11totalIsLowerBound\x12(\n" +
 	"\x06facets\x18* \x03(\v2\x10.picket.v1.FacetR\x06facets\x12\x12\n" +
-	"\x04sort\x18+ \x01(\tR\x04sortB\b\n" +
-	"\x06_total\"}\n" +
+	"\x04sort\x18+ \x01(\tR\x04sort\x12)\n" +
+	"\x10preferred_recent\x18- \x01(\bR\x0fpreferredRecent\x127\n" +
+	"\vcorrections\x18, \x03(\v2\x15.picket.v1.CorrectionR\vcorrectionsB\b\n" +
+	"\x06_total\"8\n" +
+	"\n" +
+	"Correction\x12\x14\n" +
+	"\x05typed\x18\x01 \x01(\tR\x05typed\x12\x14\n" +
+	"\x05words\x18\x02 \x03(\tR\x05words\"}\n" +
 	"\x05Facet\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x06values\x18\x02 \x03(\v2\x15.picket.v1.FacetValueR\x06values\x12\x18\n" +
@@ -3849,7 +4004,7 @@ func file_picket_v1_picket_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_picket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_picket_v1_picket_proto_goTypes = []any{
 	(SearchMode)(0),                  // 0: picket.v1.SearchMode
 	(HeldChange_Reason)(0),           // 1: picket.v1.HeldChange.Reason
@@ -3877,35 +4032,37 @@ var file_picket_v1_picket_proto_goTypes = []any{
 	(*SetExpiryRequest)(nil),         // 23: picket.v1.SetExpiryRequest
 	(*SetExpiryResponse)(nil),        // 24: picket.v1.SetExpiryResponse
 	(*SearchRequest)(nil),            // 25: picket.v1.SearchRequest
-	(*Condition)(nil),                // 26: picket.v1.Condition
-	(*Within)(nil),                   // 27: picket.v1.Within
-	(*Match)(nil),                    // 28: picket.v1.Match
-	(*SearchResponse)(nil),           // 29: picket.v1.SearchResponse
-	(*Facet)(nil),                    // 30: picket.v1.Facet
-	(*FacetValue)(nil),               // 31: picket.v1.FacetValue
-	(*Result)(nil),                   // 32: picket.v1.Result
-	(*ContextChunk)(nil),             // 33: picket.v1.ContextChunk
-	(*Citation)(nil),                 // 34: picket.v1.Citation
-	(*CheckRequest)(nil),             // 35: picket.v1.CheckRequest
-	(*CheckResponse)(nil),            // 36: picket.v1.CheckResponse
-	(*GetDocumentRequest)(nil),       // 37: picket.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),      // 38: picket.v1.GetDocumentResponse
-	(*DecodeTokenRequest)(nil),       // 39: picket.v1.DecodeTokenRequest
-	(*DecodeTokenResponse)(nil),      // 40: picket.v1.DecodeTokenResponse
-	nil,                              // 41: picket.v1.CheckNamesResponse.LongerEntry
-	nil,                              // 42: picket.v1.Document.MetadataEntry
-	nil,                              // 43: picket.v1.Document.MetadataListsEntry
-	(*EarlierReading_Passage)(nil),   // 44: picket.v1.EarlierReading.Passage
-	nil,                              // 45: picket.v1.Chunk.MetadataEntry
-	nil,                              // 46: picket.v1.SearchRequest.FilterEntry
-	nil,                              // 47: picket.v1.SearchRequest.WhereEntry
-	nil,                              // 48: picket.v1.Result.MetadataEntry
-	nil,                              // 49: picket.v1.Result.MetadataListsEntry
-	nil,                              // 50: picket.v1.Result.ChunkMetadataEntry
-	nil,                              // 51: picket.v1.ContextChunk.MetadataEntry
-	(*timestamppb.Timestamp)(nil),    // 52: google.protobuf.Timestamp
-	(*structpb.Value)(nil),           // 53: google.protobuf.Value
-	(*structpb.ListValue)(nil),       // 54: google.protobuf.ListValue
+	(*Recency)(nil),                  // 26: picket.v1.Recency
+	(*Condition)(nil),                // 27: picket.v1.Condition
+	(*Within)(nil),                   // 28: picket.v1.Within
+	(*Match)(nil),                    // 29: picket.v1.Match
+	(*SearchResponse)(nil),           // 30: picket.v1.SearchResponse
+	(*Correction)(nil),               // 31: picket.v1.Correction
+	(*Facet)(nil),                    // 32: picket.v1.Facet
+	(*FacetValue)(nil),               // 33: picket.v1.FacetValue
+	(*Result)(nil),                   // 34: picket.v1.Result
+	(*ContextChunk)(nil),             // 35: picket.v1.ContextChunk
+	(*Citation)(nil),                 // 36: picket.v1.Citation
+	(*CheckRequest)(nil),             // 37: picket.v1.CheckRequest
+	(*CheckResponse)(nil),            // 38: picket.v1.CheckResponse
+	(*GetDocumentRequest)(nil),       // 39: picket.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),      // 40: picket.v1.GetDocumentResponse
+	(*DecodeTokenRequest)(nil),       // 41: picket.v1.DecodeTokenRequest
+	(*DecodeTokenResponse)(nil),      // 42: picket.v1.DecodeTokenResponse
+	nil,                              // 43: picket.v1.CheckNamesResponse.LongerEntry
+	nil,                              // 44: picket.v1.Document.MetadataEntry
+	nil,                              // 45: picket.v1.Document.MetadataListsEntry
+	(*EarlierReading_Passage)(nil),   // 46: picket.v1.EarlierReading.Passage
+	nil,                              // 47: picket.v1.Chunk.MetadataEntry
+	nil,                              // 48: picket.v1.SearchRequest.FilterEntry
+	nil,                              // 49: picket.v1.SearchRequest.WhereEntry
+	nil,                              // 50: picket.v1.Result.MetadataEntry
+	nil,                              // 51: picket.v1.Result.MetadataListsEntry
+	nil,                              // 52: picket.v1.Result.ChunkMetadataEntry
+	nil,                              // 53: picket.v1.ContextChunk.MetadataEntry
+	(*timestamppb.Timestamp)(nil),    // 54: google.protobuf.Timestamp
+	(*structpb.Value)(nil),           // 55: google.protobuf.Value
+	(*structpb.ListValue)(nil),       // 56: google.protobuf.ListValue
 }
 var file_picket_v1_picket_proto_depIdxs = []int32{
 	4,  // 0: picket.v1.WritePermissionsRequest.changes:type_name -> picket.v1.PermissionChange
@@ -3916,74 +4073,76 @@ var file_picket_v1_picket_proto_depIdxs = []int32{
 	4,  // 5: picket.v1.HeldChange.change:type_name -> picket.v1.PermissionChange
 	1,  // 6: picket.v1.HeldChange.reason:type_name -> picket.v1.HeldChange.Reason
 	9,  // 7: picket.v1.CheckNamesResponse.unknown:type_name -> picket.v1.UnknownName
-	41, // 8: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
+	43, // 8: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
 	6,  // 9: picket.v1.WritePermissionsResponse.held:type_name -> picket.v1.HeldChange
 	10, // 10: picket.v1.WritePermissionsResponse.still_allowed:type_name -> picket.v1.Relationship
 	16, // 11: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
 	14, // 12: picket.v1.PutDocumentsRequest.load:type_name -> picket.v1.Load
 	2,  // 13: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
-	42, // 14: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
+	44, // 14: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
 	18, // 15: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
-	52, // 16: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
-	52, // 17: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
-	43, // 18: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
+	54, // 16: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
+	54, // 17: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
+	45, // 18: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
 	17, // 19: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
-	44, // 20: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
-	45, // 21: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
+	46, // 20: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
+	47, // 21: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
 	15, // 22: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
 	21, // 23: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
-	52, // 24: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
-	46, // 25: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
+	54, // 24: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
+	48, // 25: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
 	0,  // 26: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
-	47, // 27: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
-	27, // 28: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
-	53, // 29: picket.v1.Condition.eq:type_name -> google.protobuf.Value
-	54, // 30: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
-	53, // 31: picket.v1.Condition.gt:type_name -> google.protobuf.Value
-	53, // 32: picket.v1.Condition.gte:type_name -> google.protobuf.Value
-	53, // 33: picket.v1.Condition.lt:type_name -> google.protobuf.Value
-	53, // 34: picket.v1.Condition.lte:type_name -> google.protobuf.Value
-	26, // 35: picket.v1.Condition.not:type_name -> picket.v1.Condition
-	32, // 36: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
-	0,  // 37: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
-	30, // 38: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
-	31, // 39: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
-	48, // 40: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
-	28, // 41: picket.v1.Result.matches:type_name -> picket.v1.Match
-	28, // 42: picket.v1.Result.title_matches:type_name -> picket.v1.Match
-	49, // 43: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
-	50, // 44: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
-	33, // 45: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
-	51, // 46: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
-	34, // 47: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
-	16, // 48: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
-	52, // 49: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
-	54, // 50: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	26, // 51: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	54, // 52: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	3,  // 53: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
-	7,  // 54: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
-	13, // 55: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
-	20, // 56: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
-	23, // 57: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
-	25, // 58: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
-	37, // 59: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
-	35, // 60: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
-	39, // 61: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
-	12, // 62: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
-	8,  // 63: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
-	19, // 64: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
-	22, // 65: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
-	24, // 66: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
-	29, // 67: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
-	38, // 68: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
-	36, // 69: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
-	40, // 70: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
-	62, // [62:71] is the sub-list for method output_type
-	53, // [53:62] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	49, // 27: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
+	28, // 28: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
+	26, // 29: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
+	55, // 30: picket.v1.Condition.eq:type_name -> google.protobuf.Value
+	56, // 31: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
+	55, // 32: picket.v1.Condition.gt:type_name -> google.protobuf.Value
+	55, // 33: picket.v1.Condition.gte:type_name -> google.protobuf.Value
+	55, // 34: picket.v1.Condition.lt:type_name -> google.protobuf.Value
+	55, // 35: picket.v1.Condition.lte:type_name -> google.protobuf.Value
+	27, // 36: picket.v1.Condition.not:type_name -> picket.v1.Condition
+	34, // 37: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
+	0,  // 38: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
+	32, // 39: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
+	31, // 40: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
+	33, // 41: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
+	50, // 42: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
+	29, // 43: picket.v1.Result.matches:type_name -> picket.v1.Match
+	29, // 44: picket.v1.Result.title_matches:type_name -> picket.v1.Match
+	51, // 45: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
+	52, // 46: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
+	35, // 47: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
+	53, // 48: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
+	36, // 49: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
+	16, // 50: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
+	54, // 51: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
+	56, // 52: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	27, // 53: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	56, // 54: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	3,  // 55: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
+	7,  // 56: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
+	13, // 57: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
+	20, // 58: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
+	23, // 59: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
+	25, // 60: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
+	39, // 61: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
+	37, // 62: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
+	41, // 63: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
+	12, // 64: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
+	8,  // 65: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
+	19, // 66: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
+	22, // 67: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
+	24, // 68: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
+	30, // 69: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
+	40, // 70: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
+	38, // 71: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
+	42, // 72: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
+	64, // [64:73] is the sub-list for method output_type
+	55, // [55:64] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_picket_proto_init() }
@@ -4003,15 +4162,15 @@ func file_picket_v1_picket_proto_init() {
 	file_picket_v1_picket_proto_msgTypes[8].OneofWrappers = []any{}
 	file_picket_v1_picket_proto_msgTypes[13].OneofWrappers = []any{}
 	file_picket_v1_picket_proto_msgTypes[18].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[23].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[26].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[24].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_picket_proto_rawDesc), len(file_picket_v1_picket_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

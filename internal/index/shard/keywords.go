@@ -142,6 +142,9 @@ func (w wordSearch) searchRuns(runs []sets.Run, least keyword.Points, collect in
 	if len(runs) == 0 {
 		return
 	}
+	if w.req.Selection.GetRecency() != nil {
+		collect = w.withRecency(least, collect)
+	}
 	if len(w.req.Untitled) > 0 {
 		collect = w.withoutTitles(least, collect)
 	}

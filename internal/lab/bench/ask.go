@@ -60,6 +60,7 @@ func (r *run) search(ctx context.Context, to Reader, a *model.Answer, due time.T
 	if q.Text == "" || r.By == model.ByBoth {
 		req.Vector = r.world.Widen(&vector)
 	}
+	req.Plain = q.Text != "" && !r.SearchBox
 	if q.Counted {
 		req.Facets = model.SearchBoxFacets
 	}
@@ -71,6 +72,7 @@ func (r *run) search(ctx context.Context, to Reader, a *model.Answer, due time.T
 	}
 	resp, err := to.Search(ctx, req)
 	a.Took = time.Since(due)
+	r.history.NoteCorrections(a.Question, resp.GetCorrections())
 	a.Counts = model.CountsOf(resp)
 	// The neighbour reads no second pages.
 	if token := resp.GetNextPageToken(); q.SecondPage && !a.SecondPage && token != "" && to == Reader(r.system) {

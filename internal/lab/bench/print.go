@@ -66,7 +66,8 @@ func (r *Report) String() string {
 			v.Compared, v.Identical, v.ClaimNumbers)
 	}
 	if r.Options.SearchBox {
-		fmt.Fprintf(&out, "compared the counts or the order of %d answers with exact search\n", r.Verdict.Listings)
+		fmt.Fprintf(&out, "compared the counts or the order of %d answers with exact search, and %d corrected ones\n",
+			r.Verdict.Listings, r.Verdict.Corrected)
 	}
 	fmt.Fprintf(&out, "checked %d answers: %d violations\n", r.Verdict.Checked, r.Verdict.Violations)
 	s := r.Headline()

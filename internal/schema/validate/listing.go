@@ -25,16 +25,28 @@ func ListsDocuments(req *picketv1.SearchRequest) bool {
 		isFiltered && req.GetText() == "" && len(req.GetVector()) == 0
 }
 
+// TakesNoVector reports whether a search asks for something that only words and filters can give.
+func TakesNoVector(req *picketv1.SearchRequest) bool {
+	return ListsDocuments(req) || req.GetPreferRecent() != nil
+}
+
+func checkRecency(req *picketv1.SearchRequest) error {
+	if req.PreferRecent != nil && (req.PreferRecent.Key == "" || req.Text == "" || req.Sort != "") {
+		return errors.New("prefer_recent needs the key of a date and some text, and doesn't go with sort")
+	}
+	return checkText("prefer_recent.key", req.PreferRecent.GetKey(), maxKeyText)
+}
+
 func checkListing(req *picketv1.SearchRequest) error {
-	if !ListsDocuments(req) {
+	if !TakesNoVector(req) {
 		return nil
 	}
 	if len(req.Vector) > 0 || req.MinSimilarity != 0 ||
 		req.Mode == picketv1.SearchMode_SEARCH_MODE_VECTOR || req.Mode == picketv1.SearchMode_SEARCH_MODE_HYBRID {
-		return errors.New("sort, count, facets and a search without text are only for words and filters, " +
+		return errors.New("sort, count, facets, prefer_recent and a search without text are only for words and filters, " +
 			"since every chunk is somewhat near a vector: leave out vector, mode and min_similarity")
 	}
-	if err := cmp.Or(checkCount("facets", len(req.Facets), MaxFacets), checkText("sort", req.Sort, maxKeyText)); err != nil {
+	if err := cmp.Or(checkCount("facets", len(req.Facets), MaxFacets), checkText("sort", req.Sort, maxKeyText), checkRecency(req)); err != nil {
 		return err
 	}
 	for i, key := range req.Facets {

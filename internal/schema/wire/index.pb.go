@@ -288,8 +288,10 @@ type Selection struct {
 	ShownChunks   []uint32 `protobuf:"varint,5,rep,packed,name=shown_chunks,json=shownChunks,proto3" json:"shown_chunks,omitempty"`
 	// If set, at most this many chunks of a document, counting those of earlier pages.
 	MaxPerDocument uint32 `protobuf:"varint,6,opt,name=max_per_document,json=maxPerDocument,proto3" json:"max_per_document,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From protocol 6, for a search by words alone.
+	Recency       *Recency `protobuf:"bytes,60,opt,name=recency,proto3" json:"recency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Selection) Reset() {
@@ -364,6 +366,75 @@ func (x *Selection) GetMaxPerDocument() uint32 {
 	return 0
 }
 
+func (x *Selection) GetRecency() *Recency {
+	if x != nil {
+		return x.Recency
+	}
+	return nil
+}
+
+// How metadata.Age lowers the scores of older documents.
+type Recency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Days  uint32                 `protobuf:"varint,2,opt,name=days,proto3" json:"days,omitempty"`
+	// In days since 1970.
+	Today         int64 `protobuf:"varint,3,opt,name=today,proto3" json:"today,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recency) Reset() {
+	*x = Recency{}
+	mi := &file_picket_wire_index_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recency) ProtoMessage() {}
+
+func (x *Recency) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_index_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recency.ProtoReflect.Descriptor instead.
+func (*Recency) Descriptor() ([]byte, []int) {
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Recency) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Recency) GetDays() uint32 {
+	if x != nil {
+		return x.Days
+	}
+	return 0
+}
+
+func (x *Recency) GetToday() int64 {
+	if x != nil {
+		return x.Today
+	}
+	return 0
+}
+
 // A metadata.Clause.
 type Clause struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -378,7 +449,7 @@ type Clause struct {
 
 func (x *Clause) Reset() {
 	*x = Clause{}
-	mi := &file_picket_wire_index_proto_msgTypes[2]
+	mi := &file_picket_wire_index_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +461,7 @@ func (x *Clause) String() string {
 func (*Clause) ProtoMessage() {}
 
 func (x *Clause) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[2]
+	mi := &file_picket_wire_index_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +474,7 @@ func (x *Clause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clause.ProtoReflect.Descriptor instead.
 func (*Clause) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{2}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Clause) GetFieldHi() uint64 {
@@ -448,7 +519,7 @@ type Keywords struct {
 
 func (x *Keywords) Reset() {
 	*x = Keywords{}
-	mi := &file_picket_wire_index_proto_msgTypes[3]
+	mi := &file_picket_wire_index_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +531,7 @@ func (x *Keywords) String() string {
 func (*Keywords) ProtoMessage() {}
 
 func (x *Keywords) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[3]
+	mi := &file_picket_wire_index_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +544,7 @@ func (x *Keywords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keywords.ProtoReflect.Descriptor instead.
 func (*Keywords) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{3}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Keywords) GetQuery() []byte {
@@ -517,7 +588,7 @@ type Samples struct {
 
 func (x *Samples) Reset() {
 	*x = Samples{}
-	mi := &file_picket_wire_index_proto_msgTypes[4]
+	mi := &file_picket_wire_index_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +600,7 @@ func (x *Samples) String() string {
 func (*Samples) ProtoMessage() {}
 
 func (x *Samples) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[4]
+	mi := &file_picket_wire_index_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +613,7 @@ func (x *Samples) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Samples.ProtoReflect.Descriptor instead.
 func (*Samples) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{4}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Samples) GetNameEnds() []uint32 {
@@ -605,7 +676,7 @@ type ChunkRef struct {
 
 func (x *ChunkRef) Reset() {
 	*x = ChunkRef{}
-	mi := &file_picket_wire_index_proto_msgTypes[5]
+	mi := &file_picket_wire_index_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +688,7 @@ func (x *ChunkRef) String() string {
 func (*ChunkRef) ProtoMessage() {}
 
 func (x *ChunkRef) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[5]
+	mi := &file_picket_wire_index_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +701,7 @@ func (x *ChunkRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRef.ProtoReflect.Descriptor instead.
 func (*ChunkRef) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{5}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChunkRef) GetDocument() string {
@@ -672,7 +743,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_picket_wire_index_proto_msgTypes[6]
+	mi := &file_picket_wire_index_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +755,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[6]
+	mi := &file_picket_wire_index_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +768,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{6}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Candidate) GetDocument() string {
@@ -769,7 +840,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_picket_wire_index_proto_msgTypes[7]
+	mi := &file_picket_wire_index_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +852,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[7]
+	mi := &file_picket_wire_index_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +865,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{7}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Progress) GetPermissions() uint64 {
@@ -871,7 +942,7 @@ type ShardSearchResponse struct {
 
 func (x *ShardSearchResponse) Reset() {
 	*x = ShardSearchResponse{}
-	mi := &file_picket_wire_index_proto_msgTypes[8]
+	mi := &file_picket_wire_index_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +954,7 @@ func (x *ShardSearchResponse) String() string {
 func (*ShardSearchResponse) ProtoMessage() {}
 
 func (x *ShardSearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[8]
+	mi := &file_picket_wire_index_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +967,7 @@ func (x *ShardSearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSearchResponse.ProtoReflect.Descriptor instead.
 func (*ShardSearchResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{8}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardSearchResponse) GetCandidates() []*Candidate {
@@ -974,7 +1045,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[9]
+	mi := &file_picket_wire_index_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1057,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[9]
+	mi := &file_picket_wire_index_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1070,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{9}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProgressRequest) GetPermissions() uint64 {
@@ -1038,7 +1109,7 @@ type StageRequest struct {
 
 func (x *StageRequest) Reset() {
 	*x = StageRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[10]
+	mi := &file_picket_wire_index_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1121,7 @@ func (x *StageRequest) String() string {
 func (*StageRequest) ProtoMessage() {}
 
 func (x *StageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[10]
+	mi := &file_picket_wire_index_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1134,7 @@ func (x *StageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRequest.ProtoReflect.Descriptor instead.
 func (*StageRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{10}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StageRequest) GetEpoch() uint64 {
@@ -1105,7 +1176,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[11]
+	mi := &file_picket_wire_index_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1188,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[11]
+	mi := &file_picket_wire_index_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1201,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FetchRequest) GetRefs() []*ChunkRef {
@@ -1181,7 +1252,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_picket_wire_index_proto_msgTypes[12]
+	mi := &file_picket_wire_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1264,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[12]
+	mi := &file_picket_wire_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1277,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FetchResponse) GetItems() [][]byte {
@@ -1237,7 +1308,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_picket_wire_index_proto_msgTypes[13]
+	mi := &file_picket_wire_index_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1320,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[13]
+	mi := &file_picket_wire_index_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1333,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Slot) GetDocument() uint64 {
@@ -1302,7 +1373,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[14]
+	mi := &file_picket_wire_index_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1385,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[14]
+	mi := &file_picket_wire_index_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1398,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{14}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HoldsRequest) GetSlots() []*Slot {
@@ -1363,7 +1434,7 @@ type HoldsResponse struct {
 
 func (x *HoldsResponse) Reset() {
 	*x = HoldsResponse{}
-	mi := &file_picket_wire_index_proto_msgTypes[15]
+	mi := &file_picket_wire_index_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1446,7 @@ func (x *HoldsResponse) String() string {
 func (*HoldsResponse) ProtoMessage() {}
 
 func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[15]
+	mi := &file_picket_wire_index_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1459,7 @@ func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsResponse.ProtoReflect.Descriptor instead.
 func (*HoldsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{15}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HoldsResponse) GetHeld() []bool {
@@ -1415,7 +1486,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[16]
+	mi := &file_picket_wire_index_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1498,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[16]
+	mi := &file_picket_wire_index_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1511,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{16}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CopyRequest) GetSlots() []*Slot {
@@ -1463,7 +1534,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[17]
+	mi := &file_picket_wire_index_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1546,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[17]
+	mi := &file_picket_wire_index_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1559,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{17}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRequest) GetPartitions() []byte {
@@ -1516,7 +1587,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_picket_wire_index_proto_msgTypes[18]
+	mi := &file_picket_wire_index_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1599,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[18]
+	mi := &file_picket_wire_index_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1612,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{18}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListResponse) GetSlots() []*Slot {
@@ -1569,7 +1640,7 @@ type ErasedRequest struct {
 
 func (x *ErasedRequest) Reset() {
 	*x = ErasedRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[19]
+	mi := &file_picket_wire_index_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1652,7 @@ func (x *ErasedRequest) String() string {
 func (*ErasedRequest) ProtoMessage() {}
 
 func (x *ErasedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[19]
+	mi := &file_picket_wire_index_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1665,7 @@ func (x *ErasedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasedRequest.ProtoReflect.Descriptor instead.
 func (*ErasedRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{19}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ErasedRequest) GetHistory() uint64 {
@@ -1613,7 +1684,7 @@ type ErasedResponse struct {
 
 func (x *ErasedResponse) Reset() {
 	*x = ErasedResponse{}
-	mi := &file_picket_wire_index_proto_msgTypes[20]
+	mi := &file_picket_wire_index_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1696,7 @@ func (x *ErasedResponse) String() string {
 func (*ErasedResponse) ProtoMessage() {}
 
 func (x *ErasedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[20]
+	mi := &file_picket_wire_index_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1709,7 @@ func (x *ErasedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasedResponse.ProtoReflect.Descriptor instead.
 func (*ErasedResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{20}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ErasedResponse) GetBlobs() []*ErasedResponse_Blob {
@@ -1660,7 +1731,7 @@ type RemainsRequest struct {
 
 func (x *RemainsRequest) Reset() {
 	*x = RemainsRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[21]
+	mi := &file_picket_wire_index_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1743,7 @@ func (x *RemainsRequest) String() string {
 func (*RemainsRequest) ProtoMessage() {}
 
 func (x *RemainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[21]
+	mi := &file_picket_wire_index_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1756,7 @@ func (x *RemainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemainsRequest.ProtoReflect.Descriptor instead.
 func (*RemainsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{21}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemainsRequest) GetDocuments() []string {
@@ -1713,7 +1784,7 @@ type RemainsResponse struct {
 
 func (x *RemainsResponse) Reset() {
 	*x = RemainsResponse{}
-	mi := &file_picket_wire_index_proto_msgTypes[22]
+	mi := &file_picket_wire_index_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1796,7 @@ func (x *RemainsResponse) String() string {
 func (*RemainsResponse) ProtoMessage() {}
 
 func (x *RemainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[22]
+	mi := &file_picket_wire_index_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1809,7 @@ func (x *RemainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemainsResponse.ProtoReflect.Descriptor instead.
 func (*RemainsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{22}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemainsResponse) GetErased() bool {
@@ -1765,7 +1836,7 @@ type HoldsRequest_Vouch struct {
 
 func (x *HoldsRequest_Vouch) Reset() {
 	*x = HoldsRequest_Vouch{}
-	mi := &file_picket_wire_index_proto_msgTypes[23]
+	mi := &file_picket_wire_index_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1848,7 @@ func (x *HoldsRequest_Vouch) String() string {
 func (*HoldsRequest_Vouch) ProtoMessage() {}
 
 func (x *HoldsRequest_Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[23]
+	mi := &file_picket_wire_index_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1861,7 @@ func (x *HoldsRequest_Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest_Vouch.ProtoReflect.Descriptor instead.
 func (*HoldsRequest_Vouch) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{14, 0}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *HoldsRequest_Vouch) GetHistory() uint64 {
@@ -1818,7 +1889,7 @@ type ErasedResponse_Blob struct {
 
 func (x *ErasedResponse_Blob) Reset() {
 	*x = ErasedResponse_Blob{}
-	mi := &file_picket_wire_index_proto_msgTypes[24]
+	mi := &file_picket_wire_index_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1901,7 @@ func (x *ErasedResponse_Blob) String() string {
 func (*ErasedResponse_Blob) ProtoMessage() {}
 
 func (x *ErasedResponse_Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[24]
+	mi := &file_picket_wire_index_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1914,7 @@ func (x *ErasedResponse_Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasedResponse_Blob.ProtoReflect.Descriptor instead.
 func (*ErasedResponse_Blob) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{20, 0}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *ErasedResponse_Blob) GetDocument() string {
@@ -1901,14 +1972,19 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x05pilot\x182 \x01(\v2\x1f.picket.wire.ShardSearchRequestR\x05pilot\x12\x19\n" +
 	"\bis_pilot\x183 \x01(\bR\aisPilot\x125\n" +
 	"\alisting\x18< \x01(\v2\x1b.picket.wire.ListingRequestR\alisting\x12\x1a\n" +
-	"\buntitled\x18= \x03(\x06R\buntitledJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\xe2\x01\n" +
+	"\buntitled\x18= \x03(\x06R\buntitledJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\x92\x02\n" +
 	"\tSelection\x12)\n" +
 	"\x05where\x18\x01 \x03(\v2\x13.picket.wire.ClauseR\x05where\x12\x18\n" +
 	"\afolders\x18\x02 \x03(\fR\afolders\x12\x1c\n" +
 	"\tdocuments\x18\x03 \x03(\fR\tdocuments\x12%\n" +
 	"\x0eshown_contents\x18\x04 \x03(\x06R\rshownContents\x12!\n" +
 	"\fshown_chunks\x18\x05 \x03(\rR\vshownChunks\x12(\n" +
-	"\x10max_per_document\x18\x06 \x01(\rR\x0emaxPerDocument\"v\n" +
+	"\x10max_per_document\x18\x06 \x01(\rR\x0emaxPerDocument\x12.\n" +
+	"\arecency\x18< \x01(\v2\x14.picket.wire.RecencyR\arecency\"E\n" +
+	"\aRecency\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
+	"\x04days\x18\x02 \x01(\rR\x04days\x12\x14\n" +
+	"\x05today\x18\x03 \x01(\x03R\x05today\"v\n" +
 	"\x06Clause\x12\x19\n" +
 	"\bfield_hi\x18\x01 \x01(\x06R\afieldHi\x12\x19\n" +
 	"\bfield_lo\x18\x02 \x01(\x06R\afieldLo\x12\x1c\n" +
@@ -2033,58 +2109,60 @@ func file_picket_wire_index_proto_rawDescGZIP() []byte {
 	return file_picket_wire_index_proto_rawDescData
 }
 
-var file_picket_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_picket_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_picket_wire_index_proto_goTypes = []any{
 	(*ShardSearchRequest)(nil),  // 0: picket.wire.ShardSearchRequest
 	(*Selection)(nil),           // 1: picket.wire.Selection
-	(*Clause)(nil),              // 2: picket.wire.Clause
-	(*Keywords)(nil),            // 3: picket.wire.Keywords
-	(*Samples)(nil),             // 4: picket.wire.Samples
-	(*ChunkRef)(nil),            // 5: picket.wire.ChunkRef
-	(*Candidate)(nil),           // 6: picket.wire.Candidate
-	(*Progress)(nil),            // 7: picket.wire.Progress
-	(*ShardSearchResponse)(nil), // 8: picket.wire.ShardSearchResponse
-	(*ProgressRequest)(nil),     // 9: picket.wire.ProgressRequest
-	(*StageRequest)(nil),        // 10: picket.wire.StageRequest
-	(*FetchRequest)(nil),        // 11: picket.wire.FetchRequest
-	(*FetchResponse)(nil),       // 12: picket.wire.FetchResponse
-	(*Slot)(nil),                // 13: picket.wire.Slot
-	(*HoldsRequest)(nil),        // 14: picket.wire.HoldsRequest
-	(*HoldsResponse)(nil),       // 15: picket.wire.HoldsResponse
-	(*CopyRequest)(nil),         // 16: picket.wire.CopyRequest
-	(*ListRequest)(nil),         // 17: picket.wire.ListRequest
-	(*ListResponse)(nil),        // 18: picket.wire.ListResponse
-	(*ErasedRequest)(nil),       // 19: picket.wire.ErasedRequest
-	(*ErasedResponse)(nil),      // 20: picket.wire.ErasedResponse
-	(*RemainsRequest)(nil),      // 21: picket.wire.RemainsRequest
-	(*RemainsResponse)(nil),     // 22: picket.wire.RemainsResponse
-	(*HoldsRequest_Vouch)(nil),  // 23: picket.wire.HoldsRequest.Vouch
-	(*ErasedResponse_Blob)(nil), // 24: picket.wire.ErasedResponse.Blob
-	(*ListingRequest)(nil),      // 25: picket.wire.ListingRequest
-	(*Listing)(nil),             // 26: picket.wire.Listing
+	(*Recency)(nil),             // 2: picket.wire.Recency
+	(*Clause)(nil),              // 3: picket.wire.Clause
+	(*Keywords)(nil),            // 4: picket.wire.Keywords
+	(*Samples)(nil),             // 5: picket.wire.Samples
+	(*ChunkRef)(nil),            // 6: picket.wire.ChunkRef
+	(*Candidate)(nil),           // 7: picket.wire.Candidate
+	(*Progress)(nil),            // 8: picket.wire.Progress
+	(*ShardSearchResponse)(nil), // 9: picket.wire.ShardSearchResponse
+	(*ProgressRequest)(nil),     // 10: picket.wire.ProgressRequest
+	(*StageRequest)(nil),        // 11: picket.wire.StageRequest
+	(*FetchRequest)(nil),        // 12: picket.wire.FetchRequest
+	(*FetchResponse)(nil),       // 13: picket.wire.FetchResponse
+	(*Slot)(nil),                // 14: picket.wire.Slot
+	(*HoldsRequest)(nil),        // 15: picket.wire.HoldsRequest
+	(*HoldsResponse)(nil),       // 16: picket.wire.HoldsResponse
+	(*CopyRequest)(nil),         // 17: picket.wire.CopyRequest
+	(*ListRequest)(nil),         // 18: picket.wire.ListRequest
+	(*ListResponse)(nil),        // 19: picket.wire.ListResponse
+	(*ErasedRequest)(nil),       // 20: picket.wire.ErasedRequest
+	(*ErasedResponse)(nil),      // 21: picket.wire.ErasedResponse
+	(*RemainsRequest)(nil),      // 22: picket.wire.RemainsRequest
+	(*RemainsResponse)(nil),     // 23: picket.wire.RemainsResponse
+	(*HoldsRequest_Vouch)(nil),  // 24: picket.wire.HoldsRequest.Vouch
+	(*ErasedResponse_Blob)(nil), // 25: picket.wire.ErasedResponse.Blob
+	(*ListingRequest)(nil),      // 26: picket.wire.ListingRequest
+	(*Listing)(nil),             // 27: picket.wire.Listing
 }
 var file_picket_wire_index_proto_depIdxs = []int32{
-	5,  // 0: picket.wire.ShardSearchRequest.skip_chunks:type_name -> picket.wire.ChunkRef
+	6,  // 0: picket.wire.ShardSearchRequest.skip_chunks:type_name -> picket.wire.ChunkRef
 	1,  // 1: picket.wire.ShardSearchRequest.selection:type_name -> picket.wire.Selection
-	3,  // 2: picket.wire.ShardSearchRequest.keywords:type_name -> picket.wire.Keywords
+	4,  // 2: picket.wire.ShardSearchRequest.keywords:type_name -> picket.wire.Keywords
 	0,  // 3: picket.wire.ShardSearchRequest.pilot:type_name -> picket.wire.ShardSearchRequest
-	25, // 4: picket.wire.ShardSearchRequest.listing:type_name -> picket.wire.ListingRequest
-	2,  // 5: picket.wire.Selection.where:type_name -> picket.wire.Clause
-	6,  // 6: picket.wire.ShardSearchResponse.candidates:type_name -> picket.wire.Candidate
-	7,  // 7: picket.wire.ShardSearchResponse.progress:type_name -> picket.wire.Progress
-	4,  // 8: picket.wire.ShardSearchResponse.samples:type_name -> picket.wire.Samples
-	26, // 9: picket.wire.ShardSearchResponse.listing:type_name -> picket.wire.Listing
-	5,  // 10: picket.wire.FetchRequest.refs:type_name -> picket.wire.ChunkRef
-	13, // 11: picket.wire.HoldsRequest.slots:type_name -> picket.wire.Slot
-	23, // 12: picket.wire.HoldsRequest.vouch:type_name -> picket.wire.HoldsRequest.Vouch
-	13, // 13: picket.wire.CopyRequest.slots:type_name -> picket.wire.Slot
-	13, // 14: picket.wire.ListResponse.slots:type_name -> picket.wire.Slot
-	24, // 15: picket.wire.ErasedResponse.blobs:type_name -> picket.wire.ErasedResponse.Blob
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	26, // 4: picket.wire.ShardSearchRequest.listing:type_name -> picket.wire.ListingRequest
+	3,  // 5: picket.wire.Selection.where:type_name -> picket.wire.Clause
+	2,  // 6: picket.wire.Selection.recency:type_name -> picket.wire.Recency
+	7,  // 7: picket.wire.ShardSearchResponse.candidates:type_name -> picket.wire.Candidate
+	8,  // 8: picket.wire.ShardSearchResponse.progress:type_name -> picket.wire.Progress
+	5,  // 9: picket.wire.ShardSearchResponse.samples:type_name -> picket.wire.Samples
+	27, // 10: picket.wire.ShardSearchResponse.listing:type_name -> picket.wire.Listing
+	6,  // 11: picket.wire.FetchRequest.refs:type_name -> picket.wire.ChunkRef
+	14, // 12: picket.wire.HoldsRequest.slots:type_name -> picket.wire.Slot
+	24, // 13: picket.wire.HoldsRequest.vouch:type_name -> picket.wire.HoldsRequest.Vouch
+	14, // 14: picket.wire.CopyRequest.slots:type_name -> picket.wire.Slot
+	14, // 15: picket.wire.ListResponse.slots:type_name -> picket.wire.Slot
+	25, // 16: picket.wire.ErasedResponse.blobs:type_name -> picket.wire.ErasedResponse.Blob
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_index_proto_init() }
@@ -2099,7 +2177,7 @@ func file_picket_wire_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_index_proto_rawDesc), len(file_picket_wire_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,6 @@
 package wire
 
-// ListingProtocol is the first in which index nodes answer a ListingRequest and heed Untitled, and the trail records counts.
+// ListingProtocol is the first in which index nodes answer a ListingRequest and heed Untitled and Recency, and the trail records counts.
 const ListingProtocol = 6
 
 // The bits of Listing.flags say what a document was matched without.

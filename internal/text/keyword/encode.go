@@ -61,8 +61,9 @@ func (p *phrase) appendTo(b []byte, isApart byte) []byte {
 	return append(b, p.wording...)
 }
 
-// An unweighed query has these in place of its terms' weights. Weigh must know the identifiers, and a Scorer need not.
-const unweighedWord, unweighedIdentifier = 1, 2
+// An unweighed query has these in place of its terms' weights. Weigh must know the identifiers and the corrections,
+// and a Scorer need not.
+const unweighedWord, unweighedIdentifier, unweighedCorrection = 1, 2, 3
 
 // EncodeUnweighed encodes all of the query, for a shard that is to weigh it.
 func (q *Query) EncodeUnweighed() []byte {
@@ -70,6 +71,8 @@ func (q *Query) EncodeUnweighed() []byte {
 	for i := range q.Terms {
 		if q.Terms[i].identifier {
 			marks[1+i] = unweighedIdentifier
+		} else if q.Terms[i].corrected {
+			marks[1+i] = unweighedCorrection
 		}
 	}
 	return q.Encode(marks)
@@ -81,7 +84,7 @@ func DecodeUnweighed(b []byte) *Query {
 	q, marks := decode(b)
 	if q != nil {
 		for i := range q.Terms {
-			q.Terms[i].identifier = marks[1+i] == unweighedIdentifier
+			q.Terms[i].identifier, q.Terms[i].corrected = marks[1+i] == unweighedIdentifier, marks[1+i] == unweighedCorrection
 		}
 	}
 	return q

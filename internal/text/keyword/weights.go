@@ -30,6 +30,7 @@ func (q *Query) Weigh(samples []Sample) Weights {
 		all, samples = samples[0], samples[1:]
 		weights[0] = byte(lengthOf(max(1, all.words/max(1, all.Size))))
 	}
+	var heaviestTyped byte
 	var mayGo []int // places in weights
 	for _, t := range q.Terms {
 		rarity, sampled := 4.0, true
@@ -44,6 +45,15 @@ func (q *Query) Weigh(samples []Sample) Weights {
 			mayGo = append(mayGo, len(weights))
 		}
 		weights = append(weights, byte(min(max(1, math.Round(weightScale*rarity)), 255)))
+		if sampled && !t.corrected && !t.stop {
+			heaviestTyped = max(heaviestTyped, weights[len(weights)-1])
+		}
+	}
+	for i := range q.Terms {
+		// A correction is a guess, and often a rare word. It must not outweigh what was typed and does match.
+		if q.Terms[i].corrected && heaviestTyped > 0 {
+			weights[1+i] = min(weights[1+i], max(1, heaviestTyped/2))
+		}
 	}
 	slices.SortStableFunc(mayGo, func(a, b int) int { return int(weights[b]) - int(weights[a]) })
 	for _, at := range mayGo[min(len(mayGo), KeptTerms):] {

@@ -26,7 +26,7 @@ class PicketRetriever(BaseRetriever):
     """Leave it empty if the client's credential names one."""
     k: int = 10
     options: dict[str, Any] = Field(default_factory=dict)
-    """Any of SearchOptions. A list of documents can't say that it is partial, so require_complete is on by default."""
+    """Any of SearchOptions. A list can't say that it is partial or corrected, so require_complete and plain are on."""
 
     def _get_relevant_documents(
         self, query: str, *, run_manager: CallbackManagerForRetrieverRun, k: int | None = None
@@ -39,7 +39,7 @@ class PicketRetriever(BaseRetriever):
         return await asyncio.to_thread(self._search, query, k)
 
     def _search(self, query: str, k: int | None) -> list[Document]:
-        options: dict[str, Any] = {"limit": self.k, "require_complete": True, **self.options}
+        options: dict[str, Any] = {"limit": self.k, "require_complete": True, "plain": True, **self.options}
         if options.get("context"):
             raise ValueError("a Document has no place for context, nor could recheck judge it: use client.search")
         if k:

@@ -29,6 +29,11 @@ class Within(TypedDict, total=False):
     documents: Sequence[str]
 
 
+class Recency(TypedDict, total=False):
+    key: Required[str]
+    days: int
+
+
 class SearchOptions(TypedDict, total=False):
     vector: Sequence[float]
     limit: int
@@ -36,6 +41,8 @@ class SearchOptions(TypedDict, total=False):
     filter: Mapping[str, str]
     where: Mapping[str, Condition]
     within: Within
+    plain: bool
+    prefer_recent: Recency
     sort: str
     count: bool
     facets: Sequence[str]
@@ -191,6 +198,8 @@ class Results:
     """The matching documents over all pages, if count or facets was set."""
     total_is_lower_bound: bool = False
     facets: dict[str, Facet] = field(default_factory=dict)
+    corrections: dict[str, list[str]] = field(default_factory=dict)
+    """The words that were searched for in place of each typo."""
 
     def __iter__(self) -> Iterator[Result]:
         return iter(self.results)
@@ -209,6 +218,7 @@ class Results:
             total=answer.get("total"),
             total_is_lower_bound=answer.get("totalIsLowerBound", False),
             facets={facet["key"]: Facet.from_json(facet) for facet in answer.get("facets", [])},
+            corrections={typo["typed"]: typo["words"] for typo in answer.get("corrections", [])},
         )
 
 

@@ -12,12 +12,13 @@ type Result = {
 type Condition = { eq?: string; oneOf?: string[]; gte?: string; lte?: string; not?: Condition };
 type Query = {
   user: string; text: string; limit: number; where: Record<string, Condition>; within?: { folders: string[] };
-  sort: string; count: boolean; facets: string[];
+  sort: string; count: boolean; facets: string[]; preferRecent?: { key: string };
 };
+type Correction = { typed: string; words: string[] };
 type Facet = { key: string; values?: { value?: string; count: number }[]; partial?: boolean; leftOut?: boolean };
 type Found = {
   results?: Result[]; snapshot: string; partial?: boolean; interpreted?: string; nextPageToken?: string;
-  total?: number; totalIsLowerBound?: boolean; facets?: Facet[];
+  total?: number; totalIsLowerBound?: boolean; facets?: Facet[]; corrections?: Correction[];
 };
 type Whole = { document: { id: string; title?: string; chunks?: { text?: string }[] }; version: string; titleWithheld?: boolean; metadataWithheld?: boolean };
 type Paged = { nextPageToken?: string };

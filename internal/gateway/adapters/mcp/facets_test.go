@@ -37,5 +37,5 @@ func TestSearchBrowsesSortsAndCounts(t *testing.T) {
 	require.NoError(t, err)
 	require.JSONEq(t, `{"results": [], "total": 2, "facets": [{"key": "line", "values": [{"value": "marine", "count": 2}]}]}`,
 		result.Content[0].(*sdk.TextContent).Text)
-	require.True(t, api.asked.Count && api.asked.Sort == "opened:desc")
+	require.True(t, api.asked.Plain && api.asked.Count && api.asked.Sort == "opened:desc")
 }

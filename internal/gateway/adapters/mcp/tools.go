@@ -110,14 +110,16 @@ func listsOf(stored map[string]*structpb.ListValue) map[string][]string {
 }
 
 type searchInput struct {
-	Query     string         `json:"query,omitempty" jsonschema:"what to look for; a phrase in double quotes must match exactly. Leave it out to list documents by where, folders or sort"`
-	Limit     uint32         `json:"limit,omitempty" jsonschema:"how many passages, up to 100; 10 by default"`
-	Where     map[string]any `json:"where,omitempty" jsonschema:"a condition for each metadata key, made of eq, one_of, gt, gte, lt, lte, exists and not"`
-	Folders   []string       `json:"folders,omitempty" jsonschema:"searches only below these folders"`
-	Sort      string         `json:"sort,omitempty" jsonschema:"KEY:asc or KEY:desc, for one passage of each document in the order of a metadata value"`
-	Count     bool           `json:"count,omitempty" jsonschema:"counts the documents that have any of the words, up to 10,000"`
-	Facets    []string       `json:"facets,omitempty" jsonschema:"metadata keys by whose values to count those documents"`
-	PageToken string         `json:"page_token,omitempty" jsonschema:"the next_page_token of the same search"`
+	Query        string         `json:"query,omitempty" jsonschema:"what to look for; a phrase in double quotes must match exactly. Leave it out to list documents by where, folders or sort"`
+	Limit        uint32         `json:"limit,omitempty" jsonschema:"how many passages, up to 100; 10 by default"`
+	Where        map[string]any `json:"where,omitempty" jsonschema:"a condition for each metadata key, made of eq, one_of, gt, gte, lt, lte, exists and not"`
+	Folders      []string       `json:"folders,omitempty" jsonschema:"searches only below these folders"`
+	Sort         string         `json:"sort,omitempty" jsonschema:"KEY:asc or KEY:desc, for one passage of each document in the order of a metadata value"`
+	Count        bool           `json:"count,omitempty" jsonschema:"counts the documents that have any of the words, up to 10,000"`
+	Facets       []string       `json:"facets,omitempty" jsonschema:"metadata keys by whose values to count those documents"`
+	PreferRecent string         `json:"prefer_recent,omitempty" jsonschema:"the metadata key of a date, by which recent documents rank higher"`
+	Plain        *bool          `json:"plain,omitempty" jsonschema:"true by default; false has a word that matches nothing corrected, as a typo"`
+	PageToken    string         `json:"page_token,omitempty" jsonschema:"the next_page_token of the same search"`
 	// arguments are as they were sent. In Where, long numbers have been rounded.
 	arguments json.RawMessage
 }
@@ -178,6 +180,10 @@ func (t tools) search(ctx context.Context, in searchInput) (out searchOutput, er
 	}
 	req.User, req.Text, req.Limit, req.PageToken = t.user, in.Query, in.Limit, in.PageToken
 	req.Sort, req.Count, req.Facets = in.Sort, in.Count, in.Facets
+	req.Plain = in.Plain == nil || *in.Plain
+	if in.PreferRecent != "" {
+		req.PreferRecent = &picketv1.Recency{Key: in.PreferRecent}
+	}
 	if len(in.Folders) > 0 {
 		req.Within = &picketv1.Within{Folders: in.Folders}
 	}

@@ -34,6 +34,8 @@ type keywords struct {
 	scorer   *keyword.Scorer
 	skimmer  *keyword.Skimmer
 	sampling *fanout.Sampling
+	// samples are those of the latest recheck, if it has any.
+	samples []keyword.Sample
 	// unweighed says that the samples never settled, so all the terms weigh the same.
 	unweighed bool
 	reweighed int
@@ -85,8 +87,20 @@ func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q 
 		return err
 	}
 	minSimilarity := cmp.Or(req.MinSimilarity, keyword.MinSimilarity(s.Space.Dimensions))
+	if err := q.parseWords(req.Text, minSimilarity); err != nil {
+		return err
+	}
+	// The built-in embedding is made from the same words, so it would add nothing but its noise.
+	if q.mode == picketv1.SearchMode_SEARCH_MODE_HYBRID && (len(req.Vector) > 0 || !s.Space.IsHashed()) {
+		q.vector, err = s.queryVector(ctx, req)
+	}
+	q.keywords.withVector = len(q.vector) > 0
+	return err
+}
+
+func (q *query) parseWords(text string, minSimilarity float32) error {
 	q.keywords = &keywords{
-		terms: keyword.Parse(req.Text), operators: keyword.Operators(req.Text),
+		terms: keyword.Parse(text), operators: keyword.Operators(text),
 		request:   &wire.Keywords{MinSimilarity: minSimilarity},
 		confirmed: make(map[*fanout.Candidate]places, q.limit),
 	}
@@ -97,19 +111,14 @@ func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q 
 	if q.keywords.terms.Sampled() == nil {
 		q.useWeights(q.keywords.terms.Weigh(nil))
 	}
-	// The built-in embedding is made from the same words, so it would add nothing but its noise.
-	if q.mode == picketv1.SearchMode_SEARCH_MODE_HYBRID && (len(req.Vector) > 0 || !s.Space.IsHashed()) {
-		q.vector, err = s.queryVector(ctx, req)
-	}
-	q.keywords.withVector = len(q.vector) > 0
-	return err
+	return nil
 }
 
 func (s *Service) modeOf(req *picketv1.SearchRequest) picketv1.SearchMode {
 	switch {
 	case req.Text == "" || req.Mode == picketv1.SearchMode_SEARCH_MODE_VECTOR:
 		return picketv1.SearchMode_SEARCH_MODE_VECTOR
-	case req.Mode == picketv1.SearchMode_SEARCH_MODE_KEYWORD || len(req.Vector) == 0 && !s.embeds(), validate.ListsDocuments(req):
+	case req.Mode == picketv1.SearchMode_SEARCH_MODE_KEYWORD || len(req.Vector) == 0 && !s.embeds(), validate.TakesNoVector(req):
 		return picketv1.SearchMode_SEARCH_MODE_KEYWORD
 	}
 	return picketv1.SearchMode_SEARCH_MODE_HYBRID
@@ -195,6 +204,7 @@ func (s *search) weightsAreStale(snap *gate.Snapshot, hints mirror.Hints) bool {
 		return false
 	}
 	samples, settled := k.sampling.Draw(sampleRechecker{k, snap})
+	k.samples = samples
 	return !settled || !hints.Equal(s.hints) || !bytes.Equal(k.terms.Weigh(samples), k.weights)
 }
 
@@ -248,9 +258,9 @@ func (s *search) confirmWords(c *fanout.Candidate, passage *gate.Passage) (confi
 	r := keyword.NewReader()
 	defer r.Close()
 	k.skimmer.Read(r, title, text)
-	if confirmed, _ = s.scoreAgain(c, r); !confirmed {
+	if confirmed, _ = s.scoreAgain(c, passage, r); !confirmed {
 		r.Read(title, text)
-		if confirmed, matches = s.scoreAgain(c, r); !confirmed {
+		if confirmed, matches = s.scoreAgain(c, passage, r); !confirmed {
 			return false, matches
 		}
 	}
@@ -260,10 +270,10 @@ func (s *search) confirmWords(c *fanout.Candidate, passage *gate.Passage) (confi
 }
 
 // scoreAgain is confirmWords for the reader's chunk.
-func (s *search) scoreAgain(c *fanout.Candidate, r *keyword.Reader) (confirmed, matches bool) {
+func (s *search) scoreAgain(c *fanout.Candidate, passage *gate.Passage, r *keyword.Reader) (confirmed, matches bool) {
 	k := s.keywords
 	points, matches := k.scorer.Score(r)
-	score := points.Score()
+	score := s.aged(points, passage).Score()
 	if len(s.vector) > 0 {
 		score = k.scorer.Fuse(points, c.Similarity)
 		matches = matches || !k.terms.HasPhrases() && c.Similarity >= k.request.MinSimilarity

@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -30,12 +31,12 @@ type listing struct {
 
 // parseListing sets what a request wants counted, and its order.
 func (q *query) parseListing(req *picketv1.SearchRequest) error {
-	if !validate.ListsDocuments(req) {
+	if !validate.TakesNoVector(req) {
 		return nil
 	}
 	if !protocol.InForce(wire.ListingProtocol) {
 		return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict,
-			"sort, count, facets and a search by a filter alone need every node to be upgraded: run picket upgrade finalize")
+			"sort, count, facets, prefer_recent and a search by a filter alone need every node to be upgraded: run picket upgrade finalize")
 	}
 	if req.Count || len(req.Facets) > 0 {
 		q.tally = &tally{keys: req.Facets}
@@ -117,7 +118,7 @@ func (s *search) admitListed(snap *gate.Snapshot, d *fanout.Listed, text *gate.T
 // openListed gets the text of a verdict's winners and their context. It reports false if a newer snapshot may explain
 // what it could not get.
 func (s *search) openListed(ctx context.Context, l *listing, v *verdict) (current bool, err error) {
-	wanted := append(v.winners[:len(v.winners):len(v.winners)], v.neighbours...)
+	wanted := slices.Concat(v.winners, v.neighbours)
 	missing, err := l.Open(ctx, wanted, func() error { return s.chargeBytes(ctx, v) })
 	if err != nil {
 		return false, err

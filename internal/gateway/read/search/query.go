@@ -50,7 +50,7 @@ func (s *Service) parse(ctx context.Context, req *picketv1.SearchRequest) (q que
 	if err = q.parseListing(req); err != nil {
 		return q, err
 	}
-	if q.order != nil {
+	if q.recency = recencyOf(req, s.Clock); q.order != nil {
 		q.maxPerDocument = 1
 	}
 	if req.Text == "" && len(req.Vector) == 0 {

@@ -59,6 +59,7 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 		}
 		s.recheckNeighbours(v)
 		s.recheckTally(v)
+		s.recheckWitnesses(snap)
 		if len(v.winners) == s.limit {
 			v.minScore = v.winners[s.limit-1].Score
 		}

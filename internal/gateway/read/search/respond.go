@@ -51,6 +51,7 @@ func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 		return nil, err
 	}
 	resp.Mode, resp.Interpreted = s.mode, s.keywords.interpreted()
+	resp.PreferredRecent = s.recency != nil
 	s.tally.addTo(resp, v)
 	resp.Partial = lost || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints)
 	if resp.Partial {

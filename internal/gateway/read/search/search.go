@@ -42,6 +42,9 @@ type search struct {
 	lostText bool
 	// charged counts the bytes of text that have been charged to its lane.
 	charged int
+	// witnesses are the chunks by which its words were corrected. lostWitness says that the latest recheck failed one.
+	witnesses   []witness
+	lostWitness bool
 }
 
 func (s *search) run(ctx context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {
@@ -58,6 +61,11 @@ func (s *search) run(ctx context.Context, req *picketv1.SearchRequest) (*picketv
 	if req.DryRun {
 		return s.dryRun(ctx)
 	}
+	return s.answerCorrected(ctx, req)
+}
+
+// answer takes a fence, and searches for the query as it stands.
+func (s *search) answer(ctx context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {
 	if s.order != nil {
 		return s.runSorted(ctx, req.Sort)
 	}

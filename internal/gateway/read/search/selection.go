@@ -23,6 +23,8 @@ type selection struct {
 	// maxPerDocument is 0 for any number.
 	maxPerDocument int
 	page           page
+	// recency is nil unless older documents score less.
+	recency *wire.Recency
 }
 
 func parseSelection(tokens token.Codec, req *picketv1.SearchRequest) (s selection, err error) {
@@ -48,12 +50,12 @@ func setOf(names []string, prefix string) map[string]bool {
 
 // forShards returns nil if the search wants everything.
 func (s *selection) forShards() *wire.Selection {
-	if len(s.where)+len(s.folders)+len(s.documents)+s.maxPerDocument+len(s.page.Contents) == 0 {
+	if len(s.where)+len(s.folders)+len(s.documents)+s.maxPerDocument+len(s.page.Contents) == 0 && s.recency == nil {
 		return nil
 	}
 	sent := &wire.Selection{
 		Where: s.where.Wire(), MaxPerDocument: uint32(s.maxPerDocument),
-		ShownContents: s.page.Contents, ShownChunks: s.page.Chunks,
+		ShownContents: s.page.Contents, ShownChunks: s.page.Chunks, Recency: s.recency,
 	}
 	for folder := range s.folders {
 		sent.Folders = append(sent.Folders, []byte(folder))

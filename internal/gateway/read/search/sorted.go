@@ -121,6 +121,7 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 		v.tooManyTexts = s.hasTooManyTexts(snap)
 		s.recheckNeighbours(v)
 		s.recheckTally(v)
+		s.recheckWitnesses(snap)
 	})
 }
 

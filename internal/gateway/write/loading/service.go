@@ -150,6 +150,7 @@ func (s Service) AwaitIndex(
 			Text:            "import",
 			Mode:            picketv1.SearchMode_SEARCH_MODE_KEYWORD, // which needs no embedding endpoint
 			Limit:           1,
+			Plain:           true,
 			AtLeast:         req.GetAtLeast(),
 			WaitForIndex:    true,
 			RequireComplete: true,

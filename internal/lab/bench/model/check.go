@@ -25,7 +25,7 @@ type Terms struct {
 	Ranges []larkmoor.Range
 	// By is ByVector if empty.
 	By string
-	// SearchBox says that some typed searches count, and some sort.
+	// SearchBox says that some typed searches count, some sort and some have a typo. Without it, all are plain.
 	SearchBox bool
 	// Quiet says that nothing was written during the run, so that no chunk can have been indexed late.
 	Quiet bool
@@ -45,6 +45,9 @@ func (t *Terms) Query(w *larkmoor.World, q *Question) larkmoor.TypedQuery {
 		// A long question is not asked like that, so an eighth of the others makes a tenth of all.
 		if t.SearchBox && typed.Kind != larkmoor.Question {
 			typed.Counted, typed.Sorted = q.Number%8 == 0, q.Number%8 == 4
+		}
+		if t.SearchBox && (typed.Kind == larkmoor.FewWords || typed.Kind == larkmoor.Name) && q.Number%6 == 1 {
+			typed.Text, typed.Mistyped = withSlip(typed.Text), true
 		}
 		return typed
 	default:
@@ -77,6 +80,8 @@ type Verdict struct {
 	Identical int `json:"identical_by_words,omitempty"`
 	// Listings counts the answers whose counts or order were compared with exact search.
 	Listings int `json:"compared_listings,omitempty"`
+	// Corrected counts those that were compared after a correction.
+	Corrected int `json:"compared_corrected,omitempty"`
 	// ClaimNumbers counts the answers that had to start with a claim's document.
 	ClaimNumbers int `json:"claim_numbers,omitempty"`
 
@@ -133,7 +138,11 @@ func (h *History) checkAnswer(a *Answer, hits []Hit, terms Terms) error {
 	asked := search{TypedQuery: terms.Query(h.World, &a.Question), hybrid: terms.By == ByBoth, partial: a.Outcome == Partial}
 	a.Vector(h.World, &asked.vector)
 	if asked.Text != "" {
-		asked.words = newMatcher(asked.Text)
+		text, err := h.correctedText(a.Question, asked.Text)
+		if err != nil {
+			return err
+		}
+		asked.words = newMatcher(text)
 	}
 	v, seen, ofDocument := h.view(a.User, a.Snapshot), make(map[[2]uint32]bool, len(hits)), map[uint32]uint32{}
 	for i, hit := range hits {

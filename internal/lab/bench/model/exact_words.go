@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 	"larkmoor.example/picket/internal/text/keyword"
@@ -29,6 +30,9 @@ type wordSurvey struct {
 	// near is the similarity from which a chunk matches without any of the words.
 	near   float32
 	scorer *keyword.Scorer
+	// typos are the words that were corrected, and hasTypo says that the user may see one.
+	typos   []keyword.QueryTerm
+	hasTypo atomic.Bool
 
 	mu     sync.Mutex
 	census *keyword.Census
@@ -62,6 +66,12 @@ func (h *History) compareWords(log *Log, terms Terms, perKind int, verdict *Verd
 		if err := s.checkListing(hits, terms.Quiet); err != nil {
 			verdict.add(s.answer, fmt.Errorf("for %q: %w", s.asked.Text, err))
 		}
+		if len(s.typos) > 0 {
+			verdict.Corrected++
+		}
+		if s.hasTypo.Load() {
+			verdict.add(s.answer, fmt.Errorf("for %q: a word that the user may see was corrected", s.asked.Text))
+		}
 		if s.asked.Counted || s.asked.Sorted {
 			verdict.Listings++
 		}
@@ -87,7 +97,8 @@ func (h *History) newWordSurvey(a *Answer, terms *Terms) *wordSurvey {
 		answer: a, view: h.view(a.User, a.Snapshot), steady: h.steadyView(a.User, a.Snapshot.Time),
 		asked: terms.Query(h.World, &a.Question), all: none, owed: none,
 	}
-	s.query = keyword.Parse(s.asked.Text)
+	text, _ := h.correctedText(a.Question, s.asked.Text) // Check objects
+	s.query, s.typos = keyword.Parse(text), h.typosOf(a.Question)
 	s.census = keyword.NewCensus(s.query)
 	if terms.By == ByBoth {
 		s.vector = new(larkmoor.Vector)
@@ -132,7 +143,7 @@ func (h *History) readVisible(surveys []*wordSurvey, do func(*passage)) {
 		p.world, p.reader, p.lastSeen = h.World, keyword.NewReader(), map[keyword.Term]int{}
 		defer p.reader.Close()
 		for _, s := range surveys {
-			for _, t := range s.query.Terms {
+			for _, t := range slices.Concat(s.query.Terms, s.typos) {
 				p.lastSeen[t.Term] = 0
 			}
 		}
@@ -201,6 +212,9 @@ func (p *passage) score() {
 			p.world.Vector(p.doc.ID, p.edition, chunk, &vector)
 		}
 		for i, s := range p.surveys {
+			if slices.ContainsFunc(s.typos, func(t keyword.QueryTerm) bool { return p.has(t.Term) }) {
+				s.noteTypoIn(p.doc)
+			}
 			hasTerm := slices.ContainsFunc(s.query.Terms, func(t keyword.QueryTerm) bool { return p.has(t.Term) })
 			if score, matches := s.score(p.reader, hasTerm, &vector); matches {
 				scores[i] = append(scores[i], score)

@@ -5,6 +5,7 @@ package model
 
 import (
 	"sort"
+	"sync"
 
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 )
@@ -39,6 +40,9 @@ type Version struct {
 // Each list rises by revision. Different lists may be appended to at once, but
 // nothing may be checked until all writes have been answered.
 type History struct {
+	// corrections has the words that took the place of each typo, by Question.
+	corrections sync.Map
+
 	World    *larkmoor.World
 	Flips    [][]Flip    // by toggle
 	Versions [][]Version // by place in World.Volatile

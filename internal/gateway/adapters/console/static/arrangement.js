@@ -3,7 +3,7 @@
 import { button, byId, count, el, field, fill, onSubmit, plural, titled } from "./dom.js";
 import { addFilter } from "./filters.js";
 
-/** @typedef {Pick<Query, "sort" | "facets">} Arrangement */
+/** @typedef {Pick<Query, "sort" | "facets" | "preferRecent">} Arrangement */
 
 const item = "picket.arrangement";
 
@@ -16,7 +16,10 @@ export const arrangement = () => ({ sort: "", facets: [], ...JSON.parse(sessionS
 /** @param {() => unknown} search */
 export function startArrangement(search) {
   changed = search;
-  onSubmit("sort-form", () => set({ sort: `${field("sort-key").value.trim()}:${field("sort-direction").value}` }));
+  onSubmit("sort-form", () => {
+    const [key, direction] = [field("sort-key").value.trim(), field("sort-direction").value];
+    set(direction === "recent" ? { sort: "", preferRecent: { key } } : { sort: `${key}:${direction}`, preferRecent: undefined });
+  });
   onSubmit("facet-form", () => set({ facets: [...new Set([...arrangement().facets, field("facet-key").value.trim()])] }));
   show();
 }
@@ -37,11 +40,12 @@ function set(change) {
 }
 
 function show() {
-  const { sort, facets } = arrangement();
+  const { sort, facets, preferRecent } = arrangement();
   const tag = (/** @type {string} */ verb, /** @type {string} */ by, /** @type {Partial<Arrangement>} */ without) =>
     titled("Remove this", button("tag", el("span", `${verb} by `, el("bdi", by), " ×"), () => set(without)));
   fill("arrangement",
     !!sort && tag("sorted", sort, { sort: "" }),
+    !!preferRecent && tag("boosted", preferRecent.key, { preferRecent: undefined }),
     ...facets.map((key, i) => tag("counted", key, { facets: facets.toSpliced(i, 1) })));
 }
 

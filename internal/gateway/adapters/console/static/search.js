@@ -76,6 +76,7 @@ function search() {
   forgetOtherUser();
   const [user, text, limit] = formFields.map((id) => field(id).value);
   const query = { user, text, limit: Number(limit), ...conditions(), ...arrangement(), count: !text };
+  if (!text) query.preferRecent = undefined; // there are no scores to boost
   const browses = Object.keys(query.where).length > 0 || query.within || query.sort || query.facets.length > 0;
   if (!user || !(text || browses)) return showNoSearch();
   shownUser = user;
@@ -123,7 +124,7 @@ function nothingFound({ query, tokens }, partial) {
  * @param {string} doubt about the query's names
  */
 function show(page, found, snapshot, took, doubt) {
-  const { results = [], facets = [], partial, interpreted, nextPageToken } = found;
+  const { results = [], facets = [], corrections = [], partial, interpreted, nextPageToken } = found;
   const { query, tokens, seen } = page;
   const { user } = query;
   for (const result of results) seen.set(result.documentId, result.snapshot);
@@ -141,11 +142,26 @@ function show(page, found, snapshot, took, doubt) {
   fill("results",
     el("div", partial && el("p.notice.warn", "Part of the index could not be searched, so better results may be missing. These were checked all the same.")),
     !!interpreted && el("p.notice.warn", interpreted),
+    ...corrections.map((correction) => didYouMean(query, correction)),
     results.length === 0 && (doubt ? el("p.notice.warn", doubt) : nothingFound(page, partial)),
     results.length > 0 && el("ol.card", ...results.map((result) => resultItem(user, result, snapshot))),
     el("div.pair.pages",
       tokens.length > 0 && button("previous", "Previous page", () => turn(tokens.slice(0, -1))),
       !!nextPageToken && button("next", "Next page", () => turn([...tokens, nextPageToken]))));
+}
+
+/**
+ * @param {Query} query
+ * @param {Correction} correction
+ */
+function didYouMean({ text }, { typed, words }) {
+  const isTyped = (/** @type {string} */ word) => word.localeCompare(typed, "en", { sensitivity: "base" }) === 0;
+  const choose = (/** @type {string} */ meant) => {
+    field("query").value = text.replace(/[\p{L}\p{M}\p{N}]+/gu, (word) => (isTyped(word) ? meant : word));
+    field("query").focus();
+    return search();
+  };
+  return el("p.meant", "Did you mean", ...words.map((word) => button("tag", el("bdi", word), () => choose(word))));
 }
 
 /**

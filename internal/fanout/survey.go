@@ -1,0 +1,55 @@
+package fanout
+
+import (
+	"context"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/keyword"
+)
+
+// A Survey samples some terms from all the documents, and so tells which of them a user may see anywhere. It is used as
+// a Sampling is.
+type Survey struct{ sampler *sampler }
+
+// Survey asks every shard for the samples of query.SampleTerms.
+func (x *Index) Survey(ctx context.Context, l *Layout, query *wire.ShardSearchRequest, need token.Pair) Survey {
+	s := Survey{(&Sampling{index: x, layout: l, query: query, need: need}).newSampler(ctx, keyword.Everything)}
+	s.TopUp(ctx)
+	return s
+}
+
+// Draw is as in Sampling.
+func (s Survey) Draw(recheck Rechecker) (samples []keyword.Sample, settled bool) {
+	return s.sampler.draw(recheck)
+}
+
+// TopUp is as in Sampling.
+func (s Survey) TopUp(ctx context.Context) { s.sampler.topUp(ctx, nil) }
+
+// Complete is as in Sampling.
+func (s Survey) Complete() bool { return s.sampler.complete() }
+
+// Overloaded is as in Sampling.
+func (s Survey) Overloaded() error { return s.sampler.search.Overloaded() }
+
+// Chunks returns the first chunks of a term's sample in the last draw.
+func (s Survey) Chunks(term, count int) (chunks []*Candidate) {
+	var last keyword.Lot
+	for _, place := range s.sampler.byLot[term] {
+		c := &s.sampler.chunks[place]
+		if len(chunks) == count || c.verdict != allowed || len(chunks) > 0 && c.lot == last {
+			continue
+		}
+		l := s.sampler.lists[c.source]
+		of := &document{Key: content.Key{Doc: l.Document(c.place), ID: l.Contents[c.place]}, source: &s.sampler.search.sources[c.source]}
+		chunks, last = append(chunks, &Candidate{document: of, Chunk: l.Chunks[c.place]}), c.lot
+	}
+	return chunks
+}
+
+// Open is Search.Open for candidates from Chunks.
+func (s Survey) Open(ctx context.Context, chunks []*Candidate, chargeBytes func() error) (missing []*Candidate, err error) {
+	return s.sampler.search.Open(ctx, chunks, chargeBytes)
+}

@@ -1,0 +1,329 @@
+package search
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/cluster/protocol"
+	"larkmoor.example/picket/internal/consistency/gate"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/keyword"
+)
+
+// A word that matches nothing that the user may see is taken for a typo. A dictionary of the index would have forbidden
+// words, so there is none. The gateway makes every word that is one slip away, and asks the shards for a sample of each.
+// Only chunks that pass the recheck speak for a word, and they must pass again at the snapshot of the corrected answer.
+//
+// The search is first answered as it was typed. Nearly always its samples or its results have each word, and that is all.
+
+const (
+	// maxCorrectionAttempts bounds how often a correction is made, when the chunks that it rests on keep changing.
+	maxCorrectionAttempts = 3
+	// readTerms is how many of a typo's commonest neighbours have their spelling looked for, each in so many readChunks.
+	readTerms, readChunks = 8, 4
+	// maxProbes bounds the spellings that those lack and that the shards are asked for, since each takes a round.
+	maxProbes = 8
+)
+
+// errUnsurveyed means that some shard could not say which words the user may see.
+var errUnsurveyed = errors.New("part of the index could not be surveyed")
+
+// A survey is the samples of some terms in all that the user may see, at one snapshot.
+type survey struct {
+	fanout.Survey
+	snapshot *gate.Snapshot
+	// These have the terms that any chunk has.
+	samples map[keyword.Term]keyword.Sample
+	chunks  map[keyword.Term][]witness
+}
+
+// A witness is a chunk that has spoken for a word.
+type witness struct {
+	*fanout.Candidate
+	passage gate.Passage
+}
+
+// answerCorrected is answer, with the text's typos corrected.
+func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {
+	asTyped, err := s.answer(ctx, req)
+	if err != nil || req.Plain || s.keywords == nil || asTyped.Partial || !protocol.InForce(wire.ListingProtocol) {
+		return asTyped, err
+	}
+	suspects := s.keywords.suspects(req.Text, asTyped.Results)
+	if len(suspects) == 0 {
+		return asTyped, nil
+	}
+	for range maxCorrectionAttempts {
+		corrections, witnesses, err := s.findCorrections(ctx, suspects)
+		if errors.Is(err, errUnsurveyed) {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(corrections) == 0 {
+			return asTyped, nil
+		}
+		corrected, err := s.corrected(req, corrections, witnesses)
+		if err != nil {
+			return nil, err
+		}
+		resp, err := corrected.answer(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		if !corrected.lostWitness {
+			resp.Corrections, resp.Interpreted = corrections, strings.TrimSpace(describeCorrections(corrections)+resp.Interpreted)
+			return resp, nil
+		}
+	}
+	if s.requireComplete {
+		return nil, errIncomplete()
+	}
+	s.metrics.partial.Inc()
+	asTyped.Partial = true
+	return asTyped, ctx.Err()
+}
+
+// suspects returns the words that may be typos, since neither the samples nor the results have them.
+func (k *keywords) suspects(text string, results []*picketv1.Result) []keyword.Spelling {
+	if k.sampling == nil && len(k.terms.Terms) == 1 && len(results) > 0 && !k.withVector {
+		return nil
+	}
+	suspects := k.terms.Unsampled(text, k.samples)
+	if len(suspects) == 0 {
+		return nil
+	}
+	r := keyword.NewReader()
+	defer r.Close()
+	for i := 0; i < len(results) && len(suspects) > 0; i++ {
+		k.skimmer.Read(r, results[i].Title, results[i].Text)
+		suspects = slices.DeleteFunc(suspects, func(s keyword.Spelling) bool { return r.Has(s.Term) })
+	}
+	return suspects
+}
+
+// findCorrections also returns the chunks that its corrections depend on.
+func (s *search) findCorrections(ctx context.Context, suspects []keyword.Spelling) (found []*picketv1.Correction, _ []witness, err error) {
+	ofTyped, err := s.survey(ctx, suspects)
+	if err != nil {
+		return nil, nil, err
+	}
+	typos := slices.DeleteFunc(slices.Clone(suspects), func(s keyword.Spelling) bool { return ofTyped.chunks[s.Term] != nil })
+	var witnesses []witness
+	for _, typo := range typos[:min(len(typos), keyword.MaxTypos)] {
+		neighbours := keyword.Neighbours(typo.Word)
+		of, err := s.survey(ctx, neighbours)
+		if err != nil {
+			return nil, nil, err
+		}
+		words, err := s.likeliest(ctx, of, neighbours)
+		if err != nil {
+			return nil, nil, err
+		}
+		if len(words) > 0 {
+			found = append(found, &picketv1.Correction{Typed: typo.Word, Words: words})
+		}
+		for _, chunks := range of.chunks {
+			witnesses = append(witnesses, chunks...)
+		}
+	}
+	return found, witnesses, nil
+}
+
+// unfiltered returns a request without the search's filters, so that a word isn't changed for being outside them.
+func (s *search) unfiltered() *wire.ShardSearchRequest {
+	return &wire.ShardSearchRequest{Principals: s.hints.Principals, Level: uint32(s.hints.Level), Time: s.read.Bound().Time}
+}
+
+func (s *search) survey(ctx context.Context, words []keyword.Spelling) (*survey, error) {
+	req := s.unfiltered()
+	for _, w := range words {
+		req.SampleTerms = append(req.SampleTerms, uint64(w.Term))
+	}
+	slices.Sort(req.SampleTerms)
+	req.SampleTerms = slices.Compact(req.SampleTerms)
+	of := &survey{Survey: s.Index.Survey(ctx, s.layout, req, s.indexed)}
+	for round := 1; ; round++ {
+		err := s.read.At(ctx, func(snap *gate.Snapshot) {
+			if samples, settled := of.Draw(surveyRechecker{snap}); settled {
+				of.keep(snap, req.SampleTerms, samples)
+			}
+		})
+		switch {
+		case err != nil:
+			return nil, err
+		case of.snapshot != nil && of.Complete():
+			return of, nil
+		case of.snapshot != nil || round == maxAsks:
+			return nil, cmp.Or(of.Overloaded(), errUnsurveyed)
+		}
+		s.metrics.topUps.Inc()
+		of.TopUp(ctx)
+	}
+}
+
+// A surveyRechecker is a fanout.Rechecker that never waits for a shard, since a title that one has yet to index is only late.
+type surveyRechecker struct{ *gate.Snapshot }
+
+func (r surveyRechecker) Recheck(c *fanout.Candidate) {
+	passage, ok := r.Admit(c.Key, c.Chunk, nil)
+	switch withheld, _ := passage.Withholds(); {
+	case withheld && passage.TitleChanged() > c.Reflects() && !c.IsUntitled():
+		c.DropTitle()
+	case ok:
+	case r.AllowsSome(c.Key):
+		c.DropChunk()
+	default:
+		dropDocument(r.Snapshot, c)
+	}
+}
+
+func (of *survey) keep(snap *gate.Snapshot, terms []uint64, samples []keyword.Sample) {
+	of.snapshot, of.samples, of.chunks = snap, map[keyword.Term]keyword.Sample{}, map[keyword.Term][]witness{}
+	for i, sample := range samples {
+		for _, c := range of.Chunks(i, sample.Size) {
+			passage, _ := snap.Admit(c.Key, c.Chunk, &c.Text)
+			term := keyword.Term(terms[i])
+			of.samples[term], of.chunks[term] = sample, append(of.chunks[term], witness{c, passage})
+		}
+	}
+}
+
+// likeliest returns the commonest of a typo's neighbours. Many that are no words have the stem of one, so it looks for each
+// spelling in its sample's chunks, and failing that in the index.
+func (s *search) likeliest(ctx context.Context, of *survey, neighbours []keyword.Spelling) ([]string, error) {
+	var terms []keyword.Term
+	spellings := map[keyword.Term][]string{}
+	for _, n := range neighbours {
+		if of.chunks[n.Term] == nil {
+			continue
+		}
+		if spellings[n.Term] = append(spellings[n.Term], n.Word); len(spellings[n.Term]) == 1 {
+			terms = append(terms, n.Term)
+		}
+	}
+	if len(terms) == 1 && len(spellings[terms[0]]) == 1 {
+		return spellings[terms[0]], nil
+	}
+	slices.SortStableFunc(terms, func(a, b keyword.Term) int { return keyword.CompareCounts(of.samples[b], of.samples[a]) })
+	terms = terms[:min(len(terms), readTerms)]
+	if err := s.openWitnesses(ctx, of, terms); err != nil {
+		return nil, err
+	}
+	var words []string
+	probes := 0
+	for _, term := range terms {
+		word, seen := of.firstSpelt(term, spellings[term])
+		for i := 0; i < len(spellings[term]) && !seen && probes < maxProbes; i, probes = i+1, probes+1 {
+			found, err := s.findSpelling(ctx, spellings[term][i])
+			if err != nil {
+				return nil, err
+			}
+			word, seen, of.chunks[term] = spellings[term][i], len(found) > 0, append(of.chunks[term], found...)
+		}
+		if seen {
+			words = append(words, word)
+		}
+		if len(words) == keyword.MaxCorrections {
+			break
+		}
+	}
+	if len(words) == 0 && len(terms) > 0 { // the user may see only other forms of what they meant
+		return spellings[terms[0]][:1], nil
+	}
+	return words, nil
+}
+
+// findSpelling returns a chunk that has a word in that very form, if the user may see any.
+func (s *search) findSpelling(ctx context.Context, word string) (found []witness, err error) {
+	phrase, l := keyword.Parse(`"`+word+`"`), &listing{}
+	req := s.unfiltered()
+	req.Keywords, req.Listing, req.Limit = &wire.Keywords{Query: phrase.Encode(phrase.Weigh(nil))}, &wire.ListingRequest{}, 1
+	s.list(ctx, l, s.hints, req)
+	for again := true; again; again = err == nil && found == nil && s.relist(ctx, l) {
+		err = s.read.At(ctx, func(snap *gate.Snapshot) {
+			for list := range l.Lists() {
+				for i := 0; i < len(list.Documents) && found == nil; i++ {
+					if passage, ok := s.admitListed(snap, &list.Documents[i], nil); ok {
+						found = []witness{{list.Documents[i].Candidate(), passage}}
+					}
+				}
+				list.Extend()
+			}
+		})
+	}
+	if err == nil && found == nil && !l.Complete(fanout.NoMinScore) {
+		err = cmp.Or(l.Overloaded(), errUnsurveyed)
+	}
+	return found, err
+}
+
+func (of *survey) toRead(term keyword.Term) []witness {
+	return of.chunks[term][:min(len(of.chunks[term]), readChunks)]
+}
+
+func (s *search) openWitnesses(ctx context.Context, of *survey, terms []keyword.Term) error {
+	v := &verdict{}
+	for _, term := range terms {
+		for _, w := range of.toRead(term) {
+			v.winners, v.passages = append(v.winners, w.Candidate), append(v.passages, w.passage)
+		}
+	}
+	// A chunk that can't be read has most likely been replaced, and then the correction is made again.
+	_, err := of.Open(ctx, v.winners, func() error { return s.chargeBytes(ctx, v) })
+	return err
+}
+
+// firstSpelt returns one of a term's spellings that its opened chunks have.
+func (of *survey) firstSpelt(term keyword.Term, spellings []string) (word string, ok bool) {
+	r := keyword.NewReader()
+	defer r.Close()
+	for _, w := range of.toRead(term) {
+		r.Read(w.passage.Words())
+		if at := slices.IndexFunc(spellings, r.HasWord); at >= 0 {
+			return spellings[at], true
+		}
+	}
+	return "", false
+}
+
+// corrected returns the same search for other words. Its vector is still that of the text as it was typed.
+func (s *search) corrected(req *picketv1.SearchRequest, corrections []*picketv1.Correction, witnesses []witness) (*search, error) {
+	words := map[string][]string{}
+	for _, c := range corrections {
+		words[c.Typed] = c.Words
+	}
+	next := &search{Service: s.Service, query: s.query, layout: s.layout, read: s.read, charged: s.charged, witnesses: witnesses}
+	if s.tally != nil {
+		next.tally = &tally{keys: s.tally.keys}
+	}
+	err := next.parseWords(keyword.Respell(req.Text, words), s.keywords.request.MinSimilarity)
+	next.keywords.terms.MarkCorrections(s.keywords.terms)
+	if next.keywords.operators, next.keywords.withVector = s.keywords.operators, s.keywords.withVector; err == nil && s.order != nil {
+		err = next.weighEvenly()
+	}
+	return next, err
+}
+
+// recheckWitnesses notes whether the snapshot hides anything that the search's corrections rest on.
+func (s *search) recheckWitnesses(snap *gate.Snapshot) {
+	s.lostWitness = slices.ContainsFunc(s.witnesses, func(w witness) bool {
+		passage, ok := snap.Admit(w.Key, w.Chunk, nil)
+		return !ok || passage.TitleChanged() != w.passage.TitleChanged()
+	})
+}
+
+func describeCorrections(corrections []*picketv1.Correction) string {
+	var told strings.Builder
+	for _, c := range corrections {
+		fmt.Fprintf(&told, "Nothing matches %s, so it was searched as %s. ", c.Typed, strings.Join(c.Words, " or "))
+	}
+	return told.String()
+}
