@@ -85,6 +85,9 @@ Five stories aim at one rule each. A bug is planted in each proof:
 
 The last two need a loss that only the absent gateway has seen, and in random runs the others poll four times a second.
 
+Seeds 1 to 3,000 pass, with 1,248 stores that went back. My first return to a clean stop failed three seeds with two leaders in a term. Each had put a whole store on disks from before
+it had a history, which founds a new store. The other setbacks already left that out, and this one now does.
+
 ## The model check
 
 It came before the code. "Today" means the rules before this change, and "rule 6" that a restore voids the note.
