@@ -63,6 +63,7 @@ func subjectOf(req *picketv1.SearchRequest) ([]byte, error) {
 	common := proto.CloneOf(req)
 	common.PageToken, common.Limit, common.Context = "", 0, 0
 	common.Count, common.Facets = false, nil
+	common.Plain = false // a gateway of protocol 5 ignores it, and during an upgrade either kind may get the next page
 	common.AtLeast, common.WaitForIndex, common.RequireComplete = nil, false, false
 	return proto.MarshalOptions{Deterministic: true}.Marshal(common)
 }
