@@ -32,6 +32,8 @@ The design has the gateway remember each user's cost. But there are 450 auditors
 So the replica decides, and the gateway makes a second round. That costs a round trip. In return the second round has a floor from all the shards, so its calls cost 0.6 of the first and bring few passages.
 I didn't build the single round.
 
+That floor leaked at first. It comes before the recheck, so a stale replica's forbidden chunk may set it, and the engines raise to the floor an exact score that falls just short of it. So a chunk that the user may see could be returned with the forbidden one's score: among near-duplicates at the floor, 140 of the engine's 200 answers had a score equal to it. The gateway now keeps from the second round only what is above the floor. Dropping such rows in the engine instead would let a top-up lose the very winner that set its floor.
+
 A shard of 25M clustered rows with real permissions, in µs: the first call; each other; all together. The floor was the shard's second best, as it about is with six shards. One table stood in for all, which gives costs and no recall.
 
 | copies | staff | manager | auditor |

@@ -149,6 +149,9 @@ func (sh *sharing) finish() {
 		if from.err != nil {
 			return
 		}
+		if from != first { // an engine may raise a score to the floor, which may be the score of a chunk that fails the recheck
+			from.decoded = slices.DeleteFunc(from.decoded, func(c *Candidate) bool { return c.Score <= sh.floor })
+		}
 		all, ceiling = append(all, from.decoded...), max(ceiling, from.bound(first.asked, sh.floor))
 		widen(first.progress, from.progress)
 	}

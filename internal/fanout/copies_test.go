@@ -148,3 +148,22 @@ func TestASharedReplyHasTheLeastProgressAndReflectsTheMost(t *testing.T) {
 		}
 	})
 }
+
+// An engine raises to the floor an exact score that falls just short of it, and this floor is from before the recheck.
+func TestNoResultHasTheScoreOfAForbiddenChunkThatWasTheFloor(t *testing.T) {
+	runScript(t, 2, fakeCopies, func(s *script) {
+		const forbidden, justShort = float32(0.9001), float32(0.9)
+		makeCostly(s.nodes[0], fakeCopies)
+		change(s.nodes[0], func(n *fakeNode) {
+			n.scores, n.finds = append(n.scores[:9:9], justShort), func(int) bool { return true }
+		})
+		change(s.nodes[1], func(n *fakeNode) { n.scores = []float32{forbidden} })
+		time.AfterFunc(time.Millisecond/2, func() { change(s.nodes[0], func(n *fakeNode) { n.scores[9] = forbidden }) })
+		found, _ := s.search(Caller{}, 10)
+		change(s.nodes[0], func(n *fakeNode) { n.scores[9] = justShort })
+		found.candidate(&found.sources[1], 0).DropDocument()
+		got, complete := s.finish(found)
+		require.Equal(s.t, justShort, got[9])
+		require.True(s.t, complete)
+	})
+}
