@@ -28,6 +28,11 @@ I overlooked that `picket chaos` held a lone word's hybrid score to 0.0001 of th
 also accepts, to the same 0.0001, the score with the similarity that the row has alone in a segment. `TestALargeShardReadsFewVectorsForAHybridSearch`
 and `checkCeiling` gave way to `TestHybridSearchReadsNoContent`, and the test of chunks that lead neither list judges a hit by its exact score.
 
+That checker was not as strict as the one before it. It took the engine's own word up to 0.02 from the cosine, where 0.0001 of a score had meant
+0.00037, so an engine that erred alike everywhere passed. The old limit can't be kept: on random pairs `nearest` rounds with a deviation of 0.00028, and
+`long` with 0.00073 at 64 dimensions and 0.00028 at 768, which puts a fifth to three fifths of them past it. The engine's word now counts within six deviations
+(0.0018 for `nearest`, and at most 0.0048 for `long`), and `TestTheEnginesRoundNoWorseThanTheCheckerAllows` holds each one's bias and deviation to plain arithmetic.
+
 Three reads remain: originals for a vector search's near-duplicates, text for a misleading phrase, and long codes that aren't in memory. For
 those a search gives up its turn (`index/turn.go`). At most 64 may be away, so that a slow disk still leads to shedding. A node finds out that
 something is cold by sampling, so the first such reads do still hold a worker.

@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"math"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/embed"
+)
+
+func TestSearchesDuringMergesAndErasuresWhileMemoryComesAndGoes(t *testing.T) {
+	for name, space := range map[string]embed.Space{"hashed": embed.DefaultSpace, "long": {Model: "long", Dimensions: 100}} {
+		t.Run(name, func(t *testing.T) {
+			w := world{newTwinIn(t, space, 1, small), 100, 30, 8, true}
+			w.grant("folder:steady", "user:ana")
+			w.fill("steady", 400, in("steady")) // enough rows for a search to use bounds
+			w.awaitMerges()
+
+			var tasks sync.WaitGroup
+			done := make(chan struct{})
+			defer tasks.Wait()
+			defer close(done)
+			repeat := func(step func() bool) {
+				tasks.Go(func() {
+					for step() {
+						select {
+						case <-done:
+							return
+						default:
+						}
+					}
+				})
+			}
+			s, hybrid := w.shard, w.hybridRequest("w40 w41", 2000)
+			byWords := w.hybridRequest("w3 w9 w20 w30", 10)
+			byWords.Vector = nil
+			for _, req := range []*wire.ShardSearchRequest{hybrid, byWords} {
+				want := s.Search(req)
+				require.NotEmpty(t, want)
+				repeat(func() bool { return assert.Equal(t, want, s.Search(req)) })
+			}
+			plenty, lacking, goOn := func() int { return math.MaxInt }, func() int { return -math.MaxInt }, func() bool { return true }
+			repeat(func() bool {
+				s.keepAndBoundWords(plenty, goOn)
+				s.keep(s.eachVectorsFile, plenty, goOn)
+				s.giveBackCopies(lacking)
+				s.dropBounds(lacking)
+				return true
+			})
+			for range 3 {
+				for range 100 {
+					w.change()
+				}
+				w.fill("hidden", 400, in("private")) // which merges the steady rows again, and kills the last round's
+				w.purge()
+			}
+		})
+	}
+}
