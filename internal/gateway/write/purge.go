@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -106,6 +107,7 @@ func (svc *Service) receipt(ctx context.Context, id string, made *wire.PurgeReco
 	if putAgain {
 		receipt.Caveats = append(receipt.Caveats, "The document has been put again since, and that version is not purged.")
 	}
+	receipt.Caveats = append(receipt.Caveats, caveatsOfFormerDisks(svc.Cluster.Config())...)
 	slices.SortFunc(backups, func(a, b *wire.BackupRecord) int { return cmp.Compare(a.Time, b.Time) })
 	for _, b := range backups {
 		// One of another history, or that never ended, may have anything.
@@ -119,6 +121,20 @@ func (svc *Service) receipt(ctx context.Context, id string, made *wire.PurgeReco
 	}
 	svc.askWhatRemains(ctx, &wire.RemainsRequest{Documents: asked, Revision: purge.Revision}, receipt)
 	return receipt, ctx.Err()
+}
+
+// caveatsOfFormerDisks names the places that index nodes have left. A repair leaves one unasked, and the node keeps its name.
+func caveatsOfFormerDisks(config *cluster.Config) []string {
+	var places []string
+	for _, place := range slices.Concat(config.Vacated, config.Affirmed) {
+		if place.IsIndex() {
+			places = append(places, place.Name+" at "+place.Addr)
+		}
+	}
+	if len(places) == 0 {
+		return nil
+	}
+	return []string{"Any disks that these nodes left behind may still have it: " + strings.Join(places, ", ") + "."}
 }
 
 // caveatsAfterLosses names the copies that a version store which went back can't account for.
