@@ -85,6 +85,13 @@ func (d deployment) awaitStatus(text string) {
 	d.Reload()
 }
 
+func (d deployment) awaitLog(text string, ofAny ...string) {
+	d.t.Helper()
+	rig.Eventually(d.t, "a log says "+text, func() bool {
+		return slices.ContainsFunc(ofAny, func(name string) bool { return strings.Contains(d.Log(name), text) })
+	})
+}
+
 func (d deployment) awaitWhole() { d.awaitStatus("nodes are up and caught up") }
 
 func (d deployment) holderOf(name string) string {

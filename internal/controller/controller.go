@@ -40,8 +40,10 @@ type Cluster interface {
 	Sound(ctx context.Context, nodes []cluster.Node) []cluster.Node
 	// ReachedByOthers returns those of the nodes that most of the version store's other replicas reach.
 	ReachedByOthers(ctx context.Context, nodes []cluster.Node) []cluster.Node
-	// OnlyTrails returns those of the gateways whose audit trails no node that answers has.
-	OnlyTrails(ctx context.Context, gateways []cluster.Node) []cluster.Node
+	// OnlyTrails returns those of the gateways whose audit trails no node that answers has, as far as those asked can tell.
+	OnlyTrails(ctx context.Context, gateways, asked []cluster.Node) []cluster.Node
+	// Unheard returns those of the gateways that no running replica of one of the stores has heard from.
+	Unheard(ctx context.Context, gateways, replicas []cluster.Node) []cluster.Node
 	// StoresProblem is empty if both stores serve, and neither is on hold.
 	StoresProblem(ctx context.Context) string
 }
@@ -94,7 +96,10 @@ func (c *Controller) observe(ctx context.Context, config *cluster.Config, elapse
 	mayAct := len(gone) > 0 || slices.ContainsFunc(config.Risks(), func(risk cluster.Risk) bool { return risk.ByRepair })
 	if mayAct {
 		o.ReachedByOthers = cluster.Names(c.Cluster.ReachedByOthers(ctx, gone))
-		o.OnlyTrails = cluster.Names(c.Cluster.OnlyTrails(ctx, filter(config.ByRole(cluster.Gateway), o.isGone)))
+		gateways, replicas := config.ByRole(cluster.Gateway), slices.Concat(config.ByRole(cluster.Permissions), config.ByRole(cluster.Versions))
+		mayLackTrail := func(gateway cluster.Node) bool { return !o.answers(gateway) || gateway.Holder != "" }
+		o.OnlyTrails = cluster.Names(c.Cluster.OnlyTrails(ctx, filter(gateways, mayLackTrail), filter(gateways, o.answers)))
+		o.Unheard = cluster.Names(c.Cluster.Unheard(ctx, filter(gateways, o.isGone), filter(replicas, o.answers)))
 		o.StoresProblem = c.Cluster.StoresProblem(ctx)
 	}
 	asked := filter(config.Nodes, func(node cluster.Node) bool { return o.of(node).Answers && (mayAct || !o.isSound(node)) })

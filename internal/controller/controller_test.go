@@ -122,6 +122,15 @@ func TestWhatIsLeftToTheOperator(t *testing.T) {
 			delete(m.keepers, "gateway-0")
 			kill("gateway-0")(m)
 		},
+		"gateway-1 is not replaced, since it may have the last copy of the audit trail of gateway-0": kill("gateway-0", "gateway-1"),
+		"versions-1 is not replaced, since it may have the last copy": func(m *model) {
+			m.keepers["gateway-0"] = "versions-1"
+			kill("gateway-0", "versions-1")(m)
+		},
+		"the only witness": func(m *model) {
+			m.unheard = []string{"gateway-1"}
+			kill("gateway-1")(m)
+		},
 		"doesn't serve": func(m *model) {
 			m.hearingDue = true
 			kill("gateway-0")(m)
@@ -137,6 +146,24 @@ func TestWhatIsLeftToTheOperator(t *testing.T) {
 		require.Contains(t, m.settle(), why)
 		require.Empty(t, m.config.Spent, why)
 	}
+}
+
+func TestAMissingTrailHoldsUpNothingElseInItsZone(t *testing.T) {
+	m := newModel(threeZones(t, strings.Repeat("d", 8)))
+	delete(m.keepers, "gateway-0")
+	m.setZone("a", true)
+	require.Equal(t, "gateway-0 is not replaced, since no node that answers has its audit trail", m.settle())
+}
+
+func TestVotersAreNotSpreadAgainWhileAGatewayIsSilent(t *testing.T) {
+	m := newModel(threeZones(t, strings.Repeat("abc", 5)))
+	m.setZone("a", true)
+	requireWhole(t, m)
+	crowding, _ := m.config.Node("versions-0")
+	m.keepers["gateway-1"], m.machines["gateway-1"].down, m.unheard = crowding.Holder, true, []string{"gateway-1"}
+	m.setZone("a", false)
+	m.settle()
+	require.Contains(t, m.config.Nodes, crowding)
 }
 
 func TestAnAnswerStartsTheDelayAgain(t *testing.T) {

@@ -25,8 +25,10 @@ type Observation struct {
 	Health map[string]Health
 	// StoresProblem is empty if both stores have just served, and neither is on hold.
 	StoresProblem string
-	// OnlyTrails names the silent gateways whose audit trails no node that answers has.
+	// OnlyTrails names the gateways whose audit trails no node that answers has.
 	OnlyTrails []string
+	// Unheard names the silent gateways that no running replica of one of the stores has heard from.
+	Unheard []string
 	// ReachedByOthers names the silent nodes that answer most of the version store's other replicas.
 	ReachedByOthers []string
 }
@@ -89,6 +91,8 @@ func byUrgency(a, b cluster.Node) int {
 
 func (o Observation) of(node cluster.Node) Health { return o.Health[node.ProcessName()] }
 
+func (o Observation) answers(node cluster.Node) bool { return o.of(node).Answers }
+
 func (o Observation) isGone(node cluster.Node) bool {
 	return !o.of(node).Answers && o.of(node).For >= o.Config.RepairDelay()
 }
@@ -118,9 +122,29 @@ func (o Observation) whyUnsafe(node cluster.Node) string {
 		return "no gateway is ready to give a spare the gateways' keys"
 	case slices.Contains(o.OnlyTrails, node.Name) && !planted.On(planted.ForgetsTrail):
 		return "no node that answers has its audit trail"
+	case o.missingTrailAt(node) != "" && !planted.On(planted.ForgetsTrail):
+		return "it may have the last copy of the audit trail of " + o.missingTrailAt(node)
+	// After a clean stop a store serves without hearing every gateway, and learns of a loss only when that one returns.
+	case slices.Contains(o.Unheard, node.Name):
+		return "a store has not heard from it after a restart, and it may be the only witness of a lost write"
 	// Every acknowledged write is on a majority, so any sound majority has it.
 	case node.Role != cluster.Gateway && 2*sound <= len(voters) && !planted.On(planted.RepairsMinority):
 		return fmt.Sprintf("only %d of the %d voters of %s are sound, and those may lack acknowledged writes", sound, len(voters), node.Group())
+	}
+	return ""
+}
+
+// missingTrailAt names a gateway whose trail is missing, if the node is as far from it as a second copy is kept.
+func (o Observation) missingTrailAt(node cluster.Node) string {
+	for _, name := range o.OnlyTrails {
+		gateway, _ := o.Config.Node(name)
+		home := o.Config.Zones.Sites([]cluster.Node{gateway})
+		nearness := func(n cluster.Node) cluster.Crowding {
+			return cluster.CrowdingAt(o.Config.Zones.Site(n.Host()), home, 1)
+		}
+		if !slices.ContainsFunc(o.Config.Nodes, func(other cluster.Node) bool { return nearness(other).Compare(nearness(node)) < 0 }) {
+			return name
+		}
 	}
 	return ""
 }
@@ -145,6 +169,9 @@ func mostLoading(indexNodes int) int { return max(2, indexNodes/10) }
 
 // spreadAgain moves a voter out of a zone that a repair has crowded, once a spare in another has been up for a while.
 func (o Observation) spreadAgain(planned *cluster.Config) *Replacement {
+	if gateways := o.Config.ByRole(cluster.Gateway); len(filter(gateways, o.isSound)) < len(gateways) {
+		return nil // the voter may have the only other copy of that gateway's trail
+	}
 	for _, risk := range o.Config.Risks() {
 		for _, name := range risk.Voters {
 			node, _ := o.Config.Node(name)

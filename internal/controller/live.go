@@ -105,6 +105,8 @@ func (l *Live) Read(ctx context.Context) (record Record, err error) {
 		return record, err
 	}
 	config, latest := l.Config.Membership()
+	config = config.Clone()
+	config.RepairAfter = l.Config.Config().RepairAfter // an edit of this host's file holds here, as for any setting
 	if record.Config = config; latest.Digest == l.recorded {
 		return record, nil
 	}
@@ -181,12 +183,9 @@ func (l *Live) Answering(ctx context.Context, nodes []cluster.Node) []cluster.No
 // Sound implements Cluster.
 func (l *Live) Sound(ctx context.Context, nodes []cluster.Node) []cluster.Node {
 	return which(ctx, askTimeout, nodes, func(ctx context.Context, node cluster.Node) bool {
-		call, status := l.Peers.To(node.Name).Call, &wire.NodeStatus{}
-		if node.Name == l.Name {
-			call = l.Server.CallLocal
-		}
+		status := &wire.NodeStatus{}
 		isStore := node.Role == cluster.Permissions || node.Role == cluster.Versions
-		return call(ctx, wire.MethodStatus, &wire.Empty{}, status) == nil && status.Ready && (!isStore || status.HasData && !status.Damaged)
+		return l.call(ctx, node, wire.MethodStatus, &wire.Empty{}, status) == nil && status.Ready && (!isStore || status.HasData && !status.Damaged)
 	})
 }
 
@@ -205,12 +204,34 @@ func (l *Live) ReachedByOthers(ctx context.Context, nodes []cluster.Node) []clus
 }
 
 // OnlyTrails implements Cluster. Only gateways may read trails, so it asks them.
-func (l *Live) OnlyTrails(ctx context.Context, gateways []cluster.Node) []cluster.Node {
-	return which(ctx, roundTimeout, gateways, func(ctx context.Context, silent cluster.Node) bool {
-		vouching := which(ctx, surveyTimeout, l.Config.Config().ByRole(cluster.Gateway), func(ctx context.Context, other cluster.Node) bool {
-			return !slices.Contains(cluster.Names(gateways), other.Name) &&
-				l.Peers.To(other.Name).Call(ctx, wire.MethodFindTrail, &wire.ListTrailRequest{Gateway: silent.Name}, &wire.Empty{}) == nil
-		})
-		return len(vouching) == 0
+func (l *Live) OnlyTrails(ctx context.Context, gateways, asked []cluster.Node) []cluster.Node {
+	return which(ctx, roundTimeout, gateways, func(ctx context.Context, gateway cluster.Node) bool {
+		return len(l.affirming(ctx, surveyTimeout, asked, wire.MethodFindTrail, &wire.ListTrailRequest{Gateway: gateway.Name})) == 0
 	})
+}
+
+// Unheard implements Cluster.
+func (l *Live) Unheard(ctx context.Context, gateways, replicas []cluster.Node) []cluster.Node {
+	return which(ctx, roundTimeout, gateways, func(ctx context.Context, gateway cluster.Node) bool {
+		stores := map[cluster.Role]bool{}
+		for _, replica := range l.affirming(ctx, askTimeout, replicas, wire.MethodHasHeard, &wire.ReachRequest{Name: gateway.Name}) {
+			stores[replica.Role] = true
+		}
+		return len(stores) < len(token.Stores)
+	})
+}
+
+// affirming returns those of the nodes that answer a call without an error.
+func (l *Live) affirming(ctx context.Context, timeout time.Duration, nodes []cluster.Node, m wire.Method, req transport.Message) []cluster.Node {
+	return which(ctx, timeout, nodes, func(ctx context.Context, node cluster.Node) bool {
+		return l.call(ctx, node, m, req, &wire.Empty{}) == nil
+	})
+}
+
+// call doesn't dial this process, which may be unable to do that from behind a port mapping.
+func (l *Live) call(ctx context.Context, node cluster.Node, m wire.Method, req, resp transport.Message) error {
+	if node.Name == l.Name {
+		return l.Server.CallLocal(ctx, m, req, resp)
+	}
+	return l.Peers.To(node.Name).Call(ctx, m, req, resp)
 }

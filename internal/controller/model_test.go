@@ -62,6 +62,8 @@ type model struct {
 	hearingDue bool
 	// cutOff has the nodes that only the controller can't reach.
 	cutOff []string
+	// unheard has the gateways that the stores have started without.
+	unheard []string
 
 	// These are in steps. A replacement is blamed for a loss only if the danger lasted from before its round began.
 	now, servedAt int
@@ -240,7 +242,11 @@ func (m *model) ReachedByOthers(_ context.Context, nodes []cluster.Node) []clust
 	return filter(nodes, m.isUp)
 }
 
-func (m *model) OnlyTrails(_ context.Context, gateways []cluster.Node) []cluster.Node {
+func (m *model) Unheard(_ context.Context, gateways, _ []cluster.Node) []cluster.Node {
+	return filter(gateways, func(gateway cluster.Node) bool { return slices.Contains(m.unheard, gateway.Name) })
+}
+
+func (m *model) OnlyTrails(_ context.Context, gateways, _ []cluster.Node) []cluster.Node {
 	m.step()
 	return filter(gateways, func(gateway cluster.Node) bool { return !m.hasTrailCopy(gateway) })
 }

@@ -285,11 +285,11 @@ func (p *process) allow(caller transport.Identity, m wire.Method) bool {
 	role := cluster.Role(caller.Role)
 	trusted := role == cluster.Gateway || role == "admin"
 	switch m {
-	case wire.MethodStatus, wire.MethodPoll, wire.MethodFollow, wire.MethodScan, wire.MethodGet:
+	case wire.MethodStatus, wire.MethodFollow, wire.MethodScan, wire.MethodGet:
 		return role != cluster.Spare
-	case wire.MethodRevocations, wire.MethodMembership, wire.MethodProtocols, wire.MethodStoreProtocol:
+	case wire.MethodPoll, wire.MethodRevocations, wire.MethodMembership, wire.MethodProtocols, wire.MethodStoreProtocol:
 		return true
-	case wire.MethodPublish, wire.MethodReach, wire.MethodFindTrail:
+	case wire.MethodPublish, wire.MethodReach, wire.MethodFindTrail, wire.MethodHasHeard:
 		return role == cluster.Admin || role == cluster.Versions
 	case wire.MethodPromiseProtocol:
 		return role == "admin"

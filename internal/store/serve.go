@@ -29,6 +29,7 @@ func (s *server) register() {
 	s.cfg.Server.HandleInline(wire.MethodEnvelope, s.envelope)
 	s.cfg.Server.HandleInline(wire.MethodWrite, s.write)
 	s.cfg.Server.HandleInline(wire.MethodPoll, s.poll)
+	s.cfg.Server.Handle(wire.MethodHasHeard, transport.Handler(s.hasHeard))
 	s.cfg.Server.Handle(wire.MethodFollow, transport.Handler(s.follow))
 	s.cfg.Server.Handle(wire.MethodScan, transport.Handler(s.scan))
 	s.cfg.Server.HandleInline(wire.MethodCheckID, s.checkID)
@@ -101,20 +102,42 @@ func (s *server) poll(ctx context.Context, encoded []byte, reply transport.Reply
 	} else if l := s.incarnation.Load(); l == nil {
 		reply(nil, feed.ErrNotServing)
 	} else {
-		if isReplica(transport.Caller(ctx)) {
+		caller := transport.Caller(ctx)
+		if isReplica(caller) {
 			req.Witnessed = l.ofThisCluster(req.Witnessed...)
 		}
 		var pace time.Duration
 		if req.BringAfter != nil { // only a gateway's rounds ask for changes
-			pace = s.pacer.count(transport.Caller(ctx).Name, time.Now())
+			pace = s.pacer.count(caller.Name, time.Now())
 		}
 		l.replica.Poll(req, func(resp *wire.PollResponse, err error) {
-			if err == nil {
+			if caller.Role == "spare" {
+				resp, err = nil, errSpare
+			} else if err == nil {
 				resp.PaceUs = uint32(pace.Microseconds())
+				s.noteHeard(caller.Name, resp)
 			}
 			replyWith(reply, resp, err)
 		})
 	}
+}
+
+// errSpare answers a spare's poll. What it has witnessed still counts, since the store may have gone back to before the
+// spare was given a place. But it gets no fence from a replica that would still give its predecessor one.
+var errSpare = refusal.Unavailable(refusal.CatchingUp, "this replica has not heard that the spare has a place")
+
+func (s *server) noteHeard(witness string, answer *wire.PollResponse) {
+	if _, known := s.heard.Load(witness); !known && !answer.Unsure {
+		s.heard.Store(witness, true)
+	}
+}
+
+// hasHeard refuses unless this process has answered a poll of the witness, and so has found in its log all that it named.
+func (s *server) hasHeard(_ context.Context, req *wire.ReachRequest) (*wire.Empty, error) {
+	if _, known := s.heard.Load(req.Name); !known {
+		return nil, refusal.Unavailable(refusal.Unreachable, "%s has not heard from %s since it started", s.cfg.Name, req.Name)
+	}
+	return &wire.Empty{}, nil
 }
 
 // await returns the replica once it has applied a revision, or has waited for it in vain.

@@ -70,6 +70,7 @@ const (
 	MethodReach       Method = 152 // to any node, which tries the named one if there is any: ReachRequest, ReachResponse
 	MethodGatewayKeys Method = 153 // from one gateway to another: Empty, GatewayKeys
 	MethodFindTrail   Method = 154 // to a gateway, which refuses unless another's trail has a copy: ListTrailRequest, Empty
+	MethodHasHeard    Method = 155 // to a store's replica, which refuses unless that witness has polled it: ReachRequest, Empty
 )
 
 // MethodListingPage is answered by gateways: ListingPage, a response of picket.v1.AccessService.

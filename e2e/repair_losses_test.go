@@ -1,0 +1,98 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/lab/rig"
+)
+
+func deployWithThreeGateways(t *testing.T) deployment {
+	return deploy(t, map[cluster.Role]string{
+		cluster.Permissions: "abc", cluster.Versions: "abc", cluster.Index: "a", cluster.Gateway: "abc", cluster.Spare: "c",
+	})
+}
+
+func deployWithThreeIndexNodes(t *testing.T) deployment {
+	return deploy(t, map[cluster.Role]string{
+		cluster.Permissions: "a", cluster.Versions: "a", cluster.Index: "abc", cluster.Gateway: "a", cluster.Spare: "d",
+	})
+}
+
+// copyDisks stops the processes cleanly, copies their disks and starts them. goBack puts those copies back.
+func (d deployment) copyDisks(names ...string) (goBack func()) {
+	d.Stop(names...)
+	var copies []func()
+	for _, name := range names {
+		copies = append(copies, d.CopyDisk(name))
+	}
+	d.run(names...)
+	d.WaitReady()
+	return func() {
+		for _, putBack := range copies {
+			putBack()
+		}
+	}
+}
+
+// The stores go back to a clean stop, so they don't wait for the one gateway that knows better.
+func TestAGatewayThatTheStoresHaveNotHeardKeepsItsPlace(t *testing.T) {
+	d := deployWithThreeGateways(t)
+	s, others := open(t, d.Cluster, 2), except(d.All(), "gateway-2")
+	s.share("ana", doc("memo", "flood"))
+	goBack := d.copyDisks(others...)
+	s.permit("-doc:memo viewer user:ana")
+	d.Kill(d.All()...)
+	goBack()
+	d.run(others...)
+	d.awaitStatus("leader")
+	d.repairAfter("2s")
+	d.awaitStatus("gateway-2 is not replaced, since a store has not heard from it")
+	d.run("gateway-2")
+	d.awaitStatus("has lost acknowledged writes")
+}
+
+// The stores go back to before a repair, so to them the gateway that knows better is only a spare.
+func TestASpareIsAWitnessToStoresThatHaveForgottenItsPlace(t *testing.T) {
+	d := deployWithThreeGateways(t)
+	s, nodes := open(t, d.Cluster, 0), d.All()
+	s.share("ana", doc("memo", "flood"))
+	goBack := d.copyDisks(nodes...)
+	d.Kill("gateway-2")
+	d.repairAfter("5s")
+	d.awaitWhole()
+	open(t, d.Cluster, 2).permit("-doc:memo viewer user:ana")
+	d.Kill(except(nodes, "gateway-2")...)
+	goBack()
+	d.run(nodes...)
+	d.awaitLog("is on hold until picket release", d.Role(cluster.Permissions)...) // any command would tell them of the repair
+}
+
+func TestTheControllerGoesByAnEditedRepairAfter(t *testing.T) {
+	d := deployWithThreeIndexNodes(t)
+	edited, err := cluster.Load(filepath.Join(d.bundles, "versions-0"))
+	require.NoError(t, err)
+	rig.Eventually(t, "the controller has taken in its file", func() bool {
+		_, err := os.Stat(filepath.Join(d.Dir, "data", "versions-0", "membership.json"))
+		return err == nil
+	})
+	edited.RepairAfter = 5 * time.Second
+	require.NoError(t, edited.Save())
+	d.Kill("index-0-0")
+	d.awaitStatus("(spare-0)")
+}
+
+func TestAReceiptNamesTheDiskThatARepairHasLeft(t *testing.T) {
+	d := deployWithThreeIndexNodes(t)
+	open(t, d.Cluster).share("ana", doc("memo", "flood"))
+	lost := d.Shard(0)[0]
+	d.Kill(lost.Name)
+	d.repairAfter("5s")
+	d.awaitWhole()
+	require.Contains(t, mustRun(t, "purge", "--dir", d.Dir, "memo"), lost.Name+" at "+lost.Addr)
+}
