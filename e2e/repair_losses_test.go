@@ -57,19 +57,23 @@ func TestAGatewayThatTheStoresHaveNotHeardKeepsItsPlace(t *testing.T) {
 	d.awaitStatus("has lost acknowledged writes")
 }
 
-// The stores go back to before a repair, so to them the gateway that knows better is only a spare.
+// The stores go back to before a repair, so to them the gateway that knows better is only a spare, and one that they have never listed.
 func TestASpareIsAWitnessToStoresThatHaveForgottenItsPlace(t *testing.T) {
 	d := deployWithThreeGateways(t)
-	s, nodes := open(t, d.Cluster, 0), d.All()
+	s, others := open(t, d.Cluster, 0), except(d.All(), "gateway-2")
 	s.share("ana", doc("memo", "flood"))
-	goBack := d.copyDisks(nodes...)
+	goBack := d.copyDisks(others...)
+	d.Kill("spare-0")
+	mustRun(t, "spare", "add", "--dir", d.Dir, "--hosts", "127.2.1.1=c")
+	d.run("spare-1")
 	d.Kill("gateway-2")
+	d.Wipe("gateway-2")
 	d.repairAfter("5s")
 	d.awaitWhole()
 	open(t, d.Cluster, 2).permit("-doc:memo viewer user:ana")
-	d.Kill(except(nodes, "gateway-2")...)
+	d.Kill(others...)
 	goBack()
-	d.run(nodes...)
+	d.run(append(others, "gateway-2")...)
 	d.awaitLog("is on hold until picket release", d.Role(cluster.Permissions)...) // any command would tell them of the repair
 }
 

@@ -36,7 +36,7 @@ Each was reproduced with real processes, and has a test in `e2e/repair_losses_te
 | what was done | what happened | now |
 | --- | --- | --- |
 | All but a dead gateway went back to a clean stop | It was replaced, and refused on its return. A revoked document was served for good, and `status` passed | The third check above |
-| All nodes went back to before a repair, while the spare that had become a gateway ran on | The stores refused its polls, and served a revoked document until a command told them of the repair | A spare's poll is still refused, but what it names is judged first. Believing its membership would let an index node lie, and a hearing that waited for spares would wait for any dead one |
+| All nodes went back to before a repair, while the spare that had become a gateway ran on | The stores refused its polls, and served a revoked document until a command told them of the repair | A spare's poll is still refused, but what it names is judged first, even if the spare is not listed. Believing its membership would let an index node lie, and a hearing that waited for spares would wait for any dead one |
 | Two gateways died, and one had the second copy of the other's trail | That one was replaced, so the last copy could not return | While a trail is missing, no node is given up that is as far from its gateway as copies are kept. Holding up all nodes would let one old gap stop a zone's repair. Voters are spread again only while every gateway is sound. Trails of removed gateways are not looked for |
 | A purge followed a repair | The receipt said "Erased from: index-0-0", and the old disk of that name had the text | It names the places that index nodes have left |
 | `repair_after` was edited to an hour on every host | `picket settings` showed that, and the controller acted after the recorded 3 s | The controller goes by its host's file, as other settings do |

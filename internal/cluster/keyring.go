@@ -142,6 +142,8 @@ func (k *Keyring) Admit(id transport.Identity) error {
 		return fmt.Errorf("%s has taken the place of %s", table.holders[id.Name], id.Name)
 	case !listed && slices.Contains(table.config.Spent, certified):
 		return fmt.Errorf("%s has lost the place that it had taken, and a spare is used only once", certified)
+	case !listed && id.Role == string(Spare):
+		return nil // a spare is given no data, and may be a witness that this node's disk has forgotten
 	case !listed && table.config.Shared:
 		return fmt.Errorf("%s has not heard of %s; if that is new, picket status tells the cluster of it", k.name, certified)
 	case !listed:
