@@ -96,12 +96,15 @@ class Cluster:
         self.key: str = made["admin_key"]
         self.nodes: dict[str, Json] = {node["name"]: node for node in made["nodes"]}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        for node in self.nodes:
+        self.start(*self.nodes)
+        self.healthy()
+
+    def start(self, *names: str) -> None:
+        for node in names:
             with open(os.path.join(self.dir, node + ".log"), "ab") as log:
                 command = [PICKET, "node", "--dir", self.dir, "--name", node]
                 self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
             PROCESSES.append(self.processes[node])
-        self.healthy()
 
     def names(self, prefix: str) -> list[str]:
         return [node for node in self.nodes if node.startswith(prefix)]
