@@ -38,7 +38,11 @@ func (s *search) openWinners(ctx context.Context, v *verdict) (f textFaults, err
 		if passes, undecided := v.passages[i].Passes(s.where); !passes {
 			f.failed = append(f.failed, failure{winner: i, wholeDocument: true, lost: undecided})
 		} else if confirmed, matches := s.confirmWords(c, &v.passages[i]); !confirmed {
-			f.failed = append(f.failed, failure{winner: i, lost: matches})
+			awaited := titleIsStale(v.snapshot, c, &v.passages[i])
+			if awaited {
+				s.keywords.noteStaleTitle(v.snapshot, &v.passages[i])
+			}
+			f.failed = append(f.failed, failure{winner: i, lost: matches && !awaited})
 			f.outdated, f.unmatched = true, f.unmatched || !matches
 		}
 	}

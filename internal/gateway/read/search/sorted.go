@@ -28,7 +28,13 @@ type sortedSearch struct {
 	corrected map[uint64]metadata.SortKey
 	// winners has the documents of the latest verdict's.
 	winners []placed
+	// spare is how many more documents than the limit are confirmed at once. It doubles while some keep failing, since to
+	// run out of rounds would show that many withheld values meet the filter.
+	spare int
 }
+
+// maxSpare bounds a sortedSearch's spare.
+const maxSpare = 255
 
 // A placed document has a place in the order.
 type placed struct {
@@ -112,7 +118,7 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 		if v.snapshot, v.hints = snap, snap.Hints(); s.listing.needsFence(snap) {
 			return
 		}
-		for i := 0; i < len(all) && len(v.winners) < s.limit; i++ {
+		for i := 0; i < len(all) && len(v.winners) < s.limit+s.spare; i++ {
 			c := all[i].Candidate()
 			if passage, ok := s.admitListed(snap, all[i].Listed, &c.Text); ok && quota.take(c) {
 				s.winners, v.winners, v.passages = append(s.winners, all[i]), append(v.winners, c), append(v.passages, passage)
@@ -166,6 +172,10 @@ func (s *sortedSearch) nextStep(ctx context.Context, v *verdict) (again bool, er
 		s.refenced = true
 		return true, s.refenceFor(ctx, l)
 	case !s.confirmWinners(v):
+		s.spare = min(2*s.spare+1, maxSpare)
+		return true, nil
+	case s.spare > 0:
+		s.spare = 0
 		return true, nil
 	}
 	s.lostText = s.lostText || !current

@@ -15,19 +15,20 @@ import (
 // samples of that document are wrong. So a search by words drops those.
 //
 // If the title is withheld, it asks again, and tells the shard so. To wait would show that the query matched the title.
-// If the title has been cleared, or the search has a vector too, it waits for the shard, and begins again.
+// If the search has a vector too, it waits for the shard, and begins again.
+//
+// Every retraction of a chunk has an innocent title cleared, but a shard that has missed both steps still has it right.
+// So a search waits for a cleared title only if a winner's score proves to be wrong. Otherwise the title is at most late.
 
 // titleTimeout bounds that wait. After it, the answer is partial.
 const titleTimeout = 2 * time.Second
 
-// dropIfTitleIsStale drops a candidate whose shard had not heard of the last change to its title.
+// dropIfTitleIsStale drops a candidate whose shard had not heard that its title is withheld.
 func (k *keywords) dropIfTitleIsStale(snap *gate.Snapshot, c *fanout.Candidate, passage *gate.Passage) bool {
-	at, changed := snap.Token().Pair[token.Versions], passage.TitleChanged()
-	// A restored record may name a revision of another history.
-	if k == nil || changed <= c.Reflects() || changed > at.Revision {
+	if withheld, _ := passage.Withholds(); k == nil || !withheld || !titleIsStale(snap, c, passage) {
 		return false
 	}
-	if withheld, _ := passage.Withholds(); withheld && !k.withVector && protocol.InForce(wire.ListingProtocol) {
+	if !k.withVector && protocol.InForce(wire.ListingProtocol) {
 		isStale := !c.IsUntitled()
 		if isStale {
 			c.DropTitle()
@@ -35,8 +36,21 @@ func (k *keywords) dropIfTitleIsStale(snap *gate.Snapshot, c *fanout.Candidate, 
 		return isStale
 	}
 	c.DropDocument()
-	k.titlesChanged = token.Point{History: at.History, Revision: max(k.titlesChanged.Revision, changed)}
+	k.noteStaleTitle(snap, passage)
 	return true
+}
+
+// titleIsStale reports whether a candidate's shard had not heard of the last change to its title.
+func titleIsStale(snap *gate.Snapshot, c *fanout.Candidate, passage *gate.Passage) bool {
+	// A restored record may name a revision of another history.
+	changed := passage.TitleChanged()
+	return c.Reflects() < changed && changed <= snap.Token().Pair[token.Versions].Revision
+}
+
+// noteStaleTitle has awaitTitles wait for the last change to a passage's title.
+func (k *keywords) noteStaleTitle(snap *gate.Snapshot, passage *gate.Passage) {
+	history := snap.Token().Pair[token.Versions].History
+	k.titlesChanged = token.Point{History: history, Revision: max(k.titlesChanged.Revision, passage.TitleChanged())}
 }
 
 // droppedStaleTitles reports whether candidates were dropped for their titles, and not asked for again.
