@@ -8,16 +8,18 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
-// Each document keeps its title, and loses a chunk and a value.
+// Each claim keeps its title, and loses a chunk and a value.
 func TestShardsThatHaveMissedManyRetractionsAnswerAsTheyWillLater(t *testing.T) {
 	c, s := start(t, threeLoneShards)
 	const secret = "An admission of fault was made by the driver."
 	documents, struck := []*pb.Document{doc("z", "The driver saw a storm.")}, &pb.RetractDocumentsRequest{}
+	documents = append(documents, with(doc("open", "storm"), func(d *pb.Document) { d.Metadata = map[string]string{"note": secret} }))
 	for _, id := range each(300, "claim%03d") {
 		d := titled(id, "Motor wording", "storm", secret)
 		d.Metadata = map[string]string{"note": secret}
@@ -31,11 +33,16 @@ func TestShardsThatHaveMissedManyRetractionsAnswerAsTheyWillLater(t *testing.T) 
 	for _, d := range documents {
 		rig.Eventually(t, "the title is cleared", func() bool { return s.titleOf(d.Id) == d.Title })
 	}
+	without := map[string]*pb.Condition{"note": client.Not(client.Equal(secret))}
 	requests := []*pb.SearchRequest{
 		{Text: "storm"},
 		{Text: "motor driver", Count: true},
 		{Sort: "note:asc", Limit: 1},
 		{Filter: map[string]string{"note": secret}, Limit: 1},
+		{Filter: map[string]string{"note": secret}, Text: "storm"},
+		{Where: without, Facets: []string{"note"}},
+		{Where: without, Text: "storm", Count: true},
+		{Where: without, Text: "storm", Mode: pb.SearchMode_SEARCH_MODE_VECTOR, Within: &pb.Within{Documents: []string{"claim007", "open"}}},
 	}
 	var whileStale []*pb.SearchResponse
 	for _, req := range requests {

@@ -28,8 +28,7 @@ Two clusters with the same visible documents and different secrets get the same 
 before: a ranked search whose words matched a withheld title waited two seconds for the stale shard, and was `partial`. The results were right, and the
 flag told that the title matched. Searches and samples now tell the shard, as listings do.
 
-Two cases remain while a shard lags. Hybrid search with a vector still waits, and was not changed. And a `not` on a newly withheld value leaves its
-document out, since no shard proposes it. To mend that, the mirror would have to list the labels that have changed since a shard's revision.
+Hybrid search with a vector still waits. [stale-shards-and-labels.md](stale-shards-and-labels.md) has what that test missed.
 
 ## What it costs
 

@@ -28,3 +28,14 @@ func (s *Snapshot) Withheld(key content.Key) (chunks []uint32, title bool) {
 	latest, _ := s.state.Latest(key.Doc)
 	return latest.RetractedChunks, latest.TitleWithheld
 }
+
+// ValuesWithheldSince returns the ids of the content that the user may see, and that has withheld values which a shard
+// may still have indexed at a revision of the version store. It steers a search, and allows nothing.
+func (s *Snapshot) ValuesWithheldSince(revision uint64) (ids []uint64) {
+	for _, doc := range s.state.ValuesWithheldSince(revision) {
+		if latest, ok := s.state.Latest(doc); ok {
+			ids = append(ids, latest.Content)
+		}
+	}
+	return ids
+}

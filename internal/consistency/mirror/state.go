@@ -52,6 +52,8 @@ type document struct {
 type retractions struct {
 	chunks map[string][]uint32
 	titles map[string]Title
+	// valuesChanged is the highest that any of the titles has had.
+	valuesChanged uint64
 	// unmarked is no part of any recheck: see Mirror.Unmarked.
 	unmarked map[string]struct{}
 }

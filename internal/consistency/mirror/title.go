@@ -16,6 +16,8 @@ type Title struct {
 	TitleChanged uint64
 	// WithheldValues is the values of its metadata that repeat retracted text, or may.
 	WithheldValues markset.Values
+	// valuesChanged is to those, if there are any, as TitleChanged is to the title.
+	valuesChanged uint64
 }
 
 // WithholdsAny reports whether the title or any value is withheld.
@@ -26,10 +28,14 @@ func (t Title) WithholdsAny() bool {
 // TitleOf returns what a document's record withholds.
 func TitleOf(doc []byte, v *wire.Version) Title {
 	values := keys.WithheldValues(string(doc), v)
-	if !keys.TitleWithheld(string(doc), v) {
-		return Title{TitleChanged: v.TitleCheck.GetWritten(), WithheldValues: values}
+	title := Title{TitleChanged: v.TitleCheck.GetWritten(), WithheldValues: values}
+	if values != (markset.Values{}) {
+		title.valuesChanged = max(v.Written, title.TitleChanged)
 	}
-	title := Title{TitleWithheld: true, TitleChanged: v.Written, WithheldValues: values}
+	if !keys.TitleWithheld(string(doc), v) {
+		return title
+	}
+	title.TitleWithheld, title.TitleChanged = true, v.Written
 	if v.Origin == wire.Version_ORIGIN_FILE {
 		title.TitleInstead = keys.FileTitle(string(doc))
 	}
@@ -44,5 +50,22 @@ func (r *retractions) noteTitle(doc []byte, title Title) {
 	if r.titles == nil {
 		r.titles = map[string]Title{}
 	}
-	r.titles[string(doc)] = title
+	r.titles[string(doc)], r.valuesChanged = title, max(r.valuesChanged, title.valuesChanged)
+}
+
+// ValuesWithheldSince returns the documents with withheld values that a shard may still have indexed at a revision of the
+// version store. The user may not see them all.
+func (s *Snapshot) ValuesWithheldSince(revision uint64) (docs []string) {
+	for i := range s.state.retractions {
+		r := &s.state.retractions[i]
+		if r.valuesChanged <= revision && len(r.unmarked) == 0 {
+			continue
+		}
+		for doc, title := range r.titles {
+			if title.valuesChanged > revision || title.WithheldValues.All {
+				docs = append(docs, doc)
+			}
+		}
+	}
+	return docs
 }

@@ -113,6 +113,7 @@ type searcher struct {
 	// What the search wants of that. Conditions and their numbers belong to the part.
 	where      metadata.Where
 	conditions []condition
+	exclusions []condition // negated ones from which some documents are exempt, so that no plan may use them
 	numbers    []sets.Span
 	meeting    []sets.Span // slots that meet the conditions
 	within     within
@@ -172,6 +173,7 @@ func (q *searcher) finish() {
 	q.view, q.req, q.part, q.filter.Runs, q.tooHigh = nil, nil, nil, nil, nil
 	clear(q.lists[:cap(q.lists)])
 	clear(q.conditions[:cap(q.conditions)])
+	q.exclusions = nil
 	q.full, q.window, q.turn, q.abandoned = nil, window{}, onlyTurn{}, false
 	q.shard.searchers.Put(q)
 }
@@ -237,5 +239,6 @@ func (q *searcher) wants(slot, row uint32) bool {
 
 // wantsDocument is the part of that which holds for all of a document's chunks.
 func (q *searcher) wantsDocument(slot uint32) bool {
-	return allHold(q.conditions, q.part.Catalog, slot) && q.isWithin(slot) && !q.skipped.Has(q.part.ID(slot))
+	return allHold(q.conditions, q.part.Catalog, slot) && q.isWithin(slot) && !q.skipped.Has(q.part.ID(slot)) &&
+		(q.exclusions == nil || !q.isExcluded(slot))
 }

@@ -24,16 +24,28 @@ type condition struct {
 
 // resolveWhere sets q.conditions, those with the fewest runs first. It reports whether any document can meet them.
 func (q *searcher) resolveWhere() bool {
-	q.conditions, q.numbers = q.conditions[:0], q.numbers[:0]
+	q.conditions, q.exclusions, q.numbers = q.conditions[:0], nil, q.numbers[:0]
 	for i := range q.where {
-		if c := q.resolve(&q.where[i]); len(c.numbers) > 0 {
+		switch c := q.resolve(&q.where[i]); {
+		case len(c.numbers) > 0 && c.negated && len(q.req.GetSelection().GetExempt()) > 0:
+			q.exclusions = append(q.exclusions, c)
+		case len(c.numbers) > 0:
 			q.conditions = append(q.conditions, c)
-		} else if !c.negated {
+		case !c.negated:
 			return false
 		}
 	}
 	slices.SortFunc(q.conditions, func(a, b condition) int { return a.runs - b.runs })
 	return true
+}
+
+// isExcluded reports whether a document fails one of q.exclusions, and is not exempt from them.
+func (q *searcher) isExcluded(slot uint32) bool {
+	if allHold(q.exclusions, q.part.Catalog, slot) {
+		return false
+	}
+	_, isExempt := slices.BinarySearch(q.req.Selection.Exempt, q.part.ID(slot))
+	return !isExempt
 }
 
 var onlyUnchecked = []metadata.Interval{{First: metadata.Unchecked, Last: metadata.Unchecked}}

@@ -289,7 +289,10 @@ type Selection struct {
 	// If set, at most this many chunks of a document, counting those of earlier pages.
 	MaxPerDocument uint32 `protobuf:"varint,6,opt,name=max_per_document,json=maxPerDocument,proto3" json:"max_per_document,omitempty"`
 	// From protocol 6, for a search by words alone.
-	Recency       *Recency `protobuf:"bytes,60,opt,name=recency,proto3" json:"recency,omitempty"`
+	Recency *Recency `protobuf:"bytes,60,opt,name=recency,proto3" json:"recency,omitempty"`
+	// Sorted content ids to which the negated clauses don't apply, since the replica may still have values of theirs that
+	// are withheld. The gateway filters these. A replica that ignores this leaves them out.
+	Exempt        []uint64 `protobuf:"fixed64,70,rep,packed,name=exempt,proto3" json:"exempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +372,13 @@ func (x *Selection) GetMaxPerDocument() uint32 {
 func (x *Selection) GetRecency() *Recency {
 	if x != nil {
 		return x.Recency
+	}
+	return nil
+}
+
+func (x *Selection) GetExempt() []uint64 {
+	if x != nil {
+		return x.Exempt
 	}
 	return nil
 }
@@ -1972,7 +1982,7 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x05pilot\x182 \x01(\v2\x1f.picket.wire.ShardSearchRequestR\x05pilot\x12\x19\n" +
 	"\bis_pilot\x183 \x01(\bR\aisPilot\x125\n" +
 	"\alisting\x18< \x01(\v2\x1b.picket.wire.ListingRequestR\alisting\x12\x1a\n" +
-	"\buntitled\x18= \x03(\x06R\buntitledJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\x92\x02\n" +
+	"\buntitled\x18= \x03(\x06R\buntitledJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\xaa\x02\n" +
 	"\tSelection\x12)\n" +
 	"\x05where\x18\x01 \x03(\v2\x13.picket.wire.ClauseR\x05where\x12\x18\n" +
 	"\afolders\x18\x02 \x03(\fR\afolders\x12\x1c\n" +
@@ -1980,7 +1990,8 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x0eshown_contents\x18\x04 \x03(\x06R\rshownContents\x12!\n" +
 	"\fshown_chunks\x18\x05 \x03(\rR\vshownChunks\x12(\n" +
 	"\x10max_per_document\x18\x06 \x01(\rR\x0emaxPerDocument\x12.\n" +
-	"\arecency\x18< \x01(\v2\x14.picket.wire.RecencyR\arecency\"E\n" +
+	"\arecency\x18< \x01(\v2\x14.picket.wire.RecencyR\arecency\x12\x16\n" +
+	"\x06exempt\x18F \x03(\x06R\x06exempt\"E\n" +
 	"\aRecency\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04days\x18\x02 \x01(\rR\x04days\x12\x14\n" +

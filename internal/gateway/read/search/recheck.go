@@ -42,6 +42,7 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 	next, quota := ranking.Take(s.limit), s.newQuota()
 	return v, s.read.At(ctx, func(snap *gate.Snapshot) {
 		v.snapshot, v.hints = snap, snap.Hints()
+		s.noteExempt(snap, s.found)
 		v.reweigh = s.weightsAreStale(snap, v.hints)
 		for ; len(next) > 0; next = ranking.Take(s.limit - len(v.winners)) {
 			snap.Warm(len(next), func(i int) string { return next[i].Doc })

@@ -16,7 +16,7 @@ const (
 	// maxRounds bounds the rechecks of one search. Nearly all need one. The late ones only replace winners whose text has
 	// failed with candidates that are at hand, and after the last the answer is partial.
 	maxRounds = 256
-	// maxAsks is the round from which a search no longer goes back to the index for more candidates.
+	// maxAsks bounds how often a search goes to the index for candidates.
 	maxAsks = 8
 	// indexTimeout bounds wait_for_index.
 	indexTimeout = 30 * time.Second
@@ -32,6 +32,8 @@ type search struct {
 	// found has the shards' candidates, and hints the user's principals and level as the shards were told them.
 	found *fanout.Search
 	hints mirror.Hints
+	// mended counts the rounds that have gone back to the index or the stores. Only those count towards maxAsks.
+	mended int
 	// refenced says that it has taken another fence since the index first answered.
 	refenced bool
 	// refencedForText says that it has taken one because text had changed, which it may after any earlier fence.
@@ -153,8 +155,9 @@ func (s *search) ask(ctx context.Context, time int64) {
 // nextStep does the next thing that the verdict calls for, and reports whether to recheck again. Otherwise every winner
 // has its text.
 func (s *search) nextStep(ctx context.Context, v *verdict, round int) (again bool, err error) {
-	mayAsk := round < maxAsks
+	mayAsk := s.mended+1 < maxAsks
 	if again, err := s.mendCandidates(ctx, v, mayAsk); again || err != nil {
+		s.mended++
 		return again, err
 	}
 	faults, err := s.openWinners(ctx, v)
@@ -184,7 +187,7 @@ func (s *search) mendCandidates(ctx context.Context, v *verdict, mayAsk bool) (b
 		return true, s.askAgain(ctx, v.time())
 	case v.reweigh: // even if it may not ask, since the scores depend on what the user may no longer see
 		return true, s.reweigh(ctx, v, mayAsk)
-	case mayAsk && !v.hints.Equal(s.hints): // the user's groups have changed
+	case mayAsk && (!v.hints.Equal(s.hints) || s.hasNewExempt(s.found)): // what the shards were told has changed
 		s.hints = v.hints
 		s.ask(ctx, v.time())
 		return true, nil

@@ -18,6 +18,8 @@ import (
 // It can only take results away. Neither they nor its errors depend on anything that the user may not see.
 type selection struct {
 	where metadata.Where
+	// exempt is as in wire.Selection, and only grows.
+	exempt []uint64
 	// If either has members, a document must be among the documents or below one of the folders.
 	folders, documents map[string]bool
 	// maxPerDocument is 0 for any number.
@@ -54,7 +56,7 @@ func (s *selection) forShards() *wire.Selection {
 		return nil
 	}
 	sent := &wire.Selection{
-		Where: s.where.Wire(), MaxPerDocument: uint32(s.maxPerDocument),
+		Where: s.where.Wire(), Exempt: s.exempt, MaxPerDocument: uint32(s.maxPerDocument),
 		ShownContents: s.page.Contents, ShownChunks: s.page.Chunks, Recency: s.recency,
 	}
 	for folder := range s.folders {

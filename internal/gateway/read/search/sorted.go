@@ -118,6 +118,7 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 		if v.snapshot, v.hints = snap, snap.Hints(); s.listing.needsFence(snap) {
 			return
 		}
+		s.noteExempt(snap, s.found)
 		for i := 0; i < len(all) && len(v.winners) < s.limit+s.spare; i++ {
 			c := all[i].Candidate()
 			if passage, ok := s.admitListed(snap, all[i].Listed, &c.Text); ok && quota.take(c) {
@@ -155,7 +156,7 @@ func (s *sortedSearch) hasTooManyTexts(snap *gate.Snapshot) bool {
 func (s *sortedSearch) nextStep(ctx context.Context, v *verdict) (again bool, err error) {
 	l := &s.listing
 	switch {
-	case l.asks < maxAsks && !v.hints.Equal(l.hints):
+	case l.asks < maxAsks && (!v.hints.Equal(l.hints) || s.hasNewExempt(l.Search)):
 		s.ask(ctx, v.hints, v.time())
 		return true, nil
 	case l.needsFence(v.snapshot):

@@ -67,16 +67,20 @@ func (s *search) queryWords() []byte {
 // needsListing reports whether the tally should ask the shards afresh.
 func (s *search) needsListing(v *verdict) bool {
 	t := s.tally
-	return t.Listing == nil || !bytes.Equal(t.words, s.queryWords()) || t.asks < maxAsks && !v.hints.Equal(t.hints)
+	return t.Listing == nil || !bytes.Equal(t.words, s.queryWords()) ||
+		t.asks < maxAsks && (!v.hints.Equal(t.hints) || s.hasNewExempt(t.Search))
 }
 
 // recheckTally sets the verdict's count, unless the tally has no lists that suit its snapshot.
 func (s *search) recheckTally(v *verdict) {
 	t, snap := s.tally, v.snapshot
+	if t != nil && t.Listing != nil {
+		s.noteExempt(snap, t.Search)
+	}
 	if t == nil || s.needsListing(v) || t.needsFence(snap) {
 		return
 	}
-	c := &count{values: make([]countedValue, len(t.Values)), toOpen: verdict{snapshot: snap}}
+	c := &count{values: make([]countedValue, len(t.Values)), toOpen: verdict{snapshot: snap}, lost: s.hasNewExempt(t.Search)}
 	v.count = c
 	var doubted, witnesses []*fanout.Listed
 	seen := make(contentSet, t.Size())
@@ -172,7 +176,7 @@ func (s *search) settleTally(ctx context.Context, v *verdict) (again bool, err e
 func (s *search) listForTally(ctx context.Context, v *verdict) {
 	t, req := s.tally, s.forShards(v.hints, v.time())
 	if sel := req.Selection; sel != nil {
-		req.Selection = &wire.Selection{Where: sel.Where, Folders: sel.Folders, Documents: sel.Documents}
+		req.Selection = &wire.Selection{Where: sel.Where, Exempt: sel.Exempt, Folders: sel.Folders, Documents: sel.Documents}
 	}
 	req.Limit, req.Listing, t.words = validate.MaxCounted+1, &wire.ListingRequest{Facets: t.keys}, s.queryWords()
 	s.list(ctx, &t.listing, v.hints, req)
