@@ -5,7 +5,7 @@ differed. The property test had missed them: its twelve struck documents all los
 
 | case | what happened | now |
 | --- | --- | --- |
-| `not` on a withheld value | The document was left out, with no flag. Five searches recovered the day of a retracted date | Mended |
+| `not` on a withheld value | The document was left out, with no flag. A bisection recovered the day of a retracted date | Mended |
 | A retracted chunk, and an innocent title | The document was dropped, and the search waited 2 s and was `partial` | Mended |
 | 300 withheld values meet the filter | A sort of limit 1 was refused, and a ranked search `partial`, but only for the right guess | Mended |
 | `prefer_recent` on a withheld date | It waits 2 s, and is `partial` without the document | Open |

@@ -199,6 +199,9 @@ func (s *state) applyVersion(d *document, op *wire.Op) error {
 		}
 	}
 	title := TitleOf(name, &v)
+	if title.WithholdsAny() { // values may be compared after the title, and the record has no revision for that
+		title.valuesChanged = max(title.valuesChanged, s.applying)
+	}
 	*d = document{
 		rule: d.rule, number: v.Number, content: v.Content, expires: expires, chunks: v.Chunks,
 		shard: uint16(v.Shard), retracted: v.Retracted, someRetracted: len(v.RetractedChunks) > 0 || title != Title{},

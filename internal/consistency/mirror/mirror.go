@@ -183,7 +183,7 @@ func (m *Mirror) step() (moved bool, err error) {
 func (m *Mirror) apply(changes [2][]*wire.Change, pair token.Pair, closed bool) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.closed = false
+	m.closed, m.state.applying = false, pair[token.Versions].Revision
 	for _, s := range token.Stores {
 		var ops []*wire.Op
 		for _, c := range changes[s] {

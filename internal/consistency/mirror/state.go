@@ -12,6 +12,8 @@ type state struct {
 	documents  table[document]
 	// Each of these is guarded as the shard of documents with the same number is.
 	retractions [keys.Partitions]retractions
+	// applying is the revision of the version store that the changes being applied lead to. It is 0 while loading.
+	applying uint64
 	// hold, if not empty, says why reads are refused.
 	hold string
 	// loss does the same for each store that has gone back.
