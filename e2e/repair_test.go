@@ -261,7 +261,7 @@ func TestAHostWhoseBundleNamesNoLivingNodeJoinsByAnAddress(t *testing.T) {
 	d := deploy(t, map[cluster.Role]string{
 		cluster.Permissions: "a", cluster.Versions: "a", cluster.Index: "aaa", cluster.Gateway: "a", cluster.Spare: "a",
 	})
-	d.Stop("spare-0")
+	d.Kill("spare-0") // nothing has waited for it to start, so it may not yet handle a signal
 	for _, name := range []string{"gateway-0", "permissions-0", "versions-0"} {
 		d.Stop(name)
 		mustRun(t, "move", "--dir", d.Dir, "--name", name, "--host", "127.2.1.1=a")

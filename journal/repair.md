@@ -40,6 +40,7 @@ Each was reproduced with real processes, and has a test in `e2e/repair_losses_te
 | Two gateways died, and one had the second copy of the other's trail | That one was replaced, so the last copy could not return | While a trail is missing, no node is given up that is as far from its gateway as copies are kept. Holding up all nodes would let one old gap stop a zone's repair. Voters are spread again only while every gateway is sound. Trails of removed gateways are not looked for |
 | A purge followed a repair | The receipt said "Erased from: index-0-0", and the old disk of that name had the text | It names the places that index nodes have left |
 | `repair_after` was edited to an hour on every host | `picket settings` showed that, and the controller acted after the recorded 3 s | The controller goes by its host's file, as other settings do |
+| `picket chaos` repaired a node behind its proxies | The proxy's port was recorded as used. Later spares got ephemeral ports, and one could not listen | It is left out. The vacated place still has the address by which the controller knew the node |
 
 ## What failed
 

@@ -175,3 +175,12 @@ func TestAFileKeepsItsFormatUntilTheClusterSharesIt(t *testing.T) {
 		require.Contains(t, live.Config().Nodes, moved)
 	}
 }
+
+func TestARepairCountsNoProxysPortAsUsed(t *testing.T) {
+	config := mustInit(t, Options{})
+	spares, err := config.Add(config.NewSpare(loopback))
+	require.NoError(t, err)
+	want := config.Replaced(config.Nodes[0], spares[0]).PortsUsed
+	config.Nodes[0].Addr = loopback + ":60000"
+	require.Equal(t, want, config.Replaced(config.Nodes[0], spares[0]).PortsUsed)
+}

@@ -71,7 +71,9 @@ func (c *Config) Replaced(old, spare Node) *Config {
 	})
 	next.Spares = slices.DeleteFunc(next.Spares, func(other Node) bool { return other == spare })
 	next.Spent = append(next.Spent, spare.Name)
-	next.vacate(old)
+	next.Vacated = append(next.Vacated, old.Place())
+	old.Addr = cmp.Or(old.MetricsAddr, old.Addr) // the controller may have reached it by a proxy, and the metrics' port is its highest
+	next.leavePorts(old)
 	next.forgetUnused()
 	return next
 }
