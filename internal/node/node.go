@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -111,7 +110,7 @@ func runAs(ctx context.Context, dir, data, name string, listen Listen, join []st
 		return err
 	}
 	self.DataDir = dataDir
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", cmp.Or(listen.Nodes, self.ListenAddr()))
+	listener, err := openPort(ctx, cmp.Or(listen.Nodes, self.ListenAddr()))
 	if err != nil {
 		return fmt.Errorf("is %s already running? %w", name, err)
 	}

@@ -27,7 +27,7 @@ const maxScrapers = 64
 
 // serveMetrics serves Prometheus and the probes, and to the node's own host a CPU profile, until ctx ends.
 func (p *process) serveMetrics(ctx context.Context, address string) (net.Listener, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	listener, err := openPort(ctx, address)
 	if err != nil {
 		return nil, err
 	}
