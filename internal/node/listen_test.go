@@ -15,7 +15,7 @@ func TestAPortIsFreeOnceEitherOfTwoClosesReturns(t *testing.T) {
 		address = listener.Addr().String()
 		go func() { _, _ = listener.Accept() }()
 		runtime.Gosched()
-		go listener.Close()
+		go func() { _ = listener.Close() }()
 		runtime.Gosched()
 		_ = listener.Close()
 	}
