@@ -8,8 +8,8 @@ PYTHON_TOOLS := $(CURDIR)/bin/python/bin
 RUFF_ARGS := --no-cache --config clients/python/pyproject.toml clients/python examples
 SCRIPTS := faults internal/lab/imports
 CONCURRENT := audit/... base/admission cluster/... consistency/... fanout node store store/feed store/raftlog store/replica text/embed/endpoint \
-	gateway gateway/audit gateway/credential gateway/lanes gateway/read gateway/read/search gateway/sockets gateway/write \
-	index index/blobstore index/names index/segment/... index/sets
+	gateway gateway/audit gateway/credential gateway/lanes gateway/read/... gateway/sockets gateway/write \
+	index index/access index/blobstore index/names index/pages index/segment/... index/sets
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
@@ -29,7 +29,7 @@ test:
 race: export CGO_ENABLED := 1
 race:
 	go test -race -count 1 -parallel 4 -timeout 30m ./client $(addprefix ./internal/,$(CONCURRENT))
-	go test -race -count 1 -timeout 30m ./internal/index/shard -run 'During|Eras|Adopted|MergeIsMadeOnce|^TestAgreesWithNaiveTwin/^[0-5]-2000$$'
+	go test -race -count 1 -timeout 30m ./internal/index/shard -run 'During|Eras|Bound|Damage|Adopted|MergeIsMadeOnce|^TestAgreesWithNaiveTwin/^[0-5]-2000$$'
 	go build -race -o bin/picket-race ./cmd/picket
 	rm -rf bin/race && mkdir bin/race
 	GORACE=log_path=$(CURDIR)/bin/race/report bin/picket-race chaos --dir bin/race/cluster --duration 1m --documents 400 --queries 40 --writes 20 \
