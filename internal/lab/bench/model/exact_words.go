@@ -99,6 +99,7 @@ func (h *History) newWordSurvey(a *Answer, terms *Terms) *wordSurvey {
 	}
 	text, _ := h.correctedText(a.Question, s.asked.Text) // Check objects
 	s.query, s.typos = keyword.Parse(text), h.typosOf(a.Question)
+	s.query.MarkCorrections(keyword.Parse(s.asked.Text))
 	s.census = keyword.NewCensus(s.query)
 	if terms.By == ByBoth {
 		s.vector = new(larkmoor.Vector)
