@@ -87,6 +87,9 @@ func (h *History) checkClaimsComeFirst(log *Log, terms Terms, verdict *Verdict) 
 	}
 	for _, a := range answers {
 		q, v, hits := terms.Query(h.World, &a.Question), h.steadyView(a.User, a.Snapshot.Time), log.hitsOf(a)
+		if q.Sorted { // a newer document that cites the claim goes first
+			continue
+		}
 		for _, doc := range documents[q.Claim] {
 			d := h.document(doc)
 			if chunks, _ := v.sees(&d, v.inFolder(d.Folder)); chunks == 0 || !admits(&q, &d.Doc) {
