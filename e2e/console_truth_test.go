@@ -94,8 +94,9 @@ func TestTheConsoleSaysOnlyWhatIsTrue(t *testing.T) {
 	run("a filter beside an empty search", func(t *testing.T, b tab) {
 		b.enter("#query", "")
 		exclude(b, "state", "void")
-		b.mentions("#results", "A search shows")
-		require.Empty(t, b.eval(`document.querySelector("#summary").textContent`))
+		b.mentions("#summary", "2 ") // the filter alone lists documents, where the last search had three results
+		b.mentions("#results", "claim1")
+		require.NotContains(t, b.eval(`document.querySelector("#results").textContent`), "void")
 	})
 
 	run("filters that meet", func(t *testing.T, b tab) {

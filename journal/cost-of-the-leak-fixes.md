@@ -29,7 +29,7 @@ I didn't trace the slowest retraction, which is one of about 300. Larger shards 
 
 ## The nightly import
 
-[The manual](../docs/performance.md#against-012) has the times for the release. Its imports were these, each on a new cluster from `picket up --dir c`.
+[The last section](#020-against-012) has the times for the release. Its imports were these, each on a new cluster from `picket up --dir c`.
 I didn't trace why a night takes over twice as long. The files are unlike each other; [alike ones](bugs/policies-from-clause-library-import-slowly.md) cost more.
 
 ```sh
@@ -44,3 +44,20 @@ time picket import --dir c --folders f
 for i in {0..59}; do echo "The adjuster called about claim $i." >> f/c$i/n$i.md; mv f/c$i/{n,r}$((i+200)).md; done
 time picket import --dir c --folders f
 ```
+
+## 0.2.0 against 0.1.2
+
+What this release's fixes cost: three runs of each, in turn, on 32 idle EPYC cores. The searches are `picket bench --shards 2 --duration 10s --warmup 3s`,
+with `--chunks 2000000` by vector, and `--workload typed --chunks 300000 --rate 1000` by words. The imports are of
+[6,000 generated Markdown files](#the-nightly-import).
+
+| | 0.1.2 | 751eab01 |
+| --- | --- | --- |
+| by vector: p99 | 11.4, 9.9, 8.8 | 12.0, 10.8, 16.5 |
+| its CPU for one search, ms | 2.50, 2.41, 2.39 | 2.76, 2.70, 2.77 |
+| its recall@10 | 0.984, 0.986, 0.980 | 0.990, 0.992, 0.989 |
+| by words: p99 | 17.4, 18.1, 18.5 | 26.1, 27.3, 20.1 |
+| its CPU for one search, ms | 7.6, 7.5, 8.1 | 9.9, 9.0, 9.1 |
+| a first import, s | 1.09, 0.96, 1.06 | 1.38, 1.24, 1.34 |
+| a night without changes, s | 0.50, 0.44, 0.48 | 1.12, 1.07, 1.05 |
+| a night with 60 edits and 60 renames, s | 0.64, 0.58, 0.67 | 1.59, 1.35, 1.33 |

@@ -11,9 +11,10 @@ import (
 const (
 	// ShortSentence is the length below which a folded sentence says too little to be looked for inside another.
 	ShortSentence = 12
-	// StatementWords make a statement if a full stop follows them, and RemarkWords even if none does.
+	// StatementWords make a statement if a full stop follows them.
 	StatementWords = 4
-	RemarkWords    = 6
+	// RemarkWords make one even if none does.
+	RemarkWords = 6
 )
 
 // PhraseWords is how many words make a phrase. Shorter values are ids, names and categories, which filters need.

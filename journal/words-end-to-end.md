@@ -1,0 +1,20 @@
+# Words, end to end on one machine
+
+A shard's call became about four times cheaper. The question was how much of that a whole cluster keeps, and whether that predicts the must at full size.
+[The manual](../docs/performance.md#against-020) has the commands and the table. No run had a wrong answer.
+
+## It doesn't predict the must yet
+
+With 1.5M rows a shard, the index's CPU fell by a third, and the whole search's by a sixth. The gateways' 3.1 ms didn't move, and the stores' 1.9 became 1.7.
+The design's rule of thumb is 16 r + 16 ms at full size, where r is a call's cost over that of a call with only the checksums gone. Here r is about 300 ÷ 674, which gives 23 ms,
+or 22 with what [churn](cost-of-churn.md) now saves. The must is 20. So what is left is outside the engine: gateways, messages and upkeep.
+
+## What got worse, or is unexplained
+
+- **At 2,000 a second the median is about 5 ms later** (17 to 18 ms for staff, against 13), at 1M chunks on a quiet host. At 1,000 it is no later, and it then stays at 18 up to 4,000.
+  That is the shape of waiting for a beat, not of a queue. The pilot's round, timer slack and fetching text later are the suspects. I haven't separated them.
+- **One run refused 42% of its searches, and stayed so.** Its host was overbooked, so a search took about 45 ms whatever the load. The refusals were the client's own.
+  Its regulator (`base/admission/overload.go`) cuts the reads under way until they take 25 ms, and gives up only if the rate falls faster than the square root of the cut.
+  I think that it cut for a delay that wasn't a queue. That code hasn't changed, and [overload](typed-searches-by-interface.md) points at it too. It matters at full size, where a search that does no work has a p99 of 23 ms.
+
+I also meant to time searches by vector in the second set of runs, and allowed them too little time. None finished, for either release.
