@@ -49,8 +49,8 @@ That restarts 15 nodes three times each: forward, back and forward. Then it fina
 | searches | took | p99 before | in the worst 20 s (80) | refused, partial or wrong |
 | --- | --- | --- | --- | --- |
 | by vector, at dbd850c9 | 26 s | 18 | **97** | 0 of 14,623 |
-| by words, at 68aff147; the cores were already too few | 39 s | 124 | **95** | 0 of 15,138 |
-| hybrid, at b585c1bf | 33 s | 43 | **89** | **6** refused of 18,055 |
+| by words, at 272f89af; the cores were already too few | 39 s | 124 | **95** | 0 of 15,138 |
+| hybrid, at 1643655c | 33 s | 43 | **89** | **6** refused of 18,055 |
 | hybrid, mended; a compiler shared the cores at first | 35 s | 805 | **650** | 0 of 14,227 |
 
 The six were second pages. A page's token covered the new field `plain`, which an old gateway drops, so neither kind opened the other's tokens. The token now leaves it out.
