@@ -36,7 +36,7 @@ type Tally struct {
 	// Least is the count that a row needs. No head start is greater.
 	Least uint16
 
-	counts  []Line //nolint:unused // scratch of the SIMD kernel, which a portable build lacks
+	counts  []Line //nolint:unused,nolintlint // scratch of the SIMD kernel, which a portable build lacks
 	touched uint64 // keeps alive the loads that only fill the cache
 }
 
