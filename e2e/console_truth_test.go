@@ -94,9 +94,13 @@ func TestTheConsoleSaysOnlyWhatIsTrue(t *testing.T) {
 	run("a filter beside an empty search", func(t *testing.T, b tab) {
 		b.enter("#query", "")
 		exclude(b, "state", "void")
-		b.mentions("#summary", "2 ") // the filter alone lists documents, where the last search had three results
-		b.mentions("#results", "claim1")
+		b.mentions("#summary", "2 results") // the filter alone lists documents, where the last search had three results
+		b.shows(".result h3", "claim0", "claim1")
 		require.NotContains(t, b.eval(`document.querySelector("#results").textContent`), "void")
+
+		b.click("#filters button") // without the filter nothing is asked, so nothing may stay
+		b.mentions("#results", "A search shows")
+		require.Empty(t, b.eval(`document.querySelector("#summary").textContent`))
 	})
 
 	run("filters that meet", func(t *testing.T, b tab) {
