@@ -34,7 +34,7 @@ var symptoms = map[planted.Bug]string{
 // ofRepair has the bugs in membership and in the controller, whose code the simulation doesn't run.
 var ofRepair = []planted.Bug{
 	planted.LastCopyWins, planted.ReplacedAdmitted, planted.RepairsMinority, planted.RepairsTogether,
-	planted.ForgetsWitness, planted.ForgetsTrail, planted.SealsOnIndexHost, planted.UncheckedDecision,
+	planted.ForgetsWitness, planted.ForgetsTrail, planted.SealsOnIndexHost, planted.UncheckedDecision, planted.EarlyTestimony,
 }
 
 // TestPlantedBugsAreCaught runs itself again for each bug, since a process has only one.

@@ -56,10 +56,7 @@ func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchReques
 		return asTyped, err
 	}
 	suspects := s.keywords.suspects(req.Text, asTyped.Results)
-	if len(suspects) == 0 {
-		return asTyped, nil
-	}
-	for range maxCorrectionAttempts {
+	for attempt := 0; len(suspects) > 0 && attempt < maxCorrectionAttempts; attempt++ {
 		corrections, witnesses, err := s.findCorrections(ctx, suspects)
 		if errors.Is(err, errUnsurveyed) {
 			break
@@ -78,10 +75,15 @@ func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchReques
 		if err != nil {
 			return nil, err
 		}
-		if !corrected.lostWitness {
+		// A word may have been indexed since it was looked for. No answer may both have it and say that nothing does.
+		before := len(suspects)
+		if suspects = s.keywords.absentFrom(resp.Results, suspects); len(suspects) == before && !corrected.lostWitness {
 			resp.Corrections, resp.Interpreted = corrections, strings.TrimSpace(describeCorrections(corrections)+resp.Interpreted)
 			return resp, nil
 		}
+	}
+	if len(suspects) == 0 {
+		return asTyped, nil
 	}
 	if s.requireComplete {
 		return nil, errIncomplete()
@@ -96,7 +98,11 @@ func (k *keywords) suspects(text string, results []*picketv1.Result) []keyword.S
 	if k.sampling == nil && len(k.terms.Terms) == 1 && len(results) > 0 && !k.withVector {
 		return nil
 	}
-	suspects := k.terms.Unsampled(text, k.samples)
+	return k.absentFrom(results, k.terms.Unsampled(text, k.samples))
+}
+
+// absentFrom keeps the suspects that no result has.
+func (k *keywords) absentFrom(results []*picketv1.Result, suspects []keyword.Spelling) []keyword.Spelling {
 	if len(suspects) == 0 {
 		return nil
 	}

@@ -1,0 +1,40 @@
+package search
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/cluster/protocol"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// The shards index the only document with a word after each number of calls in turn.
+func TestAWordThatIsIndexedDuringASearchIsNoTypo(t *testing.T) {
+	own := protocol.Own
+	protocol.Own.Oldest = wire.ListingProtocol
+	t.Cleanup(func() { protocol.Own.Oldest = own.Oldest })
+	for calls := range 12 {
+		runScript(t, func(s *script) {
+			ask := func(text string) *picketv1.SearchResponse {
+				resp, err := s.service.Search(s.t.Context(), &request{User: "ana", Text: text, Mode: picketv1.SearchMode_SEARCH_MODE_KEYWORD})
+				require.NoError(s.t, err)
+				require.False(s.t, resp.Partial)
+				return resp
+			}
+			s.put("flood floods", "a", 1, 0)
+			s.mu.Lock()
+			s.indexed--
+			s.beforeSearch = func() {
+				if s.searches >= calls {
+					s.indexed = s.latest()
+				}
+			}
+			s.mu.Unlock()
+			require.Empty(s.t, ask("flood").Corrections, "after %d calls", calls)
+			s.catchUp()
+			require.Len(s.t, ask("flodo").Corrections, 1)
+		})
+	}
+}
