@@ -207,6 +207,7 @@ func TestACatchUpAfterWritesRecoversTheVersionsThatTheyDontBearOn(t *testing.T) 
 		s.permit("doc:" + id + " viewer user:ana")
 		assert.Equal(t, id == "shelf/none.md", s.get("ana", id) != nil, id)
 	}
+	c.WaitReady() // what the catch-up has put may be searchable late
 	assert.Contains(t, s.texts("ana"), "second claim")
 	assert.Contains(t, s.texts("ana"), rightClause)
 	s.needsReinstate("policy", wrongClause)

@@ -72,6 +72,7 @@ A put still reads all of its document's marks from the store.
 
 ## Not done
 
+- **A beat of 225 ms,** which the table's later rows have. It nearly doubled the time until a new version is searchable (a p99 of 275 ms, against 143 to 153), to save under 2% of a core on each index node. So the beat is 100 ms again, still shared by both feeds. I haven't timed that.
 - **A beat of 500 ms.** A witness that sees no progress for 250 ms polls every replica, and hearings rest on that time. For the same reason an idle node still makes 40 polls a second, which is most of what it costs.
 - **Slower scrubs** would notice damage later.
 - **Serving copies that don't sync each write.** Syncs are 0.3% of a core, and 20 × 3 has no serving copies.

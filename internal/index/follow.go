@@ -21,8 +21,7 @@ const (
 	followWait = time.Second
 	// A store sends each change at once, but after followBurst replies only one each followEvery. A steady
 	// stream of writes then costs it and this node one message for many, unless somebody is waiting for them.
-	// It is just under the 250 ms after which a witness that has seen no progress polls every replica of the store.
-	followEvery = 225 * time.Millisecond
+	followEvery = 100 * time.Millisecond
 	followBurst = 20
 	// largeBatch is the number of ops from which a batch was worth its message.
 	largeBatch = 256
