@@ -124,6 +124,21 @@ func TestBalancesAndReturnsToAGatewayThatRecovers(t *testing.T) {
 	}, 30*time.Second, time.Millisecond)
 }
 
+func TestOneSlowAnswerIsSoonForgotten(t *testing.T) {
+	var answered atomic.Bool
+	a := newFakeGateway(t, func() error {
+		if !answered.Swap(true) {
+			time.Sleep(250 * time.Millisecond)
+		}
+		return nil
+	})
+	c := dial(t, client.Config{Patience: time.Minute}, a, newFakeGateway(t, serve))
+	require.Eventually(t, func() bool {
+		_, err := c.Search(t.Context(), &picketv1.SearchRequest{})
+		return err == nil && a.calls.Load() > 100
+	}, 30*time.Second, time.Millisecond)
+}
+
 func TestAWriteKeepsOneRequestIDAcrossRetries(t *testing.T) {
 	var refusals atomic.Int64
 	flaky := func() error {

@@ -17,6 +17,8 @@ const (
 	probeTimeout = 2 * time.Second
 	// slowest is the most that one search counts against its gateway.
 	slowest = 200 * time.Millisecond
+	// secondChance is how long a gateway is passed over for its slowness.
+	secondChance = time.Second
 	// probeRest spaces the health checks of a gateway that is being avoided.
 	probeRest = 250 * time.Millisecond
 	// stalledRest spaces those of one that is stalled, which is often over in a moment.
@@ -62,7 +64,7 @@ func (g *gateway) avoided() bool { return g.failing.Load() || g.silent.Load() }
 // heard from lately counts as quick, so that it gets another chance.
 func (g *gateway) cost() time.Duration {
 	usual := g.usual.Get()
-	if g.silence(0) > time.Second {
+	if g.silence(0) > secondChance {
 		usual = 0
 	}
 	return time.Duration(g.inFlight.Load()+1) * max(usual, time.Millisecond)
@@ -88,6 +90,9 @@ func (g *gateway) send(
 		return nil, err
 	}
 	resp.Body = io.NopCloser(bytes.NewReader(answer))
+	if g.silence(0) > secondChance { // at one call a second, one slow answer would count against it for a minute
+		g.usual.Set(g.usual.Get() / 2)
+	}
 	g.heard.Store(int64(now()))
 	return resp, nil
 }
