@@ -76,7 +76,8 @@ type sharedChecks struct {
 func (s *sharedChecks) do(
 	ctx context.Context, key string, timeout time.Duration, check func(context.Context) (fingerprint.Marks, error),
 ) (fingerprint.Marks, error) {
-	if shared, isRunning := s.contexts.Load(key); isRunning && shared.(context.Context).Err() != nil {
+	// A check that has just finished is cancelled, which is not overdue.
+	if shared, isRunning := s.contexts.Load(key); isRunning && errors.Is(shared.(context.Context).Err(), context.DeadlineExceeded) {
 		return nil, context.DeadlineExceeded
 	}
 	brief, cancel := context.WithTimeout(ctx, timeout)
