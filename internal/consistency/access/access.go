@@ -15,7 +15,7 @@ type Principal uint32
 type User struct {
 	// Principals holds the user and every group above them, by memberships that grant.
 	Principals Set
-	// ForWalls also has the groups that walls-only memberships lead to. It is nil if there are none.
+	// ForWalls also has the groups that walls-only and ended memberships lead to. It is nil if there are none.
 	ForWalls  *Set
 	Level     uint8
 	Suspended bool
@@ -73,7 +73,24 @@ func (c Chain) WithBlocked(user *User, blocked Subjects) Chain {
 	return c
 }
 
-// WithoutGrants returns what a folder's chain gives to something that has it as a walls-only parent.
+// WithTimedViewers is WithViewers where some may have an end. until returns a viewer's, or Never.
+func (c Chain) WithTimedViewers(user *User, viewers Subjects, until func(Principal) int64, time int64) Chain {
+	c.Granted = c.Granted || user.Principals.meetsWhere(viewers, func(p Principal) bool { return Lasts(until(p), time) })
+	return c
+}
+
+// Lasts reports whether a viewer or a membership still grants at some time.
+func Lasts(until, time int64) bool { return time < until }
+
+// WithRequired returns the chain with the groups that one more document or folder requires. To lack one is to be blocked.
+func (c Chain) WithRequired(user *User, required Subjects) Chain {
+	for _, group := range required.Members {
+		c.Blocked = c.Blocked || !user.Principals.has(group)
+	}
+	return c
+}
+
+// WithoutGrants returns what a folder's chain gives to something that has it as a walls-only parent, or doesn't inherit.
 func (c Chain) WithoutGrants() Chain {
 	c.Granted = false
 	return c
@@ -85,7 +102,7 @@ func (c Chain) WithLevel(level uint8) Chain {
 	return c
 }
 
-// Never is the expiry of a version that has none.
+// Never is the expiry of a version that has none, and the end of a grant that has none.
 const Never = math.MaxInt64
 
 // A Version is a document's latest. The zero Version, of a document that has none, is visible to nobody.
@@ -140,18 +157,22 @@ func (v *Version) HeldChunks(time int64) []bool {
 	return held
 }
 
-// meets goes through the subjects or the set's members, whichever are fewer.
 func (s *Set) meets(subjects Subjects) bool {
+	return s.meetsWhere(subjects, func(Principal) bool { return true })
+}
+
+// meetsWhere goes through the subjects or the set's members, whichever are fewer, until one that is in both counts.
+func (s *Set) meetsWhere(subjects Subjects, counts func(Principal) bool) bool {
 	if subjects.Positions != nil && len(s.Members) < len(subjects.Members) {
 		for _, p := range s.Members {
-			if _, ok := subjects.Positions[p]; ok {
+			if _, ok := subjects.Positions[p]; ok && counts(p) {
 				return true
 			}
 		}
 		return false
 	}
 	for _, p := range subjects.Members {
-		if s.has(p) {
+		if s.has(p) && counts(p) {
 			return true
 		}
 	}

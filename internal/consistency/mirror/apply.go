@@ -43,12 +43,15 @@ func (s *state) apply(store token.Store, ops []*wire.Op) error {
 // An edit is one op of the permission store, on its way through applyFacts.
 type edit struct {
 	keys.Fact
+	key []byte
 	// target is the principal or folder that it names, and oldParent the folder that it replaced.
 	target, oldParent id
 	// gained is 1 if a set gained the target, and -1 if one lost it.
 	// It is 0 for a fact that was there, and only has other sources now, or has gone from one set to another.
 	gained  int32
 	present bool
+	// leavesLimits says that the owner of a limit has some, once the edit is made.
+	leavesLimits bool
 }
 
 // applyFacts keeps the tables' one rule: an id is retained before it is stored in
@@ -62,10 +65,10 @@ func (s *state) applyFacts(ops []*wire.Op) error {
 		if err != nil {
 			return err
 		}
-		edits[i] = edit{Fact: fact, present: !op.Deleted}
+		edits[i] = edit{Fact: fact, key: op.Key, present: !op.Deleted}
 	}
 	toPrincipals := s.scratch.choose(edits, func(e *edit) bool {
-		return e.Relation == keys.Viewer || e.Relation == keys.Blocked || e.Relation == keys.MemberOf
+		return e.Relation == keys.Viewer || e.Relation == keys.Blocked || e.Relation == keys.MemberOf || e.Relation == keys.Requires
 	})
 	defer toPrincipals.done()
 	toFolders := s.scratch.choose(edits, func(e *edit) bool { return e.Relation == keys.Parent && e.present })
@@ -73,6 +76,7 @@ func (s *state) applyFacts(ops []*wire.Op) error {
 
 	retainTargets(&s.principals, toPrincipals)
 	retainTargets(&s.folders, toFolders)
+	s.applyLimits(edits)
 
 	updateOwners(&s.principals, edits, func(e *edit) bool { return e.Bucket == keys.Principals }, (*principal).apply)
 	updateOwners(&s.folders, edits, func(e *edit) bool { return e.Bucket == keys.Folders }, (*rule).apply)
@@ -139,6 +143,8 @@ func (p *principal) apply(e *edit, in *sets) {
 		p.level = e.level()
 	case keys.Suspended:
 		p.suspended = e.present
+	case keys.MemberEnd:
+		p.limited = e.leavesLimits
 	default:
 	}
 }
@@ -154,6 +160,10 @@ func (r *rule) apply(e *edit, in *sets) {
 		r.wallsOnly = e.present && e.WallsOnly
 	case keys.Level:
 		r.level = e.level()
+	case keys.NoInherit:
+		r.noInherit = e.present
+	case keys.Requires, keys.ViewerEnd:
+		r.limited = e.leavesLimits
 	default:
 	}
 }

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"math"
+	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -15,6 +16,7 @@ const mostCachedFolders = 4096
 type audience struct {
 	*state
 	size uint
+	time int64
 	// grants has the memberships that grant, and walls also those that bring only a group's walls.
 	grants, walls *membership
 	// cleared has, by level, those who have it and are not suspended.
@@ -30,8 +32,8 @@ type crowdChain struct {
 	walled           bool
 }
 
-func newAudience(e *effort, s *state, users []string) *audience {
-	a := &audience{state: s, size: uint(len(users)), chains: map[uint32]crowdChain{}}
+func newAudience(e *effort, s *state, users []string, time int64) *audience {
+	a := &audience{state: s, size: uint(len(users)), time: time, chains: map[uint32]crowdChain{}}
 	ids := make([]id, len(users))
 	for position, name := range users {
 		ids[position] = s.principals.find([]byte("user:" + name))
@@ -39,20 +41,58 @@ func newAudience(e *effort, s *state, users []string) *audience {
 		a.users = append(a.users, access.User{Level: p.level, Suspended: p.suspended})
 	}
 	a.grants = newMembership(e, s, ids, func(member access.Principal) []access.Principal {
-		p, in := s.principals.row(id(member))
-		return in.subjects(p.groups).Members
+		groups, _ := s.grantingGroupsOf(member, time)
+		return groups
 	})
 	a.walls = newMembership(e, s, ids, s.allGroupsOf)
 	return a
 }
 
-// with returns a set that also has the users of some subjects.
-func (m *membership) with(set *bitset.BitSet, subjects access.Subjects) *bitset.BitSet {
-	if len(subjects.Members) > 0 {
-		set = set.Clone()
-		m.addTo(set, subjects.Members...)
+// ownRules is what one document or folder says at an audience's time.
+type ownRules struct {
+	viewers, blocked, required []access.Principal
+	parent                     uint32
+	level                      uint8
+	inherits                   bool
+}
+
+func (a *audience) rulesOf(o owner, r *rule, in *sets) ownRules {
+	own := ownRules{
+		viewers: in.subjects(r.viewers).Members, blocked: in.subjects(r.blocked).Members,
+		parent: r.parent, level: r.level, inherits: r.inherits(),
 	}
-	return set
+	if r.limited {
+		own.viewers, own.required = a.lasting(o, own.viewers, a.time), a.required(o).Members
+	}
+	return own
+}
+
+func (a *audience) rulesOfFolder(folder uint32) ownRules {
+	r, in := a.folders.row(id(folder))
+	return a.rulesOf(folderOwner(id(folder)), r, in)
+}
+
+func (a *audience) rulesOfDocument(doc id) ownRules {
+	d, in := a.documents.row(doc)
+	return a.rulesOf(documentOwner(doc), &d.rule, in)
+}
+
+func (r ownRules) equal(other ownRules) bool {
+	return r.parent == other.parent && r.level == other.level && r.inherits == other.inherits &&
+		slices.Equal(r.viewers, other.viewers) && slices.Equal(r.blocked, other.blocked) && slices.Equal(r.required, other.required)
+}
+
+// keepsOut reports whether the rules have a wall or a required group.
+func (r ownRules) keepsOut() bool { return len(r.blocked)+len(r.required) > 0 }
+
+// addKeptOut adds to a set those who are behind one of the rules' walls, or outside one of their required groups.
+func (a *audience) addKeptOut(set *bitset.BitSet, r ownRules) {
+	a.walls.addTo(set, r.blocked...)
+	for _, group := range r.required {
+		members := bitset.New(a.size)
+		a.grants.addTo(members, group)
+		set.InPlaceUnion(members.Complement())
+	}
 }
 
 // chain takes how many folders lie below, since ops of a slightly later revision could close a cycle.
@@ -64,16 +104,19 @@ func (a *audience) chain(folder uint32, steps int) crowdChain {
 	case folder == 0 || steps > math.MaxUint16:
 		c = crowdChain{granted: bitset.New(a.size), blocked: bitset.New(a.size)}
 	default:
-		r, in := a.folders.row(id(folder))
-		above := a.chain(r.parent, steps+1)
-		if r.wallsOnly {
-			above.granted = bitset.New(a.size)
+		r := a.rulesOfFolder(folder)
+		if c = a.chain(r.parent, steps+1); !r.inherits {
+			c.granted = bitset.New(a.size)
 		}
-		c = crowdChain{
-			granted: a.grants.with(above.granted, in.subjects(r.viewers)),
-			blocked: a.walls.with(above.blocked, in.subjects(r.blocked)),
-			level:   max(above.level, r.level), walled: above.walled || r.blocked != 0,
+		if len(r.viewers) > 0 {
+			c.granted = c.granted.Clone()
+			a.grants.addTo(c.granted, r.viewers...)
 		}
+		if r.keepsOut() {
+			c.blocked, c.walled = c.blocked.Clone(), true
+			a.addKeptOut(c.blocked, r)
+		}
+		c.level = max(c.level, r.level)
 	}
 	if len(a.chains) >= mostCachedFolders {
 		clear(a.chains)
@@ -83,22 +126,22 @@ func (a *audience) chain(folder uint32, steps int) crowdChain {
 }
 
 // admitted puts into set those whom a document's rule and its folders admit. It returns the chain's level and walls.
-func (a *audience) admitted(set, scratch *bitset.BitSet, r *rule, in *sets) (level uint8, walled bool) {
+func (a *audience) admitted(set, scratch *bitset.BitSet, r ownRules) (level uint8, walled bool) {
 	above := a.chain(r.parent, 0)
 	level = max(above.level, r.level)
-	if above.granted.Copy(set); r.wallsOnly {
+	if above.granted.Copy(set); !r.inherits {
 		set.ClearAll()
 	}
-	a.grants.addTo(set, in.subjects(r.viewers).Members...)
+	a.grants.addTo(set, r.viewers...)
 	set.InPlaceIntersection(a.clearedFor(level))
 	if above.walled {
 		set.InPlaceDifference(above.blocked)
 	}
-	if r.blocked != 0 {
-		a.walls.addTo(scratch.ClearAll(), in.subjects(r.blocked).Members...)
+	if r.keepsOut() {
+		a.addKeptOut(scratch.ClearAll(), r)
 		set.InPlaceDifference(scratch)
 	}
-	return level, above.walled || r.blocked != 0
+	return level, above.walled || r.keepsOut()
 }
 
 func (a *audience) clearedFor(level uint8) *bitset.BitSet {

@@ -64,7 +64,7 @@ type staleShard struct {
 func (s *state) emptyLike() *state {
 	return &state{
 		principals: s.principals.emptyLike(), folders: s.folders.emptyLike(), documents: s.documents.emptyLike(),
-		scratch: &scratch{},
+		limits: s.limits.emptyLike(), ends: s.ends.emptyLike(), scratch: &scratch{},
 	}
 }
 
@@ -75,6 +75,8 @@ func (s *state) differingFrom(live *state) []staleShard {
 	return slices.Concat(
 		s.principals.differingFrom(&live.principals, func(int) {}),
 		s.folders.differingFrom(&live.folders, func(int) {}),
+		s.limits.differingFrom(&live.limits, func(int) {}),
+		s.ends.differingFrom(&live.ends, func(int) {}),
 		s.documents.differingFrom(&live.documents, copyRetractions),
 	)
 }

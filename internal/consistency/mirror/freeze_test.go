@@ -58,7 +58,7 @@ func TestListingsAndPreviewsMatchTheTwin(t *testing.T) {
 		folders: typed("folder:", crowded(&s.folders, "", 5)), docs: typed("doc:", crowded(&s.documents, "", 8)),
 	}
 	var gains, losses uint64
-	for seed := range uint64(10) {
+	for seed := range uint64(firstLimitedSeed + 15) {
 		m := w.loadSideBySide(t, w.begin(seed))
 		w.levels, w.suspended = map[string]uint32{}, map[string]bool{}
 		for range 60 {

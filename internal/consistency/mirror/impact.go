@@ -27,24 +27,25 @@ func (f *Frozen) Impact(ctx context.Context, ops []*wire.Op) (*picketv1.PreviewR
 	users = slices.Compact(users)
 	size, work := uint(len(users)), newEffort(ctx)
 	c := &comparison{
-		names: users, before: newAudience(work, f.state, users), after: newAudience(work, after, users), touched: touched,
+		names: users, touched: touched,
+		before: newAudience(work, f.state, users, f.Token.Time), after: newAudience(work, after, users, f.Token.Time),
 		gainers: bitset.New(size), losers: bitset.New(size),
 		could: bitset.New(size), can: bitset.New(size), scratch: bitset.New(size), result: &picketv1.PreviewResponse{},
 	}
 	c.noteDifferences()
 	plain, ruled := c.sortDocuments(f)
 	for folder, documents := range plain {
-		if work.spend(1) && c.mayDiffer(&rule{parent: folder}, nil) {
+		if r := (ownRules{parent: folder, inherits: true}); work.spend(1) && c.mayDiffer(r) {
 			name := func() string { return "folder:" + string(f.state.folders.name(id(folder))) }
-			c.compare(name, documents, &rule{parent: folder}, &sets{}, &rule{parent: folder}, &sets{})
+			c.compare(name, documents, r, r)
 		}
 	}
 	for _, doc := range ruled {
-		was, wasIn := f.state.documents.row(doc.id)
-		if work.spend(1) && (touched[doc.id] || c.mayDiffer(&was.rule, wasIn)) {
-			is, isIn := after.documents.row(doc.id) // a document with a version keeps its id
+		was := c.before.rulesOfDocument(doc.id)
+		if work.spend(1) && (touched[doc.id] || c.mayDiffer(was)) {
+			is := c.after.rulesOfDocument(doc.id) // a document with a version keeps its id
 			name := func() string { return "doc:" + string(f.state.documents.name(doc.id)) }
-			c.compare(name, 1, &was.rule, wasIn, &is.rule, isIn)
+			c.compare(name, 1, was, is)
 		}
 	}
 	c.keepFirstPlaces()
@@ -57,6 +58,7 @@ func (s *state) with(ops []*wire.Op) (after *state, touched map[id]bool, _ error
 	after, touched = s.emptyLike(), map[id]bool{}
 	for _, stale := range slices.Concat(
 		after.principals.differingFrom(&s.principals, func(int) {}), after.folders.differingFrom(&s.folders, func(int) {}),
+		after.limits.differingFrom(&s.limits, func(int) {}), after.ends.differingFrom(&s.ends, func(int) {}),
 	) {
 		stale.copy()
 	}
@@ -71,7 +73,7 @@ func (s *state) with(ops []*wire.Op) (after *state, touched map[id]bool, _ error
 		if ours, theirs := &after.documents.shards[number], &s.documents.shards[number]; written[number] {
 			ours.copyFrom(theirs)
 		} else {
-			ours.entries, ours.sets = theirs.entries, theirs.sets
+			ours.entries, ours.names, ours.sets = theirs.entries, theirs.names, theirs.sets
 		}
 	}
 	// Nothing that the documents name before may lose its id, or the two states would mean different things by it.
@@ -153,11 +155,10 @@ func (c *comparison) sortDocuments(f *Frozen) (plain map[uint32]uint64, ruled []
 }
 
 // mayDiffer is false if a rule that hasn't changed itself is sure to admit the same people.
-func (c *comparison) mayDiffer(r *rule, in *sets) bool {
+func (c *comparison) mayDiffer(r ownRules) bool {
 	isRegrouped := func(p access.Principal) bool { return c.regrouped[p] }
-	return r.viewers != 0 && slices.ContainsFunc(in.subjects(r.viewers).Members, isRegrouped) ||
-		r.blocked != 0 && slices.ContainsFunc(in.subjects(r.blocked).Members, isRegrouped) ||
-		c.folderMayDiffer(r.parent)
+	return slices.ContainsFunc(r.viewers, isRegrouped) || slices.ContainsFunc(r.blocked, isRegrouped) ||
+		slices.ContainsFunc(r.required, isRegrouped) || c.folderMayDiffer(r.parent)
 }
 
 func (c *comparison) folderMayDiffer(folder uint32) bool {
@@ -165,18 +166,15 @@ func (c *comparison) folderMayDiffer(folder uint32) bool {
 	if known || folder == 0 {
 		return differs
 	}
-	was, wasIn := c.before.folders.row(id(folder))
-	is, isIn := c.after.folders.row(id(folder))
-	differs = was.parent != is.parent || was.wallsOnly != is.wallsOnly || was.level != is.level || c.mayDiffer(was, wasIn) ||
-		!slices.Equal(wasIn.subjects(was.viewers).Members, isIn.subjects(is.viewers).Members) ||
-		!slices.Equal(wasIn.subjects(was.blocked).Members, isIn.subjects(is.blocked).Members)
+	was := c.before.rulesOfFolder(folder)
+	differs = !was.equal(c.after.rulesOfFolder(folder)) || c.mayDiffer(was)
 	c.folders[folder] = differs
 	return differs
 }
 
-func (c *comparison) compare(name func() string, documents uint64, was *rule, wasIn *sets, is *rule, isIn *sets) {
-	oldLevel, wasWalled := c.before.admitted(c.could, c.scratch, was, wasIn)
-	level, walled := c.after.admitted(c.can, c.scratch, is, isIn)
+func (c *comparison) compare(name func() string, documents uint64, was, is ownRules) {
+	oldLevel, wasWalled := c.before.admitted(c.could, c.scratch, was)
+	level, walled := c.after.admitted(c.can, c.scratch, is)
 	if c.could.Equal(c.can) {
 		return
 	}

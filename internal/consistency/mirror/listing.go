@@ -23,15 +23,15 @@ func (s *state) users() (ids []string) {
 // WhoCan returns the users who may see some of a document, sorted.
 func (f *Frozen) WhoCan(ctx context.Context, doc string) (found []string, _ error) {
 	i := f.state.document(doc)
-	d, in := f.state.documents.row(i)
+	d, _ := f.state.documents.row(i)
 	if f.heldChunks(i, d) == 0 {
 		return nil, nil
 	}
 	users, work := f.state.users(), newEffort(ctx)
 	slices.Sort(users)
-	a := newAudience(work, f.state, users)
+	a := newAudience(work, f.state, users, f.Token.Time)
 	admitted := bitset.New(a.size)
-	a.admitted(admitted, bitset.New(a.size), &d.rule, in)
+	a.admitted(admitted, bitset.New(a.size), a.rulesOfDocument(i))
 	if work.err != nil {
 		return nil, work.err
 	}
@@ -58,7 +58,7 @@ func (f *Frozen) CanSee(user string) (found []Visible) {
 			above = snap.folderChain(id(d.parent), 1)
 			folders[d.parent] = above
 		}
-		if access.Admits(&snap.user, snap.withRule(above, &d.rule, in)) {
+		if access.Admits(&snap.user, snap.withRule(above, documentOwner(i), &d.rule, in)) {
 			if chunks := f.heldChunks(i, d); chunks > 0 {
 				found = append(found, Visible{ID: f.state.documents.name(i), Version: d.number, Chunks: chunks})
 			}

@@ -58,8 +58,7 @@ func TestAQuestionEndsWithItsCallerOrItsBudget(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 
 	work := &effort{ctx: t.Context(), left: 50}
-	a := newAudience(work, frozen.state, frozen.state.users())
-	d, in := frozen.state.documents.row(frozen.state.document("d"))
-	a.admitted(bitset.New(a.size), bitset.New(a.size), &d.rule, in)
+	a := newAudience(work, frozen.state, frozen.state.users(), 0)
+	a.admitted(bitset.New(a.size), bitset.New(a.size), a.rulesOfDocument(frozen.state.document("d")))
 	require.ErrorContains(t, work.err, "fewer changes")
 }

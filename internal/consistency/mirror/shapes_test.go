@@ -46,10 +46,15 @@ type shapes struct {
 	users, groups, folders, docs []string
 }
 
+// firstLimitedSeed is the first whose history has required groups, ends and "inherit false".
+const firstLimitedSeed = 10
+
 // begin empties the twin, and returns the puts of its documents.
 func (w *shapes) begin(seed uint64) []*wire.Op {
 	w.r, w.twin = rand.New(rand.NewPCG(seed, 1)), &twin{tuples: map[[3]string]bool{}, docs: map[string]*twinDoc{}}
-	w.wallsOnly = map[[3]string]bool{}
+	if w.wallsOnly = map[[3]string]bool{}; seed >= firstLimitedSeed {
+		w.ends = map[[3]string]int64{}
+	}
 	return opsOf(len(w.docs), func(i int) *wire.Op {
 		doc := strings.TrimPrefix(w.docs[i], "doc:")
 		w.twin.docs[doc] = &twinDoc{content: 1}
@@ -64,6 +69,9 @@ func (w *shapes) opOf(t [3]string) *wire.Op {
 	if w.wallsOnly[t] {
 		op.Value = keys.WallsOnlyValue(op.Value, []string{keys.ByHand})
 	}
+	if until, ok := w.ends[t]; ok {
+		op.Value = keys.FactValue(keys.EndValue(until), []string{keys.ByHand})
+	}
 	return op
 }
 
@@ -73,6 +81,14 @@ func grantingOp(t [3]string) *wire.Op {
 		return edge(t[2], keys.MemberOf, t[0])
 	case "parent":
 		return parent(t[0], strings.TrimPrefix(t[2], "folder:"))
+	case "member_until":
+		return edge(t[2], keys.MemberEnd, t[0])
+	case "viewer_until":
+		return edge(t[0], keys.ViewerEnd, t[2])
+	case "requires":
+		return edge(t[0], keys.Requires, t[2])
+	case "inherit":
+		return edge(t[0], keys.NoInherit, t[2])
 	case "blocked":
 		return edge(t[0], keys.Blocked, t[2])
 	}
@@ -104,7 +120,28 @@ func (w *shapes) remove(share float64) (ops []*wire.Op) {
 	return ops
 }
 
+// limit narrows some grants.
+func (w *shapes) limit() (ops []*wire.Op) {
+	switch object := w.pick(slices.Concat(w.docs, w.folders[:len(w.folders)/2])); w.r.IntN(4) {
+	case 0:
+		return []*wire.Op{w.add([3]string{object, "requires", w.pick(w.groups)})}
+	case 1:
+		return []*wire.Op{w.add([3]string{object, "inherit", "false"})}
+	}
+	for _, t := range w.sorted() {
+		if (t[1] == "viewer" || t[1] == "member") && w.r.IntN(3) == 0 {
+			t[1] += "_until"
+			w.ends[t] = []int64{0, 1, 0xff}[w.r.IntN(3)] // the last looks like the mark before a value's sources
+			ops = append(ops, w.add(t))
+		}
+	}
+	return ops
+}
+
 func (w *shapes) change() (ops []*wire.Op) {
+	if w.ends != nil && w.r.IntN(4) == 0 {
+		return w.limit()
+	}
 	object, member := w.pick(w.folders), w.pick(w.users)
 	if w.r.IntN(4) == 0 {
 		object = w.pick(w.docs)
@@ -143,7 +180,7 @@ func (w *shapes) change() (ops []*wire.Op) {
 func (w *shapes) compare(t *testing.T, m *Mirror, user string, answers map[bool]int) {
 	hinted, principals, grantees := map[string]bool{}, w.principals(user), w.granting().principals(user)
 	for tuple := range w.tuples {
-		if (tuple[1] == "viewer" || tuple[1] == "blocked") && principals[tuple[2]] {
+		if (tuple[1] == "viewer" || tuple[1] == "blocked" || tuple[1] == "requires") && principals[tuple[2]] {
 			hinted[map[bool]string{false: "!"}[grantees[tuple[2]]]+tuple[2]] = true
 		}
 	}
@@ -194,7 +231,7 @@ func TestWideRulesDeepChainsAndReusedIDsMatchTheTwin(t *testing.T) {
 		docs:    typed("doc:", crowded(&s.documents, "", 8)),
 	}
 	answers, meanings, reused := map[bool]int{}, map[id]string{}, 0
-	for seed := range uint64(8) {
+	for seed := range uint64(firstLimitedSeed + 3) {
 		versions := w.begin(seed)
 		m := w.loadSideBySide(t, versions)
 		clear(meanings)

@@ -32,10 +32,10 @@ type Version struct {
 }
 
 func (s *state) snapshot(at token.Token, user string) *Snapshot {
-	return &Snapshot{Token: at, state: s, user: s.user(user)}
+	return &Snapshot{Token: at, state: s, user: s.user(user, at.Time)}
 }
 
-func (s *state) user(name string) access.User {
+func (s *state) user(name string, time int64) access.User {
 	i := s.principals.find([]byte("user:" + name))
 	if i == 0 {
 		return access.User{}
@@ -43,9 +43,9 @@ func (s *state) user(name string) access.User {
 	p, _ := s.principals.row(i)
 	user, someWallsOnly := access.User{Level: p.level, Suspended: p.suspended}, false
 	user.Principals = access.Principals(access.Principal(i), func(member access.Principal) []access.Principal {
-		p, in := s.principals.row(id(member))
-		someWallsOnly = someWallsOnly || p.wallGroups != 0
-		return in.subjects(p.groups).Members
+		groups, hasOthers := s.grantingGroupsOf(member, time)
+		someWallsOnly = someWallsOnly || hasOthers
+		return groups
 	})
 	if someWallsOnly {
 		user.ForWalls = new(access.Principals(access.Principal(i), s.allGroupsOf))
@@ -90,7 +90,7 @@ func (s *Snapshot) Document(doc string) (latest Version, visible []bool, ok bool
 func (s *Snapshot) load(doc string) (Version, access.Chain) {
 	i := s.state.document(doc)
 	d, in := s.state.documents.row(i)
-	return s.state.version(i, d), s.withRule(s.folderChain(id(d.parent), 1), &d.rule, in)
+	return s.state.version(i, d), s.withRule(s.folderChain(id(d.parent), 1), documentOwner(i), &d.rule, in)
 }
 
 func (s *state) version(i id, d *document) Version {
@@ -104,12 +104,16 @@ func (s *state) version(i id, d *document) Version {
 	return latest
 }
 
-func (s *Snapshot) withRule(above access.Chain, r *rule, in *sets) access.Chain {
+func (s *Snapshot) withRule(above access.Chain, o owner, r *rule, in *sets) access.Chain {
 	chain := above.WithLevel(r.level)
-	if r.wallsOnly {
+	if !r.inherits() {
 		chain = chain.WithoutGrants()
 	}
-	if r.viewers != 0 {
+	if r.limited {
+		until := func(viewer access.Principal) int64 { return s.state.until(o, viewer) }
+		chain = chain.WithTimedViewers(&s.user, in.subjects(r.viewers), until, s.Token.Time)
+		chain = chain.WithRequired(&s.user, s.state.required(o))
+	} else if r.viewers != 0 {
 		chain = chain.WithViewers(&s.user, in.subjects(r.viewers))
 	}
 	if r.blocked != 0 {
@@ -129,7 +133,7 @@ func (s *Snapshot) folderChain(folder id, steps int) access.Chain {
 	}
 	r, in := s.state.folders.row(folder)
 	if steps%rememberEvery != 0 && !r.viewers.isWide() && !r.blocked.isWide() {
-		return s.withRule(s.folderChain(id(r.parent), steps+1), r, in)
+		return s.withRule(s.folderChain(id(r.parent), steps+1), folderOwner(folder), r, in)
 	}
 	chain, ok := s.chains[folder]
 	if !ok {
@@ -137,7 +141,7 @@ func (s *Snapshot) folderChain(folder id, steps int) access.Chain {
 			s.chains = map[id]access.Chain{}
 		}
 		s.chains[folder] = access.Chain{Blocked: true} // the store refuses cycles; one would end here, and admit nobody
-		chain = s.withRule(s.folderChain(id(r.parent), steps+1), r, in)
+		chain = s.withRule(s.folderChain(id(r.parent), steps+1), folderOwner(folder), r, in)
 		s.chains[folder] = chain
 	}
 	return chain

@@ -10,6 +10,9 @@ type state struct {
 	principals table[principal]
 	folders    table[rule]
 	documents  table[document]
+	// Few rows have limits, so those lie apart: see limits.go.
+	limits table[limits]
+	ends   table[end]
 	// Each of these is guarded as the shard of documents with the same number is.
 	retractions [keys.Partitions]retractions
 	// applying is the revision of the version store that the changes being applied lead to. It is 0 while loading.
@@ -29,6 +32,8 @@ type principal struct {
 	mentions  int32
 	level     uint8
 	suspended bool
+	// limited says that state.limits has a row for it.
+	limited bool
 }
 
 type rule struct {
@@ -37,7 +42,12 @@ type rule struct {
 	level            uint8
 	// wallsOnly says that the parent passes down no grants.
 	wallsOnly bool
+	// noInherit says that it takes none, and limited that state.limits has a row for it.
+	noInherit, limited bool
 }
+
+// inherits reports whether the viewers above count.
+func (r *rule) inherits() bool { return !r.wallsOnly && !r.noInherit }
 
 type document struct {
 	number, content uint64
@@ -68,6 +78,8 @@ func newState(seed uint64) *state {
 		scratch:    newScratch(),
 		principals: newTable(storedShards, seed, func(p *principal) [2]*set { return [2]*set{&p.groups, &p.wallGroups} }),
 		folders:    newTable(storedShards, seed, func(r *rule) [2]*set { return [2]*set{&r.viewers, &r.blocked} }),
+		limits:     newTable(storedShards, seed, func(l *limits) [2]*set { return [2]*set{&l.required} }),
+		ends:       newTable(storedShards, seed, func(*end) [2]*set { return [2]*set{} }),
 		// A scan comes by partitions, so it fills one shard at a time.
 		documents: newTable(keys.Partitions, 0, func(d *document) [2]*set { return [2]*set{&d.viewers, &d.blocked} }),
 	}

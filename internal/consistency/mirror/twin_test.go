@@ -28,6 +28,8 @@ type twin struct {
 	docs      map[string]*twinDoc
 	// wallsOnly has the memberships and parents that grant nothing.
 	wallsOnly map[[3]string]bool
+	// ends has the time of each viewer_until and member_until. The twin is asked at the time 0.
+	ends map[[3]string]int64
 }
 
 type twinDoc struct {
@@ -69,10 +71,13 @@ func (w *twin) principals(user string) map[string]bool {
 	})
 }
 
-// granting returns the twin without its walls-only links.
+// granting returns the twin without its walls-only links, its ended grants, and the parents of what doesn't inherit.
 func (w *twin) granting() *twin {
 	tuples := maps.Clone(w.tuples)
-	maps.DeleteFunc(tuples, func(t [3]string, _ bool) bool { return w.wallsOnly[t] })
+	maps.DeleteFunc(tuples, func(t [3]string, _ bool) bool {
+		end := [3]string{t[0], t[1] + "_until", t[2]}
+		return w.wallsOnly[t] || w.tuples[end] && w.ends[end] <= 0 || t[1] == "parent" && w.tuples[[3]string{t[0], "inherit", "false"}]
+	})
 	return &twin{tuples: tuples}
 }
 
@@ -82,8 +87,11 @@ func (w *twin) admits(user, target string) bool {
 	granted, forbidden := false, w.suspended[user]
 	for object := range w.chain(target) {
 		forbidden = forbidden || w.levels[object] > w.levels[user]
+		for t := range w.tuples {
+			forbidden = forbidden || t[0] == object && t[1] == "requires" && !grantees[t[2]]
+		}
 		for p := range principals {
-			granted = granted || grantees[p] && places[object] && w.tuples[[3]string{object, "viewer", p}]
+			granted = granted || grantees[p] && places[object] && granting.tuples[[3]string{object, "viewer", p}]
 			forbidden = forbidden || w.tuples[[3]string{object, "blocked", p}]
 		}
 	}
@@ -251,7 +259,7 @@ func TestTheRecheckMatchesANaiveTwin(t *testing.T) {
 	answers := map[bool]int{}
 	for seed := range uint64(40) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		w := &twin{map[[3]string]bool{}, map[string]uint32{}, map[string]bool{}, map[string]*twinDoc{}, nil}
+		w := &twin{map[[3]string]bool{}, map[string]uint32{}, map[string]bool{}, map[string]*twinDoc{}, nil, nil}
 		stores := [2]memory{{keys: map[string][]byte{}, revision: 1}, {keys: map[string][]byte{}, revision: 1}}
 		m := scanned(t, &stores)
 		for step := range 300 {

@@ -12,19 +12,28 @@ type FolderID uint32
 // NoFolder is the parent of what has none. It has no rules.
 const NoFolder FolderID = 0
 
-// A FolderRule says that a principal is a viewer of a folder, or walled from it.
+// A FolderRule says what one folder has to do with a principal. Those of a folder sort by their kind.
 type FolderRule uint64
 
-// NewFolderRule returns a grant or a wall on a folder.
-func NewFolderRule(id FolderID, wall bool) FolderRule {
-	if wall {
-		return FolderRule(id)<<1 | 1
-	}
-	return FolderRule(id) << 1
+// A RuleKind is what a FolderRule says.
+type RuleKind uint64
+
+// The principal is a viewer, its being a viewer has an end, or it is walled off.
+const (
+	Grant RuleKind = iota
+	End
+	Wall
+)
+
+const kindBits = 2
+
+// NewFolderRule returns a rule on a folder.
+func NewFolderRule(id FolderID, kind RuleKind) FolderRule {
+	return FolderRule(id)<<kindBits | FolderRule(kind)
 }
 
-func (r FolderRule) Folder() FolderID { return FolderID(r >> 1) }
-func (r FolderRule) Wall() bool       { return r&1 != 0 }
+func (r FolderRule) Folder() FolderID { return FolderID(r >> kindBits) }
+func (r FolderRule) Kind() RuleKind   { return RuleKind(r & (1<<kindBits - 1)) }
 
 // Folders is the writer's record of the folder tree.
 //
@@ -38,9 +47,14 @@ type Folders struct {
 	Free   []FolderID
 	// Nested counts the folders that have a parent.
 	Nested int
-	// WallsOnly has the walls-only parents, which are not in parent. wallsOnlyByParent is made from it on demand.
+	// WallsOnly has the parents that pass down no grants, which are not in parent. wallsOnlyByParent is made from it on demand.
 	WallsOnly         map[FolderID]FolderID
 	wallsOnlyByParent []wallsOnlyChildren
+	// private has the folders that don't inherit, and says of each whether its parent is walls-only anyway.
+	private map[FolderID]bool
+	// Required has the folders that require each group, by its key. requirements is made from it on demand.
+	Required     map[uint64]map[FolderID]bool
+	requirements []requirement
 
 	// ByKey is sorted, and never changed in place. unsorted has the folders that are yet to join it.
 	ByKey, Unsorted []FolderID
@@ -61,7 +75,8 @@ type Folders struct {
 func NewFolders(mostWork int) *Folders {
 	f := &Folders{
 		IDs: map[uint64]FolderID{}, Keys: []uint64{0}, Parent: []FolderID{NoFolder}, Level: []uint8{0},
-		WallsOnly: map[FolderID]FolderID{}, mostWork: mostWork,
+		WallsOnly: map[FolderID]FolderID{}, private: map[FolderID]bool{}, Required: map[uint64]map[FolderID]bool{},
+		mostWork: mostWork,
 	}
 	f.Reorder()
 	return f
@@ -159,6 +174,14 @@ func (f *Folders) Sweep(used []bool) {
 	}
 	for id, parent := range f.WallsOnly {
 		used[id], used[parent] = true, true
+	}
+	for id := range f.private {
+		used[id] = true
+	}
+	for _, folders := range f.Required {
+		for id := range folders {
+			used[id] = true
+		}
 	}
 	gone := func(id FolderID) bool { return !used[id] && f.Parent[id] == NoFolder && f.Level[id] == 0 }
 	free := len(f.Free)

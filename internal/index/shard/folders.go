@@ -44,15 +44,22 @@ func (q *searcher) applyRules() {
 	mayGrant := len(q.rules)
 	q.rules = s.folderRules.AppendValues(q.rules, q.wallsOnly.Members)
 	q.grants, q.walls = q.grants[:0], q.walls[:0]
+	someEnd := false
 	for i, encoded := range q.rules {
 		switch rule := access.FolderRule(encoded); {
 		case int(rule.Folder()) >= t.Size(): // newer than the view
-		case rule.Wall():
+		case rule.Kind() == access.End:
+			someEnd = true
+		case rule.Kind() == access.Wall:
 			q.walls = append(q.walls, rule.Folder())
 		case i < mayGrant && (len(q.closed.Members) == 0 || !q.closed.Has(t.Key(rule.Folder()))):
 			q.grants = append(q.grants, rule.Folder())
 		}
 	}
+	if someEnd {
+		q.dropEndedGrants()
+	}
+	q.wallUnmetRequirements()
 	q.granted.Reset(t)
 	q.granted.Add(t, q.grants)
 	q.walled.Reset(t)

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"larkmoor.example/picket/internal/index/access"
 	"larkmoor.example/picket/internal/index/sets"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -14,10 +16,11 @@ func partitionOf(key docKey) keys.Bucket { return keys.Bucket(key % keys.Partiti
 // sweepNames forgets the documents, folders and principals that nothing refers to any longer. It needs s.mu, with
 // no update under way.
 func (s *Shard) sweepNames() {
+	lists := s.documentLists()
 	if s.docNames.SweepDue(len(s.docs)) {
 		s.docNames.Sweep(func(key docKey) bool {
 			_, stored := s.docs[key]
-			return stored || len(s.viewers.Get(key)) > 0 || len(s.walls.Get(key)) > 0
+			return stored || slices.ContainsFunc(lists, func(rules *sets.Multimap) bool { return len(rules.Get(key)) > 0 })
 		})
 	}
 	if s.folderNames.SweepDue(s.folders.Nested + len(s.folders.WallsOnly)) {
@@ -25,13 +28,20 @@ func (s *Shard) sweepNames() {
 	}
 	if s.principalNames.SweepDue(0) {
 		named := map[uint64]bool{}
-		for _, rules := range []*sets.Multimap{s.viewers, s.walls} {
+		for _, rules := range lists {
 			for principal := range rules.Values {
 				named[principal] = true
 			}
 		}
-		s.principalNames.Sweep(func(key uint64) bool { return named[key] || len(s.folderRules.Get(key)) > 0 })
+		s.principalNames.Sweep(func(key uint64) bool {
+			return named[key] || len(s.folderRules.Get(key)) > 0 || s.folders.Required[key] != nil
+		})
 	}
+}
+
+// documentLists returns all that lead from a document to principals.
+func (s *Shard) documentLists() []*sets.Multimap {
+	return []*sets.Multimap{s.viewers, s.walls, s.required, s.timed}
 }
 
 func (s *Shard) sweepFolders() {

@@ -29,6 +29,8 @@ func (w world) changeRule() {
 		object = w.name("folder:f", w.folders)
 	}
 	switch n := w.rng.IntN(20); {
+	case w.limits && w.oneIn(3):
+		w.changeLimit(object)
 	case n < 8:
 		w.set(object, keys.Viewer, w.name("group:g", w.people), !w.oneIn(3))
 	case n < 10:
@@ -44,6 +46,18 @@ func (w world) changeRule() {
 		default:
 			w.set(object, keys.Parent, parent, !w.oneIn(8))
 		}
+	}
+}
+
+func (w world) changeLimit(object string) {
+	switch group := w.name("group:g", w.people); w.rng.IntN(6) {
+	case 0:
+		w.set(object, keys.Requires, group, w.oneIn(6))
+	case 1:
+		w.set(object, keys.NoInherit, keys.InheritSubject, w.oneIn(2))
+	default:
+		w.set(object, keys.ViewerEnd, group, !w.oneIn(3))
+		w.pending[len(w.pending)-1].Value = keys.EndValue(w.rng.Int64N(5))
 	}
 }
 
@@ -102,6 +116,9 @@ func (w world) randomQuery() *query {
 	if w.oneIn(4) {
 		q.require("desk", w.name("", 2))
 	}
+	if w.limits && q.Selection == nil && w.oneIn(3) {
+		q.Selection = &wire.Selection{Folders: [][]byte{[]byte(w.name("f", w.folders))}}
+	}
 	for w.oneIn(3) {
 		folder := w.name("f", w.folders)
 		q.closed, q.ClosedFolders = append(q.closed, "folder:"+folder), append(q.ClosedFolders, []byte(folder))
@@ -119,7 +136,7 @@ func (w world) randomQuery() *query {
 }
 
 func TestAgreesWithNaiveTwin(t *testing.T) {
-	for run := range uint64(76) {
+	for run := range uint64(96) {
 		seed, tuning := run/2, small
 		if run%2 == 1 {
 			tuning.largePostings = 2000 // so that even new segments' postings go to the disk
@@ -131,7 +148,7 @@ func TestAgreesWithNaiveTwin(t *testing.T) {
 				space = longSpace
 			}
 			twin := newTwinIn(t, space, seed, tuning)
-			twin.wallsOnly = seed >= 30
+			twin.wallsOnly, twin.limits = seed >= 30 && seed < 42, seed >= 38
 			w := world{twin, 20 << (seed % 4), 3 + int(seed%3)*40, 3 + int(seed%5)*3, seed%7 < 3}
 			found, best := 0, 0
 			search := func() {

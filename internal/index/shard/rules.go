@@ -62,22 +62,31 @@ func (s *Shard) commitRules() {
 	s.folderRules.Commit(nil)
 	refresh := func(key docKey) { s.setDoc(key, s.doc(key)) }
 	s.walls.Commit(refresh)
+	s.required.Commit(refresh)
+	s.timed.Commit(refresh)
 	s.viewers.Commit(refresh)
 }
 
 func (s *Shard) applyToFolder(fact keys.Fact, present bool) {
 	id := s.folders.ID(s.folderNames.Add(fact.Owner))
+	stage := func(kind access.RuleKind) (principal uint64) {
+		principal = s.principalNames.Add(fact.Target)
+		s.folderRules.Stage(principal, uint64(access.NewFolderRule(id, kind)), present)
+		return principal
+	}
 	switch fact.Relation {
-	case keys.Viewer, keys.Blocked:
-		rule := access.NewFolderRule(id, fact.Relation == keys.Blocked)
-		s.folderRules.Stage(s.principalNames.Add(fact.Target), uint64(rule), present)
+	case keys.Viewer:
+		stage(access.Grant)
+	case keys.Blocked:
+		stage(access.Wall)
+	case keys.ViewerEnd:
+		s.folderEnds.set(uint64(id), stage(access.End), fact.Until, present)
+	case keys.Requires:
+		s.folders.SetRequired(id, s.principalNames.Add(fact.Target), present)
+	case keys.NoInherit:
+		s.folders.SetPrivate(id, present)
 	case keys.Parent:
-		parent, wallsOnlyParent := s.parentIn(fact, present), access.NoFolder
-		if fact.WallsOnly {
-			parent, wallsOnlyParent = access.NoFolder, parent
-		}
-		s.folders.SetParent(id, parent)
-		s.folders.SetWallsOnlyParent(id, wallsOnlyParent)
+		s.folders.Place(id, s.parentIn(fact, present), fact.WallsOnly)
 	case keys.Level:
 		s.folders.SetLevel(id, levelIn(fact, present))
 	}
@@ -101,6 +110,15 @@ func (s *Shard) applyToDoc(fact keys.Fact, present bool) {
 		if seg != nil {
 			seg.noteChange(d.slot)
 		}
+	case keys.ViewerEnd:
+		principal := s.principalNames.Add(fact.Target)
+		s.timed.Stage(key, principal, present)
+		s.docEnds.set(key, principal, fact.Until, present)
+	case keys.Requires:
+		s.required.Stage(key, s.principalNames.Add(fact.Target), present)
+	case keys.NoInherit:
+		d.private = present
+		s.setDoc(key, d)
 	case keys.Parent:
 		d.folder, d.wallsOnly = s.parentIn(fact, present), present && fact.WallsOnly
 		s.setDoc(key, d)

@@ -226,8 +226,11 @@ func (q *searcher) allowsDocument(slot *slot, st state) bool {
 			return false
 		}
 	}
-	return q.granted.Has(position) && !st.is(wallsOnlyParent) ||
-		st.is(hasViewers) && q.principals.Meets(q.shard.viewers.Get(slot.key))
+	inheritsGrant := !st.is(wallsOnlyParent|private) && q.granted.Has(position)
+	if st.is(hasLimits) {
+		return q.allowsLimited(slot.key, inheritsGrant)
+	}
+	return inheritsGrant || st.is(hasViewers) && q.principals.Meets(q.shard.viewers.Get(slot.key))
 }
 
 // wants applies the request's selection and skip lists to a row in a slot.

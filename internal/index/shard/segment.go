@@ -73,6 +73,8 @@ const (
 	hasWalls
 	hasRetractions
 	wallsOnlyParent
+	private
+	hasLimits
 )
 
 func (s state) is(flag state) bool      { return s&flag != 0 }
@@ -84,6 +86,12 @@ func (s *Shard) stateOf(key docKey, d doc) state {
 	st := live | state(d.level)<<32 | state(d.folder)
 	if d.wallsOnly {
 		st |= wallsOnlyParent
+	}
+	if d.private {
+		st |= private
+	}
+	if len(s.required.Get(key)) > 0 || len(s.timed.Get(key)) > 0 {
+		st |= hasLimits
 	}
 	if len(s.viewers.Get(key)) > 0 {
 		st |= hasViewers

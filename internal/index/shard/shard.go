@@ -86,7 +86,11 @@ type Shard struct {
 	folderRules *sets.Multimap // principal: folderRule
 	viewers     *sets.Multimap // docKey: principals
 	walls       *sets.Multimap // docKey: principals
+	required    *sets.Multimap // docKey: groups
+	timed       *sets.Multimap // docKey: the principals that docEnds has a time for
 	retracted   *sets.Multimap // docKey: chunks
+
+	folderEnds, docEnds ends
 
 	// ordering keeps the folders' order from being replaced while a large segment is indexed by it, after which the
 	// work would be done again under mu. It is taken before mu.
@@ -120,8 +124,8 @@ type doc struct {
 	place  // of its live rows, if it has any
 	folder access.FolderID
 	level  uint8
-	// wallsOnly says that the folder passes down no grants.
-	wallsOnly bool
+	// wallsOnly says that the folder passes down no grants, and private that the document takes none.
+	wallsOnly, private bool
 }
 
 // A place names a slot. Segment numbers start at 1.
@@ -144,6 +148,7 @@ func open(dir string, space embed.Space, source Source, log *slog.Logger, tuning
 	s := &Shard{
 		dir: dir, space: space, engine: vector.EngineFor(space, tuning.inForce), source: source, log: log, tuning: tuning,
 		folderRules: sets.NewMultimap(), viewers: sets.NewMultimap(), walls: sets.NewMultimap(), retracted: sets.NewMultimap(),
+		required: sets.NewMultimap(), timed: sets.NewMultimap(), folderEnds: newEnds(), docEnds: newEnds(),
 		folders:   access.NewFolders(tuning.graftWork),
 		docs:      map[docKey]doc{},
 		forwarded: map[uint32][]forwarding{},
@@ -184,8 +189,9 @@ func (s *Shard) Forget(partitions keys.Set) {
 			delete(s.docs, key)
 		}
 	}
-	s.viewers.Drop(gone)
-	s.walls.Drop(gone)
+	for _, rules := range append(s.documentLists(), s.docEnds.times) {
+		rules.Drop(gone)
+	}
 	s.publish()
 }
 

@@ -82,12 +82,15 @@ type twin struct {
 	puts   uint64
 	// wallsOnly makes half of a world's parents pass down no grants.
 	wallsOnly bool
+	// limits gives a world required groups, ends and "inherit false".
+	limits bool
 
 	// engine and alone belong to similarityAlone.
 	engine vector.Searcher
 	alone  map[content.Key]vector.Set
 
 	facts    map[string]*wire.Op // by key
+	required map[string][]string // the groups that each object has ever required
 	pending  []*wire.Op
 	versions map[string]*wire.Version
 }
@@ -100,7 +103,7 @@ func newTwinIn(t *testing.T, space embed.Space, seed uint64, tuning tuning) *twi
 	w := &twin{
 		space: space,
 		t:     t, rng: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(), source: &memory{}, tuning: tuning,
-		facts: map[string]*wire.Op{}, versions: map[string]*wire.Version{},
+		facts: map[string]*wire.Op{}, required: map[string][]string{}, versions: map[string]*wire.Version{},
 	}
 	w.shard = open(w.dir, w.space, w.source, quiet, tuning)
 	w.shard.Settle()
@@ -116,6 +119,9 @@ func (w *twin) set(object string, relation keys.Relation, target string, present
 		if present {
 			op.Value = []byte(target)
 		}
+	}
+	if relation == keys.Requires && !slices.Contains(w.required[object], target) {
+		w.required[object] = append(w.required[object], target)
 	}
 	w.pending = append(w.pending, op)
 	if delete(w.facts, string(op.Key)); present {
@@ -261,9 +267,20 @@ func (w *twin) permits(q *query, doc string) (viewer bool) {
 		if level := w.value(object, keys.Level); level != nil && uint32(level[0]) > q.Level {
 			return false
 		}
+		for _, group := range w.required[object] {
+			if w.facts[string(keys.FactKey(object, keys.Requires, group))] != nil && !slices.Contains(q.names, group) {
+				return false
+			}
+		}
+		if w.facts[string(keys.FactKey(object, keys.NoInherit, keys.InheritSubject))] != nil {
+			granting = min(granting, i+1)
+		}
 		for _, name := range q.names {
 			if w.facts[string(keys.FactKey(object, keys.Blocked, name))] != nil {
 				return false
+			}
+			if end := w.facts[string(keys.FactKey(object, keys.ViewerEnd, name))]; end != nil && q.Time >= keys.ParseEnd(end.Value) {
+				continue
 			}
 			if i < granting && w.facts[string(keys.FactKey(object, keys.Viewer, name))] != nil && !slices.Contains(q.closed, object) {
 				viewer = true

@@ -10,7 +10,7 @@ import (
 type Relation byte
 
 // A fact's key is its bucket, its owner with a length before it, its relation
-// and, for the first three, its target. The others keep the target in the value.
+// and its target. A parent, a level and a suspension keep the target in the value instead.
 // After that, a value may name the fact's sources: see FactValue.
 const (
 	Viewer    Relation = 'v' // target: a principal, as "user:id" or "group:id"
@@ -19,6 +19,13 @@ const (
 	Parent    Relation = 'p' // target: a folder's bare id
 	Level     Relation = 'l' // target: one byte, never 0
 	Suspended Relation = 's' // no target
+
+	// These came with LimitsProtocol.
+
+	Requires  Relation = 'r' // target: "group:id"
+	NoInherit Relation = 'i' // target: InheritSubject
+	ViewerEnd Relation = 'w' // as Viewer, whose end it is; the value has the time
+	MemberEnd Relation = 'n' // the same for MemberOf
 )
 
 // A Fact is one key of the permission store. Its slices alias the key and value.
@@ -31,6 +38,8 @@ type Fact struct {
 	Target   []byte
 	// WallsOnly says that a membership or parent grants nothing.
 	WallsOnly bool
+	// Until is the time of an end, in microseconds since 1970. It is 0 for a deleted one, and for any other fact.
+	Until int64
 	// stated is the part of the value that names the sources, or nil.
 	stated []byte
 }
@@ -54,10 +63,15 @@ func FactPrefix(object string) []byte {
 	} else if id, ok := strings.CutPrefix(object, "folder:"); ok {
 		bucket, owner = Folders, id
 	}
-	return append(binary.AppendUvarint(bucket.key(len(owner)+24), uint64(len(owner))), owner...)
+	return AppendFactPrefix(make([]byte, 0, len(owner)+26), bucket, owner)
 }
 
-// FactKey is the key of a fact. Only Viewer, Blocked and MemberOf take a target.
+// AppendFactPrefix is FactPrefix for the Bucket and Owner of a Fact.
+func AppendFactPrefix[Name string | []byte](key []byte, bucket Bucket, owner Name) []byte {
+	return append(binary.AppendUvarint(binary.BigEndian.AppendUint16(key, uint16(bucket)), uint64(len(owner))), owner...)
+}
+
+// FactKey is the key of a fact. Parent, Level and Suspended take no target.
 func FactKey(object string, relation Relation, target string) []byte {
 	return append(append(FactPrefix(object), byte(relation)), target...)
 }
@@ -71,7 +85,10 @@ func ParseFact(key, value []byte) (Fact, error) {
 			f := Fact{Bucket: BucketOf(key), Owner: rest[:size], Relation: Relation(rest[size]), Target: rest[size+1:]}
 			value, f.stated, f.WallsOnly = splitValue(f.Relation, value)
 			switch f.Relation {
-			case Viewer, Blocked, MemberOf:
+			case Viewer, Blocked, MemberOf, Requires, NoInherit:
+				return f, nil
+			case ViewerEnd, MemberEnd:
+				f.Until = ParseEnd(value)
 				return f, nil
 			case Parent, Level, Suspended:
 				f.Target = value

@@ -33,6 +33,8 @@ func splitValue(relation Relation, value []byte) (target, stated []byte, wallsOn
 	mark := bytes.IndexByte(value, sourcesMark)
 	if relation == Level && len(value) > 0 {
 		mark = 1 // the level itself may look like the mark
+	} else if relation.IsEnd() {
+		mark = min(endSize, len(value)) // and so may a byte of the time
 	}
 	if mark < 0 || mark == len(value) {
 		return value, nil, false
@@ -42,9 +44,14 @@ func splitValue(relation Relation, value []byte) (target, stated []byte, wallsOn
 }
 
 // Restricts reports whether facts of this kind can only close access: walls,
-// suspensions, and the levels of documents and folders.
+// suspensions, limits, and the levels of documents and folders.
 func (f Fact) Restricts() bool {
-	return f.Relation == Blocked || f.Relation == Suspended || f.Relation == Level && f.Bucket != Principals
+	switch f.Relation {
+	case Blocked, Suspended, Requires, NoInherit, ViewerEnd, MemberEnd:
+		return true
+	default:
+		return f.Relation == Level && f.Bucket != Principals
+	}
 }
 
 // Sources returns those that have the fact, sorted and joined by commas.
@@ -68,7 +75,7 @@ func (f Fact) Sources() string {
 func (f Fact) NamesSources() bool { return f.stated != nil }
 
 // FactValue returns the value of a fact with the sources, which must be sorted.
-// Only Parent and Level take a target.
+// Only Parent and Level take a target, and an end its EndValue.
 func FactValue(target []byte, sources []string) []byte {
 	return slices.Concat(target, []byte{sourcesMark}, []byte(strings.Join(sources, ",")))
 }

@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"larkmoor.example/picket/internal/index/access"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/schema/keys"
+)
+
+// ends has the times at which viewers end, for folders or for documents. A search reads it without a lock.
+//
+// It keeps only a seeded hash of each pair of an owner and a principal. Two pairs with one hash would share a time,
+// which could cost a result, and never show one: the gateway rechecks.
+type ends struct {
+	times *sets.Multimap
+	seed  maphash.Seed
+}
+
+func newEnds() ends { return ends{sets.NewMultimap(), maphash.MakeSeed()} }
+
+// key has the partition of a document's, so that Forget can drop it.
+func (e ends) key(owner, principal uint64) uint64 {
+	return maphash.Comparable(e.seed, [2]uint64{owner, principal})*keys.Partitions + owner%keys.Partitions
+}
+
+func (e ends) set(owner, principal uint64, until int64, present bool) {
+	var times []uint64
+	if present {
+		times = []uint64{uint64(until)}
+	}
+	e.times.Put(e.key(owner, principal), times)
+}
+
+func (e ends) hasPassed(owner, principal uint64, time int64) bool {
+	until := e.times.Get(e.key(owner, principal))
+	return len(until) > 0 && time >= int64(until[0])
+}
+
+// dropEndedGrants takes one of q.grants away for each of the user's grants that has ended. A folder that another of
+// their principals may still view is in the list again, and so stays.
+func (q *searcher) dropEndedGrants() {
+	ended := map[access.FolderID]int{}
+	for _, principal := range q.principals.Members {
+		rules := q.shard.folderRules.Get(principal)
+		for i := 1; i < len(rules); i++ {
+			rule := access.FolderRule(rules[i])
+			if rule.Kind() == access.End && rules[i-1] == uint64(access.NewFolderRule(rule.Folder(), access.Grant)) &&
+				q.shard.folderEnds.hasPassed(uint64(rule.Folder()), principal, q.req.Time) {
+				ended[rule.Folder()]++
+			}
+		}
+	}
+	q.grants = slices.DeleteFunc(q.grants, func(folder access.FolderID) bool {
+		if ended[folder] == 0 {
+			return false
+		}
+		ended[folder]--
+		return true
+	})
+}
+
+// wallUnmetRequirements adds to q.walls the folders that require a group which the user isn't in.
+func (q *searcher) wallUnmetRequirements() {
+	for _, required := range q.view.tree.Required {
+		if !q.principals.Has(required.Group) {
+			q.walls = append(q.walls, required.Folders...)
+		}
+	}
+}
+
+// allowsLimited ends allowsDocument for a document that requires a group, or has a viewer with an end.
+func (q *searcher) allowsLimited(doc docKey, inheritsGrant bool) bool {
+	s := q.shard
+	if slices.ContainsFunc(s.required.Get(doc), func(group uint64) bool { return !q.principals.Has(group) }) {
+		return false
+	}
+	return inheritsGrant || slices.ContainsFunc(s.viewers.Get(doc), func(viewer uint64) bool {
+		return q.principals.Has(viewer) && !s.docEnds.hasPassed(doc, viewer, q.req.Time)
+	})
+}
