@@ -14,7 +14,7 @@ import (
 //	typed  = stem:1 form:1 stop word before:1 stop word after:1
 //	phrase = words:4 size of its wording:4 whether it is the one before, read apart:1 exact:8... wording
 //
-// A follower is a place among the terms, counted from 1, or else 0.
+// A follower is a place among the terms, counted from 1, or else 0. From protocol 6, its top bit marks a stand-in.
 const encodedHead, encodedTerm, encodedPhraseHead = 3, 18, 9
 
 const (
@@ -27,6 +27,8 @@ const (
 	flagInSentence
 	flagHalf
 )
+
+const followerStandIn = 1 << 15
 
 var le = binary.LittleEndian
 
@@ -41,7 +43,11 @@ func (q *Query) Encode(weights Weights) []byte {
 				flags |= 1 << bit
 			}
 		}
-		b = le.AppendUint16(le.AppendUint64(b, uint64(t.Term)), uint16(1+kept.find(t.follower)))
+		follower := uint16(1 + kept.find(t.follower))
+		if t.standIn {
+			follower |= followerStandIn
+		}
+		b = le.AppendUint16(le.AppendUint64(b, uint64(t.Term)), follower)
 		b = append(b, keptWeights[i], flags, t.lastStem, t.nextStem)
 		b = append(b, t.typed.word.stem, t.typed.word.form, t.typed.before, t.typed.after)
 	}
@@ -61,9 +67,8 @@ func (p *phrase) appendTo(b []byte, isApart byte) []byte {
 	return append(b, p.wording...)
 }
 
-// An unweighed query has these in place of its terms' weights. Weigh must know the identifiers and the corrections,
-// and a Scorer need not.
-const unweighedWord, unweighedIdentifier, unweighedCorrection = 1, 2, 3
+// An unweighed query has these in place of its terms' weights. Weigh must know the identifiers, and a Scorer need not.
+const unweighedWord, unweighedIdentifier = 1, 2
 
 // EncodeUnweighed encodes all of the query, for a shard that is to weigh it.
 func (q *Query) EncodeUnweighed() []byte {
@@ -71,8 +76,6 @@ func (q *Query) EncodeUnweighed() []byte {
 	for i := range q.Terms {
 		if q.Terms[i].identifier {
 			marks[1+i] = unweighedIdentifier
-		} else if q.Terms[i].corrected {
-			marks[1+i] = unweighedCorrection
 		}
 	}
 	return q.Encode(marks)
@@ -84,7 +87,7 @@ func DecodeUnweighed(b []byte) *Query {
 	q, marks := decode(b)
 	if q != nil {
 		for i := range q.Terms {
-			q.Terms[i].identifier, q.Terms[i].corrected = marks[1+i] == unweighedIdentifier, marks[1+i] == unweighedCorrection
+			q.Terms[i].identifier = marks[1+i] == unweighedIdentifier
 		}
 	}
 	return q
@@ -109,12 +112,12 @@ func decode(b []byte) (*Query, Weights) {
 	q, weights := &Query{Terms: make([]QueryTerm, count)}, append(make(Weights, 0, 1+count), b[0])
 	for i := range q.Terms {
 		own := rest[i*encodedTerm:]
-		follower, flags := int(le.Uint16(own[8:])), own[11]
+		follower, flags := int(le.Uint16(own[8:])&^followerStandIn), own[11]
 		q.Terms[i] = QueryTerm{
 			Term: Term(le.Uint64(own)), lastStem: own[12], nextStem: own[13],
 			Required: flags&flagRequired != 0, loose: flags&flagLoose != 0,
 			stop: flags&flagStop != 0, code: flags&flagCode != 0, joined: flags&flagJoined != 0,
-			inSentence: flags&flagInSentence != 0, half: flags&flagHalf != 0,
+			inSentence: flags&flagInSentence != 0, half: flags&flagHalf != 0, standIn: le.Uint16(own[8:])&followerStandIn != 0,
 			typed: typedForm{word: code{own[14], own[15]}, before: own[16], after: own[17], named: flags&flagNamed != 0},
 		}
 		if 0 < follower && follower <= count {

@@ -48,8 +48,8 @@ type QueryTerm struct {
 	// half says that the query has it only if a word is taken apart. It weighs half, so that the whole word goes first.
 	half  bool
 	typed typedForm
-	// corrected says that it stands for a typo.
-	corrected bool
+	// standIn says that it was not typed, but is a correction or a synonym of what was.
+	standIn bool
 	// inSentence says that it stands among at least leastSentence words.
 	inSentence bool
 	// A decimal, such as 12.25, may be a clause or a quantity. A price is one with a currency sign.

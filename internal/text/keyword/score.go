@@ -30,6 +30,9 @@ const (
 	adjacentShare = float32(0.2)
 	// identifierBoost puts the chunk with a claim's number ahead of those with the query's other words.
 	identifierBoost = float32(3)
+	// In a query with stand-ins, a chunk that has any of the words that were typed earns typedPoints besides. One that has none
+	// has its points divided by standInDivisor, so it comes after them all, even once their age has halved theirs.
+	typedPoints, standInDivisor = fullPoints / 16, 32
 )
 
 // mostAdjacent is the most terms, other than stop words, of a short query. Its words earn by standing together, which
@@ -65,7 +68,9 @@ type Scorer struct {
 	typed           uint16
 	keptByOtherForm float32
 	short           bool
-	mean            Length
+	// mixed says that it has both stand-ins and terms that were typed.
+	mixed bool
+	mean  Length
 	// damping is BM25's k1 × (1 - b + b × length / mean length), by Length.
 	damping [256]float32
 	// likeness is what a similarity of 1 adds to a score.
@@ -78,7 +83,7 @@ type worth struct {
 	// titleAlone takes the place of all the others where only the title has the term, unless it is zero.
 	titleAlone float32
 	title      Points
-	// adjacent is its half of the pairs that it is in.
+	// adjacent is its half of the pairs that it is in, and typedPoints if it can earn those.
 	adjacent Points
 }
 
@@ -172,6 +177,9 @@ func (s *Scorer) shareOut(weights []float32) {
 	}
 	s.short = telling <= 1 || telling <= mostAdjacent && !isSentence
 	unit := fullPoints / total
+	if s.mixed = s.isMixed(); s.mixed {
+		unit = (fullPoints - typedPoints) / total
+	}
 	s.worth, s.keptByOtherForm = make([]worth, len(s.Terms)), 1-otherFormLoss/float32(max(1, telling))
 	if telling == 1 {
 		s.keptByOtherForm = loneOtherForm
@@ -186,6 +194,9 @@ func (s *Scorer) shareOut(weights []float32) {
 		}
 		if t.typed != (typedForm{}) && s.short && i < KeptTerms {
 			s.typed |= 1 << i
+		}
+		if s.mixed && !t.standIn {
+			w.adjacent += typedPoints
 		}
 		s.likeness += likenessOf(t, w)
 		if telling > mostAdjacent || t.nextStem == 0 {
@@ -233,10 +244,19 @@ type Sum struct {
 	typed        uint64 // the postings of the terms that have a typedForm, four bits each
 	pairs        uint8  // a bit for each pair of which it has both terms
 	length       Length
+	// standsIn says that it has only the stand-ins of a mixed query.
+	standsIn bool
 }
 
 // AtMost returns the most points that the chunk may have.
-func (u Sum) AtMost() Points { return u.points + u.more }
+func (u Sum) AtMost() Points { return u.kept(u.points + u.more) }
+
+func (u Sum) kept(points Points) Points {
+	if u.standsIn {
+		return max(1, points/standInDivisor)
+	}
+	return points
+}
 
 // Add sums up a chunk that has the given posting for each term, and reports whether it may match.
 func (s *Scorer) Add(postings []Posting, length Length) (sum Sum, ok bool) {
@@ -253,6 +273,11 @@ func (s *Scorer) Add(postings []Posting, length Length) (sum Sum, ok bool) {
 	}
 	if wordless {
 		sum.points = Points(wordlessShare * float32(sum.points))
+	}
+	if s.mixed {
+		if sum.standsIn = !s.hasTyped(postings); !sum.standsIn {
+			sum.points += typedPoints
+		}
 	}
 	for i, p := range s.pairs {
 		if postings[p.first] != 0 && postings[p.second] != 0 {
@@ -282,7 +307,7 @@ func (s *Scorer) Finish(sum Sum, w Wording) (points Points, ok bool) {
 			sum.points -= s.lostToOtherForms(i, p, sum.length, w)
 		}
 	}
-	return sum.points, true
+	return sum.kept(sum.points), true
 }
 
 // lostToOtherForms returns how much of what a term has earned it loses in a chunk with a wording.

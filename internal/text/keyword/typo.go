@@ -91,7 +91,7 @@ func Respell(text string, corrections map[string][]string) string {
 // MarkCorrections notes which terms of a respelt query the one that was typed lacks.
 func (q *Query) MarkCorrections(typed *Query) {
 	for i := range q.Terms {
-		q.Terms[i].corrected = typed.find(q.Terms[i].Term) < 0
+		q.Terms[i].standIn = typed.find(q.Terms[i].Term) < 0
 	}
 }
 

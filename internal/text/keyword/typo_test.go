@@ -2,6 +2,7 @@ package keyword
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +25,20 @@ func TestACorrectionSparesPhrasesAndWeighsLessAtAShardToo(t *testing.T) {
 	weights := q.Weigh(nil)
 	require.Equal(t, Weights{48, 48, 24, 24, 48}, weights[1:])
 	require.Equal(t, weights, DecodeUnweighed(q.EncodeUnweighed()).Weigh(nil))
+}
+
+func TestAnyTypedWordOutranksAnyCorrections(t *testing.T) {
+	q := Parse("flooded part party")
+	q.MarkCorrections(Parse("flooded pary"))
+	r := NewReader()
+	defer r.Close()
+	for _, weights := range []Weights{{40, 1, 1, 1}, {1, 255, 127, 127}, q.Weigh(nil)} {
+		scorer := DecodeScorer(q.Encode(weights))
+		r.Read("Floods", strings.Repeat("word ", 5000))
+		worstTyped, _ := scorer.Score(r)
+		r.Read("Part party", strings.Repeat("part party ", 9))
+		bestCorrected, _ := scorer.Score(r)
+		require.Positive(t, bestCorrected)
+		require.Greater(t, worstTyped/2, bestCorrected)
+	}
 }

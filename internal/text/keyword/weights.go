@@ -45,13 +45,13 @@ func (q *Query) Weigh(samples []Sample) Weights {
 			mayGo = append(mayGo, len(weights))
 		}
 		weights = append(weights, byte(min(max(1, math.Round(weightScale*rarity)), 255)))
-		if sampled && !t.corrected && !t.stop {
+		if sampled && !t.standIn && !t.stop {
 			heaviestTyped = max(heaviestTyped, weights[len(weights)-1])
 		}
 	}
 	for i := range q.Terms {
 		// A correction is a guess, and often a rare word. It must not outweigh what was typed and does match.
-		if q.Terms[i].corrected && heaviestTyped > 0 {
+		if q.Terms[i].standIn && heaviestTyped > 0 {
 			weights[1+i] = min(weights[1+i], max(1, heaviestTyped/2))
 		}
 	}
