@@ -130,6 +130,40 @@ func TestHiddenDocumentsTakeNoListingPastItsLimit(t *testing.T) {
 	require.Equal(t, []string{"n00001"}, idsFound(s.search(sorted)))
 }
 
+// However many hidden chunks outrank the results, a right guess at them gets the answer that a wrong one does.
+func TestAStaleShardConfirmsNoGuess(t *testing.T) {
+	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1}, Links: true})
+	var deals, struck []*pb.Document
+	for _, id := range each(3000, "deal%d") {
+		deals = append(deals, doc(id, slices.Repeat([]string{"Quillfeather"}, 10)...))
+	}
+	const secret = "The driver admits the fault"
+	retraction := &pb.RetractDocumentsRequest{}
+	for _, id := range each(300, "struck%d") {
+		struck = append(struck, with(doc(id, "storm", secret), func(d *pb.Document) { d.Metadata = map[string]string{"note": secret} }))
+		retraction.Retractions = append(retraction.Retractions, &pb.Retraction{DocumentId: id, Chunks: []uint32{1}, ExpectedVersion: new(uint64(1))})
+	}
+	s.put(doc("moved", "Some minutes."), doc("filed", slices.Repeat([]string{"Larkspur"}, 100)...))
+	s.permit("doc:moved parent folder:old", "doc:filed parent folder:old", "folder:old viewer user:ana", "folder:new viewer user:ana")
+	s.share("ana", deals...)
+	s.texts("ana", s.share("ana", struck...)...)
+
+	c.Cut(c.Role(cluster.Index), storeNodes(c))
+	s.permit(append(each(3000, "-doc:deal%d viewer user:ana"), "doc:moved parent folder:new", "-folder:old viewer user:ana")...)
+	_, err := s.RetractDocuments(s.ctx(), retraction)
+	require.NoError(t, err)
+	byWord := func(guess string) string {
+		return told(s.search(&pb.SearchRequest{User: "ana", Text: guess + " minutes", Plain: true}))
+	}
+	require.Contains(t, byWord("wrong"), "Some minutes.")
+	require.Equal(t, byWord("wrong"), byWord("quillfeather"))
+	require.Equal(t, byWord("wrong"), byWord("larkspur"))
+	byValue := func(guess string) string {
+		return told(s.search(&pb.SearchRequest{User: "ana", Text: "storm", Limit: 1, Filter: map[string]string{"note": guess}}))
+	}
+	require.Equal(t, byValue("wrong"), byValue(secret))
+}
+
 // A secretive cluster has documents, versions, chunks, titles and values of its own, all of which Ana is to lose.
 type secretive struct {
 	*rig.Cluster
@@ -151,6 +185,13 @@ func startSecretive(t *testing.T, visible []*pb.Document, random *rand.Rand) sec
 		d.Metadata["claimant"] = secret
 		d.MetadataLists["perils"] = client.List(append(valuesIn(d, "perils"), secret)...)
 		documents[i] = d
+	}
+	for i, d := range documents[12:24] {
+		d = proto.CloneOf(d)
+		secret := fmt.Sprintf("%d Dec 2026", 1+random.IntN(28))
+		struck.Retractions = append(struck.Retractions, &pb.Retraction{DocumentId: d.Id, Chunks: []uint32{uint32(len(d.Chunks))}, ExpectedVersion: new(uint64(1))})
+		d.Metadata["opened"], d.Chunks = secret, append(d.Chunks, &pb.Chunk{Text: secret})
+		documents[12+i] = d
 	}
 	documents = slices.Concat(documents, claims(random, each(size, "granted%d")), claims(random, each(size, "struck%d")), claims(random, each(size, "edited%d")))
 	s.put(claims(random, each(3*size, "filed%d"))...)
@@ -181,6 +222,9 @@ func TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer(t *testing.T) {
 	visible := claims(random, each(400, "claim%d"))
 	for _, d := range visible[:12] {
 		delete(d.Metadata, "claimant")
+	}
+	for _, d := range visible[12:24] {
+		delete(d.Metadata, "opened")
 	}
 	both := []secretive{startSecretive(t, visible, seeded(2)), startSecretive(t, visible, seeded(3))}
 	corrected := 0

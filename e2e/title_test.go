@@ -151,10 +151,10 @@ func TestAStaleShardGivesAWithheldTitleNoWeight(t *testing.T) {
 	whileStale := s.wordScores(words.Text)
 	stale, err := s.Search(s.ctx(), &pb.SearchRequest{User: "ana", Text: words.Text, Vector: randomVector(seeded(1))})
 	require.NoError(t, err)
-	require.True(t, stale.GetPartial(), "a search with a vector waits, and the shard can't catch up")
+	require.False(t, stale.GetPartial(), "that would tell that the words match the title")
 	require.Equal(t, []string{"A fence is a loss.", "Damage to a fence."}, textsOf(stale))
 
-	time.AfterFunc(200*time.Millisecond, c.Heal) // most likely while the search waits
+	c.Heal()
 	waited := s.wordScores(words.Text)
 	require.Len(t, waited, 2)
 	require.Equal(t, s.wordScores(words.Text, token), waited)

@@ -28,7 +28,7 @@ Two clusters with the same visible documents and different secrets get the same 
 before: a ranked search whose words matched a withheld title waited two seconds for the stale shard, and was `partial`. The results were right, and the
 flag told that the title matched. Searches and samples now tell the shard, as listings do.
 
-Hybrid search with a vector still waits. [stale-shards-and-labels.md](stale-shards-and-labels.md) has what that test missed.
+[stale-shards-and-labels.md](stale-shards-and-labels.md) has what that test missed.
 
 ## What it costs
 

@@ -1,9 +1,7 @@
 package fanout
 
 import (
-	"bytes"
 	"math"
-	"slices"
 
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/schema/content"
@@ -36,32 +34,18 @@ type document struct {
 func (c *Candidate) Reflects() uint64 { return c.source.progress.GetVersions() }
 
 // DropChunk sets a candidate aside, and has its shard skip the chunk from now on.
-func (c *Candidate) DropChunk() {
-	skip := c.drop()
-	skip.chunks = append(skip.chunks, c.ref())
-}
+func (c *Candidate) DropChunk() { c.drop().addChunk(c.ID, c.Chunk) }
 
 // DropDocument is DropChunk for every chunk of the candidate's content.
-func (c *Candidate) DropDocument() {
-	skip := c.drop()
-	if !slices.Contains(skip.contents, c.ID) {
-		skip.contents = append(skip.contents, c.ID)
-	}
-}
+func (c *Candidate) DropDocument() { c.drop().addContent(c.ID) }
 
-// CloseFolder sets a candidate aside, and tells its shard that a folder no longer admits the user.
-func (c *Candidate) CloseFolder(id []byte) {
-	skip := c.drop()
-	if !slices.ContainsFunc(skip.folders, func(closed []byte) bool { return bytes.Equal(closed, id) }) {
-		skip.folders = append(skip.folders, id)
-	}
-}
+// CloseFolder sets a candidate aside, and tells its shard that a folder no longer admits the user. It reports whether
+// that is new.
+func (c *Candidate) CloseFolder(id []byte) bool { return c.drop().addFolder(id) }
 
 func (c *Candidate) drop() *skip {
-	if c.dropped = true; c.source.skip == nil {
-		c.source.skip = &skip{}
-	}
-	return c.source.skip
+	c.dropped = true
+	return c.source.mistakes()
 }
 
 func (c *Candidate) ref() *wire.ChunkRef {

@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"bytes"
 	"context"
 	"iter"
 	"slices"
@@ -45,7 +44,6 @@ type List struct {
 	source  *source
 	encoded *wire.Listing
 	asked   int
-	skip    skip
 }
 
 // A Listed document has a chunk that matches, says its shard. It proves nothing until it is rechecked.
@@ -107,7 +105,7 @@ func (l *Listing) Relist(ctx context.Context) bool {
 	var calls []call
 	var asked []*List
 	for list := range l.Lists() {
-		if list.source.err == nil && list.source.ceiling == unbounded {
+		if list.source.ceiling == unbounded && list.source.mayAsk() {
 			calls, asked = append(calls, l.callFor(list)), append(asked, list)
 		}
 	}
@@ -124,7 +122,7 @@ func (l *Listing) Relist(ctx context.Context) bool {
 func (l *Listing) callFor(list *List) call {
 	req := l.request(list.asked, 0, NoMinScore)
 	req.Listing = l.query.Listing
-	list.skip.addTo(req)
+	list.source.tell(req)
 	c := l.call(list.source, l.encode(req), list.asked, NoMinScore)
 	acceptProgress := c.accept
 	c.urgent = list.encoded != nil
@@ -230,23 +228,22 @@ func (d *Listed) Candidate() *Candidate {
 func (d *Listed) Dropped() bool { return d.dropped }
 
 // Drop sets the document aside, and has its shard skip it from now on.
-func (d *Listed) Drop() { d.dropped, d.list.skip.contents = true, append(d.list.skip.contents, d.ID) }
-
-// CloseFolder tells the document's shard that a folder no longer admits the user.
-func (d *Listed) CloseFolder(id []byte) {
-	if skip := &d.list.skip; len(skip.folders) == 0 || !bytes.Equal(skip.folders[len(skip.folders)-1], id) {
-		skip.folders = append(skip.folders, id)
-	}
+func (d *Listed) Drop() {
+	d.dropped = true
+	d.list.source.mistakes().addContent(d.ID)
 }
+
+// CloseFolder is as in Candidate.
+func (d *Listed) CloseFolder(id []byte) bool { return d.list.source.mistakes().addFolder(id) }
 
 // MatchWithout sets the document aside, and has Relist ask whether it matches without some chunks, and perhaps its title.
 func (d *Listed) MatchWithout(chunks []uint32, title bool) {
 	list := d.list
 	for _, chunk := range chunks {
-		list.skip.chunks = append(list.skip.chunks, &wire.ChunkRef{Content: d.ID, Chunk: chunk})
+		list.source.mistakes().addChunk(d.ID, chunk)
 	}
 	if title {
-		list.skip.addUntitled(d.ID)
+		list.source.mistakes().addUntitled(d.ID)
 	}
 	d.dropped = true
 	list.Repeat()

@@ -82,7 +82,7 @@ func (s *sampler) call(i, ask int, pilot *wire.ShardSearchRequest) call {
 	from, terms := &s.search.sources[i], s.search.query.SampleTerms
 	req := s.search.request(ask, 0, NoMinScore)
 	req.SampleTerms, req.SampleSlice, req.Pilot = terms, uint32(s.slice), pilot
-	from.skip.addTo(req)
+	from.tell(req)
 	c := s.search.call(from, s.search.encode(req), int(pilot.GetLimit()), NoMinScore)
 	acceptProgress := c.accept
 	c.accept = func(replica int, encoded []byte) error {
@@ -143,7 +143,8 @@ func (s *sampler) draw(recheck Rechecker) (samples []keyword.Sample, settled boo
 	s.lost = false
 	for i, l := range s.lists {
 		if from := &s.search.sources[i]; l != nil && (endsTooSoon(l, s.asked[i], samples) || from.skip.hasUnsentUntitled()) {
-			s.short[i], s.lost = from.err == nil, s.lost || from.err != nil
+			s.short[i] = from.mayAsk()
+			s.lost = s.lost || !s.short[i]
 		}
 	}
 	return samples, !slices.Contains(s.short, true)

@@ -34,25 +34,10 @@ type source struct {
 	asked   int
 	// skip is nil until one of its candidates is dropped.
 	skip *skip
+	// repeats counts the calls towards maxRepeats.
+	repeats int
 	// largeText says that the text still wanted from it is too large for the search's own route.
 	largeText bool
-}
-
-// A skip names what was dropped, for the shard's next request.
-type skip struct {
-	contents []uint64
-	folders  [][]byte
-	chunks   []*wire.ChunkRef
-	// These name the contents whose titles are withheld.
-	untitled, unsentUntitled []uint64
-}
-
-// addTo does nothing if the skip is nil.
-func (s *skip) addTo(req *wire.ShardSearchRequest) {
-	if s != nil {
-		req.Skip, req.SkipChunks, req.ClosedFolders = s.contents, s.chunks, s.folders
-		req.Untitled = s.sendUntitled()
-	}
 }
 
 // A Search gathers the candidates of one query. It knows nothing of permissions: the gateway rechecks
@@ -65,7 +50,7 @@ func (s *skip) addTo(req *wire.ShardSearchRequest) {
 //  2. Rank merges the shards' lists, best first. The gateway takes candidates until enough have passed
 //     its recheck, and drops the others. The score of the last to pass is minScore.
 //  3. TopUp goes back to each shard whose list was cut off above minScore, and tells it what was
-//     dropped. If it asked any, the gateway returns to step 2.
+//     dropped (skip.go). If it asked any, the gateway returns to step 2.
 //  4. Open checks the seals of the winners' text, and fetches the text that didn't come.
 //  5. Complete says whether every partition was searched down to minScore, by a replica that is not far behind
 //     the stores (lag.go). If not, the answer is partial.
@@ -190,7 +175,7 @@ func (s *Search) TopUp(ctx context.Context, minScore float32, winners []*Candida
 	var calls []call
 	var asked []*source
 	for i := range s.sources {
-		if from := &s.sources[i]; from.err == nil && s.mayHoldMore(from, minScore) {
+		if from := &s.sources[i]; s.mayHoldMore(from, minScore) && from.mayAsk() {
 			limit := int(s.query.Limit)
 			ask := min(maxAsk, max(limit+1, 2*from.asked))
 			below := max(NoMinScore, math.Nextafter32(minScore, NoMinScore))
@@ -198,7 +183,7 @@ func (s *Search) TopUp(ctx context.Context, minScore float32, winners []*Candida
 				ask = min(maxAsk, 2*ask)
 			}
 			req := s.request(ask, limit, below)
-			from.skip.addTo(req)
+			from.tell(req)
 			again := s.call(from, s.encode(req), ask, below)
 			again.urgent = true
 			calls, asked = append(calls, again), append(asked, from)

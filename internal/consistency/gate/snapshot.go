@@ -55,7 +55,7 @@ func (s *Snapshot) IsBelow(doc string, folders map[string]bool) bool {
 	return s.state.IsBelow(doc, folders)
 }
 
-// ClosedFolder is [mirror.Snapshot.ClosedFolder].
-func (s *Snapshot) ClosedFolder(doc string) (folder []byte, closed bool) {
-	return s.state.ClosedFolder(doc)
+// ClosedFolders is [mirror.Snapshot.ClosedFolders].
+func (s *Snapshot) ClosedFolders(doc string, yield func(folder []byte) bool) {
+	s.state.ClosedFolders(doc, yield)
 }

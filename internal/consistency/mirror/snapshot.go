@@ -182,12 +182,12 @@ func (h Hints) Equal(other Hints) bool {
 		(same(h.Principals, other.Principals) || same(sorted(h.Principals), sorted(other.Principals)))
 }
 
-// ClosedFolder returns the id of the document's folder, if that folder
-// doesn't admit the user. It lets a stale shard skip the folder's other documents.
-func (s *Snapshot) ClosedFolder(doc string) (folder []byte, closed bool) {
+// ClosedFolders yields the id of the document's folder and of those above it, up to the first that admits the user.
+// They let a stale shard skip those folders' other documents.
+func (s *Snapshot) ClosedFolders(doc string, yield func(folder []byte) bool) {
 	d, _ := s.state.documents.row(s.state.document(doc))
-	if d.parent == 0 {
-		return nil, false
+	for folder := id(d.parent); folder != 0 && !access.Admits(&s.user, s.folderChain(folder, 1)) && yield(s.state.folders.name(folder)); {
+		r, _ := s.state.folders.row(folder)
+		folder = id(r.parent)
 	}
-	return s.state.folders.name(id(d.parent)), !access.Admits(&s.user, s.folderChain(id(d.parent), 1))
 }

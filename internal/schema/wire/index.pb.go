@@ -71,9 +71,10 @@ type ShardSearchRequest struct {
 	IsPilot bool `protobuf:"varint,51,opt,name=is_pilot,json=isPilot,proto3" json:"is_pilot,omitempty"`
 	// If set, it asks for a listing, and has no vector.
 	Listing *ListingRequest `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
-	// Sorted content ids whose titles are withheld, whether or not the replica has heard so. It is for samples, and for
-	// searches without a vector, from protocol 6.
-	Untitled      []uint64 `protobuf:"fixed64,61,rep,packed,name=untitled,proto3" json:"untitled,omitempty"`
+	// Sorted content ids whose titles are withheld, whether or not the replica has heard so. From protocol 6.
+	Untitled []uint64 `protobuf:"fixed64,61,rep,packed,name=untitled,proto3" json:"untitled,omitempty"`
+	// For Selection.recency: the day that some contents are aged from, since the replica may have dates that are withheld.
+	Days          map[uint64]int64 `protobuf:"bytes,65,rep,name=days,proto3" json:"days,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"zigzag64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +273,13 @@ func (x *ShardSearchRequest) GetListing() *ListingRequest {
 func (x *ShardSearchRequest) GetUntitled() []uint64 {
 	if x != nil {
 		return x.Untitled
+	}
+	return nil
+}
+
+func (x *ShardSearchRequest) GetDays() map[uint64]int64 {
+	if x != nil {
+		return x.Days
 	}
 	return nil
 }
@@ -1846,7 +1854,7 @@ type HoldsRequest_Vouch struct {
 
 func (x *HoldsRequest_Vouch) Reset() {
 	*x = HoldsRequest_Vouch{}
-	mi := &file_picket_wire_index_proto_msgTypes[24]
+	mi := &file_picket_wire_index_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1866,7 @@ func (x *HoldsRequest_Vouch) String() string {
 func (*HoldsRequest_Vouch) ProtoMessage() {}
 
 func (x *HoldsRequest_Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[24]
+	mi := &file_picket_wire_index_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1907,7 @@ type ErasedResponse_Blob struct {
 
 func (x *ErasedResponse_Blob) Reset() {
 	*x = ErasedResponse_Blob{}
-	mi := &file_picket_wire_index_proto_msgTypes[25]
+	mi := &file_picket_wire_index_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1919,7 @@ func (x *ErasedResponse_Blob) String() string {
 func (*ErasedResponse_Blob) ProtoMessage() {}
 
 func (x *ErasedResponse_Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[25]
+	mi := &file_picket_wire_index_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +1960,7 @@ var File_picket_wire_index_proto protoreflect.FileDescriptor
 
 const file_picket_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"\x17picket/wire/index.proto\x12\vpicket.wire\x1a\x19picket/wire/listing.proto\"\xc7\x06\n" +
+	"\x17picket/wire/index.proto\x12\vpicket.wire\x1a\x19picket/wire/listing.proto\"\xbf\a\n" +
 	"\x12ShardSearchRequest\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
@@ -1982,7 +1990,11 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x05pilot\x182 \x01(\v2\x1f.picket.wire.ShardSearchRequestR\x05pilot\x12\x19\n" +
 	"\bis_pilot\x183 \x01(\bR\aisPilot\x125\n" +
 	"\alisting\x18< \x01(\v2\x1b.picket.wire.ListingRequestR\alisting\x12\x1a\n" +
-	"\buntitled\x18= \x03(\x06R\buntitledJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\xaa\x02\n" +
+	"\buntitled\x18= \x03(\x06R\buntitled\x12=\n" +
+	"\x04days\x18A \x03(\v2).picket.wire.ShardSearchRequest.DaysEntryR\x04days\x1a7\n" +
+	"\tDaysEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x12R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\xaa\x02\n" +
 	"\tSelection\x12)\n" +
 	"\x05where\x18\x01 \x03(\v2\x13.picket.wire.ClauseR\x05where\x12\x18\n" +
 	"\afolders\x18\x02 \x03(\fR\afolders\x12\x1c\n" +
@@ -2120,7 +2132,7 @@ func file_picket_wire_index_proto_rawDescGZIP() []byte {
 	return file_picket_wire_index_proto_rawDescData
 }
 
-var file_picket_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_picket_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_picket_wire_index_proto_goTypes = []any{
 	(*ShardSearchRequest)(nil),  // 0: picket.wire.ShardSearchRequest
 	(*Selection)(nil),           // 1: picket.wire.Selection
@@ -2146,34 +2158,36 @@ var file_picket_wire_index_proto_goTypes = []any{
 	(*ErasedResponse)(nil),      // 21: picket.wire.ErasedResponse
 	(*RemainsRequest)(nil),      // 22: picket.wire.RemainsRequest
 	(*RemainsResponse)(nil),     // 23: picket.wire.RemainsResponse
-	(*HoldsRequest_Vouch)(nil),  // 24: picket.wire.HoldsRequest.Vouch
-	(*ErasedResponse_Blob)(nil), // 25: picket.wire.ErasedResponse.Blob
-	(*ListingRequest)(nil),      // 26: picket.wire.ListingRequest
-	(*Listing)(nil),             // 27: picket.wire.Listing
+	nil,                         // 24: picket.wire.ShardSearchRequest.DaysEntry
+	(*HoldsRequest_Vouch)(nil),  // 25: picket.wire.HoldsRequest.Vouch
+	(*ErasedResponse_Blob)(nil), // 26: picket.wire.ErasedResponse.Blob
+	(*ListingRequest)(nil),      // 27: picket.wire.ListingRequest
+	(*Listing)(nil),             // 28: picket.wire.Listing
 }
 var file_picket_wire_index_proto_depIdxs = []int32{
 	6,  // 0: picket.wire.ShardSearchRequest.skip_chunks:type_name -> picket.wire.ChunkRef
 	1,  // 1: picket.wire.ShardSearchRequest.selection:type_name -> picket.wire.Selection
 	4,  // 2: picket.wire.ShardSearchRequest.keywords:type_name -> picket.wire.Keywords
 	0,  // 3: picket.wire.ShardSearchRequest.pilot:type_name -> picket.wire.ShardSearchRequest
-	26, // 4: picket.wire.ShardSearchRequest.listing:type_name -> picket.wire.ListingRequest
-	3,  // 5: picket.wire.Selection.where:type_name -> picket.wire.Clause
-	2,  // 6: picket.wire.Selection.recency:type_name -> picket.wire.Recency
-	7,  // 7: picket.wire.ShardSearchResponse.candidates:type_name -> picket.wire.Candidate
-	8,  // 8: picket.wire.ShardSearchResponse.progress:type_name -> picket.wire.Progress
-	5,  // 9: picket.wire.ShardSearchResponse.samples:type_name -> picket.wire.Samples
-	27, // 10: picket.wire.ShardSearchResponse.listing:type_name -> picket.wire.Listing
-	6,  // 11: picket.wire.FetchRequest.refs:type_name -> picket.wire.ChunkRef
-	14, // 12: picket.wire.HoldsRequest.slots:type_name -> picket.wire.Slot
-	24, // 13: picket.wire.HoldsRequest.vouch:type_name -> picket.wire.HoldsRequest.Vouch
-	14, // 14: picket.wire.CopyRequest.slots:type_name -> picket.wire.Slot
-	14, // 15: picket.wire.ListResponse.slots:type_name -> picket.wire.Slot
-	25, // 16: picket.wire.ErasedResponse.blobs:type_name -> picket.wire.ErasedResponse.Blob
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	27, // 4: picket.wire.ShardSearchRequest.listing:type_name -> picket.wire.ListingRequest
+	24, // 5: picket.wire.ShardSearchRequest.days:type_name -> picket.wire.ShardSearchRequest.DaysEntry
+	3,  // 6: picket.wire.Selection.where:type_name -> picket.wire.Clause
+	2,  // 7: picket.wire.Selection.recency:type_name -> picket.wire.Recency
+	7,  // 8: picket.wire.ShardSearchResponse.candidates:type_name -> picket.wire.Candidate
+	8,  // 9: picket.wire.ShardSearchResponse.progress:type_name -> picket.wire.Progress
+	5,  // 10: picket.wire.ShardSearchResponse.samples:type_name -> picket.wire.Samples
+	28, // 11: picket.wire.ShardSearchResponse.listing:type_name -> picket.wire.Listing
+	6,  // 12: picket.wire.FetchRequest.refs:type_name -> picket.wire.ChunkRef
+	14, // 13: picket.wire.HoldsRequest.slots:type_name -> picket.wire.Slot
+	25, // 14: picket.wire.HoldsRequest.vouch:type_name -> picket.wire.HoldsRequest.Vouch
+	14, // 15: picket.wire.CopyRequest.slots:type_name -> picket.wire.Slot
+	14, // 16: picket.wire.ListResponse.slots:type_name -> picket.wire.Slot
+	26, // 17: picket.wire.ErasedResponse.blobs:type_name -> picket.wire.ErasedResponse.Blob
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_index_proto_init() }
@@ -2188,7 +2202,7 @@ func file_picket_wire_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_index_proto_rawDesc), len(file_picket_wire_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -166,7 +166,7 @@ func (s *search) guessAndAsk(ctx context.Context, time int64) {
 // weighAndAsk settles the samples, and asks for candidates. It needs the fence to have come.
 func (s *search) weighAndAsk(ctx context.Context) error {
 	k := s.keywords
-	for round := 1; s.needsSamples(); round++ {
+	for asks := 1; s.needsSamples(); {
 		var samples []keyword.Sample
 		var settled, sameHints bool
 		var time int64
@@ -180,18 +180,20 @@ func (s *search) weighAndAsk(ctx context.Context) error {
 			return err
 		case !k.sampling.Complete() && k.sampling.Overloaded() != nil:
 			return k.sampling.Overloaded()
-		case round < maxAsks && s.awaitTitles(ctx):
+		case asks < maxAsks && s.awaitTitles(ctx):
+			asks++
 			s.askForSamples(ctx, time)
 		case settled && sameHints:
 			s.useWeights(k.terms.Weigh(samples))
 			s.ask(ctx, time)
-		case round == maxAsks:
-			s.askUnweighed(ctx, time)
-		case !sameHints:
-			s.askForSamples(ctx, time)
-		default:
+		case sameHints:
 			s.metrics.topUps.Inc()
 			k.sampling.TopUp(ctx)
+		case asks < maxAsks:
+			asks++
+			s.askForSamples(ctx, time)
+		default:
+			s.askUnweighed(ctx, time)
 		}
 	}
 	return nil

@@ -24,7 +24,7 @@ type listing struct {
 	*fanout.Listing
 	// hints are the user's as the shards were told them.
 	hints mirror.Hints
-	// asks counts its rounds to the index, and awaited is what its lists reflected when it last took a fence.
+	// asks counts how often it has begun, and awaited is what its lists reflected when it last took a fence.
 	asks    int
 	awaited [2]uint64
 }
@@ -62,11 +62,10 @@ func (s *search) list(ctx context.Context, l *listing, hints mirror.Hints, req *
 
 // relist reports whether it has gone back to some shards.
 func (s *search) relist(ctx context.Context, l *listing) bool {
-	if l.asks >= maxAsks || !l.Relist(ctx) {
+	if !l.Relist(ctx) {
 		return false
 	}
 	s.metrics.topUps.Inc()
-	l.asks++
 	return true
 }
 
@@ -103,9 +102,7 @@ func (s *search) admitListed(snap *gate.Snapshot, d *fanout.Listed, text *gate.T
 	switch {
 	case !ok && !snap.AllowsSome(d.Key) || !s.isWithin(snap, d.Doc):
 		d.Drop()
-		if folder, closed := snap.ClosedFolder(d.Doc); closed {
-			d.CloseFolder(folder)
-		}
+		snap.ClosedFolders(d.Doc, d.CloseFolder)
 	case !ok || titleIsWithheld && s.keywords != nil && !d.WithoutTitle():
 		d.MatchWithout(snap.Withheld(d.Key))
 	default:

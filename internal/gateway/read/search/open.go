@@ -21,6 +21,8 @@ type failure struct {
 	winner int
 	// wholeDocument says that its document's other chunks would fail too. lost says that the answer is partial without it.
 	wholeDocument, lost bool
+	// redated says that its shard will score it again.
+	redated bool
 }
 
 // openWinners gets the text of the winners and their context, and holds each winner to the filter and to its score.
@@ -38,6 +40,10 @@ func (s *search) openWinners(ctx context.Context, v *verdict) (f textFaults, err
 		if passes, undecided := v.passages[i].Passes(s.where); !passes {
 			f.failed = append(f.failed, failure{winner: i, wholeDocument: true, lost: undecided})
 		} else if confirmed, matches := s.confirmWords(c, &v.passages[i]); !confirmed {
+			if matches && s.redate(c, &v.passages[i]) {
+				f.failed = append(f.failed, failure{winner: i, redated: true})
+				continue
+			}
 			awaited := titleIsStale(v.snapshot, c, &v.passages[i])
 			if awaited {
 				s.keywords.noteStaleTitle(v.snapshot, &v.passages[i])
@@ -55,7 +61,7 @@ func (s *search) dropFailed(v *verdict, f textFaults) {
 	for _, failed := range f.failed {
 		if c := v.winners[failed.winner]; failed.wholeDocument {
 			c.DropDocument()
-		} else {
+		} else if !failed.redated {
 			s.dropChunk(c)
 		}
 		s.lostText = s.lostText || failed.lost

@@ -80,12 +80,10 @@ func (s *search) drop(snap *gate.Snapshot, c *fanout.Candidate) {
 	dropDocument(snap, c)
 }
 
-// dropDocument sets a candidate's document aside, and its folder too if the user has lost that.
+// dropDocument sets a candidate's document aside, and its folders too if the user has lost them.
 func dropDocument(snap *gate.Snapshot, c *fanout.Candidate) {
 	c.DropDocument()
-	if folder, closed := snap.ClosedFolder(c.Doc); closed {
-		c.CloseFolder(folder)
-	}
+	snap.ClosedFolders(c.Doc, c.CloseFolder)
 }
 
 // dropChunk sets a candidate aside, though the other chunks of its document may yet win.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -13,10 +12,9 @@ import (
 )
 
 const (
-	// maxRounds bounds the rechecks of one search. Nearly all need one. The late ones only replace winners whose text has
-	// failed with candidates that are at hand, and after the last the answer is partial.
-	maxRounds = 256
-	// maxAsks bounds how often a search goes to the index for candidates.
+	// maxAsks bounds how often a search begins, when what it has told the shards keeps changing. Its other rounds need no
+	// bound here: each drops a candidate, takes a fence for a new reply, or makes a call that package fanout has allowed.
+	// To count those would let hidden chunks make an answer partial.
 	maxAsks = 8
 	// indexTimeout bounds wait_for_index.
 	indexTimeout = 30 * time.Second
@@ -32,8 +30,8 @@ type search struct {
 	// found has the shards' candidates, and hints the user's principals and level as the shards were told them.
 	found *fanout.Search
 	hints mirror.Hints
-	// mended counts the rounds that have gone back to the index or the stores. Only those count towards maxAsks.
-	mended int
+	// restarts counts how often it has begun again.
+	restarts int
 	// refenced says that it has taken another fence since the index first answered.
 	refenced bool
 	// refencedForText says that it has taken one because text had changed, which it may after any earlier fence.
@@ -87,13 +85,13 @@ func (s *search) answer(ctx context.Context, req *picketv1.SearchRequest) (*pick
 		}
 		watch.end(stepIndex)
 	}
-	for round := 1; round <= maxRounds; round++ {
+	for ctx.Err() == nil {
 		v, err := s.recheck(ctx)
 		if err != nil {
 			return nil, err
 		}
 		watch.end(stepRecheck)
-		again, err := s.nextStep(ctx, v, round)
+		again, err := s.nextStep(ctx, v)
 		if !again && err == nil {
 			again, err = s.settleTally(ctx, v)
 		}
@@ -105,11 +103,7 @@ func (s *search) answer(ctx context.Context, req *picketv1.SearchRequest) (*pick
 			return s.respond(v)
 		}
 	}
-	return nil, errKeptChanging()
-}
-
-func errKeptChanging() error {
-	return refusal.Unavailable(refusal.Incomplete, "the results kept changing while they were being read")
+	return nil, ctx.Err()
 }
 
 func (s *search) prepare(ctx context.Context, req *picketv1.SearchRequest) (err error) {
@@ -154,10 +148,9 @@ func (s *search) ask(ctx context.Context, time int64) {
 
 // nextStep does the next thing that the verdict calls for, and reports whether to recheck again. Otherwise every winner
 // has its text.
-func (s *search) nextStep(ctx context.Context, v *verdict, round int) (again bool, err error) {
-	mayAsk := s.mended+1 < maxAsks
+func (s *search) nextStep(ctx context.Context, v *verdict) (again bool, err error) {
+	mayAsk := s.restarts+1 < maxAsks
 	if again, err := s.mendCandidates(ctx, v, mayAsk); again || err != nil {
-		s.mended++
 		return again, err
 	}
 	faults, err := s.openWinners(ctx, v)
@@ -172,11 +165,7 @@ func (s *search) nextStep(ctx context.Context, v *verdict, round int) (again boo
 		return true, nil
 	}
 	s.dropFailed(v, faults)
-	again = len(faults.failed) > 0
-	if again && round == maxRounds {
-		s.lostText, again = true, false
-	}
-	return again, ctx.Err()
+	return len(faults.failed) > 0, ctx.Err()
 }
 
 // mendCandidates reports whether the verdict's candidates were not those that its snapshot calls for. If so, it has
@@ -184,16 +173,18 @@ func (s *search) nextStep(ctx context.Context, v *verdict, round int) (again boo
 func (s *search) mendCandidates(ctx context.Context, v *verdict, mayAsk bool) (bool, error) {
 	switch {
 	case mayAsk && s.awaitTitles(ctx):
+		s.restarts++
 		return true, s.askAgain(ctx, v.time())
 	case v.reweigh: // even if it may not ask, since the scores depend on what the user may no longer see
 		return true, s.reweigh(ctx, v, mayAsk)
 	case mayAsk && (!v.hints.Equal(s.hints) || s.hasNewExempt(s.found)): // what the shards were told has changed
+		s.restarts++
 		s.hints = v.hints
 		s.ask(ctx, v.time())
 		return true, nil
 	case s.needsFence(v):
 		return true, s.refence(ctx)
-	case mayAsk && s.found.TopUp(ctx, v.minScore, v.winners):
+	case s.found.TopUp(ctx, v.minScore, v.winners):
 		s.metrics.topUps.Inc()
 		return true, nil
 	}

@@ -28,8 +28,8 @@ type sortedSearch struct {
 	corrected map[uint64]metadata.SortKey
 	// winners has the documents of the latest verdict's.
 	winners []placed
-	// spare is how many more documents than the limit are confirmed at once. It doubles while some keep failing, since to
-	// run out of rounds would show that many withheld values meet the filter.
+	// spare is how many more documents than the limit are confirmed at once. It doubles while some keep failing, so that
+	// many withheld values take few rounds.
 	spare int
 }
 
@@ -72,7 +72,7 @@ func (s *sortedSearch) run(ctx context.Context) (*picketv1.SearchResponse, error
 		return nil, err
 	}
 	s.ask(ctx, hints, now)
-	for range maxRounds {
+	for {
 		v, err := s.recheck(ctx)
 		if err != nil {
 			return nil, err
@@ -88,7 +88,6 @@ func (s *sortedSearch) run(ctx context.Context) (*picketv1.SearchResponse, error
 			return s.respond(v)
 		}
 	}
-	return nil, errKeptChanging()
 }
 
 func (s *sortedSearch) ask(ctx context.Context, hints mirror.Hints, time int64) {

@@ -15,7 +15,7 @@ import (
 // samples of that document are wrong. So a search by words drops those.
 //
 // If the title is withheld, it asks again, and tells the shard so. To wait would show that the query matched the title.
-// If the search has a vector too, it waits for the shard, and begins again.
+// Only until an upgrade from protocol 5 is final, since those shards can't be told, does it wait and begin again.
 //
 // Every retraction of a chunk has an innocent title cleared, but a shard that has missed both steps still has it right.
 // So a search waits for a cleared title only if a winner's score proves to be wrong. Otherwise the title is at most late.
@@ -28,7 +28,7 @@ func (k *keywords) dropIfTitleIsStale(snap *gate.Snapshot, c *fanout.Candidate, 
 	if withheld, _ := passage.Withholds(); k == nil || !withheld || !titleIsStale(snap, c, passage) {
 		return false
 	}
-	if !k.withVector && protocol.InForce(wire.ListingProtocol) {
+	if protocol.InForce(wire.ListingProtocol) {
 		isStale := !c.IsUntitled()
 		if isStale {
 			c.DropTitle()

@@ -156,7 +156,7 @@ func (s *search) survey(ctx context.Context, words []keyword.Spelling) (*survey,
 	slices.Sort(req.SampleTerms)
 	req.SampleTerms = slices.Compact(req.SampleTerms)
 	of := &survey{Survey: s.Index.Survey(ctx, s.layout, req, s.indexed)}
-	for round := 1; ; round++ {
+	for {
 		err := s.read.At(ctx, func(snap *gate.Snapshot) {
 			if samples, settled := of.Draw(surveyRechecker{snap}); settled {
 				of.keep(snap, req.SampleTerms, samples)
@@ -167,7 +167,7 @@ func (s *search) survey(ctx context.Context, words []keyword.Spelling) (*survey,
 			return nil, err
 		case of.snapshot != nil && of.Complete():
 			return of, nil
-		case of.snapshot != nil || round == maxAsks:
+		case of.snapshot != nil:
 			return nil, cmp.Or(of.Overloaded(), errUnsurveyed)
 		}
 		s.metrics.topUps.Inc()

@@ -1,0 +1,148 @@
+package fanout
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// A shard that is behind the stores proposes what the user may no longer see. If that could use up a search's calls,
+// partial would tell that hidden text matches the query. So there is one rule:
+//
+//	A shard is told whatever it had wrong, and a call that tells it something new is not counted.
+//
+// Hidden content then costs time, and never changes the answer. The calls end, since a shard holds only so much. They
+// also end after MaxLag, when a shard that has still not caught up makes every answer partial, whatever was asked.
+
+const (
+	// maxRepeats bounds the calls that one search makes to a shard with nothing new to tell it.
+	maxRepeats = 7
+	// foldersAfter is how long a search by words or filters names only documents, and not their closed folders. A folder saves
+	// calls, but the shard also skips what has since left it or been granted below it, and that loss would tell that
+	// hidden text matched. After this long the wait has told as much. A search by a vector alone promises no particular chunk.
+	foldersAfter = 2 * time.Second
+)
+
+// A skip is what a search has found a shard to have wrong. Each later request to that shard carries all of it.
+type skip struct {
+	contents []uint64
+	folders  [][]byte
+	chunks   []*wire.ChunkRef
+	// untitled names the contents whose titles are withheld, and days gives contents the dates that may be shown.
+	untitled []uint64
+	days     map[uint64]int64
+
+	// order numbers all of those as they were found. The latest request had the first told, and toldUntitled of untitled.
+	order              map[mistake]int
+	told, toldUntitled int
+	since              time.Time
+}
+
+// A mistake is one entry of a skip.
+type mistake struct {
+	kind    mistakeKind
+	content uint64
+	// number is a chunk's position, or a day.
+	number int64
+	folder string
+}
+
+type mistakeKind uint8
+
+const (
+	hiddenContent mistakeKind = iota
+	hiddenChunk
+	closedFolder
+	withheldTitle
+	wrongDay
+)
+
+// mistakes returns the source's skip, which it makes if need be.
+func (from *source) mistakes() *skip {
+	if from.skip == nil {
+		from.skip = &skip{days: map[uint64]int64{}, order: map[mistake]int{}, since: time.Now()}
+	}
+	return from.skip
+}
+
+// mayAsk reports whether the search may go back to the shard.
+func (from *source) mayAsk() bool {
+	return from.err == nil && (from.repeats < maxRepeats || from.hasNews())
+}
+
+func (from *source) hasNews() bool {
+	s := from.skip
+	return s != nil && len(s.order) > s.told && time.Since(s.since) < MaxLag
+}
+
+// tell adds to a request all that the shard has had wrong, and counts the call unless some of that is new.
+func (from *source) tell(req *wire.ShardSearchRequest) {
+	if !from.hasNews() {
+		from.repeats++
+	}
+	if s := from.skip; s != nil {
+		slices.Sort(s.untitled)
+		req.Skip, req.SkipChunks, req.Untitled, req.Days = s.contents, s.chunks, s.untitled, s.days
+		if len(req.Vector) > 0 && req.Keywords == nil || time.Since(s.since) > foldersAfter {
+			req.ClosedFolders = s.folders
+		}
+		s.told, s.toldUntitled = len(s.order), len(s.untitled)
+	}
+}
+
+// hasHeard reports whether the source's latest reply answers a request that named a mistake.
+func (from *source) hasHeard(m mistake) bool {
+	if from.skip == nil || from.err != nil {
+		return false
+	}
+	number, known := from.skip.order[m]
+	return known && number < from.skip.told
+}
+
+func (s *skip) add(m mistake) (isNew bool) {
+	if _, known := s.order[m]; known {
+		return false
+	}
+	s.order[m] = len(s.order)
+	return true
+}
+
+func (s *skip) addContent(id uint64) {
+	if s.add(mistake{kind: hiddenContent, content: id}) {
+		s.contents = append(s.contents, id)
+	}
+}
+
+func (s *skip) addChunk(id uint64, chunk uint32) {
+	if s.add(mistake{kind: hiddenChunk, content: id, number: int64(chunk)}) {
+		s.chunks = append(s.chunks, &wire.ChunkRef{Content: id, Chunk: chunk})
+	}
+}
+
+func (s *skip) addFolder(id []byte) (isNew bool) {
+	if isNew = s.add(mistake{kind: closedFolder, folder: string(id)}); isNew {
+		s.folders = append(s.folders, id)
+	}
+	return isNew
+}
+
+// askAgain sets a candidate aside, and has TopUp go back to its shard if the chunk could win with any lower score.
+func (c *Candidate) askAgain() *skip {
+	c.source.ceiling = max(c.source.ceiling, math.Nextafter32(c.Score, unbounded))
+	return c.drop()
+}
+
+// Redate sets a candidate aside, and has its shard asked again, to age the document from another day. It reports false,
+// and does nothing, if the shard had been told that day.
+func (c *Candidate) Redate(day int64) bool {
+	m := mistake{kind: wrongDay, content: c.ID, number: day}
+	if c.source.hasHeard(m) {
+		return false
+	}
+	s := c.askAgain()
+	s.add(m)
+	s.days[c.ID] = day
+	return true
+}
