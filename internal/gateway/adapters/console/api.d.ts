@@ -31,10 +31,13 @@ type TrailProblem = { gateway?: string; message: string };
 type RecordedChange = {
   time: string; author?: string; action: string; object: string; subject?: string; version?: string; detail?: string; sources?: string[]; source?: string;
 };
+type LegalHold = { documentId: string; reason: string; author: string; time: string };
 type LostTime = { store: string; from: string; to: string };
-type Preview = {
+type Preview = Listing & {
   peopleGaining?: string; documentsGained?: string; peopleLosing?: string; documentsLost?: string;
-  places?: { place: string; peopleGaining?: number; walled?: boolean; level?: number }[];
+  places?: {
+    place: string; documents?: string; peopleGaining?: number; peopleLosing?: number; gaining?: string[]; losing?: string[]; walled?: boolean; level?: number;
+  }[];
 };
 type Write = { changes: ({ add: Relationship } | { remove: Relationship })[]; keepWalls: boolean; checkEffect?: boolean; requestId?: string };
 type Saved = { token: string; changed: boolean[]; held?: object[]; stillAllowed?: Relationship[] };
@@ -73,13 +76,15 @@ type Procedures = {
   "PermissionService/CheckNames": [{ names: string[] }, { unknown?: { name: string; similar?: string }[] }];
   "AccessService/WhoCan": [{ documentId: string } | { pageToken: string }, Listing & { users?: string[] }];
   "AccessService/CanSee": [{ user: string } | { pageToken: string }, Listing & { documents?: { documentId: string; version: string; chunks?: number }[] }];
-  "AccessService/Preview": [{ write: Write }, Preview];
+  "AccessService/Preview": [{ write: Write } | { pageToken: string }, Preview];
   "AuditService/WhoSaw": [
     { user: string; documentId: string; from?: string; limit: number; pageToken: string },
     Paged & { showings?: Showing[]; problems?: TrailProblem[]; uncertain?: TrailProblem[] },
   ];
   "AuditService/ListChanges": [{ name: string; from?: string; pageToken: string }, Paged & { changes?: RecordedChange[]; snapshot?: string; keptSince?: string; lost?: LostTime[] }];
-  "RetentionService/ListKept": [{}, { holds?: { documentId: string; reason: string; author: string; time: string }[] }];
+  "RetentionService/ListKept": [{ documentId?: string }, { holds?: LegalHold[]; versions?: string[] }];
+  "RetentionService/ReadKept": [{ documentId: string; version: string }, Whole];
+  "RetentionService/Hold": [{ documentId: string; reason: string }, { partlyErased?: boolean }];
   "TokenService/DecodeToken": [{ token: string }, Decoded];
   "AuditService/Explain": [{ user: string; documentId: string; snapshot: string }, Explanation];
   "PermissionService/WritePermissions": [Write, Saved];

@@ -1,11 +1,12 @@
 // Asks an auditor's questions, and shows the answers as tables. Their columns and cells are those of the commands' --csv.
 
 import { call, gatewayTime, misspelt } from "./api.js";
+import { writeOf } from "./changes.js";
 import { button, byId, count, el, failure, field, fill, name, onSubmit, plural, utc, waiting } from "./dom.js";
 import { decode, inFull } from "./snapshot.js";
 
-/** @typedef {{doc: string, user: string, name: string, from?: string}} Asked */
-/** @typedef {{rows: string[][], next?: string, total?: string, snapshot?: string, warnings?: (string | undefined)[]}} Part */
+/** @typedef {{doc: string, user: string, name: string, from?: string, write: Write}} Asked */
+/** @typedef {{rows: string[][], next?: string, total?: string, snapshot?: string, summary?: string, warnings?: (string | undefined)[]}} Part */
 /** @typedef {{command: string, fields: string[], columns: string[], page: (asked: Asked, pageToken: string, unwanted: AbortSignal) => Promise<Part>}} Question */
 
 const rowsShown = 1000;
@@ -13,6 +14,22 @@ const rowsShown = 1000;
 const mostLettersInName = 28;
 
 const iso = (/** @type {string} */ time) => new Date(time).toISOString();
+
+/** The fields that a question may have. */
+const allFields = ["doc", "user", "name", "from", "verb", "subject", "relation", "object"];
+
+/**
+ * @param {string[]} first
+ * @param {number} all
+ */
+const people = (first, all) => first.join(", ") + (all > first.length ? ` and ${count(all - first.length)} more` : "");
+
+/**
+ * @param {string} verb
+ * @param {string} [users]
+ * @param {string} [documents]
+ */
+const effect = (verb, users = "0", documents = "0") => `${plural(Number(users), "user")} would ${verb} ${plural(Number(documents), "document")}`;
 
 /** @type {Record<string, Question>} */
 const questions = {
@@ -58,6 +75,18 @@ const questions = {
       };
     },
   },
+  "Who would gain or lose by a change?": {
+    command: "preview", fields: ["verb", "subject", "relation", "object"], columns: ["place", "documents", "gaining", "losing", "walled", "level"],
+    async page({ write }, pageToken, unwanted) {
+      const found = await call("AccessService/Preview", pageToken ? { pageToken } : { write }, unwanted);
+      return {
+        rows: (found.places ?? []).map((p) => [p.place, p.documents ?? "0", people(p.gaining ?? [], p.peopleGaining ?? 0),
+          people(p.losing ?? [], p.peopleLosing ?? 0), p.walled ? "yes" : "no", String(p.level ?? 0)]),
+        next: found.nextPageToken, total: found.total, snapshot: found.snapshot,
+        summary: `${effect("gain", found.peopleGaining, found.documentsGained)}, and ${effect("lose", found.peopleLosing, found.documentsLost)}. Nothing was changed.`,
+      };
+    },
+  },
   "What is on legal hold?": {
     command: "holds", fields: [], columns: ["held", "since", "by", "reason"],
     async page(_asked, _pageToken, unwanted) {
@@ -77,7 +106,7 @@ export function startAudit() {
     latest.abort();
     fill("answer");
     const { fields } = questions[field("question").value];
-    for (const id of ["doc", "user", "name", "from"]) /** @type {HTMLElement} */ (byId(`audit-${id}`).parentElement).hidden = !fields.includes(id);
+    for (const id of allFields) /** @type {HTMLElement} */ (byId(`audit-${id}`).parentElement).hidden = !fields.includes(id);
   };
   byId("audit-form").addEventListener("input", reset);
   reset();
@@ -105,12 +134,13 @@ async function answer(wanted) {
   latest.abort();
   latest = new AbortController();
   const [{ signal }, question] = [latest, questions[field("question").value]];
-  const [doc, user, any, from] = ["doc", "user", "name", "from"].map((id) => (question.fields.includes(id) ? field(`audit-${id}`).value : ""));
-  const names = [doc && `doc:${doc}`, user && `user:${user}`, any].filter(Boolean);
+  const [doc, user, any, from, verb, subject, relation, object] = allFields.map((id) => (question.fields.includes(id) ? field(`audit-${id}`).value : ""));
+  const names = [doc && `doc:${doc}`, user && `user:${user}`, any, subject, object].filter(Boolean);
+  const write = writeOf(verb === "add" ? "add" : "remove", { subject, relation, object });
   fill("answer", waiting("Asking… A long range may take minutes."));
   const began = gatewayTime(); // an answer without a snapshot is complete up to then
   try {
-    const parts = await readPages(question, { doc, user, name: any, from: from ? `${from}T00:00:00Z` : undefined }, wanted, signal);
+    const parts = await readPages(question, { doc, user, name: any, from: from ? `${from}T00:00:00Z` : undefined, write }, wanted, signal);
     const rows = parts.flatMap((part) => part.rows);
     const doubt = rows.length === 0 && names.length > 0 ? await misspelt(...names) : "";
     const snapshot = parts[0].snapshot ? await decode(parts[0].snapshot) : undefined;
@@ -120,6 +150,7 @@ async function answer(wanted) {
     const total = parts[0].total ?? (parts.at(-1)?.next ? undefined : rows.length);
     fill("answer",
       ...[doubt, ...gaps].map((warning) => !!warning && el("p.notice.warn", warning)),
+      !!parts[0].summary && el("p.card.summary", parts[0].summary),
       el("div.bar",
         el("div",
           el("div.count", el("b", total === undefined ? `Over ${plural(rowsShown, "row")}` : plural(Number(total), "row")), ` as of ${utc(time)}`,
@@ -128,7 +159,7 @@ async function answer(wanted) {
           snapshot && el("div.faint", inFull(snapshot))),
         rows.length > 0 && button("download", "Download all as CSV", () => answer(Infinity))),
       rows.length > 0 && table(question.columns, rows.slice(0, rowsShown)));
-    if (wanted === Infinity) download([question.command, ...names, from && `since-${from}`], time, [question.columns, ...rows], gaps);
+    if (wanted === Infinity) download([question.command, verb, relation, ...names, from && `since-${from}`], time, [question.columns, ...rows], gaps);
   } catch (error) {
     if (!signal.aborted) fill("answer", failure(error));
   }

@@ -57,7 +57,7 @@ export function confirmChange(verb, relationship) {
  * @param {Relationship} relationship
  * @returns {Write}
  */
-const writeOf = (verb, relationship) => ({ changes: [verb === "add" ? { add: relationship } : { remove: relationship }], keepWalls: true });
+export const writeOf = (verb, relationship) => ({ changes: [verb === "add" ? { add: relationship } : { remove: relationship }], keepWalls: true });
 
 /**
  * @param {Verb} verb

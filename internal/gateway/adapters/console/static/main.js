@@ -6,6 +6,7 @@ import { startAudit } from "./audit.js";
 import { startChanges } from "./changes.js";
 import { startCluster } from "./cluster.js";
 import { byId, el, failure, field, fill, ignoreSecondClicks, onSubmit } from "./dom.js";
+import { startHolds } from "./holds.js";
 import { startReview } from "./review.js";
 import { startSearch } from "./search.js";
 
@@ -41,14 +42,17 @@ function askForKey(why) {
 /** @param {Caller} caller */
 function showView(caller) {
   const audits = may(caller, "audit");
-  const views = { search: true, audit: audits, review: audits || may(caller, "permissions"), cluster: audits };
-  const current = Object.entries(views).find(([view, allowed]) => allowed && location.hash === `#${view}`)?.[0] ?? "search";
-  byId("tabs").hidden = !views.review;
+  const review = audits || may(caller, "permissions");
+  const holds = audits || may(caller, "kept") || may(caller, "documents");
+  const views = { search: review || may(caller, "search") || !holds, audit: audits, review, holds, cluster: audits };
+  const current = Object.entries(views).find(([view, allowed]) => allowed && location.hash === `#${view}`)?.[0] ?? (views.search ? "search" : "holds");
+  byId("tabs").hidden = !review && !holds;
   for (const [view, allowed] of Object.entries(views)) {
     byId(`tab-${view}`).hidden = !allowed;
     byId(`view-${view}`).hidden = view !== current;
     byId(`tab-${view}`).ariaCurrent = view === current ? "page" : null;
   }
+  byId(`view-${current}`).dispatchEvent(new Event("shown"));
 }
 
 /**
@@ -61,17 +65,18 @@ function start(caller, link) {
   for (const [id, scope] of Object.entries({ searching: "search", access: "audit", changes: "permissions" })) {
     byId(id).hidden = !may(caller, scope);
   }
-  if (!["search", "audit", "permissions"].some((scope) => may(caller, scope))) {
-    fill("view-search", failure("The console needs a key with the scope search, permissions, audit or admin."));
+  if (!["search", "audit", "permissions", "documents", "kept"].some((scope) => may(caller, scope))) {
+    fill("view-search", failure("The console needs a key with the scope search, permissions, documents, audit, kept or admin."));
     return showView(caller);
   }
+  startHolds(caller);
   showView(caller);
   addEventListener("hashchange", () => showView(caller));
   document.body.classList.toggle("staff", caller.user !== undefined);
   startSearch(caller, link);
   startAccess(caller);
   startChanges(caller);
-  if (!byId("tabs").hidden) startReview(caller);
+  if (!byId("tab-review").hidden) startReview(caller);
   if (!may(caller, "audit")) return;
   startAudit();
   startCluster();

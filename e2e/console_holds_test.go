@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/lab/rig"
+)
+
+// signInWith opens the console with a new key that has some scopes.
+func signInWith(t *testing.T, browser string, c *rig.Cluster, scopes string) tab {
+	key := picket(t, "key", "create", "--dir", c.Dir, "--scope", scopes, strings.ReplaceAll(scopes, ",", "-"))
+	b := openTab(t, browser)
+	b.visit(c.URL(0))
+	b.enter("#key", strings.TrimSpace(key))
+	b.click("#sign-in button")
+	b.mentions("#caller", "key:")
+	return b
+}
+
+func TestAnAuditKeyPreviewsAChangeInTheConsole(t *testing.T) {
+	browser := findBrowser(t)
+	c, s := start(t, oneOfEach)
+	s.put(doc("a", "One"), doc("b", "Two"))
+	s.permit("doc:a parent folder:claims", "doc:b parent folder:claims", "folder:claims viewer user:ana",
+		"group:legal member user:bo", "group:legal member user:cy")
+	b := signInWith(t, browser, c, "audit")
+	preview := func(verb, subject, relation, object string) {
+		b.enter("#audit-verb", verb)
+		b.enter("#audit-subject", subject)
+		b.enter("#audit-relation", relation)
+		b.enter("#audit-object", object)
+		b.click("#ask")
+	}
+	b.askAuditor("Who would gain or lose by a change?", "#audit-object", "")
+	b.mentions("#answer .bad", "Refused")
+	preview("add", "group:legal", "viewer", "folder:claims")
+	b.shows("#answer .summary", "2 users would gain 2 documents, and 0 users would lose 0 documents. Nothing was changed.")
+	b.mentions("#answer tbody tr", "bo, cy")
+	b.screenshot()
+	preview("add", "user:ana", "blocked", "doc:b")
+	b.shows("#answer .summary", "0 users would gain 0 documents, and 1 user would lose 1 document. Nothing was changed.")
+	preview("remove", "user:ana", "viewer", "folder:claims")
+	b.mentions("#answer .summary", "1 user would lose 2 documents")
+	preview("add", "group:legall", "viewer", "folder:claims")
+	b.mentions("#answer .warn", "Nothing has ever named “group:legall”.")
+	s.sees("ana", "b", true)
+	s.sees("bo", "b", false)
+}
+
+func TestHoldsArePlacedAndReadInTheConsole(t *testing.T) {
+	browser := findBrowser(t)
+	c, s := start(t, oneOfEach)
+	const hostile = `<img/src=x/onerror=document.title="run">`
+	s.put(doc("memo", "First wording "+hostile))
+
+	b := signInWith(t, browser, c, "documents")
+	b.shows("#tabs a", "Holds")
+	b.enter("#hold-doc", "nothing")
+	b.enter("#hold-reason", hostile)
+	b.click("#place-hold")
+	b.mentions("#hold-outcome .bad", "nothing")
+	b.enter("#hold-doc", "memo")
+	b.click("#place-hold")
+	b.mentions("#hold-outcome .good", "memo is held")
+	s.put(doc("memo", "Second wording"))
+	s.retract("memo")
+
+	b = signInWith(t, browser, c, "audit")
+	b.click("#tab-holds")
+	b.mentions("#holds .hold", "memo: "+hostile)
+	b.click("#holds .versions")
+	b.shows("#kept .tag", "version 1", "version 2")
+	b.shows("#hold-form, #kept .version")
+
+	b = signInWith(t, browser, c, "kept")
+	b.click("#holds .versions")
+	b.click("#kept .version")
+	b.shows("#kept .text", "First wording "+hostile)
+	b.screenshot()
+	require.Equal(t, "Picket", b.eval("document.title"))
+	require.Equal(t, "ReadKept", s.whoSaw("memo").Showings[0].Call)
+}
