@@ -93,8 +93,8 @@ func auditWhoCommand() *cobra.Command {
 	var from, to time.Time
 	var asJSON, strict, all bool
 	cmd := &cobra.Command{
-		Use:   "who --dir DIR (--doc DOC | --user USER)",
-		Short: "Show who was shown a document, or what a person was shown",
+		Use:   "who --dir DIR (--doc DOC | --user USER | --counts | --value VALUE)",
+		Short: "Show who was shown a document or a count, or what a person was shown",
 		Long: `Lists the responses that held a document, newest first. It exits with 1, and names
 the time, if part of the range is or may be missing, or is older than history_keep,
 and also if nothing has ever had the id.
@@ -111,13 +111,15 @@ Otherwise it exits with 3 if a gateway crashed in the range, which leaves a wind
 	cmd.Flags().BoolVar(&all, "all", false, "list every one in the range")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the API's response as JSON")
 	strictFlag(cmd, &strict)
-	cmd.MarkFlagsOneRequired("doc", "user")
+	cmd.Flags().BoolVar(&req.Counts, "counts", false, "list the searches that had a count or facets, in place of documents")
+	cmd.Flags().StringVar(&req.CountedValue, "value", "", "list only the counts whose facets had exactly this `VALUE`")
+	cmd.MarkFlagsOneRequired("doc", "user", "counts", "value")
 	cmd.MarkFlagsMutuallyExclusive("json", "csv")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if req.Limit == 0 {
 			return errors.New("--limit must be at least 1")
 		}
-		req.From, req.To = timestampOf(from), timestampOf(to)
+		req.From, req.To, req.Counts = timestampOf(from), timestampOf(to), req.Counts || req.CountedValue != ""
 		c, err := target.dial()
 		if err != nil {
 			return err
@@ -135,12 +137,12 @@ Otherwise it exits with 3 if a gateway crashed in the range, which leaves a wind
 		if asJSON {
 			err = display.JSON(cmd.OutOrStdout(), found)
 		} else {
-			err = display.Showings(cmd.OutOrStdout(), remarks(cmd, *asCSV), *asCSV, found)
+			err = display.Showings(cmd.OutOrStdout(), remarks(cmd, *asCSV), *asCSV, req, found)
 		}
 		if err == nil && len(found.Problems) > 0 {
 			err = errors.New("the list may be incomplete")
 		}
-		if err == nil && len(found.Showings) == 0 {
+		if err == nil && len(found.Showings) == 0 && req.DocumentId+req.User != "" {
 			names := slices.DeleteFunc([]string{"doc:" + req.DocumentId, "user:" + req.User}, func(name string) bool {
 				return name == "doc:" || name == "user:"
 			})

@@ -48,6 +48,7 @@ func searchCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar(&req.AtLeast, "at-least", nil, "answer at a snapshot no older than this `TOKEN`; repeat for several")
 	cmd.Flags().BoolVar(&req.WaitForIndex, "wait-for-index", false, "wait until the writes named by --at-least are searchable")
 	cmd.Flags().BoolVar(&req.RequireComplete, "require-complete", false, "fail instead of giving a partial answer")
+	cmd.Flags().BoolVar(&req.Profile, "profile", false, "also show where the time went; it needs the scope admin")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the API's response as JSON")
 	requireFlags(cmd, "user")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
@@ -89,7 +90,13 @@ func searchCommand() *cobra.Command {
 		if asJSON {
 			return display.JSON(cmd.OutOrStdout(), found)
 		}
-		return display.Results(cmd.OutOrStdout(), found)
+		if err := display.Results(cmd.OutOrStdout(), found); err != nil || !req.Profile {
+			return err
+		}
+		if len(found.Profile) == 0 {
+			return errors.New("the gateway's release can't profile a search: upgrade it")
+		}
+		return display.Profile(cmd.OutOrStdout(), found.Profile)
 	}
 	return cmd
 }

@@ -33,6 +33,7 @@ func settingsCommand() *cobra.Command {
 	repairAfterFlag(flags, &repairAfter)
 	flags.DurationVar(&stagingEpoch, "staging-epoch", 0, "how long a put has between staging its content and committing it, at least")
 	flags.Uint64Var(&logKeep, "log-keep", 0, "how many Raft entries a store keeps, from each replica's next start; 0 is its own choice")
+	slowSearch := addSlowSearchFlags(flags)
 	return withSession(cmd, func(ctx context.Context, s *operator.Session, _ []string) error {
 		setsHistory, setsKept := flags.Changed("history-keep"), flags.Changed("keep-superseded")
 		if setsHistory && given.HistoryKeep <= 0 || given.KeepSuperseded < 0 {
@@ -74,6 +75,7 @@ func settingsCommand() *cobra.Command {
 			config := s.Cluster.Config()
 			s.Say("repair_after     %s\nstaging_epoch    %v\nlog_keep         %d",
 				describeRepairDelay(config.RepairDelay()), config.Settings.StagingEpoch, config.Settings.LogKeep)
+			err = slowSearch.apply(ctx, s)
 		}
 		return err
 	})

@@ -428,7 +428,7 @@ func (x *Denial) GetPath() *AccessPath {
 
 type WhoSawRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// This, user, or both.
+	// This, user, or both, unless counts is set.
 	DocumentId string `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
 	// Bounds on when the request began. Unset means no bound.
 	From *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
@@ -437,7 +437,11 @@ type WhoSawRequest struct {
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	User  string `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
 	// The rest of the request must be as before. Each page reads the trails again.
-	PageToken     string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Lists the searches that had a count or facets, in place of the documents that were shown. It takes no document_id.
+	Counts bool `protobuf:"varint,20,opt,name=counts,proto3" json:"counts,omitempty"`
+	// With counts: only those whose facets had exactly this value.
+	CountedValue  string `protobuf:"bytes,21,opt,name=counted_value,json=countedValue,proto3" json:"counted_value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,6 +514,20 @@ func (x *WhoSawRequest) GetUser() string {
 func (x *WhoSawRequest) GetPageToken() string {
 	if x != nil {
 		return x.PageToken
+	}
+	return ""
+}
+
+func (x *WhoSawRequest) GetCounts() bool {
+	if x != nil {
+		return x.Counts
+	}
+	return false
+}
+
+func (x *WhoSawRequest) GetCountedValue() string {
+	if x != nil {
+		return x.CountedValue
 	}
 	return ""
 }
@@ -596,7 +614,7 @@ func (x *WhoSawResponse) GetNextPageToken() string {
 	return ""
 }
 
-// One document in one response.
+// One document in one response, or else what it counted.
 type Showing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in that response's Picket-Response-Id header.
@@ -614,8 +632,10 @@ type Showing struct {
 	Version  uint64   `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	Chunks   []uint32 `protobuf:"varint,9,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
 	// The client id that a member of staff signed in with.
-	Application   string `protobuf:"bytes,10,opt,name=application,proto3" json:"application,omitempty"`
-	DocumentId    string `protobuf:"bytes,11,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
+	Application string `protobuf:"bytes,10,opt,name=application,proto3" json:"application,omitempty"`
+	DocumentId  string `protobuf:"bytes,11,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
+	// Set in place of the document, if the request asked for counts.
+	Counted       *Counted `protobuf:"bytes,20,opt,name=counted,proto3" json:"counted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +747,137 @@ func (x *Showing) GetDocumentId() string {
 	return ""
 }
 
+func (x *Showing) GetCounted() *Counted {
+	if x != nil {
+		return x.Counted
+	}
+	return nil
+}
+
+// A search's total and facets.
+type Counted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Total         uint32                 `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
+	IsLowerBound  bool                   `protobuf:"varint,2,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
+	Facets        []*CountedFacet        `protobuf:"bytes,3,rep,name=facets,proto3" json:"facets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Counted) Reset() {
+	*x = Counted{}
+	mi := &file_picket_v1_audit_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Counted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Counted) ProtoMessage() {}
+
+func (x *Counted) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_audit_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Counted.ProtoReflect.Descriptor instead.
+func (*Counted) Descriptor() ([]byte, []int) {
+	return file_picket_v1_audit_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Counted) GetTotal() uint32 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *Counted) GetIsLowerBound() bool {
+	if x != nil {
+		return x.IsLowerBound
+	}
+	return false
+}
+
+func (x *Counted) GetFacets() []*CountedFacet {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
+// The trail has only hashes of a facet's values, so that none outlives its erasure.
+type CountedFacet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// One for each value that was returned.
+	Counts []uint32 `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	// That of the request's counted_value, or 0.
+	CountOfValue  uint32 `protobuf:"varint,3,opt,name=count_of_value,json=countOfValue,proto3" json:"count_of_value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountedFacet) Reset() {
+	*x = CountedFacet{}
+	mi := &file_picket_v1_audit_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountedFacet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountedFacet) ProtoMessage() {}
+
+func (x *CountedFacet) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_audit_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountedFacet.ProtoReflect.Descriptor instead.
+func (*CountedFacet) Descriptor() ([]byte, []int) {
+	return file_picket_v1_audit_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CountedFacet) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *CountedFacet) GetCounts() []uint32 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *CountedFacet) GetCountOfValue() uint32 {
+	if x != nil {
+		return x.CountOfValue
+	}
+	return 0
+}
+
 type TrailProblem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the problem is of every gateway.
@@ -738,7 +889,7 @@ type TrailProblem struct {
 
 func (x *TrailProblem) Reset() {
 	*x = TrailProblem{}
-	mi := &file_picket_v1_audit_proto_msgTypes[7]
+	mi := &file_picket_v1_audit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +901,7 @@ func (x *TrailProblem) String() string {
 func (*TrailProblem) ProtoMessage() {}
 
 func (x *TrailProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_audit_proto_msgTypes[7]
+	mi := &file_picket_v1_audit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +914,7 @@ func (x *TrailProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrailProblem.ProtoReflect.Descriptor instead.
 func (*TrailProblem) Descriptor() ([]byte, []int) {
-	return file_picket_v1_audit_proto_rawDescGZIP(), []int{7}
+	return file_picket_v1_audit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TrailProblem) GetGateway() string {
@@ -794,7 +945,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_picket_v1_audit_proto_msgTypes[8]
+	mi := &file_picket_v1_audit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +957,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_audit_proto_msgTypes[8]
+	mi := &file_picket_v1_audit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +970,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_audit_proto_rawDescGZIP(), []int{8}
+	return file_picket_v1_audit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListChangesRequest) GetName() string {
@@ -860,7 +1011,7 @@ type ListChangesAcrossUpgradeRequest struct {
 
 func (x *ListChangesAcrossUpgradeRequest) Reset() {
 	*x = ListChangesAcrossUpgradeRequest{}
-	mi := &file_picket_v1_audit_proto_msgTypes[9]
+	mi := &file_picket_v1_audit_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1023,7 @@ func (x *ListChangesAcrossUpgradeRequest) String() string {
 func (*ListChangesAcrossUpgradeRequest) ProtoMessage() {}
 
 func (x *ListChangesAcrossUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_audit_proto_msgTypes[9]
+	mi := &file_picket_v1_audit_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1036,7 @@ func (x *ListChangesAcrossUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesAcrossUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesAcrossUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_audit_proto_rawDescGZIP(), []int{9}
+	return file_picket_v1_audit_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListChangesAcrossUpgradeRequest) GetPageToken() string {
@@ -910,7 +1061,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_picket_v1_audit_proto_msgTypes[10]
+	mi := &file_picket_v1_audit_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1073,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_audit_proto_msgTypes[10]
+	mi := &file_picket_v1_audit_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1086,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_audit_proto_rawDescGZIP(), []int{10}
+	return file_picket_v1_audit_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListChangesResponse) GetChanges() []*RecordedChange {
@@ -985,7 +1136,7 @@ type LostTime struct {
 
 func (x *LostTime) Reset() {
 	*x = LostTime{}
-	mi := &file_picket_v1_audit_proto_msgTypes[11]
+	mi := &file_picket_v1_audit_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1148,7 @@ func (x *LostTime) String() string {
 func (*LostTime) ProtoMessage() {}
 
 func (x *LostTime) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_audit_proto_msgTypes[11]
+	mi := &file_picket_v1_audit_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1161,7 @@ func (x *LostTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostTime.ProtoReflect.Descriptor instead.
 func (*LostTime) Descriptor() ([]byte, []int) {
-	return file_picket_v1_audit_proto_rawDescGZIP(), []int{11}
+	return file_picket_v1_audit_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LostTime) GetStore() string {
@@ -1062,7 +1213,7 @@ type RecordedChange struct {
 
 func (x *RecordedChange) Reset() {
 	*x = RecordedChange{}
-	mi := &file_picket_v1_audit_proto_msgTypes[12]
+	mi := &file_picket_v1_audit_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1225,7 @@ func (x *RecordedChange) String() string {
 func (*RecordedChange) ProtoMessage() {}
 
 func (x *RecordedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_audit_proto_msgTypes[12]
+	mi := &file_picket_v1_audit_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1238,7 @@ func (x *RecordedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedChange.ProtoReflect.Descriptor instead.
 func (*RecordedChange) Descriptor() ([]byte, []int) {
-	return file_picket_v1_audit_proto_rawDescGZIP(), []int{12}
+	return file_picket_v1_audit_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecordedChange) GetTime() *timestamppb.Timestamp {
@@ -1207,7 +1358,7 @@ const file_picket_v1_audit_proto_rawDesc = "" +
 	"\x0eKIND_SUSPENDED\x10\x04\x12\x14\n" +
 	"\x10KIND_NO_DOCUMENT\x10\x05\x12\x12\n" +
 	"\x0eKIND_RETRACTED\x10\x06\x12\x10\n" +
-	"\fKIND_EXPIRED\x10\a\"\xd5\x01\n" +
+	"\fKIND_EXPIRED\x10\a\"\x92\x02\n" +
 	"\rWhoSawRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12.\n" +
@@ -1216,13 +1367,15 @@ const file_picket_v1_audit_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04user\x18\x05 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x06 \x01(\tR\tpageToken\"\xe8\x01\n" +
+	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x16\n" +
+	"\x06counts\x18\x14 \x01(\bR\x06counts\x12#\n" +
+	"\rcounted_value\x18\x15 \x01(\tR\fcountedValue\"\xe8\x01\n" +
 	"\x0eWhoSawResponse\x12.\n" +
 	"\bshowings\x18\x01 \x03(\v2\x12.picket.v1.ShowingR\bshowings\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x123\n" +
 	"\bproblems\x18\x03 \x03(\v2\x17.picket.v1.TrailProblemR\bproblems\x125\n" +
 	"\tuncertain\x18\x04 \x03(\v2\x17.picket.v1.TrailProblemR\tuncertain\x12&\n" +
-	"\x0fnext_page_token\x18\x05 \x01(\tR\rnextPageToken\"\xc5\x02\n" +
+	"\x0fnext_page_token\x18\x05 \x01(\tR\rnextPageToken\"\xf3\x02\n" +
 	"\aShowing\x12\x1f\n" +
 	"\vresponse_id\x18\x01 \x01(\tR\n" +
 	"responseId\x12\x18\n" +
@@ -1237,7 +1390,16 @@ const file_picket_v1_audit_proto_rawDesc = "" +
 	"\vapplication\x18\n" +
 	" \x01(\tR\vapplication\x12\x1f\n" +
 	"\vdocument_id\x18\v \x01(\tR\n" +
-	"documentId\"B\n" +
+	"documentId\x12,\n" +
+	"\acounted\x18\x14 \x01(\v2\x12.picket.v1.CountedR\acounted\"v\n" +
+	"\aCounted\x12\x14\n" +
+	"\x05total\x18\x01 \x01(\rR\x05total\x12$\n" +
+	"\x0eis_lower_bound\x18\x02 \x01(\bR\fisLowerBound\x12/\n" +
+	"\x06facets\x18\x03 \x03(\v2\x17.picket.v1.CountedFacetR\x06facets\"^\n" +
+	"\fCountedFacet\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
+	"\x06counts\x18\x02 \x03(\rR\x06counts\x12$\n" +
+	"\x0ecount_of_value\x18\x03 \x01(\rR\fcountOfValue\"B\n" +
 	"\fTrailProblem\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"\xa3\x01\n" +
@@ -1292,7 +1454,7 @@ func file_picket_v1_audit_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_audit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_picket_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_picket_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_picket_v1_audit_proto_goTypes = []any{
 	(Denial_Kind)(0),                        // 0: picket.v1.Denial.Kind
 	(*ExplainRequest)(nil),                  // 1: picket.v1.ExplainRequest
@@ -1302,49 +1464,53 @@ var file_picket_v1_audit_proto_goTypes = []any{
 	(*WhoSawRequest)(nil),                   // 5: picket.v1.WhoSawRequest
 	(*WhoSawResponse)(nil),                  // 6: picket.v1.WhoSawResponse
 	(*Showing)(nil),                         // 7: picket.v1.Showing
-	(*TrailProblem)(nil),                    // 8: picket.v1.TrailProblem
-	(*ListChangesRequest)(nil),              // 9: picket.v1.ListChangesRequest
-	(*ListChangesAcrossUpgradeRequest)(nil), // 10: picket.v1.ListChangesAcrossUpgradeRequest
-	(*ListChangesResponse)(nil),             // 11: picket.v1.ListChangesResponse
-	(*LostTime)(nil),                        // 12: picket.v1.LostTime
-	(*RecordedChange)(nil),                  // 13: picket.v1.RecordedChange
-	(*timestamppb.Timestamp)(nil),           // 14: google.protobuf.Timestamp
+	(*Counted)(nil),                         // 8: picket.v1.Counted
+	(*CountedFacet)(nil),                    // 9: picket.v1.CountedFacet
+	(*TrailProblem)(nil),                    // 10: picket.v1.TrailProblem
+	(*ListChangesRequest)(nil),              // 11: picket.v1.ListChangesRequest
+	(*ListChangesAcrossUpgradeRequest)(nil), // 12: picket.v1.ListChangesAcrossUpgradeRequest
+	(*ListChangesResponse)(nil),             // 13: picket.v1.ListChangesResponse
+	(*LostTime)(nil),                        // 14: picket.v1.LostTime
+	(*RecordedChange)(nil),                  // 15: picket.v1.RecordedChange
+	(*timestamppb.Timestamp)(nil),           // 16: google.protobuf.Timestamp
 }
 var file_picket_v1_audit_proto_depIdxs = []int32{
-	14, // 0: picket.v1.ExplainRequest.time:type_name -> google.protobuf.Timestamp
+	16, // 0: picket.v1.ExplainRequest.time:type_name -> google.protobuf.Timestamp
 	3,  // 1: picket.v1.ExplainResponse.grants:type_name -> picket.v1.AccessPath
 	4,  // 2: picket.v1.ExplainResponse.denials:type_name -> picket.v1.Denial
-	14, // 3: picket.v1.ExplainResponse.expires_at:type_name -> google.protobuf.Timestamp
-	14, // 4: picket.v1.ExplainResponse.snapshot_time:type_name -> google.protobuf.Timestamp
+	16, // 3: picket.v1.ExplainResponse.expires_at:type_name -> google.protobuf.Timestamp
+	16, // 4: picket.v1.ExplainResponse.snapshot_time:type_name -> google.protobuf.Timestamp
 	0,  // 5: picket.v1.Denial.kind:type_name -> picket.v1.Denial.Kind
 	3,  // 6: picket.v1.Denial.path:type_name -> picket.v1.AccessPath
-	14, // 7: picket.v1.WhoSawRequest.from:type_name -> google.protobuf.Timestamp
-	14, // 8: picket.v1.WhoSawRequest.to:type_name -> google.protobuf.Timestamp
+	16, // 7: picket.v1.WhoSawRequest.from:type_name -> google.protobuf.Timestamp
+	16, // 8: picket.v1.WhoSawRequest.to:type_name -> google.protobuf.Timestamp
 	7,  // 9: picket.v1.WhoSawResponse.showings:type_name -> picket.v1.Showing
-	8,  // 10: picket.v1.WhoSawResponse.problems:type_name -> picket.v1.TrailProblem
-	8,  // 11: picket.v1.WhoSawResponse.uncertain:type_name -> picket.v1.TrailProblem
-	14, // 12: picket.v1.Showing.time:type_name -> google.protobuf.Timestamp
-	14, // 13: picket.v1.ListChangesRequest.from:type_name -> google.protobuf.Timestamp
-	14, // 14: picket.v1.ListChangesRequest.to:type_name -> google.protobuf.Timestamp
-	13, // 15: picket.v1.ListChangesResponse.changes:type_name -> picket.v1.RecordedChange
-	14, // 16: picket.v1.ListChangesResponse.kept_since:type_name -> google.protobuf.Timestamp
-	12, // 17: picket.v1.ListChangesResponse.lost:type_name -> picket.v1.LostTime
-	14, // 18: picket.v1.LostTime.from:type_name -> google.protobuf.Timestamp
-	14, // 19: picket.v1.LostTime.to:type_name -> google.protobuf.Timestamp
-	14, // 20: picket.v1.RecordedChange.time:type_name -> google.protobuf.Timestamp
-	1,  // 21: picket.v1.AuditService.Explain:input_type -> picket.v1.ExplainRequest
-	5,  // 22: picket.v1.AuditService.WhoSaw:input_type -> picket.v1.WhoSawRequest
-	9,  // 23: picket.v1.AuditService.ListChanges:input_type -> picket.v1.ListChangesRequest
-	10, // 24: picket.v1.AuditService.ListChangesAcrossUpgrade:input_type -> picket.v1.ListChangesAcrossUpgradeRequest
-	2,  // 25: picket.v1.AuditService.Explain:output_type -> picket.v1.ExplainResponse
-	6,  // 26: picket.v1.AuditService.WhoSaw:output_type -> picket.v1.WhoSawResponse
-	11, // 27: picket.v1.AuditService.ListChanges:output_type -> picket.v1.ListChangesResponse
-	11, // 28: picket.v1.AuditService.ListChangesAcrossUpgrade:output_type -> picket.v1.ListChangesResponse
-	25, // [25:29] is the sub-list for method output_type
-	21, // [21:25] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	10, // 10: picket.v1.WhoSawResponse.problems:type_name -> picket.v1.TrailProblem
+	10, // 11: picket.v1.WhoSawResponse.uncertain:type_name -> picket.v1.TrailProblem
+	16, // 12: picket.v1.Showing.time:type_name -> google.protobuf.Timestamp
+	8,  // 13: picket.v1.Showing.counted:type_name -> picket.v1.Counted
+	9,  // 14: picket.v1.Counted.facets:type_name -> picket.v1.CountedFacet
+	16, // 15: picket.v1.ListChangesRequest.from:type_name -> google.protobuf.Timestamp
+	16, // 16: picket.v1.ListChangesRequest.to:type_name -> google.protobuf.Timestamp
+	15, // 17: picket.v1.ListChangesResponse.changes:type_name -> picket.v1.RecordedChange
+	16, // 18: picket.v1.ListChangesResponse.kept_since:type_name -> google.protobuf.Timestamp
+	14, // 19: picket.v1.ListChangesResponse.lost:type_name -> picket.v1.LostTime
+	16, // 20: picket.v1.LostTime.from:type_name -> google.protobuf.Timestamp
+	16, // 21: picket.v1.LostTime.to:type_name -> google.protobuf.Timestamp
+	16, // 22: picket.v1.RecordedChange.time:type_name -> google.protobuf.Timestamp
+	1,  // 23: picket.v1.AuditService.Explain:input_type -> picket.v1.ExplainRequest
+	5,  // 24: picket.v1.AuditService.WhoSaw:input_type -> picket.v1.WhoSawRequest
+	11, // 25: picket.v1.AuditService.ListChanges:input_type -> picket.v1.ListChangesRequest
+	12, // 26: picket.v1.AuditService.ListChangesAcrossUpgrade:input_type -> picket.v1.ListChangesAcrossUpgradeRequest
+	2,  // 27: picket.v1.AuditService.Explain:output_type -> picket.v1.ExplainResponse
+	6,  // 28: picket.v1.AuditService.WhoSaw:output_type -> picket.v1.WhoSawResponse
+	13, // 29: picket.v1.AuditService.ListChanges:output_type -> picket.v1.ListChangesResponse
+	13, // 30: picket.v1.AuditService.ListChangesAcrossUpgrade:output_type -> picket.v1.ListChangesResponse
+	27, // [27:31] is the sub-list for method output_type
+	23, // [23:27] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_audit_proto_init() }
@@ -1358,7 +1524,7 @@ func file_picket_v1_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_audit_proto_rawDesc), len(file_picket_v1_audit_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2166,7 +2166,9 @@ type SearchRequest struct {
 	PreferRecent *Recency `protobuf:"bytes,44,opt,name=prefer_recent,json=preferRecent,proto3" json:"prefer_recent,omitempty"`
 	// Asks the stores and every shard as usual, but searches nothing and returns
 	// no results. Its time is the least that a search could take on this cluster.
-	DryRun        bool `protobuf:"varint,60,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,60,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Asks where the search's time went. It needs the scope admin.
+	Profile       bool `protobuf:"varint,61,opt,name=profile,proto3" json:"profile,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2344,6 +2346,13 @@ func (x *SearchRequest) GetPreferRecent() *Recency {
 func (x *SearchRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *SearchRequest) GetProfile() bool {
+	if x != nil {
+		return x.Profile
 	}
 	return false
 }
@@ -2644,7 +2653,9 @@ type SearchResponse struct {
 	Sort            string `protobuf:"bytes,43,opt,name=sort,proto3" json:"sort,omitempty"`
 	PreferredRecent bool   `protobuf:"varint,45,opt,name=preferred_recent,json=preferredRecent,proto3" json:"preferred_recent,omitempty"`
 	// The words of the text that were taken for typos. interpreted says the same for a person.
-	Corrections   []*Correction `protobuf:"bytes,44,rep,name=corrections,proto3" json:"corrections,omitempty"`
+	Corrections []*Correction `protobuf:"bytes,44,rep,name=corrections,proto3" json:"corrections,omitempty"`
+	// If the request set profile: the stages that it went through at the gateway. Their times add up.
+	Profile       []*Stage `protobuf:"bytes,61,rep,name=profile,proto3" json:"profile,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2763,6 +2774,75 @@ func (x *SearchResponse) GetCorrections() []*Correction {
 	return nil
 }
 
+func (x *SearchResponse) GetProfile() []*Stage {
+	if x != nil {
+		return x.Profile
+	}
+	return nil
+}
+
+type Stage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of prepare, queue, index, fence, recheck, text, count, typos and trail.
+	Name         string  `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Milliseconds float64 `protobuf:"fixed64,2,opt,name=milliseconds,proto3" json:"milliseconds,omitempty"`
+	// How often the search went through it.
+	Times         uint32 `protobuf:"varint,3,opt,name=times,proto3" json:"times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stage) Reset() {
+	*x = Stage{}
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stage) ProtoMessage() {}
+
+func (x *Stage) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stage.ProtoReflect.Descriptor instead.
+func (*Stage) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Stage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Stage) GetMilliseconds() float64 {
+	if x != nil {
+		return x.Milliseconds
+	}
+	return 0
+}
+
+func (x *Stage) GetTimes() uint32 {
+	if x != nil {
+		return x.Times
+	}
+	return 0
+}
+
 // A word that matches nothing that the user may see, and those that were searched for in its place.
 type Correction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2776,7 +2856,7 @@ type Correction struct {
 
 func (x *Correction) Reset() {
 	*x = Correction{}
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2868,7 @@ func (x *Correction) String() string {
 func (*Correction) ProtoMessage() {}
 
 func (x *Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2881,7 @@ func (x *Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Correction.ProtoReflect.Descriptor instead.
 func (*Correction) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Correction) GetTyped() string {
@@ -2835,7 +2915,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +2927,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +2940,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Facet) GetKey() string {
@@ -2901,7 +2981,7 @@ type FacetValue struct {
 
 func (x *FacetValue) Reset() {
 	*x = FacetValue{}
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +2993,7 @@ func (x *FacetValue) String() string {
 func (*FacetValue) ProtoMessage() {}
 
 func (x *FacetValue) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3006,7 @@ func (x *FacetValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetValue.ProtoReflect.Descriptor instead.
 func (*FacetValue) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FacetValue) GetValue() string {
@@ -2970,7 +3050,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3062,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3075,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Result) GetDocumentId() string {
@@ -3101,7 +3181,7 @@ type ContextChunk struct {
 
 func (x *ContextChunk) Reset() {
 	*x = ContextChunk{}
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3193,7 @@ func (x *ContextChunk) String() string {
 func (*ContextChunk) ProtoMessage() {}
 
 func (x *ContextChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3206,7 @@ func (x *ContextChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextChunk.ProtoReflect.Descriptor instead.
 func (*ContextChunk) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ContextChunk) GetChunk() uint32 {
@@ -3162,7 +3242,7 @@ type Citation struct {
 
 func (x *Citation) Reset() {
 	*x = Citation{}
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3254,7 @@ func (x *Citation) String() string {
 func (*Citation) ProtoMessage() {}
 
 func (x *Citation) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3267,7 @@ func (x *Citation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Citation.ProtoReflect.Descriptor instead.
 func (*Citation) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Citation) GetDocumentId() string {
@@ -3223,7 +3303,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3315,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3328,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CheckRequest) GetUser() string {
@@ -3286,7 +3366,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3378,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3311,7 +3391,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CheckResponse) GetAllowed() []bool {
@@ -3346,7 +3426,7 @@ type GetDocumentRequest struct {
 
 func (x *GetDocumentRequest) Reset() {
 	*x = GetDocumentRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[36]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3438,7 @@ func (x *GetDocumentRequest) String() string {
 func (*GetDocumentRequest) ProtoMessage() {}
 
 func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[36]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3451,7 @@ func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentRequest.ProtoReflect.Descriptor instead.
 func (*GetDocumentRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{36}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetDocumentRequest) GetUser() string {
@@ -3411,7 +3491,7 @@ type GetDocumentResponse struct {
 
 func (x *GetDocumentResponse) Reset() {
 	*x = GetDocumentResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[37]
+	mi := &file_picket_v1_picket_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3503,7 @@ func (x *GetDocumentResponse) String() string {
 func (*GetDocumentResponse) ProtoMessage() {}
 
 func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[37]
+	mi := &file_picket_v1_picket_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3516,7 @@ func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentResponse.ProtoReflect.Descriptor instead.
 func (*GetDocumentResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{37}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetDocumentResponse) GetDocument() *Document {
@@ -3483,7 +3563,7 @@ type DecodeTokenRequest struct {
 
 func (x *DecodeTokenRequest) Reset() {
 	*x = DecodeTokenRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[38]
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3575,7 @@ func (x *DecodeTokenRequest) String() string {
 func (*DecodeTokenRequest) ProtoMessage() {}
 
 func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[38]
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3588,7 @@ func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenRequest.ProtoReflect.Descriptor instead.
 func (*DecodeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{38}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DecodeTokenRequest) GetToken() string {
@@ -3531,7 +3611,7 @@ type DecodeTokenResponse struct {
 
 func (x *DecodeTokenResponse) Reset() {
 	*x = DecodeTokenResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	mi := &file_picket_v1_picket_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3623,7 @@ func (x *DecodeTokenResponse) String() string {
 func (*DecodeTokenResponse) ProtoMessage() {}
 
 func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	mi := &file_picket_v1_picket_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3636,7 @@ func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenResponse.ProtoReflect.Descriptor instead.
 func (*DecodeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{39}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DecodeTokenResponse) GetPermissionRevision() uint64 {
@@ -3592,7 +3672,7 @@ type EarlierReading_Passage struct {
 
 func (x *EarlierReading_Passage) Reset() {
 	*x = EarlierReading_Passage{}
-	mi := &file_picket_v1_picket_proto_msgTypes[43]
+	mi := &file_picket_v1_picket_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3684,7 @@ func (x *EarlierReading_Passage) String() string {
 func (*EarlierReading_Passage) ProtoMessage() {}
 
 func (x *EarlierReading_Passage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[43]
+	mi := &file_picket_v1_picket_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +3912,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\rnever_expires\x18\x04 \x01(\bR\fneverExpires\x12\x19\n" +
 	"\bbased_on\x18\x05 \x01(\tR\abasedOn\")\n" +
 	"\x11SetExpiryResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xdf\x06\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xf9\x06\n" +
 	"\rSearchRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x16\n" +
@@ -3855,7 +3935,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x06facets\x18* \x03(\tR\x06facets\x12\x14\n" +
 	"\x05plain\x18+ \x01(\bR\x05plain\x127\n" +
 	"\rprefer_recent\x18, \x01(\v2\x12.picket.v1.RecencyR\fpreferRecent\x12\x17\n" +
-	"\adry_run\x18< \x01(\bR\x06dryRun\x1a9\n" +
+	"\adry_run\x18< \x01(\bR\x06dryRun\x12\x18\n" +
+	"\aprofile\x18= \x01(\bR\aprofile\x1a9\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aN\n" +
@@ -3881,7 +3962,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\tdocuments\x18\x02 \x03(\tR\tdocuments\"/\n" +
 	"\x05Match\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\xe0\x03\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\x8c\x04\n" +
 	"\x0eSearchResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.picket.v1.ResultR\aresults\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x18\n" +
@@ -3894,8 +3975,13 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x06facets\x18* \x03(\v2\x10.picket.v1.FacetR\x06facets\x12\x12\n" +
 	"\x04sort\x18+ \x01(\tR\x04sort\x12)\n" +
 	"\x10preferred_recent\x18- \x01(\bR\x0fpreferredRecent\x127\n" +
-	"\vcorrections\x18, \x03(\v2\x15.picket.v1.CorrectionR\vcorrectionsB\b\n" +
-	"\x06_total\"8\n" +
+	"\vcorrections\x18, \x03(\v2\x15.picket.v1.CorrectionR\vcorrections\x12*\n" +
+	"\aprofile\x18= \x03(\v2\x10.picket.v1.StageR\aprofileB\b\n" +
+	"\x06_total\"U\n" +
+	"\x05Stage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
+	"\fmilliseconds\x18\x02 \x01(\x01R\fmilliseconds\x12\x14\n" +
+	"\x05times\x18\x03 \x01(\rR\x05times\"8\n" +
 	"\n" +
 	"Correction\x12\x14\n" +
 	"\x05typed\x18\x01 \x01(\tR\x05typed\x12\x14\n" +
@@ -4004,7 +4090,7 @@ func file_picket_v1_picket_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_picket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_picket_v1_picket_proto_goTypes = []any{
 	(SearchMode)(0),                  // 0: picket.v1.SearchMode
 	(HeldChange_Reason)(0),           // 1: picket.v1.HeldChange.Reason
@@ -4037,32 +4123,33 @@ var file_picket_v1_picket_proto_goTypes = []any{
 	(*Within)(nil),                   // 28: picket.v1.Within
 	(*Match)(nil),                    // 29: picket.v1.Match
 	(*SearchResponse)(nil),           // 30: picket.v1.SearchResponse
-	(*Correction)(nil),               // 31: picket.v1.Correction
-	(*Facet)(nil),                    // 32: picket.v1.Facet
-	(*FacetValue)(nil),               // 33: picket.v1.FacetValue
-	(*Result)(nil),                   // 34: picket.v1.Result
-	(*ContextChunk)(nil),             // 35: picket.v1.ContextChunk
-	(*Citation)(nil),                 // 36: picket.v1.Citation
-	(*CheckRequest)(nil),             // 37: picket.v1.CheckRequest
-	(*CheckResponse)(nil),            // 38: picket.v1.CheckResponse
-	(*GetDocumentRequest)(nil),       // 39: picket.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),      // 40: picket.v1.GetDocumentResponse
-	(*DecodeTokenRequest)(nil),       // 41: picket.v1.DecodeTokenRequest
-	(*DecodeTokenResponse)(nil),      // 42: picket.v1.DecodeTokenResponse
-	nil,                              // 43: picket.v1.CheckNamesResponse.LongerEntry
-	nil,                              // 44: picket.v1.Document.MetadataEntry
-	nil,                              // 45: picket.v1.Document.MetadataListsEntry
-	(*EarlierReading_Passage)(nil),   // 46: picket.v1.EarlierReading.Passage
-	nil,                              // 47: picket.v1.Chunk.MetadataEntry
-	nil,                              // 48: picket.v1.SearchRequest.FilterEntry
-	nil,                              // 49: picket.v1.SearchRequest.WhereEntry
-	nil,                              // 50: picket.v1.Result.MetadataEntry
-	nil,                              // 51: picket.v1.Result.MetadataListsEntry
-	nil,                              // 52: picket.v1.Result.ChunkMetadataEntry
-	nil,                              // 53: picket.v1.ContextChunk.MetadataEntry
-	(*timestamppb.Timestamp)(nil),    // 54: google.protobuf.Timestamp
-	(*structpb.Value)(nil),           // 55: google.protobuf.Value
-	(*structpb.ListValue)(nil),       // 56: google.protobuf.ListValue
+	(*Stage)(nil),                    // 31: picket.v1.Stage
+	(*Correction)(nil),               // 32: picket.v1.Correction
+	(*Facet)(nil),                    // 33: picket.v1.Facet
+	(*FacetValue)(nil),               // 34: picket.v1.FacetValue
+	(*Result)(nil),                   // 35: picket.v1.Result
+	(*ContextChunk)(nil),             // 36: picket.v1.ContextChunk
+	(*Citation)(nil),                 // 37: picket.v1.Citation
+	(*CheckRequest)(nil),             // 38: picket.v1.CheckRequest
+	(*CheckResponse)(nil),            // 39: picket.v1.CheckResponse
+	(*GetDocumentRequest)(nil),       // 40: picket.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),      // 41: picket.v1.GetDocumentResponse
+	(*DecodeTokenRequest)(nil),       // 42: picket.v1.DecodeTokenRequest
+	(*DecodeTokenResponse)(nil),      // 43: picket.v1.DecodeTokenResponse
+	nil,                              // 44: picket.v1.CheckNamesResponse.LongerEntry
+	nil,                              // 45: picket.v1.Document.MetadataEntry
+	nil,                              // 46: picket.v1.Document.MetadataListsEntry
+	(*EarlierReading_Passage)(nil),   // 47: picket.v1.EarlierReading.Passage
+	nil,                              // 48: picket.v1.Chunk.MetadataEntry
+	nil,                              // 49: picket.v1.SearchRequest.FilterEntry
+	nil,                              // 50: picket.v1.SearchRequest.WhereEntry
+	nil,                              // 51: picket.v1.Result.MetadataEntry
+	nil,                              // 52: picket.v1.Result.MetadataListsEntry
+	nil,                              // 53: picket.v1.Result.ChunkMetadataEntry
+	nil,                              // 54: picket.v1.ContextChunk.MetadataEntry
+	(*timestamppb.Timestamp)(nil),    // 55: google.protobuf.Timestamp
+	(*structpb.Value)(nil),           // 56: google.protobuf.Value
+	(*structpb.ListValue)(nil),       // 57: google.protobuf.ListValue
 }
 var file_picket_v1_picket_proto_depIdxs = []int32{
 	4,  // 0: picket.v1.WritePermissionsRequest.changes:type_name -> picket.v1.PermissionChange
@@ -4073,76 +4160,77 @@ var file_picket_v1_picket_proto_depIdxs = []int32{
 	4,  // 5: picket.v1.HeldChange.change:type_name -> picket.v1.PermissionChange
 	1,  // 6: picket.v1.HeldChange.reason:type_name -> picket.v1.HeldChange.Reason
 	9,  // 7: picket.v1.CheckNamesResponse.unknown:type_name -> picket.v1.UnknownName
-	43, // 8: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
+	44, // 8: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
 	6,  // 9: picket.v1.WritePermissionsResponse.held:type_name -> picket.v1.HeldChange
 	10, // 10: picket.v1.WritePermissionsResponse.still_allowed:type_name -> picket.v1.Relationship
 	16, // 11: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
 	14, // 12: picket.v1.PutDocumentsRequest.load:type_name -> picket.v1.Load
 	2,  // 13: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
-	44, // 14: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
+	45, // 14: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
 	18, // 15: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
-	54, // 16: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
-	54, // 17: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
-	45, // 18: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
+	55, // 16: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
+	55, // 17: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
+	46, // 18: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
 	17, // 19: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
-	46, // 20: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
-	47, // 21: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
+	47, // 20: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
+	48, // 21: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
 	15, // 22: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
 	21, // 23: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
-	54, // 24: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
-	48, // 25: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
+	55, // 24: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
+	49, // 25: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
 	0,  // 26: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
-	49, // 27: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
+	50, // 27: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
 	28, // 28: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
 	26, // 29: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
-	55, // 30: picket.v1.Condition.eq:type_name -> google.protobuf.Value
-	56, // 31: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
-	55, // 32: picket.v1.Condition.gt:type_name -> google.protobuf.Value
-	55, // 33: picket.v1.Condition.gte:type_name -> google.protobuf.Value
-	55, // 34: picket.v1.Condition.lt:type_name -> google.protobuf.Value
-	55, // 35: picket.v1.Condition.lte:type_name -> google.protobuf.Value
+	56, // 30: picket.v1.Condition.eq:type_name -> google.protobuf.Value
+	57, // 31: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
+	56, // 32: picket.v1.Condition.gt:type_name -> google.protobuf.Value
+	56, // 33: picket.v1.Condition.gte:type_name -> google.protobuf.Value
+	56, // 34: picket.v1.Condition.lt:type_name -> google.protobuf.Value
+	56, // 35: picket.v1.Condition.lte:type_name -> google.protobuf.Value
 	27, // 36: picket.v1.Condition.not:type_name -> picket.v1.Condition
-	34, // 37: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
+	35, // 37: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
 	0,  // 38: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
-	32, // 39: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
-	31, // 40: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
-	33, // 41: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
-	50, // 42: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
-	29, // 43: picket.v1.Result.matches:type_name -> picket.v1.Match
-	29, // 44: picket.v1.Result.title_matches:type_name -> picket.v1.Match
-	51, // 45: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
-	52, // 46: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
-	35, // 47: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
-	53, // 48: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
-	36, // 49: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
-	16, // 50: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
-	54, // 51: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
-	56, // 52: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	27, // 53: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	56, // 54: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	3,  // 55: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
-	7,  // 56: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
-	13, // 57: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
-	20, // 58: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
-	23, // 59: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
-	25, // 60: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
-	39, // 61: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
-	37, // 62: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
-	41, // 63: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
-	12, // 64: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
-	8,  // 65: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
-	19, // 66: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
-	22, // 67: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
-	24, // 68: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
-	30, // 69: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
-	40, // 70: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
-	38, // 71: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
-	42, // 72: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
-	64, // [64:73] is the sub-list for method output_type
-	55, // [55:64] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	33, // 39: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
+	32, // 40: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
+	31, // 41: picket.v1.SearchResponse.profile:type_name -> picket.v1.Stage
+	34, // 42: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
+	51, // 43: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
+	29, // 44: picket.v1.Result.matches:type_name -> picket.v1.Match
+	29, // 45: picket.v1.Result.title_matches:type_name -> picket.v1.Match
+	52, // 46: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
+	53, // 47: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
+	36, // 48: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
+	54, // 49: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
+	37, // 50: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
+	16, // 51: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
+	55, // 52: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
+	57, // 53: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	27, // 54: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	57, // 55: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	3,  // 56: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
+	7,  // 57: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
+	13, // 58: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
+	20, // 59: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
+	23, // 60: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
+	25, // 61: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
+	40, // 62: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
+	38, // 63: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
+	42, // 64: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
+	12, // 65: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
+	8,  // 66: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
+	19, // 67: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
+	22, // 68: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
+	24, // 69: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
+	30, // 70: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
+	41, // 71: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
+	39, // 72: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
+	43, // 73: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
+	65, // [65:74] is the sub-list for method output_type
+	56, // [56:65] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_picket_proto_init() }
@@ -4170,7 +4258,7 @@ func file_picket_v1_picket_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_picket_proto_rawDesc), len(file_picket_v1_picket_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -67,6 +67,9 @@ func (a *Asker) hasGrantsOf(principal *past.Object) bool {
 	return a.is(principal) && !slices.Contains(a.principals[a.granting:], principal)
 }
 
+// IsSuspended reports whether the user is, and so may see nothing.
+func (a *Asker) IsSuspended() bool { return a.suspended }
+
 func (a *Asker) is(principal *past.Object) bool {
 	_, ok := a.via[principal]
 	return ok

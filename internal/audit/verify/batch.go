@@ -94,6 +94,7 @@ func (v *verifier) check(ctx context.Context, b *batch) error {
 		if r.forUser() {
 			v.checkClosed(r, b.stamps)
 			asker.Become(e.objects, r.snapshot.Pair[token.Permissions].Revision, r.User)
+			v.checkCounted(r, asker.IsSuspended())
 		}
 		for _, shown := range r.Shown {
 			version := e.versions.At(shown.Document, r.snapshot.Pair[token.Versions].Revision)

@@ -16,19 +16,20 @@ type Kind string
 
 // The kinds.
 const (
-	Leak      Kind = "leak"       // a result that its snapshot forbids, or of another version
-	WrongText Kind = "wrong-text" // a hash that is not the stored text's
-	Stale     Kind = "stale"      // a snapshot older than it had to be
-	Torn      Kind = "torn"       // a pair of revisions that is not closed, or never was
-	Edit      Kind = "edit"       // a trail's bytes have changed
-	Gap       Kind = "gap"        // entries are missing, or may be
-	Unread    Kind = "unread"     // a trail or its anchor could not be had
-	WentBack  Kind = "went-back"  // a store has lost writes since, so the snapshot names nothing
-	Aged      Kind = "aged"       // the range begins before the history that is kept
-	Empty     Kind = "empty"      // the range has no response that could be checked
+	Leak       Kind = "leak"        // a result that its snapshot forbids, or of another version
+	WrongText  Kind = "wrong-text"  // a hash that is not the stored text's
+	WrongCount Kind = "wrong-count" // a count that its own response contradicts
+	Stale      Kind = "stale"       // a snapshot older than it had to be
+	Torn       Kind = "torn"        // a pair of revisions that is not closed, or never was
+	Edit       Kind = "edit"        // a trail's bytes have changed
+	Gap        Kind = "gap"         // entries are missing, or may be
+	Unread     Kind = "unread"      // a trail or its anchor could not be had
+	WentBack   Kind = "went-back"   // a store has lost writes since, so the snapshot names nothing
+	Aged       Kind = "aged"        // the range begins before the history that is kept
+	Empty      Kind = "empty"       // the range has no response that could be checked
 )
 
-var kinds = []Kind{Leak, WrongText, Stale, Torn, Edit, Gap, Unread, WentBack, Aged, Empty}
+var kinds = []Kind{Leak, WrongText, WrongCount, Stale, Torn, Edit, Gap, Unread, WentBack, Aged, Empty}
 
 // UncertainExitCode is that of an audit command which finds nothing wrong in a range that has an uncertain window.
 const UncertainExitCode = 3
@@ -52,6 +53,8 @@ type Report struct {
 	Responses     int64 `json:"responses"`
 	Chunks        int64 `json:"chunks"`
 	TextsCompared int64 `json:"texts_compared"`
+	// Counted is how many of those responses had a count.
+	Counted int64 `json:"counted"`
 	// TooOld responses were not: the history of their snapshots is no longer kept.
 	TooOld int64 `json:"too_old"`
 	// KeptSince is when that history begins, if that is within the range.
@@ -121,6 +124,7 @@ func (r *Report) String() string {
 			fmt.Fprintf(&text, "%s: %d.\n", what, n)
 		}
 	}
+	note(r.Counted, "Responses with counts, which were checked but can't be made again")
 	note(r.TooOld, "Responses older than the stores' history, and so not checked")
 	note(r.Unanchored, "Responses that no anchor vouches for")
 	note(r.WeakFloors, "Responses whose freshness is proved only to more than a second")

@@ -55,7 +55,10 @@ func numbers(list []uint32) string { return strings.Trim(fmt.Sprint(list), "[]")
 func Time(t *timestamppb.Timestamp) string { return t.AsTime().Format(millisecondTime) }
 
 // Showings prints who was shown what as a table, and to remarks what the table may lack.
-func Showings(out, remarks io.Writer, asCSV bool, found *picketv1.WhoSawResponse) error {
+func Showings(out, remarks io.Writer, asCSV bool, req *picketv1.WhoSawRequest, found *picketv1.WhoSawResponse) error {
+	if req.Counts {
+		return finishShowings(tableOfCounts(out, asCSV, req.CountedValue, found), remarks, asCSV, found)
+	}
 	table := NewTable(out, asCSV, "TIME", "USER", "CALLER", "CALL", "VERSION", "CHUNKS", "RESPONSE", "SNAPSHOT", "DOCUMENT")
 	for _, s := range found.Showings {
 		chunks := numbers(s.Chunks)
@@ -64,7 +67,11 @@ func Showings(out, remarks io.Writer, asCSV bool, found *picketv1.WhoSawResponse
 		}
 		table.Row(Time(s.Time), s.User, callerOf(s), s.Call, s.Version, chunks, s.ResponseId, s.Snapshot, s.DocumentId)
 	}
-	var err error
+	return finishShowings(table, remarks, asCSV, found)
+}
+
+// finishShowings prints a table, and says what may be missing from it.
+func finishShowings(table *Table, remarks io.Writer, asCSV bool, found *picketv1.WhoSawResponse) (err error) {
 	switch {
 	case len(found.Showings) > 0 || asCSV:
 		err = table.Flush()
@@ -90,4 +97,25 @@ func callerOf(s *picketv1.Showing) string {
 		return s.Caller
 	}
 	return s.Caller + " in " + s.Application
+}
+
+// tableOfCounts has a row for each search that counted. value is the one that was asked for, if any.
+func tableOfCounts(out io.Writer, asCSV bool, value string, found *picketv1.WhoSawResponse) *Table {
+	table := NewTable(out, asCSV, "TIME", "USER", "CALLER", "TOTAL", "FACETS", "RESPONSE", "SNAPSHOT")
+	for _, s := range found.Showings {
+		total := fmt.Sprint(s.Counted.GetTotal())
+		if s.Counted.GetIsLowerBound() {
+			total = "at least " + total
+		}
+		var facets []string
+		for _, facet := range s.Counted.GetFacets() {
+			told := fmt.Sprintf("%s (values: %d", facet.Key, len(facet.Counts))
+			if facet.CountOfValue > 0 {
+				told += fmt.Sprintf("; %s: %d", value, facet.CountOfValue)
+			}
+			facets = append(facets, told+")")
+		}
+		table.Row(Time(s.Time), s.User, callerOf(s), total, strings.Join(facets, ", "), s.ResponseId, s.Snapshot)
+	}
+	return table
 }

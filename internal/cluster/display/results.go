@@ -81,3 +81,14 @@ func printCounts(out io.Writer, found *picketv1.SearchResponse) {
 		fmt.Fprintf(out, "  %s: %s\n", Safe(facet.Key), strings.Join(counts, ", "))
 	}
 }
+
+// Profile prints where a search's time went.
+func Profile(out io.Writer, stages []*picketv1.Stage) error {
+	rows, total := [][]string{{"STAGE", "MS", "TIMES"}}, 0.0
+	for _, stage := range stages {
+		rows = append(rows, []string{Safe(stage.Name), fmt.Sprintf("%.2f", stage.Milliseconds), fmt.Sprint(stage.Times)})
+		total += stage.Milliseconds
+	}
+	fmt.Fprintf(out, "\nThe gateway took %.2f ms.\n", total)
+	return table(out, rows)
+}

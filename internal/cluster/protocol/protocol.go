@@ -9,6 +9,9 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"connectrpc.com/connect"
+
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -48,3 +51,11 @@ func Current() uint32 { return max(current.Load(), Own.Oldest) }
 // InForce reports whether what a protocol has brought may be sent or stored yet. Once true it stays true. Other nodes
 // may learn of it sooner, so read the new form whatever this says. A state machine asks its transaction instead.
 func InForce(protocol uint32) bool { return protocol <= Current() }
+
+// Require refuses a request for some features, unless the protocol that brought them is in force.
+func Require(protocol uint32, features string) error {
+	if InForce(protocol) {
+		return nil
+	}
+	return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "%s need every node to be upgraded: run picket upgrade finalize", features)
+}

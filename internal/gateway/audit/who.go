@@ -96,13 +96,13 @@ func checkWhoSaw(req *picketv1.WhoSawRequest) error {
 		return refusal.Invalid("limit %d is over %d", req.Limit, maxShowings)
 	case req.User != "":
 		err = cmp.Or(err, validate.ID("user", req.User))
-	default:
+	case !req.Counts:
 		err = cmp.Or(err, validate.ID("document_id", req.DocumentId))
 	}
 	if req.PageToken != "" && lastListed(req) == nil {
 		return refusal.Invalid("page_token is damaged")
 	}
-	return cmp.Or(err, validate.Known(req))
+	return cmp.Or(err, checkCounts(req), validate.Known(req))
 }
 
 // lastListed returns the showing that the page before ended with, or nil.
@@ -254,6 +254,25 @@ func (s *Service) addShowing(resp *picketv1.WhoSawResponse, c *trail.Chain, f tr
 	}
 	snapshot := trail.Token(entry.Snapshot)
 	snapshot.Time = cmp.Or(snapshot.Time, f.Start) // an export has none, nor a point of the permission store
+	newShowing := func() *picketv1.Showing {
+		return &picketv1.Showing{
+			ResponseId:  id,
+			Gateway:     c.Gateway,
+			Call:        callNames[entry.Call],
+			Caller:      entry.Caller,
+			Application: entry.Application,
+			User:        entry.User,
+			Time:        timestamppb.New(time.UnixMicro(f.Start)),
+			Snapshot:    s.Tokens.Encode(snapshot),
+		}
+	}
+	if req.Counts {
+		if counted := describeCounted(entry.Counted, req.CountedValue); counted != nil {
+			showing := newShowing()
+			showing.Counted, resp.Showings = counted, append(resp.Showings, showing)
+		}
+		return nil
+	}
 	byDocument := map[string]*picketv1.Showing{}
 	for _, shown := range entry.Shown {
 		if req.DocumentId != "" && shown.Document != req.DocumentId {
@@ -261,18 +280,8 @@ func (s *Service) addShowing(resp *picketv1.WhoSawResponse, c *trail.Chain, f tr
 		}
 		showing := byDocument[shown.Document]
 		if showing == nil {
-			showing = &picketv1.Showing{
-				ResponseId:  id,
-				DocumentId:  shown.Document,
-				Gateway:     c.Gateway,
-				Call:        callNames[entry.Call],
-				Caller:      entry.Caller,
-				Application: entry.Application,
-				User:        entry.User,
-				Time:        timestamppb.New(time.UnixMicro(f.Start)),
-				Snapshot:    s.Tokens.Encode(snapshot),
-				Version:     shown.Version,
-			}
+			showing = newShowing()
+			showing.DocumentId, showing.Version = shown.Document, shown.Version
 			resp.Showings, byDocument[shown.Document] = append(resp.Showings, showing), showing
 		}
 		showing.Chunks = append(showing.Chunks, shown.Chunks...)

@@ -1,6 +1,8 @@
 package read
 
 import (
+	"golang.org/x/time/rate"
+
 	"larkmoor.example/picket/internal/gateway/read/search"
 	"larkmoor.example/picket/internal/gateway/view"
 )
@@ -9,11 +11,12 @@ import (
 type Service struct {
 	*view.View
 	searches *search.Service
+	slow     slowLog
 }
 
 // New returns the service of one gateway.
 func New(v *view.View) *Service {
-	svc := &Service{View: v}
+	svc := &Service{View: v, slow: slowLog{limiter: rate.NewLimiter(slowPerSecond, slowBurst)}}
 	svc.searches = svc.newSearches()
 	return svc
 }

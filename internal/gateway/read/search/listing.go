@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster/protocol"
@@ -34,9 +32,8 @@ func (q *query) parseListing(req *picketv1.SearchRequest) error {
 	if !validate.TakesNoVector(req) {
 		return nil
 	}
-	if !protocol.InForce(wire.ListingProtocol) {
-		return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict,
-			"sort, count, facets, prefer_recent and a search by a filter alone need every node to be upgraded: run picket upgrade finalize")
+	if err := protocol.Require(wire.ListingProtocol, "sort, count, facets, prefer_recent and a search by a filter alone"); err != nil {
+		return err
 	}
 	if req.Count || len(req.Facets) > 0 {
 		q.tally = &tally{keys: req.Facets}

@@ -62,7 +62,7 @@ func openPage(tokens token.Codec, req *picketv1.SearchRequest) (p page, err erro
 func subjectOf(req *picketv1.SearchRequest) ([]byte, error) {
 	common := proto.CloneOf(req)
 	common.PageToken, common.Limit, common.Context = "", 0, 0
-	common.Count, common.Facets = false, nil
+	common.Count, common.Facets, common.Profile = false, nil, false
 	common.Plain = false // a gateway of protocol 5 ignores it, and during an upgrade either kind may get the next page
 	common.AtLeast, common.WaitForIndex, common.RequireComplete = nil, false, false
 	return proto.MarshalOptions{Deterministic: true}.Marshal(common)

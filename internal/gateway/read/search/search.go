@@ -25,6 +25,7 @@ type search struct {
 	*Service
 	query
 	layout *fanout.Layout
+	watch  *Stopwatch
 	// read chooses its snapshots.
 	read *gate.Read
 	// found has the shards' candidates, and hints the user's principals and level as the shards were told them.
@@ -51,10 +52,12 @@ func (s *search) run(ctx context.Context, req *picketv1.SearchRequest) (*picketv
 	if err := s.prepare(ctx, req); err != nil {
 		return nil, err
 	}
+	s.watch.end(stepPrepare)
 	caller, err := s.Host.Admit(ctx, s.user, s.work())
 	if err != nil {
 		return nil, err
 	}
+	s.watch.end(stepQueue)
 	caller.User, caller.WantsNeighbours = s.user, s.context > 0
 	caller.Patient = s.requireComplete || req.WaitForIndex
 	ctx = fanout.WithCaller(ctx, caller)
@@ -69,36 +72,34 @@ func (s *search) answer(ctx context.Context, req *picketv1.SearchRequest) (*pick
 	if s.order != nil {
 		return s.runSorted(ctx, req.Sort)
 	}
-	watch := s.metrics.steps.start()
 	s.read.BeginFence()
 	if err := s.askUnfenced(ctx); err != nil { // while the fence is on its way
 		return nil, err
 	}
-	watch.end(stepIndex)
+	s.watch.end(stepIndex)
 	if err := s.read.AwaitFence(ctx); err != nil {
 		return nil, err
 	}
-	watch.end(stepFence)
+	s.watch.end(stepFence)
 	if s.needsSamples() {
 		if err := s.weighAndAsk(ctx); err != nil {
 			return nil, err
 		}
-		watch.end(stepIndex)
+		s.watch.end(stepIndex)
 	}
 	for ctx.Err() == nil {
 		v, err := s.recheck(ctx)
 		if err != nil {
 			return nil, err
 		}
-		watch.end(stepRecheck)
+		s.watch.end(stepRecheck)
 		again, err := s.nextStep(ctx, v)
-		if !again && err == nil {
+		if s.watch.end(stepText); !again && err == nil {
 			again, err = s.settleTally(ctx, v)
 		}
 		if err != nil {
 			return nil, err
 		}
-		watch.end(stepText)
 		if !again {
 			return s.respond(v)
 		}

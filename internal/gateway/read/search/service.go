@@ -52,5 +52,5 @@ func New(config Config) *Service { return &Service{config, newMetrics(config.Met
 
 // Search answers a request whose caller may ask for its user.
 func (s *Service) Search(ctx context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {
-	return (&search{Service: s}).run(ctx, req)
+	return (&search{Service: s, watch: s.stopwatchOf(ctx)}).run(ctx, req)
 }

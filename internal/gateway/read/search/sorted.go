@@ -72,13 +72,19 @@ func (s *sortedSearch) run(ctx context.Context) (*picketv1.SearchResponse, error
 		return nil, err
 	}
 	s.ask(ctx, hints, now)
+	s.watch.end(stepIndex)
+	if err := s.read.AwaitFence(ctx); err != nil {
+		return nil, err
+	}
+	s.watch.end(stepFence)
 	for {
 		v, err := s.recheck(ctx)
 		if err != nil {
 			return nil, err
 		}
+		s.watch.end(stepRecheck)
 		again, err := s.nextStep(ctx, v)
-		if !again && err == nil {
+		if s.watch.end(stepText); !again && err == nil {
 			again, err = s.settleTally(ctx, v)
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {

@@ -103,7 +103,12 @@ func (s *search) recheckTally(v *verdict) {
 			}
 		}
 	}
-	c.doubted = len(doubted)
+	for i, winner := range v.winners { // a replica that is further on than the one that listed may have found it
+		if seen.add(winner.ID) {
+			c.toOpen.winners, c.toOpen.passages = append(c.toOpen.winners, winner), append(c.toOpen.passages, v.passages[i])
+		}
+	}
+	c.doubted = len(c.toOpen.winners) + len(doubted)
 	for i := range c.values {
 		c.values[i].FacetValue = t.Values[i]
 		c.values[i].witness += c.doubted
@@ -143,9 +148,11 @@ func (c *count) addListed(d *fanout.Listed, witness int) (isWitness bool) {
 // verdict has its facets.
 func (s *search) settleTally(ctx context.Context, v *verdict) (again bool, err error) {
 	t, c := s.tally, v.count
-	switch {
-	case t == nil:
+	if t == nil {
 		return false, nil
+	}
+	defer s.watch.end(stepCount)
+	switch {
 	case s.needsListing(v):
 		s.listForTally(ctx, v)
 		return true, ctx.Err()

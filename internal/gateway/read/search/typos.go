@@ -58,6 +58,7 @@ func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchReques
 	suspects := s.keywords.suspects(req.Text, asTyped.Results)
 	for attempt := 0; len(suspects) > 0 && attempt < maxCorrectionAttempts; attempt++ {
 		corrections, witnesses, err := s.findCorrections(ctx, suspects)
+		s.watch.end(stepTypos)
 		if errors.Is(err, errUnsurveyed) {
 			break
 		}
@@ -306,7 +307,7 @@ func (s *search) corrected(req *picketv1.SearchRequest, corrections []*picketv1.
 	for _, c := range corrections {
 		words[c.Typed] = c.Words
 	}
-	next := &search{Service: s.Service, query: s.query, layout: s.layout, read: s.read, charged: s.charged, witnesses: witnesses}
+	next := &search{Service: s.Service, query: s.query, layout: s.layout, watch: s.watch, read: s.read, charged: s.charged, witnesses: witnesses}
 	if s.tally != nil {
 		next.tally = &tally{keys: s.tally.keys}
 	}

@@ -1,0 +1,71 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/client"
+	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/lab/rig"
+)
+
+func ofLine(id, line string, texts ...string) *pb.Document {
+	return with(doc(id, texts...), func(d *pb.Document) { d.Metadata = map[string]string{"line": line} })
+}
+
+func TestTheTrailShowsWhatWasCounted(t *testing.T) {
+	c, s := start(t, oneOfEach)
+	s.share("bo", ofLine("c", "motor", "storm"))
+	s.texts("ana", s.share("ana", ofLine("a", "marine", "storm"), ofLine("b", "marine", "storm"))...)
+	for _, user := range []string{"ana", "bo"} {
+		s.search(&pb.SearchRequest{User: user, Text: "storm", Facets: []string{"line"}, Limit: 1})
+	}
+	who := func(flags ...string) []string {
+		return strings.Split(strings.TrimSpace(picket(t, append([]string{"audit", "who", "--dir", c.Dir}, flags...)...)), "\n")[1:]
+	}
+	require.Len(t, who("--counts"), 2)
+	require.Regexp(t, `^\[.* bo +admin +1 +line \(values: 1\) +\S+ +\S+\]$`, who("--counts", "--user", "bo"))
+	require.Len(t, who("--value", "marine"), 1)
+	require.Regexp(t, `ana +admin +2 +line \(values: 1; marine: 2\)`, who("--value", "marine"))
+	require.Empty(t, who("--value", "aviation"))
+	_, err := rig.Run(t, "audit", "who", "--dir", c.Dir, "--counts", "--doc", "a")
+	require.ErrorContains(t, err, "doesn't name the documents")
+	require.Regexp(t, `(?s)Responses with counts[^\n]*: 2\..*PASS`, picket(t, "audit", "verify", "--dir", c.Dir))
+}
+
+func TestSlowSearchesAreLoggedWithoutTheirText(t *testing.T) {
+	c, s := start(t, oneOfEach)
+	s.texts("ana", s.share("ana", ofLine("a", "aviation", "quillfeather"))...)
+	req := &pb.SearchRequest{User: "ana", Text: "quillfeather", Filter: map[string]string{"line": "aviation"}, Count: true}
+	logs := func(want string) func() bool {
+		return func() bool {
+			require.Empty(t, s.search(req).Profile)
+			return strings.Contains(c.Log("gateway-0"), want)
+		}
+	}
+	require.Regexp(t, `slow_search +1µs\nslow_search_text +false`, picket(t, "settings", "--dir", c.Dir, "--slow-search", "1us"))
+	rig.Eventually(t, "a search is logged", logs(`"fields":["user","text","filter",`))
+	require.Regexp(t, `"msg":"slow search".*"stages":\{"prepare":\{"ms":[\d.]+,"times":1\}.*"count":.*"trail":.*"results":1`, c.Log("gateway-0"))
+	_, err := s.Search(s.ctx(), &pb.SearchRequest{User: "ana", Sort: "quillfeather"})
+	refused(t, err, connect.CodeInvalidArgument, "quillfeather")
+	require.NotRegexp(t, `quillfeather|aviation|"ana"`, c.Log("gateway-0"))
+
+	picket(t, "settings", "--dir", c.Dir, "--slow-search-text")
+	rig.Eventually(t, "its text is logged", logs(`"user":"ana","text":"quillfeather"`))
+	require.Regexp(t, `slow_search +never\nslow_search_text +true`, picket(t, "settings", "--dir", c.Dir, "--slow-search", "never"))
+	req.Text = "larkspur"
+	require.False(t, logs("larkspur")())
+}
+
+func TestOnlyAnAdministratorProfilesASearch(t *testing.T) {
+	c, s := start(t, oneOfEach)
+	s.texts("ana", s.share("ana", ofLine("a", "marine", "storm"))...)
+	printed := picket(t, "search", "--dir", c.Dir, "--user", "ana", "--profile", "--facet", "line", "--sort", "line:asc", "stomr")
+	require.Regexp(t, `(?s)storm.*The gateway took.*\nprepare .*\nqueue .*\nindex +[\d.]+ +2\nfence .*\nrecheck .*\ntext .*\ncount .*\ntypos .*\ntrail `, printed)
+	key := strings.TrimSpace(picket(t, "key", "create", "--dir", c.Dir, "--scope", "search,audit", "clerk"))
+	_, err := c.Client(client.Config{Key: key}).Search(s.ctx(), &pb.SearchRequest{User: "ana", Text: "storm", Profile: true})
+	refused(t, err, connect.CodePermissionDenied, "admin")
+}

@@ -1,0 +1,89 @@
+package search
+
+import (
+	"context"
+	"time"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+)
+
+// A step is a part of a search's time. The steps follow each other, so their times add up.
+type step int
+
+const (
+	// stepPrepare is parsing the request, embedding its text, and wait_for_index.
+	stepPrepare step = iota
+	// stepQueue is the wait for a place in the lane.
+	stepQueue
+	// stepIndex is the first round to the index, and the samples before it.
+	stepIndex
+	// stepFence is what is left of the fence after that.
+	stepFence
+	// stepRecheck includes any wait for the mirror.
+	stepRecheck
+	// stepText is opening the winners' text, and any further round.
+	stepText
+	// stepCount is listing the documents to count, and reading the facets' values.
+	stepCount
+	// stepTypos is looking for corrections. The corrected search adds to the other steps.
+	stepTypos
+	// stepTrail is all that follows the answer, which is mostly syncing it to the audit trail.
+	stepTrail
+	// stepRefused is whichever step ended in an error.
+	stepRefused
+	steps
+)
+
+var stepNames = [steps]string{"prepare", "queue", "index", "fence", "recheck", "text", "count", "typos", "trail", "refused"}
+
+// A Stopwatch times the steps of one request. One goroutine uses it at a time.
+type Stopwatch struct {
+	histograms     *stepHistograms
+	began, lastEnd time.Time
+	spent          [steps]time.Duration
+	times          [steps]uint32
+}
+
+type stopwatchKey struct{}
+
+// Time starts a stopwatch for the searches that are given the context.
+func (s *Service) Time(ctx context.Context) (context.Context, *Stopwatch) {
+	w := s.stopwatchOf(ctx)
+	return context.WithValue(ctx, stopwatchKey{}, w), w
+}
+
+// stopwatchOf starts one if the context has none.
+func (s *Service) stopwatchOf(ctx context.Context) *Stopwatch {
+	if w, ok := ctx.Value(stopwatchKey{}).(*Stopwatch); ok {
+		return w
+	}
+	now := time.Now()
+	return &Stopwatch{histograms: &s.metrics.steps, began: now, lastEnd: now}
+}
+
+func (w *Stopwatch) end(s step) {
+	now := time.Now()
+	took := now.Sub(w.lastEnd)
+	w.histograms[s].Observe(took.Seconds())
+	w.spent[s], w.times[s], w.lastEnd = w.spent[s]+took, w.times[s]+1, now
+}
+
+// Stop ends the last step with the request's outcome, and returns the time of all.
+func (w *Stopwatch) Stop(err error) time.Duration {
+	if err != nil {
+		w.end(stepRefused)
+	} else {
+		w.end(stepTrail)
+	}
+	return w.lastEnd.Sub(w.began)
+}
+
+// Profile lists the steps that were taken.
+func (w *Stopwatch) Profile() (stages []*picketv1.Stage) {
+	for s, name := range stepNames {
+		if w.times[s] > 0 {
+			stages = append(stages, &picketv1.Stage{Name: name, Milliseconds: float64(w.spent[s].Microseconds()) / 1000, Times: w.times[s]})
+		}
+	}
+	return stages
+}
