@@ -117,8 +117,8 @@ type link struct {
 	heard, spoke atomic.Bool
 	// receiving is set from a frame's first byte to its last.
 	receiving atomic.Bool
-	// corked is set while the reader works through frames that came together. It flushes after the last, so
-	// what they cause to be sent leaves together too.
+	// corked is set while the reader works through frames that came together. A flush meanwhile is put off until
+	// after the last, so what they cause to be sent leaves together too.
 	corked atomic.Bool
 	// reads counts the times that it has done so. Only the reader uses it.
 	reads uint64
@@ -128,6 +128,8 @@ type link struct {
 	// writing says that some goroutine will send the backlog. It alone uses spare.
 	writing bool
 	spare   []byte
+	// putOff says that a flush found the link corked. Without one, what is queued goes on waiting for its own.
+	putOff bool
 }
 
 // newLink returns a link whose first writer is run.
@@ -141,10 +143,11 @@ func (l *link) send(f frame) error {
 
 // flush sends all that is queued: itself if that is quick, or else through a goroutine.
 func (l *link) flush() {
-	if l.corked.Load() {
+	l.mu.Lock()
+	if l.putOff = l.corked.Load(); l.putOff {
+		l.mu.Unlock()
 		return
 	}
-	l.mu.Lock()
 	size, idle := len(l.backlog), !l.writing
 	l.writing = l.writing || size > 0
 	l.mu.Unlock()
@@ -234,10 +237,20 @@ func (l *link) run(under *socket, conn io.ReadWriter, life liveness, receive fun
 		if f.kind != kindHeartbeat {
 			receive(f)
 		}
-		if !more && l.corked.Swap(false) {
+		if !more && l.corked.Load() {
 			l.reads++
-			l.flush()
+			l.uncork()
 		}
+	}
+}
+
+func (l *link) uncork() {
+	l.mu.Lock()
+	l.corked.Store(false)
+	putOff := l.putOff
+	l.mu.Unlock()
+	if putOff {
+		l.flush()
 	}
 }
 

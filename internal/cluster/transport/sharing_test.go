@@ -3,6 +3,7 @@ package transport_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -60,4 +61,29 @@ func TestRepliesDoNotWaitForAnEndlessCallThatTheyCameWith(t *testing.T) {
 		last.Flush()
 		require.Len(t, bytes.Join([][]byte{<-replies, <-replies, <-replies}, nil), 40_000)
 	}
+}
+
+func TestRepliesThatComeTogetherSendNoQueuedCall(t *testing.T) {
+	config := keys(t)
+	tlsConfig, err := config.NodeTLS("versions-0")
+	require.NoError(t, err)
+	server, arrived := transport.NewServer(tlsConfig), make(chan transport.Reply, 3)
+	server.HandleInline(echo, func(_ context.Context, _ []byte, reply transport.Reply) { arrived <- reply })
+	addr := listen(t, server, "127.0.0.1:0")
+	peer, answered := dial(t, config, "versions-0", &addr), make(chan error, 3)
+	done := func(_ []byte, err error) { answered <- err }
+	peer.Go(echo, nil, 0, done)
+	peer.Go(echo, nil, 0, done)
+	first, second := <-arrived, <-arrived
+	require.Eventually(t, peer.HasStoppedWriting, time.Minute, time.Millisecond)
+
+	queued := peer.Queue(echo, nil, 0, done)
+	server.Together(func() {
+		first(nil, nil)
+		second(nil, nil)
+	})
+	require.NoError(t, errors.Join(<-answered, <-answered))
+	require.Never(t, func() bool { return len(arrived) > 0 }, 50*time.Millisecond, 5*time.Millisecond)
+	queued.Flush()
+	<-arrived
 }
