@@ -73,3 +73,16 @@ func TestOverlappingSearchesSpaceTheSendsOut(t *testing.T) {
 		require.Equal(t, []time.Duration{0, longestGap, longestGap}, []time.Duration{<-sent, <-sent, <-sent})
 	})
 }
+
+func TestAReplicaIsNotSilentAboutACallThatHasNotLeft(t *testing.T) {
+	var o outbox
+	r := &replica{}
+	s := &shard{replicas: []*replica{r}}
+	r.silence.owed.Add(1)
+	o.add(&r.routes[lightRoute], flushFunc(func() {}))
+	s.countSilence(true)
+	require.Zero(t, r.silence.ticks.Load())
+	o.send()
+	s.countSilence(true)
+	require.EqualValues(t, 1, r.silence.ticks.Load())
+}

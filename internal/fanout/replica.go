@@ -35,6 +35,15 @@ type replica struct {
 
 func (r *replica) up() bool { return r.unanswered.Load() < silentProbes }
 
+// owesAnswer leaves out the calls that still wait in the outbox. Counting those would have a busy gateway ping healthy replicas.
+func (r *replica) owesAnswer() bool {
+	owed := r.silence.owed.Load()
+	for i := range r.routes {
+		owed -= r.routes[i].unsent.Load()
+	}
+	return owed > 0
+}
+
 // isSendingLarge allows for a short silence, since the answers to pings queue behind the reply on a slow link.
 func (s *shard) isSendingLarge(r *replica) bool {
 	return r.routes[largeRoute].peer.Receiving() && r.silence.ticks.Load() < s.stallTicks(r)

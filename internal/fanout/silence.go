@@ -94,7 +94,7 @@ func countSilence(shards []*shard) {
 func (s *shard) countSilence(othersAnswer bool) {
 	fellSilent := false
 	for _, r := range s.replicas {
-		if r.silence.owed.Load() == 0 {
+		if !r.owesAnswer() {
 			r.silence.end()
 			continue
 		}
