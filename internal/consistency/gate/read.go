@@ -82,24 +82,47 @@ func (r *Read) AwaitFence(ctx context.Context) error {
 // ClockUncertainty returns that of the read's latest fence.
 func (r *Read) ClockUncertainty() time.Duration { return r.uncertainty }
 
-// Refence raises the bound to a new fence, and gives the mirror a moment to reach the revisions that shards have seen.
-// Those never enter the bound, since a faulty shard may name revisions that never come.
+// Refence raises the bound to a new fence, or to the one that is on its way. It then gives the mirror a moment to reach the
+// revisions that shards have seen. Those never enter the bound, since a faulty shard may name revisions that never come.
 func (r *Read) Refence(ctx context.Context, seen [2]uint64) error {
-	r.BeginFence()
+	if r.pending == nil {
+		r.BeginFence()
+	}
 	if err := r.AwaitFence(ctx); err != nil {
 		return err
 	}
-	ahead := r.bound.Pair
-	for store, revision := range seen {
-		ahead[store].Revision = max(ahead[store].Revision, revision)
-	}
-	if ahead != r.bound.Pair {
+	if ahead := r.raisedTo(seen); ahead != r.bound.Pair {
 		ctx, cancel := context.WithTimeout(ctx, aheadTimeout)
 		defer cancel()
 		r.gate.source.BeginFence() // its replies bring the mirror the newest changes
 		r.gate.source.AwaitMirror(ctx, ahead)
 	}
 	return nil
+}
+
+// CatchUp is Refence for a read that wants only those revisions, and no newer fence. It returns as soon as the mirror has
+// them. On a busy gateway, the polls of an earlier fence often bring them a whole round sooner.
+func (r *Read) CatchUp(ctx context.Context, seen [2]uint64) error {
+	behind, stop := context.WithCancel(ctx)
+	defer stop()
+	go func(source Source, ahead token.Pair) {
+		source.AwaitMirror(behind, ahead)
+		stop()
+	}(r.gate.source, r.raisedTo(seen))
+	fenced, uncertainty := r.fenced, r.uncertainty
+	if err := r.Refence(behind, seen); err == nil || behind.Err() == nil {
+		return err
+	}
+	r.fenced, r.uncertainty = fenced, uncertainty // the bound still covers the earlier fence
+	return ctx.Err()
+}
+
+func (r *Read) raisedTo(revisions [2]uint64) token.Pair {
+	pair := r.bound.Pair
+	for store, revision := range revisions {
+		pair[store].Revision = max(pair[store].Revision, revision)
+	}
+	return pair
 }
 
 // At calls judge with one snapshot that covers the read's fences and tokens. It is the only way to a Snapshot.

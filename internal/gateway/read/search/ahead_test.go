@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A shard applies a retraction just as it is asked, whichever of the search's asks that is.
@@ -39,4 +40,25 @@ func TestAShortAnswerHasAllThatItsSnapshotAllows(t *testing.T) {
 			require.Equal(t, s.states[snapshot.Pair[0].Revision][other].shows(0), len(resp.Results) == 1, "at ask %d", at)
 		})
 	}
+}
+
+// The answer is short, so it takes another fence. By then one winner is hidden, though its text has been fetched.
+func TestTextThatCameBesideAFenceIsRecheckedAndNotFetchedAgain(t *testing.T) {
+	runScript(t, func(s *script) {
+		other := "b"
+		for s.layout.Home(other) != s.layout.Home("kept") {
+			other += "b"
+		}
+		s.put("kept", "a", 0, .9)
+		s.put(other, "a", 0, .8)
+		s.move(other, "secret")
+		s.mu.Lock()
+		moved := s.states
+		s.states = s.states[:s.latest()]
+		s.tamper = func(req *wire.ShardSearchRequest) { req.Passages, s.states = 0, moved }
+		s.mu.Unlock()
+
+		require.Equal(t, []string{"kept/0"}, s.find(&picketv1.SearchRequest{Limit: 3}))
+		require.Equal(t, 1, s.fetches)
+	})
 }

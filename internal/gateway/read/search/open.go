@@ -27,9 +27,8 @@ type failure struct {
 
 // openWinners gets the text of the winners and their context, and holds each winner to the filter and to its score.
 func (s *search) openWinners(ctx context.Context, v *verdict) (f textFaults, err error) {
-	wanted := append(slices.Clip(v.winners), v.neighbours...)
-	missing, err := s.found.Open(ctx, wanted, func() error { return s.chargeBytes(ctx, v) })
-	f.missing, f.outdated = len(missing) > 0, len(missing) > 0
+	f.missing, err = s.fetchText(ctx, v)
+	f.outdated = f.missing
 	if err != nil || f.outdated && !s.refencedForText { // the rest would be done again at the newer snapshot
 		return f, err
 	}
@@ -53,6 +52,13 @@ func (s *search) openWinners(ctx context.Context, v *verdict) (f textFaults, err
 		}
 	}
 	return f, nil
+}
+
+// fetchText gets the text of the winners and their context, and reports whether some could not be had.
+func (s *search) fetchText(ctx context.Context, v *verdict) (someMissing bool, err error) {
+	wanted := append(slices.Clip(v.winners), v.neighbours...)
+	missing, err := s.found.Open(ctx, wanted, func() error { return s.chargeBytes(ctx, v) })
+	return len(missing) > 0, err
 }
 
 // dropFailed takes the winners that failed out of the verdict, and out of every later ranking.

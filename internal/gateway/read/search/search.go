@@ -184,18 +184,34 @@ func (s *search) mendCandidates(ctx context.Context, v *verdict, mayAsk bool) (b
 		s.ask(ctx, v.time())
 		return true, nil
 	case s.needsFence(v):
+		if err := s.fetchBesideFence(ctx, v); err != nil {
+			return false, err
+		}
 		return true, s.refence(ctx)
 	case s.found.TopUp(ctx, v.minScore, v.winners):
 		s.metrics.topUps.Inc()
 		return true, nil
+	case s.mayLackChunks(v) && s.awaited != s.found.Reflects(): // the mirror is waited for once for each revision
+		if err := s.fetchBesideFence(ctx, v); err != nil {
+			return false, err
+		}
+		s.awaited = s.found.Reflects()
+		return true, s.read.CatchUp(ctx, s.awaited)
 	}
 	return false, nil
 }
 
-// needsFence reports whether a newer snapshot might explain what the verdict lacks. The mirror is waited for once
-// for each revision that the shards name.
+// needsFence reports whether a newer snapshot might explain what the verdict lacks.
 func (s *search) needsFence(v *verdict) bool {
-	return !s.refenced && (v.dropped || len(v.winners) < s.limit) || s.mayLackChunks(v) && s.awaited != s.found.Reflects()
+	return !s.refenced && (v.dropped || len(v.winners) < s.limit)
+}
+
+// fetchBesideFence begins a fence, and gets the verdict's text while that is on its way. The next snapshot nearly always has
+// the same winners, so the search then waits for one round and not two.
+func (s *search) fetchBesideFence(ctx context.Context, v *verdict) error {
+	s.read.BeginFence()
+	_, err := s.fetchText(ctx, v) // what is missing counts only if it still wins
+	return err
 }
 
 // mayLackChunks reports whether a shard that is ahead of the snapshot may have withheld a chunk that the answer must have.
