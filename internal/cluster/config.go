@@ -71,7 +71,7 @@ type Config struct {
 	RepairAfter time.Duration
 	// Affirmed has the places that were vacated, and that the operator has affirmed to be off.
 	Affirmed []Place
-	// Changed has the generation at which a command last changed each setting.
+	// Changed has the generation at which a command last changed each setting, and marks the finished takeovers of gateways.
 	Changed map[string]uint64
 	// CAs has a fingerprint of every CA that the cluster has had, which tells its membership from another cluster's.
 	CAs []string

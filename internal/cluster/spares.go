@@ -78,6 +78,22 @@ func (c *Config) Replaced(old, spare Node) *Config {
 	return next
 }
 
+func takeoverPart(gateway Node) string { return "takeover by " + gateway.Holder }
+
+// HasTakenOver reports whether a spare that is a gateway has seen all that its predecessor acknowledged.
+func (c *Config) HasTakenOver(gateway Node) bool { return c.Changed[takeoverPart(gateway)] > 0 }
+
+// RecordTakeover adds to the membership what HasTakenOver reports.
+func (l *Live) RecordTakeover(gateway Node) error {
+	known, _ := l.Membership()
+	if known == nil {
+		return errors.New("no node has told it of the membership yet")
+	}
+	next := known.Clone()
+	next.Changed = highest(next.Changed, map[string]uint64{takeoverPart(gateway): 1})
+	return l.learn(next)
+}
+
 func (c *Config) checkSpares() error {
 	switch {
 	case slices.ContainsFunc(c.Spares, func(node Node) bool { return node.Role != Spare }) || len(c.ByRole(Spare)) > 0:

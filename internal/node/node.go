@@ -288,7 +288,9 @@ func (p *process) allow(caller transport.Identity, m wire.Method) bool {
 		return role != cluster.Spare
 	case wire.MethodPoll, wire.MethodRevocations, wire.MethodMembership, wire.MethodProtocols, wire.MethodStoreProtocol:
 		return true
-	case wire.MethodPublish, wire.MethodReach, wire.MethodFindTrail, wire.MethodHasHeard:
+	case wire.MethodPublish:
+		return trusted || role == cluster.Versions
+	case wire.MethodReach, wire.MethodFindTrail, wire.MethodHasHeard:
 		return role == cluster.Admin || role == cluster.Versions
 	case wire.MethodPromiseProtocol:
 		return role == "admin"

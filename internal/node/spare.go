@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
 	"larkmoor.example/picket/internal/base/clock"
-	"larkmoor.example/picket/internal/base/durable"
 	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
@@ -18,12 +16,7 @@ import (
 	"larkmoor.example/picket/internal/store"
 )
 
-const (
-	// witnessingFile, in the data directory of a spare that is a gateway, says that it has seen all that its
-	// predecessor acknowledged. It is empty.
-	witnessingFile = "witnessing"
-	takeOverRetry  = 200 * time.Millisecond
-)
+const takeOverRetry = 200 * time.Millisecond
 
 // errPlaced ends a spare's wait, and the process starts again as the node.
 var errPlaced = errors.New("the spare has been given a place")
@@ -64,9 +57,11 @@ func (p *process) becomeGateway(ctx context.Context) error {
 //
 // A replica answers a spare's poll only if it knows of the replacement, and from then on it refuses the predecessor.
 // An acknowledgment needs one replica of the fence's majority, so the fence covers every one that the predecessor gave.
+//
+// The membership records that this is done. A spare that later loses its disk is then like any gateway that does, and
+// doesn't wait for stores that wait for it.
 func (p *process) succeedWitness(ctx context.Context) error {
-	done := filepath.Join(p.self.DataDir, witnessingFile)
-	if _, err := os.Stat(done); err == nil || planted.On(planted.EarlyTestimony) {
+	if p.live.Config().HasTakenOver(p.self) || planted.On(planted.EarlyTestimony) {
 		return nil
 	}
 	for _, role := range storeRoles {
@@ -74,7 +69,11 @@ func (p *process) succeedWitness(ctx context.Context) error {
 			return err
 		}
 	}
-	return errors.Join(os.WriteFile(done, nil, 0o600), durable.SyncDir(p.self.DataDir))
+	if err := p.live.RecordTakeover(p.self); err != nil {
+		return err
+	}
+	p.live.Publish(ctx, p.partners) // a node that misses this asks for it within seconds
+	return nil
 }
 
 func (p *process) witnessFence(ctx context.Context, of cluster.Role) error {
