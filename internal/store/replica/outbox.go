@@ -60,11 +60,20 @@ type appendPlace struct{ term, after uint64 }
 // dispatch sends one of Raft's messages, unless it can do without. An append waits for sendAppends, since the
 // leader may be about to make another.
 func (r *Replica) dispatch(m *raftpb.Message) {
-	if m.GetType() == raftpb.MsgApp {
+	switch {
+	case m.GetType() == raftpb.MsgApp:
 		r.queueAppend(r.peer(m.GetTo()), m)
-	} else if !r.repeatsAcknowledgment(m) {
+	case m.GetType() == raftpb.MsgHeartbeat && r.isDeaf():
+	case !r.repeatsAcknowledgment(m):
 		r.sendRaft(m)
 	}
+}
+
+// isDeaf reports whether the replica has heard no majority for half a lease. Raft would let such a leader go on for up
+// to two leases, and its followers would then wait for a third. So it holds its messages back until it hears them again,
+// which is when their slow syncs end, or at their next greetings.
+func (r *Replica) isDeaf() bool {
+	return r.countPeers(func(p *peer) bool { return r.ticks-p.heardAt < leaseTicks/2 })+1 < r.majority()
 }
 
 // queueAppend joins an append to the one that waits, if it continues that.
@@ -109,6 +118,9 @@ func (a *appends) sendOnce(m *raftpb.Message) {
 
 // sendAppends sends the appends that wait, but for a resting follower's.
 func (r *Replica) sendAppends() {
+	if r.isDeaf() {
+		return
+	}
 	resting := r.resting()
 	for _, p := range r.peers {
 		if p != resting {
@@ -138,13 +150,15 @@ func (p *peer) slowerThan(other *peer) bool {
 	return p.stored < other.stored
 }
 
-// tickOutbox sees that no append waits for longer than a tick.
+// tickOutbox sees that no append waits for longer than a tick, while the leader hears its followers.
 func (r *Replica) tickOutbox() {
 	behind := func(p *peer) bool { return p.stored < r.lastAtTick }
 	r.mayRest = r.batches >= busyBatches && !slices.ContainsFunc(r.peers, behind)
 	r.batches, r.lastAtTick = 0, r.log.Last().Index
 	for _, p := range r.peers {
-		r.sendAppend(p)
+		if !r.isDeaf() {
+			r.sendAppend(p)
+		}
 	}
 }
 
