@@ -40,21 +40,51 @@ func (d deployment) copyDisks(names ...string) (goBack func()) {
 	}
 }
 
-// The stores go back to a clean stop, so they don't wait for the one gateway that knows better.
-func TestAGatewayThatTheStoresHaveNotHeardKeepsItsPlace(t *testing.T) {
+// All that are up go back to one clean stop. Their disks can't tell, but their machines' memory can.
+func TestAReturnToACleanStopWaitsForTheGatewayThatKnowsBetter(t *testing.T) {
 	d := deployWithThreeGateways(t)
 	s, others := open(t, d.Cluster, 2), except(d.All(), "gateway-2")
 	s.share("ana", doc("memo", "flood"))
+	d.repairAfter("5s")
 	goBack := d.copyDisks(others...)
 	s.permit("-doc:memo viewer user:ana")
 	d.Kill(d.All()...)
 	goBack()
 	d.run(others...)
+	said := picketFails(t, "not every node", "status", "--dir", d.Dir, "--wait", "10s")
+	require.Contains(t, said, "waiting to hear from gateway-2")
+	d.run("gateway-2")
+	d.awaitStatus("has lost acknowledged writes")
+	require.Empty(t, d.holderOf("gateway-2"))
+}
+
+// After a clean restart the stores serve without the dead gateway, and count on its return.
+func TestAGatewayThatTheStoresHaveNotHeardKeepsItsPlace(t *testing.T) {
+	d := deployWithThreeGateways(t)
+	open(t, d.Cluster, 2).share("ana", doc("memo", "flood"))
+	d.WaitReady()
+	d.Stop(d.All()...)
+	d.run(except(d.All(), "gateway-2")...)
 	d.awaitStatus("leader")
 	d.repairAfter("2s")
 	d.awaitStatus("gateway-2 is not replaced, since a store has not heard from it")
-	d.run("gateway-2")
-	d.awaitStatus("has lost acknowledged writes")
+}
+
+func TestASpareThatIsAGatewayMayLoseItsDiskInAPowerCut(t *testing.T) {
+	d := deploy(t, map[cluster.Role]string{
+		cluster.Permissions: "a", cluster.Versions: "a", cluster.Index: "a", cluster.Gateway: "aa", cluster.Spare: "a",
+	})
+	s := open(t, d.Cluster, 0)
+	s.share("ana", doc("memo", "flood"))
+	d.Stop("gateway-1")
+	d.repairAfter("5s")
+	d.awaitWhole()
+	running := append(except(d.All(), "gateway-1"), "spare-0")
+	d.Kill(running...)
+	require.NoError(t, os.RemoveAll(filepath.Join(d.Dir, "data", "spare-0")))
+	d.run(running...)
+	d.awaitWhole()
+	s.sees("ana", "memo", true)
 }
 
 // The stores go back to before a repair, so to them the gateway that knows better is only a spare, and one that they have never listed.

@@ -298,8 +298,7 @@
 // it, and counts no reply to a poll from before it was asked. Every message between replicas says that a
 // hearing is due, so no leader that needs such a replica's vote can miss it. A witness answers from its
 // own file, so the stores don't wait for each other to serve. A store that starts on the disks of one clean stop
-// needs only a majority of the gateways, since whatever followed that stop began with a hearing, which had a majority
-// of each kind of witness sync a later point. So that misses a loss only if all that answer are back at that stop.
+// needs only a majority of the gateways, if the memory of most replicas' machines shows that nothing has run since.
 //
 // A gateway syncs that file before it acknowledges a write, unless its disk takes over a second. So a loss goes
 // unseen only if that gateway's disk fails or goes back too, and no other witness that is heard has seen the write.

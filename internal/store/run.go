@@ -158,7 +158,7 @@ func (s *server) run(ctx context.Context) error {
 
 // openNotepad returns the function that closes it. A store on another file system than the machine's keeps no note.
 func (s *server) openNotepad() (closePad func()) {
-	if s.cfg.FS != vfs.Default || len(s.cfg.Voters) == 1 {
+	if s.cfg.FS != vfs.Default {
 		return func() {}
 	}
 	pad, err := notepad.Open(s.cfg.Dir)

@@ -35,6 +35,9 @@ func (w *world) startFaults() {
 		}
 	})
 	w.repeat(time.Second, func() { w.anyNode().copyDisk() })
+	if w.upgrading {
+		w.after(time.Second, func() { w.repeat(500*time.Millisecond, w.rollOut) })
+	}
 }
 
 func (w *world) heal() {

@@ -9,14 +9,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func inZones(voters int) shape { return shape{voters: [2]int{voters, 3}, spareGateways: 1} }
 
-// shutDown stops nodes cleanly, turns their machines off, and returns copies of their disks.
-func (w *world) shutDown(nodes ...*node) (images []*vfs.MemFS) {
+// shutDown is stopAll, and turns the machines off.
+func (w *world) shutDown(nodes ...*node) []*vfs.MemFS {
+	images := w.stopAll(nodes...)
 	for _, n := range nodes {
-		n.stopped = func() { n.note = nil }
+		n.note = nil
+	}
+	return images
+}
+
+// stopAll returns copies of the nodes' disks.
+func (w *world) stopAll(nodes ...*node) (images []*vfs.MemFS) {
+	for _, n := range nodes {
+		n.stopped = func() {}
 		n.replica.Stop()
 	}
 	for _, n := range nodes {
@@ -32,13 +42,12 @@ func startAll(nodes ...*node) {
 	}
 }
 
-// putBack puts the permission store on earlier disks.
+// putBack leaves the permission store down, on earlier disks.
 func (w *world) putBack(images []*vfs.MemFS) {
 	w.rewind(token.Permissions)
 	for i, n := range w.stores[token.Permissions] {
 		n.killOnto(images[i])
 	}
-	startAll(w.stores[token.Permissions]...)
 }
 
 func (w *world) answersWithin(g *gateway, limit time.Duration) bool {
@@ -78,15 +87,23 @@ func TestACleanRestartNeedsNeitherEveryReplicaNorEveryGateway(t *testing.T) {
 			w.runFor(time.Second)
 			w.gateways[2].end()
 			for some := range slices.Chunk(replicas, atOnce) {
-				w.shutDown(some...)
+				w.stopAll(some...)
 			}
 			for range 2 {
+				replicas[1].note = nil // a minority may reboot
 				startAll(replicas[:4]...)
 				w.demand(w.answersWithin(w.gateways[0], 7*time.Second), "searches are served")
 				w.commit(grant(true))
 				w.runFor(time.Second)
-				w.shutDown(replicas[:4]...)
+				w.stopAll(replicas[:4]...)
 			}
+			for _, n := range replicas {
+				n.note = nil
+			}
+			startAll(replicas[:4]...)
+			w.demand(!w.answersWithin(w.gateways[0], 7*time.Second), "after a reboot of all, the store waits for the gateway")
+			w.gateways[2].start()
+			w.demand(w.answersWithin(w.gateways[0], 7*time.Second), "it doesn't wait for the fifth replica")
 		}), "stopped %d at a time", atOnce)
 	}
 }
@@ -97,6 +114,9 @@ var traps = map[string]func() error{
 	"a sealed disk returns":            func() error { return tell(inZones(3), sealedDiskReturns) },
 	"a sealed disk returns among five": func() error { return tell(inZones(5), sealedDiskReturns) },
 	"a sealed store returns":           func() error { return tell(inZones(3), sealedStoreReturns) },
+	"all that are up return to a stop": func() error { return tell(inZones(3), allReturnToACleanStop((*world).stopAll)) },
+	"they return to it, and reboot":    func() error { return tell(inZones(5), allReturnToACleanStop((*world).shutDown)) },
+	"an earlier build follows a note":  earlierBuildFollowsANote,
 	"a clean stop follows a loss":      func() error { return tell(inZones(3), cleanStopFollowsALoss) },
 }
 
@@ -138,15 +158,24 @@ func sealedDiskReturns(w *world, leader *node, followers []*node) {
 }
 
 // Only gateway-0 sees the revocation. The others take part in the hearing before it, and see nothing else.
+// That run keeps its notes elsewhere, so the old ones confirm the seal.
 func sealedStoreReturns(w *world, _ *node, _ []*node) {
 	replicas := w.stores[token.Permissions]
 	w.runFor(time.Second)
-	images := w.shutDown(replicas...)
+	images := w.stopAll(replicas...)
+	var notes []notepad
+	for _, n := range replicas {
+		notes = append(notes, n.note)
+	}
 	startAll(replicas...)
 	for !slices.ContainsFunc(replicas, (*node).ready) {
 		w.runFor(100 * time.Microsecond)
 	}
 	w.loseARevocation(images)
+	for i, n := range replicas {
+		n.note = notes[i]
+	}
+	startAll(replicas...)
 	w.askWithoutItsWitness()
 }
 
@@ -159,13 +188,14 @@ func cleanStopFollowsALoss(w *world, _ *node, _ []*node) {
 		images = append(images, n.synced())
 	}
 	w.loseARevocation(images)
+	startAll(replicas...)
 	w.answers()
-	w.shutDown(replicas...)
+	w.stopAll(replicas...)
 	startAll(replicas...)
 	w.askWithoutItsWitness()
 }
 
-// loseARevocation leaves its only witness down.
+// loseARevocation leaves the store and its only witness down.
 func (w *world) loseARevocation(images []*vfs.MemFS) {
 	for _, g := range w.gateways[1:] {
 		g.end()
@@ -184,29 +214,81 @@ func (w *world) askWithoutItsWitness() {
 	w.operate(token.Permissions)
 }
 
-// This is promise 10's exception: all that are up have gone back to one clean stop. It ends when the witness returns.
-func TestAnAbsentWitnessThatReturnsPutsASealedStoreOnHold(t *testing.T) {
-	require.NoError(t, tell(inZones(3), func(w *world, _ *node, _ []*node) {
+// Every witness but gateway-0 goes back with the store, so no disk that is up shows that anything followed the stop.
+func allReturnToACleanStop(stop func(*world, ...*node) []*vfs.MemFS) func(*world, *node, []*node) {
+	return func(w *world, _ *node, _ []*node) {
 		replicas := w.stores[token.Permissions]
 		w.runFor(time.Second)
-		images := w.shutDown(replicas...)
-		var forget []func()
-		for _, p := range w.processes() {
-			if witness := &p.witnesses[token.Permissions]; p != &w.gateways[0].process {
-				seen := witness.Seen()
-				forget = append(forget, func() { witness.Recall(seen) })
-			}
-		}
+		images := stop(w, replicas...)
+		forget, reboots := w.rememberWitnesses(), replicas[0].note == nil
 		startAll(replicas...)
 		w.await("it serves", w.allReady)
 		w.loseARevocation(images)
-		for _, goBack := range forget {
-			goBack()
+		forget()
+		for _, n := range replicas {
+			if reboots {
+				n.note = nil
+			}
 		}
-		w.await("it serves again", w.allReady)
-		w.demand(w.counts.Holds == 0, "nobody who is up can tell")
-		w.gateways[0].start()
-		w.await("the store is on hold", func() bool { return w.counts.Holds > 0 })
-		w.operate(token.Permissions)
-	}))
+		startAll(replicas...)
+		w.askWithoutItsWitness()
+	}
+}
+
+// The disks are copied before a rollback, and return after it. The earlier build has left the notes as they were.
+func earlierBuildFollowsANote() error {
+	s := inZones(3)
+	s.upgrading = true
+	return tell(s, func(w *world, _ *node, _ []*node) {
+		replicas := w.stores[token.Permissions]
+		changeBuilds := func(upgraded bool) (images []*vfs.MemFS) {
+			for _, n := range replicas {
+				n.kill()
+				n.upgraded, images = upgraded, append(images, n.synced())
+			}
+			startAll(replicas...)
+			return images
+		}
+		changeBuilds(true)
+		w.await("the later build serves", w.allReady)
+		w.runFor(time.Second)
+		for _, g := range w.gateways[1:] {
+			g.end()
+		}
+		images, forget := changeBuilds(false), w.rememberWitnesses()
+		for _, g := range w.gateways[1:] {
+			g.start()
+		}
+		w.await("the earlier build serves", w.allReady)
+		w.loseARevocation(images)
+		forget()
+		changeBuilds(true)
+		w.askWithoutItsWitness()
+	})
+}
+
+// rememberWitnesses returns a function that sets every witness but gateway-0 back to what it has seen now.
+func (w *world) rememberWitnesses() (goBack func()) {
+	seen := map[*process]*wire.Point{}
+	for _, p := range w.processes() {
+		seen[p] = p.witnesses[token.Permissions].Seen()
+	}
+	delete(seen, &w.gateways[0].process)
+	return func() {
+		for p, point := range seen {
+			p.witnesses[token.Permissions].Recall(point)
+		}
+	}
+}
+
+func TestADeafLeaderIsReplacedInOneElection(t *testing.T) {
+	for phase := range 7 { // of Raft's own check for a majority
+		require.NoError(t, tell(inZones(5), func(w *world, _ *node, _ []*node) {
+			w.leader(token.Permissions).replica.HandOver(1)
+			w.runFor(time.Second + time.Duration(phase)*100*time.Millisecond)
+			w.strikeZone(1, "deaf", time.Minute)
+			w.runFor(1600 * time.Millisecond) // half a lease, a lease and the elections' spread, on the simulated clock
+			w.demand(w.leader(token.Permissions) != nil && w.leader(token.Permissions).zone != 1, "another zone leads")
+		}))
+	}
 }

@@ -32,6 +32,8 @@ type node struct {
 	fs      *vfs.MemFS
 	// note is in the memory of the node's machine.
 	note notepad
+	// upgraded says which build the next start has, and runsEarlier which the last one had.
+	upgraded, runsEarlier bool
 	// backup is an older copy of fs.
 	backup *vfs.MemFS
 	// usedCopy is a copy that has the store's history id, and is kept for longer.
@@ -60,7 +62,10 @@ func (p *notepad) Write(note []byte) error {
 
 func newNode(w *world, s token.Store, index int) *node {
 	name := fmt.Sprint([2]string{"permissions-", "versions-"}[s], index)
-	return &node{process: process{w: w, name: name, zone: index % zones}, store: s, index: index, fs: vfs.NewCrashableMem()}
+	return &node{
+		process: process{w: w, name: name, zone: index % zones}, store: s, index: index, fs: vfs.NewCrashableMem(),
+		upgraded: !w.upgrading || w.finalizing,
+	}
 }
 
 func (n *node) start() {
@@ -83,11 +88,15 @@ func (n *node) start() {
 	}
 	n.up, n.observed, n.settling, n.stopped = true, 0, false, nil
 	w.must(disk.MakeDir(n.fs, "/data"))
-	r, err := replica.Open(replica.Config{
+	cfg := replica.Config{
 		Voters: voters, Self: n.index, Machine: machines[n.store], Host: n, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Disk: disk.Disk{FS: n.fs, Dir: "/data", Log: log, OnFault: func(err error) { panic(err) }}, LogKeep: w.logKeep, PageBytes: w.pageBytes,
 		Witnesses: witnesses{n}, Notepad: &n.note,
-	})
+	}
+	if n.runsEarlier = !n.upgraded; n.runsEarlier {
+		configureEarlierBuild(&cfg)
+	}
+	r, err := replica.Open(cfg)
 	n.up, n.replica = err == nil, r
 	w.must(err)
 	n.after(w.about(replica.TickEvery), n.tick)
@@ -159,7 +168,11 @@ func (n *node) Send(to int, m *wire.Envelope) {
 	if m.Rehearsed != 0 {
 		n.w.counts.Rehearsals++
 	}
+	fromEarlier := n.runsEarlier
 	n.w.send(&n.process, &peer.process, func() {
+		if fromEarlier || peer.runsEarlier {
+			dropLaterFields(m)
+		}
 		peer.replica.Receive(n.index, m)
 		peer.settleSoon()
 	})
@@ -191,7 +204,9 @@ func (n *node) observe() {
 	if err != nil {
 		return
 	}
-	if n.replica.Status().LacksHistory {
+	status := n.replica.Status()
+	n.checkProtocol(status)
+	if status.LacksHistory {
 		n.observePart(applied)
 		return
 	}

@@ -20,6 +20,7 @@ const (
 type Counts struct {
 	Events, Faults, BadDisks, Elections, Transfers             int
 	Replacements, Setbacks, Holds, HistoryRefusals, Rehearsals int
+	Repairs, BuildChanges, Raises                              int
 	Acknowledged, Answered, Refused                            int
 }
 
@@ -28,6 +29,7 @@ func (c *Counts) Add(o Counts) {
 	*c = Counts{c.Events + o.Events, c.Faults + o.Faults, c.BadDisks + o.BadDisks, c.Elections + o.Elections, c.Transfers + o.Transfers,
 		c.Replacements + o.Replacements, c.Setbacks + o.Setbacks, c.Holds + o.Holds,
 		c.HistoryRefusals + o.HistoryRefusals, c.Rehearsals + o.Rehearsals,
+		c.Repairs + o.Repairs, c.BuildChanges + o.BuildChanges, c.Raises + o.Raises,
 		c.Acknowledged + o.Acknowledged, c.Answered + o.Answered, c.Refused + o.Refused}
 }
 

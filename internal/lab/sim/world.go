@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/store"
 )
@@ -26,6 +27,8 @@ type shape struct {
 	writeEvery    time.Duration
 	faultEvery    time.Duration
 	weather       weather
+	// upgrading says that the replicas begin on the earlier build.
+	upgrading bool
 }
 
 func drawShape(r *rand.Rand) shape {
@@ -37,6 +40,7 @@ func drawShape(r *rand.Rand) shape {
 		writeEvery:    pick(r, 100*time.Millisecond, 300*time.Millisecond),
 		faultEvery:    pick(r, 300*time.Millisecond, time.Second, 2*time.Second),
 		weather:       drawWeather(r),
+		upgrading:     r.IntN(4) == 0,
 	}
 }
 
@@ -57,6 +61,11 @@ type world struct {
 	cuts     map[[2]*process]bool // from, to
 	model    model
 	calm     bool // no more faults or load
+	// membership is nil until there are spares.
+	membership *cluster.Config
+	// foundedAt has each store's first protocol, and finalizing says that no replica may go back to the earlier build.
+	foundedAt  [2]uint32
+	finalizing bool
 	// onAck, if set, runs once at the next acknowledgment.
 	onAck func(*write)
 

@@ -20,31 +20,13 @@ func (w *world) loseZone() {
 	}
 }
 
-// repairZone does what the controller does about a lost zone: it gives each replica's place to a spare with an empty
-// disk, one of a store at a time. The old processes may still run, and the zone may return.
+// repairZone loses a zone for long enough that the controller gives its places to spares. The old processes may still
+// run, and the zone may return.
 func (w *world) repairZone() {
-	zone := w.anyNode().zone
-	w.strikeZone(zone, pick(w.rand, "killed", "silent"), w.about(10*time.Second))
-	for _, n := range w.nodes {
-		if n.zone == zone {
-			w.giveToSpare(n)
-		}
+	if !w.upgrading || w.finalizing {
+		w.startRepair()
 	}
-}
-
-func (w *world) giveToSpare(old *node) {
-	w.unlessCalm(w.about(time.Second), func() {
-		switch {
-		case w.stores[old.store][old.index] != old:
-		case !w.mayLoseDisk(old):
-			w.giveToSpare(old)
-		default:
-			w.counts.Replacements++
-			spare := w.succeed(old, vfs.NewCrashableMem())
-			spare.zone = (old.zone + 1 + w.rand.IntN(zones-1)) % zones
-			spare.start()
-		}
-	})
+	w.strikeZone(w.anyNode().zone, pick(w.rand, zoneFaults...), w.about(10*time.Second))
 }
 
 var zoneFaults = []string{"killed", "silent", "deaf", "mute", "lossy"}

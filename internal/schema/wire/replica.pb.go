@@ -434,8 +434,10 @@ type Seal struct {
 	// The disk is the last state of this incarnation.
 	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Digests of its roster, and of its witnesses and their last hearing. They are absent if a hearing was due.
-	Roster        []byte `protobuf:"bytes,2,opt,name=roster,proto3" json:"roster,omitempty"`
-	Witnesses     []byte `protobuf:"bytes,3,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Roster    []byte `protobuf:"bytes,2,opt,name=roster,proto3" json:"roster,omitempty"`
+	Witnesses []byte `protobuf:"bytes,3,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// The note in the machine's memory names the same incarnation. It is set at the start, and never stored.
+	Confirmed     bool `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +493,13 @@ func (x *Seal) GetWitnesses() []byte {
 	return nil
 }
 
+func (x *Seal) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
 // What a replica has promised, as it keeps that in its machine's memory.
 type Note struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -502,6 +511,10 @@ type Note struct {
 	MinLog        *EntryID `protobuf:"bytes,5,opt,name=min_log,json=minLog,proto3" json:"min_log,omitempty"`
 	Doubt         uint64   `protobuf:"varint,6,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	HearFromTerms []uint64 `protobuf:"varint,7,rep,packed,name=hear_from_terms,json=hearFromTerms,proto3" json:"hear_from_terms,omitempty"`
+	// The last incarnation that joined on this machine. A note that has nothing else can only confirm a seal.
+	Incarnation uint64 `protobuf:"fixed64,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The store's protocol.
+	Protocol      uint32 `protobuf:"varint,9,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +596,20 @@ func (x *Note) GetHearFromTerms() []uint64 {
 		return x.HearFromTerms
 	}
 	return nil
+}
+
+func (x *Note) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Note) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
 }
 
 // A bulk command that the leader is about to propose, for the receiver to evaluate beforehand.
@@ -1721,11 +1748,12 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\aunheard\x18\x0f \x03(\tR\aunheard\x12\x1f\n" +
 	"\vvouches_for\x18\x10 \x01(\x06R\n" +
 	"vouchesFor\x12%\n" +
-	"\x04seal\x18\x11 \x01(\v2\x11.picket.wire.SealR\x04seal\"^\n" +
+	"\x04seal\x18\x11 \x01(\v2\x11.picket.wire.SealR\x04seal\"|\n" +
 	"\x04Seal\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\fR\x06roster\x12\x1c\n" +
-	"\twitnesses\x18\x03 \x01(\fR\twitnesses\"\xf2\x01\n" +
+	"\twitnesses\x18\x03 \x01(\fR\twitnesses\x12\x1c\n" +
+	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\"\xb0\x02\n" +
 	"\x04Note\x12+\n" +
 	"\x06roster\x18\x01 \x01(\v2\x13.picket.wire.RosterR\x06roster\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1733,7 +1761,9 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\v2\x14.picket.wire.EntryIDR\x04last\x12-\n" +
 	"\amin_log\x18\x05 \x01(\v2\x14.picket.wire.EntryIDR\x06minLog\x12\x14\n" +
 	"\x05doubt\x18\x06 \x01(\x04R\x05doubt\x12&\n" +
-	"\x0fhear_from_terms\x18\a \x03(\x04R\rhearFromTerms\"K\n" +
+	"\x0fhear_from_terms\x18\a \x03(\x04R\rhearFromTerms\x12 \n" +
+	"\vincarnation\x18\b \x01(\x06R\vincarnation\x12\x1a\n" +
+	"\bprotocol\x18\t \x01(\rR\bprotocol\"K\n" +
 	"\tRehearsal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x14\n" +

@@ -99,7 +99,7 @@ func (r *Replica) admit() {
 		return
 	}
 	if r.history == 0 && !r.minted {
-		r.minted = r.propose(&wire.LogEntry{Mint: r.nonce(), MintProtocol: wire.Protocol})
+		r.minted = r.propose(&wire.LogEntry{Mint: r.nonce(), MintProtocol: r.cfg.Protocol})
 		if r.drain(); !r.minted {
 			return
 		}

@@ -25,6 +25,8 @@ type Notepad interface {
 type notes struct {
 	// inherited is the previous incarnation's note, if the disk has all that it names.
 	inherited *wire.Note
+	// lastOnMachine is the last incarnation that joined from this directory since the machine booted, or 0.
+	lastOnMachine uint64
 	// written is this incarnation's latest note.
 	written []byte
 }
@@ -32,13 +34,14 @@ type notes struct {
 // readNote must run before anything is written to the log.
 func (r *Replica) readNote() {
 	note := new(wire.Note)
-	if r.keepsNote() && note.UnmarshalVT(r.cfg.Notepad.Read()) == nil && note.Roster != nil && r.diskHas(note) {
+	if r.cfg.Notepad == nil || note.UnmarshalVT(r.cfg.Notepad.Read()) != nil {
+		return
+	}
+	r.lastOnMachine = note.Incarnation
+	if note.Roster != nil && r.diskHas(note) {
 		r.inherited = note
 	}
 }
-
-// keepsNote is false for an only replica, which has nobody to vouch for it.
-func (r *Replica) keepsNote() bool { return r.cfg.Notepad != nil && len(r.peers) > 0 }
 
 // diskHas allows for a disk that is ahead of the note, as after a crash between a sync and the note.
 func (r *Replica) diskHas(note *wire.Note) bool {
@@ -68,27 +71,29 @@ func (r *Replica) recallNote() {
 
 // updateNote must run after a sync and before anybody is told of it.
 func (r *Replica) updateNote() {
-	if !r.keepsNote() || r.starting || r.proofSaved || r.err != nil {
+	if r.cfg.Notepad == nil || r.starting || r.err != nil {
 		return
 	}
-	header := r.log.Header()
-	note := wire.Note{
-		Roster: r.roster, Term: header.Term, Vote: header.Vote, Last: r.log.Last(),
-		Doubt: r.doubt, HearFromTerms: r.hearFromTerms,
-	}
-	if !r.reachesMinLog(note.Last) {
-		note.MinLog = r.minLog()
-	}
-	encoded, err := note.MarshalVT()
+	encoded, err := r.note().MarshalVT()
 	if !r.fail(err) && !bytes.Equal(encoded, r.written) {
 		r.written = encoded
 		r.fail(r.cfg.Notepad.Write(encoded))
 	}
 }
 
-func (r *Replica) removeNote() error {
-	if !r.keepsNote() {
-		return nil
+func (r *Replica) note() *wire.Note {
+	// An only replica has nobody to vouch for it. And once peers hold a proof, a start by the note might miss
+	// them, and they would later honour an older copy of the disk.
+	if len(r.peers) == 0 || r.proofSaved {
+		return &wire.Note{Incarnation: r.incarnation}
 	}
-	return r.cfg.Notepad.Write(nil)
+	header := r.log.Header()
+	note := &wire.Note{
+		Incarnation: r.incarnation, Roster: r.roster, Term: header.Term, Vote: header.Vote, Last: r.log.Last(),
+		Doubt: r.doubt, HearFromTerms: r.hearFromTerms, Protocol: r.state.Load().Protocol(),
+	}
+	if !r.reachesMinLog(note.Last) {
+		note.MinLog = r.minLog()
+	}
+	return note
 }

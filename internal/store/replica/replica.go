@@ -49,6 +49,7 @@ type Config struct {
 	Rand      *rand.Rand // must not repeat an earlier incarnation's numbers
 	LogKeep   uint64     // entries; 0: a default
 	PageBytes int        // of transfers, scans and batches; 0: a default
+	Protocol  uint32     // of a store that this replica founds; 0: the newest
 	// Together runs a function that answers several callers, so that their replies can share packets. nil: it is just run.
 	Together func(answer func())
 }
@@ -94,6 +95,9 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	if cfg.PageBytes == 0 {
 		cfg.PageBytes = 1 << 20
+	}
+	if cfg.Protocol == 0 {
+		cfg.Protocol = wire.Protocol
 	}
 	if cfg.Together == nil {
 		cfg.Together = func(answer func()) { answer() }

@@ -20,13 +20,14 @@ import (
 // A script runs one real replica, voter 0, and plays all the others by hand.
 type script struct {
 	*Replica
-	t      testing.TB
-	voters int
-	fs     *vfs.MemFS
-	rand   *rand.Rand
-	sent   []sent
-	jobs   []func()
-	onSend func(sent)
+	t       testing.TB
+	voters  int
+	fs      *vfs.MemFS
+	rand    *rand.Rand
+	notepad Notepad
+	sent    []sent
+	jobs    []func()
+	onSend  func(sent)
 	// notices is what the replica sent when it was stopped.
 	notices []sent
 }
@@ -55,7 +56,7 @@ func (s *script) startOn(fs *vfs.MemFS) {
 	}
 	s.fs, s.sent, s.jobs = fs, nil, nil
 	require.NoError(s.t, disk.MakeDir(fs, "/d"))
-	r, err := Open(Config{Voters: []string{"a", "b", "c", "d", "e"}[:s.voters], Machine: nothing{}, Host: s, Rand: s.rand,
+	r, err := Open(Config{Voters: []string{"a", "b", "c", "d", "e"}[:s.voters], Machine: nothing{}, Host: s, Rand: s.rand, Notepad: s.notepad,
 		Disk: disk.Disk{FS: fs, Dir: "/d", Log: slog.New(slog.DiscardHandler)}})
 	require.NoError(s.t, err)
 	s.Replica = r

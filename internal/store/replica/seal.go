@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -18,10 +20,11 @@ import (
 // The store's seal. If a replica and most of its peers have sealed the same roster, they were all stopped at one time.
 // The first of them to join again then found a majority behind, so whatever followed those disks began with a hearing.
 // A hearing breaks the seal before it ends: it has most of each group of witnesses sync a point that those disks lack.
-// So a store that starts on them needs to hear only most of each group, and not every gateway.
 //
-// A loss then goes unseen only if no witness that answers has seen anything after that stop, though in each group
-// one of them had. journal/starting-with-a-majority.md has the whole argument.
+// Those witnesses may have gone back too, and then no disk that is up can tell. Memory can: whatever followed ran on a
+// majority of the replicas, and changed their notes. So a store that starts on such disks, with the notes of a majority
+// to confirm them, needs to hear only most of each group, and not every gateway. The witnesses still catch a run that the
+// notes can't have seen, as on other machines. journal/starting-with-a-majority.md has the whole argument.
 
 // sealProtocol is the first in which every hearing breaks the seal.
 const sealProtocol = 6
@@ -36,10 +39,11 @@ const (
 	lastSyncTicks = 10
 )
 
-// readSeal must run before anything is written to the log. Any later incarnation that used the disk has changed the roster.
+// readSeal must run after readNote, and before anything is written to the log. Any later incarnation that used the disk has changed the roster.
 func (r *Replica) readSeal() {
 	if seal := r.log.Header().Seal; seal != nil && seal.Incarnation == r.predecessor {
-		r.seal = seal
+		r.seal = proto.CloneOf(seal)
+		r.seal.Confirmed = r.lastOnMachine == seal.Incarnation || planted.On(planted.UnconfirmedSeal)
 	}
 }
 
@@ -69,12 +73,16 @@ func (r *Replica) storeIsSealed(list WitnessList) bool {
 	for _, p := range r.peers {
 		seals = append(seals, p.seal)
 	}
-	witnesses, alike := r.digestWitnesses(list), map[string]int{}
+	witnesses, alike, confirmed := r.digestWitnesses(list), map[string]int{}, map[string]int{}
 	for _, seal := range seals {
 		if !bytes.Equal(seal.GetWitnesses(), witnesses) {
 			continue
 		}
-		if alike[string(seal.Roster)]++; alike[string(seal.Roster)] > min(len(r.peers), r.majority()) {
+		stop := string(seal.Roster)
+		if alike[stop]++; seal.Confirmed {
+			confirmed[stop]++
+		}
+		if alike[stop] > min(len(r.peers), r.majority()) && confirmed[stop] >= r.majority() {
 			return true
 		}
 	}

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -19,11 +21,23 @@ func (w *syncingWitnesses) Ask(name string, summons *wire.Summons, done func(*wi
 	w.scriptedWitnesses.Ask(name, summons, done)
 }
 
+// memory implements Notepad.
+type memory []byte
+
+func (m *memory) Read() []byte { return *m }
+
+func (m *memory) Write(note []byte) error {
+	*m = note
+	return nil
+}
+
 // sealedStore returns an only replica that has started after a clean stop, with its three gateways down.
 func sealedStore(t *testing.T) (s *script, w *syncingWitnesses, kept *wire.Point) {
 	w = &syncingWitnesses{failing: map[string]bool{}}
 	w.up, w.list.Gateways = map[string]*wire.Testimony{}, []string{"g0", "g1", "g2"}
 	s = newScript(t, 1)
+	s.notepad = new(memory)
+	s.startOn(vfs.NewCrashableMem())
 	s.cfg.Witnesses = w
 	s.settle()
 	kept = s.writeSome(2)

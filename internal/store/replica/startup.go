@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -302,7 +303,8 @@ func (r *Replica) takeMinLog() {
 func (r *Replica) mayHaveGoneBack() bool {
 	switch {
 	case r.noteHonoured() && r.seal == nil:
-		return false
+		// Until an upgrade is final, a build that keeps no notes may have run since this one was written.
+		return r.inherited.Protocol < sealProtocol && r.majorityBehind() && !planted.On(planted.NoteBeforeRollback)
 	case r.proofHonoured() || r.heardEnough():
 		return r.majorityBehind()
 	default: // a silent peer may be behind too

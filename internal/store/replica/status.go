@@ -31,6 +31,7 @@ type Status struct {
 	History      uint64
 	Applied      uint64
 	LogBytes     int
+	Protocol     uint32
 	// Applying is how long the replica has been at the same few entries.
 	Applying time.Duration
 }
@@ -39,7 +40,7 @@ type Status struct {
 func (r *Replica) Status() Status {
 	status := Status{Problem: r.problem(), Starting: r.starting, Leading: r.leading != 0, Term: r.log.Header().Term,
 		History: r.history, Applied: r.applied, LogBytes: r.log.Bytes(), LacksHistory: r.historyProblem() != "",
-		LostMajority: r.starting && r.emptyMajority()}
+		LostMajority: r.starting && r.emptyMajority(), Protocol: r.state.Load().Protocol()}
 	if r.applying {
 		status.Applying = time.Duration(r.ticks-r.applyingSince) * TickEvery
 	}

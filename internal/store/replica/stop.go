@@ -123,8 +123,8 @@ func (r *Replica) leaveProof() {
 	}
 	switch needed := r.majority() - 1; {
 	case len(holders) >= needed:
-		// A start by the note might miss the holders, who would later honour an older copy of the disk.
-		if r.proofSaved = true; !r.fail(r.removeNote()) {
+		r.proofSaved = true
+		if r.updateNote(); r.err == nil { // the note must stop counting before the proof starts to
 			r.fail(r.log.SaveProof(r.offered, holders[:needed]))
 		}
 		r.offered = 0
