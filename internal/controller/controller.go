@@ -98,7 +98,8 @@ func (c *Controller) observe(ctx context.Context, config *cluster.Config, elapse
 		o.ReachedByOthers = cluster.Names(c.Cluster.ReachedByOthers(ctx, gone))
 		gateways, replicas := config.ByRole(cluster.Gateway), slices.Concat(config.ByRole(cluster.Permissions), config.ByRole(cluster.Versions))
 		mayLackTrail := func(gateway cluster.Node) bool { return !o.answers(gateway) || gateway.Holder != "" }
-		o.OnlyTrails = cluster.Names(c.Cluster.OnlyTrails(ctx, filter(gateways, mayLackTrail), filter(gateways, o.answers)))
+		doubted := append(filter(gateways, mayLackTrail), removedGateways(config)...)
+		o.OnlyTrails = cluster.Names(c.Cluster.OnlyTrails(ctx, doubted, filter(gateways, o.answers)))
 		o.Unheard = cluster.Names(c.Cluster.Unheard(ctx, filter(gateways, o.isGone), filter(replicas, o.answers)))
 		o.StoresProblem = c.Cluster.StoresProblem(ctx)
 	}
@@ -108,4 +109,14 @@ func (c *Controller) observe(ctx context.Context, config *cluster.Config, elapse
 		o.Health[node.ProcessName()] = Health{Answers: true, For: o.of(node).For, Sound: slices.Contains(sound, node)}
 	}
 	return o
+}
+
+// removedGateways returns nodes that have only their names. Their trails are still kept.
+func removedGateways(config *cluster.Config) (gateways []cluster.Node) {
+	for _, revocation := range config.Revoked {
+		if revocation.RetiresGateway() {
+			gateways = append(gateways, cluster.Node{Name: revocation.Name})
+		}
+	}
+	return gateways
 }

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -191,4 +192,18 @@ func BenchmarkARoundAfterAZoneIsLost(b *testing.B) {
 	for b.Loop() {
 		require.NotNil(b, Decide(o).Next)
 	}
+}
+
+func TestTheTrailOfARemovedGatewayIsNotGivenUp(t *testing.T) {
+	m := newModel(threeZones(t, "abc"))
+	m.config.Revoked = append(m.config.Revoked, cluster.Revocation{Name: "gateway-9", Below: math.MaxUint64})
+	m.keepers["gateway-9"] = "permissions-4" // the other copy is on permissions-0, in another zone
+	m.machines["permissions-0"].down, m.machines["permissions-4"].down = true, true
+	require.Contains(t, m.settle(), "permissions-0 is not replaced, since it may have the last copy of the audit trail of gateway-9")
+	require.Empty(t, m.config.Spent)
+
+	delete(m.keepers, "gateway-9")
+	m.machines["permissions-4"].down = false
+	m.settle()
+	require.Len(t, m.config.Spent, 1, "one zone can't have had both copies, so a trail that was lost long ago stops no repair")
 }

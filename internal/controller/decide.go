@@ -134,19 +134,28 @@ func (o Observation) whyUnsafe(node cluster.Node) string {
 	return ""
 }
 
-// missingTrailAt names a gateway whose trail is missing, if the node is as far from it as a second copy is kept.
+// missingTrailAt names a gateway whose trail is missing, if the node is as far from the first copy as a second is kept.
+// The first copy of a removed gateway's trail may be on any silent node.
 func (o Observation) missingTrailAt(node cluster.Node) string {
 	for _, name := range o.OnlyTrails {
-		gateway, _ := o.Config.Node(name)
-		home := o.Config.Zones.Sites([]cluster.Node{gateway})
-		nearness := func(n cluster.Node) cluster.Crowding {
-			return cluster.CrowdingAt(o.Config.Zones.Site(n.Host()), home, 1)
+		firsts := filter(o.Config.Nodes, func(other cluster.Node) bool { return other != node && !o.answers(other) })
+		if gateway, listed := o.Config.Node(name); listed {
+			firsts = []cluster.Node{gateway}
 		}
-		if !slices.ContainsFunc(o.Config.Nodes, func(other cluster.Node) bool { return nearness(other).Compare(nearness(node)) < 0 }) {
+		if slices.ContainsFunc(firsts, func(first cluster.Node) bool { return o.isFarthest(node, first) }) {
 			return name
 		}
 	}
 	return ""
+}
+
+// isFarthest reports whether no node is farther from another than this one.
+func (o Observation) isFarthest(node, from cluster.Node) bool {
+	home := o.Config.Zones.Sites([]cluster.Node{from})
+	nearness := func(n cluster.Node) cluster.Crowding {
+		return cluster.CrowdingAt(o.Config.Zones.Site(n.Host()), home, 1)
+	}
+	return !slices.ContainsFunc(o.Config.Nodes, func(other cluster.Node) bool { return nearness(other).Compare(nearness(node)) < 0 })
 }
 
 // awaited says what must end before the node's turn, if anything.
