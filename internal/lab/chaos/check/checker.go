@@ -86,7 +86,7 @@ func (c *Checker) Report() *Report { return c.report }
 func (c *Checker) Add(e *history.Event) {
 	c.report.count(e)
 	switch e.Kind {
-	case history.Begin, history.Fault, history.Command:
+	case history.Begin, history.Fault, history.Skipped, history.Command:
 	case history.Mark:
 		c.advance(e.Start)
 	case history.Finish:

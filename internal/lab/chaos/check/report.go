@@ -42,19 +42,19 @@ type Report struct {
 	out     io.Writer
 	recalls map[string]*tally // by kind of user
 
-	terms                        history.Terms
-	start, end                   history.Time
-	finish                       *history.Event
-	searches, gets, writes       int64 // answered
-	retried                      int64
-	refusedQueries, faultsRun    map[string]int64
-	commandsDone, commandsFailed map[string]int64
+	terms                                    history.Terms
+	start, end                               history.Time
+	finish                                   *history.Event
+	searches, gets, writes                   int64 // answered
+	retried                                  int64
+	refusedQueries, faultsRun, faultsSkipped map[string]int64
+	commandsDone, commandsFailed             map[string]int64
 }
 
 func newReport(out io.Writer) *Report {
 	return &Report{
 		out: out, recalls: map[string]*tally{}, refusedQueries: map[string]int64{}, faultsRun: map[string]int64{},
-		commandsDone: map[string]int64{}, commandsFailed: map[string]int64{},
+		commandsDone: map[string]int64{}, commandsFailed: map[string]int64{}, faultsSkipped: map[string]int64{},
 	}
 }
 
@@ -95,6 +95,8 @@ func (r *Report) count(e *history.Event) {
 	case e.Kind == history.Fault:
 		name, _, _ := strings.Cut(e.Message, " ")
 		r.faultsRun[name]++
+	case e.Kind == history.Skipped:
+		r.faultsSkipped[e.Message]++
 	case e.Kind == history.Command && e.Code == 0:
 		r.commandsDone[commandName(e.Message)]++
 	case e.Kind == history.Command:
@@ -179,6 +181,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(&text, "answered: %d searches (%d partial), %d GetDocument calls\n", r.searches, r.partial.Load(), r.gets)
 	fmt.Fprintf(&text, "acknowledged: %d writes (%d after an unknown outcome)\n", r.writes, r.retried)
 	fmt.Fprintf(&text, "queries refused or unanswered: %s\nfaults: %s\n", listed(r.refusedQueries), listed(r.faultsRun))
+	fmt.Fprintf(&text, "faults skipped: %s\n", listed(r.faultsSkipped))
 	fmt.Fprintf(&text, "commands done: %s\n", listed(r.commandsDone))
 	fmt.Fprintf(&text, "commands failed or killed: %s\n", listed(r.commandsFailed))
 	return text.String()

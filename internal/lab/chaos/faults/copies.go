@@ -26,6 +26,7 @@ func (t *turn) killVoters() plan {
 // churnCopies adds a serving copy, and then removes any, until there are as many as at first.
 func (t *turn) churnCopies() error {
 	if !t.hasSparePorts() {
+		t.skip(noPorts)
 		return nil
 	}
 	t.announce(nil, "adds one")

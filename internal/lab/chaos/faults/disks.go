@@ -18,6 +18,7 @@ func (t *turn) onDisk(n *node, fault func(*node) plan) plan {
 	for _, peer := range t.group(n) {
 		if peer.mayBeDamaged() {
 			peer.damaged.Store(false)
+			t.skip("a damaged disk is emptied instead")
 			t.name, n, fault = "empty-disk", peer, t.emptyDisk
 		}
 	}

@@ -23,6 +23,7 @@ import (
 // the cluster instead, which turns the new shard's nodes into serving copies.
 func (t *turn) reshard() error {
 	if !t.hasSparePorts() {
+		t.skip(noPorts)
 		return nil
 	}
 	t.announce(nil, "adds a shard")

@@ -17,6 +17,8 @@ import (
 // portsKeptFree leaves room for commands that run at once, and for a clone at the very top.
 const portsKeptFree = 32
 
+const noPorts = "no ports left"
+
 // hasSparePorts reports whether a command may give out more ports.
 func (r *Rig) hasSparePorts() bool {
 	config := r.currentConfig()
@@ -36,8 +38,11 @@ func (r *Rig) hasSparePorts() bool {
 // It also held a gateway, which still has the old cluster.json.
 func (t *turn) move(n *node) plan {
 	stale := t.rank(slices.DeleteFunc(t.role(cluster.Gateway), func(g *node) bool { return g == n }))
-	if len(stale) == 0 || !t.hasSparePorts() {
-		return plan{run: func() {}}
+	switch {
+	case len(stale) == 0:
+		return t.skip("no other gateway")
+	case !t.hasSparePorts():
+		return t.skip(noPorts)
 	}
 	stale = stale[:1]
 	return plan{nodes: slices.Concat(t.group(n), stale), run: func() {
@@ -67,8 +72,11 @@ func (t *turn) move(n *node) plan {
 func (t *turn) moveTwo() plan {
 	nodes := []*node{t.one(cluster.Permissions), t.one(cluster.Versions)}
 	damagedReplica := func(n *node) bool { return n.mayBeDamaged() && n.Role != cluster.Index }
-	if !t.hasSparePorts() || slices.ContainsFunc(t.all(), damagedReplica) {
-		return plan{run: func() {}}
+	switch {
+	case !t.hasSparePorts():
+		return t.skip(noPorts)
+	case slices.ContainsFunc(t.all(), damagedReplica):
+		return t.skip("a replica is damaged")
 	}
 	return plan{nodes: nodes, badDisks: nodes, run: func() {
 		t.announce(nodes, "at once, after both are killed")

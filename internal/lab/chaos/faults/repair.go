@@ -101,14 +101,20 @@ func (r *Rig) awaitSuccessors(ctx context.Context, before *cluster.Config, nodes
 	return nil
 }
 
-// repair freezes a node until the controller has given its place to a spare. Then the node wakes.
+// repair freezes or cuts off a node until the controller has given its place to a spare. Then the node is back.
 func (t *turn) repair(n *node) plan {
-	if t.earlierBinary != "" && !t.finalized.Load() || !t.hasSparePorts() || len(t.group(n)) == 1 {
-		return plan{run: func() {}}
+	switch {
+	case t.earlierBinary != "" && !t.finalized.Load():
+		return t.skip("the upgrade isn't final")
+	case !t.hasSparePorts():
+		return t.skip(noPorts)
+	case len(t.group(n)) == 1:
+		return t.skip("no peer")
 	}
+	how, deposes := oneOf(t.r, Silent, Silent, Deaf, Mute), t.coin()
 	// It claims every node, since the spare would go to any that another fault silenced first.
 	return plan{nodes: t.all(), run: func() {
-		t.announce([]*node{n}, "is frozen until a spare has its place, and then wakes")
+		t.announce([]*node{n}, "is %s until a spare has its place; the controller is deposed: %v", how, deposes)
 		ctx, cancel := context.WithTimeout(t.Rig.ctx, recoveryLimit)
 		defer cancel()
 		if !t.must(Recover(ctx, t.picket.Dir, t.recorder)) ||
@@ -117,11 +123,26 @@ func (t *turn) repair(n *node) plan {
 			return
 		}
 		before := t.currentConfig()
-		n.pause()
+		undo := t.strike([]*node{n}, how)
+		if deposes {
+			t.deposeController(ctx, n)
+		}
 		t.must(t.awaitSuccessors(ctx, before, []*node{n}))
+		undo()
 		former := slices.DeleteFunc(t.formerNodes(), func(old *node) bool { return old.Name != n.Name })
 		each(former, oneOf(t.r, (*node).resume, (*node).reboot))
 		t.hold(t.between(2*time.Second, 4*time.Second))
 		each(former, t.endFormer)
 	}}
+}
+
+// deposeController freezes it at about the moment of its decision, for long enough that another is elected and too
+// briefly to lose its own place. If the lost node is of its store, only a minority is up meanwhile.
+func (t *turn) deposeController(ctx context.Context, lost *node) {
+	clock.Sleep(ctx, t.between(3*time.Second, 6*time.Second))
+	if leader := t.leader(ctx, cluster.Versions); leader != nil && leader != lost {
+		leader.pause()
+		clock.Sleep(ctx, 2*time.Second)
+		leader.resume()
+	}
 }

@@ -42,6 +42,8 @@ type Rig struct {
 	// earlierBinary, if set, runs the nodes that haven't been upgraded, until finalizing is set.
 	earlierBinary         string
 	finalizing, finalized atomic.Bool
+	// accounted has the kinds of fault that have been run or skipped. Only the scheduling goroutine uses it.
+	accounted map[string]bool
 
 	// following is held while the nodes are brought in line with the operator's directory.
 	following sync.Mutex
@@ -86,7 +88,7 @@ func Start(
 	r := &Rig{
 		abandon: abandon, picket: picket, recorder: picket.Recorder, network: proxy.New(), earlierBinary: shape.UpgradeFrom,
 		lastPort: shape.BasePort + shape.Ports() + sparePorts - 1,
-		routes:   map[[2]string]string{}, lives: map[string]int{}, spares: map[string]*node{},
+		routes:   map[[2]string]string{}, lives: map[string]int{}, spares: map[string]*node{}, accounted: map[string]bool{},
 	}
 	var cancel context.CancelFunc
 	var follower sync.WaitGroup

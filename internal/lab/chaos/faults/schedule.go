@@ -76,6 +76,7 @@ func (r *Rig) Run(ctx context.Context, seed uint64, gap time.Duration, only []st
 		}
 	}
 	defer s.running.Wait()
+	defer s.skipUndealt(only)
 	random := rand.New(rand.NewPCG(seed, 1<<63))
 	var deck []kind
 	for last := time.Now(); ; last = time.Now() {
@@ -94,6 +95,16 @@ func (r *Rig) Run(ctx context.Context, seed uint64, gap time.Duration, only []st
 		}
 		if err := t.begin(next); err != nil && ctx.Err() == nil {
 			return err
+		}
+	}
+}
+
+// skipUndealt records the kinds that the run was too short for.
+func (s *schedule) skipUndealt(only []string) {
+	for _, k := range kinds {
+		if slices.Contains(only, k.name) && !s.accounted[k.name] {
+			s.accounted[k.name] = true
+			(&turn{schedule: s, name: k.name}).skip("its turn never came")
 		}
 	}
 }
@@ -117,7 +128,7 @@ func deal(r *rand.Rand, only []string) (deck []kind) {
 
 // begin starts a fault once its nodes are free.
 func (t *turn) begin(k kind) error {
-	t.leading = t.leaders(t.ctx)
+	t.leading, t.accounted[k.name] = t.leaders(t.ctx), true
 	p := k.plan(t)
 	for _, bad := range p.badDisks {
 		if slices.ContainsFunc(t.group(bad), func(n *node) bool { return t.badDisk[n] }) {
@@ -197,6 +208,12 @@ func (t *turn) announce(nodes []*node, format string, args ...any) {
 		}
 	}
 	t.recorder.Note(history.Fault, strings.Join(strings.Fields(t.name+" "+strings.Join(who, ", ")+" "+fmt.Sprintf(format, args...)), " "))
+}
+
+// skip records that the fault can't run now, and returns a plan that does nothing.
+func (t *turn) skip(why string) plan {
+	t.recorder.Note(history.Skipped, t.name+" ("+why+")")
+	return plan{run: func() {}}
 }
 
 // hold waits for d, and reports false if the run ended first.

@@ -77,6 +77,8 @@ const (
 	Mark Kind = "mark"
 	// Fault names a fault in Message, as it starts.
 	Fault Kind = "fault"
+	// Skipped names in Message a fault whose turn came and that could not run, and why.
+	Skipped Kind = "skipped"
 	// Faulty lasts from a fault's start until it is undone. ShardOut stands in for it if most of a shard's voters are then struck.
 	Faulty   Kind = "faulty"
 	ShardOut Kind = "shard-out"
