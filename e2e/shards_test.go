@@ -30,7 +30,7 @@ func TestLongListsFromTwentyShards(t *testing.T) {
 	for random := seeded(2); len(queries) < 60; {
 		queries = append(queries, randomVector(random), near(l.documents[random.IntN(len(l.documents))].Chunks[0].Vector, randomVector(random), 1))
 	}
-	best := l.judge(s, queries)
+	best := l.judge(t, queries, askForLists(s, queries))
 
 	// A reply carries a document's label only with its best chunk. That chunk now goes, unknown to the shards.
 	c.Cut(c.Role(cluster.Index), storeNodes(c))
@@ -44,7 +44,21 @@ func TestLongListsFromTwentyShards(t *testing.T) {
 	for id := range best { // a large retraction leaves some titles to be checked afterwards
 		rig.Eventually(t, "the title of "+id+" is cleared", func() bool { return s.titleOf(id) != "" })
 	}
-	l.judge(s, queries)
+	l.judge(t, queries, askForLists(s, queries))
+}
+
+var listLimits = []int{10, 50, 100, 200, 1000}
+
+// askForLists returns each query's answer at each limit. They are judged afterwards, since that is slow, and a shard
+// that has been cut off for 30 s gives partial answers.
+func askForLists(s session, queries [][]float32) [][]*pb.SearchResponse {
+	answers := make([][]*pb.SearchResponse, len(queries))
+	for q, query := range queries {
+		for _, limit := range listLimits {
+			answers[q] = append(answers[q], s.search(&pb.SearchRequest{User: "ana", Vector: query, Limit: uint32(limit)}))
+		}
+	}
+	return answers
 }
 
 // A library is documents, and what a search of them should find.
@@ -94,18 +108,17 @@ func (l *library) around(query []float32) chunkVectors {
 }
 
 // judge checks every result and the mean recall at several limits. It returns the best chunk of some documents that were found.
-func (l *library) judge(s session, queries [][]float32) map[string]uint32 {
-	limits := []int{10, 50, 100, 200, 1000}
-	leading, whole, best := make([]float64, len(limits)), make([]float64, len(limits)), map[string]uint32{}
-	for _, query := range queries {
+func (l *library) judge(t *testing.T, queries [][]float32, answers [][]*pb.SearchResponse) map[string]uint32 {
+	leading, whole, best := make([]float64, len(listLimits)), make([]float64, len(listLimits)), map[string]uint32{}
+	for q, query := range queries {
 		around := l.around(query)
-		for i, limit := range limits {
-			found := s.search(&pb.SearchRequest{User: "ana", Vector: query, Limit: uint32(limit)})
-			whole[i] += around.recall(s.t, query, limit, found) / float64(len(queries))
-			leading[i] += around.recall(s.t, query, 10, &pb.SearchResponse{Results: found.Results[:10]}) / float64(len(queries))
+		for i, limit := range listLimits {
+			found := answers[q][i]
+			whole[i] += around.recall(t, query, limit, found) / float64(len(queries))
+			leading[i] += around.recall(t, query, 10, &pb.SearchResponse{Results: found.Results[:10]}) / float64(len(queries))
 			for _, r := range found.Results {
 				id := r.DocumentId
-				require.True(s.t, proto.Equal(r, &pb.Result{
+				require.True(t, proto.Equal(r, &pb.Result{
 					DocumentId: id, Version: 1, Chunk: r.Chunk, Score: r.Score, Text: l.live[chunkName(id, r.Chunk)].GetText(),
 					Title: "title of " + id, Metadata: map[string]string{"id": id, "empty": ""}, Snapshot: found.Snapshot,
 				}), "%v", r)
@@ -115,10 +128,10 @@ func (l *library) judge(s session, queries [][]float32) map[string]uint32 {
 			}
 		}
 	}
-	for i, limit := range limits {
+	for i, limit := range listLimits {
 		recalls := fmt.Sprintf("limit %d: recall@10 %.4f, and %.4f of the whole list", limit, leading[i], whole[i])
-		s.t.Log(recalls)
-		require.GreaterOrEqual(s.t, min(leading[i], whole[i]), 0.95, recalls)
+		t.Log(recalls)
+		require.GreaterOrEqual(t, min(leading[i], whole[i]), 0.95, recalls)
 	}
 	return best
 }
