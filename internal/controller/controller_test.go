@@ -2,7 +2,6 @@ package controller
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -196,7 +195,7 @@ func BenchmarkARoundAfterAZoneIsLost(b *testing.B) {
 
 func TestTheTrailOfARemovedGatewayIsNotGivenUp(t *testing.T) {
 	m := newModel(threeZones(t, "abc"))
-	m.config.Revoked = append(m.config.Revoked, cluster.Revocation{Name: "gateway-9", Below: math.MaxUint64})
+	m.config.Revoked = append(m.config.Revoked, cluster.Revocation{Name: "gateway-9", Below: 1<<53 - 1})
 	m.keepers["gateway-9"] = "permissions-4" // the other copy is on permissions-0, in another zone
 	m.machines["permissions-0"].down, m.machines["permissions-4"].down = true, true
 	require.Contains(t, m.settle(), "permissions-0 is not replaced, since it may have the last copy of the audit trail of gateway-9")
