@@ -101,8 +101,8 @@ func TestSearchByWords(t *testing.T) {
 
 		require.Contains(t, picket(t, "search", "--dir", c.Dir, "--user", "ana", "--mode=keyword", "fcpa"), "Foreign")
 		require.Empty(t, s.search(&pb.SearchRequest{User: "ana", Text: "flood and not fire"}).GetInterpreted())
-		require.Contains(t, s.search(&pb.SearchRequest{User: "ana", Text: "flood NOT fire"}).GetInterpreted(), "plain words")
-		require.Contains(t, picket(t, "search", "--dir", c.Dir, "--user", "ana", "flood -fire"), "not supported: -fire.")
+		require.Contains(t, s.search(&pb.SearchRequest{User: "ana", Text: "flood NEAR fire"}).GetInterpreted(), "plain words")
+		require.Contains(t, picket(t, "search", "--dir", c.Dir, "--user", "ana", "flood -fire"), "Searched as flood AND NOT fire.")
 		require.Equal(t, "No results.\n", picket(t, "search", "--dir", c.Dir, "--user", "ana", "xyzzy"))
 		require.Contains(t, picket(t, "search", "--dir", c.Dir, "--user", "ana", "--mode", "vector", "xyzzy"), "SCORE")
 	})

@@ -193,6 +193,13 @@ func startSecretive(t *testing.T, visible []*pb.Document, random *rand.Rand) sec
 		d.Metadata["opened"], d.Chunks = secret, append(d.Chunks, &pb.Chunk{Text: secret})
 		documents[12+i] = d
 	}
+	for i, d := range documents[24:36] {
+		d = proto.CloneOf(d)
+		secret := []string{"Annemarie ", "Baker "}[random.IntN(2)] + strings.ToUpper(likeName(random))
+		struck.Retractions = append(struck.Retractions, &pb.Retraction{DocumentId: d.Id, Chunks: []uint32{uint32(len(d.Chunks))}, ExpectedVersion: new(uint64(1))})
+		d.Metadata["claimant"], d.Chunks = secret, append(d.Chunks, &pb.Chunk{Text: secret})
+		documents[24+i] = d
+	}
 	documents = slices.Concat(documents, claims(random, each(size, "granted%d")), claims(random, each(size, "struck%d")), claims(random, each(size, "edited%d")))
 	s.put(claims(random, each(3*size, "filed%d"))...)
 	s.permit(append(each(3*size, "doc:filed%d parent folder:deals"), "folder:deals viewer user:ana")...)
@@ -220,7 +227,7 @@ func TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer(t *testing.T) {
 	t.Parallel()
 	random := seeded(1)
 	visible := claims(random, each(400, "claim%d"))
-	for _, d := range visible[:12] {
+	for _, d := range slices.Concat(visible[:12], visible[24:36]) {
 		delete(d.Metadata, "claimant")
 	}
 	for _, d := range visible[12:24] {
@@ -229,10 +236,12 @@ func TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer(t *testing.T) {
 	both := []secretive{startSecretive(t, visible, seeded(2)), startSecretive(t, visible, seeded(3))}
 	corrected := 0
 	compare := func(when string, queries int, whole bool) {
-		for range queries {
+		for i := range 2 * queries {
 			q := randomListingQuery(random)
 			mayBeTypo := random.IntN(3) == 0
-			if mayBeTypo {
+			if i >= queries {
+				q, mayBeTypo = randomQueryWithOperators(random), false
+			} else if mayBeTypo {
 				q.Text = likeName(random) + " " + someWords(random, random.IntN(2))
 			}
 			if q.Text != "" && q.Sort == "" && random.IntN(2) == 0 {
@@ -243,7 +252,7 @@ func TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer(t *testing.T) {
 				found, err := c.session.Search(c.session.ctx(), q.SearchRequest)
 				require.NoError(t, err)
 				require.Equal(t, !whole, found.Partial, "%s: %v", when, q)
-				if answers = append(answers, told(found)); whole && !mayBeTypo {
+				if answers = append(answers, told(found)); whole && !mayBeTypo && (q.holds == nil || found.Corrections == nil) {
 					holdToTwin(t, q, found, visible)
 				}
 			}

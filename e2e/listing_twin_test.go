@@ -57,11 +57,13 @@ func likeName(random *rand.Rand) string {
 type listingQuery struct {
 	*pb.SearchRequest
 	passes func(*pb.Document) bool
+	// holds is nil unless the text has operators.
+	holds func(d *pb.Document, chunk string) bool
 }
 
 func randomListingQuery(random *rand.Rand) listingQuery {
 	keys := []string{"line", "amount", "opened", "claimant", "perils", "nothing"}
-	q := listingQuery{&pb.SearchRequest{User: "ana", Limit: uint32(1 + random.IntN(40)), Count: true}, func(*pb.Document) bool { return true }}
+	q := listingQuery{&pb.SearchRequest{User: "ana", Limit: uint32(1 + random.IntN(40)), Count: true}, func(*pb.Document) bool { return true }, nil}
 	q.Text = []string{"", someWords(random, 1), someWords(random, 3), `"` + someWords(random, 2) + `"`}[random.IntN(4)]
 	if random.IntN(4) > 0 {
 		q.Sort = keys[random.IntN(len(keys))] + []string{":asc", ":desc"}[random.IntN(2)]
@@ -91,6 +93,9 @@ func valuesIn(d *pb.Document, key string) []string {
 }
 
 func (q listingQuery) matches(d *pb.Document) bool {
+	if q.holds != nil {
+		return q.passes(d) && slices.ContainsFunc(d.Chunks, func(c *pb.Chunk) bool { return q.holds(d, c.Text) })
+	}
 	wanted := strings.Fields(q.Text)
 	if strings.HasPrefix(q.Text, `"`) {
 		wanted = []string{strings.Trim(q.Text, `"`)}

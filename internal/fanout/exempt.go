@@ -13,5 +13,7 @@ func (s *Search) OldestVersions() uint64 {
 	return oldest
 }
 
-// Exempt counts the documents that the shards were told not to exclude.
-func (s *Search) Exempt() int { return len(s.query.GetSelection().GetExempt()) }
+// Exempt counts the documents that the shards were told not to exclude, by a filter or by operators.
+func (s *Search) Exempt() int {
+	return len(s.query.GetSelection().GetExempt()) + len(s.query.GetSelection().GetWithheld())
+}

@@ -208,8 +208,13 @@ func (d *Listed) Values() []uint32 {
 // SortKey returns the place that the shard gives the document, in a listing that has an order.
 func (d *Listed) SortKey() metadata.SortKey { return d.list.encoded.SortKeys[d.at] }
 
-// WithoutTitle reports whether the shard has matched the document without its title.
-func (d *Listed) WithoutTitle() bool { return d.list.encoded.Flags[d.at]&wire.ListedWithoutTitle != 0 }
+// Reflects returns the revision of the version store that the document's shard had taken in.
+func (d *Listed) Reflects() uint64 { return d.list.source.progress.GetVersions() }
+
+// Heeds reports whether the shard has matched the document without what a label withholds. The label may be nil.
+func (d *Listed) Heeds(label *wire.WithheldLabel) bool {
+	return d.list.source.heeds(label)
+}
 
 // WithoutValues reports whether the shard may lack some of the document's metadata.
 func (d *Listed) WithoutValues() bool {
@@ -236,14 +241,15 @@ func (d *Listed) Drop() {
 // CloseFolder is as in Candidate.
 func (d *Listed) CloseFolder(id []byte) bool { return d.list.source.mistakes().addFolder(id) }
 
-// MatchWithout sets the document aside, and has Relist ask whether it matches without some chunks, and perhaps its title.
-func (d *Listed) MatchWithout(chunks []uint32, title bool) {
+// MatchWithout sets the document aside, and has Relist ask whether it matches without some chunks, and without what
+// a label withholds, unless that is nil.
+func (d *Listed) MatchWithout(chunks []uint32, label *wire.WithheldLabel) {
 	list := d.list
 	for _, chunk := range chunks {
 		list.source.mistakes().addChunk(d.ID, chunk)
 	}
-	if title {
-		list.source.mistakes().addUntitled(d.ID)
+	if label != nil {
+		list.source.mistakes().addWithheld(label)
 	}
 	d.dropped = true
 	list.Repeat()

@@ -20,6 +20,8 @@ const (
 	fieldSimilarity, fieldCeiling = 20, 21
 
 	fieldSamples, fieldPilotQuery, fieldReadsDisk = 22, 50, 51
+
+	fieldTooCostly, fieldOutdatedPostings = 80, 81
 )
 
 var errMalformed = errors.New("the replica's reply is malformed")
@@ -39,6 +41,8 @@ type reply struct {
 	readsDisk bool
 	// copies, if above 1, says that it is the share of one of so many replicas (copies.go).
 	copies int
+	// These are as in the message.
+	tooCostly, outdatedPostings bool
 
 	decoded []*Candidate
 	unread  fields
@@ -56,6 +60,10 @@ func parseReply(encoded, knownCovers []byte) (r reply, err error) {
 			err = r.progress.UnmarshalVT(f.bytes)
 		case fieldReadsDisk:
 			r.readsDisk = f.value != 0
+		case fieldTooCostly:
+			r.tooCostly = f.value != 0
+		case fieldOutdatedPostings:
+			r.outdatedPostings = f.value != 0
 		case fieldPilotQuery:
 			r.pilotQuery = f.bytes
 		case fieldCopies:
@@ -97,6 +105,8 @@ func parseSamples(encoded []byte) *wire.Samples {
 // bound returns the highest score that a chunk which it lacks may have, given what was asked for.
 func (r *reply) bound(ask int, minScore float32) float32 {
 	switch {
+	case r.tooCostly: // to ask again would only cost as much again
+		return NoMinScore
 	case r.rest > 0:
 		return r.rest
 	case r.count >= ask:

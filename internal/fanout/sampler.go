@@ -142,7 +142,7 @@ func (s *sampler) draw(recheck Rechecker) (samples []keyword.Sample, settled boo
 	clear(s.short)
 	s.lost = false
 	for i, l := range s.lists {
-		if from := &s.search.sources[i]; l != nil && (endsTooSoon(l, s.asked[i], samples) || from.skip.hasUnsentUntitled()) {
+		if from := &s.search.sources[i]; l != nil && (endsTooSoon(l, s.asked[i], samples) || from.skip.hasUnsentWithheld()) {
 			s.short[i] = from.mayAsk()
 			s.lost = s.lost || !s.short[i]
 		}

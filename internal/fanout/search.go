@@ -230,6 +230,23 @@ func (s *Search) Overloaded() error {
 	return nil
 }
 
+// IsTooCostly reports whether some shard has given the search up.
+func (s *Search) IsTooCostly() bool { return s.anyReply(func(r *reply) bool { return r.tooCostly }) }
+
+// HasOutdatedPostings reports whether some shard has answered from postings without the words of metadata.
+func (s *Search) HasOutdatedPostings() bool {
+	return s.anyReply(func(r *reply) bool { return r.outdatedPostings })
+}
+
+func (s *Search) anyReply(test func(*reply) bool) bool {
+	for i := range s.sources {
+		if test(&s.sources[i].reply) {
+			return true
+		}
+	}
+	return false
+}
+
 // Reflects returns the newest revisions that any shard's answer may reflect.
 func (s *Search) Reflects() (revisions [2]uint64) {
 	for i := range s.sources {

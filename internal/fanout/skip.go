@@ -2,7 +2,6 @@ package fanout
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"larkmoor.example/picket/internal/schema/wire"
@@ -30,13 +29,13 @@ type skip struct {
 	contents []uint64
 	folders  [][]byte
 	chunks   []*wire.ChunkRef
-	// untitled names the contents whose titles are withheld, and days gives contents the dates that may be shown.
-	untitled []uint64
+	// withheld says which titles and values are, and days gives contents the dates that may be shown.
+	withheld []*wire.WithheldLabel
 	days     map[uint64]int64
 
-	// order numbers all of those as they were found. The latest request had the first told, and toldUntitled of untitled.
+	// order numbers all of those as they were found. The latest request had the first told, and toldWithheld of withheld.
 	order              map[mistake]int
-	told, toldUntitled int
+	told, toldWithheld int
 	since              time.Time
 }
 
@@ -47,6 +46,8 @@ type mistake struct {
 	// number is a chunk's position, or a day.
 	number int64
 	folder string
+	// label is an encoded wire.WithheldLabel.
+	label string
 }
 
 type mistakeKind uint8
@@ -55,7 +56,7 @@ const (
 	hiddenContent mistakeKind = iota
 	hiddenChunk
 	closedFolder
-	withheldTitle
+	withheldLabel
 	wrongDay
 )
 
@@ -83,12 +84,11 @@ func (from *source) tell(req *wire.ShardSearchRequest) {
 		from.repeats++
 	}
 	if s := from.skip; s != nil {
-		slices.Sort(s.untitled)
-		req.Skip, req.SkipChunks, req.Untitled, req.Days = s.contents, s.chunks, s.untitled, s.days
+		req.Skip, req.SkipChunks, req.Withheld, req.Days = s.contents, s.chunks, s.withheld, s.days
 		if len(req.Vector) > 0 && req.Keywords == nil || time.Since(s.since) > foldersAfter {
 			req.ClosedFolders = s.folders
 		}
-		s.told, s.toldUntitled = len(s.order), len(s.untitled)
+		s.told, s.toldWithheld = len(s.order), len(s.withheld)
 	}
 }
 

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -48,6 +49,8 @@ type findings struct {
 	knownCovers uint64
 	// onlyCached leaves out the passages that the disk would have to read.
 	onlyCached bool
+	// These are as in wire.ShardSearchResponse.
+	tooCostly, outdatedPostings bool
 }
 
 // search may reply after it has returned.
@@ -61,8 +64,17 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 		return
 	}
 	f := &findings{brief: req.Brief, knownCovers: req.KnownCovers}
-	complete := true
+	complete, keywords := true, cmp.Or(req.Keywords, req.Pilot.GetKeywords())
 	f.progress = w.inShard(func(s *shard.Shard) {
+		// A merge or a peer's segment may replace the postings meanwhile, so they are looked at before and after.
+		lacksTerms := func() bool {
+			f.outdatedPostings = f.outdatedPostings || keywords != nil && s.Stats().OutdatedRows > 0
+			return f.outdatedPostings && keywords.NeedsCurrentPostings
+		}
+		if complete = !lacksTerms(); !complete {
+			return
+		}
+		defer func() { complete = complete && !lacksTerms() }()
 		search := func() { f.set(s.SearchInTurns(&req, w.turn), req.Passages) }
 		if len(req.SampleTerms) > 0 {
 			search = func() { w.sample(s, &req, f) }
@@ -90,7 +102,7 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 		reply(nil, refusal.Unavailable(refusal.CatchingUp, "%s is catching up", w.Node.Name))
 		return
 	}
-	f.copies = req.Copies // which the search may have set
+	f.copies, f.tooCostly = req.Copies, shard.GaveUp(keywords) // which the search may have set
 	w.answer(f, reply)
 }
 
@@ -124,7 +136,7 @@ func (w *worker) encode(f *findings) ([]byte, error) {
 		}
 	}
 	resp.Copies, resp.Ceiling, resp.ReadsDisk = f.copies, f.ceiling, w.cache.missed.Load()
-	resp.Listing = f.listing
+	resp.Listing, resp.TooCostly, resp.OutdatedPostings = f.listing, f.tooCostly, f.outdatedPostings
 	size := resp.SizeVT()
 	if cap(w.reply) < size {
 		w.reply = make([]byte, 2*size)

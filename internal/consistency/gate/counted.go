@@ -22,11 +22,11 @@ func (p *Passage) Withholds() (title, anything bool) {
 	return p.version.TitleWithheld, p.version.WithholdsAny()
 }
 
-// Withheld returns the chunks that are retracted from content of which the user may see others, and whether its title
-// is withheld. It steers a search, and allows nothing.
-func (s *Snapshot) Withheld(key content.Key) (chunks []uint32, title bool) {
+// Withheld returns the chunks that are retracted from content of which the user may see others. It steers a search,
+// and allows nothing.
+func (s *Snapshot) Withheld(key content.Key) (chunks []uint32) {
 	latest, _ := s.state.Latest(key.Doc)
-	return latest.RetractedChunks, latest.TitleWithheld
+	return latest.RetractedChunks
 }
 
 // ValuesWithheldSince returns the ids of the content that the user may see, and that has withheld values which a shard

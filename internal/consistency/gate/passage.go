@@ -19,6 +19,8 @@ type Passage struct {
 	version mirror.Version
 	slot
 	context []slot
+	// wasUnchecked says that CheckValues has had to compare its values with retracted text.
+	wasUnchecked bool
 }
 
 // A slot is a position that passed the recheck, and the place where its text is expected.

@@ -30,6 +30,7 @@ func (s *Snapshot) CheckValues(ctx context.Context, passages []Passage) (current
 		if !p.version.WithheldValues.All {
 			continue
 		}
+		p.wasUnchecked = true
 		if _, keys := p.Size(); keys > 0 {
 			group.Go(func() {
 				if !s.gate.checkValues(ctx, p.key.Doc, &p.version) {

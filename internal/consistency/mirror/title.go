@@ -16,13 +16,18 @@ type Title struct {
 	TitleChanged uint64
 	// WithheldValues is the values of its metadata that repeat retracted text, or may.
 	WithheldValues markset.Values
-	// valuesChanged is to those, if there are any, as TitleChanged is to the title.
+	// valuesChanged is to those as TitleChanged is to the title, if anything is withheld. A title takes the values that repeat it along.
 	valuesChanged uint64
 }
 
 // WithholdsAny reports whether the title or any value is withheld.
 func (t Title) WithholdsAny() bool {
 	return t.TitleWithheld || t.WithheldValues != markset.Values{}
+}
+
+// WithholdsSince reports whether a shard may have anything indexed that is withheld, at a revision of the version store.
+func (t Title) WithholdsSince(revision uint64) bool {
+	return t.valuesChanged > revision || t.WithheldValues.All
 }
 
 // TitleOf returns what a document's record withholds.
@@ -35,7 +40,7 @@ func TitleOf(doc []byte, v *wire.Version) Title {
 	if !keys.TitleWithheld(string(doc), v) {
 		return title
 	}
-	title.TitleWithheld, title.TitleChanged = true, v.Written
+	title.TitleWithheld, title.TitleChanged, title.valuesChanged = true, v.Written, max(v.Written, title.valuesChanged)
 	if v.Origin == wire.Version_ORIGIN_FILE {
 		title.TitleInstead = keys.FileTitle(string(doc))
 	}
@@ -53,7 +58,7 @@ func (r *retractions) noteTitle(doc []byte, title Title) {
 	r.titles[string(doc)], r.valuesChanged = title, max(r.valuesChanged, title.valuesChanged)
 }
 
-// ValuesWithheldSince returns the documents with withheld values that a shard may still have indexed at a revision of the
+// ValuesWithheldSince returns the documents with a withheld title or values that a shard may still have indexed at a revision of the
 // version store. The user may not see them all.
 func (s *Snapshot) ValuesWithheldSince(revision uint64) (docs []string) {
 	for i := range s.state.retractions {
@@ -62,7 +67,7 @@ func (s *Snapshot) ValuesWithheldSince(revision uint64) (docs []string) {
 			continue
 		}
 		for doc, title := range r.titles {
-			if title.valuesChanged > revision || title.WithheldValues.All {
+			if title.WithholdsSince(revision) {
 				docs = append(docs, doc)
 			}
 		}

@@ -20,6 +20,8 @@ const pieceTerms = 1 << 20
 type Builder struct {
 	// Park, if set, gets each piece that is full, and returns it or a copy in a file.
 	Park func(*Index) *Index
+	// Outdated has it make an index of the last format. Its readers must then have no values.
+	Outdated bool
 
 	pieces []*Index
 	most   int // records in a piece
@@ -33,6 +35,8 @@ type Builder struct {
 	terms    []termCount
 	dealt    []termCount
 	sorted   []rowPosting
+	words    vocabulary
+	met      wordSet
 }
 
 // A record is a posting of the term with a number.
@@ -57,7 +61,7 @@ var builders = sync.Pool{New: func() any { return new(Builder) }}
 // NewBuilder returns a builder without rows.
 func NewBuilder() *Builder {
 	b := builders.Get().(*Builder)
-	b.most, b.table = pieceRecords, make([]termSlot, 256)
+	b.most, b.table, b.Outdated = pieceRecords, make([]termSlot, 256), false
 	b.reset()
 	return b
 }
@@ -65,11 +69,9 @@ func NewBuilder() *Builder {
 func (b *Builder) reset() {
 	b.columns, b.wordings = newColumns(0), b.wordings[:0]
 	b.rowEnds, b.records, b.terms = b.rowEnds[:0], b.records[:0], b.terms[:0]
+	b.words, b.met = b.words[:0], wordSet{}
 	clear(b.table)
 }
-
-// listed is the tally of a list that only says which rows it has.
-const listed keyword.Tally = 1
 
 // Add appends the reader's chunk as the next row. It stands at a position of a document.
 func (b *Builder) Add(r *keyword.Reader, doc string, position uint32) {
@@ -77,11 +79,20 @@ func (b *Builder) Add(r *keyword.Reader, doc string, position uint32) {
 	for term, one := range r.Terms {
 		b.record(term, one, first)
 	}
-	b.record(keyword.AnyChunk, listed, first)
+	b.record(keyword.AnyChunk, keyword.Listed, first)
 	own := b.records[first:]
 	for tier := 1; tier <= TierOf(lot); tier++ {
 		for _, rec := range own {
-			b.record(inTier(b.terms[rec.number].term, tier), listed, first)
+			b.record(inTier(b.terms[rec.number].term, tier), keyword.Listed, first)
+		}
+	}
+	for _, term := range r.FieldTerms() { // these are never sampled, so they need no tiers
+		b.record(term, keyword.Listed, first)
+	}
+	if known := len(b.words); !b.Outdated {
+		b.words = r.AppendWords(b.words, b.met.add)
+		for i := range b.words[known:] {
+			b.words[known+i].Row = uint32(b.Rows())
 		}
 	}
 	b.wordings = r.AppendWording(b.wordings)
@@ -187,6 +198,7 @@ func (b *Builder) endPiece() {
 	}
 
 	w, left := newWriter(b.columns, len(b.terms)), b.sorted
+	w.lexicon = lexicon{slices.Clone(b.words.sorted()), b.Outdated}
 	w.body = append(make([]byte, 0, len(b.wordings)+pairsSize(b.Rows())+12*len(b.terms)+2*len(b.records)), b.wordings...)
 	w.addPairs(func(yield func(uint32, keyword.Wording) bool) {
 		for row := uint32(0); int(row) < b.Rows() && yield(row, b.wordings[b.wordingEnds[row]:b.wordingEnds[row+1]]); {

@@ -12,7 +12,7 @@
 //
 // Entries are in the order of their terms, which are hashes, and a directory gives the first entry of each range of
 // terms. Before the entries lie each row's keyword.Wording, and then its pairs of words (pairs.go). Further arrays have
-// each row's length and lot, and where its wording ends.
+// each row's length and lot, and where its wording ends. The last has the rows' different words (vocabulary.go).
 //
 // An index never changes, except that Erase blanks rows in place.
 package inverted

@@ -94,14 +94,15 @@ func (x *Index) Unwanted() Unwanted {
 	return Unwanted{Rows: encoded[8:], Since: time.UnixMicro(int64(le.Uint64(encoded)))}
 }
 
-// EraseWordings durably blanks some rows' wordings and lots in the index's file, which is at path, and notes there
-// what is unwanted.
+// EraseWordings durably blanks some rows' wordings and lots in the index's file, which is at path, and the words that only
+// they had. It notes there what is unwanted.
 func (x *Index) EraseWordings(path string, runs []Run, unwanted Unwanted) error {
 	return segfile.Guard(func() error { return x.eraseWordings(path, runs, unwanted) })
 }
 
 func (x *Index) eraseWordings(path string, runs []Run, unwanted Unwanted) error {
 	changes := []segfile.Change{{Array: unwantedArray, Bytes: unwanted.encode(x.Rows())}}
+	changes = append(changes, x.vocabularyErasures(unwanted.Rows)...)
 	blank := func(array, start, end int) {
 		changes = append(changes, segfile.Change{Array: array, Offset: start, Bytes: make([]byte, end-start)})
 	}
@@ -134,6 +135,10 @@ func (x *Index) erasePostings(ctx context.Context, path string, rows RowSet, res
 	x.file.ReadAhead(true)
 	defer x.file.ReadAhead(false)
 	e := eraser{path: path, file: x.file, body: x.body, rows: rows, runs: rows.Runs()}
+	// A crash may have kept the note of what is unwanted, and not the rest of its patch.
+	if err := segfile.Patch(path, x.file, x.vocabularyErasures(rows)); err != nil {
+		return err
+	}
 	if err := e.erasePairs(x); err != nil {
 		return err
 	}

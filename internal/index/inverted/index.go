@@ -3,6 +3,7 @@ package inverted
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/bits"
 	"runtime"
@@ -17,7 +18,8 @@ import (
 )
 
 // format also stands for the terms, lots, postings and wordings of package keyword.
-const format = "postings 6"
+// The last one has no vocabulary, and no terms of metadata.
+const format, lastFormat = "postings 7", "postings 6"
 
 // The arrays of a file.
 const (
@@ -27,6 +29,7 @@ const (
 	lotsArray
 	wordingEndsArray
 	unwantedArray
+	vocabularyArray
 	arrays
 )
 
@@ -52,6 +55,7 @@ type Index struct {
 	// terms.
 	directory []uint64
 	columns
+	lexicon
 	// shortest has a length for each group that none of its rows is below, but for erased ones.
 	shortest []uint8
 	// These are kept out of the file, like the lengths, so that they need no verifying.
@@ -68,6 +72,30 @@ type Index struct {
 	file *segfile.File // nil if it is in the heap
 	// users counts those that have acquired it, and its maker until the first Release.
 	users atomic.Int32
+}
+
+// A lexicon is what the current format adds to the last.
+type lexicon struct {
+	words    vocabulary
+	outdated bool
+}
+
+// IsOutdated reports whether the index is of the last format, and so can't answer prefixes and fields.
+func (l *lexicon) IsOutdated() bool { return l.outdated }
+
+func (l *lexicon) format() string {
+	if l.outdated {
+		return lastFormat
+	}
+	return format
+}
+
+// appendArray adds what follows the laterArrays.
+func (l *lexicon) appendArray(arrays [][]byte) [][]byte {
+	if l.outdated {
+		return arrays
+	}
+	return append(arrays, segfile.Bytes(l.words))
 }
 
 // columns have a value for each row.
@@ -128,12 +156,17 @@ func Empty(rows int) *Index {
 
 // Open checks a saved index and maps it. Its error may wrap segfile.ErrFormat or segfile.ErrDamaged.
 func Open(ctx context.Context, path string) (x *Index, err error) {
+	expected := arrays
 	file, err := segfile.OpenContext(ctx, path, format)
+	if errors.Is(err, segfile.ErrFormat) {
+		expected = vocabularyArray
+		file, err = segfile.OpenContext(ctx, path, lastFormat)
+	}
 	if err != nil {
 		return nil, err
 	}
 	if err := segfile.Guard(func() error {
-		if file.Arrays() != arrays {
+		if file.Arrays() != expected {
 			return fmt.Errorf("%s: %w: it has %d arrays", path, segfile.ErrDamaged, file.Arrays())
 		}
 		x = indexIn(file)
@@ -151,7 +184,9 @@ func indexIn(file *segfile.File) *Index {
 		lots:        segfile.Values[shortLot](file.Array(lotsArray)),
 		wordingEnds: segfile.Values[uint64](file.Array(wordingEndsArray)),
 	})
-	x.file = file
+	if x.file, x.outdated = file, file.Arrays() == vocabularyArray; !x.outdated {
+		x.words = segfile.Values[keyword.Word](file.Array(vocabularyArray))
+	}
 	file.Verify(file.Array(lengthsArray))
 	file.Verify(segfile.Bytes(x.directory[len(x.directory)-1:]))
 	file.Verify(segfile.Bytes(x.wordingEnds[x.Rows():]))
@@ -160,13 +195,13 @@ func indexIn(file *segfile.File) *Index {
 
 // Save writes the index to a new file, with no row marked as unwanted.
 func (x *Index) Save(path string) error {
-	w, err := segfile.Create(path, format)
+	w, err := segfile.Create(path, x.format())
 	if err != nil {
 		return err
 	}
 	defer w.Discard()
 	if err := segfile.Guard(func() error {
-		w.Add(append([][]byte{x.body}, x.laterArrays(x.directory)...)...)
+		w.Add(x.appendArray(append([][]byte{x.body}, x.laterArrays(x.directory)...))...)
 		return x.Check(context.Background().Err) // new checksums must not vouch for damage
 	}); err != nil {
 		return err
@@ -218,7 +253,7 @@ func (x *Index) File() *segfile.File { return x.file }
 
 // Size returns about how many bytes the index takes.
 func (x *Index) Size() int {
-	return len(x.body) + 8*len(x.directory) + len(x.lengths) + 4*len(x.lots) + 8*len(x.wordingEnds)
+	return len(x.body) + 8*len(x.directory) + len(x.lengths) + 4*len(x.lots) + 8*len(x.wordingEnds) + len(segfile.Bytes(x.words))
 }
 
 // Length returns the length of a row's text.

@@ -110,6 +110,7 @@ func (m *Merge) run(ctx context.Context, path string) (*Index, error) {
 		}
 	}
 	w := merger{writer: newWriter(m.merged, terms)}
+	w.outdated = slices.ContainsFunc(m.inputs, func(in input) bool { return in.outdated })
 	if path == "" {
 		w.body = make([]byte, 0, size)
 		if err := w.run(ctx, m); err != nil {
@@ -119,7 +120,7 @@ func (m *Merge) run(ctx context.Context, path string) (*Index, error) {
 	}
 
 	var err error
-	if w.file, err = segfile.CreateGrowing(path, format); err != nil {
+	if w.file, err = segfile.CreateGrowing(path, w.format()); err != nil {
 		return nil, err
 	}
 	defer w.file.Discard()
@@ -206,6 +207,9 @@ func (m *merger) run(ctx context.Context, of *Merge) error {
 		if err := m.failure(ctx); err != nil {
 			return err
 		}
+	}
+	if !m.outdated {
+		m.mergeVocabularies(of.inputs)
 	}
 	// Only a check that follows the reading covers all that was read.
 	for _, in := range of.inputs {

@@ -47,6 +47,8 @@ type Searcher struct {
 	Sift func(rows []uint32, atMost []keyword.Points)
 	// SiftFirst has Sift told of rows sooner, before their postings are looked up. That pays if it rules out most of them.
 	SiftFirst bool
+	// Sieve must be set for a query that has a condition. It has rows ruled out after step 2.
+	Sieve *Sieve
 
 	index   *Index
 	scorer  *keyword.Scorer
@@ -126,7 +128,7 @@ func (s *Searcher) Search(
 
 // boundsFor acquires the index's bounds, if it has any and they are worth using.
 func (s *Searcher) boundsFor(runs []Run) *bounds {
-	if len(runs) < leastRowsBounded && nearest.CountRows(runs) < leastRowsBounded {
+	if s.Sieve.hasPrefixes() || len(runs) < leastRowsBounded && nearest.CountRows(runs) < leastRowsBounded {
 		return nil
 	}
 	return s.index.acquireBounds()
@@ -145,7 +147,11 @@ func (s *Searcher) searchRuns(runs []Run) {
 func (s *Searcher) searchBatch() {
 	s.skipPlainLists()
 	if s.keepRequired() {
-		s.offerPromising(s.keepPromising())
+		reached := s.keepPromising()
+		if s.Sieve != nil {
+			s.Sieve.keepPossible(&s.batch, reached)
+		}
+		s.offerPromising(reached)
 		for i := range s.terms {
 			s.index.verifyList(&s.terms[i].list, &s.batch)
 		}
@@ -160,7 +166,7 @@ func (s *Searcher) openTerms() bool {
 	s.pairs = s.scorer.PhrasePairs()
 	s.usual, s.earnings.scored = s.scorer.MeanLength(), 0
 	for i := range query {
-		t := searchTerm{list: s.index.list(query[i].Term), number: i}
+		t := searchTerm{list: s.Sieve.listOf(s.index, query[i].Term), number: i}
 		if t.count == 0 && query[i].Required {
 			return false
 		}

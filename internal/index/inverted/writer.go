@@ -15,6 +15,7 @@ const flushBytes = 256 << 10
 // order of their terms.
 type writer struct {
 	columns
+	lexicon
 	directory []uint64
 	buckets   int
 	terms     int
@@ -73,12 +74,14 @@ func (w *writer) index() *Index {
 	if cap(w.body) > len(w.body)+len(w.body)/4 {
 		w.body = slices.Clone(w.body)
 	}
-	return newIndex(w.body, w.directory, w.columns)
+	x := newIndex(w.body, w.directory, w.columns)
+	x.lexicon = w.lexicon
+	return x
 }
 
 // commit ends a writer that has a file.
 func (w *writer) commit() error {
 	w.finish()
 	w.file.Append(w.body)
-	return w.file.CommitGrown(w.laterArrays(w.directory)...)
+	return w.file.CommitGrown(w.appendArray(w.laterArrays(w.directory))...)
 }

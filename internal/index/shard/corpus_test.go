@@ -16,6 +16,7 @@ import (
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 var (
@@ -66,6 +67,11 @@ func (c *corpus) Prefetch([]Hit, Turn) {}
 
 func (c *corpus) Vector(key content.Key, chunk uint32, into []float32) bool {
 	return embed.ChunkVector(c.blobs[uint32(key.ID)], int(chunk), into)
+}
+
+func (c *corpus) Metadata(key content.Key, _ uint32) (values map[string]string, lists metadata.Lists, ok bool) {
+	values, lists = c.blobs[uint32(key.ID)].AllMetadata()
+	return values, lists, true
 }
 
 func (c *corpus) Text(key content.Key, chunk uint32) (title, text string, ok bool) {

@@ -138,7 +138,7 @@ func (f *fusion) findNearest(list []neighbour, count int, least float32) (_ []ne
 	f.engine.Start(f.req.Vector, count, least)
 	for i := range f.view.parts {
 		f.part = &f.view.parts[i]
-		f.searchPart(uint32(i))
+		f.searchNearest(uint32(i))
 	}
 	list, last = list[:0], noSimilarity
 	for _, h := range f.engine.Estimates() {
@@ -232,7 +232,7 @@ func (f *fusion) searchWordless() {
 
 // nearFrom returns the similarity from which a chunk needs none of the words.
 func (f *fusion) nearFrom() float32 {
-	if f.scorer.HasPhrases() { // then no vector makes up for the words
+	if !f.scorer.TakesSimilar() {
 		return float32(math.Inf(1))
 	}
 	return f.req.Keywords.MinSimilarity
@@ -266,7 +266,7 @@ func (f *fusion) admit(part, row uint32, points keyword.Points) {
 	}
 	m, full := f.matchAt(part, row, points), len(f.best) == f.limit
 	m.Score, m.Similarity = f.scorer.Fuse(points, similarity), similarity
-	if full && compareHits(&m.Hit, &f.best[0].Hit) > 0 || !f.hasPhrases(&m) {
+	if full && compareHits(&m.Hit, &f.best[0].Hit) > 0 || !f.hasPhrases(&m) || !f.meetsOperators(row, points) {
 		return
 	}
 	if full {

@@ -56,6 +56,8 @@ type wordSearch struct {
 	scorer   *keyword.Scorer
 	postings *inverted.Searcher
 	effort   *inverted.Effort
+	// isWanted, if it is set, spares a query with operators the work of making sure of a row that would be passed over.
+	isWanted func(row uint32, points keyword.Points) bool
 }
 
 // searchWords is SearchInTurns for a request with keywords, once the searcher has started.
@@ -98,6 +100,12 @@ func (w wordSearch) best(limit int, least keyword.Points) matches {
 				}
 			}
 		}
+		if w.scorer.Condition != nil {
+			w.isWanted = func(row uint32, points keyword.Points) bool {
+				m := w.matchAt(uint32(i), row, points)
+				return len(best) < limit || compareHits(&m.Hit, &best[0].Hit) < 0
+			}
+		}
 		w.searchRuns(w.planWords(), least, func(row uint32, points keyword.Points) keyword.Points {
 			m := w.matchAt(uint32(i), row, points)
 			full := len(best) == limit
@@ -129,7 +137,7 @@ func (w wordSearch) planWords() []sets.Run {
 	x := w.part.segment.words().acquire()
 	defer x.Release()
 	switch postings := x.Postings(w.scorer.Terms); {
-	case postings > fewPostings, w.within.set, w.window.part != nil:
+	case postings > fewPostings, w.within.set, w.window.part != nil, w.scorer.Condition.Has(keyword.HasPrefix):
 		return w.plan()
 	case postings > 0 && w.resolveWhere():
 		return w.wholePart()
@@ -145,12 +153,16 @@ func (w wordSearch) searchRuns(runs []sets.Run, least keyword.Points, collect in
 	if w.req.Selection.GetRecency() != nil {
 		collect = w.withRecency(least, collect)
 	}
-	if len(w.req.Untitled) > 0 {
-		collect = w.withoutTitles(least, collect)
+	if w.withheld != nil {
+		collect = w.withoutWithheld(least, collect)
 	}
 	x := w.part.segment.words().acquire()
 	defer x.Release()
-	w.postings.Search(x, w.scorer, runs, least, w.effort, collect)
+	if w.scorer.Condition != nil {
+		w.searchWithOperators(x, runs, least, collect)
+	} else {
+		w.postings.Search(x, w.scorer, runs, least, w.effort, collect)
+	}
 }
 
 func (w wordSearch) matchAt(part, row uint32, points keyword.Points) match {
@@ -164,14 +176,7 @@ func (w wordSearch) hasPhrases(m *match) bool {
 	if !w.scorer.HasPhrases() || !w.req.Keywords.ReadText {
 		return true
 	}
-	w.shard.source.Prefetch([]Hit{m.Hit}, w.turn)
-	title, text, ok := w.shard.textOf(w.view.parts[m.part].segment, m.row)
-	w.effort.Spend(readingEffort + 2*len(text))
-	if !ok {
-		return true
-	}
-	r := keyword.NewReader()
-	defer r.Close()
-	r.Read(title, text)
-	return w.scorer.PhrasesIn(r)
+	has := true
+	w.effort.Spend(readingEffort + 2*w.readRow(m.row, func(r *keyword.Reader) { has = w.scorer.PhrasesIn(r) }))
+	return has
 }

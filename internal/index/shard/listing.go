@@ -74,6 +74,7 @@ func (l *lister) wantsMore() bool {
 // some returns so many of the matching documents, or all.
 func (l *lister) some(limit int) (documents []listed) {
 	var taken sets.Bitmap
+	l.isWanted = func(row uint32, _ keyword.Points) bool { return l.done || !taken.Has(l.part.SlotOf(row)) }
 	for i := 0; i < len(l.view.parts) && !l.done; i++ {
 		l.part = &l.view.parts[i]
 		runs := l.planRows()
@@ -158,14 +159,9 @@ func (l *lister) describe(out *wire.Listing, documents []listed) {
 	var names strings.Builder
 	for i := range documents {
 		d := &documents[i]
-		l.part = d.part
 		names.WriteString(d.Doc)
 		out.NameEnds[i], out.Contents[i], out.Chunks[i] = uint32(names.Len()), d.ID, d.hit().Chunk
-		omitted := d.part.segment.omission(d.slot)
-		if omitted.title || l.isToldUntitled(d.row) {
-			out.Flags[i] |= wire.ListedWithoutTitle
-		}
-		if omitted != (omission{}) {
+		if d.part.segment.omission(d.slot) != (omission{}) {
 			out.Flags[i] |= wire.ListedWithoutValues
 		}
 	}

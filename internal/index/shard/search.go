@@ -108,7 +108,8 @@ type searcher struct {
 	abandoned bool // the turn has said to stop
 
 	userAccess
-	skipped sets.HashSet
+	skipped  sets.HashSet
+	withheld wire.WithheldLabels // nil for nearly all searches
 
 	// What the search wants of that. Conditions and their numbers belong to the part.
 	where      metadata.Where
@@ -164,6 +165,7 @@ func (q *searcher) start(v *view, req *wire.ShardSearchRequest) {
 		skips = append(skips, chunkKey(ref.Content, ref.Chunk))
 	}
 	q.skipped.Reset(skips)
+	q.withheld = q.withheld.With(req.Withheld...).With(req.Selection.GetWithheld()...)
 	q.markWithin()
 }
 
@@ -173,7 +175,7 @@ func (q *searcher) finish() {
 	q.view, q.req, q.part, q.filter.Runs, q.tooHigh = nil, nil, nil, nil, nil
 	clear(q.lists[:cap(q.lists)])
 	clear(q.conditions[:cap(q.conditions)])
-	q.exclusions = nil
+	q.exclusions, q.withheld = nil, nil
 	q.full, q.window, q.turn, q.abandoned = nil, window{}, onlyTurn{}, false
 	q.shard.searchers.Put(q)
 }

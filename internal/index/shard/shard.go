@@ -16,6 +16,7 @@ import (
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // A Source reads local content. It must be safe for concurrent use.
@@ -28,6 +29,8 @@ type Source interface {
 	Vector(key content.Key, chunk uint32, into []float32) bool
 	// Text reads one chunk's text and its document's title, and reports whether it could.
 	Text(key content.Key, chunk uint32) (title, text string, ok bool)
+	// Metadata reads that of a document from the label that is stored with one of its chunks, and reports whether it could.
+	Metadata(key content.Key, chunk uint32) (values map[string]string, lists metadata.Lists, ok bool)
 }
 
 // A placedSource can also say where content lies, so that much of it can be read in the disk's order.
@@ -49,6 +52,10 @@ type Stats struct {
 	// at that failed, if it did.
 	WordlessRows int
 	WordsFailure string
+	// OutdatedRows counts the live rows whose postings are of the last format, which can't answer prefixes and fields.
+	// UpgradeFailure says why the last try at making them again failed, if it did.
+	OutdatedRows   int
+	UpgradeFailure string
 	// DamagedRows counts the live rows whose vectors are being made again. No search by a vector is answered meanwhile.
 	DamagedRows int
 	// PostingsBytes is the size of all postings.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 
@@ -48,12 +49,14 @@ func (u Update) omission() omission {
 	return o
 }
 
-func (seg *segment) omission(slot uint32) omission {
-	o := omission{title: isUntitled(seg.Catalog, slot)}
-	if column := seg.Dictionary.Find(withheldField); column != nil {
-		for _, number := range seg.TermsOf(slot) {
+func (seg *segment) omission(slot uint32) omission { return omissionOf(seg.Catalog, slot) }
+
+func omissionOf(c *catalog.Catalog, slot uint32) omission {
+	o := omission{title: isUntitled(c, slot)}
+	if column := c.Dictionary.Find(withheldField); column != nil {
+		for _, number := range c.TermsOf(slot) {
 			if column.Numbers.Start <= number && number < column.Numbers.End {
-				o.values = seg.Dictionary.Values[number]
+				o.values = c.Dictionary.Values[number]
 			}
 		}
 	}
@@ -79,8 +82,8 @@ func (s *Shard) readIndexed(u Update) (content.Blob, []metadata.Term, error) {
 	if blob = blob.Without(content.Omission{Title: o.title, Values: known}, nil); !values.All {
 		return blob, blob.AppendTerms(terms), nil
 	}
-	indexed := map[metadata.Term]bool{}
-	for _, term := range blob.Without(content.Omission{Values: markset.Values{Phrases: true}}, nil).AppendTerms(nil) {
+	indexed, short := map[metadata.Term]bool{}, blob.Without(content.Omission{Values: markset.Values{Phrases: true}}, nil)
+	for _, term := range short.AppendTerms(nil) {
 		indexed[term] = true
 	}
 	for _, term := range blob.AppendTerms(nil) {
@@ -89,7 +92,7 @@ func (s *Shard) readIndexed(u Update) (content.Blob, []metadata.Term, error) {
 		}
 		terms = append(terms, term)
 	}
-	return blob, terms, nil
+	return short, terms, nil
 }
 
 // textOf reads the title and the text from which a row was made, and reports whether it could.
@@ -99,4 +102,22 @@ func (s *Shard) textOf(seg *segment, row uint32) (title, text string, ok bool) {
 		title = ""
 	}
 	return title, text, ok
+}
+
+// indexedValues takes a document's stored metadata, which may not be erased yet, and leaves what its slot was made with.
+func indexedValues(c *catalog.Catalog, slot uint32, values map[string]string, lists metadata.Lists) (map[string]string, metadata.Lists) {
+	if omissionOf(c, slot) == (omission{}) {
+		return values, lists
+	}
+	indexed := c.AppendTerms(nil, slot)
+	slices.SortFunc(indexed, metadata.Term.Compare)
+	isLeftOut := func(key, value string) bool {
+		_, found := slices.BinarySearchFunc(indexed, metadata.TermOf([]byte(key), []byte(value)), metadata.Term.Compare)
+		return !found
+	}
+	maps.DeleteFunc(values, isLeftOut)
+	for key, list := range lists {
+		lists[key] = metadata.List(slices.DeleteFunc(metadata.Items(list), func(item string) bool { return isLeftOut(key, item) })...)
+	}
+	return values, lists
 }

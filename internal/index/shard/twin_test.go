@@ -62,6 +62,14 @@ func (m *memory) Vector(key content.Key, chunk uint32, into []float32) bool {
 	return ok && embed.ChunkVector(blob.(content.Blob), int(chunk), into)
 }
 
+func (m *memory) Metadata(key content.Key, _ uint32) (values map[string]string, lists metadata.Lists, ok bool) {
+	blob, ok := m.blobs.Load(key)
+	if ok {
+		values, lists = blob.(content.Blob).AllMetadata()
+	}
+	return values, lists, ok
+}
+
 func (m *memory) Text(key content.Key, chunk uint32) (title, text string, ok bool) {
 	blob, ok := m.blobs.Load(key)
 	if !ok {

@@ -21,6 +21,7 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/embed"
 	"larkmoor.example/picket/internal/text/keyword"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 var (
@@ -184,6 +185,11 @@ func (c *madeCorpus) Vector(key content.Key, chunk uint32, into []float32) bool 
 	c.reads.Add(1)
 	c.World.Vector(uint32(key.ID), 0, chunk, (*larkmoor.Vector)(into))
 	return true
+}
+
+func (c *madeCorpus) Metadata(key content.Key, _ uint32) (values map[string]string, lists metadata.Lists, ok bool) {
+	d := c.Doc(uint32(key.ID))
+	return d.Metadata(), nil, true
 }
 
 func (c *madeCorpus) Text(key content.Key, chunk uint32) (title, text string, ok bool) {

@@ -75,6 +75,9 @@ func (s *Shard) count(seg *segment, stats *Stats) {
 	if seg.damagedVectors.Load() {
 		stats.DamagedRows += seg.liveRows
 	}
+	if w.isOutdated() {
+		stats.OutdatedRows, stats.UpgradeFailure = stats.OutdatedRows+seg.liveRows, s.remakeFailure
+	}
 	if !w.usable() {
 		stats.WordlessRows += seg.liveRows
 		stats.WordsFailure = s.remakeFailure

@@ -19,6 +19,7 @@ import (
 	"larkmoor.example/picket/internal/index/sets"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/text/keyword"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 const (
@@ -103,7 +104,9 @@ type wordsBuilder struct {
 	shard   *Shard
 	builder *inverted.Builder
 	reader  *keyword.Reader
-	pace    pace.Pacer
+	// values belong to the document in hand.
+	values *keyword.Values
+	pace   pace.Pacer
 	// size is that of the pieces that are full. A text of identifiers has thirty times its own.
 	size int
 	// err says why a piece could not be parked. The rows are then only counted.
@@ -114,7 +117,7 @@ func startWords(s *Shard, _ int) sectionBuilder { return newWordsBuilder(s) }
 
 func newWordsBuilder(s *Shard) *wordsBuilder {
 	b := &wordsBuilder{shard: s, builder: inverted.NewBuilder(), reader: keyword.NewReader()}
-	b.builder.Park = b.park
+	b.builder.Park, b.builder.Outdated = b.park, !s.writesCurrentWords()
 	return b
 }
 
@@ -144,6 +147,7 @@ func (s *Shard) parkWords(x *inverted.Index, room int) (*inverted.Index, error) 
 
 func (b *wordsBuilder) Add(blob content.Blob) {
 	doc, title := blob.Key().Doc, blob.Title()
+	b.setValues(blob.AllMetadata())
 	for i := range blob.Chunks() {
 		if blob.IsBlank(i) {
 			b.builder.Skip()
@@ -153,12 +157,20 @@ func (b *wordsBuilder) Add(blob content.Blob) {
 	}
 }
 
+// setValues gives the metadata of the chunks that follow.
+func (b *wordsBuilder) setValues(values map[string]string, lists metadata.Lists) {
+	if !b.builder.Outdated {
+		b.values = b.reader.ReadValues(values, lists)
+	}
+}
+
 func (b *wordsBuilder) addChunk(doc string, chunk uint32, title, text string) {
 	if b.err != nil {
 		b.builder.Skip()
 		return
 	}
 	b.reader.Read(title, text)
+	b.reader.WithValues(b.values)
 	b.builder.Add(b.reader, doc, chunk)
 	b.pace.Step(len(text) / 4)
 }

@@ -119,8 +119,12 @@ func (d *disk) remakeIfDue(ctx context.Context) bool {
 		return false
 	}
 	began, w := time.Now(), seg.words()
-	err := (&remake{shard: s, catalog: seg.Catalog, wanted: seg.needsWords}).run(ctx, w, s.wordsFile(seg))
+	s.endRemake(ctx, seg, began, (&remake{shard: s, catalog: seg.Catalog, wanted: seg.needsWords}).run(ctx, w, s.wordsFile(seg)))
+	return true
+}
 
+// endRemake releases a segment whose postings have been made again, or could not be.
+func (s *Shard) endRemake(ctx context.Context, seg *segment, began time.Time, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	seg.busy, s.remakeFailure = false, ""
@@ -135,5 +139,4 @@ func (d *disk) remakeIfDue(ctx context.Context) bool {
 		s.remakeFailure, s.nextRemake = err.Error(), time.Now().Add(pause)
 	}
 	s.publish()
-	return true
 }

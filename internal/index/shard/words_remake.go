@@ -27,6 +27,8 @@ type remake struct {
 	catalog *catalog.Catalog
 	// wanted says whether a row needs postings.
 	wanted func(row uint32) bool
+	// inBackground says that the shard is searched by words meanwhile, so one core must do.
+	inBackground bool
 
 	pieces     []*inverted.Index
 	rows, size int            // of the pieces
@@ -66,7 +68,7 @@ func (r *remake) run(ctx context.Context, w *words, path string) error {
 	r.places = make([]placeInPiece, r.catalog.Size())
 	for slots := r.slotsInDiskOrder(); len(slots) > 0; {
 		var reads [][]readSlot
-		for len(slots) > 0 && len(reads) < min(runtime.GOMAXPROCS(0), mostPiecesAtOnce) {
+		for len(slots) > 0 && len(reads) < r.piecesAtOnce() {
 			read := r.readSome(slots)
 			reads, slots = append(reads, read), slots[len(read):]
 		}
@@ -81,6 +83,13 @@ func (r *remake) run(ctx context.Context, w *words, path string) error {
 		merge.Append(int(at.piece), sets.Run{Start: at.row, End: at.row + rows.End - rows.Start}, nil)
 	}
 	return w.takeMerged(ctx, merge, r.size, path)
+}
+
+func (r *remake) piecesAtOnce() int {
+	if r.inBackground && !r.shard.idle() {
+		return 1
+	}
+	return min(runtime.GOMAXPROCS(0), mostPiecesAtOnce)
 }
 
 func (r *remake) slotsInDiskOrder() []uint32 {
@@ -183,8 +192,12 @@ func (r *remake) keep(piece *inverted.Index) error {
 // addDocument returns the number of rows that it has added.
 func (r *pieceMaker) addDocument(b *wordsBuilder, doc readSlot) uint32 {
 	key, rows, untitled := r.catalog.Key(doc.slot), r.catalog.RowsOf(doc.slot), isUntitled(r.catalog, doc.slot)
+	if doc.blob != nil {
+		values, lists := doc.blob.AllMetadata()
+		b.setValues(indexedValues(r.catalog, doc.slot, values, lists))
+	}
 	for chunk := range rows.End - rows.Start {
-		title, text, ok := r.textOf(doc, rows.Start+chunk)
+		title, text, ok := r.textOf(b, doc, rows.Start+chunk)
 		if !ok {
 			b.builder.Skip()
 			continue
@@ -197,8 +210,9 @@ func (r *pieceMaker) addDocument(b *wordsBuilder, doc readSlot) uint32 {
 	return rows.End - rows.Start
 }
 
-// textOf reports whether a row of a document needs postings, and returns its text if so.
-func (r *pieceMaker) textOf(doc readSlot, row uint32) (title, text string, ok bool) {
+// textOf reports whether a row of a document needs postings, and returns its text if so. If the document could not be read
+// whole, it also gives the builder the metadata.
+func (r *pieceMaker) textOf(b *wordsBuilder, doc readSlot, row uint32) (title, text string, ok bool) {
 	if !r.wanted(row) || r.err != nil {
 		return "", "", false
 	}
@@ -208,7 +222,10 @@ func (r *pieceMaker) textOf(doc readSlot, row uint32) (title, text string, ok bo
 	}
 	// The failed read has asked for a sound copy.
 	for range repairTries {
-		if title, text, ok = r.shard.source.Text(key, chunk); ok || !r.wanted(row) {
+		values, lists, hasValues := r.shard.source.Metadata(key, chunk)
+		b.setValues(indexedValues(r.catalog, doc.slot, values, lists))
+		title, text, ok = r.shard.source.Text(key, chunk)
+		if ok = ok && hasValues; ok || !r.wanted(row) {
 			break
 		}
 		clock.Sleep(r.shard.running, r.shard.tuning.retryPause/2)

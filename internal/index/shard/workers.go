@@ -43,7 +43,7 @@ func (s *Shard) startWorkers() {
 			disk.eraseIfDue()
 			disk.shred()
 			s.measureRoom()
-			return disk.remakeIfDue(ctx) || disk.mergeLarge(ctx) || disk.tidy() || disk.warmWords(ctx)
+			return disk.remakeIfDue(ctx) || disk.upgradeIfDue(ctx) || disk.mergeLarge(ctx) || disk.tidy() || disk.warmWords(ctx)
 		})
 	})
 	s.workers.Go(func() {

@@ -154,7 +154,12 @@ func decodeBody(body []byte) Body {
 
 // Values returns the document's value for a key, or the items of its list, without checking their seal.
 func (b Blob) Values(key string) []string {
-	label, _ := parseLabel(b.label())
-	values, lists := label.pairs.decode()
+	values, lists := b.AllMetadata()
 	return metadata.ValuesOf(key, values, lists)
+}
+
+// AllMetadata returns the document's values and lists, without checking their seal.
+func (b Blob) AllMetadata() (map[string]string, metadata.Lists) {
+	label, _ := parseLabel(b.label())
+	return label.pairs.decode()
 }

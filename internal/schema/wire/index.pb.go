@@ -71,10 +71,11 @@ type ShardSearchRequest struct {
 	IsPilot bool `protobuf:"varint,51,opt,name=is_pilot,json=isPilot,proto3" json:"is_pilot,omitempty"`
 	// If set, it asks for a listing, and has no vector.
 	Listing *ListingRequest `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
-	// Sorted content ids whose titles are withheld, whether or not the replica has heard so. From protocol 6.
-	Untitled []uint64 `protobuf:"fixed64,61,rep,packed,name=untitled,proto3" json:"untitled,omitempty"`
 	// For Selection.recency: the day that some contents are aged from, since the replica may have dates that are withheld.
-	Days          map[uint64]int64 `protobuf:"bytes,65,rep,name=days,proto3" json:"days,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"zigzag64,2,opt,name=value"`
+	Days map[uint64]int64 `protobuf:"bytes,65,rep,name=days,proto3" json:"days,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"zigzag64,2,opt,name=value"`
+	// What is withheld of documents that the replica has proposed, whether or not it has heard so. It is for samples, and
+	// for searches by words, from protocol 6.
+	Withheld      []*WithheldLabel `protobuf:"bytes,80,rep,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,18 +271,221 @@ func (x *ShardSearchRequest) GetListing() *ListingRequest {
 	return nil
 }
 
-func (x *ShardSearchRequest) GetUntitled() []uint64 {
-	if x != nil {
-		return x.Untitled
-	}
-	return nil
-}
-
 func (x *ShardSearchRequest) GetDays() map[uint64]int64 {
 	if x != nil {
 		return x.Days
 	}
 	return nil
+}
+
+func (x *ShardSearchRequest) GetWithheld() []*WithheldLabel {
+	if x != nil {
+		return x.Withheld
+	}
+	return nil
+}
+
+// What words must not match of one document's title and metadata. Of two for one content, the later counts.
+type WithheldLabel struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Document string                 `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
+	Content  uint64                 `protobuf:"fixed64,2,opt,name=content,proto3" json:"content,omitempty"`
+	Title    bool                   `protobuf:"varint,3,opt,name=title,proto3" json:"title,omitempty"`
+	// The fields of a markset.Values.
+	ExactValues   []byte `protobuf:"bytes,4,opt,name=exact_values,json=exactValues,proto3" json:"exact_values,omitempty"`
+	Phrases       bool   `protobuf:"varint,5,opt,name=phrases,proto3" json:"phrases,omitempty"`
+	AllValues     bool   `protobuf:"varint,6,opt,name=all_values,json=allValues,proto3" json:"all_values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithheldLabel) Reset() {
+	*x = WithheldLabel{}
+	mi := &file_picket_wire_index_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithheldLabel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithheldLabel) ProtoMessage() {}
+
+func (x *WithheldLabel) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_index_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithheldLabel.ProtoReflect.Descriptor instead.
+func (*WithheldLabel) Descriptor() ([]byte, []int) {
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WithheldLabel) GetDocument() string {
+	if x != nil {
+		return x.Document
+	}
+	return ""
+}
+
+func (x *WithheldLabel) GetContent() uint64 {
+	if x != nil {
+		return x.Content
+	}
+	return 0
+}
+
+func (x *WithheldLabel) GetTitle() bool {
+	if x != nil {
+		return x.Title
+	}
+	return false
+}
+
+func (x *WithheldLabel) GetExactValues() []byte {
+	if x != nil {
+		return x.ExactValues
+	}
+	return nil
+}
+
+func (x *WithheldLabel) GetPhrases() bool {
+	if x != nil {
+		return x.Phrases
+	}
+	return false
+}
+
+func (x *WithheldLabel) GetAllValues() bool {
+	if x != nil {
+		return x.AllValues
+	}
+	return false
+}
+
+// A keyword.Condition, from protocol 6.
+type Condition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Test          uint32                 `protobuf:"varint,1,opt,name=test,proto3" json:"test,omitempty"`
+	Operands      []*Condition           `protobuf:"bytes,2,rep,name=operands,proto3" json:"operands,omitempty"`
+	Term          uint64                 `protobuf:"fixed64,3,opt,name=term,proto3" json:"term,omitempty"`
+	Prefix        string                 `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Phrase        []byte                 `protobuf:"bytes,5,opt,name=phrase,proto3" json:"phrase,omitempty"`
+	Key           string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	Clause        *Clause                `protobuf:"bytes,7,opt,name=clause,proto3" json:"clause,omitempty"`
+	InTitle       bool                   `protobuf:"varint,8,opt,name=in_title,json=inTitle,proto3" json:"in_title,omitempty"`
+	OrSimilar     bool                   `protobuf:"varint,9,opt,name=or_similar,json=orSimilar,proto3" json:"or_similar,omitempty"`
+	Stem          uint32                 `protobuf:"varint,10,opt,name=stem,proto3" json:"stem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Condition) Reset() {
+	*x = Condition{}
+	mi := &file_picket_wire_index_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Condition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Condition) ProtoMessage() {}
+
+func (x *Condition) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_index_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Condition.ProtoReflect.Descriptor instead.
+func (*Condition) Descriptor() ([]byte, []int) {
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Condition) GetTest() uint32 {
+	if x != nil {
+		return x.Test
+	}
+	return 0
+}
+
+func (x *Condition) GetOperands() []*Condition {
+	if x != nil {
+		return x.Operands
+	}
+	return nil
+}
+
+func (x *Condition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Condition) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Condition) GetPhrase() []byte {
+	if x != nil {
+		return x.Phrase
+	}
+	return nil
+}
+
+func (x *Condition) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Condition) GetClause() *Clause {
+	if x != nil {
+		return x.Clause
+	}
+	return nil
+}
+
+func (x *Condition) GetInTitle() bool {
+	if x != nil {
+		return x.InTitle
+	}
+	return false
+}
+
+func (x *Condition) GetOrSimilar() bool {
+	if x != nil {
+		return x.OrSimilar
+	}
+	return false
+}
+
+func (x *Condition) GetStem() uint32 {
+	if x != nil {
+		return x.Stem
+	}
+	return 0
 }
 
 // Which of the chunks that a user may see a search wants.
@@ -300,14 +504,17 @@ type Selection struct {
 	Recency *Recency `protobuf:"bytes,60,opt,name=recency,proto3" json:"recency,omitempty"`
 	// Sorted content ids to which the negated clauses don't apply, since the replica may still have values of theirs that
 	// are withheld. The gateway filters these. A replica that ignores this leaves them out.
-	Exempt        []uint64 `protobuf:"fixed64,70,rep,packed,name=exempt,proto3" json:"exempt,omitempty"`
+	Exempt []uint64 `protobuf:"fixed64,70,rep,packed,name=exempt,proto3" json:"exempt,omitempty"`
+	// As in ShardSearchRequest, but of every document that some replica may be wrong about. It is for a query whose
+	// operators could exclude one, which would then never be proposed.
+	Withheld      []*WithheldLabel `protobuf:"bytes,80,rep,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_picket_wire_index_proto_msgTypes[1]
+	mi := &file_picket_wire_index_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +526,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[1]
+	mi := &file_picket_wire_index_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +539,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{1}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Selection) GetWhere() []*Clause {
@@ -391,6 +598,13 @@ func (x *Selection) GetExempt() []uint64 {
 	return nil
 }
 
+func (x *Selection) GetWithheld() []*WithheldLabel {
+	if x != nil {
+		return x.Withheld
+	}
+	return nil
+}
+
 // How metadata.Age lowers the scores of older documents.
 type Recency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -404,7 +618,7 @@ type Recency struct {
 
 func (x *Recency) Reset() {
 	*x = Recency{}
-	mi := &file_picket_wire_index_proto_msgTypes[2]
+	mi := &file_picket_wire_index_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +630,7 @@ func (x *Recency) String() string {
 func (*Recency) ProtoMessage() {}
 
 func (x *Recency) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[2]
+	mi := &file_picket_wire_index_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +643,7 @@ func (x *Recency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recency.ProtoReflect.Descriptor instead.
 func (*Recency) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{2}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Recency) GetKey() string {
@@ -467,7 +681,7 @@ type Clause struct {
 
 func (x *Clause) Reset() {
 	*x = Clause{}
-	mi := &file_picket_wire_index_proto_msgTypes[3]
+	mi := &file_picket_wire_index_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +693,7 @@ func (x *Clause) String() string {
 func (*Clause) ProtoMessage() {}
 
 func (x *Clause) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[3]
+	mi := &file_picket_wire_index_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +706,7 @@ func (x *Clause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clause.ProtoReflect.Descriptor instead.
 func (*Clause) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{3}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Clause) GetFieldHi() uint64 {
@@ -530,14 +744,18 @@ type Keywords struct {
 	// With a vector, a chunk that is this similar needs none of the words.
 	MinSimilarity float32 `protobuf:"fixed32,3,opt,name=min_similarity,json=minSimilarity,proto3" json:"min_similarity,omitempty"`
 	// A wording has led to a chunk that lacks a phrase, so the text must be read to make sure.
-	ReadText      bool `protobuf:"varint,4,opt,name=read_text,json=readText,proto3" json:"read_text,omitempty"`
+	ReadText bool `protobuf:"varint,4,opt,name=read_text,json=readText,proto3" json:"read_text,omitempty"`
+	// The query has a prefix or a field, which postings of the last format can't answer.
+	NeedsCurrentPostings bool `protobuf:"varint,7,opt,name=needs_current_postings,json=needsCurrentPostings,proto3" json:"needs_current_postings,omitempty"`
+	// The replica counts here the chunks that it has read only to find that they don't match. It is never sent.
+	WastedReads   uint32 `protobuf:"varint,8,opt,name=wasted_reads,json=wastedReads,proto3" json:"wasted_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Keywords) Reset() {
 	*x = Keywords{}
-	mi := &file_picket_wire_index_proto_msgTypes[4]
+	mi := &file_picket_wire_index_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +767,7 @@ func (x *Keywords) String() string {
 func (*Keywords) ProtoMessage() {}
 
 func (x *Keywords) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[4]
+	mi := &file_picket_wire_index_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +780,7 @@ func (x *Keywords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keywords.ProtoReflect.Descriptor instead.
 func (*Keywords) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{4}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Keywords) GetQuery() []byte {
@@ -586,6 +804,20 @@ func (x *Keywords) GetReadText() bool {
 	return false
 }
 
+func (x *Keywords) GetNeedsCurrentPostings() bool {
+	if x != nil {
+		return x.NeedsCurrentPostings
+	}
+	return false
+}
+
+func (x *Keywords) GetWastedReads() uint32 {
+	if x != nil {
+		return x.WastedReads
+	}
+	return 0
+}
+
 // For each of some terms, a list of the visible chunks that have it, from the lowest keyword.Lot up. It is flat, so
 // that decoding it takes a few allocations however many chunks it has.
 type Samples struct {
@@ -606,7 +838,7 @@ type Samples struct {
 
 func (x *Samples) Reset() {
 	*x = Samples{}
-	mi := &file_picket_wire_index_proto_msgTypes[5]
+	mi := &file_picket_wire_index_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +850,7 @@ func (x *Samples) String() string {
 func (*Samples) ProtoMessage() {}
 
 func (x *Samples) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[5]
+	mi := &file_picket_wire_index_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +863,7 @@ func (x *Samples) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Samples.ProtoReflect.Descriptor instead.
 func (*Samples) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{5}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Samples) GetNameEnds() []uint32 {
@@ -694,7 +926,7 @@ type ChunkRef struct {
 
 func (x *ChunkRef) Reset() {
 	*x = ChunkRef{}
-	mi := &file_picket_wire_index_proto_msgTypes[6]
+	mi := &file_picket_wire_index_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +938,7 @@ func (x *ChunkRef) String() string {
 func (*ChunkRef) ProtoMessage() {}
 
 func (x *ChunkRef) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[6]
+	mi := &file_picket_wire_index_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +951,7 @@ func (x *ChunkRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRef.ProtoReflect.Descriptor instead.
 func (*ChunkRef) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{6}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChunkRef) GetDocument() string {
@@ -761,7 +993,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_picket_wire_index_proto_msgTypes[7]
+	mi := &file_picket_wire_index_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +1005,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[7]
+	mi := &file_picket_wire_index_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +1018,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{7}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Candidate) GetDocument() string {
@@ -858,7 +1090,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_picket_wire_index_proto_msgTypes[8]
+	mi := &file_picket_wire_index_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1102,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[8]
+	mi := &file_picket_wire_index_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1115,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{8}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetPermissions() uint64 {
@@ -952,15 +1184,19 @@ type ShardSearchResponse struct {
 	// If set, the candidates answer the request's pilot, with this in place of its Keywords.query.
 	PilotQuery []byte `protobuf:"bytes,50,opt,name=pilot_query,json=pilotQuery,proto3" json:"pilot_query,omitempty"`
 	// The last search or fetch that needed text from this replica had to read some from the disk.
-	ReadsDisk     bool     `protobuf:"varint,51,opt,name=reads_disk,json=readsDisk,proto3" json:"reads_disk,omitempty"`
-	Listing       *Listing `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadsDisk bool     `protobuf:"varint,51,opt,name=reads_disk,json=readsDisk,proto3" json:"reads_disk,omitempty"`
+	Listing   *Listing `protobuf:"bytes,60,opt,name=listing,proto3" json:"listing,omitempty"`
+	// The replica gave the search up, since its operators had it read too many chunks.
+	TooCostly bool `protobuf:"varint,80,opt,name=too_costly,json=tooCostly,proto3" json:"too_costly,omitempty"`
+	// Some of its postings are of the last format, so words have not matched their metadata.
+	OutdatedPostings bool `protobuf:"varint,81,opt,name=outdated_postings,json=outdatedPostings,proto3" json:"outdated_postings,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardSearchResponse) Reset() {
 	*x = ShardSearchResponse{}
-	mi := &file_picket_wire_index_proto_msgTypes[9]
+	mi := &file_picket_wire_index_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1208,7 @@ func (x *ShardSearchResponse) String() string {
 func (*ShardSearchResponse) ProtoMessage() {}
 
 func (x *ShardSearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[9]
+	mi := &file_picket_wire_index_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1221,7 @@ func (x *ShardSearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSearchResponse.ProtoReflect.Descriptor instead.
 func (*ShardSearchResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{9}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardSearchResponse) GetCandidates() []*Candidate {
@@ -1051,6 +1287,20 @@ func (x *ShardSearchResponse) GetListing() *Listing {
 	return nil
 }
 
+func (x *ShardSearchResponse) GetTooCostly() bool {
+	if x != nil {
+		return x.TooCostly
+	}
+	return false
+}
+
+func (x *ShardSearchResponse) GetOutdatedPostings() bool {
+	if x != nil {
+		return x.OutdatedPostings
+	}
+	return false
+}
+
 // Answered with Progress, once it has reached both revisions or after wait_ms.
 type ProgressRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1063,7 +1313,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[10]
+	mi := &file_picket_wire_index_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1325,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[10]
+	mi := &file_picket_wire_index_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1338,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{10}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProgressRequest) GetPermissions() uint64 {
@@ -1127,7 +1377,7 @@ type StageRequest struct {
 
 func (x *StageRequest) Reset() {
 	*x = StageRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[11]
+	mi := &file_picket_wire_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1389,7 @@ func (x *StageRequest) String() string {
 func (*StageRequest) ProtoMessage() {}
 
 func (x *StageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[11]
+	mi := &file_picket_wire_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1402,7 @@ func (x *StageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRequest.ProtoReflect.Descriptor instead.
 func (*StageRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StageRequest) GetEpoch() uint64 {
@@ -1194,7 +1444,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[12]
+	mi := &file_picket_wire_index_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1456,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[12]
+	mi := &file_picket_wire_index_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1469,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FetchRequest) GetRefs() []*ChunkRef {
@@ -1270,7 +1520,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_picket_wire_index_proto_msgTypes[13]
+	mi := &file_picket_wire_index_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1532,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[13]
+	mi := &file_picket_wire_index_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1545,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FetchResponse) GetItems() [][]byte {
@@ -1326,7 +1576,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_picket_wire_index_proto_msgTypes[14]
+	mi := &file_picket_wire_index_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1588,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[14]
+	mi := &file_picket_wire_index_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1601,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{14}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Slot) GetDocument() uint64 {
@@ -1391,7 +1641,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[15]
+	mi := &file_picket_wire_index_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1653,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[15]
+	mi := &file_picket_wire_index_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1666,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{15}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HoldsRequest) GetSlots() []*Slot {
@@ -1452,7 +1702,7 @@ type HoldsResponse struct {
 
 func (x *HoldsResponse) Reset() {
 	*x = HoldsResponse{}
-	mi := &file_picket_wire_index_proto_msgTypes[16]
+	mi := &file_picket_wire_index_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1714,7 @@ func (x *HoldsResponse) String() string {
 func (*HoldsResponse) ProtoMessage() {}
 
 func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[16]
+	mi := &file_picket_wire_index_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1727,7 @@ func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsResponse.ProtoReflect.Descriptor instead.
 func (*HoldsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{16}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HoldsResponse) GetHeld() []bool {
@@ -1504,7 +1754,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[17]
+	mi := &file_picket_wire_index_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1766,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[17]
+	mi := &file_picket_wire_index_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1779,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{17}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CopyRequest) GetSlots() []*Slot {
@@ -1552,7 +1802,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[18]
+	mi := &file_picket_wire_index_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1814,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[18]
+	mi := &file_picket_wire_index_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1827,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{18}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRequest) GetPartitions() []byte {
@@ -1605,7 +1855,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_picket_wire_index_proto_msgTypes[19]
+	mi := &file_picket_wire_index_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1867,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[19]
+	mi := &file_picket_wire_index_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1880,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{19}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListResponse) GetSlots() []*Slot {
@@ -1658,7 +1908,7 @@ type ErasedRequest struct {
 
 func (x *ErasedRequest) Reset() {
 	*x = ErasedRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[20]
+	mi := &file_picket_wire_index_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1920,7 @@ func (x *ErasedRequest) String() string {
 func (*ErasedRequest) ProtoMessage() {}
 
 func (x *ErasedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[20]
+	mi := &file_picket_wire_index_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1933,7 @@ func (x *ErasedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasedRequest.ProtoReflect.Descriptor instead.
 func (*ErasedRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{20}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ErasedRequest) GetHistory() uint64 {
@@ -1702,7 +1952,7 @@ type ErasedResponse struct {
 
 func (x *ErasedResponse) Reset() {
 	*x = ErasedResponse{}
-	mi := &file_picket_wire_index_proto_msgTypes[21]
+	mi := &file_picket_wire_index_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1964,7 @@ func (x *ErasedResponse) String() string {
 func (*ErasedResponse) ProtoMessage() {}
 
 func (x *ErasedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[21]
+	mi := &file_picket_wire_index_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1977,7 @@ func (x *ErasedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasedResponse.ProtoReflect.Descriptor instead.
 func (*ErasedResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{21}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ErasedResponse) GetBlobs() []*ErasedResponse_Blob {
@@ -1749,7 +1999,7 @@ type RemainsRequest struct {
 
 func (x *RemainsRequest) Reset() {
 	*x = RemainsRequest{}
-	mi := &file_picket_wire_index_proto_msgTypes[22]
+	mi := &file_picket_wire_index_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +2011,7 @@ func (x *RemainsRequest) String() string {
 func (*RemainsRequest) ProtoMessage() {}
 
 func (x *RemainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[22]
+	mi := &file_picket_wire_index_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +2024,7 @@ func (x *RemainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemainsRequest.ProtoReflect.Descriptor instead.
 func (*RemainsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{22}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemainsRequest) GetDocuments() []string {
@@ -1802,7 +2052,7 @@ type RemainsResponse struct {
 
 func (x *RemainsResponse) Reset() {
 	*x = RemainsResponse{}
-	mi := &file_picket_wire_index_proto_msgTypes[23]
+	mi := &file_picket_wire_index_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +2064,7 @@ func (x *RemainsResponse) String() string {
 func (*RemainsResponse) ProtoMessage() {}
 
 func (x *RemainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[23]
+	mi := &file_picket_wire_index_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +2077,7 @@ func (x *RemainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemainsResponse.ProtoReflect.Descriptor instead.
 func (*RemainsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{23}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemainsResponse) GetErased() bool {
@@ -1854,7 +2104,7 @@ type HoldsRequest_Vouch struct {
 
 func (x *HoldsRequest_Vouch) Reset() {
 	*x = HoldsRequest_Vouch{}
-	mi := &file_picket_wire_index_proto_msgTypes[25]
+	mi := &file_picket_wire_index_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2116,7 @@ func (x *HoldsRequest_Vouch) String() string {
 func (*HoldsRequest_Vouch) ProtoMessage() {}
 
 func (x *HoldsRequest_Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[25]
+	mi := &file_picket_wire_index_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2129,7 @@ func (x *HoldsRequest_Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest_Vouch.ProtoReflect.Descriptor instead.
 func (*HoldsRequest_Vouch) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{15, 0}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *HoldsRequest_Vouch) GetHistory() uint64 {
@@ -1907,7 +2157,7 @@ type ErasedResponse_Blob struct {
 
 func (x *ErasedResponse_Blob) Reset() {
 	*x = ErasedResponse_Blob{}
-	mi := &file_picket_wire_index_proto_msgTypes[26]
+	mi := &file_picket_wire_index_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2169,7 @@ func (x *ErasedResponse_Blob) String() string {
 func (*ErasedResponse_Blob) ProtoMessage() {}
 
 func (x *ErasedResponse_Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_index_proto_msgTypes[26]
+	mi := &file_picket_wire_index_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2182,7 @@ func (x *ErasedResponse_Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasedResponse_Blob.ProtoReflect.Descriptor instead.
 func (*ErasedResponse_Blob) Descriptor() ([]byte, []int) {
-	return file_picket_wire_index_proto_rawDescGZIP(), []int{21, 0}
+	return file_picket_wire_index_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *ErasedResponse_Blob) GetDocument() string {
@@ -1960,7 +2210,7 @@ var File_picket_wire_index_proto protoreflect.FileDescriptor
 
 const file_picket_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"\x17picket/wire/index.proto\x12\vpicket.wire\x1a\x19picket/wire/listing.proto\"\xbf\a\n" +
+	"\x17picket/wire/index.proto\x12\vpicket.wire\x1a\x19picket/wire/listing.proto\"\xdb\a\n" +
 	"\x12ShardSearchRequest\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
@@ -1989,12 +2239,33 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x06copies\x18) \x01(\rR\x06copies\x125\n" +
 	"\x05pilot\x182 \x01(\v2\x1f.picket.wire.ShardSearchRequestR\x05pilot\x12\x19\n" +
 	"\bis_pilot\x183 \x01(\bR\aisPilot\x125\n" +
-	"\alisting\x18< \x01(\v2\x1b.picket.wire.ListingRequestR\alisting\x12\x1a\n" +
-	"\buntitled\x18= \x03(\x06R\buntitled\x12=\n" +
-	"\x04days\x18A \x03(\v2).picket.wire.ShardSearchRequest.DaysEntryR\x04days\x1a7\n" +
+	"\alisting\x18< \x01(\v2\x1b.picket.wire.ListingRequestR\alisting\x12=\n" +
+	"\x04days\x18A \x03(\v2).picket.wire.ShardSearchRequest.DaysEntryR\x04days\x126\n" +
+	"\bwithheld\x18P \x03(\v2\x1a.picket.wire.WithheldLabelR\bwithheld\x1a7\n" +
 	"\tDaysEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x12R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\xaa\x02\n" +
+	"\x05value\x18\x02 \x01(\x12R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x10\x10\x11J\x04\b\x17\x10\x18\"\xb7\x01\n" +
+	"\rWithheldLabel\x12\x1a\n" +
+	"\bdocument\x18\x01 \x01(\tR\bdocument\x12\x18\n" +
+	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
+	"\x05title\x18\x03 \x01(\bR\x05title\x12!\n" +
+	"\fexact_values\x18\x04 \x01(\fR\vexactValues\x12\x18\n" +
+	"\aphrases\x18\x05 \x01(\bR\aphrases\x12\x1d\n" +
+	"\n" +
+	"all_values\x18\x06 \x01(\bR\tallValues\"\xa4\x02\n" +
+	"\tCondition\x12\x12\n" +
+	"\x04test\x18\x01 \x01(\rR\x04test\x122\n" +
+	"\boperands\x18\x02 \x03(\v2\x16.picket.wire.ConditionR\boperands\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x06R\x04term\x12\x16\n" +
+	"\x06prefix\x18\x04 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06phrase\x18\x05 \x01(\fR\x06phrase\x12\x10\n" +
+	"\x03key\x18\x06 \x01(\tR\x03key\x12+\n" +
+	"\x06clause\x18\a \x01(\v2\x13.picket.wire.ClauseR\x06clause\x12\x19\n" +
+	"\bin_title\x18\b \x01(\bR\ainTitle\x12\x1d\n" +
+	"\n" +
+	"or_similar\x18\t \x01(\bR\torSimilar\x12\x12\n" +
+	"\x04stem\x18\n" +
+	" \x01(\rR\x04stem\"\xe2\x02\n" +
 	"\tSelection\x12)\n" +
 	"\x05where\x18\x01 \x03(\v2\x13.picket.wire.ClauseR\x05where\x12\x18\n" +
 	"\afolders\x18\x02 \x03(\fR\afolders\x12\x1c\n" +
@@ -2003,7 +2274,8 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\fshown_chunks\x18\x05 \x03(\rR\vshownChunks\x12(\n" +
 	"\x10max_per_document\x18\x06 \x01(\rR\x0emaxPerDocument\x12.\n" +
 	"\arecency\x18< \x01(\v2\x14.picket.wire.RecencyR\arecency\x12\x16\n" +
-	"\x06exempt\x18F \x03(\x06R\x06exempt\"E\n" +
+	"\x06exempt\x18F \x03(\x06R\x06exempt\x126\n" +
+	"\bwithheld\x18P \x03(\v2\x1a.picket.wire.WithheldLabelR\bwithheld\"E\n" +
 	"\aRecency\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04days\x18\x02 \x01(\rR\x04days\x12\x14\n" +
@@ -2012,11 +2284,13 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\bfield_hi\x18\x01 \x01(\x06R\afieldHi\x12\x19\n" +
 	"\bfield_lo\x18\x02 \x01(\x06R\afieldLo\x12\x1c\n" +
 	"\tintervals\x18\x03 \x03(\x06R\tintervals\x12\x18\n" +
-	"\anegated\x18\x04 \x01(\bR\anegated\"v\n" +
+	"\anegated\x18\x04 \x01(\bR\anegated\"\xcf\x01\n" +
 	"\bKeywords\x12\x14\n" +
 	"\x05query\x18\x06 \x01(\fR\x05query\x12%\n" +
 	"\x0emin_similarity\x18\x03 \x01(\x02R\rminSimilarity\x12\x1b\n" +
-	"\tread_text\x18\x04 \x01(\bR\breadTextJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x05\x10\x06\"\xbd\x01\n" +
+	"\tread_text\x18\x04 \x01(\bR\breadText\x124\n" +
+	"\x16needs_current_postings\x18\a \x01(\bR\x14needsCurrentPostings\x12!\n" +
+	"\fwasted_reads\x18\b \x01(\rR\vwastedReadsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x05\x10\x06\"\xbd\x01\n" +
 	"\aSamples\x12\x1b\n" +
 	"\tname_ends\x18\x01 \x03(\rR\bnameEnds\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\x06R\bcontents\x12\x16\n" +
@@ -2046,7 +2320,7 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x13permissions_history\x18\x04 \x01(\x06R\x12permissionsHistory\x12)\n" +
 	"\x10versions_history\x18\x05 \x01(\x06R\x0fversionsHistory\x12+\n" +
 	"\x11permissions_begun\x18\x06 \x01(\x04R\x10permissionsBegun\x12%\n" +
-	"\x0eversions_begun\x18\a \x01(\x04R\rversionsBegun\"\xf9\x02\n" +
+	"\x0eversions_begun\x18\a \x01(\x04R\rversionsBegun\"\xc5\x03\n" +
 	"\x13ShardSearchResponse\x126\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x16.picket.wire.CandidateR\n" +
@@ -2061,7 +2335,10 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"pilotQuery\x12\x1d\n" +
 	"\n" +
 	"reads_disk\x183 \x01(\bR\treadsDisk\x12.\n" +
-	"\alisting\x18< \x01(\v2\x14.picket.wire.ListingR\alistingJ\x04\b\x14\x10\x15\"h\n" +
+	"\alisting\x18< \x01(\v2\x14.picket.wire.ListingR\alisting\x12\x1d\n" +
+	"\n" +
+	"too_costly\x18P \x01(\bR\ttooCostly\x12+\n" +
+	"\x11outdated_postings\x18Q \x01(\bR\x10outdatedPostingsJ\x04\b\x14\x10\x15\"h\n" +
 	"\x0fProgressRequest\x12 \n" +
 	"\vpermissions\x18\x01 \x01(\x04R\vpermissions\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\x04R\bversions\x12\x17\n" +
@@ -2132,62 +2409,68 @@ func file_picket_wire_index_proto_rawDescGZIP() []byte {
 	return file_picket_wire_index_proto_rawDescData
 }
 
-var file_picket_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_picket_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_picket_wire_index_proto_goTypes = []any{
 	(*ShardSearchRequest)(nil),  // 0: picket.wire.ShardSearchRequest
-	(*Selection)(nil),           // 1: picket.wire.Selection
-	(*Recency)(nil),             // 2: picket.wire.Recency
-	(*Clause)(nil),              // 3: picket.wire.Clause
-	(*Keywords)(nil),            // 4: picket.wire.Keywords
-	(*Samples)(nil),             // 5: picket.wire.Samples
-	(*ChunkRef)(nil),            // 6: picket.wire.ChunkRef
-	(*Candidate)(nil),           // 7: picket.wire.Candidate
-	(*Progress)(nil),            // 8: picket.wire.Progress
-	(*ShardSearchResponse)(nil), // 9: picket.wire.ShardSearchResponse
-	(*ProgressRequest)(nil),     // 10: picket.wire.ProgressRequest
-	(*StageRequest)(nil),        // 11: picket.wire.StageRequest
-	(*FetchRequest)(nil),        // 12: picket.wire.FetchRequest
-	(*FetchResponse)(nil),       // 13: picket.wire.FetchResponse
-	(*Slot)(nil),                // 14: picket.wire.Slot
-	(*HoldsRequest)(nil),        // 15: picket.wire.HoldsRequest
-	(*HoldsResponse)(nil),       // 16: picket.wire.HoldsResponse
-	(*CopyRequest)(nil),         // 17: picket.wire.CopyRequest
-	(*ListRequest)(nil),         // 18: picket.wire.ListRequest
-	(*ListResponse)(nil),        // 19: picket.wire.ListResponse
-	(*ErasedRequest)(nil),       // 20: picket.wire.ErasedRequest
-	(*ErasedResponse)(nil),      // 21: picket.wire.ErasedResponse
-	(*RemainsRequest)(nil),      // 22: picket.wire.RemainsRequest
-	(*RemainsResponse)(nil),     // 23: picket.wire.RemainsResponse
-	nil,                         // 24: picket.wire.ShardSearchRequest.DaysEntry
-	(*HoldsRequest_Vouch)(nil),  // 25: picket.wire.HoldsRequest.Vouch
-	(*ErasedResponse_Blob)(nil), // 26: picket.wire.ErasedResponse.Blob
-	(*ListingRequest)(nil),      // 27: picket.wire.ListingRequest
-	(*Listing)(nil),             // 28: picket.wire.Listing
+	(*WithheldLabel)(nil),       // 1: picket.wire.WithheldLabel
+	(*Condition)(nil),           // 2: picket.wire.Condition
+	(*Selection)(nil),           // 3: picket.wire.Selection
+	(*Recency)(nil),             // 4: picket.wire.Recency
+	(*Clause)(nil),              // 5: picket.wire.Clause
+	(*Keywords)(nil),            // 6: picket.wire.Keywords
+	(*Samples)(nil),             // 7: picket.wire.Samples
+	(*ChunkRef)(nil),            // 8: picket.wire.ChunkRef
+	(*Candidate)(nil),           // 9: picket.wire.Candidate
+	(*Progress)(nil),            // 10: picket.wire.Progress
+	(*ShardSearchResponse)(nil), // 11: picket.wire.ShardSearchResponse
+	(*ProgressRequest)(nil),     // 12: picket.wire.ProgressRequest
+	(*StageRequest)(nil),        // 13: picket.wire.StageRequest
+	(*FetchRequest)(nil),        // 14: picket.wire.FetchRequest
+	(*FetchResponse)(nil),       // 15: picket.wire.FetchResponse
+	(*Slot)(nil),                // 16: picket.wire.Slot
+	(*HoldsRequest)(nil),        // 17: picket.wire.HoldsRequest
+	(*HoldsResponse)(nil),       // 18: picket.wire.HoldsResponse
+	(*CopyRequest)(nil),         // 19: picket.wire.CopyRequest
+	(*ListRequest)(nil),         // 20: picket.wire.ListRequest
+	(*ListResponse)(nil),        // 21: picket.wire.ListResponse
+	(*ErasedRequest)(nil),       // 22: picket.wire.ErasedRequest
+	(*ErasedResponse)(nil),      // 23: picket.wire.ErasedResponse
+	(*RemainsRequest)(nil),      // 24: picket.wire.RemainsRequest
+	(*RemainsResponse)(nil),     // 25: picket.wire.RemainsResponse
+	nil,                         // 26: picket.wire.ShardSearchRequest.DaysEntry
+	(*HoldsRequest_Vouch)(nil),  // 27: picket.wire.HoldsRequest.Vouch
+	(*ErasedResponse_Blob)(nil), // 28: picket.wire.ErasedResponse.Blob
+	(*ListingRequest)(nil),      // 29: picket.wire.ListingRequest
+	(*Listing)(nil),             // 30: picket.wire.Listing
 }
 var file_picket_wire_index_proto_depIdxs = []int32{
-	6,  // 0: picket.wire.ShardSearchRequest.skip_chunks:type_name -> picket.wire.ChunkRef
-	1,  // 1: picket.wire.ShardSearchRequest.selection:type_name -> picket.wire.Selection
-	4,  // 2: picket.wire.ShardSearchRequest.keywords:type_name -> picket.wire.Keywords
+	8,  // 0: picket.wire.ShardSearchRequest.skip_chunks:type_name -> picket.wire.ChunkRef
+	3,  // 1: picket.wire.ShardSearchRequest.selection:type_name -> picket.wire.Selection
+	6,  // 2: picket.wire.ShardSearchRequest.keywords:type_name -> picket.wire.Keywords
 	0,  // 3: picket.wire.ShardSearchRequest.pilot:type_name -> picket.wire.ShardSearchRequest
-	27, // 4: picket.wire.ShardSearchRequest.listing:type_name -> picket.wire.ListingRequest
-	24, // 5: picket.wire.ShardSearchRequest.days:type_name -> picket.wire.ShardSearchRequest.DaysEntry
-	3,  // 6: picket.wire.Selection.where:type_name -> picket.wire.Clause
-	2,  // 7: picket.wire.Selection.recency:type_name -> picket.wire.Recency
-	7,  // 8: picket.wire.ShardSearchResponse.candidates:type_name -> picket.wire.Candidate
-	8,  // 9: picket.wire.ShardSearchResponse.progress:type_name -> picket.wire.Progress
-	5,  // 10: picket.wire.ShardSearchResponse.samples:type_name -> picket.wire.Samples
-	28, // 11: picket.wire.ShardSearchResponse.listing:type_name -> picket.wire.Listing
-	6,  // 12: picket.wire.FetchRequest.refs:type_name -> picket.wire.ChunkRef
-	14, // 13: picket.wire.HoldsRequest.slots:type_name -> picket.wire.Slot
-	25, // 14: picket.wire.HoldsRequest.vouch:type_name -> picket.wire.HoldsRequest.Vouch
-	14, // 15: picket.wire.CopyRequest.slots:type_name -> picket.wire.Slot
-	14, // 16: picket.wire.ListResponse.slots:type_name -> picket.wire.Slot
-	26, // 17: picket.wire.ErasedResponse.blobs:type_name -> picket.wire.ErasedResponse.Blob
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	29, // 4: picket.wire.ShardSearchRequest.listing:type_name -> picket.wire.ListingRequest
+	26, // 5: picket.wire.ShardSearchRequest.days:type_name -> picket.wire.ShardSearchRequest.DaysEntry
+	1,  // 6: picket.wire.ShardSearchRequest.withheld:type_name -> picket.wire.WithheldLabel
+	2,  // 7: picket.wire.Condition.operands:type_name -> picket.wire.Condition
+	5,  // 8: picket.wire.Condition.clause:type_name -> picket.wire.Clause
+	5,  // 9: picket.wire.Selection.where:type_name -> picket.wire.Clause
+	4,  // 10: picket.wire.Selection.recency:type_name -> picket.wire.Recency
+	1,  // 11: picket.wire.Selection.withheld:type_name -> picket.wire.WithheldLabel
+	9,  // 12: picket.wire.ShardSearchResponse.candidates:type_name -> picket.wire.Candidate
+	10, // 13: picket.wire.ShardSearchResponse.progress:type_name -> picket.wire.Progress
+	7,  // 14: picket.wire.ShardSearchResponse.samples:type_name -> picket.wire.Samples
+	30, // 15: picket.wire.ShardSearchResponse.listing:type_name -> picket.wire.Listing
+	8,  // 16: picket.wire.FetchRequest.refs:type_name -> picket.wire.ChunkRef
+	16, // 17: picket.wire.HoldsRequest.slots:type_name -> picket.wire.Slot
+	27, // 18: picket.wire.HoldsRequest.vouch:type_name -> picket.wire.HoldsRequest.Vouch
+	16, // 19: picket.wire.CopyRequest.slots:type_name -> picket.wire.Slot
+	16, // 20: picket.wire.ListResponse.slots:type_name -> picket.wire.Slot
+	28, // 21: picket.wire.ErasedResponse.blobs:type_name -> picket.wire.ErasedResponse.Blob
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_index_proto_init() }
@@ -2202,7 +2485,7 @@ func file_picket_wire_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_index_proto_rawDesc), len(file_picket_wire_index_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

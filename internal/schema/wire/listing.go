@@ -1,13 +1,10 @@
 package wire
 
-// ListingProtocol is the first in which index nodes answer a ListingRequest and heed Untitled and Recency, and the trail records counts.
+// ListingProtocol is the first in which index nodes answer a ListingRequest and heed Withheld and Recency, and the trail records counts.
 const ListingProtocol = 6
 
-// The bits of Listing.flags say what a document was matched without.
-const (
-	ListedWithoutTitle = 1 << iota
-	ListedWithoutValues
-)
+// ListedWithoutValues is a bit of Listing.flags. It says that the shard may lack some of a document's metadata.
+const ListedWithoutValues = 2
 
 // DistinctValueWords is how many of Listing.distinct_values stand for one value.
 const DistinctValueWords = 4

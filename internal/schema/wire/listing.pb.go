@@ -138,7 +138,7 @@ type Listing struct {
 	NameEnds []uint32 `protobuf:"varint,1,rep,packed,name=name_ends,json=nameEnds,proto3" json:"name_ends,omitempty"`
 	Contents []uint64 `protobuf:"fixed64,2,rep,packed,name=contents,proto3" json:"contents,omitempty"`
 	Chunks   []uint32 `protobuf:"varint,3,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
-	// The bits ListedWithoutTitle and ListedWithoutValues.
+	// The bit ListedWithoutValues.
 	Flags []byte `protobuf:"bytes,4,opt,name=flags,proto3" json:"flags,omitempty"`
 	Names string `protobuf:"bytes,5,opt,name=names,proto3" json:"names,omitempty"`
 	// For an order: each document's metadata.SortKey.

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A gateway sends the shards a query that it has parsed, weighed and cut. So a pasted page is analysed once, and not
 // once by each shard, and only the terms that it keeps are sent. The encoding is never stored.
 //
-//	query  = mean length:1 terms:2 term... phrase...
+//	query  = mean length:1 terms:2 term... (phrase... | zeros:4 wire.Condition)
 //	term   = hash:8 follower:2 weight:1 flags:1 its last stem:1 the next stem:1 typed
 //	typed  = stem:1 form:1 stop word before:1 stop word after:1
 //	phrase = words:4 size of its wording:4 whether it is the one before, read apart:1 exact:8... wording
@@ -51,7 +53,18 @@ func (q *Query) Encode(weights Weights) []byte {
 		b = append(b, keptWeights[i], flags, t.lastStem, t.nextStem)
 		b = append(b, t.typed.word.stem, t.typed.word.form, t.typed.before, t.typed.after)
 	}
-	for _, p := range q.phrases {
+	if q.Condition != nil {
+		condition, _ := q.Condition.wire().MarshalVT() // encoding fails only on a short buffer
+		return append(append(b, beforeCondition...), condition...)
+	}
+	return appendPhrases(b, q.phrases...)
+}
+
+// beforeCondition can begin no phrase, since it would have no words.
+const beforeCondition = "\x00\x00\x00\x00"
+
+func appendPhrases(b []byte, phrases ...phrase) []byte {
+	for _, p := range phrases {
 		if b = p.appendTo(b, 0); p.apart != nil {
 			b = p.apart.appendTo(b, 1)
 		}
@@ -125,11 +138,23 @@ func decode(b []byte) (*Query, Weights) {
 		}
 		weights = append(weights, own[10])
 	}
-	var ok bool
-	if q.phrases, ok = decodePhrases(rest[count*encodedTerm:]); !ok {
+	if !q.decodeEnd(rest[count*encodedTerm:]) {
 		return nil, nil
 	}
 	return q, weights
+}
+
+// decodeEnd decodes what follows the terms, and reports whether it could.
+func (q *Query) decodeEnd(b []byte) (ok bool) {
+	b, hasCondition := bytes.CutPrefix(b, []byte(beforeCondition))
+	if !hasCondition {
+		q.phrases, ok = decodePhrases(b)
+		return ok
+	}
+	if sent := new(wire.Condition); sent.UnmarshalVT(b) == nil {
+		q.Condition = conditionOf(sent)
+	}
+	return q.Condition != nil
 }
 
 func decodePhrases(b []byte) (phrases []phrase, ok bool) {

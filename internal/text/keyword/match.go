@@ -15,7 +15,8 @@ const maxMatches = 256
 // A Match is a stretch of a text, counted in code points. End is just past it.
 type Match struct{ Start, End int }
 
-// PhrasesIn reports whether the reader's chunk has each of the query's phrases, in its text or in its title.
+// PhrasesIn reports whether the reader's chunk has each of the query's phrases, in its text, its title or a name or identifier
+// of its metadata.
 func (q *Query) PhrasesIn(r *Reader) bool {
 	for i := range q.phrases {
 		if !q.phrases[i].isIn(r) {
@@ -26,7 +27,17 @@ func (q *Query) PhrasesIn(r *Reader) bool {
 }
 
 func (p *phrase) isIn(r *Reader) bool {
-	return r.ofText.hasPhrase(p.exact) || r.ofTitle.hasPhrase(p.exact) || p.apart != nil && p.apart.isIn(r)
+	for t := range r.texts {
+		if p.isInText(t) {
+			return true
+		}
+	}
+	return r.values != nil && len(p.wording) == 0 &&
+		slices.ContainsFunc(r.values.identifiers, func(own valueIdentifier) bool { return slices.Equal(own.exact, p.exact) })
+}
+
+func (p *phrase) isInText(t *analyzed) bool {
+	return t.hasPhrase(p.exact) || p.apart != nil && p.apart.isInText(t)
 }
 
 func (t *analyzed) hasPhrase(phrase []uint64) bool {
@@ -105,11 +116,21 @@ func (q *Query) places(a *analyzed) (found []Match) {
 			}
 		}
 	}
-	for i := range q.phrases {
-		for p := &q.phrases[i]; p != nil; p = p.apart {
+	addPhrase := func(p *phrase) {
+		for ; p != nil; p = p.apart {
 			for start, last := range a.placesOf(p.exact) {
 				add(start, last)
 			}
+		}
+	}
+	for i := range q.phrases {
+		addPhrase(&q.phrases[i])
+	}
+	for c, negated := range q.Condition.All() {
+		if !negated && c.Test == HasPrefix {
+			c.eachWithPrefix(a, func(w *word, _ *Word) { add(w.start, w) })
+		} else if !negated {
+			addPhrase(c.phrase)
 		}
 	}
 	return found

@@ -19,7 +19,7 @@ var operator = regexp.MustCompile(
 // betweenPhrases matches what joins two phrases as an operator would, in small letters too.
 var betweenPhrases = regexp.MustCompile(`(?i)"…"\s*(or|not)\s*"…"`)
 
-// Operators returns the words of a query, outside its phrases, that look like operators. Parse reads them as plain
+// Operators returns the words of plain text, outside its phrases, that look like operators. Parse reads them as
 // words, so whoever asked should be told.
 func Operators(text string) (found []string) {
 	var n normalText

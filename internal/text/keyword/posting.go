@@ -12,6 +12,9 @@ const (
 	inPart  = 32 * inText
 )
 
+// Listed is the tally of a term that only says which chunks have it, such as AnyChunk.
+const Listed Tally = inTitle
+
 // Add counts one more occurrence, as Reader.Terms gave it.
 func (t *Tally) Add(more Tally) {
 	if more != inText {

@@ -23,6 +23,8 @@ const (
 type Query struct {
 	Terms   []QueryTerm
 	phrases []phrase
+	// Condition is nil unless the query has operators. It then has the phrases, and a chunk must meet it.
+	Condition *Condition
 }
 
 // A phrase is some words that must stand in order.
@@ -95,12 +97,20 @@ func Parse(text string) *Query {
 func (r *Reader) readStretch(text string, quoted bool) ([]QueryTerm, *phrase) {
 	ws, p := r.readQuery(text), &phrase{}
 	if quoted {
-		p.wording = appendCodes(nil, ws)
-		for i := range ws {
-			p.exact = append(p.exact, ws[i].exact)
-		}
+		p.wording, p.exact = appendCodes(nil, ws), exactOf(ws)
 	}
-	return queryTerms(r.ofText.text, ws, quoted), p
+	terms := queryTerms(r.ofText.text, ws, quoted)
+	if len(terms) == 1 && terms[0].joined && terms[0].Term == compound(ws, 0, len(ws)-1).term && !terms[0].decimal {
+		p.wording = nil // its posting says as much, and no wording has the identifiers of metadata
+	}
+	return terms, p
+}
+
+func exactOf(ws []word) (exact []uint64) {
+	for i := range ws {
+		exact = append(exact, ws[i].exact)
+	}
+	return exact
 }
 
 // eitherOf returns the terms of a stretch, and those that it has when read apart. A phrase requires only those of both.

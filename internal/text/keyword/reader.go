@@ -10,6 +10,7 @@ type Reader struct {
 	analyzer
 	title, text     string
 	ofTitle, ofText analyzed
+	values          *Values // may be nil
 	// These are room for Scorer.Score.
 	tallies  []Tally
 	postings []Posting
@@ -37,32 +38,73 @@ func (r *Reader) read(title, text string, skimmer *Skimmer) {
 			r.analyze(title[:r.ofTitle.writtenEnd(r.ofTitle.words[maxTitleWords-1].end)], nil, &r.ofTitle)
 		}
 	}
-	r.title, r.text = title, text
+	r.title, r.text, r.values = title, text, nil
 	r.analyze(text, skimmer, &r.ofText)
 }
 
 // Length is that of the chunk's text.
 func (r *Reader) Length() Length { return lengthOf(len(r.ofText.words) + r.ofText.skipped) }
 
-// Terms yields each occurrence of a term in the chunk and its title.
-func (r *Reader) Terms(yield func(Term, Tally) bool) {
-	for _, part := range [...]struct {
-		*reading
-		one Tally
-	}{{&r.ofTitle.reading, inTitle}, {&r.ofTitle.second, inTitle}, {&r.ofText.reading, inText}, {&r.ofText.second, inText}} {
-		for _, o := range part.occurrences {
-			one := part.one
-			if o.partial {
-				one = inPart
-			}
-			if !yield(o.term, one) {
-				return
-			}
+// texts yields the title, the text, and each name in the metadata.
+func (r *Reader) texts(yield func(*analyzed) bool) {
+	if !yield(&r.ofTitle) || !yield(&r.ofText) || r.values == nil {
+		return
+	}
+	for i := range r.values.names {
+		if !yield(&r.values.names[i]) {
+			return
 		}
 	}
 }
 
-// Has reports whether the chunk or its title has a term.
+// Terms yields each occurrence of a term in the chunk, its title and its metadata.
+func (r *Reader) Terms(yield func(Term, Tally) bool) {
+	if !r.ofTitle.terms(inTitle, yield) || !r.ofText.terms(inText, yield) || r.values == nil {
+		return
+	}
+	for i := range r.values.names {
+		if !r.values.names[i].terms(inTitle, yield) {
+			return
+		}
+	}
+	for i := range r.values.identifiers {
+		if !yield(r.values.identifiers[i].term, inTitle) {
+			return
+		}
+	}
+}
+
+// terms reports whether it has yielded all the text's occurrences.
+func (t *analyzed) terms(whole Tally, yield func(Term, Tally) bool) bool {
+	for _, occurrences := range [...][]occurrence{t.occurrences, t.second.occurrences} {
+		for _, o := range occurrences {
+			one := whole
+			if o.partial {
+				one = inPart
+			}
+			if !yield(o.term, one) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// hasWhole reports whether a text has a term, other than as a part of a longer identifier.
+func (t *analyzed) hasWhole(term Term) bool {
+	return !t.terms(inText, func(own Term, one Tally) bool { return own != term || one == inPart })
+}
+
+func (r *Reader) tally(term Term) (tally Tally) {
+	for own, one := range r.Terms {
+		if own == term {
+			tally.Add(one)
+		}
+	}
+	return tally
+}
+
+// Has reports whether the chunk, its title or its metadata has a term.
 func (r *Reader) Has(term Term) bool {
 	for own := range r.Terms {
 		if own == term {

@@ -123,7 +123,7 @@ func (q *Query) cut(weights Weights) (kept *Query, keptWeights []byte) {
 	if count == len(q.Terms) {
 		return q, weights[1:]
 	}
-	kept, keptWeights = &Query{Terms: make([]QueryTerm, 0, count), phrases: q.phrases}, make([]byte, 0, count)
+	kept, keptWeights = &Query{Terms: make([]QueryTerm, 0, count), phrases: q.phrases, Condition: q.Condition}, make([]byte, 0, count)
 	for i, t := range q.Terms {
 		if weights[1+i] > 0 {
 			kept.Terms, keptWeights = append(kept.Terms, t), append(keptWeights, weights[1+i])
@@ -338,6 +338,12 @@ func (s *Scorer) Score(r *Reader) (Points, bool) {
 	for _, t := range r.tallies {
 		r.postings = append(r.postings, t.Posting())
 	}
+	if s.Condition != nil {
+		if !s.Condition.holds(r, false) {
+			return 0, false
+		}
+		s.addOperators(r)
+	}
 	sum, ok := s.Add(r.postings, r.Length())
 	if !ok || !s.PhrasesIn(r) {
 		return 0, false
@@ -346,4 +352,16 @@ func (s *Scorer) Score(r *Reader) (Points, bool) {
 		r.wording = r.AppendWording(r.wording[:0])
 	}
 	return s.Finish(sum, r.wording)
+}
+
+// addOperators sets the reader's postings of the terms that only a query with operators has.
+func (s *Scorer) addOperators(r *Reader) {
+	if i := s.find(AnyChunk); i >= 0 {
+		r.postings[i] = Listed.Posting()
+	}
+	for c := range s.Condition.All() {
+		if i := s.find(c.Term); i >= 0 && c.Test == HasPrefix {
+			r.postings[i] = c.prefixPosting(r)
+		}
+	}
 }

@@ -12,8 +12,12 @@ type Skimmer struct {
 	thirds [256]uint32
 }
 
-// NewSkimmer returns a skimmer for a query that came from Parse, or for its scorer's.
+// NewSkimmer returns a skimmer for a query that came from Parse, or for its scorer's. That of a query with operators
+// is nil, and reads every word.
 func NewSkimmer(q *Query) *Skimmer {
+	if q.Condition != nil {
+		return nil
+	}
 	s := &Skimmer{}
 	for _, t := range q.Terms {
 		s.want(stemOf(fold(t.spelling)))

@@ -21,7 +21,7 @@ const (
 // Weigh returns the weights that follow from the samples of the terms that Sampled gave. Without samples, all the
 // terms but stop words weigh the same.
 //
-// It cuts a long query to its weightiest words. It keeps phrases and identifiers besides, and the words that the
+// Unless it has operators, it cuts a long query to its weightiest words. It keeps phrases and identifiers besides, and the words that the
 // samples lack: those cost little to search for, and if they were counted, misspellings would crowd out the rest.
 func (q *Query) Weigh(samples []Sample) Weights {
 	weights := Weights{byte(lengthOf(usualWords))}
@@ -41,7 +41,7 @@ func (q *Query) Weigh(samples []Sample) Weights {
 			rarity, sampled = inverseFrequency(samples[0].count(), all.count()), samples[0].Size > 0
 			samples = samples[1:]
 		}
-		if sampled && t.loose && !t.Required && !t.identifier {
+		if sampled && t.loose && !t.Required && !t.identifier && q.Condition == nil {
 			mayGo = append(mayGo, len(weights))
 		}
 		weights = append(weights, byte(min(max(1, math.Round(weightScale*rarity)), 255)))
@@ -53,6 +53,12 @@ func (q *Query) Weigh(samples []Sample) Weights {
 		// A correction is a guess, and often a rare word. It must not outweigh what was typed and does match.
 		if q.Terms[i].standIn && heaviestTyped > 0 {
 			weights[1+i] = min(weights[1+i], max(1, heaviestTyped/2))
+		}
+	}
+	for c := range q.Condition.All() {
+		// No sample has a prefix's term, so it would pass for rarer than any word.
+		if i := q.find(c.Term); i >= 0 && c.Test == HasPrefix && heaviestTyped > 0 {
+			weights[1+i] = heaviestTyped
 		}
 	}
 	slices.SortStableFunc(mayGo, func(a, b int) int { return int(weights[b]) - int(weights[a]) })

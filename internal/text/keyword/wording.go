@@ -5,7 +5,8 @@ import (
 	"slices"
 )
 
-// A Wording says which word stands at each position of a chunk: first the title's, then a zero, and then the text's.
+// A Wording says which word stands at each position of a chunk: first the title's, then those of each name in
+// the metadata after a nameByte, then a zero, and then the text's.
 // A second reading of either follows, after another zero, and so does each pair of words that only a change of
 // reading has.
 // A stop word takes one byte, which is below firstHashByte. Any other word takes two that are not: a hash of its stem,
@@ -13,7 +14,19 @@ import (
 // Of a phrase in any other chunk, it has each two words in turn.
 type Wording []byte
 
-const firstHashByte = 96
+const (
+	firstHashByte = 96
+	nameByte      = firstHashByte - 1 // no stop word has it
+)
+
+func isStopByte(b byte) bool { return b < nameByte }
+
+// sections returns the title's part of a wording and the names', and whether it has a second reading.
+func (w Wording) sections() (title, names Wording, hasSecond bool) {
+	label, rest, _ := bytes.Cut(w, []byte{0})
+	title, names, _ = bytes.Cut(label, []byte{nameByte})
+	return title, names, bytes.IndexByte(rest, 0) >= 0
+}
 
 // A code is one word of a Wording. A stop word has no second byte.
 type code struct{ stem, form byte }
@@ -32,6 +45,12 @@ func codeOf(term Term, folded string) code {
 // AppendWording appends the wording of the reader's chunk.
 func (r *Reader) AppendWording(to Wording) Wording {
 	to = appendCodes(to, r.ofTitle.words)
+	for i := 0; r.values != nil && i < len(r.values.names); i++ {
+		name := &r.values.names[i]
+		if to = appendCodes(append(to, nameByte), name.words); len(name.second.words) > 0 {
+			to = appendCodes(append(to, nameByte), name.second.words)
+		}
+	}
 	to = append(to, 0)
 	to = appendCodes(to, r.ofText.words)
 	return r.ofText.appendSecond(r.ofTitle.appendSecond(to))

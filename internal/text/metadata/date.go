@@ -69,3 +69,9 @@ func parseAny(layouts []string, text string) (time.Time, bool) {
 	}
 	return time.Time{}, false
 }
+
+// IsDate reports whether a value is a date or a time.
+func IsDate(text string) bool {
+	_, ok := parseDate([]byte(text))
+	return ok
+}

@@ -215,3 +215,13 @@ func instants(at time.Time, wholeDay bool) Interval {
 	}
 	return in
 }
+
+// OneOf returns the clause of a one_of with some texts, each of which is read as Operand reads it.
+func OneOf(key string, first string, more ...string) Clause {
+	choices := []*structpb.Value{Operand(first)}
+	for _, text := range more {
+		choices = append(choices, Operand(text))
+	}
+	intervals, _ := parseChoices("", choices...) // every operand is valid
+	return Clause{Key: key, Field: FieldOf([]byte(key)), Intervals: intervals}
+}

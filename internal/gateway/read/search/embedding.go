@@ -12,15 +12,15 @@ import (
 // embeds reports whether the cluster can give text a vector.
 func (s *Service) embeds() bool { return s.Space.IsHashed() || s.Embed != nil }
 
-// queryVector returns the unit vector of a valid request: its own, or else the embedding of its text. It returns nil
+// queryVector returns the unit vector of a valid request: its own, or else the embedding of a text. It returns nil
 // if the request has none and the cluster has no embedder. Call it before the search takes its place and its fence,
 // since an endpoint may be slow.
-func (s *Service) queryVector(ctx context.Context, req *picketv1.SearchRequest) (_ []float32, err error) {
+func (s *Service) queryVector(ctx context.Context, req *picketv1.SearchRequest, text string) (_ []float32, err error) {
 	vector := req.Vector
 	switch {
 	case len(vector) > 0:
 	case s.Space.IsHashed():
-		hashed, _ := embed.Hashed{}.Embed(req.Text) // the text is not empty
+		hashed, _ := embed.Hashed{}.Embed(text) // the text is not empty
 		return hashed[:], nil
 	case s.Embed == nil:
 		return nil, nil
@@ -29,7 +29,7 @@ func (s *Service) queryVector(ctx context.Context, req *picketv1.SearchRequest) 
 		if _, err := s.Gate.Begin(req.User, req.AtLeast); err != nil {
 			return nil, err
 		}
-		if vector, err = s.Embed(ctx, req.Text); err != nil {
+		if vector, err = s.Embed(ctx, text); err != nil {
 			return nil, err
 		}
 	}

@@ -13,7 +13,8 @@ import (
 // whatever the filter says, and the shards are asked again to leave their exclusion to the gateway.
 
 // noteExempt adds the documents whose values were withheld after some shard's answer.
-func (s *selection) noteExempt(snap *gate.Snapshot, found *fanout.Search) {
+func (s *search) noteExempt(snap *gate.Snapshot, found *fanout.Search) {
+	s.noteWithheld(snap, found)
 	if slices.ContainsFunc(s.where, func(c metadata.Clause) bool { return c.Negated }) {
 		all := slices.Concat(s.exempt, snap.ValuesWithheldSince(found.OldestVersions()))
 		slices.Sort(all)
@@ -22,4 +23,6 @@ func (s *selection) noteExempt(snap *gate.Snapshot, found *fanout.Search) {
 }
 
 // hasNewExempt reports whether there are more of them than the shards were told of.
-func (s *selection) hasNewExempt(found *fanout.Search) bool { return len(s.exempt) > found.Exempt() }
+func (s *selection) hasNewExempt(found *fanout.Search) bool {
+	return len(s.exempt)+len(s.withheld) > found.Exempt()
+}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,9 +24,8 @@ import (
 
 // keywords is the part of a query that keyword and hybrid search add.
 type keywords struct {
+	text  typedText
 	terms *keyword.Query
-	// operators are the words of the text that look like some.
-	operators []string
 	// request has the query, and weights and skimmer are set, once scorer is.
 	request  *wire.Keywords
 	weights  keyword.Weights
@@ -47,6 +45,8 @@ type keywords struct {
 	titlesAreLate bool
 	// withVector says that the search is by a vector too.
 	withVector bool
+	// lacksValues says that a field could not be matched with some document's values, which are yet to be checked.
+	lacksValues bool
 }
 
 // places says where the words matched, in a chunk that was shown with this title.
@@ -64,18 +64,6 @@ func (k *keywords) lacksSamples() bool {
 	return k != nil && (k.unweighed || k.sampling != nil && !k.sampling.Complete())
 }
 
-// interpreted tells a caller who may have meant operators that none was obeyed.
-func (k *keywords) interpreted() string {
-	if k == nil || len(k.operators) == 0 {
-		return ""
-	}
-	told := "Searched as plain words, since operators are not supported: " + strings.Join(k.operators, " ") + "."
-	if k.terms.HasPhrases() {
-		told += " Every phrase is required."
-	}
-	return told
-}
-
 // parseMode sets the query's mode, and what the mode needs of the text and the vector.
 func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q *query) (err error) {
 	q.mode = s.modeOf(req)
@@ -83,25 +71,33 @@ func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q 
 	case q.mode == picketv1.SearchMode_SEARCH_MODE_VECTOR && len(req.Vector) == 0 && !s.embeds():
 		return refusal.Invalid("this cluster can't embed text: send a vector, or search by keyword")
 	case q.mode == picketv1.SearchMode_SEARCH_MODE_VECTOR:
-		q.vector, err = s.queryVector(ctx, req)
+		q.vector, err = s.queryVector(ctx, req, req.Text)
 		return err
 	}
 	minSimilarity := cmp.Or(req.MinSimilarity, keyword.MinSimilarity(s.Space.Dimensions))
-	if err := q.parseWords(req.Text, minSimilarity); err != nil {
+	text, err := readText(req.Text, req.Plain)
+	if err != nil {
+		return err
+	}
+	if err := q.parseWords(text, minSimilarity); err != nil {
 		return err
 	}
 	// The built-in embedding is made from the same words, so it would add nothing but its noise.
-	if q.mode == picketv1.SearchMode_SEARCH_MODE_HYBRID && (len(req.Vector) > 0 || !s.Space.IsHashed()) {
-		q.vector, err = s.queryVector(ctx, req)
+	if q.mode == picketv1.SearchMode_SEARCH_MODE_HYBRID && (len(req.Vector) > 0 || !s.Space.IsHashed() && text.words != "") {
+		q.vector, err = s.queryVector(ctx, req, text.words)
 	}
 	q.keywords.withVector = len(q.vector) > 0
 	return err
 }
 
-func (q *query) parseWords(text string, minSimilarity float32) error {
+func (q *query) parseWords(text typedText, minSimilarity float32) error {
+	terms, err := text.compile(keyword.Parse)
+	if err != nil {
+		return err
+	}
 	q.keywords = &keywords{
-		terms: keyword.Parse(text), operators: keyword.Operators(text),
-		request:   &wire.Keywords{MinSimilarity: minSimilarity},
+		text: text, terms: terms,
+		request:   &wire.Keywords{MinSimilarity: minSimilarity, NeedsCurrentPostings: terms.Condition.Has(keyword.HasPrefix, keyword.HasValue)},
 		confirmed: make(map[*fanout.Candidate]places, q.limit),
 	}
 	if q.keywords.terms.Identifiers() > keyword.MaxIdentifiers {
@@ -259,16 +255,30 @@ func (s *search) confirmWords(c *fanout.Candidate, passage *gate.Passage) (confi
 	}
 	r := keyword.NewReader()
 	defer r.Close()
-	k.skimmer.Read(r, title, text)
-	if confirmed, _ = s.scoreAgain(c, passage, r); !confirmed {
-		r.Read(title, text)
-		if confirmed, matches = s.scoreAgain(c, passage, r); !confirmed {
+	if k.terms.Condition == nil { // metadata seldom changes a score, but an operator may exclude by it
+		k.skimmer.Read(r, title, text)
+		confirmed, _ = s.scoreAgain(c, passage, r)
+	}
+	if !confirmed {
+		if confirmed, matches = s.scoreInFull(c, passage, r); !confirmed {
 			return false, matches
 		}
 	}
 	inTitle, inText := k.scorer.Matches(r)
 	k.confirmed[c] = places{title, inTitle, inText}
 	return true, true
+}
+
+// scoreInFull is confirmWords from all of a passage.
+func (s *search) scoreInFull(c *fanout.Candidate, passage *gate.Passage, r *keyword.Reader) (confirmed, matches bool) {
+	readPassage(r, passage)
+	if confirmed, matches = s.scoreAgain(c, passage, r); matches && !confirmed {
+		r.WithValues(nil) // postings of the last format have none
+		confirmed, _ = s.scoreAgain(c, passage, r)
+	}
+	// A wording that has misled a shard about a prefix changes the score of a chunk that matches by other words.
+	misled := s.keywords.terms.Condition.Has(keyword.HasPrefix) && !s.keywords.request.ReadText
+	return confirmed, matches && (confirmed || !misled)
 }
 
 // scoreAgain is confirmWords for the reader's chunk.
@@ -278,16 +288,16 @@ func (s *search) scoreAgain(c *fanout.Candidate, passage *gate.Passage, r *keywo
 	score := s.aged(points, passage).Score()
 	if len(s.vector) > 0 {
 		score = k.scorer.Fuse(points, c.Similarity)
-		matches = matches || !k.terms.HasPhrases() && c.Similarity >= k.request.MinSimilarity
+		matches = matches || c.Similarity >= k.request.MinSimilarity && k.terms.MatchesIfSimilar(r)
 	}
 	return matches && score == c.Score, matches
 }
 
-// startReadingText has the shards confirm phrases from text, and reports whether that is new. Their wordings are
+// startReadingText has the shards confirm phrases and prefixes from text, and reports whether that is new. Their wordings are
 // hashes, and one that has misled this search will mislead it wherever the same words stand.
 func (k *keywords) startReadingText() bool {
 	wasReading := k.request.ReadText
-	k.request.ReadText = k.terms.HasPhrases()
+	k.request.ReadText = k.terms.HasPhrases() || k.terms.Condition.Has(keyword.HasPhrase, keyword.HasPrefix)
 	return k.request.ReadText && !wasReading
 }
 

@@ -89,19 +89,22 @@ func (l *listing) isComplete(v *verdict) bool {
 }
 
 // admitListed rechecks a listed document. If it fails, its shard is told why: a stale one may have matched it by a
-// retracted chunk or a withheld title, and it may match without them too.
+// retracted chunk or a withheld title or value, and it may match without them too.
 func (s *search) admitListed(snap *gate.Snapshot, d *fanout.Listed, text *gate.Text) (passage gate.Passage, ok bool) {
 	if d.Dropped() {
 		return passage, false
 	}
 	passage, ok = snap.Admit(d.Key, d.Chunk, text)
-	titleIsWithheld, _ := passage.Withholds()
+	var withheld *wire.WithheldLabel
+	if s.keywords != nil {
+		withheld = passage.WithheldSince(d.Reflects())
+	}
 	switch {
 	case !ok && !snap.AllowsSome(d.Key) || !s.isWithin(snap, d.Doc):
 		d.Drop()
 		snap.ClosedFolders(d.Doc, d.CloseFolder)
-	case !ok || titleIsWithheld && s.keywords != nil && !d.WithoutTitle():
-		d.MatchWithout(snap.Withheld(d.Key))
+	case !ok || !d.Heeds(withheld):
+		d.MatchWithout(snap.Withheld(d.Key), snap.LabelWithheld(d.Key))
 	default:
 		return passage, true
 	}

@@ -45,12 +45,15 @@ func errIncomplete() error {
 }
 
 func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
-	lost := s.lostText || s.keywords.lacksSamples() || s.droppedStaleTitles() || s.mayLackChunks(v) || s.tally.isShort(v)
+	if err := s.checkCost(); err != nil {
+		return nil, err
+	}
+	lost := s.lostText || s.lacksValues() || s.keywords.lacksSamples() || s.droppedStaleTitles() || s.mayLackChunks(v) || s.tally.isShort(v)
 	resp, err := v.snapshot.Respond(v.passages)
 	if err != nil {
 		return nil, err
 	}
-	resp.Mode, resp.Interpreted = s.mode, s.keywords.interpreted()
+	resp.Mode, resp.Interpreted = s.mode, s.interpreted()
 	resp.PreferredRecent = s.recency != nil
 	s.tally.addTo(resp, v)
 	resp.Partial = lost || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints) || s.hasNewExempt(s.found)

@@ -18,8 +18,9 @@ import (
 // It can only take results away. Neither they nor its errors depend on anything that the user may not see.
 type selection struct {
 	where metadata.Where
-	// exempt is as in wire.Selection, and only grows.
-	exempt []uint64
+	// These are as in wire.Selection, and only grow.
+	exempt   []uint64
+	withheld []*wire.WithheldLabel
 	// If either has members, a document must be among the documents or below one of the folders.
 	folders, documents map[string]bool
 	// maxPerDocument is 0 for any number.
@@ -52,11 +53,11 @@ func setOf(names []string, prefix string) map[string]bool {
 
 // forShards returns nil if the search wants everything.
 func (s *selection) forShards() *wire.Selection {
-	if len(s.where)+len(s.folders)+len(s.documents)+s.maxPerDocument+len(s.page.Contents) == 0 && s.recency == nil {
+	if len(s.where)+len(s.folders)+len(s.documents)+s.maxPerDocument+len(s.page.Contents)+len(s.withheld) == 0 && s.recency == nil {
 		return nil
 	}
 	sent := &wire.Selection{
-		Where: s.where.Wire(), Exempt: s.exempt, MaxPerDocument: uint32(s.maxPerDocument),
+		Where: s.where.Wire(), Exempt: s.exempt, Withheld: s.withheld, MaxPerDocument: uint32(s.maxPerDocument),
 		ShownContents: s.page.Contents, ShownChunks: s.page.Chunks, Recency: s.recency,
 	}
 	for folder := range s.folders {

@@ -227,8 +227,8 @@ func (s *sortedSearch) score(c *fanout.Candidate, passage *gate.Passage) bool {
 	}
 	r := keyword.NewReader()
 	defer r.Close()
-	title, text := passage.Words()
-	r.Read(title, text)
+	title, _ := passage.Words()
+	readPassage(r, passage)
 	points, matches := s.keywords.scorer.Score(r)
 	inTitle, inText := s.keywords.scorer.Matches(r)
 	c.Score, s.keywords.confirmed[c] = points.Score(), places{title, inTitle, inText}

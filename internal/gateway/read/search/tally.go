@@ -80,7 +80,7 @@ func (s *search) recheckTally(v *verdict) {
 	if t == nil || s.needsListing(v) || t.needsFence(snap) {
 		return
 	}
-	c := &count{values: make([]countedValue, len(t.Values)), toOpen: verdict{snapshot: snap}, lost: s.hasNewExempt(t.Search)}
+	c := &count{values: make([]countedValue, len(t.Values)), toOpen: verdict{snapshot: snap}, lost: s.hasNewExempt(t.Search) || s.lacksValues()}
 	v.count = c
 	var doubted, witnesses []*fanout.Listed
 	seen := make(contentSet, t.Size())
@@ -183,7 +183,7 @@ func (s *search) settleTally(ctx context.Context, v *verdict) (again bool, err e
 func (s *search) listForTally(ctx context.Context, v *verdict) {
 	t, req := s.tally, s.forShards(v.hints, v.time())
 	if sel := req.Selection; sel != nil {
-		req.Selection = &wire.Selection{Where: sel.Where, Exempt: sel.Exempt, Folders: sel.Folders, Documents: sel.Documents}
+		req.Selection = &wire.Selection{Where: sel.Where, Exempt: sel.Exempt, Withheld: sel.Withheld, Folders: sel.Folders, Documents: sel.Documents}
 	}
 	req.Limit, req.Listing, t.words = validate.MaxCounted+1, &wire.ListingRequest{Facets: t.keys}, s.queryWords()
 	s.list(ctx, &t.listing, v.hints, req)

@@ -14,7 +14,7 @@ import (
 // A shard indexes a document again when its title is withheld or cleared. Until it has, its matches, scores and
 // samples of that document are wrong. So a search by words drops those.
 //
-// If the title is withheld, it asks again, and tells the shard so. To wait would show that the query matched the title.
+// If the title or a value is withheld, it asks again, and tells the shard so. To wait would show that the query matched it.
 // Only until an upgrade from protocol 5 is final, since those shards can't be told, does it wait and begin again.
 //
 // Every retraction of a chunk has an innocent title cleared, but a shard that has missed both steps still has it right.
@@ -23,17 +23,13 @@ import (
 // titleTimeout bounds that wait. After it, the answer is partial.
 const titleTimeout = 2 * time.Second
 
-// dropIfTitleIsStale drops a candidate whose shard had not heard that its title is withheld.
+// dropIfTitleIsStale drops a candidate whose shard had not heard that its title, or a value, is withheld.
 func (k *keywords) dropIfTitleIsStale(snap *gate.Snapshot, c *fanout.Candidate, passage *gate.Passage) bool {
+	if k != nil && protocol.InForce(wire.ListingProtocol) {
+		return c.DropLabel(passage.WithheldSince(c.Reflects()))
+	}
 	if withheld, _ := passage.Withholds(); k == nil || !withheld || !titleIsStale(snap, c, passage) {
 		return false
-	}
-	if protocol.InForce(wire.ListingProtocol) {
-		isStale := !c.IsUntitled()
-		if isStale {
-			c.DropTitle()
-		}
-		return isStale
 	}
 	c.DropDocument()
 	k.noteStaleTitle(snap, passage)

@@ -55,7 +55,7 @@ func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchReques
 	if err != nil || req.Plain || s.keywords == nil || asTyped.Partial || !protocol.InForce(wire.ListingProtocol) {
 		return asTyped, err
 	}
-	suspects := s.keywords.suspects(req.Text, asTyped.Results)
+	suspects := s.keywords.suspects(s.keywords.text.words, asTyped.Results)
 	for attempt := 0; len(suspects) > 0 && attempt < maxCorrectionAttempts; attempt++ {
 		corrections, witnesses, err := s.findCorrections(ctx, suspects)
 		s.watch.end(stepTypos)
@@ -181,10 +181,9 @@ type surveyRechecker struct{ *gate.Snapshot }
 
 func (r surveyRechecker) Recheck(c *fanout.Candidate) {
 	passage, ok := r.Admit(c.Key, c.Chunk, nil)
-	switch withheld, _ := passage.Withholds(); {
-	case withheld && passage.TitleChanged() > c.Reflects() && !c.IsUntitled():
-		c.DropTitle()
+	switch {
 	case ok:
+		c.DropLabel(passage.WithheldSince(c.Reflects()))
 	case r.AllowsSome(c.Key):
 		c.DropChunk()
 	default:
@@ -293,7 +292,7 @@ func (of *survey) firstSpelt(term keyword.Term, spellings []string) (word string
 	r := keyword.NewReader()
 	defer r.Close()
 	for _, w := range of.toRead(term) {
-		r.Read(w.passage.Words())
+		readPassage(r, &w.passage)
 		if at := slices.IndexFunc(spellings, r.HasWord); at >= 0 {
 			return spellings[at], true
 		}
@@ -311,9 +310,13 @@ func (s *search) corrected(req *picketv1.SearchRequest, corrections []*picketv1.
 	if s.tally != nil {
 		next.tally = &tally{keys: s.tally.keys}
 	}
-	err := next.parseWords(keyword.Respell(req.Text, words), s.keywords.request.MinSimilarity)
+	text := s.keywords.text.rewritten(func(text string) string { return keyword.Respell(text, words) })
+	err := next.parseWords(text, s.keywords.request.MinSimilarity)
+	if err != nil {
+		return nil, err
+	}
 	next.keywords.terms.MarkCorrections(s.keywords.terms)
-	if next.keywords.operators, next.keywords.withVector = s.keywords.operators, s.keywords.withVector; err == nil && s.order != nil {
+	if next.keywords.withVector = s.keywords.withVector; s.order != nil {
 		err = next.weighEvenly()
 	}
 	return next, err
@@ -323,7 +326,7 @@ func (s *search) corrected(req *picketv1.SearchRequest, corrections []*picketv1.
 func (s *search) recheckWitnesses(snap *gate.Snapshot) {
 	s.lostWitness = slices.ContainsFunc(s.witnesses, func(w witness) bool {
 		passage, ok := snap.Admit(w.Key, w.Chunk, nil)
-		return !ok || passage.TitleChanged() != w.passage.TitleChanged()
+		return !ok || passage.TitleChanged() != w.passage.TitleChanged() || !passage.WithheldSince(0).Equal(w.passage.WithheldSince(0))
 	})
 }
 

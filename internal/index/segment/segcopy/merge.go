@@ -121,6 +121,19 @@ func (e *Exchange) claim(ctx context.Context, m Merge, answers []answer) bool {
 	return !slices.ContainsFunc(answers, inTheWay)
 }
 
+// TakeTurn reports whether no peer is merging, so that this replica may do other heavy work. It counts as merging until EndTurn.
+func (e *Exchange) TakeTurn(ctx context.Context) bool {
+	nothing := Merge{Rows: -1} // which no offer suits
+	if e.claim(ctx, nothing, e.ask(ctx, nil)) {
+		return true
+	}
+	// A peer that claimed at the same time will have stepped back.
+	return e.merging && clock.Sleep(ctx, askEvery) && e.claim(ctx, nothing, e.ask(ctx, nil))
+}
+
+// EndTurn follows TakeTurn, whatever that reported.
+func (e *Exchange) EndTurn() { e.setMerging(false) }
+
 // Finish says that no large merge is due or under way here.
 func (e *Exchange) Finish() {
 	e.setMerging(false)

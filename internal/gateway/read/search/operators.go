@@ -1,0 +1,121 @@
+package search
+
+import (
+	"errors"
+	"strings"
+
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster/protocol"
+	"larkmoor.example/picket/internal/consistency/gate"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/keyword"
+)
+
+// A typedText is a request's text, with its operators read.
+type typedText struct {
+	// words is all of the text, or if it has operators, the words and phrases that it seeks.
+	words string
+	// expr is nil unless it has operators.
+	expr   *keyword.Expr
+	unread keyword.Unread
+}
+
+var errNotFinalized = errors.New("operators need every node to be upgraded, and picket upgrade finalize")
+
+func readText(text string, plain bool) (typedText, error) {
+	if plain {
+		return typedText{words: text}, nil
+	}
+	expr, unread, err := keyword.ParseOperators(text)
+	switch {
+	case err != nil:
+		return typedText{}, refusal.Invalid("%v", err)
+	case expr == nil:
+		return typedText{words: text, unread: unread}, nil
+	case !protocol.InForce(wire.OperatorsProtocol):
+		return typedText{words: text, unread: keyword.Unread{Words: keyword.Operators(text), Cause: errNotFinalized}}, nil
+	}
+	return typedText{expr.Sought(), expr, unread}, nil
+}
+
+// compile reads the plain text with parse.
+func (t typedText) compile(parse func(text string) *keyword.Query) (*keyword.Query, error) {
+	if t.expr == nil {
+		return parse(t.words), nil
+	}
+	q, err := t.expr.Query(parse)
+	if err != nil {
+		return nil, refusal.Invalid("%v", err)
+	}
+	return q, nil
+}
+
+// rewritten returns the text with other words in place of those that it seeks.
+func (t typedText) rewritten(change func(words string) string) typedText {
+	if t.words = change(t.words); t.expr != nil {
+		t.expr = t.expr.Rewrite(change)
+	}
+	return t
+}
+
+// describeOperators returns the sentences of an answer's interpreted that say which were obeyed, and which were not.
+func (t typedText) describeOperators() (sentences []string) {
+	if t.expr != nil {
+		sentences = append(sentences, "Searched as "+t.expr.String()+".")
+	}
+	if t.unread.Cause != nil {
+		sentences = append(sentences, "Searched as plain words, since "+t.unread.Cause.Error()+".")
+	} else if len(t.unread.Words) > 0 {
+		sentences = append(sentences, "Taken as plain words, and not as operators: "+strings.Join(t.unread.Words, " ")+".")
+	}
+	return sentences
+}
+
+// interpreted says how the text was read, unless as plain words.
+func (s *search) interpreted() string {
+	if s.keywords == nil {
+		return ""
+	}
+	sentences := s.keywords.text.describeOperators()
+	if s.found.HasOutdatedPostings() && protocol.InForce(wire.OperatorsProtocol) {
+		sentences = append(sentences, "Part of the index is still being upgraded, and words did not match its metadata.")
+	}
+	return strings.Join(sentences, " ")
+}
+
+// checkCost refuses a search that some shard has given up.
+func (s *search) checkCost() error {
+	if s.found.IsTooCostly() || s.tally != nil && s.tally.Listing != nil && s.tally.IsTooCostly() {
+		return refusal.Invalid("the query's operators would need too many chunks to be read, as when one form of a common word " +
+			"is excluded: exclude the word without quotation marks or a star, or narrow the search")
+	}
+	return nil
+}
+
+// readPassage makes an open passage the reader's chunk, with all that words may match of it.
+func readPassage(r *keyword.Reader, passage *gate.Passage) {
+	r.Read(passage.Words())
+	r.WithValues(r.ReadValues(passage.SearchedValues()))
+}
+
+// A shard that is behind would obey -word for a title or a value that has since been withheld, and the document's absence
+// would confirm a guess. So, as for a filter's "not" (exempt.go), the shards are told of all such documents.
+
+// noteWithheld adds the documents of which something was withheld after some shard's answer.
+func (s *search) noteWithheld(snap *gate.Snapshot, found *fanout.Search) {
+	if s.keywords == nil || !s.keywords.terms.Condition.Has(keyword.NoneOf, keyword.HasValue) {
+		return
+	}
+	hasField := s.keywords.terms.Condition.Has(keyword.HasValue)
+	known := wire.WithheldLabels(nil).With(s.withheld...)
+	s.keywords.lacksValues = false
+	for _, label := range snap.LabelsWithheldSince(found.OldestVersions()) {
+		if !known[label.Content].Equal(label) {
+			s.withheld = append(s.withheld, label)
+		}
+		s.keywords.lacksValues = s.keywords.lacksValues || hasField && label.AllValues
+	}
+}
+
+func (q *query) lacksValues() bool { return q.keywords != nil && q.keywords.lacksValues }

@@ -1,0 +1,138 @@
+package inverted
+
+import (
+	"slices"
+	"sort"
+	"unsafe"
+
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/text/keyword"
+)
+
+// A vocabulary has each different word of an index's rows, in the order of Word.Compare, so that a prefix leads to its
+// terms. Each word names one row that has it. When that row goes, the word gets another or goes too, so no other is looked at.
+// A word that has been erased keeps only its group, which keeps the groups in order.
+type vocabulary []keyword.Word
+
+func (v vocabulary) group(group uint8) vocabulary {
+	v = v[sort.Search(len(v), func(i int) bool { return v[i].Group >= group }):]
+	return v[:sort.Search(len(v), func(i int) bool { return v[i].Group > group })]
+}
+
+// sorted sorts some words in place, and leaves out repeats.
+func (v vocabulary) sorted() vocabulary {
+	slices.SortFunc(v, func(a, b keyword.Word) int { return a.Compare(&b) })
+	return slices.CompactFunc(v, func(a, b keyword.Word) bool { return a.Compare(&b) == 0 })
+}
+
+// withPrefix returns the words that may begin with a condition's prefix, with those of one term side by side.
+func (x *Index) withPrefix(c *keyword.Condition) (found vocabulary) {
+	group := x.words.group(keyword.GroupOf(c.Prefix))
+	for i := range group {
+		if c.MayBegin(&group[i]) {
+			found = append(found, group[i])
+		}
+	}
+	// If its neighbours are sound too, no damage has misled the search for the group.
+	start := cap(x.words) - cap(group)
+	x.file.Verify(segfile.Bytes(x.words[max(0, start-1):min(len(x.words), start+len(group)+1)]))
+	return found
+}
+
+// findRowWith looks for a row that is wanted and that may have a word.
+func (x *Index) findRowWith(w *keyword.Word, wanted func(row uint32) bool) (row uint32, found bool) {
+	l, step := x.list(w.Term), uint32(windowRows)
+	defer x.verifyPlain(l.plain)
+	if l.form == plain {
+		step = MaxRows
+	}
+	var postings []rowPosting
+	verifier := x.newListVerifier(&l)
+	for start := uint32(0); start < uint32(x.Rows()); start += step {
+		r := Run{Start: start, End: min(start+step, uint32(x.Rows()))}
+		postings = l.appendRun(postings[:0], r)
+		verifier.verifyRun(r)
+		for _, p := range postings {
+			if wanted(p.row()) && readWording(x, p.row(), w.MayBeIn) {
+				return p.row(), true
+			}
+		}
+	}
+	return 0, false
+}
+
+// readWording verifies what it has lent to read.
+func readWording[T any](x *Index, row uint32, read func(keyword.Wording) T) T {
+	wording := x.wording(row)
+	x.verifyWordingEnds(Run{Start: row, End: row + 1})
+	defer x.file.Verify(wording)
+	return read(wording)
+}
+
+// vocabularyErasures returns the changes that leave no word which only unwanted rows have.
+func (x *Index) vocabularyErasures(unwanted RowSet) (changes []segfile.Change) {
+	if unwanted == nil {
+		return nil
+	}
+	var pace pacer
+	for i, w := range x.words {
+		blank := keyword.Word{Group: w.Group}
+		if pace.step(1); w == blank || !unwanted.Has(w.Row) {
+			continue
+		}
+		var found bool
+		if w.Row, found = x.findRowWith(&x.words[i], func(row uint32) bool { return !unwanted.Has(row) }); !found {
+			w = blank
+		}
+		changes = append(changes, segfile.Change{Array: vocabularyArray, Offset: i * int(unsafe.Sizeof(w)), Bytes: segfile.Bytes(vocabulary{w})})
+		pace.step(64)
+	}
+	x.file.Verify(segfile.Bytes(x.words))
+	return changes
+}
+
+// mergeVocabularies takes one group at a time, since the inputs together may have a hundred times the result's words.
+func (m *merger) mergeVocabularies(inputs []input) {
+	for group := range 256 {
+		start := len(m.words)
+		for _, in := range inputs {
+			own := in.words.group(uint8(group))
+			for i, w := range own {
+				found := in.moves[w.Row] != 0
+				if !found {
+					w.Row, found = in.findRowWith(&own[i], func(row uint32) bool { return in.moves[row] != 0 })
+				}
+				if found {
+					w.Row = in.moves[w.Row] - 1
+					m.words = append(m.words, w)
+				}
+			}
+			m.pace.step(16 * len(own))
+		}
+		m.words = m.words[:start+len(m.words[start:].sorted())]
+	}
+}
+
+// A wordSet has the hashes of the words that a builder has met. It is asked about every word of every chunk, for which a map is too slow.
+type wordSet struct {
+	cells []uint64 // open addressing; its size is a power of two
+	count int
+}
+
+func (s *wordSet) add(hash uint64) (isNew bool) {
+	for at := hash; len(s.cells) > 2*s.count; at++ {
+		switch cell := &s.cells[at&uint64(len(s.cells)-1)]; *cell {
+		case hash:
+			return false
+		case 0:
+			*cell, s.count = hash, s.count+1
+			return true
+		}
+	}
+	old := s.cells
+	*s = wordSet{cells: make([]uint64, max(1024, 4*len(old)))}
+	for _, known := range old {
+		s.add(known)
+	}
+	return s.add(hash)
+}

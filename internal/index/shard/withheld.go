@@ -1,0 +1,97 @@
+package shard
+
+import (
+	"slices"
+
+	"larkmoor.example/picket/internal/index/inverted"
+	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/markset"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/keyword"
+)
+
+// A shard that is behind may have postings of a title or a value that has since been withheld. A gateway that knows of such
+// a document names it in its request, and the shard then judges those rows from their content, without what is withheld. So
+// the answer is the one that it will give once it has caught up, and nothing tells whether the query matched the secret.
+
+// toldWithheld returns what the request says is withheld of the document in a row of the current part, or nil.
+func (q *searcher) toldWithheld(row uint32) *wire.WithheldLabel {
+	if q.withheld == nil {
+		return nil
+	}
+	return q.withheld[q.part.ID(q.part.SlotOf(row))]
+}
+
+// rowsToldWithheld returns those of the current part for which that is not nil.
+func (q *searcher) rowsToldWithheld() []sets.Run {
+	var rows sets.RunSet
+	for _, label := range q.withheld {
+		for slot := range q.part.SlotsNamed(label.Document) {
+			if q.part.ID(slot) == label.Content {
+				rows.Runs = append(rows.Runs, q.part.RowsOf(slot))
+			}
+		}
+	}
+	rows.Normalize(q.part.Rows())
+	return rows.Runs
+}
+
+// readRow lends use a row of the current part, without anything withheld. It does nothing if the row can't be read.
+func (q *searcher) readRow(row uint32, use func(*keyword.Reader)) (bytes int) {
+	key, chunk := q.part.ChunkAt(row)
+	q.shard.source.Prefetch([]Hit{{Key: key, Chunk: chunk}}, q.turn)
+	title, text, ok := q.shard.textOf(q.part.segment, row)
+	values, lists, hasValues := q.shard.source.Metadata(key, chunk)
+	if !ok || !hasValues {
+		return 0
+	}
+	values, lists = indexedValues(q.part.Catalog, q.part.SlotOf(row), values, lists)
+	if told := q.toldWithheld(row); told != nil {
+		withheld := markset.Values{Exact: string(told.ExactValues), Phrases: told.Phrases, All: told.AllValues}
+		if values, lists = withheld.OutOf(values), withheld.OutOfLists(lists); told.Title {
+			title, values = "", content.MetadataWithout(title, values)
+		}
+	}
+	r := keyword.NewReader()
+	defer r.Close()
+	r.Read(title, text)
+	r.WithValues(r.ReadValues(values, lists))
+	use(r)
+	return len(text)
+}
+
+// scoreText scores a row of the current part from its text. One that can't be read doesn't match.
+func (w wordSearch) scoreText(row uint32) (points keyword.Points, matches bool) {
+	bytes := w.readRow(row, func(r *keyword.Reader) { points, matches = w.scorer.Score(r) })
+	w.effort.Spend(readingEffort + 2*bytes)
+	return points, matches
+}
+
+// withoutWithheld corrects the points that collect is given, and keeps back the rows that then have under the least.
+func (w wordSearch) withoutWithheld(least keyword.Points, collect inverted.Collect) inverted.Collect {
+	return func(row uint32, points keyword.Points) keyword.Points {
+		matches := true
+		if w.toldWithheld(row) != nil {
+			points, matches = w.scoreText(row)
+		}
+		if matches && points >= least {
+			least = collect(row, points)
+		}
+		return least
+	}
+}
+
+// dropDrawnByWithheld takes the rows that have a term only in a withheld title or value out of q.drawn.
+func (q *searcher) dropDrawnByWithheld(term keyword.Term) {
+	if q.withheld == nil || term == keyword.AnyChunk {
+		return
+	}
+	q.drawn = slices.DeleteFunc(q.drawn, func(d inverted.Drawn) bool {
+		has := q.toldWithheld(d.Row()) == nil
+		if !has {
+			q.readRow(d.Row(), func(r *keyword.Reader) { has = r.Has(term) })
+		}
+		return !has
+	})
+}

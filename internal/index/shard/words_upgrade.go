@@ -1,0 +1,85 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/index/inverted"
+	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// Postings of the last format have no vocabulary and nothing of metadata. They are read, merged and, until the upgrade is
+// final, written as before, so a node can go back. After that each is made again from content, and is searched meanwhile.
+
+// writesCurrentWords reports whether new postings may be of the current format.
+func (s *Shard) writesCurrentWords() bool { return s.tuning.inForce(wire.OperatorsProtocol) }
+
+func (w *words) isOutdated() bool { return w.index.Load().IsOutdated() }
+
+// dueUpgrade picks the smallest segment whose postings should be brought to the current format. Whatever is merged with
+// one is outdated too, and the small ones are merged most. It needs s.mu.
+func (s *Shard) dueUpgrade() (due *segment) {
+	if !s.writesCurrentWords() || time.Now().Before(s.nextRemake) {
+		return nil
+	}
+	for _, seg := range s.segments {
+		if seg.words().isOutdated() && !seg.busy && !seg.loaded && (due == nil || seg.Rows() < due.Rows()) {
+			due = seg
+		}
+	}
+	return due
+}
+
+// upgradeIfDue upgrades one segment's postings, and reports whether it tried. Replicas take turns with large ones, since a
+// gateway can avoid one slow replica, and not all.
+func (d *disk) upgradeIfDue(ctx context.Context) bool {
+	s := d.shard
+	seg := s.take(s.dueUpgrade)
+	if seg == nil {
+		return false
+	}
+	if exchange := s.exchange.Load(); exchange != nil && seg.Rows() >= s.tuning.costlyRows {
+		defer exchange.EndTurn()
+		if !exchange.TakeTurn(ctx) {
+			s.release([]*segment{seg})
+			clock.Sleep(ctx, s.tuning.retryPause/8) // the release may wake this worker
+			return false
+		}
+	}
+	began := time.Now()
+	s.endRemake(ctx, seg, began, s.upgradeWords(ctx, seg))
+	return true
+}
+
+// upgradeWords needs the segment to be busy.
+func (s *Shard) upgradeWords(ctx context.Context, seg *segment) error {
+	w, made := seg.words(), lackingWords(s, seg.Rows())
+	if err := (&remake{shard: s, catalog: seg.Catalog, wanted: seg.needsWords, inBackground: true}).run(ctx, made, ""); err != nil {
+		return err
+	}
+	saved := s.wordsFile(seg)
+	for saved != "" && !s.mayErase() { // a peer is copying the old file
+		if !clock.Sleep(ctx, s.tuning.retryPause) {
+			made.Close()
+			return ctx.Err()
+		}
+	}
+	var err error
+	if old := w.fileOr(saved); old != "" {
+		err = segfile.Remove(old) // to be zeroed, as a file that is merely replaced would not be
+	}
+	if saved != "" {
+		err = cmp.Or(err, made.Save(saved))
+	}
+	if err != nil {
+		made.Close()
+		w.drop(w.fileOr(saved))
+		return err
+	}
+	w.unsaved, w.cold, w.unwanted = made.unsaved, made.cold, inverted.Unwanted{}
+	w.take(made.index.Load())
+	return nil
+}

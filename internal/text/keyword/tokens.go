@@ -1,0 +1,178 @@
+package keyword
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"larkmoor.example/picket/internal/text/words"
+)
+
+// A token is an operator of a query, or what stands between two spaces or quotation marks.
+type token struct {
+	kind tokenKind
+	// text lacks a field's colon and a prefix's star.
+	text string
+	// shouted says that it is a word of a clause in capitals, which nobody meant as an operator.
+	shouted bool
+}
+
+type tokenKind uint8
+
+const (
+	wordToken tokenKind = iota
+	phraseToken
+	openToken
+	closeToken
+	// A query needs one of the following to have operators.
+	prefixToken
+	fieldToken
+	minusToken
+	notToken
+	andToken
+	orToken
+)
+
+var spelledOperators = map[string]tokenKind{"AND": andToken, "OR": orToken, "NOT": notToken}
+
+// notFields are the words that a colon follows in pasted text, and that name a field only before a phrase or a bracket.
+var notFields = strings.Fields("ref re fw fwd mailto tel urn doi")
+
+// shortestPrefix is in letters. A shorter one would match most chunks, and cost as much as reading them.
+const shortestPrefix = 3
+
+func tokenize(text string) (tokens []token) {
+	var normal normalText
+	normal.normalize(text)
+	for part, quoted := range splitQuotes(normal.text) {
+		rest := normal.text[part.start:part.end]
+		if quoted {
+			tokens = append(tokens, token{kind: phraseToken, text: `"` + rest + `"`})
+			continue
+		}
+		fields := strings.Fields(rest)
+		for i, field := range fields {
+			touchesPhrase := i == len(fields)-1 && part.end < len(normal.text) && strings.HasSuffix(rest, field)
+			tokens = appendTokens(tokens, field, touchesPhrase)
+		}
+	}
+	return tokens
+}
+
+// appendTokens appends those of some text without spaces.
+func appendTokens(tokens []token, text string, touchesPhrase bool) []token {
+	// A word keeps the brackets that pair up within it, as those of 512(f) and (a)(1) do.
+	opened, closed := strings.Count(text, "("), strings.Count(text, ")")
+	for text != "" {
+		first, rest, ok := cutOperator(text, touchesPhrase)
+		if !ok && text[0] == '(' && (opened > closed || !closesEarly(text)) {
+			first, rest, ok, opened = token{kind: openToken}, text[1:], true, opened-1
+		}
+		if !ok {
+			break
+		}
+		tokens, text = append(tokens, first), rest
+	}
+	closing := 0
+	for ; closing < closed-opened; closing++ {
+		before, found := strings.CutSuffix(strings.TrimRight(text, ",.;?"), ")")
+		if !found {
+			break
+		}
+		text = before
+	}
+	if text != "" {
+		tokens = append(tokens, wordOrOperator(text))
+	}
+	return append(tokens, slices.Repeat([]token{{kind: closeToken}}, closing)...)
+}
+
+// closesEarly reports whether more of a word follows its first closing bracket.
+func closesEarly(text string) bool {
+	_, after, _ := strings.Cut(text, ")")
+	return strings.Trim(after, "),.;?") != ""
+}
+
+// cutOperator cuts off an operator that stands against its operand: a minus, a field's name, or a word before a bracket.
+func cutOperator(text string, touchesPhrase bool) (first token, rest string, ok bool) {
+	isEnclosed := func(operand string) bool { return operand == "" && touchesPhrase || strings.HasPrefix(operand, "(") }
+	if rest, found := strings.CutPrefix(text, "-"); found { // but not -5, or a caption's -and-
+		return token{kind: minusToken}, rest, isEnclosed(rest) || unicode.IsLetter(firstRune(rest)) && !strings.HasSuffix(rest, "-")
+	}
+	rest = strings.TrimLeftFunc(text, func(r rune) bool { return unicode.In(r, unicode.L, unicode.N) || strings.ContainsRune("_-.", r) })
+	name := text[:len(text)-len(rest)]
+	if kind, found := spelledOperators[name]; found && isEnclosed(rest) {
+		return token{kind: kind, text: name}, rest, true
+	}
+	rest, found := strings.CutPrefix(rest, ":")
+	if !found || !unicode.IsLetter(firstRune(name)) {
+		return token{}, "", false
+	}
+	if strings.EqualFold(name, TitleField) {
+		name = TitleField
+	}
+	return token{kind: fieldToken, text: name}, rest, isEnclosed(rest) || unicode.In(firstRune(rest), unicode.L, unicode.N) && !isLabelOf(name, rest)
+}
+
+// isLabelOf reports whether a name and a colon only say what the text after them is, as in Ref:CLM-2026-004417.
+func isLabelOf(name, text string) bool {
+	return slices.Contains(notFields, strings.ToLower(name)) ||
+		unicode.IsUpper(firstRune(name)) && strings.ContainsFunc(text, unicode.IsDigit) ||
+		len(name) <= 4 && strings.Contains(text, ":") && strings.Trim(name, "0123456789abcdefABCDEF") == "" // an address in hex
+}
+
+func wordOrOperator(text string) token {
+	if kind, found := spelledOperators[text]; found {
+		return token{kind: kind, text: text}
+	}
+	if letters, found := strings.CutSuffix(strings.TrimRight(text, ",.;?"), "*"); found && utf8.RuneCountInString(fold(letters)) >= shortestPrefix &&
+		!strings.ContainsFunc(letters, func(r rune) bool { return !isLetterOrMark(r) || words.IsSpaceless(r) }) {
+		return token{kind: prefixToken, text: letters}
+	}
+	return token{text: text}
+}
+
+func isLetterOrMark(r rune) bool { return unicode.In(r, unicode.L, unicode.M) }
+
+func (t token) hasSmallLetter() bool { return strings.ContainsFunc(t.text, unicode.IsLower) }
+
+// isInCapitals is false for a code, such as CLM-7.
+func (t token) isInCapitals() bool {
+	return t.kind == wordToken && !t.hasSmallLetter() &&
+		strings.ContainsFunc(t.text, unicode.IsUpper) && !strings.ContainsFunc(t.text, unicode.IsDigit)
+}
+
+func (t token) isStopWord() bool {
+	return t.kind == wordToken && stopWords[strings.ToLower(t.text)] != 0
+}
+
+// readCapitalsAsWords makes words of each AND, OR and NOT within a clause in capitals. That is a run of tokens without
+// small letters, in which two words stand side by side.
+func readCapitalsAsWords(tokens []token) {
+	for start, end := 0, 0; start < len(tokens); start = end + 1 {
+		isClause := false
+		for end = start; end < len(tokens) && !tokens[end].hasSmallLetter(); end++ {
+			isClause = isClause || end > start && tokens[end-1].isInCapitals() && tokens[end].isInCapitals()
+		}
+		for i := start; i < end && isClause; i++ {
+			joinsOtherText := i == start && start > 0 || i == end-1 && end < len(tokens) // as in NEW YORK OR boston
+			if tokens[i].kind >= notToken && !joinsOtherText {
+				tokens[i].kind, tokens[i].shouted = wordToken, true
+			}
+		}
+	}
+}
+
+// readEmphasisAsWords makes a word of each NOT that reads as part of a sentence, as in "is NOT covered" and "GOODS NOT
+// COVERED". To obey it would exclude the very chunk that it was copied from.
+func readEmphasisAsWords(tokens []token) {
+	hasSmallLetter := slices.ContainsFunc(tokens, token.hasSmallLetter)
+	for i := 0; i+1 < len(tokens); i++ {
+		before, after := tokens[max(0, i-1)], tokens[i+1]
+		if tokens[i].kind == notToken && after.kind == wordToken &&
+			(before.isStopWord() || after.isStopWord() || after.isInCapitals() && (before.isInCapitals() || !hasSmallLetter)) {
+			tokens[i].kind = wordToken
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package keyword
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
+
+	"larkmoor.example/picket/internal/text/metadata"
+)
+
+// A search by words sees a document's metadata in two ways. See journal/words-in-metadata.md.
+//
+// Its names and identifiers count as words of the title, so plain words find them.
+//
+// key:word is first a filter, which the catalog answers. Only a value that no filter would find, such as one of
+// several words, has field terms: one for each of its words and identifiers, and one for each two in turn.
+
+const (
+	// A longer value has no name and no identifier.
+	longestName, longestValue = 8, 256 // words, bytes
+	// maxValueWords bounds the names' words and the identifiers, since they are indexed with each chunk.
+	maxValueWords = 64
+	// maxFieldTerms does the same for field terms. A document with more has ManyFieldTerms instead.
+	maxFieldTerms = 256
+)
+
+// ManyFieldTerms is the term of a chunk whose field terms are not indexed, so that its metadata must be read.
+const ManyFieldTerms Term = AnyChunk + 1
+
+// Values is the metadata of one document, without what is withheld. One goroutine uses it at a time.
+type Values struct {
+	single map[string]string
+	lists  metadata.Lists
+
+	names       []analyzed
+	identifiers []valueIdentifier
+	fieldTerms  []Term // nil until they are needed
+}
+
+// A valueIdentifier is a code or an address in a value. Its words are for a query that quotes it.
+type valueIdentifier struct {
+	term  Term
+	exact []uint64
+}
+
+// ReadValues reads a document's metadata, for WithValues.
+func (r *Reader) ReadValues(single map[string]string, lists metadata.Lists) *Values {
+	v, room := &Values{single: single, lists: lists}, maxValueWords
+	var t analyzed
+	for _, value := range v.all {
+		if room <= 0 || len(value) > longestValue || metadata.IsDate(value) {
+			continue
+		}
+		if r.analyze(value, nil, &t); !t.isName() {
+			before := len(v.identifiers)
+			v.identifiers = t.appendIdentifiers(v.identifiers)
+			room -= len(v.identifiers) - before
+		} else if !slices.ContainsFunc(v.names, func(name analyzed) bool { return name.text == t.text }) {
+			v.names, room, t = append(v.names, t), room-len(t.words), analyzed{}
+		}
+	}
+	return v
+}
+
+// WithValues gives the chunk that has just been read its document's metadata, which may be nil.
+func (r *Reader) WithValues(v *Values) { r.values = v }
+
+// all yields each value and item with its key, in the order of the keys.
+func (v *Values) all(yield func(key, value string) bool) {
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(v.single)), maps.Keys(v.lists))
+	slices.Sort(keys)
+	for _, key := range keys {
+		for _, value := range metadata.ValuesOf(key, v.single, v.lists) {
+			if !yield(key, value) {
+				return
+			}
+		}
+	}
+}
+
+// isName reports whether a value is a few words without digits, of which neither the first nor the last begins with a small letter.
+func (t *analyzed) isName() bool {
+	isSmall := func(w *word) bool { return unicode.IsLower(firstRune(t.text[w.start:])) }
+	return len(t.words) > 0 && len(t.words) <= longestName && !isSmall(&t.words[len(t.words)-1]) &&
+		(!isSmall(&t.words[0]) || t.words[0].letters <= 3 && !t.words[0].stop) && // but for "van der Berg"
+		!slices.ContainsFunc(t.words, func(w word) bool { return w.digits > 0 || w.joiner == '@' })
+}
+
+// appendIdentifiers appends the terms by which a query would ask for a value's codes and addresses.
+func (t *analyzed) appendIdentifiers(to []valueIdentifier) []valueIdentifier {
+	if !slices.ContainsFunc(t.words, func(w word) bool { return w.digits > 0 || w.joiner == '@' }) {
+		return to
+	}
+	for _, o := range queryOccurrences(t.text, t.words, false) {
+		ws := t.words[o.first : o.last+1]
+		hasLetter := slices.ContainsFunc(ws, func(w word) bool { return w.letters > 0 })
+		if isCode(ws) && !isDecimal(ws) || isIdentifier(ws) && hasLetter {
+			to = append(to, valueIdentifier{o.term, exactOf(ws)})
+		}
+	}
+	return to
+}
+
+// FieldTerms returns those to index with the reader's chunk.
+func (r *Reader) FieldTerms() []Term {
+	if r.values == nil {
+		return nil
+	}
+	if terms := r.values.allFieldTerms(); len(terms) <= maxFieldTerms {
+		return terms
+	}
+	return []Term{ManyFieldTerms}
+}
+
+func (v *Values) allFieldTerms() []Term {
+	if v.fieldTerms != nil {
+		return v.fieldTerms
+	}
+	v.fieldTerms = []Term{}
+	for key, value := range v.all {
+		parts := partsOfValue(value)
+		if len(parts) == 1 && isFoundByFilter(value) {
+			continue
+		}
+		for i := range parts {
+			v.fieldTerms = append(v.fieldTerms, valueTermsSought(key, parts[i:i+1])...)
+		}
+		if len(parts) > 1 {
+			v.fieldTerms = append(v.fieldTerms, valueTermsSought(key, parts)...)
+		}
+	}
+	return v.fieldTerms
+}
+
+// isFoundByFilter reports whether a value of one part is spelt in one of the ways that a query tries: bare, and in one case.
+func isFoundByFilter(value string) bool {
+	isBare := strings.TrimFunc(value, func(r rune) bool { return !unicode.In(r, unicode.L, unicode.N) }) == value
+	return isBare && utf8.RuneCountInString(value) == len(value) && !strings.ContainsAny(value, ", '") &&
+		(value == strings.ToLower(value) || value == strings.ToUpper(value))
+}
+
+// partsOfValue returns a hash of each word and identifier of a value, in order. Words are not stemmed, since most are names.
+func partsOfValue(value string) (parts []uint64) {
+	r := NewReader()
+	defer r.Close()
+	r.Read("", value)
+	for ws := r.ofText.words; len(ws) > 0; {
+		last := chainEnd(ws, 0)
+		if isIdentifier(ws[:last+1]) {
+			parts = append(parts, uint64(compound(ws, 0, last).term))
+		} else {
+			for i := range last + 1 {
+				parts = append(parts, ws[i].exact)
+			}
+		}
+		ws = ws[last+1:]
+	}
+	return parts
+}
+
+// valueTermsSought returns the field term of a lone part, or else those of each two in turn.
+func valueTermsSought(key string, parts []uint64) (terms []Term) {
+	field := xxh3.HashString("\x00" + key)
+	if len(parts) == 1 {
+		return []Term{Term(mix(field ^ parts[0]))}
+	}
+	for i := 1; i < len(parts); i++ {
+		terms = append(terms, Term(mix(field^joined(parts[i-1], ' ', parts[i]))))
+	}
+	return terms
+}
