@@ -99,7 +99,7 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 		"`kinds` of noise that a second key makes meanwhile: "+strings.Join(bench.NoiseKinds(), ", "))
 	f.StringSliceVar(&o.Paste, "paste", nil, "`kinds` of costly queries beside typed ones, by the same key: "+strings.Join(bench.PasteKinds, ", "))
 	f.BoolVar(&o.SearchBox, "search-box", false,
-		"a tenth each of the typed searches have a count and two facets, a sort, or a typo; without it all are plain")
+		"a tenth each of the typed searches have a count and two facets, a sort, a typo, or operators; without it all are plain")
 	f.BoolVar(&o.Costs, "costs", false, "first meter the cluster idle, with only reads and with only writes, to tell what each costs")
 	f.IntVar(&o.RecallSamples, "recall-samples", o.RecallSamples, "answers of each kind of user to compare with exact search")
 	f.StringVar(&b.jsonFile, "json", "", "also write the report as JSON to `file`")

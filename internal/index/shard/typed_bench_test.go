@@ -17,6 +17,7 @@ import (
 	"larkmoor.example/picket/client"
 	"larkmoor.example/picket/internal/index/pages"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
+	benchmodel "larkmoor.example/picket/internal/lab/bench/model"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/embed"
@@ -44,6 +45,13 @@ func BenchmarkTyped(b *testing.B) {
 			return larkmoor.TypedQuery{Kind: kind, User: usual(i).User, Text: c.Paste(kind, 1, i)}
 		}
 	}
+	withOperators := func(i uint64) larkmoor.TypedQuery {
+		for number := 6*i + 4; ; number += 60_000_000 {
+			if q := (&benchmodel.Terms{By: benchmodel.ByText, SearchBox: true}).Query(c.World, &benchmodel.Question{Op: benchmodel.Search, Kind: larkmoor.FewWords, Run: *typedRun, Number: number}); q.HasOperators {
+				return q
+			}
+		}
+	}
 	for _, each := range []struct {
 		name   string
 		query  func(uint64) larkmoor.TypedQuery
@@ -56,6 +64,7 @@ func BenchmarkTyped(b *testing.B) {
 			t.req.Vector = nil
 			t.req.Floor = floorOf(s, t.req)
 		}},
+		{"operators", withOperators, 2, func(t *typedSearch) { t.req.Vector = nil }},
 		{"both", usual, 1, func(*typedSearch) {}},
 		{"shortPaste", paste(larkmoor.ShortPaste), 10, func(t *typedSearch) { t.req.Vector = nil }},
 		{"longPaste", paste(larkmoor.LongPaste), 40, func(t *typedSearch) { t.req.Vector = nil }},
@@ -107,7 +116,7 @@ func (c *madeCorpus) typedSearch(s *Shard, q larkmoor.TypedQuery, i uint64) type
 	req.Selection.MaxPerDocument = q.MaxPerDocument
 
 	// The shard has as many documents as three slices, so its samples are of all of them.
-	query := keyword.Parse(q.Text)
+	query := benchmodel.ParseQuery(&q, nil)
 	samples := keyword.NewSamples(len(query.Sampled()))
 	drawn := &wire.ShardSearchRequest{Principals: req.Principals, Level: req.Level, Time: req.Time}
 	for j, term := range query.Sampled() {
@@ -232,7 +241,7 @@ func openTyped(b *testing.B) (*madeCorpus, *Shard) {
 	if dir == "" {
 		dir = b.TempDir()
 	}
-	s := open(dir, embed.DefaultSpace, c, slog.New(slog.NewTextHandler(b.Output(), nil)), defaultTuning)
+	s := open(dir, embed.DefaultSpace, c, slog.New(slog.NewTextHandler(b.Output(), nil)), finalized(defaultTuning))
 	saved := s.Stats().Segments > 0
 	if !saved {
 		s.Settle()

@@ -45,7 +45,8 @@ type Options struct {
 	// Paste lists the kinds of pasting beside typed searches. See PasteKinds.
 	Paste []string `json:"paste,omitempty"`
 
-	// SearchBox has a tenth of the typed searches ask for a count and two facets, a tenth for a sort, and gives a tenth a typo.
+	// SearchBox has a tenth of the typed searches ask for a count and two facets, a tenth for a sort, and gives a tenth
+	// each a typo and operators.
 	SearchBox bool `json:"search_box,omitempty"`
 
 	// ExtraLoad makes a run that only reads, beside one on another machine. It can't know what that one

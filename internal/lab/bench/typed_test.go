@@ -53,12 +53,13 @@ func (n *naiveWords) search(req *picketv1.SearchRequest) *picketv1.SearchRespons
 			})
 		}
 	}
-	query, reader := keyword.Parse(req.Text), keyword.NewReader()
+	query, reader := model.ParseQuery(&larkmoor.TypedQuery{Text: req.Text, HasOperators: !req.Plain}, nil), keyword.NewReader()
 	defer reader.Close()
 	scorer := query.Scorer(weightsOf(query, visible, reader))
 	where, _ := metadata.Parse(req.Filter, req.Where)
 	matches := slices.DeleteFunc(visible, func(r *picketv1.Result) bool {
 		reader.Read(r.Title, r.Text)
+		reader.WithValues(reader.ReadValues(r.Metadata, nil))
 		points, ok := scorer.Score(reader)
 		r.Score = points.Score()
 		return !ok || !where.Matches(r.Metadata, nil)
@@ -85,6 +86,7 @@ func weightsOf(query *keyword.Query, visible []*picketv1.Result, reader *keyword
 	census := keyword.NewCensus(query)
 	for _, r := range visible {
 		reader.Read(r.Title, r.Text)
+		reader.WithValues(reader.ReadValues(r.Metadata, nil))
 		terms := maps.Collect(reader.Terms)
 		census.Add(r.DocumentId, r.Chunk, reader.Length(), func(term keyword.Term) bool { return terms[term] != 0 })
 	}

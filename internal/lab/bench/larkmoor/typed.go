@@ -56,8 +56,8 @@ type TypedQuery struct {
 	// SecondPage says that the user goes on to the second page, if there is one.
 	SecondPage bool
 	// In a run for a search box, a tenth ask for a count and two facets, and another tenth for the newest first.
-	// A third tenth have a typo.
-	Counted, Sorted, Mistyped bool
+	// A third tenth have a typo, and a fourth operators.
+	Counted, Sorted, Mistyped, HasOperators bool
 }
 
 // listClaims sorts the claims by who would look for them.

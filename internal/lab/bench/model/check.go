@@ -25,7 +25,7 @@ type Terms struct {
 	Ranges []larkmoor.Range
 	// By is ByVector if empty.
 	By string
-	// SearchBox says that some typed searches count, some sort and some have a typo. Without it, all are plain.
+	// SearchBox says that some typed searches count, some sort, and some have a typo or operators. Without it, all are plain.
 	SearchBox bool
 	// Quiet says that nothing was written during the run, so that no chunk can have been indexed late.
 	Quiet bool
@@ -46,8 +46,12 @@ func (t *Terms) Query(w *larkmoor.World, q *Question) larkmoor.TypedQuery {
 		if t.SearchBox && typed.Kind != larkmoor.Question {
 			typed.Counted, typed.Sorted = q.Number%8 == 0, q.Number%8 == 4
 		}
-		if t.SearchBox && (typed.Kind == larkmoor.FewWords || typed.Kind == larkmoor.Name) && q.Number%6 == 1 {
+		isShort := typed.Kind == larkmoor.FewWords || typed.Kind == larkmoor.Name
+		if t.SearchBox && isShort && q.Number%6 == 1 {
 			typed.Text, typed.Mistyped = withSlip(typed.Text), true
+		}
+		if t.SearchBox && isShort && q.Number%6 == 4 {
+			typed.Text, typed.HasOperators = withOperators(w, q, typed.Text), true
 		}
 		return typed
 	default:
@@ -142,7 +146,7 @@ func (h *History) checkAnswer(a *Answer, hits []Hit, terms Terms) error {
 		if err != nil {
 			return err
 		}
-		asked.words = newMatcher(text)
+		asked.words = newMatcher(text, ParseQuery(&asked.TypedQuery, h.correctionsOf(a.Question)))
 	}
 	v, seen, ofDocument := h.view(a.User, a.Snapshot), make(map[[2]uint32]bool, len(hits)), map[uint32]uint32{}
 	for i, hit := range hits {
@@ -202,7 +206,9 @@ func (v *view) checkResult(hit Hit, asked *search) error {
 	}
 	var room [larkmoor.MaxText]byte
 	text := v.World.AppendText(room[:0], d.ID, version.Edition, hit.Chunk)
+	var shown map[string]string
 	title, err := v.matchLabel(&d, func(title string, metadata map[string]string) bool {
+		shown = metadata
 		return slices.Contains(v.addContext(xxh3.HashSeed(text, labelDigest(title, metadata)), &d, version, hit.Chunk, asked), hit.Digest)
 	})
 	if err != nil {
@@ -214,7 +220,10 @@ func (v *view) checkResult(hit Hit, asked *search) error {
 	exact := v.score(&asked.vector, d.ID, version.Edition, hit.Chunk)
 	if asked.words != nil {
 		near := asked.hybrid && exact+scoreTolerance >= keyword.MinSimilarity(len(v.World.Widen(&asked.vector)))
-		return asked.words.check(title, string(text), near)
+		if d.volatile && asked.partial && asked.words.check(title, string(text), nil, near) == nil {
+			return nil // words don't match values that are yet to be compared with retracted text
+		}
+		return asked.words.check(title, string(text), shown, near)
 	}
 	if off := math.Abs(float64(hit.Score - exact)); off > scoreTolerance || math.IsNaN(off) {
 		return fmt.Errorf("wrong score: %.4f for %.4f", hit.Score, exact)

@@ -97,9 +97,8 @@ func (h *History) newWordSurvey(a *Answer, terms *Terms) *wordSurvey {
 		answer: a, view: h.view(a.User, a.Snapshot), steady: h.steadyView(a.User, a.Snapshot.Time),
 		asked: terms.Query(h.World, &a.Question), all: none, owed: none,
 	}
-	text, _ := h.correctedText(a.Question, s.asked.Text) // Check objects
-	s.query, s.typos = keyword.Parse(text), h.typosOf(a.Question)
-	s.query.MarkCorrections(keyword.Parse(s.asked.Text))
+	s.query, s.typos = ParseQuery(&s.asked, h.correctionsOf(a.Question)), h.typosOf(a.Question)
+	s.query.MarkCorrections(ParseQuery(&s.asked, nil))
 	s.census = keyword.NewCensus(s.query)
 	if terms.By == ByBoth {
 		s.vector = new(larkmoor.Vector)
@@ -173,10 +172,11 @@ func (h *History) readVisible(surveys []*wordSurvey, do func(*passage)) {
 
 // each reads the chunks in turn.
 func (p *passage) each(do func(chunk uint32)) {
-	title := p.doc.Title()
+	title, values := p.doc.Title(), p.reader.ReadValues(p.doc.Metadata(), nil)
 	var room [larkmoor.MaxText]byte
 	for chunk := range p.chunks {
 		p.reader.Read(title, string(p.world.AppendText(room[:0], p.doc.ID, p.edition, chunk)))
+		p.reader.WithValues(values)
 		p.read++
 		for term := range p.reader.Terms {
 			if _, wanted := p.lastSeen[term]; wanted {
@@ -216,7 +216,7 @@ func (p *passage) score() {
 			if slices.ContainsFunc(s.typos, func(t keyword.QueryTerm) bool { return p.has(t.Term) }) {
 				s.noteTypoIn(p.doc)
 			}
-			hasTerm := slices.ContainsFunc(s.query.Terms, func(t keyword.QueryTerm) bool { return p.has(t.Term) })
+			hasTerm := s.query.Condition != nil || slices.ContainsFunc(s.query.Terms, func(t keyword.QueryTerm) bool { return p.has(t.Term) })
 			if score, matches := s.score(p.reader, hasTerm, &vector); matches {
 				scores[i] = append(scores[i], score)
 			}
@@ -279,6 +279,7 @@ func (s *wordSurvey) exactScore(hit Hit) (float32, bool) {
 	r, world := keyword.NewReader(), s.view.World
 	defer r.Close()
 	r.Read(d.Title(), string(world.AppendText(nil, d.ID, version.Edition, hit.Chunk)))
+	r.WithValues(r.ReadValues(d.Metadata(), nil))
 	var vector larkmoor.Vector
 	world.Vector(d.ID, version.Edition, hit.Chunk, &vector)
 	return s.score(r, true, &vector)

@@ -29,8 +29,8 @@ type matcher struct {
 	terms  map[keyword.Term]bool
 }
 
-func newMatcher(text string) *matcher {
-	m := &matcher{query: keyword.Parse(text)}
+func newMatcher(text string, query *keyword.Query) *matcher {
+	m := &matcher{query: query}
 	if len(m.query.Terms) <= exactTerms {
 		m.scorer = m.query.Scorer(m.query.Weigh(nil))
 		return m
@@ -59,10 +59,11 @@ func (m *matcher) matches(r *keyword.Reader) bool {
 }
 
 // check objects to a result that has none of the words, unless it is near enough and the query has no phrase.
-func (m *matcher) check(title, text string, near bool) error {
+func (m *matcher) check(title, text string, metadata map[string]string, near bool) error {
 	r := keyword.NewReader()
 	defer r.Close()
 	r.Read(title, text)
+	r.WithValues(r.ReadValues(metadata, nil))
 	if near && !m.query.HasPhrases() || m.matches(r) {
 		return nil
 	}
