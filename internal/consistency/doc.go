@@ -112,10 +112,23 @@
 //	consistency/mirror/follower.go               following, and stamping what came unstamped
 //	consistency/mirror/mirror.go                 the lock, and the pair that the mirror is at
 //	consistency/mirror/state.go                  what it holds
+//	consistency/mirror/document.go               a document's row
 //	consistency/mirror/apply.go                  applying changes
 //	consistency/mirror/update.go                 changing many rows at once
 //	consistency/mirror/table.go                  names and their numbers
 //	consistency/mirror/sets.go                   viewers, walls and memberships
+//
+// # A read: the saved mirror
+//
+// A gateway saves its mirror's tables, so that its next start needs no whole scan. The file may be of any age, history or
+// cluster. It is used only if its checksums hold, the same program wrote it, and each store confirms a term and revision
+// that cover it, as it does for a witness ("Recovery: lost writes"). It is then an earlier state of the store's log, and the
+// changes since lead to what a scan would have given. Nothing reads it before that. Control records are always scanned.
+//
+//	consistency/mirror/checkpoint.go   one state of the tables, while they change
+//	consistency/mirror/save.go         writing and reading it
+//	consistency/mirror/resume.go       checking it, and bringing it forward
+//	consistency/mirror/file.go         when it is saved, and which program this is
 //
 // # A read: seals
 //

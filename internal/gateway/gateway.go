@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/gate"
+	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/audit"
 	"larkmoor.example/picket/internal/gateway/credential"
@@ -54,6 +56,7 @@ func Run(ctx context.Context, cfg view.Config) error {
 	}
 	g := &gateway{View: view.New(cfg, held)}
 	defer g.Peers.Close()
+	g.Follower.File = filepath.Join(cfg.Node.DataDir, mirror.FileName)
 	g.Gate = gate.New(gate.Following(g.Follower, g.Stores), g.Tokens, g.compareValues)
 	g.secrets = secrets.New(g.View, held)
 	g.writes = write.New(g.View, g.secrets)

@@ -165,7 +165,7 @@ func runAs(ctx context.Context, dir, data, name string, listen Listen, join []st
 		relaxTimers()
 	}
 	if os.Getenv("GOGC") == "" {
-		go paceCollector(ctx, leastGarbage(self.Role))
+		go paceCollector(ctx, self.Role)
 	}
 	p.log.Info("starting", "role", self.Role, "address", self.Addr)
 	switch self.Role {

@@ -84,15 +84,25 @@ func leastGarbage(role cluster.Role) uint64 {
 	return uint64(min(most, max(least, perProcessor*runtime.GOMAXPROCS(0))))
 }
 
-// paceCollector lets the heap grow by a quarter between collections, or by
-// leastGarbage if that is more. The default of doubling wastes a gigabyte on
-// a full mirror, and collects many times a second on a small one.
-func paceCollector(ctx context.Context, leastGarbage uint64) {
+// allowedGarbage is a quarter of the live heap, or leastGarbage if that is more. The default of doubling wastes a
+// gigabyte on a full mirror, and collects many times a second on a small one. A mirror has next to no pointers, so a
+// very large one makes a collection no dearer, and earns no more.
+func allowedGarbage(role cluster.Role, live uint64) uint64 {
+	least := leastGarbage(role)
+	if role == cluster.Gateway {
+		return min(max(least, live/4), 2*least)
+	}
+	return max(least, live/4)
+}
+
+// paceCollector lets the heap grow by allowedGarbage between collections.
+func paceCollector(ctx context.Context, role cluster.Role) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for percent := 100; ; {
 		metrics.Read(live)
+		size := live[0].Value.Uint64() + 1
 		// Setting it stops the world, so small drifts are left alone.
-		if want := int(min(800, max(25, 100*leastGarbage/(live[0].Value.Uint64()+1)))); want > percent*3/2 || want < percent*2/3 {
+		if want := int(min(800, 1+100*allowedGarbage(role, size)/size)); want > percent*3/2 || want < percent*2/3 {
 			percent = want
 			debug.SetGCPercent(percent)
 		}

@@ -25,6 +25,9 @@ const (
 	NoteBeforeRollback Bug = "note-before-rollback" // a note spares a hearing although an earlier build may have run since
 )
 
+// UncheckedMirror has a gateway resume from a saved mirror of any history.
+const UncheckedMirror Bug = "unchecked-mirror"
+
 // Syncs that are left out. The simulation doesn't run their packages, whose own tests drop unsynced writes.
 const (
 	UnsyncedTrail     Bug = "unsynced-trail-entry" // a response is sent before its entry is synced
@@ -61,7 +64,7 @@ const EarlyTestimony Bug = "early-testimony"
 // All lists the bugs.
 var All = []Bug{
 	ReusedFence, SkippedRecheck, NoStamps, AckBeforeSync, NoStartupRule, LowerExpiry, AnyLifeCounts, NoWitnesses,
-	UncheckedNote, UnvouchedSeal, UnbrokenSeal, SealedUnheard, UnconfirmedSeal, NoteBeforeRollback,
+	UncheckedNote, UnvouchedSeal, UnbrokenSeal, SealedUnheard, UnconfirmedSeal, NoteBeforeRollback, UncheckedMirror,
 	UnsyncedTrail, UnsyncedTrailCopy, UnsyncedTrailName, UnsyncedTrailDir,
 	UnsyncedContent, UnsyncedContentName, UnsyncedSalvage, UnsyncedListing, UnsyncedErasure, UnsyncedRemoval,
 	LastCopyWins, ReplacedAdmitted, RepairsMinority, RepairsTogether, ForgetsWitness, ForgetsTrail, SealsOnIndexHost, UncheckedDecision,

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"sync/atomic"
 
@@ -210,26 +211,14 @@ func (s *state) applyVersion(d *document, op *wire.Op) error {
 	}
 	title := TitleOf(name, &v)
 	if title.WithholdsAny() { // values may be compared after the title, and the record has no revision for that
-		title.valuesChanged = max(title.valuesChanged, s.applying)
+		title.ValuesChanged = max(title.ValuesChanged, s.applying)
 	}
-	*d = document{
-		rule: d.rule, number: v.Number, content: v.Content, expires: expires, chunks: v.Chunks,
+	s.setRecord(name, d, record{
+		number: v.Number, expires: expires, chunks: v.Chunks,
 		shard: uint16(v.Shard), retracted: v.Retracted, someRetracted: len(v.RetractedChunks) > 0 || title != Title{},
-	}
+	})
+	binary.LittleEndian.PutUint64(d.content[:], v.Content)
 	r := &s.retractions[s.documents.number(s.documents.hash(name))]
-	r.noteChunks(name, v.RetractedChunks)
-	r.noteTitle(name, title)
-	r.noteUnmarked(name, &v)
+	r.note(name, v.RetractedChunks, title, keys.LabelUnchecked(string(name), &v))
 	return nil
-}
-
-func (r *retractions) noteChunks(doc []byte, chunks []uint32) {
-	if len(chunks) == 0 {
-		delete(r.chunks, string(doc))
-		return
-	}
-	if r.chunks == nil {
-		r.chunks = map[string][]uint32{}
-	}
-	r.chunks[string(doc)] = chunks
 }

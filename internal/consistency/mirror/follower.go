@@ -30,6 +30,8 @@ const (
 type Follower struct {
 	// Fencer polls the same stores.
 	Fencer *fence.Fencer
+	// File, if set before Run, is where the mirror is saved for the next process.
+	File string
 
 	stores  [2]*store.Client
 	log     *slog.Logger
@@ -97,9 +99,12 @@ func (f *Follower) Fence(ctx context.Context, s token.Store) (token.Point, error
 
 // Run loads a mirror and feeds it, and replaces it whenever it fails, until ctx ends.
 func (f *Follower) Run(ctx context.Context) {
+	if f.File != "" {
+		go f.keepSaved(ctx) // nothing waits for it, since a disk can hang
+	}
 	for said := ""; ctx.Err() == nil; clock.Sleep(ctx, retryPause) {
 		began := time.Now()
-		m, err := f.load(ctx)
+		m, err := f.resumeOrLoad(ctx)
 		if err == nil {
 			f.log.Info("loaded the mirror", "took", time.Since(began))
 			err = f.feed(ctx, m)

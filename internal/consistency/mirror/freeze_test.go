@@ -105,7 +105,7 @@ func TestListingsAndPreviewsMatchTheTwin(t *testing.T) {
 
 // Each write moves a grant from one document to another, so any one snapshot has the same number.
 func TestAFreezeBesideWritesIsOfOneSnapshot(t *testing.T) {
-	const documents, granted = 3 * mostRowsAtOnce, 100
+	const documents, granted = 300_000, 100
 	m := New()
 	require.NoError(t, m.Load(token.Versions, opsOf(documents, func(i int) *wire.Op { return put(nth("d", i)) })))
 	grant := func(i int) *wire.Op { return edge(nth("doc:d", i%documents), keys.Viewer, "user:ana") }

@@ -56,12 +56,10 @@ func (f *Frozen) Impact(ctx context.Context, ops []*wire.Op) (*picketv1.PreviewR
 // with returns the state after some ops, and the documents that those name. It shares the shards that they leave alone.
 func (s *state) with(ops []*wire.Op) (after *state, touched map[id]bool, _ error) {
 	after, touched = s.emptyLike(), map[id]bool{}
-	for _, stale := range slices.Concat(
-		after.principals.differingFrom(&s.principals, func(int) {}), after.folders.differingFrom(&s.folders, func(int) {}),
-		after.limits.differingFrom(&s.limits, func(int) {}), after.ends.differingFrom(&s.ends, func(int) {}),
-	) {
-		stale.copy()
-	}
+	after.principals.copyFrom(&s.principals)
+	after.folders.copyFrom(&s.folders)
+	after.limits.copyFrom(&s.limits)
+	after.ends.copyFrom(&s.ends)
 	var written [keys.Partitions]bool
 	for _, op := range ops {
 		if fact, err := keys.ParseFact(op.Key, op.Value); err == nil && fact.Bucket < keys.Partitions {
@@ -85,7 +83,7 @@ func (s *state) with(ops []*wire.Op) (after *state, touched map[id]bool, _ error
 func (t *table[Row]) pin() {
 	t.each(func(i id, _ *Row, _ *sets) {
 		s, position := t.locate(i)
-		s.entries[position].references++
+		s.addReferences(position, 1)
 	})
 }
 

@@ -60,7 +60,7 @@ func (f *Frozen) CanSee(user string) (found []Visible) {
 		}
 		if access.Admits(&snap.user, snap.withRule(above, documentOwner(i), &d.rule, in)) {
 			if chunks := f.heldChunks(i, d); chunks > 0 {
-				found = append(found, Visible{ID: f.state.documents.name(i), Version: d.number, Chunks: chunks})
+				found = append(found, Visible{ID: f.state.documents.name(i), Version: f.state.record(i, d).number, Chunks: chunks})
 			}
 		}
 	})

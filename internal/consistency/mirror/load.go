@@ -2,9 +2,13 @@ package mirror
 
 import (
 	"context"
+	"io"
+	"os"
 	"runtime"
 	"slices"
+	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 
 	"larkmoor.example/picket/internal/consistency/token"
@@ -19,6 +23,105 @@ const (
 	// partBuckets is how many partitions one loader takes at a time.
 	partBuckets = 8
 )
+
+// resumeOrLoad uses the saved mirror if it can.
+func (f *Follower) resumeOrLoad(ctx context.Context) (*Mirror, error) {
+	if _, err := os.Stat(f.File); err != nil {
+		return f.load(ctx)
+	}
+	var goals [2]*wire.Position
+	var control [2][]*wire.Op
+	for _, s := range token.Stores {
+		latest, err := f.Fence(ctx, s)
+		if err != nil {
+			return nil, err
+		}
+		req := &wire.ScanRequest{Buckets: keys.NewSet(keys.Control), AtLeast: latest.Revision}
+		if goals[s], err = f.stores[s].Scan(ctx, req, func(_ *wire.Position, ops []*wire.Op) error {
+			control[s] = append(control[s], ops...)
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	m, err := f.resume(ctx, goals, control)
+	if err == nil {
+		f.log.Info("resumed from the saved mirror", "changes", m.unsaved.Load())
+		return m, nil
+	}
+	if ctx.Err() == nil {
+		f.log.Info("not using the saved mirror", "cause", err)
+		runtime.GC() // or what was read of it could stay in memory beside the scan
+	}
+	return f.load(ctx)
+}
+
+// resume takes the steps that resume.go explains.
+func (f *Follower) resume(ctx context.Context, goals [2]*wire.Position, control [2][]*wire.Op) (*Mirror, error) {
+	program, err := programDigest()
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Open(f.File)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	saved, err := OpenSaved(file, size, program)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range token.Stores {
+		proof, err := saved.Proof(s, goals[s])
+		if err == nil {
+			err = persist(ctx, func() error { return f.stores[s].Confirm(ctx, proof) })
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	replay, err := saved.Replay(goals)
+	if err != nil {
+		return nil, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, s := range token.Stores {
+		group.Go(func() error { return f.replay(ctx, replay, s) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return replay.Start(control)
+}
+
+func (f *Follower) replay(ctx context.Context, replay *Replay, s token.Store) error {
+	for req := replay.Next(s); req != nil; req = replay.Next(s) {
+		req.WaitMs = 200
+		var batch *wire.Batch
+		err := persist(ctx, func() (err error) {
+			batch, err = f.stores[s].Follow(ctx, req)
+			return err
+		})
+		if err == nil {
+			err = replay.Apply(s, batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// persist repeats a call for about as long as an election takes, since giving up costs a whole scan.
+func persist(ctx context.Context, call func() error) error {
+	_, err := backoff.Retry(ctx, func() (any, error) { return nil, call() },
+		backoff.WithBackOff(backoff.NewConstantBackOff(retryPause)), backoff.WithMaxElapsedTime(2*time.Second))
+	return err
+}
 
 // load scans both stores into a new mirror.
 func (f *Follower) load(ctx context.Context) (*Mirror, error) {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/fence"
@@ -51,6 +52,8 @@ type Mirror struct {
 	// needsStamp holds a signal for each store with unstamped changes.
 	needsStamp [2]chan struct{}
 	failed     chan struct{} // closed with the first error
+	// unsaved counts the ops that a restart would have to fetch again.
+	unsaved atomic.Int64
 }
 
 // Progress is how far a mirror has got.
@@ -77,14 +80,15 @@ func New() *Mirror {
 // Load takes one page of a store's scan. Until Start, pages may be loaded side by side, and nothing may read.
 func (m *Mirror) Load(s token.Store, ops []*wire.Op) error {
 	m.noteControl(s, ops)
+	m.unsaved.Add(int64(len(ops)))
 	return m.state.apply(s, ops)
 }
 
 // Start ends the loading.
 func (m *Mirror) Start(scans [2]*wire.Position) {
 	m.advance(func() error {
-		m.pairing, *m.state.scratch = fence.NewPairing(scans), scratch{}
-		m.state.documents.loaded = nil
+		m.pairing = fence.NewPairing(scans)
+		m.state.endLoading()
 		return nil
 	})
 }
@@ -189,6 +193,7 @@ func (m *Mirror) apply(changes [2][]*wire.Change, pair token.Pair, closed bool) 
 		for _, c := range changes[s] {
 			ops = append(ops, c.Ops...)
 		}
+		m.unsaved.Add(int64(len(ops)))
 		if err := m.state.apply(s, ops); err != nil {
 			return err
 		}
@@ -202,13 +207,21 @@ func (m *Mirror) apply(changes [2][]*wire.Change, pair token.Pair, closed bool) 
 func (m *Mirror) Read(atLeast token.Token, user string, read func(*Snapshot)) error {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if !m.closed || !m.pair.Covers(atLeast.Pair) {
+	if err := m.checkReadable(atLeast.Pair); err != nil {
+		return err
+	}
+	read(m.state.snapshot(token.Token{Pair: m.pair, Time: atLeast.Time}, user))
+	return nil
+}
+
+// checkReadable needs m.mu.
+func (m *Mirror) checkReadable(atLeast token.Pair) error {
+	if !m.closed || !m.pair.Covers(atLeast) {
 		return ErrBehind
 	}
 	if hold := cmp.Or(m.state.hold, m.state.loss[token.Permissions], m.state.loss[token.Versions]); hold != "" {
 		return refusal.Unavailable(refusal.Held, "%s", hold)
 	}
-	read(m.state.snapshot(token.Token{Pair: m.pair, Time: atLeast.Time}, user))
 	return nil
 }
 
@@ -216,8 +229,7 @@ func (m *Mirror) Read(atLeast token.Token, user string, read func(*Snapshot)) er
 func (m *Mirror) HasVersion(doc string) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	d, _ := m.state.documents.row(m.state.document(doc))
-	return d.number > 0
+	return m.state.recordOf(doc).number > 0
 }
 
 // Progress returns how far the mirror has got.

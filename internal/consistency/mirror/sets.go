@@ -109,12 +109,16 @@ func (s *sets) store(members []access.Principal) set {
 		s.arena = append(append(s.arena, access.Principal(len(members))), members...)
 		return set(len(s.arena) - len(members))
 	}
+	return s.storeWide(indexed(append([]access.Principal(nil), members...)))
+}
+
+// indexed returns the members as a wide set.
+func indexed(members []access.Principal) access.Subjects {
 	positions := make(map[access.Principal]uint32, len(members))
 	for at, p := range members {
 		positions[p] = uint32(at)
 	}
-	copied := append([]access.Principal(nil), members...)
-	return s.storeWide(access.Subjects{Members: copied, Positions: positions})
+	return access.Subjects{Members: members, Positions: positions}
 }
 
 func (s *sets) storeWide(subjects access.Subjects) set {

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"larkmoor.example/picket/internal/consistency/access"
@@ -94,12 +95,13 @@ func (s *Snapshot) load(doc string) (Version, access.Chain) {
 }
 
 func (s *state) version(i id, d *document) Version {
-	latest := Version{Shard: int(d.shard), Version: access.Version{
-		Number: d.number, Content: d.content, Expires: d.expires, Chunks: d.chunks, Retracted: d.retracted,
+	v := s.record(i, d)
+	latest := Version{Shard: int(v.shard), Version: access.Version{
+		Number: v.number, Content: binary.LittleEndian.Uint64(d.content[:]), Expires: v.expires, Chunks: v.chunks, Retracted: v.retracted,
 	}}
-	if d.someRetracted {
+	if v.someRetracted {
 		r, name := &s.retractions[s.documents.number(uint64(i))], s.documents.name(i)
-		latest.RetractedChunks, latest.Title = r.chunks[string(name)], r.titles[string(name)]
+		latest.RetractedChunks, latest.Title = r.Chunks[string(name)], r.Titles[string(name)]
 	}
 	return latest
 }

@@ -13,6 +13,8 @@ type state struct {
 	// Few rows have limits, so those lie apart: see limits.go.
 	limits table[limits]
 	ends   table[end]
+	// spilled has the records that don't fit in their documents' rows.
+	spilled table[record]
 	// Each of these is guarded as the shard of documents with the same number is.
 	retractions [keys.Partitions]retractions
 	// applying is the revision of the version store that the changes being applied lead to. It is 0 while loading.
@@ -49,29 +51,13 @@ type rule struct {
 // inherits reports whether the viewers above count.
 func (r *rule) inherits() bool { return !r.wallsOnly && !r.noInherit }
 
-type document struct {
-	number, content uint64
-	expires         int64
-	rule
-	chunks    uint32
-	shard     uint16
-	retracted bool
-	// someRetracted says that retractions has chunks of it, or its title.
-	someRetracted bool
-}
-
-// retractions holds, by the document's name, what few documents have.
-type retractions struct {
-	chunks map[string][]uint32
-	titles map[string]Title
-	// valuesChanged is the highest that any of the titles has had.
-	valuesChanged uint64
-	// unmarked is no part of any recheck: see Mirror.Unmarked.
-	unmarked map[string]struct{}
-}
-
 // storedShards is the most shards that a table can have if its ids are stored, in 32 bits.
 const storedShards = 1 << (32 - positionBits)
+
+// tables lists them all, for the code that copies and saves them.
+func (s *state) tables() []anyTable {
+	return []anyTable{&s.principals, &s.folders, &s.documents, &s.limits, &s.ends, &s.spilled}
+}
 
 func newState(seed uint64) *state {
 	s := &state{
@@ -82,8 +68,12 @@ func newState(seed uint64) *state {
 		ends:       newTable(storedShards, seed, func(*end) [2]*set { return [2]*set{} }),
 		// A scan comes by partitions, so it fills one shard at a time.
 		documents: newTable(keys.Partitions, 0, func(d *document) [2]*set { return [2]*set{&d.viewers, &d.blocked} }),
+		spilled:   newTable(keys.Partitions, 0, func(*record) [2]*set { return [2]*set{} }),
 	}
 	s.principals.scratch, s.folders.scratch, s.documents.scratch = s.scratch, s.scratch, s.scratch
 	s.documents.loaded = &census{}
 	return s
 }
+
+// endLoading drops what only speeds up a scan.
+func (s *state) endLoading() { *s.scratch, s.documents.loaded = scratch{}, nil }

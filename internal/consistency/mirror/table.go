@@ -3,6 +3,7 @@ package mirror
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -34,17 +35,21 @@ type table[Row comparable] struct {
 	scratch *scratch
 	// loaded is nil except in the documents' table, while a scan is loaded.
 	loaded *census
+	// checkpoints are those that are open. They come and go only while nothing changes.
+	checkpoints []*tableCheckpoint[Row]
 }
 
 // A shard is a few flat slices, so the collector has nothing to chase. It is small
 // enough to be rebuilt in a moment, which is how it grows and how it forgets.
 type shard[Row comparable] struct {
 	entries []entry[Row] // the first stays zero, for every unknown name
-	slots   []slot       // by open addressing; at most half full
+	slots   []slot       // by open addressing; at most four fifths full
 	names   []byte       // each with its length before it; never overwritten, so readers may keep them
 	sets
-	free  []uint32 // entries that have no name, the lowest last
-	inUse int
+	// references counts them by position. It ends early if the rest have none, so it is nil for documents.
+	references []int32
+	free       []uint32 // entries that have no name, the lowest last
+	inUse      int
 	// changes counts them, so that a copy can tell whether it is current.
 	changes uint64
 	mu      sync.Mutex
@@ -53,14 +58,32 @@ type shard[Row comparable] struct {
 }
 
 type entry[Row comparable] struct {
-	row        Row
-	name       uint32 // where it is in names
-	references int32
+	row  Row
+	name uint32 // where it is in names, or 0 if the entry is free
 }
 
-func (e *entry[Row]) used() bool {
+func (s *shard[Row]) used(position uint32) bool {
 	var zero Row
-	return e.references != 0 || e.row != zero
+	return s.entries[position].row != zero || s.referencesTo(position) != 0
+}
+
+func (s *shard[Row]) referencesTo(position uint32) int32 {
+	if int(position) < len(s.references) {
+		return s.references[position]
+	}
+	return 0
+}
+
+func (s *shard[Row]) addReferences(position uint32, more int32) {
+	if more != 0 {
+		s.references = withPosition(s.references, position)
+		s.references[position] += more
+	}
+}
+
+// withPosition appends zeros to a slice until it has the position.
+func withPosition[T any](all []T, position uint32) []T {
+	return append(all, make([]T, max(0, int(position)+1-len(all)))...)
 }
 
 // newTable needs a number of shards that is a power of two.
@@ -113,8 +136,8 @@ func (t *table[Row]) name(i id) []byte {
 func (t *table[Row]) intern(name []byte, hash uint64) id {
 	number := t.number(hash)
 	s := &t.shards[number]
-	if 2*(s.named()+1) > len(s.slots) {
-		t.rebuild(number, 0, 0)
+	if 5*(s.named()+1) > 4*len(s.slots) {
+		t.rebuild(s, number, 0, 0)
 	}
 	slot := s.slot(name, hash)
 	if *slot == 0 {
@@ -123,23 +146,29 @@ func (t *table[Row]) intern(name []byte, hash uint64) id {
 	return t.id(number, slot.position())
 }
 
-// change needs the shard's lock. It is the only way in which an entry comes into use or goes out of it.
-func (t *table[Row]) change(i id, change func(*entry[Row], *sets)) {
+// change needs the shard's lock. It is the only way in which an entry changes. Its callback returns how many references the entry gains.
+func (t *table[Row]) change(i id, change func(*Row, *sets) (references int32)) {
+	for _, c := range t.checkpoints {
+		c.remember(i)
+	}
 	s, position := t.locate(i)
-	e := &s.entries[position]
-	s.changes++
-	if e.used() {
-		s.inUse--
-	}
-	change(e, &s.sets)
-	if e.used() {
-		s.inUse++
-	}
+	s.change(position, change)
 	// A rebuild costs as much as the shard is long, so it waits until there is that much to gain.
 	dead, length, number := s.named()-s.inUse, len(s.entries), t.number(uint64(i))
 	manyDead := dead > leastDead+t.stagger(s.inUse/2+length/64, number) || s.inUse == 0 && length > leastDead+1
 	if manyDead || s.garbage > narrow+t.stagger(length+len(s.arena)/4, number) {
-		t.rebuild(number, 0, 0)
+		t.rebuild(s, number, 0, 0)
+	}
+}
+
+func (s *shard[Row]) change(position uint32, change func(*Row, *sets) (references int32)) {
+	s.changes++
+	if s.used(position) {
+		s.inUse--
+	}
+	s.addReferences(position, change(&s.entries[position].row, &s.sets))
+	if s.used(position) {
+		s.inUse++
 	}
 }
 
@@ -152,33 +181,44 @@ func (t *table[Row]) stagger(n int, number id) int { return n + n*int(number)>>t
 
 // rebuild forgets a shard's dead names, and gives it some room, besides that for so many more names of so many
 // bytes in all. Names in use keep their ids.
-func (t *table[Row]) rebuild(number id, more, moreBytes int) {
-	s := &t.shards[number]
+func (t *table[Row]) rebuild(s *shard[Row], number id, more, moreBytes int) {
 	length := len(s.entries)
-	for length > 1 && !s.entries[length-1].used() {
+	for length > 1 && !s.used(uint32(length-1)) {
 		length--
 	}
-	old := shard[Row]{entries: s.entries, names: s.names, sets: s.sets}
-	s.entries = make([]entry[Row], length, (length+more)*9/8+1)
-	s.slots = make([]slot, 8+s.inUse+more+t.stagger(2*(s.inUse+more), number))
+	old := shard[Row]{entries: s.entries, names: s.names, sets: s.sets, references: s.references}
+	s.entries = make([]entry[Row], length, withRoom(length+more))
+	s.references = slices.Clone(s.references[:min(length, len(s.references))])
 	keptBytes := len(old.names) * s.inUse / max(1, len(old.entries)-1-len(s.free))
-	s.names = make([]byte, 1, 1+(keptBytes+moreBytes)*9/8)
-	s.sets = sets{arena: make([]access.Principal, 0, max(0, len(old.arena)-old.garbage))}
-	s.free = nil
-	for position := uint32(length - 1); position > 0; position-- {
-		if !old.entries[position].used() {
-			s.free = append(s.free, position)
+	s.names = make([]byte, 1, withRoom(keptBytes+moreBytes))
+	s.sets = sets{arena: make([]access.Principal, 0, withRoom(max(0, len(old.arena)-old.garbage)))}
+	for position := range uint32(length) {
+		if !old.used(position) {
 			continue
 		}
-		e, name := &s.entries[position], old.name(position)
-		*e = old.entries[position]
-		e.name = s.addName(name)
+		e := &s.entries[position]
+		e.row, e.name = old.entries[position].row, s.addName(old.name(position))
 		for _, members := range t.setsOf(&e.row) {
 			if members != nil {
 				*members = s.adopt(*members, &old.sets)
 			}
 		}
-		hash := t.hash(name)
+	}
+	t.index(s, number, more)
+}
+
+// withRoom is the capacity for a shard's slice, which lets it grow for a while without being copied.
+func withRoom(length int) int { return 1 + length + length/16 }
+
+// index finds the slots and free entries of a shard that has no dead names, and leaves room for so many more.
+func (t *table[Row]) index(s *shard[Row], number id, more int) {
+	s.slots, s.free = make([]slot, 8+s.inUse+more+t.stagger((s.inUse+more)/2, number)), nil
+	for position := uint32(len(s.entries) - 1); position > 0; position-- {
+		if s.entries[position].name == 0 {
+			s.free = append(s.free, position)
+			continue
+		}
+		hash := t.hash(s.name(position))
 		at := s.firstSlot(hash)
 		for s.slots[at] != 0 {
 			at = s.nextSlot(at)
@@ -199,7 +239,7 @@ func (s *shard[Row]) name(position uint32) []byte {
 // appendNames appends the names that are in use.
 func (s *shard[Row]) appendNames(names [][]byte) [][]byte {
 	for position := range s.entries {
-		if s.entries[position].used() {
+		if s.used(uint32(position)) {
 			names = append(names, s.name(uint32(position)))
 		}
 	}

@@ -16,8 +16,8 @@ type Title struct {
 	TitleChanged uint64
 	// WithheldValues is the values of its metadata that repeat retracted text, or may.
 	WithheldValues markset.Values
-	// valuesChanged is to those as TitleChanged is to the title, if anything is withheld. A title takes the values that repeat it along.
-	valuesChanged uint64
+	// ValuesChanged is to those as TitleChanged is to the title, if anything is withheld. A title takes the values that repeat it along.
+	ValuesChanged uint64
 }
 
 // WithholdsAny reports whether the title or any value is withheld.
@@ -27,7 +27,7 @@ func (t Title) WithholdsAny() bool {
 
 // WithholdsSince reports whether a shard may have anything indexed that is withheld, at a revision of the version store.
 func (t Title) WithholdsSince(revision uint64) bool {
-	return t.valuesChanged > revision || t.WithheldValues.All
+	return t.ValuesChanged > revision || t.WithheldValues.All
 }
 
 // TitleOf returns what a document's record withholds.
@@ -35,27 +35,16 @@ func TitleOf(doc []byte, v *wire.Version) Title {
 	values := keys.WithheldValues(string(doc), v)
 	title := Title{TitleChanged: v.TitleCheck.GetWritten(), WithheldValues: values}
 	if values != (markset.Values{}) {
-		title.valuesChanged = max(v.Written, title.TitleChanged)
+		title.ValuesChanged = max(v.Written, title.TitleChanged)
 	}
 	if !keys.TitleWithheld(string(doc), v) {
 		return title
 	}
-	title.TitleWithheld, title.TitleChanged, title.valuesChanged = true, v.Written, max(v.Written, title.valuesChanged)
+	title.TitleWithheld, title.TitleChanged, title.ValuesChanged = true, v.Written, max(v.Written, title.ValuesChanged)
 	if v.Origin == wire.Version_ORIGIN_FILE {
 		title.TitleInstead = keys.FileTitle(string(doc))
 	}
 	return title
-}
-
-func (r *retractions) noteTitle(doc []byte, title Title) {
-	if title == (Title{}) {
-		delete(r.titles, string(doc))
-		return
-	}
-	if r.titles == nil {
-		r.titles = map[string]Title{}
-	}
-	r.titles[string(doc)], r.valuesChanged = title, max(r.valuesChanged, title.valuesChanged)
 }
 
 // ValuesWithheldSince returns the documents with a withheld title or values that a shard may still have indexed at a revision of the
@@ -63,10 +52,10 @@ func (r *retractions) noteTitle(doc []byte, title Title) {
 func (s *Snapshot) ValuesWithheldSince(revision uint64) (docs []string) {
 	for i := range s.state.retractions {
 		r := &s.state.retractions[i]
-		if r.valuesChanged <= revision && len(r.unmarked) == 0 {
+		if r.ValuesChanged <= revision && len(r.Unmarked) == 0 {
 			continue
 		}
-		for doc, title := range r.titles {
+		for doc, title := range r.Titles {
 			if title.WithholdsSince(revision) {
 				docs = append(docs, doc)
 			}

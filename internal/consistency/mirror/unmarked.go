@@ -3,28 +3,14 @@ package mirror
 import (
 	"maps"
 	"slices"
-
-	"larkmoor.example/picket/internal/schema/keys"
-	"larkmoor.example/picket/internal/schema/wire"
 )
-
-func (r *retractions) noteUnmarked(doc []byte, v *wire.Version) {
-	if !keys.LabelUnchecked(string(doc), v) {
-		delete(r.unmarked, string(doc))
-		return
-	}
-	if r.unmarked == nil {
-		r.unmarked = map[string]struct{}{}
-	}
-	r.unmarked[string(doc)] = struct{}{}
-}
 
 // Unmarked lists the documents with retracted text whose fingerprints are still to be stored, or whose titles
 // or metadata are still to be checked.
 func (m *Mirror) Unmarked() (docs []string) {
 	for i := range m.state.retractions {
 		m.mu.RLock()
-		some := slices.Collect(maps.Keys(m.state.retractions[i].unmarked))
+		some := slices.Collect(maps.Keys(m.state.retractions[i].Unmarked))
 		m.mu.RUnlock()
 		docs = append(docs, some...)
 	}
@@ -35,6 +21,6 @@ func (m *Mirror) Unmarked() (docs []string) {
 func (m *Mirror) IsRetracted(doc string) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	d, _ := m.state.documents.row(m.state.document(doc))
-	return d.retracted || d.someRetracted
+	v := m.state.recordOf(doc)
+	return v.retracted || v.someRetracted
 }

@@ -12,14 +12,29 @@ import (
 
 // update calls change with the row of each name.
 func (t *table[Row]) update(n int, name func(i int) []byte, change func(i int, row *Row, in *sets)) {
-	t.eachNamed(n, name, func(i int, _ id, e *entry[Row], in *sets) { change(i, &e.row, in) })
+	t.eachNamed(n, name, func(i int, _ id, row *Row, in *sets) (references int32) {
+		change(i, row, in)
+		return 0
+	})
+}
+
+// set is update for one row that has no sets.
+func (t *table[Row]) set(name []byte, to Row) {
+	hash := t.hash(name)
+	s := &t.shards[t.number(hash)]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t.change(t.intern(name, hash), func(row *Row, _ *sets) (references int32) {
+		*row = to
+		return 0
+	})
 }
 
 // retain calls got with the id of each name, which means that name until the reference is released.
 func (t *table[Row]) retain(n int, name func(i int) []byte, got func(i int, retained id)) {
-	t.eachNamed(n, name, func(i int, retained id, e *entry[Row], _ *sets) {
-		e.references++
+	t.eachNamed(n, name, func(i int, retained id, _ *Row, _ *sets) (references int32) {
 		got(i, retained)
+		return 1
 	})
 }
 
@@ -32,11 +47,11 @@ func (t *table[Row]) release(n int, retained func(i int) id, change func(i int, 
 		lookups[i] = lookup{hash: uint64(retained(i)), id: retained(i), item: i} // an id has its hash's shard
 	}
 	t.eachByShard(lookups, t.warmRows, func(l lookup) {
-		t.change(l.id, func(e *entry[Row], _ *sets) { e.references -= change(l.item, &e.row) })
+		t.change(l.id, func(row *Row, _ *sets) int32 { return -change(l.item, row) })
 	})
 }
 
-func (t *table[Row]) eachNamed(n int, name func(i int) []byte, change func(int, id, *entry[Row], *sets)) {
+func (t *table[Row]) eachNamed(n int, name func(i int) []byte, change func(int, id, *Row, *sets) int32) {
 	room := t.scratch.lookups.take(n)
 	defer t.scratch.lookups.put(room)
 	lookups := (*room)[:n]
@@ -53,7 +68,7 @@ func (t *table[Row]) eachNamed(n int, name func(i int) []byte, change func(int, 
 	}
 	t.eachByShard(lookups, warm, func(l lookup) {
 		interned := t.intern(name(l.item), l.hash)
-		t.change(interned, func(e *entry[Row], in *sets) { change(l.item, interned, e, in) })
+		t.change(interned, func(row *Row, in *sets) int32 { return change(l.item, interned, row, in) })
 	})
 }
 
@@ -64,7 +79,7 @@ type census struct{ shards, names, nameBytes atomic.Int64 }
 // after another, and each would otherwise grow in a dozen steps.
 func (t *table[Row]) reserve(number id) {
 	if begun := t.loaded.shards.Add(1) - 1; begun > 0 {
-		t.rebuild(number, int(t.loaded.names.Load()/begun), int(t.loaded.nameBytes.Load()/begun))
+		t.rebuild(&t.shards[number], number, int(t.loaded.names.Load()/begun), int(t.loaded.nameBytes.Load()/begun))
 	}
 }
 

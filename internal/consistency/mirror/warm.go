@@ -62,7 +62,7 @@ func (t *table[Row]) warmRows(batch []lookup) (sum uint32) {
 	for _, l := range batch {
 		s, position := t.locate(l.id)
 		// An entry may span two cache lines. The one before it ends where it begins.
-		sum += s.entries[position].name + uint32(s.entries[max(1, position)-1].references)
+		sum += s.entries[position].name + s.entries[max(1, position)-1].name + uint32(s.referencesTo(position))
 	}
 	return sum
 }

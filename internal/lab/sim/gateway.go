@@ -29,6 +29,8 @@ type gateway struct {
 	waiting   []*query // for the mirror
 	leader    [2]int   // a guess
 	answered  int
+	// saved has every mirror that it has saved, oldest first. It outlasts a crash.
+	saved [][]byte
 }
 
 func (g *gateway) start() {
@@ -38,7 +40,8 @@ func (g *gateway) start() {
 	g.up, g.mirror, g.following, g.waiting = true, nil, [2]bool{}, nil
 	g.fencer = fence.New(fence.Config{Replicas: g.w.voters, Poll: g.pollForFence, After: g.after,
 		Now: func() fence.Instant { return fence.Instant{Wall: g.Now().UnixMicro(), Elapsed: g.w.now} }})
-	g.load()
+	g.resumeOrLoad()
+	g.keepSaved()
 	for _, s := range token.Stores {
 		g.keepFresh(s)
 	}
@@ -131,7 +134,7 @@ func (g *gateway) checkMirror() {
 	err := g.mirror.Progress().Err
 	if errors.Is(err, fence.ErrGone) && g.w.model.setback != nil {
 		g.mirror, err = nil, nil
-		g.load()
+		g.resumeOrLoad()
 	}
 	g.w.must(err)
 }
@@ -176,37 +179,38 @@ func (g *gateway) announce(m *mirror.Mirror, s token.Store) {
 
 // load scans one store and then the other, from any replicas, however stale.
 func (g *gateway) load() {
-	m := mirror.New()
-	g.scan(m, token.Permissions, func(first *wire.Position) {
-		g.scan(m, token.Versions, func(second *wire.Position) {
-			m.Start([2]*wire.Position{first, second})
+	m, all := mirror.New(), keys.Through(keys.Control)
+	g.scan(token.Permissions, all, func(first *wire.ScanResponse) {
+		g.w.must(m.Load(token.Permissions, first.Ops))
+		g.scan(token.Versions, all, func(second *wire.ScanResponse) {
+			g.w.must(m.Load(token.Versions, second.Ops))
+			m.Start([2]*wire.Position{first.Position, second.Position})
 			g.mirror = m
 			g.checkMirror()
 		})
 	})
 }
 
-func (g *gateway) scan(m *mirror.Mirror, s token.Store, done func(*wire.Position)) {
+func (g *gateway) scan(s token.Store, buckets keys.Set, done func(*wire.ScanResponse)) {
 	from := g.w.address(&g.process, s, g.w.rand.IntN(g.w.voters[s]))
 	call(&g.process, from, callTimeout, func(r *replica.Replica, reply func(*wire.ScanResponse, error)) {
-		reply(scanAll(r))
+		reply(scanAll(r, buckets))
 	}, func(all *wire.ScanResponse, err error) {
 		if at := all.GetPosition(); err != nil || !g.witnesses[s].Accept(at.Point.History, at.Point.Revision, at.Term) {
-			g.after(g.w.about(4*retryPause), func() { g.scan(m, s, done) })
+			g.after(g.w.about(4*retryPause), func() { g.scan(s, buckets, done) })
 			return
 		}
-		g.w.must(m.Load(s, all.Ops))
-		done(all.Position)
+		done(all)
 	})
 }
 
-func scanAll(r *replica.Replica) (*wire.ScanResponse, error) {
+func scanAll(r *replica.Replica, buckets keys.Set) (*wire.ScanResponse, error) {
 	view, err := r.View(0)
 	if err != nil {
 		return nil, err
 	}
 	defer view.Close()
-	all, req := &wire.ScanResponse{Position: view.Position}, &wire.ScanRequest{Buckets: keys.Through(keys.Control)}
+	all, req := &wire.ScanResponse{Position: view.Position}, &wire.ScanRequest{Buckets: buckets}
 	for {
 		page, err := r.Page(view, req)
 		if all.Ops, req.Start = append(all.Ops, page.Ops...), page.Next; err != nil || page.Next == nil {

@@ -30,6 +30,7 @@ var symptoms = map[planted.Bug]string{
 	planted.UnbrokenSeal:       "going back: ",
 	planted.UnconfirmedSeal:    "going back: ",
 	planted.NoteBeforeRollback: "going back: ",
+	planted.UncheckedMirror:    "one snapshot: ",
 	planted.SealedUnheard:      "going back: ",
 }
 

@@ -21,7 +21,7 @@ type Counts struct {
 	Events, Faults, BadDisks, Elections, Transfers             int
 	Replacements, Setbacks, Holds, HistoryRefusals, Rehearsals int
 	Repairs, BuildChanges, Raises                              int
-	Acknowledged, Answered, Refused                            int
+	Acknowledged, Answered, Refused, Resumed                   int
 }
 
 // Add adds another run's counts.
@@ -30,7 +30,7 @@ func (c *Counts) Add(o Counts) {
 		c.Replacements + o.Replacements, c.Setbacks + o.Setbacks, c.Holds + o.Holds,
 		c.HistoryRefusals + o.HistoryRefusals, c.Rehearsals + o.Rehearsals,
 		c.Repairs + o.Repairs, c.BuildChanges + o.BuildChanges, c.Raises + o.Raises,
-		c.Acknowledged + o.Acknowledged, c.Answered + o.Answered, c.Refused + o.Refused}
+		c.Acknowledged + o.Acknowledged, c.Answered + o.Answered, c.Refused + o.Refused, c.Resumed + o.Resumed}
 }
 
 // A Result is the end of one run.

@@ -58,6 +58,7 @@ func TestSeeds(t *testing.T) {
 	require.Greater(t, total.Answered, 20*seeds)
 	require.Greater(t, total.Acknowledged, 20*seeds)
 	require.Positive(t, total.Rehearsals)
+	require.Positive(t, total.Resumed, "no gateway used a saved mirror")
 	require.Positive(t, total.Repairs)
 	require.Positive(t, total.Raises)
 	require.Positive(t, total.HistoryRefusals, "no replica served before it had all of the history")
