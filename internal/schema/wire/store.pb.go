@@ -1174,7 +1174,9 @@ type FollowRequest struct {
 	// Includes old values, times and authors.
 	Audit bool `protobuf:"varint,4,opt,name=audit,proto3" json:"audit,omitempty"`
 	// Version records may come without their fingerprints, as they do in a poll's reply.
-	Abridged      bool `protobuf:"varint,6,opt,name=abridged,proto3" json:"abridged,omitempty"`
+	Abridged bool `protobuf:"varint,6,opt,name=abridged,proto3" json:"abridged,omitempty"`
+	// Only the next change is wanted. A replica may send more all the same.
+	OnlyNext      bool `protobuf:"varint,20,opt,name=only_next,json=onlyNext,proto3" json:"only_next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,6 +1242,13 @@ func (x *FollowRequest) GetAudit() bool {
 func (x *FollowRequest) GetAbridged() bool {
 	if x != nil {
 		return x.Abridged
+	}
+	return false
+}
+
+func (x *FollowRequest) GetOnlyNext() bool {
+	if x != nil {
+		return x.OnlyNext
 	}
 	return false
 }
@@ -1768,13 +1777,14 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\tTestimony\x12&\n" +
 	"\x04seen\x18\x01 \x01(\v2\x12.picket.wire.PointR\x04seen\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\x12\x16\n" +
-	"\x06synced\x18\x03 \x01(\bR\x06synced\"\xa4\x01\n" +
+	"\x06synced\x18\x03 \x01(\bR\x06synced\"\xc1\x01\n" +
 	"\rFollowRequest\x12(\n" +
 	"\x05after\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05after\x12\x18\n" +
 	"\abuckets\x18\x02 \x01(\fR\abuckets\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x14\n" +
 	"\x05audit\x18\x04 \x01(\bR\x05audit\x12\x1a\n" +
-	"\babridged\x18\x06 \x01(\bR\babridgedJ\x04\b\x05\x10\x06\"\xfb\x02\n" +
+	"\babridged\x18\x06 \x01(\bR\babridged\x12\x1b\n" +
+	"\tonly_next\x18\x14 \x01(\bR\bonlyNextJ\x04\b\x05\x10\x06\"\xfb\x02\n" +
 	"\bPosition\x12(\n" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x127\n" +
 	"\rhighest_stamp\x18\x02 \x01(\v2\x12.picket.wire.PointR\fhighestStamp\x12%\n" +

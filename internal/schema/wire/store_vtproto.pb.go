@@ -1091,6 +1091,18 @@ func (m *FollowRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyNext {
+		i--
+		if m.OnlyNext {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Abridged {
 		i--
 		if m.Abridged {
@@ -1946,6 +1958,9 @@ func (m *FollowRequest) SizeVT() (n int) {
 	}
 	if m.Abridged {
 		n += 2
+	}
+	if m.OnlyNext {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4947,6 +4962,26 @@ func (m *FollowRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Abridged = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyNext", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyNext = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -111,8 +111,12 @@ func (r *Replica) unfiltered(req *wire.FollowRequest) (*wire.Batch, error) {
 	if after := req.After.GetRevision(); req.After.GetHistory() == applied.History && after >= applied.Revision {
 		return &wire.Batch{History: applied.History, After: after, Through: after}, nil
 	}
+	limit := r.cfg.PageBytes
+	if req.OnlyNext {
+		limit = 1
+	}
 	if _, abridges := r.cfg.Machine.(state.Abridger); !req.Audit && (req.Abridged || !abridges) {
-		if batch := r.feed.Changes(req.After, r.cfg.PageBytes); batch != nil {
+		if batch := r.feed.Changes(req.After, limit); batch != nil {
 			return batch, nil
 		}
 	}
@@ -121,7 +125,7 @@ func (r *Replica) unfiltered(req *wire.FollowRequest) (*wire.Batch, error) {
 		return nil, err
 	}
 	defer view.Close()
-	batch, err := view.Changes(req.After, r.cfg.PageBytes)
+	batch, err := view.Changes(req.After, limit)
 	if errors.Is(err, state.ErrHistoryMissing) && r.historyLost.Load() && !req.Audit {
 		after := req.After.GetRevision() // a follower can do without it, by scanning
 		return &wire.Batch{History: applied.History, After: after, Through: after, Gone: true}, nil
