@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster/display"
+	"larkmoor.example/picket/internal/ingest/dates"
 	"larkmoor.example/picket/internal/ingest/rules"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 const relationsHelp = `Objects and subjects are written TYPE:ID.
@@ -19,18 +23,26 @@ const relationsHelp = `Objects and subjects are written TYPE:ID.
   group                member     user or group
   doc or folder        viewer     user or group
   doc or folder        blocked    user or group (a wall: it beats every grant)
-  doc or folder        parent     folder`
+  doc or folder        parent     folder
+  doc or folder        requires   group (only its members may read, whatever else they are granted)
+  doc or folder        inherit    false (the viewers above it don't count)`
 
 func grantCommand() *cobra.Command {
-	return permissionCommand(&cobra.Command{
-		Use:     "grant --dir DIR OBJECT RELATION SUBJECT",
-		Short:   "Add a relationship, or set a level",
-		Long:    "Add a relationship, or set a level. " + relationsHelp + "\n  user, doc or folder  level      0 to 255",
-		Example: "  picket grant --dir DIR folder:claims viewer group:adjusters\n  picket grant --dir DIR user:ana level 2",
-		Args:    cobra.ExactArgs(3),
+	var end endFlags
+	cmd := permissionCommand(&cobra.Command{
+		Use:   "grant --dir DIR OBJECT RELATION SUBJECT",
+		Short: "Add a relationship, or set a level",
+		Long:  "Add a relationship, or set a level. " + relationsHelp + "\n  user, doc or folder  level      0 to 255",
+		Example: "  picket grant --dir DIR folder:claims viewer group:adjusters\n  picket grant --dir DIR user:ana level 2\n" +
+			"  picket grant --dir DIR group:adjusters member user:carl --until 2030-04-01",
+		Args: cobra.ExactArgs(3),
 	}, func(args []string) (*picketv1.PermissionChange, error) {
 		if args[1] != "level" {
-			return &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: relationshipOf(args)}}, nil
+			r := relationshipOf(args)
+			return &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: r}}, end.addTo(r)
+		}
+		if end.until != nil || end.never {
+			return nil, errors.New("--until and --never-ends are for viewer and member only: a level lasts until it is set again")
 		}
 		level, err := strconv.ParseUint(args[2], 10, 8)
 		if err != nil {
@@ -39,6 +51,34 @@ func grantCommand() *cobra.Command {
 		set := &picketv1.Level{Object: args[0], Level: new(uint32(level))}
 		return &picketv1.PermissionChange{Change: &picketv1.PermissionChange_SetLevel{SetLevel: set}}, nil
 	})
+	cmd.Flags().Func("until", "the `time` at which a viewer or member ends, such as 2030-04-01 (that day's start) or 2030-03-31T17:00:00Z",
+		func(text string) error {
+			end.until = &text
+			return nil
+		})
+	cmd.Flags().BoolVar(&end.never, "never-ends", false, "clear the until of a viewer or member, which otherwise stays; needs the scope lift")
+	cmd.MarkFlagsMutuallyExclusive("until", "never-ends")
+	zoneFlag(cmd, &end.zone)
+	return cmd
+}
+
+// endFlags say when a grant ends. An empty --until, as from an unset variable, is an error and not a grant for good.
+type endFlags struct {
+	until *string
+	zone  *time.Location
+	never bool
+}
+
+func (f *endFlags) addTo(r *picketv1.Relationship) error {
+	if r.NeverEnds = f.never; f.until == nil {
+		return nil
+	}
+	at, err := dates.Parse(*f.until, f.zone)
+	if err != nil {
+		return fmt.Errorf("--until: %w", err)
+	}
+	r.Until = timestamppb.New(at)
+	return nil
 }
 
 func revokeCommand() *cobra.Command {
@@ -108,7 +148,7 @@ func permissionCommand(cmd *cobra.Command, parse func(args []string) (*picketv1.
 		if preview.wanted() {
 			return preview.print(cmd, c, req)
 		}
-		if add := change.GetAdd(); add != nil && add.Relation != "blocked" && !req.AllowUnknown {
+		if add := change.GetAdd(); add != nil && add.Relation != "blocked" && !keys.IsLimit(add.Relation) && !req.AllowUnknown {
 			// The store refuses a misspelt wall, but a grant may be a newcomer's first.
 			warnOfUnknown(cmd, c, add.Subject, add.Object)
 		}

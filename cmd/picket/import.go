@@ -8,7 +8,6 @@ import (
 
 	"larkmoor.example/picket/internal/cluster/display"
 	"larkmoor.example/picket/internal/ingest/importer"
-	"larkmoor.example/picket/internal/ingest/source"
 )
 
 func importCommand() *cobra.Command {
@@ -46,10 +45,7 @@ Only what differs is written, so the same command also finishes an interrupted i
 	byPath := cmd.Flags().Bool("by-path", false, "from now on, let walls and levels follow only whole files in these folders, "+
 		"since their source owns their access lists; needs the scope lift, and --by-path=false ends it")
 	maxRemovals := cmd.Flags().Int("max-removals", 0, "withdraw up to this many documents whose files are gone, even if a disk seems to be missing")
-	cmd.Flags().Func("zone", "the time `zone` of expiries and Parquet timestamps that have none, such as Europe/Berlin", func(name string) (err error) {
-		options.Zone, err = source.ParseZone(name)
-		return err
-	})
+	zoneFlag(cmd, &options.Zone)
 	cacheDir := cacheFlag(cmd, target)
 	asJSON := cmd.Flags().Bool("json", false, "print the counts as JSON")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {

@@ -10,6 +10,7 @@ import (
 
 	"larkmoor.example/picket/internal/cluster/display"
 	"larkmoor.example/picket/internal/ingest/age"
+	"larkmoor.example/picket/internal/ingest/dates"
 	"larkmoor.example/picket/internal/ingest/importer"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
@@ -23,7 +24,8 @@ func syncCommand() *cobra.Command {
 the source loaded, and that the files no longer list, are removed.
 
 A sync never lifts what a person or another source closed, and a missing row never opens
-access. Such changes are held back and listed, until picket lift applies them.
+access. Such changes are held back and listed, until picket lift applies them. With --authoritative,
+the walls, levels, requires, inherit and until that the source alone set follow its files instead.
 A stale file only closes access, and the command exits with 1. A later --as-of says that it is current.
 
 On the way, nobody sees what neither the old nor the new permissions allow.
@@ -37,6 +39,9 @@ The same command finishes an interrupted sync.`,
 	loadFlags(cmd, &options.Source, &options.AllowUnknown, &options.AsOf)
 	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the differences and write nothing")
 	cmd.Flags().BoolVar(&options.Complete, "complete", false, "accept a file that seems to be cut short")
+	cmd.Flags().BoolVar(&options.Authoritative, "authoritative", false,
+		"lift the restrictions that only this source set, and that its files no longer have; needs the scope lift")
+	zoneFlag(cmd, &options.Zone)
 	maxRemovals := cmd.Flags().Uint32("max-removals", 0,
 		"refuse to remove more (default: 5% of the source's permissions, and at least 10)")
 	preview := addPreviewFlags(cmd)
@@ -88,4 +93,11 @@ func loadFlags(cmd *cobra.Command, source *string, allowUnknown *bool, asOf *tim
 			return err
 		})
 	cmd.PreRunE = func(*cobra.Command, []string) error { return validate.Source(*source) }
+}
+
+func zoneFlag(cmd *cobra.Command, zone **time.Location) {
+	cmd.Flags().Func("zone", "the time `zone` of dates and times that have none, such as Europe/Berlin", func(name string) (err error) {
+		*zone, err = dates.ParseZone(name)
+		return err
+	})
 }

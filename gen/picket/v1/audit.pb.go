@@ -38,6 +38,8 @@ const (
 	// The document, or every one of its chunks.
 	Denial_KIND_RETRACTED Denial_Kind = 6
 	Denial_KIND_EXPIRED   Denial_Kind = 7
+	// Something in the chain requires a group that the user isn't in.
+	Denial_KIND_REQUIRES Denial_Kind = 8
 )
 
 // Enum value maps for Denial_Kind.
@@ -51,6 +53,7 @@ var (
 		5: "KIND_NO_DOCUMENT",
 		6: "KIND_RETRACTED",
 		7: "KIND_EXPIRED",
+		8: "KIND_REQUIRES",
 	}
 	Denial_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -61,6 +64,7 @@ var (
 		"KIND_NO_DOCUMENT": 5,
 		"KIND_RETRACTED":   6,
 		"KIND_EXPIRED":     7,
+		"KIND_REQUIRES":    8,
 	}
 )
 
@@ -370,6 +374,7 @@ type Denial struct {
 	// One sentence, for people.
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// For a wall, both paths. For a level, the user alone, and the objects up to the one that asks for required_level.
+	// The same goes for a required group.
 	Path          *AccessPath `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1191,7 +1196,8 @@ type RecordedChange struct {
 	Time *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
 	// The credential: "admin" or "key:NAME".
 	Author string `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
-	// Of permissions: granted, revoked, walled, unwalled, joined, left, moved, unfiled, level set, suspended or resumed.
+	// Of permissions: granted, revoked, walled, unwalled, joined, left, moved, unfiled, level set, suspended, resumed,
+	// required, unrequired, inheritance stopped, inheritance resumed, end set or end cleared.
 	// Of documents: put, retracted, withdrawn, expiry set, held, hold released or purged.
 	Action string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
 	// As in a Relationship.
@@ -1344,11 +1350,11 @@ const file_picket_v1_audit_proto_rawDesc = "" +
 	"\n" +
 	"principals\x18\x01 \x03(\tR\n" +
 	"principals\x12\x18\n" +
-	"\aobjects\x18\x02 \x03(\tR\aobjects\"\x9a\x02\n" +
+	"\aobjects\x18\x02 \x03(\tR\aobjects\"\xad\x02\n" +
 	"\x06Denial\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.picket.v1.Denial.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12)\n" +
-	"\x04path\x18\x03 \x01(\v2\x15.picket.v1.AccessPathR\x04path\"\x9e\x01\n" +
+	"\x04path\x18\x03 \x01(\v2\x15.picket.v1.AccessPathR\x04path\"\xb1\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_NO_GRANT\x10\x01\x12\r\n" +
@@ -1358,7 +1364,8 @@ const file_picket_v1_audit_proto_rawDesc = "" +
 	"\x0eKIND_SUSPENDED\x10\x04\x12\x14\n" +
 	"\x10KIND_NO_DOCUMENT\x10\x05\x12\x12\n" +
 	"\x0eKIND_RETRACTED\x10\x06\x12\x10\n" +
-	"\fKIND_EXPIRED\x10\a\"\x92\x02\n" +
+	"\fKIND_EXPIRED\x10\a\x12\x11\n" +
+	"\rKIND_REQUIRES\x10\b\"\x92\x02\n" +
 	"\rWhoSawRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12.\n" +

@@ -82,7 +82,7 @@ type ListPermissionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the first page. Later pages repeat the other fields.
 	PageToken string `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// Also asks for sources, held and pinned.
+	// Also asks for sources, held and pinned, and lists each until by itself too, since it has sources of its own.
 	WithSources bool `protobuf:"varint,2,opt,name=with_sources,json=withSources,proto3" json:"with_sources,omitempty"`
 	// Asks only for held and source_notes.
 	OnlyHeld bool `protobuf:"varint,3,opt,name=only_held,json=onlyHeld,proto3" json:"only_held,omitempty"`

@@ -726,7 +726,9 @@ type ObjectAccess struct {
 	// Its parent doesn't just mirror the place of a file: a person, a source or a question has had a say.
 	ParentChosen bool `protobuf:"varint,10,opt,name=parent_chosen,json=parentChosen,proto3" json:"parent_chosen,omitempty"`
 	// One of its walls, or its level, has come with an open question.
-	Provisional   bool `protobuf:"varint,11,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Provisional bool `protobuf:"varint,11,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// As in HeldItem.
+	Limits        []string `protobuf:"bytes,12,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,6 +838,13 @@ func (x *ObjectAccess) GetProvisional() bool {
 		return x.Provisional
 	}
 	return false
+}
+
+func (x *ObjectAccess) GetLimits() []string {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
 }
 
 // A move that a feed has declared with moved_from, and that has been applied.
@@ -1340,7 +1349,7 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x16DescribeAccessResponse\x121\n" +
 	"\aobjects\x18\x01 \x03(\v2\x17.picket.v1.ObjectAccessR\aobjects\x12-\n" +
 	"\x12permissions_hidden\x18\x02 \x01(\bR\x11permissionsHidden\x12!\n" +
-	"\fholds_hidden\x18\x03 \x01(\bR\vholdsHidden\"\xd6\x02\n" +
+	"\fholds_hidden\x18\x03 \x01(\bR\vholdsHidden\"\xee\x02\n" +
 	"\fObjectAccess\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12*\n" +
@@ -1353,7 +1362,8 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\acut_off\x18\t \x01(\bR\x06cutOff\x12#\n" +
 	"\rparent_chosen\x18\n" +
 	" \x01(\bR\fparentChosen\x12 \n" +
-	"\vprovisional\x18\v \x01(\bR\vprovisional\"\xec\x01\n" +
+	"\vprovisional\x18\v \x01(\bR\vprovisional\x12\x16\n" +
+	"\x06limits\x18\f \x03(\tR\x06limits\"\xec\x01\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x0e\n" +

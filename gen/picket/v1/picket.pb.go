@@ -243,7 +243,11 @@ type WritePermissionsRequest struct {
 	// becomes the source's latest. Without, the request fails as OVERTAKEN unless it still is.
 	// Loads whose ids differ only after a "/" may run side by side. An earlier one then fails only if it would resume
 	// a user, raise a clearance or move something, or if the two ids have a "#" and differ only after that.
-	ExportId      string `protobuf:"bytes,12,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
+	ExportId string `protobuf:"bytes,12,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
+	// The source owns its rules. A wall, level, requires, inherit or until that it alone has is lifted when its row is missing or
+	// weaker, and isn't kept by what the source takes out of a group or folder. Suspensions stay. It needs a source and
+	// the scope lift, and has no effect with keep_pins.
+	Authoritative bool `protobuf:"varint,13,opt,name=authoritative,proto3" json:"authoritative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +366,13 @@ func (x *WritePermissionsRequest) GetExportId() string {
 	return ""
 }
 
+func (x *WritePermissionsRequest) GetAuthoritative() bool {
+	if x != nil {
+		return x.Authoritative
+	}
+	return false
+}
+
 type PermissionChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Change:
@@ -376,7 +387,7 @@ type PermissionChange struct {
 	// Stands in for the request's source.
 	Source string `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
 	// In a load, with remove, resume or a level of 0: the source doesn't say so,
-	// but only lacks the row. That may close access, and never opens it.
+	// but only lacks the row. That may close access, and opens it only in an authoritative load.
 	Missing       bool `protobuf:"varint,8,opt,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -968,11 +979,22 @@ func (x *UnknownName) GetSimilar() string {
 //	doc or folder   viewer     user or group
 //	doc or folder   blocked    user or group
 //	doc or folder   parent     folder (one at most: adding another moves it)
+//	doc or folder   requires   group (only its members may read, whatever else they are granted)
+//	doc or folder   inherit    "false" (the viewers above it don't count)
+//
+// The relations viewer_until and member_until stand for the until of a viewer or a member alone, and grant nothing.
+// Held changes, and listings with sources, have them.
 type Relationship struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Object        string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
-	Relation      string                 `protobuf:"bytes,2,opt,name=relation,proto3" json:"relation,omitempty"`
-	Subject       string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Object   string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	Relation string                 `protobuf:"bytes,2,opt,name=relation,proto3" json:"relation,omitempty"`
+	Subject  string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	// From this time a viewer is nothing, and a member has only the group's walls. Adding the relationship again without
+	// one keeps it, also once it has passed. A later one needs the scope lift, and a person or the source that set it.
+	// A removal ignores it.
+	Until *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=until,proto3" json:"until,omitempty"`
+	// Clears the until, on the same terms.
+	NeverEnds     bool `protobuf:"varint,5,opt,name=never_ends,json=neverEnds,proto3" json:"never_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1026,6 +1048,20 @@ func (x *Relationship) GetSubject() string {
 		return x.Subject
 	}
 	return ""
+}
+
+func (x *Relationship) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *Relationship) GetNeverEnds() bool {
+	if x != nil {
+		return x.NeverEnds
+	}
+	return false
 }
 
 // A user's clearance, or the clearance that a doc or folder requires: 0 to
@@ -3718,7 +3754,7 @@ var File_picket_v1_picket_proto protoreflect.FileDescriptor
 
 const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
-	"\x16picket/v1/picket.proto\x12\tpicket.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc8\x03\n" +
+	"\x16picket/v1/picket.proto\x12\tpicket.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xee\x03\n" +
 	"\x17WritePermissionsRequest\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.picket.v1.PermissionChangeR\achanges\x12\x1d\n" +
 	"\n" +
@@ -3735,7 +3771,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	" \x01(\fR\n" +
 	"sourceNote\x125\n" +
 	"\x14expected_source_note\x18\v \x01(\fH\x00R\x12expectedSourceNote\x88\x01\x01\x12\x1b\n" +
-	"\texport_id\x18\f \x01(\tR\bexportIdB\x17\n" +
+	"\texport_id\x18\f \x01(\tR\bexportId\x12$\n" +
+	"\rauthoritative\x18\r \x01(\bR\rauthoritativeB\x17\n" +
 	"\x15_expected_source_note\"\xe1\x02\n" +
 	"\x10PermissionChange\x12+\n" +
 	"\x03add\x18\x01 \x01(\v2\x17.picket.v1.RelationshipH\x00R\x03add\x121\n" +
@@ -3792,11 +3829,14 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\";\n" +
 	"\vUnknownName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\asimilar\x18\x02 \x01(\tR\asimilar\"\\\n" +
+	"\asimilar\x18\x02 \x01(\tR\asimilar\"\xad\x01\n" +
 	"\fRelationship\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x1a\n" +
 	"\brelation\x18\x02 \x01(\tR\brelation\x12\x18\n" +
-	"\asubject\x18\x03 \x01(\tR\asubject\"D\n" +
+	"\asubject\x18\x03 \x01(\tR\asubject\x120\n" +
+	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x1d\n" +
+	"\n" +
+	"never_ends\x18\x05 \x01(\bR\tneverEnds\"D\n" +
 	"\x05Level\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x19\n" +
 	"\x05level\x18\x02 \x01(\rH\x00R\x05level\x88\x01\x01B\b\n" +
@@ -4161,76 +4201,77 @@ var file_picket_v1_picket_proto_depIdxs = []int32{
 	1,  // 6: picket.v1.HeldChange.reason:type_name -> picket.v1.HeldChange.Reason
 	9,  // 7: picket.v1.CheckNamesResponse.unknown:type_name -> picket.v1.UnknownName
 	44, // 8: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
-	6,  // 9: picket.v1.WritePermissionsResponse.held:type_name -> picket.v1.HeldChange
-	10, // 10: picket.v1.WritePermissionsResponse.still_allowed:type_name -> picket.v1.Relationship
-	16, // 11: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
-	14, // 12: picket.v1.PutDocumentsRequest.load:type_name -> picket.v1.Load
-	2,  // 13: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
-	45, // 14: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
-	18, // 15: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
-	55, // 16: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
-	55, // 17: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
-	46, // 18: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
-	17, // 19: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
-	47, // 20: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
-	48, // 21: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
-	15, // 22: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
-	21, // 23: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
-	55, // 24: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
-	49, // 25: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
-	0,  // 26: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
-	50, // 27: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
-	28, // 28: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
-	26, // 29: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
-	56, // 30: picket.v1.Condition.eq:type_name -> google.protobuf.Value
-	57, // 31: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
-	56, // 32: picket.v1.Condition.gt:type_name -> google.protobuf.Value
-	56, // 33: picket.v1.Condition.gte:type_name -> google.protobuf.Value
-	56, // 34: picket.v1.Condition.lt:type_name -> google.protobuf.Value
-	56, // 35: picket.v1.Condition.lte:type_name -> google.protobuf.Value
-	27, // 36: picket.v1.Condition.not:type_name -> picket.v1.Condition
-	35, // 37: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
-	0,  // 38: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
-	33, // 39: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
-	32, // 40: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
-	31, // 41: picket.v1.SearchResponse.profile:type_name -> picket.v1.Stage
-	34, // 42: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
-	51, // 43: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
-	29, // 44: picket.v1.Result.matches:type_name -> picket.v1.Match
-	29, // 45: picket.v1.Result.title_matches:type_name -> picket.v1.Match
-	52, // 46: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
-	53, // 47: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
-	36, // 48: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
-	54, // 49: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
-	37, // 50: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
-	16, // 51: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
-	55, // 52: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
-	57, // 53: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	27, // 54: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	57, // 55: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	3,  // 56: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
-	7,  // 57: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
-	13, // 58: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
-	20, // 59: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
-	23, // 60: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
-	25, // 61: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
-	40, // 62: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
-	38, // 63: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
-	42, // 64: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
-	12, // 65: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
-	8,  // 66: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
-	19, // 67: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
-	22, // 68: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
-	24, // 69: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
-	30, // 70: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
-	41, // 71: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
-	39, // 72: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
-	43, // 73: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
-	65, // [65:74] is the sub-list for method output_type
-	56, // [56:65] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	55, // 9: picket.v1.Relationship.until:type_name -> google.protobuf.Timestamp
+	6,  // 10: picket.v1.WritePermissionsResponse.held:type_name -> picket.v1.HeldChange
+	10, // 11: picket.v1.WritePermissionsResponse.still_allowed:type_name -> picket.v1.Relationship
+	16, // 12: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
+	14, // 13: picket.v1.PutDocumentsRequest.load:type_name -> picket.v1.Load
+	2,  // 14: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
+	45, // 15: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
+	18, // 16: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
+	55, // 17: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
+	55, // 18: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
+	46, // 19: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
+	17, // 20: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
+	47, // 21: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
+	48, // 22: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
+	15, // 23: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
+	21, // 24: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
+	55, // 25: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
+	49, // 26: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
+	0,  // 27: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
+	50, // 28: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
+	28, // 29: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
+	26, // 30: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
+	56, // 31: picket.v1.Condition.eq:type_name -> google.protobuf.Value
+	57, // 32: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
+	56, // 33: picket.v1.Condition.gt:type_name -> google.protobuf.Value
+	56, // 34: picket.v1.Condition.gte:type_name -> google.protobuf.Value
+	56, // 35: picket.v1.Condition.lt:type_name -> google.protobuf.Value
+	56, // 36: picket.v1.Condition.lte:type_name -> google.protobuf.Value
+	27, // 37: picket.v1.Condition.not:type_name -> picket.v1.Condition
+	35, // 38: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
+	0,  // 39: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
+	33, // 40: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
+	32, // 41: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
+	31, // 42: picket.v1.SearchResponse.profile:type_name -> picket.v1.Stage
+	34, // 43: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
+	51, // 44: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
+	29, // 45: picket.v1.Result.matches:type_name -> picket.v1.Match
+	29, // 46: picket.v1.Result.title_matches:type_name -> picket.v1.Match
+	52, // 47: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
+	53, // 48: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
+	36, // 49: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
+	54, // 50: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
+	37, // 51: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
+	16, // 52: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
+	55, // 53: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
+	57, // 54: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	27, // 55: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	57, // 56: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	3,  // 57: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
+	7,  // 58: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
+	13, // 59: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
+	20, // 60: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
+	23, // 61: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
+	25, // 62: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
+	40, // 63: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
+	38, // 64: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
+	42, // 65: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
+	12, // 66: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
+	8,  // 67: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
+	19, // 68: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
+	22, // 69: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
+	24, // 70: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
+	30, // 71: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
+	41, // 72: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
+	39, // 73: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
+	43, // 74: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
+	66, // [66:75] is the sub-list for method output_type
+	57, // [57:66] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_picket_proto_init() }

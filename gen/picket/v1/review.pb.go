@@ -631,7 +631,9 @@ type HeldItem struct {
 	// It isn't loaded.
 	Waits bool `protobuf:"varint,9,opt,name=waits,proto3" json:"waits,omitempty"`
 	// The suspicion's traces are listed rarest first. A listing without a name has 20 at most, and this counts the rest.
-	MoreTraces    uint32 `protobuf:"varint,10,opt,name=more_traces,json=moreTraces,proto3" json:"more_traces,omitempty"`
+	MoreTraces uint32 `protobuf:"varint,10,opt,name=more_traces,json=moreTraces,proto3" json:"more_traces,omitempty"`
+	// Each is "requires GROUP", "inherit false" or "SUBJECT until TIME".
+	Limits        []string `protobuf:"bytes,11,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +736,13 @@ func (x *HeldItem) GetMoreTraces() uint32 {
 		return x.MoreTraces
 	}
 	return 0
+}
+
+func (x *HeldItem) GetLimits() []string {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
 }
 
 type QuoteTracesRequest struct {
@@ -1256,7 +1265,7 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05giver\x18\x02 \x01(\tR\x05giver\x122\n" +
 	"\x06opened\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06opened\x12'\n" +
-	"\x04held\x18\x04 \x03(\v2\x13.picket.v1.HeldItemR\x04held\"\xd9\x02\n" +
+	"\x04held\x18\x04 \x03(\v2\x13.picket.v1.HeldItemR\x04held\"\xf1\x02\n" +
 	"\bHeldItem\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x122\n" +
 	"\tsuspicion\x18\x02 \x01(\v2\x14.picket.v1.SuspicionR\tsuspicion\x12\x19\n" +
@@ -1270,7 +1279,8 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"\x05waits\x18\t \x01(\bR\x05waits\x12\x1f\n" +
 	"\vmore_traces\x18\n" +
 	" \x01(\rR\n" +
-	"moreTraces\"M\n" +
+	"moreTraces\x12\x16\n" +
+	"\x06limits\x18\v \x03(\tR\x06limits\"M\n" +
 	"\x12QuoteTracesRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x16\n" +

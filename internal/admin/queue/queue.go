@@ -37,6 +37,7 @@ type Held struct {
 	Through      string    `json:"through,omitempty"`
 	Reason       string    `json:"reason"`
 	KeptOut      []string  `json:"kept_out,omitempty"`
+	Limits       []string  `json:"limits,omitempty"`
 	Level        uint32    `json:"level,omitempty"`
 	Withheld     bool      `json:"withheld,omitempty"`
 	ExpiresAt    time.Time `json:"expires_at,omitzero"`
@@ -104,7 +105,7 @@ func heldOf(item *picketv1.HeldItem) Held {
 	s := item.GetSuspicion()
 	held := Held{
 		Object: item.Object, Reason: strings.ToLower(strings.TrimPrefix(s.GetReason().String(), "REASON_")),
-		KeptOut: item.KeptOut, Level: item.Level, Withheld: item.Withheld, ExpiresAt: timeOf(item.ExpiresAt),
+		KeptOut: item.KeptOut, Limits: item.Limits, Level: item.Level, Withheld: item.Withheld, ExpiresAt: timeOf(item.ExpiresAt),
 		Retracted: item.Retracted, TextHeldBack: item.TextHeldBack, Chunks: s.GetChunks(), Waits: item.Waits,
 		SharedName: s.GetName(), SharedFolder: s.GetFolder(), MoreTraces: item.MoreTraces,
 	}

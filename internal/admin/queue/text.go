@@ -100,6 +100,7 @@ func (h Held) effects() []string {
 	}
 	return slices.DeleteFunc([]string{
 		when(len(h.KeptOut) > 0, "keeps out %s", display.Safe(strings.Join(h.KeptOut, ", "))),
+		when(len(h.Limits) > 0, "%s", display.Safe(strings.Join(h.Limits, ", "))),
 		when(h.Level > 0, "needs level %d", h.Level),
 		when(h.Withheld, "withheld from its folder's readers"),
 		when(!h.ExpiresAt.IsZero(), "expires %s", h.ExpiresAt.Format(time.RFC3339)),

@@ -26,6 +26,8 @@ type Fact struct {
 	Target   *Object
 	// WallsOnly says that a membership or parent grants nothing.
 	WallsOnly bool
+	// Until is the time of an end, in microseconds since 1970.
+	Until int64
 }
 
 // Objects is by name.
@@ -82,9 +84,9 @@ func (r *Reader) Objects(ctx context.Context, names []string, within Span) (Obje
 }
 
 func (l *loader) fact(stored keys.Fact, span Span) Fact {
-	f := Fact{Span: span, Relation: stored.Relation, WallsOnly: stored.WallsOnly}
+	f := Fact{Span: span, Relation: stored.Relation, WallsOnly: stored.WallsOnly, Until: stored.Until}
 	switch stored.Relation {
-	case keys.Viewer, keys.Blocked:
+	case keys.Viewer, keys.Blocked, keys.Requires, keys.ViewerEnd, keys.MemberEnd:
 		f.Target = l.object(string(stored.Target))
 	case keys.MemberOf:
 		f.Target = l.object(string(stored.Target))

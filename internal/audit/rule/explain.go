@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/audit/past"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 const maxPaths, maxGroups = 20, 1000
@@ -46,10 +48,11 @@ func (v *Verdict) denials(kind picketv1.Denial_Kind) (all []*picketv1.Denial) {
 	user, doc := v.asker.principals[0].Name, v.chain[0].Name
 	switch kind {
 	case picketv1.Denial_KIND_NO_GRANT:
-		if v.ungranted {
-			say(nil, "Every grant that leads from %s to %s passes a walls-only membership or parent, which grants nothing.", user, doc)
-		} else {
-			say(nil, "Neither %s nor any of their groups is a viewer of %s or of a folder above it.", user, doc)
+		say(nil, "%s", v.whyNoGrant(user, doc))
+	case picketv1.Denial_KIND_REQUIRES:
+		for _, m := range v.unmet[:min(len(v.unmet), maxPaths)] {
+			say(v.path(meeting{v.asker.principals[0], m.depth}), "%s requires %s, and %s is not in it.%s",
+				v.chain[m.depth].Name, m.principal.Name, user, v.asker.endedOnWayTo(m.principal))
 		}
 	case picketv1.Denial_KIND_WALL:
 		for _, path := range v.paths(v.walls) {
@@ -92,6 +95,38 @@ func (v *Verdict) denials(kind picketv1.Denial_Kind) (all []*picketv1.Denial) {
 		)
 	}
 	return all
+}
+
+func (v *Verdict) whyNoGrant(user, doc string) string {
+	var reasons []string
+	for _, e := range v.ended[:min(len(v.ended), maxPaths)] {
+		reasons = append(reasons, fmt.Sprintf("%s was a viewer of %s until %s.", e.subject.Name, e.object.Name, keys.FormatEnd(e.until)))
+	}
+	if v.uninherited {
+		reasons = append(reasons, fmt.Sprintf("%s has inherit false, so the viewers above it don't count.", v.private.Name))
+	}
+	switch ended := v.asker.endedOnWayTo(v.ungranted); {
+	case ended != "":
+		reasons = append(reasons, strings.TrimSpace(ended))
+	case len(reasons) > 0:
+	case v.ungranted != nil:
+		return fmt.Sprintf("Every grant that leads from %s to %s passes a walls-only membership or parent, which grants nothing.", user, doc)
+	default:
+		return fmt.Sprintf("Neither %s nor any of their groups is a viewer of %s or of a folder above it.", user, doc)
+	}
+	return strings.Join(reasons, " ")
+}
+
+// endedOnWayTo returns a sentence, after a space, if the shortest way to a group passes a membership that has ended.
+func (a *Asker) endedOnWayTo(group *past.Object) string {
+	for ; group != nil; group = a.via[group] {
+		for _, e := range a.ended {
+			if e.object == group && e.subject == a.via[group] {
+				return fmt.Sprintf(" %s was a member of %s until %s.", e.subject.Name, e.object.Name, keys.FormatEnd(e.until))
+			}
+		}
+	}
+	return ""
 }
 
 // paths returns the shortest few. It spells out only those, since each may be as long as the chain.

@@ -29,8 +29,8 @@ func TestExplainTakesMemoryLinearInDepth(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	var asker Asker
-	asker.Become(objects, 0, "ana")
-	verdict := asker.Judge("claim", &wire.Version{Number: 1, Chunks: 1}, 0)
+	asker.Become(objects, 0, 0, "ana")
+	verdict := asker.Judge("claim", &wire.Version{Number: 1, Chunks: 1})
 	why := verdict.Explain()
 	runtime.ReadMemStats(&after)
 
@@ -43,13 +43,13 @@ func TestExplainTakesMemoryLinearInDepth(t *testing.T) {
 
 func TestExplainTellsAWithdrawalFromARetraction(t *testing.T) {
 	var asker Asker
-	asker.Become(past.Objects{"user:ana": {Name: "user:ana"}, "doc:a": {Name: "doc:a"}}, 0, "ana")
+	asker.Become(past.Objects{"user:ana": {Name: "user:ana"}, "doc:a": {Name: "doc:a"}}, 0, 0, "ana")
 	for want, version := range map[string]*wire.Version{
 		"is retracted":        {Retracted: true},
 		"its file is gone":    {Retracted: true, Withdrawn: true},
 		"its file has moved ": {Retracted: true, Withdrawn: true, MovedTo: "b"},
 	} {
-		verdict := asker.Judge("a", version, 0)
+		verdict := asker.Judge("a", version)
 		require.Contains(t, verdict.Explain().String(), want)
 	}
 }

@@ -11,21 +11,31 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-// An Asker is one user at one revision of the permission store.
+// An Asker is one user at one revision of the permission store, and one time.
 type Asker struct {
 	objects  past.Objects
 	revision uint64
+	time     int64
 	// principals begins with the user, and has nearer groups first. via has each one's predecessor.
 	principals []*past.Object
 	via        map[*past.Object]*past.Object
-	// granting counts the first principals, which no walls-only membership is needed to reach.
+	// granting counts the first principals, which no walls-only or ended membership is needed to reach.
 	granting  int
 	level     uint8
 	suspended bool
+	// ended has the memberships of those first principals that have ended.
+	ended []ending
+}
+
+// An ending is a viewer or a member whose time has come.
+type ending struct {
+	object, subject *past.Object
+	until           int64
 }
 
 // Become makes the asker a user. The user, and each document to be judged, must be among the objects.
-func (a *Asker) Become(objects past.Objects, revision uint64, user string) {
+// The time is in microseconds since 1970.
+func (a *Asker) Become(objects past.Objects, revision uint64, time int64, user string) {
 	if a.via == nil {
 		a.via = map[*past.Object]*past.Object{}
 	}
@@ -33,6 +43,7 @@ func (a *Asker) Become(objects past.Objects, revision uint64, user string) {
 	*a = Asker{
 		objects:    objects,
 		revision:   revision,
+		time:       time,
 		principals: append(a.principals[:0], objects["user:"+user]),
 		via:        a.via,
 	}
@@ -43,14 +54,17 @@ func (a *Asker) Become(objects past.Objects, revision uint64, user string) {
 	}
 }
 
-// follow adds the groups above the principals, and reports whether it met a walls-only membership.
+// follow adds the groups above the principals, and reports whether it met a walls-only or ended membership.
 func (a *Asker) follow(wallsOnlyToo bool) (met bool) {
 	for i := 0; i < len(a.principals); i++ {
+		passed := a.passedEnds(a.principals[i])
 		for _, f := range a.principals[i].Facts {
-			switch {
+			switch until, hasEnded := passed[f.Target]; {
 			case !f.Has(a.revision):
 			case f.WallsOnly && !wallsOnlyToo:
 				met = true
+			case f.Relation == keys.MemberOf && hasEnded && !wallsOnlyToo:
+				met, a.ended = true, append(a.ended, ending{f.Target, a.principals[i], until})
 			case f.Relation == keys.MemberOf && !a.is(f.Target):
 				a.via[f.Target], a.principals = a.principals[i], append(a.principals, f.Target)
 			case f.Relation == keys.Level && i == 0:
@@ -61,6 +75,19 @@ func (a *Asker) follow(wallsOnlyToo bool) (met bool) {
 		}
 	}
 	return met
+}
+
+// passedEnds returns the ends that have come among an object's viewers, or a principal's groups. It is nil for most.
+func (a *Asker) passedEnds(object *past.Object) (passed map[*past.Object]int64) {
+	for _, f := range object.Facts {
+		if f.Relation.IsEnd() && f.Has(a.revision) && a.time >= f.Until {
+			if passed == nil {
+				passed = map[*past.Object]int64{}
+			}
+			passed[f.Target] = f.Until
+		}
+	}
+	return passed
 }
 
 func (a *Asker) hasGrantsOf(principal *past.Object) bool {
@@ -92,12 +119,20 @@ type Verdict struct {
 	grants, walls []meeting
 	level         uint8
 	levelDepth    int
-	// cut says that the chain has passed a walls-only parent, and ungranted that a walls-only link is why some viewer doesn't count.
-	cut, ungranted bool
+	// cut says that the chain has passed a walls-only parent.
+	cut bool
+	// ungranted is a viewer that doesn't count because of a walls-only link or an ended membership, if there is one.
+	ungranted *past.Object
+	// private is the first in the chain that doesn't inherit, and uninherited says that it is why some viewer doesn't count.
+	private     *past.Object
+	uninherited bool
+	// ended has the user's viewers that have ended, and unmet the required groups that the user isn't in.
+	ended []ending
+	unmet []meeting
 }
 
-// Judge applies the rule to a document, whose record is version or nil, at a time in microseconds since 1970.
-func (a *Asker) Judge(doc string, version *wire.Version, time int64) Verdict {
+// Judge applies the rule to a document, whose record is version or nil.
+func (a *Asker) Judge(doc string, version *wire.Version) Verdict {
 	v := Verdict{asker: a, version: version, chain: make([]*past.Object, 0, 8)}
 	for object := a.objects["doc:"+doc]; object != nil && len(v.chain) <= len(a.objects); { // the store refuses cycles
 		v.chain = append(v.chain, object)
@@ -110,28 +145,37 @@ func (a *Asker) Judge(doc string, version *wire.Version, time int64) Verdict {
 	}
 	deny(picketv1.Denial_KIND_NO_GRANT, len(v.grants) == 0)
 	deny(picketv1.Denial_KIND_WALL, len(v.walls) > 0)
+	deny(picketv1.Denial_KIND_REQUIRES, len(v.unmet) > 0)
 	deny(picketv1.Denial_KIND_LEVEL, a.level < v.level)
 	deny(picketv1.Denial_KIND_SUSPENDED, a.suspended)
 	deny(picketv1.Denial_KIND_NO_DOCUMENT, version == nil)
 	if version != nil {
 		deny(picketv1.Denial_KIND_RETRACTED, version.Retracted || len(version.RetractedChunks) >= int(version.Chunks))
-		deny(picketv1.Denial_KIND_EXPIRED, version.Expires != nil && time >= *version.Expires)
+		deny(picketv1.Denial_KIND_EXPIRED, version.Expires != nil && a.time >= *version.Expires)
 	}
 	return v
 }
 
 // climb takes in the facts of the chain's last object, and returns its parent.
 func (v *Verdict) climb(object *past.Object) (parent *past.Object) {
-	depth, grants := len(v.chain)-1, !v.cut
+	depth, grants, inherited, passed := len(v.chain)-1, !v.cut, v.private == nil, v.asker.passedEnds(object)
 	for _, f := range object.Facts {
-		switch {
+		switch until, hasEnded := passed[f.Target]; {
 		case !f.Has(v.asker.revision):
 		case f.Relation == keys.Parent:
 			parent, v.cut = f.Target, v.cut || f.WallsOnly
+		case f.Relation == keys.NoInherit && inherited:
+			v.private = object
+		case f.Relation == keys.Requires && !v.asker.hasGrantsOf(f.Target):
+			v.unmet = append(v.unmet, meeting{f.Target, depth})
+		case f.Relation == keys.Viewer && !inherited:
+			v.uninherited = v.uninherited || v.asker.hasGrantsOf(f.Target)
+		case f.Relation == keys.Viewer && hasEnded && v.asker.is(f.Target):
+			v.ended = append(v.ended, ending{object, f.Target, until})
 		case f.Relation == keys.Viewer && grants && v.asker.hasGrantsOf(f.Target):
 			v.grants = append(v.grants, meeting{f.Target, depth})
-		case f.Relation == keys.Viewer:
-			v.ungranted = v.ungranted || v.asker.is(f.Target)
+		case f.Relation == keys.Viewer && v.asker.is(f.Target):
+			v.ungranted = f.Target
 		case f.Relation == keys.Blocked && v.asker.is(f.Target):
 			v.walls = append(v.walls, meeting{f.Target, depth})
 		case f.Relation == keys.Level && f.Level > v.level:

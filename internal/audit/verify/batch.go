@@ -93,7 +93,7 @@ func (v *verifier) check(ctx context.Context, b *batch) error {
 	for _, r := range b.responses {
 		if r.forUser() {
 			v.checkClosed(r, b.stamps)
-			asker.Become(e.objects, r.snapshot.Pair[token.Permissions].Revision, r.User)
+			asker.Become(e.objects, r.snapshot.Pair[token.Permissions].Revision, r.snapshot.Time, r.User)
 			v.checkCounted(r, asker.IsSuspended())
 		}
 		for _, shown := range r.Shown {
@@ -131,7 +131,7 @@ func (v *verifier) checkAllowed(
 	shown *wire.TrailEntry_Shown,
 	version *wire.Version,
 ) bool {
-	verdict := asker.Judge(shown.Document, version, r.snapshot.Time)
+	verdict := asker.Judge(shown.Document, version)
 	if len(verdict.Denials) > 0 {
 		v.tally.find(Leak, r.id(), "%q was shown %q. %s", r.User, shown.Document, reasons(verdict.Explain()))
 	}

@@ -42,6 +42,7 @@ const (
 	TooManyWalls     Reason = "TOO_MANY_WALLS"
 	Overtaken        Reason = "OVERTAKEN"
 	NamesUnchecked   Reason = "NAMES_UNCHECKED"
+	NotUpgraded      Reason = "NOT_UPGRADED"
 	EmbeddingFailed  Reason = "EMBEDDING_FAILED"
 )
 

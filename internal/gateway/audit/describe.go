@@ -97,12 +97,14 @@ func describeRoot(op *wire.Op) ([]*picketv1.RecordedChange, error) {
 var actions = map[keys.Relation][2]string{
 	keys.Viewer: {"granted", "revoked"}, keys.Blocked: {"walled", "unwalled"}, keys.MemberOf: {"joined", "left"},
 	keys.Parent: {"moved", "unfiled"}, keys.Level: {"level set", "level set"}, keys.Suspended: {"suspended", "resumed"},
+	keys.Requires: {"required", "unrequired"}, keys.NoInherit: {"inheritance stopped", "inheritance resumed"},
+	keys.ViewerEnd: {"end set", "end cleared"}, keys.MemberEnd: {"end set", "end cleared"},
 }
 
 func describeFact(op *wire.Op) ([]*picketv1.RecordedChange, error) {
 	is, err := keys.ParseFact(op.Key, op.Value)
 	was, oldErr := keys.ParseFact(op.Key, op.Old)
-	same := string(is.Target) == string(was.Target) && is.WallsOnly == was.WallsOnly
+	same := string(is.Target) == string(was.Target) && is.WallsOnly == was.WallsOnly && is.Until == was.Until
 	if err := errors.Join(err, oldErr); err != nil || op.Existed != op.Deleted && same {
 		return nil, err
 	}
@@ -112,7 +114,7 @@ func describeFact(op *wire.Op) ([]*picketv1.RecordedChange, error) {
 	}
 	c := &picketv1.RecordedChange{Action: action, Object: fact.Name(), Sources: strings.Split(fact.Sources(), ",")}
 	switch fact.Relation {
-	case keys.Suspended:
+	case keys.Suspended, keys.NoInherit:
 	case keys.Level:
 		c.Detail = fmt.Sprintf("from %d to %d", was.Level(), is.Level())
 	default:
@@ -120,6 +122,9 @@ func describeFact(op *wire.Op) ([]*picketv1.RecordedChange, error) {
 		c.Object, c.Subject = r.Object, r.Subject
 		if fact.Relation == keys.Parent && op.Existed && !op.Deleted {
 			c.Detail = "from folder:" + string(was.Target)
+		}
+		if fact.Relation.IsEnd() && !op.Deleted {
+			c.Detail = "until " + keys.FormatEnd(fact.Until)
 		}
 		if fact.WallsOnly {
 			c.Detail = strings.TrimPrefix(c.Detail+", walls only", ", ")

@@ -66,8 +66,8 @@ func (s *Service) explainAt(
 		return nil, err
 	}
 	var asker rule.Asker
-	asker.Become(objects, p, req.User)
-	verdict := asker.Judge(doc, versions.At(doc, v), at.Time)
+	asker.Become(objects, p, at.Time, req.User)
+	verdict := asker.Judge(doc, versions.At(doc, v))
 	resp := verdict.Explain()
 	resp.Snapshot, resp.SnapshotTime = s.Tokens.Encode(at), timestamppb.New(time.UnixMicro(at.Time))
 	return resp, nil

@@ -7,6 +7,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/tree"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 )
 
@@ -83,6 +84,9 @@ func (c chains) accessOf(name string) tree.Access {
 		object := c.rules[name]
 		seen[name], name = true, c.above(object)
 		a.Walls, a.Level = append(a.Walls, object.GetBlocked()...), max(a.Level, object.GetLevel())
+		for _, limit := range object.GetLimits() {
+			a.Walls = append(a.Walls, asWall(limit, object.GetObject()))
+		}
 		if grants {
 			a.Viewers = append(a.Viewers, object.GetViewers()...)
 		}
@@ -91,10 +95,18 @@ func (c chains) accessOf(name string) tree.Access {
 			a.Pinned = append(a.Pinned, object.GetObject())
 		}
 		a.Provisional = a.Provisional || object.GetProvisional()
-		grants = grants && !object.GetWallsOnlyParent() && !object.GetCutOff()
+		grants = grants && !object.GetWallsOnlyParent() && !object.GetCutOff() && !slices.Contains(object.GetLimits(), keys.NoInheritance)
 	}
 	slices.Sort(a.Walls)
 	slices.Sort(a.Viewers)
 	a.Walls, a.Viewers = slices.Compact(a.Walls), slices.Compact(a.Viewers)
 	return a
+}
+
+// asWall returns what stands for a limit among a file's walls. Two objects that don't inherit keep out different viewers.
+func asWall(limit, object string) string {
+	if limit == keys.NoInheritance {
+		return limit + " at " + object
+	}
+	return limit
 }

@@ -57,6 +57,9 @@ func (c withComingRows) addRows(a tree.Access, object string, parentOf func(id s
 				// The folder stands for its viewers and its restrictions, which only the cluster knows.
 				object, viewers, a.Pinned = row.Subject, append(viewers, row.Subject), append(a.Pinned, row.Subject)
 			default:
+				if limit := row.Limit(); limit != "" {
+					a.Walls = append(a.Walls, asWall(limit, row.Object))
+				}
 			}
 		}
 	}

@@ -46,6 +46,7 @@ func ExportSource(ctx context.Context, cluster Cluster, source string, out io.Wr
 
 // writeExport keeps a row's source only for the files in unserved.
 func writeExport(out io.Writer, current *rules.State, sorted []rules.Rule, unserved map[string]bool) error {
+	sorted = current.AsRows(sorted)
 	rows := slices.Concat(current.KnownRows(sorted), sorted)
 	for i, r := range rows {
 		if id, isFile := strings.CutPrefix(r.Object, "doc:"); !isFile || !unserved[id] {

@@ -96,6 +96,7 @@ func (in *input) open(name string, options Options) error {
 	}
 	switch kind {
 	case permissionTable:
+		in.rules.Zone = options.Zone
 		return in.rules.ReadExport(name, file, options.IgnoredColumns)
 	case jsonLines:
 		in.sources = append(in.sources, source.JSONLines(name, options.reading()))

@@ -53,7 +53,8 @@ func (s *session) saveNote(ctx context.Context, current *rules.State, note rules
 	}
 	_, err = patiently(ctx, s.cluster.WritePermissions, &picketv1.WritePermissionsRequest{
 		Source: s.sourceName(), RequestId: rand.Text(), ExportId: s.exportID, BasedOn: basedOn,
-		SourceNote: encoded, ExpectedSourceNote: append([]byte{}, current.Notes[s.sourceName()]...),
+		Authoritative: s.claimsAuthority, // so a key without the scope lift fails before anything is written
+		SourceNote:    encoded, ExpectedSourceNote: append([]byte{}, current.Notes[s.sourceName()]...),
 	})
 	if isConflict(err) {
 		return errNoteChanged

@@ -86,7 +86,9 @@ func patiently[Req, Resp any](ctx context.Context, call func(context.Context, Re
 	}
 }
 
-func isConflict(err error) bool { return connect.CodeOf(err) == connect.CodeFailedPrecondition }
+func isConflict(err error) bool {
+	return connect.CodeOf(err) == connect.CodeFailedPrecondition && refusal.ReasonOf(err) != refusal.NotUpgraded
+}
 
 // noteWrite records a write unless it was certainly refused.
 func (s *session) noteWrite(err error) {

@@ -29,6 +29,10 @@ type SyncOptions struct {
 	AllowUnknown bool
 	// Complete says that the files are whole, even if they seem to be cut short.
 	Complete bool
+	// Authoritative lifts the restrictions that the source alone has, where its files lack them or have weaker ones.
+	Authoritative bool
+	// Zone is that of the times in the files that have none.
+	Zone *time.Location
 	// MaxRemovals is nil for the default: a twentieth of the source's rules, and at least 10.
 	MaxRemovals *int
 	Progress    Progress
@@ -55,6 +59,7 @@ type SyncReport struct {
 func Sync(ctx context.Context, cluster Cluster, paths []string, options SyncOptions) (*SyncReport, error) {
 	s := newSession(cluster, options.Progress)
 	s.source, s.allowUnknown, s.asOf = options.Source, options.AllowUnknown, options.AsOf
+	s.claimsAuthority = options.Authoritative
 	report, err := restrictingFirst(s, func() (*SyncReport, error) {
 		return untilNoteHolds(func() (*SyncReport, error) { return s.sync(ctx, paths, options) })
 	})
@@ -96,6 +101,15 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	load.Whole = len(problems)+len(malformed) == 0 // files that only get to restrict replace none
 	isUncut := options.Complete || !diff.MayBeCut(note, now) && len(warnings) == 0
 	s.endsPins = load.Whole && isLatest && isUncut
+	claimed := diff
+	if s.authoritative = false; options.Authoritative {
+		claimed = diff.Authoritative()
+		if doubt := whyNotAuthoritative(claimed, note, load, s.endsPins, now); doubt == "" {
+			diff, s.authoritative = claimed, true
+		} else if load.Whole {
+			warnings = append(warnings, "Nothing is lifted, since "+doubt)
+		}
+	}
 	refusal, badRows := checkComplete(diff, note, files, len(own), options), errMalformed(malformed)
 	switch {
 	case options.DryRun:
@@ -120,7 +134,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	}
 	plan, err := s.plan(ctx, diff, false)
 	if err == nil {
-		err = s.saveSyncNote(ctx, current, note.WithTails(diff, options.Complete, now))
+		err = s.saveSyncNote(ctx, current, note.WithTails(claimed, options.Complete, now))
 	}
 	if err != nil {
 		return nil, err
@@ -145,6 +159,18 @@ func judgeSync(note rules.Note, load age.Load, diff *rules.Diff, known []age.Sta
 	return stale, len(stale) == 0 && !slices.ContainsFunc(found, func(s age.Stale) bool { return s.Outdated })
 }
 
+// whyNotAuthoritative is empty if the files may lift. Those that pass only because they bring no new row may not.
+func whyNotAuthoritative(diff *rules.Diff, note rules.Note, load age.Load, endsPins bool, now time.Time) string {
+	stale := note.Judge(load, now)
+	switch {
+	case slices.ContainsFunc(stale, func(s age.Stale) bool { return !s.Cut }):
+		return "the source has loaded later files; if these are current, pass --as-of now"
+	case len(stale) > 0 || !endsPins || !load.Complete && diff.MayBeCut(note, now):
+		return "the files may be cut short; if they are whole, pass --complete"
+	}
+	return ""
+}
+
 // readBoth reads the files and the store side by side. A fault in the files is reported first.
 func (s *session) readBoth(
 	ctx context.Context, paths []string, options SyncOptions,
@@ -159,7 +185,7 @@ func (s *session) readBoth(
 }
 
 func readExport(paths []string, options SyncOptions) (*rules.Set, error) {
-	files := &rules.Set{}
+	files := &rules.Set{Zone: options.Zone}
 	for _, name := range paths {
 		if err := readCSV(files, name, options.IgnoredColumns); err != nil {
 			return nil, err

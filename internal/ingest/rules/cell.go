@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 )
 
@@ -54,13 +55,18 @@ func parseName(cell string) (string, error) {
 	return lower + ":" + id, nil
 }
 
+// parseRelation is for a file, in which an end is no row of its own.
 func parseRelation(cell string) (_ Relation, value uint8, _ error) {
+	return parseRelationAmong(relationNames[:ViewerEnd], cell)
+}
+
+func parseRelationAmong(names []string, cell string) (_ Relation, value uint8, _ error) {
 	if relation, ok := wallsOnlyRelations[strings.ToLower(cell)]; ok {
 		return relation, wallsOnly, nil
 	}
-	i := slices.Index(relationNames, strings.ToLower(cell))
+	i := slices.Index(names, strings.ToLower(cell))
 	if i < 0 {
-		return 0, 0, fmt.Errorf("the relation %q is none of %s", cell, strings.Join(relationNames, ", "))
+		return 0, 0, fmt.Errorf("the relation %q is none of %s", cell, strings.Join(names, ", "))
 	}
 	return Relation(i), 0, nil
 }
@@ -103,6 +109,11 @@ func parseRule(object, relation, last string) (r Rule, err error) {
 		r.Value, err = parseLevel(last)
 	case Suspended, known:
 		r.Value, err = parseBool(r.Relation, last)
+	case Inherit:
+		r.Subject = last
+		if inherits, err := parseBool(Inherit, last); err == nil && inherits == 0 {
+			r.Subject = keys.InheritSubject
+		}
 	default:
 		r.Subject, err = parseName(last)
 	}

@@ -38,14 +38,15 @@ func (t *table) extra(column int) extraColumn {
 type endedError struct{ error }
 
 // checkEnd refuses a cell that ends its row, or may, even in an ignored column: the row would hold for good.
-func (t *table) checkEnd(column int, cell string) error {
+func (t *table) checkEnd(column int, cell string, hasUntil bool) error {
 	const advice = "export only the rows that are in force, without that column, and load each new export with picket sync"
 	c := t.extra(column)
 	switch {
 	case cell == "", c.heading == "" && !c.IsIgnored: // checkExtra has the better words for a stray cell
 		return nil
 	case c.NamesEnd && !ignored.IsNever(cell):
-		err := fmt.Errorf("the column %q says that this row ends (%.40q), but Picket's grants last until they are removed, so it can't be ignored; %s",
+		err := fmt.Errorf("the column %q says that this row ends (%.40q), so it can't be ignored; "+
+			"for a viewer or member, head it until, and don't ignore it; or %s",
 			c.heading, cell, advice)
 		if ignored.IsToCome(cell, time.Now()) {
 			return err
@@ -54,8 +55,12 @@ func (t *table) checkEnd(column int, cell string) error {
 	case negation.MatchString(c.heading + "=" + cell):
 		return endedError{fmt.Errorf("the column %q says that this row is not in force (%.40q), so it can't be ignored; %s", c.heading, cell, advice)}
 	case c.MayEnd(cell, time.Now()):
-		return fmt.Errorf("the column %q has a date (%.40q), and Picket's grants hold from now until they are removed; if it says when rows begin or end, %s. "+
+		return fmt.Errorf("the column %q has a date (%.40q), and the row would hold from now on for good; if it says when rows end, head it until; "+
+			"if it says when they begin, %s. "+
 			"Only if it doesn't, pass --ignore-column %q", c.heading, cell, advice, c.heading+ignored.NoEnd)
+	case c.IsIgnored && !hasUntil && c.MayEndInWords(cell):
+		return fmt.Errorf("the column %q may say when this row ends (%.40q); if it does, give the date in a column headed until. "+
+			"Only if it doesn't, pass --ignore-column %q", c.heading, cell, c.heading+ignored.NoEnd)
 	}
 	return nil
 }

@@ -10,8 +10,11 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
+	"larkmoor.example/picket/internal/ingest/ignored"
 	"larkmoor.example/picket/internal/ingest/textfile"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 var (
@@ -22,10 +25,14 @@ var (
 // headSize is how far into a file its first row is looked for.
 const headSize = 8 << 10
 
-// WriteCSV writes rules as ReadCSV reads them.
+// WriteCSV writes rules as ReadCSV reads them. Ends must have been put into their grants by AsRows.
 func WriteCSV(w io.Writer, rules []Rule) error {
 	out := csv.NewWriter(w)
-	if err := out.Write(columnNames); err != nil {
+	header := columnNames
+	if slices.ContainsFunc(rules, func(r Rule) bool { return r.Until != 0 }) {
+		header = append(slices.Clip(header), untilColumn)
+	}
+	if err := out.Write(header); err != nil {
 		return err
 	}
 	for _, r := range rules {
@@ -33,7 +40,11 @@ func WriteCSV(w io.Writer, rules []Rule) error {
 		if r.mirrorsUnserved() {
 			relation = parentUnserved
 		}
-		if err := out.Write([]string{escape(r.Object), relation, escape(r.lastColumn())}); err != nil {
+		row := []string{escape(r.Object), relation, escape(r.lastColumn()), ""}
+		if r.Until != 0 {
+			row[len(columnNames)] = keys.FormatEnd(r.Until)
+		}
+		if err := out.Write(row[:len(header)]); err != nil {
 			return err
 		}
 	}
@@ -55,7 +66,7 @@ func IsCSV(r io.Reader) (isTable, hasTitle bool) {
 }
 
 // ReadCSV adds a file's rows to the set. A column that it doesn't know must be
-// empty or ignored by name, since it might qualify the rows ("until", "remove").
+// empty or ignored by name, since it might qualify the rows ("expires", "remove").
 func (s *Set) ReadCSV(file string, r io.Reader, ignored []string) error {
 	return s.read(file, r, ignored, func(bad badRow) error { return bad.err })
 }
@@ -72,7 +83,7 @@ func (s *Set) read(file string, r io.Reader, ignored []string, skip func(badRow)
 	if t == nil {
 		return textfile.Position{File: file, Line: 1}.Wrap(whyNoTable(head))
 	}
-	t.ignored = ignored
+	t.ignored, t.zone = ignored, s.Zone
 	rows := &rowReader{table: t, text: text}
 	end := fileEnd{file: file, written: writtenAt(r), unterminated: !bytes.HasSuffix(text, []byte("\n"))}
 	counted := make([]bool, s.Len())
@@ -87,11 +98,19 @@ func (s *Set) read(file string, r io.Reader, ignored []string, skip func(badRow)
 		if err == nil {
 			rule, isRow, err = t.parse(line, trimmed(cells))
 		}
+		var until *Rule
+		if isRow {
+			until, err = t.parseEnd(rule, cells)
+		}
+		end.openUntil = end.unterminated && isRow && err == nil && t.mayLackEnd(rule, cells)
 		if end.unreadable = err != nil; end.unreadable {
 			lastCell, end.damaged, err = "", true, skip(t.badRow(at.Wrap(err), cells))
 		} else if isRow {
 			lastCell = cells[len(cells)-1]
-			if err = s.addRow(rule, at, &end, counted); err != nil {
+			if until != nil {
+				err = s.addEnd(*until, at, &end, counted)
+			}
+			if err = cmp.Or(err, s.addRow(rule, at, &end, counted)); err != nil {
 				end.damaged, err = true, skip(badRow{err: err})
 			}
 		}
@@ -191,6 +210,9 @@ type table struct {
 	start   int
 	header  []string
 	columns [3]int // of object, relation and subject
+	// until is that column, or -1. zone is for its times that have none.
+	until   int
+	zone    *time.Location
 	ignored []string
 	extras  []extraColumn
 	// number is the last row number in a column with no heading.
@@ -205,7 +227,7 @@ func findTable(head []byte) *table {
 			if err != nil || len(cells) < len(columnNames) {
 				continue
 			}
-			t := &table{separator: separator, start: i + 1, columns: [3]int{0, 1, 2}}
+			t := &table{separator: separator, start: i + 1, columns: [3]int{0, 1, 2}, until: -1}
 			if t.readHeader(trimmed(cells)) {
 				return t
 			}
@@ -227,6 +249,9 @@ func (t *table) readHeader(cells []string) bool {
 		}
 	}
 	t.header, t.columns, t.number, t.extras = slices.Clone(cells), columns, "", nil
+	t.until = slices.IndexFunc(cells, func(cell string) bool {
+		return strings.EqualFold(cell, untilColumn) && !ignored.Find(t.ignored, cell).IsIgnored
+	})
 	return true
 }
 
@@ -250,8 +275,8 @@ func (t *table) parse(line int, cells []string) (Rule, bool, error) {
 		}
 		if column := slices.Index(t.columns[:], i); column >= 0 {
 			row[column] = cell
-		} else {
-			ends, extra = cmp.Or(ends, t.checkEnd(i, cell)), cmp.Or(extra, t.checkExtra(i, cell))
+		} else if i != t.until {
+			ends, extra = cmp.Or(ends, t.checkEnd(i, cell, t.untilIn(cells) != "")), cmp.Or(extra, t.checkExtra(i, cell))
 		}
 	}
 	if missing := slices.Index(row[:], ""); missing >= 0 {

@@ -21,7 +21,10 @@ func mustRead(t *testing.T, text string) *Set {
 
 func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
 	const clean = "object,relation,subject\ndoc:1,blocked,user:Zoë\ndoc:1,level,2\nuser:b,suspended,true\n"
-	want := []Rule{{"doc:1", Blocked, "user:Zoë", 0, ""}, {"doc:1", Level, "", 2, ""}, {"user:b", Suspended, "", 1, ""}}
+	want := []Rule{
+		{Object: "doc:1", Relation: Blocked, Subject: "user:Zoë"}, {Object: "doc:1", Relation: Level, Value: 2},
+		{Object: "user:b", Relation: Suspended, Value: 1},
+	}
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, ",", "\t"))
 	require.NoError(t, err)
 	for name, text := range map[string]string{
@@ -125,7 +128,7 @@ func FuzzExportRoundTripsWithoutFormulas(f *testing.F) {
 		f.Add(id)
 	}
 	f.Fuzz(func(t *testing.T, id string) {
-		want := []Rule{{"doc:" + id, Viewer, "user:" + id, 0, ""}}
+		want := []Rule{{Object: "doc:" + id, Relation: Viewer, Subject: "user:" + id}}
 		if validate.PermissionChange(Step{Rule: want[0]}.Change()) != nil {
 			t.Skip()
 		}

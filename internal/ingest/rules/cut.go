@@ -31,6 +31,8 @@ type fileEnd struct {
 	damaged bool
 	// openName is the name that the file ends in, if its last row can open access.
 	openName string
+	// openUntil says that the file ends in a grant whose until may have been cut off.
+	openUntil bool
 	// openLevel says that the file ends in a document's or folder's level, which may be the start of a higher one.
 	openLevel bool
 	// unsorted says that some row's object sorts before that of the row above it.
@@ -79,7 +81,7 @@ func (d *Diff) CutShort(note Note) error {
 	}
 	lost := 0
 	for _, r := range missing {
-		if r.Restricts() && CompareRules(r, highest.last) > 0 {
+		if r.Restricts() && !r.Relation.isEnd() && CompareRules(r, highest.last) > 0 {
 			lost++
 		}
 	}

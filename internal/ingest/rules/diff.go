@@ -34,6 +34,9 @@ type Diff struct {
 	// foreignHolds are those that stay, because their load is still to be finished.
 	foreignHolds []Rule
 	holdName     string
+	// settled has the source's restrictions that the files lack, and that only an authoritative load has anything to say about.
+	settled       []Step
+	authoritative bool
 }
 
 // Compare works out what a source must change. It fails if the source's own rules would have a folder cycle.
@@ -106,7 +109,8 @@ func (d *Diff) lack(r Rule, mode Mode) {
 	case hold != "":
 		d.foreignHolds = append(d.foreignHolds, r)
 	case mode == Keep:
-	case own && r.Restricts() && wish.Missing(): // it is listed already
+	case own && (r.Restricts() && wish.Missing() || d.outlastsGrant(r)): // it is listed already, or there is nothing to lift
+		d.settled = push(d.settled, missing)
 	case own && (r.Restricts() || !r.shared()):
 		d.Steps = push(d.Steps, missing)
 	default:
@@ -132,9 +136,10 @@ func (d *Diff) endWishes() {
 }
 
 // Removals returns the steps that end a grant, membership, parent or clearance, or that lower a clearance.
+// It counts what an authoritative load lifts too, since a file that lacks rows by accident would do that.
 func (d *Diff) Removals() (removals []Step) {
 	for _, s := range d.Steps {
-		if !s.Restricts() && (s.Remove || s.Relation == Level && d.closes(s)) {
+		if !s.Restricts() && (s.Remove || s.Relation == Level && d.closes(s)) || d.lifts(s) {
 			removals = append(removals, s)
 		}
 	}
@@ -146,7 +151,7 @@ func (d *Diff) HoldsBack(s Step) bool {
 	now, stored := d.current.Get(s.Rule)
 	source := cmp.Or(s.Source, d.source)
 	if s.Restricts() {
-		return !d.closes(s) && (s.Missing || s.Relation == Level || now.shared() || !now.from(source))
+		return !d.closes(s) && !d.mayLift(now) && (s.Missing || s.Relation == Level || now.shared() || !now.from(source))
 	}
 	if s.Relation == Parent && !s.Remove && stored {
 		isOther := func(other string) bool { return other != source && other != FolderSource }

@@ -23,9 +23,9 @@ func openName(last Rule, lastCell string, text []byte) string {
 	return name
 }
 
-// EndsInName reports whether one of the set's files ends in a name, with no quote or line end to close it.
+// EndsInName reports whether one of the set's files ends in a name or an until, with no quote or line end to close it.
 func (s *Set) EndsInName() bool {
-	return slices.ContainsFunc(s.ends, func(end fileEnd) bool { return end.openName != "" })
+	return slices.ContainsFunc(s.ends, func(end fileEnd) bool { return end.openName != "" || end.openUntil })
 }
 
 // WithoutCutRows leaves out the new last rows that end in a name, with a warning for each.
@@ -35,12 +35,16 @@ func (s *Set) WithoutCutRows(current *State) (rest *Set, warnings []string) {
 	for _, end := range s.ends {
 		now, _ := current.Get(end.last)
 		lowersClearance := end.last.Relation == Level && end.last.Value < now.Value
-		if end.openName == "" || current.Has(end.last) || lowersClearance {
+		if end.openName == "" && !end.openUntil || current.Has(end.last) || lowersClearance {
 			continue
 		}
 		doubted = append(doubted, end.last)
-		warnings = append(warnings, fmt.Sprintf("%s may be cut short: it has no final line end, so %q may be the start of "+
-			"another name. Its last row, %q, grants nothing; end the line to load it", end.file, end.openName, end.last))
+		doubt := fmt.Sprintf("%q may be the start of another name", end.openName)
+		if end.openName == "" {
+			doubt = "an until may be missing or incomplete"
+		}
+		warnings = append(warnings, fmt.Sprintf("%s may be cut short: it has no final line end, so %s. "+
+			"Its last row, %q, grants nothing; end the line to load it", end.file, doubt, end.last))
 	}
 	if len(doubted) == 0 {
 		return s, nil

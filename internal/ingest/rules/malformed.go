@@ -96,7 +96,8 @@ func (s *Set) mend(r Rule) {
 
 func (s *Set) keepStricter(place int, r Rule) {
 	earlier, isClearance := s.rules[place], r.Relation == Level && !r.Restricts()
-	if r.Subject == earlier.Subject && r.Value != earlier.Value && (r.Value < earlier.Value) == isClearance {
+	endsSooner := r.Until != 0 && (earlier.Until == 0 || r.Until < earlier.Until)
+	if r.Subject == earlier.Subject && r.Value != earlier.Value && (r.Value < earlier.Value) == isClearance || endsSooner {
 		s.rules[place] = r
 	}
 }
@@ -111,15 +112,23 @@ func (s *Set) IsGarbledCopy(own []Rule, note Note) bool {
 	for _, bad := range s.malformed {
 		unmatched[likeness(bad.cells)]++
 	}
-	mended := s.digest
+	mended, ends := s.digest, &Set{}
 	for _, r := range own {
-		if _, has := s.Get(r); has {
+		if r.Relation.isEnd() {
+			ends.Put(r)
+		}
+	}
+	for _, r := range own {
+		if _, has := s.Get(r); has || r.Relation.isEnd() {
 			continue
 		}
 		like := likeness([3]string{r.Object, r.middleColumn(), r.lastColumn()})
 		if unmatched[like] > 0 && !slices.Contains(like[:], "") {
 			unmatched[like]--
 			mended.add(r)
+			if end, ok := ends.endOf(r); ok {
+				mended.add(end)
+			}
 		}
 	}
 	return slices.Contains(note.WithStored(own).Whole, age.Digest(mended.String()))

@@ -11,7 +11,7 @@ import (
 // restricted returns the names that must be spelt right for the rule to protect anything.
 func (r Rule) restricted() []string {
 	switch {
-	case r.Relation == Blocked, r.isWallsOnly() && !r.mirrorsUnserved():
+	case r.Relation == Blocked, r.Relation == Requires, r.Until != 0, r.isWallsOnly() && !r.mirrorsUnserved():
 		return []string{r.Object, r.Subject}
 	case r.Relation == Level && !r.Restricts(), r.Restricts() && !r.isDefault():
 		return []string{r.Object}

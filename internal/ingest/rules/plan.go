@@ -111,7 +111,7 @@ func Unordered(steps []Step) int {
 // closes tells the direction of a step that is neither a membership nor a move.
 func (d *Diff) closes(s Step) bool {
 	rises := !s.Remove
-	if now, _ := d.current.Get(s.Rule); s.Relation == Level && s.Value < now.Value {
+	if now, _ := d.current.Get(s.Rule); s.Relation == Level && s.Value < now.Value || now.Until != 0 && s.Until > now.Until {
 		rises = false
 	}
 	grants := s.Relation == Viewer || s.Relation == Level && strings.HasPrefix(s.Object, "user:")

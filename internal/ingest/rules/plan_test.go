@@ -42,24 +42,43 @@ func (m model) apply(s Step) bool {
 	return true
 }
 
+// modelTime is when a model is asked.
+const modelTime = 2
+
+func (m model) hasEnded(grant Rule) bool {
+	end, _ := grant.end()
+	until := m[end.slot()].Until
+	return until != 0 && until <= modelTime
+}
+
+func (m model) principals(user string, endedToo bool) map[string]bool {
+	principals := map[string]bool{user: true}
+	for size := 0; size != len(principals); {
+		size = len(principals)
+		for _, r := range m {
+			if r.Relation == Member && principals[r.Subject] && (endedToo || !m.hasEnded(r)) {
+				principals[r.Object] = true
+			}
+		}
+	}
+	return principals
+}
+
 // visible has a bit for each user and document.
 func (m model) visible(stored []string) (bits uint64) {
 	for u, user := range users {
-		principals := map[string]bool{user: true}
-		for size := 0; size != len(principals); {
-			size = len(principals)
-			for _, r := range m {
-				if r.Relation == Member && principals[r.Subject] {
-					principals[r.Object] = true
-				}
-			}
-		}
+		principals, grantees := m.principals(user, true), m.principals(user, false)
 		for d, doc := range stored {
 			chain, granted, barred := m.chain(doc), false, m[slot{user, Suspended, ""}].Value != 0
+			granting := chain
+			if i := slices.IndexFunc(chain, func(object string) bool { return m[slot{object, Inherit, "false"}] != Rule{} }); i >= 0 {
+				granting = chain[:i+1]
+			}
 			for _, r := range m {
 				if slices.Contains(chain, r.Object) {
-					granted = granted || r.Relation == Viewer && principals[r.Subject]
-					barred = barred || r.Relation == Blocked && principals[r.Subject] || r.Value > m[slot{user, Level, ""}].Value
+					granted = granted || r.Relation == Viewer && grantees[r.Subject] && slices.Contains(granting, r.Object) && !m.hasEnded(r)
+					barred = barred || r.Relation == Blocked && principals[r.Subject] || r.Value > m[slot{user, Level, ""}].Value ||
+						r.Relation == Requires && !grantees[r.Subject]
 				}
 			}
 			if granted && !barred {
@@ -107,8 +126,33 @@ func randomRule(r *rand.Rand) Rule {
 	return Rule{Object: pick(users), Relation: Suspended, Value: uint8(r.IntN(2))}
 }
 
+// randomRuleOrLimit may end one of a state's grants.
+func randomRuleOrLimit(r *rand.Rand, state model) Rule {
+	objects := slices.Concat(folders, docs)
+	switch object, all := objects[r.IntN(len(objects))], state.set().rules; r.IntN(12) {
+	case 0:
+		return Rule{Object: object, Relation: Requires, Subject: groups[r.IntN(len(groups))]}
+	case 1:
+		return Rule{Object: object, Relation: Inherit, Subject: "false"}
+	case 2, 3, 4, 5:
+		if len(all) == 0 {
+			break
+		}
+		grant := all[r.IntN(len(all))]
+		if end, ok := grant.end(); ok && !grant.IsHold() {
+			end.Until = r.Int64N(2 * modelTime)
+			return end
+		}
+	}
+	return randomRule(r)
+}
+
 // randomGoal returns the rows of a file, and the state that they should lead to.
 func randomGoal(r *rand.Rand, from model, mode Mode) (*Set, model) {
+	return goalOf(r, from, mode, func(r *rand.Rand, _ model) Rule { return randomRule(r) })
+}
+
+func goalOf(r *rand.Rand, from model, mode Mode, draw func(*rand.Rand, model) Rule) (*Set, model) {
 	goal, rows := model{}, model{}
 	for rule := range from.set().All() {
 		if mode == Keep {
@@ -118,7 +162,7 @@ func randomGoal(r *rand.Rand, from model, mode Mode) (*Set, model) {
 		}
 	}
 	for range 1 + r.IntN(18) {
-		if rule := randomRule(r); goal.apply(Step{Rule: rule}) {
+		if rule := draw(r, goal); goal.apply(Step{Rule: rule}) {
 			rows[rule.slot()] = rule
 		}
 	}
@@ -143,7 +187,16 @@ func walk(state, goal model, stored []string, plan Plan, steps int) error {
 	}
 }
 
-func TestNoPrefixOfAPlanOpensWhatItsSideForbids(t *testing.T) {
+func TestNoPrefixOfAPlanOpensWhatItsSideForbids(t *testing.T) { checkPlans(t, randomGoal) }
+
+func TestNoPrefixOfAPlanWithLimitsOpensWhatItsSideForbids(t *testing.T) {
+	checkPlans(t, func(r *rand.Rand, from model, mode Mode) (*Set, model) {
+		return goalOf(r, from, mode, randomRuleOrLimit)
+	})
+}
+
+// checkPlans has a store that lifts whatever it is asked to, as for an authoritative load.
+func checkPlans(t *testing.T, randomGoal func(*rand.Rand, model, Mode) (*Set, model)) {
 	for seed := range uint64(6000) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		stored, mode := docs[r.IntN(2):], Mode(r.IntN(3) > 0)
@@ -153,6 +206,7 @@ func TestNoPrefixOfAPlanOpensWhatItsSideForbids(t *testing.T) {
 		for interruptions := r.IntN(3); interruptions >= 0; interruptions-- {
 			diff, err := Compare(stateOf(state.set()), wanted, "feed", mode)
 			require.NoError(t, err)
+			diff = diff.Authoritative()
 			once := maps.Clone(state)
 			for _, s := range diff.AtOnce() {
 				require.True(t, once.apply(s), "seed %d", seed)

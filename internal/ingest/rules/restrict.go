@@ -6,14 +6,14 @@ import (
 )
 
 // restricting returns the groups whose members are under some wall, and the
-// folders whose contents are under some wall or level, by the rules of any of the sets.
+// folders whose contents are under some wall, level, required group or "inherit false", by the rules of any of the sets.
 func restricting(sets ...*Set) map[string]bool {
 	var start []string
 	for _, set := range sets {
 		for r := range set.All() {
 			if r.Relation == Blocked && !r.IsHold() {
 				start = append(start, r.Subject, r.Object)
-			} else if r.Relation == Level && r.Restricts() && !r.isDefault() {
+			} else if r.Relation == Level && r.Restricts() && !r.isDefault() || r.Relation == Requires || r.Relation == Inherit {
 				start = append(start, r.Object)
 			}
 		}
@@ -70,6 +70,8 @@ func (d *Diff) restrictions(mayEnter bool) []Step {
 	for r := range d.current.All() {
 		if r.Relation == Viewer {
 			granted = append(granted, r.Object, r.Subject)
+		} else if r.Relation == Requires { // so joining the group opens access
+			granted = append(granted, r.Subject)
 		}
 	}
 	memberGrants := reach(granted, d.both(Member, func(r Rule) (string, string) { return r.Object, r.Subject }))

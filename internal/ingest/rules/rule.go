@@ -16,7 +16,7 @@ import (
 // A Relation is the middle column of a row.
 type Relation uint8
 
-// An object has any number of the first three, and at most one of each of the others.
+// An object has at most one of each from Parent to known, and any number of the others. The numbers are a stored format.
 const (
 	Member Relation = iota
 	Viewer
@@ -26,23 +26,37 @@ const (
 	Suspended
 	// known is no rule. Its row says that a name is meant, though nothing else in the file shows that.
 	known
+	Requires
+	Inherit
+	// ViewerEnd and MemberEnd say when a grant ends. A file has that in the grant's own row, in the column until.
+	ViewerEnd
+	MemberEnd
 )
 
-var relationNames = []string{"member", "viewer", "blocked", "parent", "level", "suspended", "known"}
+var relationNames = []string{
+	"member", "viewer", "blocked", "parent", "level", "suspended", "known", "requires", "inherit", keys.ViewerUntil, keys.MemberUntil,
+}
 
 func (r Relation) String() string { return relationNames[r] }
 
 // single reports whether a second rule for the same object replaces the first.
-func (r Relation) single() bool { return r >= Parent }
+func (r Relation) single() bool { return r >= Parent && r <= known }
+
+func (r Relation) isEnd() bool { return r == ViewerEnd || r == MemberEnd }
+
+// isLimit reports whether the relation is one of the restrictions that narrow grants.
+func (r Relation) isLimit() bool { return r >= Requires }
 
 // A Rule is one row: a relationship, a level or a suspension.
 type Rule struct {
-	Object   string
-	Relation Relation
+	Object string
 	// Subject is empty for Level and Suspended.
-	Subject string
+	Subject  string
+	Relation Relation
 	// Value is the level, 1 for a suspended user, or wallsOnly. For the first two, a 0 is the same as no rule.
 	Value uint8
+	// Until is the time of an end, in microseconds since 1970. A 0 is the same as no rule.
+	Until int64 `json:",omitzero"`
 	// Source, in a row, stands in for the load's source. In a stored rule it is all that have it, joined by commas.
 	Source string
 }
@@ -98,9 +112,10 @@ func (r Rule) from(source string) bool {
 func (r Rule) shared() bool { return strings.Contains(r.Source, ",") }
 
 // Restricts reports whether rules of this kind can only close access: walls,
-// suspensions, and the levels of documents and folders.
+// suspensions, limits, and the levels of documents and folders.
 func (r Rule) Restricts() bool {
-	return r.Relation == Blocked || r.Relation == Suspended || r.Relation == Level && !strings.HasPrefix(r.Object, "user:")
+	return r.Relation == Blocked || r.Relation == Suspended || r.Relation.isLimit() ||
+		r.Relation == Level && !strings.HasPrefix(r.Object, "user:")
 }
 
 // IsHold reports whether the rule is part of a temporary wall.
@@ -122,7 +137,9 @@ func (r Rule) slot() slot {
 	return slot{r.Object, r.Relation, r.Subject}
 }
 
-func (r Rule) isDefault() bool { return r.Subject == "" && r.Value == 0 }
+func (r Rule) isDefault() bool {
+	return r.Subject == "" && r.Value == 0 || r.Relation.isEnd() && r.Until == 0
+}
 
 // lastColumn is the subject, or the value that stands in for it.
 func (r Rule) lastColumn() string {
@@ -136,7 +153,11 @@ func (r Rule) lastColumn() string {
 }
 
 func (r Rule) String() string {
-	return fmt.Sprintf("%s,%s,%s", escape(r.Object), r.middleColumn(), escape(r.lastColumn()))
+	row := fmt.Sprintf("%s,%s,%s", escape(r.Object), r.middleColumn(), escape(r.lastColumn()))
+	if r.Until != 0 {
+		row += "," + keys.FormatEnd(r.Until)
+	}
+	return row
 }
 
 // CompareRules orders rules by object, relation and subject.
@@ -184,7 +205,7 @@ func (s Step) Change() *picketv1.PermissionChange {
 		change.Change = &picketv1.PermissionChange_Suspend{Suspend: s.Object}
 	case s.Relation == Suspended:
 		change.Change = &picketv1.PermissionChange_Resume{Resume: s.Object}
-	case s.Remove:
+	case s.Removes():
 		change.Change = &picketv1.PermissionChange_Remove{Remove: s.relationship()}
 	default:
 		change.Change = &picketv1.PermissionChange_Add{Add: s.relationship()}
@@ -193,10 +214,10 @@ func (s Step) Change() *picketv1.PermissionChange {
 }
 
 func (r Rule) relationship() *picketv1.Relationship {
-	return &picketv1.Relationship{Object: r.Object, Relation: r.middleColumn(), Subject: r.Subject}
+	return &picketv1.Relationship{Object: r.Object, Relation: r.middleColumn(), Subject: r.Subject, Until: keys.EndTimestamp(r.Until)}
 }
 
-// Listed returns the rule for one item of ListPermissions.
+// Listed returns the rule for one item of ListPermissions. A grant's end is an item of its own, in a listing with sources.
 func Listed(change *picketv1.PermissionChange) (Rule, error) {
 	step, err := listed(change)
 	return step.Rule, err
@@ -208,7 +229,9 @@ func listed(change *picketv1.PermissionChange) (s Step, err error) {
 	case *picketv1.PermissionChange_Add, *picketv1.PermissionChange_Remove:
 		r := cmp.Or(change.GetAdd(), change.GetRemove())
 		s.Object, s.Subject, s.Remove = r.GetObject(), r.GetSubject(), change.GetRemove() != nil
-		s.Relation, s.Value, err = parseRelation(r.GetRelation())
+		if s.Relation, s.Value, err = parseRelationAmong(relationNames, r.GetRelation()); s.Relation.isEnd() {
+			s.Until = r.GetUntil().AsTime().UnixMicro()
+		}
 	case *picketv1.PermissionChange_SetLevel:
 		s.Rule = Rule{Object: c.SetLevel.GetObject(), Relation: Level, Value: uint8(c.SetLevel.GetLevel())}
 	case *picketv1.PermissionChange_Suspend:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -18,6 +19,9 @@ type slot struct {
 
 // A Set is a state of the permission store, or the rows of some files. The zero Set is empty.
 type Set struct {
+	// Zone is that of the times in files that have none. Without it, such a time is refused, and a bare date is of UTC.
+	Zone *time.Location
+
 	rules []Rule // in the order added
 	// index has each rule's place under its slot's hash or, if that is taken, under the next free number.
 	// Hashes take a fifth of the room of slots, and give the garbage collector nothing to follow.

@@ -16,7 +16,7 @@ import (
 type digest uint64
 
 func (d *digest) add(r Rule) {
-	seed := xxh3.HashStringSeed(r.Object, uint64(r.Relation)<<8|uint64(r.Value))
+	seed := xxh3.HashStringSeed(r.Object, uint64(r.Relation)<<8|uint64(r.Value)) + uint64(r.Until)
 	*d += digest(xxh3.HashStringSeed(r.Subject, seed))
 }
 

@@ -62,14 +62,14 @@ func (d *Diff) hasLost(t Tail) bool {
 	now, stored := d.current.Get(last)
 	wish, waiting := d.current.wish(last, d.source)
 	return d.wanted.lacks(t, 2) || waiting && !wish.Restricts() ||
-		stored && now.from(d.source) && (now.Relation == Parent || now.Restricts() && now.shared())
+		stored && now.from(d.source) && (now.Relation == Parent || now.Restricts() && (now.shared() || d.mayLift(now)))
 }
 
 // MayBeCut reports whether the wanted files lack the end of an earlier one. Their missing rows
 // still close access, but they don't show that the source agrees with a revocation.
 func (d *Diff) MayBeCut(note Note, now time.Time) bool {
 	ends := note.latestEnds(d.wanted, now)
-	return now.Before(note.BlindUntil) || slices.ContainsFunc(slices.Concat(ends, note.Lost), d.hasLost) ||
+	return d.mayLiftByCut() || now.Before(note.BlindUntil) || slices.ContainsFunc(slices.Concat(ends, note.Lost), d.hasLost) ||
 		d.omission(note, ends, now).Rows != ""
 }
 
@@ -123,7 +123,7 @@ func (s *Set) ownEnds() map[string][]Rule {
 	}
 	own := map[string][]Rule{}
 	for place, at := range slices.Backward(s.from) {
-		if r := s.rules[place]; len(own[at.File]) < 2 && !s.shared[r.slot()] {
+		if r := s.rules[place]; len(own[at.File]) < 2 && !s.shared[r.slot()] && !r.Relation.isEnd() {
 			own[at.File] = slices.Insert(own[at.File], 0, r)
 		}
 	}

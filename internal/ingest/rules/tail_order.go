@@ -11,7 +11,7 @@ import (
 // A second file in the same new order may be cut in the same way, so it shows no more than the first. Only one in yet another
 // order bears the first out. Otherwise the doubt lasts as that of a lost end does.
 
-// An Omission is the pinned rows that such an export lacks.
+// An Omission is the pinned rows that such an export lacks, and the restrictions that it would lift by lacking them.
 type Omission struct {
 	// Rows is their digest, and Files that of the files' rows and ends.
 	Rows  string `json:"rows"`
@@ -26,6 +26,11 @@ func (d *Diff) omission(note Note, ends []Tail, now time.Time) Omission {
 	for _, wish := range d.current.Wishes {
 		if _, wanted := d.wanted.Get(wish.Rule); wish.Source == d.source && !wanted && d.isRevoked(wish) {
 			rows.add(wish.Rule)
+		}
+	}
+	for _, s := range d.Steps {
+		if s.Missing && d.lifts(s) {
+			rows.add(s.Rule)
 		}
 	}
 	files := d.wanted.digest

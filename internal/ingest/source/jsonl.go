@@ -11,6 +11,7 @@ import (
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/dates"
 	"larkmoor.example/picket/internal/ingest/textfile"
 	"larkmoor.example/picket/internal/schema/apijson"
 	"larkmoor.example/picket/internal/schema/validate"
@@ -106,7 +107,7 @@ func respellTime(object []byte, zone *time.Location, field, jsonName string) ([]
 		}
 		respelt := "null"
 		if spelling != "" {
-			at, err := parseTime(spelling, zone)
+			at, err := dates.Parse(spelling, zone)
 			if err != nil {
 				return nil, fmt.Errorf("%s %w", field, err)
 			}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/dates"
 )
 
 // idIn reads one column of testdata/ids.parquet as the id.
@@ -70,7 +71,7 @@ func TestValidParquetFilesAreRead(t *testing.T) {
 }
 
 func TestLocalTimestampsNeedAZone(t *testing.T) {
-	berlin, err := ParseZone("Europe/Berlin")
+	berlin, err := dates.ParseZone("Europe/Berlin")
 	require.NoError(t, err)
 	for _, path := range []string{"testdata/local-time.parquet", "testdata/int96.parquet"} {
 		_, err := readAll(Parquet(path, Options{}))

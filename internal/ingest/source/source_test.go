@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/dates"
 )
 
 func write(t *testing.T, dir, name, text string) string {
@@ -72,12 +73,12 @@ func TestDateSpellings(t *testing.T) {
 		"2030-12-31", "2030/12/31", "20301231", "31.12.2030", "12/31/2030", "31/12/2030", "31 Dec 2030", "31-dec-2030", "December 31, 2030",
 		"2030-12-31 00:00:00.000", "2030-12-31 01:00+01:00", "12/31/2030 12:00 am", "Tue, 31 Dec 2030 00:00:00 GMT",
 	} {
-		at, err := parseTime(spelling, time.UTC)
+		at, err := dates.Parse(spelling, time.UTC)
 		require.NoError(t, err)
 		require.True(t, at.Equal(newYearsEve), "%s read as %v", spelling, at)
 	}
 	for _, spelling := range []string{"1/2/2030", "31/12/30", "47848", "2030-02-30", "2030-12-31 00:00 EST", "never"} {
-		_, err := parseTime(spelling, time.UTC)
+		_, err := dates.Parse(spelling, time.UTC)
 		require.ErrorContains(t, err, spelling)
 	}
 }

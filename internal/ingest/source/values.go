@@ -13,6 +13,8 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/parquet-go/parquet-go/format"
+
+	"larkmoor.example/picket/internal/ingest/dates"
 )
 
 // A Parquet value means what its logical type says. The same 32 bits may be an unsigned
@@ -160,14 +162,14 @@ type timeReader func(parquet.Value) (time.Time, error)
 // timeReaderFor returns nil for a type that holds no times.
 func timeReaderFor(t parquet.Type, zone *time.Location) timeReader {
 	if holdsText(t) {
-		return func(v parquet.Value) (time.Time, error) { return parseTime(string(v.ByteArray()), zone) }
+		return func(v parquet.Value) (time.Time, error) { return dates.Parse(string(v.ByteArray()), zone) }
 	}
 	if t.Kind() == parquet.Int96 { // Spark means UTC by these, and Impala the local time
-		return func(v parquet.Value) (time.Time, error) { return onClocksOf(zone, int96Time(v)) }
+		return func(v parquet.Value) (time.Time, error) { return dates.OnClocksOf(zone, int96Time(v)) }
 	}
 	switch logical := logicalType(t).(type) {
 	case *format.DateType:
-		return func(v parquet.Value) (time.Time, error) { return startOfDay(zone, dayOf(v)), nil }
+		return func(v parquet.Value) (time.Time, error) { return dates.StartOfDay(zone, dayOf(v)), nil }
 	case *format.TimestampType:
 		toTime := timestampUnit(logical)
 		switch {
@@ -176,7 +178,7 @@ func timeReaderFor(t parquet.Type, zone *time.Location) timeReader {
 		case logical.IsAdjustedToUTC:
 			return func(v parquet.Value) (time.Time, error) { return toTime(v.Int64()), nil }
 		}
-		return func(v parquet.Value) (time.Time, error) { return onClocksOf(zone, toTime(v.Int64()).UTC()) }
+		return func(v parquet.Value) (time.Time, error) { return dates.OnClocksOf(zone, toTime(v.Int64()).UTC()) }
 	}
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/ingest/dates"
 )
 
 func TestATimeOfDayNeedsAZone(t *testing.T) {
@@ -27,9 +29,9 @@ func TestATimeOfDayNeedsAZone(t *testing.T) {
 		{zone: "America/Sao_Paulo", spelling: "2018-11-04", want: "2018-11-04T03:00:00Z"},
 		{zone: "+05:30", spelling: "2030-12-31 17:00", want: "2030-12-31T11:30:00Z"},
 	} {
-		zone, err := ParseZone(c.zone)
+		zone, err := dates.ParseZone(c.zone)
 		require.NoError(t, err)
-		at, err := parseTime(c.spelling, zone)
+		at, err := dates.Parse(c.spelling, zone)
 		if c.refusal != "" {
 			require.ErrorContains(t, err, c.refusal)
 			continue
@@ -38,7 +40,7 @@ func TestATimeOfDayNeedsAZone(t *testing.T) {
 		require.Equal(t, c.want, at.UTC().Format(time.RFC3339), c)
 	}
 	for _, name := range []string{"", "Berlin"} {
-		_, err := ParseZone(name)
+		_, err := dates.ParseZone(name)
 		require.ErrorContains(t, err, "Europe/Berlin")
 	}
 }

@@ -26,7 +26,7 @@ type Holder = tracecache.Holder
 
 // Access is what opens and closes a document or folder, over its whole chain.
 type Access struct {
-	// Walls and Viewers are sorted subjects.
+	// Walls and Viewers are sorted subjects. Walls also has a description of each limit, since those are compared alike.
 	Walls, Viewers []string
 	Level          uint32
 	// Held says that the document is on legal hold.

@@ -3,6 +3,9 @@ package keys
 import (
 	"encoding/binary"
 	"math"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 )
 
 // The limits are the three restrictions that narrow grants: a required group, "inherit false", and the end of a viewer
@@ -20,6 +23,11 @@ const (
 	ViewerUntil = "viewer_until"
 	MemberUntil = "member_until"
 )
+
+// IsLimit reports whether one of the API's relations is a limit.
+func IsLimit(relation string) bool {
+	return relation == "requires" || relation == "inherit" || relation == ViewerUntil || relation == MemberUntil
+}
 
 // IsEnd reports whether facts of this kind say when a grant ends.
 func (r Relation) IsEnd() bool { return r == ViewerEnd || r == MemberEnd }
@@ -47,6 +55,31 @@ func ParseEnd(value []byte) (until int64) {
 		return 0
 	}
 	return int64(binary.BigEndian.Uint64(value))
+}
+
+// EndTimestamp returns nil for 0.
+func EndTimestamp(until int64) *timestamppb.Timestamp {
+	if until == 0 {
+		return nil
+	}
+	return timestamppb.New(time.UnixMicro(until))
+}
+
+// FormatEnd writes a time in microseconds since 1970, as people and files get it.
+func FormatEnd(until int64) string { return time.UnixMicro(until).UTC().Format(time.RFC3339Nano) }
+
+// NoInheritance is what DescribeLimit returns for NoInherit.
+const NoInheritance = "inherit " + InheritSubject
+
+// DescribeLimit says what a limit is, without its owner.
+func (f Fact) DescribeLimit() string {
+	switch {
+	case f.Relation == Requires:
+		return "requires " + string(f.Target)
+	case f.Relation == NoInherit:
+		return NoInheritance
+	}
+	return string(f.Target) + " until " + FormatEnd(f.Until)
 }
 
 // Strength orders the values that one restriction or clearance can have: a level, an EndValue, or none for a kind that

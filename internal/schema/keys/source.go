@@ -127,6 +127,14 @@ func (f Fact) Relationship() *picketv1.Relationship {
 		return &picketv1.Relationship{Object: owner, Relation: parent, Subject: "folder:" + target}
 	case Viewer:
 		return &picketv1.Relationship{Object: owner, Relation: "viewer", Subject: target}
+	case Requires:
+		return &picketv1.Relationship{Object: owner, Relation: "requires", Subject: target}
+	case NoInherit:
+		return &picketv1.Relationship{Object: owner, Relation: "inherit", Subject: target}
+	case ViewerEnd:
+		return &picketv1.Relationship{Object: owner, Relation: ViewerUntil, Subject: target, Until: EndTimestamp(f.Until)}
+	case MemberEnd:
+		return &picketv1.Relationship{Object: target, Relation: MemberUntil, Subject: owner, Until: EndTimestamp(f.Until)}
 	default:
 		return &picketv1.Relationship{Object: owner, Relation: "blocked", Subject: target}
 	}
@@ -140,6 +148,8 @@ func Held(f Fact, wish *wire.PermissionPin_Wish) *picketv1.HeldChange {
 	f.WallsOnly = false // no such link is ever held back
 	if f.Relation == Parent || f.Relation == Level {
 		f.Target = wish.Target
+	} else if f.Relation.IsEnd() {
+		f.Until = ParseEnd(wish.Target)
 	}
 	held := &picketv1.HeldChange{Change: f.Change(wish.Present), Reason: picketv1.HeldChange_Reason(wish.Reason)}
 	held.Change.Source, held.Partial = wish.Source, wish.Partial && held.Reason == picketv1.HeldChange_REASON_GUESSED

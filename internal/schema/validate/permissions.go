@@ -8,7 +8,10 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/keys"
 )
 
@@ -32,12 +35,16 @@ var (
 
 	// relations gives the types that each relation joins.
 	relations = map[string]struct{ objects, subjects []string }{
-		"member":  {[]string{"group"}, principals},
-		"viewer":  {resources, principals},
-		"blocked": {resources, principals},
-		"parent":  {resources, []string{"folder"}},
+		"member":   {[]string{"group"}, principals},
+		"viewer":   {resources, principals},
+		"blocked":  {resources, principals},
+		"parent":   {resources, []string{"folder"}},
+		"requires": {resources, []string{"group"}},
+		"inherit":  {objects: resources},
 
 		keys.MemberWalls: {[]string{"group"}, principals},
+		keys.ViewerUntil: {resources, principals},
+		keys.MemberUntil: {[]string{"group"}, principals},
 		keys.ParentWalls: {resources, []string{"folder"}},
 	}
 )
@@ -46,6 +53,9 @@ var (
 func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 	if req.GetCheckEffect() && len(req.GetChanges()) != 1 {
 		return invalid(errors.New("check_effect needs a request with one change"))
+	}
+	if req.GetAuthoritative() && (Source(req.GetSource()) != nil || req.GetLift()) {
+		return invalid(errors.New("authoritative is for loads: name a feed as the source, and don't set lift"))
 	}
 	checkInRequest := func(change *picketv1.PermissionChange) error {
 		if change.GetMissing() && cmp.Or(change.GetSource(), req.GetSource(), keys.ByHand) == keys.ByHand {
@@ -134,9 +144,9 @@ func checkChange(change *picketv1.PermissionChange) error {
 	switch c := change.GetChange().(type) {
 	case *picketv1.PermissionChange_Add:
 		if strings.HasPrefix(c.Add.GetObject(), keys.HoldPrefix) { // it must cover whatever names are stored
-			return checkRelationship(c.Add)
+			return cmp.Or(checkRelationship(c.Add), checkEnd(c.Add))
 		}
-		return cmp.Or(checkRelationship(c.Add), checkSpelling(c.Add.GetObject(), c.Add.GetSubject()))
+		return cmp.Or(checkRelationship(c.Add), checkEnd(c.Add), checkSpelling(c.Add.GetObject(), c.Add.GetSubject()))
 	case *picketv1.PermissionChange_Remove:
 		return checkRelationship(c.Remove)
 	case *picketv1.PermissionChange_SetLevel:
@@ -154,12 +164,49 @@ func checkChange(change *picketv1.PermissionChange) error {
 func checkRelationship(r *picketv1.Relationship) error {
 	types, ok := relations[r.GetRelation()]
 	if !ok {
-		return fmt.Errorf("relation %s is not member, viewer, blocked or parent", quote(r.GetRelation()))
+		return fmt.Errorf("relation %s is not member, viewer, blocked, parent, requires or inherit", quote(r.GetRelation()))
 	}
-	if err := cmp.Or(checkName("object", r.GetObject(), types.objects), checkName("subject", r.GetSubject(), types.subjects)); err != nil {
+	var subjectErr error
+	if types.subjects != nil {
+		subjectErr = checkName("subject", r.GetSubject(), types.subjects)
+	} else if r.GetSubject() != keys.InheritSubject {
+		subjectErr = fmt.Errorf(`the subject is "false", not %s; to inherit again, remove that`, quote(r.GetSubject()))
+	}
+	if err := cmp.Or(checkName("object", r.GetObject(), types.objects), subjectErr); err != nil {
 		return fmt.Errorf("%s: %w", r.GetRelation(), err)
 	}
+	mayEnd := slices.Contains([]string{"viewer", "member", keys.ViewerUntil, keys.MemberUntil}, r.GetRelation())
+	if !mayEnd && (r.GetUntil() != nil || r.GetNeverEnds()) {
+		return fmt.Errorf("until and never_ends are for viewer and member only: %s lasts until it is removed", r.GetRelation())
+	}
 	return checkKnown(r)
+}
+
+// checkEnd is for a relationship that is added.
+func checkEnd(r *picketv1.Relationship) error {
+	switch until := r.GetUntil(); {
+	case until == nil && (r.GetRelation() == keys.ViewerUntil || r.GetRelation() == keys.MemberUntil):
+		return fmt.Errorf("%s needs an until; to clear one, remove it", r.GetRelation())
+	case until == nil:
+	case r.GetNeverEnds():
+		return errors.New("set until or never_ends, not both")
+	case !until.IsValid() || until.AsTime().UnixMicro() <= 0: // a program's zero time could mean either no end or no access
+		return errors.New("until must be a time after 1970-01-01T00:00:00Z, and before the year 10000")
+	}
+	return nil
+}
+
+// NeedsLimitsProtocol returns an error if a request has anything that a node from before keys.LimitsProtocol would misread.
+func NeedsLimitsProtocol(req *picketv1.WritePermissionsRequest) error {
+	hasLimit := func(change *picketv1.PermissionChange) bool {
+		r := cmp.Or(change.GetAdd(), change.GetRemove())
+		return r.GetUntil() != nil || r.GetNeverEnds() || keys.IsLimit(r.GetRelation())
+	}
+	if !req.GetAuthoritative() && !slices.ContainsFunc(req.GetChanges(), hasLimit) {
+		return nil
+	}
+	return refusal.New(connect.CodeFailedPrecondition, refusal.NotUpgraded,
+		"until, never_ends, requires, inherit and authoritative need every node to be upgraded: run picket upgrade finalize")
 }
 
 func checkCopy(c *picketv1.CopyRestrictions) error {

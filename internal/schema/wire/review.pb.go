@@ -100,6 +100,8 @@ const (
 	Restriction_KIND_MARKS        Restriction_Kind = 8
 	Restriction_KIND_DOUBTED_TEXT Restriction_Kind = 9
 	Restriction_KIND_WAITING      Restriction_Kind = 10
+	// A required group, "inherit false" or an end, as the fact's key says. The number is an end's time.
+	Restriction_KIND_LIMIT Restriction_Kind = 11
 )
 
 // Enum value maps for Restriction_Kind.
@@ -116,6 +118,7 @@ var (
 		8:  "KIND_MARKS",
 		9:  "KIND_DOUBTED_TEXT",
 		10: "KIND_WAITING",
+		11: "KIND_LIMIT",
 	}
 	Restriction_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":    0,
@@ -129,6 +132,7 @@ var (
 		"KIND_MARKS":          8,
 		"KIND_DOUBTED_TEXT":   9,
 		"KIND_WAITING":        10,
+		"KIND_LIMIT":          11,
 	}
 )
 
@@ -739,13 +743,13 @@ const file_picket_wire_review_proto_rawDesc = "" +
 	"\x04hops\x18\x01 \x03(\v2\x10.picket.wire.HopR\x04hops\"J\n" +
 	"\tLinkPaths\x12'\n" +
 	"\x05paths\x18\x01 \x03(\v2\x11.picket.wire.PathR\x05paths\x12\x14\n" +
-	"\x05asked\x18\x02 \x01(\bR\x05asked\"\x8a\x03\n" +
+	"\x05asked\x18\x02 \x01(\bR\x05asked\"\x9a\x03\n" +
 	"\vRestriction\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.picket.wire.Restriction.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12'\n" +
 	"\x05paths\x18\x04 \x03(\v2\x11.picket.wire.PathR\x05paths\x12\x14\n" +
-	"\x05since\x18\x05 \x01(\x03R\x05since\"\xda\x01\n" +
+	"\x05since\x18\x05 \x01(\x03R\x05since\"\xea\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_WALL\x10\x01\x12\x0e\n" +
@@ -760,7 +764,9 @@ const file_picket_wire_review_proto_rawDesc = "" +
 	"KIND_MARKS\x10\b\x12\x15\n" +
 	"\x11KIND_DOUBTED_TEXT\x10\t\x12\x10\n" +
 	"\fKIND_WAITING\x10\n" +
-	"\"\x99\x01\n" +
+	"\x12\x0e\n" +
+	"\n" +
+	"KIND_LIMIT\x10\v\"\x99\x01\n" +
 	"\x0fProvisionalFact\x12<\n" +
 	"\frestrictions\x18\x01 \x03(\v2\x18.picket.wire.RestrictionR\frestrictions\x12\x17\n" +
 	"\x04fact\x18\x02 \x01(\fH\x00R\x04fact\x88\x01\x01\x12\x10\n" +

@@ -13,10 +13,10 @@ import (
 // A rename, move, merge, copy or return reads it with restrictionsOf, and passes it on with carry.
 type restrictions struct {
 	name string
-	// own has the name's slots: its walls, level, suspension, parent and clearance, and its pins.
+	// own has the name's slots: its walls, limits, level, suspension, parent and clearance, and its pins.
 	own []*slot
 	// against has the slots of others that name a user or group: the walls against it,
-	// and the pins on its grants and on its members.
+	// and the pins and ends on its grants and on its members.
 	against []*slot
 	// groups and folder are what it is in, whose walls and level it has too.
 	groups []string
@@ -107,6 +107,7 @@ func (w *writer) restrictionsOf(name string) restrictions {
 	if !w.protocol2 {
 		r.against = append(r.against, w.pinnedGrants(name)...)
 	}
+	r.against = slices.Concat(r.against, w.endsAgainst(keys.ViewerEnd, name), w.endsAgainst(keys.MemberEnd, name))
 	r.groups = slices.DeleteFunc(slices.Sorted(maps.Keys(w.principals(name))), func(group string) bool { return group == name })
 	return r
 }
@@ -270,7 +271,7 @@ func (w *writer) carryKept(original, before *slot, source string) (changed bool)
 		origins = []string{original.fact.Name()}
 	}
 	for _, origin := range origins {
-		w.keepWall(before.fact.Name(), string(before.fact.Target), origin, source)
+		w.keepWall(before.key, origin, source)
 	}
 	return true
 }

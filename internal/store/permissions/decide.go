@@ -38,6 +38,8 @@ type edit struct {
 	lift bool
 	// mayLift says that the caller has the scope lift.
 	mayLift bool
+	// authoritative says that the source may lift what it alone has, even by lacking the row.
+	authoritative bool
 	// mayUndoLostMove makes a person's placement count as a move, even to where the object is.
 	mayUndoLostMove bool
 	// spansNames says that it would end the suspension of a user who has other names, or is in the directory.
@@ -50,7 +52,7 @@ func (e edit) byHand() bool { return e.source == keys.ByHand }
 
 func errNoRight(what string) error {
 	return refusal.New(connect.CodePermissionDenied, refusal.NoRight,
-		"%s needs the scope lift, which lifts walls, levels and suspensions", what)
+		"%s needs the scope lift, which lifts walls, levels, suspensions and limits", what)
 }
 
 // decide changes the slot as the edit asks, as far as it may. If it defers the edit, the pin records that
@@ -149,15 +151,12 @@ func (s *slot) decideTempWall(e edit) {
 	}
 }
 
-// strength orders the states of a wall, suspension or level. It is 0 for none.
-func strength(present bool, level []byte) int {
-	switch {
-	case !present:
+// strength orders the states of a restriction or a clearance. It is 0 for none.
+func strength(present bool, target []byte) int {
+	if !present {
 		return 0
-	case len(level) == 0:
-		return 1
 	}
-	return int(level[0])
+	return keys.Strength(target)
 }
 
 func (e edit) strength() int  { return strength(e.present, e.target) }
@@ -172,7 +171,7 @@ func (s *slot) replace(e edit) {
 	}
 }
 
-// decideRestriction is for a wall, a suspension, or the level of a document or folder.
+// decideRestriction is for a wall, a suspension, a limit, or the level of a document or folder.
 func (s *slot) decideRestriction(e edit) {
 	switch want, have := e.strength(), s.strength(); {
 	case want > have:
@@ -188,6 +187,8 @@ func (s *slot) decideRestriction(e edit) {
 			return !s.protocol3 || e.byHand() || request.Source == e.source || why == kept || why == missingRow
 		})
 	case want == have:
+	case e.authoritative && len(s.others(e.source)) == 0:
+		s.lowerOwn(e)
 	case e.missing:
 		s.missRestriction(e)
 	case len(s.others(e.source)) > 0:
@@ -201,9 +202,8 @@ func (s *slot) decideRestriction(e edit) {
 		s.keepBeneath(e.source, e.strength()) // another feed may yet share the level, and have it lifted
 	case !e.mayLift:
 		s.deferEdit(e, noRight)
-	default: // the source's own wall or suspension, and a row that says so
-		s.remove()
-		s.pin = nil
+	default: // the source's own wall, suspension or limit, and a row that says so
+		s.lowerOwn(e)
 	}
 }
 

@@ -18,8 +18,9 @@
 //     and the stored format calls them wishes;
 //   - for a kept wall, the groups and folders that it came from.
 //
-// A grant is a viewer or a membership. A restriction is a wall, a suspension, or the level of a document or
-// folder. A feed "lacks" a row that is missing from its whole export.
+// A grant is a viewer or a membership. A restriction is a wall, a suspension, the level of a document or folder, or a
+// limit: a required group, "inherit false" (limits.go), or a grant's end (ends.go).
+// A feed "lacks" a row that is missing from its whole export.
 //
 // # States
 //
@@ -41,6 +42,7 @@
 //	kept                the feed is a source  stays deferred         defer                 hand is a source  lifted
 //
 // Lifting a restriction needs the scope lift. Without it a feed's edit is deferred, and a person's write fails.
+// An authoritative load lifts what its feed alone has, even by lacking the row, but for a suspension (authoritative.go).
 // A write with keep_pins, which may be stale or cut short, neither agrees nor profits by an earlier agreement.
 // Nor does it give up a claim: its source keeps a shared restriction, and a parent that it lacks stays reserved for it.
 //

@@ -33,11 +33,11 @@ func (w *writer) stillAllowed(removed *picketv1.Relationship) (found []*picketv1
 	for _, object := range objects {
 		for _, principal := range principals {
 			r := &picketv1.Relationship{Object: object, Relation: removed.Relation, Subject: principal}
-			if key, _ := relationshipKey(r); w.load(key).grants() && len(found) < mostStillAllowed {
+			if key, _ := relationshipKey(r); w.load(key).grants() && !w.hasEnded(w.parse(key, nil)) && len(found) < mostStillAllowed {
 				found = append(found, r)
 			}
 		}
-		if w.single(object, keys.Parent).WallsOnly {
+		if w.single(object, keys.Parent).WallsOnly || w.isPrivate(object) {
 			break
 		}
 	}
@@ -49,7 +49,7 @@ func (w *writer) grantingPrincipals(name string) []string {
 	found := map[string]bool{name: true}
 	for queue := []string{name}; len(queue) > 0; queue = queue[1:] {
 		w.scan(keys.FactKey(queue[0], keys.MemberOf, ""), func(key, value []byte) {
-			if fact := w.parse(key, value); !fact.WallsOnly && !found[string(fact.Target)] {
+			if fact := w.parse(key, value); !fact.WallsOnly && !found[string(fact.Target)] && !w.hasEnded(fact) {
 				found[string(fact.Target)] = true
 				queue = append(queue, string(fact.Target))
 			}
@@ -58,13 +58,18 @@ func (w *writer) grantingPrincipals(name string) []string {
 	return slices.Sorted(maps.Keys(found))
 }
 
-// barred reports whether a wall, a level or a suspension keeps the subject from a chain.
+// barred reports whether a wall, a level, a required group or a suspension keeps the subject from a chain.
 func (w *writer) barred(subject string, principals, chain []string) bool {
 	clearance := w.single(subject, keys.Level).Level()
 	for _, object := range chain {
 		walled := func(principal string) bool { return w.has(keys.FactKey(object, keys.Blocked, principal)) }
 		if isUser(subject) && w.single(object, keys.Level).Level() > clearance || slices.ContainsFunc(principals, walled) {
 			return true
+		}
+		for _, limit := range w.limitsOf(object) {
+			if isUser(subject) && limit.relation == keys.Requires && !slices.Contains(w.grantingPrincipals(subject), limit.target) {
+				return true
+			}
 		}
 	}
 	return w.has(keys.FactKey(subject, keys.Suspended, ""))

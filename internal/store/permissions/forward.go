@@ -61,14 +61,14 @@ func (w *writer) guardOtherNames(s *slot, e edit) {
 }
 
 func namesPrincipal(relation keys.Relation) bool {
-	return relation == keys.Viewer || relation == keys.Blocked || relation == keys.MemberOf
+	return relation == keys.Viewer || relation == keys.Blocked || relation == keys.MemberOf || relation.IsEnd()
 }
 
 // repeatEverywhere repeats a restriction or a revocation under all the other names of its owner and its target.
 func (w *writer) repeatEverywhere(change *picketv1.PermissionChange, s *slot, e edit) (changed bool) {
-	owners, targets := w.placesToClose(s.fact.Name(), e), []place{{name: string(s.fact.Target)}}
+	owners, targets := w.placesToClose(s.fact.Name(), s, e), []place{{name: string(s.fact.Target)}}
 	if namesPrincipal(s.fact.Relation) {
-		targets = w.placesToClose(targets[0].name, e)
+		targets = w.placesToClose(targets[0].name, s, e)
 	}
 	for i, owner := range owners {
 		for j, target := range targets {
@@ -116,8 +116,10 @@ func (w *writer) allNames(name string) []place {
 }
 
 // placesToClose begins with the name itself.
-func (w *writer) placesToClose(name string, e edit) []place {
+func (w *writer) placesToClose(name string, s *slot, e edit) []place {
 	switch {
+	case s.fact.Relation.IsEnd(): // a directory keeps a renamed group's members under its first name
+		return w.allNames(name)
 	case !isGroup(name) || e.present:
 		return w.reach(name)
 	case !e.byHand() && e.source != keys.DirectorySource:
@@ -146,14 +148,16 @@ func (w *writer) repeat(change *picketv1.PermissionChange, at place) (changed bo
 // renamed returns a change to a slot, with another owner and target.
 func (w *writer) renamed(change *picketv1.PermissionChange, owner, target string, s *slot) *picketv1.PermissionChange {
 	next, object, subject := proto.CloneOf(change), owner, target
-	if s.fact.Relation == keys.MemberOf {
+	if s.fact.Relation == keys.MemberOf || s.fact.Relation == keys.MemberEnd {
 		object, subject = target, owner
 	}
 	switch r := cmp.Or(next.GetAdd(), next.GetRemove()); {
 	case s.fact.Relation == keys.Parent:
 		r.Object = object
 	case r != nil:
-		r.Object, r.Subject = object, subject
+		if r.Object, r.Subject = object, subject; s.fact.Relation.IsEnd() {
+			w.keepEarlierEnd(r)
+		}
 	case s.fact.Relation == keys.Level:
 		level := next.GetSetLevel()
 		level.Object, level.Level = owner, new(max(level.GetLevel(), uint32(w.ownLevel(owner))))

@@ -157,6 +157,7 @@ func (w *writer) carryClearance(from, to string) (changed bool) {
 }
 
 // carryRevokedMembers takes out of a group whoever was revoked from a name that it is about to be nested in.
+// The ends of that name's members follow too.
 func (w *writer) carryRevokedMembers(name, group, source string) (changed bool) {
 	for _, s := range w.pinnedGrants(name) {
 		if s.fact.Relation != keys.MemberOf || s.grants() || !s.closedTo(source) {
@@ -168,6 +169,9 @@ func (w *writer) carryRevokedMembers(name, group, source string) (changed bool) 
 			after.deferEdit(edit{source: source, present: true}, pinned) // a directory never sends a row again
 		}
 		changed = w.saveCarried(before, after, source) || changed
+	}
+	for _, s := range w.endsAgainst(keys.MemberEnd, name) {
+		changed = w.carrySlot(s, w.load(keys.FactKey(s.fact.Name(), keys.MemberEnd, group)), exactLink, source) || changed
 	}
 	return changed
 }

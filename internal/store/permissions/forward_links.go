@@ -275,6 +275,9 @@ func linksKey(name string) []byte { return indexKey(forwardPrefix, name, "") }
 // relink records what a copy says about where things are.
 func (w *writer) relink(c *picketv1.CopyRestrictions) {
 	w.makeDepartures()
+	if !isDocument(c.To) {
+		w.revoked.limits = nil
+	}
 	if !c.KeepsLinks && w.reuse(c.To) || c.From != c.To {
 		w.tx.Opens(linksKey(c.To), c.To)
 	}

@@ -46,7 +46,9 @@ func (w *writer) findArrivals() (arrivals []arrival) {
 			}
 		}
 		if parent := w.asLeft(c, w.load(keys.FactKey(c.From, keys.Parent, ""))); parent.grants() {
-			a.readers, a.folder = slices.Concat(a.readers, w.viewers(parent.target)), parent.target
+			if a.folder = parent.target; !w.isPrivate(c.From) {
+				a.readers = append(a.readers, w.viewers(parent.target)...)
+			}
 			if placers := w.placers(parent); !slices.ContainsFunc(placers, parent.closedTo) {
 				a.placers = placers
 			}

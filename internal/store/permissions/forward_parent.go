@@ -302,11 +302,11 @@ func (w *writer) grantees(viewer string) iter.Seq[string] {
 	}
 }
 
-// viewers returns those of a folder and of all above it, up to the first parent that is for walls only.
+// viewers returns those of a folder and of all above it, as far as it inherits.
 func (w *writer) viewers(folder []byte) (principals []string) {
 	for f := range w.tree.chain(w.tree.folder(folder)) {
 		principals = append(principals, w.targets(f.name, keys.Viewer)...)
-		if !w.load(keys.FactKey(f.name, keys.Parent, "")).grants() {
+		if !w.inherits(f.name) {
 			break
 		}
 	}

@@ -15,10 +15,15 @@ type revokedCache struct {
 	// audiences has the viewers of each folder, and each user or group alone, by name.
 	audiences map[string]*audience
 	grantees  map[string][]string
+	// limits is limitsLost's, by the folders that are left and entered.
+	limits map[[2]*folder][]folderFact
 }
 
 // forget follows the change of a fact.
 func (c *revokedCache) forget(name string, relation keys.Relation) {
+	if !isDocument(name) {
+		c.limits = nil
+	}
 	switch relation {
 	case keys.MemberOf:
 		*c = revokedCache{}
@@ -66,7 +71,7 @@ func (w *writer) audiencesOf(first *folder, except ...*folder) (found []*audienc
 		if len(a.viewers) > 0 && !slices.Contains(except, f) {
 			found = append(found, a)
 		}
-		if !w.load(keys.FactKey(f.name, keys.Parent, "")).grants() {
+		if !w.inherits(f.name) {
 			break
 		}
 	}

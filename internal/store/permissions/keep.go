@@ -14,7 +14,7 @@ import (
 
 // Leaving a group or a folder ends the grants that came through it, but it would also end its walls
 // and its level. So unless the caller may lift those and means to, they are put on whatever leaves,
-// as ordinary facts with the source keys.Kept, and listed as held back.
+// as ordinary facts with the source keys.Kept, and listed as held back. A folder's limits are kept as its walls are.
 
 func (w *writer) keepsWalls(source string) bool {
 	return w.carrying || !w.req.Lift && (source != keys.ByHand || w.req.KeepWalls || !w.mayLift)
@@ -48,10 +48,11 @@ func (w *writer) changeMembership(before, after *slot, source string) {
 		})
 	}
 	w.store(before, after)
+	owner := w.ownerOfLink(before, source)
 	delete(w.groups, member)
 	if after.present {
 		w.dropKeptWalls(member)
-	} else if !w.keepsWalls(source) {
+	} else if !w.keepsWalls(source) || owner != "" {
 		w.guardLeaver(before)
 	}
 	if len(walled) == 0 {
@@ -61,7 +62,7 @@ func (w *writer) changeMembership(before, after *slot, source string) {
 	for _, left := range walled {
 		if !remaining[left] {
 			for _, object := range w.walls.against(left) {
-				if w.countWall(member); w.err == nil {
+				if w.countWall(member); w.err == nil && !w.isOwnedBy(owner, keys.FactKey(object, keys.Blocked, left)) {
 					w.keepGroupsWall(object, member, left, source)
 				}
 			}
@@ -73,14 +74,17 @@ func (w *writer) changeMembership(before, after *slot, source string) {
 func (w *writer) keepGroupsWall(object, principal, group, source string) {
 	original := w.load(keys.FactKey(object, keys.Blocked, group))
 	if original.present || len(original.provisional) == 0 {
-		w.keepWall(object, principal, group, source)
+		w.keepWall(keys.FactKey(object, keys.Blocked, principal), group, source)
 	}
 	w.restrictAll(keys.FactKey(object, keys.Blocked, principal), original)
 }
 
-// keepWall walls a principal off from an object, because one of them has left origin.
-func (w *writer) keepWall(object, principal, origin, source string) {
-	before := w.load(keys.FactKey(object, keys.Blocked, principal))
+// keepWall adds a wall, a required group or "inherit false", because its object or its principal has left origin.
+func (w *writer) keepWall(key []byte, origin, source string) {
+	before := w.load(key)
+	if before.fact.Relation == keys.NoInherit && w.isInPrivate(w.folderOf(before.fact.Name()), origin) {
+		return
+	}
 	after := before.clone()
 	after.present = true
 	after.addSource(keys.Kept)
@@ -121,6 +125,7 @@ func (w *writer) dropKeptWalls(member string) {
 
 func (w *writer) move(before, after *slot, source string) {
 	object := after.fact.Name()
+	defer w.dropKeptPrivacy(object)
 	if !before.present && isDocument(object) { // it leaves nothing, and no folder's height changes
 		w.store(before, after)
 		return
@@ -129,13 +134,14 @@ func (w *writer) move(before, after *slot, source string) {
 	misspelt := from != nil && to != nil && !w.req.AllowUnknown && !w.known(to.name)
 	w.tree.move(object, from, to)
 	w.store(before, after)
-	if !w.keepsWalls(source) {
+	owner := w.ownerOfLink(before, source)
+	if !w.keepsWalls(source) || owner != "" {
 		w.guardMove(from, to)
 	}
 	if from == nil || w.err != nil || !misspelt && !w.keepsWalls(source) {
 		return
 	}
-	lost := w.restrictionsLost(object, from, to)
+	lost := w.othersRestrictionsLost(object, from, to, owner)
 	if misspelt && (len(lost.walls) > 0 || lost.level > 0) {
 		w.unproven = append(w.unproven, to.name)
 	}
@@ -152,7 +158,8 @@ func (w *writer) restrictInPlace(s *slot, wanted []byte, source string) {
 
 // inherited is the restrictions that folders pass down.
 type inherited struct {
-	walls []folderWall
+	// walls has the limits too.
+	walls []folderFact
 	level uint8
 	// hidden is instead of level, if the object's own is as high.
 	hidden uint8
@@ -160,10 +167,30 @@ type inherited struct {
 	provisional []*slot
 }
 
-type folderWall struct{ folder, principal string }
+// A folderFact is one whose key has its target.
+type folderFact struct {
+	folder   string
+	relation keys.Relation
+	target   string
+}
+
+func (f folderFact) keyAt(object string) []byte { return keys.FactKey(object, f.relation, f.target) }
+
+// keptAt returns the key under which an object keeps the fact. An end limits only its own folder's grant, so it is kept as a wall.
+func (f folderFact) keptAt(object string) []byte {
+	if f.relation == keys.ViewerEnd {
+		f.relation = keys.Blocked
+	}
+	return f.keyAt(object)
+}
 
 // restrictionsLost returns those that an object would have in one folder, and not in another.
-func (w *writer) restrictionsLost(object string, from, to *folder) (lost inherited) {
+func (w *writer) restrictionsLost(object string, from, to *folder) inherited {
+	return w.othersRestrictionsLost(object, from, to, "")
+}
+
+// othersRestrictionsLost leaves out those that an authoritative source, if one is given, has alone.
+func (w *writer) othersRestrictionsLost(object string, from, to *folder, owner string) (lost inherited) {
 	remaining, level := map[*folder]bool{}, uint8(0)
 	for f := range w.tree.chain(to) {
 		remaining[f], level = true, max(level, w.ownLevel(f.name))
@@ -172,16 +199,21 @@ func (w *writer) restrictionsLost(object string, from, to *folder) (lost inherit
 		if remaining[left] {
 			break
 		}
-		if had := w.ownLevel(left.name); had > level {
+		if had := w.ownLevel(left.name); had > level && !w.isOwnedBy(owner, keys.FactKey(left.name, keys.Level, "")) {
 			lost.level, level = had, had
 		}
 		lost.provisional = append(lost.provisional, w.provisionalLost(left, to)...)
 		for _, principal := range w.walledOff(left.name) {
 			if w.countWall(object); w.err == nil && w.hasOwnWall(left.name, principal) && !w.isWalled(to, principal) {
-				lost.walls = append(lost.walls, folderWall{left.name, principal})
+				lost.walls = append(lost.walls, folderFact{left.name, keys.Blocked, principal})
 			}
 		}
 	}
+	for _, limit := range w.limitsLost(from, to) {
+		w.countWall(object)
+		lost.walls = append(lost.walls, limit)
+	}
+	lost.walls = slices.DeleteFunc(lost.walls, func(f folderFact) bool { return w.isOwnedBy(owner, f.keyAt(f.folder)) })
 	if lost.level <= w.ownLevel(object) {
 		lost.level, lost.hidden = 0, lost.level
 	}
@@ -197,7 +229,7 @@ func (w *writer) walledOff(object string) []string {
 
 func (w *writer) keep(object string, r inherited, source string) {
 	for _, wall := range r.walls {
-		w.keepWall(object, wall.principal, wall.folder, source)
+		w.keepWall(wall.keptAt(object), wall.folder, source)
 	}
 	for _, s := range r.provisional {
 		w.passOn(s, provisional.Sure(s.fact.Name(), object))

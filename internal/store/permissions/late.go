@@ -146,6 +146,9 @@ func (w *writer) guardShed(place string) (restricts bool) {
 		if level := keys.FactKey(place, keys.Level, ""); w.has(level) {
 			shed = append(shed, level)
 		}
+		for _, limit := range w.limitsOf(place) {
+			shed = append(shed, limit.keyAt(place))
+		}
 	}
 	for _, key := range shed {
 		w.shedSlot(key)
@@ -155,15 +158,15 @@ func (w *writer) guardShed(place string) (restricts bool) {
 }
 
 // direction says which way a change can move access. A membership or a move can do
-// both, since groups and folders bring walls as well as grants. So can a level.
+// both, since groups and folders bring walls as well as grants. So can a level or an end.
 func direction(change *picketv1.PermissionChange) (key []byte, name string, opens, closes bool) {
 	switch c := change.Change.(type) {
 	case *picketv1.PermissionChange_Add:
 		key, _ = relationshipKey(c.Add)
-		return key, c.Add.Object, c.Add.Relation != "blocked", c.Add.Relation != "viewer"
+		return key, c.Add.Object, !isRestriction(c.Add) || c.Add.Until != nil, c.Add.Relation != "viewer"
 	case *picketv1.PermissionChange_Remove:
 		key, _ = relationshipKey(c.Remove)
-		return key, c.Remove.Object, c.Remove.Relation != "viewer", c.Remove.Relation != "blocked"
+		return key, c.Remove.Object, c.Remove.Relation != "viewer", !isRestriction(c.Remove)
 	case *picketv1.PermissionChange_SetLevel:
 		return keys.FactKey(c.SetLevel.Object, keys.Level, ""), c.SetLevel.Object, true, true
 	case *picketv1.PermissionChange_Suspend:

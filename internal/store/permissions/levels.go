@@ -9,6 +9,7 @@ import (
 
 // A document or folder has one level, the highest that any source has set. Its pin remembers the lower
 // ones, so that lifting one feed's level uncovers the next, and ends nothing that wasn't listed.
+// An end is kept in the same way. Its "level" is its keys.Strength, which is higher the earlier it is.
 
 // raise makes a wall, suspension or level stricter. What was listed before no longer speaks for lifting it.
 func (s *slot) raise(target []byte, source string) {
@@ -25,7 +26,7 @@ func (s *slot) raise(target []byte, source string) {
 
 // keepBeneath records that a source wants at least a level, which is lower than the present one.
 func (s *slot) keepBeneath(source string, level int) {
-	if s.protocol3 || s.fact.Relation != keys.Level || level == 0 {
+	if s.protocol3 || s.fact.Relation != keys.Level && !s.fact.Relation.IsEnd() || level == 0 {
 		return
 	}
 	if s.has(source) && source != keys.Kept { // its claim is the present level, so an earlier request of its own was none
@@ -39,12 +40,12 @@ func (s *slot) addBeneath(source string, level int, why reason) {
 	pin := s.ensurePin()
 	for _, claim := range pin.Beneath {
 		if claim.Source == source && reason(claim.Reason) == why {
-			claim.Target = []byte{max(claim.Target[0], byte(level))}
+			claim.Target = keys.ValueOfStrength(max(keys.Strength(claim.Target), level))
 			return
 		}
 	}
 	pin.Beneath = append(pin.Beneath, &wire.PermissionPin_Wish{
-		Source: source, Reason: uint32(why), Present: true, Target: []byte{byte(level)},
+		Source: source, Reason: uint32(why), Present: true, Target: keys.ValueOfStrength(level),
 	})
 }
 
@@ -84,7 +85,7 @@ func (s *slot) lower(e edit, why reason) {
 	for _, claim := range claims {
 		s.claimLevel(claim.Target, claim.Source)
 		if reason(claim.Reason) == kept { // another feed may yet share it
-			s.addBeneath(claim.Source, int(claim.Target[0]), kept)
+			s.addBeneath(claim.Source, keys.Strength(claim.Target), kept)
 		}
 	}
 	if e.present && (why != kept || e.strength() > s.strength()) {
@@ -95,8 +96,19 @@ func (s *slot) lower(e edit, why reason) {
 	}
 }
 
+// lowerOwn weakens a restriction that only the edit's source has. No person has looked, so a folder's level that
+// lies beneath it in that source's name stays, as a kept one.
+func (s *slot) lowerOwn(e edit) {
+	for _, claim := range s.ensurePin().Beneath {
+		if reason(claim.Reason) == kept {
+			claim.Source, claim.Reason = keys.Kept, uint32(notSentSince)
+		}
+	}
+	s.lower(e, lowerLevel)
+}
+
 func (s *slot) claimLevel(target []byte, source string) {
-	switch level := int(target[0]); {
+	switch level := keys.Strength(target); {
 	case level > s.strength():
 		s.raise(target, source)
 	case level == s.strength():

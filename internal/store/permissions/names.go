@@ -12,7 +12,7 @@ import (
 )
 
 // Restricted returns the names that a change must not misspell, or it would protect nothing.
-// They are those of a removal, a wall, a walls-only link, a suspension or a level.
+// They are those of a removal, a wall, a limit, a walls-only link, a suspension or a level.
 func Restricted(change *picketv1.PermissionChange) []string {
 	if l := change.GetSetLevel(); l.GetLevel() > 0 || strings.HasPrefix(l.GetObject(), "user:") {
 		return []string{l.Object}
@@ -23,15 +23,26 @@ func Restricted(change *picketv1.PermissionChange) []string {
 // restrictedAtOnce returns the names that must have been seen before the change itself.
 func restrictedAtOnce(change *picketv1.PermissionChange) []string {
 	if r := change.GetRemove(); r != nil {
-		return []string{r.Object, r.Subject}
+		return namesIn(r)
 	}
-	if r := change.GetAdd(); r.GetRelation() == "blocked" || keys.IsWallsOnly(r.GetRelation()) {
-		return []string{r.Object, r.Subject}
+	if r := change.GetAdd(); isRestriction(r) || keys.IsWallsOnly(r.GetRelation()) {
+		return namesIn(r)
 	}
 	if user := change.GetSuspend(); user != "" {
 		return []string{user}
 	}
 	return nil
+}
+
+func namesIn(r *picketv1.Relationship) []string {
+	if r.Relation == "inherit" {
+		return []string{r.Object}
+	}
+	return []string{r.Object, r.Subject}
+}
+
+func isRestriction(r *picketv1.Relationship) bool {
+	return r.GetRelation() == "blocked" || keys.IsLimit(r.GetRelation())
 }
 
 // mark notes that a name has been seen. Documents are many, so theirs is
@@ -82,7 +93,7 @@ func (w *writer) refuseUnknown() error {
 	}
 	introduced := map[string]bool{}
 	for _, change := range w.req.Changes {
-		if r := change.GetAdd(); r != nil && r.Relation != "blocked" {
+		if r := change.GetAdd(); r != nil && !isRestriction(r) {
 			introduced[r.Object] = true
 			introduced[r.Subject] = introduced[r.Subject] || r.Relation != "parent" && r.Relation != keys.ParentWalls
 		}

@@ -9,6 +9,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
 	"larkmoor.example/picket/internal/store/provisional"
@@ -24,6 +25,9 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	var req picketv1.WritePermissionsRequest
 	if err := errors.Join(cmd.UnmarshalVT(body), req.UnmarshalVT(cmd.Request)); err != nil {
 		return nil, refusal.Invalid("malformed command: %v", err)
+	}
+	if err := checkAllowed(tx, &cmd, &req); err != nil {
+		return nil, err
 	}
 	err := raw.Apply(tx, cmd.Raw)
 	if err == nil && len(req.SourceNote) > 0 && tx.Revision() != 0 {
@@ -51,6 +55,17 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 			"and no permission names them: %s; try again, or set allow_unknown", refusal.List(w.unknown))
 	}
 	return result, err
+}
+
+// checkAllowed comes before a load's note, so that a load which can't be made leaves none.
+func checkAllowed(tx store.Txn, cmd *wire.PermissionCommand, req *picketv1.WritePermissionsRequest) error {
+	if tx.Protocol() < keys.LimitsProtocol {
+		return validate.NeedsLimitsProtocol(req)
+	}
+	if req.Authoritative && !cmd.MayLift {
+		return errNoRight("an authoritative load")
+	}
+	return nil
 }
 
 // A writer applies one request.
@@ -112,7 +127,7 @@ func (w *writer) write(answer *wire.Answer) ([]byte, error) {
 	result := wire.PermissionResult{Changed: make([]bool, len(w.req.Changes))}
 	arrivals := w.findArrivals()
 	for i, change := range w.req.Changes {
-		result.Changed[i] = w.apply(change)
+		result.Changed[i] = w.applyWithEnd(change)
 		if w.err != nil {
 			return nil, w.err
 		}
@@ -209,6 +224,7 @@ func (w *writer) editOf(change *picketv1.PermissionChange, before *slot) edit {
 		source: source, present: present, target: target, wallsOnly: keys.IsWallsOnly(change.GetAdd().GetRelation()),
 		missing: change.Missing, mayLift: w.mayLift, protocol2: w.protocol2, mayUndoLostMove: w.mayUndoLostMove(before, source),
 		spansNames: !present && w.spansNames(before), overtaken: w.overtaken,
+		authoritative: w.isAuthoritative(source) && before.fact.Relation != keys.Suspended,
 	}
 	e.lift = w.req.Lift && !before.isClosedBy(e)
 	return e

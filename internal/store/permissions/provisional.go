@@ -90,10 +90,8 @@ func (s *slot) shown() *slot {
 // isClosedFurtherBy reports whether a restriction would change the fact.
 func (s *slot) isClosedFurtherBy(r *wire.Restriction) bool {
 	switch r.Kind {
-	case wire.Restriction_KIND_WALL:
-		return !s.present
-	case wire.Restriction_KIND_LEVEL:
-		return int(r.Number) > s.strength()
+	case wire.Restriction_KIND_WALL, wire.Restriction_KIND_LEVEL, wire.Restriction_KIND_LIMIT:
+		return keys.Strength(targetOf(r)) > s.strength()
 	case wire.Restriction_KIND_REVOCATION:
 		return s.present
 	default:
@@ -104,12 +102,12 @@ func (s *slot) isClosedFurtherBy(r *wire.Restriction) bool {
 // impose puts a restriction into the slot. A feed's grant that it ends stays as that feed's request, so that a sync
 // still says when the row has gone.
 func (s *slot) impose(r *wire.Restriction, source string) {
-	switch r.Kind {
-	case wire.Restriction_KIND_WALL:
+	switch target := targetOf(r); {
+	case target != nil:
+		s.claimLevel(target, source)
+	case r.Kind == wire.Restriction_KIND_WALL, r.Kind == wire.Restriction_KIND_LIMIT:
 		s.decideRestriction(edit{source: source, present: true})
-	case wire.Restriction_KIND_LEVEL:
-		s.claimLevel([]byte{byte(r.Number)}, source)
-	case wire.Restriction_KIND_REVOCATION:
+	case r.Kind == wire.Restriction_KIND_REVOCATION:
 		s.carryRevocation()
 	default:
 		if s.present && bytes.Equal(s.target, r.Value) {
@@ -187,7 +185,7 @@ func (s *slot) overrule(e edit) (allowed bool) {
 	before := len(s.provisional)
 	s.provisional = s.provisional.Without(func(r *wire.Restriction) bool {
 		if s.fact.Restricts() {
-			return e.strength() < max(1, int(r.Number))
+			return e.strength() < keys.Strength(targetOf(r))
 		}
 		return e.present && !e.wallsOnly
 	})

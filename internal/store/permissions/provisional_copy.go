@@ -9,7 +9,28 @@ import (
 	"larkmoor.example/picket/internal/store/provisional"
 )
 
-func wall() *wire.Restriction { return &wire.Restriction{Kind: wire.Restriction_KIND_WALL} }
+// restrictionOf returns a wall, a level or a limit as a provisional restriction.
+func restrictionOf(relation keys.Relation, target []byte) *wire.Restriction {
+	switch relation {
+	case keys.Blocked:
+		return &wire.Restriction{Kind: wire.Restriction_KIND_WALL}
+	case keys.Level:
+		return levelOf(keys.Strength(target))
+	default:
+		return &wire.Restriction{Kind: wire.Restriction_KIND_LIMIT, Number: keys.ParseEnd(target)}
+	}
+}
+
+// targetOf undoes restrictionOf.
+func targetOf(r *wire.Restriction) []byte {
+	switch {
+	case r.Kind == wire.Restriction_KIND_LEVEL:
+		return []byte{byte(r.Number)}
+	case r.Number != 0:
+		return keys.EndValue(r.Number)
+	}
+	return nil
+}
 
 func revocation() *wire.Restriction { return &wire.Restriction{Kind: wire.Restriction_KIND_REVOCATION} }
 
@@ -80,10 +101,8 @@ func (w *writer) copyProvisionally(c *picketv1.CopyRestrictions) (changed bool) 
 // asRestriction returns what a slot closes by itself, or nil.
 func (s *slot) asRestriction() *wire.Restriction {
 	switch relation := s.fact.Relation; {
-	case relation == keys.Blocked && s.present && !s.isTempWall():
-		return wall()
-	case relation == keys.Level && s.present:
-		return levelOf(s.strength())
+	case s.fact.Restricts() && s.present && !s.isTempWall():
+		return restrictionOf(relation, s.target)
 	case relation == keys.Viewer && !s.present && s.pin.GetClosed():
 		return revocation()
 	case relation == keys.Parent && !s.grants() && (s.pin.GetClosed() || s.isReserved() || len(s.others(keys.FolderSource)) > 0):
@@ -99,7 +118,8 @@ func (w *writer) restrictAsIfIn(object string, in *folder, paths provisional.Pat
 		changed = w.restrict(key, provisional.With(r, provisional.Paths(r.Paths).Along(paths))) || changed
 	}
 	for _, left := range lost.walls {
-		add(keys.FactKey(object, keys.Blocked, left.principal), wall())
+		key := left.keptAt(object)
+		add(key, restrictionOf(w.parse(key, nil).Relation, nil))
 	}
 	if level := max(lost.level, lost.hidden); level > 0 {
 		add(keys.FactKey(object, keys.Level, ""), levelOf(int(level)))
@@ -133,7 +153,7 @@ func (w *writer) provisionalLost(left, to *folder) (lost []*slot) {
 // grantsBeyond returns the slots by which a document has a reader that another lacks.
 func (w *writer) grantsBeyond(doc, other string) []*slot {
 	readers := w.targets(other, keys.Viewer)
-	if parent := w.load(parentKey(other)).shown(); parent.grants() {
+	if parent := w.load(parentKey(other)).shown(); parent.grants() && !w.isPrivate(other) {
 		readers = append(readers, w.viewers(parent.target)...)
 	}
 	return slices.DeleteFunc(w.restrictionsOf(doc).own, func(s *slot) bool {
@@ -241,15 +261,14 @@ func (p place) pathsFrom(old string) provisional.Paths {
 	return p.paths
 }
 
-// forwardProvisionally repeats a wall, a level or a revocation at a place that only questions lead to.
+// forwardProvisionally repeats a restriction or a revocation at a place that only questions lead to.
 func (w *writer) forwardProvisionally(s *slot, e edit, to place, target string) (changed bool) {
 	r := revocation()
-	switch s.fact.Relation {
-	case keys.Blocked:
-		r = wall()
-	case keys.Level:
-		r, target = levelOf(e.strength()), ""
-	default:
+	if s.fact.Restricts() {
+		r = restrictionOf(s.fact.Relation, e.target)
+	}
+	if s.fact.Relation == keys.Level {
+		target = ""
 	}
 	return w.restrict(keys.FactKey(to.name, s.fact.Relation, target), provisional.With(r, to.pathsFrom(s.fact.Name())))
 }

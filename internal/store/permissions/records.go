@@ -108,7 +108,11 @@ func (k *records) ownLevel(object string) uint8 {
 
 // hasOwnWall reports whether an object has a wall against a principal that is not provisional.
 func (k *records) hasOwnWall(object, principal string) bool {
-	key := keys.FactKey(object, keys.Blocked, principal)
+	return k.hasOwn(keys.FactKey(object, keys.Blocked, principal))
+}
+
+// hasOwn reports whether a restriction is there, and is not provisional.
+func (k *records) hasOwn(key []byte) bool {
 	return k.has(key) && (!k.anyProvisional() || k.load(key).present)
 }
 
@@ -151,7 +155,7 @@ func (k *records) getPin(factKey []byte) (value []byte, ok bool) {
 	return k.get(keys.PinKey(factKey))
 }
 
-// factOf returns the key that a change is about, and whether it wants a fact there. A parent or a level has a target.
+// factOf returns the key that a change is about, and whether it wants a fact there. A parent, a level or an end has a target.
 func factOf(change *picketv1.PermissionChange) (key, target []byte, present bool) {
 	switch c := change.Change.(type) {
 	case *picketv1.PermissionChange_Add:
@@ -178,6 +182,14 @@ func relationshipKey(r *picketv1.Relationship) (key, target []byte) {
 		return keys.FactKey(r.Object, keys.Parent, ""), bytes.TrimPrefix([]byte(r.Subject), []byte("folder:"))
 	case "viewer":
 		return keys.FactKey(r.Object, keys.Viewer, r.Subject), nil
+	case "requires":
+		return keys.FactKey(r.Object, keys.Requires, r.Subject), nil
+	case "inherit":
+		return noInheritKey(r.Object), nil
+	case keys.ViewerUntil:
+		return keys.FactKey(r.Object, keys.ViewerEnd, r.Subject), endValue(r)
+	case keys.MemberUntil:
+		return keys.FactKey(r.Subject, keys.MemberEnd, r.Object), endValue(r)
 	}
 	return keys.FactKey(r.Object, keys.Blocked, r.Subject), nil
 }

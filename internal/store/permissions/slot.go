@@ -19,7 +19,7 @@ type slot struct {
 	// fact is the key, parsed.
 	fact    keys.Fact
 	present bool
-	// target is the parent or the level.
+	// target is the parent, the level, or an end's keys.EndValue.
 	target []byte
 	// wallsOnly says that the membership or parent grants nothing.
 	wallsOnly bool
@@ -58,6 +58,8 @@ func parseSlot(key []byte, v values) (s *slot, err error) {
 		s.wallsOnly = s.fact.WallsOnly
 		if s.fact.Relation == keys.Parent || s.fact.Relation == keys.Level {
 			s.target = s.fact.Target
+		} else if s.fact.Relation.IsEnd() {
+			s.target = keys.EndValue(s.fact.Until)
 		}
 	}
 	if len(v.pin) > 0 && err == nil {
@@ -85,11 +87,16 @@ func (s *slot) sameFact(other *slot) bool {
 	return s.present == other.present && bytes.Equal(s.target, other.target) && s.wallsOnly == other.wallsOnly
 }
 
-// describe names a wall, level or suspension.
+// describe names the lifting of a restriction.
 func (s *slot) describe() string {
 	switch s.fact.Relation {
 	case keys.Blocked:
 		return fmt.Sprintf("removing the wall between %q and %q", s.fact.Target, s.fact.Name())
+	case keys.Requires, keys.NoInherit:
+		return fmt.Sprintf("removing %q from %q", s.fact.DescribeLimit(), s.fact.Name())
+	case keys.ViewerEnd, keys.MemberEnd:
+		r := s.fact.Relationship()
+		return fmt.Sprintf("postponing the until of %q in %q", r.Subject, r.Object)
 	case keys.Level:
 		return fmt.Sprintf("lowering the level of %q", s.fact.Name())
 	default:
@@ -127,7 +134,7 @@ func (w *writer) store(before, after *slot) (differs bool) {
 func (w *writer) storeFact(before, after *slot) {
 	name := after.fact.Name()
 	w.revoked.forget(name, after.fact.Relation)
-	if after.fact.Relation == keys.Blocked {
+	if relation := after.fact.Relation; isIndexed(relation) || relation == keys.NoInherit {
 		w.walls.update(after)
 	}
 	if !after.present {
@@ -142,7 +149,7 @@ func (w *writer) storeFact(before, after *slot) {
 	switch after.fact.Relation {
 	case keys.Parent:
 		w.mark("folder:" + string(after.target))
-	case keys.Viewer, keys.Blocked, keys.MemberOf:
+	case keys.Viewer, keys.Blocked, keys.MemberOf, keys.Requires, keys.ViewerEnd, keys.MemberEnd:
 		w.mark(string(after.fact.Target))
 	default:
 	}

@@ -73,6 +73,8 @@ func mayUndoALoad(before, after *slot) bool {
 		return before.present && !after.present
 	case keys.Level:
 		return !before.fact.Restricts() && after.strength() > before.strength()
+	case keys.ViewerEnd, keys.MemberEnd:
+		return after.strength() < before.strength()
 	case keys.Parent:
 		return before.present && !after.sameFact(before)
 	default:

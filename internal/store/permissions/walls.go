@@ -11,7 +11,7 @@ import (
 const (
 	// builtKey holds the first bucket of facts whose walls have not been indexed yet.
 	builtKey = "built"
-	// wallsPrefix, a principal and an object say that the principal is walled off from the object.
+	// wallsPrefix, a principal and an object say that the principal is walled off from the object. Ends are here too: see indexedAs.
 	wallsPrefix = "w"
 	// keptPrefix, a principal and an object say that a wall between them has the source keys.Kept.
 	keptPrefix = "k"
@@ -58,22 +58,32 @@ func openIndexes(k *records) *wallIndex {
 	return x
 }
 
+func isIndexed(relation keys.Relation) bool { return relation == keys.Blocked || relation.IsEnd() }
+
+// indexedAs returns what stands for a fact's target in the indexes. A limit's relation sets it apart from the walls.
+func indexedAs(relation keys.Relation, target string) string {
+	if relation == keys.Blocked {
+		return target
+	}
+	return string(relation) + target
+}
+
 type indexedWall struct{ principal, object string }
 
 func (x *wallIndex) wallsIn(bucket keys.Bucket) (walls []indexedWall) {
 	x.scan(bucket.Key(""), func(key, value []byte) {
 		x.scanned++
-		if fact := x.parse(key, value); fact.Relation == keys.Blocked && !isTempWallGroup(string(fact.Target)) {
-			walls = append(walls, indexedWall{string(fact.Target), fact.Name()})
+		if fact := x.parse(key, value); isIndexed(fact.Relation) && !isTempWallGroup(string(fact.Target)) {
+			walls = append(walls, indexedWall{indexedAs(fact.Relation, string(fact.Target)), fact.Name()})
 		}
 	})
 	return walls
 }
 
-// update follows a change to a wall.
+// update follows a change to a wall or a limit.
 func (x *wallIndex) update(s *slot) {
-	object, principal := s.fact.Name(), string(s.fact.Target)
-	if !isTempWallGroup(principal) {
+	object, principal := s.fact.Name(), indexedAs(s.fact.Relation, string(s.fact.Target))
+	if isIndexed(s.fact.Relation) && !isTempWallGroup(principal) {
 		x.setIf(s.present, indexKey(wallsPrefix, principal, object))
 		delete(x.cache, principal)
 		if objects, ok := x.rest[principal]; ok && !s.present {
@@ -124,11 +134,15 @@ func (x *wallIndex) unindexedAgainst(principal string) []string {
 
 // keptBy returns the objects that a principal has kept walls from.
 func (x *wallIndex) keptBy(principal string) []string {
-	if x.anyKept == nil {
-		x.anyKept = new(x.hasPrefix(keys.Derived.Key(keptPrefix)))
-	}
-	if !*x.anyKept {
+	if !x.hasKept() {
 		return nil
 	}
 	return x.suffixes(indexKey(keptPrefix, principal, ""))
+}
+
+func (x *wallIndex) hasKept() bool {
+	if x.anyKept == nil {
+		x.anyKept = new(x.hasPrefix(keys.Derived.Key(keptPrefix)))
+	}
+	return *x.anyKept
 }

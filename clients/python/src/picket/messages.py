@@ -82,10 +82,14 @@ class Retraction(TypedDict, total=False):
     expected_version: int
 
 
-class Relationship(TypedDict):
-    object: str
-    relation: Literal["member", "viewer", "blocked", "parent"]
-    subject: str
+class Relationship(TypedDict, total=False):
+    """A viewer or member may have until or never_ends. The subject of inherit is "false"."""
+
+    object: Required[str]
+    relation: Required[Literal["member", "viewer", "blocked", "parent", "requires", "inherit"]]
+    subject: Required[str]
+    until: datetime
+    never_ends: bool
 
 
 class Level(TypedDict):
@@ -121,6 +125,7 @@ class PutOptions(WriteOptions, total=False):
 class PermissionOptions(WriteOptions, total=False):
     allow_unknown: bool
     source: str
+    authoritative: bool
 
 
 @dataclass(frozen=True)

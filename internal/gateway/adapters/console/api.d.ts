@@ -62,7 +62,7 @@ type ClusterStatus = {
 };
 type Suspicion = { taker: string; reason?: string; traces?: { hash: string; files?: number }[]; name?: string; folder?: string; chunks?: number[] };
 type HeldItem = {
-  object: string; suspicion: Suspicion; keptOut?: string[]; level?: number; withheld?: boolean; expiresAt?: string;
+  object: string; suspicion: Suspicion; keptOut?: string[]; limits?: string[]; level?: number; withheld?: boolean; expiresAt?: string;
   retracted?: boolean; textHeldBack?: boolean; waits?: boolean; moreTraces?: number;
 };
 type Question = { name: string; giver: string; opened?: string; held: HeldItem[] };

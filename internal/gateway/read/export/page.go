@@ -52,6 +52,8 @@ func parseBookmark(text string, which token.Store) (bookmark, error) {
 type page struct {
 	ops         []*wire.Op
 	next, token string
+	// rest is next before it was encoded.
+	rest bookmark
 }
 
 func (s *Service) readPage(ctx context.Context, which token.Store, buckets keys.Set, pageToken string) (page, error) {
@@ -82,7 +84,8 @@ func (s *Service) readPage(ctx context.Context, which token.Store, buckets keys.
 	}
 	p := page{ops: resp.GetOps(), token: s.tokenOf(which, resp.GetPosition())}
 	if len(resp.GetNext()) > 0 {
-		p.next = bookmark{which, replica, resp.GetCursor(), resp.GetNext()}.encode()
+		p.rest = bookmark{which, replica, resp.GetCursor(), resp.GetNext()}
+		p.next = p.rest.encode()
 	}
 	return p, nil
 }

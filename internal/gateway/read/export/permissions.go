@@ -23,8 +23,56 @@ func (s *Service) ListPermissions(
 	if err != nil {
 		return nil, err
 	}
+	later, err := s.endsBeyond(ctx, &p)
+	if err != nil {
+		return nil, err
+	}
 	resp := &picketv1.ListPermissionsResponse{NextPageToken: p.next, Token: p.token}
-	return resp, AddPermissions(resp, req, p.ops)
+	return resp, AddPermissions(resp, req, p.ops, later...)
+}
+
+// endsBeyond keeps a grant from being listed without its end, whose key comes after all the like grants of its owner.
+// It leaves a page's last owner to the next page. If that owner fills the page, it reads ahead, and returns its ends.
+func (s *Service) endsBeyond(ctx context.Context, p *page) (ends []*wire.Op, _ error) {
+	if p.next == "" || len(p.ops) == 0 || !keys.BucketOf(p.ops[len(p.ops)-1].GetKey()).HoldsFacts() {
+		return nil, nil
+	}
+	last, err := keys.ParseFact(p.ops[len(p.ops)-1].GetKey(), nil)
+	if err != nil {
+		return nil, err
+	}
+	owner := keys.FactPrefix(last.Name())
+	if first := slices.IndexFunc(p.ops, func(op *wire.Op) bool { return bytes.HasPrefix(op.GetKey(), owner) }); first > 0 {
+		p.ops, p.rest.start = p.ops[:first], p.ops[first].GetKey()
+		p.next = p.rest.encode()
+		return nil, nil
+	}
+	prefix, ahead := keys.FactKey(last.Name(), keys.ViewerEnd, ""), p.rest
+	if last.Bucket == keys.Principals {
+		prefix = keys.FactKey(last.Name(), keys.MemberEnd, "")
+	}
+	for ahead.start = prefix; bytes.HasPrefix(ahead.start, prefix); {
+		next, err := s.readPage(ctx, token.Permissions, keys.NewSet(last.Bucket), ahead.encode())
+		if err != nil {
+			return nil, err
+		}
+		ends, ahead = append(ends, next.ops...), next.rest
+	}
+	return ends, nil
+}
+
+// endsIn returns the time of each end among some keys, by its key.
+func endsIn(ops []*wire.Op) map[string]int64 {
+	ends := map[string]int64{}
+	for _, op := range ops {
+		if !keys.BucketOf(op.GetKey()).HoldsFacts() {
+			continue
+		}
+		if fact, err := keys.ParseFact(op.GetKey(), op.GetValue()); err == nil && fact.Relation.IsEnd() {
+			ends[string(op.GetKey())] = fact.Until
+		}
+	}
+	return ends
 }
 
 // PermissionBuckets returns the buckets that a listing reads.
@@ -43,8 +91,9 @@ func PermissionBuckets(req *picketv1.ListPermissionsRequest) keys.Set {
 	return buckets
 }
 
-// AddPermissions adds the keys of those buckets to a page.
-func AddPermissions(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermissionsRequest, ops []*wire.Op) error {
+// AddPermissions adds the keys of those buckets to a page. The ends of their grants may be among some later keys.
+func AddPermissions(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermissionsRequest, ops []*wire.Op, later ...*wire.Op) error {
+	ends := endsIn(slices.Concat(ops, later))
 	for _, op := range ops {
 		if source, isNote := bytes.CutPrefix(op.GetKey(), keys.NotePrefix); isNote {
 			if page.SourceNotes == nil {
@@ -65,7 +114,14 @@ func AddPermissions(page *picketv1.ListPermissionsResponse, req *picketv1.ListPe
 		if err != nil {
 			return err
 		}
-		page.Permissions = append(page.Permissions, fact.Change(true))
+		if fact.Relation.IsEnd() && !req.GetWithSources() {
+			continue
+		}
+		change := fact.Change(true)
+		if end := fact.Relation.End(); end != 0 && len(ends) > 0 && !fact.WallsOnly {
+			change.GetAdd().Until = keys.EndTimestamp(ends[string(keys.FactKey(fact.Name(), end, string(fact.Target)))])
+		}
+		page.Permissions = append(page.Permissions, change)
 		if req.GetWithSources() {
 			page.Sources = append(page.Sources, fact.Sources())
 		}

@@ -19,6 +19,7 @@ import (
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
+	"larkmoor.example/picket/internal/store/permissions"
 )
 
 const (
@@ -98,6 +99,9 @@ func (s *Service) Preview(ctx context.Context, req *picketv1.PreviewRequest) (*p
 	resp := &picketv1.PreviewResponse{}
 	return resp, s.serve(ctx, req.PageToken, resp, func() (*listing, error) {
 		command, err := commandOf(req)
+		if err == nil {
+			err = permissions.CheckUpgraded(ctx, s.Permissions, req.Write)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -99,7 +99,9 @@ func addFact(objects map[string]*picketv1.ObjectAccess, op *wire.Op) error {
 	case keys.Parent:
 		object.Parent, object.WallsOnlyParent = "folder:"+string(fact.Target), fact.WallsOnly
 		object.ParentChosen = fact.Sources() != keys.FolderSource
-	case keys.MemberOf, keys.Suspended: // only principals have these
+	case keys.Requires, keys.NoInherit, keys.ViewerEnd:
+		object.Limits = append(object.Limits, fact.DescribeLimit())
+	case keys.MemberOf, keys.MemberEnd, keys.Suspended: // only principals have these
 	}
 	return nil
 }

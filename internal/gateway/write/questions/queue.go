@@ -33,7 +33,8 @@ type queue struct {
 type entry struct {
 	*wire.Restriction
 	object string
-	// principal is whom a wall or a revocation is against.
+	// relation is that of the fact, and principal is whom a wall, a limit or a revocation names.
+	relation  keys.Relation
 	principal string
 	// inEffect is false while the object is closed that far anyway.
 	inEffect bool
@@ -81,7 +82,9 @@ func (q *queue) addFact(key, value []byte) (pin []byte, _ error) {
 	}
 	inEffect, err := permissions.InEffect(key, &record)
 	for _, r := range record.Restrictions {
-		q.entries = append(q.entries, entry{Restriction: r, object: fact.Name(), principal: string(fact.Target), inEffect: inEffect.Find(r) != nil})
+		q.entries = append(q.entries, entry{
+			Restriction: r, object: fact.Name(), relation: fact.Relation, principal: string(fact.Target), inEffect: inEffect.Find(r) != nil,
+		})
 	}
 	return record.Pin, err
 }
@@ -113,16 +116,19 @@ func guessIn(key, value []byte) ([]entry, error) {
 	kinds := map[keys.Relation]wire.Restriction_Kind{
 		keys.Blocked: wire.Restriction_KIND_WALL, keys.Level: wire.Restriction_KIND_LEVEL,
 		keys.Viewer: wire.Restriction_KIND_REVOCATION, keys.Parent: wire.Restriction_KIND_WITHHELD,
+		keys.Requires: wire.Restriction_KIND_LIMIT, keys.NoInherit: wire.Restriction_KIND_LIMIT, keys.ViewerEnd: wire.Restriction_KIND_LIMIT,
 	}
 	r := provisional.Passed(&wire.Restriction{Kind: kinds[fact.Relation]}, guessHop(fact.Name()))
-	return []entry{{Restriction: r, object: fact.Name(), principal: string(fact.Target), inEffect: true, guess: slices.Clone(key)}}, nil
+	return []entry{{
+		Restriction: r, object: fact.Name(), relation: fact.Relation, principal: string(fact.Target), inEffect: true, guess: slices.Clone(key),
+	}}, nil
 }
 
-// readLevels fills in those of guesses, whose pins have only the level that a release would leave.
+// readLevels fills in the levels and ends of guesses, whose pins have only what a release would leave.
 func (s Service) readLevels(ctx context.Context, guesses []entry) error {
 	req, byKey := &wire.GetRequest{}, map[string]entry{}
 	for _, e := range guesses {
-		if e.Kind == wire.Restriction_KIND_LEVEL {
+		if e.Kind == wire.Restriction_KIND_LEVEL || e.relation.IsEnd() {
 			req.Keys, byKey[string(e.guess)] = append(req.Keys, e.guess), e
 		}
 	}
@@ -132,7 +138,10 @@ func (s Service) readLevels(ctx context.Context, guesses []entry) error {
 	found, err := s.Backend.Get(ctx, token.Permissions, req)
 	for _, op := range found {
 		fact, _ := keys.ParseFact(op.Key, op.Value) // guessIn has parsed the key
-		byKey[string(op.Key)].Number = int64(fact.Level())
+		byKey[string(op.Key)].Number = fact.Until
+		if fact.Relation == keys.Level {
+			byKey[string(op.Key)].Number = int64(fact.Level())
+		}
 	}
 	return err
 }
@@ -253,6 +262,9 @@ func (e entry) addTo(held *picketv1.HeldItem) {
 		held.KeptOut = distinct(append(held.KeptOut, e.principal))
 	case wire.Restriction_KIND_LEVEL:
 		held.Level = max(held.Level, uint32(e.Number))
+	case wire.Restriction_KIND_LIMIT:
+		limit := keys.Fact{Relation: e.relation, Target: []byte(e.principal), Until: e.Number}
+		held.Limits = distinct(append(held.Limits, limit.DescribeLimit()))
 	case wire.Restriction_KIND_WITHHELD:
 		held.Withheld = true
 	case wire.Restriction_KIND_EXPIRY:

@@ -88,6 +88,7 @@ function facts({ version, userLevel, requiredLevel, retractedChunks, expiresAt }
  */
 function drawDenial(user, found, { kind, path }) {
   if (kind === "KIND_NO_GRANT") return drawGap(user, found);
+  if (kind === "KIND_REQUIRES") return path && drawPath(path, "is not in a group required by", "forbids", false);
   const label = kind === "KIND_WALL" ? "blocked from" : `has level ${found.userLevel ?? 0}, needs ${found.requiredLevel}`;
   return path && drawPath(path, label, "forbids", false);
 }

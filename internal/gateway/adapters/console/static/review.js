@@ -72,9 +72,10 @@ function drawHeld(item, hasOthers) {
 }
 
 /** @param {HeldItem} item */
-function effects({ keptOut = [], level, withheld, expiresAt, retracted, textHeldBack, waits, suspicion: { chunks } }) {
+function effects({ keptOut = [], limits = [], level, withheld, expiresAt, retracted, textHeldBack, waits, suspicion: { chunks } }) {
   return [
     ...keptOut.map((principal) => `keeps out ${principal}`),
+    ...limits,
     level && `needs level ${level}`,
     withheld && "withheld from its folder's readers",
     expiresAt && `expires ${utc(expiresAt)}`,

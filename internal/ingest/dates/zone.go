@@ -1,4 +1,4 @@
-package source
+package dates
 
 import (
 	"fmt"
@@ -34,12 +34,12 @@ func instantsOf(zone *time.Location, reading time.Time) (instants []time.Time) {
 	return slices.CompactFunc(instants, time.Time.Equal)
 }
 
-// onClocksOf returns the one instant that a time of day without a zone means.
-func onClocksOf(zone *time.Location, reading time.Time) (time.Time, error) {
+// OnClocksOf returns the one instant that a time of day without a zone means.
+func OnClocksOf(zone *time.Location, reading time.Time) (time.Time, error) {
 	shown := reading.Format(time.DateTime)
 	if zone == nil {
 		return time.Time{}, fmt.Errorf("%s has a time of day but no zone; "+
-			"pass --zone, such as --zone Europe/Berlin or --zone UTC, or give it an offset in the file", shown)
+			"pass --zone, such as --zone Europe/Berlin or --zone UTC, or give it an offset", shown)
 	}
 	switch instants := instantsOf(zone, reading); len(instants) {
 	case 0:
@@ -53,8 +53,8 @@ func onClocksOf(zone *time.Location, reading time.Time) (time.Time, error) {
 	}
 }
 
-// startOfDay returns a day's first instant in a zone, or in UTC if there is none.
-func startOfDay(zone *time.Location, midnight time.Time) time.Time {
+// StartOfDay returns a day's first instant in a zone, or in UTC if there is none.
+func StartOfDay(zone *time.Location, midnight time.Time) time.Time {
 	if zone == nil {
 		return midnight
 	}

@@ -1,4 +1,5 @@
-package source
+// Package dates reads the dates and times that people write, and refuses those that could mean two things.
+package dates
 
 import (
 	"errors"
@@ -19,8 +20,8 @@ var (
 	zoneLayouts  = []string{"Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " UTC", " GMT"}
 )
 
-// parseTime reads a time, and leaves it to the caller to name the field in an error. A time of day needs an offset of its own or a zone. A bare date is that day's start.
-func parseTime(spelling string, zone *time.Location) (time.Time, error) {
+// Parse reads a time, and leaves it to the caller to name the field in an error. A time of day needs an offset of its own or a zone. A bare date is that day's start.
+func Parse(spelling string, zone *time.Location) (time.Time, error) {
 	var found []time.Time
 	var given timeParts
 	text := strings.ToUpper(strings.Join(strings.Fields(spelling), " "))
@@ -36,9 +37,9 @@ func parseTime(spelling string, zone *time.Location) (time.Time, error) {
 		return time.Time{}, fmt.Errorf("%q could be %s or %s; write the one that you mean",
 			spelling, found[0].Format(time.DateOnly), found[len(found)-1].Format(time.DateOnly))
 	case given == dateOnly:
-		return startOfDay(zone, found[0]), nil
+		return StartOfDay(zone, found[0]), nil
 	case given == dateAndClock:
-		return onClocksOf(zone, found[0])
+		return OnClocksOf(zone, found[0])
 	default:
 		return found[0], nil
 	}
