@@ -107,6 +107,7 @@
 //	store/client_read.go, store/page.go          fetching a scan of one revision, and later changes
 //	schema/keys/bucket.go, schema/keys/fact.go   the keys of both stores
 //	schema/keys/walls_only.go                    parents and memberships that grant nothing
+//	schema/keys/limits.go                        required groups, "inherit false" and the ends of grants
 //	schema/keys/abridge.go                       what a mirror is sent of a record
 //	consistency/mirror/load.go                   loading
 //	consistency/mirror/follower.go               following, and stamping what came unstamped
@@ -117,6 +118,7 @@
 //	consistency/mirror/update.go                 changing many rows at once
 //	consistency/mirror/table.go                  names and their numbers
 //	consistency/mirror/sets.go                   viewers, walls and memberships
+//	consistency/mirror/limits.go                 required groups, and which grants still last
 //
 // # A read: the saved mirror
 //

@@ -157,3 +157,16 @@ def test_the_retriever_drops_no_option(client: picket.Client, monkeypatch: pytes
     monkeypatch.setattr(client, "search", lambda _, **options: asked.update(options) or [])
     PicketRetriever(client=client, user="cy", options={"limit": 2}).invoke("hail")
     assert asked == {"user": "cy", "limit": 2, "require_complete": True, "plain": True}
+
+
+def test_a_grant_keeps_its_end_until_that_is_cleared(client: picket.Client) -> None:
+    client.put([{"id": "timed", "chunks": [{"text": "The sealed bid"}]}])
+    carl: picket.Relationship = {"object": "doc:timed", "relation": "viewer", "subject": "user:carl"}
+    cited = [picket.Citation("timed", 1, 0)]
+    client.write_permissions([{"add": {**carl, "until": datetime(2020, 1, 1, tzinfo=UTC)}}, {"add": carl}])
+    assert client.check(cited, user="carl") == [False]
+    client.write_permissions([{"add": {**carl, "never_ends": True}}])
+    assert client.check(cited, user="carl") == [True]
+    vetted: picket.Relationship = {"object": "doc:timed", "relation": "requires", "subject": "group:vetted"}
+    client.write_permissions([{"add": vetted}], allow_unknown=True)
+    assert client.check(cited, user="carl") == [False]

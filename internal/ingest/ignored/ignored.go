@@ -46,7 +46,7 @@ var (
 	// numericDate is 20270131, perhaps with a time, or a count of seconds, or of their parts, since 1970.
 	numericDate = regexp.MustCompile(`^((19|20)\d\d(0[1-9]|1[0-2])[0-3]\d(T?\d{4,6}(\.\d+)?Z?)?|[12]\d{9}(\d{3}){0,3}(\.\d+)?)$`)
 	// timeInWords is how English limits a time without a date: "until Friday", "expires next week", "for 3 months".
-	timeInWords = regexp.MustCompile(`(?i)\b(until|untill|thru|expir\w*|lapse[sd]?|ends|ended|ending|temporar\w*|tomorrow|tonight|yesterday)\b|` +
+	timeInWords = regexp.MustCompile(`(?i)\b(until+|thru|expir\w*|lapse[sd]?|ends|ended|ending|temporar\w*|tomorrow|tonight|yesterday)\b|` +
 		`\b(till?|through|end of|last day) (the |next |this |\d|q\d|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|end|contract|project))|` +
 		`\b(mon|tues|wednes|thurs|fri|satur|sun)day\b|\b(for|only|next|this|end of) (\w+ ){0,2}(hour|day|week|month|quarter|year)s?\b|` +
 		`\b(today|hours?|days?|weeks?|months?) only\b`)

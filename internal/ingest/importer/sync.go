@@ -101,14 +101,9 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	load.Whole = len(problems)+len(malformed) == 0 // files that only get to restrict replace none
 	isUncut := options.Complete || !diff.MayBeCut(note, now) && len(warnings) == 0
 	s.endsPins = load.Whole && isLatest && isUncut
-	claimed := diff
-	if s.authoritative = false; options.Authoritative {
-		claimed = diff.Authoritative()
-		if doubt := whyNotAuthoritative(claimed, note, load, s.endsPins, now); doubt == "" {
-			diff, s.authoritative = claimed, true
-		} else if load.Whole {
-			warnings = append(warnings, "Nothing is lifted, since "+doubt)
-		}
+	claimed, doubts := s.claimAuthority(diff, note, load, now)
+	if warnings = append(warnings, doubts...); s.authoritative {
+		diff = claimed
 	}
 	refusal, badRows := checkComplete(diff, note, files, len(own), options), errMalformed(malformed)
 	switch {
@@ -159,16 +154,21 @@ func judgeSync(note rules.Note, load age.Load, diff *rules.Diff, known []age.Sta
 	return stale, len(stale) == 0 && !slices.ContainsFunc(found, func(s age.Stale) bool { return s.Outdated })
 }
 
-// whyNotAuthoritative is empty if the files may lift. Those that pass only because they bring no new row may not.
-func whyNotAuthoritative(diff *rules.Diff, note rules.Note, load age.Load, endsPins bool, now time.Time) string {
-	stale := note.Judge(load, now)
+// claimAuthority returns the diff that the sync asks for, and sets s.authoritative if its files may lift. Those that are
+// stale, and pass only because they bring no new row, may not.
+func (s *session) claimAuthority(diff *rules.Diff, note rules.Note, load age.Load, now time.Time) (_ *rules.Diff, warnings []string) {
+	if s.authoritative = false; !s.claimsAuthority || !load.Whole {
+		return diff, nil
+	}
+	claimed, stale := diff.Authoritative(), note.Judge(load, now)
 	switch {
 	case slices.ContainsFunc(stale, func(s age.Stale) bool { return !s.Cut }):
-		return "the source has loaded later files; if these are current, pass --as-of now"
-	case len(stale) > 0 || !endsPins || !load.Complete && diff.MayBeCut(note, now):
-		return "the files may be cut short; if they are whole, pass --complete"
+		return claimed, []string{"Nothing is lifted, since the source has loaded later files; if these are current, pass --as-of now"}
+	case len(stale) > 0 || !s.endsPins || !load.Complete && claimed.MayBeCut(note, now):
+		return claimed, []string{"Nothing is lifted, since the files may be cut short; if they are whole, pass --complete"}
 	}
-	return ""
+	s.authoritative = true
+	return claimed, nil
 }
 
 // readBoth reads the files and the store side by side. A fault in the files is reported first.

@@ -70,7 +70,8 @@ func (d *Diff) restrictions(mayEnter bool) []Step {
 	for r := range d.current.All() {
 		if r.Relation == Viewer {
 			granted = append(granted, r.Object, r.Subject)
-		} else if r.Relation == Requires { // so joining the group opens access
+		}
+		if r.Relation == Requires { // so joining the group opens access
 			granted = append(granted, r.Subject)
 		}
 	}

@@ -73,13 +73,14 @@ const NoInheritance = "inherit " + InheritSubject
 
 // DescribeLimit says what a limit is, without its owner.
 func (f Fact) DescribeLimit() string {
-	switch {
-	case f.Relation == Requires:
+	switch f.Relation {
+	case Requires:
 		return "requires " + string(f.Target)
-	case f.Relation == NoInherit:
+	case NoInherit:
 		return NoInheritance
+	default:
+		return string(f.Target) + " until " + FormatEnd(f.Until)
 	}
-	return string(f.Target) + " until " + FormatEnd(f.Until)
 }
 
 // Strength orders the values that one restriction or clearance can have: a level, an EndValue, or none for a kind that
