@@ -80,7 +80,9 @@ type Lane struct {
 	searchers []string
 	// searches has the time of each search until its answer was sent.
 	searches durations
-	overload overload
+	window   window
+	// adjusted is when CatchUp last made an adjustment.
+	adjusted time.Time
 }
 
 type account struct {
@@ -365,7 +367,7 @@ func (t *Ticket) end() {
 		t.take(busy, -1)
 		t.take(cost, -t.cost)
 		took := time.Since(t.began)
-		t.lane.overload.work.add(took, longestWork)
+		t.lane.window.ended.add(took, longestWork)
 		t.rest(took)
 	default:
 		return

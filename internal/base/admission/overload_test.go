@@ -132,12 +132,16 @@ func TestALargeRequestTakesItsTurnInAnotherLane(t *testing.T) {
 }
 
 func TestARateThatSwingsDoesNotExcuseSlowAnswers(t *testing.T) {
-	o, bound := overload{target: overloadTarget, quickest: longestSample}, 512.0
-	for period := range 30 {
-		rate := []float64{2600, 1700, 2200, 1800}[period%4]
-		count := int(rate * overloadPeriod.Seconds())
-		o.work = durations{count: count, sum: time.Duration(bound * float64(overloadPeriod))}
-		bound = min(512, bound*o.nextFactor(true, bound, overloadPeriod))
+	const period = 200 * time.Millisecond
+	now := time.Unix(0, 0)
+	w, bound := window{began: now}, 512.0
+	for i := range 29 { // the last is no part of a probe
+		rate := []float64{2600, 1700, 2200, 1800}[i%4]
+		w.ended.count += int(rate * period.Seconds())
+		w.ended.sum += time.Duration(bound * float64(period))
+		now = now.Add(period)
+		w.advance(now)
+		bound = float64(min(512, w.size()))
 	}
 	require.Less(t, bound/2000, 0.040, "seconds that a request takes")
 }

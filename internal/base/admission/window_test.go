@@ -1,0 +1,148 @@
+package admission
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A network is a seeded model of a cluster behind one or more lanes. Requests arrive at random. Each waits for one of
+// eight servers, holds it for a random time, and then takes a further delay that no load changes.
+type network struct {
+	t        *testing.T
+	lanes    []*Lane
+	capacity int
+	requests sync.WaitGroup
+
+	mu     sync.Mutex
+	random *rand.Rand
+	delay  time.Duration
+	freeAt [8]time.Time
+}
+
+// An outcome counts what became of the requests of one call of offer. It is whole once they have all ended.
+type outcome struct{ answered, inTime, refused int }
+
+func simulate(t *testing.T, lanes, capacity int, delay time.Duration, run func(*testing.T, *network)) {
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprintf("%d lanes, %d a second, %v, seed %d", lanes, capacity, delay, seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := &network{t: t, capacity: capacity, delay: delay, random: rand.New(rand.NewPCG(seed, 1))}
+				for range lanes {
+					n.lanes = append(n.lanes, NewLane(Limits{Open: 8192, Busy: 256, Cost: 256, Share: 8192, Timeout: time.Second, Backlog: 256}))
+				}
+				time.Sleep(time.Duration(n.random.Int64N(int64(time.Minute))))
+				run(t, n)
+			})
+		})
+	}
+}
+
+// offer sends a multiple of the capacity for so many seconds.
+func (n *network) offer(load, seconds float64) *outcome {
+	o, gap := &outcome{}, float64(time.Second)/float64(n.capacity)
+	for range int(load * seconds * float64(n.capacity)) {
+		lane := n.lanes[n.random.IntN(len(n.lanes))]
+		service := time.Duration(n.random.ExpFloat64() * gap * float64(len(n.freeAt)))
+		delay := time.Duration((0.75 + n.random.Float64()/2) * float64(n.delay))
+		n.requests.Go(func() { n.request(lane, service, delay, o) })
+		time.Sleep(time.Duration(n.random.ExpFloat64() * gap / load))
+	}
+	return o
+}
+
+func (n *network) request(lane *Lane, service, delay time.Duration, o *outcome) {
+	began := time.Now()
+	lane.CatchUp()
+	ticket, err := lane.Open("app")
+	if err == nil {
+		defer ticket.Close()
+		err = ticket.Begin(n.t.Context(), 1)
+	}
+	n.mu.Lock()
+	if err != nil {
+		o.refused++
+		n.mu.Unlock()
+		return
+	}
+	slices.SortFunc(n.freeAt[:], time.Time.Compare)
+	served := max(0, time.Until(n.freeAt[0])) + service
+	n.freeAt[0] = time.Now().Add(served)
+	if o.answered++; time.Since(began)+served+delay <= 80*time.Millisecond {
+		o.inTime++
+	}
+	n.mu.Unlock()
+	time.Sleep(served + delay)
+}
+
+// stall stops the servers for a time.
+func (n *network) stall(d time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for i := range n.freeAt {
+		n.freeAt[i] = time.Now().Add(d)
+	}
+}
+
+// shareOfCapacity waits for all requests, and returns a count as a share of what the servers can do in so many seconds.
+func (n *network) shareOfCapacity(count *int, seconds int) float64 {
+	n.requests.Wait()
+	share := float64(*count) / float64(seconds*n.capacity)
+	n.t.Logf("%.2f of capacity", share)
+	return share
+}
+
+func TestAnOverloadedClusterAnswersMostOfItsCapacityInTime(t *testing.T) {
+	for _, c := range []struct{ lanes, capacity, delay int }{{1, 1000, 2}, {1, 3000, 25}, {1, 2000, 40}, {6, 3000, 25}} {
+		simulate(t, c.lanes, c.capacity, time.Duration(c.delay)*time.Millisecond, func(t *testing.T, n *network) {
+			n.offer(0.5, 1)
+			n.offer(3, 3)
+			during := n.offer(3, 10)
+			n.offer(0.7, 0.5)
+			after := n.offer(0.7, 3)
+			require.Greater(t, n.shareOfCapacity(&during.inTime, 10), 0.8)
+			require.Zero(t, after.refused)
+		})
+	}
+}
+
+func TestAnOverloadThatCreepsUpIsFoundToBeAQueue(t *testing.T) {
+	for _, lanes := range []int{1, 3} {
+		simulate(t, lanes, 2000, 5*time.Millisecond, func(t *testing.T, n *network) {
+			n.offer(1.03, 15)
+			n.offer(2, 5)
+			during := n.offer(2, 6)
+			require.Greater(t, n.shareOfCapacity(&during.inTime, 6), 0.85)
+		})
+	}
+}
+
+func TestNothingIsRefusedAfterAStallForADelayThatIsNoQueue(t *testing.T) {
+	for _, delay := range []time.Duration{25, 45, 90} {
+		simulate(t, 1, 2000, delay*time.Millisecond, func(t *testing.T, n *network) {
+			n.offer(0.7, 2)
+			n.stall(2 * time.Second)
+			n.offer(0.7, 3)
+			after := n.offer(0.7, 6)
+			n.shareOfCapacity(&after.answered, 6)
+			require.Zero(t, after.refused)
+		})
+	}
+}
+
+func TestADelayThatBeginsDuringAnOverloadIsSoonTakenForWhatItIs(t *testing.T) {
+	simulate(t, 1, 2000, 5*time.Millisecond, func(t *testing.T, n *network) {
+		n.offer(3, 4)
+		n.delay = 90 * time.Millisecond
+		n.offer(0.7, 6)
+		after := n.offer(0.7, 4)
+		n.shareOfCapacity(&after.answered, 4)
+		require.Zero(t, after.refused)
+	})
+}
