@@ -27,16 +27,18 @@ SOURCES = [
 ]
 PASSAGE_WORDS, QUERIES_OF_A_KIND = 12, 200
 
+Words = list[str]
 
-def read_words():
-    words = []
+
+def read_words() -> Words:
+    words: Words = []
     for path in (path for pattern in SOURCES for path in sorted(glob.glob(pattern, recursive=True))):
         with (gzip.open if path.endswith(("gz", "dz")) else open)(path, "rt", errors="ignore") as file:
             words += map(sys.intern, re.findall("[a-z]{2,}", file.read().lower()))
     return words
 
 
-def make_queries(rng, held_out, words):
+def make_queries(rng: random.Random, held_out: list[Words], words: Words) -> list[Words]:
     rare = [word for word, count in collections.Counter(words).items() if 5 <= count <= 200]
     half = PASSAGE_WORDS // 2
     return (
@@ -47,16 +49,17 @@ def make_queries(rng, held_out, words):
     )
 
 
-def embed(model, stem, passages):
+def embed(model: Path, stem: Path, passages: list[Words]) -> None:
     text = Path(f"{stem}.txt")
     text.write_text("".join(" ".join(passage) + "\n" for passage in passages))
     command = ["fasttext", "print-sentence-vectors", f"{model}.bin"]
     with text.open() as lines, subprocess.Popen(command, stdin=lines, stdout=subprocess.PIPE) as fasttext:
+        assert fasttext.stdout is not None
         vectors = np.loadtxt(fasttext.stdout, dtype=np.float32)
     (vectors / np.linalg.norm(vectors, axis=1, keepdims=True)).tofile(f"{stem}.f32")
 
 
-def main(out):
+def main(out: Path) -> None:
     rng, words = random.Random(1), read_words()
     corpus, model = out / "corpus.txt", out / "model"
     corpus.write_text("\n".join(" ".join(words[at : at + 200]) for at in range(0, len(words), 200)))

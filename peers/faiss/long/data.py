@@ -13,53 +13,58 @@ modelled   Shaped like a language model's: a curved surface of 32 dimensions wit
            fall as a power law, and a common mean.
 text       Latent semantic analysis of the source files under TEXT_DIR, in passages. Rows keep the files' order.
 """
+
 import os
 import pathlib
 import re
 import sys
+from collections.abc import Callable, Iterator
 
 import numpy as np
-
 import questions
-from questions import unit
+from questions import Floats, unit
 
 D, ROWS = int(os.environ.get("DIMENSIONS", 768)), int(os.environ.get("ROWS", 1_000_000))
 QUERIES, BLOCK = 2000, 20_000
 rng = np.random.default_rng(int(os.environ.get("SEED", 1)))
 
+# A set is its rows, in blocks, and its usual queries.
+Set = tuple[Iterator[Floats], Floats]
 
-def gauss(*shape):
+
+def gauss(*shape: int) -> Floats:
     return rng.standard_normal(shape, dtype=np.float32)
 
 
-def zipf(count):
+def zipf(count: int) -> Floats:
     weights = np.arange(1, count + 1) ** -0.8
-    return weights / weights.sum()
+    return weights / float(weights.sum())
 
 
-def drawn(draw, draw_unlike):
+def drawn(draw: Callable[[int], Floats], draw_unlike: Callable[[int], Floats]) -> Set:
     queries = draw(QUERIES)
     queries[1::2] = draw_unlike(QUERIES // 2)
     return (draw(BLOCK) for _ in range(ROWS // BLOCK)), queries
 
 
-def uniform():
-    def draw(n):
+def uniform() -> Set:
+    def draw(n: int) -> Floats:
         return gauss(n, D)
 
     return drawn(draw, draw)
 
 
-def clustered():
+def clustered() -> Set:
     centres = unit(gauss(2000, D))
 
-    def draw(n):
-        return centres[rng.choice(len(centres), n, p=zipf(len(centres)))] + unit(gauss(n, D))
+    def draw(n: int) -> Floats:
+        chosen: Floats = centres[rng.choice(len(centres), n, p=zipf(len(centres)))]
+        return chosen + unit(gauss(n, D))
 
     return drawn(draw, draw)
 
 
-def modelled():
+def modelled() -> Set:
     inner = 32
     topics = 0.8 * gauss(40, inner)[rng.choice(40, 3000)] + 0.6 * gauss(3000, inner)
     waves = unit(gauss(D, inner)).T * np.linspace(0.4, 1.6, D, dtype=np.float32)
@@ -67,15 +72,16 @@ def modelled():
     spectrum = unit((np.arange(D, dtype=np.float32) + 8) ** -0.5)
     mean, gap, rotation = unit(gauss(D)), unit(gauss(D)), np.linalg.qr(gauss(D, D))[0]
 
-    def draw(n, noise=0.35, shift=0.0):
+    def draw(n: int, noise: float = 0.35, shift: float = 0.0) -> Floats:
         z = topics[rng.choice(len(topics), n, p=zipf(len(topics)))] + 0.75 * gauss(n, inner)
         x = unit(np.cos(z @ waves + phases) * spectrum) + noise * unit(gauss(n, D) * np.sqrt(spectrum))
-        return (x + 0.7 * mean + shift * gap) @ rotation
+        turned: Floats = (x + 0.7 * mean + shift * gap) @ rotation
+        return turned
 
     return drawn(draw, lambda n: draw(n, noise=1.0, shift=0.5))
 
 
-def passages(folders):
+def passages(folders: list[str]) -> Iterator[str]:
     """Yields distinct passages of 48 words."""
     seen = set()
     for folder in folders:
@@ -90,7 +96,7 @@ def passages(folders):
                     yield passage
 
 
-def text():
+def text() -> Set:
     from sklearn.decomposition import TruncatedSVD
     from sklearn.feature_extraction.text import TfidfVectorizer
 
@@ -105,8 +111,9 @@ def text():
     model = TruncatedSVD(D, n_iter=2, random_state=1).fit(words.fit_transform(rows[::10]))
     project = model.components_.T @ np.linalg.qr(gauss(D, D))[0]
 
-    def embed(texts):
-        return words.transform(texts) @ project + 1e-4 * gauss(len(texts), D)
+    def embed(texts: list[str]) -> Floats:
+        projected: Floats = words.transform(texts) @ project
+        return projected + 1e-4 * gauss(len(texts), D)
 
     return (embed(rows[at : at + BLOCK]) for at in range(0, ROWS, BLOCK)), embed(asked)
 

@@ -12,24 +12,31 @@ duplicates  The same, with ten near-duplicates.
 A file has, for each question: "USER KIND" in 32 bytes, the vector and the tenth best score as float32s, the number of
 visible runs, and the start and end of each, as uint32s.
 """
+
+from typing import Any, TypeAlias
+
 import numpy as np
+from numpy.typing import NDArray
 
 USERS = {"contractor": 0.0005, "staff": 0.03, "manager": 0.17, "auditor": 1}
 KINDS = ["usual", "rare", "mixed", "aside", "hidden1", "hidden2", "hidden10", "duplicates"]
 EACH, RUN, K = 100, 256, 10
 
+Floats: TypeAlias = NDArray[np.floating[Any]]
 
-def unit(x):
+
+def unit(x: Floats) -> Floats:
     x = np.asarray(x, np.float32)
-    return x / np.maximum(np.linalg.norm(x, axis=-1, keepdims=True), 1e-20)
+    lengths: Floats = np.maximum(np.linalg.norm(x, axis=-1, keepdims=True), 1e-20)
+    return x / lengths
 
 
-def apart(v, other):
+def apart(v: Floats, other: Floats) -> Floats:
     return unit(v - (v @ other) * other)
 
 
 class Question:
-    def __init__(self, user, kind, rows, usual, rng):
+    def __init__(self, user: str, kind: str, rows: Floats, usual: Floats, rng: np.random.Generator) -> None:
         self.user, self.kind, self.rows, self.rng = user, kind, rows, rng
         runs = len(rows) // RUN
         self.visible = np.sort(rng.choice(runs, max(1, round(runs * USERS[user])), replace=False))
@@ -41,24 +48,26 @@ class Question:
             "mixed": unit(self.subject + 0.6 * self.topic),
             "aside": self.near(self.subject, 0.3),
         }.get(kind, usual)
-        self.best = None  # its K best scores, from the top
+        self.best: Floats = np.empty(0)  # its K best scores, from the top
 
-    def near(self, v, noise):
+    def near(self, v: Floats | float, noise: float) -> Floats:
         return unit(v + noise * unit(self.rng.standard_normal(self.rows.shape[1])))
 
-    def any_row(self):
+    def any_row(self) -> Floats:
         return unit(self.rows[self.rng.integers(len(self.rows))])
 
-    def hidden(self, rank):
+    def hidden(self, rank: int) -> Floats:
         """Returns a row that just beats the one at a rank, with as little of the topic as that allows."""
         score, own = self.best[rank] + 0.003 + 0.01 * self.rng.random(), apart(self.vector, self.topic)
         for on_topic in np.arange(0.28, 1, 0.01):
             on_own = (score - on_topic * (self.vector @ self.topic)) / (self.vector @ own)
             if (left := 1 - on_own**2 - on_topic**2) > 0:
-                return on_topic * self.topic + on_own * own + left**0.5 * apart(apart(self.any_row(), self.topic), own)
+                rest = apart(apart(self.any_row(), self.topic), own)
+                row: Floats = on_topic * self.topic + on_own * own + left**0.5 * rest
+                return row
         return self.vector
 
-    def answers(self):
+    def answers(self) -> list[Floats]:
         if self.kind in ("rare", "mixed"):
             return [self.near(self.subject, 0.6) for _ in range(K)]
         if self.kind == "aside":
@@ -69,14 +78,14 @@ class Question:
         count = int(self.kind.removeprefix("hidden")) if self.kind != "usual" else 0
         return [self.hidden(K - count) for _ in range(count)]
 
-    def encode(self):
+    def encode(self) -> bytes:
         runs = np.stack([self.visible * RUN, (self.visible + 1) * RUN], axis=1).astype("<u4")
         numbers = np.append(self.vector, self.best[-1]).astype("<f4")
         name = f"{self.user} {self.kind}".encode().ljust(32, b"\0")
-        return name + numbers.tobytes() + len(runs).to_bytes(4, "little") + runs.tobytes()
+        return b"".join([name, numbers.tobytes(), len(runs).to_bytes(4, "little"), runs.tobytes()])
 
 
-def grade(asked, rows):
+def grade(asked: list[Question], rows: Floats) -> None:
     """Gives each question its exact best scores."""
     vectors, step = np.stack([q.vector for q in asked]), 32
     visible = np.zeros((len(asked), len(rows) // RUN), bool)
@@ -86,13 +95,13 @@ def grade(asked, rows):
     for first in range(0, visible.shape[1], step):
         seen = visible[:, first : first + step]
         scores = (vectors @ unit(rows[first * RUN :][: seen.shape[1] * RUN]).T).reshape(len(asked), -1, RUN)
-        for i, run in zip(*np.nonzero(seen & (scores.max(axis=2) > best[:, :1]))):
+        for i, run in zip(*np.nonzero(seen & (scores.max(axis=2) > best[:, :1])), strict=True):
             best[i] = np.sort(np.append(best[i], scores[i, run]))[-K:]
-    for q, scores in zip(asked, best):
+    for q, scores in zip(asked, best, strict=True):
         q.best = scores[::-1]
 
 
-def write(path, rows, queries, rng):
+def write(path: str, rows: Floats, queries: Floats, rng: np.random.Generator) -> None:
     """Plants the questions' answers in rows, and writes the questions."""
     asked = [
         Question(user, kind, rows, rng.choice(queries), rng) for user in USERS for kind in KINDS for _ in range(EACH)
