@@ -7,9 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -25,11 +28,16 @@ const (
 	lastChance = 50 * time.Millisecond
 )
 
+// fieldKnownCovers is the number of wire.ShardSearchRequest.KnownCovers.
+const fieldKnownCovers = 14
+
 // A call wants one answer from any replica of a shard.
 type call struct {
 	shard  *shard
 	method wire.Method
 	body   []byte
+	// covers, if set, is named after a search's body, which all the shards share, so that the reply may leave it out.
+	covers []byte
 	via    routeID
 	// urgent says that it leaves at once, and not with the outbox's next send. It is for a search's later rounds:
 	// few searches need one, and those are the slowest already.
@@ -94,6 +102,8 @@ type gathering struct {
 	open    int
 	// sent lists every call that has been made to a replica.
 	sent []sentCall
+	// body is room for one call's, which its connection copies.
+	body []byte
 }
 
 type sentCall struct {
@@ -184,6 +194,11 @@ func (g *gathering) askNext(c *call, now time.Duration) {
 			g.settle(c)
 		}
 		return
+	}
+	if c.covers != nil {
+		g.body = protowire.AppendTag(append(g.body[:0], body...), fieldKnownCovers, protowire.Fixed64Type)
+		g.body = protowire.AppendFixed64(g.body, keys.HashBytes(c.covers))
+		body = g.body
 	}
 	urgent := c.urgent || c.tried != 0
 	c.tried, c.pending, c.lastSent = c.tried|1<<i, c.pending|1<<i, now

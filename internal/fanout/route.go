@@ -40,7 +40,7 @@ const (
 	warmPercent = 70
 )
 
-// A Peer is a *transport.Peer, except in tests.
+// A Peer is a *transport.Peer, except in tests. It copies each request.
 type Peer interface {
 	Queue(m wire.Method, req []byte, timeout time.Duration, done func([]byte, error)) transport.Call
 	QueuePatiently(m wire.Method, req []byte, timeout time.Duration, done func([]byte, error)) transport.Call

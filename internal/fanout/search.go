@@ -9,7 +9,6 @@ import (
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -126,7 +125,11 @@ func (s *Search) request(ask, passages int, minScore float32) *wire.ShardSearchR
 
 // encode puts the caller first, where a replica looks for it. Joined encodings are the encoding of both messages.
 func (s *Search) encode(req *wire.ShardSearchRequest) []byte {
-	return append(encode(&wire.ShardSearchRequest{Caller: s.caller.Name, User: s.caller.User}), encode(req)...)
+	who := wire.ShardSearchRequest{Caller: s.caller.Name, User: s.caller.User}
+	body := make([]byte, who.SizeVT()+req.SizeVT())
+	size, _ := req.MarshalToSizedBufferVT(body) // it fills a buffer from the end, and fails only if that is too short
+	_, _ = who.MarshalToSizedBufferVT(body[:len(body)-size])
+	return body
 }
 
 func encode(req transport.Message) []byte {
@@ -138,9 +141,6 @@ var errBehind = errors.New("the replica is behind")
 
 func (s *Search) call(from *source, body []byte, ask int, minScore float32) call {
 	covers := from.shard.freshest.Load().GetCovers()
-	if covers != nil {
-		body = slices.Concat(body, encode(&wire.ShardSearchRequest{KnownCovers: keys.HashBytes(covers)}))
-	}
 	accept := func(replica int, resp []byte) error {
 		r, err := s.readReply(resp, covers)
 		if err != nil {
@@ -156,7 +156,7 @@ func (s *Search) call(from *source, body []byte, ask int, minScore float32) call
 		}
 		return nil
 	}
-	return call{shard: from.shard, via: s.via, method: wire.MethodSearch, body: body, need: s.need, accept: accept}
+	return call{shard: from.shard, via: s.via, method: wire.MethodSearch, body: body, covers: covers, need: s.need, accept: accept}
 }
 
 func (s *Search) readReply(resp, knownCovers []byte) (reply, error) {

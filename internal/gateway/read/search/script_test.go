@@ -276,6 +276,7 @@ func (n fakeShard) QueuePatiently(m wire.Method, body []byte, limit time.Duratio
 }
 
 func (n fakeShard) Queue(m wire.Method, body []byte, _ time.Duration, done func([]byte, error)) transport.Call {
+	body = slices.Clone(body)
 	n.running.Go(func() {
 		if m == wire.MethodFetch && n.onFetch != nil {
 			n.onFetch()
