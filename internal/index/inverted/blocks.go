@@ -83,7 +83,7 @@ func (s *Searcher) openGrades(b *bounds) {
 	for i := range s.terms {
 		t := &s.terms[i]
 		g := gradedTerm{atMost: s.scorer.AtMostByGrade(t.number, b.grades)}
-		if l, ok := b.lists[s.scorer.Terms[t.number].Term]; ok {
+		if l, ok := b.lists[s.scorer.Terms[t.number].Term]; ok && !t.made {
 			g.list = l
 		} else {
 			s.sampled = s.index.appendAll(s.sampled[:0], &t.list)

@@ -86,7 +86,7 @@ func (b *Builder) Add(r *keyword.Reader, doc string, position uint32) {
 			b.record(inTier(b.terms[rec.number].term, tier), keyword.Listed, first)
 		}
 	}
-	for _, term := range r.FieldTerms() { // these are never sampled, so they need no tiers
+	for _, term := range r.DocumentTerms() { // these are never sampled, so they need no tiers
 		b.record(term, keyword.Listed, first)
 	}
 	if known := len(b.words); !b.Outdated {

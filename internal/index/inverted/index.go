@@ -19,7 +19,7 @@ import (
 
 // format also stands for the terms, lots, postings and wordings of package keyword.
 // The last one has no vocabulary, and no terms of metadata.
-const format, lastFormat = "postings 7", "postings 6"
+const format, lastFormat = "postings 8", "postings 6"
 
 // The arrays of a file.
 const (
@@ -294,6 +294,9 @@ func (x *Index) Postings(terms []keyword.QueryTerm) (postings int) {
 	x.touchEntries(terms)
 	for _, t := range terms {
 		count := x.Count(t.Term)
+		if t.MayBeInValues() {
+			count += x.Count(keyword.InValues(t.Term))
+		}
 		if count == 0 && t.Required {
 			return 0
 		}

@@ -46,34 +46,13 @@ func (v *Sieve) gatherPrefix(p *prefixList, runs []Run) bool {
 	for i := range words {
 		if i == 0 || words[i].Term != words[i-1].Term {
 			l, covers = v.index.list(words[i].Term), p.of.Covers(&words[i])
-			v.gatherList(p, l, covers, runs)
+			v.index.eachPosting(&l, runs, nil, v.effort, func(postings []rowPosting) { p.add(postings, covers) })
 		}
 		if !covers {
 			p.uncovered = append(p.uncovered, uncoveredWord{words[i], l})
 		}
 	}
 	return true
-}
-
-func (v *Sieve) gatherList(p *prefixList, l list, covered bool, runs []Run) {
-	const rowsAtOnce, lookUpEffort = 16 * windowRows, 60
-	v.effort.Spend(lookUpEffort)
-	if l.form == plain || l.count < 4*len(runs) { // to enter it for each run would cost more
-		runs = []Run{{End: uint32(v.index.Rows())}}
-	}
-	for _, r := range runs {
-		for ; r.Start < r.End && !v.effort.stopped; r.Start += rowsAtOnce {
-			v.postings = l.appendRun(v.postings[:0], Run{Start: r.Start, End: min(r.End, r.Start+rowsAtOnce)})
-			v.effort.Spend(1 + len(v.postings))
-			p.add(v.postings, covered)
-		}
-	}
-	if v.index.verifyPlain(l.plain); !v.index.file.IsCopied(l.encoded) {
-		verifier := v.index.newListVerifier(&l)
-		for _, r := range runs {
-			verifier.verifyRun(r)
-		}
-	}
 }
 
 func (p *prefixList) add(postings []rowPosting, covered bool) {

@@ -49,6 +49,8 @@ type Searcher struct {
 	SiftFirst bool
 	// Sieve must be set for a query that has a condition. It has rows ruled out after step 2.
 	Sieve *Sieve
+	// Documents must be set if the index has terms of metadata.
+	Documents Documents
 
 	index   *Index
 	scorer  *keyword.Scorer
@@ -94,6 +96,8 @@ type searchTerm struct {
 	list
 	wholePlain []rowPosting // before any were skipped
 	number     int          // in the query
+	// made says that the list is not the index's own, so the index's bounds don't hold for it.
+	made bool
 	// atMost is what each posting earns at the usual length, and table is that in units.
 	atMost [keyword.Postings]keyword.Points
 	table  kernel.NibbleTable
@@ -111,7 +115,7 @@ func (s *Searcher) Search(
 ) {
 	s.index, s.scorer, s.least, s.effort, s.collect = x, scorer, least, effort, collect
 	defer s.finish()
-	if !s.openTerms() {
+	if !s.openTerms(runs) {
 		return
 	}
 	runs = s.withPostings(runs)
@@ -159,14 +163,14 @@ func (s *Searcher) searchBatch() {
 }
 
 // openTerms reports whether any row can match.
-func (s *Searcher) openTerms() bool {
+func (s *Searcher) openTerms(runs []Run) bool {
 	query := s.scorer.Terms
 	s.postings = append(s.postings[:0], make([]keyword.Posting, len(query))...)
 	s.terms, s.required, s.dense, s.scaledFor = s.terms[:0], s.required[:0], s.dense[:0], -1
 	s.pairs = s.scorer.PhrasePairs()
 	s.usual, s.earnings.scored = s.scorer.MeanLength(), 0
 	for i := range query {
-		t := searchTerm{list: s.Sieve.listOf(s.index, query[i].Term), number: i}
+		t := s.openTerm(i, runs)
 		if t.count == 0 && query[i].Required {
 			return false
 		}

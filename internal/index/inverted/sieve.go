@@ -25,20 +25,22 @@ type Sieve struct {
 	root   *keyword.Condition
 	effort *Effort
 
-	lists    map[keyword.Term]list
-	rows     map[*keyword.Condition][]Run // for each HasValue
-	prefixes []prefixList
+	lists     map[keyword.Term]list
+	made      map[keyword.Term]bool        // as in searchTerm
+	documents map[keyword.Term][]Run       // for each HasValueTerm
+	rows      map[*keyword.Condition][]Run // for each HasValue
+	prefixes  []prefixList
 	// isSimilar says that the rows are taken to meet every part with OrSimilar.
 	isSimilar bool
 
 	batch
 	// stack has the masks of the conditions that are being judged.
-	stack    []uint64
-	postings []rowPosting
+	stack []uint64
 }
 
 // Facts are what a Sieve needs besides the postings.
 type Facts struct {
+	Documents Documents
 	// RowsMeeting returns the rows whose documents meet a clause.
 	RowsMeeting func(*metadata.Clause) []Run
 	// Doubted has the rows that may have been indexed with words or values that must no longer count.
@@ -48,7 +50,10 @@ type Facts struct {
 }
 
 var sieves = sync.Pool{New: func() any {
-	return &Sieve{lists: map[keyword.Term]list{}, rows: map[*keyword.Condition][]Run{}}
+	return &Sieve{
+		lists: map[keyword.Term]list{}, made: map[keyword.Term]bool{},
+		documents: map[keyword.Term][]Run{}, rows: map[*keyword.Condition][]Run{},
+	}
 }}
 
 // NewSieve returns a sieve for some runs of an index. It must be closed before anything that it found is relied on.
@@ -61,9 +66,11 @@ func NewSieve(x *Index, c *keyword.Condition, runs []Run, facts Facts, effort *E
 			v.rows[part] = facts.RowsMeeting(part.Clause)
 		case known:
 		case part.Test == keyword.HasTerm:
-			v.lists[part.Term] = x.list(part.Term)
+			v.lists[part.Term], v.made[part.Term] = x.listWithValues(part.Term, runs, v.Documents, effort)
 		case part.Test == keyword.HasValueTerm:
-			v.lists[part.Term], v.lists[keyword.ManyFieldTerms] = x.list(part.Term), x.list(keyword.ManyFieldTerms)
+			if _, known := v.documents[part.Term]; !known {
+				v.documents[part.Term] = x.documentsWith(part.Term, runs, v.Documents, effort)
+			}
 		case part.Test == keyword.HasPrefix:
 			v.prefixes = slices.Grow(v.prefixes, 1)[:len(v.prefixes)+1] // an earlier search's memory is used again
 			p := &v.prefixes[len(v.prefixes)-1]
@@ -84,19 +91,11 @@ func (v *Sieve) Close() {
 		v.prefixes[i].uncovered = nil
 	}
 	clear(v.lists)
+	clear(v.made)
+	clear(v.documents)
 	clear(v.rows)
 	v.Facts, v.index, v.effort, v.prefixes = Facts{}, nil, nil, v.prefixes[:0]
 	sieves.Put(v)
-}
-
-// listOf is Index.list, but knows the prefixes too. The sieve may be nil.
-func (v *Sieve) listOf(x *Index, term keyword.Term) list {
-	if v != nil {
-		if l, known := v.lists[term]; known {
-			return l
-		}
-	}
-	return x.list(term)
 }
 
 // hasPrefixes is false if the sieve is nil.
@@ -148,12 +147,7 @@ func (v *Sieve) AppendIfSimilar(to, runs []Run) []Run {
 		for i, mask := range v.masks {
 			for first := v.groups[i] * groupRows; mask != 0; mask &= mask + mask&-mask {
 				start := uint32(bits.TrailingZeros64(mask))
-				r := Run{Start: first + start, End: first + start + uint32(bits.TrailingZeros64(^(mask >> start)))}
-				if last := len(to) - 1; last >= 0 && to[last].End == r.Start {
-					to[last].End = r.End
-				} else {
-					to = append(to, r)
-				}
+				to = appendRows(to, Run{Start: first + start, End: first + start + uint32(bits.TrailingZeros64(^(mask >> start)))})
 			}
 		}
 	}
@@ -236,13 +230,7 @@ func (v *Sieve) keepLeaf(c *keyword.Condition, masks []uint64, by standard) {
 			}
 		}
 	case keyword.HasValueTerm:
-		unlisted := v.push(masks)
-		if v.keepListed(masks, c.Term, false); !by.surely {
-			v.keepListed(unlisted, keyword.ManyFieldTerms, false)
-			for i := range masks {
-				masks[i] |= unlisted[i]
-			}
-		}
+		v.keepWithin(masks, v.documents[c.Term])
 	default:
 		v.keepWithin(masks, v.rows[c])
 	}

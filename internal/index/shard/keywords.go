@@ -158,6 +158,8 @@ func (w wordSearch) searchRuns(runs []sets.Run, least keyword.Points, collect in
 	}
 	x := w.part.segment.words().acquire()
 	defer x.Release()
+	w.postings.Documents = w.part.Catalog
+	defer func() { w.postings.Documents = nil }()
 	if w.scorer.Condition != nil {
 		w.searchWithOperators(x, runs, least, collect)
 	} else {

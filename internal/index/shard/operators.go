@@ -50,7 +50,8 @@ func (w wordSearch) settle(row uint32) (points keyword.Points, matches bool) {
 
 func (w wordSearch) newSieve(x *inverted.Index, runs []sets.Run) *inverted.Sieve {
 	return inverted.NewSieve(x, w.scorer.Condition, runs, inverted.Facts{
-		RowsMeeting: w.rowsWithValue, Doubted: w.rowsToldWithheld(), Hopeful: w.req.Listing == nil && !w.req.Keywords.ReadText,
+		Documents: w.part.Catalog, RowsMeeting: w.rowsWithValue, Doubted: w.rowsToldWithheld(),
+		Hopeful: w.req.Listing == nil && !w.req.Keywords.ReadText,
 	}, w.effort)
 }
 

@@ -125,6 +125,15 @@ func (w *twin) checkOperators(text string) {
 	require.Len(w.t, w.shard.List(q.ShardSearchRequest, onlyTurn{}, nil).Contents, len(documents), text)
 }
 
+// retractFirstChunks retracts some of those with which the terms of metadata are stored.
+func (w *twin) retractFirstChunks() {
+	for range 20 {
+		if doc := fmt.Sprint("d", w.rng.IntN(300)); w.versions[doc] != nil {
+			w.update(Update{doc, cleared(&wire.Version{Content: w.versions[doc].Content, Chunks: w.versions[doc].Chunks, RetractedChunks: []uint32{0}})})
+		}
+	}
+}
+
 func finalized(t tuning) tuning {
 	t.inForce = func(uint32) bool { return true }
 	return t
@@ -134,6 +143,7 @@ func TestOperatorsMatchAsTheTextDoesThroughMergesAndErasures(t *testing.T) {
 	w := newTwin(t, 1, finalized(small))
 	for round := range 8 {
 		w.putForms(60)
+		w.retractFirstChunks()
 		switch round % 4 {
 		case 1:
 			w.purge()
@@ -196,10 +206,10 @@ func TestPostingsOfTheLastFormatServeUntilTheyAreUpgraded(t *testing.T) {
 	w.awaitMerges()
 	w.restart(func() {})
 	w.shard.Settle()
-	w.putForms(3)
+	w.retractFirstChunks()
 	w.awaitMerges()
 	require.Equal(t, w.shard.Stats().Rows, w.shard.Stats().OutdatedRows)
-	require.False(t, w.isInPostings("postings 7"), "an older node may yet get this disk")
+	require.False(t, w.isInPostings("postings 8"), "an older node may yet get this disk")
 
 	before := w.countMatches("w1 -w2")
 	require.Positive(t, before)

@@ -29,16 +29,30 @@ func isUntitled(c *catalog.Catalog, slot uint32) bool {
 // withheldField is that of a like term, whose value stands for the metadata that the slot's terms were made without.
 var withheldField = metadata.FieldOf([]byte("\xffwithheld"))
 
+// leadingField is that of a third, whose value counts the retracted chunks before the first that is served. The terms of a
+// document's metadata are stored with that one, so the document gets new rows before it is erased.
+var leadingField = metadata.FieldOf([]byte("\xffleading"))
+
+// leadingChunks returns those chunks.
+func (u Update) leadingChunks() []uint32 {
+	retracted, n := u.Version.RetractedChunks, 0
+	for n < len(retracted) && retracted[n] == uint32(n) {
+		n++
+	}
+	return retracted[:n]
+}
+
 // An omission tells what rows were made without. It is zero for nearly all.
 type omission struct {
-	title  bool
-	values metadata.Value
+	title   bool
+	values  metadata.Value
+	leading uint64
 }
 
 // Of the values that are only unchecked, short ones are indexed, and phrases as metadata.Unchecked. So no filter misses
 // their document. A gateway checks both in each document that it is about to return.
 func (u Update) omission() omission {
-	o := omission{title: u.untitled()}
+	o := omission{title: u.untitled(), leading: uint64(len(u.leadingChunks()))}
 	if values := keys.WithheldValues(u.Doc, u.Version); values != (markset.Values{}) {
 		described := strconv.AppendBool([]byte(values.Exact), values.Phrases)
 		if values.All {
@@ -52,15 +66,19 @@ func (u Update) omission() omission {
 func (seg *segment) omission(slot uint32) omission { return omissionOf(seg.Catalog, slot) }
 
 func omissionOf(c *catalog.Catalog, slot uint32) omission {
-	o := omission{title: isUntitled(c, slot)}
-	if column := c.Dictionary.Find(withheldField); column != nil {
+	return omission{isUntitled(c, slot), valueIn(c, slot, withheldField), valueIn(c, slot, leadingField).Lo}
+}
+
+// valueIn returns a slot's value for one of those fields, or zero.
+func valueIn(c *catalog.Catalog, slot uint32, field metadata.Field) metadata.Value {
+	if column := c.Dictionary.Find(field); column != nil {
 		for _, number := range c.TermsOf(slot) {
-			if column.Numbers.Start <= number && number < column.Numbers.End {
-				o.values = c.Dictionary.Values[number]
+			if isAmong(number, column.Numbers) {
+				return c.Dictionary.Values[number]
 			}
 		}
 	}
-	return o
+	return metadata.Value{}
 }
 
 // readIndexed returns what is indexed of an update's content, and the terms of its metadata.
@@ -76,6 +94,9 @@ func (s *Shard) readIndexed(u Update) (content.Blob, []metadata.Term, error) {
 	}
 	if o.values != (metadata.Value{}) {
 		terms = append(terms, metadata.Term{Field: withheldField, Value: o.values})
+	}
+	if o.leading > 0 {
+		terms = append(terms, metadata.Term{Field: leadingField, Value: metadata.Value{Lo: o.leading, Spelling: 1}})
 	}
 	values := keys.WithheldValues(u.Doc, u.Version)
 	known := markset.Values{Exact: values.Exact, Phrases: values.Phrases}

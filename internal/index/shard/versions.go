@@ -142,7 +142,11 @@ func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (taken int, u
 			continue
 		}
 		size += len(blob)
-		addToSections(blob)
+		if leading := u.leadingChunks(); len(leading) > 0 {
+			addToSections(blob.Blank(leading))
+		} else {
+			addToSections(blob)
+		}
 		catalog.Add(u.content(), uint32(blob.Chunks()), terms)
 		vectors.Add(blob)
 		added = append(added, a)

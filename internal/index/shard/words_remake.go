@@ -192,13 +192,14 @@ func (r *remake) keep(piece *inverted.Index) error {
 // addDocument returns the number of rows that it has added.
 func (r *pieceMaker) addDocument(b *wordsBuilder, doc readSlot) uint32 {
 	key, rows, untitled := r.catalog.Key(doc.slot), r.catalog.RowsOf(doc.slot), isUntitled(r.catalog, doc.slot)
+	leading := uint32(omissionOf(r.catalog, doc.slot).leading)
 	if doc.blob != nil {
 		values, lists := doc.blob.AllMetadata()
 		b.setValues(indexedValues(r.catalog, doc.slot, values, lists))
 	}
 	for chunk := range rows.End - rows.Start {
 		title, text, ok := r.textOf(b, doc, rows.Start+chunk)
-		if !ok {
+		if !ok || chunk < leading {
 			b.builder.Skip()
 			continue
 		}

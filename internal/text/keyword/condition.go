@@ -40,7 +40,7 @@ const (
 	HasPrefix
 	// HasValue holds for the documents that meet a filter's clause.
 	HasValue
-	// HasValueTerm holds for those with one of Values.FieldTerms.
+	// HasValueTerm holds for those with a field term (values.go).
 	HasValueTerm
 )
 
@@ -96,7 +96,7 @@ func (c *Condition) holds(r *Reader, isSimilar bool) bool {
 		if c.InTitle {
 			return r.ofTitle.hasWhole(c.Term)
 		}
-		return r.Has(c.Term)
+		return r.tally(c.Term) != 0
 	case HasPhrase:
 		if c.InTitle {
 			return c.phrase.isInText(&r.ofTitle)

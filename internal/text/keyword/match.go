@@ -32,8 +32,8 @@ func (p *phrase) isIn(r *Reader) bool {
 			return true
 		}
 	}
-	return r.values != nil && len(p.wording) == 0 &&
-		slices.ContainsFunc(r.values.identifiers, func(own valueIdentifier) bool { return slices.Equal(own.exact, p.exact) })
+	return len(p.wording) == 0 &&
+		slices.ContainsFunc(r.identifiers(), func(own valueIdentifier) bool { return slices.Equal(own.exact, p.exact) })
 }
 
 func (p *phrase) isInText(t *analyzed) bool {

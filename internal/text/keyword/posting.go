@@ -53,6 +53,17 @@ func (t Tally) Posting() Posting {
 	return p
 }
 
+// InLabel reports whether the title or the metadata has the term.
+func (p Posting) InLabel() bool { return p&inTitle != 0 && p != onlyInPart }
+
+// WithLabel returns the posting of a chunk whose metadata has the term too.
+func (p Posting) WithLabel() Posting {
+	if p == onlyInPart {
+		return inTitle
+	}
+	return p.Join(inTitle)
+}
+
 // times counts the title as one more occurrence.
 func (p Posting) times() float32 { return timesOfStep[p%Postings/inText] + float32(p&inTitle) }
 

@@ -137,9 +137,6 @@ func (p Posting) Join(other Posting) Posting {
 	return joined
 }
 
-// InLabel reports whether the title or the metadata has the term.
-func (p Posting) InLabel() bool { return p&inTitle != 0 && p != onlyInPart }
-
 // eachWithPrefix calls do with each word of a text that begins with the condition's prefix.
 func (c *Condition) eachWithPrefix(t *analyzed, do func(*word, *Word)) {
 	for _, ws := range [...][]word{t.words, t.second.words} {

@@ -1,6 +1,9 @@
 package keyword
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // maxTitleWords bounds how much of a title counts, since it is indexed with each of its document's chunks.
 const maxTitleWords = 64
@@ -57,7 +60,7 @@ func (r *Reader) texts(yield func(*analyzed) bool) {
 	}
 }
 
-// Terms yields each occurrence of a term in the chunk, its title and its metadata.
+// Terms yields each occurrence of a term in the chunk, its title and the names in its metadata.
 func (r *Reader) Terms(yield func(Term, Tally) bool) {
 	if !r.ofTitle.terms(inTitle, yield) || !r.ofText.terms(inText, yield) || r.values == nil {
 		return
@@ -67,11 +70,14 @@ func (r *Reader) Terms(yield func(Term, Tally) bool) {
 			return
 		}
 	}
-	for i := range r.values.identifiers {
-		if !yield(r.values.identifiers[i].term, inTitle) {
-			return
-		}
+}
+
+// identifiers returns those of the metadata, which are scored but never sampled.
+func (r *Reader) identifiers() []valueIdentifier {
+	if r.values == nil {
+		return nil
 	}
+	return r.values.identifiers
 }
 
 // terms reports whether it has yielded all the text's occurrences.
@@ -101,10 +107,13 @@ func (r *Reader) tally(term Term) (tally Tally) {
 			tally.Add(one)
 		}
 	}
+	if slices.ContainsFunc(r.identifiers(), func(own valueIdentifier) bool { return own.term == term }) {
+		tally.Add(inTitle)
+	}
 	return tally
 }
 
-// Has reports whether the chunk, its title or its metadata has a term.
+// Has reports whether Terms has a term.
 func (r *Reader) Has(term Term) bool {
 	for own := range r.Terms {
 		if own == term {

@@ -334,6 +334,11 @@ func (s *Scorer) Score(r *Reader) (Points, bool) {
 			r.tallies[i].Add(one)
 		}
 	}
+	for _, own := range r.identifiers() {
+		if i := s.find(own.term); i >= 0 {
+			r.tallies[i].Add(inTitle)
+		}
+	}
 	r.postings = slices.Grow(r.postings[:0], len(s.Terms))
 	for _, t := range r.tallies {
 		r.postings = append(r.postings, t.Posting())

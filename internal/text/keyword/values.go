@@ -22,14 +22,9 @@ import (
 const (
 	// A longer value has no name and no identifier.
 	longestName, longestValue = 8, 256 // words, bytes
-	// maxValueWords bounds the names' words and the identifiers, since they are indexed with each chunk.
-	maxValueWords = 64
-	// maxFieldTerms does the same for field terms. A document with more has ManyFieldTerms instead.
-	maxFieldTerms = 256
+	// maxNameWords bounds the words of all names, since they are indexed with each chunk.
+	maxNameWords = 64
 )
-
-// ManyFieldTerms is the term of a chunk whose field terms are not indexed, so that its metadata must be read.
-const ManyFieldTerms Term = AnyChunk + 1
 
 // Values is the metadata of one document, without what is withheld. One goroutine uses it at a time.
 type Values struct {
@@ -39,6 +34,8 @@ type Values struct {
 	names       []analyzed
 	identifiers []valueIdentifier
 	fieldTerms  []Term // nil until they are needed
+	// indexed says that DocumentTerms has returned its terms.
+	indexed bool
 }
 
 // A valueIdentifier is a code or an address in a value. Its words are for a query that quotes it.
@@ -49,17 +46,15 @@ type valueIdentifier struct {
 
 // ReadValues reads a document's metadata, for WithValues.
 func (r *Reader) ReadValues(single map[string]string, lists metadata.Lists) *Values {
-	v, room := &Values{single: single, lists: lists}, maxValueWords
+	v, room := &Values{single: single, lists: lists}, maxNameWords
 	var t analyzed
 	for _, value := range v.all {
-		if room <= 0 || len(value) > longestValue || metadata.IsDate(value) {
+		if len(value) > longestValue || metadata.IsDate(value) {
 			continue
 		}
 		if r.analyze(value, nil, &t); !t.isName() {
-			before := len(v.identifiers)
 			v.identifiers = t.appendIdentifiers(v.identifiers)
-			room -= len(v.identifiers) - before
-		} else if !slices.ContainsFunc(v.names, func(name analyzed) bool { return name.text == t.text }) {
+		} else if room > 0 && !slices.ContainsFunc(v.names, func(name analyzed) bool { return name.text == t.text }) {
 			v.names, room, t = append(v.names, t), room-len(t.words), analyzed{}
 		}
 	}
@@ -105,15 +100,24 @@ func (t *analyzed) appendIdentifiers(to []valueIdentifier) []valueIdentifier {
 	return to
 }
 
-// FieldTerms returns those to index with the reader's chunk.
-func (r *Reader) FieldTerms() []Term {
-	if r.values == nil {
+// InValues returns the term under which an identifier is indexed where metadata has it.
+func InValues(term Term) Term { return Term(mix(uint64(term))) }
+
+// MayBeInValues reports whether the term could be that of such an identifier.
+func (t *QueryTerm) MayBeInValues() bool { return t.joined }
+
+// DocumentTerms returns the terms of the identifiers and the fields, for the first chunk that is indexed with some values. For
+// the others it returns none.
+func (r *Reader) DocumentTerms() (terms []Term) {
+	v := r.values
+	if v == nil || v.indexed {
 		return nil
 	}
-	if terms := r.values.allFieldTerms(); len(terms) <= maxFieldTerms {
-		return terms
+	v.indexed = true
+	for _, own := range v.identifiers {
+		terms = append(terms, InValues(own.term))
 	}
-	return []Term{ManyFieldTerms}
+	return append(terms, v.allFieldTerms()...)
 }
 
 func (v *Values) allFieldTerms() []Term {

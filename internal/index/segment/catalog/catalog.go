@@ -48,6 +48,12 @@ func (c *Catalog) SlotsOf(rows sets.Run) sets.Span {
 	return sets.Span{Start: c.SlotOf(rows.Start), End: c.SlotOf(rows.End-1) + 1}
 }
 
+// WholeDocuments returns the rows of the documents that some rows, at least one, belong to.
+func (c *Catalog) WholeDocuments(rows sets.Run) sets.Run {
+	slots := c.SlotsOf(rows)
+	return sets.Run{Start: c.Entries[slots.Start].Rows, End: c.Entries[slots.End].Rows}
+}
+
 func (c *Catalog) Key(slot uint32) content.Key {
 	return content.Key{Doc: c.Names[c.Entries[slot].name:c.Entries[slot+1].name], ID: c.ID(slot)}
 }

@@ -130,6 +130,9 @@ func (f *File) IsCopied(b []byte) bool {
 		return true
 	}
 	at := f.offsetOf(b)
+	if uint(at) >= uint(len(f.mapped)) { // they were made in the heap
+		return true
+	}
 	for i := at / partBytes; i <= (at+len(b)-1)/partBytes; i++ {
 		if f.states[i].Load() != partCopied {
 			return false
