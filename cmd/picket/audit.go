@@ -111,6 +111,7 @@ Otherwise it exits with 3 if a gateway crashed in the range, which leaves a wind
 	cmd.Flags().BoolVar(&all, "all", false, "list every one in the range")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the API's response as JSON")
 	strictFlag(cmd, &strict)
+	cmd.Flags().BoolVar(&req.ReadAll, "read-all", false, "read and check every file in the range, not only those that the gateways' indexes point to")
 	cmd.Flags().BoolVar(&req.Counts, "counts", false, "list the searches that had a count or facets, in place of documents")
 	cmd.Flags().StringVar(&req.CountedValue, "value", "", "list only the counts whose facets had exactly this `VALUE`")
 	cmd.MarkFlagsOneRequired("doc", "user", "counts", "value")

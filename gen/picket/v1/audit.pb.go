@@ -446,7 +446,9 @@ type WhoSawRequest struct {
 	// Lists the searches that had a count or facets, in place of the documents that were shown. It takes no document_id.
 	Counts bool `protobuf:"varint,20,opt,name=counts,proto3" json:"counts,omitempty"`
 	// With counts: only those whose facets had exactly this value.
-	CountedValue  string `protobuf:"bytes,21,opt,name=counted_value,json=countedValue,proto3" json:"counted_value,omitempty"`
+	CountedValue string `protobuf:"bytes,21,opt,name=counted_value,json=countedValue,proto3" json:"counted_value,omitempty"`
+	// Reads and checks every file of the trails in the range, and not only those that a gateway's index points to.
+	ReadAll       bool `protobuf:"varint,22,opt,name=read_all,json=readAll,proto3" json:"read_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +537,13 @@ func (x *WhoSawRequest) GetCountedValue() string {
 		return x.CountedValue
 	}
 	return ""
+}
+
+func (x *WhoSawRequest) GetReadAll() bool {
+	if x != nil {
+		return x.ReadAll
+	}
+	return false
 }
 
 type WhoSawResponse struct {
@@ -1365,7 +1374,7 @@ const file_picket_v1_audit_proto_rawDesc = "" +
 	"\x10KIND_NO_DOCUMENT\x10\x05\x12\x12\n" +
 	"\x0eKIND_RETRACTED\x10\x06\x12\x10\n" +
 	"\fKIND_EXPIRED\x10\a\x12\x11\n" +
-	"\rKIND_REQUIRES\x10\b\"\x92\x02\n" +
+	"\rKIND_REQUIRES\x10\b\"\xad\x02\n" +
 	"\rWhoSawRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12.\n" +
@@ -1376,7 +1385,8 @@ const file_picket_v1_audit_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x16\n" +
 	"\x06counts\x18\x14 \x01(\bR\x06counts\x12#\n" +
-	"\rcounted_value\x18\x15 \x01(\tR\fcountedValue\"\xe8\x01\n" +
+	"\rcounted_value\x18\x15 \x01(\tR\fcountedValue\x12\x19\n" +
+	"\bread_all\x18\x16 \x01(\bR\areadAll\"\xe8\x01\n" +
 	"\x0eWhoSawResponse\x12.\n" +
 	"\bshowings\x18\x01 \x03(\v2\x12.picket.v1.ShowingR\bshowings\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x123\n" +

@@ -372,6 +372,18 @@ func (m *WhoSawRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadAll {
+		i--
+		if m.ReadAll {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.CountedValue) > 0 {
 		i -= len(m.CountedValue)
 		copy(dAtA[i:], m.CountedValue)
@@ -1362,6 +1374,9 @@ func (m *WhoSawRequest) SizeVT() (n int) {
 	l = len(m.CountedValue)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReadAll {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2835,6 +2850,26 @@ func (m *WhoSawRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CountedValue = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadAll", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadAll = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,25 +1,25 @@
 package past
 
 import (
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"larkmoor.example/picket/internal/audit/derived"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-const indexFormat = 1
+const indexFormat = 2
 
 // coverageKey sorts before the edits, whose keys begin with the eight bytes of their period.
 var coverageKey = []byte{0}
@@ -34,9 +34,11 @@ type Index struct {
 	Dir   string
 	Store token.Store
 	Log   *slog.Logger
+	// TopicOf names what an op in one of the TopicBuckets is about, for Narrow, or returns "" if it is of no interest.
+	TopicBuckets []keys.Bucket
+	TopicOf      func(*wire.Op) string
 
-	// damaged asks Keep to begin again. stuck says that the database has stopped for good.
-	damaged, stuck atomic.Bool
+	health derived.Health
 	// mu is held shared for each read of db, and exclusively to replace db or covered. Keep reads both without it.
 	mu      sync.RWMutex
 	db      *pebble.DB
@@ -71,33 +73,9 @@ func (c coverage) end(i int) uint64 {
 	return c.Through
 }
 
-// indexLogger keeps a failing disk from ending the gateway, which needs no index.
-type indexLogger struct{ *Index }
-
-func (indexLogger) Infof(string, ...any) {}
-
-func (l indexLogger) Errorf(format string, args ...any) {
-	l.Log.Debug("the index of the history", "event", fmt.Sprintf(format, args...))
-}
-
-func (l indexLogger) Fatalf(format string, args ...any) {
-	l.stuck.Store(true)
-	l.Log.Error(
-		"explaining the past will be slow until this gateway is restarted",
-		"cause",
-		fmt.Sprintf(format, args...),
-	)
-	select {} // Pebble must not go on
-}
-
 // open opens the database, and returns the coverage that it claims, which readers don't yet rely on.
 func (x *Index) open() (covered coverage, err error) {
-	options := &pebble.Options{DisableWAL: true, MemTableSize: 4 << 20, CacheSize: 4 << 20, Logger: indexLogger{x}}
-	options.EventListener = &pebble.EventListener{
-		DataCorruption:  func(pebble.DataCorruptionInfo) { x.damaged.Store(true) },
-		BackgroundError: func(error) { time.Sleep(100 * time.Millisecond) }, // else it would try again at once, for ever
-	}
-	db, err := pebble.Open(x.Dir, options)
+	db, err := derived.Open(x.Dir, &x.health, x.Log)
 	if err != nil {
 		return coverage{}, err
 	}
@@ -128,7 +106,7 @@ func (x *Index) close() {
 // reset leaves an empty index that begins at a store's oldest history.
 func (x *Index) reset(at *wire.Position) error {
 	x.close()
-	x.damaged.Store(false)
+	x.health.Damaged.Store(false)
 	if err := os.RemoveAll(x.Dir); err != nil {
 		return err
 	}
@@ -167,7 +145,7 @@ func (x *Index) add(changes []*wire.Change, through uint64, periodLength time.Du
 		next.Periods = append(slices.Clip(next.Periods), period{First: first.Revision, Time: first.Time})
 	}
 	next.LastRevision, next.LastTime = last.Revision, last.Time
-	owners, edits, err := editsOf(x.Store, changes)
+	owners, edits, err := x.entriesOf(changes)
 	if err != nil {
 		return err
 	}
@@ -175,6 +153,29 @@ func (x *Index) add(changes []*wire.Change, through uint64, periodLength time.Du
 		return err
 	}
 	return x.commit(batch, next)
+}
+
+// entriesOf is editsOf, with an empty edit for each topic. It leaves out the old records of documents, which would
+// be most of the index: a reader needs only one of them, and asks the store for that.
+func (x *Index) entriesOf(changes []*wire.Change) (owners [][]byte, edits []Edit, err error) {
+	ruled := make([]*wire.Change, len(changes))
+	for i, change := range changes {
+		ruled[i] = &wire.Change{Revision: change.Revision}
+		for _, op := range change.Ops {
+			if !slices.Contains(x.TopicBuckets, keys.BucketOf(op.Key)) {
+				ruled[i].Ops = append(ruled[i].Ops, op)
+			} else if topic := x.TopicOf(op); topic != "" {
+				owners, edits = append(owners, Topic(topic)), append(edits, Edit{Key: Topic(topic), Revision: change.Revision})
+			}
+		}
+	}
+	moreOwners, more, err := editsOf(x.Store, ruled)
+	if x.Store == token.Versions {
+		for i := range more {
+			more[i].Old = nil
+		}
+	}
+	return append(owners, moreOwners...), append(edits, more...), err
 }
 
 // drop deletes the periods that the store no longer keeps.
@@ -200,16 +201,22 @@ func (x *Index) drop(keptAfter uint64) error {
 
 // Reader returns a reader for one goroutine that reads at one revision. It takes from the store only the changes
 // that the index lacks, and of those keeps the owners that keep chooses.
-func (x *Index) Reader(log Log, revision uint64, buckets keys.Set, keep func(owner []byte) bool) *Reader {
+func (x *Index) Reader(ctx context.Context, log Log, revision uint64, buckets keys.Set, keep func(owner []byte) bool) *Reader {
 	recent := &FirstEdits{Keep: keep}
 	r := NewReader(log, x.Store, buckets, recent)
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	c := x.covered
-	if c.History == log.History && c.After <= revision && revision < c.Through && !x.damaged.Load() && !x.stuck.Load() {
-		r.undo, r.indexed = indexedUndo{FirstEdits: recent, index: x, db: x.db}, c.Through
+	if x.continues(log.History, revision) {
+		oldValue := func(e Edit) ([]byte, error) { return log.oldValue(ctx, e.Key, e.Revision) }
+		r.undo, r.indexed = indexedUndo{FirstEdits: recent, index: x, db: x.db, oldValue: oldValue}, x.covered.Through
 	}
 	return r
+}
+
+// continues reports whether the index has the edits that come next after a revision. It needs x.mu.
+func (x *Index) continues(history, revision uint64) bool {
+	c := x.covered
+	return c.History == history && c.After <= revision && revision < c.Through && x.health.Sound()
 }
 
 // An indexedUndo gives each key's first edit, from the index if that has one, and otherwise from the changes since.
@@ -217,6 +224,8 @@ type indexedUndo struct {
 	*FirstEdits
 	index *Index
 	db    *pebble.DB
+	// oldValue asks the store for one that the index leaves out.
+	oldValue func(Edit) ([]byte, error)
 }
 
 func (u indexedUndo) Edits(owners [][]byte, within Span, each func(Edit)) error {
@@ -227,8 +236,25 @@ func (u indexedUndo) Edits(owners [][]byte, within Span, each func(Edit)) error 
 			each(e)
 		}
 	}
-	if err := u.indexed(owners, within, first); err != nil {
+	var lacking []Edit
+	err := u.indexed(owners, within, func(e Edit) {
+		if u.index.Store == token.Versions {
+			e.Key = slices.Clone(e.Key)
+			lacking = append(lacking, e)
+		} else {
+			first(e)
+		}
+	})
+	if err != nil {
 		return err
+	}
+	for _, e := range lacking {
+		if e.Existed && !seen[string(e.Key)] {
+			if e.Old, err = u.oldValue(e); err != nil {
+				return err
+			}
+		}
+		first(e)
 	}
 	return u.FirstEdits.Edits(owners, within, first)
 }
@@ -248,7 +274,7 @@ func (u indexedUndo) indexed(owners [][]byte, within Span, each func(Edit)) erro
 			continue
 		}
 		if err := readEdits(x.db, p.prefix(), owners, within, each); err != nil {
-			x.damaged.Store(true)
+			x.health.Damaged.Store(true)
 			return errors.Join(ErrIndexReplaced, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package past
 
 import (
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -73,7 +74,7 @@ func TestAnIndexAndTheChangesSinceGiveEveryPastState(t *testing.T) {
 		now = append(now, &wire.Op{Key: []byte(key)})
 	}
 	for revision := range uint64(revisions) {
-		r := x.Reader(Log{History: 1}, revision, nil, func([]byte) bool { return true })
+		r := x.Reader(t.Context(), Log{History: 1}, revision, nil, func([]byte) bool { return true })
 		require.Equal(t, found.After <= revision && revision < indexed, r.indexed > 0, "revision %d", revision)
 		editedOwners, edits, err := editsOf(token.Permissions, changes[max(revision, r.indexed):])
 		require.NoError(t, err)
@@ -86,7 +87,68 @@ func TestAnIndexAndTheChangesSinceGiveEveryPastState(t *testing.T) {
 		}))
 		require.Equal(t, states[revision], state, "revision %d", revision)
 	}
-	require.Zero(t, x.Reader(Log{History: 2}, 300, nil, nil).indexed, "it is of another history")
+	require.Zero(t, x.Reader(t.Context(), Log{History: 2}, 300, nil, nil).indexed, "it is of another history")
+}
+
+func TestAGuidePassesOverNoEditOfItsOwners(t *testing.T) {
+	const indexed = 500
+	x, random := newIndex(t), rand.New(rand.NewPCG(3, 4))
+	x.TopicBuckets, x.TopicOf = []keys.Bucket{keys.Control}, func(op *wire.Op) string { return string(keys.Name(op.Key)) }
+	var page []*wire.Change
+	edited := map[uint64]bool{}
+	for revision := uint64(1); revision <= indexed; revision++ {
+		n := random.IntN(20)
+		change := toggle(map[string]bool{}, revision, time.Duration(revision)*time.Hour, folder(n), random.IntN(3))
+		if n >= 18 {
+			change.Ops[0].Key = keys.Control.Key(fmt.Sprint("topic ", n))
+		}
+		if page, edited[revision] = append(page, change), n == 1 || n == 19; revision%10 == 0 {
+			require.NoError(t, x.add(page, revision, 2*day))
+			page = nil
+		}
+	}
+	require.NoError(t, x.drop(130))
+	g := x.Narrow(Log{History: 1}, keys.FactPrefix(folder(1)), Topic("topic 19")).guide
+	for _, start := range random.Perm(indexed + 10) {
+		after := uint64(start)
+		skipTo, isEdit := g.next(after)
+		for revision := after + 1; revision <= skipTo; revision++ {
+			require.False(t, edited[revision], revision)
+		}
+		require.True(t, !isEdit || edited[skipTo+1])
+		require.Equal(t, x.covered.After <= after && after < indexed, isEdit || skipTo > after, after)
+	}
+	skipTo, _ := x.Narrow(Log{History: 2}).guide.next(300)
+	require.EqualValues(t, 300, skipTo, "it is of another history")
+}
+
+// BenchmarkSize indexes single writes, to a million folders or 110M documents, as far apart as they lie in one period.
+func BenchmarkSize(b *testing.B) {
+	const edits = 3_000_000
+	for _, of := range token.Stores {
+		b.Run(of.String(), func(b *testing.B) {
+			x, random := newIndex(b), rand.New(rand.NewPCG(5, 6))
+			x.Store = of
+			var page []*wire.Change
+			for i := range uint64(edits) {
+				change := toggle(map[string]bool{}, 1+64*i+random.Uint64N(64), 0, folder(random.IntN(1_000_000/64)), random.IntN(45_000))
+				if op := change.Ops[0]; of == token.Versions {
+					old := &wire.Version{Number: 1, Content: random.Uint64(), Chunks: random.Uint32N(30), Written: random.Uint64N(1 << 30)}
+					old.TextDigest, old.FirstWritten = binary.BigEndian.AppendUint64(nil, random.Uint64()), old.Written
+					op.Key, op.Existed = keys.VersionKey(fmt.Sprint("d", random.IntN(110_000_000/64))), true
+					op.Old, _ = old.MarshalVT()
+				} else if op.Existed = random.IntN(2) == 0; op.Existed {
+					op.Old = keys.FactValue(nil, []string{keys.ByHand})
+				}
+				if page = append(page, change); len(page) == 10_000 {
+					require.NoError(b, x.add(page, change.Revision, day))
+					page = nil
+				}
+			}
+			require.NoError(b, x.db.Compact(b.Context(), nil, []byte{0xff}, false))
+			b.ReportMetric(float64(x.db.Metrics().Table.Local.LiveSize)/edits, "bytes/edit")
+		})
+	}
 }
 
 var benchFolders = flag.Int("folders", 100, "folders in BenchmarkAMonthAgo")
@@ -111,7 +173,7 @@ func BenchmarkAMonthAgo(b *testing.B) {
 	}
 	then := Span{revisions * 2 / 3, revisions * 2 / 3}
 	for b.Loop() {
-		r, edits := x.Reader(Log{History: 1}, then.First, nil, nil), 0
+		r, edits := x.Reader(b.Context(), Log{History: 1}, then.First, nil, nil), 0
 		for range 7 {
 			owner := keys.FactPrefix(folder(random.IntN(*benchFolders)))
 			require.NoError(b, r.undo.Edits([][]byte{owner}, then, func(Edit) { edits++ }))

@@ -78,7 +78,7 @@ func (x *Index) catchUp(ctx context.Context, client *store.Client, periodLength 
 		return err
 	}
 	at := now.Position
-	if x.db == nil || x.damaged.Load() || x.covered.History != at.Point.History || x.covered.Through < at.KeptAfter {
+	if x.db == nil || x.health.Damaged.Load() || x.covered.History != at.Point.History || x.covered.Through < at.KeptAfter {
 		if err := x.reset(at); err != nil {
 			return err
 		}
@@ -87,9 +87,13 @@ func (x *Index) catchUp(ctx context.Context, client *store.Client, periodLength 
 		return err
 	}
 	log := Log{Client: client, History: at.Point.History, Retry: Once}
+	buckets := RuleBuckets(x.Store)
+	for _, bucket := range x.TopicBuckets {
+		buckets.Add(bucket)
+	}
 	for x.covered.Through < at.Point.Revision {
 		began := time.Now()
-		changes, through, err := log.Page(ctx, x.covered.Through, RuleBuckets(x.Store), true)
+		changes, through, err := log.Page(ctx, x.covered.Through, buckets, true)
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@
 package past
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"slices"
@@ -53,6 +54,8 @@ type Log struct {
 	History uint64
 	// Retry may repeat a call that failed.
 	Retry func(context.Context, func() error) error
+	// guide, if set, lets Page pass over changes: see Index.Narrow.
+	guide *guide
 }
 
 // Once is a Log's Retry that repeats nothing.
@@ -65,12 +68,33 @@ func (l Log) Page(
 	buckets keys.Set,
 	audit bool,
 ) (changes []*wire.Change, through uint64, err error) {
-	req := &wire.FollowRequest{
-		After:   &wire.Point{History: l.History, Revision: after},
-		Buckets: buckets,
-		Audit:   audit,
-		WaitMs:  100,
+	req := &wire.FollowRequest{Buckets: buckets, Audit: audit}
+	if l.guide != nil {
+		var skipTo uint64
+		if skipTo, req.OnlyNext = l.guide.next(after); skipTo > after && !req.OnlyNext {
+			return nil, skipTo, nil
+		}
+		after = skipTo
 	}
+	return l.follow(ctx, after, req)
+}
+
+// oldValue returns what a key held before a revision changed it.
+func (l Log) oldValue(ctx context.Context, key []byte, revision uint64) ([]byte, error) {
+	change, err := l.nextWithin(ctx, keys.NewSet(keys.BucketOf(key)), revision-1, revision)
+	if err != nil {
+		return nil, err
+	}
+	for _, op := range change.GetOps() {
+		if change.Revision == revision && bytes.Equal(op.Key, key) {
+			return op.Old, nil
+		}
+	}
+	return nil, ErrGone
+}
+
+func (l Log) follow(ctx context.Context, after uint64, req *wire.FollowRequest) (changes []*wire.Change, through uint64, err error) {
+	req.After, req.WaitMs = &wire.Point{History: l.History, Revision: after}, 100
 	var batch *wire.Batch
 	if err := l.Retry(ctx, func() error { batch, err = l.Client.Follow(ctx, req); return err }); err != nil {
 		return nil, 0, err

@@ -11,8 +11,13 @@ import (
 
 // next returns the first change after a revision, without its keys, or nil if there is none up to through.
 func (l Log) next(ctx context.Context, after, through uint64) (*wire.Change, error) {
+	return l.nextWithin(ctx, keys.NewSet(), after, through)
+}
+
+// nextWithin is next, with the keys in some buckets.
+func (l Log) nextWithin(ctx context.Context, buckets keys.Set, after, through uint64) (*wire.Change, error) {
 	for after < through {
-		changes, reached, err := l.Page(ctx, after, keys.NewSet(), true)
+		changes, reached, err := l.follow(ctx, after, &wire.FollowRequest{Buckets: buckets, Audit: true, OnlyNext: true})
 		if err != nil {
 			return nil, err
 		}

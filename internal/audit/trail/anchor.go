@@ -120,28 +120,56 @@ func (a *Anchors) Recall(ctx context.Context, log past.Log, since int64, seen fu
 }
 
 func (a *Anchors) recallAfter(ctx context.Context, log past.Log, after uint64, seen func(*wire.Anchor)) error {
-	prefix, through := keys.Control.Key(anchorPrefix), a.Position.Point.Revision
-	for after < through {
-		changes, reached, err := log.Page(ctx, after, keys.NewSet(keys.Control), false)
+	for through := a.Position.Point.Revision; after < through; {
+		changes, reached, err := log.Page(ctx, after, keys.NewSet(keys.Control), true)
 		if err != nil {
 			return err
 		}
 		for _, change := range changes {
 			for _, op := range change.Ops {
-				if change.Revision > through || op.Deleted || !bytes.HasPrefix(op.Key, prefix) {
+				if change.Revision > through || !isAnchor(op) {
 					continue
 				}
-				gateway, chain, anchor, err := parseAnchor(op)
-				if err != nil {
+				if err := a.recallOp(op, seen); err != nil {
 					return err
 				}
-				a.recall(gateway, chain, anchor)
-				seen(anchor)
 			}
 		}
 		after = reached
 	}
 	return nil
+}
+
+func isAnchor(op *wire.Op) bool { return bytes.HasPrefix(op.Key, keys.Control.Key(anchorPrefix)) }
+
+func (a *Anchors) recallOp(op *wire.Op, seen func(*wire.Anchor)) error {
+	if op.Existed {
+		gateway, chain, replaced, err := parseAnchor(&wire.Op{Key: op.Key, Value: op.Old})
+		if err != nil {
+			return err
+		}
+		a.recall(gateway, chain, replaced)
+	}
+	if op.Deleted {
+		return nil
+	}
+	gateway, chain, anchor, err := parseAnchor(op)
+	if err == nil {
+		a.recall(gateway, chain, anchor)
+		seen(anchor)
+	}
+	return err
+}
+
+// SetsAnchorBack reports whether an op deletes, lowers or backdates an anchor, or may. Between such ops a chain's
+// anchors only rise, so Recall puts back the same ones if its log has no others.
+func SetsAnchorBack(op *wire.Op) bool {
+	if !isAnchor(op) {
+		return false
+	}
+	var was, is wire.Anchor
+	malformed := was.UnmarshalVT(op.Old) != nil || is.UnmarshalVT(op.Value) != nil
+	return malformed || op.Deleted || is.Number < was.Number || is.Revision < was.Revision
 }
 
 func (a *Anchors) recall(gateway string, chain uint64, earlier *wire.Anchor) {

@@ -60,6 +60,10 @@ type Walk struct {
 	// Uncertain, if set, hears of the window after each crash. That had no response, unless the gateway's disk also
 	// went back by less than its anchor and its copy lagged, which nothing can show.
 	Uncertain func(message string)
+	// Summaries has segments that were whole when they were last read. Those that an anchor follows go to
+	// Skipped in place of their entries, if they have any in the range.
+	Summaries map[Segment]Summary
+	Skipped   func(Segment)
 }
 
 type walker struct {
@@ -142,7 +146,22 @@ func FormatTime(micros int64) string {
 	return time.UnixMicro(micros).UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
+// skip follows the chain through a segment by its summary.
+func (k *walker) skip(s Segment, summary Summary) {
+	k.follow(Frame{Before: summary.Before, Number: summary.Number, Hash: summary.Hash}, s.Before, s.Newest)
+	k.newest, k.lastEntry = max(k.newest, s.Newest, summary.Newest), summary.Number
+	k.past = k.past || summary.Newest-slowest.Microseconds() > k.To
+	if summary.Oldest <= k.To && summary.Newest >= k.From {
+		k.Skipped(s)
+	}
+}
+
 func (k *walker) segment(ctx context.Context, s Segment) error {
+	summary, known := k.Summaries[s]
+	if known && summary.Number < k.Latest.GetNumber() && k.Latest.End != wire.Anchor_END_UNANCHORED {
+		k.skip(s, summary)
+		return nil
+	}
 	data, err := k.Source.Read(ctx, s)
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", s.Name(), err)

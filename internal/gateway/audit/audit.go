@@ -16,6 +16,7 @@ import (
 
 	"larkmoor.example/picket/internal/audit/copies"
 	"larkmoor.example/picket/internal/audit/past"
+	"larkmoor.example/picket/internal/audit/shown"
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
@@ -47,6 +48,7 @@ type Service struct {
 	peers   *transport.Peers
 	nodes   copies.Nodes
 	indexes [2]*past.Index
+	shown   *shown.Index
 	witness *witness
 	delay   prometheus.Histogram
 	// chain is nil until the store knows of it. problem then says why.
@@ -78,6 +80,8 @@ func New(cfg Config) *Service {
 		dir := filepath.Join(cfg.Node.DataDir, "history-index", name)
 		s.indexes[of] = &past.Index{Dir: dir, Store: token.Store(of), Log: cfg.Log}
 	}
+	s.indexes[token.Versions].TopicBuckets, s.indexes[token.Versions].TopicOf = topicBuckets, topicOf
+	s.shown = &shown.Index{Dir: filepath.Join(cfg.Node.DataDir, "trail-index"), Log: cfg.Log}
 	s.keeper = &copies.Keeper{Name: cfg.Node.Name, Data: trail.OnDisk(cfg.Node.DataDir), Open: s.openChain}
 	s.keeper.Serve(cfg.Server, cfg.Cluster)
 	s.nodes = copies.Nodes{Config: cfg.Cluster.Config, To: s.keeperOn}

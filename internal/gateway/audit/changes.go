@@ -82,7 +82,7 @@ func (s *Service) listChanges(
 	var feeds [2]*changeFeed
 	for _, of := range token.Stores {
 		feeds[of] = &changeFeed{
-			log: s.logOf(of, trail.Token(at.End)), buckets: buckets(of),
+			log: s.logNaming(of, trail.Token(at.End), req.Name), buckets: buckets(of),
 			after: at.After[of], last: trail.Token(at.End).Pair[of].Revision, until: to,
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -53,12 +54,12 @@ func (s *Service) explainAt(
 	var versions past.Versions
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.Go(func() (err error) {
-		r := s.reader(token.Permissions, at, keys.FactPrefix("doc:"+doc), keys.Folders, keys.Principals)
+		r := s.reader(ctx, token.Permissions, at, keys.FactPrefix("doc:"+doc), keys.Folders, keys.Principals)
 		objects, err = r.Objects(ctx, []string{"user:" + req.User, "doc:" + doc}, past.Span{First: p, Last: p})
 		return err
 	})
 	reads.Go(func() (err error) {
-		versions, err = s.reader(token.Versions, at, keys.VersionKey(doc)).
+		versions, err = s.reader(ctx, token.Versions, at, keys.VersionKey(doc)).
 			Versions(ctx, []string{doc}, past.Span{First: v, Last: v})
 		return err
 	})
@@ -98,32 +99,34 @@ func (s *Service) snapshotOf(ctx context.Context, req *picketv1.ExplainRequest) 
 	return at, err
 }
 
-// keepIndexes keeps the indexes of both stores' history until ctx ends.
+// keepIndexes keeps the indexes of both stores' history, and of this gateway's trail, until ctx ends.
 func (s *Service) keepIndexes(ctx context.Context) {
 	historyKeep := func() time.Duration { return s.Cluster.Config().Settings.HistoryKeep }
-	ended := make(chan struct{}, len(s.indexes))
+	var keepers sync.WaitGroup
 	for of, index := range s.indexes {
-		go func() {
-			index.Keep(ctx, s.Stores[of], historyKeep)
-			ended <- struct{}{}
-		}()
+		keepers.Go(func() { index.Keep(ctx, s.Stores[of], historyKeep) })
 	}
+	keepers.Go(func() { s.shown.Keep(ctx, s.keeper.Dir(s.Node.Name)) })
 	<-ctx.Done()
-	for range s.indexes {
-		select {
-		case <-ended:
-		case <-time.After(time.Second): // a failing disk must not keep the gateway from stopping
-		}
+	ended := make(chan struct{})
+	go func() {
+		keepers.Wait()
+		close(ended)
+	}()
+	select {
+	case <-ended:
+	case <-time.After(2 * time.Second): // a failing disk must not keep the gateway from stopping
 	}
 }
 
 // reader reads one document's keys, and any in the other buckets.
-func (s *Service) reader(of token.Store, at token.Token, document []byte, others ...keys.Bucket) *past.Reader {
+func (s *Service) reader(ctx context.Context, of token.Store, at token.Token, document []byte, others ...keys.Bucket) *past.Reader {
 	log := s.logOf(of, at)
 	keep := func(owner []byte) bool {
 		return keys.BucketOf(owner) >= keys.Partitions || bytes.Equal(owner, document)
 	}
 	return s.indexes[of].Reader(
+		ctx,
 		log,
 		at.Pair[of].Revision,
 		keys.NewSet(append(others, keys.BucketOf(document))...),

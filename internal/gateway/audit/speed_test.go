@@ -36,7 +36,9 @@ var documents = flag.Int("documents", 100_000, "documents in BenchmarkAudit's st
 
 var settle = flag.Duration("settle", 2*time.Minute, "how long the gateway gets to index the history")
 
-const users, groups, folders, seconds, rate = 45_000, 10_000, 200_000, 100, 3000
+var seconds = flag.Int("seconds", 100, "of searches and changes in BenchmarkAudit's past")
+
+const users, groups, folders, rate = 45_000, 10_000, 200_000, 3000
 
 // A storeLoader writes records straight into the stores, so that a full-size corpus needs no content.
 type storeLoader struct {
@@ -108,7 +110,7 @@ func (l *storeLoader) loadTrail(dir string) {
 		trail.Options{Dir: trail.OnDisk(dir), Revision: func() uint64 { return l.at[token.Versions].Revision }},
 	)
 	require.NoError(l.b, err)
-	for range seconds {
+	for range *seconds {
 		for range 500 {
 			l.fact(
 				fmt.Sprint("folder:", random.IntN(folders)),
@@ -164,6 +166,7 @@ func BenchmarkAudit(b *testing.B) {
 	rig.Eventually(b, "the gateway is ready", func() bool { return c.Status("gateway-0").GetReady() })
 	api := client.Service(c.Client(client.Config{}), picketv1connect.NewAuditServiceClient)
 
+	time.Sleep(*settle)
 	b.Run("verify", func(b *testing.B) {
 		for b.Loop() {
 			cmd := exec.CommandContext(b.Context(), rig.Binary(b), "audit", "verify", "--dir", c.Dir, "--json")
@@ -171,7 +174,7 @@ func BenchmarkAudit(b *testing.B) {
 			require.NoError(b, err, "%s", out)
 			var report verify.Report
 			require.NoError(b, json.Unmarshal(out, &report))
-			require.EqualValues(b, seconds*rate, report.Responses)
+			require.EqualValues(b, *seconds*rate, report.Responses)
 			b.ReportMetric(float64(report.Responses)/report.Seconds, "responses/s")
 			b.ReportMetric((cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds(), "cpu-s")
 			b.ReportMetric(float64(cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss>>10), "peak-MiB")
@@ -194,11 +197,28 @@ func BenchmarkAudit(b *testing.B) {
 		secrets, err := c.GatewaySecrets()
 		require.NoError(b, err)
 		req := &pb.ExplainRequest{User: "7", DocumentId: "claim-7", Snapshot: token.NewCodec(secrets...).Encode(loaded)}
-		time.Sleep(*settle)
 		for b.Loop() {
 			why, err := api.Explain(b.Context(), req)
 			require.NoError(b, err)
 			require.True(b, why.Allowed)
+		}
+	})
+	b.Run("changes", func(b *testing.B) {
+		for b.Loop() {
+			req, found := &pb.ListChangesRequest{Name: "doc:claim-12345"}, 0
+			for more := true; more; more = req.PageToken != "" {
+				page, err := api.ListChanges(b.Context(), req)
+				require.NoError(b, err)
+				req.PageToken, found = page.NextPageToken, found+len(page.Changes)
+			}
+			require.GreaterOrEqual(b, found, 2)
+		}
+	})
+	b.Run("who-of-a-document-never-shown", func(b *testing.B) {
+		for b.Loop() {
+			saw, err := api.WhoSaw(b.Context(), &pb.WhoSawRequest{DocumentId: "unread"})
+			require.NoError(b, err)
+			require.Empty(b, saw.Problems)
 		}
 	})
 	b.Run("who", func(b *testing.B) {

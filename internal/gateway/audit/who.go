@@ -159,7 +159,8 @@ func (s *Service) anchorsSince(ctx context.Context, req *picketv1.WhoSawRequest)
 		return nil, err
 	}
 	from, _ := rangeOf(req)
-	return anchors, anchors.Recall(ctx, s.versionLog(anchors), from, func(*wire.Anchor) {})
+	log := s.indexes[token.Versions].Narrow(s.versionLog(anchors), past.Topic(anchorsSetBack))
+	return anchors, anchors.Recall(ctx, log, from, func(*wire.Anchor) {})
 }
 
 // askWhoSaw has a gateway search its own trail. If it can't, this gateway searches the copies.
@@ -221,6 +222,9 @@ func (s *Service) scan(
 	}
 	walk.Anchored = func(c *trail.Chain) (bool, error) { return trail.Anchored(ctx, s.Stores[token.Versions], c) }
 	walk.From, walk.To = rangeOf(req)
+	indexed := s.lookUp(req)
+	walk.Summaries = indexed.Summaries
+	var unread []unreadSegment
 	for _, c := range survey.Chains(anchors) {
 		keptSince = max(keptSince, c.KeptSince(walk.KeptAfter))
 		walk.Entry = func(f trail.Frame) error {
@@ -232,10 +236,16 @@ func (s *Service) scan(
 			}
 			return s.addShowing(resp, c, f, req)
 		}
+		walk.Skipped = func(segment trail.Segment) {
+			if indexed.MayHave[segment] {
+				unread = append(unread, unreadSegment{segment, indexed.Summaries[segment], walk.Entry})
+			}
+		}
 		if _, err := walk.Run(ctx, c); err != nil {
 			walk.Flaw(trail.Flaw{Message: err.Error()})
 		}
 	}
+	readNewestFirst(ctx, &walk, unread, req, resp)
 	if walk.From < keptSince {
 		resp.Problems = append(resp.Problems, &picketv1.TrailProblem{Message: trail.AgedOut(keptSince)})
 	}

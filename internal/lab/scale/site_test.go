@@ -62,8 +62,9 @@ func (s *site) start(nodes ...cluster.Node) {
 		require.NoError(s.b, err)
 		cmd := exec.Command(*binary, "node", "--dir", s.Dir, "--name", node.Name)
 		cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=4")
-		s.running[node.Name], err = supervise.StartCommand(node.Name, cmd)
+		process, err := supervise.StartCommand(node.Name, cmd)
 		require.NoError(s.b, err)
+		s.running[node.Name] = process
 		require.NoError(s.b, log.Close())
 	}
 }

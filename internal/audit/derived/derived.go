@@ -1,0 +1,54 @@
+// Package derived opens a gateway's indexes. They can be made again, so no fault of theirs may end the process.
+package derived
+
+import (
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// Health is what has gone wrong with a database.
+type Health struct {
+	// Damaged asks its owner to begin again.
+	Damaged atomic.Bool
+	// stuck says that it has stopped for good.
+	stuck atomic.Bool
+}
+
+// Sound reports whether the database may be read.
+func (h *Health) Sound() bool { return !h.Damaged.Load() && !h.stuck.Load() }
+
+// Open opens or makes a database. After a crash, that has all of its batches up to some earlier one.
+func Open(dir string, health *Health, log *slog.Logger) (*pebble.DB, error) {
+	options := &pebble.Options{DisableWAL: true, MemTableSize: 4 << 20, CacheSize: 4 << 20, Logger: logger{health, log.With("index", dir)}}
+	options.EventListener = &pebble.EventListener{
+		DataCorruption:  func(pebble.DataCorruptionInfo) { health.Damaged.Store(true) },
+		BackgroundError: func(error) { time.Sleep(100 * time.Millisecond) }, // else it would try again at once, for ever
+	}
+	// Nine tenths of the bytes end in the last level, and only those are worth Zstandard's time.
+	last := &options.Levels[len(options.Levels)-1]
+	last.BlockSize, last.BlockRestartInterval = 32<<10, 128
+	last.Compression = func() *sstable.CompressionProfile { return sstable.ZstdCompression }
+	return pebble.Open(dir, options)
+}
+
+type logger struct {
+	health *Health
+	log    *slog.Logger
+}
+
+func (logger) Infof(string, ...any) {}
+
+func (l logger) Errorf(format string, args ...any) {
+	l.log.Debug("an index of the audit", "event", fmt.Sprintf(format, args...))
+}
+
+func (l logger) Fatalf(format string, args ...any) {
+	l.health.stuck.Store(true)
+	l.log.Error("questions about the past will be slow until this gateway is restarted", "cause", fmt.Sprintf(format, args...))
+	select {} // Pebble must not go on
+}
