@@ -234,6 +234,14 @@ func TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer(t *testing.T) {
 		delete(d.Metadata, "opened")
 	}
 	both := []secretive{startSecretive(t, visible, seeded(2)), startSecretive(t, visible, seeded(3))}
+	// Each of s1, s2 and so on stands for a word, a phrase, and words that only secrets have.
+	rules := &pb.WriteSynonymsRequest{}
+	for _, word := range each(20, "s%d") {
+		rules.Add = append(rules.Add, &pb.SynonymRule{Words: []string{word}, Finds: []string{someWords(random, 1), someWords(random, 1+random.IntN(2)), "admission", likeName(random)}})
+	}
+	for _, c := range both {
+		require.NoError(t, errorOf(c.session.WriteSynonyms(c.session.ctx(), rules)))
+	}
 	corrected := 0
 	compare := func(when string, queries int, whole bool) {
 		for i := range 2 * queries {
@@ -243,6 +251,10 @@ func TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer(t *testing.T) {
 				q, mayBeTypo = randomQueryWithOperators(random), false
 			} else if mayBeTypo {
 				q.Text = likeName(random) + " " + someWords(random, random.IntN(2))
+			}
+			if q.holds == nil && random.IntN(4) == 0 {
+				rule := rules.Add[random.IntN(len(rules.Add))]
+				q.Text, q.synonyms, mayBeTypo = rule.Words[0]+" "+someWords(random, random.IntN(2)), rule.Finds, false
 			}
 			if q.Text != "" && q.Sort == "" && random.IntN(2) == 0 {
 				q.PreferRecent = &pb.Recency{Key: "opened"}

@@ -59,11 +59,13 @@ type listingQuery struct {
 	passes func(*pb.Document) bool
 	// holds is nil unless the text has operators.
 	holds func(d *pb.Document, chunk string) bool
+	// synonyms may match in place of its text.
+	synonyms []string
 }
 
 func randomListingQuery(random *rand.Rand) listingQuery {
 	keys := []string{"line", "amount", "opened", "claimant", "perils", "nothing"}
-	q := listingQuery{&pb.SearchRequest{User: "ana", Limit: uint32(1 + random.IntN(40)), Count: true}, func(*pb.Document) bool { return true }, nil}
+	q := listingQuery{SearchRequest: &pb.SearchRequest{User: "ana", Limit: uint32(1 + random.IntN(40)), Count: true}, passes: func(*pb.Document) bool { return true }}
 	q.Text = []string{"", someWords(random, 1), someWords(random, 3), `"` + someWords(random, 2) + `"`}[random.IntN(4)]
 	if random.IntN(4) > 0 {
 		q.Sort = keys[random.IntN(len(keys))] + []string{":asc", ":desc"}[random.IntN(2)]
@@ -96,7 +98,7 @@ func (q listingQuery) matches(d *pb.Document) bool {
 	if q.holds != nil {
 		return q.passes(d) && slices.ContainsFunc(d.Chunks, func(c *pb.Chunk) bool { return q.holds(d, c.Text) })
 	}
-	wanted := strings.Fields(q.Text)
+	wanted := append(strings.Fields(q.Text), q.synonyms...)
 	if strings.HasPrefix(q.Text, `"`) {
 		wanted = []string{strings.Trim(q.Text, `"`)}
 	}

@@ -38,7 +38,7 @@ func searchCommand() *cobra.Command {
 	cmd.Flags().StringVar(&req.Sort, "sort", "", "show one chunk of each document, in the order of a metadata value: `KEY:asc` or KEY:desc")
 	cmd.Flags().StringVar(&recency.Key, "prefer-recent", "", "rank documents higher, the later their date under this `KEY` of metadata")
 	cmd.Flags().Uint32Var(&recency.Days, "recent-days", 0, "with --prefer-recent: the age at which half of the boost is gone; 365 if unset")
-	cmd.Flags().BoolVar(&req.Plain, "plain", false, "search for the words as they are, and correct no typo")
+	cmd.Flags().BoolVar(&req.Plain, "plain", false, "read no operators, and correct no typo")
 	cmd.Flags().BoolVar(&req.Count, "count", false, "count the matching documents, up to 10,000")
 	cmd.Flags().StringArrayVar(&req.Facets, "facet", nil, "count them by each value of this `KEY` of metadata too; repeat for several")
 	cmd.Flags().Uint32Var(&req.MaxPerDocument, "max-per-document", 0, "show at most this many chunks of one document")

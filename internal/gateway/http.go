@@ -108,6 +108,7 @@ func (g *gateway) routes() http.Handler {
 	api(picketv1connect.NewAuditServiceHandler(g.audit, options))
 	api(picketv1connect.NewAccessServiceHandler(g.review, options))
 	api(picketv1connect.NewRetentionServiceHandler(g.writes, options))
+	api(picketv1connect.NewSynonymServiceHandler(g.writes, options))
 	api(picketv1connect.NewClusterServiceHandler(console.NewCluster(g.Cluster, g.Dial, latencyBuckets), options))
 	exports := export.New(g.Stores, g.Tokens, g.Gate, g.FetchContent)
 	api(picketv1connect.NewExportServiceHandler(exports, options))

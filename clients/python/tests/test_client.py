@@ -31,6 +31,17 @@ def test_a_passage_is_found_cited_and_rechecked(client: picket.Client) -> None:
     assert client.check([found.citation, left.citation] * 600, user="ana") == [False, True] * 600
 
 
+def test_synonyms_are_set_used_and_removed(client: picket.Client) -> None:
+    share(client, "syd", {"id": "fleet", "chunks": [{"text": "A lorry"}]})
+
+    assert client.write_synonyms([{"words": ["truck", "lorry"]}]) == 1
+    assert client.list_synonyms() == [{"words": ["truck", "lorry"]}]
+    found = client.search("truck", user="syd", plain=True)
+    assert (len(found), found.interpreted) == (1, "Also searched for lorry, in place of truck.")
+    assert client.write_synonyms(remove=["lorry"]) == 0
+    assert not client.search("truck", user="syd")
+
+
 def test_documents_are_browsed_sorted_and_counted(client: picket.Client) -> None:
     claims: list[picket.Document] = [
         {"id": f"wreck-{amount}", "metadata": {"amount": amount, "line": line}, "chunks": [{"text": "Wreck"}]}

@@ -2196,7 +2196,7 @@ type SearchRequest struct {
 	Count bool `protobuf:"varint,41,opt,name=count,proto3" json:"count,omitempty"`
 	// Up to 10 keys of metadata whose values are to be counted. This gives total too.
 	Facets []string `protobuf:"bytes,42,rep,name=facets,proto3" json:"facets,omitempty"`
-	// Searches for the words as they are. Otherwise, one that matches nothing that the user may see is corrected.
+	// The text has no operators, and no typo in it is corrected. Synonyms are still added.
 	Plain bool `protobuf:"varint,43,opt,name=plain,proto3" json:"plain,omitempty"`
 	// Ranks recent documents higher. It is for words, and is refused with a vector or with sort.
 	PreferRecent *Recency `protobuf:"bytes,44,opt,name=prefer_recent,json=preferRecent,proto3" json:"prefer_recent,omitempty"`
@@ -2674,8 +2674,8 @@ type SearchResponse struct {
 	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	// The mode that was used. It is unset if there was neither text nor a vector.
 	Mode SearchMode `protobuf:"varint,20,opt,name=mode,proto3,enum=picket.v1.SearchMode" json:"mode,omitempty"`
-	// How the text was run, for a person to read. It is set only if that may not be what was meant: a typo was corrected, or words
-	// such as NOT or -cargo, which look like operators, were searched as plain words.
+	// How the text was run, for a person to read. It names the operators, corrections and synonyms, and any words
+	// that look like operators but were searched as plain words. It is empty if there are none.
 	Interpreted string `protobuf:"bytes,21,opt,name=interpreted,proto3" json:"interpreted,omitempty"`
 	// Set unless there are known to be no more results. It is encrypted, and grows by about 12 bytes for each result so far.
 	NextPageToken string `protobuf:"bytes,30,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`

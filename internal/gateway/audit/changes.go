@@ -239,6 +239,8 @@ func bucketsNaming(of token.Store, name string) keys.Set {
 	if of == token.Versions {
 		buckets.Add(keys.Retention)
 		buckets.Add(keys.Roots)
+	} else if name == "" {
+		buckets.Add(keys.Control) // for the synonyms
 	}
 	return buckets
 }

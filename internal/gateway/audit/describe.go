@@ -47,6 +47,8 @@ func describeChange(of token.Store, change *wire.Change) (all []*picketv1.Record
 			describe = describeRetention
 		case keys.BucketOf(op.Key) == keys.Roots:
 			describe = describeRoot
+		case keys.BucketOf(op.Key) == keys.Control:
+			describe = describeSynonyms
 		case of == token.Versions:
 			describe = describeVersion
 		}

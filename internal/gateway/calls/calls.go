@@ -113,6 +113,9 @@ var table = map[string]Call{
 	api.RetentionServiceReadKeptProcedure:    {kept, Reports, GivesText | Recorded},
 	api.RetentionServicePurgeProcedure:       {admin, Reports, 0},
 
+	api.SynonymServiceWriteSynonymsProcedure: {admin, Reports, 0},
+	api.SynonymServiceListSynonymsProcedure:  {audit, Reports, 0},
+
 	api.ClusterServiceStatusProcedure:       {audit, Queries, Diagnoses},
 	api.ClusterServiceGetEmbeddingProcedure: {anyone, Queries, 0},
 	api.TokenServiceDecodeTokenProcedure:    {anyone, Queries, 0},

@@ -6,10 +6,12 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/gateway/lanes"
 	"larkmoor.example/picket/internal/gateway/read/search"
 	"larkmoor.example/picket/internal/gateway/view"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // Search implements picketv1connect.SearchServiceHandler.
@@ -28,6 +30,11 @@ func (svc *Service) newSearches() *search.Service {
 type searchHost struct{ *Service }
 
 func (h searchHost) Layout(ctx context.Context) (*fanout.Layout, error) { return h.CurrentLayout(ctx) }
+
+func (h searchHost) Synonyms() []byte {
+	record, _ := h.Mirrored(token.Permissions, keys.SynonymsKey, token.Point{})
+	return record
+}
 
 // Admit blames no overload for a queue whose searches are waiting for a store, since clients would try no other gateway.
 func (h searchHost) Admit(ctx context.Context, user string, chunks int) (fanout.Caller, error) {

@@ -64,9 +64,15 @@ var build = sync.OnceValues(func() (string, error) {
 	})
 })
 
-// NextBinary builds a picket that also speaks the next protocol, as the next release will. The compiler is given
+// NextBinary builds a picket that also speaks the next protocol, as the next release will.
+func NextBinary(t testing.TB) string { return withProtocol(t, "1 + ") }
+
+// BinaryBehind builds a picket that lacks the newest protocol. A cluster that it starts needs picket upgrade finalize.
+func BinaryBehind(t testing.TB) string { return withProtocol(t, "-1 + ") }
+
+// withProtocol builds a picket with a term before the value of wire.Protocol. The compiler is given
 // another copy of one file, so the product has no switch for this.
-func NextBinary(t testing.TB) string {
+func withProtocol(t testing.TB, term string) string {
 	t.Helper()
 	root, err := moduleRoot()
 	require.NoError(t, err)
@@ -75,7 +81,7 @@ func NextBinary(t testing.TB) string {
 	require.NoError(t, err)
 	const declaration = "const Protocol = "
 	require.Contains(t, string(source), declaration)
-	source = bytes.Replace(source, []byte(declaration), []byte(declaration+"1 + "), 1)
+	source = bytes.Replace(source, []byte(declaration), []byte(declaration+term), 1)
 
 	edited, overlay, path := filepath.Join(dir, "protocol.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "picket")
 	replacements, err := json.Marshal(map[string]map[string]string{"Replace": {original: edited}})

@@ -75,15 +75,26 @@ func (c *compiler) prefix(e *Expr, negated bool) *Condition {
 	return made
 }
 
-// words requires each phrase of plain text, or else any of its terms.
 func (c *compiler) words(e *Expr, negated bool) *Condition {
-	q, made, ofTitle := c.parse(e.Text), &Condition{Test: AnyOf}, e.Field == TitleField
+	q := c.parse(e.Text)
+	for _, t := range q.Terms {
+		c.seek(t, negated)
+	}
+	if len(q.Terms) == 0 {
+		c.operands++
+	}
+	return conditionOfWords(q, e.Field == TitleField)
+}
+
+// conditionOfWords requires each phrase of a plain query, or else any of its terms.
+func conditionOfWords(q *Query, ofTitle bool) *Condition {
+	made := &Condition{Test: AnyOf}
 	if q.HasPhrases() {
 		made.Test = AllOf
 	}
 	for _, t := range q.Terms {
-		if c.seek(t, negated); t.Required || !q.HasPhrases() {
-			has := &Condition{Test: HasTerm, Term: t.Term, InTitle: ofTitle}
+		if t.Required || !q.HasPhrases() {
+			has := &Condition{Test: HasTerm, Term: t.Term, InTitle: ofTitle, ofPhrase: t.Required}
 			if ofTitle && !t.joined {
 				has.stem = stemByteOf(t)
 			}
@@ -92,9 +103,6 @@ func (c *compiler) words(e *Expr, negated bool) *Condition {
 	}
 	for i := range q.phrases {
 		made.Operands = append(made.Operands, &Condition{Test: HasPhrase, InTitle: ofTitle, phrase: &q.phrases[i]})
-	}
-	if len(q.Terms) == 0 {
-		c.operands++
 	}
 	return made
 }

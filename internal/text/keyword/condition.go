@@ -25,6 +25,8 @@ type Condition struct {
 
 	phrase *phrase
 	stem   byte // from stemByteOf, for a term of the title
+	// ofPhrase says that a term is required for a phrase's sake, so no synonym can stand for it. Shards aren't told.
+	ofPhrase bool
 }
 
 // A Test is the kind of a Condition. Its values are sent to shards.

@@ -16,7 +16,8 @@ import (
 //	typed  = stem:1 form:1 stop word before:1 stop word after:1
 //	phrase = words:4 size of its wording:4 whether it is the one before, read apart:1 exact:8... wording
 //
-// A follower is a place among the terms, counted from 1, or else 0. From protocol 6, its top bit marks a stand-in.
+// A follower is a place among the terms, counted from 1, or else 0. From protocol 6, its top bit marks a stand-in,
+// and the next one a synonym, which has the term that it stands for in a follower's place.
 const encodedHead, encodedTerm, encodedPhraseHead = 3, 18, 9
 
 const (
@@ -30,7 +31,7 @@ const (
 	flagHalf
 )
 
-const followerStandIn = 1 << 15
+const followerStandIn, followerSynonym = 1 << 15, 1 << 14
 
 var le = binary.LittleEndian
 
@@ -46,6 +47,9 @@ func (q *Query) Encode(weights Weights) []byte {
 			}
 		}
 		follower := uint16(1 + kept.find(t.follower))
+		if t.isSynonym() {
+			follower = uint16(1+kept.find(t.standsFor)) | followerSynonym
+		}
 		if t.standIn {
 			follower |= followerStandIn
 		}
@@ -125,7 +129,7 @@ func decode(b []byte) (*Query, Weights) {
 	q, weights := &Query{Terms: make([]QueryTerm, count)}, append(make(Weights, 0, 1+count), b[0])
 	for i := range q.Terms {
 		own := rest[i*encodedTerm:]
-		follower, flags := int(le.Uint16(own[8:])&^followerStandIn), own[11]
+		follower, flags := int(le.Uint16(own[8:])&^(followerStandIn|followerSynonym)), own[11]
 		q.Terms[i] = QueryTerm{
 			Term: Term(le.Uint64(own)), lastStem: own[12], nextStem: own[13],
 			Required: flags&flagRequired != 0, loose: flags&flagLoose != 0,
@@ -135,6 +139,9 @@ func decode(b []byte) (*Query, Weights) {
 		}
 		if 0 < follower && follower <= count {
 			q.Terms[i].follower = Term(le.Uint64(rest[(follower-1)*encodedTerm:]))
+		}
+		if t := &q.Terms[i]; le.Uint16(own[8:])&followerSynonym != 0 {
+			t.standsFor, t.follower = t.follower, 0
 		}
 		weights = append(weights, own[10])
 	}

@@ -52,6 +52,9 @@ type QueryTerm struct {
 	typed typedForm
 	// standIn says that it was not typed, but is a correction or a synonym of what was.
 	standIn bool
+	// standsFor is the typed term of which it is a synonym, or 0. hasSynonyms says that a rule names it, so it is no typo.
+	standsFor   Term
+	hasSynonyms bool
 	// inSentence says that it stands among at least leastSentence words.
 	inSentence bool
 	// A decimal, such as 12.25, may be a clause or a quantity. A price is one with a currency sign.

@@ -63,7 +63,7 @@ func Suffices(samples []Sample) bool { return samples[0].count() >= leastInSlice
 func (q *Query) Sampled() []Term {
 	terms := []Term{AnyChunk}
 	for _, t := range q.Terms {
-		if !t.stop {
+		if !t.stop && !t.isSynonym() {
 			terms = append(terms, t.Term)
 		}
 	}

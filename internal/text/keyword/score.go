@@ -170,7 +170,7 @@ func (s *Scorer) shareOut(weights []float32) {
 	telling, isSentence := 0, false
 	for i, t := range s.Terms {
 		total += float32(weights[i] * (1 + t.titleShare() + t.wholeShare() + adjacentShare))
-		if !t.stop {
+		if !t.stop && !t.isSynonym() {
 			telling++
 		}
 		isSentence = isSentence || t.inSentence

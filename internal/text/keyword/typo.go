@@ -49,16 +49,16 @@ func eachLooseWord(text string, do func(s Spelling, start, end int)) string {
 
 // Unsampled returns the words of a query's text that could be typos, and that its samples lack. samples may be nil.
 func (q *Query) Unsampled(text string, samples []Sample) (suspects []Spelling) {
-	if len(q.Terms) > MaxCorrectedTerms {
+	if len(q.Terms) > MaxCorrectedTerms && !q.Terms[MaxCorrectedTerms].isSynonym() { // synonyms come last
 		return nil
 	}
 	var lacked []Term
 	sample := 0 // the first is of AnyChunk
 	for _, t := range q.Terms {
-		if t.stop {
+		if t.stop || t.isSynonym() {
 			continue
 		}
-		if sample++; !t.Required && !t.identifier && (samples == nil || samples[sample].Size == 0) {
+		if sample++; !t.Required && !t.identifier && !t.hasSynonyms && (samples == nil || samples[sample].Size == 0) {
 			lacked = append(lacked, t.Term)
 		}
 	}

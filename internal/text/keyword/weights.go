@@ -41,7 +41,7 @@ func (q *Query) Weigh(samples []Sample) Weights {
 			rarity, sampled = inverseFrequency(samples[0].count(), all.count()), samples[0].Size > 0
 			samples = samples[1:]
 		}
-		if sampled && t.loose && !t.Required && !t.identifier && q.Condition == nil {
+		if sampled && t.loose && !t.Required && !t.identifier && !t.isSynonym() && q.Condition == nil {
 			mayGo = append(mayGo, len(weights))
 		}
 		weights = append(weights, byte(min(max(1, math.Round(weightScale*rarity)), 255)))
@@ -65,6 +65,7 @@ func (q *Query) Weigh(samples []Sample) Weights {
 	for _, at := range mayGo[min(len(mayGo), KeptTerms):] {
 		weights[at] = 0
 	}
+	q.weighSynonyms(weights, heaviestTyped)
 	return weights
 }
 

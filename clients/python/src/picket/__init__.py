@@ -15,6 +15,7 @@ from picket.messages import (
     Retraction,
     SearchOptions,
     StoredDocument,
+    SynonymRule,
     Written,
 )
 
@@ -34,5 +35,6 @@ __all__ = [
     "Retraction",
     "SearchOptions",
     "StoredDocument",
+    "SynonymRule",
     "Written",
 ]

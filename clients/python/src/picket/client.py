@@ -26,6 +26,7 @@ from picket.messages import (
     Retraction,
     SearchOptions,
     StoredDocument,
+    SynonymRule,
     WriteOptions,
     Written,
     to_json,
@@ -116,6 +117,17 @@ class AsyncClient:
         """Sets the documents' expiry, or clears it if that is None."""
         request = {"document_ids": document_ids, "expires_at": expires_at, "never_expires": expires_at is None}
         return await self._write("DocumentService/SetExpiry", {**request, **options})
+
+    async def write_synonyms(
+        self, add: Sequence[SynonymRule] = (), *, remove: Sequence[str] = (), remove_all: bool = False
+    ) -> int:
+        """Removes every rule with one of some words, or all, and then adds rules. Returns how many there are."""
+        request = {"add": add, "remove": remove, "remove_all": remove_all}
+        return int((await self._call("SynonymService/WriteSynonyms", request, self._writes)).get("total", 0))
+
+    async def list_synonyms(self) -> list[SynonymRule]:
+        """Returns all the rules for synonyms."""
+        return list((await self._call("SynonymService/ListSynonyms", {}, self._reads)).get("rules", []))
 
     async def _read(self, method: str, request: Json) -> Json:
         return await self._call(f"SearchService/{method}", request, self._reads)
@@ -215,6 +227,14 @@ class Client:
         self, document_ids: Sequence[str], expires_at: datetime | None, **options: Unpack[WriteOptions]
     ) -> Written:
         return self._wait(self._calls.set_expiry(document_ids, expires_at, **options))
+
+    def write_synonyms(
+        self, add: Sequence[SynonymRule] = (), *, remove: Sequence[str] = (), remove_all: bool = False
+    ) -> int:
+        return self._wait(self._calls.write_synonyms(add, remove=remove, remove_all=remove_all))
+
+    def list_synonyms(self) -> list[SynonymRule]:
+        return self._wait(self._calls.list_synonyms())
 
     def close(self) -> None:
         """Ends the calls that other threads have under way."""

@@ -82,6 +82,13 @@ class Retraction(TypedDict, total=False):
     expected_version: int
 
 
+class SynonymRule(TypedDict, total=False):
+    """A search for any of the words also finds the others, or else those of finds, if that is set."""
+
+    words: Required[Sequence[str]]
+    finds: Sequence[str]
+
+
 class Relationship(TypedDict, total=False):
     """A viewer or member may have until or never_ends. The subject of inherit is "false"."""
 

@@ -32,6 +32,7 @@ type RecordedChange = {
   time: string; author?: string; action: string; object: string; subject?: string; version?: string; detail?: string; sources?: string[]; source?: string;
 };
 type LegalHold = { documentId: string; reason: string; author: string; time: string };
+type SynonymRule = { words: string[]; finds?: string[] };
 type LostTime = { store: string; from: string; to: string };
 type Preview = Listing & {
   peopleGaining?: string; documentsGained?: string; peopleLosing?: string; documentsLost?: string;
@@ -85,6 +86,8 @@ type Procedures = {
   "RetentionService/ListKept": [{ documentId?: string }, { holds?: LegalHold[]; versions?: string[] }];
   "RetentionService/ReadKept": [{ documentId: string; version: string }, Whole];
   "RetentionService/Hold": [{ documentId: string; reason: string }, { partlyErased?: boolean }];
+  "SynonymService/ListSynonyms": [{}, { rules?: SynonymRule[] }];
+  "SynonymService/WriteSynonyms": [{ add?: SynonymRule[]; remove?: string[] }, { added?: SynonymRule[]; removed?: SynonymRule[] }];
   "TokenService/DecodeToken": [{ token: string }, Decoded];
   "AuditService/Explain": [{ user: string; documentId: string; snapshot: string }, Explanation];
   "PermissionService/WritePermissions": [Write, Saved];

@@ -118,7 +118,7 @@ type searchInput struct {
 	Count        bool           `json:"count,omitempty" jsonschema:"counts the documents that have any of the words, up to 10,000"`
 	Facets       []string       `json:"facets,omitempty" jsonschema:"metadata keys by whose values to count those documents"`
 	PreferRecent string         `json:"prefer_recent,omitempty" jsonschema:"the metadata key of a date, by which recent documents rank higher"`
-	Plain        *bool          `json:"plain,omitempty" jsonschema:"true by default; false has a word that matches nothing corrected, as a typo"`
+	Plain        *bool          `json:"plain,omitempty" jsonschema:"true by default; false corrects typos, and obeys AND, OR, NOT, -word, prefix*, title:word and KEY:value"`
 	PageToken    string         `json:"page_token,omitempty" jsonschema:"the next_page_token of the same search"`
 	// arguments are as they were sent. In Where, long numbers have been rounded.
 	arguments json.RawMessage

@@ -26,6 +26,8 @@ import (
 type keywords struct {
 	text  typedText
 	terms *keyword.Query
+	// synonyms are those that terms has.
+	synonyms []keyword.Expansion
 	// request has the query, and weights and skimmer are set, once scorer is.
 	request  *wire.Keywords
 	weights  keyword.Weights
@@ -79,6 +81,9 @@ func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q 
 	if err != nil {
 		return err
 	}
+	if q.thesaurus, err = s.thesauri.of(s.Host.Synonyms()); err != nil {
+		return err
+	}
 	if err := q.parseWords(text, minSimilarity); err != nil {
 		return err
 	}
@@ -95,8 +100,11 @@ func (q *query) parseWords(text typedText, minSimilarity float32) error {
 	if err != nil {
 		return err
 	}
+	if typed := q.keywords; typed != nil {
+		terms.MarkCorrections(typed.terms)
+	}
 	q.keywords = &keywords{
-		text: text, terms: terms,
+		text: text, terms: terms, synonyms: q.thesaurus.expand(terms, text),
 		request:   &wire.Keywords{MinSimilarity: minSimilarity, NeedsCurrentPostings: terms.Condition.Has(keyword.HasPrefix, keyword.HasValue)},
 		confirmed: make(map[*fanout.Candidate]places, q.limit),
 	}

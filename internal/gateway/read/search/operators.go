@@ -77,7 +77,7 @@ func (s *search) interpreted() string {
 	if s.keywords == nil {
 		return ""
 	}
-	sentences := s.keywords.text.describeOperators()
+	sentences := append(s.keywords.text.describeOperators(), describeSynonyms(s.keywords.synonyms)...)
 	if s.found.HasOutdatedPostings() && protocol.InForce(wire.OperatorsProtocol) {
 		sentences = append(sentences, "Part of the index is still being upgraded, and words did not match its metadata.")
 	}

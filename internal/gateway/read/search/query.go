@@ -22,9 +22,10 @@ type query struct {
 	user string
 	mode picketv1.SearchMode
 	// It has a vector, keywords or both, unless it has an order.
-	vector   []float32
-	keywords *keywords
-	limit    int
+	vector    []float32
+	keywords  *keywords
+	thesaurus thesaurus
+	limit     int
 	selection
 	// order is nil unless documents are sorted or browsed, and tally unless they are counted.
 	order *metadata.Order

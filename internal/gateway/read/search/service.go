@@ -22,6 +22,8 @@ import (
 type Host interface {
 	// Layout returns the shards to ask.
 	Layout(ctx context.Context) (*fanout.Layout, error)
+	// Synonyms returns the mirror's record of them, or nil. It is no older than any snapshot so far.
+	Synonyms() []byte
 	// Admit returns once a user's search that reads so many chunks may work, and describes it to the index.
 	Admit(ctx context.Context, user string, chunks int) (fanout.Caller, error)
 	// Charge counts bytes of content on their way out, and may refuse to hold them.
@@ -44,11 +46,14 @@ type Config struct {
 // A Service answers searches. It is safe for concurrent use.
 type Service struct {
 	Config
-	metrics metrics
+	metrics  metrics
+	thesauri thesauri
 }
 
 // New returns a Service, and registers its metrics.
-func New(config Config) *Service { return &Service{config, newMetrics(config.Metrics)} }
+func New(config Config) *Service {
+	return &Service{Config: config, metrics: newMetrics(config.Metrics)}
+}
 
 // Search answers a request whose caller may ask for its user.
 func (s *Service) Search(ctx context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {

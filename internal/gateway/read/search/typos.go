@@ -52,6 +52,11 @@ type witness struct {
 // answerCorrected is answer, with the text's typos corrected.
 func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {
 	asTyped, err := s.answer(ctx, req)
+	for asks := 1; err == nil && asks < maxAsks && s.hasStaleSynonyms(); asks++ {
+		if s, err = s.withLatestSynonyms(); err == nil {
+			asTyped, err = s.answer(ctx, req)
+		}
+	}
 	if err != nil || req.Plain || s.keywords == nil || asTyped.Partial || !protocol.InForce(wire.ListingProtocol) {
 		return asTyped, err
 	}
@@ -68,7 +73,7 @@ func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchReques
 		if len(corrections) == 0 {
 			return asTyped, nil
 		}
-		corrected, err := s.corrected(req, corrections, witnesses)
+		corrected, err := s.corrected(corrections, witnesses)
 		if err != nil {
 			return nil, err
 		}
@@ -300,22 +305,30 @@ func (of *survey) firstSpelt(term keyword.Term, spellings []string) (word string
 	return "", false
 }
 
-// corrected returns the same search for other words. Its vector is still that of the text as it was typed.
-func (s *search) corrected(req *picketv1.SearchRequest, corrections []*picketv1.Correction, witnesses []witness) (*search, error) {
+// corrected returns the same search with some typos replaced.
+func (s *search) corrected(corrections []*picketv1.Correction, witnesses []witness) (*search, error) {
 	words := map[string][]string{}
 	for _, c := range corrections {
 		words[c.Typed] = c.Words
 	}
-	next := &search{Service: s.Service, query: s.query, layout: s.layout, watch: s.watch, read: s.read, charged: s.charged, witnesses: witnesses}
+	next, err := s.reworded(s.keywords.text.rewritten(func(text string) string { return keyword.Respell(text, words) }))
+	if err != nil {
+		return nil, err
+	}
+	next.witnesses = witnesses
+	return next, nil
+}
+
+// reworded returns a new search for another text. Its vector is still that of the text as it was typed.
+func (s *search) reworded(text typedText) (*search, error) {
+	next := &search{Service: s.Service, query: s.query, layout: s.layout, watch: s.watch, read: s.read, charged: s.charged}
 	if s.tally != nil {
 		next.tally = &tally{keys: s.tally.keys}
 	}
-	text := s.keywords.text.rewritten(func(text string) string { return keyword.Respell(text, words) })
 	err := next.parseWords(text, s.keywords.request.MinSimilarity)
 	if err != nil {
 		return nil, err
 	}
-	next.keywords.terms.MarkCorrections(s.keywords.terms)
 	if next.keywords.withVector = s.keywords.withVector; s.order != nil {
 		err = next.weighEvenly()
 	}

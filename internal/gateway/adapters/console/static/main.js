@@ -9,6 +9,7 @@ import { byId, el, failure, field, fill, ignoreSecondClicks, onSubmit } from "./
 import { startHolds } from "./holds.js";
 import { startReview } from "./review.js";
 import { startSearch } from "./search.js";
+import { startSynonyms } from "./synonyms.js";
 
 const retryMs = 1000;
 
@@ -44,7 +45,7 @@ function showView(caller) {
   const audits = may(caller, "audit");
   const review = audits || may(caller, "permissions");
   const holds = audits || may(caller, "kept") || may(caller, "documents");
-  const views = { search: review || may(caller, "search") || !holds, audit: audits, review, holds, cluster: audits };
+  const views = { search: review || may(caller, "search") || !holds, audit: audits, review, holds, synonyms: audits, cluster: audits };
   const current = Object.entries(views).find(([view, allowed]) => allowed && location.hash === `#${view}`)?.[0] ?? (views.search ? "search" : "holds");
   byId("tabs").hidden = !review && !holds;
   for (const [view, allowed] of Object.entries(views)) {
@@ -70,6 +71,7 @@ function start(caller, link) {
     return showView(caller);
   }
   startHolds(caller);
+  startSynonyms(caller);
   showView(caller);
   addEventListener("hashchange", () => showView(caller));
   document.body.classList.toggle("staff", caller.user !== undefined);
