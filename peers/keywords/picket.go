@@ -16,6 +16,7 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/embed"
 	"larkmoor.example/picket/internal/text/keyword"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // blobs is a shard's source. A content id is a position in it.
@@ -31,6 +32,11 @@ func (b blobs) Vector(key content.Key, chunk uint32, into []float32) bool {
 
 func (b blobs) Text(key content.Key, chunk uint32) (title, text string, ok bool) {
 	return b[key.ID].Title(), b[key.ID].Text(int(chunk)), true
+}
+
+func (b blobs) Metadata(key content.Key, _ uint32) (map[string]string, metadata.Lists, bool) {
+	values, lists := b[key.ID].AllMetadata()
+	return values, lists, true
 }
 
 // openPicket times one shard: parsing, the samples, the weights and the search. The peers have no recheck either.
