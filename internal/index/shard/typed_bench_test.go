@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -46,8 +47,9 @@ func BenchmarkTyped(b *testing.B) {
 		}
 	}
 	withOperators := func(i uint64) larkmoor.TypedQuery {
-		for number := 6*i + 4; ; number += 60_000_000 {
-			if q := (&benchmodel.Terms{By: benchmodel.ByText, SearchBox: true}).Query(c.World, &benchmodel.Question{Op: benchmodel.Search, Kind: larkmoor.FewWords, Run: *typedRun, Number: number}); q.HasOperators {
+		terms := benchmodel.Terms{By: benchmodel.ByText, SearchBox: true}
+		for asked := (benchmodel.Question{Op: benchmodel.Search, Kind: larkmoor.FewWords, Run: *typedRun, Number: 997 * i}); ; asked.Number++ {
+			if q := terms.Query(c.World, &asked); q.HasOperators {
 				return q
 			}
 		}
@@ -78,6 +80,30 @@ func BenchmarkTyped(b *testing.B) {
 			}
 			for b.Loop() {
 				c.timeTyped(b, s, searches)
+			}
+		})
+	}
+}
+
+// BenchmarkCostliestOperators times an auditor's worst queries with operators, on BenchmarkTyped's shard.
+func BenchmarkCostliestOperators(b *testing.B) {
+	c, s := openTyped(b)
+	defer s.Close()
+	common := slices.DeleteFunc(strings.Fields(c.Paste(larkmoor.CommonestWords, 1, 0)), func(word string) bool { return len(word) < 3 })
+	many := slices.Repeat(common, 8)[:keyword.MaxOperands]
+	for _, each := range [][2]string{
+		{"alternatives", strings.Join(many, " OR ")},
+		{"exclusions", "-" + strings.Join(many, " -")},
+		{"prefixes", "the* and* " + common[0][:3] + "* " + common[1][:3] + "*"},
+		{"phrases", `"of the" OR "in the" -"of the" -"in the"`},
+		{"form", common[0] + ` -"` + common[0] + `"`},
+		{"fields", "broker:broker -department:department"},
+	} {
+		b.Run(each[0], func(b *testing.B) {
+			q := larkmoor.TypedQuery{User: c.UsersOf(larkmoor.Auditor)[0], Text: each[1], HasOperators: true}
+			req := c.typedSearch(s, q, 1).req
+			for req.Vector = nil; b.Loop(); req.Keywords.WastedReads = 0 {
+				s.Search(req)
 			}
 		})
 	}
