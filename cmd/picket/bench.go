@@ -52,6 +52,7 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 		"default; claims: 1 KB chunks, 12 metadata fields, a folder for each claim, some searches for 100;\n"+
 			"or typed: claims with prose, searched by words as people do")
 	f.IntVar(&b.corpus.Claims, "claims", 0, "folders of the claims and typed workloads (default: one for each 150 chunks)")
+	f.BoolVar(&b.corpus.Limits, "limits", false, "give 12% of the claims a required group, inherit false or an until, and some users an ended membership")
 	f.StringVar(&b.vectors, "vectors", "clustered", "clustered or uniform")
 	f.Uint64Var(&b.corpus.Seed, "seed", 1, "chooses the corpus")
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -20,10 +21,13 @@ import (
 // rounds is how often each organisation is changed and then compared.
 const rounds = 5
 
+// lifeOfGrants is how long after a round's start its shortest grants end. The comparison waits for that.
+const lifeOfGrants = 300 * time.Millisecond
+
 type comparison struct {
 	picket *bench.Cluster
 	spice  *spiceDB
-	// Counts of user and document pairs. Overruled ones have a grant, and a wall, level or suspension against it.
+	// Counts of user and document pairs. Overruled ones have a grant, and a wall, required group, level or suspension against it.
 	pairs, visible, overruled, disagreements int
 }
 
@@ -70,6 +74,7 @@ func (c *comparison) compare(ctx context.Context, spicedb string, o *organisatio
 	}
 	for range rounds {
 		req := &picketv1.WritePermissionsRequest{AllowUnknown: true}
+		o.soon = time.Now().Add(lifeOfGrants)
 		for range o.size() {
 			change := o.change()
 			if err := c.spice.apply(ctx, change); err != nil {
@@ -81,6 +86,7 @@ func (c *comparison) compare(ctx context.Context, spicedb string, o *organisatio
 		if err != nil {
 			return err
 		}
+		time.Sleep(time.Until(o.soon))
 		for _, user := range o.users {
 			if err := c.compareUser(ctx, user, o.docs, []string{put, written.Token}); err != nil {
 				return err
@@ -95,6 +101,9 @@ func (c *comparison) populate(ctx context.Context, o *organisation) (token strin
 	for _, doc := range o.docs {
 		req.Documents = append(req.Documents, &picketv1.Document{Id: id(doc), Chunks: []*picketv1.Chunk{{Text: "flood clause " + doc}}})
 		err = errors.Join(err, c.spice.write(ctx, "TOUCH", doc, "company", company))
+	}
+	for _, group := range o.groups {
+		err = errors.Join(err, c.spice.write(ctx, "TOUCH", group, "anyone", "user:*"))
 	}
 	for _, user := range o.users {
 		err = errors.Join(err, c.spice.replace(ctx, user, "level", clearance(0)))

@@ -3,6 +3,9 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
@@ -17,6 +20,8 @@ type organisation struct {
 	random                       *rand.Rand
 	users, groups, folders, docs []string
 	added                        []*picketv1.Relationship
+	// soon is an end that comes after it is written, and before the next comparison.
+	soon time.Time
 }
 
 func newOrganisation(seed uint64) *organisation {
@@ -46,6 +51,11 @@ func (o *organisation) nest(names []string) (inner, outer string) {
 func (o *organisation) add(object, relation, subject string) *picketv1.PermissionChange {
 	r := &picketv1.Relationship{Object: object, Relation: relation, Subject: subject}
 	o.added = append(o.added, r)
+	if n := o.random.IntN(10); relation == "viewer" || relation == "member" {
+		if r.NeverEnds = n == 3; n < 3 {
+			r.Until = timestamppb.New(o.soon.Add(time.Duration(n-1) * time.Hour))
+		}
+	}
 	return &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: r}}
 }
 
@@ -54,7 +64,14 @@ func (o *organisation) setLevel(object string) *picketv1.PermissionChange {
 }
 
 func (o *organisation) change() *picketv1.PermissionChange {
-	switch n := o.random.IntN(100); {
+	switch n := o.random.IntN(112); {
+	case n >= 110:
+		return o.add(o.either(o.docs, o.folders), "requires", pick(o, o.groups))
+	case n >= 106:
+		return o.add(o.either(o.docs, o.folders), "inherit", "false")
+	case n >= 100 && len(o.added) > 0:
+		again := pick(o, o.added)
+		return o.add(again.Object, again.Relation, again.Subject)
 	case n < 15:
 		return o.add(pick(o, o.groups), "member", pick(o, o.users))
 	case n < 25:

@@ -30,6 +30,7 @@ type spiceDB struct {
 	url, key string
 	// An object has one parent and one level. This holds them, by object and relation.
 	only map[[2]string]string
+	ends map[[3]string]time.Time
 }
 
 func startSpiceDB(ctx context.Context, binary string) (*spiceDB, error) {
@@ -38,7 +39,7 @@ func startSpiceDB(ctx context.Context, binary string) (*spiceDB, error) {
 		return nil, err
 	}
 	address := func(n int) string { return fmt.Sprintf("127.0.0.1:%d", port+n) }
-	s := &spiceDB{url: "http://" + address(1), key: rand.Text(), only: map[[2]string]string{}}
+	s := &spiceDB{url: "http://" + address(1), key: rand.Text(), only: map[[2]string]string{}, ends: map[[3]string]time.Time{}}
 	cmd := exec.Command(binary, "serve", "--datastore-engine=memory", "--log-level=error",
 		"--skip-release-check", "--telemetry-endpoint=", "--metrics-enabled=false",
 		"--grpc-addr="+address(0), "--http-enabled", "--http-addr="+address(1), "--grpc-preshared-key="+s.key)
@@ -90,12 +91,42 @@ func reference(name string) object {
 }
 
 func (s *spiceDB) write(ctx context.Context, operation, resource, relation, subject string) error {
+	return s.writeUntil(ctx, operation, resource, relation, subject, time.Time{})
+}
+
+// writeUntil takes the zero time for no end.
+func (s *spiceDB) writeUntil(ctx context.Context, operation, resource, relation, subject string, until time.Time) error {
 	who := object{"object": reference(subject)}
-	if strings.HasPrefix(subject, "group:") {
+	switch {
+	case !strings.HasPrefix(subject, "group:"), relation == "requires":
+	case relation == "blocked" || relation == "ever_member":
+		who["optionalRelation"] = "ever_member"
+	default:
 		who["optionalRelation"] = "member"
 	}
-	update := object{"operation": "OPERATION_" + operation, "relationship": object{"resource": reference(resource), "relation": relation, "subject": who}}
-	return s.call(ctx, "/v1/relationships/write", object{"updates": []object{update}}, new(object))
+	relationship := object{"resource": reference(resource), "relation": relation, "subject": who}
+	if !until.IsZero() {
+		relationship["optionalExpiresAt"] = until
+	}
+	return s.call(ctx, "/v1/relationships/write", object{"updates": []object{{"operation": "OPERATION_" + operation, "relationship": relationship}}}, new(object))
+}
+
+// relate adds or removes a relationship. SpiceDB drops an expiry that a write doesn't repeat, and Picket keeps it.
+func (s *spiceDB) relate(ctx context.Context, operation string, r *picketv1.Relationship) error {
+	if r.Relation == "inherit" {
+		return s.write(ctx, operation, r.Object, "private", "user:*")
+	}
+	key := [3]string{r.Object, r.Relation, r.Subject}
+	if operation == "DELETE" || r.NeverEnds {
+		delete(s.ends, key)
+	} else if r.Until != nil {
+		s.ends[key] = r.Until.AsTime()
+	}
+	err := s.writeUntil(ctx, operation, r.Object, r.Relation, r.Subject, s.ends[key])
+	if err == nil && r.Relation == "member" {
+		err = s.write(ctx, operation, r.Object, "ever_member", r.Subject)
+	}
+	return err
 }
 
 // replace gives a name its one parent or level, and takes the last one away.
@@ -122,9 +153,9 @@ func (s *spiceDB) apply(ctx context.Context, c *picketv1.PermissionChange) error
 	case add.GetRelation() == "parent":
 		return s.replace(ctx, add.Object, "parent", add.Subject)
 	case add != nil:
-		return s.write(ctx, "TOUCH", add.Object, add.Relation, add.Subject)
+		return s.relate(ctx, "TOUCH", add)
 	case remove != nil:
-		return s.write(ctx, "DELETE", remove.Object, remove.Relation, remove.Subject)
+		return s.relate(ctx, "DELETE", remove)
 	case c.GetSuspend() != "":
 		return s.write(ctx, "TOUCH", company, "suspended", c.GetSuspend())
 	case c.GetResume() != "":

@@ -89,11 +89,14 @@ func (c *corpus) update(doc, edition int) Update {
 }
 
 func opsOf(changes ...*picketv1.PermissionChange) (ops []*wire.Op) {
-	relations := map[string]keys.Relation{"viewer": keys.Viewer, "blocked": keys.Blocked}
+	relations := map[string]keys.Relation{"viewer": keys.Viewer, "blocked": keys.Blocked, "requires": keys.Requires, "inherit": keys.NoInherit}
 	for _, change := range changes {
 		r := change.GetAdd()
 		if r == nil {
 			r = change.GetRemove()
+		}
+		if r.GetUntil() != nil && r.Relation == "viewer" {
+			ops = append(ops, &wire.Op{Key: keys.FactKey(r.Object, keys.ViewerEnd, r.Subject), Value: keys.EndValue(r.Until.AsTime().UnixMicro())})
 		}
 		switch l := change.GetSetLevel(); {
 		case l != nil:

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"flag"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -17,6 +18,8 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/embed"
 )
+
+var withLimits = flag.Bool("limits", false, "give BenchmarkPlan's claims the limits of picket bench --limits")
 
 // BenchmarkPlan times the plans of one shard of the claims workload, and whole searches by vector. Each search starts
 // with cold caches, as it does on a node. The rows have no text, so a shard of full size is quick to make.
@@ -119,7 +122,7 @@ func (c textlessCorpus) timeCold(b *testing.B, search func(*wire.ShardSearchRequ
 // openTextless loads a shard and leaves it as a running one is, with moved folders and a few small segments.
 func openTextless(b *testing.B) (textlessCorpus, *Shard) {
 	claims := make([]uint32, larkmoor.DefaultClaims(typedShards**corpusRows))
-	world, err := larkmoor.New(larkmoor.Config{Seed: 1, Chunks: *corpusRows, Claims: len(claims), Typed: true})
+	world, err := larkmoor.New(larkmoor.Config{Seed: 1, Chunks: *corpusRows, Claims: len(claims), Typed: true, Limits: *withLimits})
 	require.NoError(b, err)
 	c, dir := textlessCorpus{&madeCorpus{corpus: &corpus{World: world}}}, *typedDir
 	if dir == "" {

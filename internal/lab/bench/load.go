@@ -153,6 +153,9 @@ func manifestOf(world *larkmoor.World) string {
 		workload := map[bool]string{false: "claims", true: "typed"}[world.Typed]
 		flags += fmt.Sprintf(" --workload %s --claims %d", workload, world.Claims)
 	}
+	if world.Limits {
+		flags += " --limits"
+	}
 	return flags
 }
 

@@ -77,6 +77,9 @@ func (n *naive) WritePermissions(_ context.Context, req *picketv1.WritePermissio
 		if r.Relation == "member" {
 			key[1], value = r.Subject, r.Object
 		}
+		if r.Until != nil && r.Until.AsTime().Before(time.Now()) { // none ends during a run
+			key[0] = "ended " + key[0]
+		}
 		n.related[key] = slices.DeleteFunc(n.related[key], func(s string) bool { return s == value })
 		if c.GetAdd() != nil {
 			n.related[key] = append(n.related[key], value)
@@ -119,24 +122,36 @@ func (n *naive) RetractDocuments(_ context.Context, req *picketv1.RetractDocumen
 
 // visibleTo returns the rule for one user at a new snapshot.
 func (n *naive) visibleTo(user string) (sees func(*naiveDocument) bool, snapshot string) {
-	principals := map[string]bool{}
-	for todo := []string{"user:" + user}; len(todo) > 0; todo = todo[1:] {
-		if !principals[todo[0]] {
-			principals[todo[0]] = true
-			todo = append(todo, n.related[[2]string{"member", todo[0]}]...)
+	above := func(relations ...string) map[string]bool {
+		found := map[string]bool{}
+		for todo := []string{"user:" + user}; len(todo) > 0; todo = todo[1:] {
+			if !found[todo[0]] {
+				found[todo[0]] = true
+				for _, relation := range relations {
+					todo = append(todo, n.related[[2]string{relation, todo[0]}]...)
+				}
+			}
 		}
+		return found
 	}
+	principals := map[string]map[string]bool{"viewer": above("member"), "blocked": above("member", "ended member")}
 	has := func(relation, object string) bool {
-		return slices.ContainsFunc(n.related[[2]string{relation, object}], func(p string) bool { return principals[p] })
+		return slices.ContainsFunc(n.related[[2]string{relation, object}], func(p string) bool { return principals[relation][p] })
 	}
+	lacks := func(group string) bool { return !principals["viewer"][group] }
 	snapshot = n.token()
 	at, _ := n.Decode(snapshot)
 	return func(d *naiveDocument) (granted bool) {
+		inherits := true
 		for chain := []string{"doc:" + d.Id}; len(chain) > 0; chain = n.related[[2]string{"parent", chain[0]}] {
 			if has("blocked", chain[0]) && !n.ignoreWalls || n.levels[chain[0]] > n.levels["user:"+user] {
 				return false
 			}
-			granted = granted || has("viewer", chain[0])
+			if slices.ContainsFunc(n.related[[2]string{"requires", chain[0]}], lacks) {
+				return false
+			}
+			granted = granted || inherits && has("viewer", chain[0])
+			inherits = inherits && len(n.related[[2]string{"inherit", chain[0]}]) == 0
 		}
 		return granted && !d.retracted && (d.ExpiresAt == nil || n.ignoreExpiry || at.Time < d.ExpiresAt.AsTime().UnixMicro())
 	}, snapshot

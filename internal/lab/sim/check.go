@@ -180,7 +180,7 @@ func (w *world) checkAnswer(g *gateway, q *query, snapshot *mirror.Snapshot) {
 func (w *world) checkResults(user string, snapshot *mirror.Snapshot, stores [2]entry) {
 	allowed := map[string]bool{}
 	for _, doc := range documents {
-		allowed[doc] = stores[token.Permissions].allows(user, doc)
+		allowed[doc] = stores[token.Permissions].allows(user, doc, snapshot.Token.Time)
 	}
 	for _, wr := range w.model.writes {
 		if wr.version == nil {

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"larkmoor.example/picket/internal/consistency/token"
@@ -43,7 +45,8 @@ type entry struct {
 	write    *write
 	// needs is the latest of each store's acknowledgments before this write, or an earlier one, was sent.
 	needs [2]uint64
-	edges map[edge]bool
+	// edges has each one's end, or never.
+	edges map[edge]int64
 	docs  map[string]document
 }
 
@@ -55,7 +58,7 @@ type document struct {
 }
 
 func newModel() model {
-	empty := entry{edges: map[edge]bool{}, docs: map[string]document{}}
+	empty := entry{edges: map[edge]int64{}, docs: map[string]document{}}
 	return model{logs: [2]log{{entries: []entry{empty}}, {entries: []entry{empty}}}, leaders: map[leadership]string{}}
 }
 
@@ -73,7 +76,7 @@ func (l *log) append(revision uint64, wr *write) {
 	next.revision, next.write = revision, wr
 	next.needs = [2]uint64{max(next.needs[0], wr.after[0]), max(next.needs[1], wr.after[1])}
 	if wr.edge != nil {
-		next.edges = withEdge(maps.Clone(next.edges), *wr.edge)
+		next.edges = withEdge(maps.Clone(next.edges), *wr.edge, wr.until)
 	} else {
 		next.docs = maps.Clone(next.docs)
 		next.docs[wr.version.doc] = changed(next.docs[wr.version.doc], wr, l.usedThrough)
@@ -81,15 +84,17 @@ func (l *log) append(revision uint64, wr *write) {
 	l.entries = append(l.entries, next)
 }
 
-func withEdge(edges map[edge]bool, e edge) map[edge]bool {
+const never = math.MaxInt64
+
+func withEdge(edges map[edge]int64, e edge, until int64) map[edge]int64 {
 	if e.remove {
 		delete(edges, edge{e.object, e.relation, e.subject, false})
 		return edges
 	}
 	if e.relation == "parent" {
-		maps.DeleteFunc(edges, func(old edge, _ bool) bool { return old.object == e.object && old.relation == "parent" })
+		maps.DeleteFunc(edges, func(old edge, _ int64) bool { return old.object == e.object && old.relation == "parent" })
 	}
-	edges[e] = true
+	edges[e] = cmp.Or(until, edges[e], never)
 	return edges
 }
 
@@ -107,27 +112,42 @@ func changed(d document, wr *write, usedThrough uint64) document {
 	return d
 }
 
-// allows is the permission half of who may see what.
-func (e entry) allows(user, doc string) bool {
-	principals, chain := []string{"user:" + user}, []string{"doc:" + doc}
+func (e entry) has(object, relation, subject string, time int64) bool {
+	return time < e.edges[edge{object, relation, subject, false}]
+}
+
+func (e entry) principals(user string, time int64) []string {
+	principals := []string{"user:" + user}
 	for i := 0; i < len(principals); i++ {
 		for _, group := range groups {
-			if e.edges[edge{group, "member", principals[i], false}] && !slices.Contains(principals, group) {
+			if e.has(group, "member", principals[i], time) && !slices.Contains(principals, group) {
 				principals = append(principals, group)
 			}
 		}
 	}
+	return principals
+}
+
+// allows is the permission half of who may see what.
+func (e entry) allows(user, doc string, time int64) bool {
+	principals, chain := e.principals(user, time), []string{"doc:" + doc}
 	for _, folder := range folders {
-		if e.edges[edge{chain[0], "parent", folder, false}] {
+		if e.has(chain[0], "parent", folder, time) {
 			chain = append(chain, folder)
 		}
 	}
-	granted, blocked := false, false
+	granted, blocked, inherits := false, false, true
 	for _, object := range chain {
 		for _, principal := range principals {
-			granted = granted || e.edges[edge{object, "viewer", principal, false}]
-			blocked = blocked || e.edges[edge{object, "blocked", principal, false}]
+			granted = granted || inherits && e.has(object, "viewer", principal, time)
 		}
+		for _, principal := range e.principals(user, 0) { // an ended membership keeps its walls
+			blocked = blocked || e.has(object, "blocked", principal, time)
+		}
+		for _, group := range groups {
+			blocked = blocked || e.has(object, "requires", group, time) && !slices.Contains(principals, group)
+		}
+		inherits = inherits && !e.has(object, "inherit", "false", time)
 	}
 	return granted && !blocked
 }

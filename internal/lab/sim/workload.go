@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -36,6 +37,8 @@ type write struct {
 	// One of these.
 	edge    *edge
 	version *versionChange
+	// until, unless it is 0, is the end of a viewer or member that is added.
+	until int64
 
 	// after is the last revision of each store acknowledged before it was sent.
 	after    [2]uint64
@@ -87,19 +90,35 @@ func (w *world) drawWrite(s token.Store) *write {
 	principal := pick(r, "user:"+pick(r, users...), pick(r, groups...))
 	doc := "doc:" + pick(r, documents...)
 	object := pick(r, doc, pick(r, folders...))
-	return &write{store: s, edge: pick(r,
+	return w.limit(&write{store: s, edge: pick(r,
 		&edge{object, "viewer", principal, w.chance(0.3)},
 		&edge{object, "viewer", principal, w.chance(0.3)},
 		&edge{object, "blocked", principal, w.chance(0.7)},
 		&edge{pick(r, groups...), "member", principal, w.chance(0.4)},
 		&edge{doc, "parent", pick(r, folders...), w.chance(0.2)},
-	)}
+	)})
+}
+
+// limit makes some writes about limits, in the runs that have those. It has random numbers of its own, so that a
+// seed's faults and timing are the same with and without them.
+func (w *world) limit(wr *write) *write {
+	r, e := w.limits, wr.edge
+	switch {
+	case r == nil || w.upgrading || r.IntN(2) == 0:
+	case e.relation == "blocked" && slices.Contains(groups, e.subject):
+		e.relation = "requires"
+	case e.relation == "blocked":
+		e.relation, e.subject = "inherit", "false"
+	case e.relation != "parent" && !e.remove:
+		wr.until = w.trueTime() + r.Int64N(2*time.Second.Microseconds())
+	}
+	return wr
 }
 
 func (wr *write) body() ([]byte, error) {
 	mark := &wire.RawWrite{Entries: []*wire.RawWrite_Entry{{Key: markKey, Value: []byte(strconv.Itoa(wr.number))}}}
 	if e := wr.edge; e != nil {
-		relationship := &picketv1.Relationship{Object: e.object, Relation: e.relation, Subject: e.subject}
+		relationship := &picketv1.Relationship{Object: e.object, Relation: e.relation, Subject: e.subject, Until: keys.EndTimestamp(wr.until)}
 		change := &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: relationship}}
 		if e.remove {
 			change.Change = &picketv1.PermissionChange_Remove{Remove: relationship}

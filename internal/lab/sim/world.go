@@ -48,6 +48,9 @@ func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choic
 
 // A world is one run.
 type world struct {
+	// limits is nil in a run without any: see limit.
+	limits *rand.Rand
+
 	shape
 	rand   *rand.Rand
 	now    time.Duration
@@ -75,7 +78,11 @@ type world struct {
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
-	return &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, cuts: map[[2]*process]bool{}, model: newModel()}
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, cuts: map[[2]*process]bool{}, model: newModel()}
+	if seed%2 == 1 {
+		w.limits = rand.New(rand.NewPCG(seed, 1))
+	}
+	return w
 }
 
 func (w *world) build(s shape) {

@@ -26,6 +26,9 @@ func (w *World) Organisation() Changes {
 	}
 	for user, u := range w.Users {
 		out = append(out, setLevel(UserPrincipal(uint32(user)).String(), u.Level))
+		if group, ok := w.EndedIn[UserPrincipal(uint32(user))]; ok {
+			out = append(out, Ended.limit(add(group.String(), "member", UserPrincipal(uint32(user)).String())))
+		}
 	}
 	for _, t := range w.Toggles {
 		if t.On {
@@ -51,9 +54,15 @@ func (r *Rule) appendTo(out Changes, object string) Changes {
 	if r.Blocked != Nobody {
 		out = append(out, add(object, "blocked", r.Blocked.String()))
 	}
-	for _, viewer := range r.Viewers {
+	if r.Required != Nobody {
+		out = append(out, add(object, "requires", r.Required.String()))
+	}
+	if r.Private {
+		out = append(out, add(object, "inherit", "false"))
+	}
+	for i, viewer := range r.Viewers {
 		if viewer != Nobody {
-			out = append(out, add(object, "viewer", viewer.String()))
+			out = append(out, [...]End{r.FirstEnds, NoEnd}[i].limit(add(object, "viewer", viewer.String())))
 		}
 	}
 	return out

@@ -89,7 +89,7 @@ func (w *World) Refile(doc uint32, number uint64) Changes {
 	folder := claimName(claim) + "-" + strconv.FormatUint(number, 36)
 	return Changes{
 		add(folder, "parent", claimName(claim)),
-		add(folder, "viewer", w.ClaimFolders[claim].Viewers[0].String()),
+		w.ClaimFolders[claim].FirstEnds.limit(add(folder, "viewer", w.ClaimFolders[claim].Viewers[0].String())),
 		add(docName(doc), "parent", folder),
 	}
 }

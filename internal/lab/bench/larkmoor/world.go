@@ -25,6 +25,8 @@ type Config struct {
 	Claims int `json:"claims,omitempty"`
 	// Typed makes the claims workload the typed one, whose text reads like prose. It needs Claims.
 	Typed bool `json:"typed,omitempty"`
+	// Limits gives some claims a required group, "inherit false" or a handler who ends, and some users an ended membership. It needs Claims.
+	Limits bool `json:"limits,omitempty"`
 	// Dimensions, if it is more than a Vector has, is the length at which vectors are sent.
 	Dimensions int `json:"dimensions,omitempty"`
 }
@@ -40,6 +42,8 @@ type World struct {
 	Users     []User
 	// MemberOf lists, by principal, the groups that it is directly and always in.
 	MemberOf [][]Principal
+	// EndedIn has, by user, a group whose membership has ended.
+	EndedIn map[Principal]Principal
 	// Toggles are the relationships that a benchmark may add and remove.
 	Toggles []Toggle
 	// Volatile lists the documents that a benchmark may replace or retract.
@@ -79,6 +83,9 @@ func New(config Config) (*World, error) {
 	if config.Typed && config.Claims == 0 {
 		return nil, errors.New("the typed workload needs claims")
 	}
+	if config.Limits && config.Claims == 0 {
+		return nil, errors.New("limits need the claims or the typed workload")
+	}
 	w := &World{Config: config}
 	for left := config.Chunks; left > 0; w.Documents++ {
 		w.lastLength = min(left, w.drawLength(uint32(w.Documents)))
@@ -97,6 +104,9 @@ func New(config Config) (*World, error) {
 	w.chooseVolatile()
 	w.makeToggles()
 	w.toggledGroups = w.listToggledGroups()
+	if w.Limits {
+		w.addLimits()
+	}
 	return w, nil
 }
 
@@ -169,12 +179,17 @@ func (w *World) ParseDocumentID(id string) (uint32, bool) {
 
 // A Rule is what one folder or document always says about access.
 type Rule struct {
-	Viewers [2]Principal
-	Blocked Principal
-	Level   uint8
+	Viewers  [2]Principal
+	Blocked  Principal
+	Required Principal
+	Level    uint8
+	// Private says that the viewers above don't count.
+	Private bool
+	// FirstEnds is the end of the first viewer.
+	FirstEnds End
 }
 
-var noRule = Rule{Viewers: [2]Principal{Nobody, Nobody}, Blocked: Nobody}
+var noRule = Rule{Viewers: [2]Principal{Nobody, Nobody}, Blocked: Nobody, Required: Nobody}
 
 // A Folder is known by its index in World.Folders. Folder 0 is the root.
 type Folder struct {

@@ -13,7 +13,7 @@ type standing uint8
 const (
 	ungranted standing = iota
 	granted
-	barred // by a wall or a level, whatever comes below
+	barred // by a wall, a level or a required group, whatever comes below
 )
 
 // A view is one user's access at one snapshot.
@@ -25,7 +25,7 @@ type view struct {
 	// A steady view holds only what no write of a run can take away. It counts
 	// every toggled wall and no toggled grant, and no volatile document.
 	steady bool
-	// The groups whose grants and whose walls count. They differ only in a steady view.
+	// The groups whose grants and whose walls count. They differ in a steady view, and after a membership has ended.
 	grants, walls groupSet
 }
 
@@ -33,10 +33,13 @@ type groupSet [(larkmoor.Groups + 63) / 64]uint64
 
 func (s *groupSet) has(g larkmoor.Principal) bool { return s[g>>6]>>(g&63)&1 != 0 }
 
+func (s *groupSet) add(g larkmoor.Principal) { s[g>>6] |= 1 << (g & 63) }
+
 func (h *History) view(user uint32, at Snapshot) *view {
 	v := &view{History: h, at: at, user: larkmoor.UserPrincipal(user), level: h.World.Users[user].Level}
 	h.climb(v.user, &v.grants, func(toggle int) bool { return h.isOn(toggle, at.Permissions) })
 	v.walls = v.grants
+	v.addEndedWalls(func(toggle int) bool { return h.isOn(toggle, at.Permissions) })
 	return v
 }
 
@@ -44,14 +47,23 @@ func (h *History) steadyView(user uint32, time int64) *view {
 	v := &view{History: h, at: Snapshot{Time: time}, user: larkmoor.UserPrincipal(user), level: h.World.Users[user].Level, steady: true}
 	h.climb(v.user, &v.grants, func(int) bool { return false })
 	h.climb(v.user, &v.walls, func(int) bool { return true })
+	v.addEndedWalls(func(int) bool { return true })
 	return v
+}
+
+// addEndedWalls adds the group that the user's membership has ended in, if any, and those above it.
+func (v *view) addEndedWalls(isOn func(toggle int) bool) {
+	if group, ok := v.World.EndedIn[v.user]; ok {
+		v.walls.add(group)
+		v.climb(group, &v.walls, isOn)
+	}
 }
 
 // climb adds every group above a member.
 func (h *History) climb(member larkmoor.Principal, found *groupSet, isOn func(toggle int) bool) {
 	enter := func(g larkmoor.Principal) {
 		if !found.has(g) {
-			found[g>>6] |= 1 << (g & 63)
+			found.add(g)
 			h.climb(g, found, isOn)
 		}
 	}
@@ -74,7 +86,13 @@ func (v *view) below(s standing, rule *larkmoor.Rule, toggles []int) standing {
 	if s == barred || rule.Level > v.level || v.among(&v.walls, rule.Blocked) {
 		return barred
 	}
-	if v.among(&v.grants, rule.Viewers[0]) || v.among(&v.grants, rule.Viewers[1]) {
+	if rule.Required != larkmoor.Nobody && !v.grants.has(rule.Required) {
+		return barred
+	}
+	if rule.Private {
+		s = ungranted
+	}
+	if v.among(&v.grants, rule.Viewers[0]) && v.at.Time < rule.FirstEnds.Time() || v.among(&v.grants, rule.Viewers[1]) {
 		s = granted
 	}
 	for _, i := range toggles {

@@ -52,20 +52,22 @@ func (c *Checker) explain(e *history.Event, req *picketv1.ExplainRequest, s *sta
 			want.Groups = append(want.Groups, principal.name)
 		}
 	}
-	doc := c.versions.byID[req.GetDocumentId()].object
+	doc, inherits := c.versions.byID[req.GetDocumentId()].object, true
 	for o := doc; o != nil && !slices.Contains(want.Chain, o.name); o = o.parent.at(revision) {
 		want.Chain = append(want.Chain, o.name)
 		want.RequiredLevel = max(want.RequiredLevel, o.level.at(revision))
-		for _, viewer := range linked(o.viewers, revision) {
-			if v.always[viewer] {
+		for _, viewer := range o.viewers {
+			if inherits && v.always[viewer.to] && viewer.grants(at(revision), e.Point.Time) {
 				grants++
 			}
 		}
+		inherits = inherits && !o.private.at(revision)
 	}
 	ruling := v.chain(doc)
 	for kind, holds := range map[picketv1.Denial_Kind]bool{
 		picketv1.Denial_KIND_NO_GRANT:  !ruling.granted,
 		picketv1.Denial_KIND_WALL:      ruling.walled,
+		picketv1.Denial_KIND_REQUIRES:  ruling.unmet,
 		picketv1.Denial_KIND_LEVEL:     ruling.tooHigh,
 		picketv1.Denial_KIND_SUSPENDED: v.suspended,
 		picketv1.Denial_KIND_EXPIRED:   s.expired(e.Point.Time),

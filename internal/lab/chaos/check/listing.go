@@ -14,15 +14,32 @@ func row(object, relation string, value any) string {
 	return fmt.Sprint(object, ",", relation, ",", value)
 }
 
+func ending(until history.Time) string {
+	if until == 0 {
+		return ""
+	}
+	return fmt.Sprint(",", int64(until))
+}
+
 // rows spells out every fact that holds at a revision.
 func (p permissions) rows(revision uint64) map[string]bool {
 	rows := map[string]bool{}
 	for name, o := range p {
-		for _, group := range linked(o.groups, revision) {
-			rows[row(group.name, "member", name)] = true
+		for _, e := range o.groups {
+			if e.exists.at(revision) {
+				rows[row(e.to.name, "member", name)+ending(e.until.at(revision))] = true
+			}
 		}
-		for _, viewer := range linked(o.viewers, revision) {
-			rows[row(name, "viewer", viewer.name)] = true
+		for _, e := range o.viewers {
+			if e.exists.at(revision) {
+				rows[row(name, "viewer", e.to.name)+ending(e.until.at(revision))] = true
+			}
+		}
+		for _, group := range linked(o.required, revision) {
+			rows[row(name, "requires", group.name)] = true
+		}
+		if o.private.at(revision) {
+			rows[row(name, "inherit", false)] = true
 		}
 		for _, blocked := range linked(o.blocked, revision) {
 			rows[row(name, "blocked", blocked.name)] = true
@@ -58,7 +75,7 @@ func listedRows(listing *picketv1.ListPermissionsResponse) (rows, marks map[stri
 		case strings.HasSuffix(r.GetObject(), history.MarksSuffix):
 			marks[r.GetSubject()] = true
 		case r != nil:
-			rows[row(r.GetObject(), r.GetRelation(), r.GetSubject())] = true
+			rows[row(r.GetObject(), r.GetRelation(), r.GetSubject())+ending(endOf(r))] = true
 		case level != nil:
 			rows[row(level.GetObject(), "level", level.GetLevel())] = true
 		default:

@@ -2,25 +2,51 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/lab/chaos/history"
 )
 
 // object is a user, group, folder or doc, with every value its facts have had.
 type object struct {
-	name                     string
-	named                    uint64 // the revision that first named it
-	groups, viewers, blocked []*edge
-	parent                   timeline[*object]
-	level                    timeline[uint32]
-	suspended                timeline[bool]
+	name                               string
+	named                              uint64 // the revision that first named it
+	groups, viewers, blocked, required []*edge
+	private                            timeline[bool]
+	parent                             timeline[*object]
+	level                              timeline[uint32]
+	suspended                          timeline[bool]
 }
 
 type edge struct {
 	to     *object
 	exists timeline[bool]
+	// until is 0 while it has no end.
+	until timeline[history.Time]
+}
+
+// grants reports whether a viewer or a membership exists throughout some revisions, and in all of them lasts past a time.
+func (e *edge) grants(s span, time history.Time) bool {
+	return e.exists.stays(s, true) && e.until.always(s, func(until history.Time) bool { return until == 0 || time < until })
+}
+
+// write adds or removes a viewer or a membership. An addition that is silent about the end keeps it.
+func (e *edge) write(r *picketv1.Relationship, exists bool, revision uint64) (altered bool) {
+	switch {
+	case !exists || r.GetNeverEnds():
+		altered = e.until.set(revision, 0)
+	case r.GetUntil() != nil:
+		altered = e.until.set(revision, endOf(r))
+	}
+	return e.exists.set(revision, exists) || altered
+}
+
+// endOf returns 0 for none. The store keeps whole microseconds.
+func endOf(r *picketv1.Relationship) history.Time {
+	return history.Time(r.GetUntil().AsTime().Truncate(time.Microsecond).UnixNano())
 }
 
 // permissions is the model of the permission store.
@@ -83,10 +109,10 @@ func (p permissions) restrictsUnknown(change *picketv1.PermissionChange, revisio
 		names = []string{change.GetSuspend()}
 	case change.GetRemove() != nil:
 		names = []string{change.GetRemove().GetObject(), change.GetRemove().GetSubject()}
-	case change.GetAdd().GetRelation() == "blocked":
+	case slices.Contains([]string{"blocked", "requires", "inherit"}, change.GetAdd().GetRelation()):
 		names = []string{change.GetAdd().GetObject(), change.GetAdd().GetSubject()}
 	}
-	return slices.ContainsFunc(names, func(name string) bool { return p[name] == nil || p[name].named > revision })
+	return slices.ContainsFunc(names, func(name string) bool { return name != "false" && (p[name] == nil || p[name].named > revision) })
 }
 
 // apply makes the changes, and returns whether each altered anything.
@@ -114,9 +140,13 @@ func (p permissions) relate(r *picketv1.Relationship, exists bool, revision uint
 	object, subject := p.name(r.GetObject(), revision), p.name(r.GetSubject(), revision)
 	switch r.GetRelation() {
 	case "member":
-		return edgeTo(&subject.groups, object).exists.set(revision, exists)
+		return edgeTo(&subject.groups, object).write(r, exists, revision)
 	case "viewer":
-		return edgeTo(&object.viewers, subject).exists.set(revision, exists)
+		return edgeTo(&object.viewers, subject).write(r, exists, revision)
+	case "requires":
+		return edgeTo(&object.required, subject).exists.set(revision, exists)
+	case "inherit":
+		return object.private.set(revision, exists)
 	case "blocked":
 		return edgeTo(&object.blocked, subject).exists.set(revision, exists)
 	}
@@ -139,9 +169,11 @@ func edgeTo(edges *[]*edge, to *object) *edge {
 func (p permissions) forget(before uint64) {
 	for _, o := range p {
 		o.parent.forget(before)
+		o.private.forget(before)
 		o.level.forget(before)
 		o.suspended.forget(before)
-		for _, e := range slices.Concat(o.groups, o.viewers, o.blocked) {
+		for _, e := range slices.Concat(o.groups, o.viewers, o.blocked, o.required) {
+			e.until.forget(before)
 			e.exists.forget(before)
 		}
 	}

@@ -17,12 +17,13 @@ type view struct {
 	suspended bool
 	level     uint32
 	// always and ever are the user's principals throughout the span, and at any point of it.
+	// An ended membership counts only for the latter, which is what walls go by.
 	always, ever map[*object]bool
 	folders      map[*object]ruling
 }
 
 // ruling is what a chain says about the user.
-type ruling struct{ granted, walled, tooHigh, moved bool }
+type ruling struct{ granted, walled, unmet, tooHigh, moved bool }
 
 func newView(user *object, permissions, versions span, time history.Time) *view {
 	v := &view{permissions: permissions, versions: versions, time: time, level: math.MaxUint32, folders: map[*object]ruling{}}
@@ -31,11 +32,8 @@ func newView(user *object, permissions, versions span, time history.Time) *view 
 		v.level = min(v.level, level)
 		return true
 	})
-	v.always = principals(user, func(e *edge) bool { return e.exists.stays(permissions, true) })
-	v.ever = v.always
-	if permissions.lo != permissions.hi {
-		v.ever = principals(user, func(e *edge) bool { return !e.exists.stays(permissions, false) })
-	}
+	v.always = principals(user, func(e *edge) bool { return e.grants(permissions, time) })
+	v.ever = principals(user, func(e *edge) bool { return !e.exists.stays(permissions, false) })
 	return v
 }
 
@@ -65,8 +63,12 @@ func (v *view) chain(o *object) (r ruling) {
 	}
 	r.moved = r.moved || !o.parent.stays(v.permissions, parent)
 	r.tooHigh = r.tooHigh || !o.level.always(v.permissions, func(level uint32) bool { return level <= v.level })
+	r.granted = r.granted && o.private.stays(v.permissions, false)
+	for _, e := range o.required {
+		r.unmet = r.unmet || !v.always[e.to] && !e.exists.stays(v.permissions, false)
+	}
 	for _, e := range o.viewers {
-		r.granted = r.granted || v.always[e.to] && e.exists.stays(v.permissions, true)
+		r.granted = r.granted || v.always[e.to] && e.grants(v.permissions, v.time)
 	}
 	for _, e := range o.blocked {
 		r.walled = r.walled || v.ever[e.to] && !e.exists.stays(v.permissions, false)
@@ -81,6 +83,8 @@ func (v *view) forbids(d *document) string {
 		return "the user is suspended"
 	case r.walled:
 		return "a wall blocks the user"
+	case r.unmet:
+		return "the user is not in a required group"
 	case r.tooHigh:
 		return "the user's level is too low"
 	case !r.granted:

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"google.golang.org/protobuf/proto"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
 
@@ -38,6 +40,35 @@ func (t toggle) draw(r *rand.Rand) *picketv1.PermissionChange {
 		return add(t.Relationship)
 	}
 	return remove(t.Relationship)
+}
+
+// withEnd gives some of the grants that are added an end that comes within seconds, clears it for most, and leaves the rest silent.
+func withEnd(r *rand.Rand, change *picketv1.PermissionChange) *picketv1.PermissionChange {
+	if relation := change.GetAdd().GetRelation(); relation != "viewer" && relation != "member" {
+		return change
+	}
+	grant := proto.CloneOf(change.GetAdd())
+	switch n := r.IntN(10); {
+	case n < 3:
+		grant.Until = soon(r)
+	case n < 7:
+		grant.NeverEnds = true
+	}
+	return add(grant)
+}
+
+// addLimits lets the files, and the folders that are moved about, require a group or stop inheriting.
+func (c *company) addLimits(r *rand.Rand) {
+	limitsOf := func(object string) []toggle {
+		group := oneOf(r, []string{c.group("division", r.IntN(2)), c.group("project", 0)})
+		return []toggle{{relate(object, "requires", group), 0.1}, {relate(object, "inherit", "false"), 0.1}}
+	}
+	for n := settledFolders; n < folders; n++ {
+		c.toggles = append(c.toggles, limitsOf(c.folder(n))...)
+	}
+	for _, f := range c.files {
+		f.toggles = append(f.toggles, limitsOf("doc:"+f.id)...)
+	}
 }
 
 // file is a document of the company, whose versions all lie near one centre.
