@@ -47,14 +47,11 @@ type Folders struct {
 	Free   []FolderID
 	// Nested counts the folders that have a parent.
 	Nested int
-	// WallsOnly has the parents that pass down no grants, which are not in parent. wallsOnlyByParent is made from it on demand.
-	WallsOnly         map[FolderID]FolderID
-	wallsOnlyByParent []wallsOnlyChildren
-	// private has the folders that don't inherit, and says of each whether its parent is walls-only anyway.
-	private map[FolderID]bool
-	// Required has the folders that require each group, by its key. requirements is made from it on demand.
-	Required     map[uint64]map[FolderID]bool
-	requirements []requirement
+	// links has each folder's Link. It is shared with trees, so its elements are atomic.
+	links []uint32
+	// Limited has the folders whose link has a flag. limits is made from it on demand.
+	Limited map[FolderID]bool
+	limits  *Limits
 
 	// ByKey is sorted, and never changed in place. unsorted has the folders that are yet to join it.
 	ByKey, Unsorted []FolderID
@@ -75,8 +72,7 @@ type Folders struct {
 func NewFolders(mostWork int) *Folders {
 	f := &Folders{
 		IDs: map[uint64]FolderID{}, Keys: []uint64{0}, Parent: []FolderID{NoFolder}, Level: []uint8{0},
-		WallsOnly: map[FolderID]FolderID{}, private: map[FolderID]bool{}, Required: map[uint64]map[FolderID]bool{},
-		mostWork: mostWork,
+		links: []uint32{0}, Limited: map[FolderID]bool{}, mostWork: mostWork,
 	}
 	f.Reorder()
 	return f
@@ -94,6 +90,7 @@ func (f *Folders) ID(key uint64) FolderID {
 	} else {
 		id = FolderID(len(f.Keys))
 		f.Keys, f.Parent, f.Level = append(f.Keys, key), append(f.Parent, NoFolder), append(f.Level, 0)
+		f.links = append(f.links, 0)
 	}
 	f.IDs[key], f.Unsorted = id, append(f.Unsorted, id)
 	f.graft(id)
@@ -172,16 +169,8 @@ func (f *Folders) Sweep(used []bool) {
 	for _, parent := range f.Parent {
 		used[parent] = true
 	}
-	for id, parent := range f.WallsOnly {
-		used[id], used[parent] = true, true
-	}
-	for id := range f.private {
-		used[id] = true
-	}
-	for _, folders := range f.Required {
-		for id := range folders {
-			used[id] = true
-		}
+	for id := range f.Limited {
+		used[id], used[f.link(id).Parent()] = true, true
 	}
 	gone := func(id FolderID) bool { return !used[id] && f.Parent[id] == NoFolder && f.Level[id] == 0 }
 	free := len(f.Free)

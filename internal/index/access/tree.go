@@ -17,8 +17,9 @@ type Tree struct {
 	*Order
 	keys       []uint64 // by folderID
 	LevelMasks LevelMasks
-	WallsOnly  []wallsOnlyChildren
-	Required   []requirement
+	links      []uint32 // by folderID
+	// Limits is nil if no folder is limited.
+	Limits *Limits
 	// pieces cut all positions, in order, into spans of one graft or of none. It is empty if there are no grafts.
 	pieces []piece
 	// firstPieces has the piece of the first position in each block. It spares a search a binary one for each rule.
@@ -86,7 +87,7 @@ func (t *Tree) link(grafted, parents []FolderID, firsts []int32) {
 }
 
 func (f *Folders) newTree() *Tree {
-	t := &Tree{Order: f.Order, keys: f.Keys, LevelMasks: f.Order.levelMasks, WallsOnly: f.groupWallsOnly(), Required: f.listRequirements()}
+	t := &Tree{Order: f.Order, keys: f.Keys, LevelMasks: f.Order.levelMasks, links: f.links, Limits: f.listLimits()}
 	if len(f.Grafted) == 0 {
 		return t
 	}

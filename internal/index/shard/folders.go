@@ -25,6 +25,10 @@ type userAccess struct {
 	tooHigh sets.Bitmap     // a level keeps the user out; it belongs to the tree
 	open    []sets.Span     // granted, and seldom either of the others
 
+	// lastLimited is the folder that isLimitedAway was last asked about, and lastIsAway the answer.
+	lastLimited access.FolderID
+	lastIsAway  bool
+
 	rules         []uint64 // the folderRules that name the user
 	grants, walls []access.FolderID
 }
@@ -59,12 +63,11 @@ func (q *searcher) applyRules() {
 	if someEnd {
 		q.dropEndedGrants()
 	}
-	q.wallUnmetRequirements()
 	q.granted.Reset(t)
 	q.granted.Add(t, q.grants)
 	q.walled.Reset(t)
 	q.walled.Add(t, q.walls)
-	q.wallBelowClosedParents()
+	q.wallWidestLimits()
 }
 
 // wallsOnlyAmong returns the groups that are hinted at as walls-only. With their hint, they are no principal's name.
@@ -76,27 +79,6 @@ func wallsOnlyAmong(principals [][]byte) (groups [][]byte) {
 		groups = append(groups, name[1:])
 	}
 	return groups
-}
-
-// wallBelowClosedParents adds to q.walled what lies below a walls-only parent that a wall or a level closes.
-// Each pass follows one more such link of a chain.
-func (q *searcher) wallBelowClosedParents() {
-	for t := q.view.tree; ; q.walled.Add(t, q.walls) {
-		q.walls = q.walls[:0]
-		for _, link := range t.WallsOnly {
-			if !q.isClosed(t.Position(link.Parent)) {
-				continue
-			}
-			for _, child := range link.Children {
-				if !q.walled.Has(t.Position(child)) {
-					q.walls = append(q.walls, child)
-				}
-			}
-		}
-		if len(q.walls) == 0 {
-			return
-		}
-	}
 }
 
 func (q *searcher) isClosed(position uint32) bool {

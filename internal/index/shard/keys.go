@@ -23,19 +23,17 @@ func (s *Shard) sweepNames() {
 			return stored || slices.ContainsFunc(lists, func(rules *sets.Multimap) bool { return len(rules.Get(key)) > 0 })
 		})
 	}
-	if s.folderNames.SweepDue(s.folders.Nested + len(s.folders.WallsOnly)) {
+	if s.folderNames.SweepDue(s.folders.Nested + len(s.folders.Limited)) {
 		s.sweepFolders()
 	}
 	if s.principalNames.SweepDue(0) {
 		named := map[uint64]bool{}
-		for _, rules := range lists {
+		for _, rules := range append(lists, s.folderRequires) {
 			for principal := range rules.Values {
 				named[principal] = true
 			}
 		}
-		s.principalNames.Sweep(func(key uint64) bool {
-			return named[key] || len(s.folderRules.Get(key)) > 0 || s.folders.Required[key] != nil
-		})
+		s.principalNames.Sweep(func(key uint64) bool { return named[key] || len(s.folderRules.Get(key)) > 0 })
 	}
 }
 

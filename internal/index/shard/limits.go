@@ -61,19 +61,55 @@ func (q *searcher) dropEndedGrants() {
 	})
 }
 
-// wallUnmetRequirements adds to q.walls the folders that require a group which the user isn't in.
-func (q *searcher) wallUnmetRequirements() {
-	for _, required := range q.view.tree.Required {
-		if !q.principals.Has(required.Group) {
-			q.walls = append(q.walls, required.Folders...)
+// wallWidestLimits adds the widest limited folders that are closed to q.walled, so that plans leave them out.
+func (q *searcher) wallWidestLimits() {
+	t := q.view.tree
+	if q.lastLimited, q.lastIsAway = access.NoFolder, false; t.Limits == nil {
+		return
+	}
+	q.walls = q.walls[:0]
+	for _, folder := range t.Limits.Widest {
+		if q.isLimitedAway(folder) {
+			q.walls = append(q.walls, folder)
 		}
 	}
+	q.walled.Add(t, q.walls)
+}
+
+// isLimitedAway reports whether a folder's chain is closed to the user in a way that isClosed can't see: by a required group,
+// or by a wall or level beyond a parent that passes down no grants. Rows come folder by folder, so it remembers one answer.
+func (q *searcher) isLimitedAway(folder access.FolderID) bool {
+	if folder != q.lastLimited {
+		q.lastLimited, q.lastIsAway = folder, q.walkLimits(folder)
+	}
+	return q.lastIsAway
+}
+
+func (q *searcher) walkLimits(folder access.FolderID) (closed bool) {
+	t := q.view.tree
+	for range t.Size() { // links that change meanwhile could lead in a circle
+		link := t.Link(folder)
+		if link.Requires() && q.lacksAny(q.shard.folderRequires.Get(uint64(folder))) {
+			return true
+		}
+		if folder = link.Parent(); folder == access.NoFolder || int(folder) >= t.Size() {
+			return false
+		}
+		if link.IsCut() && q.isClosed(t.Position(folder)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (q *searcher) lacksAny(groups []uint64) bool {
+	return slices.ContainsFunc(groups, func(group uint64) bool { return !q.principals.Has(group) })
 }
 
 // allowsLimited ends allowsDocument for a document that requires a group, or has a viewer with an end.
 func (q *searcher) allowsLimited(doc docKey, inheritsGrant bool) bool {
 	s := q.shard
-	if slices.ContainsFunc(s.required.Get(doc), func(group uint64) bool { return !q.principals.Has(group) }) {
+	if q.lacksAny(s.required.Get(doc)) {
 		return false
 	}
 	return inheritsGrant || slices.ContainsFunc(s.viewers.Get(doc), func(viewer uint64) bool {

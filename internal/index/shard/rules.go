@@ -60,6 +60,7 @@ func (s *Shard) apply(ops []*wire.Op) error {
 
 func (s *Shard) commitRules() {
 	s.folderRules.Commit(nil)
+	s.folderRequires.Commit(func(id uint64) { s.folders.SetRequires(access.FolderID(id), len(s.folderRequires.Get(id)) > 0) })
 	refresh := func(key docKey) { s.setDoc(key, s.doc(key)) }
 	s.walls.Commit(refresh)
 	s.required.Commit(refresh)
@@ -82,7 +83,7 @@ func (s *Shard) applyToFolder(fact keys.Fact, present bool) {
 	case keys.ViewerEnd:
 		s.folderEnds.set(uint64(id), stage(access.End), fact.Until, present)
 	case keys.Requires:
-		s.folders.SetRequired(id, s.principalNames.Add(fact.Target), present)
+		s.folderRequires.Stage(uint64(id), s.principalNames.Add(fact.Target), present)
 	case keys.NoInherit:
 		s.folders.SetPrivate(id, present)
 	case keys.Parent:

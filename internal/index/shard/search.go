@@ -220,7 +220,7 @@ func (q *searcher) allowsDocument(slot *slot, st state) bool {
 	}
 	q.applyRules()
 	position := q.view.tree.Position(st.folder())
-	if q.isClosed(position) {
+	if q.isClosed(position) || q.view.tree.Limits != nil && q.isLimitedAway(st.folder()) {
 		return false
 	}
 	if st.is(hasWalls) {

@@ -90,12 +90,13 @@ type Shard struct {
 	// Written under mu, read by searches. Names give the keys that stand for them everywhere else.
 	principalNames, folderNames names.Table
 
-	folderRules *sets.Multimap // principal: folderRule
-	viewers     *sets.Multimap // docKey: principals
-	walls       *sets.Multimap // docKey: principals
-	required    *sets.Multimap // docKey: groups
-	timed       *sets.Multimap // docKey: the principals that docEnds has a time for
-	retracted   *sets.Multimap // docKey: chunks
+	folderRules    *sets.Multimap // principal: folderRule
+	folderRequires *sets.Multimap // folderID: groups
+	viewers        *sets.Multimap // docKey: principals
+	walls          *sets.Multimap // docKey: principals
+	required       *sets.Multimap // docKey: groups
+	timed          *sets.Multimap // docKey: the principals that docEnds has a time for
+	retracted      *sets.Multimap // docKey: chunks
 
 	folderEnds, docEnds ends
 
@@ -155,7 +156,7 @@ func open(dir string, space embed.Space, source Source, log *slog.Logger, tuning
 	s := &Shard{
 		dir: dir, space: space, engine: vector.EngineFor(space, tuning.inForce), source: source, log: log, tuning: tuning,
 		folderRules: sets.NewMultimap(), viewers: sets.NewMultimap(), walls: sets.NewMultimap(), retracted: sets.NewMultimap(),
-		required: sets.NewMultimap(), timed: sets.NewMultimap(), folderEnds: newEnds(), docEnds: newEnds(),
+		folderRequires: sets.NewMultimap(), required: sets.NewMultimap(), timed: sets.NewMultimap(), folderEnds: newEnds(), docEnds: newEnds(),
 		folders:   access.NewFolders(tuning.graftWork),
 		docs:      map[docKey]doc{},
 		forwarded: map[uint32][]forwarding{},

@@ -33,3 +33,20 @@ func TestWallsOnlyParentsOutlastSweepsAndPassDownNoGrant(t *testing.T) {
 	w.flush()
 	require.Equal(t, 20, w.count("user:ben", "group:staff"))
 }
+
+func TestSearchesStayFullAmongMoreLimitedFoldersThanAPlanLooksAt(t *testing.T) {
+	w := newTwin(t, 1, small)
+	w.grant("folder:top", "group:staff")
+	for i := range 300 {
+		folder := fmt.Sprint("f", i)
+		w.set("folder:"+folder, keys.Parent, "top", true)
+		w.set("folder:"+folder, keys.Requires, "group:vetted", i > 0)
+		w.fill(folder+"-", 1, in(folder))
+	}
+	w.awaitMerges()
+	require.Equal(t, 4, w.count("group:staff"))
+	hits, _ := w.check(w.query(3, "group:staff"))
+	require.Len(t, hits, 3)
+	hits, _ = w.check(w.query(100, "group:staff", "group:vetted"))
+	require.Len(t, hits, 100)
+}

@@ -25,17 +25,7 @@ func (q *searcher) markWithin() {
 	}
 	w.keys.Reset(q.shard.folderNames.AppendKeys(w.keys.Members[:0], selection.Folders))
 	w.folders.Reset(t)
-	// A folder that doesn't inherit is a root of the tree. Each pass takes in one more level of those.
-	for found := slices.Collect(t.WithKeys(&w.keys)); len(found) > 0; {
-		w.folders.Add(t, found)
-		found = found[:0]
-		for _, link := range t.WallsOnly {
-			if w.folders.Has(t.Position(link.Parent)) {
-				found = append(found, link.Private...)
-			}
-		}
-		found = slices.DeleteFunc(found, func(id access.FolderID) bool { return w.folders.Has(t.Position(id)) })
-	}
+	w.folders.AddWithPrivate(t, slices.Collect(t.WithKeys(&w.keys)))
 }
 
 // rowsWithin returns runs, in q.other, that hold every row of the part that the search has named.
