@@ -19,8 +19,9 @@ var MachineMemory = sync.OnceValue(func() uint64 {
 	return memory
 })
 
-// spareShare says that one part in so many of the memory is left for a merge, a growing heap and the cache of text.
-const spareShare = 6
+// reserve returns how much of the memory is left for the cache of text, and for what the process may take before it next looks
+// at Spare. That is a twelfth, but more of a small machine's, since a heap grows as fast there.
+func reserve(limit int) int { return max(limit/12, min(limit/6, 640<<20)) }
 
 // Spare returns how many more bytes the process may take for good, or how many it should give back if that is below zero.
 // It goes by the host and by the process's control group, either of which other nodes may share. It is 0 if it can't tell.
@@ -45,7 +46,7 @@ func Spare() int {
 }
 
 // spare takes the bytes that the host could free, and those under the limit that it could not.
-func spare(limit, available, held int) int { return min(available, limit-held) - limit/spareShare }
+func spare(limit, available, held int) int { return min(available, limit-held) - reserve(limit) }
 
 // heldByGroup returns the anonymous memory of a process's control group, or 0 if that is not known.
 func heldByGroup(self procfs.Proc) (bytes int) {

@@ -13,3 +13,8 @@ func TestLockingLeavesASixthOfTheMemory(t *testing.T) {
 	require.Zero(t, spare(0, 9000, 0), "the limit is not known")
 	require.Equal(t, -30, spare(600, 80, 530), "what must be given back")
 }
+
+func TestALargeMachineKeepsATwelfthInReserve(t *testing.T) {
+	require.Equal(t, 640<<20, reserve(6<<30))
+	require.Equal(t, 2<<30, reserve(24<<30))
+}

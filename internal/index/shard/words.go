@@ -38,6 +38,8 @@ type words struct {
 	lacking atomic.Bool
 	// damaged says that the scrub has found the index damaged, and nobody has dropped it yet.
 	damaged atomic.Bool
+	// preparing says that openWords has yet to make the index quick to search.
+	preparing atomic.Bool
 
 	// These belong to whoever has made the segment busy.
 	cold     bool              // they were written or copied while other postings filled the page cache
@@ -71,7 +73,7 @@ func (w *words) size() int {
 }
 
 // usable reports whether searches may rely on the postings.
-func (w *words) usable() bool { return !w.lacking.Load() && !w.damaged.Load() }
+func (w *words) usable() bool { return !w.lacking.Load() && !w.damaged.Load() && !w.preparing.Load() }
 
 // take makes an index the postings.
 func (w *words) take(x *inverted.Index) {

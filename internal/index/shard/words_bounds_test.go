@@ -75,3 +75,16 @@ func TestCopiesAndThenBoundsGoWhenMemoryIsShort(t *testing.T) {
 	require.False(t, w.shard.areWordsCopied())
 	require.Zero(t, w.boundsSize())
 }
+
+func TestAShardThatWasSearchedByWordsHasBoundsBeforeItIsAgain(t *testing.T) {
+	w := newTwin(t, 1, small)
+	w.fill("d", 50, in("f"))
+	w.awaitMerges()
+	require.True(t, w.shard.WithWords(func() {}))
+	require.Eventually(t, func() bool { return len(w.files(wordsMarker)) == 1 }, time.Minute, time.Millisecond)
+	for _, wasSearched := range []bool{true, false} {
+		w.restart(func() {})
+		require.Eventually(t, w.shard.hasWords, time.Minute, time.Millisecond)
+		require.Equal(t, wasSearched, w.boundsSize() > 0)
+	}
+}

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,13 +20,17 @@ import (
 // it out. The rest stays mapped, and is touched now and then. journal/postings-in-memory.md and
 // checking-postings-once.md have the figures. The codes of long vectors are copied likewise, into what memory is left.
 const (
-	// keepInterval is short, since the system can't take a copy back as it would a cached page.
-	keepInterval  = time.Second
-	touchInterval = 15 * time.Second
+	// reliefInterval is short, since the system can't take a copy back as it would a cached page.
+	reliefInterval = 250 * time.Millisecond
+	keepInterval   = time.Second
+	touchInterval  = 15 * time.Second
 	// keepMargin is what must be spare for more to be copied, so that the same part doesn't come and go.
 	keepMargin = 64 << 20
-	// Copying is done once, and soon repays its time. Touching never ends where the postings don't fit the memory.
-	keepRestFactor, touchRestFactor = 2, 9
+	// Touching never ends where the postings don't fit the memory. Copying takes no rests, since searches cost four times
+	// as much until it is done.
+	touchRestFactor = 9
+	// wordsMarker is an empty file, which tells the next process that this one was searched by words.
+	wordsMarker = "searched-by-words"
 )
 
 func (s *Shard) keepWordsCached(ctx context.Context) {
@@ -32,42 +38,33 @@ func (s *Shard) keepWordsCached(ctx context.Context) {
 	s.workers.Go(func() {
 		clock.Every(ctx, touchInterval, func() {
 			if touchDue.Swap(false) {
-				rest := resting(ctx, touchRestFactor)
-				s.eachWordsFile(func(f *segfile.File) { f.Touch(rest) })
+				duty := clock.DutyCycle{RestFactor: touchRestFactor, LongestRest: time.Second}
+				s.eachWordsFile(func(f *segfile.File) { f.Touch(func() bool { return duty.Rest(ctx) }) })
 			}
 		})
 	})
-	var relieved time.Time
-	relieve := func() {
-		relieved = time.Now()
-		s.giveBackCopies(pages.Spare)
-		s.dropBounds(pages.Spare)
-	}
-	clock.Every(ctx, keepInterval, func() {
-		relieve()
-		pause := resting(ctx, keepRestFactor)
-		rest := func() bool {
-			if time.Since(relieved) >= keepInterval { // a large file takes half a minute
-				relieve()
-			}
-			return pause()
-		}
+	for marked := false; clock.Sleep(ctx, clock.OnBeat(keepInterval)); {
 		if s.searchedByWords.Swap(false) {
-			s.keepAndBoundWords(pages.Spare, rest)
+			marked = marked || os.WriteFile(filepath.Join(s.dir, wordsMarker), nil, 0o600) == nil
+			s.keepAndBoundWords(pages.Spare, s.isRunning)
 			touchDue.Store(true)
 		}
 		if s.searchedByVector.Swap(false) {
-			s.keep(s.eachVectorsFile, pages.Spare, rest)
+			s.keep(s.eachVectorsFile, pages.Spare, s.isRunning)
 		}
-	})
+	}
 }
 
-// resting returns a function that rests for so many times as long as was worked, and reports whether to go on.
-func resting(ctx context.Context, factor int) func() bool {
-	duty := clock.DutyCycle{RestFactor: factor, LongestRest: time.Second}
-	return func() bool {
-		duty.Rest(ctx)
-		return ctx.Err() == nil
+func (s *Shard) isRunning() bool { return s.running.Err() == nil }
+
+// takeWordsMarker reports whether the last process was searched by words.
+func (s *Shard) takeWordsMarker() bool { return os.Remove(filepath.Join(s.dir, wordsMarker)) == nil }
+
+// relieveMemory gives back copies, and then bounds, whenever memory is short.
+func (s *Shard) relieveMemory(ctx context.Context) {
+	for clock.Sleep(ctx, clock.OnBeat(reliefInterval)) {
+		s.giveBackCopies(pages.Spare)
+		s.dropBounds(pages.Spare)
 	}
 }
 

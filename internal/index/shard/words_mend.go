@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"larkmoor.example/picket/internal/index/pages"
 	"larkmoor.example/picket/internal/index/segment/segfile"
 )
 
@@ -35,8 +36,13 @@ func (s *Shard) hasWords() bool {
 
 // openWords gives the loaded segments, which are busy, their saved postings. That takes a pass over the files, which
 // also brings them into the page cache, so it runs while the node loads its rules and versions.
+//
+// If searches by words are expected, they stay with the other replicas until the postings have been copied and have their
+// bounds. A busy cluster's share of them would swamp a node that lacks those.
 func (s *Shard) openWords(segments []*segment) {
+	expected := s.takeWordsMarker()
 	for _, seg := range segments {
+		seg.words().preparing.Store(expected)
 		began := time.Now()
 		if err := seg.words().open(s.running, s.wordsFile(seg), seg.Rows()); err != nil && s.running.Err() == nil {
 			s.log.Warn("a segment's postings will be made again from content", "rows", seg.Rows(), "cause", err)
@@ -44,8 +50,14 @@ func (s *Shard) openWords(segments []*segment) {
 		} else if seg.Rows() >= s.tuning.costlyRows {
 			s.log.Info("checked a segment's postings", "rows", seg.Rows(), "took", time.Since(began))
 		}
-		s.release([]*segment{seg})
 	}
+	if expected {
+		s.keepAndBoundWords(pages.Spare, s.isRunning)
+	}
+	for _, seg := range segments {
+		seg.words().preparing.Store(false)
+	}
+	s.release(segments)
 }
 
 // checkWords checks the file of a busy segment's postings, and drops them if it is damaged. It must precede a merge

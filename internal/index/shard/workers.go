@@ -22,8 +22,11 @@ func (s *Shard) startWorkers() {
 	s.running, s.stop = ctx, stop
 	s.wakes = [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)}
 	loaded := slices.Clone(s.segments)
-	s.workers.Go(func() { s.openWords(loaded) })
-	s.workers.Go(func() { s.keepWordsCached(ctx) })
+	s.workers.Go(func() {
+		s.openWords(loaded)
+		s.keepWordsCached(ctx)
+	})
+	s.workers.Go(func() { s.relieveMemory(ctx) })
 	for _, suffix := range suffixes() {
 		alarm := make(chan struct{}, 1)
 		s.alarms = append(s.alarms, alarm)
