@@ -31,7 +31,7 @@ Prefixes such as `subsid*` can't be expanded in this way, since a prefix has end
 
 **A race that `picket chaos` found.** A word's absence and its neighbours' presence are asked in two rounds. A document was indexed between them, so the answer said
 "Nothing matches clause, so it was searched as claus", above eight chunks with "clause". The checker saw only scores that no weights explained, and I first suspected the pilot and the samples.
-Now a word that the corrected answer's own results have is no typo. The checker still doesn't model corrections; its load has no misspellings.
+Now a word that the corrected answer's own results have is no typo.
 
 **A word as typed comes first.** Half the weight did not ensure that: a short chunk with two corrections beat a long one with the typed word. To make corrections light enough would
 leave them no say among the chunks that have a typed word, so "cellar subsidance" would not put the chunk with both first. Instead a chunk with any typed word earns a sixteenth

@@ -151,7 +151,7 @@ var writes = []story{
 func TestEachViolationIsCaughtAndNothingElse(t *testing.T) {
 	caught := map[Rule]bool{}
 	for _, stories := range [][]story{
-		leaks, snapshots, citations, answers, keywords, options, writes, reopenings, credentials, audits, restores,
+		leaks, snapshots, citations, answers, keywords, searchBox, options, writes, reopenings, credentials, audits, restores,
 		trials, tools, holds,
 	} {
 		for _, story := range stories {

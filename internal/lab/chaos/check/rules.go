@@ -29,6 +29,10 @@ const (
 	Scores
 	WordScores
 	BestMatches
+	Counts
+	Sorted
+	Typos
+	TypedFirst
 	Pages
 	Context
 	NoLateWrite
@@ -112,6 +116,10 @@ var rules = [ruleCount]struct {
 	Scores:          {promise: "7 full answers", says: "scores are within 0.02 of exact"},
 	WordScores:      {promise: "7 full answers", says: "scores by words follow from the visible chunks alone"},
 	BestMatches:     {promise: "7 full answers", says: "no indexed match beats a full answer's last result"},
+	Counts:          {promise: "7 full answers", says: "counts have all that is indexed, and nothing hidden", optional: true},
+	Sorted:          {promise: "7 full answers", says: "a sort is in order, and skips nothing indexed", optional: true},
+	Typos:           {promise: "7 full answers", says: "corrections follow from the visible chunks alone", optional: true},
+	TypedFirst:      {promise: "7 full answers", says: "typed words go before corrections and synonyms", optional: true},
 	Pages:           {promise: "7 full answers", says: "no page repeats a chunk, or passes max_per_document"},
 	Context:         {promise: "7 full answers", says: "context has every neighbour that is not retracted"},
 	NoLateWrite: {

@@ -49,6 +49,7 @@ type search struct {
 	view     *view
 	length   float64    // of the vector in a vector search; 0 if only the system knows it, or if words count
 	words    *wordQuery // nil in a vector search
+	typed    *wordQuery // nil unless words has corrections or synonyms besides
 	returned map[place]bool
 	scores   []float64 // exact, of what was returned
 	pages    pages
@@ -68,10 +69,15 @@ func (c *Checker) newSearch(e *history.Event, req *picketv1.SearchRequest) *sear
 func (c *Checker) judgeSearch(e *history.Event, req *picketv1.SearchRequest, resp *picketv1.SearchResponse) {
 	s := c.newSearch(e, req)
 	results, limit := resp.GetResults(), int(cmp.Or(req.GetLimit(), defaultLimit))
+	if s.words != nil {
+		s.judgeCorrections(resp)
+		s.addStandIns(resp.GetCorrections())
+	}
 	for _, r := range results {
 		s.judgeResult(r, resp)
 	}
-	bestFirst := slices.IsSortedFunc(results, func(a, b *picketv1.Result) int { return cmp.Compare(b.GetScore(), a.GetScore()) })
+	s.judgeCounts(resp)
+	bestFirst := isListed(req) || slices.IsSortedFunc(results, func(a, b *picketv1.Result) int { return cmp.Compare(b.GetScore(), a.GetScore()) })
 	c.expect(WellFormed, e, bestFirst && len(results) <= limit && (!resp.GetPartial() || !req.GetRequireComplete()),
 		"%d results for limit %d; best first: %v; partial: %v", len(results), limit, bestFirst, resp.GetPartial())
 	if e.Probe != nil {
@@ -82,7 +88,13 @@ func (c *Checker) judgeSearch(e *history.Event, req *picketv1.SearchRequest, res
 		return
 	}
 
-	if s.words != nil {
+	switch {
+	case isListed(req):
+		s.judgeListed(results, limit)
+		return
+	case s.typed != nil:
+		s.judgeTypedFirst(results)
+	case s.words != nil:
 		s.judgeRanking(results, limit)
 	}
 	short := len(results) < limit

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/cespare/xxhash/v2"
@@ -149,6 +150,7 @@ func (c *Checker) judgeCodes(e *history.Event) {
 			o.Code == connect.CodeDeadlineExceeded || // the client's own deadline, noticed by the gateway
 			o.Known() && e.Kind.IsWrite() ||
 			o.Code == connect.CodeNotFound && e.Kind == history.Get ||
+			o.Code == connect.CodeFailedPrecondition && e.Kind == history.Search && strings.Contains(o.Message, "upgrade finalize") || // gateways learn of that in turn
 			o.Code == connect.CodeAborted && e.Kind == history.List ||
 			e.Kind == history.Explain && c.pastHistory(e)
 		c.expect(Errors, e, ok, "%s answered %v, reason %q: %s", o.Gateway, o.Code, o.Reason, o.Message)

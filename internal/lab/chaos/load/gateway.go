@@ -34,6 +34,7 @@ type gateway struct {
 	picketv1connect.CredentialServiceClient
 	picketv1connect.ExportServiceClient
 	picketv1connect.RetentionServiceClient
+	picketv1connect.SynonymServiceClient
 }
 
 func newGateway(name, url string, trust *tls.Config) *gateway {
@@ -51,6 +52,7 @@ func newGateway(name, url string, trust *tls.Config) *gateway {
 		AuditServiceClient:      picketv1connect.NewAuditServiceClient(client, url, plain),
 		CredentialServiceClient: picketv1connect.NewCredentialServiceClient(client, url, plain),
 		ExportServiceClient:     picketv1connect.NewExportServiceClient(client, url, plain),
+		SynonymServiceClient:    picketv1connect.NewSynonymServiceClient(client, url, plain),
 		RetentionServiceClient:  picketv1connect.NewRetentionServiceClient(client, url, plain),
 	}
 }
@@ -109,6 +111,8 @@ func (g *gateway) send(ctx context.Context, request proto.Message) (proto.Messag
 		return g.ListDocuments(ctx, req)
 	case *picketv1.FetchDocumentsRequest:
 		return g.FetchDocuments(ctx, req)
+	case *picketv1.WriteSynonymsRequest:
+		return g.WriteSynonyms(ctx, req)
 	case *picketv1.HoldRequest:
 		return g.Hold(ctx, req)
 	case *picketv1.ReleaseHoldRequest:

@@ -165,6 +165,7 @@ func (l *Load) Run(ctx context.Context) {
 		group.Go(func() { l.probe(ctx, n) })
 	}
 	group.Go(func() { l.weighAfterRevoking(ctx) })
+	group.Go(func() { l.useSearchBox(ctx) })
 	group.Wait()
 }
 
