@@ -93,10 +93,12 @@ func (x *Index) vocabularyErasures(unwanted RowSet) (changes []segfile.Change) {
 
 // mergeVocabularies takes one group at a time, since the inputs together may have a hundred times the result's words.
 func (m *merger) mergeVocabularies(inputs []input) {
+	var merged, kept, spare vocabulary
 	for group := range 256 {
-		start := len(m.words)
+		merged = merged[:0]
 		for _, in := range inputs {
 			own := in.words.group(uint8(group))
+			kept = kept[:0]
 			for i, w := range own {
 				found := in.moves[w.Row] != 0
 				if !found {
@@ -104,13 +106,28 @@ func (m *merger) mergeVocabularies(inputs []input) {
 				}
 				if found {
 					w.Row = in.moves[w.Row] - 1
-					m.words = append(m.words, w)
+					kept = append(kept, w)
 				}
 			}
-			m.pace.step(16 * len(own))
+			merged, spare = appendUnion(spare[:0], merged, kept), merged
+			m.pace.step(4 * len(merged))
 		}
-		m.words = m.words[:start+len(m.words[start:].sorted())]
+		m.words = append(m.words, merged...)
 	}
+}
+
+func appendUnion(to, a, b vocabulary) vocabulary {
+	for len(a) > 0 && len(b) > 0 {
+		switch order := a[0].Compare(&b[0]); {
+		case order < 0:
+			to, a = append(to, a[0]), a[1:]
+		case order > 0:
+			to, b = append(to, b[0]), b[1:]
+		default:
+			b = b[1:]
+		}
+	}
+	return append(append(to, a...), b...)
 }
 
 // A wordSet has the hashes of the words that a builder has met. It is asked about every word of every chunk, for which a map is too slow.
