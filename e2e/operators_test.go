@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -133,5 +134,22 @@ func TestOperatorsAgreeWithANaiveTwin(t *testing.T) {
 		_, err := s.Search(s.ctx(), &pb.SearchRequest{User: "bo", Text: strings.Join(each(65, "w%d"), " OR ")})
 		refused(t, err, connect.CodeInvalidArgument, "up to 64 terms")
 		require.Regexp(t, `(?s)Searched as inund\* AND NOT cargo.*inundation`, picket(t, "search", "--dir", c.Dir, "--user", "bo", "inund* -cargo"))
+	})
+
+	t.Run("a search that would read every chunk is refused", func(t *testing.T) {
+		s := s.in(t)
+		s.texts("cy", s.share("cy", doc("long", slices.Repeat([]string{"insurance"}, 5000)...))...)
+		for _, sort := range []string{"", "opened:desc"} {
+			_, err := s.Search(s.ctx(), &pb.SearchRequest{User: "cy", Text: `insurer -"insurance"`, Sort: sort})
+			refused(t, err, connect.CodeInvalidArgument, "too many chunks")
+		}
+	})
+
+	t.Run("in the console", func(t *testing.T) {
+		b := openTab(t, findBrowser(t))
+		b.visit(consoleLink(t, c) + "&user=bo&q=" + url.QueryEscape("flo* -cargo claimant:Kowalski"))
+		b.shows(".result h3", "1")
+		b.shows(".result mark", "flood")
+		b.mentions("body", "Searched as flo* AND NOT cargo AND claimant:Kowalski.")
 	})
 }

@@ -47,7 +47,9 @@ func TestSynonyms(t *testing.T) {
 	s.put(ofLine("hidden", "aviation", "A secret vehicle"))
 	s.texts("ana", s.share("ana", ofLine("a", "motor", "Vehicles, vehicles"), ofLine("b", "home", "A wall was hit by one of the neighbour's cars"),
 		ofLine("c", "motor", "A third-party claim"), ofLine("d", "home", "The third of the party walls"), doc("e", "A licence"), doc("f", "Lisense"))...)
-	run := func(args ...string) (string, error) { return rig.Run(t, append([]string{"synonyms", args[0], "--dir", c.Dir}, args[1:]...)...) }
+	run := func(args ...string) (string, error) {
+		return rig.Run(t, append([]string{"synonyms", args[0], "--dir", c.Dir}, args[1:]...)...)
+	}
 	says := func(want string, args ...string) {
 		t.Helper()
 		out, err := run(args...)

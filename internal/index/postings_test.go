@@ -67,3 +67,22 @@ func TestANodeWithoutPostingsSearchesByVectorAndRefusesWords(t *testing.T) {
 	require.Equal(t, 10, found)
 	require.FileExists(t, saved[0])
 }
+
+// This process has no record of the cluster's protocol, so its nodes write the last format.
+func TestPostingsOfTheLastFormatAnswerNoPrefix(t *testing.T) {
+	w := newWorld(t)
+	blob := sealer.Encode(1, &picketv1.Document{Id: "a", Chunks: []*picketv1.Chunk{{Text: "text"}}})
+	w.send(blob, shard0...)
+	w.save("a", &wire.Version{Number: 1, Content: 1, Chunks: 1})
+	w.caughtUp(shard0...)
+	req := &wire.ShardSearchRequest{
+		Keywords: &wire.Keywords{Query: keyword.Parse("text").Encode(keyword.Parse("text").Weigh(nil))},
+		Limit:    10, Floor: -2, Principals: [][]byte{[]byte("user:ana")},
+	}
+	var resp wire.ShardSearchResponse
+	require.NoError(t, w.peers[shard0[0]].Call(w.Context(), wire.MethodSearch, req, &resp))
+	require.True(t, len(resp.Candidates) == 1 && resp.OutdatedPostings)
+
+	req.Keywords.NeedsCurrentPostings = true
+	require.Equal(t, refusal.CatchingUp, refusal.ReasonOf(w.peers[shard0[0]].Call(w.Context(), wire.MethodSearch, req, &resp)))
+}

@@ -127,7 +127,7 @@ func (m *Merge) run(ctx context.Context, path string) (*Index, error) {
 	if err := w.run(ctx, m); err != nil {
 		return nil, err
 	}
-	if err := w.commit(); err != nil {
+	if err := w.file.Commit(); err != nil {
 		return nil, err
 	}
 	return Open(ctx, path)
@@ -207,6 +207,9 @@ func (m *merger) run(ctx context.Context, of *Merge) error {
 		if err := m.failure(ctx); err != nil {
 			return err
 		}
+	}
+	if m.file != nil {
+		m.endBody()
 	}
 	if !m.outdated {
 		m.mergeVocabularies(of.inputs)

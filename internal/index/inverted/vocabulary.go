@@ -91,8 +91,12 @@ func (x *Index) vocabularyErasures(unwanted RowSet) (changes []segfile.Change) {
 	return changes
 }
 
-// mergeVocabularies takes one group at a time, since the inputs together may have a hundred times the result's words.
+// mergeVocabularies takes one group at a time, so a merge into a file needs little memory however many words there are.
 func (m *merger) mergeVocabularies(inputs []input) {
+	if m.file != nil {
+		m.file.Grow()
+		defer m.file.EndGrown()
+	}
 	var merged, kept, spare vocabulary
 	for group := range 256 {
 		merged = merged[:0]
@@ -112,7 +116,11 @@ func (m *merger) mergeVocabularies(inputs []input) {
 			merged, spare = appendUnion(spare[:0], merged, kept), merged
 			m.pace.step(4 * len(merged))
 		}
-		m.words = append(m.words, merged...)
+		if m.file != nil {
+			m.file.Append(segfile.Bytes(merged))
+		} else {
+			m.words = append(m.words, merged...)
+		}
 	}
 }
 

@@ -79,9 +79,10 @@ func (w *writer) index() *Index {
 	return x
 }
 
-// commit ends a writer that has a file.
-func (w *writer) commit() error {
+// endBody follows the last list of a writer that has a file. It writes all the other arrays but the vocabulary.
+func (w *writer) endBody() {
 	w.finish()
 	w.file.Append(w.body)
-	return w.file.CommitGrown(w.appendArray(w.laterArrays(w.directory))...)
+	w.file.EndGrown()
+	w.file.Add(w.laterArrays(w.directory)...)
 }

@@ -132,6 +132,7 @@ func (q *Query) TakesSimilar() bool {
 // Evidence is what a wording says of a condition.
 type Evidence uint8
 
+// They rise in strength.
 const (
 	// Refuted means that the condition doesn't hold.
 	Refuted Evidence = iota

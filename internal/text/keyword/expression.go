@@ -18,6 +18,7 @@ type Expr struct {
 // An Op is the kind of an Expr.
 type Op uint8
 
+// The first two have no operands.
 const (
 	// Words is plain text, which matches as it would by itself.
 	Words Op = iota

@@ -137,7 +137,7 @@ func (p *parser) choice(field string, depth int) *Expr {
 	for p.take(orToken) {
 		operands = append(operands, p.both(field, depth))
 	}
-	return combine(Or, operands...)
+	return join(Or, operands)
 }
 
 func (p *parser) both(field string, depth int) *Expr {
@@ -145,7 +145,26 @@ func (p *parser) both(field string, depth int) *Expr {
 	for p.take(andToken) {
 		operands = append(operands, p.operand(field, depth))
 	}
-	return combine(And, operands...)
+	return join(And, operands)
+}
+
+func join(op Op, operands []*Expr) *Expr {
+	for i := 0; i < len(operands) && len(operands) > 1; i++ {
+		operands[i] = keptTogether(operands[i])
+	}
+	return combine(op, operands...)
+}
+
+// keptTogether makes a phrase of an operand that is several words without a space, so that -third-party spares "third".
+func keptTogether(e *Expr) *Expr {
+	if e.Op != Words || isKey(e.Field) || strings.ContainsAny(e.Text, `" `) {
+		return e
+	}
+	terms := slices.DeleteFunc(Parse(e.Text).Terms, func(t QueryTerm) bool { return t.half || t.joined })
+	if len(terms) > 1 {
+		e.Text = `"` + e.Text + `"`
+	}
+	return e
 }
 
 func (p *parser) operand(field string, depth int) *Expr {
@@ -160,9 +179,9 @@ func (p *parser) operand(field string, depth int) *Expr {
 	case andToken, orToken, closeToken:
 		return p.fail(errDangling)
 	case notToken, minusToken:
-		return &Expr{Op: Not, Operands: []*Expr{p.operand(field, depth+1)}}
+		return &Expr{Op: Not, Operands: []*Expr{keptTogether(p.operand(field, depth+1))}}
 	case fieldToken:
-		return p.operand(t.text, depth+1)
+		return keptTogether(p.operand(t.text, depth+1))
 	case openToken:
 		e := p.sequence(field, depth+1)
 		if !p.take(closeToken) {

@@ -44,7 +44,8 @@ func TestOperatorsAreParsed(t *testing.T) {
 		"flood NOT GDPR":                   "flood AND NOT GDPR",
 		"洪水　ＡＮＤ　地震":                        "洪水 AND 地震",
 		"SHALL NOT BE LIABLE -cargo":       "(SHALL OR not OR BE OR LIABLE) AND NOT cargo",
-		"-cargo":                           "NOT cargo",
+		"cover -third-party 洪水 OR 保险公司":    `cover AND NOT "third-party" AND (洪水 OR "保险公司")`,
+		"-cargo": "NOT cargo",
 	} {
 		e, unread, err := ParseOperators(text)
 		require.NoError(t, err)
@@ -151,7 +152,7 @@ func TestAPrefixCoversOnlyTermsWhoseEveryFormHasIt(t *testing.T) {
 	byTerm := map[Term][]Word{}
 	r := NewReader()
 	defer r.Close()
-	for root := range strings.FieldsSeq("insur subsid hop dy ly sk possib nob ab relat real depend happ sing ug agre general commun sensit condit") {
+	for root := range strings.FieldsSeq("insur subsid hop dy ly sk possib nob ab relat real depend happ sing ug agree general commun sensit condit") {
 		for ending := range strings.FieldsSeq("a e ed ing ping s es ies ied y ly le ility ilities ence ency ance ation ational ization ivity iness ate al ous") {
 			r.Read("", root+ending)
 			for _, w := range r.AppendWords(nil, func(uint64) bool { return true }) {

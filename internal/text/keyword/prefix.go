@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
 )
@@ -141,10 +142,12 @@ func (p Posting) Join(other Posting) Posting {
 func (c *Condition) eachWithPrefix(t *analyzed, do func(*word, *Word)) {
 	for _, ws := range [...][]word{t.words, t.second.words} {
 		for i := range ws {
-			if w := &ws[i]; w.isListed() {
-				if listed := w.listed(t.text); c.MayBegin(&listed) && strings.HasPrefix(w.folded(t.text), c.Prefix) {
-					do(w, new(listed))
-				}
+			w := &ws[i]
+			if first := t.text[w.start]; !w.isListed() || first < utf8.RuneSelf && first|0x20 != c.Prefix[0] {
+				continue
+			}
+			if strings.HasPrefix(w.folded(t.text), c.Prefix) {
+				do(w, new(w.listed(t.text)))
 			}
 		}
 	}

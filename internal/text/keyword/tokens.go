@@ -150,7 +150,8 @@ func (t token) isStopWord() bool {
 // readCapitalsAsWords makes words of each AND, OR and NOT within a clause in capitals. That is a run of tokens without
 // small letters, in which two words stand side by side.
 func readCapitalsAsWords(tokens []token) {
-	for start, end := 0, 0; start < len(tokens); start = end + 1 {
+	var end int
+	for start := 0; start < len(tokens); start = end + 1 {
 		isClause := false
 		for end = start; end < len(tokens) && !tokens[end].hasSmallLetter(); end++ {
 			isClause = isClause || end > start && tokens[end-1].isInCapitals() && tokens[end].isInCapitals()
