@@ -6,7 +6,7 @@ NODE_MODULES := e2e/typescript/node_modules
 TSC := npx --yes --package typescript@7.1.2 tsc
 PYTHON_TOOLS := $(CURDIR)/bin/python/bin
 RUFF_ARGS := --no-cache --config clients/python/pyproject.toml clients/python examples
-SCRIPTS := faults internal/lab/imports
+SCRIPTS := faults internal/lab/imports peers
 CONCURRENT := audit/... base/admission cluster/... consistency/... fanout node store store/feed store/raftlog store/replica text/embed/endpoint \
 	gateway gateway/audit gateway/credential gateway/lanes gateway/read/... gateway/sockets gateway/write \
 	index index/access index/blobstore index/names index/pages index/segment/... index/sets
@@ -49,6 +49,7 @@ faults: python
 	$(PYTHON_TOOLS)/ruff check --no-cache --config faults/ruff.toml $(SCRIPTS)
 	$(PYTHON_TOOLS)/ruff format --check --no-cache --config faults/ruff.toml $(SCRIPTS)
 	$(PYTHON_TOOLS)/mypy --strict --cache-dir bin/mypy faults/run.py faults/lib.py internal/lab/imports
+	$(PYTHON_TOOLS)/mypy --strict --ignore-missing-imports --cache-dir bin/mypy peers
 	-$(MAKE) bin/picket-bf3c720
 	PREVIOUS=$(CURDIR)/bin/picket-bf3c720 $(PYTHON_TOOLS)/python faults/run.py
 
