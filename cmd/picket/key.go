@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -44,6 +46,11 @@ func createKeyCommand() *cobra.Command {
 	}
 	scopes := addScopeFlag(cmd)
 	user := cmd.Flags().String("user", "", "let the key search only as this user")
+	to := &picketv1.Confinement{}
+	cmd.Flags().StringArrayVar(&to.Prefixes, "prefix", nil, "let it change only documents and folders whose ids begin with this; may be repeated")
+	cmd.Flags().StringArrayVar(&to.Folders, "folder", nil, "let it change only this folder and what lies below it; may be repeated")
+	cmd.Flags().StringVar(&to.Source, "source", "", "with --prefix or --folder, the one source that it may load as (default NAME)")
+	cmd.MarkFlagsMutuallyExclusive("prefix", "folder")
 	return withCredentials(cmd, func(service credentials, args []string) error {
 		if cmd.Flags().Changed("user") && (*user == "" || strings.HasPrefix(*user, "user:")) {
 			return fmt.Errorf("--user %q must be a name, such as ana", *user)
@@ -52,9 +59,15 @@ func createKeyCommand() *cobra.Command {
 			return fmt.Errorf("standard output is closed or is %s, and a key's secret is printed only once; no key was made", os.DevNull)
 		}
 		req := &picketv1.CreateKeyRequest{Name: args[0], Scopes: *scopes, User: *user, RequestId: rand.Text()}
+		if slices.ContainsFunc([]string{"prefix", "folder", "source"}, cmd.Flags().Changed) {
+			req.Confinement = to
+		}
 		made, err := service.CreateKey(cmd.Context(), req)
 		if err != nil {
 			return err
+		}
+		if req.Confinement != nil && !made.Confined {
+			return revokeLostKey(cmd.Context(), service, req.Name, errors.New("the gateway's release can't confine a key"))
 		}
 		surviveClosedPipes()
 		if _, err := fmt.Fprintln(cmd.OutOrStdout(), made.Secret); err != nil {
@@ -112,6 +125,11 @@ func listKeysCommand() *cobra.Command {
 			rights := strings.Join(key.Scopes, ",")
 			if key.User != "" {
 				rights += fmt.Sprintf(" as %q", key.User)
+			}
+			if to := key.Confinement; len(to.GetFolders()) > 0 {
+				rights += fmt.Sprintf(" in the folders %q, as the source %s", to.Folders, to.Source)
+			} else if to != nil {
+				rights += fmt.Sprintf(" for the prefixes %q, as the source %s", to.Prefixes, to.Source)
 			}
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", key.Name, rights, key.Created.AsTime().Format(time.RFC3339), state)
 		}

@@ -16,6 +16,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/quorum"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/calls"
+	"larkmoor.example/picket/internal/gateway/confine"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/view"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -38,6 +39,9 @@ func (g *gateway) authorize(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		ctx = g.writes.AskOtherStore(view.ShareStamps(ctx), call, req.Any())
 		if err := g.confirmCaller(ctx, procedure); err != nil {
+			return nil, err
+		}
+		if err := confine.Check(ctx, who, req.Any(), g.View); err != nil {
 			return nil, err
 		}
 		return next(ctx, req)

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"larkmoor.example/picket/internal/gateway/adapters/scim"
+	"larkmoor.example/picket/internal/gateway/confine"
 	"larkmoor.example/picket/internal/gateway/credential"
 )
 
@@ -12,6 +13,9 @@ func (g *gateway) directory() http.Handler {
 	serve := g.writes.Directory()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		err := g.confirmCaller(r.Context(), credential.SCIMPath)
+		if err == nil {
+			err = confine.Check(r.Context(), credential.Of(r.Context()), r, g.View)
+		}
 		if secrets := g.secrets.Recent(r.Context()); err == nil && secrets.Foreign {
 			err = secrets.Refusal()
 		}

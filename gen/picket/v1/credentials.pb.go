@@ -33,6 +33,7 @@ type Key struct {
 	Created       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=created,proto3" json:"created,omitempty"`
 	Revoked       bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	User          string                 `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
+	Confinement   *Confinement           `protobuf:"bytes,6,opt,name=confinement,proto3" json:"confinement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +103,77 @@ func (x *Key) GetUser() string {
 	return ""
 }
 
+func (x *Key) GetConfinement() *Confinement {
+	if x != nil {
+		return x.Confinement
+	}
+	return nil
+}
+
+// What a key may change. It has either prefixes or folders, and up to 100. It doesn't limit what the key may list.
+type Confinement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The documents and folders whose ids begin with one of these. "marine/" also covers the folder "marine".
+	Prefixes []string `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// These folders, all that lies below them, and unused ids that the key files there. They have no "folder:".
+	Folders []string `protobuf:"bytes,2,rep,name=folders,proto3" json:"folders,omitempty"`
+	// The one source that its loads may name; the key's name if unset.
+	Source        string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confinement) Reset() {
+	*x = Confinement{}
+	mi := &file_picket_v1_credentials_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confinement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confinement) ProtoMessage() {}
+
+func (x *Confinement) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_credentials_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confinement.ProtoReflect.Descriptor instead.
+func (*Confinement) Descriptor() ([]byte, []int) {
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Confinement) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *Confinement) GetFolders() []string {
+	if x != nil {
+		return x.Folders
+	}
+	return nil
+}
+
+func (x *Confinement) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 type CreateKeyRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -109,14 +181,16 @@ type CreateKeyRequest struct {
 	// Optional. A repeat with the same random id, of at least 16 characters, gets the same secret.
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Optional. The key then searches only as this user, and its one scope must be search.
-	User          string `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
+	User string `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
+	// Optional, and for good. The scopes must then be among documents, permissions and lift.
+	Confinement   *Confinement `protobuf:"bytes,5,opt,name=confinement,proto3" json:"confinement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_picket_v1_credentials_proto_msgTypes[1]
+	mi := &file_picket_v1_credentials_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -128,7 +202,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_credentials_proto_msgTypes[1]
+	mi := &file_picket_v1_credentials_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -141,7 +215,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{1}
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -172,18 +246,27 @@ func (x *CreateKeyRequest) GetUser() string {
 	return ""
 }
 
+func (x *CreateKeyRequest) GetConfinement() *Confinement {
+	if x != nil {
+		return x.Confinement
+	}
+	return nil
+}
+
 type CreateKeyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What goes after "Bearer".
-	Secret        string `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
-	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Secret string `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	Token  string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// The key has the request's confinement. A gateway of a release without that leaves this unset: revoke such a key.
+	Confined      bool `protobuf:"varint,3,opt,name=confined,proto3" json:"confined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateKeyResponse) Reset() {
 	*x = CreateKeyResponse{}
-	mi := &file_picket_v1_credentials_proto_msgTypes[2]
+	mi := &file_picket_v1_credentials_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +278,7 @@ func (x *CreateKeyResponse) String() string {
 func (*CreateKeyResponse) ProtoMessage() {}
 
 func (x *CreateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_credentials_proto_msgTypes[2]
+	mi := &file_picket_v1_credentials_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +291,7 @@ func (x *CreateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyResponse.ProtoReflect.Descriptor instead.
 func (*CreateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{2}
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CreateKeyResponse) GetSecret() string {
@@ -225,6 +308,13 @@ func (x *CreateKeyResponse) GetToken() string {
 	return ""
 }
 
+func (x *CreateKeyResponse) GetConfined() bool {
+	if x != nil {
+		return x.Confined
+	}
+	return false
+}
+
 type RevokeKeyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -234,7 +324,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_picket_v1_credentials_proto_msgTypes[3]
+	mi := &file_picket_v1_credentials_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +336,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_credentials_proto_msgTypes[3]
+	mi := &file_picket_v1_credentials_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +349,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{3}
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -278,7 +368,7 @@ type RevokeKeyResponse struct {
 
 func (x *RevokeKeyResponse) Reset() {
 	*x = RevokeKeyResponse{}
-	mi := &file_picket_v1_credentials_proto_msgTypes[4]
+	mi := &file_picket_v1_credentials_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +380,7 @@ func (x *RevokeKeyResponse) String() string {
 func (*RevokeKeyResponse) ProtoMessage() {}
 
 func (x *RevokeKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_credentials_proto_msgTypes[4]
+	mi := &file_picket_v1_credentials_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +393,7 @@ func (x *RevokeKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyResponse.ProtoReflect.Descriptor instead.
 func (*RevokeKeyResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{4}
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RevokeKeyResponse) GetToken() string {
@@ -324,7 +414,7 @@ type SetKeyScopesRequest struct {
 
 func (x *SetKeyScopesRequest) Reset() {
 	*x = SetKeyScopesRequest{}
-	mi := &file_picket_v1_credentials_proto_msgTypes[5]
+	mi := &file_picket_v1_credentials_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +426,7 @@ func (x *SetKeyScopesRequest) String() string {
 func (*SetKeyScopesRequest) ProtoMessage() {}
 
 func (x *SetKeyScopesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_credentials_proto_msgTypes[5]
+	mi := &file_picket_v1_credentials_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +439,7 @@ func (x *SetKeyScopesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetKeyScopesRequest.ProtoReflect.Descriptor instead.
 func (*SetKeyScopesRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{5}
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetKeyScopesRequest) GetName() string {
@@ -375,7 +465,7 @@ type SetKeyScopesResponse struct {
 
 func (x *SetKeyScopesResponse) Reset() {
 	*x = SetKeyScopesResponse{}
-	mi := &file_picket_v1_credentials_proto_msgTypes[6]
+	mi := &file_picket_v1_credentials_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +477,7 @@ func (x *SetKeyScopesResponse) String() string {
 func (*SetKeyScopesResponse) ProtoMessage() {}
 
 func (x *SetKeyScopesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_credentials_proto_msgTypes[6]
+	mi := &file_picket_v1_credentials_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +490,7 @@ func (x *SetKeyScopesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetKeyScopesResponse.ProtoReflect.Descriptor instead.
 func (*SetKeyScopesResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{6}
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetKeyScopesResponse) GetToken() string {
@@ -418,7 +508,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_picket_v1_credentials_proto_msgTypes[7]
+	mi := &file_picket_v1_credentials_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +520,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_credentials_proto_msgTypes[7]
+	mi := &file_picket_v1_credentials_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +533,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{7}
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{8}
 }
 
 type ListKeysResponse struct {
@@ -456,7 +546,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_picket_v1_credentials_proto_msgTypes[8]
+	mi := &file_picket_v1_credentials_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +558,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_credentials_proto_msgTypes[8]
+	mi := &file_picket_v1_credentials_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +571,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{8}
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -521,7 +611,7 @@ type SignIn struct {
 
 func (x *SignIn) Reset() {
 	*x = SignIn{}
-	mi := &file_picket_v1_credentials_proto_msgTypes[9]
+	mi := &file_picket_v1_credentials_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +623,7 @@ func (x *SignIn) String() string {
 func (*SignIn) ProtoMessage() {}
 
 func (x *SignIn) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_credentials_proto_msgTypes[9]
+	mi := &file_picket_v1_credentials_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +636,7 @@ func (x *SignIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignIn.ProtoReflect.Descriptor instead.
 func (*SignIn) Descriptor() ([]byte, []int) {
-	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{9}
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SignIn) GetIssuer() string {
@@ -608,7 +698,7 @@ type SetSignInRequest struct {
 
 func (x *SetSignInRequest) Reset() {
 	*x = SetSignInRequest{}
-	mi := &file_picket_v1_credentials_proto_msgTypes[10]
+	mi := &file_picket_v1_credentials_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +710,7 @@ func (x *SetSignInRequest) String() string {
 func (*SetSignInRequest) ProtoMessage() {}
 
 func (x *SetSignInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_credentials_proto_msgTypes[10]
+	mi := &file_picket_v1_credentials_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +723,7 @@ func (x *SetSignInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSignInRequest.ProtoReflect.Descriptor instead.
 func (*SetSignInRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{10}
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetSignInRequest) GetSignIn() *SignIn {
@@ -652,7 +742,7 @@ type SetSignInResponse struct {
 
 func (x *SetSignInResponse) Reset() {
 	*x = SetSignInResponse{}
-	mi := &file_picket_v1_credentials_proto_msgTypes[11]
+	mi := &file_picket_v1_credentials_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +754,7 @@ func (x *SetSignInResponse) String() string {
 func (*SetSignInResponse) ProtoMessage() {}
 
 func (x *SetSignInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_credentials_proto_msgTypes[11]
+	mi := &file_picket_v1_credentials_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +767,7 @@ func (x *SetSignInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSignInResponse.ProtoReflect.Descriptor instead.
 func (*SetSignInResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{11}
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetSignInResponse) GetToken() string {
@@ -695,7 +785,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_picket_v1_credentials_proto_msgTypes[12]
+	mi := &file_picket_v1_credentials_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +797,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_credentials_proto_msgTypes[12]
+	mi := &file_picket_v1_credentials_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +810,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{12}
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{13}
 }
 
 type WhoAmIResponse struct {
@@ -729,14 +819,15 @@ type WhoAmIResponse struct {
 	Caller string   `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
 	Scopes []string `protobuf:"bytes,2,rep,name=scopes,proto3" json:"scopes,omitempty"`
 	// Set for staff and for a user's key, which search only as this user.
-	User          string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	User          string       `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	Confinement   *Confinement `protobuf:"bytes,4,opt,name=confinement,proto3" json:"confinement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_picket_v1_credentials_proto_msgTypes[13]
+	mi := &file_picket_v1_credentials_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +839,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_credentials_proto_msgTypes[13]
+	mi := &file_picket_v1_credentials_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +852,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{13}
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WhoAmIResponse) GetCaller() string {
@@ -785,6 +876,13 @@ func (x *WhoAmIResponse) GetUser() string {
 	return ""
 }
 
+func (x *WhoAmIResponse) GetConfinement() *Confinement {
+	if x != nil {
+		return x.Confinement
+	}
+	return nil
+}
+
 type CreateConsoleLinkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -793,7 +891,7 @@ type CreateConsoleLinkRequest struct {
 
 func (x *CreateConsoleLinkRequest) Reset() {
 	*x = CreateConsoleLinkRequest{}
-	mi := &file_picket_v1_credentials_proto_msgTypes[14]
+	mi := &file_picket_v1_credentials_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +903,7 @@ func (x *CreateConsoleLinkRequest) String() string {
 func (*CreateConsoleLinkRequest) ProtoMessage() {}
 
 func (x *CreateConsoleLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_credentials_proto_msgTypes[14]
+	mi := &file_picket_v1_credentials_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +916,7 @@ func (x *CreateConsoleLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateConsoleLinkRequest.ProtoReflect.Descriptor instead.
 func (*CreateConsoleLinkRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{14}
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{15}
 }
 
 type CreateConsoleLinkResponse struct {
@@ -831,7 +929,7 @@ type CreateConsoleLinkResponse struct {
 
 func (x *CreateConsoleLinkResponse) Reset() {
 	*x = CreateConsoleLinkResponse{}
-	mi := &file_picket_v1_credentials_proto_msgTypes[15]
+	mi := &file_picket_v1_credentials_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +941,7 @@ func (x *CreateConsoleLinkResponse) String() string {
 func (*CreateConsoleLinkResponse) ProtoMessage() {}
 
 func (x *CreateConsoleLinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_credentials_proto_msgTypes[15]
+	mi := &file_picket_v1_credentials_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +954,7 @@ func (x *CreateConsoleLinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateConsoleLinkResponse.ProtoReflect.Descriptor instead.
 func (*CreateConsoleLinkResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{15}
+	return file_picket_v1_credentials_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreateConsoleLinkResponse) GetUrl() string {
@@ -870,22 +968,29 @@ var File_picket_v1_credentials_proto protoreflect.FileDescriptor
 
 const file_picket_v1_credentials_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpicket/v1/credentials.proto\x12\tpicket.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x95\x01\n" +
+	"\x1bpicket/v1/credentials.proto\x12\tpicket.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcf\x01\n" +
 	"\x03Key\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06scopes\x18\x02 \x03(\tR\x06scopes\x124\n" +
 	"\acreated\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x12\n" +
-	"\x04user\x18\x05 \x01(\tR\x04user\"q\n" +
+	"\x04user\x18\x05 \x01(\tR\x04user\x128\n" +
+	"\vconfinement\x18\x06 \x01(\v2\x16.picket.v1.ConfinementR\vconfinement\"[\n" +
+	"\vConfinement\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\tR\bprefixes\x12\x18\n" +
+	"\afolders\x18\x02 \x03(\tR\afolders\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\tR\x06source\"\xab\x01\n" +
 	"\x10CreateKeyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06scopes\x18\x02 \x03(\tR\x06scopes\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x12\n" +
-	"\x04user\x18\x04 \x01(\tR\x04user\"A\n" +
+	"\x04user\x18\x04 \x01(\tR\x04user\x128\n" +
+	"\vconfinement\x18\x05 \x01(\v2\x16.picket.v1.ConfinementR\vconfinement\"]\n" +
 	"\x11CreateKeyResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"&\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
+	"\bconfined\x18\x03 \x01(\bR\bconfined\"&\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\")\n" +
 	"\x11RevokeKeyResponse\x12\x14\n" +
@@ -912,11 +1017,12 @@ const file_picket_v1_credentials_proto_rawDesc = "" +
 	"\asign_in\x18\x01 \x01(\v2\x11.picket.v1.SignInR\x06signIn\")\n" +
 	"\x11SetSignInResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\x0f\n" +
-	"\rWhoAmIRequest\"T\n" +
+	"\rWhoAmIRequest\"\x8e\x01\n" +
 	"\x0eWhoAmIResponse\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x16\n" +
 	"\x06scopes\x18\x02 \x03(\tR\x06scopes\x12\x12\n" +
-	"\x04user\x18\x03 \x01(\tR\x04user\"\x1a\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x128\n" +
+	"\vconfinement\x18\x04 \x01(\v2\x16.picket.v1.ConfinementR\vconfinement\"\x1a\n" +
 	"\x18CreateConsoleLinkRequest\"-\n" +
 	"\x19CreateConsoleLinkResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url2\xa0\x04\n" +
@@ -941,50 +1047,54 @@ func file_picket_v1_credentials_proto_rawDescGZIP() []byte {
 	return file_picket_v1_credentials_proto_rawDescData
 }
 
-var file_picket_v1_credentials_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_picket_v1_credentials_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_picket_v1_credentials_proto_goTypes = []any{
 	(*Key)(nil),                       // 0: picket.v1.Key
-	(*CreateKeyRequest)(nil),          // 1: picket.v1.CreateKeyRequest
-	(*CreateKeyResponse)(nil),         // 2: picket.v1.CreateKeyResponse
-	(*RevokeKeyRequest)(nil),          // 3: picket.v1.RevokeKeyRequest
-	(*RevokeKeyResponse)(nil),         // 4: picket.v1.RevokeKeyResponse
-	(*SetKeyScopesRequest)(nil),       // 5: picket.v1.SetKeyScopesRequest
-	(*SetKeyScopesResponse)(nil),      // 6: picket.v1.SetKeyScopesResponse
-	(*ListKeysRequest)(nil),           // 7: picket.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),          // 8: picket.v1.ListKeysResponse
-	(*SignIn)(nil),                    // 9: picket.v1.SignIn
-	(*SetSignInRequest)(nil),          // 10: picket.v1.SetSignInRequest
-	(*SetSignInResponse)(nil),         // 11: picket.v1.SetSignInResponse
-	(*WhoAmIRequest)(nil),             // 12: picket.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),            // 13: picket.v1.WhoAmIResponse
-	(*CreateConsoleLinkRequest)(nil),  // 14: picket.v1.CreateConsoleLinkRequest
-	(*CreateConsoleLinkResponse)(nil), // 15: picket.v1.CreateConsoleLinkResponse
-	(*timestamppb.Timestamp)(nil),     // 16: google.protobuf.Timestamp
+	(*Confinement)(nil),               // 1: picket.v1.Confinement
+	(*CreateKeyRequest)(nil),          // 2: picket.v1.CreateKeyRequest
+	(*CreateKeyResponse)(nil),         // 3: picket.v1.CreateKeyResponse
+	(*RevokeKeyRequest)(nil),          // 4: picket.v1.RevokeKeyRequest
+	(*RevokeKeyResponse)(nil),         // 5: picket.v1.RevokeKeyResponse
+	(*SetKeyScopesRequest)(nil),       // 6: picket.v1.SetKeyScopesRequest
+	(*SetKeyScopesResponse)(nil),      // 7: picket.v1.SetKeyScopesResponse
+	(*ListKeysRequest)(nil),           // 8: picket.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 9: picket.v1.ListKeysResponse
+	(*SignIn)(nil),                    // 10: picket.v1.SignIn
+	(*SetSignInRequest)(nil),          // 11: picket.v1.SetSignInRequest
+	(*SetSignInResponse)(nil),         // 12: picket.v1.SetSignInResponse
+	(*WhoAmIRequest)(nil),             // 13: picket.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),            // 14: picket.v1.WhoAmIResponse
+	(*CreateConsoleLinkRequest)(nil),  // 15: picket.v1.CreateConsoleLinkRequest
+	(*CreateConsoleLinkResponse)(nil), // 16: picket.v1.CreateConsoleLinkResponse
+	(*timestamppb.Timestamp)(nil),     // 17: google.protobuf.Timestamp
 }
 var file_picket_v1_credentials_proto_depIdxs = []int32{
-	16, // 0: picket.v1.Key.created:type_name -> google.protobuf.Timestamp
-	0,  // 1: picket.v1.ListKeysResponse.keys:type_name -> picket.v1.Key
-	9,  // 2: picket.v1.ListKeysResponse.sign_in:type_name -> picket.v1.SignIn
-	9,  // 3: picket.v1.SetSignInRequest.sign_in:type_name -> picket.v1.SignIn
-	1,  // 4: picket.v1.CredentialService.CreateKey:input_type -> picket.v1.CreateKeyRequest
-	3,  // 5: picket.v1.CredentialService.RevokeKey:input_type -> picket.v1.RevokeKeyRequest
-	5,  // 6: picket.v1.CredentialService.SetKeyScopes:input_type -> picket.v1.SetKeyScopesRequest
-	7,  // 7: picket.v1.CredentialService.ListKeys:input_type -> picket.v1.ListKeysRequest
-	10, // 8: picket.v1.CredentialService.SetSignIn:input_type -> picket.v1.SetSignInRequest
-	12, // 9: picket.v1.CredentialService.WhoAmI:input_type -> picket.v1.WhoAmIRequest
-	14, // 10: picket.v1.CredentialService.CreateConsoleLink:input_type -> picket.v1.CreateConsoleLinkRequest
-	2,  // 11: picket.v1.CredentialService.CreateKey:output_type -> picket.v1.CreateKeyResponse
-	4,  // 12: picket.v1.CredentialService.RevokeKey:output_type -> picket.v1.RevokeKeyResponse
-	6,  // 13: picket.v1.CredentialService.SetKeyScopes:output_type -> picket.v1.SetKeyScopesResponse
-	8,  // 14: picket.v1.CredentialService.ListKeys:output_type -> picket.v1.ListKeysResponse
-	11, // 15: picket.v1.CredentialService.SetSignIn:output_type -> picket.v1.SetSignInResponse
-	13, // 16: picket.v1.CredentialService.WhoAmI:output_type -> picket.v1.WhoAmIResponse
-	15, // 17: picket.v1.CredentialService.CreateConsoleLink:output_type -> picket.v1.CreateConsoleLinkResponse
-	11, // [11:18] is the sub-list for method output_type
-	4,  // [4:11] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	17, // 0: picket.v1.Key.created:type_name -> google.protobuf.Timestamp
+	1,  // 1: picket.v1.Key.confinement:type_name -> picket.v1.Confinement
+	1,  // 2: picket.v1.CreateKeyRequest.confinement:type_name -> picket.v1.Confinement
+	0,  // 3: picket.v1.ListKeysResponse.keys:type_name -> picket.v1.Key
+	10, // 4: picket.v1.ListKeysResponse.sign_in:type_name -> picket.v1.SignIn
+	10, // 5: picket.v1.SetSignInRequest.sign_in:type_name -> picket.v1.SignIn
+	1,  // 6: picket.v1.WhoAmIResponse.confinement:type_name -> picket.v1.Confinement
+	2,  // 7: picket.v1.CredentialService.CreateKey:input_type -> picket.v1.CreateKeyRequest
+	4,  // 8: picket.v1.CredentialService.RevokeKey:input_type -> picket.v1.RevokeKeyRequest
+	6,  // 9: picket.v1.CredentialService.SetKeyScopes:input_type -> picket.v1.SetKeyScopesRequest
+	8,  // 10: picket.v1.CredentialService.ListKeys:input_type -> picket.v1.ListKeysRequest
+	11, // 11: picket.v1.CredentialService.SetSignIn:input_type -> picket.v1.SetSignInRequest
+	13, // 12: picket.v1.CredentialService.WhoAmI:input_type -> picket.v1.WhoAmIRequest
+	15, // 13: picket.v1.CredentialService.CreateConsoleLink:input_type -> picket.v1.CreateConsoleLinkRequest
+	3,  // 14: picket.v1.CredentialService.CreateKey:output_type -> picket.v1.CreateKeyResponse
+	5,  // 15: picket.v1.CredentialService.RevokeKey:output_type -> picket.v1.RevokeKeyResponse
+	7,  // 16: picket.v1.CredentialService.SetKeyScopes:output_type -> picket.v1.SetKeyScopesResponse
+	9,  // 17: picket.v1.CredentialService.ListKeys:output_type -> picket.v1.ListKeysResponse
+	12, // 18: picket.v1.CredentialService.SetSignIn:output_type -> picket.v1.SetSignInResponse
+	14, // 19: picket.v1.CredentialService.WhoAmI:output_type -> picket.v1.WhoAmIResponse
+	16, // 20: picket.v1.CredentialService.CreateConsoleLink:output_type -> picket.v1.CreateConsoleLinkResponse
+	14, // [14:21] is the sub-list for method output_type
+	7,  // [7:14] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_credentials_proto_init() }
@@ -998,7 +1108,7 @@ func file_picket_v1_credentials_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_credentials_proto_rawDesc), len(file_picket_v1_credentials_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -59,3 +59,11 @@ func (s *Snapshot) IsBelow(doc string, folders map[string]bool) bool {
 func (s *Snapshot) ClosedFolders(doc string, yield func(folder []byte) bool) {
 	s.state.ClosedFolders(doc, yield)
 }
+
+// LiesIn is [mirror.Snapshot.LiesIn].
+func (s *Snapshot) LiesIn(doc string, folders map[string]bool) bool {
+	return s.state.LiesIn(doc, folders)
+}
+
+// IsOccupied is [mirror.Snapshot.IsOccupied].
+func (s *Snapshot) IsOccupied(folder string) bool { return s.state.IsOccupied(folder) }

@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -58,6 +59,8 @@ type Caller struct {
 	Scopes []string
 	// User is set for staff and for a user's key, which may ask only as that user.
 	User string
+	// Confinement is set for a key that may change only some documents and folders. Package confine enforces it.
+	Confinement *picketv1.Confinement
 	// Application is the client id that staff signed in with.
 	Application string
 	// byIDToken says that staff sent an ID token, and not an access token.
@@ -218,7 +221,7 @@ func (c *Caller) judgeKey(value []byte) error {
 	if key.Revoked {
 		return errInvalid("the key is revoked")
 	}
-	c.Scopes, c.User, c.value = key.Scopes, key.User, value
+	c.Scopes, c.User, c.Confinement, c.value = key.Scopes, key.User, confinementOf(&key), value
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -52,10 +53,13 @@ func checkKey(req *picketv1.CreateKeyRequest) error {
 			return err
 		}
 	}
-	return checkScopes(req.Scopes, req.User)
+	return cmp.Or(checkScopes(req.Scopes, req.User, req.Confinement != nil), checkConfinement(req))
 }
 
-func checkScopes(asked []string, user string) error {
+func checkScopes(asked []string, user string, confined bool) error {
+	if confined && slices.ContainsFunc(asked, func(s string) bool { return s != Documents && s != Permissions && s != Lift }) {
+		return refusal.Invalid("a confined key can have only the scopes documents, permissions and lift")
+	}
 	if user != "" && !slices.Equal(sortedSet(asked), []string{Search}) {
 		return refusal.Invalid("a user's key has the scope search, and no other")
 	}
@@ -89,7 +93,11 @@ func (s *Service) createKey(
 	key := &wire.KeyRecord{
 		Hash: cluster.HashKey(secret), Scopes: sortedSet(req.Scopes), User: req.User, Created: time.Now().UnixMicro(),
 	}
-	isRepeat := hmac.Equal(old.GetHash(), key.Hash) && slices.Equal(old.Scopes, key.Scopes) && old.User == key.User
+	if to := req.Confinement; to != nil {
+		key.Prefixes, key.Folders, key.Source = to.Prefixes, to.Folders, cmp.Or(to.Source, req.Name)
+	}
+	isRepeat := hmac.Equal(old.GetHash(), key.Hash) && slices.Equal(old.Scopes, key.Scopes) && old.User == key.User &&
+		proto.Equal(confinementOf(old), confinementOf(key))
 	switch {
 	case err != nil:
 		return nil, false, err
@@ -103,14 +111,15 @@ func (s *Service) createKey(
 	}
 	// That may have been the receipt of a copy that derived its key from another of the gateways' secrets.
 	now, _, err := s.key(ctx, req.Name)
-	return &picketv1.CreateKeyResponse{Secret: secret, Token: saved}, now != nil && !hmac.Equal(now.Hash, key.Hash), err
+	made := &picketv1.CreateKeyResponse{Secret: secret, Token: saved, Confined: req.Confinement != nil}
+	return made, now != nil && !hmac.Equal(now.Hash, key.Hash), err
 }
 
 // withHiddenID keeps the id, from which the secret is derived, out of the stores and their history. It uses the
 // gateways' oldest secret, which no rotation changes.
 func (s *Service) withHiddenID(req *picketv1.CreateKeyRequest) *picketv1.CreateKeyRequest {
 	secrets := s.Secrets()
-	hidden := &picketv1.CreateKeyRequest{Name: req.Name, Scopes: sortedSet(req.Scopes), User: req.User}
+	hidden := &picketv1.CreateKeyRequest{Name: req.Name, Scopes: sortedSet(req.Scopes), User: req.User, Confinement: req.Confinement}
 	if req.RequestId != "" {
 		hidden.RequestId = hex.EncodeToString(cluster.HashKey(req.RequestId + string(secrets[len(secrets)-1])))
 	}
@@ -152,7 +161,7 @@ func (s *Service) SetKeyScopes(
 	ctx context.Context, req *picketv1.SetKeyScopesRequest,
 ) (*picketv1.SetKeyScopesResponse, error) {
 	key, stored, err := s.key(ctx, req.Name)
-	switch err = cmp.Or(checkScopes(req.Scopes, key.GetUser()), err); {
+	switch err = cmp.Or(checkScopes(req.Scopes, key.GetUser(), confinementOf(key) != nil), err); {
 	case err != nil:
 		return nil, err
 	case key == nil:
@@ -212,7 +221,7 @@ func (s *Service) ListKeys(ctx context.Context, _ *picketv1.ListKeysRequest) (*p
 			var key wire.KeyRecord
 			err = cmp.Or(err, key.UnmarshalVT(op.Value))
 			resp.Keys = append(resp.Keys, &picketv1.Key{
-				Name: name, Scopes: key.Scopes, User: key.User, Revoked: key.Revoked,
+				Name: name, Scopes: key.Scopes, User: key.User, Revoked: key.Revoked, Confinement: confinementOf(&key),
 				Created: timestamppb.New(time.UnixMicro(key.Created)),
 			})
 		} else {
@@ -226,5 +235,5 @@ func (s *Service) ListKeys(ctx context.Context, _ *picketv1.ListKeysRequest) (*p
 // WhoAmI describes the caller.
 func (*Service) WhoAmI(ctx context.Context, _ *picketv1.WhoAmIRequest) (*picketv1.WhoAmIResponse, error) {
 	c := Of(ctx)
-	return &picketv1.WhoAmIResponse{Caller: c.Name, Scopes: c.Scopes, User: c.User}, nil
+	return &picketv1.WhoAmIResponse{Caller: c.Name, Scopes: c.Scopes, User: c.User, Confinement: c.Confinement}, nil
 }

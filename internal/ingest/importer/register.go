@@ -11,12 +11,12 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/tree"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
-// The register of files without text is stored in numbered pages, beside the sources' histories.
+// The register of files without text is stored in pages: see keys.RegisterPrefix.
 const (
-	// registerFormat begins each page. It makes that no JSON, so that a catch-up doesn't merge it as a history.
-	registerFormat = "textless 1\n"
+	registerFormat = keys.RegisterFormat
 	// registerPage is the size at which a page takes no more ids. Its entries then still have room to grow.
 	registerPage = 128 << 10
 	// fullRegisterPage is the size that they may grow to. One that would pass it is written again in a later page,
@@ -25,7 +25,7 @@ const (
 )
 
 // RegisterPrefix begins the name of each page.
-const RegisterPrefix = "textless/"
+const RegisterPrefix = keys.RegisterPrefix
 
 // RegisterPageName returns the source under which a page is stored.
 func RegisterPageName(page int) string { return fmt.Sprint(RegisterPrefix, page) }

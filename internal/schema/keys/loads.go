@@ -16,3 +16,11 @@ func HistoryOf(source, doc string, isFile bool) string {
 
 // HistoryOfRoot names the history of a root's files.
 func HistoryOfRoot(root string) string { return "files/" + root }
+
+// The register of files without text is stored in numbered pages, beside the sources' histories. A page is a JSON object by id.
+const (
+	// RegisterPrefix begins the name of each page.
+	RegisterPrefix = "textless/"
+	// RegisterFormat begins each page. It makes that no JSON, so that a catch-up doesn't merge it as a history.
+	RegisterFormat = "textless 1\n"
+)

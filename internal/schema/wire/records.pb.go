@@ -1561,7 +1561,11 @@ type KeyRecord struct {
 	Created int64 `protobuf:"varint,3,opt,name=created,proto3" json:"created,omitempty"`
 	Revoked bool  `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// If set, the key searches only as this user.
-	User          string `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
+	User string `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
+	// As in picket.v1.Confinement. A confined key always has a source.
+	Prefixes      []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Folders       []string `protobuf:"bytes,7,rep,name=folders,proto3" json:"folders,omitempty"`
+	Source        string   `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1627,6 +1631,27 @@ func (x *KeyRecord) GetRevoked() bool {
 func (x *KeyRecord) GetUser() string {
 	if x != nil {
 		return x.User
+	}
+	return ""
+}
+
+func (x *KeyRecord) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *KeyRecord) GetFolders() []string {
+	if x != nil {
+		return x.Folders
+	}
+	return nil
+}
+
+func (x *KeyRecord) GetSource() string {
+	if x != nil {
+		return x.Source
 	}
 	return ""
 }
@@ -3682,13 +3707,16 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x0fother_documents\x18F \x03(\tR\x0eotherDocuments\x12\x14\n" +
 	"\x05trace\x18G \x01(\fR\x05trace\x12\x18\n" +
 	"\arefusal\x18Z \x01(\tR\arefusal\x12\x1a\n" +
-	"\bverdicts\x18P \x03(\rR\bverdicts\"\x7f\n" +
+	"\bverdicts\x18P \x03(\rR\bverdicts\"\xcd\x01\n" +
 	"\tKeyRecord\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06scopes\x18\x02 \x03(\tR\x06scopes\x12\x18\n" +
 	"\acreated\x18\x03 \x01(\x03R\acreated\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x12\n" +
-	"\x04user\x18\x05 \x01(\tR\x04user\"7\n" +
+	"\x04user\x18\x05 \x01(\tR\x04user\x12\x1a\n" +
+	"\bprefixes\x18\x06 \x03(\tR\bprefixes\x12\x18\n" +
+	"\afolders\x18\a \x03(\tR\afolders\x12\x16\n" +
+	"\x06source\x18\b \x01(\tR\x06source\"7\n" +
 	"\vKeptVersion\x12\x12\n" +
 	"\x04copy\x18\x01 \x01(\tR\x04copy\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\"<\n" +

@@ -1,0 +1,149 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"larkmoor.example/picket/client"
+	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/lab/rig"
+)
+
+func createKey(t *testing.T, c *rig.Cluster, args ...string) string {
+	t.Helper()
+	return strings.TrimSpace(mustRun(t, append([]string{"key", "create", "--dir", c.Dir}, args...)...))
+}
+
+// commandWith returns a command that calls the first gateway with a key.
+func commandWith(t *testing.T, c *rig.Cluster, key string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(within(t, 2*rig.Patience), rig.Binary(t), append(args, "--url", c.URL(0))...)
+	cmd.Env = append(os.Environ(), "PICKET_KEY="+key)
+	return cmd
+}
+
+// withConfinedKeys runs a test for a key of each kind that is confined to what is marine, beside a contract that isn't.
+func withConfinedKeys(t *testing.T, test func(*testing.T, *rig.Cluster, session, string)) {
+	t.Parallel()
+	for _, flag := range []string{"--prefix=marine/", "--folder=marine"} {
+		t.Run(flag[2:8], func(t *testing.T) {
+			c, admin := start(t, smallClusterWith(cluster.Embedding{}))
+			admin.permit("folder:marine viewer user:ana", "doc:contract parent folder:legal", "doc:contract viewer user:lee",
+				"doc:awaited viewer user:lee", "group:staff member user:lee", "group:staff member user:bo")
+			admin.put(doc("contract", "the terms"), doc("loose", "in no folder"))
+			test(t, c, admin, createKey(t, c, "--scope=documents,permissions,lift", flag, "marine"))
+			require.Equal(t, uint64(1), admin.get("lee", "contract").GetVersion())
+			require.Nil(t, admin.get("ana", "contract"))
+		})
+	}
+}
+
+func TestAConfinedKeyChangesNothingElse(t *testing.T) {
+	withConfinedKeys(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
+		s := session{c.Client(client.Config{Key: key, RetryFor: rig.Patience}), t}
+		s.permit("doc:marine/hull parent folder:marine/ships", "folder:marine/ships parent folder:marine", "doc:marine/hull blocked user:lee")
+		s.put(doc("marine/hull", "rust"))
+		require.NotNil(t, admin.get("ana", "marine/hull"))
+
+		for _, line := range []string{
+			"doc:contract viewer user:ana", "-doc:contract viewer user:lee", "doc:contract parent folder:marine",
+			"folder:legal parent folder:marine", "doc:loose parent folder:marine", "doc:awaited parent folder:marine",
+			"doc:marine/hull parent folder:legal", "doc:marine/hull parent folder:elsewhere", "folder:legal level 3",
+			"group:staff member user:ana", "user:ana level 9", "suspend user:lee", "-group:picket-hold-1-moves member user:lee",
+		} {
+			refused(t, errorOf(s.WritePermissions(s.ctx(), changes("doc:marine/hull blocked user:ana", line))), connect.CodePermissionDenied, "key:marine")
+		}
+		loads, moved := client.Service(s.Client, picketv1connect.NewLoadServiceClient), docs(doc("marine/hull", "rust"))
+		moved.Load, moved.Documents[0].MovedFrom = &pb.Load{Source: "marine"}, []string{"contract"}
+		copied := &pb.WritePermissionsRequest{Changes: []*pb.PermissionChange{{Change: &pb.PermissionChange_CopyRestrictions{
+			CopyRestrictions: &pb.CopyRestrictions{From: "doc:marine/hull", To: "doc:contract"},
+		}}}}
+		for _, err := range []error{
+			errorOf(s.tryPut(doc("marine/hull", "paint"), doc("contract", "other terms"))),
+			errorOf(s.tryPut(doc("unfiled", "text"))),
+			errorOf(s.PutDocuments(s.ctx(), moved)),
+			errorOf(s.WritePermissions(s.ctx(), copied)),
+			errorOf(s.WritePermissions(s.ctx(), &pb.WritePermissionsRequest{Source: "hr", SourceNote: []byte("x")})),
+			errorOf(s.RetractDocuments(s.ctx(), retractions("contract"))),
+			errorOf(s.SetExpiry(s.ctx(), &pb.SetExpiryRequest{DocumentIds: []string{"contract"}, ExpiresAt: timestamppb.Now()})),
+			errorOf(s.tryHold("contract", "a case")),
+			errorOf(s.AnswerQuestion(s.ctx(), &pb.AnswerQuestionRequest{})),
+			errorOf(loads.SaveRoots(s.ctx(), &pb.SaveRootsRequest{Changes: []*pb.SaveRootsRequest_Change{{Root: &pb.Root{Name: "legal"}}}})),
+			s.withdrawFiles(&pb.WithdrawFilesRequest_File{DocumentId: "contract", Version: 1}),
+			s.move("marine/hull", 1, "contract"),
+		} {
+			refused(t, err, connect.CodePermissionDenied, "key:marine")
+		}
+		req, err := http.NewRequestWithContext(s.ctx(), http.MethodDelete, c.URL(0)+"/scim/v2/Users/lee", nil)
+		require.NoError(t, err)
+		req.Header.Set("Authorization", "Bearer "+key)
+		resp, err := http.DefaultClient.Do(req)
+		require.NoError(t, err)
+		require.NoError(t, resp.Body.Close())
+		require.Equal(t, http.StatusForbidden, resp.StatusCode)
+		require.Equal(t, uint64(1), admin.get("ana", "marine/hull").GetVersion(), "a refused call changes nothing")
+
+		require.Contains(t, mustRun(t, "key", "list", "--dir", c.Dir), "as the source marine")
+		for _, args := range []string{
+			"set-scopes --scope=admin marine", "create --scope=search --prefix=a k", "create --scope=documents --prefix= k",
+			"create --scope=documents --prefix=a* k", "create --scope=documents --folder=folder:a k", "create --scope=documents --source=a k",
+		} {
+			require.Error(t, errorOf(rig.Run(t, append(strings.Fields("key "+args), "--dir", c.Dir)...)), args)
+		}
+	})
+}
+
+func TestAConfinedKeyImportsItsOwnFolder(t *testing.T) {
+	withConfinedKeys(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
+		dir := t.TempDir()
+		write := func(name, text string) {
+			require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o755))
+			require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644))
+		}
+		run := func(args string) (string, error) {
+			cmd := commandWith(t, c, key, strings.Fields("import --cache=cache "+args)...)
+			cmd.Dir = dir
+			out, err := cmd.CombinedOutput()
+			return string(out), err
+		}
+		load := func() {
+			t.Helper()
+			out, err := run("--source=marine --folders marine rules.csv")
+			require.NoError(t, err, out)
+		}
+		for i := range 3 {
+			write(fmt.Sprintf("marine/ships/old/%d.txt", i), fmt.Sprintf("The survey of vessel number %d found rust below the waterline.", i))
+		}
+		write("rules.csv", "object,relation,subject\nfolder:marine/ships,viewer,group:staff\n"+
+			"doc:marine/ships/old/0.txt,blocked,user:bo\nfolder:marine/ships/old,blocked,user:lee\n")
+		out, err := run("--folders marine")
+		require.Error(t, err)
+		require.Contains(t, out, "--source marine")
+		load()
+		require.NotNil(t, admin.get("bo", "marine/ships/old/1.txt"))
+		require.Nil(t, admin.get("bo", "marine/ships/old/0.txt"))
+
+		require.NoError(t, os.MkdirAll(filepath.Join(dir, "marine/ships/new"), 0o755))
+		require.NoError(t, os.Rename(filepath.Join(dir, "marine/ships/old/1.txt"), filepath.Join(dir, "marine/ships/new/1.txt")))
+		require.NoError(t, os.Remove(filepath.Join(dir, "marine/ships/old/2.txt")))
+		load()
+		require.NotNil(t, admin.get("bo", "marine/ships/new/1.txt"))
+		require.Nil(t, admin.get("lee", "marine/ships/new/1.txt"))
+		require.Nil(t, admin.get("bo", "marine/ships/old/2.txt"))
+
+		write("stray.jsonl", `{"id": "contract", "chunks": [{"text": "other terms"}]}`+"\n")
+		out, err = run("--source=marine stray.jsonl")
+		require.Error(t, err)
+		require.Contains(t, out, "doc:contract")
+	})
+}

@@ -1,0 +1,163 @@
+package confine
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/keys"
+)
+
+// effects is what a request could change. Something that only gives its restrictions to another is not changed by that.
+type effects struct {
+	// changed has objects, written "type:id".
+	changed []string
+	// source is empty unless the request is a load.
+	source string
+	// mayBeNew says that the request stores no document and no retraction, so it may name ids that are about to be filed.
+	mayBeNew bool
+	// filed has the folders that the request puts things into, and parents the last one for each thing.
+	filed   map[string]bool
+	parents map[string]string
+}
+
+func effectsOf(request any) (e effects, known bool) {
+	switch req := request.(type) {
+	case *picketv1.WritePermissionsRequest:
+		e.permissions(req)
+	case *picketv1.PutDocumentsRequest:
+		if req.Load != nil {
+			e.source = cmp.Or(req.Load.Source, keys.DefaultSource)
+		}
+		for _, doc := range req.Documents {
+			e.documents(doc.GetId())
+			e.documents(doc.GetMovedFrom()...)
+		}
+	case *picketv1.RetractDocumentsRequest:
+		for _, r := range req.Retractions {
+			e.documents(r.GetDocumentId())
+		}
+		e.documents(req.Also...)
+	case *picketv1.SetExpiryRequest:
+		e.documents(req.DocumentIds...)
+	case *picketv1.HoldRequest:
+		e.documents(req.DocumentId)
+	case *picketv1.WithdrawFilesRequest:
+		e.withdrawals(req)
+	case *picketv1.SaveRootsRequest:
+		known = e.roots(req)
+		return e, known
+	case *picketv1.AskRequest:
+		e.mayBeNew = true
+		for _, suspicion := range req.Suspicions {
+			e.changed = append(e.changed, suspicion.GetTaker())
+		}
+	case *picketv1.CheckNamesRequest, *picketv1.ListPermissionsRequest, *picketv1.ListDocumentsRequest, *picketv1.ListRootsRequest,
+		*picketv1.DescribeDocumentsRequest, *picketv1.DescribeAccessRequest, *picketv1.AwaitIndexRequest,
+		*picketv1.ListQuestionsRequest, *picketv1.ListAnswersRequest, *picketv1.ListChangesAcrossUpgradeRequest,
+		*picketv1.GetEmbeddingRequest, *picketv1.DecodeTokenRequest, *picketv1.WhoAmIRequest, *picketv1.CreateConsoleLinkRequest:
+	default:
+		return e, false
+	}
+	return e, true
+}
+
+func (e *effects) documents(ids ...string) {
+	for _, id := range ids {
+		e.changed = append(e.changed, "doc:"+id)
+	}
+}
+
+func (e *effects) permissions(req *picketv1.WritePermissionsRequest) {
+	e.source, e.mayBeNew, e.filed, e.parents = req.Source, true, map[string]bool{}, map[string]string{}
+	for _, change := range req.Changes {
+		row, copied := cmp.Or(change.GetAdd(), change.GetRemove()), change.GetCopyRestrictions()
+		isParent := row.GetRelation() == "parent" || row.GetRelation() == keys.ParentWalls
+		switch {
+		case copied != nil:
+			if e.changed = append(e.changed, copied.To); copied.Vacated || copied.Refilled || !copied.Provisional && !copied.Guessed {
+				e.changed = append(e.changed, copied.From)
+			}
+		case row == nil:
+			e.changed = append(e.changed, cmp.Or(change.GetSetLevel().GetObject(), change.GetSuspend(), change.GetResume()))
+		case strings.HasPrefix(row.Object, keys.HoldPrefix) && req.Source != "" && change.Source == "" && !req.Lift:
+			// The members of a load's temporary wall. A load removes only its own.
+		case isParent && change.GetAdd() != nil:
+			e.changed = append(e.changed, row.Object, row.Subject)
+			e.filed[row.Subject], e.parents[row.Object] = true, row.Subject
+		case isParent:
+			e.changed = append(e.changed, row.Object, row.Subject)
+		default:
+			e.changed = append(e.changed, row.Object)
+		}
+	}
+}
+
+func (e *effects) withdrawals(req *picketv1.WithdrawFilesRequest) {
+	e.mayBeNew = true
+	for _, file := range req.Files {
+		e.documents(file.GetDocumentId(), cmp.Or(file.GetMovedTo(), file.GetDocumentId()))
+		e.documents(file.GetAlsoMovedTo()...)
+	}
+	for _, transfer := range req.Transfers {
+		e.documents(cmp.Or(transfer.GetTo(), transfer.GetFrom()))
+	}
+}
+
+// roots reports whether the request's history can be read.
+func (e *effects) roots(req *picketv1.SaveRootsRequest) bool {
+	for _, change := range req.Changes {
+		if root := change.GetRoot(); root.GetIsFile() {
+			e.documents(root.GetName())
+		} else {
+			e.changed = append(e.changed, "folder:"+root.GetName())
+		}
+	}
+	switch h := req.History; {
+	case h == nil:
+	case strings.HasPrefix(h.Source, keys.HistoryOfRoot("")):
+		e.changed = append(e.changed, "folder:"+strings.TrimPrefix(h.Source, keys.HistoryOfRoot("")))
+	case strings.HasPrefix(h.Source, keys.RegisterPrefix):
+		return len(req.Changes) == 0 && e.register(h)
+	case h.Source == keys.CopiesSource:
+		return len(req.Changes) == 0 && e.recordedCopies(h.History)
+	default:
+		e.source = cmp.Or(h.Source, keys.DefaultSource)
+	}
+	return true
+}
+
+// register adds the files whose entries change in a page that all imports share.
+func (e *effects) register(page *picketv1.SourceHistory) bool {
+	var entries [2]map[string]json.RawMessage
+	for i, stored := range [][]byte{page.Expected, page.History} {
+		body, ok := bytes.CutPrefix(stored, []byte(keys.RegisterFormat))
+		if isFirst := i == 0 && len(stored) == 0; !isFirst && (!ok || json.Unmarshal(body, &entries[i]) != nil) {
+			return false
+		}
+	}
+	e.mayBeNew = true
+	for i := range entries {
+		for id, entry := range entries[i] {
+			if !bytes.Equal(entry, entries[1-i][id]) {
+				e.documents(id)
+			}
+		}
+	}
+	return true
+}
+
+// recordedCopies adds the copies that would be made again for a permission store that went back.
+func (e *effects) recordedCopies(record []byte) bool {
+	var req picketv1.WritePermissionsRequest
+	if body, ok := bytes.CutPrefix(record, []byte(keys.CopiesFormat)); !ok || req.UnmarshalVT(body) != nil {
+		return false
+	}
+	// These say where the givers lay, which may be anywhere, and grant nothing.
+	req.Changes = slices.DeleteFunc(req.Changes, func(c *picketv1.PermissionChange) bool { return c.GetAdd().GetRelation() == keys.ParentWalls })
+	e.permissions(&req)
+	return true
+}
