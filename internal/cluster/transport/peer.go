@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -14,9 +15,6 @@ import (
 )
 
 const (
-	dialTimeout = 3 * time.Second
-	// redialPause is how long calls fail at once after a dial has failed.
-	redialPause = 50 * time.Millisecond
 	// drainLinger lets the last one-way messages leave a link that has been replaced.
 	drainLinger = 100 * time.Millisecond
 	// expiryStep is how often calls with deadlines are looked at, at least. A stall of this process that
@@ -38,6 +36,7 @@ type Peer struct {
 	lastID   uint64
 	downErr  error
 	redialAt time.Time
+	backoff  backoff
 	losses   Losses
 	// expiry runs expire at expiresAt, which no call's deadline is before. That is zero while it isn't set.
 	// Most calls are answered in time, and this way they cost no timer.
@@ -314,9 +313,11 @@ func (l *dialled) closeIfDrained() {
 }
 
 func (p *Peer) dial(ctx context.Context, l *dialled) (*socket, *tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	p.mu.Lock()
+	ctx, cancel := context.WithTimeout(ctx, p.backoff.timeout())
+	p.mu.Unlock()
 	defer cancel()
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", p.addr())
+	tcp, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", p.addr())
 	if err != nil {
 		return nil, nil, err
 	}
@@ -331,20 +332,25 @@ func (p *Peer) dial(ctx context.Context, l *dialled) (*socket, *tls.Conn, error)
 		return p.trust.Admit(*l.remote)
 	}
 	under, conn, err := secure(ctx, tcp, tls.Client, config)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, nil, fmt.Errorf("%w: %w", errSlowHandshake, err)
+	}
 	return under, conn, explainAlert(err)
 }
+
+var errSlowHandshake = errors.New("no handshake")
 
 func (p *Peer) run(ctx context.Context, l *dialled) {
 	defer l.hangUp(nil)
 	under, conn, err := p.dial(ctx, l)
-	pause, connected := redialPause, err == nil
+	connected, wasSlow := err == nil, errors.Is(err, errSlowHandshake)
 	if connected {
 		context.AfterFunc(ctx, func() { _ = under.Close() })
 		life := &callerLiveness{awaitsReply: func() bool { return p.awaitsReply(l) }}
 		p.mu.Lock()
-		l.life = life
+		l.life, p.backoff = life, backoff{}
 		p.mu.Unlock()
-		err, pause = l.run(under, conn, life, func(f frame) { p.receive(l, f) }), 0
+		err = l.run(under, conn, life, func(f frame) { p.receive(l, f) })
 	}
 	if cause := context.Cause(ctx); cause != nil {
 		err = cause
@@ -362,10 +368,12 @@ func (p *Peer) run(ctx context.Context, l *dialled) {
 		}
 	}
 	if p.link == l {
-		p.link, p.downErr, p.redialAt = nil, err, time.Now().Add(pause)
-		if connected && l.life.stuck.Load() {
+		switch p.link, p.downErr = nil, err; {
+		case !connected:
+			p.redialAt = time.Now().Add(p.backoff.failed(time.Now(), wasSlow))
+		case l.life.stuck.Load():
 			p.losses.Stuck++
-		} else if connected {
+		default:
 			p.losses.Reset++
 		}
 	}

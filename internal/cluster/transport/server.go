@@ -131,7 +131,7 @@ func (s *Server) serve(raw *connlimit.Conn) {
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	c := &session{link: newLink(), server: s, hangUp: cancel, cancels: map[uint64]context.CancelFunc{}}
 	defer s.track(c)() // before the handshake, so that Redial misses no old certificate
-	greeting, greeted := context.WithTimeout(ctx, dialTimeout)
+	greeting, greeted := context.WithTimeout(ctx, longestHandshake)
 	under, conn, err := secure(greeting, raw.TCPConn, tls.Server, &tls.Config{GetConfigForClient: c.negotiate})
 	greeted()
 	if err != nil {
