@@ -70,7 +70,7 @@ func Run(ctx context.Context, cfg view.Config) error {
 	})
 	g.auth.Resource = cfg.Node.URL + credential.MCPPath
 	g.audit = audit.New(audit.Config{
-		Node: cfg.Node, Cluster: cfg.Cluster, Server: cfg.Server, Dial: cfg.Dial, Stores: cfg.Stores,
+		Node: cfg.Node, Cluster: cfg.Cluster, Server: cfg.Server, Dial: cfg.Dial, Partners: cfg.Partners, Stores: cfg.Stores,
 		Tokens: g.Tokens, Clock: cfg.Clock, Log: cfg.Log, Metrics: cfg.Metrics, Snapshot: g.Gate.SnapshotNow,
 	})
 	g.review = review.New(review.Config{

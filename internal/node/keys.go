@@ -65,7 +65,7 @@ func (p *process) spreadRevocations(ctx context.Context, started chan<- struct{}
 	for _, name := range p.gossipPartners() {
 		first.Go(func() { p.exchangeRevocations(ctx, name) })
 	}
-	for _, source := range p.live.Config().MembershipSources() {
+	for _, source := range p.fewGateways(p.live.Config().MembershipSources()) {
 		first.Go(func() { p.askMembership(ctx, source.Name) })
 	}
 	first.Wait()
@@ -73,19 +73,34 @@ func (p *process) spreadRevocations(ctx context.Context, started chan<- struct{}
 	for turn := rand.Uint32(); clock.Sleep(ctx, exchangeEvery); turn++ {
 		partners := p.gossipPartners()
 		p.exchangeRevocations(ctx, partners[turn%uint32(len(partners))])
-		sources := p.live.Config().MembershipSources()
+		sources := p.fewGateways(p.live.Config().MembershipSources())
 		p.askMembership(ctx, sources[rand.IntN(len(sources))].Name)
 	}
 }
 
 // gossipPartners returns all the other nodes. Index nodes are many, so they leave each other out.
 func (p *process) gossipPartners() (names []string) {
-	for _, other := range p.live.Config().Nodes {
+	for _, other := range p.fewGateways(p.live.Config().Nodes) {
 		if other.Name != p.self.Name && (other.Role != cluster.Index || p.self.Role != cluster.Index) {
 			names = append(names, other.Name)
 		}
 	}
 	return names
+}
+
+// gatewayPartners is about how many gateways an index node gossips with, besides every store replica. All gateways
+// call it in their turn anyway.
+const gatewayPartners = 4
+
+// fewGateways leaves out, for an index node, the gateways that are not its partners. Those are evenly spaced.
+func (p *process) fewGateways(nodes []cluster.Node) []cluster.Node {
+	spacing := len(p.live.Config().ByRole(cluster.Gateway)) / gatewayPartners
+	if p.self.Role != cluster.Index || spacing < 2 {
+		return nodes
+	}
+	return slices.DeleteFunc(slices.Clone(nodes), func(other cluster.Node) bool {
+		return other.Role == cluster.Gateway && (other.Replica+p.self.Shard+p.self.Replica)%spacing != 0
+	})
 }
 
 func (p *process) exchangeRevocations(ctx context.Context, name string) {

@@ -257,7 +257,7 @@ func (p *process) run(ctx context.Context) error {
 		return gateway.Run(ctx, view.Config{
 			Node: p.self, Cluster: p.live, Server: p.server, Dial: p.dial, Log: p.log, Metrics: p.metrics, Clock: p.clock,
 			Stores: stores, Space: p.settings.Embedding.Space, Endpoint: embedder, Revocations: p.keys,
-			Listen: p.listen.API, RetiredGateways: p.keys.RetiredGateways,
+			Listen: p.listen.API, Partners: p.partners, RetiredGateways: p.keys.RetiredGateways,
 			OnStart: func(isReady func() bool) { // ctx ends when the gateway is drained, and the process lives on
 				p.probes.setCheck(func(context.Context) bool { return ctx.Err() == nil && isReady() })
 			},

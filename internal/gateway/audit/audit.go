@@ -37,6 +37,8 @@ type Config struct {
 	Clock   clock.Clock
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
+	// Partners is as in view.Config.
+	Partners *transport.Peers
 	// Snapshot returns the snapshot that a query would get now.
 	Snapshot func(context.Context) (token.Token, error)
 }
@@ -93,7 +95,21 @@ func (s *Service) keeperOn(node string) copies.Node {
 	if node == s.Node.Name {
 		return s.keeper
 	}
-	return copies.Remote(s.peers.To(node))
+	return surveyedKeeper{copies.Remote(s.peers.To(node)), s, node}
+}
+
+// A surveyedKeeper needs no connection of its own to list an index node's copies. Those nodes are many, and seldom have any.
+type surveyedKeeper struct {
+	copies.Node
+	service *Service
+	name    string
+}
+
+func (k surveyedKeeper) List(ctx context.Context, req *wire.ListTrailRequest) (*wire.ListTrailResponse, error) {
+	if node, _ := k.service.Cluster.Config().Node(k.name); node.Role == cluster.Index {
+		return copies.Remote(k.service.Partners.To(k.name)).List(ctx, req)
+	}
+	return k.Node.List(ctx, req)
 }
 
 // Run keeps the trail until ctx ends, which must be after the last request has.

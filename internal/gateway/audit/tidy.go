@@ -21,6 +21,8 @@ import (
 const (
 	// Passes are tidyEvery apart, and a millisecond more for each segment, since each is listed.
 	tidyEvery = 5 * time.Second
+	// Each pass asks every node, so in a large cluster they are askNodeEvery apart for each node.
+	askNodeEvery = 50 * time.Millisecond
 	// restartGrace is how long a silent node is taken to be restarting, with its copies, before others are made.
 	restartGrace = 30 * time.Second
 	// mendFor ends a pass's copying, so that the next sees which nodes have come back.
@@ -106,7 +108,7 @@ func (t *tidier) tidy(ctx context.Context) (wait time.Duration, err error) {
 	if own.unfinished {
 		return 0, err
 	}
-	wait = min(tidyEvery, config.Settings.HistoryKeep/16)
+	wait = min(max(tidyEvery, time.Duration(len(config.Nodes))*askNodeEvery), config.Settings.HistoryKeep/16)
 	if err != nil {
 		wait = min(wait, time.Second)
 	}

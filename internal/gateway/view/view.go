@@ -30,6 +30,8 @@ type Config struct {
 	Server  *transport.Server
 	// Dial returns a new connection each time.
 	Dial func(name string) *transport.Peer
+	// Partners are connections that the process has to every node, for rare and small calls.
+	Partners *transport.Peers
 	// Revocations are those of the nodes' certificates.
 	Revocations transport.Gossiper
 	// RetiredGateways counts the removed gateways that the process knows of.
