@@ -46,7 +46,8 @@ type Log struct {
 // Open loads the log of a group whose Raft ids are 1 to voters. With 0 it
 // takes the log of any group, for reading.
 func Open(d disk.Disk, voters int) (*Log, error) {
-	options := &pebble.Options{MemTableSize: 16 << 20, CacheSize: 1 << 20, DisableTableStats: true,
+	// Table statistics must stay on: only they tell Pebble which files a truncation has emptied.
+	options := &pebble.Options{MemTableSize: 16 << 20, CacheSize: 1 << 20,
 		// Entries are deleted soon and read only here, so tidiness isn't worth a stall.
 		MemTableStopWritesThreshold: 4, L0CompactionThreshold: 8, L0StopWritesThreshold: 1000}
 	options.Levels[0].BlockSize = 64 << 10

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -97,4 +98,18 @@ func TestTheFirstFormatIsMigratedAtOnce(t *testing.T) {
 
 	_, err = Open(disk.Disk{FS: fs, Dir: "/", Log: slog.New(slog.DiscardHandler)}, 1)
 	require.ErrorContains(t, err, "a store with 3 replicas")
+}
+
+func TestTruncatedEntriesLeaveTheDisk(t *testing.T) {
+	l, err := open(vfs.NewMem())
+	require.NoError(t, err)
+	defer l.Close()
+	const entries, size = 40, 1 << 20
+	for index := uint64(1); index <= entries; index++ {
+		require.NoError(t, l.Save(&raftpb.HardState{}, []*raftpb.Entry{{Term: new(uint64(1)), Index: new(index), Data: make([]byte, size)}}))
+	}
+	require.NoError(t, l.db.Compact(t.Context(), nil, []byte{0xff}, false)) // as happens to a long log by itself
+	require.NoError(t, l.Truncate(entries-1))
+	require.NoError(t, l.db.Flush())
+	require.Eventually(t, func() bool { return l.db.Metrics().Table.Local.LiveSize < entries*size/2 }, 30*time.Second, 10*time.Millisecond)
 }
