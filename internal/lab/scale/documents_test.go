@@ -25,9 +25,9 @@ import (
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/cluster/status"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
+	"larkmoor.example/picket/internal/lab/rig"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -48,15 +48,20 @@ func BenchmarkManyDocuments(b *testing.B) {
 	s := openSite(b, cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1, Settings: settings})
 	stores := slices.Concat(s.ByRole(cluster.Permissions), s.ByRole(cluster.Versions))
 	gateway, index := s.ByRole(cluster.Gateway)[0], s.ByRole(cluster.Index)[0]
-	if s.start(stores...); s.isNew {
-		s.start(gateway, index)
-		require.NoError(b, status.WaitReady(b.Context(), s.Config))
-		s.kill(gateway.Name)
-		s.kill(index.Name)
-	}
+	s.start(s.Nodes...) // the stores serve only once they have heard from their witnesses
 	session, err := operator.Open(b.Context(), s.Dir, io.Discard)
 	require.NoError(b, err)
 	defer session.Close()
+	rig.Eventually(b, "both stores serve", func() bool {
+		_, permissionsErr := session.Stores[token.Permissions].Fence(b.Context())
+		_, versionsErr := session.Stores[token.Versions].Fence(b.Context())
+		return permissionsErr == nil && versionsErr == nil
+	})
+	if s.isNew { // a gateway gives the stores their settings
+		require.NoError(b, session.AwaitRetention(b.Context()))
+	}
+	s.kill(gateway.Name)
+	s.kill(index.Name)
 	r := records{world, session}
 	r.load(b, filepath.Join(s.Dir, "loaded"))
 
