@@ -327,7 +327,8 @@ func (l *Log) Truncate(through uint64) error {
 	l.forget(from, through)
 	l.header.Base, l.header.Commit = &wire.EntryID{Term: term, Index: through}, max(l.header.Commit, through)
 	err = l.write(false, func(batch *pebble.Batch) error {
-		return batch.DeleteRange(entryKey(from), entryKey(through+1), nil)
+		// Pebble drops a file unread only if one deletion covers all of it, so each covers the earlier ones.
+		return batch.DeleteRange(entryKey(0), entryKey(through+1), nil)
 	})
 	if err != nil {
 		return err

@@ -109,7 +109,9 @@ func TestTruncatedEntriesLeaveTheDisk(t *testing.T) {
 		require.NoError(t, l.Save(&raftpb.HardState{}, []*raftpb.Entry{{Term: new(uint64(1)), Index: new(index), Data: make([]byte, size)}}))
 	}
 	require.NoError(t, l.db.Compact(t.Context(), nil, []byte{0xff}, false)) // as happens to a long log by itself
-	require.NoError(t, l.Truncate(entries-1))
+	for through := range uint64(entries) {
+		require.NoError(t, l.Truncate(through))
+	}
 	require.NoError(t, l.db.Flush())
 	require.Eventually(t, func() bool { return l.db.Metrics().Table.Local.LiveSize < entries*size/2 }, 30*time.Second, 10*time.Millisecond)
 }
