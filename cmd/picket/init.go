@@ -50,9 +50,15 @@ func (f *initFlags) sayNeeds(out io.Writer, config *cluster.Config) {
 	if f.options.Chunks == 0 {
 		return
 	}
-	needs, unit := f.options.Corpus().Needs(), float64(len(config.Shards())<<30)
+	corpus, shards := f.options.Corpus(), len(config.Shards())
+	needs, unit := corpus.Needs(), float64(shards<<30)
 	fmt.Fprintf(out, "Each index node will need about %.1f GiB of memory and %.1f GiB of disk.\n",
 		float64(needs.Memory)/unit, float64(needs.Disk)/unit)
+	fmt.Fprintf(out, "Each gateway will need about %.1f GiB for its mirror.\n", float64(corpus.MirrorBytes())/(1<<30))
+	if shards > cluster.MostAdvisedShards {
+		fmt.Fprintf(out, "Every search visits all %d shards. With --index-memory %d there would be %d at most, and a search would cost less.\n",
+			shards, corpus.MemoryFor(cluster.MostAdvisedShards), cluster.MostAdvisedShards)
+	}
 }
 
 // initFlags are shared by init and up.
@@ -75,6 +81,8 @@ func addInitFlags(cmd *cobra.Command) *initFlags {
 	f.shape.IntVar(&f.options.Copies, "copies", 0, "serving copies of each shard, beside its voters")
 	f.shape.IntVar(&f.options.Chunks, "chunks", 0,
 		"with --hosts: make the fewest shards that hold this many chunks, and serving copies of the other index nodes")
+	f.shape.IntVar(&f.options.Documents, "documents", 0,
+		"with --chunks: how many documents they are in, since short ones take more memory (default: one for 14 chunks)")
 	f.shape.IntVar(&f.options.ChunkSize, "chunk-size", cluster.DefaultChunkSize,
 		"with --chunks: the text of a usual chunk, in `bytes`")
 	f.shape.IntVar(&f.options.IndexMemory, "index-memory", cluster.DefaultIndexMemory,
@@ -120,8 +128,10 @@ func (f *initFlags) resolve() (options cluster.Options, err error) {
 			*count = 0 // so that a hosts file can tell what was asked for from a default
 		}
 	}
-	if f.shape.Changed("chunks") && options.Chunks < 1 {
-		return options, errors.New("--chunks must be at least 1")
+	for name, count := range map[string]int{"chunks": options.Chunks, "documents": options.Documents} {
+		if f.shape.Changed(name) && count < 1 {
+			return options, fmt.Errorf("--%s must be at least 1", name)
+		}
 	}
 	if f.shape.Changed("copies") { // even 0 copies say how large a shard is
 		options.Replicas = f.options.Replicas

@@ -31,6 +31,8 @@ type Options struct {
 	Replicas, Copies int
 	// Chunks is the size of the corpus that the index lines of Hosts must hold, with IndexMemory GiB each.
 	Chunks, IndexMemory int
+	// Documents is how many those chunks are in, or 0 for the usual number.
+	Documents int
 	// ChunkSize is the bytes of text in a usual chunk.
 	ChunkSize int
 	// BasePort is the first port on each host. Gateways' APIs come first.

@@ -12,6 +12,8 @@ const (
 	MaxReplicas = 64
 	// DefaultIndexMemory is the memory of an index node, in GiB, unless Options says otherwise.
 	DefaultIndexMemory = 8
+	// MostAdvisedShards is the widest fan-out that has been measured. A larger corpus is better held by larger nodes.
+	MostAdvisedShards = 20
 
 	// preferredReplicas is the most that a reshape gives a shard, unless told to. Losing a node then costs a tenth.
 	preferredReplicas = 10
@@ -31,14 +33,16 @@ func (o Options) shardSizes() ([]shardSize, error) {
 	case o.Chunks > 0 && (o.Hosts == nil || o.Shards > 0 || o.Copies > 0):
 		return nil, errors.New("--chunks chooses the shards for a hosts file: use it with --hosts, " +
 			"and without --shards or --copies")
-	case (o.IndexMemory > 0 || o.ChunkSize > 0) && o.Chunks == 0:
-		return nil, errors.New("--index-memory and --chunk-size need --chunks")
+	case (o.IndexMemory > 0 || o.ChunkSize > 0 || o.Documents > 0) && o.Chunks == 0:
+		return nil, errors.New("--index-memory, --documents and --chunk-size need --chunks")
+	case o.Documents > o.Chunks:
+		return nil, fmt.Errorf("%d documents have at least as many chunks, not %d", o.Documents, o.Chunks)
 	case o.Chunks > 0:
 		machine := Machine{Memory: min(cmp.Or(o.IndexMemory, DefaultIndexMemory), 1<<20) << 30}
 		shards := max(leastShards(nodes, voters), o.Corpus().ShardsOn(machine))
 		if shards > 1 && shards*voters > nodes {
 			return nil, fmt.Errorf("%d chunks of %d bytes need %d shards, and so at least %d index lines, not %d: "+
-				"add hosts, or give the real sizes with --index-memory and --chunk-size",
+				"add hosts, or give the real sizes with --index-memory, --documents and --chunk-size",
 				o.Chunks, cmp.Or(o.ChunkSize, DefaultChunkSize), shards, shards*voters, nodes)
 		}
 		return evenSizes(nodes, shards, voters), nil
@@ -58,7 +62,7 @@ func (o Options) shardSizes() ([]shardSize, error) {
 
 // Corpus returns the likely size of the corpus that the options describe.
 func (o Options) Corpus() Corpus {
-	return EstimateCorpus(o.Chunks, cmp.Or(o.ChunkSize, DefaultChunkSize), o.Settings)
+	return EstimateCorpus(o.Documents, o.Chunks, cmp.Or(o.ChunkSize, DefaultChunkSize), o.Settings)
 }
 
 // PreferredShards returns how many shards a small corpus should have. It is given the host of each index node.

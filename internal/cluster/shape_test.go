@@ -25,6 +25,10 @@ func TestTheShapeFollowsTheHosts(t *testing.T) {
 		"larger hosts": {
 			lines: 60, options: Options{Chunks: 150e6, ChunkSize: 100, IndexMemory: 16}, want: shards(4, 3, 12),
 		},
+		"documents of one chunk":   {lines: 39, options: Options{Chunks: 150e6, Documents: 150e6, ChunkSize: 100}, want: shards(13, 3, 0)},
+		"ten times the data":       {lines: 60, options: Options{Chunks: 1500e6, Documents: 110e6, IndexMemory: 72}, want: shards(20, 3, 0)},
+		"empty documents":          {lines: 6, options: Options{Chunks: 1, Documents: 2}, refusal: "at least as many chunks"},
+		"documents alone":          {lines: 6, options: Options{Documents: 2}, refusal: "need --chunks"},
 		"chunks of 1 KB":           {lines: 54, options: Options{Chunks: 150e6}, want: shards(18, 3, 0)},
 		"chunks of 4 KB":           {lines: 60, options: Options{Chunks: 150e6, ChunkSize: 4096}, refusal: "of 4096 bytes need"},
 		"a slip of the keyboard":   {lines: 60, options: Options{Chunks: 1 << 62, ChunkSize: 1 << 62}, refusal: "add hosts"},

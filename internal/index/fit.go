@@ -21,9 +21,11 @@ func (n *node) measure(s *shard.Shard) *wire.ShardSize {
 	}
 }
 
-// outgrown says what a shard of so many chunks lacks on its machine.
-func outgrown(size *wire.ShardSize, chunks, dimensions int) (warnings []string) {
-	corpus := cluster.Corpus{Chunks: chunks, Dimensions: dimensions, Postings: int(size.Postings), Content: int(size.Content)}
+// outgrown says what a shard of so many documents and chunks lacks on its machine.
+func outgrown(size *wire.ShardSize, documents, chunks, dimensions int) (warnings []string) {
+	corpus := cluster.Corpus{
+		Documents: documents, Chunks: chunks, Dimensions: dimensions, Postings: int(size.Postings), Content: int(size.Content),
+	}
 	needs := corpus.Needs()
 	if has := int(size.Memory); has > 0 && needs.Memory > has {
 		warnings = append(warnings, fmt.Sprintf("its shard has outgrown its memory, so searches by words wait for the "+

@@ -18,7 +18,7 @@ type survey struct {
 
 // takeSurvey needs a ready replica of each shard.
 func takeSurvey(ctx context.Context, s *operator.Session, config *cluster.Config) (survey, error) {
-	found := survey{corpus: cluster.EstimateCorpus(0, 0, config.Settings)}
+	found := survey{corpus: cluster.EstimateCorpus(0, 0, 0, config.Settings)}
 	for _, shard := range config.Shards() {
 		var statuses []*wire.NodeStatus
 		for _, node := range config.Shard(shard) {
@@ -44,6 +44,7 @@ func (s *survey) add(statuses []*wire.NodeStatus) (measured bool) {
 		}
 		s.machine.Memory, s.machine.Disk = least(s.machine.Memory, int(size.Memory)), least(s.machine.Disk, int(size.Disk))
 		if !measured {
+			s.corpus.Documents += int(status.Documents)
 			s.corpus.Chunks += int(status.Chunks)
 			s.corpus.Postings += int(size.Postings)
 			s.corpus.Content += int(size.Content)

@@ -17,10 +17,10 @@ func TestAReshapeFollowsWhatIsMeasured(t *testing.T) {
 		config.Nodes = append(config.Nodes, config.Zones.NewShard(shard, 3, hosts)...)
 	}
 	surveyOf := func(postings, disk uint64) survey {
-		found := survey{corpus: cluster.EstimateCorpus(0, 0, config.Settings)}
+		found := survey{corpus: cluster.EstimateCorpus(0, 0, 0, config.Settings)}
 		status := func(disk uint64, provisional bool) *wire.NodeStatus {
 			size := &wire.ShardSize{Postings: postings, Content: 3e9, Memory: 8 << 30, Disk: disk, Provisional: provisional}
-			return &wire.NodeStatus{Ready: true, Chunks: 7.5e6, Size: size}
+			return &wire.NodeStatus{Ready: true, Documents: 550_000, Chunks: 7.5e6, Size: size}
 		}
 		require.False(t, found.add([]*wire.NodeStatus{status(1, true)}))
 		for range 20 {

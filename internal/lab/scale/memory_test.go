@@ -40,7 +40,6 @@ func BenchmarkShortDocuments(b *testing.B) {
 			b.ReportMetric(perChunk(liveHeap(b, node)-empty), "heap-B/chunk")
 			b.ReportMetric(perChunk(int64(size.Postings)), "postings-B/chunk")
 			b.ReportMetric(perChunk(int64(size.Content)), "content-B/chunk")
-			b.ReportMetric(perChunk(bytesIn(node.DataDir)-int64(size.Content+size.Postings)), "other-files-B/chunk")
 		})
 	}
 }
