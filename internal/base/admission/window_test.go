@@ -124,8 +124,8 @@ func TestAnOverloadThatCreepsUpIsFoundToBeAQueue(t *testing.T) {
 }
 
 func TestNothingIsRefusedAfterAStallForADelayThatIsNoQueue(t *testing.T) {
-	for _, delay := range []time.Duration{25, 45, 90} {
-		simulate(t, 1, 2000, delay*time.Millisecond, func(t *testing.T, n *network) {
+	for _, delay := range []int{25, 45, 90} {
+		simulate(t, 1, 2000, time.Duration(delay)*time.Millisecond, func(t *testing.T, n *network) {
 			n.offer(0.7, 2)
 			n.stall(2 * time.Second)
 			n.offer(0.7, 3)
