@@ -130,6 +130,20 @@ func TestHiddenDocumentsTakeNoListingPastItsLimit(t *testing.T) {
 	require.Equal(t, []string{"n00001"}, idsFound(s.search(sorted)))
 }
 
+func TestFacetsOverHugeChunksAreRefusedWithAdviceThatHelps(t *testing.T) {
+	_, s := start(t, oneOfEach)
+	tokens := s.share("ana", ofLine("first", "marine", "note"))
+	for ids := range slices.Chunk(each(70, "huge%d"), 35) {
+		var documents []*pb.Document
+		for _, id := range ids {
+			documents = append(documents, ofLine(id, id, "note"+strings.Repeat(" ", 1<<20-4)))
+		}
+		tokens = s.share("ana", documents...)
+	}
+	require.EqualValues(t, 71, s.search(&pb.SearchRequest{User: "ana", Count: true, Limit: 1}, tokens...).GetTotal())
+	refused(t, errorOf(s.Search(s.ctx(), &pb.SearchRequest{User: "ana", Facets: []string{"line"}, Limit: 1})), connect.CodeInvalidArgument, "fewer facets")
+}
+
 // However many hidden chunks outrank the results, a right guess at them gets the answer that a wrong one does.
 func TestAStaleShardConfirmsNoGuess(t *testing.T) {
 	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1}, Links: true})

@@ -49,6 +49,8 @@ type Searcher struct {
 	SiftFirst bool
 	// Sieve must be set for a query that has a condition. It has rows ruled out after step 2.
 	Sieve *Sieve
+	// Screen, if it is set, chooses the rows for step 3, in place of their bounds.
+	Screen Screen
 	// Documents must be set if the index has terms of metadata.
 	Documents Documents
 
@@ -57,6 +59,8 @@ type Searcher struct {
 	collect Collect
 	effort  *Effort
 	least   keyword.Points
+	// screenedTo is the Screen's latest answer.
+	screenedTo uint32
 
 	terms    []searchTerm  // those that the index has
 	required []*searchTerm // those that step 1 uses, the rarest first
@@ -132,15 +136,15 @@ func (s *Searcher) Search(
 
 // boundsFor acquires the index's bounds, if it has any and they are worth using.
 func (s *Searcher) boundsFor(runs []Run) *bounds {
-	if s.Sieve.hasPrefixes() || len(runs) < leastRowsBounded && nearest.CountRows(runs) < leastRowsBounded {
+	if s.Screen != nil || s.Sieve.hasPrefixes() || len(runs) < leastRowsBounded && nearest.CountRows(runs) < leastRowsBounded {
 		return nil
 	}
 	return s.index.acquireBounds()
 }
 
 func (s *Searcher) searchRuns(runs []Run) {
-	s.within = runs
-	for row, size := uint32(0), firstBatch; len(runs) > 0 && !s.effort.stopped; size = min(2*size, batchGroups) {
+	s.within, s.screenedTo = runs, 0
+	for row, size := uint32(0), firstBatch; len(runs) > 0 && !s.effort.stopped && s.screenedTo < MaxRows; size = min(2*size, batchGroups) {
 		if runs, row = s.fill(runs, row, size); len(s.groups) > 0 {
 			s.searchBatch()
 		}
@@ -155,7 +159,11 @@ func (s *Searcher) searchBatch() {
 		if s.Sieve != nil {
 			s.Sieve.keepPossible(&s.batch, reached)
 		}
-		s.offerPromising(reached)
+		if s.Screen != nil {
+			s.offerScreened(reached)
+		} else {
+			s.offerPromising(reached)
+		}
 		for i := range s.terms {
 			s.index.verifyList(&s.terms[i].list, &s.batch)
 		}

@@ -26,10 +26,15 @@ func (v vocabulary) sorted() vocabulary {
 }
 
 // withPrefix returns the words that may begin with a condition's prefix, with those of one term side by side.
-func (x *Index) withPrefix(c *keyword.Condition) (found vocabulary) {
-	group := x.words.group(keyword.GroupOf(c.Prefix))
+func (x *Index) withPrefix(c *keyword.Condition) vocabulary {
+	return x.wordsOfGroup(keyword.GroupOf(c.Prefix), c.MayBegin)
+}
+
+// wordsOfGroup returns those that are wanted, and verifies them.
+func (x *Index) wordsOfGroup(number uint8, wanted func(*keyword.Word) bool) (found vocabulary) {
+	group := x.words.group(number)
 	for i := range group {
-		if c.MayBegin(&group[i]) {
+		if wanted(&group[i]) {
 			found = append(found, group[i])
 		}
 	}

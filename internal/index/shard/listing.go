@@ -33,7 +33,8 @@ func (d *listed) hit() Hit { return Hit{Key: d.Key, Chunk: d.row - d.part.RowsOf
 type lister struct {
 	wordSearch
 	// done says that no more rows are wanted.
-	done bool
+	done  bool
+	proof phraseProof
 }
 
 // List answers a request that has a Listing. If it is told that it is no longer wanted, it stops, and its list is of no use.
@@ -82,7 +83,7 @@ func (l *lister) some(limit int) (documents []listed) {
 			continue
 		}
 		taken = taken.Cleared(int(l.part.Size()))
-		l.visit(runs, func(slot, row uint32, _ keyword.Points) {
+		take := func(slot, row uint32, _ keyword.Points) {
 			if taken.Has(slot) {
 				return
 			}
@@ -91,13 +92,27 @@ func (l *lister) some(limit int) (documents []listed) {
 				documents = append(documents, d)
 				l.done = l.done || len(documents) == limit
 			}
-		})
+		}
+		l.visit(runs, func(slot, row uint32) uint32 {
+			next := row
+			if l.scorer.Condition == nil && !l.scorer.HasPhrases() && l.toldWithheld(row) == nil { // any term makes it a match
+				take(slot, row, 0)
+				next++
+			}
+			if taken.Has(slot) {
+				return l.part.RowsOf(slot).End
+			}
+			return next
+		}, take)
 	}
 	return documents
 }
 
 // planRows is plan, for the current part.
 func (l *lister) planRows() []sets.Run {
+	if w, isListed := keyword.WordOf(l.req.Listing.Spelling); isListed {
+		return l.planSpelling(&w)
+	}
 	if l.scorer != nil {
 		return l.planWords()
 	}
@@ -105,9 +120,16 @@ func (l *lister) planRows() []sets.Run {
 }
 
 // visit offers each row of the runs that may match, until the lister is done. Without words, it offers only the first
-// of each document.
-func (l *lister) visit(runs []sets.Run, offer func(slot, row uint32, points keyword.Points)) {
+// of each document. With them, screen is first asked as an inverted.Screen is.
+func (l *lister) visit(runs []sets.Run, screen func(slot, row uint32) uint32, offer func(slot, row uint32, points keyword.Points)) {
 	if l.scorer != nil {
+		l.postings.Screen = func(row uint32) uint32 {
+			if l.effort.Spend(askingEffort); l.done {
+				return inverted.MaxRows
+			}
+			return screen(l.part.SlotOf(row), row)
+		}
+		defer func() { l.postings.Screen = nil }()
 		l.searchRuns(runs, 0, func(row uint32, points keyword.Points) keyword.Points {
 			if l.effort.Spend(askingEffort); l.done {
 				return keyword.PointsFor(1)
@@ -142,15 +164,6 @@ func (l *lister) confirm(d *listed) bool {
 		}
 	}
 	return false
-}
-
-// confirmPhrases reads a row's text, since its wording has only hashes, and the gateway reads no document that it only counts.
-func (l *lister) confirmPhrases(row uint32) bool {
-	if !l.scorer.HasPhrases() {
-		return true
-	}
-	_, matches := l.scoreText(row)
-	return matches
 }
 
 func (l *lister) describe(out *wire.Listing, documents []listed) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/index/inverted"
+	"larkmoor.example/picket/internal/index/sets"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/keyword"
@@ -62,14 +63,21 @@ func (q *searcher) drawFromPart(lowest [][]drawn) {
 		return
 	}
 	for i, term := range q.req.SampleTerms {
+		count, among := x.Count(keyword.Term(term)), runs
+		if count == 0 { // as with nearly all of a typo's neighbours
+			continue
+		}
+		if count <= fewPostings {
+			among = []sets.Run{{End: uint32(x.Rows())}}
+		}
 		list := slices.Grow(lowest[i], limit+1-len(lowest[i]))
 		// A tier has all the lots up to some number. It is enough if the list is then full of such lots.
-		tier := inverted.TierFor(limit, x.Count(keyword.Term(term))*planned/x.Rows())
+		tier := inverted.TierFor(limit, count*planned/x.Rows())
 		if len(list) == limit {
 			tier = max(tier, inverted.TierOf(list[limit-1].lot))
 		}
 		for ; tier >= 0; tier-- {
-			q.drawn = q.wordSearcher().AppendTier(q.drawn[:0], x, keyword.Term(term), tier, slice, runs)
+			q.drawn = q.wordSearcher().AppendTier(q.drawn[:0], x, keyword.Term(term), tier, slice, among)
 			q.dropDrawnByWithheld(keyword.Term(term))
 			list = q.addDrawn(list, x)
 			if len(list) == limit && inverted.TierOf(list[limit-1].lot) >= tier {

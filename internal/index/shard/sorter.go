@@ -52,7 +52,7 @@ func (s *sorter) first(out *wire.Listing) []listed {
 	s.eachPart(s.searchOrdered)
 	if s.last == nil {
 		s.texts = map[metadata.Value]metadata.SortKey{}
-		s.eachPart(func() { s.visit(s.planRows(), s.offer) })
+		s.eachPart(func() { s.visit(s.planRows(), s.screen, s.offer) })
 	}
 	if len(s.readFor) > metadata.MaxSortedTexts {
 		out.TooManyTexts, s.kept = true, s.readFor
@@ -84,11 +84,15 @@ func (s *sorter) searchOrdered() {
 	}
 	plan := s.planRows()
 	s.searchValues(plan, sets.Span{Start: s.numbers.Start, End: s.numbers.Start + uint32(unchecked)})
-	documents := nearest.CountRows(plan) * int(p.Size()) / p.Rows()
+	planned := nearest.CountRows(plan)
+	documents := planned * int(p.Size()) / p.Rows()
+	if s.scorer != nil && s.scorer.Condition == nil {
+		documents = min(documents, s.expectedAmong(planned))
+	}
 	for runs := firstStage; len(plan) > 0 && rest.Start < rest.End && !s.done && s.mayEnter(rest); runs *= 4 {
 		var stage sets.Span
 		if stage, rest = s.nextStage(rest, runs); len(p.ByTerm.Of(stage)) > documents {
-			s.visit(plan, s.offer) // the user sees so few that it costs less to go through them all
+			s.visit(plan, s.screen, s.offer) // so few match that it costs less to go through them all
 			return
 		}
 		s.searchValues(plan, stage)
@@ -123,7 +127,7 @@ func (s *sorter) nextStage(numbers sets.Span, runs int) (stage, rest sets.Span) 
 func (s *sorter) searchValues(plan []sets.Run, numbers sets.Span) {
 	if s.staged.Runs = append(s.staged.Runs[:0], s.part.ByTerm.Of(numbers)...); len(s.staged.Runs) > 0 {
 		s.staged.Normalize(s.part.Rows())
-		s.visit(s.shared.Intersect(plan, s.staged.Runs), s.offer)
+		s.visit(s.shared.Intersect(plan, s.staged.Runs), s.screen, s.offer)
 	}
 }
 
@@ -136,13 +140,27 @@ func (s *sorter) compare(a, b *listed) int {
 
 func (s *sorter) isTooLate(d *listed) bool { return s.last != nil && s.compare(d, s.last) > 0 }
 
-func (s *sorter) offer(slot, row uint32, points keyword.Points) {
-	d := listed{Key: s.part.Key(slot), part: s.part, slot: slot, row: row, points: points}
+// place returns a document with its key, unless that must be read, and reports whether this pass may want it.
+func (s *sorter) place(slot uint32) (d listed, byText, wanted bool) {
+	d = listed{Key: s.part.Key(slot), part: s.part, slot: slot}
 	var hasText bool
 	d.sortKey, hasText = s.orderedKey(slot)
 	isOrdered, wantsOrdered := d.sortKey != nil, s.texts == nil
-	byText := hasText && !isOrdered
-	if isOrdered != wantsOrdered || !byText && s.isTooLate(&d) {
+	byText = hasText && !isOrdered
+	return d, byText, isOrdered == wantsOrdered && (byText || !s.isTooLate(&d))
+}
+
+// screen passes over the documents that can't get into the list, which is nearly all once it is full.
+func (s *sorter) screen(slot, row uint32) uint32 {
+	if _, _, wanted := s.place(slot); !wanted {
+		return s.part.RowsOf(slot).End
+	}
+	return row
+}
+
+func (s *sorter) offer(slot, row uint32, points keyword.Points) {
+	d, byText, wanted := s.place(slot)
+	if d.row, d.points = row, points; !wanted {
 		return
 	}
 	if at, known := s.places[d.ID]; known {

@@ -29,7 +29,9 @@ type ListingRequest struct {
 	// If set, the first documents in this order, each with its best chunk. Otherwise any will do.
 	Order *Order `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
 	// The keys of metadata whose values are wanted, if the list has all the documents.
-	Facets        []string `protobuf:"bytes,2,rep,name=facets,proto3" json:"facets,omitempty"`
+	Facets []string `protobuf:"bytes,2,rep,name=facets,proto3" json:"facets,omitempty"`
+	// If set, the keywords are this one folded word as a phrase. So a segment whose vocabulary lacks it need not be searched.
+	Spelling      string `protobuf:"bytes,3,opt,name=spelling,proto3" json:"spelling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,6 +78,13 @@ func (x *ListingRequest) GetFacets() []string {
 		return x.Facets
 	}
 	return nil
+}
+
+func (x *ListingRequest) GetSpelling() string {
+	if x != nil {
+		return x.Spelling
+	}
+	return ""
 }
 
 // A metadata.Order.
@@ -267,10 +276,11 @@ var File_picket_wire_listing_proto protoreflect.FileDescriptor
 
 const file_picket_wire_listing_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/listing.proto\x12\vpicket.wire\"R\n" +
+	"\x19picket/wire/listing.proto\x12\vpicket.wire\"n\n" +
 	"\x0eListingRequest\x12(\n" +
 	"\x05order\x18\x01 \x01(\v2\x12.picket.wire.OrderR\x05order\x12\x16\n" +
-	"\x06facets\x18\x02 \x03(\tR\x06facets\"9\n" +
+	"\x06facets\x18\x02 \x03(\tR\x06facets\x12\x1a\n" +
+	"\bspelling\x18\x03 \x01(\tR\bspelling\"9\n" +
 	"\x05Order\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
 	"\n" +

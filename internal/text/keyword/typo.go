@@ -135,3 +135,12 @@ func (r *Reader) HasWord(folded string) bool {
 
 // CompareCounts orders samples by how many chunks they were drawn from.
 func CompareCounts(a, b Sample) int { return cmp.Compare(a.count(), b.count()) }
+
+// WordOf returns a folded word as a vocabulary has it, and whether one would.
+func WordOf(folded string) (listed Word, ok bool) {
+	w := word{meaning: meaningOf(folded, false), end: int32(len(folded))}
+	if !w.isListed() {
+		return Word{}, false
+	}
+	return w.listed(folded), true
+}

@@ -26,6 +26,8 @@ type verdict struct {
 	// count and facets are those of the search's tally.
 	count  *count
 	facets []*picketv1.Facet
+	// isCounted says that its winners are opened only to be counted, or to name a facet's values.
+	isCounted bool
 	// tooManyTexts says that the documents can't be sorted.
 	tooManyTexts bool
 }

@@ -24,6 +24,10 @@ func (s *search) chargeBytes(ctx context.Context, v *verdict) error {
 		bytes, keys := v.passages[i].Size()
 		size, entries = size+bytes, entries+keys
 	}
+	if v.isCounted && (size > maxAnswer || entries > maxEntries) {
+		return refusal.Invalid("counting these documents would read over %d MiB of them, or %d million keys of metadata: "+
+			"ask for fewer facets, or narrow the search", maxAnswer>>20, maxEntries/1_000_000)
+	}
 	if size > maxAnswer {
 		return refusal.Invalid(
 			"the results hold more than the %d MiB that a response may have: ask with a lower limit or context",

@@ -194,7 +194,9 @@ func (s *search) countDoubted(ctx context.Context, c *count) (current bool, err 
 	if c.doubted == 0 {
 		return true, nil
 	}
-	doubted := &verdict{snapshot: c.toOpen.snapshot, winners: c.toOpen.winners[:c.doubted], passages: c.toOpen.passages[:c.doubted]}
+	doubted := &verdict{
+		snapshot: c.toOpen.snapshot, winners: c.toOpen.winners[:c.doubted], passages: c.toOpen.passages[:c.doubted], isCounted: true,
+	}
 	if current, err = s.openListed(ctx, &s.tally.listing, doubted); err != nil {
 		return false, err
 	}
@@ -232,7 +234,7 @@ func (s *search) nameFacets(ctx context.Context, v *verdict) (current bool, err 
 	slices.SortFunc(c.values, func(a, b countedValue) int { return cmp.Or(b.documents-a.documents, a.Compare(b.Value)) })
 	v.facets = s.tally.emptyFacets()
 	var kept []countedValue
-	witnesses, sizes := &verdict{snapshot: v.snapshot}, make([]int, len(v.facets))
+	witnesses, sizes := &verdict{snapshot: v.snapshot, isCounted: true}, make([]int, len(v.facets))
 	places := map[int]bool{}
 	for _, value := range c.values {
 		if value.documents == 0 {

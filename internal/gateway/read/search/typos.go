@@ -121,19 +121,22 @@ func (k *keywords) absentFrom(results []*picketv1.Result, suspects []keyword.Spe
 	return suspects
 }
 
-// findCorrections also returns the chunks that its corrections depend on.
+// findCorrections also returns the chunks that its corrections depend on. The first suspect is nearly always a typo, so its
+// neighbours are surveyed in the round that tells.
 func (s *search) findCorrections(ctx context.Context, suspects []keyword.Spelling) (found []*picketv1.Correction, _ []witness, err error) {
-	ofTyped, err := s.survey(ctx, suspects)
+	neighbours := keyword.Neighbours(suspects[0].Word)
+	of, err := s.survey(ctx, slices.Concat(suspects, neighbours))
 	if err != nil {
 		return nil, nil, err
 	}
-	typos := slices.DeleteFunc(slices.Clone(suspects), func(s keyword.Spelling) bool { return ofTyped.chunks[s.Term] != nil })
+	typos := slices.DeleteFunc(slices.Clone(suspects), func(s keyword.Spelling) bool { return of.chunks[s.Term] != nil })
 	var witnesses []witness
 	for _, typo := range typos[:min(len(typos), keyword.MaxTypos)] {
-		neighbours := keyword.Neighbours(typo.Word)
-		of, err := s.survey(ctx, neighbours)
-		if err != nil {
-			return nil, nil, err
+		if typo != suspects[0] {
+			neighbours = keyword.Neighbours(typo.Word)
+			if of, err = s.survey(ctx, neighbours); err != nil {
+				return nil, nil, err
+			}
 		}
 		words, err := s.likeliest(ctx, of, neighbours)
 		if err != nil {
@@ -232,7 +235,7 @@ func (s *search) likeliest(ctx context.Context, of *survey, neighbours []keyword
 	probes := 0
 	for _, term := range terms {
 		word, seen := of.firstSpelt(term, spellings[term])
-		for i := 0; i < len(spellings[term]) && !seen && probes < maxProbes; i, probes = i+1, probes+1 {
+		for i := 0; i < len(spellings[term]) && !seen && !of.hasReadAll(term) && probes < maxProbes; i, probes = i+1, probes+1 {
 			found, err := s.findSpelling(ctx, spellings[term][i])
 			if err != nil {
 				return nil, err
@@ -256,7 +259,7 @@ func (s *search) likeliest(ctx context.Context, of *survey, neighbours []keyword
 func (s *search) findSpelling(ctx context.Context, word string) (found []witness, err error) {
 	phrase, l := keyword.Parse(`"`+word+`"`), &listing{}
 	req := s.unfiltered()
-	req.Keywords, req.Listing, req.Limit = &wire.Keywords{Query: phrase.Encode(phrase.Weigh(nil))}, &wire.ListingRequest{}, 1
+	req.Keywords, req.Listing, req.Limit = &wire.Keywords{Query: phrase.Encode(phrase.Weigh(nil))}, &wire.ListingRequest{Spelling: word}, 1
 	s.list(ctx, l, s.hints, req)
 	for again := true; again; again = err == nil && found == nil && s.relist(ctx, l) {
 		err = s.read.At(ctx, func(snap *gate.Snapshot) {
@@ -274,6 +277,12 @@ func (s *search) findSpelling(ctx context.Context, word string) (found []witness
 		err = cmp.Or(l.Overloaded(), errUnsurveyed)
 	}
 	return found, err
+}
+
+// hasReadAll reports whether toRead has every chunk with the term that the user may see.
+func (of *survey) hasReadAll(term keyword.Term) bool {
+	sample := of.samples[term]
+	return sample.Size < sample.Full && sample.Size <= readChunks
 }
 
 func (of *survey) toRead(term keyword.Term) []witness {
