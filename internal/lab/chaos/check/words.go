@@ -7,6 +7,7 @@ import (
 	"unicode"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // This file judges keyword and hybrid search. It knows the forms that the load uses: one phrase before any other words,
@@ -64,14 +65,14 @@ func (s *search) isHybrid() bool {
 // scoreWords returns a chunk's score if the query is one word, and whether it matches once room is added to its
 // similarity.
 func (s *search) scoreWords(v *version, position int, room float64) (score float64, matches bool) {
-	return s.scoreTitled(v, v.GetTitle(), position, room)
+	return s.scoreTitled(v, v.GetTitle(), position, room, false)
 }
 
 // typical is what a similarity of 1 adds to a lone word's score, before the sum is scaled.
 const typical = 1 / (1 + k1) / mostScore
 
-// scoreTitled is scoreWords for the title that a chunk was shown with.
-func (s *search) scoreTitled(v *version, title string, position int, room float64) (score float64, matches bool) {
+// scoreTitled is scoreWords for the title that a chunk was shown with. hasForm scores it as if it had the word as typed.
+func (s *search) scoreTitled(v *version, title string, position int, room float64, hasForm bool) (score float64, matches bool) {
 	text := split(v.Chunks[position].GetText())
 	inTitle := min(1, s.words.timesIn(split(title)))
 	times := inTitle + s.words.timesIn(text)
@@ -82,7 +83,7 @@ func (s *search) scoreTitled(v *version, title string, position int, room float6
 	} else {
 		score += titleShare * inTitle
 	}
-	if !slices.ContainsFunc(matched, func(word string) bool { return slices.Contains(s.words.words, word) }) {
+	if !hasForm && !slices.ContainsFunc(matched, func(word string) bool { return slices.Contains(s.words.words, word) }) {
 		score *= otherFormShare
 	}
 	score /= mostScore
@@ -98,13 +99,23 @@ func (s *search) scoreTitled(v *version, title string, position int, room float6
 // judgeWords checks that a result matches. It works out a lone word's score by itself, as a check of the formula
 // that judgeRanking borrows.
 func (s *search) judgeWords(r *picketv1.Result, v *version) {
-	score, matches := s.scoreTitled(v, r.GetTitle(), int(r.GetChunk()), scoreError)
+	score, matches := s.scoreTitled(v, r.GetTitle(), int(r.GetChunk()), scoreError, s.passesForTyped(r.GetText()))
 	s.expect(WellFormed, s.event, matches, "%q doesn't match %v", s.req.GetText(), r)
 	if matches && len(s.words.words) == 1 && len(split(r.GetText())) <= exactLength {
 		agrees := func(score float64) bool { return math.Abs(score-float64(r.GetScore())) <= 1e-4 }
 		explained := agrees(score) || s.isHybrid() && slices.ContainsFunc(s.asRounded(score, v, int(r.GetChunk())), agrees)
 		s.expect(Scores, s.event, explained, "the exact score is %f in %v", score, r)
 	}
+}
+
+// passesForTyped reports whether some word of a text has the two bytes by which the ranking knows a lone typed word. One
+// other word in 25,600 does.
+func (s *search) passesForTyped(text string) bool {
+	typed, ok := keyword.WordOf(strings.Join(s.words.words, " "))
+	r := keyword.NewReader()
+	defer r.Close()
+	r.Read("", text)
+	return ok && typed.MayBeIn(r.AppendWording(nil))
 }
 
 // matching keeps the chunks that a short answer to a search by words owes. Vector search may miss a neighbour unless
