@@ -122,6 +122,12 @@ linters:
             - larkmoor.example/picket/internal/store
             - larkmoor.example/picket/internal/fanout
             - larkmoor.example/picket/internal/operator
+        archive:
+          list-mode: lax
+          files: ["**/internal/archive/**", "!$test"]
+          deny: *others
+          allow:
+            - larkmoor.example/picket/internal/base
         audit:
           list-mode: lax
           files: ["**/internal/audit/**", "!$test"]
@@ -188,6 +194,7 @@ linters:
             - larkmoor.example/picket/internal/audit
             - larkmoor.example/picket/internal/gateway
             - larkmoor.example/picket/internal/controller
+            - larkmoor.example/picket/internal/backup
             - larkmoor.example/picket/internal/node
         ingest:
           list-mode: lax
@@ -234,6 +241,7 @@ linters:
             - larkmoor.example/picket/internal/gateway/write/loading
             - larkmoor.example/picket/internal/ingest
             - larkmoor.example/picket/internal/admin
+            - larkmoor.example/picket/internal/archive
             - larkmoor.example/picket/internal/backup
     errcheck:
       exclude-functions:

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 	"testing/fstest"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -16,71 +15,7 @@ import (
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
-func TestAPurgeBeforeACatchUpCoversOnlyItsOwnFile(t *testing.T) {
-	t.Parallel()
-	backup, old, r := filepath.Join(t.TempDir(), "backup"), t.TempDir(), rand.New(rand.NewPCG(17, 18))
-	keeping, files := smallClusterWith(cluster.Embedding{}), map[string]string{}
-	keeping.Settings.KeepSuperseded = 720 * time.Hour
-	fill := func(names ...string) {
-		for _, name := range names {
-			files[name] = randomParagraph(r) + "\n\n" + randomParagraph(r) + "\n\n" + randomParagraph(r)
-		}
-	}
-	edit := func(names ...string) {
-		for _, name := range names {
-			files[name] += " " + strings.SplitAfter(randomParagraph(r), ".")[0]
-		}
-	}
-	rename := func(from, to string) {
-		files[to] = files[from]
-		delete(files, from)
-	}
-	require.True(t, t.Run("the old cluster", func(t *testing.T) {
-		c, shelf := rig.Start(t, keeping), filepath.Join(t.TempDir(), "shelf")
-		fill("a.md", "b.md", "e.md", "refilled.md", "late.md")
-		loadTexts(t, c, shelf, files)
-		rename("a.md", "exact.md")
-		rename("e.md", "saved-over.md")
-		rename("b.md", "guessed.md")
-		edit("guessed.md")
-		rename("refilled.md", "c.md")
-		loadTexts(t, c, shelf, files)
-		fill("exact.md", "refilled.md")
-		edit("guessed.md")
-		loadTexts(t, c, shelf, files)
-		mustRun(t, "backup", "--dir", c.Dir, backup)
-		fill("saved-over.md")
-		for range 3 {
-			edit("exact.md", "guessed.md", "refilled.md", "late.md")
-			loadTexts(t, c, shelf, files)
-		}
-		c.WaitReady()
-		retire(t, c, old)
-	}))
-	c, shelf := rig.Start(t, keeping), filepath.Join(t.TempDir(), "shelf")
-	mustRun(t, "restore", "--dir", c.Dir, backup)
-	serveAgain(t, c)
-	mustRun(t, "purge", "--dir", c.Dir, "shelf/e.md")
-	rename("late.md", "d.md")
-	loadTexts(t, c, shelf, files)
-	fill("late.md")
-	loadTexts(t, c, shelf, files)
-	mustRun(t, "purge", "--dir", c.Dir, "shelf/a.md", "--spare", "shelf/exact.md")
-	mustRun(t, "purge", "--dir", c.Dir, "shelf/b.md", "--spare", "shelf/guessed.md")
-	mustRun(t, "purge", "--dir", c.Dir, "shelf/c.md")
-	mustRun(t, "purge", "--dir", c.Dir, "shelf/d.md")
-	for range 2 {
-		picketFails(t, `reinstate: "shelf/saved-over.md";`, "catch-up", "--dir", c.Dir, old)
-		for name, isKept := range map[string]bool{"exact.md": true, "guessed.md": true, "refilled.md": true, "late.md": false} {
-			_, err := rig.Run(t, "audit", "kept", "--dir", c.Dir, "shelf/"+name, "--version", "3")
-			assert.Equal(t, isKept, err == nil, "%s: %v", name, err)
-		}
-		picketFails(t, "not kept", "audit", "kept", "--dir", c.Dir, "shelf/exact.md", "--version", "1")
-		picketFails(t, "not kept", "audit", "kept", "--dir", c.Dir, "shelf/refilled.md", "--version", "1")
-	}
-}
-
-func TestAUserWhomBothClustersRenamedKeepsTheirAccess(t *testing.T) {
+func TestAUserWhomBothClustersRenamedIsRestrictedOrNamed(t *testing.T) {
 	t.Parallel()
 	backup, old := filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	var key, cars string
@@ -147,19 +82,17 @@ func TestAUserWhomBothClustersRenamedKeepsTheirAccess(t *testing.T) {
 	for _, u := range users {
 		present[u] = rename(p, u, u.here, "here")
 	}
-	for range 2 {
-		picketFails(t, `"user:a-b-none-ever.a"`, "catch-up", "--dir", c.Dir, old)
-	}
+	_, left := catchUpAndApply(t, c, old, ".")
 	for _, u := range users {
 		for _, name := range []string{u.name, u.name + ".a", u.name + ".b"} {
-			assert.Equal(t, u.act == "none" && name == present[u], len(p.reads(name, "menu")) > 0, name)
+			if u.act != "none" || name != present[u] {
+				closedOrNamed(t, len(p.reads(name, "menu")) > 0, left, "user:"+u.name)
+			}
 		}
-		name := rename(p, u, u.there[len(u.there)-1:], "later")
-		assert.Equal(t, u.act == "none", len(p.reads(name, "menu")) > 0, "provisioned again as "+name)
 	}
 }
 
-func TestACatchUpAfterWritesRecoversTheVersionsThatTheyDontBearOn(t *testing.T) {
+func TestACatchUpAfterWritesNamesLaterVersionsAndServesNone(t *testing.T) {
 	t.Parallel()
 	backup, old, r := filepath.Join(t.TempDir(), "backup"), t.TempDir(), rand.New(rand.NewPCG(19, 20))
 	section := func() string { return "# Part\n\n" + randomParagraph(r) + "\n\n" }
@@ -196,25 +129,16 @@ func TestACatchUpAfterWritesRecoversTheVersionsThatTheyDontBearOn(t *testing.T) 
 	s.retract("shelf/retract/giver.md", "attic/moved.md")
 	mustRun(t, "expire", "--dir", c.Dir, "--at", "2020-01-01T00:00:00Z", "shelf/expire/giver.md")
 	s.permit("doc:shelf/wall/giver.md blocked user:ana", "folder:shelf/folder blocked user:ana")
-	unkept := []string{"struck", "shelf/new.md", "shelf/retract.md", "shelf/expire.md", "shelf/expire/giver.md", "shelf/wall.md", "shelf/folder.md"}
-	for range 2 {
-		_, err := rig.Run(t, "catch-up", "--dir", c.Dir, old)
-		for _, id := range unkept {
-			assert.ErrorContains(t, err, `"`+id+`"`)
-		}
+	unkept := []string{
+		"struck", "claim", "policy", "shelf/new.md", "shelf/none.md", "shelf/retract.md", "shelf/expire.md", "shelf/expire/giver.md", "shelf/wall.md", "shelf/folder.md",
 	}
-	for _, id := range append(unkept, "shelf/none.md") {
+	catchUpAndApply(t, c, old, ".")
+	_, err := rig.Run(t, "catch-up", "--dir", c.Dir, old)
+	for _, id := range unkept {
+		assert.ErrorContains(t, err, `"`+id+`"`)
 		s.permit("doc:" + id + " viewer user:ana")
-		assert.Equal(t, id == "shelf/none.md", s.get("ana", id) != nil, id)
+		assert.Nil(t, s.get("ana", id), id)
 	}
-	c.WaitReady() // what the catch-up has put may be searchable late
-	assert.Contains(t, s.texts("ana"), "second claim")
-	assert.Contains(t, s.texts("ana"), rightClause)
 	s.needsReinstate("policy", wrongClause)
-	assert.NotNil(t, s.get("ana", "shelf/none/giver.md"))
 	assert.Nil(t, s.get("ana", "shelf/wall/giver.md"))
-	s.retract(append(unkept, "shelf/retract/giver.md")...)
-	picketFails(t, `left out: "doc:shelf/none.md parent folder:shelf";`, "catch-up", "--dir", c.Dir, old)
-	s.permit("doc:shelf/none.md parent folder:shelf")
-	mustRun(t, "catch-up", "--dir", c.Dir, old)
 }

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
@@ -17,7 +16,7 @@ import (
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
-func TestRestrictionsFollowTheOldClustersRenamesOnceTheHistoryIsGone(t *testing.T) {
+func TestACatchUpSaysThatItCannotFollowRenamesOnceTheHistoryIsGone(t *testing.T) {
 	t.Parallel()
 	backup, old := filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	require.True(t, t.Run("the old cluster", func(t *testing.T) {
@@ -43,11 +42,12 @@ func TestRestrictionsFollowTheOldClustersRenamesOnceTheHistoryIsGone(t *testing.
 		_, err := client.Service(s.Client, picketv1connect.NewAuditServiceClient).Explain(s.ctx(), walled)
 		return connect.CodeOf(err) == connect.CodeFailedPrecondition
 	})
-	mustRun(t, "catch-up", "--dir", c.Dir, old)
-	require.Equal(t, []string{"soup"}, s.texts("ana"))
+	_, left := catchUpAndApply(t, c, old, ".")
+	require.Contains(t, left, "history no longer says")
+	s.sees("ana", "draft", false)
 }
 
-func TestAHeldVersionThatIsNumberedAmongOursIsNamed(t *testing.T) {
+func TestAHeldVersionThatIsNumberedAmongOursIsKept(t *testing.T) {
 	t.Parallel()
 	backup, other := filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	require.True(t, t.Run("the old cluster", func(t *testing.T) {
@@ -57,7 +57,7 @@ func TestAHeldVersionThatIsNumberedAmongOursIsNamed(t *testing.T) {
 		s.hold("claim", "matter 1")
 		mustRun(t, "backup", "--dir", c.Dir, backup)
 	}))
-	c, _ := restoredFrom(t, backup)
+	c, s := restoredFrom(t, backup)
 	var held uint64
 	require.True(t, t.Run("another restore, which numbers higher", func(t *testing.T) {
 		c, s := restoredFrom(t, backup)
@@ -67,8 +67,10 @@ func TestAHeldVersionThatIsNumberedAmongOursIsNamed(t *testing.T) {
 		held = numbers[0]
 		retire(t, c, other)
 	}))
-	for range 2 {
-		_, err := rig.Run(t, "catch-up", "--dir", c.Dir, other)
-		assert.ErrorContains(t, err, fmt.Sprintf(`version %d of "claim"`, held))
-	}
+	picketFails(t, `put again: "claim"`, "catch-up", "--dir", c.Dir, other)
+	serveAgain(t, c)
+	numbers, err := s.tryPut(doc("claim", "a third account"))
+	require.NoError(t, err)
+	assert.Greater(t, numbers[0], held)
+	assert.Equal(t, "the second account", s.kept("claim", held))
 }

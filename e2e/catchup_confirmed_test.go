@@ -1,10 +1,10 @@
 package e2e
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -77,18 +77,18 @@ func TestACatchUpUndoesNoWriteThatChangedNothing(t *testing.T) {
 	}
 	s.loadForAna("confirmed", "first confirmed")
 	s.retract("retracted")
+	catchUpAndApply(t, c, old, ".")
 	_, err := rig.Run(t, "catch-up", "--dir", c.Dir, old)
 	for _, id := range []string{
 		"unchanged/a.md", "unchanged/new.md", "pruned/a.md", "pruned/new.md", "confirmed", "retracted", "unseen/a.md", "unseen/new.md", "left",
 	} {
-		isRecovered := id == "left" || strings.HasPrefix(id, "unseen")
 		s.permit("doc:" + id + " viewer user:ana")
-		assert.Equal(t, isRecovered, s.get("ana", id) != nil, id)
-		assert.Equal(t, !isRecovered, strings.Contains(fmt.Sprint(err), `"`+id+`"`), "whether %s is named", id)
+		assert.Nil(t, s.get("ana", id), id)
+		assert.ErrorContains(t, err, `"`+id+`"`)
 	}
 }
 
-func TestWhatIsClosedHereReachesTheOldClustersTakers(t *testing.T) {
+func TestWhatIsClosedHereReachesTheOldClustersTakersOrIsNamed(t *testing.T) {
 	t.Parallel()
 	shelf, r := filepath.Join(t.TempDir(), "shelf"), rand.New(rand.NewPCG(23, 24))
 	section := func() string { return "# Part\n\n" + randomParagraph(r) + "\n\n" }
@@ -136,7 +136,7 @@ func TestWhatIsClosedHereReachesTheOldClustersTakers(t *testing.T) {
 			s.permit("doc:" + giver + " blocked user:ana")
 		}
 	}
-	picketFails(t, "retracted in one cluster and put in the other", "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
+	_, left := catchUpAndApply(t, c, old, ".")
 	loadTree(t, c, shelf, nights[2])
 	served := map[string]string{}
 	for name := range nights[2] {
@@ -144,16 +144,20 @@ func TestWhatIsClosedHereReachesTheOldClustersTakers(t *testing.T) {
 	}
 	for folder, secret := range secrets {
 		act := filepath.Dir(folder)
-		assert.Equal(t, act == "none", strings.Contains(served[folder], secret), folder)
+		if isOpen := strings.Contains(served[folder], secret); act == "none" {
+			assert.True(t, isOpen, folder)
+		} else {
+			closedOrNamed(t, isOpen, left, "shelf/"+folder+"/giver.md")
+		}
 		if filepath.Base(folder) != "pasted" || act != "expire" && act != "wall" {
 			assert.NotNil(t, s.get("ana", "shelf/"+folder+"/host.md"), folder)
 		}
 	}
 }
 
-func TestAnOldIDThatOnlyTheOtherClusterHadPassesOnItsRestrictions(t *testing.T) {
+func TestAnOldIDThatOnlyTheOtherClusterHadPassesOnItsRestrictionsOrIsNamed(t *testing.T) {
 	t.Parallel()
-	acts := []string{"none", "retract", "hold", "retract-later"}
+	acts := []string{"none", "retract", "hold"}
 	// Each cluster has one side's old ids, and the other side's new ones.
 	write := func(c *rig.Cluster, s session, side, other string) {
 		for _, act := range acts {
@@ -166,19 +170,18 @@ func TestAnOldIDThatOnlyTheOtherClusterHadPassesOnItsRestrictions(t *testing.T) 
 	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) { s.loadForAna("menu", "soup") },
 		func(c *rig.Cluster, s session) { write(c, s, "there-", "here-") })
 	write(c, s, "here-", "there-")
-	picketFails(t, `reinstate: "new-here-retract";`, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
-	var held []string
-	for _, hold := range holdsOf(s) {
-		held = append(held, hold.GetDocumentId())
-	}
-	assert.ElementsMatch(t, []string{"here-hold", "there-hold", "new-here-hold", "new-there-hold"}, held)
+	_, left := catchUpAndApply(t, c, old, ".")
 	for _, side := range []string{"here-", "there-"} {
-		assert.Nil(t, s.get("ana", "new-"+side+"retract"), side)
-		s.retract(side + "retract-later")
 		for _, act := range acts {
 			s.loadForAna("new-"+side+act, "the text of "+side+act)
-			assert.Equal(t, act == "none" || act == "hold", s.get("ana", "new-"+side+act) != nil, side+act)
 		}
+		isHeld := func(id string) bool {
+			return slices.ContainsFunc(holdsOf(s), func(hold *pb.LegalHold) bool { return hold.GetDocumentId() == id })
+		}
+		assert.True(t, isHeld(side+"hold"), side)
+		assert.NotNil(t, s.get("ana", "new-"+side+"none"), side)
+		closedOrNamed(t, !isHeld("new-"+side+"hold"), left, side+"hold")
+		closedOrNamed(t, s.get("ana", "new-"+side+"retract") != nil, left, side+"retract")
 	}
 }
 
@@ -216,16 +219,13 @@ func TestAFileThatACatchUpLacksIsNotStaleUntilAnImportHasMissedIt(t *testing.T) 
 			mustRun(t, night(c, root)...)
 		}
 	})
-	disks, err := filepath.Glob(filepath.Join(old, "[pv]*"))
-	require.NoError(t, err)
-	catchUp := append([]string{"catch-up", "--allow-unrecovered", "--dir", c.Dir}, disks...)
-	mustRun(t, catchUp...)
+	catchUpAndApply(t, c, old, "[pv]*")
 	mustRun(t, night(c, "kept")...)
 	assert.NotNil(t, s.get("ana", "kept/theft.md"))
 
 	require.NoError(t, os.Remove(filepath.Join(dir, "deleted", "theft.md")))
 	mustRun(t, night(c, "deleted")...)
-	mustRun(t, catchUp...)
+	catchUpAndApply(t, c, old, "[pv]*")
 	save("deleted", "theft.md", edited["deleted"], 2)
 	if _, err := rig.Run(t, night(c, "deleted")...); err != nil {
 		require.ErrorContains(t, err, "theft.md is stale")

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/cluster"
@@ -24,18 +25,18 @@ func loadTexts(t *testing.T, c *rig.Cluster, shelf string, texts map[string]stri
 }
 
 // Each file has one mix of a fate and a restriction in the old cluster, and a fate in the new one.
-// Catching up first is the twin of catching up late.
-func TestALateCatchUpFollowsSplitsCopiesAndMerges(t *testing.T) {
+func TestALateCatchUpFollowsOrNamesSplitsCopiesAndMerges(t *testing.T) {
 	t.Parallel()
 	r := rand.New(rand.NewPCG(3, 4))
 	section := func() string { return "# Part\n\n" + randomParagraph(r) + "\n\n" }
 	backedUp, lost, present := map[string]string{}, map[string]string{}, map[string]string{}
-	acts := map[string]string{}
+	acts, firsts := map[string]string{}, map[string]string{}
 	for _, there := range []string{"stays", "renamed", "rolled"} {
 		for _, act := range []string{"retract", "expire", "wall", "hold", "none"} {
 			for _, here := range []string{"split", "copied", "merged", "moved"} {
 				stem, first, second := there+"-"+act+"-"+here, section(), section()
 				name := stem + ".md"
+				firsts[stem] = strings.TrimSpace(strings.TrimPrefix(first, "# Part"))
 				if backedUp[name] = first + second; there == "rolled" {
 					lost[name] = section()
 					present[name] = lost[name]
@@ -84,46 +85,33 @@ func TestALateCatchUpFollowsSplitsCopiesAndMerges(t *testing.T) {
 		retire(t, c, old)
 	}))
 
-	var complaint string
-	outcomes := map[bool]map[string]string{}
 	for _, importsFirst := range []bool{false, true} {
-		require.True(t, t.Run(fmt.Sprint("imports first: ", importsFirst), func(t *testing.T) {
+		t.Run(fmt.Sprint("imports first: ", importsFirst), func(t *testing.T) {
 			c, s := restoredFrom(t, backup)
 			shelf := filepath.Join(t.TempDir(), "shelf")
 			if serveAgain(t, c); importsFirst {
 				loadTexts(t, c, shelf, present)
 			}
-			s.permit("folder:shelf viewer user:zed") // after a change to their folder, both leave the moved files to the import
-			if said, err := rig.Run(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old); err != nil {
-				require.ErrorContains(t, err, "were put in this cluster", said)
-				complaint = err.Error()
-			}
+			_, left := catchUpAndApply(t, c, old, ".")
+			require.True(t, importsFirst || left == "", left)
 			loadTexts(t, c, shelf, present)
-			mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
-			held, outcome := map[string]bool{}, map[string]string{}
+			held := map[string]bool{}
 			for _, hold := range holdsOf(s) {
 				held[hold.GetDocumentId()] = true
 			}
-			for name := range present {
-				var served string
-				for _, chunk := range s.get("ana", "shelf/"+name).GetDocument().GetChunks() {
-					served += chunk.GetText()
+			for stem, first := range firsts {
+				id, mix := "shelf/"+stem+"-other.md", strings.Split(stem, "-")
+				switch isServed := strings.Contains(s.get("ana", id).String(), first); {
+				case mix[1] == "none":
+					assert.True(t, isServed, id)
+				case mix[1] == "hold":
+					closedOrNamed(t, !held[id], left, "shelf/"+stem)
+				case mix[1] != "wall" || mix[2] != "copied": // a copy gets no walls
+					closedOrNamed(t, isServed, left, "shelf/"+stem)
 				}
-				outcome[name] = fmt.Sprint(strings.Count(served, "."), " sentences, held: ", held["shelf/"+name])
 			}
-			outcomes[importsFirst] = outcome
-		}))
+		})
 	}
-	require.Equal(t, "0 sentences, held: false", outcomes[false]["stays-wall-split-other.md"])
-	require.Equal(t, "4 sentences, held: false", outcomes[false]["stays-none-split-other.md"])
-	// A host that was withdrawn looks to the import like a new place of a retracted file that it has only now missed.
-	for _, host := range []string{"stays-retract-merged-other.md", "renamed-retract-merged-other.md", "rolled-retract-merged-other.md"} {
-		if outcomes[true][host] == "0 sentences, held: false" {
-			require.Contains(t, complaint, host)
-			outcomes[true][host] = outcomes[false][host]
-		}
-	}
-	require.Equal(t, outcomes[false], outcomes[true])
 }
 
 func TestACopyOfAHeldFileThatACatchUpWithdrewIsHeld(t *testing.T) {
@@ -187,12 +175,11 @@ func TestALateCatchUpFollowsRenamedLeaversAndKeepsPlacements(t *testing.T) {
 		p.patch("/Users/"+id, `{"op": "Replace", "path": "userName", "value": %q}`, name+".b")
 	}
 	s.permit("doc:claim parent folder:legal")
-	for range 2 {
-		picketFails(t, `grant nothing: "doc:claim parent folder:legal"`, "catch-up", "--dir", c.Dir, old)
+	_, left := catchUpAndApply(t, c, old, ".")
+	for _, name := range []string{"kim", "lee", "max"} {
+		closedOrNamed(t, len(p.reads(name+".b", "payroll")) > 0, left, "user:"+name)
 	}
-	for name := range users {
-		require.Equal(t, name == "ned", len(p.reads(name+".b", "payroll")) > 0, name)
-	}
+	require.NotEmpty(t, p.reads("ned.b", "payroll"))
 	require.NoError(t, errorOf(s.WritePermissions(s.ctx(), feed)))
 	require.NotEmpty(t, p.reads("ana", "claim"))
 	s.permit("folder:legal blocked user:ana")

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "larkmoor.example/picket/gen/picket/v1"
@@ -53,7 +53,7 @@ func loadLate(t *testing.T, c *rig.Cluster, shelf string, files []lateFile) {
 }
 
 // Each file gets its own seeded history of edits, renames and restrictions, in the old cluster and then in the new one.
-func TestCatchingUpBeforeOrAfterAnImportClosesTheSame(t *testing.T) {
+func TestCatchingUpBeforeOrAfterAnImportClosesOrNamesTheSame(t *testing.T) {
 	t.Parallel()
 	backup, old, r := filepath.Join(t.TempDir(), "backup"), t.TempDir(), rand.New(rand.NewPCG(1, 2))
 	files := make([]lateFile, 48)
@@ -70,7 +70,6 @@ func TestCatchingUpBeforeOrAfterAnImportClosesTheSame(t *testing.T) {
 			}
 		}
 	}
-	var lastLoaded []lateFile
 	require.True(t, t.Run("the old cluster", func(t *testing.T) {
 		c, shelf := rig.Start(t, smallClusterWith(cluster.Embedding{})), filepath.Join(t.TempDir(), "shelf")
 		s := open(t, c)
@@ -100,7 +99,6 @@ func TestCatchingUpBeforeOrAfterAnImportClosesTheSame(t *testing.T) {
 				f.isClosed = true
 			}
 		}
-		lastLoaded = slices.Clone(files)
 		c.WaitReady()
 		retire(t, c, old)
 	}))
@@ -113,34 +111,27 @@ func TestCatchingUpBeforeOrAfterAnImportClosesTheSame(t *testing.T) {
 			if serveAgain(t, c); importsFirst {
 				loadLate(t, c, shelf, files)
 			}
+			_, left := catchUpAndApply(t, c, old, ".")
+			require.True(t, importsFirst || left == "", left)
 			requireClosed := func() (served string) {
 				for _, f := range files {
 					for _, chunk := range s.get("ana", "shelf/"+f.name).GetDocument().GetChunks() {
-						require.False(t, f.isClosed || f.hasLostFirst && strings.Contains(chunk.GetText(), f.paragraphs[0]), "%+v", f)
+						closedOrNamed(t, f.isClosed || f.hasLostFirst && strings.Contains(chunk.GetText(), f.paragraphs[0]), left, "shelf/"+f.name)
 						served += chunk.GetText()
 					}
 				}
 				return served
 			}
-			// Files that only the old cluster had lack their folders until the next import, and the catch-up says so.
-			onlyParents := regexp.MustCompile(`but: these later writes would open access, and are left out: ` +
-				`("(doc|folder):[^" ]+ parent folder:[^" ]+",?\s*)+; [^;]*--allow-unrecovered\s*$`)
-			if said, err := rig.Run(t, "catch-up", "--dir", c.Dir, old); err != nil && !onlyParents.MatchString(err.Error()) {
-				require.ErrorContains(t, err, "were put in this cluster", said)
-			}
 			requireClosed()
 			loadLate(t, c, shelf, files)
-			mustRun(t, "catch-up", "--dir", c.Dir, old)
 			served, held := requireClosed(), map[string]bool{}
 			for _, hold := range holdsOf(s) {
 				held[strings.TrimPrefix(hold.GetDocumentId(), "shelf/")] = true
 			}
-			for i, f := range files {
-				require.Equal(t, !f.isClosed, strings.Contains(served, f.paragraphs[1]), "%+v", f)
-				require.Equal(t, f.isHeld, held[f.name], "%+v, of %v", f, slices.Sorted(maps.Keys(held)))
-				s.retract("shelf/" + lastLoaded[i].name)
+			for _, f := range files {
+				assert.True(t, f.isClosed || strings.Contains(served, f.paragraphs[1]), "%+v", f)
+				closedOrNamed(t, f.isHeld && !held[f.name], left, "shelf/"+f.name)
 			}
-			require.Empty(t, s.texts("ana"), "a later retraction under the old cluster's id has missed its file")
 		})
 	}
 }
@@ -191,38 +182,32 @@ func TestALateCatchUpKeepsOrNamesEveryWrite(t *testing.T) {
 	require.NoError(t, errorOf(s.SetExpiry(s.ctx(), &pb.SetExpiryRequest{DocumentIds: []string{"renewed"}, NeverExpires: true})))
 	mustRun(t, "hold", "--dir", c.Dir, "freed", "--reason", "matter 2")
 	mustRun(t, "hold", "--dir", c.Dir, "edited", "--reason", "matter 3")
-	_, _ = rig.Run(t, "catch-up", "--dir", c.Dir, filepath.Join(old, "permissions-0")) // it lacks the version store
+	catchUpAndApply(t, c, old, "permissions-0")
 	serveAgain(t, c)
 	mustRun(t, "purge", "--dir", c.Dir, "purged")
 	mustRun(t, "purge", "--dir", c.Dir, "held")
 
-	for _, disks := range []string{old, old, filepath.Join(old, "index-0-0")} {
-		said, err := rig.Run(t, "catch-up", "--dir", c.Dir, disks)
-		require.ErrorContains(t, err, `reinstate: "there", "unaware"`)
-		require.ErrorContains(t, err, `version 1 of "held"`)
-		require.Contains(t, said+err.Error(), `put again: "edited"`)
-	}
+	list := filepath.Join(c.Dir, "missing-restrictions.jsonl")
+	picketFails(t, `retract "here", which has been put here`, "catch-up", "--dir", c.Dir, old)
+	s.sees("ana", "unaware", true)
+	lines, err := os.ReadFile(list)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(list, regexp.MustCompile(`.*"document":"here".*\n`).ReplaceAll(lines, nil), 0o600))
+	mustRun(t, "catch-up", "--dir", c.Dir, "--apply", list)
+	picketFails(t, `version 1 of "held"`, "catch-up", "--dir", c.Dir, old)
+	picketFails(t, `put again: "edited", "there"`, "catch-up", "--dir", c.Dir, filepath.Join(old, "index-0-0"))
 	require.Equal(t, []string{"corrected here", "first freed", "more freed", "more renewed"}, s.texts("ana"))
-	require.Contains(t, keptText(t, c, "edited", "2"), "second edited")
+	require.Contains(t, keptText(t, c, "edited", "1"), "first edited")
 	picketFails(t, "not kept", "audit", "kept", "--dir", c.Dir, "purged", "--version", "2")
 	require.NoError(t, errorOf(retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "purged", ReceiptOnly: true})))
 	provisioner{s, c.URL(0) + "/scim/v2", key}.patch("/Users/"+leaver, `{"op": "Replace", "path": "active", "value": false}`)
 	require.Empty(t, s.texts("kim"))
-	regrant := changes("doc:renewed viewer user:lee")
-	regrant.Source = "hr"
-	require.NoError(t, errorOf(s.WritePermissions(s.ctx(), regrant)))
-	require.Empty(t, s.texts("lee"), "a revocation that left only a pin has not followed the old cluster's rename")
-
-	s.put(correction("there"))
-	s.retract("unaware")
-	mustRun(t, "hold", "--dir", c.Dir, "held", "--release")
-	mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
 
 	t.Run("a hold that is placed again before the release", func(t *testing.T) {
 		c := rig.Start(t, keeping)
 		mustRun(t, "restore", "--dir", c.Dir, backup)
 		mustRun(t, "hold", "--dir", c.Dir, "freed", "--reason", "matter 2")
-		require.Regexp(t, `Recovered .*"there"`, mustRun(t, "catch-up", "--dir", c.Dir, old))
+		catchUpAndApply(t, c, old, ".")
 		serveAgain(t, c)
 		require.Contains(t, mustRun(t, "audit", "kept", "--dir", c.Dir), "matter 2")
 	})
@@ -246,11 +231,8 @@ func TestALateCatchUpKnowsTheOldClustersFilesWithoutText(t *testing.T) {
 	}))
 	c, s := restoredFrom(t, backup)
 	serveAgain(t, c)
-	photos := importedFolder{t, c, filepath.Join(t.TempDir(), "photos")}
-	photos.write("index.md", "onyx")
-	photos.write("party.jpg", "olive")
-	photos.load()
-	mustRun(t, "catch-up", "--dir", c.Dir, old)
+	s.permit("folder:files viewer user:cy")
+	catchUpAndApply(t, c, old, ".")
 	f.c = c
 	f.move("empty.md", "report.md")
 	f.load()

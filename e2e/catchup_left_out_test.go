@@ -25,17 +25,14 @@ func TestACatchUpNamesTheOpeningsThatItLeavesOut(t *testing.T) {
 	}))
 	c, s := restoredFrom(t, backup)
 	s.permit("-doc:a viewer user:zed", "-doc:a viewer user:eve", "doc:b blocked user:zed")
-	_, err := rig.Run(t, "catch-up", "--dir", c.Dir, old)
-	require.Error(t, err)
-	for _, said := range []string{err.Error(), mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)} {
-		for _, name := range []string{
-			`"doc:a viewer user:ana"`, `"doc:a viewer user:dee"`, `the removal of "doc:a blocked user:bob"`,
-			`"doc:a viewer user:cy"`, `"group:staff member user:cy"`, `"user:cy level 2"`,
-		} {
-			require.Contains(t, said, name)
-		}
-		require.NotRegexp(t, "user:(zed|eve)", said)
+	said, _ := catchUpAndApply(t, c, old, ".")
+	for _, name := range []string{
+		`"doc:a viewer user:ana"`, `"doc:a viewer user:dee"`, `the end of "doc:a blocked user:bob"`,
+		`"doc:a viewer user:cy"`, `"group:staff member user:cy"`, `"user:cy level 2"`,
+	} {
+		require.Contains(t, said, name)
 	}
+	require.NotRegexp(t, "user:(zed|eve)", said)
 	serveAgain(t, c)
 	s.permit("doc:a viewer user:ana", "-doc:a viewer user:dee", "-doc:a blocked user:bob")
 	mustRun(t, "sync", "--dir", c.Dir, "--source", "hr", feed)
@@ -58,8 +55,8 @@ func TestACatchUpNeitherLiftsNorListsWhatAPersonHasClosedAgain(t *testing.T) {
 	}))
 	c, s := restoredFrom(t, backup)
 	s.permit("doc:a blocked user:bob")
-	picketFails(t, `left out: "doc:a viewer user:rae", "user:zed suspended false";`, "catch-up", "--dir", c.Dir, old)
-	s.permit("-doc:a viewer user:rae")
-	mustRun(t, "suspend", "--dir", c.Dir, "user:zed")
-	mustRun(t, "catch-up", "--dir", c.Dir, old)
+	said, _ := catchUpAndApply(t, c, old, ".")
+	require.Contains(t, said, `left out: "doc:a viewer user:rae", the end of "user:zed suspended true";`)
+	serveAgain(t, c)
+	require.Subset(t, exportedRows(t, c), []string{"doc:a,blocked,user:bob", "user:zed,suspended,true"})
 }

@@ -50,8 +50,8 @@ func TestALateCatchUpSparesHeldTextAndInnocentSections(t *testing.T) {
 	mustRun(t, "revoke", "--dir", c.Dir, "doc:shelf/lifted-part.md", "blocked", "user:ana")
 	s.put(doc("claim", "the engineer"))
 
-	_, err := rig.Run(t, "catch-up", "--dir", c.Dir, old)
-	assert.ErrorContains(t, err, `purged "claim", which this one holds`)
+	_, left := catchUpAndApply(t, c, old, ".")
+	assert.Regexp(t, `purge "claim".*legal hold`, left)
 	assert.Len(t, holdsOf(s), 1)
 	loadTexts(t, c, shelf, split)
 	for _, stem := range []string{"walled", "lifted", "both"} {

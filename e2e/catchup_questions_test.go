@@ -85,7 +85,7 @@ func TestACatchUpLeavesEachQuestionAsReleasableAsItWas(t *testing.T) {
 				s.permit("doc:other viewer user:ben")
 				s.put(doc("other", "other"))
 			}
-			mustRun(t, "catch-up", "--dir", c.Dir, "--allow-unrecovered", old)
+			catchUpAndApply(t, c, old, ".")
 			serveAgain(t, c)
 			importFeed(t, c, after)
 			each(func(fate, _, id string) { require.True(t, fate == "released" || s.get("ana", id) == nil, id) })
@@ -94,7 +94,7 @@ func TestACatchUpLeavesEachQuestionAsReleasableAsItWas(t *testing.T) {
 			}
 			importFeed(t, c, after)
 			each(func(fate, how, id string) {
-				isPermanent := isWritten && fate == "asked later" && how == "revocation" // as docs/review.md says
+				isPermanent := isWritten && fate == "asked later" // as docs/review.md says
 				require.Equal(t, isReleasable[fate] && !isPermanent, s.get("ana", id) != nil, id)
 			})
 		})

@@ -82,24 +82,26 @@ func TestCatchUpRestrictsWhatTheBackupLacks(t *testing.T) {
 
 	t.Run("as an exact copy", func(t *testing.T) {
 		c, s := restoredFrom(t, backup)
-		require.Contains(t, mustRun(t, "catch-up", "--dir", c.Dir, old), "as they last were")
+		require.Contains(t, mustRun(t, "catch-up", "--dir", c.Dir, old), "as the old one last was")
 		serveAgain(t, c)
 		require.Equal(t, before, load(t, c, s))
 		requireSameHolds(t, holds, holdsOf(s))
 		loadRestricted(t, c, filepath.Join(t.TempDir(), "shelf"), restrictedFiles)
-		key := strings.TrimSpace(mustRun(t, "key", "create", "--dir", c.Dir, "--scope", "permissions,lift", "directory"))
+		key := strings.TrimSpace(mustRun(t, "key", "create", "--dir", c.Dir, "--scope", "permissions,lift", "new-directory"))
 		requireRestricted(t, c, key, false)
 	})
 
 	t.Run("after an urgent revocation", func(t *testing.T) {
 		c, s := restoredFrom(t, backup)
 		s.permit("-group:claims member user:zed")
-		said := mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
-		require.Contains(t, said, "Later grants are left out")
+		said, _ := catchUpAndApply(t, c, old, ".")
+		require.Contains(t, said, "only the restrictions")
 		require.Contains(t, said, `"doc:ceo parent folder:board"`)
 		serveAgain(t, c)
 		require.Equal(t, before, load(t, c, s))
-		requireSameHolds(t, holds, holdsOf(s))
+		require.True(t, slices.EqualFunc(holds, holdsOf(s), func(a, b *pb.LegalHold) bool { // a list's are dated when it is applied
+			return a.GetDocumentId() == b.GetDocumentId() && a.GetReason() == b.GetReason()
+		}), "%v became %v", holds, holdsOf(s))
 
 		loadRestricted(t, c, filepath.Join(t.TempDir(), "shelf"), restrictedFiles)
 		served := strings.Join(s.texts("fay"), "\n")
@@ -167,12 +169,22 @@ func TestCatchUpRepeatsHoldsReleasesAndPurges(t *testing.T) {
 		retire(t, c, old)
 	}))
 
+	t.Run("without the index's disks", func(t *testing.T) {
+		c, _ := restoredFrom(t, backup)
+		picketFails(t, "kept text is missing", append([]string{"catch-up", "--dir", c.Dir}, stores...)...)
+		serveAgain(t, c)
+		require.Contains(t, keptText(t, c, "late", "1"), "first late")
+		picketFails(t, "name the stores'", catchUpWith(t, c, old, "index*")...)
+		mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
+		require.Contains(t, keptText(t, c, "reborn", "2"), "second reborn")
+	})
+
 	t.Run("with the index's disks found later", func(t *testing.T) {
 		c, s := restoredFrom(t, backup)
 		picketFails(t, `version 1 of "new", version 2 of "edited", version 2 of "reborn"`, append([]string{"catch-up", "--dir", c.Dir}, stores...)...)
+		mustRun(t, "catch-up", "--dir", c.Dir, old)
 		serveAgain(t, c)
 		require.Contains(t, keptText(t, c, "late", "1"), "first late")
-		mustRun(t, "catch-up", "--dir", c.Dir, old)
 
 		requireSameHolds(t, holds, holdsOf(s))
 		for _, kept := range [][3]string{
@@ -199,7 +211,10 @@ func TestCatchUpRepeatsHoldsReleasesAndPurges(t *testing.T) {
 		hold(s, "purged", "matter 9")
 		hold(s, "freed", "matter 9")
 		release(s, "edited", "matter 1")
-		picketFails(t, `purged "purged", which this one holds`, "catch-up", "--dir", c.Dir, old)
+		picketFails(t, "--apply", "catch-up", "--dir", c.Dir, old)
+		picketFails(t, "--apply", "release", "--accept-gap", "--dir", c.Dir)
+		_, left := catchUpAndApply(t, c, old, ".")
+		require.Regexp(t, `purge "purged".*legal hold`, left)
 		serveAgain(t, c)
 		require.Nil(t, s.get("ana", "purged"))
 		require.Contains(t, keptText(t, c, "purged", "1"), "first purged")
@@ -210,9 +225,10 @@ func TestCatchUpRepeatsHoldsReleasesAndPurges(t *testing.T) {
 
 		release(s, "purged", "matter 1")
 		release(s, "purged", "matter 9")
+		mustRun(t, "purge", "--dir", c.Dir, "purged")
+		awaitErased(t, c, "first purged", "first reborn")
 		mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
-		require.NoError(t, errorOf(receiptOf(s, "purged")))
-		awaitErased(t, c, "first purged")
+		require.Contains(t, keptText(t, c, "reborn", "2"), "second reborn")
 	})
 }
 
@@ -298,7 +314,7 @@ func TestCatchUpKeepsDebtsInheritedMarksAndTheAgesOfFiles(t *testing.T) {
 	c, s := restoredFrom(t, backup)
 	serveAgain(t, c)
 	mustRun(t, "import", "--dir", c.Dir, feedOf(60*time.Hour, lapsed)) // both clusters have now changed the source's history
-	mustRun(t, "catch-up", "--dir", c.Dir, old)
+	catchUpAndApply(t, c, old, ".")
 	picketFails(t, "--as-of", "import", "--dir", c.Dir, feedOf(48*time.Hour, line("lapsed", "2200-01-01", "lapsed cover")))
 	mustRun(t, "import", "--dir", c.Dir, feedOf(0, lapsed, owed))
 	require.Subset(t, []string{coveredClause}, s.texts("ana"))
@@ -308,7 +324,7 @@ func TestCatchUpKeepsDebtsInheritedMarksAndTheAgesOfFiles(t *testing.T) {
 	c.WaitReady()
 }
 
-func TestRestrictionsInTheNewClusterFollowTheOldOnesMoves(t *testing.T) {
+func TestACatchUpNamesWhatTheOldClusterMovedAndTheNewOneRestricted(t *testing.T) {
 	t.Parallel()
 	backup, old, shelf := filepath.Join(t.TempDir(), "backup"), t.TempDir(), filepath.Join(t.TempDir(), "shelf")
 	texts := map[string]string{
@@ -349,10 +365,9 @@ func TestRestrictionsInTheNewClusterFollowTheOldOnesMoves(t *testing.T) {
 	mustRun(t, "expire", "--dir", c.Dir, "--at", "2020-01-01T00:00:00Z", "shelf/expired-1.md")
 	mustRun(t, "hold", "--dir", c.Dir, "shelf/held-1.md", "--reason", "matter 1")
 	mustRun(t, "purge", "--dir", c.Dir, "shelf/purged-1.md")
-	mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
-
-	loadRestricted(t, c, shelf, named("-3.md"))
-	require.Equal(t, []string{texts["held"], strings.TrimSpace(strings.Repeat("This part is new. ", 8))}, s.texts("fay"))
-	require.Empty(t, s.texts("ida", s.permit("folder:shelf viewer user:ida")))
-	require.Contains(t, mustRun(t, "audit", "kept", "--dir", c.Dir), "shelf/held-3.md")
+	_, left := catchUpAndApply(t, c, old, ".")
+	for name := range texts {
+		require.Contains(t, left, `"shelf/`+name+`-1.md"`)
+	}
+	require.Contains(t, left, `"user:ida.old"`)
 }

@@ -38,7 +38,7 @@ var scanFates = map[string]scanFate{
 	"read-closed":    {[4]string{"", "in/t.pdf", "in/t.pdf+", "in/t.pdf+"}, "doc:in/t.pdf"},
 }
 
-func TestALateCatchUpWallsJustTheScansThatTheOldClusterDid(t *testing.T) {
+func TestALateCatchUpWallsScansThatStayedAndWarnsOfTheRest(t *testing.T) {
 	t.Parallel()
 	shelf, r := filepath.Join(t.TempDir(), "shelf"), rand.New(rand.NewPCG(31, 32))
 	nights := [4]map[string]string{{}, {}, {}, {}}
@@ -85,18 +85,15 @@ func TestALateCatchUpWallsJustTheScansThatTheOldClusterDid(t *testing.T) {
 		load(c, 1)
 	})
 	load(c, 2)
-	for range 2 {
-		mustRun(t, "catch-up", "--dir", c.Dir, old)
-	}
+	_, left := catchUpAndApply(t, c, old, ".")
+	require.Contains(t, left, "files without text")
 	load(c, 2)
 	load(c, 3)
-	// Nothing has left the shelf, so nothing keeps its wall.
-	mustRun(t, "revoke", "--dir", c.Dir, "folder:shelf", "blocked", "user:cy")
 	for claim, fate := range scanFates {
 		report := "shelf/" + claim + "/" + strings.TrimSuffix(fate.nights[3], "+")
-		assert.Equal(t, claim != "read-closed", s.get("ana", report) != nil, claim)
-		assert.Equal(t, claim != "read-closed", s.get("cy", report) != nil, claim)
-		assert.Equal(t, fate.walled == "" || claim == "namesake", s.get("ben", report) != nil, claim)
+		if fate.walled == "" || fate.walled == "doc:"+strings.TrimSuffix(fate.nights[3], "+") { // the others are left to a person
+			assert.Equal(t, fate.walled == "", s.get("ben", report) != nil, claim)
+		}
 		assert.NotNil(t, s.get("ben", "shelf/"+claim+"/out/letter.md"), claim)
 	}
 }

@@ -59,7 +59,6 @@ func TestCatchUp(t *testing.T) {
 		picketFails(t, `put again: "later", "redacted"`, catchUpWith(t, c, old, "[pv]*")...)
 		said := mustRun(t, append(catchUpWith(t, c, old, "[pv]*"), "--allow-unrecovered")...)
 		require.Contains(t, said, `put again: "later", "redacted"`)
-		require.Contains(t, said, "nothing newer")
 		release(t, c, s)
 		require.Equal(t, []string{"kept clause", "untouched"}, s.texts("ana"))
 		require.Equal(t, []string{"kept clause", "untouched"}, s.texts("joiner"))
@@ -80,8 +79,8 @@ func TestCatchUp(t *testing.T) {
 		require.Empty(t, s.texts("public"), "a grant came without the new version before it")
 		require.Empty(t, s.texts("joiner"))
 
-		mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
-		require.Equal(t, []string{"kept clause", "names removed"}, s.texts("ana"))
+		catchUpAndApply(t, c, old, ".")
+		require.Equal(t, []string{"kept clause"}, s.texts("ana"))
 
 		regrant := changes("group:staff member user:short-stay")
 		regrant.Source = "hr"
@@ -102,7 +101,8 @@ func TestCatchUp(t *testing.T) {
 		mustRun(t, "release", "--accept-gap", "--dir", c.Dir)
 		c.WaitReady()
 		s.share("newcomer", doc("fresh", "made here"))
-		mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, earlier, old)
+		picketFails(t, `retract "untouched"`, "catch-up", "--dir", c.Dir, earlier)
+		catchUpAndApply(t, c, old, ".")
 		require.Equal(t, []string{"kept clause"}, s.texts("ana"))
 		require.Empty(t, s.texts("leaver"))
 		require.NotNil(t, s.get("newcomer", "fresh"))

@@ -129,7 +129,7 @@ func TestQuestionsSurviveARestore(t *testing.T) {
 				s.put(doc("new", "third"))
 			}
 			if how != "alone" {
-				mustRun(t, "catch-up", "--dir", c.Dir, old)
+				catchUpAndApply(t, c, old, ".")
 			}
 			serveAgain(t, c)
 			answers, err := client.Service(s.Client, picketv1connect.NewReviewServiceClient).ListAnswers(s.ctx(), &pb.ListAnswersRequest{})

@@ -40,7 +40,7 @@ func TestAStaleFileIsKnownAfterARestoreAndACatchUp(t *testing.T) {
 			if edited {
 				mustRun(t, "grant", "--dir", c.Dir, "doc:claim", "viewer", "user:auditor")
 				picketFails(t, `but: these later writes would open access, and are left out: "group:claims member user:wed";`, "catch-up", "--dir", c.Dir, old)
-				mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old)
+				catchUpAndApply(t, c, old, ".")
 			} else {
 				mustRun(t, "catch-up", "--dir", c.Dir, old)
 			}

@@ -46,8 +46,8 @@ func TestWallsSetAfterACatchUpReachWhatItCouldNotGrant(t *testing.T) {
 	require.True(t, t.Run("after the catch-up", func(t *testing.T) {
 		c, s := restoredFrom(t, backup)
 		s.permit("-group:staff member user:zed")
-		picketFails(t, `"group:rivals member user:ana"`, "catch-up", "--dir", c.Dir, old)
-		require.Contains(t, mustRun(t, "catch-up", "--allow-unrecovered", "--dir", c.Dir, old), `"group:rivals member user:ana"`)
+		said, _ := catchUpAndApply(t, c, old, ".")
+		require.Contains(t, said, `"group:rivals member user:ana"`)
 		serveAgain(t, c)
 		walls := s.permit("folder:deals blocked group:rivals", "folder:board blocked user:bob", "folder:drafts level 2")
 		requireClosed(t, c, s, walls, s.put(doc("x", "x")))

@@ -64,3 +64,11 @@ groups:
       - alert: PicketDiskDamaged
         expr: picket_store_damaged == 1 or picket_store_repairs_total > 0 or picket_index_content_damaged_total > 0
         labels: {severity: ticket}
+      - alert: PicketArchiveLagging
+        expr: min(picket_archive_lag_seconds) > 10
+        for: 1m
+        labels: {severity: page}
+      - alert: PicketArchiveNeedsAttention
+        expr: picket_archive_warnings > 0
+        for: 15m
+        labels: {severity: ticket}

@@ -23,7 +23,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(
 		initCommand(), upCommand(), nodeCommand(), statusCommand(), bundleCommand(), moveCommand(), shardCommand(),
 		copyCommand(), gatewayCommand(), spareCommand(), zonesCommand(), settingsCommand(), resetClockCommand(), upgradeCommand(),
-		backupCommand(), restoreCommand(), catchUpCommand(), releaseCommand(), acceptLossCommand(),
+		backupCommand(), archiveCommand(), restoreCommand(), catchUpCommand(), releaseCommand(), acceptLossCommand(),
 		importCommand(), syncCommand(), exportCommand(), liftCommand(), reviewCommand(), searchCommand(), synonymsCommand(), retractCommand(),
 		expireCommand(), holdCommand(), purgeCommand(),
 		grantCommand(), revokeCommand(), suspendCommand(), resumeCommand(), keyCommand(), signInCommand(),

@@ -13,23 +13,18 @@ import (
 
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
-	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // A catchUp brings a restored cluster up to date from replicas of the old cluster's stores.
 //
-// Documents only lose: what was retracted is retracted, and what was superseded is withdrawn,
-// unless its new text can be recovered (catchup_newer.go). Permissions become exactly the survivor's if that is
-// safe (see beginCopy). Otherwise they only lose too, so that nobody sees what either the restored
-// cluster or the survivor hides from them.
+// If the survivors have all that the old cluster acknowledged, and nobody has written to this one, they are replayed
+// exactly. Otherwise only their restrictions are listed (restrictions.go).
 //
 // A store has several histories if it went back after the backup, or if the backup has been restored
-// before. Their revisions can't be compared, so the restrictions of each one are applied.
+// before. Their revisions can't be compared, so the restrictions of each one are listed.
 type catchUp struct {
 	*operator.Session
 	origin *origin
-	// closed is the permission store's gate, if an interrupted run left one.
-	closed gate
 	// best has, for each history of each store, the survivor with the last log.
 	best [2][]*survivor
 	// contentDirs are where the old index nodes kept their content.
@@ -38,13 +33,20 @@ type catchUp struct {
 	allowUnrecovered bool
 	// witnessDirs are where the old nodes kept what the stores had shown them.
 	witnessDirs []string
-	// moves are those of every history of the version store, which is brought in first.
-	moves []move
+	// ownCopies are made from this cluster's content, for the held versions that no old index node's disk may have.
+	ownCopies *overlay
+	// missingKept names the kept versions whose text is on none of the disks.
+	missingKept []string
 	// problems says what could not be read or brought in.
 	problems []error
 }
 
-var errEarlierRun = errors.New("an interrupted catch-up had other replicas of the stores than these: name the same ones")
+const catchingUp = "a catch-up is unfinished"
+
+var (
+	errNotRestored = errors.New("this cluster has no finished restore to bring up to date: run picket restore first")
+	errEarlierRun  = errors.New("an interrupted catch-up had other replicas of the stores than these: name the same ones")
+)
 
 // CatchUp reads the replicas at or under the paths, and changes none of their files. It can be repeated,
 // before or after the release. It fails if part of the old cluster's history is unaccounted for.
@@ -53,19 +55,19 @@ func CatchUp(ctx context.Context, s *operator.Session, paths []string, allowUnre
 	if err != nil {
 		return err
 	}
-	closed, err := readRecord(ctx, s, token.Permissions, keys.RestoringKey)
+	hold, err := readHold(ctx, s)
 	if err != nil {
 		return err
 	}
-	if o == nil || gate(closed) == unfinished(o.Backup) {
-		return errors.New("this cluster has no finished restore to bring up to date: run picket restore first")
+	if o == nil || gate(hold) == unfinished(o.Backup) {
+		return errNotRestored
 	}
 	scratch, remove, err := makeScratch(os.TempDir())
 	if err != nil {
 		return err
 	}
 	defer remove()
-	c := &catchUp{Session: s, origin: o, closed: gate(closed), allowUnrecovered: allowUnrecovered}
+	c := &catchUp{Session: s, origin: o, allowUnrecovered: allowUnrecovered}
 	defer c.close()
 	if err := c.open(paths, scratch); err != nil {
 		return err
@@ -76,10 +78,10 @@ func CatchUp(ctx context.Context, s *operator.Session, paths []string, allowUnre
 	if err := o.update(ctx, s, c.hearWitnesses); err != nil {
 		return err
 	}
-	if c.closed != "" && !slices.ContainsFunc(c.best[token.Permissions], c.isNews) {
-		return errEarlierRun
-	}
 	unread := len(c.problems) > 0
+	if len(c.contentDirs) > 0 && len(c.best[token.Versions]) == 0 {
+		c.problems = append(c.problems, errors.New("an index node's disk can't be read by itself: name the stores' too"))
+	}
 	if err = c.apply(ctx); err == nil {
 		err = o.update(ctx, s, func() {
 			c.problems = append(c.problems, c.reach(token.Permissions), c.reach(token.Versions))
@@ -90,7 +92,7 @@ func CatchUp(ctx context.Context, s *operator.Session, paths []string, allowUnre
 		return fmt.Errorf("the catch-up is unfinished, so run it again: %w", err)
 	}
 	if problems := errors.Join(c.problems...); problems != nil {
-		return fmt.Errorf("all that could be read is applied, but: %w", problems)
+		return fmt.Errorf("all that could be read is applied or listed, but: %w", problems)
 	}
 	return nil
 }
@@ -136,45 +138,119 @@ func (c *catchUp) close() {
 	}
 }
 
-func (c *catchUp) apply(ctx context.Context) error {
-	mayChange := c.origin.CatchingUp || slices.ContainsFunc(slices.Concat(c.best[:]...), c.isNews)
-	if err := c.origin.update(ctx, c.Session, func() { c.origin.CatchingUp = true }); err != nil {
+func (c *catchUp) apply(ctx context.Context) (err error) {
+	o, whole := c.origin, c.wholeSurvivors()
+	whyNot := "these disks may lack some of the old cluster's writes"
+	if o.Replaying && slices.Contains(whole[:], nil) {
+		return errEarlierRun
+	}
+	if err := o.update(ctx, c.Session, func() { o.CatchingUp = true }); err != nil {
 		return err
 	}
-	// Documents go first: a later grant may depend on an earlier retraction.
-	for _, old := range slices.Concat(c.best[token.Versions], c.best[token.Permissions]) {
-		var err error
-		switch {
-		case old.of == token.Versions:
-			err = c.versions(ctx, old)
-		case c.isNews(old):
-			err = c.permissions(ctx, old)
-		default:
-			c.sayNoNews(old)
-		}
+	if err := c.makeOwnCopies(ctx); err != nil {
+		return err
+	}
+	if !slices.Contains(whole[:], nil) {
+		whyNot, err = o.replayIfUntouched(ctx, c.Session, catchingUp, func(p *replay) error { return c.replayExactly(ctx, p, whole) })
 		if err != nil {
 			return err
 		}
 	}
-	if mayChange {
-		if err := c.repeatLostCopies(ctx); err != nil {
-			return err
-		}
-		for _, old := range c.best[token.Versions] {
-			if err := c.wallTheirTakers(ctx, old); err != nil {
-				return err
-			}
-		}
+	others := slices.Concat(c.best[:]...)
+	if whyNot == "" {
+		c.Say("This cluster is now as the old one last was.")
+		others = slices.DeleteFunc(others, func(old *survivor) bool { return old == whole[old.of] })
+	} else {
+		c.Say("Of the later writes this cluster can be given only the restrictions, since %s.", whyNot)
 	}
-	if err := c.recoverNewer(ctx); err != nil {
+	if err := c.list(ctx, others); err != nil {
 		return err
 	}
-	lacking, err := c.readUnkept(ctx)
+	if len(c.missingKept) > 0 {
+		c.problems = append(c.problems, fmt.Errorf("kept text is missing, so keep the old index nodes' disks, "+
+			"and name them together with the stores': %s", wholeList(c.missingKept)))
+	}
+	lacking, err := readLacking(ctx, c.Session)
+	c.noteUnrecovered(lackingAdvice, lacking)
+	return err
+}
+
+// wholeSurvivors returns, for each store, the survivor that continues the backup and has every acknowledged write, or nil.
+func (c *catchUp) wholeSurvivors() (whole [2]*survivor) {
+	for _, old := range slices.Concat(c.best[:]...) {
+		wentPast := slices.ContainsFunc(c.best[old.of.Other()], func(other *survivor) bool { return c.wentPast(old, other) })
+		continues := old.history() == c.origin.Backup.part(old.of).History && old.end.Index >= c.origin.has(old.of, old.history())
+		if continues && old.isMajority() && old.loss == "" && !wentPast {
+			whole[old.of] = old
+		}
+	}
+	return whole
+}
+
+// list works out the survivors' restrictions. It applies them, unless they might undo what a client has written here.
+func (c *catchUp) list(ctx context.Context, survivors []*survivor) error {
+	o := c.origin
+	l, err := newLister(ctx, c.Session, o)
 	if err != nil {
 		return err
 	}
-	c.sayUnkept(lacking)
-	return c.sayUnkeptPermissions(ctx)
+	l.lacksPermissions = c.wholeSurvivors()[token.Permissions] == nil
+	slices.SortStableFunc(survivors, func(a, b *survivor) int { return a.lastEntry.Compare(b.lastEntry) })
+	var all []*news
+	for _, old := range survivors {
+		n := l.newNews(old.of, o.has(old.of, old.history()))
+		if o.Unapplied != "" { // its file may be lost
+			n.since = o.hasFromBackup(old.of, old.history())
+		}
+		n.isOutlasted, n.findContent = c.hasLaterHistory(old), c.findContent
+		if err := n.addAllOf(ctx, c.Session, old); err != nil {
+			return err
+		}
+		if all = append(all, n); !c.isNews(old) && (o.Unapplied == "" || old.end.Index <= n.since) {
+			c.Say("What survives of the %s has nothing newer than this cluster has.", old.of)
+		} else if err := l.take(n); err != nil {
+			return err
+		}
+	}
+	c.noteUnrecovered("these later writes would open access, and are left out", l.leftOut)
+	isUntouched := !l.edits[token.Permissions].byClients && !l.edits[token.Versions].byClients
+	if err := l.settle(ctx, isUntouched); waitsForOperator(err) {
+		c.problems = append(c.problems, err)
+	} else if err != nil {
+		return err
+	}
+	for _, n := range all { // also without news, since the operator may have found an index node's disk
+		missing, err := l.copyHeld(ctx, n)
+		if c.missingKept = append(c.missingKept, missing...); err != nil {
+			return err
+		}
+	}
+	return c.noteListed(ctx, survivors)
+}
+
+func (c *catchUp) noteListed(ctx context.Context, survivors []*survivor) error {
+	now, err := c.Fence(ctx, token.Permissions)
+	if err != nil {
+		return err
+	}
+	return c.origin.update(ctx, c.Session, func() {
+		for _, old := range survivors {
+			if c.isNews(old) {
+				c.origin.noteCaughtUp(old, now.History)
+			}
+		}
+	})
+}
+
+// noteUnrecovered names acknowledged writes that this cluster lacks, and that open nothing by being lost.
+func (c *catchUp) noteUnrecovered(what string, items []string) {
+	switch {
+	case len(items) == 0:
+	case c.allowUnrecovered:
+		c.Say("Note that %s: %s.", what, wholeList(items))
+	default:
+		c.problems = append(c.problems, fmt.Errorf("%s: %s; to go on without them, pass --allow-unrecovered", what, wholeList(items)))
+	}
 }
 
 // forgetLostProgress starts again if this cluster's permission store has gone back since an earlier run.
@@ -187,9 +263,6 @@ func (c *catchUp) forgetLostProgress(ctx context.Context) error {
 }
 
 func (c *catchUp) isNews(old *survivor) bool {
-	if old.of == token.Permissions && c.closed == copying(old) {
-		return true
-	}
 	return old.end.Index > c.origin.has(old.of, old.history()) && c.origin.CaughtUp[old.history()].End.before(old.end)
 }
 
@@ -211,23 +284,6 @@ func wholeList(items []string) string {
 		lines = append(lines, strings.Join(line, ", "))
 	}
 	return strings.Join(lines, ",\n  ")
-}
-
-func (c *catchUp) sayNoNews(old *survivor) {
-	c.Say("What survives of the %s has nothing newer than this cluster has.", old.of)
-}
-
-func (c *catchUp) noteCaughtUp(ctx context.Context, old *survivor) error {
-	made := progress{End: old.end, Committed: old.certain(), LastEntry: max(0, old.lastEntry.UnixMicro())}
-	if old.of == token.Permissions {
-		now, err := c.Fence(ctx, old.of)
-		if err != nil {
-			return err
-		}
-		made.Into = now.History
-	}
-	lineage, _ := old.state.Lineage().MarshalVT() // numbers always encode
-	return c.origin.update(ctx, c.Session, func() { c.origin.CaughtUp[old.history()], c.origin.Lineages[old.history()] = made, lineage })
 }
 
 // lostWrites names what an operator must repeat if a store's end is lost.

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -21,6 +22,23 @@ type pair struct {
 
 func (p pair) differs() bool {
 	return (p.ours == nil) != (p.theirs == nil) || !bytes.Equal(p.ours.GetValue(), p.theirs.GetValue())
+}
+
+// isSameRecord ignores what a record says only of the cluster that it is in.
+func isSameRecord(of token.Store, p pair) bool {
+	switch {
+	case of == token.Permissions || p.ours == nil || p.theirs == nil:
+	case isDocument(p.key):
+		ours, theirs, err := parsePair[wire.Version](p)
+		forgetRevisions(ours)
+		forgetRevisions(theirs)
+		ours.Shard = theirs.Shard
+		return err == nil && proto.Equal(ours, theirs)
+	case bytes.HasPrefix(p.key, keys.PurgesPrefix):
+		ours, theirs, err := parsePair[wire.PurgeRecord](p)
+		return err == nil && ours.Time == theirs.Time
+	}
+	return !p.differs()
 }
 
 // set returns the entry that gives the key a value, provided that ours is still as it was read.
@@ -42,14 +60,13 @@ func (p pair) clone() pair {
 	return pair{key: bytes.Clone(p.key), ours: proto.CloneOf(p.ours), theirs: proto.CloneOf(p.theirs)}
 }
 
-// version returns the survivor's record of a document, which is empty if it has none.
-func (s *survivor) version(doc string) (*wire.Version, error) {
-	v := &wire.Version{}
-	found, err := s.Get([][]byte{keys.VersionKey(doc)}, nil)
+// read leaves the message empty if the survivor has no such record.
+func (s *survivor) read(key []byte, into interface{ UnmarshalVT([]byte) error }) error {
+	found, err := s.Get([][]byte{key}, nil)
 	if len(found) > 0 {
-		err = v.UnmarshalVT(found[0].Value)
+		err = into.UnmarshalVT(found[0].Value)
 	}
-	return v, err
+	return err
 }
 
 // records yields a survivor's records in key order. No buckets means all.
@@ -71,23 +88,13 @@ func (s *survivor) records(buckets keys.Set) iter.Seq2[*wire.Op, error] {
 	}
 }
 
-func (s *survivor) eachFact(take func(*wire.Op)) error {
-	for op, err := range s.records(keys.Through(keys.Principals)) {
-		if err != nil {
-			return err
-		}
-		take(op)
-	}
-	return nil
-}
-
-// compare gives take, in order, every key that the restored cluster or the survivor has in the buckets.
-func compare(ctx context.Context, s *operator.Session, old *survivor, buckets keys.Set, take func(pair) error) error {
+// compare gives take, in order, every key that the restored cluster or the survivor has.
+func compare(ctx context.Context, s *operator.Session, old *survivor, take func(pair) error) error {
 	at, err := s.Fence(ctx, old.of)
 	if err != nil {
 		return err
 	}
-	next, stop := iter.Pull2(old.records(buckets))
+	next, stop := iter.Pull2(old.records(nil))
 	defer stop()
 	theirs, readErr, _ := next()
 	// advance takes the survivor's keys up to ours, and then ours. Nil comes after every key.
@@ -107,7 +114,7 @@ func compare(ctx context.Context, s *operator.Session, old *survivor, buckets ke
 		}
 		return take(both)
 	}
-	_, err = s.Stores[old.of].Scan(ctx, &wire.ScanRequest{Buckets: buckets, AtLeast: at.Revision}, func(_ *wire.Position, ops []*wire.Op) error {
+	_, err = s.Stores[old.of].Scan(ctx, &wire.ScanRequest{AtLeast: at.Revision}, func(_ *wire.Position, ops []*wire.Op) error {
 		for _, op := range ops {
 			if err := advance(op); err != nil {
 				return err

@@ -110,6 +110,15 @@ func (x *index) mark(ctx context.Context, ids []string, owedSince map[string]tim
 	return nil
 }
 
+// sealWithout returns the seal that a version's label will have once it has lost something.
+func (x *index) sealWithout(ctx context.Context, id string, v *wire.Version, o content.Omission) ([]byte, error) {
+	_, layout, err := x.layout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return markingBackend{x: x, layout: layout}.SealWithout(ctx, id, v, o)
+}
+
 // markingBackend is the part of a loading.Backend that marking uses.
 type markingBackend struct {
 	loading.Backend

@@ -4,210 +4,132 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/fence"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-// edits are clients' writes to a store since the restore.
+// edits are the writes to a restored store that were not replayed from the old cluster.
 type edits struct {
-	// some is true in doubt.
-	some bool
-	// data says that one of them has changed more than the cluster's own settings.
-	data bool
+	// byClients says that a client has written, even if that changed nothing. It is true in doubt.
+	byClients bool
 	// before has what each key held before the first of them, or nil if it was absent.
 	// It is nil itself if the store's history no longer tells.
 	before map[string]*wire.Op
-	// restored is the same for the permission store's keys that anyone has written, a catch-up included.
-	restored map[string]*wire.Op
-	// caughtUp has the names in the facts and pins that a catch-up has written, or would have but for noteRepeats.
-	caughtUp map[string]bool
-	// pinned has the keys of the facts whose pins they have closed, which a person does even by repeating a placement.
-	pinned map[string]bool
-	// replaced has, by document, the records that puts have replaced: the one that was restored, and any with a retraction.
-	replaced map[string][]*wire.Version
-	// written has the documents whose records they have changed or confirmed.
-	written map[string]bool
-	// closed has, by document, the last record in which they have retracted text or brought the expiry forward.
-	closed map[string]*wire.Version
-	// linked has, by giver and taker, the revision at which they first wrote a link between two documents.
-	linked map[[2]string]uint64
-	// brought has the keys that a catch-up has added to the version store's bucket keys.Retention. It is nil until the restore ends.
-	brought map[string]bool
+	// clients has the keys that clients have changed.
+	clients map[string]bool
 }
 
-// readEdits leaves documents out of before, since their records say for themselves when they were written.
-func (c *catchUp) readEdits(ctx context.Context, of token.Store) (*edits, error) {
-	now, err := c.Fence(ctx, of)
+func (o *origin) readEdits(ctx context.Context, s *operator.Session, of token.Store) (*edits, error) {
+	now, err := s.Fence(ctx, of)
 	if err != nil {
 		return nil, err
 	}
-	after := c.origin.LoadedAt
+	after := o.LoadedAt
 	if of == token.Versions {
-		after = token.Point{History: now.History}
-	} else if after.History != now.History { // this cluster's store has gone back
-		return &edits{some: true}, nil
+		after = cmp.Or(o.VersionsLoadedAt, token.Point{History: now.History})
 	}
-	e := newEdits()
-	nodes := cluster.Names(c.Cluster.Config().Nodes)
-	for after.Revision < now.Revision {
-		var batch *wire.Batch
-		err := operator.Retry(ctx, func() (err error) {
-			req := &wire.FollowRequest{After: after.Wire(), Audit: true, WaitMs: 100}
-			batch, err = c.Stores[of].Follow(ctx, req)
-			return err
-		})
-		if err != nil || batch.Gone {
-			return &edits{some: true}, err
-		}
-		for _, change := range batch.Changes {
-			e.add(of, change, isClients(change, nodes), c.origin.VersionsUsed)
-		}
-		after.Revision = batch.Through
+	if after.History != now.History { // this cluster's store has gone back
+		return &edits{byClients: true}, nil
 	}
-	return e, nil
+	e := &edits{before: map[string]*wire.Op{}, clients: map[string]bool{}}
+	nodes := cluster.Names(s.Cluster.Config().Nodes)
+	err = followTo(ctx, s, of, after, now.Revision, func(changes []*wire.Change) {
+		for _, change := range changes {
+			if change.Author != author {
+				e.add(change.Ops, isClients(change, nodes))
+			}
+		}
+	})
+	if errors.Is(err, fence.ErrGone) {
+		return &edits{byClients: true}, nil
+	}
+	return e, err
 }
 
 // isClients is false of a gateway's announcement of the other store's new leader, which has no author.
 func isClients(change *wire.Change, nodes []string) bool {
 	isAnnouncement := change.Author == "" && len(change.Ops) == 0
-	return !isAnnouncement && change.Author != author && !slices.Contains(nodes, change.Author)
+	return !isAnnouncement && change.Author != listAuthor && !slices.Contains(nodes, change.Author)
 }
 
-func newEdits() *edits {
-	return &edits{
-		before: map[string]*wire.Op{}, restored: map[string]*wire.Op{}, caughtUp: map[string]bool{}, replaced: map[string][]*wire.Version{},
-		pinned: map[string]bool{}, linked: map[[2]string]uint64{}, written: map[string]bool{}, closed: map[string]*wire.Version{},
-	}
-}
-
-func (e *edits) add(of token.Store, change *wire.Change, isClients bool, versionsUsed uint64) {
-	e.some = e.some || isClients
-	for _, op := range change.Ops {
-		e.data = e.data || isClients && keys.BucketOf(op.Key) != keys.Control
-		if of == token.Permissions {
-			noteFirst(e.restored, op)
+func (e *edits) add(ops []*wire.Op, byClient bool) {
+	e.byClients = e.byClients || byClient
+	for _, op := range ops {
+		if byClient {
+			e.clients[string(op.Key)] = true
 		}
-		switch {
-		case isClients && of == token.Versions && isDocument(op.Key):
-			e.written[string(keys.Name(op.Key))] = true
-			e.notePut(op, versionsUsed)
-		case isClients && of == token.Versions && bytes.HasPrefix(op.Key, keys.ConfirmedHerePrefix):
-			e.written[string(op.Key[len(keys.ConfirmedHerePrefix):])] = true
-		case isClients:
-			noteFirst(e.before, op)
-			e.notePin(op)
-			e.noteLink(op, change.Revision)
-		case of == token.Permissions:
-			e.noteCaughtUp(op.Key)
-		case e.brought == nil && bytes.Equal(op.Key, keys.RestoredKey) && !op.Deleted:
-			e.brought = map[string]bool{}
-		case e.brought != nil && keys.BucketOf(op.Key) == keys.Retention && !op.Existed:
-			e.brought[string(op.Key)] = true
+		if _, known := e.before[string(op.Key)]; known {
+			continue
+		}
+		e.before[string(op.Key)] = nil
+		if op.Existed {
+			e.before[string(op.Key)] = &wire.Op{Value: bytes.Clone(op.Old)}
 		}
 	}
 }
 
-func noteFirst(before map[string]*wire.Op, op *wire.Op) {
-	if _, known := before[string(op.Key)]; known {
-		return
+// base returns a key's record as it was replayed. If the history doesn't tell, that is ours, and so more seems missing.
+func (e *edits) base(p pair) *wire.Op {
+	if before, isEdited := e.before[string(p.key)]; isEdited {
+		return before
 	}
-	before[string(op.Key)] = nil
-	if op.Existed {
-		before[string(op.Key)] = &wire.Op{Value: bytes.Clone(op.Old)}
-	}
+	return p.ours
 }
 
-func (e *edits) notePin(op *wire.Op) {
-	var was, is wire.PermissionPin
-	if keys.BucketOf(op.Key) == keys.Pinned && was.UnmarshalVT(op.Old) == nil && is.UnmarshalVT(op.Value) == nil && was.Closed != is.Closed {
-		e.pinned[string(keys.Name(op.Key))] = is.Closed
-	}
+// isClosedByHand reports whether a person has closed a fact or placed its object, even if that changed nothing.
+func (e *edits) isClosedByHand(key []byte) bool {
+	return e.clients[string(keys.Under(keys.ClosedHerePrefix, string(key)))] || e.clients[string(keys.PinKey(key))]
 }
 
-func (e *edits) noteLink(op *wire.Op, revision uint64) {
-	if bytes.HasPrefix(op.Key, keys.AllLinksPrefix) {
-		from, to, _ := keys.ParseLinkKey(op.Key)
-		e.linked[[2]string{from, to}] = cmp.Or(e.linked[[2]string{from, to}], revision)
+// whyNoReplay returns "" if the cluster is still a state of the old one, which a later state may overwrite.
+func (o *origin) whyNoReplay(ctx context.Context, s *operator.Session) (string, error) {
+	switch {
+	case o.Earlier:
+		return "it was restored to an earlier time", nil
+	case o.Diverged:
+		return "it has been given some of them already", nil
 	}
-}
-
-func (e *edits) notePut(op *wire.Op, versionsUsed uint64) {
-	was, is := &wire.Version{}, &wire.Version{}
-	if was.UnmarshalVT(op.Old) != nil || is.UnmarshalVT(op.Value) != nil {
-		return
-	}
-	doc := string(keys.Name(op.Key))
-	if is.RetractedAt > was.RetractedAt || keys.Postpones(is.Expires, was.Expires) {
-		e.closed[doc] = is
-	}
-	if was.Number > 0 && was.Number != is.Number && (was.Number <= versionsUsed || keys.RetractedExtent(was) > 0) {
-		e.replaced[doc] = append(e.replaced[doc], was)
-	}
-}
-
-func (e *edits) mayHaveChanged(key []byte) bool {
-	_, edited := e.before[string(key)]
-	return edited || e.before == nil
-}
-
-// areOursAlone reports whether a client has changed the key here, and the old cluster left it as it was.
-func (e *edits) areOursAlone(p pair) bool {
-	before, edited := e.before[string(p.key)]
-	return edited && isAsBefore(p, before)
-}
-
-// isTheirNews reports whether the survivor's record differs from the restored one, given that it has been caught up with.
-func (e *edits) isTheirNews(p pair) bool {
-	before, written := e.restored[string(p.key)]
-	return e.restored == nil || written && !isAsBefore(p, before)
-}
-
-// isCatchUps reports whether an earlier catch-up has made a record that the backup lacked.
-func (e *edits) isCatchUps(key []byte) bool {
-	before, written := e.restored[string(key)]
-	return written && before == nil
-}
-
-func (e *edits) noteCaughtUp(key []byte) {
-	if keys.BucketOf(key) == keys.Pinned {
-		key = keys.Name(key)
-	}
-	if fact, err := keys.ParseFact(key, nil); err == nil {
-		e.caughtUp[fact.Name()], e.caughtUp[string(fact.Target)] = true, true
-	}
-}
-
-// noteRepeats counts as caught up with the survivor's new walls, levels and links that a client has written here too.
-// That leaves a catch-up nothing to write, but text that had left before then still lacks them.
-func (e *edits) noteRepeats(theirs *survivor) error {
-	if e.before == nil {
-		return nil
-	}
-	return theirs.eachFact(func(op *wire.Op) {
-		before, isEdited := e.before[string(op.Key)]
-		if !isEdited || isAsBefore(pair{key: op.Key, theirs: op}, before) {
-			return
+	for _, of := range token.Stores {
+		if e, err := o.readEdits(ctx, s, of); err != nil || e.byClients {
+			return "it has been written to since the restore", err
 		}
-		if f, err := keys.ParseFact(op.Key, op.Value); err == nil && (f.Restricts() || isLink(f)) {
-			e.noteCaughtUp(op.Key)
+	}
+	return "", nil
+}
+
+// replayIfUntouched closes the gates of a finished restore again and runs work, or else says why it may not.
+func (o *origin) replayIfUntouched(ctx context.Context, s *operator.Session, why string, work func(*replay) error) (whyNot string, _ error) {
+	hold, err := readHold(ctx, s)
+	if err != nil || hold == "" || isShut(hold) {
+		return "it has been released", err
+	}
+	// Whatever has been written behind closed gates was no client's, and an interrupted replay must be finished.
+	closed, err := readRecord(ctx, s, token.Permissions, keys.RestoringKey)
+	if err == nil && closed == "" {
+		whyNot, err = o.whyNoReplay(ctx, s)
+	}
+	if err != nil || whyNot != "" {
+		return whyNot, err
+	}
+	err = withReplay(ctx, s, hold, why, o.Backup.Versions.Records, func(p *replay) (err error) {
+		if !o.Replaying {
+			if whyNot, err = o.whyNoReplay(ctx, s); err != nil { // a write may have come just before the gates closed
+				return err
+			} else if whyNot != "" {
+				return p.finish(ctx, o)
+			}
 		}
+		if err := o.update(ctx, s, func() { o.Replaying = true }); err != nil {
+			return err
+		}
+		return work(p)
 	})
-}
-
-func isAsBefore(p pair, before *wire.Op) bool {
-	if (before == nil) != (p.theirs == nil) {
-		return false
-	}
-	if !keys.BucketOf(p.key).HoldsFacts() {
-		return bytes.Equal(before.GetValue(), p.theirs.GetValue())
-	}
-	was, _ := keys.ParseFact(p.key, before.GetValue()) // the restrictor reports a malformed key
-	theirs, _ := keys.ParseFact(p.key, p.theirs.GetValue())
-	isPutBack := theirs.Relation == keys.Parent && p.theirs != nil && isByHand(theirs) && !isByHand(was)
-	return bytes.Equal(was.Target, theirs.Target) && !isPutBack
+	return whyNot, err
 }

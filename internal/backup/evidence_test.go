@@ -39,7 +39,7 @@ func TestNoFlippedBitChangesAManifestUnnoticed(t *testing.T) {
 }
 
 func TestABatchIsBoundedByItsBytes(t *testing.T) {
-	out, most := (&catchUp{}).writer(t.Context(), token.Versions), 0
+	out, most := &batcher[*wire.RawWrite_Entry]{size: (*wire.RawWrite_Entry).SizeVT}, 0
 	out.send = func(entries []*wire.RawWrite_Entry) error {
 		most = max(most, len(entries))
 		return nil
@@ -76,32 +76,14 @@ func TestAStoreThatLostWritesIsNotKnownToItsEnd(t *testing.T) {
 	}
 }
 
-func TestAnEarlierVersionFromAnotherHistoryWithdrawsNothing(t *testing.T) {
-	m := &merger{
-		catchUp: &catchUp{origin: &origin{Backup: &Manifest{Format: format, Versions: Part{History: 1}}, VersionsUsed: 100}},
-		old:     newFirm(t).survivor(), edited: newEdits(),
-	}
-	merged, _ := m.merge("memo", &wire.Version{Number: 2, Content: 2}, &wire.Version{Number: 1, Content: 1, Written: 3})
-	require.False(t, merged.Retracted)
-}
-
-func TestWithheldValuesAreCheckedAgainSoThatTheyAreErased(t *testing.T) {
-	m := &merger{catchUp: &catchUp{}, out: &batcher[*wire.RawWrite_Entry]{}}
-	merged := &wire.Version{Number: 1, RetractedChunks: []uint32{0}, WithheldValues: []byte("value"), TitleCheck: &wire.TitleCheck{RetractedChunks: 1}}
-	require.NoError(t, m.save(pair{key: keys.VersionKey("memo")}, &wire.Version{Number: 1}, merged, false))
-	require.True(t, keys.TitleUnchecked("memo", merged))
-}
-
 func TestTheLaterOfTwoHistoriesPlacesADocument(t *testing.T) {
 	key := keys.FactKey("doc:0", keys.Parent, "")
-	ours, theirs, edited := newFirm(t), newFirm(t), newEdits()
+	ours, theirs := newFirm(t), newFirm(t)
 	for f, folder := range map[firm]string{ours: "later", theirs: "earlier"} {
 		fact, _ := keys.ParseFact(key, []byte(folder))
 		require.NoError(t, f.write(fact.Change(true), true))
 	}
-	ours.note(edited, 0, false)
-	plan := &restrictor{edited: edited, hasLaterHistory: true}
-	ours.run(plan, theirs)
+	require.True(t, ours.restrictSince(nil, theirs, false))
 	placed, _ := keys.ParseFact(key, ours.recordsIn(nil)[string(key)].GetValue())
 	require.EqualValues(t, "later", placed.Target)
 }
@@ -127,11 +109,25 @@ func TestProgressIsLostWithItsHistory(t *testing.T) {
 	require.Zero(t, o.has(token.Permissions, 1))
 }
 
+func TestTwoReplicasOfAnUnknownNumberAreNoMajority(t *testing.T) {
+	old := replicaOf(t, 0, incarnation{})
+	old.voters, old.owners = 0, []uint64{0, 0}
+	require.False(t, old.isMajority())
+	c := &catchUp{Session: &operator.Session{}, origin: &origin{Backup: &Manifest{}}}
+	c.best[token.Permissions] = []*survivor{old}
+	require.ErrorContains(t, c.reach(token.Permissions), "nothing says how many replicas")
+	require.Equal(t, map[uint64]extent{old.history(): {Of: token.Permissions}}, c.origin.Extents)
+	old.owners = append(old.owners, 0)
+	require.True(t, old.isMajority())
+}
+
+func TestAnEarlierVersionFromAnotherHistoryWithdrawsNothing(t *testing.T) {
+	ours := &wire.Version{Number: 2, Content: 2}
+	require.False(t, documentChange{base: ours, ours: ours, theirs: &wire.Version{Number: 1, Content: 1, Written: 3}}.mustWithdraw(false))
+}
+
 func TestAWholeRetractionIsCarriedWhateverItsDate(t *testing.T) {
-	m := &merger{
-		catchUp: &catchUp{origin: &origin{Backup: &Manifest{Format: format, Versions: Part{Revision: 10}}}},
-		old:     newFirm(t).survivor(), edited: newEdits(),
-	}
-	merged, _ := m.merge("memo", &wire.Version{Number: 1}, &wire.Version{Number: 1, Retracted: true, Written: 3})
-	require.True(t, keys.WhollyRetracted(merged))
+	l, ours := &lister{origin: &origin{}}, &wire.Version{Number: 1}
+	l.listDocument(documentChange{id: "memo", since: 10, base: ours, ours: ours, theirs: &wire.Version{Number: 1, Retracted: true, Written: 3}})
+	require.Contains(t, l.list, restriction{Says: `retract "memo"`, Kind: kindRetract, Document: "memo"})
 }

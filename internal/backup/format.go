@@ -59,6 +59,8 @@ type Manifest struct {
 	Embedding embed.Space `json:"embedding,omitzero"`
 	// KeepSuperseded is the cluster's setting, in nanoseconds. It is nil before format 4.
 	KeepSuperseded *time.Duration `json:"keep_superseded,omitempty"`
+	// Archive is the id of the archive, if that is what this describes. Its parts then have no files.
+	Archive string `json:"archive,omitempty"`
 	// SHA256 is that of all the rest, as compact JSON.
 	SHA256 string `json:"sha256,omitempty"`
 }
@@ -112,7 +114,14 @@ func readManifest(dir string) (*Manifest, error) {
 	return m, nil
 }
 
-type entry struct{ key, value, blob []byte }
+// An entry is one record of a store, with its content if it has any.
+type entry struct {
+	key, value, blob []byte
+	// These two are never set in a backup, which goes into an empty store.
+	deleted, mayReplace bool
+}
+
+func (e entry) size() int { return len(e.key) + len(e.value) + len(e.blob) }
 
 // A recordWriter makes one file.
 type recordWriter struct {

@@ -27,7 +27,7 @@ func writeRecords(t testing.TB, entries ...entry) (path string, part Part) {
 }
 
 func TestAnyChangeToAFileIsNoticed(t *testing.T) {
-	path, part := writeRecords(t, entry{[]byte("key"), []byte("value"), []byte("blob")}, entry{key: []byte("bare")})
+	path, part := writeRecords(t, entry{key: []byte("key"), value: []byte("value"), blob: []byte("blob")}, entry{key: []byte("bare")})
 	sound, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.EqualValues(t, len(sound), part.Bytes)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -43,12 +42,6 @@ func write(ctx context.Context, s *operator.Session, to token.Store, w operator.
 		err = errOvertaken
 	}
 	return at, err
-}
-
-// send is write for any command of a store's state machine.
-func send(ctx context.Context, s *operator.Session, to token.Store, w operator.Write, body transport.Message) (*wire.Point, error) {
-	w.Author = author
-	return s.Send(ctx, to, w, body)
 }
 
 // readRecord returns "" for an absent record.

@@ -18,11 +18,17 @@ import (
 // The hold's value is shown to those who are refused.
 
 func unfinished(m *Manifest) gate {
+	if m.Archive != "" {
+		return gate(fmt.Sprintf("it is a standby, or a restore is unfinished (archive %.8s)", m.Archive))
+	}
 	return gate(fmt.Sprintf("a restore is unfinished (backup %.8s%.8s of %s)",
 		m.Permissions.SHA256, m.Versions.SHA256, m.Taken.Format(time.RFC3339)))
 }
 
 func restoredHold(m *Manifest) string {
+	if m.Archive != "" {
+		return "the cluster was restored from an archive; run picket release"
+	}
 	return fmt.Sprintf("the cluster was restored from a backup of %s; "+
 		"bring in the revocations and retractions made since, with picket catch-up, then run picket release",
 		m.Taken.Format(time.RFC3339))
@@ -32,9 +38,16 @@ func readHold(ctx context.Context, s *operator.Session) (string, error) {
 	return readRecord(ctx, s, token.Permissions, keys.HoldKey)
 }
 
-// Release lifts the hold of a finished restore, and that of a store that has lost acknowledged writes.
-// Unless acceptGap is set, it changes nothing if the cluster may lack writes that were acknowledged.
-func Release(ctx context.Context, s *operator.Session, acceptGap bool) error {
+// ReleaseOptions are what the operator affirms.
+type ReleaseOptions struct {
+	// AcceptGap lets the cluster serve although it may lack writes that were acknowledged.
+	AcceptGap bool
+	// NoFence leaves the cluster whose archive was restored as it is.
+	NoFence bool
+}
+
+// Release lifts the hold of a finished restore or a standby, and that of a store that has lost acknowledged writes.
+func Release(ctx context.Context, s *operator.Session, options ReleaseOptions) error {
 	losses, err := awaitLosses(ctx, s)
 	if err != nil {
 		return err
@@ -43,12 +56,11 @@ func Release(ctx context.Context, s *operator.Session, acceptGap bool) error {
 	if err != nil {
 		return err
 	}
-	hold, o, unreleasable := readFinishedRestore(ctx, s)
+	restored, lift, unreleasable := prepareRelease(ctx, s, options)
 	if unreleasable != nil && len(lost) == 0 {
 		return unreleasable
 	}
-	restored := restoreGaps(hold, o)
-	if !acceptGap {
+	if !options.AcceptGap {
 		if err := refuseGaps(restored, lost); err != nil {
 			return err
 		}
@@ -57,11 +69,11 @@ func Release(ctx context.Context, s *operator.Session, acceptGap bool) error {
 		return cmp.Or(err, unreleasable)
 	}
 	switch {
-	case hold != "":
+	case lift != nil:
 		for _, g := range restored {
 			s.Say("%s That is accepted.", g)
 		}
-		err = releaseRestore(ctx, s, hold)
+		err = lift()
 	case len(lost) == 0:
 		s.Say("The cluster is not on hold.")
 		return nil
@@ -70,6 +82,28 @@ func Release(ctx context.Context, s *operator.Session, acceptGap bool) error {
 		s.Say("Released: the cluster serves searches.")
 	}
 	return err
+}
+
+// prepareRelease returns what a cluster with a hold may lack, and the step that lifts the hold, which is nil if it has none.
+func prepareRelease(ctx context.Context, s *operator.Session, options ReleaseOptions) (_ []gap, lift func() error, _ error) {
+	hold, err := readHold(ctx, s)
+	if err != nil || hold == "" {
+		return nil, nil, err
+	}
+	if isShut(hold) {
+		return nil, func() error { return shut(ctx, s, "") }, mayLiftFence(ctx, s, hold, options.AcceptGap)
+	}
+	src, err := readSource(ctx, s)
+	if err != nil {
+		return nil, nil, err
+	}
+	if src != nil {
+		p := &promotion{Session: s, src: src, options: options}
+		gaps, err := p.begin(ctx, hold)
+		return gaps, func() error { return p.finish(ctx) }, err
+	}
+	hold, o, err := readFinishedRestore(ctx, s)
+	return restoreGaps(hold, o), func() error { return releaseRestore(ctx, s, hold) }, err
 }
 
 // readFinishedRestore returns the hold of a restore, if there is one, or an error if it may not be lifted yet.
@@ -89,7 +123,9 @@ func readFinishedRestore(ctx context.Context, s *operator.Session) (hold string,
 	case err != nil:
 		return "", nil, err
 	case o != nil && o.CatchingUp:
-		return "", nil, errors.New("a catch-up is unfinished: run it again first")
+		return "", nil, errors.New(catchingUp + ": run it again first")
+	case o != nil && o.Unapplied != "":
+		return "", nil, errUnapplied(o.Unapplied, nil)
 	}
 	return hold, o, nil
 }

@@ -7,11 +7,9 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/base/clock"
-	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/content"
-	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const reportEvery = 10 * time.Second
@@ -52,17 +50,4 @@ func (x *index) layout(ctx context.Context) (operator.Placed, *fanout.Layout, er
 	}
 	layout, err := x.Layout(stored.Encoded)
 	return stored, layout, err
-}
-
-// remains returns what is left of a version's content. It returns nil, and no error, if the nodes answer and lack it.
-func (x *index) remains(ctx context.Context, layout *fanout.Layout, doc string, v *wire.Version) (blob content.Blob, _ error) {
-	began := time.Now()
-	err := operator.Retry(ctx, func() (err error) {
-		blob, err = x.FetchRemains(ctx, layout, content.Key{Doc: doc, ID: v.Content}, int(v.Shard))
-		if err != nil && time.Since(began) > missingFor && layout.Reachable() && refusal.ReasonOf(err) != refusal.Overload {
-			return ctx.Err()
-		}
-		return err
-	})
-	return blob, err
 }

@@ -14,50 +14,51 @@ import (
 	"larkmoor.example/picket/internal/schema/keys"
 )
 
-// A fate is what becomes of a kind of key. A restore writes all that its backup has.
+// A fate is what becomes of a kind of key. Any replay writes all that a backup has.
 type fate struct {
 	backedUp bool
-	// catchUp names the step that brings in the old cluster's later records, or says why none does.
-	catchUp string
+	// listedBy names the step that lists the old cluster's later records where they can't be replayed, or says why none does.
+	listedBy string
 }
 
 var (
-	asItIs      = fate{true, "carryOthers"}
-	clustersOwn = fate{false, "none: it describes one cluster"}
+	onlyReplayed = fate{true, "none: it restricts nothing"}
+	asRecord     = fate{true, "listRecords"}
+	clustersOwn  = fate{false, "none: it describes one cluster"}
 )
 
-// kinds has every kind of key, under the names that package keys has for it.
-var kinds = []struct {
+// keyKinds has every kind of key, under the names that package keys has for it.
+var keyKinds = []struct {
 	names string
 	of    token.Store
 	key   []byte
 	fate  fate
 }{
-	{"VersionKey", token.Versions, keys.VersionKey("d"), fate{true, "mergeAll"}},
-	{"CopyPrefix", token.Versions, keys.VersionKey(keys.CopyID("d", 1)), fate{true, "keepVersions"}},
-	{"Roots", token.Versions, keys.Roots.Key("r"), asItIs},
-	{"Marks MarksPrefix MarksPage", token.Versions, keys.MarksPrefix("d"), asItIs},
-	{"Sources", token.Versions, keys.Sources.Key("s"), fate{true, "histories"}},
+	{"VersionKey", token.Versions, keys.VersionKey("d"), fate{true, "listDocuments"}},
+	{"CopyPrefix", token.Versions, keys.VersionKey(keys.CopyID("d", 1)), fate{true, "copyHeld"}},
+	{"Roots", token.Versions, keys.Roots.Key("r"), onlyReplayed},
+	{"Marks MarksPrefix MarksPage", token.Versions, keys.MarksPrefix("d"), fate{true, "listDocuments"}},
+	{"Sources RegisterPrefix", token.Versions, keys.Sources.Key("s"), asRecord},
 	{"CopiesSource", token.Versions, keys.Sources.Key(keys.CopiesSource), clustersOwn},
-	{"Retention AllLinksPrefix LinksFromPrefix LinkKeys", token.Versions, keys.LinksFromPrefix("d"), asItIs},
-	{"LinksToPrefix LinksBetweenPrefix", token.Versions, keys.LinksToPrefix("d"), asItIs},
-	{"AllMovesPrefix MovesPrefix", token.Versions, keys.MovesPrefix("d"), asItIs},
-	{"AllExpectedPrefix ExpectedPrefix ExpectedByPrefix ExpectedKey", token.Versions, keys.ExpectedKey("d", "e", 1), asItIs},
-	{"DeclaredFromPrefix DeclaredKey", token.Versions, keys.DeclaredKey("d", "e"), asItIs},
-	{"IsExpectedKey", token.Versions, keys.IsExpectedKey("d"), asItIs},
-	{"EndsPrefix EndKey", token.Versions, keys.EndKey("d", 1), asItIs},
-	{"Questions AllPairsPrefix PairsPrefix PairKey AnsweredPrefix AnsweredNamePrefix", token.Versions, keys.PairKey("doc:d", "doc:e"), asItIs},
-	{"StockTracePrefix StockTraceKey StockNamePrefix StockFolderPrefix", token.Versions, keys.StockTraceKey(1), asItIs},
-	{"Provisional InReviewPrefix ProvisionalVersionKey ProvisionalFactKey CutProvisionalKey", token.Versions, keys.ProvisionalVersionKey("d"), fate{true, "joinAccounts and carryProvisionalWalls"}},
-	{"PurgedPrefix", token.Versions, keys.PurgedPrefix, asItIs},
-	{"BackupsPrefix", token.Versions, keys.BackupsPrefix, asItIs},
-	{"HoldsPrefix", token.Versions, keys.HoldsPrefix, fate{true, "legalHolds.add and release"}},
-	{"PurgesPrefix", token.Versions, keys.PurgesPrefix, fate{true, "legalHolds.purge"}},
-	{"AllKeptPrefix KeptPrefix KeptKey", token.Versions, keys.KeptKey("d", 1), fate{true, "keepVersions"}},
+	{"Retention AllLinksPrefix LinksFromPrefix LinkKeys", token.Versions, keys.LinksFromPrefix("d"), fate{true, "listDocuments, which withdraws the giver"}},
+	{"LinksToPrefix LinksBetweenPrefix", token.Versions, keys.LinksToPrefix("d"), onlyReplayed},
+	{"AllMovesPrefix MovesPrefix", token.Versions, keys.MovesPrefix("d"), onlyReplayed},
+	{"AllExpectedPrefix ExpectedPrefix ExpectedByPrefix ExpectedKey", token.Versions, keys.ExpectedKey("d", "e", 1), onlyReplayed},
+	{"DeclaredFromPrefix DeclaredKey", token.Versions, keys.DeclaredKey("d", "e"), onlyReplayed},
+	{"IsExpectedKey", token.Versions, keys.IsExpectedKey("d"), onlyReplayed},
+	{"EndsPrefix EndKey", token.Versions, keys.EndKey("d", 1), onlyReplayed},
+	{"Questions AllPairsPrefix PairsPrefix PairKey AnsweredPrefix AnsweredNamePrefix", token.Versions, keys.PairKey("doc:d", "doc:e"), onlyReplayed},
+	{"StockTracePrefix StockTraceKey StockNamePrefix StockFolderPrefix", token.Versions, keys.StockTraceKey(1), onlyReplayed},
+	{"Provisional InReviewPrefix ProvisionalVersionKey ProvisionalFactKey CutProvisionalKey", token.Versions, keys.ProvisionalVersionKey("d"), asRecord},
+	{"PurgedPrefix", token.Versions, keys.PurgedPrefix, fate{true, "listRetention"}},
+	{"BackupsPrefix", token.Versions, keys.BackupsPrefix, onlyReplayed},
+	{"HoldsPrefix", token.Versions, keys.HoldsPrefix, fate{true, "listRetention"}},
+	{"PurgesPrefix", token.Versions, keys.PurgesPrefix, fate{true, "listRetention"}},
+	{"AllKeptPrefix KeptPrefix KeptKey", token.Versions, keys.KeptKey("d", 1), fate{true, "copyHeld"}},
 	{"AllMinutesPrefix MinutePrefix", token.Versions, keys.MinutePrefix(1), fate{true, "the store, from the kept versions"}},
 	{"NextMinuteKey", token.Versions, keys.NextMinuteKey, fate{true, "the store, from the kept versions"}},
-	{"ProvisionalPrefix", token.Versions, keys.ProvisionalPrefix, fate{true, "confirmCopies"}},
-	{"LostPrefix", token.Versions, keys.LostPrefix, fate{true, "none: keepVersions lists the held text that it can't find"}},
+	{"ProvisionalPrefix", token.Versions, keys.ProvisionalPrefix, fate{true, "none: a hold confirms them"}},
+	{"LostPrefix", token.Versions, keys.LostPrefix, fate{true, "none: copyHeld lists the held text that it can't find"}},
 	{"LinkedKey", token.Versions, keys.LinkedKey, fate{true, "none: it is an upgrade's progress"}},
 	{"LossesListedKey", token.Versions, keys.LossesListedKey, fate{true, "none: it is an upgrade's progress"}},
 	{"HeldHereKey", token.Versions, keys.HeldHereKey("d"), clustersOwn},
@@ -70,18 +71,21 @@ var kinds = []struct {
 	{"UncheckedLossKey", token.Versions, keys.UncheckedLossKey, clustersOwn},
 	{"TracesRepeatedKey", token.Versions, keys.TracesRepeatedKey, clustersOwn},
 	{"VersionsUsedKey", token.Versions, keys.VersionsUsedKey, fate{false, "none: the restore has jumped past it"}},
-	{"LossKey", token.Versions, keys.LossKey, fate{false, "none: reach reports it"}},
-	{"RestoringKey", token.Versions, keys.RestoringKey, clustersOwn},
+	{"LossKey", token.Permissions, keys.LossKey, fate{false, "none: reach reports it"}},
+	{"RestoringKey", token.Permissions, keys.RestoringKey, clustersOwn},
+	{"ArchiveKey ArchiveSourceKey ReplayerKey", token.Versions, keys.ArchiveKey, clustersOwn},
+	{"SlowSearchKey", token.Versions, keys.SlowSearchKey, clustersOwn},
+	{"SynonymsKey", token.Permissions, keys.SynonymsKey, onlyReplayed},
 	{"GapsPrefix", token.Versions, keys.GapsPrefix, clustersOwn},
 
-	{"Folders Principals FactPrefix FactKey HoldPrefix", token.Permissions, keys.FactPrefix("user:u"), fate{true, "permissions"}},
-	{"Pinned PinKey", token.Permissions, keys.PinKey(nil), fate{true, "copyPins"}},
-	{"Seen", token.Permissions, keys.Seen.Key("user:u"), asItIs},
-	{"Derived", token.Permissions, keys.Derived.Key(""), fate{true, "carryRenames, or the store"}},
-	{"Directory DirectoryRecordKey DirectoryLeaverKey DirectoryHolderKey DirectoryFormKey", token.Permissions, keys.Directory.Key(""), fate{true, "directory"}},
-	{"NotePrefix", token.Permissions, keys.NotePrefix, fate{true, "histories"}},
+	{"Folders Principals FactPrefix FactKey HoldPrefix", token.Permissions, keys.FactPrefix("user:u"), fate{true, "listFacts"}},
+	{"Pinned PinKey", token.Permissions, keys.PinKey(nil), asRecord},
+	{"Seen", token.Permissions, keys.Seen.Key("user:u"), onlyReplayed},
+	{"Derived", token.Permissions, keys.Derived.Key(""), fate{true, "the store"}},
+	{"Directory DirectoryRecordKey DirectoryLeaverKey DirectoryHolderKey DirectoryFormKey", token.Permissions, keys.Directory.Key(""), asRecord},
+	{"NotePrefix", token.Permissions, keys.NotePrefix, asRecord},
 	{"ExportKey", token.Permissions, keys.ExportKey("s"), fate{true, "none: it only orders the loads that are running"}},
-	{"RetractionTraceKey", token.Permissions, keys.RetractionTraceKey, fate{true, "none: the write that sets it deletes it"}},
+	{"RetractionTraceKey", token.Permissions, keys.RetractionTraceKey, fate{false, "none: the write that sets it deletes it"}},
 	{"HoldKey", token.Permissions, keys.HoldKey, clustersOwn},
 	{"ClosedHerePrefix", token.Permissions, keys.ClosedHerePrefix, clustersOwn},
 	{"AdminKeysKey", token.Permissions, keys.AdminKeysKey, clustersOwn},
@@ -117,14 +121,13 @@ func declaredKinds(t *testing.T) map[string]bool {
 
 func TestEveryKindOfKeyIsCarriedOrLeftOnPurpose(t *testing.T) {
 	undecided := declaredKinds(t)
-	for _, kind := range kinds {
+	for _, kind := range keyKinds {
 		for name := range strings.FieldsSeq(kind.names) {
 			assert.True(t, undecided[name], "%s is not declared, or is listed twice", name)
 			delete(undecided, name)
 		}
 		assert.Equal(t, kind.fate.backedUp, belongs(kind.of, kind.key), "whether a backup has %s", kind.names)
-		isCarried := otherBuckets().Has(keys.BucketOf(kind.key)) && !hasAnyPrefix(kind.key, ownStep...)
-		assert.Equal(t, kind.fate == asItIs, isCarried, "the step for %s should be %s", kind.names, kind.fate.catchUp)
+		assert.Equal(t, kind.fate == asRecord, kind.fate.backedUp && hasAnyPrefix(kind.key, carried[kind.of]...), "the step for %s should be %s", kind.names, kind.fate.listedBy)
 	}
-	assert.Empty(t, undecided, "decide what a backup and a catch-up do with these, and add them to kinds")
+	assert.Empty(t, undecided, "decide what a backup and a catch-up do with these, and add them to keyKinds")
 }

@@ -16,6 +16,16 @@ type origin struct {
 	Backup *Manifest `json:"backup"`
 	// LoadedAt is a point of this cluster's permission store from before any client's write to the restored data.
 	LoadedAt token.Point `json:"loaded_at"`
+	// VersionsLoadedAt is the same for the version store. Releases up to 0.2.0 didn't record it.
+	VersionsLoadedAt token.Point `json:"versions_loaded_at,omitzero"`
+	// Replaying says that a later state is only partly written over the restored one.
+	Replaying bool `json:"replaying,omitempty"`
+	// Diverged says that the cluster is in a state that the old one never had, so that nothing may be replayed over it.
+	Diverged bool `json:"diverged,omitempty"`
+	// Earlier says that the operator chose a time, and so wants the versions that were replaced after it.
+	Earlier bool `json:"earlier,omitempty"`
+	// Unapplied names the list of missing restrictions that the release waits for.
+	Unapplied string `json:"unapplied,omitempty"`
 	// VersionsUsed is below the number of every version that was put in this cluster.
 	VersionsUsed uint64 `json:"versions_used"`
 	// CaughtUp says how far a catch-up has used each history of the old stores.
@@ -55,10 +65,7 @@ func readOrigin(ctx context.Context, s *operator.Session) (*origin, error) {
 	return o, json.Unmarshal([]byte(value), o)
 }
 
-func (o *origin) entry() *wire.RawWrite_Entry {
-	value, _ := json.Marshal(o) // numbers, strings and a time of our own always encode
-	return &wire.RawWrite_Entry{Key: keys.RestoredKey, Value: value}
-}
+func (o *origin) entry() *wire.RawWrite_Entry { return jsonEntry(keys.RestoredKey, o) }
 
 // update saves an edit, unless another command has saved one.
 func (o *origin) update(ctx context.Context, s *operator.Session, edit func()) error {
@@ -68,6 +75,25 @@ func (o *origin) update(ctx context.Context, s *operator.Session, edit func()) e
 	entry.Expected = before
 	_, err := write(ctx, s, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{entry}})
 	return err
+}
+
+// noteCaughtUp takes the history of this cluster's permission store.
+func (o *origin) noteCaughtUp(old *survivor, permissions uint64) {
+	made := progress{End: old.end, Committed: old.certain(), LastEntry: max(0, old.lastEntry.UnixMicro())}
+	if old.of == token.Permissions {
+		made.Into = permissions
+	}
+	o.CaughtUp[old.history()] = made
+	o.Lineages[old.history()], _ = old.state.Lineage().MarshalVT() // numbers always encode
+}
+
+// pair returns how far this cluster has the restrictions of the histories that it was restored from.
+func (o *origin) pair() token.Pair {
+	pair := o.Backup.pair()
+	for _, of := range token.Stores {
+		pair[of].Revision = o.has(of, pair[of].History)
+	}
+	return pair
 }
 
 // keepProgressIn drops the progress that was made in any other history of this cluster's permission store.
@@ -84,7 +110,11 @@ func (o *origin) keepProgressIn(ours uint64) {
 
 // has returns a revision of an old store's history, up to which this cluster has all its restrictions.
 func (o *origin) has(of token.Store, history uint64) uint64 {
-	known := max(o.CaughtUp[history].Committed, o.shared[history])
+	return max(o.CaughtUp[history].Committed, o.hasFromBackup(of, history))
+}
+
+func (o *origin) hasFromBackup(of token.Store, history uint64) uint64 {
+	known := o.shared[history]
 	if part := o.Backup.part(of); part.History == history {
 		known = max(known, part.Revision)
 	}

@@ -11,12 +11,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
@@ -39,15 +37,30 @@ const (
 type reembedder struct {
 	*operator.Session
 	to cluster.Embedding
+	// allowMissing accepts documents that can't have all of their vectors.
+	allowMissing bool
 	// unembeddable lists the documents that can't have all of their vectors in this cluster.
 	unembeddable []string
 	// calls spreads the work over the gateways.
 	calls atomic.Uint32
 }
 
-// inspect notes a document that has a vector with no text to make another from, or is too large for the new vectors.
+// newReembedder returns nil if the cluster has the backup's embedding.
+func newReembedder(s *operator.Session, m *Manifest, allowMissing bool) *reembedder {
+	to := s.Cluster.Config().Settings.Embedding
+	if m.Embedding.WithDefaults() == to.Space {
+		return nil
+	}
+	return &reembedder{Session: s, to: to, allowMissing: allowMissing}
+}
+
+// canEmbed is false for a document that has a vector with no text to make another from, or is too large for the new vectors.
+func (e *reembedder) canEmbed(doc *picketv1.Document) bool {
+	return !slices.ContainsFunc(doc.Chunks, isOnlyAVector) && (e.to.URL == "" || e.fits(doc))
+}
+
 func (e *reembedder) inspect(doc *picketv1.Document) {
-	if slices.ContainsFunc(doc.Chunks, isOnlyAVector) || e.to.URL != "" && !e.fits(doc) {
+	if !e.canEmbed(doc) {
 		e.unembeddable = append(e.unembeddable, strconv.Quote(doc.Id))
 	}
 }
@@ -69,8 +82,8 @@ func dropVectors(doc *picketv1.Document) {
 }
 
 // announce says what will become of the vectors, or refuses if some can't be replaced.
-func (e *reembedder) announce(from embed.Space, allowMissing bool) error {
-	if len(e.unembeddable) > 0 && !allowMissing {
+func (e *reembedder) announce(from embed.Space) error {
+	if len(e.unembeddable) > 0 && !e.allowMissing {
 		return fmt.Errorf("the backup's vectors have %s, and this cluster's %s, but %d documents can't be embedded again, "+
 			"since they have chunks without text or would be too large: %s. Nothing was written. Restore into a cluster "+
 			"from picket init %s, or pass --allow-missing-vectors and put those documents again",
@@ -88,16 +101,13 @@ func (e *reembedder) announce(from embed.Space, allowMissing bool) error {
 }
 
 // replaceVectors gives the documents this cluster's vectors. The built-in embedding needs none to be stored.
-func (e *reembedder) replaceVectors(ctx context.Context, x *index, docs []*document) error {
+func (e *reembedder) replaceVectors(ctx context.Context, docs []*document) error {
 	var searched []*document
 	for _, d := range docs {
 		dropVectors(d.content)
 		if e.to.URL != "" && isSearched(d.content.Id) && e.fits(d.content) {
 			searched = append(searched, d)
 		}
-	}
-	if err := e.reuseSaved(ctx, x, searched); err != nil {
-		return err
 	}
 	byText := map[string][]*picketv1.Chunk{}
 	for _, d := range searched {
@@ -123,43 +133,6 @@ func (e *reembedder) replaceVectors(ctx context.Context, x *index, docs []*docum
 
 // isSearched is false for a kept version, whose text is sent to no endpoint.
 func isSearched(doc string) bool { return !keys.IsCopy(doc) }
-
-// reuseSaved takes the content of the documents that an interrupted run has saved.
-func (e *reembedder) reuseSaved(ctx context.Context, x *index, docs []*document) error {
-	if len(docs) == 0 {
-		return nil
-	}
-	req := &wire.GetRequest{}
-	for _, d := range docs {
-		req.Keys = append(req.Keys, d.key)
-	}
-	saved, err := e.Read(ctx, token.Versions, req)
-	if err != nil {
-		return err
-	}
-	_, layout, err := x.layout(ctx)
-	if err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(fetchers)
-	for _, d := range docs {
-		if record, ok := saved.Values[string(d.key)]; ok {
-			group.Go(func() error {
-				var version wire.Version
-				if err := version.UnmarshalVT(record); err != nil {
-					return err
-				}
-				blob, err := x.remains(ctx, layout, d.content.Id, &version)
-				if blob != nil {
-					d.content = blob.Document()
-				}
-				return err
-			})
-		}
-	}
-	return group.Wait()
-}
 
 // embed asks a gateway, since only those have the endpoint's key. It waits out a rate limit, however long.
 func (e *reembedder) embed(ctx context.Context, texts []string) ([]*picketv1.Chunk, error) {

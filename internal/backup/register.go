@@ -36,3 +36,17 @@ func register(ctx context.Context, s *operator.Session, dir string) (ended func(
 		_ = save(brief)
 	}, errors.Join(hostErr, pathErr, save(ctx))
 }
+
+// registerArchive does the same for an archive, whose oldest snapshot is at a point. That is nil if it isn't known.
+func registerArchive(ctx context.Context, s *operator.Session, author string, log archiveLog, settings archiveSettings, oldest *wire.Point) error {
+	record := &wire.BackupRecord{
+		Host: "archive", Path: log.URL, Time: time.Now().UnixMicro(), History: oldest.GetHistory(), Revision: oldest.GetRevision(),
+		LapseMs: uint64((settings.Keep + settings.SnapshotEvery).Milliseconds()),
+	}
+	value, err := record.MarshalVT()
+	if err == nil {
+		entry := &wire.RawWrite_Entry{Key: keys.Under(keys.BackupsPrefix, log.ID), Value: value}
+		_, err = s.Write(ctx, token.Versions, operator.Write{Author: author, Entries: []*wire.RawWrite_Entry{entry}})
+	}
+	return err
+}

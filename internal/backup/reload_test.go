@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -69,51 +70,40 @@ func (f firm) pairsWith(theirs firm, buckets keys.Set) (pairs []pair) {
 	return pairs
 }
 
-// restrictLike takes the steps of restrictPermissions.
-func (f firm) restrictLike(theirs firm, edited ...[]byte) {
-	editedHere := map[string]*wire.Op{}
-	for _, key := range edited {
-		editedHere[string(key)] = nil
-	}
-	f.restrictAfter(theirs, &edits{before: editedHere})
-}
+func (f firm) restrictLike(theirs firm) { f.restrictSince(f.recordsIn(nil), theirs, true) }
 
-func (f firm) restrict(restrictions []restriction) (err error) {
-	for _, r := range restrictions {
-		if r.change == nil {
-			err = errors.Join(err, f.apply(&wire.PermissionCommand{Raw: &wire.RawWrite{Entries: r.entries()}}))
-		} else {
-			err = errors.Join(err, f.write(r.change, false))
+// restrictSince lists and applies their restrictions. What differs here from the base was written by clients, or else by
+// a catch-up with a later history. It reports whether the store took them all.
+func (f firm) restrictSince(base map[string]*wire.Op, theirs firm, byClients bool) (isApplied bool) {
+	edited := &edits{before: map[string]*wire.Op{}, clients: map[string]bool{}}
+	now := f.recordsIn(nil)
+	for _, key := range slices.Concat(slices.Collect(maps.Keys(base)), slices.Collect(maps.Keys(now))) {
+		if (pair{ours: now[key], theirs: base[key]}).differs() {
+			edited.before[key], edited.clients[key] = base[key], byClients
 		}
 	}
-	return err
-}
-
-func (f firm) restrictAfter(theirs firm, edited *edits) {
-	f.run(&restrictor{edited: edited, theirsAreLater: true}, theirs)
-}
-
-func (f firm) run(plan *restrictor, theirs firm) {
-	plan.out.send = f.restrict
-	plan.eachFact = func(take func(pair) error) (err error) {
-		for _, p := range f.pairsWith(theirs, keys.Through(keys.Principals)) {
-			if plan.edited.restored != nil && plan.edited.areOursAlone(p) {
-				p.theirs = p.ours
-			}
-			err = errors.Join(err, take(p))
-		}
-		return err
+	l := &lister{edits: [2]*edits{edited}}
+	n := l.newNews(token.Permissions, 0)
+	n.isOutlasted = !byClients
+	for _, p := range f.pairsWith(theirs, nil) {
+		n.add(p)
 	}
-	_, err := plan.run()
-	require.NoError(f.t, err)
-	for _, p := range f.pairsWith(theirs, keys.NewSet(keys.Pinned)) {
-		stricter, err := theirPinIsStricter(p)
-		require.NoError(f.t, err)
-		if stricter {
-			raw := &wire.RawWrite{Entries: []*wire.RawWrite_Entry{p.set(p.theirs.Value)}}
-			require.NoError(f.t, f.apply(&wire.PermissionCommand{Raw: raw}))
+	require.NoError(f.t, l.take(n))
+	slices.SortStableFunc(l.list, func(a, b restriction) int { return slices.Index(kinds, a.Kind) - slices.Index(kinds, b.Kind) })
+	isApplied = true
+	for _, r := range l.list {
+		one, ours := []restriction{r}, []*wire.Op{f.recordsIn(keys.NewSet(keys.BucketOf(r.Key)))[string(r.Key)]}
+		command := &wire.PermissionCommand{Raw: &wire.RawWrite{Entries: recordEntries(token.Permissions, one, ours)}}
+		if r.Kind != kindRecord {
+			var err error
+			command, err = factCommand(one, ours)
+			require.NoError(f.t, err)
 		}
+		err := f.apply(command)
+		require.True(f.t, err == nil || len(edited.before) > 0, "%s: %v", r.Says, err)
+		isApplied = isApplied && err == nil
 	}
+	return isApplied
 }
 
 // Walls and levels that come after a catch-up must reach all that they would have reached in the old cluster.

@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -21,34 +19,26 @@ import (
 	"larkmoor.example/picket/internal/store/raw"
 )
 
-const (
-	batchRecords = 4000
-	batchBytes   = 8 << 20
-	writers      = 4
-)
-
 var (
 	errNotNew   = errors.New("a restore needs a new cluster, from picket init")
 	errFinished = errors.New("an earlier run has finished")
 )
 
-// A restore is one backup on its way into a cluster. Its steps are in this order, so that a
+// A restore is one backup or archive on its way into a cluster. Its steps are in this order, so that a
 // second run can tell from the stores where the first one got to:
 //
 //  1. Close the version store's gate, if that store is empty.
 //  2. Close the permission store's gate and set the hold, if that store is empty.
-//  3. Load both stores. Repeating this writes the same values.
-//  4. Open the version store's gate, and record the origin.
+//  3. Replay the records. Repeating this writes the same values.
+//  4. Record the origin, and open the version store's gate.
 //  5. Open the permission store's gate. The hold stays, until a release.
 type restore struct {
 	*operator.Session
+	// dir is empty for an archive.
 	dir      string
 	manifest *Manifest
-	gate     gate
-	// held is a point of the permission store that has the hold.
-	held *wire.Point
-	// reembedder is nil if the cluster has the backup's embedding.
-	reembedder *reembedder
+	// gate is the value of both gates and of the hold in steps 1 and 2. It names what is restored.
+	gate gate
 }
 
 // Restore loads a backup into a cluster that has never had data, and leaves it on hold.
@@ -61,7 +51,8 @@ func Restore(ctx context.Context, s *operator.Session, dir string, allowMissingV
 		return err
 	}
 	r := &restore{Session: s, dir: dir, manifest: m, gate: unfinished(m)}
-	if err := r.check(ctx, allowMissingVectors); err != nil {
+	reembedder := newReembedder(s, m, allowMissingVectors)
+	if err := r.check(ctx, reembedder); err != nil {
 		return err
 	}
 	loaded, err := r.begin(ctx)
@@ -72,13 +63,18 @@ func Restore(ctx context.Context, s *operator.Session, dir string, allowMissingV
 	if err != nil {
 		return err
 	}
-	if !loaded {
-		s.Say("Restoring %s.", m)
-		err = r.loadAll(ctx)
-	}
-	if err == nil {
-		err = r.finish(ctx)
-	}
+	err = withReplay(ctx, s, string(r.gate), string(r.gate), m.Versions.Records, func(p *replay) error {
+		o := loaded
+		if o == nil {
+			s.Say("Restoring %s.", m)
+			p.reembedder, p.highest = reembedder, m.VersionsUsed
+			if err := r.load(ctx, p); err != nil {
+				return err
+			}
+			o = &origin{Backup: m, VersionsUsed: m.versionsUsedBy(time.Now(), p.highest)}
+		}
+		return p.finish(ctx, o)
+	})
 	if errors.Is(err, errOvertaken) {
 		return err
 	} else if err != nil {
@@ -89,19 +85,17 @@ func Restore(ctx context.Context, s *operator.Session, dir string, allowMissingV
 }
 
 // check reads the whole backup before anything is written.
-func (r *restore) check(ctx context.Context, allowMissingVectors bool) error {
+func (r *restore) check(ctx context.Context, reembedder *reembedder) error {
 	if err := r.checkKept(ctx); err != nil {
 		return err
 	}
-	from, to := r.manifest.Embedding.WithDefaults(), r.Cluster.Config().Settings.Embedding
-	if from == to.Space {
+	if reembedder == nil {
 		return verifyRecords(ctx, r.dir, r.manifest, nil)
 	}
-	r.reembedder = &reembedder{Session: r.Session, to: to}
-	if err := verifyRecords(ctx, r.dir, r.manifest, r.reembedder.inspect); err != nil {
+	if err := verifyRecords(ctx, r.dir, r.manifest, reembedder.inspect); err != nil {
 		return err
 	}
-	return r.reembedder.announce(from, allowMissingVectors)
+	return reembedder.announce(r.manifest.Embedding.WithDefaults())
 }
 
 // checkKept refuses a cluster that would drop replaced versions sooner than the backup's did.
@@ -140,11 +134,11 @@ func (r *restore) checkKept(ctx context.Context) error {
 	return err
 }
 
-// begin takes steps 1 and 2, and reports whether an earlier run got past step 4.
-func (r *restore) begin(ctx context.Context) (loaded bool, err error) {
+// begin takes steps 1 and 2, and returns the origin if an earlier run got past step 4.
+func (r *restore) begin(ctx context.Context) (*origin, error) {
 	hold, err := readHold(ctx, r.Session)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	o, err := readOrigin(ctx, r.Session)
 	switch {
@@ -161,10 +155,7 @@ func (r *restore) begin(ctx context.Context) (loaded bool, err error) {
 	if refusal.ReasonOf(err) == refusal.ReasonOf(raw.ErrNotEmpty) {
 		err = errors.Join(fmt.Errorf("%w, and this one has data", errNotNew), r.abandon(ctx))
 	}
-	if err == nil {
-		r.held, err = r.Fence(ctx, token.Permissions)
-	}
-	return o != nil, err
+	return o, err
 }
 
 func (r *restore) closeGates(ctx context.Context) error {
@@ -184,7 +175,7 @@ func (r *restore) closeGates(ctx context.Context) error {
 
 func (r *restore) closeVersionGate(ctx context.Context) error {
 	old, err := readRecord(ctx, r.Session, token.Versions, keys.RestoringKey)
-	if err != nil || old == string(r.gate) {
+	if err != nil || strings.HasPrefix(old, string(r.gate)) {
 		return err
 	}
 	entries := slices.Concat(swap(keys.RestoredKey, "", ""), swap(keys.RestoringKey, old, string(r.gate)))
@@ -223,93 +214,31 @@ func (r *restore) checkEmpty(ctx context.Context, of token.Store) error {
 	return err
 }
 
-// loadAll takes steps 3 and 4.
-func (r *restore) loadAll(ctx context.Context) error {
-	// Keys and settings that were made in the new cluster stay as they are.
-	own, err := r.Read(ctx, token.Permissions, &wire.GetRequest{Prefixes: [][]byte{keys.Control.Key("")}})
-	if err != nil {
+func (r *restore) load(ctx context.Context, p *replay) (err error) {
+	if p.own, err = ownSettings(ctx, r.Session); err != nil {
 		return err
 	}
-	err = r.load(ctx, token.Permissions, func(e entry) bool { return own.Values[string(e.key)] == nil }, r.writePermissions)
-	if err != nil {
-		return err
+	for _, of := range token.Stores {
+		err := p.load(ctx, of, func(ctx context.Context, take func(entry) error) error {
+			return readRecords(ctx, filepath.Join(r.dir, fileNames[of]), *r.manifest.part(of), take)
+		})
+		if err != nil {
+			return err
+		}
 	}
-	highest := r.manifest.VersionsUsed
-	err = withIndex(ctx, r.Session, r.manifest.Versions.Records, func(x *index) error {
-		return r.load(ctx, token.Versions, func(e entry) bool {
-			highest = max(highest, recordOf(e).GetNumber())
-			return true
-		}, func(ctx context.Context, batch []entry) error { return r.writeDocuments(ctx, x, batch) })
-	})
-	if err != nil {
-		return err
+	return nil
+}
+
+// ownSettings names the keys and settings that were made in the new cluster, which a restore leaves as they are.
+func ownSettings(ctx context.Context, s *operator.Session) (names []string, _ error) {
+	found, err := s.Read(ctx, token.Permissions, &wire.GetRequest{Prefixes: [][]byte{keys.Control.Key("")}})
+	for key := range found.Values {
+		names = append(names, string(keys.Name([]byte(key))))
 	}
-	at, err := r.Fence(ctx, token.Permissions)
-	if err != nil {
-		return err
-	}
-	o := &origin{Backup: r.manifest, LoadedAt: token.PointOf(at), VersionsUsed: r.manifest.versionsUsedBy(time.Now(), highest)}
-	return r.gate.write(ctx, r.Session, token.Versions, operator.Write{After: at, Entries: []*wire.RawWrite_Entry{
-		{Key: keys.VersionsUsedKey, Value: binary.AppendUvarint(nil, o.VersionsUsed)},
-		o.entry(),
-		r.gate.open(),
-	}})
+	return names, err
 }
 
 // versionsUsedBy returns a number past all that the old cluster, or an earlier restore of the backup, can have given out.
 func (m *Manifest) versionsUsedBy(now time.Time, highest uint64) uint64 {
 	return keys.JumpPast(highest+uint64(max(0, now.Sub(m.Taken).Milliseconds())), now)
-}
-
-func (r *restore) finish(ctx context.Context) error {
-	entries := append(swap(keys.HoldKey, string(r.gate), restoredHold(r.manifest)), r.gate.open(),
-		(&origin{Backup: r.manifest}).entry()) // a later catch-up knows a survivor of this store by it
-	// New machines whose clocks are before the backup would serve what had expired by then.
-	return r.gate.write(ctx, r.Session, token.Permissions, operator.Write{Entries: entries, PastTime: r.manifest.Taken.UnixMicro()})
-}
-
-// load writes a store's chosen records in batches, several at a time. No key is in two.
-// If one batch fails, those under way are finished, since their vectors may have been paid for.
-func (r *restore) load(ctx context.Context, of token.Store, choose func(entry) bool, write func(context.Context, []entry) error) error {
-	group, reading := errgroup.WithContext(ctx)
-	group.SetLimit(writers)
-	var batch []entry
-	size, toEmbed := 0, 0
-	flush := func() {
-		full := batch
-		group.Go(func() error {
-			if reading.Err() != nil {
-				return context.Cause(reading)
-			}
-			return write(ctx, full)
-		})
-		batch, size, toEmbed = nil, 0, 0
-	}
-	err := readRecords(reading, filepath.Join(r.dir, fileNames[of]), *r.manifest.part(of), func(e entry) error {
-		if choose(e) {
-			batch, size = append(batch, e), size+len(e.key)+len(e.value)+len(e.blob)
-		}
-		if of == token.Versions && r.reembedder != nil && r.reembedder.to.URL != "" {
-			toEmbed += int(recordOf(e).GetChunks())
-		}
-		if len(batch) == batchRecords || size >= batchBytes || toEmbed >= embedBatch {
-			flush()
-		}
-		return nil
-	})
-	if err == nil && len(batch) > 0 {
-		flush()
-	}
-	if failed := group.Wait(); failed != nil {
-		return failed
-	}
-	return err
-}
-
-func (r *restore) writePermissions(ctx context.Context, batch []entry) error {
-	w := operator.Write{Bulk: true}
-	for _, e := range batch {
-		w.Entries = append(w.Entries, &wire.RawWrite_Entry{Key: e.key, Value: e.value})
-	}
-	return r.gate.write(ctx, r.Session, token.Permissions, w)
 }

@@ -30,6 +30,15 @@ type scan struct {
 
 // takeSnapshot returns a pair that covers all that was acknowledged before the call.
 func takeSnapshot(ctx context.Context, s *operator.Session, dir string) (*snapshot, error) {
+	snap, err := scanStores(ctx, s, dir)
+	if err != nil {
+		return nil, err
+	}
+	return snap, snap.close(ctx, s, 0)
+}
+
+// scanStores begins a snapshot. Its scans are no closed pair yet.
+func scanStores(ctx context.Context, s *operator.Session, dir string) (*snapshot, error) {
 	snap := &snapshot{}
 	group, scanning := errgroup.WithContext(ctx)
 	for _, of := range token.Stores {
@@ -42,10 +51,7 @@ func takeSnapshot(ctx context.Context, s *operator.Session, dir string) (*snapsh
 			return operator.Retry(scanning, func() error { return snap.scans[of].run(scanning, s, of, at) })
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return snap, snap.close(ctx, s, 0)
+	return snap, group.Wait()
 }
 
 func (c *scan) run(ctx context.Context, s *operator.Session, of token.Store, atLeast *wire.Point) error {
@@ -75,21 +81,15 @@ func (snap *snapshot) close(ctx context.Context, s *operator.Session, versionsAt
 	}
 	pairing := fence.NewPairing([2]*wire.Position{snap.scans[0].position, snap.scans[1].position})
 	for {
-		for _, of := range token.Stores {
-			if err := operator.Retry(ctx, func() error { return advance(ctx, s, pairing, of) }); err != nil {
-				return fmt.Errorf("following the %s: %w", of, err)
-			}
+		if err := followBoth(ctx, s, pairing); err != nil {
+			return err
 		}
 		changes, _, err := pairing.Release(math.MaxInt)
 		if err != nil {
 			return err
 		}
 		for _, of := range token.Stores {
-			for _, change := range changes[of] {
-				for _, op := range change.Ops {
-					snap.scans[of].later[string(op.Key)] = op
-				}
-			}
+			snap.scans[of].apply(changes[of], math.MaxUint64)
 		}
 		var closed bool
 		if snap.pair, closed = pairing.Pair(); closed && snap.pair[token.Versions].Revision >= versionsAtLeast {
@@ -98,8 +98,68 @@ func (snap *snapshot) close(ctx context.Context, s *operator.Session, versionsAt
 	}
 }
 
+// closeAt follows both logs from the scans to a closed pair that covers them.
+func (snap *snapshot) closeAt(ctx context.Context, s *operator.Session, pair token.Pair) error {
+	for _, of := range token.Stores {
+		c := &snap.scans[of]
+		err := followTo(ctx, s, of, token.PointOf(c.position.Point), pair[of].Revision, func(changes []*wire.Change) {
+			c.apply(changes, pair[of].Revision)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	snap.pair = pair
+	return nil
+}
+
+func (c *scan) apply(changes []*wire.Change, through uint64) {
+	for _, change := range changes {
+		if change.Revision > through {
+			return
+		}
+		for _, op := range change.Ops {
+			c.later[string(op.Key)] = op
+		}
+	}
+}
+
+// follow returns a store's next changes, with their times, authors and old values.
+func follow(ctx context.Context, s *operator.Session, of token.Store, after token.Point) (batch *wire.Batch, err error) {
+	err = operator.Retry(ctx, func() error {
+		batch, err = s.Stores[of].Follow(ctx, &wire.FollowRequest{After: after.Wire(), Audit: true, WaitMs: 20})
+		return err
+	})
+	if batch.GetGone() {
+		err = fence.ErrGone
+	}
+	return batch, err
+}
+
+// followTo gives take all changes through a revision, and perhaps some later ones.
+func followTo(ctx context.Context, s *operator.Session, of token.Store, after token.Point, through uint64, take func([]*wire.Change)) error {
+	for after.Revision < through {
+		batch, err := follow(ctx, s, of, after)
+		if err != nil {
+			return err
+		}
+		take(batch.Changes)
+		after.Revision = batch.Through
+	}
+	return nil
+}
+
+func followBoth(ctx context.Context, s *operator.Session, pairing *fence.Pairing) error {
+	for _, of := range token.Stores {
+		if err := advance(ctx, s, pairing, of); err != nil {
+			return fmt.Errorf("following the %s: %w", of, err)
+		}
+	}
+	return nil
+}
+
 func advance(ctx context.Context, s *operator.Session, pairing *fence.Pairing, of token.Store) error {
-	batch, err := s.Stores[of].Follow(ctx, &wire.FollowRequest{After: pairing.Received(of).Wire(), WaitMs: 20})
+	batch, err := follow(ctx, s, of, pairing.Received(of))
 	if err == nil {
 		_, err = pairing.Offer(of, batch)
 	}

@@ -54,8 +54,6 @@ type survivor struct {
 	// incarnations has, by owner, the latest that has run on one of those disks, and roster the latest
 	// that any of them has heard of.
 	incarnations, roster map[uint64]incarnation
-	// files follows the version store's links.
-	files *versions.Tracer
 	// loss is not empty if the store had lost acknowledged writes, and nobody had yet repeated them.
 	loss string
 	// outrun says that another node has seen a write of the store that no survivor has.
@@ -179,7 +177,6 @@ func (s *survivor) load(dir string, log *raftlog.Log, m *Manifest) (err error) {
 	if s.View, err = s.state.View(); err != nil {
 		return err
 	}
-	s.files = versions.NewTracer(s.Get)
 	losses, err := s.Get([][]byte{keys.LossKey}, nil)
 	if len(losses) > 0 {
 		s.loss = string(losses[0].Value)
@@ -187,9 +184,9 @@ func (s *survivor) load(dir string, log *raftlog.Log, m *Manifest) (err error) {
 	if err != nil || own {
 		return err
 	}
-	// In either store of a restored cluster, this record has the checksums of the backup.
+	// In either store of a restored cluster, this record has the checksums of the backup, or the archive's id.
 	marks, err := s.Get([][]byte{keys.RestoredKey}, nil)
-	if err == nil && (len(marks) == 0 || !bytes.Contains(marks[0].Value, []byte(m.Versions.SHA256)) ||
+	if err == nil && (len(marks) == 0 || !bytes.Contains(marks[0].Value, []byte(m.Archive+m.Versions.SHA256)) ||
 		!bytes.Contains(marks[0].Value, []byte(m.Permissions.SHA256))) {
 		err = errOtherCluster
 	}

@@ -45,12 +45,7 @@ func Take(ctx context.Context, s *operator.Session, dir string) error {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s: %w", dir, err)
 	}
-	if hold, err := readHold(ctx, s); err != nil {
-		return err
-	} else if hold != "" {
-		return fmt.Errorf("the cluster is on hold, so its data isn't yet one to keep: %s", hold)
-	}
-	if err := refuseIfLost(ctx, s); err != nil {
+	if err := refuseIfHeld(ctx, s); err != nil {
 		return err
 	}
 	// The directory also keeps a second backup to the same place out.
@@ -77,7 +72,17 @@ func Take(ctx context.Context, s *operator.Session, dir string) error {
 	return err
 }
 
-func take(ctx context.Context, s *operator.Session, dir string) (*Manifest, error) {
+func refuseIfHeld(ctx context.Context, s *operator.Session) error {
+	if hold, err := readHold(ctx, s); err != nil {
+		return err
+	} else if hold != "" {
+		return fmt.Errorf("the cluster is on hold, so its data isn't yet one to keep: %s", hold)
+	}
+	return refuseIfLost(ctx, s)
+}
+
+// describeCluster returns a manifest with no parts yet.
+func describeCluster(ctx context.Context, s *operator.Session) (*Manifest, error) {
 	m := &Manifest{Format: format, Taken: time.Now().UTC().Truncate(time.Second)}
 	m.Embedding = s.Cluster.Config().Settings.Embedding.Space
 	retention, err := s.Retention(ctx)
@@ -85,6 +90,16 @@ func take(ctx context.Context, s *operator.Session, dir string) (*Manifest, erro
 		return nil, err
 	}
 	m.KeepSuperseded = &retention.KeepSuperseded
+	used, err := readRecord(ctx, s, token.Versions, keys.VersionsUsedKey)
+	m.VersionsUsed, _ = binary.Uvarint([]byte(used))
+	return m, err
+}
+
+func take(ctx context.Context, s *operator.Session, dir string) (*Manifest, error) {
+	m, err := describeCluster(ctx, s)
+	if err != nil {
+		return nil, err
+	}
 	unpin, err := pin(ctx, s)
 	if err != nil {
 		return nil, err
@@ -94,11 +109,6 @@ func take(ctx context.Context, s *operator.Session, dir string) (*Manifest, erro
 	if err != nil {
 		return nil, err
 	}
-	used, err := readRecord(ctx, s, token.Versions, keys.VersionsUsedKey)
-	if err != nil {
-		return nil, err
-	}
-	m.VersionsUsed, _ = binary.Uvarint([]byte(used))
 	for _, of := range token.Stores {
 		w, err := createRecords(filepath.Join(dir, fileNames[of]))
 		if err != nil {

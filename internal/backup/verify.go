@@ -36,7 +36,9 @@ func verifyRecords(ctx context.Context, dir string, m *Manifest, inspect func(*p
 				err = new(picketv1.Root).UnmarshalVT(e.value)
 			case s == token.Versions && isDocument(e.key):
 				var d *document
-				if d, err = parseDocument(e); err == nil && d.content != nil && inspect != nil {
+				if d, err = parseDocument(e); err == nil && d.content == nil && !d.version.Retracted {
+					err = errors.New("it has no content")
+				} else if err == nil && d.content != nil && inspect != nil {
 					inspect(d.content)
 				}
 			case keys.BucketOf(e.key).HoldsFacts():
@@ -60,7 +62,7 @@ func belongs(s token.Store, key []byte) bool {
 		return !hasAnyPrefix(key, keys.Control.Key(""), unkeptPrefix,
 			keys.HeldHereKey(""), keys.ConfirmedHerePrefix, keys.ImportedPrefix, keys.Sources.Key(keys.CopiesSource))
 	}
-	own := [][]byte{keys.HoldKey, keys.AdminKeysKey, keys.RetentionKey, keys.RestoredKey}
+	own := [][]byte{keys.HoldKey, keys.AdminKeysKey, keys.RetentionKey, keys.RestoredKey, keys.RestoringKey, keys.LossKey, keys.RetractionTraceKey}
 	return !hasAnyPrefix(key, keys.ClosedHerePrefix) && !slices.ContainsFunc(own, func(other []byte) bool { return bytes.Equal(key, other) })
 }
 
@@ -71,7 +73,7 @@ func hasAnyPrefix(key []byte, prefixes ...[]byte) bool {
 // parseDocument leaves out the text of retracted chunks, which a backup of format 1 has.
 func parseDocument(e entry) (*document, error) {
 	d := &document{key: e.key, version: &wire.Version{}}
-	if err := d.version.UnmarshalVT(e.value); err != nil || d.version.Retracted {
+	if err := d.version.UnmarshalVT(e.value); err != nil || d.version.Retracted || len(e.blob) == 0 {
 		return d, err
 	}
 	blob, err := content.Parse(e.blob)
@@ -81,6 +83,9 @@ func parseDocument(e entry) (*document, error) {
 	if !blob.Is(keyOf(e, d.version)) {
 		return nil, errors.New("it has another document's content")
 	}
+	// An archive may have read the content only after a later retraction was erased from it.
+	d.version.RetractedChunks = append(d.version.RetractedChunks, blob.Blanks()...)
+	keys.SortRetracted(d.version)
 	d.content = blob.Blank(d.version.RetractedChunks).Document()
 	return d, nil
 }

@@ -18,6 +18,7 @@ import (
 
 	"larkmoor.example/picket/internal/audit/copies"
 	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/backup"
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/durable"
 	"larkmoor.example/picket/internal/cluster"
@@ -54,6 +55,8 @@ type process struct {
 	misfitLog  rate.Sometimes
 	// controller is set on the version store's replicas.
 	controller atomic.Pointer[controller.Live]
+	// archiver is set on gateways.
+	archiver atomic.Pointer[backup.Agent]
 }
 
 // Listen has the addresses that a node listens on, where they differ from those that others reach it by.
@@ -140,7 +143,7 @@ func runAs(ctx context.Context, dir, data, name string, listen Listen, join []st
 	p.server.Cancellable = wire.MethodSearch
 	p.server.Amend = map[wire.Method]func([]byte) []byte{
 		wire.MethodStatus: func(status []byte) []byte {
-			return p.appendRepairs(p.appendDisk(p.appendRetention(p.appendKeys(appendUsage(status)))))
+			return p.appendRepairs(p.appendDisk(p.appendRetention(p.appendKeys(p.appendArchive(appendUsage(status))))))
 		},
 	}
 	p.partners = transport.NewPeers(p.dial)
@@ -254,10 +257,12 @@ func (p *process) run(ctx context.Context) error {
 			return err
 		}
 		p.serveTrailSearch(stores[1])
+		unfenced, stopArchiving := p.startArchiving(ctx, stores[1])
+		defer stopArchiving()
 		return gateway.Run(ctx, view.Config{
 			Node: p.self, Cluster: p.live, Server: p.server, Dial: p.dial, Log: p.log, Metrics: p.metrics, Clock: p.clock,
 			Stores: stores, Space: p.settings.Embedding.Space, Endpoint: embedder, Revocations: p.keys,
-			Listen: p.listen.API, Partners: p.partners, RetiredGateways: p.keys.RetiredGateways,
+			Listen: p.listen.API, Partners: p.partners, RetiredGateways: p.keys.RetiredGateways, ArchiveChecked: unfenced,
 			OnStart: func(isReady func() bool) { // ctx ends when the gateway is drained, and the process lives on
 				p.probes.setCheck(func(context.Context) bool { return ctx.Err() == nil && isReady() })
 			},

@@ -36,24 +36,33 @@ type Session struct {
 // Open connects to the cluster in dir. The session tells out what it is doing.
 func Open(ctx context.Context, dir string, out io.Writer) (*Session, error) {
 	ctx, end := context.WithCancel(ctx)
-	s := &Session{end: end, out: out}
-	s.peers = transport.NewPeers(s.Dial)
-	var err error
-	if s.Cluster, err = cluster.Watch(ctx, dir); err == nil {
-		s.keys, err = cluster.OpenKeyring(s.Cluster, cluster.Admin)
+	live, err := cluster.Watch(ctx, dir)
+	var keys *cluster.Keyring
+	if err == nil {
+		keys, err = cluster.OpenKeyring(live, cluster.Admin)
 	}
 	if err == nil {
-		err = s.Cluster.Sync(ctx)
+		err = live.Sync(ctx)
 	}
 	if err != nil {
 		end()
 		return nil, err
 	}
+	s := NewSession(live, keys, out)
+	s.end = end
 	go s.followMembership(ctx)
-	for i, role := range []cluster.Role{token.Permissions: cluster.Permissions, token.Versions: cluster.Versions} {
-		s.Stores[i] = store.NewClient(cluster.Names(s.Cluster.Config().ByRole(role)), s.Dial)
-	}
 	return s, nil
+}
+
+// NewSession returns a session that calls nodes with the given keys, on connections of its own. A gateway uses one
+// for work that must not queue before its searches.
+func NewSession(live *cluster.Live, keys *cluster.Keyring, out io.Writer) *Session {
+	s := &Session{Cluster: live, keys: keys, out: out, end: func() {}}
+	s.peers = transport.NewPeers(s.Dial)
+	for i, role := range []cluster.Role{token.Permissions: cluster.Permissions, token.Versions: cluster.Versions} {
+		s.Stores[i] = store.NewClient(cluster.Names(live.Config().ByRole(role)), s.Dial)
+	}
+	return s
 }
 
 // followMembership lets a long command go on when a spare takes a node's place.

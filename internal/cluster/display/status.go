@@ -32,6 +32,9 @@ func Status(out io.Writer, report status.Report) error {
 	if err := table(out, rows); err != nil {
 		return err
 	}
+	if archive, lag := report.Archive(); archive != "" {
+		fmt.Fprintf(out, "\nThe lag of %s is %.1f s.\n", Safe(archive), lag.Seconds())
+	}
 	list(out, "Problems", report.Problems)
 	list(out, "Warnings", report.Warnings)
 	if report.Healthy() {
@@ -113,11 +116,15 @@ func StatusJSON(out io.Writer, report status.Report) error {
 	for _, spare := range report.Spares {
 		spares = append(spares, nodeJSON{nodeIdentity: identity(spare.Node), State: spare.State, Problem: spare.Problem})
 	}
-	return JSON(out, map[string]any{
+	summary := map[string]any{
 		"spares":   spares,
 		"healthy":  report.Healthy(),
 		"problems": append([]string{}, report.Problems...),
 		"warnings": append([]string{}, report.Warnings...),
 		"nodes":    nodes,
-	})
+	}
+	if archive, lag := report.Archive(); archive != "" {
+		summary["archive_lag_seconds"] = lag.Seconds()
+	}
+	return JSON(out, summary)
 }

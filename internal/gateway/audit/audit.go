@@ -39,6 +39,8 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// Partners is as in view.Config.
 	Partners *transport.Peers
+	// MayBegin, if set, is closed once the gateway may answer reads. Until then it has no chain, so it refuses them.
+	MayBegin <-chan struct{}
 	// Snapshot returns the snapshot that a query would get now.
 	Snapshot func(context.Context) (token.Token, error)
 }

@@ -46,6 +46,13 @@ type anchorFailure struct {
 
 // keepChains writes one chain after another: a disk error ends a chain, not the gateway.
 func (s *Service) keepChains(ctx context.Context) {
+	if s.MayBegin != nil {
+		select {
+		case <-s.MayBegin:
+		case <-ctx.Done():
+			return
+		}
+	}
 	for {
 		if s.witness.revision() == 0 {
 			s.problem.Store(new("waiting for a majority of the version store"))

@@ -34,3 +34,8 @@ func Narrow(key, ours, later []byte) ([]byte, error) {
 	}
 	return our.MarshalVT()
 }
+
+// IsRecord reports whether a key of the permission store holds a named key, or the settings of sign-in.
+func IsRecord(key []byte) bool {
+	return bytes.Equal(key, signInRecord) || bytes.HasPrefix(key, keyRecord(""))
+}

@@ -36,6 +36,8 @@ type Config struct {
 	Revocations transport.Gossiper
 	// RetiredGateways counts the removed gateways that the process knows of.
 	RetiredGateways func() int
+	// ArchiveChecked, if set, is closed once a fence in the cluster's archive would have put it on hold.
+	ArchiveChecked <-chan struct{}
 	// OnStart, if set, is given the check behind /readyz.
 	OnStart func(isReady func() bool)
 	// Stores is indexed by token.Store.

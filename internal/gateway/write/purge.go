@@ -111,7 +111,9 @@ func (svc *Service) receipt(ctx context.Context, id string, made *wire.PurgeReco
 	slices.SortFunc(backups, func(a, b *wire.BackupRecord) int { return cmp.Compare(a.Time, b.Time) })
 	for _, b := range backups {
 		// One of another history, or that never ended, may have anything.
-		if b.History != found.Position.Point.History || version.FirstWritten <= b.Revision && b.Revision < purge.Revision {
+		isArchive := b.LapseMs > 0
+		if b.History != found.Position.Point.History || (isArchive || version.FirstWritten <= b.Revision) && b.Revision < purge.Revision {
+			receipt.Caveats = append(receipt.Caveats, caveatOfArchive(b, purge)...)
 			receipt.Backups = append(receipt.Backups, &picketv1.BackupRecord{Host: b.Host, Path: b.Path, Taken: view.Timestamp(b.Time)})
 		}
 	}
@@ -121,6 +123,16 @@ func (svc *Service) receipt(ctx context.Context, id string, made *wire.PurgeReco
 	}
 	svc.askWhatRemains(ctx, &wire.RemainsRequest{Documents: asked, Revision: purge.Revision}, receipt)
 	return receipt, ctx.Err()
+}
+
+// caveatOfArchive says when purged text will have left an archive.
+func caveatOfArchive(b *wire.BackupRecord, purge *wire.PurgeRecord) []string {
+	if b.LapseMs == 0 {
+		return nil
+	}
+	lapses := time.UnixMicro(purge.Time).Add(time.Duration(b.LapseMs) * time.Millisecond).UTC().Format(time.RFC3339)
+	return []string{fmt.Sprintf("The archive at %s may have it, encrypted. If this cluster goes on keeping that, it lapses "+
+		"there at about %s, and the receipt then no longer names the archive.", b.Path, lapses)}
 }
 
 // caveatsOfFormerDisks names the places that index nodes have left. A repair leaves one unasked, and the node keeps its name.

@@ -2,11 +2,10 @@ package tree
 
 import (
 	"maps"
-	"path"
 	"slices"
 )
 
-// An entry is compared with each file as that arrives. One that a catch-up brings late has missed some arrivals, so the
+// An entry is compared with each file as that arrives. One that release 0.2.0's catch-up brought late has missed some arrivals, so the
 // next import of each folder makes up for them.
 
 // A Late says which files an entry may have missed.
@@ -17,21 +16,6 @@ type Late struct {
 	Older []string `json:"older,omitempty"`
 	// Compared has the folders that have been imported since the entry came.
 	Compared []string `json:"compared,omitempty"`
-}
-
-// Namesakes returns a function that finds a file's namesake among ids, if it has just one, and that is in another folder.
-// Beside a scan, an edit may well be its transcript.
-func Namesakes(ids []string) func(id string) []string {
-	byStem := map[string][]string{}
-	for _, id := range ids {
-		byStem[stem(id)] = append(byStem[stem(id)], id)
-	}
-	return func(id string) []string {
-		if found := byStem[stem(id)]; len(found) == 1 && path.Dir(found[0]) != path.Dir(id) {
-			return found
-		}
-		return nil
-	}
 }
 
 // mostCompared bounds Compared. Any further folders are compared at each of their imports.

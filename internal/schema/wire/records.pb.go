@@ -2168,8 +2168,10 @@ type BackupRecord struct {
 	Path  string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	Time  int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
 	// The version store's, or 0 until the backup has ended.
-	History       uint64 `protobuf:"fixed64,4,opt,name=history,proto3" json:"history,omitempty"`
-	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	History  uint64 `protobuf:"fixed64,4,opt,name=history,proto3" json:"history,omitempty"`
+	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	// If set, it is an archive, which has every revision from that one on. Text lapses from it about this long after its purge.
+	LapseMs       uint64 `protobuf:"varint,6,opt,name=lapse_ms,json=lapseMs,proto3" json:"lapse_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2235,6 +2237,13 @@ func (x *BackupRecord) GetHistory() uint64 {
 func (x *BackupRecord) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *BackupRecord) GetLapseMs() uint64 {
+	if x != nil {
+		return x.LapseMs
 	}
 	return 0
 }
@@ -3777,13 +3786,14 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x18\n" +
-	"\aawaited\x18\x05 \x01(\bR\aawaited\"\x80\x01\n" +
+	"\aawaited\x18\x05 \x01(\bR\aawaited\"\x9b\x01\n" +
 	"\fBackupRecord\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x06R\ahistory\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevisionB.Z,larkmoor.example/picket/internal/schema/wireb\x06proto3"
+	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x19\n" +
+	"\blapse_ms\x18\x06 \x01(\x04R\alapseMsB.Z,larkmoor.example/picket/internal/schema/wireb\x06proto3"
 
 var (
 	file_picket_wire_records_proto_rawDescOnce sync.Once

@@ -3229,6 +3229,11 @@ func (m *BackupRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LapseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LapseMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
@@ -4558,6 +4563,9 @@ func (m *BackupRecord) SizeVT() (n int) {
 	}
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
+	}
+	if m.LapseMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LapseMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13190,6 +13198,25 @@ func (m *BackupRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LapseMs", wireType)
+			}
+			m.LapseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LapseMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

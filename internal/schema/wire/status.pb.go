@@ -174,10 +174,13 @@ type NodeStatus struct {
 	SearchBuckets []uint64 `protobuf:"varint,21,rep,packed,name=search_buckets,json=searchBuckets,proto3" json:"search_buckets,omitempty"`
 	ReadsRefused  uint64   `protobuf:"varint,22,opt,name=reads_refused,json=readsRefused,proto3" json:"reads_refused,omitempty"`
 	// SHA-256 of the admin keys that it accepts, and of the one in its own file.
-	AdminKeys     [][]byte `protobuf:"bytes,60,rep,name=admin_keys,json=adminKeys,proto3" json:"admin_keys,omitempty"`
-	AdminKeyFile  []byte   `protobuf:"bytes,61,opt,name=admin_key_file,json=adminKeyFile,proto3" json:"admin_key_file,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AdminKeys    [][]byte `protobuf:"bytes,60,rep,name=admin_keys,json=adminKeys,proto3" json:"admin_keys,omitempty"`
+	AdminKeyFile []byte   `protobuf:"bytes,61,opt,name=admin_key_file,json=adminKeyFile,proto3" json:"admin_key_file,omitempty"`
+	// The cluster's archive, or the one that it is a standby of, in words, and the age of the oldest write that may be missing.
+	Archive          string `protobuf:"bytes,130,opt,name=archive,proto3" json:"archive,omitempty"`
+	ArchiveLagMicros int64  `protobuf:"varint,131,opt,name=archive_lag_micros,json=archiveLagMicros,proto3" json:"archive_lag_micros,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -434,6 +437,20 @@ func (x *NodeStatus) GetAdminKeyFile() []byte {
 	return nil
 }
 
+func (x *NodeStatus) GetArchive() string {
+	if x != nil {
+		return x.Archive
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetArchiveLagMicros() int64 {
+	if x != nil {
+		return x.ArchiveLagMicros
+	}
+	return 0
+}
+
 // What an index node holds, and what its machine has for it, in bytes.
 type ShardSize struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -521,7 +538,7 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\tRetention\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12&\n" +
 	"\x0fhistory_keep_ms\x18\x02 \x01(\x04R\rhistoryKeepMs\x12,\n" +
-	"\x12keep_superseded_ms\x18\x03 \x01(\x04R\x10keepSupersededMs\"\x9b\b\n" +
+	"\x12keep_superseded_ms\x18\x03 \x01(\x04R\x10keepSupersededMs\"\xe5\b\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x18\n" +
@@ -559,7 +576,9 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\rreads_refused\x18\x16 \x01(\x04R\freadsRefused\x12\x1d\n" +
 	"\n" +
 	"admin_keys\x18< \x03(\fR\tadminKeys\x12$\n" +
-	"\x0eadmin_key_file\x18= \x01(\fR\fadminKeyFileJ\x04\b\x0e\x10\x0f\"\x8f\x01\n" +
+	"\x0eadmin_key_file\x18= \x01(\fR\fadminKeyFile\x12\x19\n" +
+	"\aarchive\x18\x82\x01 \x01(\tR\aarchive\x12-\n" +
+	"\x12archive_lag_micros\x18\x83\x01 \x01(\x03R\x10archiveLagMicrosJ\x04\b\x0e\x10\x0f\"\x8f\x01\n" +
 	"\tShardSize\x12\x1a\n" +
 	"\bpostings\x18\x01 \x01(\x04R\bpostings\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x04R\acontent\x12 \n" +

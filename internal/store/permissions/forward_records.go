@@ -13,9 +13,6 @@ type Forward struct{ From, To string }
 // Key undoes ParseForward.
 func (f Forward) Key() []byte { return indexKey(forwardPrefix, f.From, f.To) }
 
-// Merged returns the value of a Forward to a document that has a place of its own.
-func Merged() []byte { return linkValue(mergedLink) }
-
 // ParseForward reports false unless the key is that of a Forward.
 func ParseForward(key []byte) (Forward, bool) {
 	rest, ok := bytes.CutPrefix(key, keys.Derived.Key(forwardPrefix))

@@ -3,7 +3,6 @@ package permissions
 import (
 	"bytes"
 	"slices"
-	"strings"
 
 	"larkmoor.example/picket/internal/schema/keys"
 )
@@ -34,16 +33,4 @@ func (f Forward) WithoutGrants(value []byte) []byte {
 		return append([]byte{byte(kind)}, value[1:]...)
 	}
 	return linkValue(kind)
-}
-
-// IsDeparture reports whether one end of a Forward is no id, but stands for a version that has left one.
-func IsDeparture(name string) bool { return strings.HasPrefix(name, departurePrefix) }
-
-// DepartedID returns the id that a departure has left, and any other name as it is.
-func DepartedID(name string) string {
-	const versionSize = 8
-	if !IsDeparture(name) {
-		return name
-	}
-	return name[len(departurePrefix)+versionSize:]
 }

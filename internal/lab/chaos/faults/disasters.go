@@ -3,13 +3,9 @@ package faults
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -114,7 +110,7 @@ func (t *turn) loadBackup(dir string) error {
 }
 
 // catchUp stops the old cluster, and has picket catch-up read all replicas of each surviving store, or just one.
-// If both stores are whole, the command must find all held text, and end with 0 unless a correction is lost.
+// If both stores are whole, the command must find all held text, and end with 0.
 func (t *turn) catchUp(old *Rig, survivors history.Stores) error {
 	if err := Recover(t.ctx, old.picket.Dir, t.recorder); err != nil {
 		return err
@@ -142,10 +138,10 @@ func (t *turn) catchUp(old *Rig, survivors history.Stores) error {
 	}
 	done := command.Says("all that could be read is applied") // it exits with 1 if it may have missed writes
 	if whole {
-		done = old.namesOnlyCorrections
+		done = func(error) bool { return false }
 	}
 	// Text that a hold has kept since the backup is only on the index nodes' disks, and the command asks for them.
-	lacksText, askedForText := command.Says("the data directories of the old index nodes too"), false
+	lacksText, askedForText := command.Says("kept text is missing"), false
 	err := t.picket.Insist(t.ctx, t.r, func(err error) bool {
 		askedForText = lacksText(err)
 		return askedForText || done(err)
@@ -158,20 +154,6 @@ func (t *turn) catchUp(old *Rig, survivors history.Stores) error {
 	}
 	return t.picket.Insist(t.ctx, t.r, done, "catch-up", append(disks, "--allow-unrecovered")...)
 }
-
-// namesOnlyCorrections reports whether a catch-up's one complaint is of documents that the clients retracted,
-// and reinstated after the backup had begun.
-func (r *Rig) namesOnlyCorrections(err error) bool {
-	_, complaints, _ := strings.Cut(fmt.Sprint(err), "is applied, but: these were retracted in one cluster")
-	list, others, found := strings.Cut(complaints, "retract any that should stay so")
-	names := quoted.FindAllString(list, -1)
-	return found && strings.TrimSpace(others) == "" && len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool {
-		id, err := strconv.Unquote(name)
-		return err != nil || !r.recorder.WasCorrected(id, r.backup.Began)
-	})
-}
-
-var quoted = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
 
 // release takes a cluster that serves as proof that a killed command had done its work.
 func (t *turn) release() error {

@@ -24,15 +24,12 @@ type Recorder struct {
 	mu       sync.Mutex
 	open     map[*Event]Time // started and not yet added
 	lastMark Time
-
-	corrections corrections
 }
 
 // NewRecorder starts a record in w. It calls watch with each event, in the
 // record's order, on one goroutine.
 func NewRecorder(w io.Writer, terms Terms, watch func(*Event)) *Recorder {
 	r := &Recorder{queue: make(chan *Event, 1<<14), done: make(chan error), open: map[*Event]Time{}}
-	r.corrections.retracted, r.corrections.reinstated = map[string]Time{}, map[string]Time{}
 	go func() { r.done <- r.write(w, watch) }()
 	r.Add(&Event{Kind: Begin, Start: Now(), Terms: &terms})
 	return r
@@ -55,7 +52,6 @@ func (r *Recorder) Note(kind Kind, message string) {
 
 // Add appends an event, which must not change afterwards.
 func (r *Recorder) Add(e *Event) {
-	r.corrections.add(e)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.open, e)

@@ -1,0 +1,275 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"larkmoor.example/picket/internal/archive"
+	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store"
+)
+
+const (
+	// takeOverAfter is how long the first gateway lets an archive's log, or a standby, stand still. Each later one
+	// waits takeOverStep more, so that they seldom race.
+	takeOverAfter, takeOverStep = 3 * time.Second, 500 * time.Millisecond
+	// lagWarning is the lag that picket status warns of.
+	lagWarning = 10 * time.Second
+	// firstLookTimeout is how long a gateway that starts serves no read, in case the archive has fenced its cluster.
+	firstLookTimeout = 3 * time.Second
+)
+
+// An Agent is a gateway's part in the archive. In a cluster that has one, it watches for the fence, and ships the
+// changes unless another gateway does. In a standby, it replays them unless another does.
+//
+// It runs on gateways since they alone may read content, and can check its seals.
+type Agent struct {
+	Name, DataDir string
+	Cluster       *cluster.Live
+	Keys          *cluster.Keyring
+	// Versions is the gateway's own client, which the agent only asks whether it has work.
+	Versions *store.Client
+	Clock    clock.Clock
+	Log      *slog.Logger
+	// Looked is called, perhaps often, once the gateway knows whether it is fenced, or can't find out.
+	Looked func()
+
+	// state is nil unless the cluster has an archive, or is a standby.
+	state           atomic.Pointer[agentState]
+	snapshotProblem atomic.Pointer[error]
+}
+
+type agentState struct {
+	// subject is the archive or the standby, in words.
+	subject string
+	// completeUntil is the time before which it has every write, in microseconds since 1970.
+	completeUntil int64
+	owed          int
+	problem       error
+}
+
+func (a *Agent) lag() time.Duration {
+	state := a.state.Load()
+	if state == nil {
+		return 0
+	}
+	return max(0, a.Clock.Now().Sub(time.UnixMicro(state.completeUntil)))
+}
+
+func (a *Agent) snapshotFailure() error {
+	if err := a.snapshotProblem.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Register adds the agent's metrics.
+func (a *Agent) Register(metrics prometheus.Registerer) {
+	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "picket_archive_lag_seconds",
+		Help: "Age of the oldest write that the archive, or this standby, may lack. 0 with neither.",
+	}, func() float64 { return a.lag().Seconds() })
+	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "picket_archive_warnings",
+		Help: "Warnings about the archive, or this standby, that picket status has from this gateway.",
+	}, func() float64 { return float64(len(a.Status().Warnings)) })
+}
+
+// Status returns what the agent adds to its gateway's. It has only warnings, since no restart needs to wait for an archive.
+func (a *Agent) Status() *wire.NodeStatus {
+	state, lag := a.state.Load(), a.lag()
+	if state == nil {
+		return &wire.NodeStatus{}
+	}
+	status := &wire.NodeStatus{Archive: state.subject, ArchiveLagMicros: lag.Microseconds()}
+	warn := func(format string, args ...any) {
+		status.Warnings = append(status.Warnings, state.subject+fmt.Sprintf(format, args...))
+	}
+	if since := trail.FormatTime(state.completeUntil); state.problem != nil {
+		warn(" lags, and may lack the writes since %s: %s", since, refusal.Message(state.problem))
+	} else if lag > lagWarning {
+		warn(" lags, and may lack the writes since %s", since)
+	}
+	if state.owed > 0 {
+		warn(" lacks the content of %d documents, which no index node has sent yet", state.owed)
+	}
+	if err := a.snapshotFailure(); err != nil {
+		warn(" is overdue for a snapshot, or for deleting old ones: %s", refusal.Message(err))
+	}
+	return status
+}
+
+// Run works until ctx ends. It starts its work again whenever its instructions change.
+func (a *Agent) Run(ctx context.Context) {
+	var current []byte
+	stop := func() {}
+	defer func() { stop() }()
+	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
+		found, err := a.Versions.Get(ctx, &wire.GetRequest{Keys: [][]byte{keys.ArchiveKey, keys.ArchiveSourceKey}})
+		if pause = shipEvery; err != nil {
+			pause = shipEvery / 20
+			continue
+		}
+		instructions, work := a.workFor(found.Ops)
+		if work == nil {
+			a.Looked()
+		}
+		if !bytes.Equal(instructions, current) {
+			stop()
+			current, stop = instructions, a.start(ctx, work)
+		}
+	}
+}
+
+func (a *Agent) workFor(records []*wire.Op) (instructions []byte, work func(context.Context, *operator.Session)) {
+	for _, record := range records {
+		if bytes.Equal(record.Key, keys.ArchiveKey) {
+			return record.Value, func(ctx context.Context, s *operator.Session) { a.keepArchive(ctx, s, record.Value) }
+		}
+		if src := new(source); json.Unmarshal(record.Value, src) == nil && src.Standby {
+			return src.Access, func(ctx context.Context, s *operator.Session) { a.keepStandby(ctx, s, src) }
+		}
+	}
+	return nil, nil
+}
+
+func (a *Agent) start(ctx context.Context, work func(context.Context, *operator.Session)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var worker sync.WaitGroup
+	if work != nil {
+		time.AfterFunc(firstLookTimeout, a.Looked)
+		worker.Go(func() {
+			s := operator.NewSession(a.Cluster, a.Keys, io.Discard)
+			defer s.Close()
+			work(ctx, s)
+		})
+	}
+	return func() {
+		cancel()
+		worker.Wait()
+		a.state.Store(nil)
+		a.snapshotProblem.Store(nil)
+	}
+}
+
+// fail notes why the archive or the standby isn't moving, until it next does.
+func (a *Agent) fail(ctx context.Context, err error) {
+	state := a.state.Load()
+	if err == nil || state == nil || ctx.Err() != nil {
+		return
+	}
+	if state.problem == nil {
+		a.Log.Warn("the archive will be tried again", "cause", err)
+	}
+	failed := *state
+	failed.problem = err
+	a.state.Store(&failed)
+}
+
+// mayTakeOver reports whether it is this gateway's turn, after a silence of the one that did the work.
+func (a *Agent) mayTakeOver(lastHeard time.Time) bool {
+	rank := slices.Index(cluster.Names(a.Cluster.Config().ByRole(cluster.Gateway)), a.Name)
+	return time.Since(lastHeard) >= takeOverAfter+time.Duration(min(rank, 4))*takeOverStep
+}
+
+// archiving is an agent's work on one archive.
+type archiving struct {
+	*Agent
+	*operator.Session
+	settings archiveSettings
+	log      archiveLog
+	// cluster is a history of this cluster's version store.
+	cluster uint64
+	// head is the last entry that is known, and heard is when it was first seen.
+	head  atomic.Pointer[wire.ArchiveEntry]
+	heard time.Time
+
+	background sync.WaitGroup
+	// tending is held during the work on snapshots, and guards the rest.
+	tending               sync.Mutex
+	tendAt                time.Time
+	tendedStart, prunedTo uint64
+}
+
+func (a *Agent) keepArchive(ctx context.Context, s *operator.Session, record []byte) {
+	work := &archiving{Agent: a, Session: s}
+	defer work.background.Wait()
+	err := json.Unmarshal(record, &work.settings)
+	a.state.Store(&agentState{subject: work.subject(), completeUntil: a.Clock.Now().UnixMicro(), problem: err})
+	for pause := time.Duration(0); err == nil && clock.Sleep(ctx, pause); pause = shipEvery {
+		a.fail(ctx, work.round(ctx))
+		a.Looked()
+	}
+}
+
+func (a *archiving) subject() string { return "the archive at " + a.settings.URL }
+
+// round returns only once this gateway doesn't ship.
+func (a *archiving) round(ctx context.Context) error {
+	if a.log.Archive == nil {
+		at, err := a.Fence(ctx, token.Versions)
+		if err != nil {
+			return err
+		}
+		a.cluster = at.History
+		if a.log, err = openSealed(ctx, a.Session, a.settings.Access); err != nil {
+			return err
+		}
+	}
+	if err := a.look(ctx); err != nil {
+		return err
+	}
+	head := a.head.Load()
+	if !token.SameOrigin(head.Cluster, a.cluster) {
+		a.state.Store(nil)
+		return shut(ctx, a.Session, fenced)
+	}
+	a.Looked()
+	if head.Writer == a.Name || a.mayTakeOver(a.heard) {
+		return a.ship(ctx)
+	}
+	return nil
+}
+
+// look learns the log's head.
+func (a *archiving) look(ctx context.Context) error {
+	known := a.head.Load()
+	head, err := a.log.head(ctx, known)
+	if errors.Is(err, archive.ErrMissing) { // the archive has gone back, and the stores can tell it the rest again
+		head, err = a.log.head(ctx, nil)
+	}
+	if err == nil && head != known {
+		a.noteHead(head)
+	}
+	return err
+}
+
+func (a *archiving) noteHead(head *wire.ArchiveEntry) {
+	a.head.Store(head)
+	if a.heard = time.Now(); head.Kind == wire.ArchiveEntry_KIND_CLAIM { // no gateway ships yet
+		a.heard = a.heard.Add(-takeOverAfter)
+	}
+	if head.Writer != a.Name { // snapshots are the shipper's to worry about
+		a.snapshotProblem.Store(nil)
+	}
+	a.state.Store(&agentState{subject: a.subject(), completeUntil: head.CompleteUntil, owed: len(head.Owed)})
+}

@@ -1,0 +1,267 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"larkmoor.example/picket/internal/archive"
+	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// archiveProtocol is the first whose gateways ship to an archive, and watch for its fence.
+const archiveProtocol = 6
+
+// The defaults of ArchiveRetention.
+const (
+	DefaultKeep          = 7 * 24 * time.Hour
+	DefaultSnapshotEvery = 24 * time.Hour
+)
+
+// ArchiveRetention says how far back an archive can be restored, and how often it gets a snapshot.
+type ArchiveRetention struct {
+	Keep          time.Duration `json:"keep"`
+	SnapshotEvery time.Duration `json:"snapshot_every"`
+}
+
+// archiveSettings are kept under keys.ArchiveKey.
+type archiveSettings struct {
+	ArchiveRetention
+	URL string `json:"url"`
+	// Access is a sealed archive.Access.
+	Access []byte `json:"access"`
+}
+
+// readJSON reads one of the version store's records. It returns nil if that is absent.
+func readJSON[T any](ctx context.Context, s *operator.Session, key []byte) (*T, error) {
+	value, err := readRecord(ctx, s, token.Versions, key)
+	if value == "" {
+		return nil, err
+	}
+	record := new(T)
+	return record, json.Unmarshal([]byte(value), record)
+}
+
+func jsonEntry(key []byte, record any) *wire.RawWrite_Entry {
+	value, _ := json.Marshal(record) // numbers, strings and times of our own always encode
+	return &wire.RawWrite_Entry{Key: key, Value: value}
+}
+
+// openArchive opens an archive as the operator names it.
+func openArchive(ctx context.Context, url, keyFile string) (archiveLog, error) {
+	location, err := archive.Locate(url)
+	if err != nil {
+		return archiveLog{}, err
+	}
+	key, err := archive.ReadKey(keyFile)
+	if err != nil {
+		return archiveLog{}, err
+	}
+	opened, err := archive.Open(ctx, archive.Access{Location: location, Key: key})
+	return archiveLog{opened}, err
+}
+
+// seal returns what this cluster's gateways, and later commands, open the archive with.
+func (l archiveLog) seal(ctx context.Context, s *operator.Session) ([]byte, error) {
+	secrets, _, err := s.Secrets(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return l.Seal(secrets[0])
+}
+
+func openSealed(ctx context.Context, s *operator.Session, sealed []byte) (archiveLog, error) {
+	secrets, _, err := s.Secrets(ctx)
+	if err != nil {
+		return archiveLog{}, err
+	}
+	access, err := archive.Unseal(sealed, secrets)
+	if err != nil {
+		return archiveLog{}, err
+	}
+	brief, cancel := context.WithTimeout(ctx, headTimeout)
+	defer cancel()
+	opened, err := archive.Open(brief, access)
+	return archiveLog{opened}, err
+}
+
+// requireArchiveProtocol returns a point of the version store, unless some gateway may still be of a release without archives.
+func requireArchiveProtocol(ctx context.Context, s *operator.Session) (*wire.Point, error) {
+	at, err := s.Fence(ctx, token.Versions)
+	if err != nil {
+		return nil, err
+	}
+	return at, operator.Retry(ctx, func() error {
+		found, err := s.Stores[token.Versions].Get(ctx, &wire.GetRequest{AtLeast: at.Revision})
+		if err == nil && found.Position.ProtocolInForce() < archiveProtocol {
+			return errors.New("an archive needs every node on this release: run picket upgrade finalize first")
+		}
+		return err
+	})
+}
+
+// StartArchive has the gateways keep an archive, and returns once that can be restored. Running it again gives them
+// new credentials or another retention. A period that is 0 stays as it was.
+func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string, retention ArchiveRetention) error {
+	location, err := archive.Locate(url)
+	if err != nil {
+		return err
+	}
+	if err := refuseIfHeld(ctx, s); err != nil {
+		return err
+	}
+	at, err := requireArchiveProtocol(ctx, s)
+	if err != nil {
+		return err
+	}
+	settings, err := readJSON[archiveSettings](ctx, s, keys.ArchiveKey)
+	if settings = cmp.Or(settings, &archiveSettings{URL: location.URL}); err != nil || settings.URL != location.URL {
+		return cmp.Or(err, fmt.Errorf("the cluster has an archive at %s: run picket archive stop first", settings.URL))
+	}
+	settings.Keep = cmp.Or(retention.Keep, settings.Keep, DefaultKeep)
+	settings.SnapshotEvery = cmp.Or(retention.SnapshotEvery, settings.SnapshotEvery, DefaultSnapshotEvery)
+	log, err := openOrCreate(ctx, s, location, keyFile)
+	if err != nil {
+		return err
+	}
+	if err := log.checkOwner(ctx, at.History); err != nil {
+		return err
+	}
+	if settings.Access, err = log.seal(ctx, s); err != nil {
+		return err
+	}
+	if err := registerArchive(ctx, s, cluster.Admin, log, *settings, nil); err != nil {
+		return err
+	}
+	if at, err = s.Write(ctx, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{jsonEntry(keys.ArchiveKey, settings)}}); err != nil {
+		return err
+	}
+	s.Say("Keep a copy of %s away from this site: without it the archive can't be restored.", keyFile)
+	if location.SessionToken != "" {
+		s.Say("These credentials are temporary. Run this command again with new ones before they expire.")
+	}
+	err = log.awaitRestorable(ctx, s, hasVersions(at))
+	if err == nil {
+		s.Say("The gateways keep the archive at %s, with a snapshot every %v, for %v.", log.URL, settings.SnapshotEvery, settings.Keep)
+	}
+	return err
+}
+
+// openOrCreate makes a key only for an archive that it makes too.
+func openOrCreate(ctx context.Context, s *operator.Session, location archive.Location, keyFile string) (archiveLog, error) {
+	if location.Contains(keyFile) {
+		return archiveLog{}, fmt.Errorf("%s is inside the archive, where whoever has the archive has its key", keyFile)
+	}
+	isEmpty, err := location.IsEmpty(ctx)
+	if err != nil {
+		return archiveLog{}, err
+	}
+	if _, err := os.Lstat(keyFile); errors.Is(err, fs.ErrNotExist) {
+		if !isEmpty {
+			return archiveLog{}, fmt.Errorf("%s is not empty, and there is no key in %s: name that archive's key file, "+
+				"or an empty place for a new archive", location.URL, keyFile)
+		}
+		if err := archive.MakeKey(keyFile); err != nil {
+			return archiveLog{}, fmt.Errorf("making the key %s: %w", keyFile, err)
+		}
+		s.Say("Made a new key in %s.", keyFile)
+	}
+	if !isEmpty {
+		return openArchive(ctx, location.URL, keyFile)
+	}
+	key, err := archive.ReadKey(keyFile)
+	if err != nil {
+		return archiveLog{}, err
+	}
+	made, err := archive.Create(ctx, archive.Access{Location: location, Key: key})
+	return archiveLog{made}, err
+}
+
+// checkOwner claims a new archive, and refuses another cluster's.
+func (l archiveLog) checkOwner(ctx context.Context, cluster uint64) error {
+	head, err := l.head(ctx, nil)
+	if errors.Is(err, errNoEntries) {
+		return l.write(ctx, logFolder, claimAfter(&wire.ArchiveEntry{CompleteUntil: time.Now().UnixMicro()}, cluster))
+	}
+	if err == nil && !token.SameOrigin(head.Cluster, cluster) {
+		return fmt.Errorf("the archive at %s is another cluster's: choose another place. Only a restore and its release take an archive over", l.URL)
+	}
+	return err
+}
+
+// awaitRestorable waits for a head that is far enough, and for a snapshot that leads there.
+func (l archiveLog) awaitRestorable(ctx context.Context, s *operator.Session, isFarEnough func(*wire.ArchiveEntry) bool) error {
+	var head *wire.ArchiveEntry
+	return s.Await(ctx, func() (waitingFor string, err error) {
+		if head, err = l.head(ctx, head); err != nil || !isFarEnough(head) {
+			return "a gateway to bring the archive up to date (picket status says if none can)", err
+		}
+		if snapshots, err := l.numbers(ctx, snapshotFolder, head.Start); len(snapshots) == 0 {
+			return "the first snapshot, which goes on if this command is interrupted", err
+		}
+		return "", nil
+	})
+}
+
+func readSettings(ctx context.Context, s *operator.Session) (*archiveSettings, error) {
+	settings, err := readJSON[archiveSettings](ctx, s, keys.ArchiveKey)
+	if err == nil && settings == nil {
+		err = errors.New("the cluster has no archive: see picket archive start")
+	}
+	return settings, err
+}
+
+// StopArchive has the gateways leave the archive as it is.
+func StopArchive(ctx context.Context, s *operator.Session) error {
+	settings, err := readSettings(ctx, s)
+	if err != nil {
+		return err
+	}
+	if err := takeBackHandOver(ctx, s, settings); err != nil {
+		return err
+	}
+	if _, err := s.Write(ctx, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{{Key: keys.ArchiveKey, Delete: true}}}); err != nil {
+		return err
+	}
+	s.Say("Nothing more is added to %s, or deleted from it, and it can no longer fence this cluster.", settings.URL)
+	return nil
+}
+
+// VerifyArchive reads every object that a restore could need, and says which times can be restored.
+func VerifyArchive(ctx context.Context, url, keyFile string) (string, error) {
+	log, err := openArchive(ctx, url, keyFile)
+	if err != nil {
+		return "", err
+	}
+	snapshots, damage, err := log.snapshots(ctx)
+	if err = cmp.Or(err, damage); err != nil || len(snapshots) == 0 {
+		return "", cmp.Or(err, errNoSnapshot)
+	}
+	head, err := log.head(ctx, nil)
+	if err != nil {
+		return "", err
+	}
+	check := func(e *wire.ArchiveEntry) error { return log.checkParts(ctx, e) }
+	since := snapshots[0].Written
+	for i, snapshot := range snapshots {
+		next := append(snapshots[i+1:], head)[0]
+		err := cmp.Or(check(snapshot), log.walk(ctx, placeOf(snapshot), next.Number, check))
+		if errors.Is(err, errBreak) && next != head {
+			since = next.Written
+		} else if err != nil {
+			return "", err
+		}
+	}
+	return fmt.Sprintf("%s is sound, and can be restored to any time from %s to %s.",
+		log.URL, trail.FormatTime(since), trail.FormatTime(max(since, head.CompleteUntil))), nil
+}

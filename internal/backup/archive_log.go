@@ -1,0 +1,346 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"larkmoor.example/picket/internal/archive"
+	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// An archive has three folders, whose objects proto/picket/wire/archive.proto describes:
+//
+//	log/        numbered entries, one a second, each with both stores' changes up to a closed pair
+//	snapshots/  every record as it was after some entry, under that entry's number
+//	parts/      the bulk of snapshots and of large entries, written before the object that names them
+//
+// An entry is written only if its number is free. That one rule elects the gateway that ships, keeps a paused one
+// from doing harm, and makes the fence: the last entry names the cluster that owns the archive, and no other adds to it.
+const (
+	logFolder, snapshotFolder, partFolder = "log", "snapshots", "parts"
+	// entriesInFolder keeps a directory quick to list.
+	entriesInFolder = 1000
+	// entriesAtOnce and partsAtOnce are how many are read side by side.
+	entriesAtOnce, partsAtOnce = 32, 4
+	// headTimeout bounds a look at the end of the log, so that a connection that has died is given up soon.
+	headTimeout = 15 * time.Second
+)
+
+// An archiveLog reads and writes an archive's entries and snapshots.
+type archiveLog struct{ *archive.Archive }
+
+func objectName(folder string, number uint64) string {
+	return fmt.Sprintf("%s/%09d/%03d", folder, number/entriesInFolder, number%entriesInFolder)
+}
+
+// numberOf undoes objectName, and ignores whatever follows the number.
+func numberOf(name string) (number uint64, ok bool) {
+	_, digits, _ := strings.Cut(name, "/")
+	var high, low uint64
+	_, err := fmt.Sscanf(digits, "%9d/%3d", &high, &low)
+	return high*entriesInFolder + low, err == nil
+}
+
+func pairOf(points []*wire.Point) (pair token.Pair) {
+	for of := range min(len(points), len(pair)) {
+		pair[of] = token.PointOf(points[of])
+	}
+	return pair
+}
+
+func pointsOf(pair token.Pair) []*wire.Point { return []*wire.Point{pair[0].Wire(), pair[1].Wire()} }
+
+func changesOf(part *wire.ArchivePart, of token.Store) *[]*wire.Change {
+	return [...]*[]*wire.Change{token.Permissions: &part.Permissions, token.Versions: &part.Versions}[of]
+}
+
+// numbers lists a folder's entries or snapshots from a number on.
+func (l archiveLog) numbers(ctx context.Context, folder string, from uint64) (numbers []uint64, _ error) {
+	after := ""
+	if from > 0 {
+		after = objectName(folder, from-1)
+	}
+	names, err := l.List(ctx, folder, after)
+	for _, name := range names {
+		if number, ok := numberOf(name); ok && name == objectName(folder, number) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
+}
+
+func (l archiveLog) read(ctx context.Context, folder string, number uint64) (*wire.ArchiveEntry, error) {
+	e := &wire.ArchiveEntry{}
+	data, err := l.Get(ctx, objectName(folder, number))
+	return e, cmp.Or(err, e.UnmarshalVT(data))
+}
+
+func (l archiveLog) write(ctx context.Context, folder string, e *wire.ArchiveEntry) error {
+	data, err := e.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return l.Put(ctx, objectName(folder, e.Number), data)
+}
+
+var errNoEntries = errors.New("the archive has no log")
+
+// head returns the last entry. known is an earlier answer, or nil.
+func (l archiveLog) head(ctx context.Context, known *wire.ArchiveEntry) (*wire.ArchiveEntry, error) {
+	from := known.GetNumber()
+	if known == nil {
+		snapshots, err := l.numbers(ctx, snapshotFolder, 0)
+		if err != nil {
+			return nil, err
+		}
+		from = slices.Max(append(snapshots, 0))
+	} else {
+		brief, cancel := context.WithTimeout(ctx, headTimeout)
+		defer cancel()
+		ctx = brief
+	}
+	numbers, err := l.numbers(ctx, logFolder, from)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(numbers) == 0 && from == 0:
+		return nil, errNoEntries
+	case len(numbers) == 0:
+		return nil, fmt.Errorf("%s/%s: %w, and so is every later entry", l.URL, objectName(logFolder, from), archive.ErrMissing)
+	case known != nil && slices.Max(numbers) == known.Number:
+		return known, nil
+	}
+	return l.read(ctx, logFolder, slices.Max(numbers))
+}
+
+// isFinalFor reports whether a cluster that has restored through the head lacks no write. Another that has claimed the
+// archive may have taken some since.
+func isFinalFor(cluster uint64, head *wire.ArchiveEntry) bool {
+	return head.Final && (head.Kind != wire.ArchiveEntry_KIND_CLAIM || token.SameOrigin(head.Cluster, cluster))
+}
+
+// claimAfter returns the entry by which a cluster takes the archive.
+func claimAfter(head *wire.ArchiveEntry, cluster uint64) *wire.ArchiveEntry {
+	return &wire.ArchiveEntry{
+		Kind: wire.ArchiveEntry_KIND_CLAIM, Number: head.Number + 1, Start: head.Start, Cluster: cluster,
+		After: head.Pair, Pair: head.Pair, LastChanges: head.LastChanges, Owed: head.Owed,
+		CompleteUntil: head.CompleteUntil, Written: time.Now().UnixMicro(), Final: isFinalFor(cluster, head),
+	}
+}
+
+// append writes the entry that next makes of the head, unless that is nil, however often a shipper gets in first.
+func (l archiveLog) append(ctx context.Context, next func(head *wire.ArchiveEntry) *wire.ArchiveEntry) (err error) {
+	for head := (*wire.ArchiveEntry)(nil); ; {
+		if head, err = l.head(ctx, head); err != nil {
+			return err
+		}
+		e := next(head)
+		if e == nil {
+			return nil
+		}
+		if err := l.write(ctx, logFolder, e); !errors.Is(err, archive.ErrExists) {
+			return err
+		}
+	}
+}
+
+// inOrder reads n things, some at once, and gives them to take in order until one can't be read.
+func inOrder[T any](n, atOnce int, read func(i int) (T, error), take func(T) error) error {
+	for first := 0; first < n; first += atOnce {
+		count := min(atOnce, n-first)
+		values, errs := make([]T, count), make([]error, count)
+		var readers sync.WaitGroup
+		for i := range count {
+			readers.Go(func() { values[i], errs[i] = read(first + i) })
+		}
+		readers.Wait()
+		for i, value := range values {
+			if errs[i] != nil {
+				return errs[i]
+			}
+			if err := take(value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// A logPlace is an entry of the log, by what the next one must follow.
+type logPlace struct {
+	Number uint64     `json:"number"`
+	Pair   token.Pair `json:"pair"`
+	// CompleteUntil is the entry's.
+	CompleteUntil int64 `json:"complete_until"`
+}
+
+func placeOf(e *wire.ArchiveEntry) logPlace {
+	return logPlace{Number: e.Number, Pair: pairOf(e.Pair), CompleteUntil: e.CompleteUntil}
+}
+
+// A gapError says that the log can't be followed past a time.
+type gapError struct {
+	cause      error
+	soundUntil int64
+}
+
+func (e gapError) Unwrap() error { return e.cause }
+
+func (e gapError) Error() string {
+	return fmt.Sprintf("the archive can't be followed past %s: %v", trail.FormatTime(e.soundUntil), e.cause)
+}
+
+var errBreak = errors.New("its log starts anew there, since a store lost writes or outlived its history, or another cluster took over")
+
+// walk gives take the entries after a place, through a number. It checks that each follows from the one before.
+func (l archiveLog) walk(ctx context.Context, from logPlace, through uint64, take func(*wire.ArchiveEntry) error) error {
+	if through < from.Number {
+		return fmt.Errorf("%s has lost its entries after %s", l.URL, objectName(logFolder, through))
+	}
+	at := from
+	err := inOrder(int(through-from.Number), entriesAtOnce, func(i int) (*wire.ArchiveEntry, error) {
+		return l.read(ctx, logFolder, from.Number+1+uint64(i))
+	}, func(e *wire.ArchiveEntry) error {
+		if e.Kind == wire.ArchiveEntry_KIND_START || pairOf(e.After) != at.Pair {
+			return errBreak
+		}
+		err := take(e)
+		if err == nil {
+			at = placeOf(e)
+		}
+		return err
+	})
+	if errors.Is(err, errBreak) || isLost(err) {
+		return gapError{err, at.CompleteUntil}
+	}
+	return err
+}
+
+func isLost(err error) bool {
+	return errors.Is(err, archive.ErrMissing) || errors.Is(err, archive.ErrDamaged)
+}
+
+// eachPart gives take the parts of an entry or a snapshot, in order.
+func (l archiveLog) eachPart(ctx context.Context, e *wire.ArchiveEntry, take func(*wire.ArchivePart) error) error {
+	err := inOrder(len(e.Parts), partsAtOnce, func(i int) (*wire.ArchivePart, error) {
+		part := &wire.ArchivePart{}
+		data, err := l.Get(ctx, e.Parts[i])
+		return part, cmp.Or(err, part.UnmarshalVT(data))
+	}, take)
+	if err != nil || e.Rest == nil {
+		return err
+	}
+	return take(e.Rest)
+}
+
+func (l archiveLog) checkParts(ctx context.Context, e *wire.ArchiveEntry) error {
+	return l.eachPart(ctx, e, func(*wire.ArchivePart) error { return nil })
+}
+
+// snapshots returns those that can be read, oldest first, and an error for each that is damaged.
+func (l archiveLog) snapshots(ctx context.Context) (sound []*wire.ArchiveEntry, damage, err error) {
+	numbers, err := l.numbers(ctx, snapshotFolder, 0)
+	for _, number := range numbers {
+		switch e, err := l.read(ctx, snapshotFolder, number); {
+		case isLost(err):
+			damage = errors.Join(damage, err)
+		case err != nil:
+			return nil, nil, err
+		default:
+			sound = append(sound, e)
+		}
+	}
+	return sound, damage, err
+}
+
+// dropBefore deletes all that only a restore from before a snapshot needs. Snapshots go first, so none outlives its log.
+// The snapshot's own entry goes too, so there must be a later one.
+func (l archiveLog) dropBefore(ctx context.Context, snapshot uint64) error {
+	for _, folder := range []string{snapshotFolder, logFolder, partFolder} {
+		names, err := l.List(ctx, folder, "")
+		if err != nil {
+			return err
+		}
+		group, deleting := errgroup.WithContext(ctx)
+		group.SetLimit(partsAtOnce)
+		for _, name := range names {
+			if number, ok := numberOf(name); ok && number <= snapshot && name != objectName(snapshotFolder, snapshot) {
+				group.Go(func() error { return l.Delete(deleting, name) })
+			}
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// An overlay has the last value that some changes give each key, and the content that they bring.
+type overlay struct {
+	ops   [2]map[string]*wire.Op
+	blobs map[content.Key]content.Blob
+	// reached has the highest revisions so far, and bytes is about how much memory it all takes.
+	reached [2]uint64
+	bytes   int
+}
+
+func newOverlay() *overlay {
+	return &overlay{ops: [2]map[string]*wire.Op{{}, {}}, blobs: map[content.Key]content.Blob{}}
+}
+
+// add takes those of a part's changes that are wanted.
+func (o *overlay) add(part *wire.ArchivePart, wanted func(token.Store, *wire.Change) bool) {
+	for _, of := range token.Stores {
+		for _, change := range *changesOf(part, of) {
+			if !wanted(of, change) {
+				continue
+			}
+			o.reached[of] = max(o.reached[of], change.Revision)
+			for _, op := range change.Ops {
+				o.ops[of][string(op.Key)] = op
+			}
+		}
+	}
+	for _, blob := range part.Blobs {
+		if key, ok := content.KeyOf(blob); ok {
+			o.blobs[key] = blob
+		}
+	}
+	o.bytes += part.SizeVT()
+}
+
+// writeTo replays the overlay.
+func (o *overlay) writeTo(ctx context.Context, p *replay, mayReplace bool) error {
+	for _, of := range token.Stores {
+		err := p.load(ctx, of, func(_ context.Context, take func(entry) error) error {
+			for _, key := range slices.Sorted(maps.Keys(o.ops[of])) {
+				op := o.ops[of][key]
+				e := entry{key: op.Key, value: op.Value, deleted: op.Deleted, mayReplace: mayReplace}
+				if of == token.Versions && isDocument(e.key) {
+					e.blob = o.blobs[content.Key{Doc: string(keys.Name(e.key)), ID: recordOf(e).GetContent()}]
+				}
+				if err := take(e); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,410 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// overlayBytes is how much of an archive is gathered before it is replayed.
+const overlayBytes = 64 << 20
+
+var errNoSnapshot = errors.New("the archive has no snapshot yet, so it can't be restored")
+
+// ArchiveOptions say how an archive is restored.
+type ArchiveOptions struct {
+	// Standby has the gateways go on restoring, until the release.
+	Standby bool `json:"standby,omitempty"`
+	// To, if set, is the time to restore.
+	To                    time.Time `json:"to,omitzero"`
+	DropLaterRestrictions bool      `json:"drop_later_restrictions,omitempty"`
+	AllowMissingVectors   bool      `json:"allow_missing_vectors,omitempty"`
+}
+
+// A source is the archive that a cluster is restored from, and how far that has got. It is kept under keys.ArchiveSourceKey.
+type source struct {
+	ArchiveOptions
+	URL string `json:"url"`
+	// Access is a sealed archive.Access.
+	Access []byte `json:"access"`
+	// Own is as in a replay.
+	Own []string `json:"own"`
+	// Snapshot is the number of the one that the restore began with, and Loaded says that all of it is here.
+	Snapshot uint64 `json:"snapshot"`
+	Loaded   bool   `json:"loaded"`
+	// Manifest has the pair that is replayed, its time, and the highest version number so far.
+	Manifest *Manifest `json:"manifest"`
+	// Applied is the last entry that has been replayed, or whose restrictions have been brought in.
+	Applied logPlace `json:"applied"`
+	// Final says that the old cluster took no write after that entry.
+	Final bool `json:"final,omitempty"`
+	// Reached has the highest revisions of which any record may be here. It is ahead of the pair while a replay is under way.
+	Reached [2]uint64 `json:"reached"`
+}
+
+func readSource(ctx context.Context, s *operator.Session) (*source, error) {
+	return readJSON[source](ctx, s, keys.ArchiveSourceKey)
+}
+
+// save needs the gate as it is, which may be open.
+func (src *source) save(ctx context.Context, s *operator.Session, g gate) error {
+	return g.write(ctx, s, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{jsonEntry(keys.ArchiveSourceKey, src)}})
+}
+
+// moveTo records that the cluster is at a closed pair.
+func (m *Manifest) moveTo(pair token.Pair, completeUntil int64) {
+	for _, of := range token.Stores {
+		m.part(of).History, m.part(of).Revision = pair[of].History, pair[of].Revision
+	}
+	m.Taken = time.UnixMicro(completeUntil).UTC()
+}
+
+func (m *Manifest) pair() (pair token.Pair) {
+	for _, of := range token.Stores {
+		pair[of] = token.Point{History: m.part(of).History, Revision: m.part(of).Revision}
+	}
+	return pair
+}
+
+// replaying runs work behind the gates of a cluster that has a hold.
+func (src *source) replaying(ctx context.Context, s *operator.Session, hold string, work func(*replay) error) error {
+	return withReplay(ctx, s, hold, string(unfinished(src.Manifest)), src.Manifest.Versions.Records, func(p *replay) error {
+		// Whoever had the gates may have got further.
+		latest, err := readSource(ctx, s)
+		if err != nil {
+			return err
+		}
+		*src = *cmp.Or(latest, src)
+		p.own, p.highest = src.Own, src.Manifest.VersionsUsed
+		p.reembedder = newReembedder(s, src.Manifest, src.AllowMissingVectors)
+		return work(p)
+	})
+}
+
+// RestoreArchive is Restore for an archive.
+func RestoreArchive(ctx context.Context, s *operator.Session, url, keyFile string, options ArchiveOptions) error {
+	log, err := openArchive(ctx, url, keyFile)
+	if err != nil {
+		return err
+	}
+	if _, err := requireArchiveProtocol(ctx, s); err != nil {
+		return err
+	}
+	src, err := readSource(ctx, s)
+	if err == nil && (src == nil || src.Manifest.Archive != log.ID) {
+		src, err = newSource(ctx, s, log, options)
+	}
+	if err != nil {
+		return err
+	}
+	r := &restore{Session: s, manifest: src.Manifest, gate: unfinished(src.Manifest)}
+	if err := r.checkKept(ctx); err != nil {
+		return err
+	}
+	loaded, err := r.begin(ctx)
+	if errors.Is(err, errFinished) {
+		if err = nil; options.Standby || !options.To.Equal(src.To) || options.DropLaterRestrictions != src.DropLaterRestrictions {
+			err = fmt.Errorf("%w, and this one has been restored with other options", errNotNew)
+		}
+	} else if err == nil {
+		err = src.replaying(ctx, s, string(r.gate), func(p *replay) error {
+			if loaded != nil {
+				return p.finish(ctx, loaded)
+			}
+			return src.restore(ctx, p, log, options)
+		})
+	}
+	if err == nil && !options.Standby {
+		err = src.update(ctx, s, log, false)
+	}
+	if err != nil {
+		return adviseOnGap(err)
+	}
+	if options.Standby {
+		s.Say("This cluster is a standby, and has the writes up to %s. Its gateways go on restoring until picket release.",
+			trail.FormatTime(src.Applied.CompleteUntil))
+		return nil
+	}
+	s.Say("Done, as of %s. Reads are on hold: %s.", trail.FormatTime(src.Manifest.Taken.UnixMicro()), restoredHold(src.Manifest))
+	return sayLacking(ctx, s)
+}
+
+func adviseOnGap(err error) error {
+	gap, ok := errors.AsType[gapError](err)
+	if !ok {
+		return err
+	}
+	advice := "Put that object back, and run this again"
+	if errors.Is(err, errBreak) {
+		advice = "A new cluster can be restored from any snapshot after that"
+	}
+	return fmt.Errorf("%w. Nothing is served. %s. Or give up all that follows, revocations too, with "+
+		"picket restore --to %s --drop-later-restrictions", err, advice, time.UnixMicro(gap.soundUntil).UTC().Format(time.RFC3339Nano))
+}
+
+// newSource chooses the latest snapshot that is sound, and early enough. It reads all of that before anything is written.
+func newSource(ctx context.Context, s *operator.Session, log archiveLog, options ArchiveOptions) (*source, error) {
+	snapshots, damage, err := log.snapshots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, snapshot := range slices.Backward(snapshots) {
+		// A snapshot lacks the content that was replaced and erased while it was taken, and an earlier one's log has that.
+		if !options.To.IsZero() && options.To.UnixMicro() < snapshot.Written && (snapshot != snapshots[0] || options.To.UnixMicro() < snapshot.CompleteUntil) {
+			continue
+		}
+		if err := log.checkParts(ctx, snapshot); isLost(err) {
+			damage = errors.Join(damage, err)
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if damage != nil {
+			s.Say("Another snapshot is used, since not all are sound: %v.", damage)
+		}
+		options.Standby = false // until this command has done its part
+		src := &source{ArchiveOptions: options, URL: log.URL, Snapshot: snapshot.Number, Applied: placeOf(snapshot)}
+		if err := json.Unmarshal(snapshot.Manifest, &src.Manifest); err != nil {
+			return nil, err
+		}
+		src.Manifest.Archive = log.ID
+		src.Manifest.moveTo(pairOf(snapshot.Pair), snapshot.CompleteUntil)
+		if src.Access, err = log.seal(ctx, s); err != nil {
+			return nil, err
+		}
+		src.Own, err = ownSettings(ctx, s)
+		return src, err
+	}
+	if damage != nil || len(snapshots) == 0 {
+		return nil, cmp.Or(damage, errNoSnapshot)
+	}
+	return nil, fmt.Errorf("the archive goes back only to %s", trail.FormatTime(snapshots[0].Written))
+}
+
+// restore takes a restore's steps from the third on. A standby's gates stay closed.
+func (src *source) restore(ctx context.Context, p *replay, log archiveLog, options ArchiveOptions) error {
+	if !options.To.IsZero() && options.To.Before(src.Manifest.Taken) {
+		return fmt.Errorf("%w, and this one has got past %s", errNotNew, trail.FormatTime(options.To.UnixMicro()))
+	}
+	src.ArchiveOptions, src.Standby = options, false
+	if p.reembedder = newReembedder(p.Session, src.Manifest, options.AllowMissingVectors); p.reembedder != nil {
+		_ = p.reembedder.announce(src.Manifest.Embedding.WithDefaults()) // it has met no document yet, so it refuses none
+	}
+	if err := src.save(ctx, p.Session, p.gate); err != nil {
+		return err
+	}
+	if !src.Loaded {
+		p.Say("Restoring the snapshot of %s, and the changes since.", trail.FormatTime(src.Applied.CompleteUntil))
+		if err := src.loadSnapshot(ctx, p, log); err != nil {
+			return err
+		}
+	}
+	head, err := log.head(ctx, nil)
+	if err != nil {
+		return err
+	}
+	if err := src.replayThrough(ctx, p, log, head); err != nil {
+		return err
+	}
+	if src.Standby = options.Standby; src.Standby {
+		return src.save(ctx, p.Session, p.gate)
+	}
+	return src.finish(ctx, p, nil)
+}
+
+func (src *source) loadSnapshot(ctx context.Context, p *replay, log archiveLog) error {
+	snapshot, err := log.read(ctx, snapshotFolder, src.Snapshot)
+	if err != nil {
+		return err
+	}
+	// The next overlay is read while one is written.
+	writing, ctx := errgroup.WithContext(ctx)
+	writing.SetLimit(1)
+	gathered := newOverlay()
+	flush := func() {
+		full := gathered
+		gathered = newOverlay()
+		writing.Go(func() error { return full.writeTo(ctx, p, false) })
+	}
+	err = log.eachPart(ctx, snapshot, func(part *wire.ArchivePart) error {
+		if gathered.add(part, func(token.Store, *wire.Change) bool { return true }); gathered.bytes >= overlayBytes {
+			flush()
+		}
+		return nil
+	})
+	flush()
+	err = cmp.Or(writing.Wait(), err)
+	src.Loaded = err == nil
+	return err
+}
+
+// isAfter returns a filter for an entry's changes that come after a pair. A change with no revision
+// brings content that was owed, with its record as it was before the entry.
+func isAfter(pair token.Pair, e *wire.ArchiveEntry) func(token.Store, *wire.Change) bool {
+	return func(of token.Store, change *wire.Change) bool {
+		return change.Revision > pair[of].Revision || change.Revision == 0 && pairOf(e.After).Covers(pair)
+	}
+}
+
+var errTimeReached = errors.New("the time to restore is reached")
+
+// replayThrough replays the entries up to a head, or as much of them as was written by the time to restore.
+func (src *source) replayThrough(ctx context.Context, p *replay, log archiveLog, head *wire.ArchiveEntry) error {
+	ours, err := p.Fence(ctx, token.Versions)
+	if err != nil {
+		return err
+	}
+	gathered, applied, reached := newOverlay(), src.Applied, *src.Manifest
+	flush := func() error {
+		if gathered.reached != [2]uint64{} {
+			src.Reached = [2]uint64{max(src.Reached[0], gathered.reached[0]), max(src.Reached[1], gathered.reached[1])}
+			if err := src.save(ctx, p.Session, p.gate); err != nil {
+				return err
+			}
+		}
+		if err := gathered.writeTo(ctx, p, true); err != nil {
+			return err
+		}
+		reached.VersionsUsed = p.highest
+		gathered, src.Applied, *src.Manifest = newOverlay(), applied, reached
+		src.Final = applied.Number == head.Number && isFinalFor(ours.History, head)
+		return src.save(ctx, p.Session, p.gate)
+	}
+	isThere := func() bool { return !src.To.IsZero() && applied.CompleteUntil >= src.To.UnixMicro() }
+	if isThere() {
+		return flush()
+	}
+	err = log.walk(ctx, applied, head.Number, func(e *wire.ArchiveEntry) error {
+		end, err := log.pairAt(ctx, e, src.To)
+		if err != nil {
+			return err
+		}
+		isNew := isAfter(reached.pair(), e)
+		err = log.eachPart(ctx, e, func(part *wire.ArchivePart) error {
+			gathered.add(part, func(of token.Store, c *wire.Change) bool { return isNew(of, c) && c.Revision <= end[of].Revision })
+			if gathered.bytes < overlayBytes {
+				return nil
+			}
+			return flush()
+		})
+		switch {
+		case err != nil:
+			return err
+		case end != pairOf(e.Pair):
+			reached.moveTo(end, max(applied.CompleteUntil, min(e.CompleteUntil, src.To.UnixMicro())))
+			return errTimeReached
+		case end.Covers(reached.pair()): // otherwise a catch-up has got further
+			reached.moveTo(end, e.CompleteUntil)
+		}
+		if applied = placeOf(e); isThere() {
+			reached.moveTo(end, src.To.UnixMicro())
+			return errTimeReached
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, errTimeReached) {
+		return err
+	}
+	return flush()
+}
+
+// pairAt returns the last closed pair within an entry that has no change made after a time, which may be unset.
+func (l archiveLog) pairAt(ctx context.Context, e *wire.ArchiveEntry, to time.Time) (token.Pair, error) {
+	isLater := func(c *wire.Change) bool { return c.Time > to.UnixMicro() }
+	if to.IsZero() || !slices.ContainsFunc(e.LastChanges, isLater) {
+		return pairOf(e.Pair), nil
+	}
+	var changes [2][]*wire.Change
+	err := l.eachPart(ctx, e, func(part *wire.ArchivePart) error {
+		for _, of := range token.Stores {
+			changes[of] = append(changes[of], *changesOf(part, of)...)
+		}
+		return nil
+	})
+	return closedBefore(pairOf(e.Pair), changes, isLater), err
+}
+
+// closedBefore goes back from a closed pair until it has no unwanted change, and none that depends on one that it lacks.
+// The two leaders' clocks may differ, so their times alone would not give a closed pair.
+func closedBefore(end token.Pair, changes [2][]*wire.Change, isUnwanted func(*wire.Change) bool) token.Pair {
+	pair := end
+	for cut := true; cut; {
+		cut = false
+		for _, of := range token.Stores {
+			for _, c := range changes[of] {
+				needs := end[of.Other()].Revision // all that is known of a write that went in unstamped
+				if c.Stamp != nil {
+					needs = c.Stamp.Revision
+				}
+				if c.Revision > 0 && c.Revision <= pair[of].Revision && (isUnwanted(c) || needs > pair[of.Other()].Revision) {
+					pair[of].Revision, cut = c.Revision-1, true
+				}
+			}
+		}
+	}
+	return pair
+}
+
+// finish opens the gates, unless an interrupted run has left records from beyond the pair. The origin is nil the first time.
+func (src *source) finish(ctx context.Context, p *replay, o *origin) error {
+	for _, of := range token.Stores {
+		if src.Reached[of] > src.Manifest.part(of).Revision {
+			return fmt.Errorf("%w: an interrupted run has left this one a part of some later changes", errNotNew)
+		}
+	}
+	o = cmp.Or(o, &origin{Earlier: !src.To.IsZero()})
+	o.Backup, o.VersionsUsed = src.Manifest, max(o.VersionsUsed, src.Manifest.versionsUsedBy(time.Now(), p.highest))
+	src.Standby = false
+	if err := src.save(ctx, p.Session, p.gate); err != nil {
+		return err
+	}
+	return p.finish(ctx, o)
+}
+
+// update brings in what the archive has gained: by a replay if that overwrites nobody's work, and otherwise
+// only its restrictions. It ends a standby if it is told to.
+func (src *source) update(ctx context.Context, s *operator.Session, log archiveLog, endStandby bool) error {
+	head, err := log.head(ctx, nil)
+	if err != nil || src.DropLaterRestrictions {
+		return err
+	}
+	if src.Standby {
+		return src.replaying(ctx, s, string(unfinished(src.Manifest)), func(p *replay) error {
+			if err := src.replayThrough(ctx, p, log, head); err != nil || !endStandby {
+				return err
+			}
+			return src.finish(ctx, p, nil)
+		})
+	}
+	o, err := readOrigin(ctx, s)
+	if err != nil || o.CatchingUp {
+		return cmp.Or(err, errors.New(catchingUp+": run it again first"))
+	}
+	whyNot, err := o.replayIfUntouched(ctx, s, string(unfinished(src.Manifest)), func(p *replay) error {
+		if o.pair().Covers(src.Manifest.pair()) { // a catch-up may have got further
+			src.Manifest.moveTo(o.pair(), src.Manifest.Taken.UnixMicro())
+		}
+		p.own, p.highest = src.Own, src.Manifest.VersionsUsed
+		p.reembedder = newReembedder(s, src.Manifest, src.AllowMissingVectors)
+		if err := src.replayThrough(ctx, p, log, head); err != nil {
+			return err
+		}
+		return src.finish(ctx, p, o)
+	})
+	if err != nil || whyNot == "" {
+		return err
+	}
+	return src.restrictThrough(ctx, s, o, log, head)
+}

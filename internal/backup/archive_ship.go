@@ -1,0 +1,256 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"larkmoor.example/picket/internal/archive"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/consistency/fence"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+const (
+	// shipEvery bounds what the loss of a site costs, together with the time that one entry takes to write.
+	shipEvery = time.Second
+	// entryOps is about the most ops of each store in one entry, so that a backlog is saved in steps.
+	entryOps = 20_000
+	// mostOwed bounds the records that an entry carries on for want of their content.
+	mostOwed = 10_000
+)
+
+// A shipper adds the cluster's changes to the archive's log.
+type shipper struct {
+	*archiving
+	index *index
+	// pairing has released the pair of the log's head. It is nil if the stores can't be followed from there.
+	pairing *fence.Pairing
+}
+
+// ship adds entries until another writer has added one, or something fails.
+func (a *archiving) ship(ctx context.Context) error {
+	return withIndex(ctx, a.Session, 0, func(x *index) error {
+		s := &shipper{archiving: a, index: x}
+		if err := s.resume(ctx); err != nil && !errors.Is(err, fence.ErrGone) {
+			return err
+		}
+		for {
+			began := time.Now()
+			caughtUp, err := s.addEntry(ctx)
+			if errors.Is(err, archive.ErrExists) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			a.tendSnapshots(ctx)
+			if caughtUp && !clock.Sleep(ctx, shipEvery-time.Since(began)) {
+				return nil
+			}
+			// After a long pause the next number may be free only because the retention has deleted its entry.
+			own := a.head.Load()
+			if err := a.look(ctx); err != nil || a.head.Load() != own {
+				return err
+			}
+		}
+	})
+}
+
+// resume goes on from the log's head, or returns fence.ErrGone if the stores no longer have all that led there.
+// If every node has gone back together, the history's id is the same and its revisions are used again.
+func (s *shipper) resume(ctx context.Context) error {
+	head := s.head.Load()
+	if len(head.LastChanges) < len(token.Stores) {
+		return fence.ErrGone
+	}
+	var positions [2]*wire.Position
+	for _, of := range token.Stores {
+		from, last := pairOf(head.Pair)[of], head.LastChanges[of]
+		positions[of] = &wire.Position{Point: from.Wire()}
+		now, err := s.Fence(ctx, of)
+		if err != nil || !token.PointOf(now).Covers(from) {
+			return cmp.Or(err, fence.ErrGone)
+		}
+		if _, err := follow(ctx, s.Session, of, from); err != nil {
+			return err
+		}
+		if last.Revision == 0 {
+			continue
+		}
+		switch batch, err := follow(ctx, s.Session, of, token.Point{History: from.History, Revision: last.Revision - 1}); {
+		case errors.Is(err, fence.ErrGone): // an idle store's last change may be older than its history
+		case err != nil:
+			return err
+		case batch.Through < last.Revision:
+			return fmt.Errorf("the replica of the %s that answered is behind", of)
+		case len(batch.Changes) == 0 || batch.Changes[0].Time != last.Time:
+			return fence.ErrGone
+		}
+	}
+	s.pairing = fence.NewPairing(positions)
+	_, _, err := s.pairing.Release(entryOps)
+	return err
+}
+
+// A target is where both stores were at some moment.
+type target struct {
+	positions [2]*wire.Position
+	pair      token.Pair
+	// time is from before they were asked.
+	time int64
+	// final says that neither will take another write.
+	final bool
+}
+
+func (s *shipper) readTarget(ctx context.Context) (target, error) {
+	t := target{time: s.Clock.Now().UnixMicro(), final: true}
+	for _, of := range token.Stores {
+		at, err := s.Fence(ctx, of)
+		if err != nil {
+			return t, err
+		}
+		found, err := s.Stores[of].Get(ctx, &wire.GetRequest{Keys: [][]byte{keys.LossKey, keys.RestoringKey}, AtLeast: at.Revision})
+		if err != nil {
+			return t, err
+		}
+		if len(found.Ops) > 0 && bytes.Equal(found.Ops[0].Key, keys.LossKey) {
+			return t, fmt.Errorf("the %s has lost writes, and waits for picket release", of)
+		}
+		t.positions[of], t.pair[of] = found.Position, token.PointOf(found.Position.Point)
+		t.final = t.final && len(found.Ops) > 0 && string(found.Ops[0].Value) == handedOver
+	}
+	return t, nil
+}
+
+// addEntry reports whether the entry has every write that was acknowledged before the call.
+func (s *shipper) addEntry(ctx context.Context) (caughtUp bool, _ error) {
+	t, err := s.readTarget(ctx)
+	if err != nil {
+		return false, err
+	}
+	head := s.head.Load()
+	e := &wire.ArchiveEntry{
+		Number: head.Number + 1, Start: head.Start, Cluster: t.pair[token.Versions].History, Writer: s.Name,
+		After: head.Pair, LastChanges: slices.Clone(head.LastChanges),
+	}
+	if s.pairing == nil {
+		s.Log.Info("the archive's log starts anew, and needs a snapshot", "entry", e.Number)
+		s.pairing = fence.NewPairing(t.positions)
+		e.Kind, e.Start, e.After, e.LastChanges = wire.ArchiveEntry_KIND_START, e.Number, nil, []*wire.Change{{}, {}}
+	}
+	changes, err := s.release(ctx, t.pair)
+	if err != nil {
+		return false, err
+	}
+	pair, _ := s.pairing.Pair()
+	e.Pair, e.CompleteUntil, e.Final = pointsOf(pair), t.time, t.final && pair.Covers(t.pair)
+	for _, of := range token.Stores {
+		if n := len(changes[of]); n > 0 {
+			e.LastChanges[of] = &wire.Change{Revision: changes[of][n-1].Revision, Time: changes[of][n-1].Time}
+		}
+		if !pair[of].Covers(t.pair[of]) { // the changes that are still to come were made after the last one
+			e.CompleteUntil = min(e.CompleteUntil, max(head.CompleteUntil, e.LastChanges[of].Time))
+		}
+	}
+	if e.Kind == wire.ArchiveEntry_KIND_CHANGES {
+		if err := s.pack(ctx, e, head.Owed, changes); err != nil {
+			return false, err
+		}
+	}
+	e.Written = s.Clock.Now().UnixMicro()
+	if err := s.log.write(ctx, logFolder, e); err != nil {
+		return false, err
+	}
+	s.noteHead(e)
+	return pair.Covers(t.pair), nil
+}
+
+// release returns the changes up to a closed pair that covers the target, or to an earlier one if those are too many.
+func (s *shipper) release(ctx context.Context, target token.Pair) (all [2][]*wire.Change, _ error) {
+	for ops := 0; ; {
+		changes, moved, err := s.pairing.Release(entryOps)
+		if err != nil {
+			return all, err
+		}
+		for _, of := range token.Stores {
+			all[of] = append(all[of], changes[of]...)
+			for _, change := range changes[of] {
+				ops += 1 + len(change.Ops)
+			}
+		}
+		pair, closed := s.pairing.Pair()
+		if closed && (pair.Covers(target) || ops >= entryOps) {
+			return all, nil
+		}
+		if moved {
+			continue
+		}
+		// A store whose changes wait for the other's is not read further, or a long backlog would all be in memory.
+		waits := func(of token.Store) bool {
+			_, unstamped := s.pairing.Unstamped(of)
+			return !unstamped && pair[of] != s.pairing.Received(of)
+		}
+		for _, of := range token.Stores {
+			if waits(of) && !waits(of.Other()) {
+				continue
+			}
+			if err := advance(ctx, s.Session, s.pairing, of); err != nil {
+				return all, err
+			}
+		}
+	}
+}
+
+// pack gives an entry its changes. Content that can't be read now is owed, so a shard that is down holds up no revocation.
+func (s *shipper) pack(ctx context.Context, e *wire.ArchiveEntry, owed []*wire.Op, changes [2][]*wire.Change) error {
+	// Each entry tries one window of what is owed, and those that fail go to the back.
+	tried := owed[:min(len(owed), windowDocuments)]
+	e.Owed = slices.Clone(owed[len(tried):])
+	p := newPacker(s.log, e, e.Number, func(ctx context.Context, records []*packedRecord) error {
+		unread, err := s.index.fetchAll(ctx, records, fetchers)
+		for _, r := range unread {
+			e.Owed = append(e.Owed, r.op)
+		}
+		if len(e.Owed) > mostOwed {
+			return fmt.Errorf("the content of over %d documents can't be read: bring the index nodes back", mostOwed)
+		}
+		return err
+	})
+	changes[token.Versions] = slices.Insert(changes[token.Versions], 0, &wire.Change{Ops: tried})
+	latest := map[string]*wire.Op{}
+	for _, of := range token.Stores {
+		for _, change := range changes[of] {
+			for _, op := range change.Ops {
+				if !belongs(of, op.Key) {
+					continue
+				}
+				if of == token.Versions {
+					latest[string(op.Key)] = op
+				}
+				if err := p.add(ctx, of, change, op); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	err := p.finish(ctx)
+	e.Owed = stillOwed(e.Owed, latest)
+	return err
+}
+
+// stillOwed returns the records as later changes have left them, without those whose content is out of service by then.
+func stillOwed(owed []*wire.Op, latest map[string]*wire.Op) (still []*wire.Op) {
+	for _, op := range owed {
+		now := cmp.Or(latest[string(op.Key)], op)
+		if serves(recordOf(entry{key: op.Key, value: now.Value}), recordOf(entry{key: op.Key, value: op.Value})) {
+			still = append(still, &wire.Op{Key: op.Key, Value: now.Value})
+		}
+	}
+	return still
+}

@@ -1,0 +1,174 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"larkmoor.example/picket/internal/archive"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+const (
+	// tendEvery is how often the shipper looks whether a snapshot is due, unless they are due more often still.
+	tendEvery = time.Minute
+	// tendAgainAfter follows a failure.
+	tendAgainAfter = 5 * time.Second
+	// snapshotFetchers is low, since a snapshot shares its gateway and the index nodes with searches.
+	snapshotFetchers = 4
+	// scratchFolder, in the gateway's data directory, holds the stores' scans during a snapshot.
+	scratchFolder = "archive-scratch"
+)
+
+// tendSnapshots takes a snapshot if one is due, and deletes what has outlived the retention, in the background.
+// That goes on if another gateway takes over the log: two snapshots at once only waste some work.
+func (a *archiving) tendSnapshots(ctx context.Context) {
+	if !a.tending.TryLock() {
+		return
+	}
+	if start := a.head.Load().Start; start != a.tendedStart {
+		a.tendedStart, a.tendAt = start, time.Time{}
+	}
+	a.background.Go(func() {
+		defer a.tending.Unlock()
+		if time.Now().Before(a.tendAt) {
+			return
+		}
+		began := time.Now()
+		err := a.tend(ctx)
+		a.tendAt = time.Now().Add(min(tendEvery, a.settings.SnapshotEvery/4))
+		if a.snapshotProblem.Store(&err); err != nil && ctx.Err() == nil {
+			a.Log.Warn("the archive's snapshot will be tried again", "cause", err)
+			a.tendAt = time.Now().Add(tendAgainAfter + time.Since(began))
+		}
+	})
+}
+
+func (a *archiving) tend(ctx context.Context) error {
+	snapshots, _, err := a.log.snapshots(ctx)
+	if err != nil {
+		return err
+	}
+	// Deleting comes first, since a full archive has no room for a snapshot until then.
+	pruneErr := a.prune(ctx, snapshots)
+	if n := len(snapshots); n > 0 && snapshots[n-1].Start == a.head.Load().Start && a.ageOf(snapshots[n-1]) < a.settings.SnapshotEvery {
+		return pruneErr
+	}
+	return errors.Join(pruneErr, a.takeSnapshot(ctx))
+}
+
+func (a *archiving) ageOf(snapshot *wire.ArchiveEntry) time.Duration {
+	return a.Clock.Now().Sub(time.UnixMicro(snapshot.Written))
+}
+
+// prune keeps the newest snapshot that is older than the retention, and all that follows it.
+func (a *archiving) prune(ctx context.Context, snapshots []*wire.ArchiveEntry) error {
+	// The stores' clocks must agree, so that this gateway's alone deletes nothing early.
+	minute, err := a.Minute(ctx)
+	if err != nil {
+		return err
+	}
+	horizon := min(a.Clock.Now().UnixMicro(), int64(minute)*time.Minute.Microseconds()) - a.settings.Keep.Microseconds()
+	var oldest *wire.ArchiveEntry
+	for _, snapshot := range snapshots {
+		if snapshot.Written < horizon && snapshot.Number < a.head.Load().Number {
+			oldest = snapshot
+		}
+	}
+	if oldest.GetNumber() <= a.prunedTo {
+		return nil
+	}
+	if err := a.log.dropBefore(ctx, oldest.Number); err != nil {
+		return err
+	}
+	err = registerArchive(ctx, a.Session, a.Name, a.log, a.settings, oldest.Pair[token.Versions])
+	if err == nil {
+		a.prunedTo = oldest.Number
+	}
+	return err
+}
+
+// takeSnapshot saves every record as it is after some entry of the log.
+func (a *archiving) takeSnapshot(ctx context.Context) error {
+	scratch := filepath.Join(a.DataDir, scratchFolder)
+	if err := os.MkdirAll(scratch, 0o700); err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(scratch) }() // the next snapshot overwrites whatever is left
+	snap, err := scanStores(ctx, a.Session, scratch)
+	if err != nil {
+		return err
+	}
+	head, err := a.awaitEntry(ctx, pairOf([]*wire.Point{snap.scans[0].position.Point, snap.scans[1].position.Point}))
+	if err != nil {
+		return err
+	}
+	if err := snap.closeAt(ctx, a.Session, pairOf(head.Pair)); err != nil {
+		return err
+	}
+	m, err := describeCluster(ctx, a.Session)
+	if err != nil {
+		return err
+	}
+	e := &wire.ArchiveEntry{
+		Kind: wire.ArchiveEntry_KIND_SNAPSHOT, Number: head.Number, Start: head.Start, Cluster: head.Cluster, Writer: a.Name,
+		Pair: head.Pair, CompleteUntil: head.CompleteUntil,
+	}
+	if err := withIndex(ctx, a.Session, 0, func(x *index) error { return a.packSnapshot(ctx, x, snap, e, m) }); err != nil {
+		return err
+	}
+	e.Written = a.Clock.Now().UnixMicro()
+	if e.Manifest, err = json.Marshal(m); err != nil {
+		return err
+	}
+	if err = a.log.write(ctx, snapshotFolder, e); errors.Is(err, archive.ErrExists) {
+		return nil
+	}
+	return err
+}
+
+// awaitEntry returns an entry of the log that covers a pair.
+func (a *archiving) awaitEntry(ctx context.Context, pair token.Pair) (*wire.ArchiveEntry, error) {
+	for start := a.head.Load().Start; ; {
+		switch head := a.head.Load(); {
+		case head.Start != start:
+			return nil, errors.New("the log has started anew meanwhile")
+		case pairOf(head.Pair).Covers(pair):
+			return head, nil
+		case !clock.Sleep(ctx, shipEvery/20):
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (a *archiving) packSnapshot(ctx context.Context, x *index, snap *snapshot, e *wire.ArchiveEntry, m *Manifest) error {
+	p := newPacker(a.log, e, e.Number+1, func(ctx context.Context, records []*packedRecord) error {
+		return operator.Retry(ctx, func() error {
+			unread, err := x.fetchAll(ctx, records, snapshotFetchers)
+			if err != nil || len(unread) == 0 {
+				return err
+			}
+			records = unread
+			return refusal.Unavailable(refusal.Unreachable, "no index node that answers has the content of %q", keys.Name(unread[0].op.Key))
+		})
+	})
+	everything := &wire.Change{}
+	for _, of := range token.Stores {
+		err := snap.each(ctx, of, func(record entry) error {
+			m.part(of).Records++
+			return p.add(ctx, of, everything, &wire.Op{Key: record.key, Value: record.value})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return p.finish(ctx)
+}

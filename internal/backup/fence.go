@@ -1,0 +1,120 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// A cluster that has given up its archive refuses reads by its hold, and writes by both gates. All three have one of these values.
+const (
+	fenced     = "the cluster is fenced: another has been released from its archive, or may be"
+	handedOver = "the cluster has handed its archive over, for another to be released from it"
+)
+
+// fenceDelay lets an old cluster that still runs see the fence, before the new one takes a write.
+const fenceDelay = 3 * shipEvery
+
+func isShut(hold string) bool { return hold == fenced || hold == handedOver }
+
+// shut stops the cluster from serving. With an empty reason, it lets it serve again.
+func shut(ctx context.Context, s *operator.Session, why string) error {
+	records := [2][][]byte{token.Permissions: {keys.RestoringKey, keys.HoldKey}, token.Versions: {keys.RestoringKey}}
+	// The hold comes first and goes last, so that it always says why a gate is closed.
+	order := []token.Store{token.Permissions, token.Versions}
+	if why == "" {
+		slices.Reverse(order)
+	}
+	for _, of := range order {
+		closed, err := readRecord(ctx, s, of, keys.RestoringKey)
+		if err == nil && closed != why {
+			var w operator.Write
+			for _, key := range records[of] {
+				w.Entries = append(w.Entries, &wire.RawWrite_Entry{Key: key, Value: []byte(why), Delete: why == ""})
+			}
+			_, err = write(ctx, s, of, w)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// HandOver stops the cluster from serving, and returns once its archive has every write.
+func HandOver(ctx context.Context, s *operator.Session) error {
+	settings, err := readSettings(ctx, s)
+	if err != nil {
+		return err
+	}
+	if hold, err := readHold(ctx, s); err != nil || hold == fenced {
+		return cmp.Or(err, errors.New(fenced))
+	}
+	log, err := openSealed(ctx, s, settings.Access)
+	if err != nil {
+		return err
+	}
+	// Any backlog is shipped while the cluster still serves.
+	at, err := s.Fence(ctx, token.Versions)
+	if err != nil {
+		return err
+	}
+	if err := log.awaitRestorable(ctx, s, hasVersions(at)); err != nil {
+		return err
+	}
+	if err := shut(ctx, s, handedOver); err != nil {
+		return err
+	}
+	if err := log.awaitRestorable(ctx, s, (*wire.ArchiveEntry).GetFinal); err != nil {
+		return err
+	}
+	s.Say("This cluster serves nothing more, and %s has all of its writes. Run picket release on the standby.", log.URL)
+	return nil
+}
+
+func hasVersions(at *wire.Point) func(*wire.ArchiveEntry) bool {
+	return func(e *wire.ArchiveEntry) bool { return pairOf(e.Pair)[token.Versions].Covers(token.PointOf(at)) }
+}
+
+// takeBackHandOver withdraws the archive's word that this cluster will take no more writes, if it has given that.
+func takeBackHandOver(ctx context.Context, s *operator.Session, settings *archiveSettings) error {
+	if hold, err := readHold(ctx, s); err != nil || !isShut(hold) {
+		return err
+	}
+	if err := shut(ctx, s, fenced); err != nil {
+		return err
+	}
+	log, err := openSealed(ctx, s, settings.Access)
+	if err != nil {
+		return err
+	}
+	at, err := s.Fence(ctx, token.Versions)
+	if err != nil {
+		return err
+	}
+	return log.append(ctx, func(head *wire.ArchiveEntry) *wire.ArchiveEntry {
+		if !token.SameOrigin(head.Cluster, at.History) {
+			return nil
+		}
+		claim := claimAfter(head, at.History)
+		claim.Final = false
+		return claim
+	})
+}
+
+// mayLiftFence returns nil if a cluster may serve again that was fenced by mistake, or whose successor has failed.
+func mayLiftFence(ctx context.Context, s *operator.Session, hold string, acceptGap bool) error {
+	settings, err := readJSON[archiveSettings](ctx, s, keys.ArchiveKey)
+	if err == nil && (settings != nil || !acceptGap) {
+		return fmt.Errorf("%s. This one lacks whatever that has revoked or retracted. To serve from it all the same, "+
+			"turn the other off, and run picket archive stop and then picket release --accept-gap", hold)
+	}
+	return err
+}

@@ -1,0 +1,227 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+func isDocument(key []byte) bool { return keys.BucketOf(key) < keys.Partitions }
+
+// recordOf returns nil unless the entry is a document's.
+func recordOf(e entry) *wire.Version {
+	version := &wire.Version{}
+	if !isDocument(e.key) || version.UnmarshalVT(e.value) != nil {
+		return nil
+	}
+	return version
+}
+
+// A document is a record of the old cluster's, and its content unless it is retracted.
+type document struct {
+	key     []byte
+	version *wire.Version
+	content *picketv1.Document
+}
+
+// restoredAt dates the retractions that come from the old cluster. 0 would say that there have been none.
+const restoredAt = 1
+
+// forgetRevisions clears what a record says of the old cluster's history and secret, which mean nothing in the new one.
+func forgetRevisions(version *wire.Version) {
+	version.Written, version.ExpiryWritten, version.FirstWritten = 0, 0, 0
+	version.RetractedAt = min(version.RetractedAt, restoredAt)
+	version.LabelErasure = nil
+	if check := version.TitleCheck; check != nil {
+		check.Written = 0
+	}
+}
+
+// forgetPurgeRevision does the same for a purge, whose receipt would wait for the index to reach that revision.
+func forgetPurgeRevision(value []byte) ([]byte, error) {
+	var purge wire.PurgeRecord
+	if err := purge.UnmarshalVT(value); err != nil {
+		return nil, err
+	}
+	purge.Revision, purge.FirstWritten = 0, nil
+	return purge.MarshalVT()
+}
+
+// lackingPrefix and a document hold a wire.Version with the number of a version that is out of service for want of
+// some text. If that text is a correction, it also says that the document was retracted already.
+var lackingPrefix = keys.Under(unkeptPrefix, "text/")
+
+// unkeptPrefix begins the lists of what a restored cluster lacks. They are no part of a backup.
+var unkeptPrefix = keys.Derived.Key("unkept/")
+
+// A versionBatch is some records of the version store, sorted by what they need.
+type versionBatch struct {
+	// ready can be written as they are, and the content of unstaged must be saved first.
+	ready    []*wire.RawWrite_Entry
+	unstaged []*document
+}
+
+func (d *document) entry() *wire.RawWrite_Entry {
+	value, _ := d.version.MarshalVT() // a parsed record always encodes
+	return &wire.RawWrite_Entry{Key: d.key, Value: value}
+}
+
+// writeVersions is a put that keeps the old cluster's records, version numbers included.
+func (p *replay) writeVersions(ctx context.Context, entries []entry) error {
+	// Content that is here already needs no copy, and no second payment for its vectors.
+	req := &wire.GetRequest{}
+	for _, e := range entries {
+		if isDocument(e.key) && (len(e.blob) == 0 || p.reembedder != nil) {
+			req.Keys = append(req.Keys, e.key)
+		}
+	}
+	stored, err := p.Read(ctx, token.Versions, req)
+	if err != nil {
+		return err
+	}
+	var batch versionBatch
+	for _, e := range entries {
+		if isDocument(e.key) && !e.deleted {
+			err = p.addDocument(ctx, &batch, e, recordOf(entry{key: e.key, value: stored.Values[string(e.key)]}))
+		} else {
+			if bytes.HasPrefix(e.key, keys.PurgesPrefix) {
+				e.value, err = forgetPurgeRevision(e.value)
+			}
+			batch.ready = append(batch.ready, &wire.RawWrite_Entry{Key: e.key, Value: e.value, Delete: e.deleted})
+		}
+		if err != nil {
+			return fmt.Errorf("the record %q: %w", keys.Name(e.key), err)
+		}
+	}
+	if p.reembedder != nil {
+		if err := p.reembedder.replaceVectors(ctx, batch.unstaged); err != nil {
+			return err
+		}
+	}
+	defer p.index.done.Add(int64(len(entries)))
+	return p.index.save(ctx, batch.unstaged, func(epoch uint64) error {
+		w := operator.Write{Entries: slices.Clone(batch.ready), After: p.held, Epoch: &epoch, Bulk: true}
+		for _, d := range batch.unstaged {
+			w.Entries = append(w.Entries, d.entry())
+		}
+		return p.gate.write(ctx, p.Session, token.Versions, w)
+	})
+}
+
+// addDocument takes a document's record, and the one that it replaces here.
+func (p *replay) addDocument(ctx context.Context, batch *versionBatch, e entry, ours *wire.Version) error {
+	d, err := parseDocument(e)
+	if err != nil {
+		return err
+	}
+	erasure := d.version.LabelErasure
+	forgetRevisions(d.version)
+	switch {
+	case d.version.Retracted:
+	case serves(ours, d.version):
+		d.version.Shard = ours.Shard
+		if erasure != nil {
+			d.version.LabelErasure = erasure
+			erasure.Seal, err = p.index.sealWithout(ctx, keyOf(e, ours).Doc, ours, content.OmissionOf(erasure))
+		}
+	case d.content != nil && (p.reembedder == nil || p.reembedder.allowMissing || p.reembedder.canEmbed(d.content)):
+		batch.unstaged = append(batch.unstaged, d)
+		return nil
+	default:
+		d.withdraw()
+		batch.ready = append(batch.ready, d.listAsLacking())
+	}
+	batch.ready = append(batch.ready, d.entry())
+	return err
+}
+
+// serves reports whether a record, which may be nil, has another's content in service.
+func serves(v, other *wire.Version) bool {
+	return v.GetNumber() > 0 && !v.Retracted && v.Content == other.Content
+}
+
+// withdraw takes a version out of service until its source sends it again.
+func (d *document) withdraw() {
+	d.version.Retracted, d.version.Withdrawn = true, true
+	if sent := d.version.GetSourceVersion(); sent > 0 {
+		d.version.SourceVersion = new(sent - 1)
+	} else {
+		d.version.SourceVersion = nil
+	}
+}
+
+func (d *document) listAsLacking() *wire.RawWrite_Entry {
+	listed := document{key: keys.Under(lackingPrefix, string(keys.Name(d.key))), version: &wire.Version{Number: d.version.Number, Retracted: keys.WhollyRetracted(d.version)}}
+	return listed.entry()
+}
+
+// readLacking returns the documents, quoted, that are still withdrawn for want of their text.
+func readLacking(ctx context.Context, s *operator.Session) (docs []string, _ error) {
+	listed, err := s.Read(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{lackingPrefix}})
+	if err != nil {
+		return nil, err
+	}
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(listed.Values)), batchRecords) {
+		req := &wire.GetRequest{}
+		for _, name := range names {
+			req.Keys = append(req.Keys, keys.VersionKey(name[len(lackingPrefix):]))
+		}
+		stored, err := s.Read(ctx, token.Versions, req)
+		if err != nil {
+			return nil, err
+		}
+		for i, key := range req.Keys {
+			then, now := recordOf(entry{key: key, value: listed.Values[names[i]]}), recordOf(entry{key: key, value: stored.Values[string(key)]})
+			isAsListed := now.GetRetracted() && now.Number == then.GetNumber() && keys.WhollyRetracted(now) == then.GetRetracted()
+			if doc := string(keys.Name(key)); isAsListed && !keys.IsCopy(doc) { // picket status names lost copies
+				docs = append(docs, strconv.Quote(doc))
+			}
+		}
+	}
+	return docs, nil
+}
+
+const lackingAdvice = "these documents are withdrawn until they are put again"
+
+func sayLacking(ctx context.Context, s *operator.Session) error {
+	docs, err := readLacking(ctx, s)
+	if len(docs) > 0 {
+		s.Say("Note that %s: %s.", lackingAdvice, wholeList(docs))
+	}
+	return err
+}
+
+// save seals the documents' content under this cluster's secret, stages it, and has commit write their records.
+func (x *index) save(ctx context.Context, docs []*document, commit func(epoch uint64) error) error {
+	blobs := make([]content.Blob, len(docs))
+	for i, d := range docs {
+		blobs[i] = x.sealer.Encode(d.version.Content, d.content).Blank(d.version.RetractedChunks)
+	}
+	return operator.Retry(ctx, func() error {
+		stored, layout, err := x.layout(ctx)
+		if err != nil {
+			return err
+		}
+		shards, err := x.Stage(ctx, layout, stored.At.History, stored.Epoch, blobs)
+		if err != nil {
+			return err
+		}
+		for i, d := range docs {
+			d.version.Shard = uint32(shards[i])
+		}
+		if err := commit(stored.Epoch); err != nil {
+			return err
+		}
+		return x.Confirm(ctx, layout, stored.At.History, stored.Epoch, blobs, shards)
+	})
+}

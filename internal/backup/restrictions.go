@@ -1,0 +1,334 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// listAuthor is the name under which a list of restrictions is applied, in the stores' history.
+const listAuthor = "catch-up"
+
+// A kind says what a restriction does.
+type kind string
+
+const (
+	kindCredential kind = "narrow-key"
+	kindRemove     kind = "revoke"
+	kindRestrict   kind = "restrict"
+	kindWallsOnly  kind = "walls-only"
+	kindLeave      kind = "revoke-again"
+	kindOwnLink    kind = "own-walls-only"
+	kindRecord     kind = "record"
+	kindUnknown    kind = "remember-document"
+	kindHold       kind = "hold"
+	kindDocument   kind = "restrict-document"
+	kindRetract    kind = "retract"
+	kindEndHold    kind = "release-hold"
+	kindPurge      kind = "purge"
+	// kindCheck is what only a person can do. It is never applied, so the line must be deleted.
+	kindCheck kind = "check"
+)
+
+// kinds are in the order in which they are applied. Removals come before links, or two folders that have changed places
+// would make a cycle. All of their links are in place before ours come back, so that each object keeps the walls of its
+// whole chain there. A hold that the old cluster still has came after any purge, and comes before all else that takes
+// text out of service.
+var kinds = []kind{
+	kindCredential, kindRemove, kindRestrict, kindWallsOnly, kindLeave, kindOwnLink, kindRecord,
+	kindUnknown, kindEndHold, kindPurge, kindHold, kindDocument, kindRetract, kindCheck,
+}
+
+// A restriction is one line of a list: a write of the old cluster's that this one lacks, and that opens nothing. It is
+// compared with this cluster's record again when it is applied, so a list may be applied late, or twice.
+type restriction struct {
+	// Says is for the operator.
+	Says string `json:"says"`
+	Kind kind   `json:"kind"`
+	// Store, Key and Value are those of a record.
+	Store token.Store `json:"store,omitempty"`
+	Key   []byte      `json:"key,omitempty"`
+	Value []byte      `json:"value,omitempty"`
+	// Replaces is the record's value in the backup.
+	Replaces []byte `json:"replaces,omitempty"`
+	// Adds says that the record is to exist even with no value.
+	Adds bool `json:"adds,omitempty"`
+
+	Document string `json:"document,omitempty"`
+	// Version is that of ours which is withdrawn, or which loses Chunks.
+	Version uint64   `json:"version,omitempty"`
+	Chunks  []uint32 `json:"chunks,omitempty"`
+	// Adopts says that their record takes the place of that version's.
+	Adopts bool `json:"adopts,omitempty"`
+	// Marks are pages of the fingerprints of retracted text.
+	Marks  [][]byte `json:"marks,omitempty"`
+	Reason string   `json:"reason,omitempty"`
+}
+
+// A difference is a key that the old cluster has changed since the backup. Each record may be nil.
+type difference struct {
+	pair
+	base *wire.Op
+}
+
+// news is what one history of an old store has done since the backup, and this cluster hasn't.
+type news struct {
+	of      token.Store
+	changed map[string]difference
+	edits   *edits
+	// repeated is as in a lister.
+	repeated []string
+	// since is a revision of that history up to which this cluster has everything.
+	since uint64
+	// isOutlasted says that this cluster has the restrictions of another history, which went on for longer.
+	isOutlasted bool
+	// findContent gives take the blobs that it has of those wanted.
+	findContent func(wanted map[content.Key]entry, take func(entry) error) error
+}
+
+func (n *news) add(p pair) {
+	d := difference{pair: p, base: n.edits.base(p)}
+	if isSameRecord(n.of, pair{key: p.key, ours: d.base, theirs: p.theirs}) || !belongs(n.of, p.key) {
+		return
+	}
+	if isSameRecord(n.of, p) {
+		if fact, err := keys.ParseFact(p.key, nil); err == nil && n.of == token.Permissions && n.edits.clients[string(p.key)] {
+			n.repeated = append(n.repeated, fact.Name())
+		}
+		return
+	}
+	d.pair = p.clone()
+	n.changed[string(p.key)] = d
+}
+
+// addAllOf compares every record with a survivor's, and so also those that both sides have deleted.
+func (n *news) addAllOf(ctx context.Context, s *operator.Session, old *survivor) error {
+	unseen := maps.Clone(n.edits.before)
+	err := compare(ctx, s, old, func(p pair) error {
+		delete(unseen, string(p.key))
+		n.add(p)
+		return nil
+	})
+	for key := range unseen {
+		n.add(pair{key: []byte(key)})
+	}
+	return err
+}
+
+// under returns the differences whose keys pass a test, in order.
+func (n *news) under(wanted func(key []byte) bool) (found []difference) {
+	for _, d := range n.changed {
+		if wanted(d.key) {
+			found = append(found, d)
+		}
+	}
+	slices.SortFunc(found, func(a, b difference) int { return bytes.Compare(a.key, b.key) })
+	return found
+}
+
+func hasPrefix(prefixes ...[]byte) func([]byte) bool {
+	return func(key []byte) bool { return hasAnyPrefix(key, prefixes...) }
+}
+
+// A lister works out the restrictions that a cluster lacks, where a replay would overwrite its own work, or could open
+// something. It merges nothing: each restriction counts as if a person repeated it now.
+type lister struct {
+	*operator.Session
+	origin *origin
+	list   []restriction
+	// hasNews says that the old cluster has changed anything at all.
+	hasNews bool
+	// leftOut names the later writes that would open access.
+	leftOut []string
+	// theirGivers are the documents whose text the old cluster has moved to others.
+	theirGivers []string
+	// lacksPermissions says that the old permission store may have had more than is listed.
+	lacksPermissions bool
+	// repeated are the owners of its restrictions that clients have made here too, perhaps only after something moved.
+	repeated []string
+	edits    [2]*edits
+}
+
+func newLister(ctx context.Context, s *operator.Session, o *origin) (l *lister, err error) {
+	l = &lister{Session: s, origin: o}
+	for _, of := range token.Stores {
+		if l.edits[of], err = o.readEdits(ctx, s, of); err != nil {
+			break
+		}
+	}
+	return l, err
+}
+
+func (l *lister) newNews(of token.Store, since uint64) *news {
+	return &news{of: of, changed: map[string]difference{}, edits: l.edits[of], since: since}
+}
+
+func (l *lister) add(r restriction, format string, args ...any) {
+	r.Says = fmt.Sprintf(format, args...)
+	l.list = append(l.list, r)
+}
+
+// take lists one history's restrictions.
+func (l *lister) take(n *news) error {
+	l.hasNews = l.hasNews || len(n.changed)+len(n.repeated) > 0
+	if n.of == token.Permissions {
+		l.repeated = append(l.repeated, n.repeated...)
+		return errors.Join(l.listFacts(n), l.listRecords(n))
+	}
+	return errors.Join(l.listDocuments(n), l.listRetention(n), l.listRecords(n))
+}
+
+// settle saves the list, for which the release then waits. Unless the operator is to look at it first, it applies it.
+func (l *lister) settle(ctx context.Context, apply bool) error {
+	if err := l.listChecks(ctx); err != nil {
+		return err
+	}
+	o := l.origin
+	if len(l.list) > 0 {
+		file, err := filepath.Abs(cmp.Or(o.Unapplied, filepath.Join(l.Cluster.Config().Dir, listFile)))
+		if err != nil {
+			return err
+		}
+		if earlier, err := readList(file); err == nil && o.Unapplied != "" {
+			l.list = append(earlier, l.list...)
+		}
+		l.list = distinctRestrictions(l.list)
+		if err := writeList(file, l.list); err != nil {
+			return err
+		}
+		if err := o.update(ctx, l.Session, func() { o.Unapplied, o.Diverged = file, true }); err != nil {
+			return err
+		}
+	}
+	if o.Unapplied == "" {
+		return nil
+	}
+	if !apply {
+		return errUnapplied(o.Unapplied, l.list)
+	}
+	return o.applyList(ctx, l.Session, o.Unapplied)
+}
+
+// An unappliedError says that a list waits for the operator.
+type unappliedError struct{ error }
+
+func waitsForOperator(err error) bool {
+	_, waits := errors.AsType[unappliedError](err)
+	return waits
+}
+
+func errUnapplied(file string, list []restriction) error {
+	const mostShown = 50
+	text := fmt.Sprintf("this cluster lacks restrictions of the old one's. Look through %s, delete any line that must not "+
+		"hold here, and run picket catch-up --apply with that file", file)
+	for _, r := range list[:min(len(list), mostShown)] {
+		text += "\n  " + r.Says
+	}
+	if len(list) > mostShown {
+		text += fmt.Sprintf("\n  and %d more", len(list)-mostShown)
+	}
+	return unappliedError{errors.New(text)}
+}
+
+// restrictThrough applies the restrictions in an archive's entries up to a head.
+func (src *source) restrictThrough(ctx context.Context, s *operator.Session, o *origin, log archiveLog, head *wire.ArchiveEntry) error {
+	later, has := newOverlay(), o.pair()
+	err := log.walk(ctx, src.Applied, head.Number, func(e *wire.ArchiveEntry) error {
+		return log.eachPart(ctx, e, func(part *wire.ArchivePart) error {
+			part.Blobs = slices.DeleteFunc(part.Blobs, func(blob []byte) bool { return !keys.IsCopy(content.Blob(blob).Key().Doc) })
+			later.add(part, isAfter(has, e))
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	l, err := newLister(ctx, s, o)
+	if err != nil {
+		return err
+	}
+	var n *news
+	for _, of := range token.Stores {
+		n = l.newNews(of, has[of].Revision)
+		if err := later.compare(ctx, s, n); err != nil {
+			return err
+		}
+		if err := l.take(n); err != nil {
+			return err
+		}
+	}
+	settled := l.settle(ctx, true)
+	if settled != nil && !waitsForOperator(settled) {
+		return settled
+	}
+	missing, err := l.copyHeld(ctx, n)
+	if len(missing) > 0 {
+		s.Say("These held versions are only in the archive, if anywhere: %s.", wholeList(missing))
+	}
+	ours, fenceErr := s.Fence(ctx, token.Versions)
+	if err = cmp.Or(err, fenceErr); err != nil {
+		return err
+	}
+	src.Applied, src.Final = placeOf(head), isFinalFor(ours.History, head)
+	return cmp.Or(src.save(ctx, s, ""), settled)
+}
+
+// findContent gives take the wanted records whose content the overlay has, and leaves the rest.
+func (o *overlay) findContent(wanted map[content.Key]entry, take func(entry) error) error {
+	for key, e := range wanted {
+		if e.blob = o.blobs[key]; e.blob == nil {
+			continue
+		}
+		delete(wanted, key)
+		if err := take(e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compare adds the overlay's records of one store to the news.
+func (o *overlay) compare(ctx context.Context, s *operator.Session, n *news) error {
+	n.findContent = o.findContent
+	for ops := range slices.Chunk(slices.Collect(maps.Values(o.ops[n.of])), batchRecords) {
+		ours, err := readEach(ctx, s, n.of, ops, (*wire.Op).GetKey)
+		if err != nil {
+			return err
+		}
+		for i, op := range ops {
+			p := pair{key: op.Key, ours: ours[i], theirs: op}
+			if op.Deleted {
+				p.theirs = nil
+			}
+			n.add(p)
+		}
+	}
+	return nil
+}
+
+// readEach returns the record of each item's key, or nil where there is none.
+func readEach[T any](ctx context.Context, s *operator.Session, of token.Store, items []T, key func(T) []byte) ([]*wire.Op, error) {
+	req := &wire.GetRequest{}
+	for _, item := range items {
+		req.Keys = append(req.Keys, key(item))
+	}
+	found, err := s.Read(ctx, of, req)
+	records := make([]*wire.Op, len(items))
+	for i, key := range req.Keys {
+		if value, ok := found.Values[string(key)]; ok {
+			records[i] = &wire.Op{Key: key, Value: value}
+		}
+	}
+	return records, err
+}

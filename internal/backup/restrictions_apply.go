@@ -1,0 +1,262 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/google/renameio/v2"
+
+	"larkmoor.example/picket/client"
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/base/durable"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
+)
+
+const (
+	// listFile, in the cluster's directory, has a line of JSON for each restriction, after listHeading.
+	listFile    = "missing-restrictions.jsonl"
+	listHeading = `{"picket_restrictions":1}`
+)
+
+func (r restriction) line() string {
+	line, _ := json.Marshal(r) // strings, bytes and numbers always encode
+	return string(line)
+}
+
+func distinctRestrictions(list []restriction) []restriction {
+	seen := map[string]bool{}
+	return slices.DeleteFunc(list, func(r restriction) bool {
+		line := r.line()
+		isRepeated := seen[line]
+		seen[line] = true
+		return isRepeated
+	})
+}
+
+func writeList(file string, list []restriction) error {
+	lines := []string{listHeading}
+	for _, r := range list {
+		lines = append(lines, r.line())
+	}
+	if err := renameio.WriteFile(file, []byte(strings.Join(lines, "\n")+"\n"), 0o600); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(file))
+}
+
+func readList(file string) (list []restriction, _ error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	lines := strings.Split(string(text), "\n")
+	if strings.TrimSpace(lines[0]) != listHeading {
+		return nil, fmt.Errorf("%s is not a list of restrictions of this release's: its first line must be %s", file, listHeading)
+	}
+	for i, line := range lines[1:] {
+		if strings.TrimSpace(line) == "" {
+			continue
+		}
+		var r restriction
+		if err := json.Unmarshal([]byte(line), &r); err != nil || !r.isWellFormed() {
+			return nil, fmt.Errorf("line %d of %s is malformed, so nothing was applied: lines may be deleted, but not edited", i+2, file)
+		}
+		list = append(list, r)
+	}
+	return list, nil
+}
+
+func (r restriction) isWellFormed() bool {
+	switch order := slices.Index(kinds, r.Kind); {
+	case order < 0 || !slices.Contains(token.Stores[:], r.Store):
+		return false
+	case order <= slices.Index(kinds, kindRecord):
+		return len(r.Key) > 2
+	}
+	return r.Document != "" || r.Kind == kindCheck
+}
+
+// ApplyList applies a list of restrictions. Those that are refused stay in the file, and the release goes on waiting for it.
+func ApplyList(ctx context.Context, s *operator.Session, file string) error {
+	o, err := readOrigin(ctx, s)
+	if err != nil || o == nil {
+		return cmp.Or(err, errNotRestored)
+	}
+	return o.applyList(ctx, s, file)
+}
+
+func (o *origin) applyList(ctx context.Context, s *operator.Session, file string) error {
+	list, err := readList(file)
+	if err != nil {
+		return err
+	}
+	api, err := client.FromDir(s.Cluster.Config().Dir)
+	if err != nil {
+		return err
+	}
+	a := &applier{Session: s, api: api}
+	for _, k := range kinds {
+		alike := slices.DeleteFunc(slices.Clone(list), func(r restriction) bool { return r.Kind != k })
+		for _, batch := range distinctBatches(alike) {
+			if err := a.apply(ctx, batch); err != nil {
+				return fmt.Errorf("%s is not all applied, so run picket catch-up --apply with it again: %w", file, err)
+			}
+		}
+	}
+	s.Say("Applied %d later restrictions, of the list in %s.", len(list)-len(a.left), file)
+	if len(a.left) > 0 {
+		return cmp.Or[error](writeList(file, a.left), unappliedError{fmt.Errorf("these are left in %s. See to each yourself, delete its line, "+
+			"and run picket catch-up --apply with that file:\n  %s", file, strings.Join(a.reasons, "\n  "))})
+	}
+	return o.update(ctx, s, func() { o.Unapplied, o.Diverged = "", true })
+}
+
+// distinctBatches keeps the order, and puts no record twice in a batch, since each write expects the record as it was read.
+func distinctBatches(list []restriction) (batches [][]restriction) {
+	out := batcher[restriction]{size: func(r restriction) int { return len(r.Value) + len(slices.Concat(r.Marks...)) }}
+	seen := map[string]bool{}
+	out.send = func(batch []restriction) error {
+		batches = append(batches, batch)
+		clear(seen)
+		return nil
+	}
+	for _, r := range list { // sending can't fail
+		if seen[string(r.recordKey())] {
+			_ = out.flush()
+		}
+		seen[string(r.recordKey())] = true
+		_ = out.add(r)
+	}
+	_ = out.flush()
+	return batches
+}
+
+func (r restriction) recordKey() []byte {
+	if r.Key != nil {
+		return r.Key
+	}
+	return keys.VersionKey(r.Document)
+}
+
+type applier struct {
+	*operator.Session
+	api *client.Client
+	// left are the restrictions that were refused, and reasons says why.
+	left    []restriction
+	reasons []string
+}
+
+// apply takes restrictions of one kind. If they are refused, it finds out which by halves.
+func (a *applier) apply(ctx context.Context, batch []restriction) error {
+	err := a.applyAtOnce(ctx, batch)
+	switch {
+	case err == nil || refusal.MayPass(err) || ctx.Err() != nil:
+		return err
+	case len(batch) == 1:
+		a.left, a.reasons = append(a.left, batch[0]), append(a.reasons, fmt.Sprintf("%s (%s)", batch[0].Says, refusal.Message(err)))
+		return nil
+	}
+	if err := a.apply(ctx, batch[:len(batch)/2]); err != nil {
+		return err
+	}
+	return a.apply(ctx, batch[len(batch)/2:])
+}
+
+func (a *applier) applyAtOnce(ctx context.Context, batch []restriction) error {
+	switch batch[0].Kind {
+	case kindRemove, kindRestrict, kindWallsOnly, kindLeave, kindOwnLink:
+		return a.applyFacts(ctx, batch)
+	case kindCredential, kindRecord:
+		return a.applyRecords(ctx, batch)
+	case kindUnknown, kindDocument:
+		return a.applyDocuments(ctx, batch)
+	case kindRetract:
+		req := &picketv1.RetractDocumentsRequest{}
+		for _, r := range batch {
+			retraction := &picketv1.Retraction{DocumentId: r.Document, Chunks: r.Chunks}
+			if req.Retractions = append(req.Retractions, retraction); len(r.Chunks) > 0 {
+				retraction.ExpectedVersion = &r.Version
+			}
+		}
+		_, err := a.api.RetractDocuments(ctx, req)
+		return err
+	default:
+		if len(batch) > 1 {
+			return errors.New("the others go one at a time")
+		}
+		return a.applyRetention(ctx, batch[0])
+	}
+}
+
+func (a *applier) applyRetention(ctx context.Context, r restriction) (err error) {
+	switch retention := client.Service(a.api, picketv1connect.NewRetentionServiceClient); r.Kind {
+	case kindHold:
+		_, err = retention.Hold(ctx, &picketv1.HoldRequest{DocumentId: r.Document, Reason: r.Reason})
+	case kindEndHold:
+		_, err = retention.ReleaseHold(ctx, &picketv1.ReleaseHoldRequest{DocumentId: r.Document, Reason: r.Reason})
+	case kindPurge:
+		_, err = retention.Purge(ctx, &picketv1.PurgeRequest{DocumentId: r.Document, RequestId: rand.Text()})
+	default:
+		err = errors.New("only a person can tell")
+	}
+	return err
+}
+
+func (a *applier) applyFacts(ctx context.Context, batch []restriction) error {
+	ours, err := readEach(ctx, a.Session, token.Permissions, batch, restriction.recordKey)
+	if err != nil {
+		return err
+	}
+	command, err := factCommand(batch, ours)
+	if err == nil {
+		_, err = a.Send(ctx, token.Permissions, operator.Write{Author: listAuthor}, command)
+	}
+	return err
+}
+
+func (a *applier) applyRecords(ctx context.Context, batch []restriction) error {
+	for _, of := range token.Stores {
+		ours, err := readEach(ctx, a.Session, of, batch, restriction.recordKey)
+		w := operator.Write{Author: listAuthor, Entries: recordEntries(of, batch, ours)}
+		if err == nil && len(w.Entries) > 0 {
+			_, err = a.Write(ctx, of, w)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *applier) applyDocuments(ctx context.Context, batch []restriction) error {
+	now, err := a.Fence(ctx, token.Versions)
+	if err != nil {
+		return err
+	}
+	ours, err := readEach(ctx, a.Session, token.Versions, batch, restriction.recordKey)
+	if err != nil {
+		return err
+	}
+	w := operator.Write{Author: listAuthor}
+	for i, r := range batch {
+		entries, err := r.documentEntries(ours[i], now.Revision+1)
+		if err != nil {
+			return err
+		}
+		w.Entries = append(w.Entries, entries...)
+	}
+	_, err = a.Write(ctx, token.Versions, w)
+	return err
+}

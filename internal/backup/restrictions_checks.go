@@ -1,0 +1,107 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/store/permissions"
+)
+
+// listChecks adds what only a person can settle. A restriction that is repeated now doesn't reach what has moved away
+// from its place meanwhile, in either cluster. So each such move that a restriction may bear on is named.
+func (l *lister) listChecks(ctx context.Context) error {
+	if !l.hasNews {
+		return nil
+	}
+	restricted := l.restrictedNames()
+	check := restriction{Kind: kindCheck}
+	facts, versions := l.edits[token.Permissions], l.edits[token.Versions]
+	if facts.before == nil || versions.before == nil {
+		l.add(check, "this cluster's history no longer says what has been moved or renamed here: repeat these restrictions at the new places")
+		return nil
+	}
+	for _, key := range slices.Sorted(maps.Keys(versions.clients)) {
+		if !hasAnyPrefix([]byte(key), linkPrefixes...) {
+			continue
+		}
+		if from, to, _ := keys.ParseLinkKey([]byte(key)); to != "" && to != from && (restricted["doc:"+from] || restricted["doc:"+to] || restricted[anyFolder]) {
+			l.add(check, "text of %q has moved to %q here: give that, and any copy, the restrictions which the first gets, itself or from its folders", from, to)
+		}
+	}
+	changedHere := map[string]bool{}
+	var links [][]byte
+	for _, key := range slices.Sorted(maps.Keys(facts.clients)) {
+		if forward, ok := permissions.ParseForward([]byte(key)); ok {
+			changedHere[forward.From] = true
+		} else if fact, err := keys.ParseFact([]byte(key), nil); err == nil {
+			changedHere[fact.Name()], changedHere[string(fact.Target)] = true, true
+			if isLink(fact) && facts.before[key] != nil {
+				links = append(links, []byte(key))
+			}
+		}
+	}
+	for _, doc := range slices.Compact(l.theirGivers) {
+		if changedHere["doc:"+doc] || versions.clients[string(keys.VersionKey(doc))] {
+			l.add(check, "the old cluster moved text of %q, which has been changed here: repeat any restriction of it at the new place", doc)
+		}
+	}
+	for _, user := range slices.Sorted(maps.Keys(changedHere)) {
+		if restricted[user] && strings.HasPrefix(user, "user:") {
+			l.add(check, "both clusters have changed %q: if either renamed that user, repeat any restriction under the new name", user)
+		}
+	}
+	return l.checkLeavers(ctx, links, restricted)
+}
+
+// anyFolder and anyGroup are restricted if any folder or group is, since the others may lie inside that.
+const anyFolder, anyGroup = "folder:", "group:"
+
+// restrictedNames returns all that the list names, as "type:id".
+func (l *lister) restrictedNames() map[string]bool {
+	names := map[string]bool{}
+	note := func(name string) {
+		kind, _, _ := strings.Cut(name, ":")
+		names[name], names[kind+":"] = true, true
+	}
+	for _, doc := range l.theirGivers { // its text may have been restricted at its new place
+		note("doc:" + doc)
+	}
+	for _, name := range l.repeated {
+		note(name)
+	}
+	for _, r := range l.list {
+		if r.Document != "" {
+			note("doc:" + r.Document)
+		} else if fact, err := keys.ParseFact(bytes.TrimPrefix(r.Key, keys.Pinned.Key("")), nil); err == nil {
+			if note(fact.Name()); fact.Relation == keys.Blocked {
+				note(string(fact.Target))
+			}
+		}
+	}
+	return names
+}
+
+// checkLeavers takes the keys of the backup's memberships and parents that clients have changed.
+func (l *lister) checkLeavers(ctx context.Context, links [][]byte, restricted map[string]bool) error {
+	for batch := range slices.Chunk(links, batchRecords) {
+		ours, err := readEach(ctx, l.Session, token.Permissions, batch, bytes.Clone)
+		if err != nil {
+			return err
+		}
+		for i, key := range batch {
+			was, _ := keys.ParseFact(key, l.edits[token.Permissions].before[string(key)].Value) // the key has been parsed before
+			is, _ := keys.ParseFact(key, ours[i].GetValue())
+			around := map[keys.Relation]string{keys.Parent: anyFolder, keys.MemberOf: anyGroup}[was.Relation]
+			if (ours[i] == nil || !bytes.Equal(was.Target, is.Target)) && (restricted[around] || restricted[was.Name()]) {
+				l.add(restriction{Kind: kindCheck}, "%s has ended here: give %q, under any new name, the restrictions that it would have got",
+					quoteRow(was), was.Name())
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,310 @@
+package backup
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// linkPrefixes begin the keys that say that text has moved, from a document or from an id that has none yet.
+var linkPrefixes = [][]byte{keys.AllLinksPrefix, keys.AllExpectedPrefix}
+
+// listDocuments lists what keeps this cluster from serving text that the old one has retracted, or replaced.
+//
+// Text that has moved to another id may have been restricted there, so a document that has given any away is withdrawn
+// even in a restore to an earlier time, and gets the fingerprints of what was retracted from its takers.
+func (l *lister) listDocuments(n *news) error {
+	marks, takers := map[string][][]byte{}, map[string][]string{}
+	for _, d := range n.under(hasPrefix(append(linkPrefixes, keys.Marks.Key(""))...)) {
+		if d.theirs == nil {
+			continue
+		}
+		if keys.BucketOf(d.key) == keys.Marks {
+			doc, page, err := keys.ParseMarksPage(d.key, d.theirs.Value)
+			if err != nil {
+				return err
+			}
+			marks[doc] = append(marks[doc], page)
+		} else if from, to, _ := keys.ParseLinkKey(d.key); to != "" && to != from {
+			takers[from], l.theirGivers = append(takers[from], to), append(l.theirGivers, from)
+		}
+	}
+	for _, d := range n.under(func(key []byte) bool { return isDocument(key) && !keys.IsCopy(string(keys.Name(key))) }) {
+		c := documentChange{id: string(keys.Name(d.key)), since: n.since, base: recordOf(entry{key: d.key, value: d.base.GetValue()})}
+		var err error
+		if c.ours, c.theirs, err = parsePair[wire.Version](d.pair); err != nil {
+			return err
+		}
+		for _, doc := range reachable(c.id, takers) {
+			c.marks = append(c.marks, marks[doc]...)
+		}
+		c.hasGiven = len(takers[c.id]) > 0 || c.theirs.MovedTo != ""
+		if d.theirs != nil {
+			l.listDocument(c)
+		}
+	}
+	return nil
+}
+
+// reachable returns a document, and all that links lead to from it.
+func reachable(from string, links map[string][]string) []string {
+	docs, seen := []string{from}, map[string]bool{from: true}
+	for i := 0; i < len(docs); i++ {
+		for _, to := range links[docs[i]] {
+			if !seen[to] {
+				docs, seen[to] = append(docs, to), true
+			}
+		}
+	}
+	return docs
+}
+
+// A documentChange has one document's records in the backup, here and in the old cluster. An absent one is empty.
+type documentChange struct {
+	id                 string
+	base, ours, theirs *wire.Version
+	since              uint64
+	marks              [][]byte
+	hasGiven           bool
+}
+
+// isRetractedSince reports whether any of its text may have been retracted since the backup.
+func (c documentChange) isRetractedSince() bool {
+	extent := keys.RetractedExtent(c.theirs)
+	return len(c.marks) > 0 || c.theirs.RetractedAt > max(c.since, restoredAt) || len(c.theirs.Debts) > 0 ||
+		extent > keys.RetractedExtent(c.base) || extent > 0 && c.theirs.Content != c.base.Content
+}
+
+// expiresSooner reports whether the old cluster has set an expiry that ours would outlast, or that is harder to lift.
+func (c documentChange) expiresSooner() bool {
+	isNew := c.theirs.ExpiryWritten > c.since || keys.Postpones(c.theirs.Expires, c.base.Expires)
+	return isNew && addExpiry(proto.CloneOf(c.ours), c.theirs)
+}
+
+// mustWithdraw reports whether our text may not stay in service. wantsEarlier says that the operator asked for old versions.
+func (c documentChange) mustWithdraw(wantsEarlier bool) bool {
+	switch {
+	case c.ours.Retracted || serves(c.theirs, c.ours) || keys.WhollyRetracted(c.theirs):
+		return false
+	case c.isRetractedSince():
+		return true
+	case c.ours.Content != c.base.Content || c.theirs.Number < c.ours.Number: // ours is the later
+		return false
+	}
+	return !wantsEarlier || c.hasGiven
+}
+
+func (l *lister) listDocument(c documentChange) {
+	theirs := proto.CloneOf(c.theirs)
+	forgetRevisions(theirs)
+	r := restriction{Kind: kindDocument, Document: c.id, Marks: c.marks}
+	if c.ours.Number == 0 {
+		if !l.origin.Earlier || c.isRetractedSince() || theirs.Expires != nil || theirs.Held {
+			r.Kind, r.Value = kindUnknown, (&document{version: theirs}).entry().Value
+			l.add(r, "remember %q, which was put later, with any retractions and expiry, and without its text", c.id)
+		}
+		return
+	}
+	var effects []string
+	if c.mustWithdraw(l.origin.Earlier) {
+		r.Version, effects = c.ours.Number, append(effects, "withdraw it until it is put again")
+		// Their record tells an import that a move is done. Without it, the import finds the move and copies the permissions itself.
+		r.Adopts = !l.lacksPermissions && !l.edits[token.Versions].clients[string(keys.VersionKey(c.id))] && theirs.Number >= c.ours.Number
+	}
+	if c.ours.Retracted && !theirs.Retracted && theirs.Content != c.ours.Content && !l.isPurgedHere(c.id) {
+		r.Version, effects = c.ours.Number, append(effects, "note that it lacks a later version")
+	}
+	if c.isRetractedSince() {
+		effects = append(effects, "keep its retracted text out of later versions")
+	}
+	if c.expiresSooner() {
+		effects = append(effects, "expire it at "+trail.FormatTime(theirs.GetExpires()))
+	} else if !r.Adopts {
+		theirs.Expires = nil
+	}
+	if r.Value = (&document{version: theirs}).entry().Value; len(effects) > 0 {
+		l.add(r, "%q: %s", c.id, strings.Join(effects, "; "))
+	}
+	retract := restriction{Kind: kindRetract, Document: c.id}
+	switch {
+	case keys.WhollyRetracted(c.ours) || !c.isRetractedSince():
+	case keys.WhollyRetracted(theirs):
+		if c.ours.Content != c.base.Content {
+			l.add(retract, "retract %q, which has been put here", c.id)
+		} else {
+			l.add(retract, "retract %q", c.id)
+		}
+	case theirs.Content == c.ours.Content && !c.ours.Retracted && r.Version == 0 && !keys.RetractsAll(c.ours, theirs.RetractedChunks):
+		retract.Version, retract.Chunks = c.ours.Number, theirs.RetractedChunks
+		l.add(retract, "retract the chunks %v of %q", retract.Chunks, c.id)
+	}
+}
+
+// addExpiry gives a record the expiry of another, if that is earlier or harder to lift, and reports whether it did.
+func addExpiry(v, other *wire.Version) bool {
+	// A load may lift only an expiry that it has set itself, and never brought forward.
+	isFirmer := other.Expires != nil && !keys.Postpones(v.Expires, other.Expires) && (other.ExpirySource == "" || other.ExpiryShortened)
+	if !keys.Postpones(other.Expires, v.Expires) && (!isFirmer || v.ExpirySource == "") {
+		return false
+	}
+	v.Expires, v.ExpirySource, v.ExpiryShortened = other.Expires, other.ExpirySource, other.ExpiryShortened
+	return true
+}
+
+// documentEntries returns the writes that give our record of a document what a restriction has. They are dated
+// with a revision that is yet to come, so that a put which is based on an earlier snapshot can't undo them.
+func (r restriction) documentEntries(stored *wire.Op, revision uint64) (entries []*wire.RawWrite_Entry, _ error) {
+	p := pair{key: keys.VersionKey(r.Document), ours: stored, theirs: &wire.Op{Value: r.Value}}
+	v, theirs, err := parsePair[wire.Version](p)
+	if err != nil {
+		return nil, err
+	}
+	isMeant := stored == nil || r.Version > 0 && (v.Number == r.Version || len(r.Marks) > 0) // a later put may have retracted text
+	isLacking := isMeant && (!theirs.Retracted || stored != nil && theirs.MovedTo != "")
+	other, sent := theirs, theirs.GetSourceVersion()
+	if stored == nil || r.Adopts && v.Number == r.Version && !v.Retracted {
+		v, other = theirs, v
+		v.Held, v.Shard = other.Held, other.Shard
+	}
+	if addExpiry(v, other) {
+		v.ExpiryWritten = revision
+	}
+	keys.Inherit(r.Document, v, r.Document, other)
+	for _, transfer := range other.Transfers { // by which an import knows the text at its new place
+		keys.AddTransfer(v, transfer)
+	}
+	d := &document{key: p.key, version: v}
+	if isLacking {
+		entries = append(entries, d.listAsLacking())
+	}
+	if isMeant && !v.Retracted {
+		d.withdraw()
+		if sent > v.GetSourceVersion() { // the source may send that again, but no earlier one
+			v.SourceVersion = new(sent - 1)
+		}
+	}
+	for _, page := range r.Marks {
+		key, value := keys.MarksPage(r.Document, page)
+		entries = append(entries, &wire.RawWrite_Entry{Key: key, Value: value})
+	}
+	v.Written, v.MarkPages = revision, max(v.MarkPages, uint32(len(r.Marks)))
+	if keys.HasRetractions(theirs) || len(r.Marks) > 0 {
+		v.RetractedAt, v.LiftPending = revision, v.LiftPending && len(r.Marks) == 0
+	}
+	return append(entries, p.set(d.entry().Value)), nil
+}
+
+// listRetention lists later holds and purges. A hold is released only if a purge followed, which it would refuse,
+// and if it has covered nothing of this cluster's own.
+func (l *lister) listRetention(n *news) error {
+	purged := map[string]bool{}
+	for _, d := range n.under(hasPrefix(keys.PurgesPrefix, keys.PurgedPrefix)) {
+		if doc := string(d.key[len(keys.PurgesPrefix):]); d.theirs != nil && !purged[doc] {
+			purged[doc] = true
+			l.add(restriction{Kind: kindPurge, Document: doc}, "purge %q, with any version that was put here", doc)
+		}
+	}
+	for _, d := range n.under(hasPrefix(keys.HoldsPrefix)) {
+		doc := string(d.key[len(keys.HoldsPrefix):])
+		base, theirs, err := parsePair[wire.HoldRecords](pair{ours: d.base, theirs: d.theirs})
+		if err != nil {
+			return err
+		}
+		for _, hold := range holdsOnlyIn(theirs, base) {
+			l.add(restriction{Kind: kindHold, Document: doc, Reason: hold.Reason}, "hold %q for %q, as %s did at %s",
+				doc, hold.Reason, hold.Author, trail.FormatTime(hold.Time))
+		}
+		for _, hold := range holdsOnlyIn(base, theirs) {
+			if purged[doc] && !n.edits.clients[string(keys.HeldHereKey(doc))] && !n.edits.clients[string(keys.VersionKey(doc))] {
+				l.add(restriction{Kind: kindEndHold, Document: doc, Reason: hold.Reason}, "release the hold of %q for %q", doc, hold.Reason)
+			}
+		}
+	}
+	return nil
+}
+
+func holdsOnlyIn(some, others *wire.HoldRecords) []*wire.HoldRecord {
+	return slices.DeleteFunc(slices.Clone(some.Holds), func(hold *wire.HoldRecord) bool {
+		return slices.ContainsFunc(others.Holds, func(other *wire.HoldRecord) bool { return proto.Equal(other, hold) })
+	})
+}
+
+// copyHeld copies the versions that the old cluster has kept since the backup, of the documents that are held there.
+// They can't go in a list, and nobody is shown them, so they wait for nobody's word. It names those that it can't copy.
+func (l *lister) copyHeld(ctx context.Context, n *news) (missing []string, _ error) {
+	wanted, listedAs := map[content.Key]entry{}, map[string][]byte{}
+	for _, d := range n.under(hasPrefix(keys.AllKeptPrefix)) {
+		_, kept, err := parsePair[wire.KeptVersion](d.pair)
+		if err != nil {
+			return nil, err
+		}
+		doc, copied := keys.KeptDocument(d.key), n.changed[string(keys.VersionKey(kept.Copy))]
+		if d.ours != nil || copied.theirs == nil {
+			continue
+		}
+		holdsKey := keys.Under(keys.HoldsPrefix, doc)
+		holds, err := readRecord(ctx, l.Session, token.Versions, holdsKey)
+		_, isPurgedThere := n.changed[string(keys.Under(keys.PurgesPrefix, doc))]
+		switch e := (entry{key: copied.key, value: copied.theirs.Value}); {
+		case err != nil:
+			return nil, err
+		case holds == "" && n.changed[string(holdsKey)].theirs == nil && kept.Since > 0:
+		case isPurgedThere && l.origin.Unapplied != "": // that purge came before this version, and would erase it here
+			missing = append(missing, keptName(d.key)+" until the list is applied")
+		case l.isPurgedHere(doc) && !isPurgedThere: // its receipt must stay true
+			missing = append(missing, keptName(d.key)+", which has been purged here")
+		default:
+			wanted[keyOf(e, recordOf(e))], listedAs[string(e.key)] = e, d.key
+		}
+	}
+	if len(wanted) == 0 {
+		return missing, nil
+	}
+	err := withIndex(ctx, l.Session, int64(len(wanted)), func(x *index) error {
+		return n.findContent(wanted, func(e entry) error { return l.saveCopy(ctx, x, e, listedAs[string(e.key)]) })
+	})
+	for _, e := range wanted {
+		missing = append(missing, keptName(listedAs[string(e.key)]))
+	}
+	return missing, err
+}
+
+func (l *lister) isPurgedHere(doc string) bool {
+	return l.edits[token.Versions].clients[string(keys.Under(keys.PurgedPrefix, doc))]
+}
+
+func keptName(key []byte) string {
+	return fmt.Sprintf("version %d of %q", keys.KeptNumber(key), keys.KeptDocument(key))
+}
+
+func (l *lister) saveCopy(ctx context.Context, x *index, e entry, keptKey []byte) error {
+	d, err := parseDocument(e)
+	if err != nil || d.content == nil {
+		return err
+	}
+	forgetRevisions(d.version)
+	kept, _ := (&wire.KeptVersion{Copy: string(keys.Name(e.key))}).MarshalVT() // a string always encodes
+	// Another restore of the backup may have numbered its versions above ours, and no later put may get this number.
+	stored, err := readRecord(ctx, l.Session, token.Versions, keys.VersionsUsedKey)
+	if err != nil {
+		return err
+	}
+	used, _ := binary.Uvarint([]byte(stored))
+	raise := &wire.RawWrite_Entry{Key: keys.VersionsUsedKey, Value: binary.AppendUvarint(nil, max(used, keys.KeptNumber(keptKey)))}
+	return x.save(ctx, []*document{d}, func(epoch uint64) error {
+		w := operator.Write{Author: listAuthor, Epoch: &epoch, Entries: []*wire.RawWrite_Entry{d.entry(), {Key: keptKey, Value: kept}, raise}}
+		_, err := l.Write(ctx, token.Versions, w)
+		return err
+	})
+}

@@ -1,0 +1,229 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/disk"
+	"larkmoor.example/picket/internal/store/permissions"
+	"larkmoor.example/picket/internal/store/state"
+)
+
+// A firm is a permission store without Raft.
+type firm struct {
+	*state.State
+	t *testing.T
+}
+
+func newFirm(t *testing.T) firm {
+	s, err := state.Open(disk.Disk{FS: vfs.NewMem(), Dir: "/", Log: slog.New(slog.DiscardHandler)}, 0)
+	require.NoError(t, err)
+	return firm{s, t}
+}
+
+func (f firm) write(change *picketv1.PermissionChange, mayLift bool) error {
+	req, _ := (&picketv1.WritePermissionsRequest{Changes: []*picketv1.PermissionChange{change}, AllowUnknown: true}).MarshalVT()
+	return f.apply(&wire.PermissionCommand{Request: req, MayLift: mayLift})
+}
+
+func (f firm) apply(cmd *wire.PermissionCommand) error {
+	body, _ := cmd.MarshalVT()
+	command, _ := (&wire.Command{Body: body}).MarshalVT()
+	entry, _ := (&wire.LogEntry{Command: command, Protocol: wire.Protocol}).MarshalVT()
+	at, _ := f.Applied()
+	effect, err := f.Apply(permissions.Machine{}, &wire.EntryID{Term: 1, Index: at.Index + 1}, entry)
+	require.NoError(f.t, err)
+	return effect.Rejection
+}
+
+func (f firm) survivor() *survivor {
+	view, err := f.View()
+	require.NoError(f.t, err)
+	return &survivor{View: view}
+}
+
+func (f firm) recordsIn(buckets keys.Set) map[string]*wire.Op {
+	ops := map[string]*wire.Op{}
+	for op, err := range f.survivor().records(buckets) {
+		require.NoError(f.t, err)
+		ops[string(op.Key)] = op
+	}
+	return ops
+}
+
+// visible applies the contract's rule naively, and returns each "user document" that it allows.
+func (f firm) visible() (allowed []string) {
+	facts := map[string][]keys.Fact{}
+	for _, op := range f.recordsIn(keys.Through(keys.Principals)) {
+		fact, err := keys.ParseFact(op.Key, op.Value)
+		require.NoError(f.t, err)
+		facts[fact.Name()] = append(facts[fact.Name()], fact)
+	}
+	above := func(name string, wallsOnlyToo bool) (names []string, all []keys.Fact) {
+		names = []string{name}
+		for i := 0; i < len(names); i++ {
+			for _, fact := range facts[names[i]] {
+				all = append(all, fact)
+				next := map[keys.Relation]string{keys.MemberOf: string(fact.Target), keys.Parent: "folder:" + string(fact.Target)}
+				if name := next[fact.Relation]; name != "" && !slices.Contains(names, name) && (wallsOnlyToo || !fact.WallsOnly) {
+					names = append(names, name)
+				}
+			}
+		}
+		return names, all
+	}
+	for i := range size * size {
+		user, doc := fmt.Sprint("user:", i/size), fmt.Sprint("doc:", i%size)
+		principals, _ := above(user, true)
+		_, chain := above(doc, true)
+		grantees, _ := above(user, false)
+		granting, _ := above(doc, false)
+		granted, barred, clearance := false, false, uint8(0)
+		for _, fact := range facts[user] {
+			if barred = barred || fact.Relation == keys.Suspended; fact.Relation == keys.Level {
+				clearance = fact.Level()
+			}
+		}
+		for _, fact := range chain {
+			named := slices.Contains(principals, string(fact.Target))
+			granted = granted ||
+				fact.Relation == keys.Viewer && slices.Contains(grantees, string(fact.Target)) && slices.Contains(granting, fact.Name())
+			barred = barred || named && fact.Relation == keys.Blocked || fact.Relation == keys.Level && fact.Level() > clearance
+		}
+		if granted && !barred {
+			allowed = append(allowed, user+" "+doc)
+		}
+	}
+	return allowed
+}
+
+const size = 4
+
+func randomChange(r *rand.Rand) *picketv1.PermissionChange {
+	name := func(kinds ...string) string { return fmt.Sprint(kinds[r.IntN(len(kinds))], ":", r.IntN(size)) }
+	var key, value []byte
+	switch n := r.IntN(20); {
+	case n < 7:
+		key = keys.FactKey(name("doc", "folder"), keys.Viewer, name("user", "group"))
+	case n < 9:
+		key = keys.FactKey(name("doc", "folder"), keys.Blocked, name("user", "group"))
+	case n < 13:
+		key = keys.FactKey(name("user", "user", "group"), keys.MemberOf, name("group"))
+	case n < 17:
+		key, value = keys.FactKey(name("doc", "doc", "folder"), keys.Parent, ""), fmt.Append(nil, r.IntN(size))
+	case n < 19:
+		key, value = keys.FactKey(name("user", "user", "doc", "folder"), keys.Level, ""), []byte{byte(1 + r.IntN(2))}
+	default:
+		key = keys.FactKey(name("user"), keys.Suspended, "")
+	}
+	fact, _ := keys.ParseFact(key, value)
+	return fact.Change(r.IntN(3) > 0)
+}
+
+func TestRestrictionsHideAllThatEitherSideHides(t *testing.T) {
+	stillSeen := 0
+	for seed := range uint64(300) {
+		r, ours, theirs := rand.New(rand.NewPCG(seed, 0)), newFirm(t), newFirm(t)
+		var edited [][]byte
+		for i := range 60 {
+			change := randomChange(r) // one that makes a cycle of folders is refused
+			if i < 45 || i >= 57 {
+				_ = ours.write(change, true)
+			}
+			if add := change.GetAdd(); i >= 57 && add.GetRelation() == "parent" {
+				edited = append(edited, keys.FactKey(add.Object, keys.Parent, ""))
+			}
+			if i < 57 {
+				_ = theirs.write(change, true)
+			}
+		}
+		before, base := ours.visible(), ours.recordsIn(nil)
+		for _, key := range edited { // both sides have moved it
+			base[string(key)] = &wire.Op{Value: []byte("neither")}
+		}
+		require.True(t, ours.restrictSince(base, theirs, true), "seed %d", seed)
+		after := ours.visible()
+		require.Subset(t, before, after, "seed %d", seed)
+		require.Subset(t, theirs.visible(), after, "seed %d", seed)
+		stillSeen += len(after)
+		require.NoError(t, errors.Join(ours.Close(), theirs.Close()))
+	}
+	require.Greater(t, stillSeen, 100, "hiding everything is no answer")
+}
+
+// Each folder keeps the parent that a person has given it here, so the wall comes down the survivor's chain a link at a time.
+func TestAWallComesDownAChainOfAnyLength(t *testing.T) {
+	for seed := range uint64(5) {
+		ours, theirs := newFirm(t), newFirm(t)
+		add := func(f firm, key []byte, value string) {
+			fact, err := keys.ParseFact(key, []byte(value))
+			require.NoError(t, err)
+			require.NoError(t, f.write(fact.Change(true), true))
+		}
+		add(ours, keys.FactKey("doc:0", keys.Viewer, "user:0"), "")
+		name := "doc:0"
+		for _, folder := range rand.New(rand.NewPCG(seed, 4)).Perm(16) {
+			add(ours, keys.FactKey(name, keys.Parent, ""), "elsewhere")
+			add(theirs, keys.FactKey(name, keys.Parent, ""), fmt.Sprint(folder))
+			name = fmt.Sprint("folder:", folder)
+		}
+		add(theirs, keys.FactKey(name, keys.Blocked, "user:0"), "")
+		require.NotEmpty(t, ours.visible())
+		require.True(t, ours.restrictSince(nil, theirs, true))
+		require.Empty(t, ours.visible(), "seed %d", seed)
+	}
+}
+
+func TestAGrantKeepsTheSourcesThatItLastHad(t *testing.T) {
+	for _, fact := range []struct{ key, value []byte }{
+		{key: keys.FactKey("doc:0", keys.Viewer, "user:0")}, {keys.FactKey("doc:0", keys.Parent, ""), []byte("0")},
+	} {
+		for _, sources := range [][]string{{keys.ByHand, "feed"}, {"feed", "other"}} {
+			ours, theirs := newFirm(t), newFirm(t)
+			parsed, err := keys.ParseFact(fact.key, fact.value)
+			require.NoError(t, err)
+			change := parsed.Change(true)
+			change.Source = sources[0]
+			require.NoError(t, errors.Join(ours.write(change, true), theirs.write(change, true)))
+			change.Source = sources[1]
+			require.NoError(t, theirs.write(change, true))
+			ours.restrictLike(theirs)
+			facts := keys.Through(keys.Principals)
+			require.Equal(t, theirs.recordsIn(facts)[string(fact.key)].Value, ours.recordsIn(facts)[string(fact.key)].Value)
+		}
+	}
+}
+
+func TestARepeatedLoweringOrPlacementHoldsTheFeedBack(t *testing.T) {
+	for _, fact := range []struct{ key, closed, open []byte }{
+		{keys.FactKey("user:0", keys.Level, ""), []byte{1}, []byte{3}}, {keys.FactKey("doc:0", keys.Parent, ""), []byte("closed"), []byte("open")},
+	} {
+		f := newFirm(t)
+		write := func(source string, value []byte) string {
+			parsed, err := keys.ParseFact(fact.key, value)
+			require.NoError(t, err)
+			change := parsed.Change(true)
+			change.Source = source
+			require.NoError(t, f.write(change, true))
+			stored, _ := keys.ParseFact(fact.key, f.recordsIn(nil)[string(fact.key)].Value)
+			return string(stored.Target)
+		}
+		write("feed", fact.closed)
+		require.NoError(t, f.apply(&wire.PermissionCommand{Raw: &wire.RawWrite{Entries: []*wire.RawWrite_Entry{(&origin{}).entry()}}}))
+		write(keys.ByHand, fact.closed)
+		require.EqualValues(t, fact.closed, write("feed", fact.open))
+		require.EqualValues(t, fact.closed, write("feed", fact.open))
+		write("feed", fact.closed)
+		require.EqualValues(t, fact.open, write("feed", fact.open), "the feed has agreed, so it means this")
+	}
+}

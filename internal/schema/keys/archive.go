@@ -1,0 +1,11 @@
+package keys
+
+// The version store's records about archives. No backup or archive has them.
+var (
+	// ArchiveKey says which archive the cluster writes to.
+	ArchiveKey = Control.Key("archive 1")
+	// ArchiveSourceKey says which archive the cluster is restored from, and how far. It exists until the release.
+	ArchiveSourceKey = Control.Key("archive-source 1")
+	// ReplayerKey gets a new value every second while a process replays records into the cluster.
+	ReplayerKey = Control.Key("replayer")
+)
