@@ -23,3 +23,6 @@ func (e *Effort) Spend(work int) {
 		e.spent, e.stopped = 0, !e.Yield()
 	}
 }
+
+// Stop ends the search, as Yield can.
+func (e *Effort) Stop() { e.stopped = true }

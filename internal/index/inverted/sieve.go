@@ -47,6 +47,8 @@ type Facts struct {
 	Doubted []Run
 	// Hopeful says that the caller's caller reads each row that it is given, so a likely match may pass for a sure one.
 	Hopeful bool
+	// NoteWording is told of each row whose wording is read.
+	NoteWording func(row uint32)
 }
 
 var sieves = sync.Pool{New: func() any {
@@ -260,8 +262,10 @@ func (v *Sieve) keepPhrase(c *keyword.Condition, masks []uint64, by standard) {
 func (v *Sieve) keepByWording(c *keyword.Condition, masks []uint64, least keyword.Evidence) {
 	for i, group := range v.groups {
 		for rest := masks[i]; rest != 0; rest &= rest - 1 {
+			row := group*groupRows + uint32(bits.TrailingZeros64(rest))
 			v.effort.Spend(wordingEffort)
-			if readWording(v.index, group*groupRows+uint32(bits.TrailingZeros64(rest)), c.Evidence) < least {
+			v.NoteWording(row)
+			if readWording(v.index, row, c.Evidence) < least {
 				masks[i] &^= rest & -rest
 			}
 		}

@@ -8,21 +8,31 @@ import (
 	"larkmoor.example/picket/internal/text/metadata"
 )
 
-// mostWastedReads bounds the chunks that one search with operators reads only to find that they don't match. That is
-// about a tenth of a second of work. Only a query that excludes one form of a very common word comes near it.
-const mostWastedReads = 4096
+// Postings cost a query no more than its terms' lists, but its operators may have wordings and text read for every row. So
+// mostReading bounds that, at under half a second. A wording counts 1, and a chunk that proves not to match chunkReading.
+// Only rows that the user may see count, so that a refusal tells nothing of the others.
+const mostReading, chunkReading = 1 << 20, 256
 
 // GaveUp reports whether a search has been abandoned for its cost. The keywords may be nil.
-func GaveUp(keywords *wire.Keywords) bool { return keywords.GetWastedReads() >= mostWastedReads }
+func GaveUp(keywords *wire.Keywords) bool { return keywords.GetReading() >= mostReading }
+
+func (w wordSearch) addReading(reading uint32) {
+	if w.req.Keywords.Reading += reading; GaveUp(w.req.Keywords) {
+		w.effort.Stop()
+	}
+}
+
+func (w wordSearch) noteWording(row uint32) {
+	if w.allows(row) {
+		w.addReading(1)
+	}
+}
 
 // searchWithOperators is searchRuns for a query that has a condition.
 func (w wordSearch) searchWithOperators(x *inverted.Index, runs []sets.Run, least keyword.Points, collect inverted.Collect) {
 	sieve := w.newSieve(x, runs)
 	w.postings.Sieve = sieve
 	w.postings.Search(x, w.scorer, runs, least, w.effort, func(row uint32, points keyword.Points) keyword.Points {
-		if GaveUp(w.req.Keywords) {
-			return keyword.PointsFor(1)
-		}
 		w.effort.Spend(askingEffort)
 		matches := w.isWanted == nil || w.isWanted(row, points)
 		if matches && w.toldWithheld(row) == nil && !sieve.IsSure(row) { // the others are read in any case
@@ -43,7 +53,7 @@ func (w wordSearch) settle(row uint32) (points keyword.Points, matches bool) {
 		return 0, false
 	}
 	if points, matches = w.scoreText(row); !matches {
-		w.req.Keywords.WastedReads++
+		w.addReading(chunkReading)
 	}
 	return points, matches
 }
@@ -51,7 +61,7 @@ func (w wordSearch) settle(row uint32) (points keyword.Points, matches bool) {
 func (w wordSearch) newSieve(x *inverted.Index, runs []sets.Run) *inverted.Sieve {
 	return inverted.NewSieve(x, w.scorer.Condition, runs, inverted.Facts{
 		Documents: w.part.Catalog, RowsMeeting: w.rowsWithValue, Doubted: w.rowsToldWithheld(),
-		Hopeful: w.req.Listing == nil && !w.req.Keywords.ReadText,
+		Hopeful: w.req.Listing == nil && !w.req.Keywords.ReadText, NoteWording: w.noteWording,
 	}, w.effort)
 }
 

@@ -229,12 +229,12 @@ func TestPostingsOfTheLastFormatServeUntilTheyAreUpgraded(t *testing.T) {
 
 func TestASearchThatWouldReadEveryChunkGivesUp(t *testing.T) {
 	w := newTwin(t, 1, finalized(defaultTuning))
-	w.putWritten(&picketv1.Document{Id: "a", Chunks: slices.Repeat([]*picketv1.Chunk{{Text: "insurance"}}, 2*mostWastedReads)})
+	w.putWritten(&picketv1.Document{Id: "a", Chunks: slices.Repeat([]*picketv1.Chunk{{Text: "insurance"}}, 2*mostReading/chunkReading)})
 	for text, givesUp := range map[string]bool{`insurer -"insurance"`: true, "insurer -insurance": false, "insura*": false} {
 		q, _ := w.withOperators(text, 10)
 		q.Vector = nil
 		w.shard.Search(q.ShardSearchRequest)
 		require.Equal(t, givesUp, GaveUp(q.Keywords), text)
-		require.LessOrEqual(t, int(q.Keywords.WastedReads), mostWastedReads)
+		require.Less(t, int(q.Keywords.Reading), mostReading+chunkReading)
 	}
 }

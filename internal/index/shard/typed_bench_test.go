@@ -96,14 +96,16 @@ func BenchmarkCostliestOperators(b *testing.B) {
 		{"exclusions", "-" + strings.Join(many, " -")},
 		{"prefixes", "the* and* " + common[0][:3] + "* " + common[1][:3] + "*"},
 		{"phrases", `"of the" OR "in the" -"of the" -"in the"`},
+		{"commonPhrases", `"of the" OR "in the"`},
 		{"form", common[0] + ` -"` + common[0] + `"`},
 		{"fields", "broker:broker -department:department"},
 	} {
 		b.Run(each[0], func(b *testing.B) {
 			q := larkmoor.TypedQuery{User: c.UsersOf(larkmoor.Auditor)[0], Text: each[1], HasOperators: true}
 			req := c.typedSearch(s, q, 1).req
-			for req.Vector = nil; b.Loop(); req.Keywords.WastedReads = 0 {
+			for req.Vector = nil; b.Loop(); req.Keywords.Reading = 0 {
 				s.Search(req)
+				b.ReportMetric(float64(req.Keywords.Reading)/mostReading, "budgets")
 			}
 		})
 	}

@@ -747,8 +747,8 @@ type Keywords struct {
 	ReadText bool `protobuf:"varint,4,opt,name=read_text,json=readText,proto3" json:"read_text,omitempty"`
 	// The query has a prefix or a field, which postings of the last format can't answer.
 	NeedsCurrentPostings bool `protobuf:"varint,7,opt,name=needs_current_postings,json=needsCurrentPostings,proto3" json:"needs_current_postings,omitempty"`
-	// The replica counts here the chunks that it has read only to find that they don't match. It is never sent.
-	WastedReads   uint32 `protobuf:"varint,8,opt,name=wasted_reads,json=wastedReads,proto3" json:"wasted_reads,omitempty"`
+	// The replica counts here what the query's operators have had it read. It is never sent.
+	Reading       uint32 `protobuf:"varint,8,opt,name=reading,proto3" json:"reading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,9 +811,9 @@ func (x *Keywords) GetNeedsCurrentPostings() bool {
 	return false
 }
 
-func (x *Keywords) GetWastedReads() uint32 {
+func (x *Keywords) GetReading() uint32 {
 	if x != nil {
-		return x.WastedReads
+		return x.Reading
 	}
 	return 0
 }
@@ -2284,13 +2284,13 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\bfield_hi\x18\x01 \x01(\x06R\afieldHi\x12\x19\n" +
 	"\bfield_lo\x18\x02 \x01(\x06R\afieldLo\x12\x1c\n" +
 	"\tintervals\x18\x03 \x03(\x06R\tintervals\x12\x18\n" +
-	"\anegated\x18\x04 \x01(\bR\anegated\"\xcf\x01\n" +
+	"\anegated\x18\x04 \x01(\bR\anegated\"\xc6\x01\n" +
 	"\bKeywords\x12\x14\n" +
 	"\x05query\x18\x06 \x01(\fR\x05query\x12%\n" +
 	"\x0emin_similarity\x18\x03 \x01(\x02R\rminSimilarity\x12\x1b\n" +
 	"\tread_text\x18\x04 \x01(\bR\breadText\x124\n" +
-	"\x16needs_current_postings\x18\a \x01(\bR\x14needsCurrentPostings\x12!\n" +
-	"\fwasted_reads\x18\b \x01(\rR\vwastedReadsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x05\x10\x06\"\xbd\x01\n" +
+	"\x16needs_current_postings\x18\a \x01(\bR\x14needsCurrentPostings\x12\x18\n" +
+	"\areading\x18\b \x01(\rR\areadingJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x05\x10\x06\"\xbd\x01\n" +
 	"\aSamples\x12\x1b\n" +
 	"\tname_ends\x18\x01 \x03(\rR\bnameEnds\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\x06R\bcontents\x12\x16\n" +

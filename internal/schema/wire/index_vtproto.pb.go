@@ -761,8 +761,8 @@ func (m *Keywords) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WastedReads != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WastedReads))
+	if m.Reading != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reading))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -2453,8 +2453,8 @@ func (m *Keywords) SizeVT() (n int) {
 	if m.NeedsCurrentPostings {
 		n += 2
 	}
-	if m.WastedReads != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.WastedReads))
+	if m.Reading != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reading))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5085,9 +5085,9 @@ func (m *Keywords) UnmarshalVT(dAtA []byte) error {
 			m.NeedsCurrentPostings = bool(v != 0)
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WastedReads", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Reading", wireType)
 			}
-			m.WastedReads = 0
+			m.Reading = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5097,7 +5097,7 @@ func (m *Keywords) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WastedReads |= uint32(b&0x7F) << shift
+				m.Reading |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

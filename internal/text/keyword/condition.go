@@ -160,9 +160,10 @@ func (c *Condition) Evidence(w Wording) Evidence {
 	switch wanted := c.phrase.wording; {
 	case len(wanted) == 0:
 		return Unknown
-	case bytes.Contains(place, wanted) && len(wanted) >= twoWords:
-		return Compelling
 	case bytes.Contains(place, wanted):
+		if len(wanted) >= twoWords || len(wanted) == len(c.phrase.exact) { // a stop word's byte is no hash
+			return Compelling
+		}
 		return Likely
 	case place.mayHave(c.phrase) || hasSecond && w.mayHave(c.phrase):
 		return Unknown
