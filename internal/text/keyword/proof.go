@@ -11,7 +11,7 @@ import (
 //
 // A posting says how often the text has a stem, and an index's vocabulary has the codes of all the stem's forms. If the
 // wording has no more words with those codes than the posting counts, then none of them is another word.
-// It proves nearly every chunk that has the phrases in its text. The rest must be read.
+// It proves nearly every chunk that has the phrases. The rest must be read.
 type Proof struct {
 	phrases []Wording
 	// words are those of the phrases, but for the stop words, whose codes are exact.
@@ -27,23 +27,32 @@ type provenWord struct {
 	forms []code
 }
 
-// NewProof learns the words of a query's phrases, of which a shard has only hashes, from a chunk whose text has them all.
+// NewProof learns the words of a query's phrases, of which a shard has only hashes, from a chunk that has them all.
 // It returns nil for any other chunk, and if some word's forms can't be looked up.
 func (q *Query) NewProof(r *Reader) *Proof {
-	p, t := &Proof{}, &r.ofText
+	p := &Proof{}
 	for _, phrase := range q.phrases {
 		if len(phrase.wording) == 0 {
 			return nil
 		}
 		p.phrases = append(p.phrases, phrase.wording)
 		for _, exact := range phrase.exact {
-			at := slices.IndexFunc(t.words, func(w word) bool { return w.exact == exact })
-			if at < 0 || !p.add(&t.words[at], t.text) {
+			if w, text := r.findExact(exact); w == nil || !p.add(w, text) {
 				return nil
 			}
 		}
 	}
 	return p
+}
+
+// findExact returns a word of the chunk by its hash, and the text that it is in, or nil.
+func (r *Reader) findExact(exact uint64) (_ *word, text string) {
+	for t := range r.texts {
+		if at := slices.IndexFunc(t.words, func(w word) bool { return w.exact == exact }); at >= 0 {
+			return &t.words[at], t.text
+		}
+	}
+	return nil, ""
 }
 
 // add reports false for a word whose stem is one letter.
@@ -112,20 +121,34 @@ func (p *Proof) Enter(formsOf func(*Word) []Word) bool {
 
 // Proves reports whether a chunk of the current index surely has the phrases.
 func (p *Proof) Proves(w Wording, postingOf func(Term) Posting) bool {
-	_, text, _ := bytes.Cut(w, []byte{0})
+	label, text, _ := bytes.Cut(w, []byte{0})
 	if bytes.IndexByte(text, 0) >= 0 { // a second reading adds to the postings
+		return false
+	}
+	inLabel := func(w *provenWord) int {
+		if len(w.groups) > 0 && postingOf(w.Term).InLabel() { // a number may be there as an identifier, which no wording has
+			return 1
+		}
+		return 0
+	}
+	return p.provesIn(text, func(w *provenWord) int { return postingOf(w.Term).leastTimes() }) || p.provesIn(label, inLabel)
+}
+
+// provesIn is Proves for the text, or the title and the names, given how often those have each word's term at the least.
+func (p *Proof) provesIn(w Wording, leastTimes func(*provenWord) int) bool {
+	if slices.ContainsFunc(p.phrases, func(phrase Wording) bool { return w.count(phrase) == 0 }) {
 		return false
 	}
 	for i := range p.words {
 		alike := 0
 		for _, form := range p.words[i].forms {
-			alike += Wording(text).count(bytes.TrimRight([]byte{form.stem, form.form}, "\x00"))
+			alike += w.count(bytes.TrimRight([]byte{form.stem, form.form}, "\x00"))
 		}
-		if alike > postingOf(p.words[i].Term).leastTimes() {
+		if alike > leastTimes(&p.words[i]) {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(p.phrases, func(phrase Wording) bool { return Wording(text).count(phrase) == 0 })
+	return true
 }
 
 // count returns how often some codes stand in a wording as whole words.

@@ -43,7 +43,8 @@ func TestAProofIsNeverMisledByAWording(t *testing.T) {
 			for range 2 + random.IntN(1+random.IntN(40)) {
 				text = append(text, pool[random.IntN(len(pool))])
 			}
-			r.Read(pool[random.IntN(len(pool))], strings.Join(text, " "))
+			inTitle := random.IntN(min(5, len(text)))
+			r.Read(strings.Join(text[:inTitle], " "), strings.Join(text[inTitle:], " "))
 			wording := r.AppendWording(nil)
 			if proof.Proves(wording, func(term Term) Posting { return r.tally(term).Posting() }) {
 				proven++
