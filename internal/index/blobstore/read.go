@@ -4,9 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"runtime/debug"
+	"slices"
+	"sync"
 
 	"larkmoor.example/picket/internal/schema/content"
 )
+
+// usualBlob is a size that few blobs pass. Sweeps and scrubs read those into blobBuffers, since they keep none of them.
+const usualBlob = 512 << 10
+
+var blobBuffers = sync.Pool{New: func() any { return new([usualBlob]byte) }}
 
 // acquire returns the blob's file with its readers lock held, or nil.
 func (d *Store) acquire(slot Slot) (*file, place) {
@@ -22,8 +29,11 @@ func (d *Store) acquire(slot Slot) (*file, place) {
 }
 
 // Read returns a checked copy of a blob.
-func (d *Store) Read(slot Slot) (content.Blob, error) {
-	raw, at, err := d.readRaw(slot)
+func (d *Store) Read(slot Slot) (content.Blob, error) { return d.readInto(nil, slot) }
+
+// readInto is Read, and uses a buffer if that is large enough.
+func (d *Store) readInto(buffer []byte, slot Slot) (content.Blob, error) {
+	raw, at, err := d.readRaw(buffer, slot)
 	if errors.Is(err, ErrAbsent) {
 		return nil, err
 	}
@@ -36,13 +46,13 @@ func (d *Store) Read(slot Slot) (content.Blob, error) {
 	return nil, content.ErrDamaged
 }
 
-func (d *Store) readRaw(slot Slot) ([]byte, place, error) {
+func (d *Store) readRaw(buffer []byte, slot Slot) ([]byte, place, error) {
 	f, at := d.acquire(slot)
 	if f == nil {
 		return nil, at, ErrAbsent
 	}
 	defer f.readers.RUnlock()
-	raw := make([]byte, at.size)
+	raw := slices.Grow(buffer[:0], int(at.size))[:at.size:at.size]
 	_, err := f.ReadAt(raw, int64(at.offset))
 	return raw, at, err
 }
@@ -102,7 +112,9 @@ func (d *Store) markDamaged(slot Slot, at place) {
 // Name returns the id of a blob's document. Its error is content.ErrDamaged if
 // the id is damaged too, which leaves no chunk of the blob readable.
 func (d *Store) Name(slot Slot) (string, error) {
-	raw, _, err := d.readRaw(slot)
+	buffer := blobBuffers.Get().(*[usualBlob]byte)
+	defer blobBuffers.Put(buffer)
+	raw, _, err := d.readRaw(buffer[:], slot)
 	if err != nil {
 		return "", err
 	}

@@ -61,7 +61,7 @@ func (d *Store) compact(ctx context.Context, f *file, live []item) error {
 	m := mover{writer: &d.writer}
 	for _, it := range live {
 		// Damage moves as it is. What can't be read keeps the file until it is replaced.
-		switch raw, at, err := d.readRaw(it.Slot); {
+		switch raw, at, err := d.readRaw(nil, it.Slot); {
 		case at != it.place:
 		case err != nil:
 			d.markDamaged(it.Slot, at)
@@ -171,10 +171,11 @@ func (d *Store) itemsOf(files ...*file) map[uint32][]item {
 // Scrub reads every blob, so that Options.Damaged hears of damage while other
 // copies are still sound. It calls pause after each 4 MiB, and stops if that fails.
 func (d *Store) Scrub(pause func() error) error {
-	size := 0
+	size, buffer := 0, blobBuffers.Get().(*[usualBlob]byte)
+	defer blobBuffers.Put(buffer)
 	for _, items := range d.itemsOf(d.allFiles()...) {
 		for _, it := range items {
-			_, _ = d.Read(it.Slot) // it reports damage itself
+			_, _ = d.readInto(buffer[:], it.Slot) // it reports damage itself
 			for size += int(it.size); size >= 4<<20; size -= 4 << 20 {
 				if err := pause(); err != nil {
 					return err

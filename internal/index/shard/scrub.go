@@ -47,10 +47,10 @@ func (s *Shard) scrub(ctx context.Context, suffix string, alarm <-chan struct{})
 		case <-time.After(rest):
 		}
 		duty := clock.DutyCycle{RestFactor: scrubRestFactor, LongestRest: time.Second}
-		if suffix == wordsSuffix && s.areWordsCopied() {
-			duty.RestFactor = copiedRestFactor
-		}
 		s.scrubOnce(suffix, func() {
+			if duty.RestFactor = scrubRestFactor; suffix == wordsSuffix && s.areWordsCopied() { // a pass takes many minutes
+				duty.RestFactor = copiedRestFactor
+			}
 			if !alarmed && len(alarm) == 0 {
 				duty.Rest(ctx)
 			}
