@@ -135,6 +135,7 @@ func (s *Search) fetchPassages(wanted []*Candidate) call {
 		return s.open(wanted[i], item)
 	}
 	c := fetchCall(from.shard, via, req, take, func(int) { from.largeText = true })
+	c.byWords = s.isByWords()
 	c.urgent = s.share.passages > 0 // otherwise fetches are so many that they share the searches' writes
 	return c
 }

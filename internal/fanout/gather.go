@@ -42,6 +42,8 @@ type call struct {
 	// urgent says that it leaves at once, and not with the outbox's next send. It is for a search's later rounds:
 	// few searches need one, and those are the slowest already.
 	urgent bool
+	// byWords says that its search is by words, and so has several rounds.
+	byWords bool
 	// need is the pair that the replica should have reached.
 	need token.Pair
 	// accept takes a reply, or returns why another replica must be asked.
@@ -124,6 +126,9 @@ func (x *Index) gather(ctx context.Context, caller Caller, calls []call) {
 	defer g.finish()
 	for i := range calls {
 		g.start(&calls[i])
+	}
+	if len(calls) > 0 && calls[0].byWords {
+		x.outbox.shorten(time.Duration(x.shardCount.Load()) * gapPerShard)
 	}
 	hedgeAfter, firstReview := leastHedge, leastHedge
 	if len(calls) > 1 { // until half have answered, a call is moved only from a silent replica

@@ -41,6 +41,8 @@ type Index struct {
 	usage    usage
 	textCost textCost
 	self     wakefulness
+	// shardCount is how many shards were last probed.
+	shardCount atomic.Int32
 	// due is nil unless WatchLag has been called.
 	due atomic.Pointer[dueReading]
 
@@ -88,6 +90,7 @@ func (x *Index) probe(turn int) (shards []*shard) {
 		s.probe(turn)
 		shards = append(shards, s)
 	}
+	x.shardCount.Store(int32(len(shards)))
 	return shards
 }
 

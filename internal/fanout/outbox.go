@@ -14,6 +14,9 @@ import (
 const (
 	gapPerCall = 150 * time.Microsecond
 	longestGap = 6 * time.Millisecond
+	// A search by words has several rounds, and waits for a gap in each. So its gap is at most gapPerShard for each shard,
+	// which bounds the writes that it causes a second alike in a cluster of any size.
+	gapPerShard = 300 * time.Microsecond
 )
 
 // An outbox sends the calls of searches. A write costs both ends far more than its bytes do, so searches that
@@ -28,6 +31,9 @@ type outbox struct {
 	// sending says that some goroutine, or a timer, will send the waiting.
 	sending  bool
 	lastSent time.Time
+	timer    *time.Timer
+	// shortened is how much less than longestGap the present gap may be.
+	shortened time.Duration
 }
 
 // An unsent is a call that has been queued on a route's connection.
@@ -55,6 +61,18 @@ func (o *outbox) add(r *route, c transport.Call) {
 	o.waiting = append(o.waiting, unsent{r, c})
 }
 
+// shorten bounds the present gap. A send must follow.
+func (o *outbox) shorten(longest time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if longestGap-longest <= o.shortened {
+		return
+	}
+	if o.shortened = longestGap - longest; o.timer != nil && o.timer.Stop() {
+		o.sending = false
+	}
+}
+
 // send sends what is waiting, or leaves it to the goroutine that is sending already.
 func (o *outbox) send() {
 	o.mu.Lock()
@@ -74,16 +92,16 @@ func (o *outbox) keepSending() {
 
 // sendWaiting is for the sender, who stays so if it reports that more calls have come.
 func (o *outbox) sendWaiting() (more bool) {
-	gap := min(o.gap.Get(), longestGap)
 	o.mu.Lock()
+	gap := min(o.gap.Get(), longestGap-o.shortened)
 	batch := o.waiting
 	if len(batch) > 0 {
 		if wait := gap - time.Since(o.lastSent); wait > 0 {
+			o.timer = time.AfterFunc(wait, o.keepSending)
 			o.mu.Unlock()
-			time.AfterFunc(wait, o.keepSending)
 			return false
 		}
-		o.waiting, o.lastSent = make([]unsent, 0, len(batch)), time.Now()
+		o.waiting, o.lastSent, o.shortened = make([]unsent, 0, len(batch)), time.Now(), 0
 	}
 	o.mu.Unlock()
 	for _, u := range batch {

@@ -86,3 +86,25 @@ func TestAReplicaIsNotSilentAboutACallThatHasNotLeft(t *testing.T) {
 	s.countSilence(true)
 	require.EqualValues(t, 1, r.silence.ticks.Load())
 }
+
+func TestAGapIsShortenedForOneSendOnly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var o outbox
+		o.gap.Set(longestGap)
+		began, sent := time.Now(), make(chan time.Duration, 4)
+		call := func(longest time.Duration) {
+			o.add(&route{}, flushFunc(func() { sent <- time.Since(began) }))
+			o.shorten(longest)
+			o.send()
+		}
+		for _, longest := range []time.Duration{longestGap, longestGap, time.Millisecond, time.Hour} {
+			call(longest)
+		}
+		require.Zero(t, <-sent)
+		for range 3 {
+			require.Equal(t, time.Millisecond, <-sent)
+		}
+		call(time.Hour)
+		require.Equal(t, time.Millisecond+longestGap, <-sent)
+	})
+}

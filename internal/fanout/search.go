@@ -156,7 +156,14 @@ func (s *Search) call(from *source, body []byte, ask int, minScore float32) call
 		}
 		return nil
 	}
-	return call{shard: from.shard, via: s.via, method: wire.MethodSearch, body: body, covers: covers, need: s.need, accept: accept}
+	return call{
+		shard: from.shard, via: s.via, method: wire.MethodSearch, body: body, covers: covers,
+		byWords: s.isByWords(), need: s.need, accept: accept,
+	}
+}
+
+func (s *Search) isByWords() bool {
+	return s.query.GetKeywords() != nil || len(s.query.GetSampleTerms()) > 0
 }
 
 func (s *Search) readReply(resp, knownCovers []byte) (reply, error) {
