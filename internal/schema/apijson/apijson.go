@@ -24,6 +24,13 @@ type object map[string]jsontext.Value
 
 // Unmarshal reads a message. An unknown field is an error.
 func Unmarshal(data []byte, m proto.Message) error {
+	if unmarshalVectorsApart(data, m) {
+		return nil
+	}
+	return unmarshal(data, m)
+}
+
+func unmarshal(data []byte, m proto.Message) error {
 	err := protojson.Unmarshal(data, m)
 	var members object
 	if err == nil && !hasBareNumbers(m) {
