@@ -16,7 +16,6 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/index/blobstore"
-	"larkmoor.example/picket/internal/index/pages"
 	"larkmoor.example/picket/internal/index/segment/segcopy"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -104,7 +103,6 @@ func Run(ctx context.Context, config Config) error {
 	defer tasks.Wait()
 	defer cancel()
 	n.serveSearches(ctx, &tasks)
-	tasks.Go(func() { keepHeapInHugePages(ctx) })
 	n.serveContent()
 	n.serveSegments()
 	n.Server.Handle(wire.MethodRemains, transport.Handler(n.remains))
@@ -142,16 +140,6 @@ func (n *node) scrub(ctx context.Context) {
 	}
 	for n.blobs.Scrub(pause) == nil && clock.Sleep(ctx, scrubRest) {
 		continue
-	}
-}
-
-// keepHeapInHugePages spares searches most of their page walks. Rules, catalogs and slots lie all over a heap of
-// about a gigabyte, and a search reads a few hundred lines of it, nearly all cold.
-func keepHeapInHugePages(ctx context.Context) {
-	const interval, restFactor = time.Minute, 30
-	for clock.Sleep(ctx, interval) {
-		duty := clock.DutyCycle{RestFactor: restFactor, LongestRest: 5 * time.Second}
-		pages.CollapseHeap(func() bool { return duty.Rest(ctx) })
 	}
 }
 

@@ -167,6 +167,9 @@ func runAs(ctx context.Context, dir, data, name string, listen Listen, join []st
 	if self.Role == cluster.Index {
 		relaxTimers()
 	}
+	if self.Role == cluster.Index || self.Role == cluster.Gateway {
+		go keepHeapInHugePages(ctx)
+	}
 	if os.Getenv("GOGC") == "" {
 		go paceCollector(ctx, self.Role)
 	}
