@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
@@ -61,6 +62,7 @@ type node struct {
 	// segmentPeers are the connections for copying segments, and exchange is nil until a shard is open.
 	segmentPeers *transport.Peers
 	exchange     atomic.Pointer[segcopy.Exchange]
+	refill       *rate.Limiter
 	// view is never nil.
 	view atomic.Pointer[view]
 	// progressWanted rings when a caller waits for revisions that the node lacks.
@@ -89,6 +91,7 @@ func Run(ctx context.Context, config Config) error {
 	n.segmentPeers = transport.NewPeers(config.Dial)
 	defer n.segmentPeers.Close()
 	n.waitingForDisk = semaphore.NewWeighted(diskWaits)
+	n.refill = newRefillLimiter()
 	n.setView(&view{problem: "starting"})
 	var err error
 	n.blobs, err = blobstore.Open(filepath.Join(n.Node.DataDir, "content"), blobstore.Options{Damaged: n.damaged, Log: n.Log})

@@ -58,6 +58,7 @@ func (r *replica) copyFrom(peer string, slots []*wire.Slot, tag blobstore.Tag, t
 		}
 		r.metrics.fetched.Add(float64(len(blobs)))
 		r.arrive(copied)
+		r.paceRefill(r.ctx, resp.SizeVT())
 		slots = slots[len(resp.Items):]
 	}
 }

@@ -41,6 +41,7 @@ func (n *node) shardPeers() (names []string) {
 func (n *node) callForSegments(ctx context.Context, peer string, m wire.Method, req []byte) ([]byte, error) {
 	var resp rawMessage
 	err := n.segmentPeers.To(peer).Call(ctx, m, new(rawMessage(req)), &resp)
+	n.paceRefill(ctx, len(resp))
 	return resp, err
 }
 
