@@ -215,9 +215,14 @@ func TestASpareDoesNotTestifyForAGatewayBeforeItHasSeenTheStores(t *testing.T) {
 		return config.Replaced(config.ByRole(cluster.Gateway)[1], config.Spares[0]).Save()
 	}))
 	d.run("permissions-0", "spare-0")
-	d.awaitStatus("taking over from its predecessor")
-	said := picketFails(t, "not every node", "status", "--dir", d.Dir, "--wait", "5s")
-	require.Contains(t, said, "waiting to hear from gateway-1")
+	rig.Eventually(t, "the spare has the place", func() bool {
+		said, err := rig.Run(t, "status", "--dir", d.Dir)
+		return err == nil || strings.Contains(said, "taking over from its predecessor")
+	})
+	said, err := rig.Run(t, "status", "--dir", d.Dir, "--wait", "5s")
+	require.Contains(t, said, "waiting to hear from gateway-1", "the hearing did not wait")
+	require.Contains(t, said, "taking over from its predecessor")
+	require.ErrorContains(t, err, "not every node")
 }
 
 func TestCommandsNeedNoCopyingAndAStaleDirectoryUndoesNothing(t *testing.T) {

@@ -51,8 +51,9 @@ The design asked for logged changes with new ids. I kept fixed names and ids: a 
 So new ids would add a second mechanism and remove neither. The replacement is safe for the reason that a move is: the new incarnation serves only once every majority includes a peer that knows it, and
 that peer never again agrees with the old one (`replaced-replicas.md`). The simulation and `picket chaos` already replace and wake replicas, and the simulation has `any-life-counts` planted in that rule.
 
-What stays is ugly. `forgetProgress` calls `ApplyConfChange` twice without a log entry, to reset a follower's progress, and the election timer uses the deprecated `TickQuiesced`. Both serve
-restarts on old disks, so new ids would remove neither. What is lost: a store's size still can't change, and a living replica is replaced without a learner, so the group is one short while the spare catches up.
+Two irregular uses of Raft served restarts on old disks, so new ids would have removed neither. One is gone: the deprecated `TickQuiesced` only ran out a silent leader's lease, which is what `ForgetLeader` is for.
+`forgetProgress` still calls `ApplyConfChange` twice without a log entry, to reset a follower's progress. A logged removal and addition can't replace that, since the old progress would count towards
+the commit of the removal itself. A new election would, at the price of one for each restart of a follower. What is lost: a store's size still can't change, and a living replica is replaced without a learner, so the group is one short while the spare catches up.
 
 ## Checks
 

@@ -37,10 +37,19 @@ Each was reproduced with real processes, and has a test in `e2e/repair_losses_te
 | --- | --- | --- |
 | All but a dead gateway went back to a clean stop | It was replaced, and refused on its return. A revoked document was served for good, and `status` passed | The third check above |
 | All nodes went back to before a repair, while the spare that had become a gateway ran on | The stores refused its polls, and served a revoked document until a command told them of the repair | A spare's poll is still refused, but what it names is judged first, even if the spare is not listed. Believing its membership would let an index node lie, and a hearing that waited for spares would wait for any dead one |
-| Two gateways died, and one had the second copy of the other's trail | That one was replaced, so the last copy could not return | While a trail is missing, no node is given up that is as far from its gateway as copies are kept. Holding up all nodes would let one old gap stop a zone's repair. Voters are spread again only while every gateway is sound. Trails of removed gateways are not looked for |
+| Two gateways died, and one had the second copy of the other's trail | That one was replaced, so the last copy could not return | While a trail is missing, no node is given up that is as far from its gateway as copies are kept. Holding up all nodes would let one old gap stop a zone's repair. Voters are spread again only while every gateway is sound |
 | A purge followed a repair | The receipt said "Erased from: index-0-0", and the old disk of that name had the text | It names the places that index nodes have left |
 | `repair_after` was edited to an hour on every host | `picket settings` showed that, and the controller acted after the recorded 3 s | The controller goes by its host's file, as other settings do |
 | `picket chaos` repaired a node behind its proxies | The proxy's port was recorded as used. Later spares got ephemeral ports, and one could not listen | It is left out. The vacated place still has the address by which the controller knew the node |
+
+## Two later finds
+
+**A spare that was a gateway lost its disk in a restart.** The mark that it had fenced both stores was a file on that disk. So it waited for the stores, which waited for it. The mark is now in the membership,
+where the spare publishes it before it serves. The controller could have recorded it, but a second later, and a restart in that second would still hang.
+
+**Removed gateways' trails** are surveyed too. Nothing says where such a trail was, so the plain rule is to replace no silent node while one is missing. But `gateway remove --lost` may leave a gap for
+as long as history is kept, and that would turn repair off for months. The two copies are kept far apart, so a node now waits only if another silent node is that far from it. One zone's loss never waits.
+What remains: a trail that has one copy, in the seconds before it is copied again, isn't protected.
 
 ## What failed
 
@@ -59,7 +68,11 @@ Each was reproduced with real processes, and has a test in `e2e/repair_losses_te
 | `repairs-minority`; `repairs-together`; `unchecked-decision` | seed 0 | a lost write; a second empty disk; an undone replacement |
 | `forgets-trail`; `forgets-witness`; `seals-on-index-host` | seeds 1; 4; 5 | a lost trail; a witness given up in a hearing; the secret on an index host |
 | `replaced-admitted` | `internal/cluster` | two certificates stand for one name |
-| `early-testimony` | `TestASpareDoesNotTestifyForAGatewayBeforeItHasSeenTheStores`, run with that build | the hearing doesn't wait |
+| `early-testimony` | `e2e/planted_test.go` | the hearing doesn't wait |
+
+The simulation runs the real controller on every replica that believes that it leads, under all its other faults. Its decisions take effect after a delay, and it isn't told when a store lacks a majority.
+Only stores' replicas are replaced there. `picket chaos` freezes the node or cuts it off one way, and half of the time freezes the controller near its decision, so that a second one is elected.
+`e2e/repair_overlap_test.go` repairs beside a minority, a legal hold, a restore, a new shard and a second host with the spare's bundle. None of those five found a fault.
 
 With real processes: 19 nodes and 8 spares on 4 cores of a machine with a load of 80, 300,000 chunks, 200 searches and 70 changes a second, `repair_after` 5 s, and a zone of 7 nodes lost.
 The runs with and without repair alternated. No search failed, and `picket bench` found no wrong answer in any.

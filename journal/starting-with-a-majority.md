@@ -12,7 +12,7 @@ with replicas and witnesses. A model check showed that **neither is safe as it w
 | --- | --- | --- | --- |
 | The note | a crashed replica join with 1 of 2 peers, or 2 of 4 | `one-crash-after-zone-loss-stops-store` | under 1 s |
 | The replica's seal | a cleanly stopped replica join with 3 of 4 peers | `clean-restart-waits-for-dead-store-replica` | 3 s |
-| The store's seal | a hearing end without a minority of the gateways | `clean-restart-waits-for-dead-gateway` | 4 s |
+| The store's seal, confirmed by notes | a hearing end without a minority of the gateways | `clean-restart-waits-for-dead-gateway` | 4 s |
 
 ## What is assumed
 
@@ -20,9 +20,8 @@ with replicas and witnesses. A model check showed that **neither is safe as it w
    of over a second between the wall clock and the monotonic one, which a restored machine shows once its clock is set. That is a sign, not a proof: the process may start before the clock is set.
    No generation number of the hypervisor is read, since I found none that a process could read.
 2. **One replica's disk is bad at a time,** for no write to be lost. That is promise 6 as it was. With more, a loss is noticed as in 3.
-3. **A store that starts on the disks of one clean stop has lost nothing, if no witness that answers within 3 s has seen anything later,** and those that answer and remember anything are
-   a majority of the gateways, of the other store and of each shard. Any later run had such majorities sync a later point first. So a loss goes unseen only if the store and every node that is up are back at that stop,
-   and at least one of each group has truly gone back. The first other witness to return puts the store on hold. If the later run began with a hold, it has no such syncs, and rests on what the witnesses polled until its release.
+3. **A store that starts on the disks of one clean stop has lost nothing, if most replicas' notes name the incarnations that sealed them.** Any later run from those directories had a majority,
+   and so changed one of those notes. A run from copies, on other machines, leaves the notes alone. The witnesses catch that, unless a majority of each group has gone back too.
 
 ## The rules
 
@@ -35,7 +34,7 @@ The roster is synced before the answer. That is the durable breaking: each peer 
 2. Only a replica that has joined writes it: on joining, and before any message that follows a change. It is one `pwrite` to a tmpfs.
 3. A starting replica may join if its disk has all that the note names, and **enough peers to make a majority with it vouch for the note's incarnation**.
 4. It has then forgotten nothing. So it keeps the note's minimum log in place of its peers' logs, and asks for no hearing.
-5. A clean stop deletes the note before it saves the proof that peers hold in memory. If it leaves no such proof the note stays, and counts only when a majority is behind, which brings a hearing.
+5. A clean stop cuts the note down to its incarnation before it saves the proof that peers hold in memory. If it leaves no such proof the note stays, and counts only when a majority is behind, which brings a hearing.
 
 The model spent the vote; the code compares it with the disk's. The in-memory proof stays, since nothing else covers the reboot of one replica while another is down.
 
@@ -50,7 +49,7 @@ Any incarnation that has joined since is on the rosters of at least 2 of the 4 p
 ### The store's seal
 
 1. A replica that was serving, with no hearing due, adds two digests to its seal: of its roster, and of the list of witnesses with the term of the last hearing.
-2. The store is sealed if the running incarnations of 4 of 5 replicas, or of all of 3, started on equal digests, and the second digest is still true.
+2. The store is sealed if the running incarnations of 4 of 5 replicas, or of all of 3, started on equal digests, the second digest is still true, and the notes of a majority confirm their seals.
 3. Its hearing then needs only a majority of the gateways, of the other store and of each shard. A witness that has seen nothing doesn't count. A point that the log lacks means a fork, as before.
 4. **Every** hearing breaks the seal before it logs `Heard`. Once all testimony has been found in the log, each witness that answered is told to take a committed point of the new term in place of
    the one that it named, and to sync. Majorities must, with no time limit. With two gateways a majority is both, so none of this happens.
@@ -70,11 +69,37 @@ thing. **So rules 1 and 2, and the note's rules 4 and 5, rest on argument and on
 | The same, with the witnesses' word | A rejoins C by C's proof, with no hearing, so no witness need have synced anything but the gateway that acknowledged, which may be absent. With every gateway heard it could be done, by a hearing *before* joining. That isn't built |
 | One more power cut after a zone's loss | The note is gone, and nothing tells the disk from an older one |
 | A dead gateway after a power cut | It may be a lost write's only witness |
+| A dead gateway after a clean stop and a reboot of most replicas | The same: see below |
+
+## Closing the return to a clean stop
+
+The store's seal first rested on disks alone, and promise 10 had a further exception. With every node that was up set back to one clean stop, and the only gateway that knew better dead,
+a revoked document was served. The model's *sealed image*, below, seemed to show that this can't be told from an honest restart with a dead gateway.
+
+That argument counts only data directories. The two runs have the same disks and the same dead gateway, but in one of them a majority of the replicas has joined since, and each wrote its note.
+The old code even had the evidence, and threw it away: a note that didn't match the disk counted as no note.
+
+| option | the honest restart | the return | the return, after a reboot |
+| --- | --- | --- | --- |
+| Disks alone, as before | serves | **leaks** | **leaks** |
+| A note of another incarnation voids the seal | serves | waits | **leaks** |
+| A mark on disk outside the data directory | serves | waits | **leaks** if the whole volume is restored |
+| Inode numbers or birth times of the files | serves | waits, if files were copied | **leaks** with a snapshot of blocks |
+| A limit on the time since the stop | serves, if quick | **leaks**, if quick | the same |
+| **A majority's notes must confirm the seal** | serves in 5 s | waits | waits |
+
+Only the first and last were built. The cost is that an honest restart with a dead gateway waits for an operator once most replicas have rebooted. No rule can do better: after a reboot onto restored volumes,
+every bit that the living machines have is the same in both runs, so they must do the same in both, and one of the two must not serve.
+
+The witnesses' breaking of the seal could now go, for about 100 lines. It stays, because it alone catches a run that kept its notes elsewhere, as one started by hand with another `RUNTIME_DIRECTORY`.
+
+The same reasoning found a second hole. A build of protocol 5 keeps no notes. So a store that crashed, ran that build, and went back to the disks of the crash found its notes true, and asked for no hearing.
+A note now says which protocol was in force, and below 6 it spares a majority no hearing.
 
 ## In the simulation
 
 Random runs now have notes, which reboots erase and old disks don't; zones that are killed, silent, cut off one way or lossy; clean restarts of a whole store with a late replica and a late gateway; and returns to the disks of such a stop.
-Five stories aim at one rule each. A bug is planted in each proof:
+Stories aim at one rule each. A bug is planted in each proof:
 
 | bug | random seeds, of 1,000 | story | the checker says |
 | --- | --- | --- | --- |
@@ -82,8 +107,10 @@ Five stories aim at one rule each. A bug is planted in each proof:
 | `unvouched-seal`: any bare majority will do | seed 209 | a sealed disk returns | two leaders; durability |
 | `unbroken-seal`: no witness syncs | none | a sealed store returns | going back |
 | `sealed-unheard`: a stop during a hearing seals | none | a clean stop follows a loss | going back |
+| `unconfirmed-seal`: disks alone will do | not tried | all that are up return to a stop | going back |
+| `note-before-rollback`: a note of protocol 5 spares the hearing | not tried | an earlier build follows a note | going back |
 
-The last two need a loss that only the absent gateway has seen, and in random runs the others poll four times a second.
+The last four need a loss that only the absent gateway has seen, and in random runs the others poll four times a second.
 
 Seeds 1 to 3,000 pass, with 1,248 stores that went back. My first return to a clean stop failed three seeds with two leaders in a term. Each had put a whole store on disks from before
 it had a history, which founds a new store. The other setbacks already left that out, and this one now does.
@@ -136,6 +163,7 @@ Today's rule survives both. It already fails if the image brings back a *running
 **A sealed image.** Disks are copied during a clean stop, which is when people copy them. Gateways 0 and 1 break the seal, and 1 acknowledges a write. The store and gateway 0 go back, and 1 is down.
 Gateways 0 and 2 see an unbroken seal. Today's hearing would wait for gateway 1. A second group of witnesses means one more disk that must go back, and by counting so does each further one. But if all that answer have, it looks exactly like a clean restart with a dead gateway.
 So serving in that case and promise 10 as it is worded exclude each other. Its exception would have to cover "after a clean stop, the store goes back together with every witness that broke its seal and is heard".
+That conclusion was too strong: it holds only [once the machines have rebooted](#closing-the-return-to-a-clean-stop).
 
 ## Bugs planted in the model
 

@@ -75,7 +75,11 @@ func (r *Replica) tickConsensus() {
 		r.postponeElection()
 		return
 	}
-	r.node.TickQuiesced() // runs out the old leader's lease, and does nothing else
+	if r.ticks-r.leaderSeen >= leaseTicks && r.node.BasicStatus().Lead != raft.None {
+		if r.fail(r.node.ForgetLeader()) { // its lease is over, so other candidates may have this replica's vote
+			return
+		}
+	}
 	if r.ticks < r.standAt {
 		return
 	}
