@@ -11,7 +11,7 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 )
 
-// repairAfter is how long a node must be silent to lose its place. A rig has spares only while it wants a repair.
+// repairAfter is how long a node must be silent to lose its place. Repair is on only while the rig wants one.
 const repairAfter = "3s"
 
 // Repair is the fault in which a spare takes a node's place.
@@ -129,6 +129,8 @@ func (t *turn) repair(n *node) plan {
 		}
 		t.must(t.awaitSuccessors(ctx, before, []*node{n}))
 		undo()
+		// A command that was repeated may have added a second spare, which would take a place during some later fault.
+		t.must(t.picket.Insist(ctx, t.r, nil, "settings", "--repair-after", "never"))
 		former := slices.DeleteFunc(t.formerNodes(), func(old *node) bool { return old.Name != n.Name })
 		each(former, oneOf(t.r, (*node).resume, (*node).reboot))
 		t.hold(t.between(2*time.Second, 4*time.Second))
