@@ -116,7 +116,9 @@ func TestAPhraseIsExactWhereWordingsMislead(t *testing.T) {
 	require.Equal(t, want, ranking(s.search(&pb.SearchRequest{User: "ana", Text: phrase, Limit: 100}, tokens...)))
 	first := s.search(&pb.SearchRequest{User: "ana", Text: phrase})
 	require.Equal(t, want[:10], ranking(first))
-	require.EqualValues(t, 25, s.search(&pb.SearchRequest{User: "ana", Text: phrase, Count: true}).GetTotal())
+	for _, text := range []string{phrase, phrase + " OR w1"} {
+		require.EqualValues(t, 25, s.search(&pb.SearchRequest{User: "ana", Text: text, Count: true}).GetTotal(), text)
+	}
 	require.Equal(t, want[10:20], ranking(s.search(&pb.SearchRequest{User: "ana", Text: phrase, PageToken: first.NextPageToken})))
 	hybrid := s.search(&pb.SearchRequest{User: "ana", Text: phrase, Vector: randomVector(seeded(1)), Limit: 100})
 	require.ElementsMatch(t, each(25, "true%d"), idsFound(hybrid))

@@ -44,3 +44,5 @@ for 15 s with a tenth of the churn, before typos were corrected. It had no viola
 | an auditor's, with a count and two facets | 10 | 27 | **335** |
 
 That worst search counted a common phrase. Postings have only hashes of phrases, so a shard reads one chunk of each document that it lists.
+
+[cheap-counts.md](cheap-counts.md) has what was done about that.

@@ -41,3 +41,4 @@ The cost is time, which was never disguised.
 was found unless the guessed word matched. Searches by words now name only documents for their first two seconds. Without folders at all, one who had lost a large folder would wait 30 s for each search of a cut-off shard.
 
 **What remains.** A sort is `partial` if over 40,000 documents of one shard have a newly withheld value that goes first, and a newly withheld text counts towards the 10,000 that a shard will sort.
+A count is refused if the documents whose newly withheld values meet its filter have over 64 MiB to open.

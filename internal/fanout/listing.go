@@ -62,8 +62,12 @@ func (x *Index) List(ctx context.Context, layout *Layout, query *wire.ShardSearc
 	l := &Listing{Search: x.newSearch(ctx, layout.shards, query, need), numbers: map[FacetValue]uint32{}}
 	l.lists = make([]List, len(l.sources))
 	share := int(query.Limit) / max(1, len(l.lists))
+	asked := share + share/8 + 8
+	if query.Listing.Spelling != "" { // any one chunk will do, and a second may take long to find
+		asked = 1
+	}
 	for i := range l.lists {
-		l.lists[i] = List{source: &l.sources[i], asked: share + share/8 + 8}
+		l.lists[i] = List{source: &l.sources[i], asked: asked}
 		l.lists[i].Repeat()
 	}
 	l.Relist(ctx)

@@ -47,6 +47,8 @@ type Facts struct {
 	Doubted []Run
 	// Hopeful says that the caller's caller reads each row that it is given, so a likely match may pass for a sure one.
 	Hopeful bool
+	// Proves is asked otherwise whether a row that has been offered surely has a phrase.
+	Proves func(phrase *keyword.Condition, row uint32) bool
 	// NoteWording is told of each row whose wording is read.
 	NoteWording func(row uint32)
 }
@@ -255,7 +257,13 @@ func (v *Sieve) keepPhrase(c *keyword.Condition, masks []uint64, by standard) {
 	case v.Hopeful:
 		v.keepByWording(c, masks, keyword.Likely)
 	default:
-		clear(masks)
+		for i, group := range v.groups {
+			for rest := masks[i]; rest != 0; rest &= rest - 1 {
+				if !v.Proves(c, group*groupRows+uint32(bits.TrailingZeros64(rest))) {
+					masks[i] &^= rest & -rest
+				}
+			}
+		}
 	}
 }
 

@@ -58,6 +58,8 @@ type wordSearch struct {
 	effort   *inverted.Effort
 	// isWanted, if it is set, spares a query with operators the work of making sure of a row that would be passed over.
 	isWanted func(row uint32, points keyword.Points) bool
+	// proofs is nil unless the search is a listing.
+	proofs phraseProofs
 }
 
 // searchWords is SearchInTurns for a request with keywords, once the searcher has started.

@@ -33,13 +33,12 @@ func (d *listed) hit() Hit { return Hit{Key: d.Key, Chunk: d.row - d.part.RowsOf
 type lister struct {
 	wordSearch
 	// done says that no more rows are wanted.
-	done  bool
-	proof phraseProof
+	done bool
 }
 
 // List answers a request that has a Listing. If it is told that it is no longer wanted, it stops, and its list is of no use.
 func (s *Shard) List(req *wire.ShardSearchRequest, turn Turn, read ReadValues) *wire.Listing {
-	out, l := &wire.Listing{}, &lister{}
+	out, l := &wire.Listing{}, &lister{wordSearch: wordSearch{proofs: phraseProofs{}}}
 	if req.Keywords != nil {
 		if l.scorer = keyword.DecodeScorer(req.Keywords.Query); l.scorer == nil {
 			return out

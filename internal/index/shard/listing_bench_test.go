@@ -43,7 +43,7 @@ func BenchmarkSearchBox(b *testing.B) {
 		{"spelling", func(t *typedSearch) bool {
 			word := strings.ToLower(strings.Fields(t.Text)[0]) + "ed"
 			form := keyword.Parse(`"` + word + `"`)
-			t.req.Limit, t.req.Listing, t.req.Keywords.Query = 8, &wire.ListingRequest{Spelling: word}, form.Encode(form.Weigh(nil))
+			t.req.Limit, t.req.Listing, t.req.Keywords.Query = 1, &wire.ListingRequest{Spelling: word}, form.Encode(form.Weigh(nil))
 			return t.Kind == larkmoor.FewWords
 		}},
 	} {

@@ -7,7 +7,13 @@ import (
 	"larkmoor.example/picket/internal/text/keyword"
 )
 
-// phraseProof is what a lister has learnt of its phrases. It is zero until some row has been read.
+// The gateway reads no document that it only counts, and a wording has only hashes. So a listing must make sure of each
+// phrase itself. It reads the first row that has one, learns a keyword.Proof from that, and then reads only the rows that
+// the proof leaves in doubt.
+
+// phraseProofs has those of one listing by the phrase's condition, which is nil for all the phrases of a plain query.
+type phraseProofs map[*keyword.Condition]*phraseProof
+
 type phraseProof struct {
 	*keyword.Proof
 	// entered is the part that it was last readied for, and applies says whether it is of use there.
@@ -15,34 +21,60 @@ type phraseProof struct {
 	applies bool
 }
 
-// confirmPhrases makes sure that a row has them, since its wording has only hashes, and the gateway reads no document that
-// it only counts. It reads the row's text unless the index proves as much.
-func (l *lister) confirmPhrases(row uint32) (has bool) {
-	if !l.scorer.HasPhrases() {
-		return true
+// learn does nothing if the proofs are nil.
+func (all phraseProofs) learn(q *keyword.Query, r *keyword.Reader) {
+	if all == nil {
+		return
 	}
-	p := &l.proof
-	if p.Proof != nil && p.entered != l.part {
-		p.entered, p.applies = l.part, l.postings.Enter(p.Proof)
-	}
-	if p.applies && l.postings.Proves(p.Proof, row) {
-		return true
-	}
-	l.effort.Spend(readingEffort + 2*l.readRow(row, func(r *keyword.Reader) {
-		if has = l.scorer.PhrasesIn(r); has && p.Proof == nil {
-			p.Proof = l.scorer.NewProof(r)
+	for c, phrases := range q.SoughtPhrases {
+		if all[c] != nil {
+			continue
 		}
-	}))
-	return has
+		if p := phrases.NewProof(r); p != nil {
+			all[c] = &phraseProof{Proof: p}
+		}
+	}
 }
 
-// planSpelling is planRows for a request that wants one chunk with a word in one form. Most forms that a typo suggests are
-// no words, and to find that out would take the wording of every row with their stem. The vocabulary tells at once.
+// proves reports whether a row that is being collected surely has a phrase.
+func (w wordSearch) proves(phrase *keyword.Condition, row uint32) bool {
+	p := w.proofs[phrase]
+	if p == nil {
+		return false
+	}
+	if p.entered != w.part {
+		p.entered, p.applies = w.part, w.postings.Enter(p.Proof)
+	}
+	return p.applies && w.postings.Proves(p.Proof, row)
+}
+
+func (l *lister) confirmPhrases(row uint32) bool {
+	if !l.scorer.HasPhrases() || l.proves(nil, row) {
+		return true
+	}
+	_, matches := l.scoreText(row)
+	return matches
+}
+
+// planSpelling is planRows for a request that wants a chunk with a word in one form. Most forms that a typo suggests are
+// rare or no words, and to find that out would take the wording of every row with their stem. The vocabulary tells at
+// once, and names a row with the form, which will do if the user may see it.
 func (l *lister) planSpelling(w *keyword.Word) []sets.Run {
+	if l.part.segment.words().isOutdated() {
+		return l.planWords()
+	}
 	x := l.part.segment.words().acquire()
 	defer x.Release()
-	if !l.part.segment.words().isOutdated() && !slices.ContainsFunc(x.FormsOf(w), func(form keyword.Word) bool { return form.Compare(w) == 0 }) {
+	forms := x.FormsOf(w)
+	at := slices.IndexFunc(forms, func(form keyword.Word) bool { return form.Compare(w) == 0 })
+	if at < 0 {
 		return nil
 	}
-	return l.planWords()
+	runs := l.planWords()
+	if row := forms[at].Row; l.req.Limit == 1 && len(runs) > 0 && l.allows(row) {
+		if _, matches := l.scoreText(row); matches {
+			return []sets.Run{{Start: row, End: row + 1}}
+		}
+	}
+	return runs
 }

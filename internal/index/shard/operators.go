@@ -61,7 +61,7 @@ func (w wordSearch) settle(row uint32) (points keyword.Points, matches bool) {
 func (w wordSearch) newSieve(x *inverted.Index, runs []sets.Run) *inverted.Sieve {
 	return inverted.NewSieve(x, w.scorer.Condition, runs, inverted.Facts{
 		Documents: w.part.Catalog, RowsMeeting: w.rowsWithValue, Doubted: w.rowsToldWithheld(),
-		Hopeful: w.req.Listing == nil && !w.req.Keywords.ReadText, NoteWording: w.noteWording,
+		Hopeful: w.req.Listing == nil && !w.req.Keywords.ReadText, Proves: w.proves, NoteWording: w.noteWording,
 	}, w.effort)
 }
 

@@ -63,7 +63,10 @@ func (q *searcher) readRow(row uint32, use func(*keyword.Reader)) (bytes int) {
 
 // scoreText scores a row of the current part from its text. One that can't be read doesn't match.
 func (w wordSearch) scoreText(row uint32) (points keyword.Points, matches bool) {
-	bytes := w.readRow(row, func(r *keyword.Reader) { points, matches = w.scorer.Score(r) })
+	bytes := w.readRow(row, func(r *keyword.Reader) {
+		points, matches = w.scorer.Score(r)
+		w.proofs.learn(w.scorer.Query, r)
+	})
 	w.effort.Spend(readingEffort + 2*bytes)
 	return points, matches
 }

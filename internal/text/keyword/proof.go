@@ -27,6 +27,19 @@ type provenWord struct {
 	forms []code
 }
 
+// SoughtPhrases yields a plain query that has phrases, with a nil condition. Of a query with a condition, it yields each
+// phrase that may stand anywhere, as a query of its own.
+func (q *Query) SoughtPhrases(yield func(*Condition, *Query) bool) {
+	if q.HasPhrases() && !yield(nil, q) {
+		return
+	}
+	for c, negated := range q.Condition.All() {
+		if c.Test == HasPhrase && !negated && !c.InTitle && !yield(c, &Query{phrases: []phrase{*c.phrase}}) {
+			return
+		}
+	}
+}
+
 // NewProof learns the words of a query's phrases, of which a shard has only hashes, from a chunk that has them all.
 // It returns nil for any other chunk, and if some word's forms can't be looked up.
 func (q *Query) NewProof(r *Reader) *Proof {
