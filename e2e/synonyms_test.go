@@ -46,7 +46,7 @@ func TestSynonyms(t *testing.T) {
 	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 2, Replicas: 1, StoreReplicas: 1, Gateways: 2}})
 	s.put(ofLine("hidden", "aviation", "A secret vehicle"))
 	s.texts("ana", s.share("ana", ofLine("a", "motor", "Vehicles, vehicles"), ofLine("b", "home", "A wall was hit by one of the neighbour's cars"),
-		ofLine("c", "motor", "A third-party claim"), ofLine("d", "home", "The third of the party walls"), doc("e", "A licence"), doc("f", "Lisense"))...)
+		ofLine("c", "motor", "A third-party claim"), ofLine("d", "home", "The third of the party walls"), doc("e", "A licence"), doc("f", "Licenze"))...)
 	run := func(args ...string) (string, error) {
 		return rig.Run(t, append([]string{"synonyms", args[0], "--dir", c.Dir}, args[1:]...)...)
 	}

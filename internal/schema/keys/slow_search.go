@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// SlowSearchKey, in the version store, holds a SlowSearch. Backups leave it out, so a restored cluster logs no query.
+// SlowSearchKey holds a SlowSearch in the version store. Backups leave it out, so a restored cluster logs no query.
 var SlowSearchKey = Control.Key("slow-search 1")
 
 // SlowSearch says which searches the gateways log.

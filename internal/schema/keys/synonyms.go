@@ -1,4 +1,4 @@
 package keys
 
-// SynonymsKey, in the permission store, holds a picket.v1.SynonymList.
+// SynonymsKey holds a picket.v1.SynonymList in the permission store.
 var SynonymsKey = Control.Key("synonyms 1")

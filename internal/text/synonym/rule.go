@@ -17,10 +17,11 @@ import (
 
 const (
 	// MaxRules and MaxBytes bound a cluster's list, which is one record that every change rewrites.
-	MaxRules, MaxBytes = 5000, 256 << 10
-	maxEntries         = 16
-	maxEntryWords      = 8
-	maxEntryBytes      = 100
+	MaxRules      = 5000
+	MaxBytes      = 256 << 10
+	maxEntries    = 16
+	maxEntryWords = 8
+	maxEntryBytes = 100
 )
 
 // A Rule says which words a search takes for one another.

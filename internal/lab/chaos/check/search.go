@@ -97,6 +97,12 @@ func (c *Checker) judgeSearch(e *history.Event, req *picketv1.SearchRequest, res
 	case s.words != nil:
 		s.judgeRanking(results, limit)
 	}
+	s.judgeFullness(results, limit)
+}
+
+// judgeFullness checks that a complete, ranked answer lacks nothing that it owes.
+func (s *search) judgeFullness(results []*picketv1.Result, limit int) {
+	c, e, req := s.Checker, s.event, s.req
 	short := len(results) < limit
 	sampled := s.length > 0 && limit >= recallDepth && !e.ReadBack && req.GetMaxPerDocument() == 0 &&
 		(e.Start.Sub(c.report.start) < recallAllFor || xxhash.Sum64(e.Request)%recallSample == 0)

@@ -4,8 +4,10 @@ package history
 // they are searched for.
 const (
 	// AddedWord and AddedPhrase begin words whose rules have been acknowledged. They find WordFound and PhraseFound.
-	AddedWord, WordFound     = "addedword", "clause"
-	AddedPhrase, PhraseFound = "addedphrase", "clause 2"
+	AddedWord   = "addedword"
+	AddedPhrase = "addedphrase"
+	WordFound   = "clause"
+	PhraseFound = "clause 2"
 	// RemovedWord begins one whose rule's removal has been acknowledged, so it finds nothing.
 	RemovedWord = "removedword"
 )
