@@ -151,6 +151,11 @@ func (c *Client) PutDocuments(ctx context.Context, req *picketv1.PutDocumentsReq
 	return c.documents.PutDocuments(ctx, withRequestID(req))
 }
 
+// PatchDocuments changes documents' metadata, as one step.
+func (c *Client) PatchDocuments(ctx context.Context, req *picketv1.PatchDocumentsRequest) (*picketv1.PatchDocumentsResponse, error) {
+	return c.documents.PatchDocuments(ctx, withRequestID(req))
+}
+
 // RetractDocuments withdraws documents or chunks, as one step.
 func (c *Client) RetractDocuments(ctx context.Context, req *picketv1.RetractDocumentsRequest) (*picketv1.RetractDocumentsResponse, error) {
 	return c.documents.RetractDocuments(ctx, withRequestID(req))

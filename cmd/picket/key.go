@@ -88,7 +88,7 @@ func revokeLostKey(ctx context.Context, service credentials, name string, cause 
 
 func addScopeFlag(cmd *cobra.Command) *[]string {
 	scopes := cmd.Flags().StringSlice("scope", nil,
-		"search, permissions, lift, documents, audit, kept or admin; may be repeated (required)")
+		"search, permissions, lift, documents, audit, kept, watch or admin; may be repeated (required)")
 	requireFlags(cmd, "scope")
 	return scopes
 }

@@ -25,7 +25,7 @@ func rootCommand() *cobra.Command {
 		copyCommand(), gatewayCommand(), spareCommand(), zonesCommand(), settingsCommand(), resetClockCommand(), upgradeCommand(),
 		backupCommand(), archiveCommand(), restoreCommand(), catchUpCommand(), releaseCommand(), acceptLossCommand(),
 		importCommand(), syncCommand(), exportCommand(), liftCommand(), reviewCommand(), searchCommand(), synonymsCommand(), retractCommand(),
-		expireCommand(), holdCommand(), purgeCommand(),
+		patchCommand(), watchCommand(), expireCommand(), holdCommand(), purgeCommand(),
 		grantCommand(), revokeCommand(), suspendCommand(), resumeCommand(), keyCommand(), signInCommand(),
 		rotateCommand(), consoleCommand(), mcpCommand(),
 		auditCommand(), explainCommand(), whoCanCommand(), canSeeCommand(),

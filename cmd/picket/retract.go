@@ -13,11 +13,12 @@ import (
 
 func retractCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "retract --dir DIR DOCUMENT...",
-		Short:   "Withdraw documents, or chunks of one",
-		Long:    "Withdraw documents, or chunks of one. No search that starts after this returns shows them.\nA DOCUMENT is its id, without \"doc:\".",
-		Example: "  picket retract --dir DIR policy-home\n  picket retract --dir DIR policy-home --version 3 --chunks 2,5",
-		Args:    cobra.MinimumNArgs(1),
+		Use:   "retract --dir DIR [DOCUMENT...]",
+		Short: "Withdraw documents, or chunks of one",
+		Long: "Withdraw documents, or chunks of one. No search that starts after this returns shows them.\nA DOCUMENT is its id, without \"doc:\". " +
+			"Instead of ids, give folders, conditions on metadata, or both.",
+		Example: "  picket retract --dir DIR policy-home\n  picket retract --dir DIR policy-home --version 3 --chunks 2,5\n" +
+			"  picket retract --dir DIR --folder claims --where 'closed<2020-01-01' --preview",
 	}
 	target := addClientFlags(cmd)
 	chunks := cmd.Flags().UintSlice("chunks", nil, "withdraw only the chunks at these positions, from 0; needs --version")
@@ -25,8 +26,17 @@ func retractCommand() *cobra.Command {
 	also := cmd.Flags().StringArray("also", nil, "a `document` that a refusal has named, and that should lose the chunks; may be repeated")
 	spare := cmd.Flags().StringArray("spare", nil, "a `document` that no guess should reach; may be repeated")
 	asJSON := cmd.Flags().Bool("json", false, "print the API's response as JSON")
+	selection := addRetractionSelection(cmd)
 	cmd.RunE = func(cmd *cobra.Command, ids []string) error {
 		req := &picketv1.RetractDocumentsRequest{Also: *also, Spare: *spare}
+		switch {
+		case selection.isSet() == (len(ids) > 0):
+			return errors.New("give either documents' ids, or some of --folder, --filter and --where")
+		case selection.isSet():
+			return selection.retract(cmd, target.dial, req, *asJSON)
+		case selection.preview:
+			return errors.New("--preview is for --folder, --filter and --where; nothing was retracted")
+		}
 		for _, id := range ids {
 			req.Retractions = append(req.Retractions, &picketv1.Retraction{DocumentId: id})
 		}
@@ -49,15 +59,19 @@ func retractCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if *asJSON {
-			return display.JSON(cmd.OutOrStdout(), saved)
-		}
-		fmt.Fprintln(cmd.OutOrStdout(), "Retracted. Token:", saved.GetToken())
-		for _, id := range saved.GetOtherDocuments() {
-			fmt.Fprintf(cmd.OutOrStdout(), "The text had moved to %s, and is retracted there too. "+
-				"If that is wrong, import its file with --reinstate.\n", display.Safe(id))
-		}
-		return nil
+		return printRetraction(cmd, saved, *asJSON)
 	}
 	return cmd
+}
+
+func printRetraction(cmd *cobra.Command, saved *picketv1.RetractDocumentsResponse, asJSON bool) error {
+	if asJSON {
+		return display.JSON(cmd.OutOrStdout(), saved)
+	}
+	fmt.Fprintln(cmd.OutOrStdout(), "Retracted. Token:", saved.GetToken())
+	for _, id := range saved.GetOtherDocuments() {
+		fmt.Fprintf(cmd.OutOrStdout(), "The text had moved to %s, and is retracted there too. "+
+			"If that is wrong, import its file with --reinstate.\n", display.Safe(id))
+	}
+	return nil
 }

@@ -27,6 +27,7 @@ import (
 	"larkmoor.example/picket/internal/gateway/adapters/console"
 	"larkmoor.example/picket/internal/gateway/adapters/mcp"
 	"larkmoor.example/picket/internal/gateway/adapters/scim"
+	"larkmoor.example/picket/internal/gateway/audit"
 	"larkmoor.example/picket/internal/gateway/calls"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/lanes"
@@ -106,6 +107,7 @@ func (g *gateway) routes() http.Handler {
 	api(picketv1connect.NewDocumentServiceHandler(g.writes, options))
 	api(picketv1connect.NewTokenServiceHandler(g, options))
 	api(picketv1connect.NewAuditServiceHandler(g.audit, options))
+	api(picketv1connect.NewWatchServiceHandler(audit.NewWatcher(g.audit, g.awaitNewer), options))
 	api(picketv1connect.NewAccessServiceHandler(g.review, options))
 	api(picketv1connect.NewRetentionServiceHandler(g.writes, options))
 	api(picketv1connect.NewSynonymServiceHandler(g.writes, options))

@@ -250,8 +250,15 @@ func (x *ListPermissionsResponse) GetSourceNotes() map[string][]byte {
 }
 
 type ListDocumentsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PageToken     string                 `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Later pages repeat the other fields. With any of those, a page may be empty and not be the last,
+	// and each is judged when it is asked for.
+	PageToken string `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Keeps only the documents below these folders, at any depth. Those that have only a folder's walls count too.
+	Folders []string `protobuf:"bytes,2,rep,name=folders,proto3" json:"folders,omitempty"`
+	// As in SearchRequest. They read each document's content, need the scope admin, and keep no retracted document.
+	Filter        map[string]string     `protobuf:"bytes,3,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Where         map[string]*Condition `protobuf:"bytes,4,rep,name=where,proto3" json:"where,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +298,27 @@ func (x *ListDocumentsRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListDocumentsRequest) GetFolders() []string {
+	if x != nil {
+		return x.Folders
+	}
+	return nil
+}
+
+func (x *ListDocumentsRequest) GetFilter() map[string]string {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *ListDocumentsRequest) GetWhere() map[string]*Condition {
+	if x != nil {
+		return x.Where
+	}
+	return nil
 }
 
 type ListDocumentsResponse struct {
@@ -846,10 +874,20 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\fsource_notes\x18\a \x03(\v23.picket.v1.ListPermissionsResponse.SourceNotesEntryR\vsourceNotes\x1a>\n" +
 	"\x10SourceNotesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"5\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe1\x02\n" +
 	"\x14ListDocumentsRequest\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x01 \x01(\tR\tpageToken\"\x8e\x01\n" +
+	"page_token\x18\x01 \x01(\tR\tpageToken\x12\x18\n" +
+	"\afolders\x18\x02 \x03(\tR\afolders\x12C\n" +
+	"\x06filter\x18\x03 \x03(\v2+.picket.v1.ListDocumentsRequest.FilterEntryR\x06filter\x12@\n" +
+	"\x05where\x18\x04 \x03(\v2*.picket.v1.ListDocumentsRequest.WhereEntryR\x05where\x1a9\n" +
+	"\vFilterEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aN\n" +
+	"\n" +
+	"WhereEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.picket.v1.ConditionR\x05value:\x028\x01\"\x8e\x01\n" +
 	"\x15ListDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
@@ -921,7 +959,7 @@ func file_picket_v1_export_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_export_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_picket_v1_export_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_picket_v1_export_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_picket_v1_export_proto_goTypes = []any{
 	(Origin)(0),                     // 0: picket.v1.Origin
 	(*ListPermissionsRequest)(nil),  // 1: picket.v1.ListPermissionsRequest
@@ -933,35 +971,41 @@ var file_picket_v1_export_proto_goTypes = []any{
 	(*StoredDocument)(nil),          // 7: picket.v1.StoredDocument
 	(*Transfer)(nil),                // 8: picket.v1.Transfer
 	nil,                             // 9: picket.v1.ListPermissionsResponse.SourceNotesEntry
-	(*PermissionChange)(nil),        // 10: picket.v1.PermissionChange
-	(*HeldChange)(nil),              // 11: picket.v1.HeldChange
-	(*timestamppb.Timestamp)(nil),   // 12: google.protobuf.Timestamp
-	(*Document)(nil),                // 13: picket.v1.Document
+	nil,                             // 10: picket.v1.ListDocumentsRequest.FilterEntry
+	nil,                             // 11: picket.v1.ListDocumentsRequest.WhereEntry
+	(*PermissionChange)(nil),        // 12: picket.v1.PermissionChange
+	(*HeldChange)(nil),              // 13: picket.v1.HeldChange
+	(*timestamppb.Timestamp)(nil),   // 14: google.protobuf.Timestamp
+	(*Document)(nil),                // 15: picket.v1.Document
+	(*Condition)(nil),               // 16: picket.v1.Condition
 }
 var file_picket_v1_export_proto_depIdxs = []int32{
-	10, // 0: picket.v1.ListPermissionsResponse.permissions:type_name -> picket.v1.PermissionChange
-	11, // 1: picket.v1.ListPermissionsResponse.held:type_name -> picket.v1.HeldChange
-	10, // 2: picket.v1.ListPermissionsResponse.pinned:type_name -> picket.v1.PermissionChange
+	12, // 0: picket.v1.ListPermissionsResponse.permissions:type_name -> picket.v1.PermissionChange
+	13, // 1: picket.v1.ListPermissionsResponse.held:type_name -> picket.v1.HeldChange
+	12, // 2: picket.v1.ListPermissionsResponse.pinned:type_name -> picket.v1.PermissionChange
 	9,  // 3: picket.v1.ListPermissionsResponse.source_notes:type_name -> picket.v1.ListPermissionsResponse.SourceNotesEntry
-	7,  // 4: picket.v1.ListDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	7,  // 5: picket.v1.FetchDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	12, // 6: picket.v1.StoredDocument.expires_at:type_name -> google.protobuf.Timestamp
-	13, // 7: picket.v1.StoredDocument.content:type_name -> picket.v1.Document
-	0,  // 8: picket.v1.StoredDocument.origin:type_name -> picket.v1.Origin
-	8,  // 9: picket.v1.StoredDocument.transfers:type_name -> picket.v1.Transfer
-	12, // 10: picket.v1.StoredDocument.moved_at:type_name -> google.protobuf.Timestamp
-	12, // 11: picket.v1.Transfer.lost_at:type_name -> google.protobuf.Timestamp
-	1,  // 12: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
-	3,  // 13: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
-	5,  // 14: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
-	2,  // 15: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
-	4,  // 16: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
-	6,  // 17: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 4: picket.v1.ListDocumentsRequest.filter:type_name -> picket.v1.ListDocumentsRequest.FilterEntry
+	11, // 5: picket.v1.ListDocumentsRequest.where:type_name -> picket.v1.ListDocumentsRequest.WhereEntry
+	7,  // 6: picket.v1.ListDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
+	7,  // 7: picket.v1.FetchDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
+	14, // 8: picket.v1.StoredDocument.expires_at:type_name -> google.protobuf.Timestamp
+	15, // 9: picket.v1.StoredDocument.content:type_name -> picket.v1.Document
+	0,  // 10: picket.v1.StoredDocument.origin:type_name -> picket.v1.Origin
+	8,  // 11: picket.v1.StoredDocument.transfers:type_name -> picket.v1.Transfer
+	14, // 12: picket.v1.StoredDocument.moved_at:type_name -> google.protobuf.Timestamp
+	14, // 13: picket.v1.Transfer.lost_at:type_name -> google.protobuf.Timestamp
+	16, // 14: picket.v1.ListDocumentsRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	1,  // 15: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
+	3,  // 16: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
+	5,  // 17: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
+	2,  // 18: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
+	4,  // 19: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
+	6,  // 20: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_export_proto_init() }
@@ -977,7 +1021,7 @@ func file_picket_v1_export_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_export_proto_rawDesc), len(file_picket_v1_export_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1832,6 +1832,192 @@ func (x *PutDocumentsResponse) GetOutcomes() []*LoadOutcome {
 	return nil
 }
 
+type PatchDocumentsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 1,000, of different documents, whose content must fit in one put.
+	Patches       []*Patch `protobuf:"bytes,1,rep,name=patches,proto3" json:"patches,omitempty"`
+	RequestId     string   `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PatchDocumentsRequest) Reset() {
+	*x = PatchDocumentsRequest{}
+	mi := &file_picket_v1_picket_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PatchDocumentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PatchDocumentsRequest) ProtoMessage() {}
+
+func (x *PatchDocumentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PatchDocumentsRequest.ProtoReflect.Descriptor instead.
+func (*PatchDocumentsRequest) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PatchDocumentsRequest) GetPatches() []*Patch {
+	if x != nil {
+		return x.Patches
+	}
+	return nil
+}
+
+func (x *PatchDocumentsRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+// The keys that a patch doesn't name stay as they are. It must name one, and none twice.
+type Patch struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	DocumentId string                 `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
+	// As in Document.
+	Metadata      map[string]string              `protobuf:"bytes,2,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	MetadataLists map[string]*structpb.ListValue `protobuf:"bytes,3,rep,name=metadata_lists,json=metadataLists,proto3" json:"metadata_lists,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Keys to take away.
+	Remove []string `protobuf:"bytes,4,rep,name=remove,proto3" json:"remove,omitempty"`
+	// If set, the whole request fails unless this is the document's latest version number.
+	ExpectedVersion *uint64 `protobuf:"varint,5,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Patch) Reset() {
+	*x = Patch{}
+	mi := &file_picket_v1_picket_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Patch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Patch) ProtoMessage() {}
+
+func (x *Patch) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Patch.ProtoReflect.Descriptor instead.
+func (*Patch) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Patch) GetDocumentId() string {
+	if x != nil {
+		return x.DocumentId
+	}
+	return ""
+}
+
+func (x *Patch) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *Patch) GetMetadataLists() map[string]*structpb.ListValue {
+	if x != nil {
+		return x.MetadataLists
+	}
+	return nil
+}
+
+func (x *Patch) GetRemove() []string {
+	if x != nil {
+		return x.Remove
+	}
+	return nil
+}
+
+func (x *Patch) GetExpectedVersion() uint64 {
+	if x != nil && x.ExpectedVersion != nil {
+		return *x.ExpectedVersion
+	}
+	return 0
+}
+
+type PatchDocumentsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// In the request's order: the new version, or 0 if the document had that metadata already.
+	Versions      []uint64 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PatchDocumentsResponse) Reset() {
+	*x = PatchDocumentsResponse{}
+	mi := &file_picket_v1_picket_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PatchDocumentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PatchDocumentsResponse) ProtoMessage() {}
+
+func (x *PatchDocumentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PatchDocumentsResponse.ProtoReflect.Descriptor instead.
+func (*PatchDocumentsResponse) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PatchDocumentsResponse) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *PatchDocumentsResponse) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 type RetractDocumentsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Retractions []*Retraction          `protobuf:"bytes,1,rep,name=retractions,proto3" json:"retractions,omitempty"`
@@ -1846,7 +2032,7 @@ type RetractDocumentsRequest struct {
 
 func (x *RetractDocumentsRequest) Reset() {
 	*x = RetractDocumentsRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[17]
+	mi := &file_picket_v1_picket_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +2044,7 @@ func (x *RetractDocumentsRequest) String() string {
 func (*RetractDocumentsRequest) ProtoMessage() {}
 
 func (x *RetractDocumentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[17]
+	mi := &file_picket_v1_picket_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +2057,7 @@ func (x *RetractDocumentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractDocumentsRequest.ProtoReflect.Descriptor instead.
 func (*RetractDocumentsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{17}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetractDocumentsRequest) GetRetractions() []*Retraction {
@@ -1918,7 +2104,7 @@ type Retraction struct {
 
 func (x *Retraction) Reset() {
 	*x = Retraction{}
-	mi := &file_picket_v1_picket_proto_msgTypes[18]
+	mi := &file_picket_v1_picket_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2116,7 @@ func (x *Retraction) String() string {
 func (*Retraction) ProtoMessage() {}
 
 func (x *Retraction) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[18]
+	mi := &file_picket_v1_picket_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2129,7 @@ func (x *Retraction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retraction.ProtoReflect.Descriptor instead.
 func (*Retraction) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{18}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Retraction) GetDocumentId() string {
@@ -1985,7 +2171,7 @@ type RetractDocumentsResponse struct {
 
 func (x *RetractDocumentsResponse) Reset() {
 	*x = RetractDocumentsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[19]
+	mi := &file_picket_v1_picket_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2183,7 @@ func (x *RetractDocumentsResponse) String() string {
 func (*RetractDocumentsResponse) ProtoMessage() {}
 
 func (x *RetractDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[19]
+	mi := &file_picket_v1_picket_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2196,7 @@ func (x *RetractDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*RetractDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{19}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RetractDocumentsResponse) GetToken() string {
@@ -2042,7 +2228,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[20]
+	mi := &file_picket_v1_picket_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2240,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[20]
+	mi := &file_picket_v1_picket_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2253,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{20}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetExpiryRequest) GetDocumentIds() []string {
@@ -2114,7 +2300,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[21]
+	mi := &file_picket_v1_picket_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2312,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[21]
+	mi := &file_picket_v1_picket_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2325,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{21}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetExpiryResponse) GetToken() string {
@@ -2211,7 +2397,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[22]
+	mi := &file_picket_v1_picket_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2409,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[22]
+	mi := &file_picket_v1_picket_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2422,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{22}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SearchRequest) GetUser() string {
@@ -2405,7 +2591,7 @@ type Recency struct {
 
 func (x *Recency) Reset() {
 	*x = Recency{}
-	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	mi := &file_picket_v1_picket_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2603,7 @@ func (x *Recency) String() string {
 func (*Recency) ProtoMessage() {}
 
 func (x *Recency) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	mi := &file_picket_v1_picket_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2616,7 @@ func (x *Recency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recency.ProtoReflect.Descriptor instead.
 func (*Recency) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{23}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Recency) GetKey() string {
@@ -2471,7 +2657,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_picket_v1_picket_proto_msgTypes[24]
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2669,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[24]
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2682,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{24}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Condition) GetEq() *structpb.Value {
@@ -2568,7 +2754,7 @@ type Within struct {
 
 func (x *Within) Reset() {
 	*x = Within{}
-	mi := &file_picket_v1_picket_proto_msgTypes[25]
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2766,7 @@ func (x *Within) String() string {
 func (*Within) ProtoMessage() {}
 
 func (x *Within) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[25]
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2779,7 @@ func (x *Within) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Within.ProtoReflect.Descriptor instead.
 func (*Within) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{25}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Within) GetFolders() []string {
@@ -2622,7 +2808,7 @@ type Match struct {
 
 func (x *Match) Reset() {
 	*x = Match{}
-	mi := &file_picket_v1_picket_proto_msgTypes[26]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2820,7 @@ func (x *Match) String() string {
 func (*Match) ProtoMessage() {}
 
 func (x *Match) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[26]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2833,7 @@ func (x *Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Match.ProtoReflect.Descriptor instead.
 func (*Match) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{26}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Match) GetStart() uint32 {
@@ -2698,7 +2884,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2896,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2909,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SearchResponse) GetResults() []*Result {
@@ -2830,7 +3016,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +3028,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +3041,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Stage) GetName() string {
@@ -2892,7 +3078,7 @@ type Correction struct {
 
 func (x *Correction) Reset() {
 	*x = Correction{}
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +3090,7 @@ func (x *Correction) String() string {
 func (*Correction) ProtoMessage() {}
 
 func (x *Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +3103,7 @@ func (x *Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Correction.ProtoReflect.Descriptor instead.
 func (*Correction) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Correction) GetTyped() string {
@@ -2951,7 +3137,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3149,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3162,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Facet) GetKey() string {
@@ -3017,7 +3203,7 @@ type FacetValue struct {
 
 func (x *FacetValue) Reset() {
 	*x = FacetValue{}
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3215,7 @@ func (x *FacetValue) String() string {
 func (*FacetValue) ProtoMessage() {}
 
 func (x *FacetValue) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3228,7 @@ func (x *FacetValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetValue.ProtoReflect.Descriptor instead.
 func (*FacetValue) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FacetValue) GetValue() string {
@@ -3086,7 +3272,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3284,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3297,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Result) GetDocumentId() string {
@@ -3217,7 +3403,7 @@ type ContextChunk struct {
 
 func (x *ContextChunk) Reset() {
 	*x = ContextChunk{}
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3229,7 +3415,7 @@ func (x *ContextChunk) String() string {
 func (*ContextChunk) ProtoMessage() {}
 
 func (x *ContextChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3242,7 +3428,7 @@ func (x *ContextChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextChunk.ProtoReflect.Descriptor instead.
 func (*ContextChunk) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ContextChunk) GetChunk() uint32 {
@@ -3278,7 +3464,7 @@ type Citation struct {
 
 func (x *Citation) Reset() {
 	*x = Citation{}
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3476,7 @@ func (x *Citation) String() string {
 func (*Citation) ProtoMessage() {}
 
 func (x *Citation) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3489,7 @@ func (x *Citation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Citation.ProtoReflect.Descriptor instead.
 func (*Citation) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Citation) GetDocumentId() string {
@@ -3339,7 +3525,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3537,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3550,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CheckRequest) GetUser() string {
@@ -3391,10 +3577,11 @@ func (x *CheckRequest) GetAtLeast() []string {
 type CheckResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each citation. What is forbidden, superseded, retracted, expired or unknown is false alike.
+	// A patch supersedes no text.
 	Allowed  []bool `protobuf:"varint,1,rep,packed,name=allowed,proto3" json:"allowed,omitempty"`
 	Snapshot string `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The positions of the allowed citations whose document has a title or metadata that is withheld. A copy of those from
-	// before the retraction must not be shown: GetDocument has what is left.
+	// before the retraction must not be shown: GetDocument has what is left. It also has those whose metadata has been patched since.
 	LabelsWithheld []uint32 `protobuf:"varint,3,rep,packed,name=labels_withheld,json=labelsWithheld,proto3" json:"labels_withheld,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -3402,7 +3589,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[36]
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3601,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[36]
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3614,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{36}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CheckResponse) GetAllowed() []bool {
@@ -3462,7 +3649,7 @@ type GetDocumentRequest struct {
 
 func (x *GetDocumentRequest) Reset() {
 	*x = GetDocumentRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[37]
+	mi := &file_picket_v1_picket_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3661,7 @@ func (x *GetDocumentRequest) String() string {
 func (*GetDocumentRequest) ProtoMessage() {}
 
 func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[37]
+	mi := &file_picket_v1_picket_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3674,7 @@ func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentRequest.ProtoReflect.Descriptor instead.
 func (*GetDocumentRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{37}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetDocumentRequest) GetUser() string {
@@ -3527,7 +3714,7 @@ type GetDocumentResponse struct {
 
 func (x *GetDocumentResponse) Reset() {
 	*x = GetDocumentResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[38]
+	mi := &file_picket_v1_picket_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3726,7 @@ func (x *GetDocumentResponse) String() string {
 func (*GetDocumentResponse) ProtoMessage() {}
 
 func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[38]
+	mi := &file_picket_v1_picket_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3739,7 @@ func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentResponse.ProtoReflect.Descriptor instead.
 func (*GetDocumentResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{38}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetDocumentResponse) GetDocument() *Document {
@@ -3599,7 +3786,7 @@ type DecodeTokenRequest struct {
 
 func (x *DecodeTokenRequest) Reset() {
 	*x = DecodeTokenRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	mi := &file_picket_v1_picket_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +3798,7 @@ func (x *DecodeTokenRequest) String() string {
 func (*DecodeTokenRequest) ProtoMessage() {}
 
 func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	mi := &file_picket_v1_picket_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3624,7 +3811,7 @@ func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenRequest.ProtoReflect.Descriptor instead.
 func (*DecodeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{39}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DecodeTokenRequest) GetToken() string {
@@ -3647,7 +3834,7 @@ type DecodeTokenResponse struct {
 
 func (x *DecodeTokenResponse) Reset() {
 	*x = DecodeTokenResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[40]
+	mi := &file_picket_v1_picket_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3846,7 @@ func (x *DecodeTokenResponse) String() string {
 func (*DecodeTokenResponse) ProtoMessage() {}
 
 func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[40]
+	mi := &file_picket_v1_picket_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +3859,7 @@ func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenResponse.ProtoReflect.Descriptor instead.
 func (*DecodeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{40}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DecodeTokenResponse) GetPermissionRevision() uint64 {
@@ -3708,7 +3895,7 @@ type EarlierReading_Passage struct {
 
 func (x *EarlierReading_Passage) Reset() {
 	*x = EarlierReading_Passage{}
-	mi := &file_picket_v1_picket_proto_msgTypes[44]
+	mi := &file_picket_v1_picket_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3720,7 +3907,7 @@ func (x *EarlierReading_Passage) String() string {
 func (*EarlierReading_Passage) ProtoMessage() {}
 
 func (x *EarlierReading_Passage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[44]
+	mi := &file_picket_v1_picket_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +4111,28 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x14PutDocumentsResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x122\n" +
-	"\boutcomes\x18\x03 \x03(\v2\x16.picket.v1.LoadOutcomeR\boutcomes\"\x9b\x01\n" +
+	"\boutcomes\x18\x03 \x03(\v2\x16.picket.v1.LoadOutcomeR\boutcomes\"b\n" +
+	"\x15PatchDocumentsRequest\x12*\n" +
+	"\apatches\x18\x01 \x03(\v2\x10.picket.v1.PatchR\apatches\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\xa8\x03\n" +
+	"\x05Patch\x12\x1f\n" +
+	"\vdocument_id\x18\x01 \x01(\tR\n" +
+	"documentId\x12:\n" +
+	"\bmetadata\x18\x02 \x03(\v2\x1e.picket.v1.Patch.MetadataEntryR\bmetadata\x12J\n" +
+	"\x0emetadata_lists\x18\x03 \x03(\v2#.picket.v1.Patch.MetadataListsEntryR\rmetadataLists\x12\x16\n" +
+	"\x06remove\x18\x04 \x03(\tR\x06remove\x12.\n" +
+	"\x10expected_version\x18\x05 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a\\\n" +
+	"\x12MetadataListsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.google.protobuf.ListValueR\x05value:\x028\x01B\x13\n" +
+	"\x11_expected_version\"J\n" +
+	"\x16PatchDocumentsResponse\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1a\n" +
+	"\bversions\x18\x02 \x03(\x04R\bversions\"\x9b\x01\n" +
 	"\x17RetractDocumentsRequest\x127\n" +
 	"\vretractions\x18\x01 \x03(\v2\x15.picket.v1.RetractionR\vretractions\x12\x1d\n" +
 	"\n" +
@@ -4105,9 +4313,10 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x11PermissionService\x12[\n" +
 	"\x10WritePermissions\x12\".picket.v1.WritePermissionsRequest\x1a#.picket.v1.WritePermissionsResponse\x12I\n" +
 	"\n" +
-	"CheckNames\x12\x1c.picket.v1.CheckNamesRequest\x1a\x1d.picket.v1.CheckNamesResponse2\x87\x02\n" +
+	"CheckNames\x12\x1c.picket.v1.CheckNamesRequest\x1a\x1d.picket.v1.CheckNamesResponse2\xde\x02\n" +
 	"\x0fDocumentService\x12O\n" +
-	"\fPutDocuments\x12\x1e.picket.v1.PutDocumentsRequest\x1a\x1f.picket.v1.PutDocumentsResponse\x12[\n" +
+	"\fPutDocuments\x12\x1e.picket.v1.PutDocumentsRequest\x1a\x1f.picket.v1.PutDocumentsResponse\x12U\n" +
+	"\x0ePatchDocuments\x12 .picket.v1.PatchDocumentsRequest\x1a!.picket.v1.PatchDocumentsResponse\x12[\n" +
 	"\x10RetractDocuments\x12\".picket.v1.RetractDocumentsRequest\x1a#.picket.v1.RetractDocumentsResponse\x12F\n" +
 	"\tSetExpiry\x12\x1b.picket.v1.SetExpiryRequest\x1a\x1c.picket.v1.SetExpiryResponse2\xd8\x01\n" +
 	"\rSearchService\x12=\n" +
@@ -4130,7 +4339,7 @@ func file_picket_v1_picket_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_picket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_picket_v1_picket_proto_goTypes = []any{
 	(SearchMode)(0),                  // 0: picket.v1.SearchMode
 	(HeldChange_Reason)(0),           // 1: picket.v1.HeldChange.Reason
@@ -4152,44 +4361,49 @@ var file_picket_v1_picket_proto_goTypes = []any{
 	(*EarlierReading)(nil),           // 17: picket.v1.EarlierReading
 	(*Chunk)(nil),                    // 18: picket.v1.Chunk
 	(*PutDocumentsResponse)(nil),     // 19: picket.v1.PutDocumentsResponse
-	(*RetractDocumentsRequest)(nil),  // 20: picket.v1.RetractDocumentsRequest
-	(*Retraction)(nil),               // 21: picket.v1.Retraction
-	(*RetractDocumentsResponse)(nil), // 22: picket.v1.RetractDocumentsResponse
-	(*SetExpiryRequest)(nil),         // 23: picket.v1.SetExpiryRequest
-	(*SetExpiryResponse)(nil),        // 24: picket.v1.SetExpiryResponse
-	(*SearchRequest)(nil),            // 25: picket.v1.SearchRequest
-	(*Recency)(nil),                  // 26: picket.v1.Recency
-	(*Condition)(nil),                // 27: picket.v1.Condition
-	(*Within)(nil),                   // 28: picket.v1.Within
-	(*Match)(nil),                    // 29: picket.v1.Match
-	(*SearchResponse)(nil),           // 30: picket.v1.SearchResponse
-	(*Stage)(nil),                    // 31: picket.v1.Stage
-	(*Correction)(nil),               // 32: picket.v1.Correction
-	(*Facet)(nil),                    // 33: picket.v1.Facet
-	(*FacetValue)(nil),               // 34: picket.v1.FacetValue
-	(*Result)(nil),                   // 35: picket.v1.Result
-	(*ContextChunk)(nil),             // 36: picket.v1.ContextChunk
-	(*Citation)(nil),                 // 37: picket.v1.Citation
-	(*CheckRequest)(nil),             // 38: picket.v1.CheckRequest
-	(*CheckResponse)(nil),            // 39: picket.v1.CheckResponse
-	(*GetDocumentRequest)(nil),       // 40: picket.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),      // 41: picket.v1.GetDocumentResponse
-	(*DecodeTokenRequest)(nil),       // 42: picket.v1.DecodeTokenRequest
-	(*DecodeTokenResponse)(nil),      // 43: picket.v1.DecodeTokenResponse
-	nil,                              // 44: picket.v1.CheckNamesResponse.LongerEntry
-	nil,                              // 45: picket.v1.Document.MetadataEntry
-	nil,                              // 46: picket.v1.Document.MetadataListsEntry
-	(*EarlierReading_Passage)(nil),   // 47: picket.v1.EarlierReading.Passage
-	nil,                              // 48: picket.v1.Chunk.MetadataEntry
-	nil,                              // 49: picket.v1.SearchRequest.FilterEntry
-	nil,                              // 50: picket.v1.SearchRequest.WhereEntry
-	nil,                              // 51: picket.v1.Result.MetadataEntry
-	nil,                              // 52: picket.v1.Result.MetadataListsEntry
-	nil,                              // 53: picket.v1.Result.ChunkMetadataEntry
-	nil,                              // 54: picket.v1.ContextChunk.MetadataEntry
-	(*timestamppb.Timestamp)(nil),    // 55: google.protobuf.Timestamp
-	(*structpb.Value)(nil),           // 56: google.protobuf.Value
-	(*structpb.ListValue)(nil),       // 57: google.protobuf.ListValue
+	(*PatchDocumentsRequest)(nil),    // 20: picket.v1.PatchDocumentsRequest
+	(*Patch)(nil),                    // 21: picket.v1.Patch
+	(*PatchDocumentsResponse)(nil),   // 22: picket.v1.PatchDocumentsResponse
+	(*RetractDocumentsRequest)(nil),  // 23: picket.v1.RetractDocumentsRequest
+	(*Retraction)(nil),               // 24: picket.v1.Retraction
+	(*RetractDocumentsResponse)(nil), // 25: picket.v1.RetractDocumentsResponse
+	(*SetExpiryRequest)(nil),         // 26: picket.v1.SetExpiryRequest
+	(*SetExpiryResponse)(nil),        // 27: picket.v1.SetExpiryResponse
+	(*SearchRequest)(nil),            // 28: picket.v1.SearchRequest
+	(*Recency)(nil),                  // 29: picket.v1.Recency
+	(*Condition)(nil),                // 30: picket.v1.Condition
+	(*Within)(nil),                   // 31: picket.v1.Within
+	(*Match)(nil),                    // 32: picket.v1.Match
+	(*SearchResponse)(nil),           // 33: picket.v1.SearchResponse
+	(*Stage)(nil),                    // 34: picket.v1.Stage
+	(*Correction)(nil),               // 35: picket.v1.Correction
+	(*Facet)(nil),                    // 36: picket.v1.Facet
+	(*FacetValue)(nil),               // 37: picket.v1.FacetValue
+	(*Result)(nil),                   // 38: picket.v1.Result
+	(*ContextChunk)(nil),             // 39: picket.v1.ContextChunk
+	(*Citation)(nil),                 // 40: picket.v1.Citation
+	(*CheckRequest)(nil),             // 41: picket.v1.CheckRequest
+	(*CheckResponse)(nil),            // 42: picket.v1.CheckResponse
+	(*GetDocumentRequest)(nil),       // 43: picket.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),      // 44: picket.v1.GetDocumentResponse
+	(*DecodeTokenRequest)(nil),       // 45: picket.v1.DecodeTokenRequest
+	(*DecodeTokenResponse)(nil),      // 46: picket.v1.DecodeTokenResponse
+	nil,                              // 47: picket.v1.CheckNamesResponse.LongerEntry
+	nil,                              // 48: picket.v1.Document.MetadataEntry
+	nil,                              // 49: picket.v1.Document.MetadataListsEntry
+	(*EarlierReading_Passage)(nil),   // 50: picket.v1.EarlierReading.Passage
+	nil,                              // 51: picket.v1.Chunk.MetadataEntry
+	nil,                              // 52: picket.v1.Patch.MetadataEntry
+	nil,                              // 53: picket.v1.Patch.MetadataListsEntry
+	nil,                              // 54: picket.v1.SearchRequest.FilterEntry
+	nil,                              // 55: picket.v1.SearchRequest.WhereEntry
+	nil,                              // 56: picket.v1.Result.MetadataEntry
+	nil,                              // 57: picket.v1.Result.MetadataListsEntry
+	nil,                              // 58: picket.v1.Result.ChunkMetadataEntry
+	nil,                              // 59: picket.v1.ContextChunk.MetadataEntry
+	(*timestamppb.Timestamp)(nil),    // 60: google.protobuf.Timestamp
+	(*structpb.Value)(nil),           // 61: google.protobuf.Value
+	(*structpb.ListValue)(nil),       // 62: google.protobuf.ListValue
 }
 var file_picket_v1_picket_proto_depIdxs = []int32{
 	4,  // 0: picket.v1.WritePermissionsRequest.changes:type_name -> picket.v1.PermissionChange
@@ -4200,78 +4414,84 @@ var file_picket_v1_picket_proto_depIdxs = []int32{
 	4,  // 5: picket.v1.HeldChange.change:type_name -> picket.v1.PermissionChange
 	1,  // 6: picket.v1.HeldChange.reason:type_name -> picket.v1.HeldChange.Reason
 	9,  // 7: picket.v1.CheckNamesResponse.unknown:type_name -> picket.v1.UnknownName
-	44, // 8: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
-	55, // 9: picket.v1.Relationship.until:type_name -> google.protobuf.Timestamp
+	47, // 8: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
+	60, // 9: picket.v1.Relationship.until:type_name -> google.protobuf.Timestamp
 	6,  // 10: picket.v1.WritePermissionsResponse.held:type_name -> picket.v1.HeldChange
 	10, // 11: picket.v1.WritePermissionsResponse.still_allowed:type_name -> picket.v1.Relationship
 	16, // 12: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
 	14, // 13: picket.v1.PutDocumentsRequest.load:type_name -> picket.v1.Load
 	2,  // 14: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
-	45, // 15: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
+	48, // 15: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
 	18, // 16: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
-	55, // 17: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
-	55, // 18: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
-	46, // 19: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
+	60, // 17: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
+	60, // 18: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
+	49, // 19: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
 	17, // 20: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
-	47, // 21: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
-	48, // 22: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
+	50, // 21: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
+	51, // 22: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
 	15, // 23: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
-	21, // 24: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
-	55, // 25: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
-	49, // 26: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
-	0,  // 27: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
-	50, // 28: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
-	28, // 29: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
-	26, // 30: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
-	56, // 31: picket.v1.Condition.eq:type_name -> google.protobuf.Value
-	57, // 32: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
-	56, // 33: picket.v1.Condition.gt:type_name -> google.protobuf.Value
-	56, // 34: picket.v1.Condition.gte:type_name -> google.protobuf.Value
-	56, // 35: picket.v1.Condition.lt:type_name -> google.protobuf.Value
-	56, // 36: picket.v1.Condition.lte:type_name -> google.protobuf.Value
-	27, // 37: picket.v1.Condition.not:type_name -> picket.v1.Condition
-	35, // 38: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
-	0,  // 39: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
-	33, // 40: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
-	32, // 41: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
-	31, // 42: picket.v1.SearchResponse.profile:type_name -> picket.v1.Stage
-	34, // 43: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
-	51, // 44: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
-	29, // 45: picket.v1.Result.matches:type_name -> picket.v1.Match
-	29, // 46: picket.v1.Result.title_matches:type_name -> picket.v1.Match
-	52, // 47: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
-	53, // 48: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
-	36, // 49: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
-	54, // 50: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
-	37, // 51: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
-	16, // 52: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
-	55, // 53: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
-	57, // 54: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	27, // 55: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	57, // 56: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	3,  // 57: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
-	7,  // 58: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
-	13, // 59: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
-	20, // 60: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
-	23, // 61: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
-	25, // 62: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
-	40, // 63: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
-	38, // 64: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
-	42, // 65: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
-	12, // 66: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
-	8,  // 67: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
-	19, // 68: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
-	22, // 69: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
-	24, // 70: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
-	30, // 71: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
-	41, // 72: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
-	39, // 73: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
-	43, // 74: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
-	66, // [66:75] is the sub-list for method output_type
-	57, // [57:66] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	21, // 24: picket.v1.PatchDocumentsRequest.patches:type_name -> picket.v1.Patch
+	52, // 25: picket.v1.Patch.metadata:type_name -> picket.v1.Patch.MetadataEntry
+	53, // 26: picket.v1.Patch.metadata_lists:type_name -> picket.v1.Patch.MetadataListsEntry
+	24, // 27: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
+	60, // 28: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
+	54, // 29: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
+	0,  // 30: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
+	55, // 31: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
+	31, // 32: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
+	29, // 33: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
+	61, // 34: picket.v1.Condition.eq:type_name -> google.protobuf.Value
+	62, // 35: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
+	61, // 36: picket.v1.Condition.gt:type_name -> google.protobuf.Value
+	61, // 37: picket.v1.Condition.gte:type_name -> google.protobuf.Value
+	61, // 38: picket.v1.Condition.lt:type_name -> google.protobuf.Value
+	61, // 39: picket.v1.Condition.lte:type_name -> google.protobuf.Value
+	30, // 40: picket.v1.Condition.not:type_name -> picket.v1.Condition
+	38, // 41: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
+	0,  // 42: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
+	36, // 43: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
+	35, // 44: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
+	34, // 45: picket.v1.SearchResponse.profile:type_name -> picket.v1.Stage
+	37, // 46: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
+	56, // 47: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
+	32, // 48: picket.v1.Result.matches:type_name -> picket.v1.Match
+	32, // 49: picket.v1.Result.title_matches:type_name -> picket.v1.Match
+	57, // 50: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
+	58, // 51: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
+	39, // 52: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
+	59, // 53: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
+	40, // 54: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
+	16, // 55: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
+	60, // 56: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
+	62, // 57: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	62, // 58: picket.v1.Patch.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	30, // 59: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	62, // 60: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	3,  // 61: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
+	7,  // 62: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
+	13, // 63: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
+	20, // 64: picket.v1.DocumentService.PatchDocuments:input_type -> picket.v1.PatchDocumentsRequest
+	23, // 65: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
+	26, // 66: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
+	28, // 67: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
+	43, // 68: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
+	41, // 69: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
+	45, // 70: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
+	12, // 71: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
+	8,  // 72: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
+	19, // 73: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
+	22, // 74: picket.v1.DocumentService.PatchDocuments:output_type -> picket.v1.PatchDocumentsResponse
+	25, // 75: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
+	27, // 76: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
+	33, // 77: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
+	44, // 78: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
+	42, // 79: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
+	46, // 80: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
+	71, // [71:81] is the sub-list for method output_type
+	61, // [61:71] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_picket_proto_init() }
@@ -4291,15 +4511,16 @@ func file_picket_v1_picket_proto_init() {
 	file_picket_v1_picket_proto_msgTypes[8].OneofWrappers = []any{}
 	file_picket_v1_picket_proto_msgTypes[13].OneofWrappers = []any{}
 	file_picket_v1_picket_proto_msgTypes[18].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[24].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[21].OneofWrappers = []any{}
 	file_picket_v1_picket_proto_msgTypes[27].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_picket_proto_rawDesc), len(file_picket_v1_picket_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   52,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

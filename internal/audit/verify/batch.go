@@ -147,7 +147,8 @@ func reasons(why *picketv1.ExplainResponse) string {
 }
 
 func (v *verifier) checkVersion(r response, shown *wire.TrailEntry_Shown, version *wire.Version) {
-	if version == nil || shown.Version != version.Number {
+	isPatched := version.GetTextSince() != 0 && version.TextSince <= shown.Version && shown.Version < version.Number
+	if version == nil || shown.Version != version.Number && (!isPatched || r.Call != wire.TrailEntry_CALL_CHECK) {
 		v.tally.find(
 			Leak,
 			r.id(),

@@ -15,11 +15,12 @@ func (r *Read) Check(ctx context.Context, citations []*picketv1.Citation) (*pick
 		snap.Warm(len(citations), func(i int) string { return citations[i].DocumentId })
 		for i, c := range citations {
 			latest, ok := snap.state.Latest(c.DocumentId)
-			if !ok || latest.Number != c.Version {
+			isPatched := latest.TextSince != 0 && latest.TextSince <= c.Version && c.Version < latest.Number
+			if !ok || latest.Number != c.Version && !isPatched {
 				continue
 			}
 			_, resp.Allowed[i] = snap.Admit(content.Key{Doc: c.DocumentId, ID: latest.Content}, c.Chunk, nil)
-			if resp.Allowed[i] && latest.WithholdsAny() {
+			if resp.Allowed[i] && (isPatched || latest.WithholdsAny()) {
 				resp.LabelsWithheld = append(resp.LabelsWithheld, uint32(i))
 			}
 		}

@@ -214,7 +214,7 @@ func (s *state) applyVersion(d *document, op *wire.Op) error {
 		title.ValuesChanged = max(title.ValuesChanged, s.applying)
 	}
 	s.setRecord(name, d, record{
-		number: v.Number, expires: expires, chunks: v.Chunks,
+		number: v.Number, textSince: v.TextSince, expires: expires, chunks: v.Chunks,
 		shard: uint16(v.Shard), retracted: v.Retracted, someRetracted: len(v.RetractedChunks) > 0 || title != Title{},
 	})
 	binary.LittleEndian.PutUint64(d.content[:], v.Content)

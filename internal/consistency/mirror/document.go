@@ -16,6 +16,7 @@ type document struct {
 // A record is the rest of a document's latest version. It is zero if there is none.
 type record struct {
 	number    uint64
+	textSince uint64
 	expires   int64
 	chunks    uint32
 	shard     uint16

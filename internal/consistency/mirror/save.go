@@ -24,7 +24,7 @@ import (
 // Most parts are slices as they lie in memory. What those mean depends on the code that made them, so the
 // checksums are seeded with a digest of the program, and only the very same program reads the file.
 
-const savedFormat = 1
+const savedFormat = 2
 
 type trailer struct {
 	Manifest part

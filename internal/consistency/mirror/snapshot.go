@@ -30,6 +30,8 @@ type Version struct {
 	Title
 	// Shard is where the content was first made durable.
 	Shard int
+	// TextSince is 0 unless a patch made the version. The versions from that one on then have the same chunks.
+	TextSince uint64
 }
 
 func (s *state) snapshot(at token.Token, user string) *Snapshot {
@@ -96,7 +98,7 @@ func (s *Snapshot) load(doc string) (Version, access.Chain) {
 
 func (s *state) version(i id, d *document) Version {
 	v := s.record(i, d)
-	latest := Version{Shard: int(v.shard), Version: access.Version{
+	latest := Version{Shard: int(v.shard), TextSince: v.textSince, Version: access.Version{
 		Number: v.number, Content: binary.LittleEndian.Uint64(d.content[:]), Expires: v.expires, Chunks: v.chunks, Retracted: v.retracted,
 	}}
 	if v.someRetracted {

@@ -145,7 +145,9 @@ func describeVersion(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 		found = append(found, c)
 		return c
 	}
-	if is.Number != was.Number {
+	if is.Number != was.Number && is.TextSince != 0 && was.Number != 0 {
+		add("patched", "")
+	} else if is.Number != was.Number {
 		add("put", fmt.Sprintf("%d chunks", is.Chunks))
 		was.Retracted, was.Withdrawn, was.RetractedChunks = false, false, nil
 	}

@@ -59,6 +59,7 @@ var (
 	documents   = []string{credential.Documents}
 	audit       = []string{credential.Audit}
 	kept        = []string{credential.Kept}
+	watch       = []string{credential.Watch}
 
 	permissionsOrAudit     = []string{credential.Permissions, credential.Audit}
 	documentsOrAudit       = []string{credential.Documents, credential.Audit}
@@ -78,6 +79,7 @@ var table = map[string]Call{
 	api.PermissionServiceCheckNamesProcedure:       {permissionsOrAudit, Reports, Restricts},
 
 	api.DocumentServicePutDocumentsProcedure:     {documents, Puts, WritesVersions | Seals},
+	api.DocumentServicePatchDocumentsProcedure:   {documents, Puts, WritesVersions | Seals},
 	api.DocumentServiceRetractDocumentsProcedure: {documents, Changes, WritesVersions | Restricts},
 	api.DocumentServiceSetExpiryProcedure:        {documents, Changes, WritesVersions | Restricts},
 
@@ -106,6 +108,8 @@ var table = map[string]Call{
 	api.AccessServicePreviewProcedure:    {audit, Reports, 0},
 
 	api.AuditServiceListChangesAcrossUpgradeProcedure: {permissionsOrAudit, Reports, 0},
+
+	api.WatchServiceWatchProcedure: {watch, Queries, 0},
 
 	api.RetentionServiceHoldProcedure:        {documents, Reports, Seals},
 	api.RetentionServiceReleaseHoldProcedure: {admin, Reports, 0},

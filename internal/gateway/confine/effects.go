@@ -36,6 +36,10 @@ func effectsOf(request any) (e effects, known bool) {
 			e.documents(doc.GetId())
 			e.documents(doc.GetMovedFrom()...)
 		}
+	case *picketv1.PatchDocumentsRequest:
+		for _, patch := range req.Patches {
+			e.documents(patch.GetDocumentId())
+		}
 	case *picketv1.RetractDocumentsRequest:
 		for _, r := range req.Retractions {
 			e.documents(r.GetDocumentId())

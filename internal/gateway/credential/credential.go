@@ -27,6 +27,7 @@ const (
 	Documents   = "documents"
 	Audit       = "audit"
 	Kept        = "kept"
+	Watch       = "watch"
 	Admin       = "admin"
 	// Lift opens no call. It lets a permission write lift a wall, a level or a suspension.
 	Lift = "lift"
@@ -38,7 +39,7 @@ const (
 	SCIMPath = "/scim/v2"
 )
 
-var scopes = []string{Search, Permissions, Lift, Documents, Audit, Kept, Admin}
+var scopes = []string{Search, Permissions, Lift, Documents, Audit, Kept, Watch, Admin}
 
 // Scopes returns all the scopes.
 func Scopes() []string { return slices.Clone(scopes) }

@@ -38,6 +38,8 @@ type input struct {
 	textFrom map[string][]string
 	// digests has the fingerprint.Digest of each document in those three.
 	digests map[string][]byte
+	// deleted has the lines that delete a document.
+	deleted deletedLines
 
 	// texts is the paths of text files and folders, and tree what is in them.
 	texts []string
@@ -114,6 +116,9 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 		return in.readings.offer(offers)
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := in.deleted.settle(c.places); err != nil {
 		return nil, err
 	}
 	in.ids = make([]string, len(c.places)+len(c.empty)+len(c.textless))

@@ -99,7 +99,9 @@ func (in *input) open(name string, options Options) error {
 		in.rules.Zone = options.Zone
 		return in.rules.ReadExport(name, file, options.IgnoredColumns)
 	case jsonLines:
-		in.sources = append(in.sources, source.JSONLines(name, options.reading()))
+		reading := options.reading()
+		reading.Deleted = in.deleted.note
+		in.sources = append(in.sources, source.JSONLines(name, reading))
 		in.feeds = append(in.feeds, feedFile(name, info))
 	case parquetTable:
 		in.sources = append(in.sources, source.Parquet(name, options.reading()))

@@ -66,6 +66,8 @@ type Report struct {
 	Unchanged int `json:"unchanged"`
 	Outdated  int `json:"outdated"`
 	Retracted int `json:"retracted"`
+	// Deleted counts the documents that lines with "deleted" have taken out of service.
+	Deleted int `json:"deleted,omitempty"`
 	// Moved and Withdrawn count the files that have left their places, for another or for none.
 	Moved     int `json:"moved"`
 	Withdrawn int `json:"withdrawn"`
@@ -118,6 +120,10 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 // load writes in the one order that shows nothing too early: what closes access,
 // then new versions of stored documents, then what opens access, then new documents.
 func (l *loader) load(ctx context.Context) error {
+	oldIDs, err := l.retractDeleted(ctx)
+	if err != nil {
+		return err
+	}
 	if err := l.leaveOldPlaces(ctx); err != nil {
 		return err
 	}
@@ -176,7 +182,7 @@ func (l *loader) load(ctx context.Context) error {
 	if err := l.finishMoves(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(l.awaitIndex(ctx), l.unmovable)
+	return cmp.Or(l.withdraw(ctx, oldIDs), l.awaitIndex(ctx), l.unmovable)
 }
 
 // planPermissions writes the rows at once where it can, and otherwise returns their plan.

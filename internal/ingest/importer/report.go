@@ -19,6 +19,7 @@ func (r *Report) String() string {
 	}{
 		{r.Added, "added"}, {r.Replaced, "replaced"}, {r.Unchanged, "unchanged"}, {r.Outdated, "not newer by source_version"},
 		{r.Retracted, "left retracted"}, {r.Moved, "withdrawn from where they moved"}, {r.Withdrawn, "withdrawn as their files are gone"},
+		{r.Deleted, "deleted"},
 	} {
 		if part.count > 0 {
 			parts = append(parts, fmt.Sprint(part.count, " ", part.what))

@@ -37,6 +37,16 @@ func JSONLines(path string, options Options) Source {
 			if len(line) == 0 {
 				continue
 			}
+			if options.Deleted != nil && bytes.Contains(line, deletedField) {
+				var deletion *Deletion
+				if line, deletion, err = cutDeleted(line); err != nil {
+					return at.Wrap(err)
+				} else if deletion != nil {
+					deletion.At = at
+					options.Deleted(*deletion)
+					continue
+				}
+			}
 			decode := func() (*picketv1.Document, error) { return decodeLine(line, options.Zone) }
 			if err := yield(Item{At: at, Size: len(line), Decode: decode}); err != nil {
 				return err

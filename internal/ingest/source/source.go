@@ -16,6 +16,8 @@ type Options struct {
 	Metadata, ChunkMetadata []string
 	// Zone is that of dates and times that have none. Without it, a date is in UTC and a time of day is refused.
 	Zone *time.Location
+	// Deleted is told of each line of JSON Lines that deletes a document, whenever the file is read. Without it such a line is an error.
+	Deleted func(Deletion)
 }
 
 // An Item is a document that has been found but not decoded, so that decoding can run in parallel.

@@ -43,6 +43,8 @@ func unmarshal(data []byte, m proto.Message) error {
 	switch m.(type) {
 	case *picketv1.PutDocumentsRequest:
 		own = members.respellEach("documents", respellDocument)
+	case *picketv1.PatchDocumentsRequest:
+		own = members.respellEach("patches", respellDocument)
 	case *picketv1.Document:
 		own = respellDocument(members)
 	case *picketv1.SearchRequest:

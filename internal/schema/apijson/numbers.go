@@ -29,6 +29,8 @@ func hasBareNumbers(m proto.Message) bool {
 	switch m := m.(type) {
 	case *picketv1.PutDocumentsRequest:
 		return slices.ContainsFunc(m.Documents, inLists)
+	case *picketv1.PatchDocumentsRequest:
+		return slices.ContainsFunc(m.Patches, func(p *picketv1.Patch) bool { return inLists(&picketv1.Document{MetadataLists: p.MetadataLists}) })
 	case *picketv1.Document:
 		return inLists(m)
 	case *picketv1.SearchRequest:

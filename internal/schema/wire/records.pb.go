@@ -229,7 +229,9 @@ type Version struct {
 	// The fingerprint.Values of this version's metadata that have retracted text. They are not served.
 	WithheldValues []byte `protobuf:"bytes,73,opt,name=withheld_values,json=withheldValues,proto3" json:"withheld_values,omitempty"`
 	// What index nodes are to erase of its content's label.
-	LabelErasure  *LabelErasure `protobuf:"bytes,74,opt,name=label_erasure,json=labelErasure,proto3" json:"label_erasure,omitempty"`
+	LabelErasure *LabelErasure `protobuf:"bytes,74,opt,name=label_erasure,json=labelErasure,proto3" json:"label_erasure,omitempty"`
+	// Set if a patch made this version: the first of the unbroken run of versions that have its chunks.
+	TextSince     uint64 `protobuf:"varint,100,opt,name=text_since,json=textSince,proto3" json:"text_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +586,13 @@ func (x *Version) GetLabelErasure() *LabelErasure {
 		return x.LabelErasure
 	}
 	return nil
+}
+
+func (x *Version) GetTextSince() uint64 {
+	if x != nil {
+		return x.TextSince
+	}
+	return 0
 }
 
 // Index nodes can't seal, so a gateway tells them the seal of what is to remain. A later erasure covers the earlier one.
@@ -2498,7 +2507,9 @@ type VersionCommand_Put struct {
 	// The ids that the document has moved on to by moves that came earlier. They get its old ids' holds and expiry.
 	Onward []string `protobuf:"bytes,92,rep,name=onward,proto3" json:"onward,omitempty"`
 	// That expiry, in expires, expiry_source and expiry_shortened.
-	OnwardExpiry  *Version `protobuf:"bytes,93,opt,name=onward_expiry,json=onwardExpiry,proto3" json:"onward_expiry,omitempty"`
+	OnwardExpiry *Version `protobuf:"bytes,93,opt,name=onward_expiry,json=onwardExpiry,proto3" json:"onward_expiry,omitempty"`
+	// With whole_record: the version differs from the latest only in its metadata.
+	Patch         bool `protobuf:"varint,100,opt,name=patch,proto3" json:"patch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2734,6 +2745,13 @@ func (x *VersionCommand_Put) GetOnwardExpiry() *Version {
 		return x.OnwardExpiry
 	}
 	return nil
+}
+
+func (x *VersionCommand_Put) GetPatch() bool {
+	if x != nil {
+		return x.Patch
+	}
+	return false
 }
 
 // Its fields are as in picket.v1.Move.
@@ -3461,7 +3479,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xaa\r\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xc9\r\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -3516,7 +3534,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x10retracted_titles\x18G \x01(\fR\x0fretractedTitles\x12%\n" +
 	"\x0edoubted_titles\x18H \x01(\fR\rdoubtedTitles\x12'\n" +
 	"\x0fwithheld_values\x18I \x01(\fR\x0ewithheldValues\x12>\n" +
-	"\rlabel_erasure\x18J \x01(\v2\x19.picket.wire.LabelErasureR\flabelErasure\"?\n" +
+	"\rlabel_erasure\x18J \x01(\v2\x19.picket.wire.LabelErasureR\flabelErasure\x12\x1d\n" +
+	"\n" +
+	"text_since\x18d \x01(\x04R\ttextSince\"?\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x0eORIGIN_UNKNOWN\x10\x00\x12\x10\n" +
 	"\fORIGIN_NAMED\x10\x01\x12\x0f\n" +
@@ -3590,7 +3610,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
 	"\trestricts\x18\x06 \x01(\bR\trestricts\x12\x1c\n" +
 	"\tdisplaced\x18\a \x01(\fR\tdisplaced\x12\x18\n" +
-	"\apartial\x18\b \x01(\bR\apartial\"\xcc\x18\n" +
+	"\apartial\x18\b \x01(\bR\apartial\"\xe2\x18\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -3610,7 +3630,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"suspicions\x18P \x03(\fR\n" +
 	"suspicions\x12+\n" +
 	"\x06answer\x18Q \x01(\v2\x13.picket.wire.AnswerR\x06answer\x12\x12\n" +
-	"\x04time\x18R \x01(\x03R\x04time\x1a\xa1\b\n" +
+	"\x04time\x18R \x01(\x03R\x04time\x1a\xb7\b\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -3644,7 +3664,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x05moves\x18Z \x03(\v2 .picket.wire.VersionCommand.MoveR\x05moves\x12\x1b\n" +
 	"\treuses_at\x18[ \x01(\x03R\breusesAt\x12\x16\n" +
 	"\x06onward\x18\\ \x03(\tR\x06onward\x129\n" +
-	"\ronward_expiry\x18] \x01(\v2\x14.picket.wire.VersionR\fonwardExpiryB\x13\n" +
+	"\ronward_expiry\x18] \x01(\v2\x14.picket.wire.VersionR\fonwardExpiry\x12\x14\n" +
+	"\x05patch\x18d \x01(\bR\x05patchB\x13\n" +
 	"\x11_expected_versionB\x0f\n" +
 	"\r_named_expiry\x1a{\n" +
 	"\x04Move\x12\x12\n" +

@@ -49,6 +49,13 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TextSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TextSince))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MovedOver != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovedOver))
 		i--
@@ -1336,6 +1343,18 @@ func (m *VersionCommand_Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Patch {
+		i--
+		if m.Patch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.OnwardExpiry != nil {
 		size, err := m.OnwardExpiry.MarshalToSizedBufferVT(dAtA[:i])
@@ -3441,6 +3460,9 @@ func (m *Version) SizeVT() (n int) {
 	if m.MovedOver != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MovedOver))
 	}
+	if m.TextSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TextSince))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3884,6 +3906,9 @@ func (m *VersionCommand_Put) SizeVT() (n int) {
 	if m.OnwardExpiry != nil {
 		l = m.OnwardExpiry.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Patch {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5846,6 +5871,25 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MovedOver |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TextSince", wireType)
+			}
+			m.TextSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TextSince |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8823,6 +8867,26 @@ func (m *VersionCommand_Put) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Patch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Patch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -126,8 +126,8 @@ func (w *writer) keepNamedMoves(p *wire.VersionCommand_Put, latest *wire.Version
 		if l.Kind != named || l.Last != latest.Number || len(p.MovedFrom) > 0 || p.ReusesAt != 0 {
 			continue
 		}
-		wasPlainPut := len(latest.Digest) == 0
-		if isSameDigest(latest, p.Version) || wasPlainPut && p.NamedExpiry != nil && isSameDigest(w.load(l.to), p.Version) {
+		wasPlainPut := len(latest.Digest) == 0 && !p.Patch
+		if p.Patch || isSameDigest(latest, p.Version) || wasPlainPut && p.NamedExpiry != nil && isSameDigest(w.load(l.to), p.Version) {
 			w.changeLink(l, func() { l.Last, l.Doubted = p.Version.Number, l.Doubted || wasPlainPut })
 		}
 	}

@@ -141,7 +141,9 @@ func sentences(v *wire.Version) fingerprint.Passages {
 // succeed records how a put's version stands to the one that it replaces.
 func (w *writer) succeed(p *wire.VersionCommand_Put, latest *wire.Version) {
 	w.keepNamedMoves(p, latest)
-	if p.Version.ReplacedDigest = nil; latest.Origin != wire.Version_ORIGIN_FILE && !isSameDigest(latest, p.Version) {
+	if p.Version.ReplacedDigest = nil; p.Patch {
+		p.Version.ReplacedDigest = latest.ReplacedDigest
+	} else if latest.Origin != wire.Version_ORIGIN_FILE && !isSameDigest(latest, p.Version) {
 		p.Version.ReplacedDigest = latest.Digest[:min(len(latest.Digest), replacedDigestSize)]
 	}
 	if !latest.Retracted && latest.Origin != wire.Version_ORIGIN_FILE && len(p.MovedFrom) == 0 || latest.Number == 0 {

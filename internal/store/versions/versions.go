@@ -185,6 +185,16 @@ func (w *writer) verdict() error {
 	return nil
 }
 
+func textSince(p *wire.VersionCommand_Put, latest *wire.Version) uint64 {
+	switch {
+	case !p.Patch:
+		return 0
+	case p.Version.Number > latest.Number+1: // the numbers between belong to versions that a restore has lost
+		return p.Version.Number
+	}
+	return cmp.Or(latest.TextSince, latest.Number)
+}
+
 // put returns the new version's number, or 0 if it made none.
 func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 	latest, next := w.load(p.Id), p.Version
@@ -210,6 +220,7 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		if next.MovedAt, next.MovedOver = latest.MovedAt, latest.MovedOver; p.ReusesAt != 0 {
 			next.MovedAt, next.MovedOver = p.ReusesAt, latest.Number
 		}
+		next.TextSince = textSince(p, latest)
 		if !p.WholeRecord {
 			inherit(p, latest)
 		}

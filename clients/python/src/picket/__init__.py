@@ -4,12 +4,14 @@ from picket.client import AsyncClient, Client
 from picket.errors import PicketError
 from picket.messages import (
     Change,
+    Changes,
     Chunk,
     Citation,
     Condition,
     Document,
     Facet,
     Passage,
+    Patch,
     Result,
     Results,
     Retraction,
@@ -22,6 +24,7 @@ from picket.messages import (
 __all__ = [
     "AsyncClient",
     "Change",
+    "Changes",
     "Chunk",
     "Citation",
     "Client",
@@ -29,6 +32,7 @@ __all__ = [
     "Document",
     "Facet",
     "Passage",
+    "Patch",
     "PicketError",
     "Result",
     "Results",

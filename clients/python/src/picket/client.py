@@ -17,14 +17,17 @@ from picket.errors import PicketError
 from picket.failover import Balancers, Call, Policy
 from picket.messages import (
     Change,
+    Changes,
     Citation,
     Document,
     Json,
+    Patch,
     PermissionOptions,
     PutOptions,
     Results,
     Retraction,
     SearchOptions,
+    Selection,
     StoredDocument,
     SynonymRule,
     WriteOptions,
@@ -96,6 +99,28 @@ class AsyncClient:
     async def put(self, documents: Sequence[Document], **options: Unpack[PutOptions]) -> Written:
         """Saves a new version of each document, as one step."""
         return await self._write("DocumentService/PutDocuments", {"documents": documents, **options})
+
+    async def patch(self, patches: Sequence[Patch], *, request_id: str = "") -> Written:
+        """Changes documents' metadata, as one step. Citations of their text stay valid."""
+        return await self._write("DocumentService/PatchDocuments", {"patches": patches, "request_id": request_id})
+
+    async def document_ids(self, **selection: Unpack[Selection]) -> list[str]:
+        """Returns the documents in service that are in some folders and meet some filters, whoever may see them."""
+        if not selection or not all(selection.values()):
+            raise ValueError("give folders, filter or where, and leave none of them empty")
+        ids: list[str] = []
+        request: Json = {**selection}
+        while True:
+            page = await self._call("ExportService/ListDocuments", request, self._writes)
+            ids += [d["id"] for d in page.get("documents", []) if not d.get("retracted") and not d.get("withdrawn")]
+            if not page.get("nextPageToken"):
+                return sorted(ids)
+            request["page_token"] = page["nextPageToken"]
+
+    async def watch(self, *after: str) -> Changes:
+        """Returns the next changes, and waits up to 2 seconds for one. Without a token, it returns that of now."""
+        page = await self._call("WatchService/Watch", {"after": after}, self._writes)
+        return Changes(page.get("changes", []), page["token"], page.get("caughtUp", False))
 
     async def retract(
         self,
@@ -212,6 +237,15 @@ class Client:
 
     def put(self, documents: Sequence[Document], **options: Unpack[PutOptions]) -> Written:
         return self._wait(self._calls.put(documents, **options))
+
+    def patch(self, patches: Sequence[Patch], *, request_id: str = "") -> Written:
+        return self._wait(self._calls.patch(patches, request_id=request_id))
+
+    def document_ids(self, **selection: Unpack[Selection]) -> list[str]:
+        return self._wait(self._calls.document_ids(**selection))
+
+    def watch(self, *after: str) -> Changes:
+        return self._wait(self._calls.watch(*after))
 
     def retract(
         self,

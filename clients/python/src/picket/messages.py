@@ -76,6 +76,22 @@ class Document(TypedDict, total=False):
     moved_at: datetime
 
 
+class Patch(TypedDict, total=False):
+    document_id: Required[str]
+    metadata: Mapping[str, str]
+    metadata_lists: Mapping[str, Sequence[Value]]
+    remove: Sequence[str]
+    expected_version: int
+
+
+class Selection(TypedDict, total=False):
+    """filter and where need the scope admin."""
+
+    folders: Sequence[str]
+    filter: Mapping[str, str]
+    where: Mapping[str, Condition]
+
+
 class Retraction(TypedDict, total=False):
     document_id: Required[str]
     chunks: Sequence[int]
@@ -279,6 +295,15 @@ class Written:
         versions = [int(version) for version in answer.get("versions", [])]
         changed, held, outcomes = (answer.get(name, []) for name in ("changed", "held", "outcomes"))
         return cls(answer["token"], versions, changed, held, outcomes)
+
+
+@dataclass(frozen=True)
+class Changes:
+    changes: list[Json]
+    """Each has an action and an object, and may have a subject."""
+    token: str
+    """Where the next watch goes on."""
+    caught_up: bool
 
 
 def to_json(value: object) -> object:

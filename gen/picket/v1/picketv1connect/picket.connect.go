@@ -8,12 +8,14 @@
 package picketv1connect
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
-	v1 "larkmoor.example/picket/gen/picket/v1"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
+
+	v1 "larkmoor.example/picket/gen/picket/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -51,6 +53,9 @@ const (
 	// DocumentServicePutDocumentsProcedure is the fully-qualified name of the DocumentService's
 	// PutDocuments RPC.
 	DocumentServicePutDocumentsProcedure = "/picket.v1.DocumentService/PutDocuments"
+	// DocumentServicePatchDocumentsProcedure is the fully-qualified name of the DocumentService's
+	// PatchDocuments RPC.
+	DocumentServicePatchDocumentsProcedure = "/picket.v1.DocumentService/PatchDocuments"
 	// DocumentServiceRetractDocumentsProcedure is the fully-qualified name of the DocumentService's
 	// RetractDocuments RPC.
 	DocumentServiceRetractDocumentsProcedure = "/picket.v1.DocumentService/RetractDocuments"
@@ -181,6 +186,9 @@ func (UnimplementedPermissionServiceHandler) CheckNames(context.Context, *v1.Che
 type DocumentServiceClient interface {
 	// Saves a new version of each document, as one step of the version store's history.
 	PutDocuments(context.Context, *v1.PutDocumentsRequest) (*v1.PutDocumentsResponse, error)
+	// Changes documents' metadata, as one step. Each gets a new version with the same text and vectors, and keeps
+	// its restrictions. Citations of that text stay valid.
+	PatchDocuments(context.Context, *v1.PatchDocumentsRequest) (*v1.PatchDocumentsResponse, error)
 	// Withdraws documents, or single chunks of them, as one step.
 	RetractDocuments(context.Context, *v1.RetractDocumentsRequest) (*v1.RetractDocumentsResponse, error)
 	// Sets or clears the expiry of documents' current versions, as one step.
@@ -204,6 +212,12 @@ func NewDocumentServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(documentServiceMethods.ByName("PutDocuments")),
 			connect.WithClientOptions(opts...),
 		),
+		patchDocuments: connect.NewClient[v1.PatchDocumentsRequest, v1.PatchDocumentsResponse](
+			httpClient,
+			baseURL+DocumentServicePatchDocumentsProcedure,
+			connect.WithSchema(documentServiceMethods.ByName("PatchDocuments")),
+			connect.WithClientOptions(opts...),
+		),
 		retractDocuments: connect.NewClient[v1.RetractDocumentsRequest, v1.RetractDocumentsResponse](
 			httpClient,
 			baseURL+DocumentServiceRetractDocumentsProcedure,
@@ -222,6 +236,7 @@ func NewDocumentServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 // documentServiceClient implements DocumentServiceClient.
 type documentServiceClient struct {
 	putDocuments     *connect.Client[v1.PutDocumentsRequest, v1.PutDocumentsResponse]
+	patchDocuments   *connect.Client[v1.PatchDocumentsRequest, v1.PatchDocumentsResponse]
 	retractDocuments *connect.Client[v1.RetractDocumentsRequest, v1.RetractDocumentsResponse]
 	setExpiry        *connect.Client[v1.SetExpiryRequest, v1.SetExpiryResponse]
 }
@@ -229,6 +244,15 @@ type documentServiceClient struct {
 // PutDocuments calls picket.v1.DocumentService.PutDocuments.
 func (c *documentServiceClient) PutDocuments(ctx context.Context, req *v1.PutDocumentsRequest) (*v1.PutDocumentsResponse, error) {
 	response, err := c.putDocuments.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PatchDocuments calls picket.v1.DocumentService.PatchDocuments.
+func (c *documentServiceClient) PatchDocuments(ctx context.Context, req *v1.PatchDocumentsRequest) (*v1.PatchDocumentsResponse, error) {
+	response, err := c.patchDocuments.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -257,6 +281,9 @@ func (c *documentServiceClient) SetExpiry(ctx context.Context, req *v1.SetExpiry
 type DocumentServiceHandler interface {
 	// Saves a new version of each document, as one step of the version store's history.
 	PutDocuments(context.Context, *v1.PutDocumentsRequest) (*v1.PutDocumentsResponse, error)
+	// Changes documents' metadata, as one step. Each gets a new version with the same text and vectors, and keeps
+	// its restrictions. Citations of that text stay valid.
+	PatchDocuments(context.Context, *v1.PatchDocumentsRequest) (*v1.PatchDocumentsResponse, error)
 	// Withdraws documents, or single chunks of them, as one step.
 	RetractDocuments(context.Context, *v1.RetractDocumentsRequest) (*v1.RetractDocumentsResponse, error)
 	// Sets or clears the expiry of documents' current versions, as one step.
@@ -276,6 +303,12 @@ func NewDocumentServiceHandler(svc DocumentServiceHandler, opts ...connect.Handl
 		connect.WithSchema(documentServiceMethods.ByName("PutDocuments")),
 		connect.WithHandlerOptions(opts...),
 	)
+	documentServicePatchDocumentsHandler := connect.NewUnaryHandlerSimple(
+		DocumentServicePatchDocumentsProcedure,
+		svc.PatchDocuments,
+		connect.WithSchema(documentServiceMethods.ByName("PatchDocuments")),
+		connect.WithHandlerOptions(opts...),
+	)
 	documentServiceRetractDocumentsHandler := connect.NewUnaryHandlerSimple(
 		DocumentServiceRetractDocumentsProcedure,
 		svc.RetractDocuments,
@@ -292,6 +325,8 @@ func NewDocumentServiceHandler(svc DocumentServiceHandler, opts ...connect.Handl
 		switch r.URL.Path {
 		case DocumentServicePutDocumentsProcedure:
 			documentServicePutDocumentsHandler.ServeHTTP(w, r)
+		case DocumentServicePatchDocumentsProcedure:
+			documentServicePatchDocumentsHandler.ServeHTTP(w, r)
 		case DocumentServiceRetractDocumentsProcedure:
 			documentServiceRetractDocumentsHandler.ServeHTTP(w, r)
 		case DocumentServiceSetExpiryProcedure:
@@ -307,6 +342,10 @@ type UnimplementedDocumentServiceHandler struct{}
 
 func (UnimplementedDocumentServiceHandler) PutDocuments(context.Context, *v1.PutDocumentsRequest) (*v1.PutDocumentsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("picket.v1.DocumentService.PutDocuments is not implemented"))
+}
+
+func (UnimplementedDocumentServiceHandler) PatchDocuments(context.Context, *v1.PatchDocumentsRequest) (*v1.PatchDocumentsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("picket.v1.DocumentService.PatchDocuments is not implemented"))
 }
 
 func (UnimplementedDocumentServiceHandler) RetractDocuments(context.Context, *v1.RetractDocumentsRequest) (*v1.RetractDocumentsResponse, error) {

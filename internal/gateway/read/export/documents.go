@@ -25,7 +25,8 @@ const (
 
 // ListDocuments returns one page of the version store.
 func (s *Service) ListDocuments(ctx context.Context, req *picketv1.ListDocumentsRequest) (*picketv1.ListDocumentsResponse, error) {
-	if err := validate.Known(req); err != nil {
+	where, err := conditionsOf(ctx, req)
+	if err != nil {
 		return nil, err
 	}
 	p, err := s.readPage(ctx, token.Versions, keys.Through(keys.Partitions-1), req.GetPageToken())
@@ -41,6 +42,15 @@ func (s *Service) ListDocuments(ctx context.Context, req *picketv1.ListDocuments
 		if !keys.IsCopy(id) {
 			resp.Documents = append(resp.Documents, Describe(id, version))
 		}
+	}
+	if err := s.keepInFolders(ctx, resp, req.GetFolders()); err != nil {
+		return nil, err
+	}
+	if unread, err := s.keepMatching(ctx, resp, where); err != nil {
+		return nil, err
+	} else if unread != "" {
+		p.rest.start = keys.VersionKey(unread)
+		resp.NextPageToken = p.rest.encode()
 	}
 	return resp, nil
 }

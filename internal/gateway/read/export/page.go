@@ -52,7 +52,7 @@ func parseBookmark(text string, which token.Store) (bookmark, error) {
 type page struct {
 	ops         []*wire.Op
 	next, token string
-	// rest is next before it was encoded.
+	// rest is next before it was encoded. After the last page it has no cursor, so going on from it reads a newer revision.
 	rest bookmark
 }
 
@@ -83,7 +83,7 @@ func (s *Service) readPage(ctx context.Context, which token.Store, buckets keys.
 		return page{}, err
 	}
 	p := page{ops: resp.GetOps(), token: s.tokenOf(which, resp.GetPosition())}
-	if len(resp.GetNext()) > 0 {
+	if p.rest = (bookmark{store: which, replica: replica}); len(resp.GetNext()) > 0 {
 		p.rest = bookmark{which, replica, resp.GetCursor(), resp.GetNext()}
 		p.next = p.rest.encode()
 	}

@@ -15,6 +15,9 @@ import (
 // IsVersion reports whether a document is the one that a record was made from. Without a load's digest that rests on
 // the source's word, which is too little where retracted text could come back.
 func IsVersion(doc *picketv1.Document, v *wire.Version) bool {
+	if v.TextSince != 0 { // its digest is of the document before the patch
+		return false
+	}
 	if len(v.Digest) > 0 {
 		return bytes.Equal(v.Digest, fingerprint.Digest(doc))
 	}

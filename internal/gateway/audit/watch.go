@@ -1,0 +1,163 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/audit/past"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+const (
+	// watchWait is short, so that a gateway that stops needn't wait for its watchers.
+	watchWait = 2 * time.Second
+	// parallelWatches bounds those that read the stores' history at a time.
+	parallelWatches = 8
+)
+
+// A Watcher implements picketv1connect.WatchServiceHandler. It keeps nothing of its callers.
+type Watcher struct {
+	audit      *Service
+	awaitNewer func(context.Context, token.Pair) error
+	reading    *semaphore.Weighted
+}
+
+// NewWatcher takes a function that returns once either store is known to be past some revisions.
+func NewWatcher(s *Service, awaitNewer func(context.Context, token.Pair) error) *Watcher {
+	return &Watcher{audit: s, awaitNewer: awaitNewer, reading: semaphore.NewWeighted(parallelWatches)}
+}
+
+// Watch returns the changes that follow the request's tokens.
+func (w *Watcher) Watch(ctx context.Context, req *picketv1.WatchRequest) (*picketv1.WatchResponse, error) {
+	now, err := w.audit.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(req.After) == 0 {
+		return &picketv1.WatchResponse{Token: w.audit.Tokens.Encode(now), CaughtUp: true}, nil
+	}
+	after, err := w.startOf(req.After, now.Pair)
+	if err != nil {
+		return nil, err
+	}
+	waiting, cancel := context.WithTimeout(ctx, watchWait)
+	defer cancel()
+	for {
+		resp, err := w.read(ctx, after, now)
+		if errors.Is(err, past.ErrGone) {
+			return nil, errUnwatchable
+		}
+		if err != nil || len(resp.Changes) > 0 || !resp.CaughtUp || waiting.Err() != nil || w.awaitNewer(waiting, now.Pair) != nil {
+			return resp, err
+		}
+		after = now.Pair
+		if now, err = w.audit.Snapshot(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+var errUnwatchable = refusal.New(connect.CodeFailedPrecondition, refusal.HistoryGone, "the changes since that token are no longer known: "+
+	"it is older than history_keep, or from before a restore or a loss of writes; drop what you have cached, and begin again without it")
+
+func (w *Watcher) startOf(tokens []string, now token.Pair) (token.Pair, error) {
+	if len(tokens) > validate.MaxTokens {
+		return now, refusal.Invalid("after has %d tokens; the limit is %d", len(tokens), validate.MaxTokens)
+	}
+	var start token.Token
+	for _, text := range tokens {
+		t, err := w.audit.Tokens.Decode(text)
+		if err != nil {
+			return now, err
+		}
+		var ok bool
+		if start, ok = start.Join(t); !ok {
+			return now, errUnwatchable
+		}
+	}
+	for _, of := range token.Stores {
+		if start.Pair[of] == (token.Point{}) {
+			return now, refusal.Invalid("after says nothing of the %s: give a snapshot, or a token of each store", of)
+		}
+	}
+	return start.Pair, nil
+}
+
+// read returns a page of the changes up to a snapshot.
+func (w *Watcher) read(ctx context.Context, after token.Pair, now token.Token) (*picketv1.WatchResponse, error) {
+	if !now.Pair.Covers(after) {
+		return nil, past.ErrGone
+	}
+	if err := w.reading.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer w.reading.Release(1)
+	var feeds [2]*changeFeed
+	for _, of := range token.Stores {
+		feeds[of] = &changeFeed{
+			log: w.audit.logOf(of, now), buckets: past.RuleBuckets(of), after: after[of].Revision, last: now.Pair[of].Revision, until: math.MaxInt64,
+		}
+	}
+	resp := &picketv1.WatchResponse{}
+	for began := time.Now(); !resp.CaughtUp && len(resp.Changes) < changesAPage && time.Since(began) < changesTimeout; {
+		of, change, ended, err := earlierOf(ctx, feeds)
+		if resp.CaughtUp = ended; change != nil {
+			resp.Changes, err = appendWatched(resp.Changes, of, change)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if !resp.CaughtUp {
+		now.Time = 0 // the two revisions need not have been a snapshot
+		for of, feed := range feeds {
+			now.Pair[of].Revision = min(feed.position(), feed.last)
+		}
+	}
+	resp.Token = w.audit.Tokens.Encode(now)
+	return resp, nil
+}
+
+func appendWatched(all []*picketv1.RecordedChange, of token.Store, change *wire.Change) ([]*picketv1.RecordedChange, error) {
+	found, err := describeChange(of, change)
+	described := map[string]bool{}
+	for _, c := range found {
+		c.Author, described[c.Object] = "", true
+	}
+	if all = append(all, found...); err != nil || of != token.Versions {
+		return all, err
+	}
+	for _, op := range netOps(change.Ops) {
+		id := string(keys.Name(op.Key))
+		if described["doc:"+id] || keys.IsCopy(id) {
+			continue
+		}
+		var was, is wire.Version
+		if err := errors.Join(was.UnmarshalVT(op.Old), is.UnmarshalVT(op.Value)); err != nil {
+			return nil, err
+		}
+		if !servesTheSame(id, &was, &is) {
+			all = append(all, &picketv1.RecordedChange{
+				Action: "changed", Object: "doc:" + id, Version: is.Number, Revision: change.Revision, Time: timestamppb.New(time.UnixMicro(change.Time)),
+			})
+		}
+	}
+	return all, nil
+}
+
+func servesTheSame(id string, a, b *wire.Version) bool {
+	return a.Retracted == b.Retracted && (a.Retracted || slices.Equal(a.RetractedChunks, b.RetractedChunks) &&
+		keys.TitleWithheld(id, a) == keys.TitleWithheld(id, b) && keys.WithheldValues(id, a) == keys.WithheldValues(id, b))
+}

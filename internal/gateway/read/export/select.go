@@ -1,0 +1,81 @@
+package export
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/gate"
+	"larkmoor.example/picket/internal/gateway/credential"
+	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/text/metadata"
+)
+
+// judgedAtOnce is how many documents are looked up while the mirror stands still, and how many one page filters.
+const judgedAtOnce = 1000
+
+// conditionsOf also checks the request.
+func conditionsOf(ctx context.Context, req *picketv1.ListDocumentsRequest) (metadata.Where, error) {
+	if err := validate.ListDocuments(req); err != nil {
+		return nil, err
+	}
+	where, err := metadata.Parse(req.GetFilter(), req.GetWhere())
+	if err != nil {
+		return nil, refusal.Invalid("%s", refusal.Message(err))
+	}
+	if len(where) > 0 && !credential.Of(ctx).Has(credential.Admin) {
+		return nil, refusal.New(connect.CodePermissionDenied, refusal.NoRight, "a listing by metadata ignores permissions, so it needs the scope admin")
+	}
+	return where, nil
+}
+
+func (s *Service) keepInFolders(ctx context.Context, page *picketv1.ListDocumentsResponse, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	folders, all := map[string]bool{}, page.Documents
+	for _, name := range names {
+		folders[strings.TrimPrefix(name, "folder:")] = true
+	}
+	read := s.gate.BeginProbe()
+	page.Documents = nil
+	for some := range slices.Chunk(all, judgedAtOnce) {
+		if err := read.At(ctx, func(snap *gate.Snapshot) {
+			some = slices.DeleteFunc(some, func(doc *picketv1.StoredDocument) bool { return !snap.LiesIn(doc.Id, folders) })
+		}); err != nil {
+			return err
+		}
+		page.Documents = append(page.Documents, some...)
+	}
+	return nil
+}
+
+// keepMatching may stop short of a page's end. It then returns the id to go on from.
+func (s *Service) keepMatching(ctx context.Context, page *picketv1.ListDocumentsResponse, where metadata.Where) (unread string, _ error) {
+	all := page.Documents
+	if len(where) == 0 || len(all) == 0 {
+		return "", nil
+	}
+	req := &picketv1.FetchDocumentsRequest{}
+	for _, doc := range all[:min(len(all), judgedAtOnce)] {
+		req.DocumentIds = append(req.DocumentIds, doc.Id)
+	}
+	fetched, err := s.FetchDocuments(ctx, req)
+	if err != nil {
+		return "", err
+	}
+	page.Documents = nil
+	for _, doc := range fetched.Documents {
+		if doc.Content != nil && where.Matches(doc.Content.Metadata, doc.Content.MetadataLists) {
+			doc.Content, page.Documents = nil, append(page.Documents, doc)
+		}
+	}
+	if len(fetched.Documents) < len(all) {
+		return all[len(fetched.Documents)].Id, nil
+	}
+	return "", nil
+}

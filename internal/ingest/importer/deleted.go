@@ -1,0 +1,96 @@
+package importer
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/source"
+	"larkmoor.example/picket/internal/ingest/tree"
+)
+
+// deletedLines collects the deletions in an import's JSON Lines, on the first reading.
+type deletedLines struct {
+	byID    map[string]source.Deletion
+	settled bool
+}
+
+func (d *deletedLines) note(line source.Deletion) {
+	if d.settled {
+		return
+	}
+	if d.byID == nil {
+		d.byID = map[string]source.Deletion{}
+	}
+	if earlier, ok := d.byID[line.ID]; !ok || earlier.SourceVersion != nil && !isOlder(line, earlier.SourceVersion) {
+		d.byID[line.ID] = line
+	}
+}
+
+func isOlder(line source.Deletion, than *uint64) bool {
+	return line.SourceVersion != nil && than != nil && *line.SourceVersion < *than
+}
+
+// settle refuses an id that is also put, since an import's lines have no order.
+func (d *deletedLines) settle(put map[string]place) error {
+	d.settled = true
+	for _, id := range slices.Sorted(maps.Keys(d.byID)) {
+		if other, isPut := put[id]; isPut {
+			return d.byID[id].At.Wrap(fmt.Errorf("document %q is deleted here, and given at %s; keep only the later line", id, other.at))
+		}
+	}
+	return nil
+}
+
+// retractDeleted comes before an import's other writes. A retraction would follow a document from its old id to its new
+// one. So deleted old ids are returned instead, to be withdrawn once the moves are made.
+func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
+	oldIDs, lines, moved := &tree.Plan{}, l.input.deleted.byID, map[string]bool{}
+	for _, givers := range l.input.movedFrom {
+		for _, id := range givers {
+			moved[id] = true
+		}
+	}
+	var unknown, left []string
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(lines)), batchItems) {
+		stored, err := patiently(ctx, l.cluster.DescribeDocuments, &picketv1.DescribeDocumentsRequest{DocumentIds: ids, Moves: true})
+		if err != nil {
+			return nil, err
+		}
+		for _, move := range stored.GetMoves() {
+			moved[move.GetFrom()] = moved[move.GetFrom()] || move.GetUntil() == 0 && move.GetTo() != move.GetFrom()
+		}
+		req, known := &picketv1.RetractDocumentsRequest{RequestId: rand.Text()}, map[string]bool{}
+		for _, doc := range stored.GetDocuments() {
+			id := doc.GetId()
+			switch known[id] = doc.GetVersion() > 0; {
+			case !known[id]:
+			case doc.GetRetracted() || doc.GetWithdrawn():
+				l.report.Unchanged++
+			case isOlder(lines[id], doc.SourceVersion):
+				l.report.Outdated++
+			case moved[id]:
+				left = append(left, id)
+				oldIDs.Withdrawals = append(oldIDs.Withdrawals, &picketv1.WithdrawFilesRequest_File{DocumentId: id, Version: doc.GetVersion()})
+			default:
+				req.Retractions = append(req.Retractions, &picketv1.Retraction{DocumentId: id})
+			}
+		}
+		unknown = append(unknown, slices.DeleteFunc(ids, func(id string) bool { return known[id] })...)
+		if len(req.Retractions) == 0 {
+			continue
+		}
+		_, err = patiently(ctx, l.cluster.RetractDocuments, req)
+		if l.noteWrite(err); err != nil {
+			return nil, err
+		}
+		l.report.Deleted += len(req.Retractions)
+	}
+	l.report.Deleted += len(left)
+	l.warn("these deleted ids have no document", unknown)
+	l.warn("these deleted ids have moved, and their documents are still served under the new ids", left)
+	return oldIDs, nil
+}
