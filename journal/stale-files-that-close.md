@@ -39,12 +39,12 @@ passed over, and so was every column of a Parquet file, where an ignored `valid_
 
 A date that is still to come is in doubt under any heading, since `valid_from` would grant early. A row that is merely in doubt keeps its stored rule, and the load grants nothing
 and fails: removing it would revoke a whole feed for an `erstellt_am`. English words that negate a row, such as `revoked`, count as an end that has come.
-That is still a list. Once grants have an `until`, the column should be loaded as that.
+That is still a list. A column headed `until` is now [loaded](limits-on-grants.md).
 
 A date within prose, and a spreadsheet's count of days, still passed. One rule could replace every pattern: any cell with a digit may be an end. I rejected it without
 building it. It would refuse every ignored count, score and id, and the durations that 0.2.0's upgrade notes say to ignore, so the override would again be a habit. And
 "until Friday" would pass even so. Instead the date's pattern is looked for anywhere in a cell, where no heading excuses it, and five digits from 30000 to 69999 are a date.
 A Parquet text of over 64 bytes is exempt, since summaries are full of dates. `TestOtherValuesArePassedOver` had such a sentence, which
-`TestADateInProseMayBeAnEndWhateverTheHeading` now refuses. An end without a year still passes: `faults/sources/ignored-end-without-a-date-grants-for-good.py`.
+`TestADateInProseMayBeAnEndWhateverTheHeading` now refuses. An end without a year is now refused too, but only in English words such as "until": `TestAnIgnoredNoteMayNotEndAGrantInWords`.
 
 More than ten rows that had ended were also taken for a damaged export, so that none was removed. They no longer count as unreadable.

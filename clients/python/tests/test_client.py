@@ -181,3 +181,13 @@ def test_a_grant_keeps_its_end_until_that_is_cleared(client: picket.Client) -> N
     vetted: picket.Relationship = {"object": "doc:timed", "relation": "requires", "subject": "group:vetted"}
     client.write_permissions([{"add": vetted}], allow_unknown=True)
     assert client.check(cited, user="carl") == [False]
+
+
+def test_a_patch_is_watched_and_keeps_citations(client: picket.Client) -> None:
+    client.put([{"id": "patched", "chunks": [{"text": "A burst pipe"}], "metadata": {"stage": "open"}}])
+    before = client.watch().token
+    assert client.patch([{"document_id": "patched", "metadata": {"stage": "paid"}}]).versions == [2]
+    assert [(c["action"], c["object"]) for c in client.watch(before).changes] == [("patched", "doc:patched")]
+    assert client.document_ids(filter={"stage": "paid"}) == ["patched"]
+    with pytest.raises(ValueError, match="empty"):
+        client.document_ids(folders=[])

@@ -97,8 +97,10 @@ func (w *Watcher) startOf(tokens []string, now token.Pair) (token.Pair, error) {
 
 // read returns a page of the changes up to a snapshot.
 func (w *Watcher) read(ctx context.Context, after token.Pair, now token.Token) (*picketv1.WatchResponse, error) {
-	if !now.Pair.Covers(after) {
+	if _, sameHistory := now.Join(token.Token{Pair: after}); !sameHistory {
 		return nil, past.ErrGone
+	} else if !now.Pair.Covers(after) {
+		return nil, refusal.Unavailable(refusal.CatchingUp, "this gateway has not caught up with that token")
 	}
 	if err := w.reading.Acquire(ctx, 1); err != nil {
 		return nil, err

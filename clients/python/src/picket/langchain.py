@@ -56,7 +56,8 @@ class PicketRetriever(BaseRetriever):
             if allowed and not withheld:
                 kept.append(document)
             elif allowed and (stored := read(citation.document_id)):
-                kept += [_relabelled(document, stored, p) for p in stored.passages if p.citation == citation]
+                cited = (citation.chunk, document.page_content)  # a patch gives the same text a new version
+                kept += [_relabelled(document, stored, p) for p in stored.passages if (p.citation.chunk, p.text) == cited]
         return kept
 
     def _read(self, document_id: str) -> StoredDocument | None:
