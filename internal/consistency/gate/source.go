@@ -95,7 +95,7 @@ func (s *following) AtSnapshot(ctx context.Context, bound token.Token, user stri
 	}
 	// The mirror may have writes that were sent after the fence, and a snapshot's time is no earlier than those.
 	readNow := func(snap *mirror.Snapshot) {
-		snap.Token.Time = max(snap.Token.Time, s.follower.Fencer.Time())
+		snap.AdvanceTo(s.follower.Fencer.Time())
 		read(snap)
 	}
 	if err = m.Read(bound, user, readNow); !errors.Is(err, mirror.ErrBehind) {

@@ -18,6 +18,8 @@ type Snapshot struct {
 
 	state *state
 	user  access.User
+	// timedUser is the user's name if some of their memberships have an end, so that user depends on the time.
+	timedUser string
 	// chains remembers the chains of some folders: see folderChain.
 	chains map[id]access.Chain
 	// warmth keeps the compiler from dropping the loads of Warm.
@@ -35,25 +37,40 @@ type Version struct {
 }
 
 func (s *state) snapshot(at token.Token, user string) *Snapshot {
-	return &Snapshot{Token: at, state: s, user: s.user(user, at.Time)}
+	snap, isTimed := &Snapshot{Token: at, state: s}, false
+	if snap.user, isTimed = s.user(user, at.Time); isTimed {
+		snap.timedUser = user
+	}
+	return snap
 }
 
-func (s *state) user(name string, time int64) access.User {
+// AdvanceTo raises the snapshot's time, before anything is judged by it. Setting Token.Time would leave ended memberships in force.
+func (s *Snapshot) AdvanceTo(time int64) {
+	if time <= s.Token.Time {
+		return
+	}
+	if s.Token.Time = time; s.timedUser != "" {
+		s.user, _ = s.state.user(s.timedUser, time)
+	}
+}
+
+func (s *state) user(name string, time int64) (_ access.User, isTimed bool) {
 	i := s.principals.find([]byte("user:" + name))
 	if i == 0 {
-		return access.User{}
+		return access.User{}, false
 	}
 	p, _ := s.principals.row(i)
 	user, someWallsOnly := access.User{Level: p.level, Suspended: p.suspended}, false
 	user.Principals = access.Principals(access.Principal(i), func(member access.Principal) []access.Principal {
 		groups, hasOthers := s.grantingGroupsOf(member, time)
-		someWallsOnly = someWallsOnly || hasOthers
+		row, _ := s.principals.row(id(member))
+		someWallsOnly, isTimed = someWallsOnly || hasOthers, isTimed || row.limited
 		return groups
 	})
 	if someWallsOnly {
 		user.ForWalls = new(access.Principals(access.Principal(i), s.allGroupsOf))
 	}
-	return user
+	return user, isTimed
 }
 
 func (s *state) allGroupsOf(member access.Principal) []access.Principal {

@@ -273,7 +273,8 @@ func TestTheRecheckMatchesANaiveTwin(t *testing.T) {
 				m = scanned(t, &stores)
 			}
 			user, time := fmt.Sprint(r.IntN(names+1)), r.Int64N(4)
-			require.NoError(t, m.Read(token.Token{Time: time}, user, func(snap *Snapshot) {
+			require.NoError(t, m.Read(token.Token{Time: time / 2}, user, func(snap *Snapshot) {
+				snap.AdvanceTo(time) // as the gate does, if a later fence has come
 				snap.Warm(names+1, func(n int) string { return fmt.Sprint(n) })
 				for n := range names + 1 {
 					doc, chunk := fmt.Sprint(n), access.Chunk{Content: r.Uint64N(2), Position: r.Uint32N(chunks + 1)}
