@@ -184,10 +184,13 @@ def test_a_grant_keeps_its_end_until_that_is_cleared(client: picket.Client) -> N
 
 
 def test_a_patch_is_watched_and_keeps_citations(client: picket.Client) -> None:
-    client.put([{"id": "patched", "chunks": [{"text": "A burst pipe"}], "metadata": {"stage": "open"}}])
+    share(client, "pat", {"id": "patched", "chunks": [{"text": "A burst pipe"}], "metadata": {"stage": "open"}})
+    retriever = PicketRetriever(client=client, user="pat", k=1)
+    found = retriever.invoke("pipe")
     before = client.watch().token
     assert client.patch([{"document_id": "patched", "metadata": {"stage": "paid"}}]).versions == [2]
     assert [(c["action"], c["object"]) for c in client.watch(before).changes] == [("patched", "doc:patched")]
+    assert [document.metadata["stage"] for document in retriever.recheck(found)] == ["paid"]
     assert client.document_ids(filter={"stage": "paid"}) == ["patched"]
     with pytest.raises(ValueError, match="empty"):
         client.document_ids(folders=[])

@@ -37,8 +37,9 @@ type Version struct {
 }
 
 func (s *state) snapshot(at token.Token, user string) *Snapshot {
-	snap, isTimed := &Snapshot{Token: at, state: s}, false
-	if snap.user, isTimed = s.user(user, at.Time); isTimed {
+	asker, isTimed := s.user(user, at.Time)
+	snap := &Snapshot{Token: at, state: s, user: asker}
+	if isTimed {
 		snap.timedUser = user
 	}
 	return snap

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster/transport"
@@ -289,4 +290,25 @@ func TestTheRecheckMatchesANaiveTwin(t *testing.T) {
 		}
 	}
 	require.Greater(t, min(answers[true], answers[false]), 1000)
+}
+
+func TestAMembershipEndsAsASnapshotAdvances(t *testing.T) {
+	stores := [2]memory{{keys: map[string][]byte{}, revision: 1}, {keys: map[string][]byte{}, revision: 1}}
+	req, err := (&picketv1.WritePermissionsRequest{Changes: []*picketv1.PermissionChange{
+		{Change: &picketv1.PermissionChange_Add{Add: &picketv1.Relationship{Object: "doc:bid", Relation: "viewer", Subject: "group:staff"}}},
+		{Change: &picketv1.PermissionChange_Add{Add: &picketv1.Relationship{
+			Object: "group:staff", Relation: "member", Subject: "user:carl", Until: &timestamppb.Timestamp{Seconds: 1},
+		}}},
+	}}).MarshalVT()
+	require.NoError(t, err)
+	stores[token.Permissions].write(t, permissions.Machine{}, &wire.PermissionCommand{Request: req}, true)
+	put := &wire.VersionCommand_Put{Id: "bid", Version: &wire.Version{Chunks: 1}}
+	stores[token.Versions].write(t, versions.Machine{}, &wire.VersionCommand{Puts: []*wire.VersionCommand_Put{put}}, true)
+	for time, want := range map[int64]bool{999_999: true, 1_000_000: false} {
+		require.NoError(t, scanned(t, &stores).Read(token.Token{}, "carl", func(snap *Snapshot) {
+			snap.AdvanceTo(time)
+			_, got := snap.Latest("bid")
+			require.Equal(t, want, got, time)
+		}))
+	}
 }

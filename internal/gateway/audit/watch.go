@@ -41,6 +41,9 @@ func NewWatcher(s *Service, awaitNewer func(context.Context, token.Pair) error) 
 
 // Watch returns the changes that follow the request's tokens.
 func (w *Watcher) Watch(ctx context.Context, req *picketv1.WatchRequest) (*picketv1.WatchResponse, error) {
+	if err := validate.Known(req); err != nil {
+		return nil, err
+	}
 	now, err := w.audit.Snapshot(ctx)
 	if err != nil {
 		return nil, err

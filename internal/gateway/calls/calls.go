@@ -25,6 +25,7 @@ const (
 	Changes
 	Queries
 	Control
+	Watches
 )
 
 // Traits is a set of the following.
@@ -109,7 +110,7 @@ var table = map[string]Call{
 
 	api.AuditServiceListChangesAcrossUpgradeProcedure: {permissionsOrAudit, Reports, 0},
 
-	api.WatchServiceWatchProcedure: {watch, Queries, 0},
+	api.WatchServiceWatchProcedure: {watch, Watches, 0},
 
 	api.RetentionServiceHoldProcedure:        {documents, Reports, Seals},
 	api.RetentionServiceReleaseHoldProcedure: {admin, Reports, 0},

@@ -42,7 +42,7 @@ const (
 
 // Lanes share nothing, so no flood of one kind holds up a revocation, or the revoking of the flood's key.
 type Lanes struct {
-	reads, large, documents, Reports, Puts, Changes, bulk, queries, control *admission.Lane
+	reads, large, documents, Reports, Puts, Changes, bulk, queries, control, watches *admission.Lane
 	// users is the lane that a search goes through first. It is not regulated.
 	users *admission.Lane
 	// Marking is for the gateway's own work on retracted text, which only takes turns on the processors.
@@ -101,6 +101,10 @@ func New() *Lanes {
 			Name: "calls about tokens and status", Open: 512, Bytes: validate.MaxRequestBytes,
 			Busy: 512, Cost: unbounded, Share: 512, Timeout: WriteTimeout,
 		}),
+		watches: admission.NewLane(admission.Limits{
+			Name: "watches", Open: 512, Bytes: validate.MaxRequestBytes,
+			Busy: 512, Cost: unbounded, Share: 512, Timeout: WriteTimeout,
+		}),
 		control: admission.NewLane(admission.Limits{
 			Name: "calls about keys", Open: 512, Bytes: validate.MaxRequestBytes,
 			Busy: 512, Cost: unbounded, Share: 512, Timeout: WriteTimeout,
@@ -118,6 +122,8 @@ func (l *Lanes) Of(procedure string) *admission.Lane {
 		return l.Changes
 	case calls.Queries:
 		return l.queries
+	case calls.Watches:
+		return l.watches
 	case calls.Control:
 		return l.control
 	default:

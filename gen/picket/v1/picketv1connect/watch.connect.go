@@ -7,14 +7,12 @@
 package picketv1connect
 
 import (
+	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
+	v1 "larkmoor.example/picket/gen/picket/v1"
 	http "net/http"
 	strings "strings"
-
-	connect "connectrpc.com/connect"
-
-	v1 "larkmoor.example/picket/gen/picket/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
