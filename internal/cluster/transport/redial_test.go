@@ -21,8 +21,8 @@ func TestDialsBackOffWithTheOutageButFindANodeSoon(t *testing.T) {
 
 func TestSlowHandshakesGetLonger(t *testing.T) {
 	var b backoff
-	for _, times := range []time.Duration{1, 1, 2, 3, 4, 4} {
-		require.Equal(t, times*dialTimeout, b.timeout())
+	for _, times := range []int{1, 1, 2, 3, 4, 4} {
+		require.Equal(t, time.Duration(times)*dialTimeout, b.timeout())
 		require.Equal(t, redialPause, b.failed(time.Now(), true))
 	}
 	b.failed(time.Now(), false)

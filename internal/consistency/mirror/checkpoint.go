@@ -28,7 +28,7 @@ type (
 		read(from *partReader, saved savedShard)
 	}
 	anyCheckpoint interface {
-		copyTo(ctx context.Context, empty anyTable) error
+		copyTo(ctx context.Context, empty anyTable, wanted func(number id) bool) error
 		write(to *partWriter) []savedShard
 		close()
 	}
@@ -145,10 +145,12 @@ func (c *tableCheckpoint[Row]) copyShard(s *shard[Row], number id) bool {
 	return !isEmpty
 }
 
-func (c *tableCheckpoint[Row]) copyTo(ctx context.Context, empty anyTable) error {
+func (c *tableCheckpoint[Row]) copyTo(ctx context.Context, empty anyTable, wanted func(number id) bool) error {
 	shards := empty.(*table[Row]).shards
 	for number := 0; number < len(shards) && ctx.Err() == nil; number++ {
-		c.copyShard(&shards[number], id(number))
+		if wanted(id(number)) {
+			c.copyShard(&shards[number], id(number))
+		}
 	}
 	return ctx.Err()
 }

@@ -7,6 +7,7 @@ import (
 
 	"larkmoor.example/picket/internal/consistency/access"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -17,24 +18,29 @@ type Frozen struct {
 }
 
 // Freeze copies a checkpoint of the mirror, one shard at a time, so it doesn't hold up searches.
-func (m *Mirror) Freeze(ctx context.Context, atLeast token.Token) (*Frozen, error) {
+// If it is given documents, the copy may lack any other, and is then a fraction of the size.
+func (m *Mirror) Freeze(ctx context.Context, atLeast token.Token, only ...string) (*Frozen, error) {
 	c, err := m.checkpoint(atLeast.Pair)
 	if err != nil {
 		return nil, err
 	}
 	defer c.close()
-	copied, err := c.copyState(ctx)
+	copied, err := c.copyState(ctx, only...)
 	if err != nil {
 		return nil, err
 	}
 	return &Frozen{Token: token.Token{Pair: c.pair, Time: atLeast.Time}, state: copied}, nil
 }
 
-func (c *checkpoint) copyState(ctx context.Context) (*state, error) {
+func (c *checkpoint) copyState(ctx context.Context, only ...string) (*state, error) {
 	copied := c.mirror.state.emptyLike()
 	copied.retractions = c.retractions
 	for i, into := range copied.tables() {
-		if err := c.tables[i].copyTo(ctx, into); err != nil {
+		isWhole := len(only) == 0 || into != &copied.documents && into != &copied.spilled
+		wanted := func(number id) bool { // those two tables have a shard for each partition
+			return isWhole || slices.ContainsFunc(only, func(doc string) bool { return id(keys.Partition(doc)) == number })
+		}
+		if err := c.tables[i].copyTo(ctx, into, wanted); err != nil {
 			return nil, err
 		}
 	}

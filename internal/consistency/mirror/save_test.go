@@ -274,6 +274,17 @@ func TestACheckpointOutlastsChangesAndReusedIDs(t *testing.T) {
 	}
 }
 
+func TestAFreezeOfOneDocumentHasAllOfThatOne(t *testing.T) {
+	h := smallHistory(t)
+	h.write(token.Versions, put("other"), version("d", &wire.Version{Number: 1000, Chunks: 1}))
+	frozen, err := h.live.Freeze(t.Context(), token.Token{}, "d")
+	require.NoError(t, err)
+	users, err := frozen.WhoCan(t.Context(), "d")
+	require.NoError(t, err)
+	require.Equal(t, []string{"ana"}, users)
+	require.Equal(t, 1, frozen.state.documents.rows())
+}
+
 func TestEveryRecordIsReadAsItWasWritten(t *testing.T) {
 	h := newHistory(t, 1)
 	for range 100 {

@@ -213,6 +213,7 @@ func withRoom(length int) int { return 1 + length + length/16 }
 // index finds the slots and free entries of a shard that has no dead names, and leaves room for so many more.
 func (t *table[Row]) index(s *shard[Row], number id, more int) {
 	s.slots, s.free = make([]slot, 8+s.inUse+more+t.stagger((s.inUse+more)/2, number)), nil
+	clear(s.slots) // a new page that is read before it is written costs two faults, and the second stalls every core
 	for position := uint32(len(s.entries) - 1); position > 0; position-- {
 		if s.entries[position].name == 0 {
 			s.free = append(s.free, position)

@@ -70,7 +70,7 @@ func (s *Service) WhoCan(ctx context.Context, req *picketv1.WhoCanRequest) (*pic
 			return listingOf(all, func(users []string, p page) transport.Message {
 				return &picketv1.WhoCanResponse{Users: users, Total: p.total, Snapshot: p.snapshot, NextPageToken: p.next}
 			}), err
-		})
+		}, req.DocumentId)
 	})
 }
 
@@ -176,7 +176,7 @@ func errTooFast() error {
 	return refusal.Unavailable(refusal.CatchingUp, "the stores change too fast to be read at one snapshot; ask after the load")
 }
 
-func (s *Service) ask(ctx context.Context, answer func(*mirror.Frozen) (*listing, error)) (*listing, error) {
+func (s *Service) ask(ctx context.Context, answer func(*mirror.Frozen) (*listing, error), only ...string) (*listing, error) {
 	if err := s.frozen.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -191,7 +191,7 @@ func (s *Service) ask(ctx context.Context, answer func(*mirror.Frozen) (*listing
 	}
 	brief, cancel := context.WithTimeout(ctx, freezeTimeout)
 	defer cancel()
-	f, err := m.Freeze(brief, now)
+	f, err := m.Freeze(brief, now, only...)
 	if errors.Is(err, mirror.ErrBehind) || err != nil && brief.Err() != nil {
 		err = errTooFast()
 	}
