@@ -141,6 +141,7 @@ linters:
             - larkmoor.example/picket/internal/store
             - larkmoor.example/picket/internal/fanout
             - larkmoor.example/picket/internal/operator
+            - larkmoor.example/picket/internal/archive
             - larkmoor.example/picket/internal/audit
         migrate:
           list-mode: lax
@@ -163,6 +164,7 @@ linters:
             - larkmoor.example/picket/internal/consistency
             - larkmoor.example/picket/internal/store
             - larkmoor.example/picket/internal/fanout
+            - larkmoor.example/picket/internal/archive
             - larkmoor.example/picket/internal/audit
             - larkmoor.example/picket/internal/migrate
             - larkmoor.example/picket/internal/gateway

@@ -189,7 +189,7 @@ func TestALateCatchUpKeepsOrNamesEveryWrite(t *testing.T) {
 
 	list := filepath.Join(c.Dir, "missing-restrictions.jsonl")
 	picketFails(t, `retract "here", which has been put here`, "catch-up", "--dir", c.Dir, old)
-	s.sees("ana", "unaware", true)
+	s.sees("ana", "unaware", false)
 	lines, err := os.ReadFile(list)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(list, regexp.MustCompile(`.*"document":"here".*\n`).ReplaceAll(lines, nil), 0o600))

@@ -2,12 +2,12 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"larkmoor.example/picket/internal/archive"
 	"larkmoor.example/picket/internal/backup"
 	"larkmoor.example/picket/internal/operator"
 )
@@ -35,7 +35,7 @@ func keyFileFlag(cmd *cobra.Command, keyFile *string, usage string) {
 
 func archiveStartCommand() *cobra.Command {
 	var keyFile string
-	var retention backup.ArchiveRetention
+	var periods archive.Periods
 	cmd := withSession(&cobra.Command{
 		Use:   "start --dir DIR URL --key-file FILE",
 		Short: "Have the gateways keep an archive in S3 or in a directory, and wait for its first snapshot",
@@ -43,17 +43,21 @@ func archiveStartCommand() *cobra.Command {
 host must have mounted. For S3 it reads AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE,
 and AWS_REGION and AWS_ENDPOINT_URL, and passes them on. Run it again to change those or the periods.`,
 		Args: cobra.MatchAll(cobra.ExactArgs(1), func(cmd *cobra.Command, _ []string) error {
-			if cmd.Flags().Changed("keep") && retention.Keep < time.Second || cmd.Flags().Changed("snapshot-every") && retention.SnapshotEvery < time.Second {
-				return errors.New("--keep and --snapshot-every must be 1s or more")
+			for flag, period := range map[string]time.Duration{"keep": periods.Keep, "snapshot-every": periods.SnapshotEvery, "local-trail": periods.LocalTrail} {
+				if cmd.Flags().Changed(flag) && period < time.Second {
+					return fmt.Errorf("--%s must be 1s or more", flag)
+				}
 			}
 			return nil
 		}),
 	}, func(ctx context.Context, s *operator.Session, args []string) error {
-		return backup.StartArchive(ctx, s, args[0], keyFile, retention)
+		return backup.StartArchive(ctx, s, args[0], keyFile, periods)
 	})
 	keyFileFlag(cmd, &keyFile, "the `FILE` with the archive's key; for a new archive, it is made if it is absent")
-	cmd.Flags().DurationVar(&retention.Keep, "keep", 0, fmt.Sprintf("how far back the archive can be restored (at first %v)", backup.DefaultKeep))
-	cmd.Flags().DurationVar(&retention.SnapshotEvery, "snapshot-every", 0, fmt.Sprintf("the time between snapshots (at first %v)", backup.DefaultSnapshotEvery))
+	cmd.Flags().DurationVar(&periods.Keep, "keep", 0, fmt.Sprintf("how far back the archive can be restored (at first %v)", archive.DefaultKeep))
+	cmd.Flags().DurationVar(&periods.SnapshotEvery, "snapshot-every", 0, fmt.Sprintf("the time between snapshots (at first %v)", archive.DefaultSnapshotEvery))
+	cmd.Flags().DurationVar(&periods.LocalTrail, "local-trail", 0,
+		fmt.Sprintf("how long the audit trail also stays on the nodes, if they have room (at first %v)", archive.DefaultLocalTrail))
 	return cmd
 }
 

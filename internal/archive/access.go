@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -125,8 +126,18 @@ func (a Access) Seal(secret []byte) ([]byte, error) {
 	return encrypt(plain, to)
 }
 
-// Unseal undoes Seal, with whichever of the secrets fits.
-func Unseal(sealed []byte, secrets [][]byte) (a Access, _ error) {
+// OpenSealed is Open for a sealed access, with whichever of the secrets fits.
+func OpenSealed(ctx context.Context, sealed []byte, secrets [][]byte) (*Archive, error) {
+	access, err := unseal(sealed, secrets)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	return Open(ctx, access)
+}
+
+func unseal(sealed []byte, secrets [][]byte) (a Access, _ error) {
 	var candidates []age.Identity
 	for _, secret := range secrets {
 		key, err := age.NewScryptIdentity(hex.EncodeToString(secret))

@@ -195,7 +195,7 @@ func (a *Agent) mayTakeOver(lastHeard time.Time) bool {
 type archiving struct {
 	*Agent
 	*operator.Session
-	settings archiveSettings
+	settings archive.Settings
 	log      archiveLog
 	// cluster is a history of this cluster's version store.
 	cluster uint64

@@ -22,26 +22,6 @@ import (
 // archiveProtocol is the first whose gateways ship to an archive, and watch for its fence.
 const archiveProtocol = 6
 
-// The defaults of ArchiveRetention.
-const (
-	DefaultKeep          = 7 * 24 * time.Hour
-	DefaultSnapshotEvery = 24 * time.Hour
-)
-
-// ArchiveRetention says how far back an archive can be restored, and how often it gets a snapshot.
-type ArchiveRetention struct {
-	Keep          time.Duration `json:"keep"`
-	SnapshotEvery time.Duration `json:"snapshot_every"`
-}
-
-// archiveSettings are kept under keys.ArchiveKey.
-type archiveSettings struct {
-	ArchiveRetention
-	URL string `json:"url"`
-	// Access is a sealed archive.Access.
-	Access []byte `json:"access"`
-}
-
 // readJSON reads one of the version store's records. It returns nil if that is absent.
 func readJSON[T any](ctx context.Context, s *operator.Session, key []byte) (*T, error) {
 	value, err := readRecord(ctx, s, token.Versions, key)
@@ -85,13 +65,7 @@ func openSealed(ctx context.Context, s *operator.Session, sealed []byte) (archiv
 	if err != nil {
 		return archiveLog{}, err
 	}
-	access, err := archive.Unseal(sealed, secrets)
-	if err != nil {
-		return archiveLog{}, err
-	}
-	brief, cancel := context.WithTimeout(ctx, headTimeout)
-	defer cancel()
-	opened, err := archive.Open(brief, access)
+	opened, err := archive.OpenSealed(ctx, sealed, secrets)
 	return archiveLog{opened}, err
 }
 
@@ -111,8 +85,8 @@ func requireArchiveProtocol(ctx context.Context, s *operator.Session) (*wire.Poi
 }
 
 // StartArchive has the gateways keep an archive, and returns once that can be restored. Running it again gives them
-// new credentials or another retention. A period that is 0 stays as it was.
-func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string, retention ArchiveRetention) error {
+// new credentials or other periods. A period that is 0 stays as it was.
+func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string, periods archive.Periods) error {
 	location, err := archive.Locate(url)
 	if err != nil {
 		return err
@@ -124,12 +98,13 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 	if err != nil {
 		return err
 	}
-	settings, err := readJSON[archiveSettings](ctx, s, keys.ArchiveKey)
-	if settings = cmp.Or(settings, &archiveSettings{URL: location.URL}); err != nil || settings.URL != location.URL {
+	settings, err := readJSON[archive.Settings](ctx, s, keys.ArchiveKey)
+	if settings = cmp.Or(settings, &archive.Settings{URL: location.URL}); err != nil || settings.URL != location.URL {
 		return cmp.Or(err, fmt.Errorf("the cluster has an archive at %s: run picket archive stop first", settings.URL))
 	}
-	settings.Keep = cmp.Or(retention.Keep, settings.Keep, DefaultKeep)
-	settings.SnapshotEvery = cmp.Or(retention.SnapshotEvery, settings.SnapshotEvery, DefaultSnapshotEvery)
+	settings.Keep = cmp.Or(periods.Keep, settings.Keep, archive.DefaultKeep)
+	settings.SnapshotEvery = cmp.Or(periods.SnapshotEvery, settings.SnapshotEvery, archive.DefaultSnapshotEvery)
+	settings.LocalTrail = cmp.Or(periods.LocalTrail, settings.LocalTrail, archive.DefaultLocalTrail)
 	log, err := openOrCreate(ctx, s, location, keyFile)
 	if err != nil {
 		return err
@@ -143,7 +118,8 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 	if err := registerArchive(ctx, s, cluster.Admin, log, *settings, nil); err != nil {
 		return err
 	}
-	if at, err = s.Write(ctx, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{jsonEntry(keys.ArchiveKey, settings)}}); err != nil {
+	entries := []*wire.RawWrite_Entry{jsonEntry(keys.ArchiveKey, settings), trailArchiveEntry(log.ID, settings.Access)}
+	if at, err = s.Write(ctx, token.Versions, operator.Write{Entries: entries}); err != nil {
 		return err
 	}
 	s.Say("Keep a copy of %s away from this site: without it the archive can't be restored.", keyFile)
@@ -155,6 +131,11 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 		s.Say("The gateways keep the archive at %s, with a snapshot every %v, for %v.", log.URL, settings.SnapshotEvery, settings.Keep)
 	}
 	return err
+}
+
+// trailArchiveEntry has audit questions read an archive from now on, also once nothing more is added to it.
+func trailArchiveEntry(id string, sealed []byte) *wire.RawWrite_Entry {
+	return &wire.RawWrite_Entry{Key: keys.Under(keys.TrailArchivesPrefix, id), Value: sealed}
 }
 
 // openOrCreate makes a key only for an archive that it makes too.
@@ -213,8 +194,8 @@ func (l archiveLog) awaitRestorable(ctx context.Context, s *operator.Session, is
 	})
 }
 
-func readSettings(ctx context.Context, s *operator.Session) (*archiveSettings, error) {
-	settings, err := readJSON[archiveSettings](ctx, s, keys.ArchiveKey)
+func readSettings(ctx context.Context, s *operator.Session) (*archive.Settings, error) {
+	settings, err := readJSON[archive.Settings](ctx, s, keys.ArchiveKey)
 	if err == nil && settings == nil {
 		err = errors.New("the cluster has no archive: see picket archive start")
 	}
@@ -233,7 +214,8 @@ func StopArchive(ctx context.Context, s *operator.Session) error {
 	if _, err := s.Write(ctx, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{{Key: keys.ArchiveKey, Delete: true}}}); err != nil {
 		return err
 	}
-	s.Say("Nothing more is added to %s, or deleted from it, and it can no longer fence this cluster.", settings.URL)
+	s.Say("Nothing more is added to %s, or deleted from it, and it can no longer fence this cluster. "+
+		"It may have the only copy of the older audit trail.", settings.URL)
 	return nil
 }
 

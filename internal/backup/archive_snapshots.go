@@ -23,7 +23,7 @@ const (
 	// tendAgainAfter follows a failure.
 	tendAgainAfter = 5 * time.Second
 	// snapshotFetchers is low, since a snapshot shares its gateway and the index nodes with searches.
-	snapshotFetchers = 4
+	snapshotFetchers = 8
 	// scratchFolder, in the gateway's data directory, holds the stores' scans during a snapshot.
 	scratchFolder = "archive-scratch"
 )

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 )
@@ -35,6 +36,8 @@ type catchUp struct {
 	witnessDirs []string
 	// ownCopies are made from this cluster's content, for the held versions that no old index node's disk may have.
 	ownCopies *overlay
+	// recovered names the documents whose later text a replay has found.
+	recovered []string
 	// missingKept names the kept versions whose text is on none of the disks.
 	missingKept []string
 	// problems says what could not be read or brought in.
@@ -159,6 +162,9 @@ func (c *catchUp) apply(ctx context.Context) (err error) {
 	others := slices.Concat(c.best[:]...)
 	if whyNot == "" {
 		c.Say("This cluster is now as the old one last was.")
+		if len(c.recovered) > 0 {
+			c.Say("Recovered %d documents that are newer than the backup: %s.", len(c.recovered), refusal.List(c.recovered))
+		}
 		others = slices.DeleteFunc(others, func(old *survivor) bool { return old == whole[old.of] })
 	} else {
 		c.Say("Of the later writes this cluster can be given only the restrictions, since %s.", whyNot)
@@ -187,7 +193,8 @@ func (c *catchUp) wholeSurvivors() (whole [2]*survivor) {
 	return whole
 }
 
-// list works out the survivors' restrictions. It applies them, unless they might undo what a client has written here.
+// list works out the survivors' restrictions. If clients have written to this cluster the operator looks at them first,
+// unless it serves, and so can't wait.
 func (c *catchUp) list(ctx context.Context, survivors []*survivor) error {
 	o := c.origin
 	l, err := newLister(ctx, c.Session, o)
@@ -214,7 +221,11 @@ func (c *catchUp) list(ctx context.Context, survivors []*survivor) error {
 	}
 	c.noteUnrecovered("these later writes would open access, and are left out", l.leftOut)
 	isUntouched := !l.edits[token.Permissions].byClients && !l.edits[token.Versions].byClients
-	if err := l.settle(ctx, isUntouched); waitsForOperator(err) {
+	hold, err := readHold(ctx, c.Session)
+	if err != nil {
+		return err
+	}
+	if err := l.settle(ctx, isUntouched || hold == ""); waitsForOperator(err) {
 		c.problems = append(c.problems, err)
 	} else if err != nil {
 		return err

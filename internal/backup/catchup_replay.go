@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
 
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/credential"
@@ -61,7 +62,12 @@ func (c *catchUp) eachDifference(ctx context.Context, old *survivor, take func(e
 		return take(e)
 	})
 	if err == nil {
-		err = c.findContent(wanted, take)
+		err = c.findContent(wanted, func(e entry) error {
+			if doc := string(keys.Name(e.key)); !keys.IsCopy(doc) {
+				c.recovered = append(c.recovered, strconv.Quote(doc))
+			}
+			return take(e)
+		})
 	}
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"larkmoor.example/picket/internal/cluster"
@@ -81,6 +82,20 @@ func (e *edits) base(p pair) *wire.Op {
 		return before
 	}
 	return p.ours
+}
+
+// takers has, for each document, those to which clients have moved some of its text.
+func (e *edits) takers() map[string][]string {
+	takers := map[string][]string{}
+	for _, key := range slices.Sorted(maps.Keys(e.clients)) {
+		if !hasAnyPrefix([]byte(key), linkPrefixes...) {
+			continue
+		}
+		if from, to, _ := keys.ParseLinkKey([]byte(key)); to != "" && to != from {
+			takers[from] = append(takers[from], to)
+		}
+	}
+	return takers
 }
 
 // isClosedByHand reports whether a person has closed a fact or placed its object, even if that changed nothing.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"larkmoor.example/picket/internal/archive"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -84,7 +85,7 @@ func hasVersions(at *wire.Point) func(*wire.ArchiveEntry) bool {
 }
 
 // takeBackHandOver withdraws the archive's word that this cluster will take no more writes, if it has given that.
-func takeBackHandOver(ctx context.Context, s *operator.Session, settings *archiveSettings) error {
+func takeBackHandOver(ctx context.Context, s *operator.Session, settings *archive.Settings) error {
 	if hold, err := readHold(ctx, s); err != nil || !isShut(hold) {
 		return err
 	}
@@ -111,7 +112,7 @@ func takeBackHandOver(ctx context.Context, s *operator.Session, settings *archiv
 
 // mayLiftFence returns nil if a cluster may serve again that was fenced by mistake, or whose successor has failed.
 func mayLiftFence(ctx context.Context, s *operator.Session, hold string, acceptGap bool) error {
-	settings, err := readJSON[archiveSettings](ctx, s, keys.ArchiveKey)
+	settings, err := readJSON[archive.Settings](ctx, s, keys.ArchiveKey)
 	if err == nil && (settings != nil || !acceptGap) {
 		return fmt.Errorf("%s. This one lacks whatever that has revoked or retracted. To serve from it all the same, "+
 			"turn the other off, and run picket archive stop and then picket release --accept-gap", hold)

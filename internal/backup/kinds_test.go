@@ -73,7 +73,7 @@ var keyKinds = []struct {
 	{"VersionsUsedKey", token.Versions, keys.VersionsUsedKey, fate{false, "none: the restore has jumped past it"}},
 	{"LossKey", token.Permissions, keys.LossKey, fate{false, "none: reach reports it"}},
 	{"RestoringKey", token.Permissions, keys.RestoringKey, clustersOwn},
-	{"ArchiveKey ArchiveSourceKey ReplayerKey", token.Versions, keys.ArchiveKey, clustersOwn},
+	{"ArchiveKey ArchiveSourceKey TrailArchivesPrefix ReplayerKey", token.Versions, keys.ArchiveKey, clustersOwn},
 	{"SlowSearchKey", token.Versions, keys.SlowSearchKey, clustersOwn},
 	{"SynonymsKey", token.Permissions, keys.SynonymsKey, onlyReplayed},
 	{"GapsPrefix", token.Versions, keys.GapsPrefix, clustersOwn},

@@ -100,7 +100,7 @@ func (p *promotion) finish(ctx context.Context) error {
 		return err
 	}
 	p.Say("This cluster has no archive of its own until picket archive start.")
-	// The record has the archive's key.
-	_, err := write(ctx, p.Session, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{{Key: keys.ArchiveSourceKey, Delete: true}}})
+	entries := []*wire.RawWrite_Entry{{Key: keys.ArchiveSourceKey, Delete: true}, trailArchiveEntry(p.src.Manifest.Archive, p.src.Access)}
+	_, err := write(ctx, p.Session, token.Versions, operator.Write{Entries: entries})
 	return err
 }

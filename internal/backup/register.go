@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"larkmoor.example/picket/internal/archive"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -38,7 +39,7 @@ func register(ctx context.Context, s *operator.Session, dir string) (ended func(
 }
 
 // registerArchive does the same for an archive, whose oldest snapshot is at a point. That is nil if it isn't known.
-func registerArchive(ctx context.Context, s *operator.Session, author string, log archiveLog, settings archiveSettings, oldest *wire.Point) error {
+func registerArchive(ctx context.Context, s *operator.Session, author string, log archiveLog, settings archive.Settings, oldest *wire.Point) error {
 	record := &wire.BackupRecord{
 		Host: "archive", Path: log.URL, Time: time.Now().UnixMicro(), History: oldest.GetHistory(), Revision: oldest.GetRevision(),
 		LapseMs: uint64((settings.Keep + settings.SnapshotEvery).Milliseconds()),

@@ -56,6 +56,8 @@ type restriction struct {
 	// Says is for the operator.
 	Says string `json:"says"`
 	Kind kind   `json:"kind"`
+	// Overrules says that it undoes a client's correction, or erases its text. Only the operator applies such a one.
+	Overrules bool `json:"overrules,omitempty"`
 	// Store, Key and Value are those of a record.
 	Store token.Store `json:"store,omitempty"`
 	Key   []byte      `json:"key,omitempty"`
@@ -217,7 +219,7 @@ func (l *lister) settle(ctx context.Context, apply bool) error {
 	if !apply {
 		return errUnapplied(o.Unapplied, l.list)
 	}
-	return o.applyList(ctx, l.Session, o.Unapplied)
+	return o.applyList(ctx, l.Session, o.Unapplied, false)
 }
 
 // An unappliedError says that a list waits for the operator.

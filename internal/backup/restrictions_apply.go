@@ -94,10 +94,10 @@ func ApplyList(ctx context.Context, s *operator.Session, file string) error {
 	if err != nil || o == nil {
 		return cmp.Or(err, errNotRestored)
 	}
-	return o.applyList(ctx, s, file)
+	return o.applyList(ctx, s, file, true)
 }
 
-func (o *origin) applyList(ctx context.Context, s *operator.Session, file string) error {
+func (o *origin) applyList(ctx context.Context, s *operator.Session, file string, byOperator bool) error {
 	list, err := readList(file)
 	if err != nil {
 		return err
@@ -106,7 +106,7 @@ func (o *origin) applyList(ctx context.Context, s *operator.Session, file string
 	if err != nil {
 		return err
 	}
-	a := &applier{Session: s, api: api}
+	a := &applier{Session: s, api: api, byOperator: byOperator}
 	for _, k := range kinds {
 		alike := slices.DeleteFunc(slices.Clone(list), func(r restriction) bool { return r.Kind != k })
 		for _, batch := range distinctBatches(alike) {
@@ -152,7 +152,8 @@ func (r restriction) recordKey() []byte {
 
 type applier struct {
 	*operator.Session
-	api *client.Client
+	api        *client.Client
+	byOperator bool
 	// left are the restrictions that were refused, and reasons says why.
 	left    []restriction
 	reasons []string
@@ -175,6 +176,9 @@ func (a *applier) apply(ctx context.Context, batch []restriction) error {
 }
 
 func (a *applier) applyAtOnce(ctx context.Context, batch []restriction) error {
+	if !a.byOperator && slices.ContainsFunc(batch, func(r restriction) bool { return r.Overrules }) {
+		return errors.New("it would undo a write here: keep the line to have it applied")
+	}
 	switch batch[0].Kind {
 	case kindRemove, kindRestrict, kindWallsOnly, kindLeave, kindOwnLink:
 		return a.applyFacts(ctx, batch)

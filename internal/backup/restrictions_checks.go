@@ -25,11 +25,12 @@ func (l *lister) listChecks(ctx context.Context) error {
 		l.add(check, "this cluster's history no longer says what has been moved or renamed here: repeat these restrictions at the new places")
 		return nil
 	}
-	for _, key := range slices.Sorted(maps.Keys(versions.clients)) {
-		if !hasAnyPrefix([]byte(key), linkPrefixes...) {
-			continue
-		}
-		if from, to, _ := keys.ParseLinkKey([]byte(key)); to != "" && to != from && (restricted["doc:"+from] || restricted["doc:"+to] || restricted[anyFolder]) {
+	takers := versions.takers()
+	for _, from := range slices.Sorted(maps.Keys(takers)) {
+		for _, to := range takers[from] {
+			if !restricted["doc:"+from] && !restricted["doc:"+to] && !restricted[anyFolder] {
+				continue
+			}
 			l.add(check, "text of %q has moved to %q here: give that, and any copy, the restrictions which the first gets, itself or from its folders", from, to)
 		}
 	}

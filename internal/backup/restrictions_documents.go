@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -40,6 +41,7 @@ func (l *lister) listDocuments(n *news) error {
 			takers[from], l.theirGivers = append(takers[from], to), append(l.theirGivers, from)
 		}
 	}
+	ourTakers := n.edits.takers()
 	for _, d := range n.under(func(key []byte) bool { return isDocument(key) && !keys.IsCopy(string(keys.Name(key))) }) {
 		c := documentChange{id: string(keys.Name(d.key)), since: n.since, base: recordOf(entry{key: d.key, value: d.base.GetValue()})}
 		var err error
@@ -52,6 +54,7 @@ func (l *lister) listDocuments(n *news) error {
 		c.hasGiven = len(takers[c.id]) > 0 || c.theirs.MovedTo != ""
 		if d.theirs != nil {
 			l.listDocument(c)
+			l.listOurTakers(c, reachable(c.id, ourTakers)[1:])
 		}
 	}
 	return nil
@@ -116,6 +119,8 @@ func (l *lister) listDocument(c documentChange) {
 		}
 		return
 	}
+	isPutHere := c.ours.Content != c.base.Content
+	r.Overrules = isPutHere && !c.ours.Retracted && c.ours.RetractedAt > restoredAt && keys.WhollyRetracted(theirs)
 	var effects []string
 	if c.mustWithdraw(l.origin.Earlier) {
 		r.Version, effects = c.ours.Number, append(effects, "withdraw it until it is put again")
@@ -136,11 +141,11 @@ func (l *lister) listDocument(c documentChange) {
 	if r.Value = (&document{version: theirs}).entry().Value; len(effects) > 0 {
 		l.add(r, "%q: %s", c.id, strings.Join(effects, "; "))
 	}
-	retract := restriction{Kind: kindRetract, Document: c.id}
+	retract := restriction{Kind: kindRetract, Document: c.id, Overrules: r.Overrules}
 	switch {
 	case keys.WhollyRetracted(c.ours) || !c.isRetractedSince():
 	case keys.WhollyRetracted(theirs):
-		if c.ours.Content != c.base.Content {
+		if isPutHere {
 			l.add(retract, "retract %q, which has been put here", c.id)
 		} else {
 			l.add(retract, "retract %q", c.id)
@@ -150,6 +155,24 @@ func (l *lister) listDocument(c documentChange) {
 		l.add(retract, "retract the chunks %v of %q", retract.Chunks, c.id)
 	}
 }
+
+// listOurTakers withdraws the documents that have taken text here from one with retracted text, and has the new place of
+// a file that has moved expire with it. A retraction of chunks or an expiry doesn't follow an old id by itself.
+func (l *lister) listOurTakers(c documentChange, takers []string) {
+	for _, taker := range takers {
+		if len(c.marks) > 0 && !keys.WhollyRetracted(c.theirs) {
+			r := restriction{Kind: kindDocument, Document: taker, Marks: c.marks, Version: anyVersion}
+			l.add(r, "%q: withdraw it until it is put again, since it may have text that was retracted from %q", taker, c.id)
+		}
+		if c.ours.MovedTo != "" && c.expiresSooner() {
+			expiry := &document{version: &wire.Version{Expires: c.theirs.Expires}}
+			l.add(restriction{Kind: kindDocument, Document: taker, Value: expiry.entry().Value}, "%q: expire it with %q", taker, c.id)
+		}
+	}
+}
+
+// anyVersion, in a restriction with marks, withdraws whichever is in service.
+const anyVersion = math.MaxInt32
 
 // addExpiry gives a record the expiry of another, if that is earlier or harder to lift, and reports whether it did.
 func addExpiry(v, other *wire.Version) bool {
@@ -212,7 +235,8 @@ func (l *lister) listRetention(n *news) error {
 	for _, d := range n.under(hasPrefix(keys.PurgesPrefix, keys.PurgedPrefix)) {
 		if doc := string(d.key[len(keys.PurgesPrefix):]); d.theirs != nil && !purged[doc] {
 			purged[doc] = true
-			l.add(restriction{Kind: kindPurge, Document: doc}, "purge %q, with any version that was put here", doc)
+			r := restriction{Kind: kindPurge, Document: doc, Overrules: n.edits.clients[string(keys.VersionKey(doc))]}
+			l.add(r, "purge %q, with any version that was put here", doc)
 		}
 	}
 	for _, d := range n.under(hasPrefix(keys.HoldsPrefix)) {

@@ -11,7 +11,6 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/ingest/age"
-	"larkmoor.example/picket/internal/ingest/importer"
 	"larkmoor.example/picket/internal/ingest/rules"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -26,7 +25,7 @@ var carried = [...][][]byte{
 }
 
 // registerPrefix begins the pages of the importer's register of files without text.
-var registerPrefix = keys.Sources.Key(importer.RegisterPrefix)
+var registerPrefix = keys.Sources.Key(keys.RegisterPrefix)
 
 func (l *lister) listRecords(n *news) error {
 	hasImported := false

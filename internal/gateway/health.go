@@ -65,6 +65,9 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 	} else if len(status.AdminKeys) > 1 {
 		status.Warnings = append(status.Warnings, "more than one admin key works, until picket rotate admin-key --end-old")
 	}
+	if err := g.audit.ArchiveFailure(); err != nil {
+		status.Warnings = append(status.Warnings, "its audit trail isn't reaching the archive, and stays on the nodes: "+refusal.Message(err))
+	}
 	g.reportShardReach(status)
 	g.reportRelaying(status)
 	g.ReportEndpoint(status)

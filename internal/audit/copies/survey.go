@@ -45,6 +45,9 @@ type Survey struct {
 	listings map[string]*wire.ListTrailResponse
 	// copies has the gateway's own first.
 	copies map[trail.Segment][]Copy
+	// These are set by AddArchived.
+	archived       ArchivedTrail
+	archiveFailure error
 }
 
 // Survey asks every node about one gateway's trail.
@@ -140,6 +143,12 @@ func (s *Survey) Read(ctx context.Context, of trail.Segment) (merged []byte, err
 			merged = trail.Merge(merged, data)
 		default:
 			merged, read = data, true
+		}
+	}
+	if len(s.archived[of]) > 0 && (!read || trail.ShapeOf(merged).Damaged) {
+		var data []byte
+		if data, failure = s.archived.Read(ctx, of); failure == nil {
+			merged, read = trail.Merge(merged, data), true
 		}
 	}
 	if !read {

@@ -203,7 +203,7 @@ func (k *keeper) dropOthers(kept map[trail.Segment]uint64) (err error) {
 	defer batch.Close()
 	k.mu.Lock() // lookups learn first
 	for s, r := range k.records {
-		if _, ok := kept[s]; ok {
+		if _, ok := kept[s]; ok || k.MayBeArchived != nil && k.MayBeArchived(s) {
 			lowest = min(lowest, r.Ordinal)
 		} else {
 			delete(k.records, s)

@@ -75,6 +75,8 @@ type record struct {
 type Index struct {
 	Dir string
 	Log *slog.Logger
+	// MayBeArchived, if set, says which segments stay in the index once they have left the directory.
+	MayBeArchived func(trail.Segment) bool
 
 	health derived.Health
 	// mu is held shared for each lookup, and exclusively to change db or records. Keep reads both without it.

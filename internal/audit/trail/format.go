@@ -92,6 +92,17 @@ func frames(data []byte) iter.Seq[Frame] {
 	}
 }
 
+// SoundUntil returns where the unbroken run of frames ends that begins at an offset, which is 0 or the end of a frame.
+func SoundUntil(data []byte, offset int64) int64 {
+	for {
+		f, ok := frameAt(data, max(int(offset), firstFrame))
+		if !ok {
+			return offset
+		}
+		offset = int64(f.end())
+	}
+}
+
 func frameAt(data []byte, at int) (Frame, bool) {
 	room := len(data) - at - headerSize - sha256.Size
 	if room < 0 {

@@ -198,6 +198,7 @@ func (v *verifier) gateway(
 	asked *wire.ListTrailResponse,
 ) error {
 	survey := v.nodes.Survey(ctx, name)
+	survey.AddArchived(ctx, v.session.Stores[token.Versions], anchors, v.from)
 	for _, c := range survey.Chains(anchors) {
 		v.keptSince = max(v.keptSince, c.KeptSince(v.stores[token.Versions].keptAfter))
 		since := max(c.Latest.GetNewest(), c.Latest.GetBegan())
@@ -214,7 +215,7 @@ func (v *verifier) gateway(
 	return ctx.Err()
 }
 
-func (v *verifier) chain(ctx context.Context, from trail.Source, c *trail.Chain) error {
+func (v *verifier) chain(ctx context.Context, from *copies.Survey, c *trail.Chain) error {
 	b := &batch{}
 	earlier := &anchorLog{history: v.stores[token.Versions], chain: c}
 	walk := trail.Walk{
@@ -231,7 +232,7 @@ func (v *verifier) chain(ctx context.Context, from trail.Source, c *trail.Chain)
 			})
 			return anchored, err
 		},
-		Flaw: func(f trail.Flaw) { v.tally.find(flawKinds[f.Kind], c.Gateway, "%s", f.Message) },
+		Flaw: func(f trail.Flaw) { v.tally.find(flawKinds[f.Kind], c.Gateway, "%s", from.Explain(f).Message) },
 		Uncertain: func(message string) {
 			v.tally.count(func(r *Report) { r.Uncertain = append(r.Uncertain, c.Gateway+": "+message) })
 		},

@@ -61,6 +61,10 @@ type Service struct {
 	// tidied is nil until the first pass. tidyNow asks for the next.
 	tidied  atomic.Pointer[tidyReport]
 	tidyNow chan struct{}
+	// archiveFailure is that of the last attempt to archive the trail.
+	archiveFailure atomic.Pointer[error]
+	// keptAfter is the version store's, as the last pass of tidying saw it.
+	keptAfter atomic.Uint64
 	// These keep auditors' questions from crowding out searches.
 	explaining, scanning *semaphore.Weighted
 }
@@ -86,6 +90,7 @@ func New(cfg Config) *Service {
 	}
 	s.indexes[token.Versions].TopicBuckets, s.indexes[token.Versions].TopicOf = topicBuckets, topicOf
 	s.shown = &shown.Index{Dir: filepath.Join(cfg.Node.DataDir, "trail-index"), Log: cfg.Log}
+	s.shown.MayBeArchived = func(segment trail.Segment) bool { return segment.Revision >= s.keptAfter.Load() }
 	s.keeper = &copies.Keeper{Name: cfg.Node.Name, Data: trail.OnDisk(cfg.Node.DataDir), Open: s.openChain}
 	s.keeper.Serve(cfg.Server, cfg.Cluster)
 	s.nodes = copies.Nodes{Config: cfg.Cluster.Config, To: s.keeperOn}
@@ -118,7 +123,7 @@ func (k surveyedKeeper) List(ctx context.Context, req *wire.ListTrailRequest) (*
 func (s *Service) Run(ctx context.Context) {
 	defer s.peers.Close()
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context){s.witness.run, s.keepChains, s.keepTidy, s.keepIndexes} {
+	for _, work := range []func(context.Context){s.witness.run, s.keepChains, s.keepTidy, s.keepArchived, s.keepIndexes} {
 		workers.Go(func() { work(ctx) })
 	}
 	workers.Wait()

@@ -83,6 +83,7 @@ func (t *tidier) tidy(ctx context.Context) (wait time.Duration, err error) {
 	if err != nil {
 		return time.Second, err
 	}
+	t.keptAfter.Store(anchors.Position.KeptAfter)
 	config, open := t.Cluster.Config(), t.chain.Load()
 	own := t.newPass(ctx, anchors, t.Node.Name)
 	if len(own.survey.Silent) == 0 {

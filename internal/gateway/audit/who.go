@@ -63,6 +63,7 @@ func (s *Service) WhoSaw(ctx context.Context, req *picketv1.WhoSawRequest) (*pic
 		all.More = all.More || answer.More
 	}
 	all.Problems = withLatestAging(all.Problems)
+	s.addEarlierClusters(ctx, anchors, req, all)
 	if keepNewest(all, req); all.More {
 		last := all.Showings[len(all.Showings)-1]
 		place, _ := proto.Marshal(&picketv1.Showing{Time: last.Time, ResponseId: last.ResponseId, DocumentId: last.DocumentId})
@@ -206,36 +207,23 @@ func (s *Service) scan(
 		return nil, err
 	}
 	survey := s.nodes.Survey(ctx, gateway)
+	from, _ := rangeOf(req)
+	survey.AddArchived(ctx, s.Stores[token.Versions], anchors, from)
 	if err := s.scanning.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.scanning.Release(1)
-	resp, wanted := &picketv1.WhoSawResponse{}, []byte(cmp.Or(req.DocumentId, req.User))
-	walk := trail.Walk{KeptAfter: anchors.Position.KeptAfter, Now: s.Clock.Now().UnixMicro(), Source: survey}
-	walk.Flaw = func(f trail.Flaw) {
-		if len(resp.Problems) < maxProblems {
-			resp.Problems = append(resp.Problems, &picketv1.TrailProblem{Gateway: gateway, Message: f.Message})
-		}
-	}
-	walk.Uncertain = func(message string) {
-		resp.Uncertain = append(resp.Uncertain, &picketv1.TrailProblem{Gateway: gateway, Message: message})
-	}
+	resp := &picketv1.WhoSawResponse{}
+	walk := s.newWalk(gateway, survey, req, resp)
+	report := walk.Flaw
+	walk.KeptAfter, walk.Flaw = anchors.Position.KeptAfter, func(f trail.Flaw) { report(survey.Explain(f)) }
 	walk.Anchored = func(c *trail.Chain) (bool, error) { return trail.Anchored(ctx, s.Stores[token.Versions], c) }
-	walk.From, walk.To = rangeOf(req)
 	indexed := s.lookUp(req)
 	walk.Summaries = indexed.Summaries
 	var unread []unreadSegment
 	for _, c := range survey.Chains(anchors) {
 		keptSince = max(keptSince, c.KeptSince(walk.KeptAfter))
-		walk.Entry = func(f trail.Frame) error {
-			if !bytes.Contains(f.Payload, wanted) {
-				return nil
-			}
-			if len(resp.Showings) >= 2*maxShowings {
-				keepNewest(resp, req)
-			}
-			return s.addShowing(resp, c, f, req)
-		}
+		walk.Entry = s.entryVisitor(c, req, resp)
 		walk.Skipped = func(segment trail.Segment) {
 			if indexed.MayHave[segment] {
 				unread = append(unread, unreadSegment{segment, indexed.Summaries[segment], walk.Entry})
@@ -251,6 +239,35 @@ func (s *Service) scan(
 	}
 	keepNewest(resp, req)
 	return resp, ctx.Err()
+}
+
+// newWalk returns a walk of the request's range, which reports to the response.
+func (s *Service) newWalk(gateway string, source trail.Source, req *picketv1.WhoSawRequest, resp *picketv1.WhoSawResponse) trail.Walk {
+	walk := trail.Walk{Now: s.Clock.Now().UnixMicro(), Source: source}
+	walk.From, walk.To = rangeOf(req)
+	walk.Flaw = func(f trail.Flaw) {
+		if len(resp.Problems) < maxProblems {
+			resp.Problems = append(resp.Problems, &picketv1.TrailProblem{Gateway: gateway, Message: f.Message})
+		}
+	}
+	walk.Uncertain = func(message string) {
+		resp.Uncertain = append(resp.Uncertain, &picketv1.TrailProblem{Gateway: gateway, Message: message})
+	}
+	return walk
+}
+
+// entryVisitor returns a function that adds an entry's showings to the response.
+func (s *Service) entryVisitor(c *trail.Chain, req *picketv1.WhoSawRequest, resp *picketv1.WhoSawResponse) func(trail.Frame) error {
+	wanted := []byte(cmp.Or(req.DocumentId, req.User))
+	return func(f trail.Frame) error {
+		if !bytes.Contains(f.Payload, wanted) {
+			return nil
+		}
+		if len(resp.Showings) >= 2*maxShowings {
+			keepNewest(resp, req)
+		}
+		return s.addShowing(resp, c, f, req)
+	}
 }
 
 func (s *Service) addShowing(resp *picketv1.WhoSawResponse, c *trail.Chain, f trail.Frame, req *picketv1.WhoSawRequest) error {

@@ -6,6 +6,8 @@ var (
 	ArchiveKey = Control.Key("archive 1")
 	// ArchiveSourceKey says which archive the cluster is restored from, and how far. It exists until the release.
 	ArchiveSourceKey = Control.Key("archive-source 1")
+	// TrailArchivesPrefix and an archive's id hold the sealed access to one that may have some of the audit trail.
+	TrailArchivesPrefix = Control.Key("trail-archive 1/")
 	// ReplayerKey gets a new value every second while a process replays records into the cluster.
 	ReplayerKey = Control.Key("replayer")
 )

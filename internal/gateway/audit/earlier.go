@@ -1,0 +1,110 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/audit/copies"
+	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/token"
+)
+
+// A cluster that was restored from an archive can say who saw what in the clusters before it. Their anchors and
+// history are gone, so their chains are checked only by their own hashes, and by the archive's encryption.
+
+func ofEarlierClusters(all []copies.Archived, anchors *trail.Anchors) []copies.Archived {
+	return slices.DeleteFunc(slices.Clone(all), func(a copies.Archived) bool {
+		return !anchors.Restored || token.SameOrigin(a.Cluster, anchors.Position.Point.History)
+	})
+}
+
+func gatewaysOf(all []copies.Archived) []string {
+	gateways := map[string]bool{}
+	for _, a := range all {
+		gateways[a.Gateway] = true
+	}
+	return slices.Sorted(maps.Keys(gateways))
+}
+
+// addEarlierClusters searches their trails if the range begins before this cluster's own, which its problems then say.
+func (s *Service) addEarlierClusters(ctx context.Context, anchors *trail.Anchors, req *picketv1.WhoSawRequest, resp *picketv1.WhoSawResponse) {
+	if !anchors.Restored || anchors.Position.KeptAfter > 0 || len(resp.Problems) == 0 || resp.Problems[0].Gateway != "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
+	defer cancel()
+	if err := s.scanEarlierClusters(ctx, anchors, req, resp); err != nil {
+		resp.Problems = append(resp.Problems, &picketv1.TrailProblem{Message: "the trail from before the restore was not searched: " + refusal.Message(err)})
+	}
+}
+
+func (s *Service) scanEarlierClusters(ctx context.Context, anchors *trail.Anchors, req *picketv1.WhoSawRequest, resp *picketv1.WhoSawResponse) error {
+	all, err := s.nodes.FindArchived(ctx, s.Stores[token.Versions], 0)
+	if all = ofEarlierClusters(all, anchors); err != nil || len(all) == 0 {
+		return err
+	}
+	if err := s.scanning.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.scanning.Release(1)
+	oldest, err := oldestEntry(ctx, all)
+	if err != nil {
+		return err
+	}
+	keptSince := oldest / 1000 * 1000
+	if from, _ := rangeOf(req); from < keptSince {
+		resp.Problems[0].Message = trail.AgedOut(keptSince)
+	} else {
+		resp.Problems = resp.Problems[1:]
+	}
+	for _, gateway := range gatewaysOf(all) {
+		source := copies.ArchivedTrail{}
+		for _, a := range all {
+			if a.Gateway == gateway {
+				source[a.Segment] = append(source[a.Segment], a)
+			}
+		}
+		walk := s.newWalk(gateway, source, req, resp)
+		walk.From, walk.Anchored = max(walk.From, keptSince), func(*trail.Chain) (bool, error) { return true, nil }
+		for _, c := range new(trail.Anchors).Chains(gateway, maps.Keys(source), 0, 0) {
+			walk.Entry = s.entryVisitor(c, req, resp)
+			if _, err := walk.Run(ctx, c); err != nil {
+				walk.Flaw(trail.Flaw{Message: err.Error()})
+			}
+		}
+		resp.Uncertain = append(resp.Uncertain, &picketv1.TrailProblem{
+			Gateway: gateway, Message: "in the cluster before the restore, it may have sent responses that it had yet to archive",
+		})
+	}
+	return ctx.Err()
+}
+
+// oldestEntry returns when the first archived segment that the earliest cluster made begins.
+func oldestEntry(ctx context.Context, all []copies.Archived) (int64, error) {
+	first := all[0]
+	for _, a := range all {
+		if a.Cluster == first.Cluster && a.Segment.Revision < first.Segment.Revision {
+			first = a
+		}
+	}
+	oldest := int64(math.MaxInt64)
+	for _, gateway := range gatewaysOf(all) {
+		source := copies.TrailOf(all, first.Cluster, gateway)
+		if len(source) == 0 {
+			continue
+		}
+		s := slices.MinFunc(slices.Collect(maps.Keys(source)), func(a, b trail.Segment) int { return cmp.Compare(a.Revision, b.Revision) })
+		data, err := source.Read(ctx, s)
+		if err != nil {
+			return 0, err
+		}
+		summary, _, _ := trail.Summarize(s, data, func(trail.Frame) error { return nil })
+		oldest = min(oldest, cmp.Or(summary.Oldest, oldest))
+	}
+	return oldest, nil
+}
