@@ -271,8 +271,9 @@ func TestARestoreToATimeBringsBackNothingThatWasClosedLater(t *testing.T) {
 	mustRun(t, a.start(old)...)
 	const moved = "The adjuster found the cellar flooded to the second step."
 	loadTexts(t, old, shelf, map[string]string{"report.md": moved})
-	s.permit("folder:shelf viewer user:ana", "group:staff member user:ana", "group:staff member user:leaver", "folder:all viewer group:staff")
-	ids := []string{"classified", "corrected", "expired", "held", "purged", "retracted", "walled"}
+	s.permit("folder:shelf viewer user:ana", "group:staff member user:ana", "group:staff member user:leaver", "group:staff member user:temp",
+		"folder:all viewer group:staff", "group:board member user:chair")
+	ids := []string{"classified", "corrected", "cut-off", "expired", "requiring", "held", "purged", "retracted", "walled"}
 	for _, id := range ids {
 		s.permit("doc:" + id + " parent folder:all")
 		s.put(doc(id, id))
@@ -288,6 +289,10 @@ func TestARestoreToATimeBringsBackNothingThatWasClosedLater(t *testing.T) {
 	s.put(doc("overwritten", "by mistake"), doc("corrected", "corrected", "and more"))
 	s.share("ana", doc("later", "later"))
 	s.permit("doc:overwritten viewer user:public", "-group:staff member user:leaver", "doc:walled blocked user:ana", "doc:classified level 2")
+	limits := changes("group:staff member user:temp", "doc:requiring requires group:board", "doc:cut-off inherit false")
+	limits.Changes[0].GetAdd().Until = timestamppb.Now()
+	require.NoError(t, errorOf(s.WritePermissions(s.ctx(), limits)))
+	s.permit("group:board member user:ana") // which is a later grant
 	s.strike("partly", 1)
 	require.NoError(t, errorOf(s.RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{Retractions: []*pb.Retraction{
 		{DocumentId: "corrected", Chunks: []uint32{0}, ExpectedVersion: new(uint64(2))},
@@ -310,6 +315,7 @@ func TestARestoreToATimeBringsBackNothingThatWasClosedLater(t *testing.T) {
 		serveAgain(t, c)
 		require.Equal(t, []string{"held", "kept clause", "overwritten"}, s.texts("ana"))
 		require.Empty(t, s.texts("leaver"))
+		require.Empty(t, s.texts("temp"))
 		require.Empty(t, s.texts("public"))
 		require.Contains(t, s.kept("held", 2), "a later held wording")
 		leaked := c.Client(client.Config{Key: key.GetSecret(), RetryFor: rig.Patience})
@@ -446,4 +452,40 @@ func TestDestroyingEveryNodeLosesNoWriteThatIsTenSecondsOld(t *testing.T) {
 	}
 	t.Logf("of %d steps, the oldest that may be lost was %v old", len(slices.Concat(acknowledged[:]...)), loss)
 	require.Less(t, loss, mayLose)
+}
+
+// The stores then use the same revisions again, in the same history.
+func TestAnArchiveStartsAnewIfEveryNodeHasGoneBack(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	old, s := startSite(t, smallClusterWith(cluster.Embedding{}))
+	s.share("ana", doc("d", "first wording"), doc("memo", "a memo"))
+	mustRun(t, a.start(old)...)
+	old.Stop(old.All()...)
+	var goBack []func()
+	for _, name := range old.All() {
+		goBack = append(goBack, old.CopyDisk(name))
+	}
+	old.Start(old.All()...)
+	s.permit(each(3, "doc:d viewer user:u%d")...)
+	s.put(doc("d", "a lost wording"))
+	awaitArchive(t, old)
+	old.Kill(old.All()...)
+	for _, restore := range goBack {
+		restore()
+	}
+	require.NoError(t, os.Rename(a.dir, a.dir+".unmounted"))
+	old.Start(old.All()...)
+	s.permit("-doc:memo viewer user:ana")
+	for _, id := range each(200, "filler%d") {
+		s.share("bo", doc(id, id))
+	}
+	require.NoError(t, os.Rename(a.dir+".unmounted", a.dir))
+	mustRun(t, a.start(old)...)
+	old.Kill(old.All()...)
+
+	c, s := startSite(t, smallClusterWith(cluster.Embedding{}))
+	mustRun(t, a.restore(c)...)
+	serveAgain(t, c)
+	require.Equal(t, []string{"first wording"}, s.texts("ana"))
 }

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -120,6 +122,7 @@ func (a *Agent) Status() *wire.NodeStatus {
 
 // Run works until ctx ends. It starts its work again whenever its instructions change.
 func (a *Agent) Run(ctx context.Context) {
+	_ = os.RemoveAll(filepath.Join(a.DataDir, scratchFolder)) // a crash may have left it, and it only takes room
 	var current []byte
 	stop := func() {}
 	defer func() { stop() }()
@@ -156,7 +159,6 @@ func (a *Agent) start(ctx context.Context, work func(context.Context, *operator.
 	ctx, cancel := context.WithCancel(ctx)
 	var worker sync.WaitGroup
 	if work != nil {
-		time.AfterFunc(firstLookTimeout, a.Looked)
 		worker.Go(func() {
 			s := operator.NewSession(a.Cluster, a.Keys, io.Discard)
 			defer s.Close()
@@ -217,6 +219,8 @@ func (a *Agent) keepArchive(ctx context.Context, s *operator.Session, record []b
 	a.state.Store(&agentState{subject: work.subject(), completeUntil: a.Clock.Now().UnixMicro(), problem: err})
 	for pause := time.Duration(0); err == nil && clock.Sleep(ctx, pause); pause = shipEvery {
 		a.fail(ctx, work.round(ctx))
+	}
+	if err != nil {
 		a.Looked()
 	}
 }
@@ -225,17 +229,18 @@ func (a *archiving) subject() string { return "the archive at " + a.settings.URL
 
 // round returns only once this gateway doesn't ship.
 func (a *archiving) round(ctx context.Context) error {
-	if a.log.Archive == nil {
+	if a.cluster == 0 {
 		at, err := a.Fence(ctx, token.Versions)
 		if err != nil {
 			return err
 		}
 		a.cluster = at.History
-		if a.log, err = openSealed(ctx, a.Session, a.settings.Access); err != nil {
-			return err
-		}
 	}
-	if err := a.look(ctx); err != nil {
+	// Only the archive's silence lets reads begin unchecked. Without the stores there are none anyway.
+	giveUp := time.AfterFunc(firstLookTimeout, a.Looked)
+	err := a.look(ctx)
+	if giveUp.Stop(); err != nil {
+		a.Looked()
 		return err
 	}
 	head := a.head.Load()
@@ -251,7 +256,12 @@ func (a *archiving) round(ctx context.Context) error {
 }
 
 // look learns the log's head.
-func (a *archiving) look(ctx context.Context) error {
+func (a *archiving) look(ctx context.Context) (err error) {
+	if a.log.Archive == nil {
+		if a.log, err = openSealed(ctx, a.Session, a.settings.Access); err != nil {
+			return err
+		}
+	}
 	known := a.head.Load()
 	head, err := a.log.head(ctx, known)
 	if errors.Is(err, archive.ErrMissing) { // the archive has gone back, and the stores can tell it the rest again

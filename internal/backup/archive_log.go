@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -16,8 +15,6 @@ import (
 	"larkmoor.example/picket/internal/archive"
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/schema/content"
-	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -250,6 +247,17 @@ func (l archiveLog) checkParts(ctx context.Context, e *wire.ArchiveEntry) error 
 	return l.eachPart(ctx, e, func(*wire.ArchivePart) error { return nil })
 }
 
+// discardParts deletes the parts of an entry or a snapshot that will never be written. The retention deletes any that it can't.
+func (l archiveLog) discardParts(ctx context.Context, e *wire.ArchiveEntry) {
+	ctx, cancel := context.WithTimeout(ctx, headTimeout+time.Duration(len(e.Parts))*time.Second)
+	defer cancel()
+	for _, name := range e.Parts {
+		if l.Delete(ctx, name) != nil {
+			return
+		}
+	}
+}
+
 // snapshots returns those that can be read, oldest first, and an error for each that is damaged.
 func (l archiveLog) snapshots(ctx context.Context) (sound []*wire.ArchiveEntry, damage, err error) {
 	numbers, err := l.numbers(ctx, snapshotFolder, 0)
@@ -282,63 +290,6 @@ func (l archiveLog) dropBefore(ctx context.Context, snapshot uint64) error {
 			}
 		}
 		if err := group.Wait(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// An overlay has the last value that some changes give each key, and the content that they bring.
-type overlay struct {
-	ops   [2]map[string]*wire.Op
-	blobs map[content.Key]content.Blob
-	// reached has the highest revisions so far, and bytes is about how much memory it all takes.
-	reached [2]uint64
-	bytes   int
-}
-
-func newOverlay() *overlay {
-	return &overlay{ops: [2]map[string]*wire.Op{{}, {}}, blobs: map[content.Key]content.Blob{}}
-}
-
-// add takes those of a part's changes that are wanted.
-func (o *overlay) add(part *wire.ArchivePart, wanted func(token.Store, *wire.Change) bool) {
-	for _, of := range token.Stores {
-		for _, change := range *changesOf(part, of) {
-			if !wanted(of, change) {
-				continue
-			}
-			o.reached[of] = max(o.reached[of], change.Revision)
-			for _, op := range change.Ops {
-				o.ops[of][string(op.Key)] = op
-			}
-		}
-	}
-	for _, blob := range part.Blobs {
-		if key, ok := content.KeyOf(blob); ok {
-			o.blobs[key] = blob
-		}
-	}
-	o.bytes += part.SizeVT()
-}
-
-// writeTo replays the overlay.
-func (o *overlay) writeTo(ctx context.Context, p *replay, mayReplace bool) error {
-	for _, of := range token.Stores {
-		err := p.load(ctx, of, func(_ context.Context, take func(entry) error) error {
-			for _, key := range slices.Sorted(maps.Keys(o.ops[of])) {
-				op := o.ops[of][key]
-				e := entry{key: op.Key, value: op.Value, deleted: op.Deleted, mayReplace: mayReplace}
-				if of == token.Versions && isDocument(e.key) {
-					e.blob = o.blobs[content.Key{Doc: string(keys.Name(e.key)), ID: recordOf(e).GetContent()}]
-				}
-				if err := take(e); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-		if err != nil {
 			return err
 		}
 	}

@@ -46,10 +46,10 @@ func (a *archiving) ship(ctx context.Context) error {
 			caughtUp, err := s.addEntry(ctx)
 			if errors.Is(err, archive.ErrExists) {
 				return nil
-			} else if err != nil {
+			}
+			if a.tendSnapshots(ctx); err != nil { // a full archive may have room once old objects are deleted
 				return err
 			}
-			a.tendSnapshots(ctx)
 			if caughtUp && !clock.Sleep(ctx, shipEvery-time.Since(began)) {
 				return nil
 			}
@@ -160,6 +160,7 @@ func (s *shipper) addEntry(ctx context.Context) (caughtUp bool, _ error) {
 	}
 	if e.Kind == wire.ArchiveEntry_KIND_CHANGES {
 		if err := s.pack(ctx, e, head.Owed, changes); err != nil {
+			s.log.discardParts(ctx, e)
 			return false, err
 		}
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -61,6 +62,9 @@ func (a *archiving) tend(ctx context.Context) error {
 	pruneErr := a.prune(ctx, snapshots)
 	if n := len(snapshots); n > 0 && snapshots[n-1].Start == a.head.Load().Start && a.ageOf(snapshots[n-1]) < a.settings.SnapshotEvery {
 		return pruneErr
+	}
+	if a.lag() > lagWarning { // the log comes first, and a snapshot would wait for it
+		return cmp.Or(pruneErr, errors.New("its log lags"))
 	}
 	return errors.Join(pruneErr, a.takeSnapshot(ctx))
 }
@@ -123,6 +127,7 @@ func (a *archiving) takeSnapshot(ctx context.Context) error {
 		Pair: head.Pair, CompleteUntil: head.CompleteUntil,
 	}
 	if err := withIndex(ctx, a.Session, 0, func(x *index) error { return a.packSnapshot(ctx, x, snap, e, m) }); err != nil {
+		a.log.discardParts(ctx, e)
 		return err
 	}
 	e.Written = a.Clock.Now().UnixMicro()

@@ -71,7 +71,7 @@ var keyKinds = []struct {
 	{"UncheckedLossKey", token.Versions, keys.UncheckedLossKey, clustersOwn},
 	{"TracesRepeatedKey", token.Versions, keys.TracesRepeatedKey, clustersOwn},
 	{"VersionsUsedKey", token.Versions, keys.VersionsUsedKey, fate{false, "none: the restore has jumped past it"}},
-	{"LossKey", token.Permissions, keys.LossKey, fate{false, "none: reach reports it"}},
+	{"LossKey", token.Versions, keys.LossKey, fate{false, "none: reach reports it"}},
 	{"RestoringKey", token.Permissions, keys.RestoringKey, clustersOwn},
 	{"ArchiveKey ArchiveSourceKey TrailArchivesPrefix ReplayerKey", token.Versions, keys.ArchiveKey, clustersOwn},
 	{"SlowSearchKey", token.Versions, keys.SlowSearchKey, clustersOwn},

@@ -286,39 +286,6 @@ func (src *source) restrictThrough(ctx context.Context, s *operator.Session, o *
 	return cmp.Or(src.save(ctx, s, ""), settled)
 }
 
-// findContent gives take the wanted records whose content the overlay has, and leaves the rest.
-func (o *overlay) findContent(wanted map[content.Key]entry, take func(entry) error) error {
-	for key, e := range wanted {
-		if e.blob = o.blobs[key]; e.blob == nil {
-			continue
-		}
-		delete(wanted, key)
-		if err := take(e); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// compare adds the overlay's records of one store to the news.
-func (o *overlay) compare(ctx context.Context, s *operator.Session, n *news) error {
-	n.findContent = o.findContent
-	for ops := range slices.Chunk(slices.Collect(maps.Values(o.ops[n.of])), batchRecords) {
-		ours, err := readEach(ctx, s, n.of, ops, (*wire.Op).GetKey)
-		if err != nil {
-			return err
-		}
-		for i, op := range ops {
-			p := pair{key: op.Key, ours: ours[i], theirs: op}
-			if op.Deleted {
-				p.theirs = nil
-			}
-			n.add(p)
-		}
-	}
-	return nil
-}
-
 // readEach returns the record of each item's key, or nil where there is none.
 func readEach[T any](ctx context.Context, s *operator.Session, of token.Store, items []T, key func(T) []byte) ([]*wire.Op, error) {
 	req := &wire.GetRequest{}

@@ -141,11 +141,16 @@ func (l *lister) listDocument(c documentChange) {
 	if r.Value = (&document{version: theirs}).entry().Value; len(effects) > 0 {
 		l.add(r, "%q: %s", c.id, strings.Join(effects, "; "))
 	}
-	retract := restriction{Kind: kindRetract, Document: c.id, Overrules: r.Overrules}
+	l.listRetraction(c, r)
+}
+
+// listRetraction takes what is listed for the document's record.
+func (l *lister) listRetraction(c documentChange, r restriction) {
+	theirs, retract := c.theirs, restriction{Kind: kindRetract, Document: c.id, Overrules: r.Overrules}
 	switch {
 	case keys.WhollyRetracted(c.ours) || !c.isRetractedSince():
 	case keys.WhollyRetracted(theirs):
-		if isPutHere {
+		if c.ours.Content != c.base.Content {
 			l.add(retract, "retract %q, which has been put here", c.id)
 		} else {
 			l.add(retract, "retract %q", c.id)
