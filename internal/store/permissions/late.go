@@ -65,12 +65,17 @@ func (w *writer) guardSources(before, after *slot) {
 	}
 }
 
-func (w *writer) weaken(s *slot) {
+// feeds returns the sources that confirm the fact with each load.
+func (s *slot) feeds() []string { return s.others(keys.ByHand, keys.Kept, keys.FolderSource) }
+
+func (w *writer) weaken(s *slot) { w.weakenFeeds(s.feeds(), s.fact.Name()) }
+
+func (w *writer) weakenFeeds(feeds []string, name string) {
 	if w.protocol3 {
 		return
 	}
-	for _, source := range s.others(keys.ByHand, keys.Kept, keys.FolderSource) {
-		w.tx.Opens(confirmedKey(source), s.fact.Name())
+	for _, source := range feeds {
+		w.tx.Opens(confirmedKey(source), name)
 		if source != w.req.Source || w.req.Lift {
 			w.tx.Closes(weakenedKey(source))
 		}
@@ -78,11 +83,13 @@ func (w *writer) weaken(s *slot) {
 }
 
 // shedSlot is for a wall, a level or a link that leads to one, which something ceases to be under.
-func (w *writer) shedSlot(key []byte) {
-	if s := w.load(key); s.present {
+func (w *writer) shedSlot(key []byte) *slot {
+	s := w.load(key)
+	if s.present {
 		w.tx.Opens(key, s.fact.Name())
 		w.weaken(s)
 	}
+	return s
 }
 
 // guardMove follows a move that leaves the walls and levels of its folders behind.
@@ -134,26 +141,28 @@ func (w *writer) guardShed(place string) (restricts bool) {
 	if restricts, seen := w.shed[place]; seen {
 		return restricts
 	}
-	var shed [][]byte
 	if isGroup(place) {
-		for _, object := range w.walls.against(place) {
-			shed = append(shed, keys.FactKey(object, keys.Blocked, place))
-		}
+		w.shed[place] = w.shedGroup(place)
 	} else {
-		for _, principal := range w.walledOff(place) {
-			shed = append(shed, keys.FactKey(place, keys.Blocked, principal))
-		}
-		if level := keys.FactKey(place, keys.Level, ""); w.has(level) {
-			shed = append(shed, level)
-		}
-		for _, limit := range w.limitsOf(place) {
-			shed = append(shed, limit.keyAt(place))
-		}
+		w.shed[place] = w.shedFolder(place)
+	}
+	return w.shed[place]
+}
+
+func (w *writer) shedFolder(name string) (restricts bool) {
+	var shed [][]byte
+	for _, principal := range w.walledOff(name) {
+		shed = append(shed, keys.FactKey(name, keys.Blocked, principal))
+	}
+	if level := keys.FactKey(name, keys.Level, ""); w.has(level) {
+		shed = append(shed, level)
+	}
+	for _, limit := range w.limitsOf(name) {
+		shed = append(shed, limit.keyAt(name))
 	}
 	for _, key := range shed {
 		w.shedSlot(key)
 	}
-	w.shed[place] = len(shed) > 0
 	return len(shed) > 0
 }
 

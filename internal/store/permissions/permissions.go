@@ -29,6 +29,9 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err := checkAllowed(tx, &cmd, &req); err != nil {
 		return nil, err
 	}
+	if tx.Protocol() >= summariesProtocol {
+		tx = groupClosingTxn{tx}
+	}
 	err := raw.Apply(tx, cmd.Raw)
 	if err == nil && len(req.SourceNote) > 0 && tx.Revision() != 0 {
 		err = saveNote(tx, &req)

@@ -17,6 +17,8 @@ const (
 	keptPrefix = "k"
 	// heightsPrefix and a folder hold the heights of the folders in it.
 	heightsPrefix = "h"
+	// summaryPrefix and a group hold the feeds of the walls against it. See late_groups.go.
+	summaryPrefix = "Walled/"
 )
 
 // indexStep is how many facts one command looks through for walls, rounded up to a bucket: milliseconds' worth.
@@ -58,6 +60,8 @@ func openIndexes(k *records) *wallIndex {
 	return x
 }
 
+func (x *wallIndex) isWhole() bool { return x.unindexed > keys.Folders }
+
 func isIndexed(relation keys.Relation) bool { return relation == keys.Blocked || relation.IsEnd() }
 
 // indexedAs returns what stands for a fact's target in the indexes. A limit's relation sets it apart from the walls.
@@ -86,6 +90,7 @@ func (x *wallIndex) update(s *slot) {
 	if isIndexed(s.fact.Relation) && !isTempWallGroup(principal) {
 		x.setIf(s.present, indexKey(wallsPrefix, principal, object))
 		delete(x.cache, principal)
+		x.extendSummary(s)
 		if objects, ok := x.rest[principal]; ok && !s.present {
 			x.rest[principal] = slices.DeleteFunc(objects, func(walled string) bool { return walled == object })
 		}
