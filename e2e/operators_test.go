@@ -136,6 +136,15 @@ func TestOperatorsAgreeWithANaiveTwin(t *testing.T) {
 		require.Regexp(t, `(?s)Searched as inund\* AND NOT cargo.*inundation`, picket(t, "search", "--dir", c.Dir, "--user", "bo", "inund* -cargo"))
 	})
 
+	t.Run("words follow a patch", func(t *testing.T) {
+		s := s.in(t)
+		s.texts("di", s.share("di", with(doc("p", "hail"), func(d *pb.Document) { d.Metadata = map[string]string{"claimant": "Ines Okonjo"} }))...)
+		picket(t, "patch", "--dir", c.Dir, "p", "claimant=Wei Lin", "policy=POL-99001")
+		tokens := s.share("di", doc("later", "storm"))
+		found := s.search(&pb.SearchRequest{User: "di", Text: "POL-99001 claimant:lin -okonjo"}, tokens...)
+		require.Equal(t, []string{"p"}, idsFound(found))
+	})
+
 	t.Run("a search that would read every chunk is refused", func(t *testing.T) {
 		s := s.in(t)
 		s.texts("cy", s.share("cy", doc("long", slices.Repeat([]string{"insurance"}, 5000)...))...)

@@ -27,7 +27,7 @@ The last two sets are model-labelled, and the last has 38 questions, so its gain
 
 **The cost.** A word that neither the samples nor the results have costs one more round to every shard. A typo's neighbours share that round. It then costs a fetch, up to eight rounds for spellings, and the second search.
 
-Prefixes such as `subsid*` can't be expanded in this way, since a prefix has endless completions. They need terms of their own in the postings, as words in metadata do.
+Prefixes such as `subsid*` can't be expanded in this way, since a prefix has endless completions. [Shards expand them](prefixes.md).
 
 **A race that `picket chaos` found.** A word's absence and its neighbours' presence were asked in two rounds. A document was indexed between them, so the answer said
 "Nothing matches clause, so it was searched as claus", above eight chunks with "clause". The checker saw only scores that no weights explained, and I first suspected the pilot and the samples.
