@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Health is what has gone wrong with a database.
@@ -24,7 +25,12 @@ func (h *Health) Sound() bool { return !h.Damaged.Load() && !h.stuck.Load() }
 
 // Open opens or makes a database. After a crash, that has all of its batches up to some earlier one.
 func Open(dir string, health *Health, log *slog.Logger) (*pebble.DB, error) {
-	options := &pebble.Options{DisableWAL: true, MemTableSize: 4 << 20, CacheSize: 4 << 20, Logger: logger{health, log.With("index", dir)}}
+	options := &pebble.Options{
+		FS: pacedFS{vfs.Default}, DisableWAL: true, CacheSize: 4 << 20, Logger: logger{health, log.With("index", dir)},
+		// Keys come in no order, so a compaction rewrites all of the level below, however little it brings. These
+		// have it wait for sixteen large flushes, which Pebble counts double.
+		MemTableSize: 16 << 20, L0CompactionThreshold: 32, L0StopWritesThreshold: 64,
+	}
 	options.EventListener = &pebble.EventListener{
 		DataCorruption:  func(pebble.DataCorruptionInfo) { health.Damaged.Store(true) },
 		BackgroundError: func(error) { time.Sleep(100 * time.Millisecond) }, // else it would try again at once, for ever
@@ -34,6 +40,31 @@ func Open(dir string, health *Health, log *slog.Logger) (*pebble.DB, error) {
 	last.BlockSize, last.BlockRestartInterval = 32<<10, 128
 	last.Compression = func() *sstable.CompressionProfile { return sstable.ZstdCompression }
 	return pebble.Open(dir, options)
+}
+
+// A compaction rests so many times as long as it works, since searches need the gateway's processors.
+const compactionRest = 19
+
+// A pacedFS slows down the writes of compactions.
+type pacedFS struct{ vfs.FS }
+
+func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || category != "pebble-compaction" {
+		return file, err
+	}
+	return &pacedFile{File: file, workingSince: time.Now()}, nil
+}
+
+type pacedFile struct {
+	vfs.File
+	workingSince time.Time
+}
+
+func (f *pacedFile) Write(data []byte) (int, error) {
+	time.Sleep(min(compactionRest*time.Since(f.workingSince), 100*time.Millisecond))
+	f.workingSince = time.Now()
+	return f.File.Write(data)
 }
 
 type logger struct {

@@ -182,3 +182,21 @@ func BenchmarkAMonthAgo(b *testing.B) {
 	}
 	b.ReportMetric(float64(x.db.Metrics().Table.Local.LiveSize)/float64(revisions), "bytes/edit")
 }
+
+// BenchmarkCatchUp indexes the rules of a load, and reports how many times each byte is written again.
+func BenchmarkCatchUp(b *testing.B) {
+	const documents = 4_000_000
+	x := newIndex(b)
+	for first := 0; first < documents; first += 10_000 {
+		change := &wire.Change{Revision: uint64(first + 1)}
+		for doc := range 10_000 {
+			change.Ops = append(change.Ops, &wire.Op{Key: keys.FactKey(fmt.Sprint("doc:d", first+doc), keys.Parent, "")})
+		}
+		require.NoError(b, x.add([]*wire.Change{change}, change.Revision, day))
+		for m := x.db.Metrics(); m.Compact.NumInProgress+m.Flush.NumInProgress > 0; m = x.db.Metrics() {
+			time.Sleep(time.Millisecond) // as the index rests meanwhile
+		}
+	}
+	total := x.db.Metrics().Total()
+	b.ReportMetric(float64(total.TableBytesCompacted)/float64(total.TablesSize), "rewrites")
+}
