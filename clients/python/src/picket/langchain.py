@@ -57,7 +57,9 @@ class PicketRetriever(BaseRetriever):
                 kept.append(document)
             elif allowed and (stored := read(citation.document_id)):
                 cited = (citation.chunk, document.page_content)  # a patch gives the same text a new version
-                kept += [_relabelled(document, stored, p) for p in stored.passages if (p.citation.chunk, p.text) == cited]
+                kept += [
+                    _relabelled(document, stored, p) for p in stored.passages if (p.citation.chunk, p.text) == cited
+                ]
         return kept
 
     def _read(self, document_id: str) -> StoredDocument | None:
