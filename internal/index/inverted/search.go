@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"math/bits"
-	"runtime"
 	"slices"
 
 	"larkmoor.example/picket/internal/index/kernel"
@@ -81,6 +80,7 @@ type Searcher struct {
 	earnings earnings
 	blocks   blockSearch
 	refiner  refiner
+	screen   phraseScreen
 	graded   []rowPosting
 
 	batch
@@ -162,6 +162,9 @@ func (s *Searcher) searchBatch() {
 		if s.Screen != nil {
 			s.offerScreened(reached)
 		} else {
+			if s.screen.pays() {
+				s.screenRows(reached)
+			}
 			s.offerPromising(reached)
 		}
 		for i := range s.terms {
@@ -175,7 +178,7 @@ func (s *Searcher) openTerms(runs []Run) bool {
 	query := s.scorer.Terms
 	s.postings = append(s.postings[:0], make([]keyword.Posting, len(query))...)
 	s.terms, s.required, s.dense, s.scaledFor = s.terms[:0], s.required[:0], s.dense[:0], -1
-	s.pairs = s.scorer.PhrasePairs()
+	s.pairs, s.screen = s.scorer.PhrasePairs(), phraseScreen{wording: s.scorer.LongestPhrase()}
 	s.usual, s.earnings.scored = s.scorer.MeanLength(), 0
 	for i := range query {
 		t := s.openTerm(i, runs)
@@ -467,6 +470,7 @@ func (s *Searcher) finishRow(p pendingRow) (keyword.Points, bool) {
 	s.effort.Spend(20 + len(wording)/16)
 	points, ok := s.scorer.Finish(p.sum, wording)
 	s.index.file.Verify(wording)
+	s.screen.note(ok)
 	return points, ok
 }
 
@@ -491,11 +495,5 @@ func (s *Searcher) touchWordings(rows []pendingRow) {
 			n++
 		}
 	}
-	body, touched := x.body, byte(0)
-	for i, at := range starts[:n] {
-		last := max(ends[i], at+1) - 1
-		touched += body[at] + body[min(at+cacheLine, last)] + body[min(at+2*cacheLine, last)] +
-			body[min(at+3*cacheLine, last)] + body[min(at+4*cacheLine, last)]
-	}
-	runtime.KeepAlive(touched)
+	x.touchSpans(starts[:n], ends[:])
 }

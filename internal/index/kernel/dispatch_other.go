@@ -37,3 +37,5 @@ func setResidualBits(codes, directions []Code, of []uint16, residuals []Residual
 func blendWith(codes []Code, other *Code, blends []Blend, out []Code) {
 	blendWithPortable(codes, other, blends, out)
 }
+
+func probe(text, pattern []byte) (mayHave bool, zeros int) { return probePortable(text, pattern) }

@@ -27,8 +27,12 @@ func addDense(sums []RowBytes, lists []Dense, groups []uint32) {
 		addDensePortable(sums, lists, groups)
 		return
 	}
+	// The processor reads ahead by itself where groups lie close together.
+	scattered := len(groups) > 0 && int(groups[len(groups)-1]-groups[0]) >= 2*len(groups)
 	for some := range slices.Chunk(lists, 4) {
-		touchDense(some, groups)
+		if scattered {
+			touchDense(some, groups)
+		}
 		if len(some) == 1 {
 			addOneDense(sums, some[0], groups)
 			continue

@@ -95,6 +95,16 @@ func (q *Query) MayHavePhrases(w Wording) bool {
 	return true
 }
 
+// LongestPhrase returns the wording of a phrase that every match with one reading has in its own, or nil.
+func (q *Query) LongestPhrase() (longest Wording) {
+	for _, p := range q.phrases {
+		if p.apart == nil && len(p.wording) > len(longest) {
+			longest = p.wording
+		}
+	}
+	return longest
+}
+
 func (w Wording) mayHave(p *phrase) bool {
 	return bytes.Contains(w, p.wording) || bytes.Count(w, []byte{0}) >= 2 && w.hasEachPair(p.wording) || p.apart != nil && w.mayHave(p.apart)
 }
