@@ -39,8 +39,8 @@ type call struct {
 	// covers, if set, is named after a search's body, which all the shards share, so that the reply may leave it out.
 	covers []byte
 	via    routeID
-	// urgent says that it leaves at once, and not with the outbox's next send. It is for a search's later rounds:
-	// few searches need one, and those are the slowest already.
+	// urgent says that it leaves at once, and not with the outbox's next send. It is for a pilot, which is one
+	// write, and for the later rounds that few searches need, since those are the slowest already.
 	urgent bool
 	// byWords says that its search is by words, and so has several rounds.
 	byWords bool

@@ -10,13 +10,14 @@ import (
 )
 
 // Sends are a gap apart. It is gapPerCall for each call that a search usually finds under way when it begins, up to
-// longestGap. A lone caller finds none, and so waits for nothing. journal/shared-writes.md and fewer-packets.md have the figures.
+// longestGap. A lone caller finds none, and so waits for nothing. journal/shared-writes.md, fewer-packets.md and
+// rounds-of-a-search.md have the figures.
 const (
 	gapPerCall = 150 * time.Microsecond
 	longestGap = 6 * time.Millisecond
 	// A search by words has several rounds, and waits for a gap in each. So its gap is at most gapPerShard for each shard,
 	// which bounds the writes that it causes a second alike in a cluster of any size.
-	gapPerShard = 300 * time.Microsecond
+	gapPerShard = 200 * time.Microsecond
 )
 
 // An outbox sends the calls of searches. A write costs both ends far more than its bytes do, so searches that

@@ -1,10 +1,13 @@
 package fanout
 
 import (
+	"math"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func TestShardsTogetherBringTheWinnersTextAndAtMostFourTimesThat(t *testing.T) {
@@ -39,6 +42,24 @@ func TestCandidatesBringNoTextOnlyWhereARoundCostsLess(t *testing.T) {
 				s.search(Caller{WantsNeighbours: c.neighbours}, 10)
 			}
 			change(s.nodes[3], func(n *fakeNode) { require.Equal(s.t, c.want, n.passages, "%+v", c) })
+		})
+	}
+}
+
+func TestACostlySearchSpendsNoRoundOnText(t *testing.T) {
+	for ceiling, want := range map[float32]uint32{0: 0, math.MaxFloat32: 2} {
+		runScript(t, 20, 1, func(s *script) {
+			change(slices.Concat(s.nodes...), func(n *fakeNode) {
+				n.readsDisk, n.asPilot = true, func(r *wire.ShardSearchResponse) { r.Ceiling = ceiling }
+			})
+			for range 2 * meanWeight {
+				s.textCost.notePassage(900)
+			}
+			for range 10 {
+				s.setBusy(true)
+				s.searchWithPilot(10)
+			}
+			change(s.nodes[3], func(n *fakeNode) { require.Equal(s.t, want, n.passages) })
 		})
 	}
 }

@@ -43,7 +43,9 @@ func (s *Sampling) Search(ctx context.Context, weighed *wire.Keywords) *Search {
 		from := &search.sources[slices.Index(s.layout.shards, flown.shard)]
 		*from = flown
 		floor = search.followPilot(from)
-	case !s.widened: // the searches of a user who sees little cost little
+	case s.widened: // the searches of a user who sees little cost little, but their samples have taken two rounds
+		search.share.spareARound()
+	default:
 		floor = search.askPilot(ctx)
 	}
 	search.askTheRest(ctx, floor)
@@ -70,6 +72,7 @@ func (s *Search) askPilot(ctx context.Context) (floor float32) {
 	req := s.request(s.share.askedWithPilot, s.share.passages, NoMinScore)
 	req.IsPilot = true
 	calls := []call{s.call(from, s.encode(req), s.share.askedWithPilot, NoMinScore)}
+	calls[0].urgent = true
 	s.index.gather(ctx, s.caller, calls)
 	return s.followPilot(from)
 }
@@ -78,6 +81,7 @@ func (s *Search) askPilot(ctx context.Context) (floor float32) {
 func (s *Search) followPilot(from *source) (floor float32) {
 	if floor = s.floorFrom(from); from.rest > 0 || from.progress == nil {
 		*from = source{shard: from.shard, ceiling: NoMinScore}
+		s.share.spareARound()
 	}
 	return floor
 }

@@ -84,6 +84,7 @@ func (s *sampler) call(i, ask int, pilot *wire.ShardSearchRequest) call {
 	req.SampleTerms, req.SampleSlice, req.Pilot = terms, uint32(s.slice), pilot
 	from.tell(req)
 	c := s.search.call(from, s.search.encode(req), int(pilot.GetLimit()), NoMinScore)
+	c.urgent = pilot != nil
 	acceptProgress := c.accept
 	c.accept = func(replica int, encoded []byte) error {
 		lists := parseSamples(encoded)
