@@ -1,9 +1,11 @@
 package nearest
 
 import (
+	"encoding/binary"
 	"math"
 
 	"larkmoor.example/picket/internal/index/kernel"
+	"larkmoor.example/picket/internal/index/segment/segfile"
 )
 
 const (
@@ -82,11 +84,28 @@ func encode(x *Vector, code *kernel.Code, t *tail) (signs uint64) {
 
 func (t *tail) word(g int) uint32 { return uint32(t[g][0]) | uint32(t[g][1])<<8 | uint32(t[g][2])<<16 }
 
+// halfSteps is how many of the units in which a tail is spread out make one step of a code.
+const halfSteps = 2 * tailSteps
+
+// spread gives each component of a tail a byte, for the kernels: an odd number of half steps, from -7 to 7.
+func (t *tail) spread(to *kernel.Code) {
+	const ones, tops = 0x0101010101010101, 0x8080808080808080
+	bytes := segfile.Bytes(to[:])
+	for g := range t {
+		w := uint64(t.word(g))
+		w = (w | w<<20) & 0x00000fff00000fff
+		w = (w | w<<10) & 0x003f003f003f003f
+		w = (w | w<<5) & (7 * ones)
+		binary.LittleEndian.PutUint64(bytes[8*g:], ((2*w|tops)-7*ones)^tops) // the top bits stop a borrow
+	}
+}
+
 // decode returns the rotated vector that a code and its tail stand for.
 func decode(code *kernel.Code, t *tail) (x Vector) {
+	var rest kernel.Code
+	t.spread(&rest)
 	for d := range x {
-		steps := float32(t.word(d/8)>>(d%8*3)%tailSteps) - (tailSteps-1)/2.0
-		x[d] = (float32(code[d]) + steps/tailSteps) / codeScale
+		x[d] = (float32(code[d]) + float32(rest[d])/halfSteps) / codeScale
 	}
 	return x
 }
@@ -95,30 +114,22 @@ func decode(code *kernel.Code, t *tail) (x Vector) {
 type query struct {
 	rotated Vector
 	words   kernel.Query
-	sum     int32 // of words
 	table   kernel.Table
+
+	// These are refine's scratch. row has a spread tail and its code.
+	row         [2]kernel.Code
+	product     [1]int32
+	projections [2]kernel.Projection
 }
 
 func (q *query) set(rotated *Vector) {
 	var w kernel.Weights
-	q.rotated, q.sum = *rotated, 0
+	q.rotated = *rotated
 	for d, x := range rotated {
 		q.words[d] = int16(round(x * queryScale))
-		q.sum += int32(q.words[d])
 		w[d] = int32(x * kernel.WeightScale)
 	}
 	q.table.Fill(&w)
-}
-
-// correction returns what a row's tail adds to the score of its code.
-func (q *query) correction(t *tail) float32 {
-	var sum int32
-	for g := range t {
-		w, x := int32(t.word(g)), (*[8]int16)(q.words[8*g:])
-		sum += w&7*int32(x[0]) + w>>3&7*int32(x[1]) + w>>6&7*int32(x[2]) + w>>9&7*int32(x[3]) +
-			w>>12&7*int32(x[4]) + w>>15&7*int32(x[5]) + w>>18&7*int32(x[6]) + w>>21*int32(x[7])
-	}
-	return float32(2*sum-(tailSteps-1)*q.sum) * (0.5 / (tailSteps * codeScale * queryScale))
 }
 
 func round(x float32) int32 { return int32(x+(1<<16+0.5)) - 1<<16 }

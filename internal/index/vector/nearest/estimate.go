@@ -34,11 +34,19 @@ func (s *Searcher) Similarity(seg *Segment, row uint32) float32 {
 	return score
 }
 
+// These name a query's spread tail to the kernels.
+var tailRow, tailDirections = []uint32{0}, []uint16{0, 0}
+
 // refine adds what a row's tail says to the score of its code.
 func (q *query) refine(score float32, code *kernel.Code, t *tail) float32 {
-	if score += q.correction(t); score > lengthMatters {
-		x := decode(code, t)
-		score /= sqrt(dot(&x, &x))
+	t.spread(&q.row[0])
+	kernel.Dots(q.row[:], tailRow, &q.words, q.product[:])
+	if score += float32(q.product[0]) * (1.0 / (halfSteps * dotScale)); score <= lengthMatters {
+		return score
 	}
-	return score
+	q.row[1] = *code
+	kernel.Project(q.row[:], q.row[:], tailDirections, q.projections[:])
+	ofTail, ofCode := q.projections[0], q.projections[1]
+	square := halfSteps*halfSteps*ofCode.Square + 2*halfSteps*ofCode.Product + ofTail.Square
+	return score * (halfSteps * codeScale) / sqrt(float32(square))
 }
