@@ -9,8 +9,8 @@ import (
 // An overloaded lane lets as many requests work as keep the cluster busy, and no more, since the rest would only wait
 // further on. By Little's law that is the rate at which requests end, times the time that each is allowed.
 //
-// Only queueing may shrink the window. So a request is always allowed half as long again as it takes without a queue,
-// however long that is, and while there is no queue the window grows by half in every round. To see that time, the lane
+// Only queueing may shrink the window. So a request is always allowed longer than it takes without a queue,
+// however long that is, and while there is no queue the window grows in every round. To see that time, the lane
 // now and then lets the queues drain, as TCP's BBR does. It does so by the wall clock, so that all gateways and clients
 // drain together, and none takes the others' queue for a delay. Nothing is remembered for longer than two such probes.
 //
@@ -19,6 +19,8 @@ const (
 	// leastAllowed is a mean that leaves nearly all answers inside 80 ms. A shorter queue would gain nothing, and
 	// would cost rate, since nodes work in batches.
 	leastAllowed = 30 * time.Millisecond
+	// leastQueue is how long requests may wait on average, beyond the time that they take without a queue.
+	leastQueue = 12 * time.Millisecond
 	// shortestRound is long enough for a mean and a rate to be worth something.
 	shortestRound = 100 * time.Millisecond
 	drainEvery    = 2 * time.Second
@@ -27,10 +29,11 @@ const (
 	longestWork = 2 * time.Second
 )
 
-// A round has the requests that ended in a span of time, which is at least as long as they took on average.
+// A round describes the requests that ended in a span of time, which is at least as long as they took on average.
 type round struct {
-	durations
-	began, ended time.Time
+	rate  float64
+	mean  time.Duration
+	ended time.Time
 }
 
 // A window measures a lane's work, and says how many requests should work at a time in an overload.
@@ -58,7 +61,7 @@ func (w *window) advance(now time.Time) {
 	}
 	w.rounds = slices.DeleteFunc(w.rounds, func(r round) bool { return now.Sub(r.ended) > 2*drainEvery })
 	if w.ended.count > 0 {
-		w.rounds = append(w.rounds, round{w.ended, w.began, now})
+		w.rounds = append(w.rounds, round{float64(w.ended.count) / now.Sub(w.began).Seconds(), w.ended.mean(), now})
 	}
 	w.draining = max(0, w.draining-1)
 	if w.began.Before(now.Truncate(drainEvery)) {
@@ -73,15 +76,13 @@ func (w *window) estimate() {
 	if len(w.rounds) == 0 {
 		return
 	}
-	var count, seconds, latestRate float64
+	// The best round counts for both. Were the rate a mean, slow moments would pass for a queue, and shrink the window
+	// without end.
 	unqueued := longestWork
 	for _, r := range w.rounds {
-		lasted := r.ended.Sub(r.began).Seconds()
-		count, seconds, latestRate = count+float64(r.count), seconds+lasted, float64(r.count)/lasted
-		unqueued = min(unqueued, r.mean())
+		w.rate, unqueued = max(w.rate, r.rate), min(unqueued, r.mean)
 	}
-	w.rate = max(latestRate, count/seconds) // a rise counts at once, and one slow round for little
-	w.allowed = max(leastAllowed, unqueued*3/2)
+	w.allowed = max(leastAllowed, unqueued+max(leastQueue, unqueued/4))
 }
 
 func (w *window) size() int {

@@ -146,3 +146,22 @@ func TestADelayThatBeginsDuringAnOverloadIsSoonTakenForWhatItIs(t *testing.T) {
 		require.Zero(t, after.refused)
 	})
 }
+
+// Hosts that lose time to other tenants are quick at one moment and slow at the next, whatever the load.
+func TestADelayThatComesAndGoesIsNoQueueEither(t *testing.T) {
+	simulate(t, 1, 2000, 0, func(t *testing.T, n *network) {
+		var outcomes []*outcome
+		for i := range 75 {
+			if n.delay = 90 * time.Millisecond; i%12 == 0 {
+				n.delay = 10 * time.Millisecond
+			}
+			outcomes = append(outcomes, n.offer(2, 0.2))
+		}
+		n.requests.Wait()
+		answered := 0
+		for _, o := range outcomes[25:] {
+			answered += o.answered
+		}
+		require.Greater(t, n.shareOfCapacity(&answered, 10), 0.5)
+	})
+}
