@@ -41,6 +41,8 @@ type Index struct {
 	usage    usage
 	textCost textCost
 	self     wakefulness
+	// usualPilot is how long a round with a pilot takes.
+	usualPilot clock.Mean
 	// shardCount is how many shards were last probed.
 	shardCount atomic.Int32
 	// due is nil unless WatchLag has been called.

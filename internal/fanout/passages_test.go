@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,19 +48,24 @@ func TestCandidatesBringNoTextOnlyWhereARoundCostsLess(t *testing.T) {
 }
 
 func TestACostlySearchSpendsNoRoundOnText(t *testing.T) {
-	for ceiling, want := range map[float32]uint32{0: 0, math.MaxFloat32: 2} {
+	for _, c := range []struct {
+		ceiling    float32
+		pilotTakes time.Duration
+		want       uint32
+	}{{0, time.Millisecond, 0}, {0, 5 * time.Millisecond, 2}, {math.MaxFloat32, time.Millisecond, 2}} {
 		runScript(t, 20, 1, func(s *script) {
 			change(slices.Concat(s.nodes...), func(n *fakeNode) {
-				n.readsDisk, n.asPilot = true, func(r *wire.ShardSearchResponse) { r.Ceiling = ceiling }
+				n.readsDisk, n.asPilot = true, func(r *wire.ShardSearchResponse) { r.Ceiling = c.ceiling }
 			})
 			for range 2 * meanWeight {
 				s.textCost.notePassage(900)
 			}
-			for range 10 {
+			for _, takes := range append(slices.Repeat([]time.Duration{time.Millisecond}, 50), c.pilotTakes) {
+				change(s.nodes[0], func(n *fakeNode) { n.delay = func(wire.Method, string) time.Duration { return takes } })
 				s.setBusy(true)
 				s.searchWithPilot(10)
 			}
-			change(s.nodes[3], func(n *fakeNode) { require.Equal(s.t, want, n.passages) })
+			change(s.nodes[3], func(n *fakeNode) { require.Equal(s.t, c.want, n.passages, "%+v", c) })
 		})
 	}
 }

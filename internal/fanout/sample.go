@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"time"
 
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -23,7 +24,8 @@ type Sampling struct {
 	// widened says that the last draw needed more than the slice.
 	widened bool
 	// pilot is the first reply of the slice's only shard, until Search has used it.
-	pilot source
+	pilot     source
+	pilotTook time.Duration
 }
 
 // Sample asks for the samples of query.SampleTerms in a slice. If query.Pilot is set, it is the search that they are for,
@@ -37,8 +39,9 @@ func (x *Index) Sample(
 		s.ofSlice.topUp(ctx, nil)
 		return s
 	}
+	began := time.Now()
 	s.ofSlice.topUp(ctx, x.pilotRequest(ctx, l, query.Pilot))
-	s.pilot = s.ofSlice.search.sources[0]
+	s.pilot, s.pilotTook = s.ofSlice.search.sources[0], time.Since(began)
 	return s
 }
 

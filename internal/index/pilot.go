@@ -10,8 +10,9 @@ import (
 )
 
 // pilotTime is how long a pilot's search may work. No other shard is asked until it ends, so without a bound the
-// costliest queries would take twice as long. What it has found by then still gives the gateway a floor.
-const pilotTime = 2 * time.Millisecond
+// costliest queries would take twice as long. What it has found by then still gives the gateway a floor, but a low
+// one, which every other shard pays for. journal/rounds-of-a-search.md has the figures.
+const pilotTime = 8 * time.Millisecond
 
 // sample draws a request's samples. If they settle the weights of its pilot's query, it makes that search too.
 // The gateway weighs the query for itself, and keeps the hits only if it comes to the same.
