@@ -48,5 +48,15 @@ What is still read has a word six times or more, where postings are rounded, or 
 | a sort | 20, 22, 19 | 11, 11, 13 | 28, 39, 49 | 13, 10, 20 |
 | a typo | 37, 32, 32 | 21, 20, 26 | 35, 29, 34 | 23, 18, 30 |
 
+## At full size
+
+A first run, at 1,500 a second without churn and with operators in another tenth, missed by far: 3% failed, and a search cost the shards 30 ms where a plain one cost 16. Most failures were one shard's, whose nodes had run short of
+memory and let go of postings. Of three nodes' CPU, counts had 15%, sorts 9%, and looking up typos' neighbours 7%. The one chunk in twenty that was still read was 6% by itself, since each came from the disk, one after another.
+
+| on the shard of 2M rows, seed 1, µs | before | after |
+| --- | --- | --- |
+| Doubtful rows are put off, and read together only if the list stays short: 3.6 reads, and not 11.4 | 1,399, 1,582, 1,360 | 1,068, 1,182, 1,216 |
+| The neighbours' buckets are walked side by side | 211, 180, 169 | 125, 113, 122 |
+
 **What is left.** A typo is three rounds to every shard, and a count two. The rechecks of a count take about 0.6 µs each, and the mirror can't move meanwhile.
 A spelling that exists but is rare still costs the wordings of its stem, unless the user may see the row that the vocabulary names.

@@ -60,6 +60,8 @@ type wordSearch struct {
 	isWanted func(row uint32, points keyword.Points) bool
 	// proofs is nil unless the search is a listing.
 	proofs phraseProofs
+	// putOff, if it is set, takes the rows that a query with operators would have to read, in place of the search.
+	putOff func(row uint32)
 }
 
 // searchWords is SearchInTurns for a request with keywords, once the searcher has started.

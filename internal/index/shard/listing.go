@@ -71,42 +71,6 @@ func (l *lister) wantsMore() bool {
 	return !l.done
 }
 
-// some returns so many of the matching documents, or all.
-func (l *lister) some(limit int) (documents []listed) {
-	var taken sets.Bitmap
-	l.isWanted = func(row uint32, _ keyword.Points) bool { return l.done || !taken.Has(l.part.SlotOf(row)) }
-	for i := 0; i < len(l.view.parts) && !l.done; i++ {
-		l.part = &l.view.parts[i]
-		runs := l.planRows()
-		if len(runs) == 0 {
-			continue
-		}
-		taken = taken.Cleared(int(l.part.Size()))
-		take := func(slot, row uint32, _ keyword.Points) {
-			if taken.Has(slot) {
-				return
-			}
-			if d := (listed{Key: l.part.Key(slot), part: l.part, slot: slot, row: row}); l.confirm(&d) {
-				taken.Set(slot)
-				documents = append(documents, d)
-				l.done = l.done || len(documents) == limit
-			}
-		}
-		l.visit(runs, func(slot, row uint32) uint32 {
-			next := row
-			if l.scorer.Condition == nil && !l.scorer.HasPhrases() && l.toldWithheld(row) == nil { // any term makes it a match
-				take(slot, row, 0)
-				next++
-			}
-			if taken.Has(slot) {
-				return l.part.RowsOf(slot).End
-			}
-			return next
-		}, take)
-	}
-	return documents
-}
-
 // planRows is plan, for the current part.
 func (l *lister) planRows() []sets.Run {
 	if w, isListed := keyword.WordOf(l.req.Listing.Spelling); isListed {
@@ -148,11 +112,11 @@ func (l *lister) visit(runs []sets.Run, screen func(slot, row uint32) uint32, of
 	}
 }
 
-// confirm reports whether an offered row matches, and the user may see it. Without words, it moves on to the document's
+// isVisible reports whether the user may see an offered row. Without words, it moves on to the document's
 // first row that they may.
-func (l *lister) confirm(d *listed) bool {
+func (l *lister) isVisible(d *listed) bool {
 	if l.scorer != nil {
-		return l.allows(d.row) && l.confirmPhrases(d.row)
+		return l.allows(d.row)
 	}
 	if slot := &l.part.segment.slots[d.slot]; !l.allowsDocument(slot, slot.state()) || !l.wantsDocument(d.slot) {
 		return false

@@ -48,11 +48,17 @@ func (w wordSearch) proves(phrase *keyword.Condition, row uint32) bool {
 	return p.applies && w.postings.Proves(p.Proof, row)
 }
 
-func (l *lister) confirmPhrases(row uint32) bool {
-	if !l.scorer.HasPhrases() || l.proves(nil, row) {
-		return true
+// needsReading reports whether only its text can tell if an offered row matches.
+func (l *lister) needsReading(row uint32) bool {
+	return l.scorer != nil && l.scorer.HasPhrases() && !l.proves(nil, row)
+}
+
+// confirm is isVisible for a row that must also be sure to match.
+func (l *lister) confirm(d *listed) bool {
+	matches := l.isVisible(d)
+	if matches && l.needsReading(d.row) {
+		_, matches = l.scoreText(d.row)
 	}
-	_, matches := l.scoreText(row)
 	return matches
 }
 

@@ -49,6 +49,10 @@ func (w wordSearch) searchWithOperators(x *inverted.Index, runs []sets.Run, leas
 
 // settle scores a row from its text, if the user may see it.
 func (w wordSearch) settle(row uint32) (points keyword.Points, matches bool) {
+	if w.putOff != nil {
+		w.putOff(row)
+		return 0, false
+	}
 	if !w.allows(row) {
 		return 0, false
 	}

@@ -62,8 +62,8 @@ func (q *searcher) drawFromPart(lowest [][]drawn) {
 	if q.ofSlice = runs; len(runs) == 0 {
 		return
 	}
-	for i, term := range q.req.SampleTerms {
-		count, among := x.Count(keyword.Term(term)), runs
+	for i, count := range x.Counts(q.req.SampleTerms) {
+		term, among := q.req.SampleTerms[i], runs
 		if count == 0 { // as with nearly all of a typo's neighbours
 			continue
 		}
