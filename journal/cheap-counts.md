@@ -9,15 +9,15 @@ A full shard has 7.5M.
 | µs a call, mean. Seeds 2, 3 and 4, old and new in turn on three busy cores | before | after | the slowest auditor's, in ms | what changed |
 | --- | --- | --- | --- | --- |
 | a plain search | 132, 154, 126 | 215, 132, 132 | 5 → 8 | nothing |
-| a count | 759, 874, 646 | 261, 258, 291 | 3.3 → 1.4 | a screen |
+| a count | 759, 874, 646 | 261, 258, 291 | 3.3 → 1.4 | triage |
 | a count of a phrase | 7,148, 7,602, 9,005 | 1,643, 1,279, 1,532 | 40 → 25 | proofs: 11 chunks are read, and not 203 |
-| a sort | 507, 553, 784 | 302, 219, 293 | 19 → 18 | the screen, and an estimate |
+| a sort | 507, 553, 784 | 302, 219, 293 | 19 → 18 | triage, and an estimate |
 | a typo's neighbours | 1,380, 1,735, 1,377 | 227, 210, 228 | 0.7 → 0.5 | absent terms are passed over |
 | a spelling that is no word | 5,191, 4,799, 4,576 | 10, 9, 13 | **546** → 0.03 | the vocabulary |
 
 Each pair found as many documents. The changes were made on seed 1.
 
-**The screen.** Listings went through the ranked search with no floor, so every matching row was scored and had its wording read. Now the lister sees each row first, and passes over the rest of its document.
+**Triage.** Listings went through the ranked search with no floor, so every matching row was scored and had its wording read. Now the lister sees each row first, and passes over the rest of its document.
 By itself that took sorts from 792 to 467 µs. Bounding a sort's stages by the words' postings, and not only by what the user sees, took them to 281.
 
 **The spellings** were the surprise. A typo may ask for eight, one after another, and on a small cluster they cost nothing that I could see.
@@ -57,6 +57,7 @@ memory and let go of postings. Of three nodes' CPU, counts had 15%, sorts 9%, an
 | --- | --- | --- |
 | Doubtful rows are put off, and read together only if the list stays short: 3.6 reads, and not 11.4 | 1,399, 1,582, 1,360 | 1,068, 1,182, 1,216 |
 | The neighbours' buckets are walked side by side | 211, 180, 169 | 125, 113, 122 |
+| The ranked search's screen for rare phrases: a sort's p99. Counts gained nothing | 1,702, 1,957, 2,194 | 1,239, 1,453, 1,370 |
 
 **What is left.** A typo is three rounds to every shard, and a count two. The rechecks of a count take about 0.6 µs each, and the mirror can't move meanwhile.
 A spelling that exists but is rare still costs the wordings of its stem, unless the user may see the row that the vocabulary names.

@@ -10,7 +10,7 @@ func (x *Index) FormsOf(w *keyword.Word) []keyword.Word {
 // Enter readies a proof for the index that is being searched, and reports whether it applies there.
 func (s *Searcher) Enter(p *keyword.Proof) bool { return p.Enter(s.index.FormsOf) }
 
-// Proves applies a proof to a row that is being collected, in a search that has a Screen.
+// Proves applies a proof to a row that is being collected, in a search that has a Triage.
 func (s *Searcher) Proves(p *keyword.Proof, row uint32) bool {
 	s.effort.Spend(wordingEffort)
 	return readWording(s.index, row, func(w keyword.Wording) bool {

@@ -48,8 +48,8 @@ type Searcher struct {
 	SiftFirst bool
 	// Sieve must be set for a query that has a condition. It has rows ruled out after step 2.
 	Sieve *Sieve
-	// Screen, if it is set, chooses the rows for step 3, in place of their bounds.
-	Screen Screen
+	// Triage, if it is set, chooses the rows for step 3, in place of their bounds.
+	Triage Triage
 	// Documents must be set if the index has terms of metadata.
 	Documents Documents
 
@@ -58,8 +58,8 @@ type Searcher struct {
 	collect Collect
 	effort  *Effort
 	least   keyword.Points
-	// screenedTo is the Screen's latest answer.
-	screenedTo uint32
+	// triagedTo is the Triage's latest answer.
+	triagedTo uint32
 
 	terms    []searchTerm  // those that the index has
 	required []*searchTerm // those that step 1 uses, the rarest first
@@ -136,15 +136,15 @@ func (s *Searcher) Search(
 
 // boundsFor acquires the index's bounds, if it has any and they are worth using.
 func (s *Searcher) boundsFor(runs []Run) *bounds {
-	if s.Screen != nil || s.Sieve.hasPrefixes() || len(runs) < leastRowsBounded && nearest.CountRows(runs) < leastRowsBounded {
+	if s.Triage != nil || s.Sieve.hasPrefixes() || len(runs) < leastRowsBounded && nearest.CountRows(runs) < leastRowsBounded {
 		return nil
 	}
 	return s.index.acquireBounds()
 }
 
 func (s *Searcher) searchRuns(runs []Run) {
-	s.within, s.screenedTo = runs, 0
-	for row, size := uint32(0), firstBatch; len(runs) > 0 && !s.effort.stopped && s.screenedTo < MaxRows; size = min(2*size, batchGroups) {
+	s.within, s.triagedTo = runs, 0
+	for row, size := uint32(0), firstBatch; len(runs) > 0 && !s.effort.stopped && s.triagedTo < MaxRows; size = min(2*size, batchGroups) {
 		if runs, row = s.fill(runs, row, size); len(s.groups) > 0 {
 			s.searchBatch()
 		}
@@ -159,12 +159,12 @@ func (s *Searcher) searchBatch() {
 		if s.Sieve != nil {
 			s.Sieve.keepPossible(&s.batch, reached)
 		}
-		if s.Screen != nil {
-			s.offerScreened(reached)
+		if s.screen.pays() {
+			s.screenRows(reached)
+		}
+		if s.Triage != nil {
+			s.offerTriaged(reached)
 		} else {
-			if s.screen.pays() {
-				s.screenRows(reached)
-			}
 			s.offerPromising(reached)
 		}
 		for i := range s.terms {

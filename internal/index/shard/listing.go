@@ -83,16 +83,16 @@ func (l *lister) planRows() []sets.Run {
 }
 
 // visit offers each row of the runs that may match, until the lister is done. Without words, it offers only the first
-// of each document. With them, screen is first asked as an inverted.Screen is.
-func (l *lister) visit(runs []sets.Run, screen func(slot, row uint32) uint32, offer func(slot, row uint32, points keyword.Points)) {
+// of each document. With them, triage is first asked as an inverted.Triage is.
+func (l *lister) visit(runs []sets.Run, triage func(slot, row uint32) uint32, offer func(slot, row uint32, points keyword.Points)) {
 	if l.scorer != nil {
-		l.postings.Screen = func(row uint32) uint32 {
+		l.postings.Triage = func(row uint32) uint32 {
 			if l.effort.Spend(askingEffort); l.done {
 				return inverted.MaxRows
 			}
-			return screen(l.part.SlotOf(row), row)
+			return triage(l.part.SlotOf(row), row)
 		}
-		defer func() { l.postings.Screen = nil }()
+		defer func() { l.postings.Triage = nil }()
 		l.searchRuns(runs, 0, func(row uint32, points keyword.Points) keyword.Points {
 			if l.effort.Spend(askingEffort); l.done {
 				return keyword.PointsFor(1)

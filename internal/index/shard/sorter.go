@@ -52,7 +52,7 @@ func (s *sorter) first(out *wire.Listing) []listed {
 	s.eachPart(s.searchOrdered)
 	if s.last == nil {
 		s.texts = map[metadata.Value]metadata.SortKey{}
-		s.eachPart(func() { s.visit(s.planRows(), s.screen, s.offer) })
+		s.eachPart(func() { s.visit(s.planRows(), s.triage, s.offer) })
 	}
 	if len(s.readFor) > metadata.MaxSortedTexts {
 		out.TooManyTexts, s.kept = true, s.readFor
@@ -92,7 +92,7 @@ func (s *sorter) searchOrdered() {
 	for runs := firstStage; len(plan) > 0 && rest.Start < rest.End && !s.done && s.mayEnter(rest); runs *= 4 {
 		var stage sets.Span
 		if stage, rest = s.nextStage(rest, runs); len(p.ByTerm.Of(stage)) > documents {
-			s.visit(plan, s.screen, s.offer) // so few match that it costs less to go through them all
+			s.visit(plan, s.triage, s.offer) // so few match that it costs less to go through them all
 			return
 		}
 		s.searchValues(plan, stage)
@@ -127,7 +127,7 @@ func (s *sorter) nextStage(numbers sets.Span, runs int) (stage, rest sets.Span) 
 func (s *sorter) searchValues(plan []sets.Run, numbers sets.Span) {
 	if s.staged.Runs = append(s.staged.Runs[:0], s.part.ByTerm.Of(numbers)...); len(s.staged.Runs) > 0 {
 		s.staged.Normalize(s.part.Rows())
-		s.visit(s.shared.Intersect(plan, s.staged.Runs), s.screen, s.offer)
+		s.visit(s.shared.Intersect(plan, s.staged.Runs), s.triage, s.offer)
 	}
 }
 
@@ -150,8 +150,8 @@ func (s *sorter) place(slot uint32) (d listed, byText, wanted bool) {
 	return d, byText, isOrdered == wantsOrdered && (byText || !s.isTooLate(&d))
 }
 
-// screen passes over the documents that can't get into the list, which is nearly all once it is full.
-func (s *sorter) screen(slot, row uint32) uint32 {
+// triage passes over the documents that can't get into the list, which is nearly all once it is full.
+func (s *sorter) triage(slot, row uint32) uint32 {
 	if _, _, wanted := s.place(slot); !wanted {
 		return s.part.RowsOf(slot).End
 	}

@@ -2,22 +2,22 @@ package inverted
 
 import "math/bits"
 
-// A Screen is told, in rising order, of rows that have a term, before they are scored. It returns the next row that it
+// A Triage is told, in rising order, of rows that have a term, before they are scored. It returns the next row that it
 // wants: the same one to have it scored and collected, a later one to pass over those before it, or MaxRows to stop.
 //
 // It is for a search that wants documents whatever their points. There bounds rule out nothing, and scoring every row
 // would be nearly all the work.
-type Screen func(row uint32) (next uint32)
+type Triage func(row uint32) (next uint32)
 
-// offerScreened is offerPromising for a search that has a Screen.
-func (s *Searcher) offerScreened(reached []uint8) {
+// offerTriaged is offerPromising for a search that has a Triage.
+func (s *Searcher) offerTriaged(reached []uint8) {
 	for _, i := range reached {
-		for mask := s.masks[i]; mask != 0 && s.screenedTo < MaxRows; mask &= mask - 1 {
+		for mask := s.masks[i]; mask != 0 && s.triagedTo < MaxRows; mask &= mask - 1 {
 			row := s.groups[i]*groupRows + uint32(bits.TrailingZeros64(mask))
-			if row < s.screenedTo {
+			if row < s.triagedTo {
 				continue
 			}
-			if s.screenedTo = s.Screen(row); s.screenedTo == row {
+			if s.triagedTo = s.Triage(row); s.triagedTo == row {
 				s.score(row)
 			}
 			if len(s.pending) == rowsAtOnce {
