@@ -15,8 +15,8 @@ import (
 	"larkmoor.example/picket/internal/text/words"
 )
 
+// A cluster's list is one record that every change rewrites, so it is bounded.
 const (
-	// MaxRules and MaxBytes bound a cluster's list, which is one record that every change rewrites.
 	MaxRules      = 5000
 	MaxBytes      = 256 << 10
 	maxEntries    = 16
