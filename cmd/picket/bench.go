@@ -20,10 +20,11 @@ import (
 )
 
 type benchFlags struct {
-	corpus  larkmoor.Config
-	shape   cluster.Options
-	load    bench.LoadOptions
-	options bench.Options
+	corpus    larkmoor.Config
+	shape     cluster.Options
+	load      bench.LoadOptions
+	options   bench.Options
+	nodeCores int
 	// upgradeFrom is the build that the temporary cluster begins with, if that is an earlier one.
 	upgradeFrom string
 
@@ -95,6 +96,7 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 	f.StringSliceVar(&o.Pause, "pause", nil, "`nodes` of the temporary cluster that stop at the event, such as index-0-0")
 	f.DurationVar(&o.PauseFor, "pause-for", o.PauseFor, "how long they stop, or the zone fails")
 	f.BoolVar(&o.SpareLeaders, "spare-leaders", false, "the zone that fails has neither store's leader, in place of both")
+	f.IntVar(&b.nodeCores, "node-cores", 0, "in three zones: pin each node to its own among the machine's first `n` cores, with taskset")
 	f.StringVar(&b.upgradeFrom, "upgrade-from", "", "with --event upgrade: the earlier picket `file` that the cluster begins with")
 	f.StringSliceVar(&o.Neighbour, "neighbour", nil,
 		"`kinds` of noise that a second key makes meanwhile: "+strings.Join(bench.NoiseKinds(), ", "))
@@ -123,6 +125,8 @@ func (b *benchFlags) validate() error {
 		return errors.New("--part needs --load-only")
 	case (b.options.Event == bench.Upgrade) != (b.upgradeFrom != ""):
 		return errors.New("--event upgrade and --upgrade-from need each other")
+	case b.nodeCores < 0 || b.nodeCores > 0 && !b.options.NeedsZones():
+		return errors.New("--node-cores must be positive, and needs an --event in three zones")
 	case b.options.NeedsZones() && b.dir != "":
 		return fmt.Errorf("--event %s needs the temporary cluster, so leave out --dir", b.options.Event)
 	case b.options.ExtraLoad && !b.skipLoad:
@@ -182,7 +186,8 @@ func (b *benchFlags) open(cmd *cobra.Command) (*bench.Cluster, error) {
 		return nil, err
 	}
 	if b.options.NeedsZones() {
-		return bench.StartInZones(cmd.Context(), binary, b.data, faults.Shape{Options: b.shape, UpgradeFrom: b.upgradeFrom}, b.protocol)
+		shape := faults.Shape{Options: b.shape, UpgradeFrom: b.upgradeFrom, NodeCores: b.nodeCores}
+		return bench.StartInZones(cmd.Context(), binary, b.data, shape, b.protocol)
 	}
 	return bench.StartCluster(cmd.Context(), binary, b.data, b.shape, b.protocol, cmd.ErrOrStderr())
 }

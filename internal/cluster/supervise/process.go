@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -38,12 +39,17 @@ func OpenLog(dir, name string) (*os.File, error) {
 // Start runs "binary node --dir dir --name name". On Linux the node dies with
 // this process.
 func Start(binary, dir, name string, extraArgs ...string) (*Process, error) {
+	return StartThrough([]string{binary}, dir, name, extraArgs...)
+}
+
+// StartThrough is Start for a command line that ends with the binary, such as taskset's.
+func StartThrough(command []string, dir, name string, extraArgs ...string) (*Process, error) {
 	log, err := OpenLog(dir, name)
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
-	cmd := exec.Command(binary, append([]string{"node", "--dir", dir, "--name", name}, extraArgs...)...)
+	cmd := exec.Command(command[0], slices.Concat(command[1:], []string{"node", "--dir", dir, "--name", name}, extraArgs)...)
 	cmd.Stdout, cmd.Stderr = log, log
 	return StartCommand(name, cmd)
 }

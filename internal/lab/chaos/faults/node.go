@@ -50,7 +50,7 @@ func (n *node) launch() {
 	if n.ended {
 		return
 	}
-	process, err := supervise.Start(n.binary(), n.dir, n.ProcessName(), "--clock-offset="+n.offset.String())
+	process, err := supervise.StartThrough(n.rig.cores.command(n), n.dir, n.ProcessName(), "--clock-offset="+n.offset.String())
 	if n.rig.must(err) {
 		n.process = process
 		go n.supervise(process)

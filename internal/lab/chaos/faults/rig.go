@@ -37,6 +37,7 @@ type Rig struct {
 	picket   command.Runner
 	recorder *history.Recorder
 	network  *proxy.Network
+	cores    *coreDealer
 	// lastPort is the highest port that is set aside for the cluster.
 	lastPort int
 	// earlierBinary, if set, runs the nodes that haven't been upgraded, until finalizing is set.
@@ -87,6 +88,7 @@ func Start(
 	picket.Log = log
 	r := &Rig{
 		abandon: abandon, picket: picket, recorder: picket.Recorder, network: proxy.New(), earlierBinary: shape.UpgradeFrom,
+		cores:    &coreDealer{count: shape.NodeCores, dealt: map[string]string{}},
 		lastPort: shape.BasePort + shape.Ports() + sparePorts - 1,
 		routes:   map[[2]string]string{}, lives: map[string]int{}, spares: map[string]*node{}, accounted: map[string]bool{},
 	}

@@ -21,6 +21,8 @@ type Shape struct {
 	cluster.Options
 	// UpgradeFrom, if set, is an earlier build of picket, which makes the cluster and at first runs every node.
 	UpgradeFrom string
+	// NodeCores, if set, is how many of the machine's first cores are dealt to the nodes.
+	NodeCores int
 }
 
 func (s Shape) init(ctx context.Context, picket command.Runner) error {
