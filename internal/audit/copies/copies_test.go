@@ -123,6 +123,16 @@ func TestAnIdleStreamRefillsAnEmptiedKeeper(t *testing.T) {
 	require.EqualValues(t, 3, w.reach("index-0-1"))
 }
 
+func TestALeavingKeeperHandsOnWhatTheGatewayAlsoHas(t *testing.T) {
+	w := newWorld(t)
+	defer w.writer.Close()
+	w.keepers[gateway].Open = func(context.Context, bool) (uint64, uint64) { return w.writer.Chain, 3 }
+	w.append(3)
+	require.NoError(t, w.stream.Finish(t.Context()))
+	require.NoError(t, w.Survey(t.Context(), gateway).Spare(t.Context(), []string{"index-0-1"}))
+	require.EqualValues(t, 3, w.reach("gateway-1"))
+}
+
 func TestACopyOnTheSameMachineIsNotEnough(t *testing.T) {
 	w := newWorld(t)
 	w.down.Store("index-0-1", true)

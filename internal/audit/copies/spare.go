@@ -10,8 +10,13 @@ import (
 )
 
 // Spare gives a node that stays whatever only some leaving ones have of the trail. It knows nothing of silent ones.
+// The gateway's own disk doesn't count as staying, or its loss just afterwards would take the only copy.
 func (s *Survey) Spare(ctx context.Context, leaving []string) error {
 	for segment, all := range s.copies {
+		if !slices.Contains(leaving, s.Gateway) {
+			all = slices.DeleteFunc(all, func(c Copy) bool { return c.Node == s.Gateway })
+			s.copies[segment] = all
+		}
 		var longest Copy
 		var elsewhere int64
 		for _, c := range all {
@@ -21,8 +26,7 @@ func (s *Survey) Spare(ctx context.Context, leaving []string) error {
 				longest = c
 			}
 		}
-		// A gateway has all of the chain that it is writing, whatever the listings caught.
-		if longest.Size <= elsewhere || segment.Chain == s.listings[s.Gateway].GetChain() && !slices.Contains(leaving, s.Gateway) {
+		if longest.Size <= elsewhere {
 			continue
 		}
 		if err := s.copyOff(ctx, segment, longest.Node, leaving); err != nil {
