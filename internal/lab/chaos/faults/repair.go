@@ -135,6 +135,8 @@ func (t *turn) repair(n *node) plan {
 		each(former, oneOf(t.r, (*node).resume, (*node).reboot))
 		t.hold(t.between(2*time.Second, 4*time.Second))
 		each(former, t.endFormer)
+		// Its first links go by the spare's name, or past the proxies, so no later partition of the node would cut them.
+		n.reboot()
 	}}
 }
 
