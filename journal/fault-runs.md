@@ -201,3 +201,9 @@ Two concern MCP, which names no scope and drops lists from metadata, and one con
 
 Not checked: aimed scans, which need more rows than `picket chaos` loads; the client's shedding; the erasure of withheld metadata from disks; and
 postings locked beyond the machine's limit of 8 MiB.
+
+## Seed 4001, with repair and an upgrade
+
+Two runs of 30 minutes failed. In the first, a repeated `spare add` left a second spare, which later took a killed gateway's place, and the rig started it twice. Repair is now off between the rig's own repairs.
+In the second, a gateway on a spare answered during a partition. By the rig's code, the links that it had made as a spare went by that name, and were never cut. The rig now restarts it, which ends them.
+That run also [lost five seconds of a trail](trail-second-copy.md#a-keeper-that-retires), which was the product's fault.

@@ -86,6 +86,23 @@ The runs with and without repair alternated. No search failed, and `picket bench
 So here searches did notice: the p99 more than doubled. The spares loaded and then ran on the cores that served, so this can't tell the cost to their peers from their own work. That needs separate machines.
 A frozen zone costs 5 s for each replacement, since every round waits out its timeouts.
 
+## The pace
+
+A spare copied as fast as it could. To see what that does to its peers, I ran one shard of three with 1.5M typed chunks, which is 1.0 GB of segments and 1.2 GB of content. Each index node had two cores of its own, and
+the shard got 2,000 searches by words a second, as each does at full size. One replica was killed, and started again empty. One run each, on a quiet machine:
+
+| | whole after | each second's p99 while it copies: mean; worst | afterwards |
+| --- | --- | --- | --- |
+| as fast as it can | 7 s | 30; 42 ms | 16 ms |
+| at 100 MiB a second | 24 s | 21; 25 ms | 16 ms |
+
+An earlier run at full speed had 53 ms for its worst kind of user, against 27 and 22 in these. All files were in the page cache, so a real disk's cost is not in them.
+
+A slower pace with every shard at once would disturb less, since each search visits all shards anyway. But a peer puts off erasing for two minutes at most, and then ends the copy, and 9 GB of segments take 86 s at this pace.
+
+By arithmetic, a zone with 20 index nodes of 20 GB is whole in about 21 minutes: five of silence, about two for the controller's rounds and the stores, and four turns of six nodes, each of 191 s and some seconds of loading.
+Thirty minutes need disks and links that keep up 60 MB a second. Ten would need a shorter `repair_after`, and more nodes at once. A gateway's trail is copied again meanwhile, which I didn't time.
+
 ## The jobs that gateways race for
 
 Epochs, marking and kept copies stay with the gateways, since moving them would add mechanism. Marking and copying need the seals' secret, the mirror and the index, which the store's leader lacks,

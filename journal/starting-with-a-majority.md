@@ -195,3 +195,8 @@ Each was caught. Several are the design's wording, or my own first version.
 - I expected the roster to catch a restored machine. It does only if another incarnation has started since the image.
 - My first store's seal was one entry, and the search found nothing against it, because the model committed every entry at once. I added an uncommitted one, and it failed in nine steps.
 - With five voters, my first checks ran through 11 million states without catching a seal below the minimum log. Three peers' logs hide it when elections are one step. *Exact* caught it at once.
+
+## Tests that changed with the notes' confirmation
+
+`TestAnAbsentWitnessThatReturnsPutsASealedStoreOnHold` required the leak, and became two stories that forbid it. `TestACleanRestartNeedsNeitherEveryReplicaNorEveryGateway` now requires the wait after a reboot of all.
+`TestAGatewayThatTheStoresHaveNotHeardKeepsItsPlace` uses an honest restart, and its return to old disks is `TestAReturnToACleanStopWaitsForTheGatewayThatKnowsBetter`.

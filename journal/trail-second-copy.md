@@ -44,3 +44,21 @@ Anchors now carry acknowledgments and entries their start, both as bounds on the
 With the replica's fault still unmended, verify reported 7 of 9 leaks as `stale`. I believe that the other two had polls
 that the script's pauses made slow; I did not confirm it. 160 s of `picket chaos` with skews and jumps raised no false
 alarm in 23 verifications. Setting all the stores' clocks back at once, by under 3 s and across a gateway's restart, could.
+
+## Waiting for the copy, measured
+
+Promise 6 now covers the trail, and names no exception for a running gateway's last 2 s. So I built the plain cure: the stream sends at once, and a response waits until its entry is confirmed.
+Three zones 2 ms apart, a core for each node, 500 searches a second, one run each:
+
+| | median | p99 | p99 of the worst 20 s, with a silent zone (80) |
+| --- | --- | --- | --- |
+| the copy follows | 6.6 ms | 14 ms | 17 ms |
+| the response waits | 11.0 ms | 19 ms | **316 ms** |
+
+It is not in the product. Every search pays a round trip and a remote sync, and a keeper's silence stops its gateway until the copy has moved. Two keepers in two zones, with the first answer counting, should mend the second,
+at the price of a third copy. That isn't built. The loss stays: about 100 ms of entries, 2 s at most, and always reported as a gap.
+
+## A keeper that retires
+
+`picket chaos` lost five seconds of a trail. The copy had just moved off the other gateways, a shard was being retired, and the gateway lost its disk in that second. I had deleted the retired disks by then, so it is an inference
+that the copy was there. But a leaving node did hand on only what nobody else had, and counted the gateway's own disk as somebody. It no longer does. What is streamed to it between that and its retirement is still lost with the gateway.

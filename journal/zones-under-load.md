@@ -19,6 +19,26 @@ The zone has both stores' leaders, and fails for 16 s. Each figure is one run's,
 
 The client repeats a refused read at another gateway, so a gateway's refusal shows here as time.
 
+## Most misses were the rig's
+
+On four shared cores, the timeline of `zone-and-crash` had a second peak of 260 ms, when the zone's nodes started again. On ten shared cores a silent zone still gave 93 ms, all of it in the seconds after it woke.
+That could have been gateways that turn to stale nodes too soon, or only the rig. So `--node-cores` now gives each node a core of its own, and a gateway two. Both peaks went, with no change to the product.
+[The manual](../docs/repair.md#what-a-lost-zone-costs) has those figures.
+
+What is left of a crash is the time in which the store has no majority: the restart, and an election, about 0.4 s. No search fails, but 2% of a window's searches wait for it.
+A lossy zone's 69 ms is, by the constants, the client's way round a stalled gateway: a late round, 15 ms more, a health check, and the search again.
+The one earlier run with 259 ms did not come back in four more, so its cause is still unknown.
+
+## A deaf leader kept its followers
+
+A revocation took up to 2.1 s in a deaf zone, against 0.9 in a dead one. The deaf leader's heartbeats still arrived. Raft deposes it after one or two leases of 0.7 s, and only then does its followers' lease begin to run out.
+
+| option | outcome |
+| --- | --- |
+| A shorter lease | Not built. Every slow sync would risk an election |
+| The leader says when it steps down | Not built. It needs a new field, and still waits for up to two leases |
+| A leader that has heard no majority for half a lease sends nothing | Chosen: 1.06 and 1.16 s, against 2.0 before. It only holds messages back, so it can't be unsafe, and it ends with the next answer |
+
 ## A gateway that is cut off looked healthy
 
 A client gives up on a gateway that answers nothing for 20 ms, and checks its health to tell that from a slow search. A gateway that is cut off from the stores answers those checks at once.
@@ -55,7 +75,7 @@ That restarts 15 nodes three times each: forward, back and forward. Then it fina
 
 The six were second pages. A page's token covered the new field `plain`, which an old gateway drops, so neither kind opened the other's tokens. The token now leaves it out.
 
-The rig restarts nearly two nodes a second on the cores that serve, which separate machines would not feel. I didn't run it on more cores to confirm that this is the cause.
+The rig restarts nearly two nodes a second on the cores that serve, which separate machines would not feel. With a core for each node, the hybrid run has 28 ms.
 
 ## The upgrade from 0.2.0
 
