@@ -15,8 +15,11 @@ about 25,000 walls each at full size. 0.2.0 never ran at that size, and at the 6
 | Note the summary's revision, and read the walls for any older basis | Exact, but a command that asks for its revision can't use its rehearsal, which would itself read every wall |
 | **One key for the group, and a list of feeds that only grows** | Built |
 
-The first leaver of a group with a hundred walls or more pays the old price once, and writes the summary. So there is no migration. It closes the group's key too, since
-closings from before protocol 6 don't have it.
+**A wrong guess.** I first had only the first leaver of a large group write the summary, at the old price. At full size that never happened. One request had leavers of all twenty groups,
+and its rehearsal took 13 s, by when its caller had given up. So it was never logged, and each repeat began again, for five minutes. A summary now begins with the group's first wall.
+
+Walls that 0.2.0 stored are still summed up by the first leaver, so there is no migration, and such a request is as slow as it was until smaller ones have passed.
+That leaver closes the group's key too, since closings from before protocol 6 don't have it.
 
 **What it costs.** A leaver is now also late for a wall that was made and removed since it was sent, or for a load by a feed that no longer has a wall there. Against a twin that reads every wall,
 that refused 2 of 1,793 safe writes, and admitted none of 207 late ones. A client repeats such a write by itself. Each of the three parts, taken out, fails a test.

@@ -8,17 +8,15 @@ import (
 	"larkmoor.example/picket/internal/store"
 )
 
-// Leaving a group opens every wall against it, and a group may have tens of thousands. So the first leaver of such a
-// group sums them up, and later ones read the summary alone. See journal/leaving-a-walled-group.md.
+// Leaving a group opens every wall against it, and a group may have tens of thousands. So a leaver reads only a summary,
+// which begins with the group's first wall. Walls of an earlier protocol are summed up by the first leaver.
+// See journal/leaving-a-walled-group.md.
 //
 //   - One key of the guard, walledKey, is closed along with any wall against the group.
 //   - The summary lists each feed that has had such a wall. It only grows, which can refuse a write but never admit one.
-const (
-	// summariesProtocol brought the summaries.
-	summariesProtocol = 6
-	// manyWalls take about a millisecond to read. A group with fewer isn't worth a record.
-	manyWalls = 100
-)
+
+// summariesProtocol brought the summaries.
+const summariesProtocol = 6
 
 func walledKey(group string) []byte { return []byte("walls against " + group) }
 
@@ -37,7 +35,7 @@ func (t groupClosingTxn) Closes(key []byte) {
 // shedGroup opens the walls against a group, and reports whether there are any.
 func (w *writer) shedGroup(group string) bool {
 	if summary, ok := w.get(summaryKey(group)); ok {
-		if !w.hasPrefix(indexKey(wallsPrefix, group, "")) {
+		if !w.walls.hasWalls(group) {
 			return false
 		}
 		w.tx.Opens(walledKey(group), group)
@@ -49,25 +47,31 @@ func (w *writer) shedGroup(group string) bool {
 	for _, object := range objects {
 		feeds = withFeeds(feeds, w.shedSlot(keys.FactKey(object, keys.Blocked, group)))
 	}
-	if len(objects) >= manyWalls && w.tx.Protocol() >= summariesProtocol && w.walls.isWhole() && !isTempWallGroup(group) {
+	if len(objects) > 0 && w.walls.canSumUp(group) {
 		w.set(summaryKey(group), []byte(strings.Join(feeds, ",")))
 		w.tx.Closes(walledKey(group)) // for the closings of an earlier protocol, which lack that key
 	}
 	return len(objects) > 0
 }
 
-// extendSummary adds a wall's feeds to its group's summary, if there is one.
+func (x *wallIndex) canSumUp(principal string) bool {
+	return x.tx.Protocol() >= summariesProtocol && x.isWhole() && isGroup(principal) && !isTempWallGroup(principal)
+}
+
+// extendSummary adds a wall's feeds to its group's summary. It must come before the wall is indexed.
 func (x *wallIndex) extendSummary(wall *slot) {
-	if wall.fact.Relation != keys.Blocked || len(wall.feeds()) == 0 {
+	group := string(wall.fact.Target)
+	if !wall.present || wall.fact.Relation != keys.Blocked || !x.canSumUp(group) {
 		return
 	}
-	key := summaryKey(string(wall.fact.Target))
-	if summary, ok := x.get(key); ok {
-		if extended := strings.Join(withFeeds(parseFeeds(summary), wall), ","); extended != string(summary) {
-			x.set(key, []byte(extended))
-		}
+	summary, exists := x.get(summaryKey(group))
+	extended := strings.Join(withFeeds(parseFeeds(summary), wall), ",")
+	if exists && extended != string(summary) || !exists && !x.hasWalls(group) {
+		x.set(summaryKey(group), []byte(extended))
 	}
 }
+
+func (x *wallIndex) hasWalls(group string) bool { return x.hasPrefix(indexKey(wallsPrefix, group, "")) }
 
 func parseFeeds(summary []byte) []string {
 	return strings.FieldsFunc(string(summary), func(r rune) bool { return r == ',' })

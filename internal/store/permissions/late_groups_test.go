@@ -27,14 +27,17 @@ func withWalls(t *testing.T, protocol uint32, walls int) fixture {
 }
 
 func TestLeavingAGroupDoesNotReadItsWalls(t *testing.T) {
-	reads := func(walls int) int {
-		f := withWalls(t, wire.Protocol, walls)
-		f.write(&request{}, "-group:deal,member,user:0")
+	reads := func(protocol uint32, walls int) int {
+		f := withWalls(t, protocol, walls)
+		if f.Protocol = wire.Protocol; protocol < wire.Protocol {
+			f.write(&request{}, "-group:deal,member,user:0")
+		}
 		f.Reads = 0
 		f.write(&request{}, "-group:deal,member,user:1")
 		return f.Reads
 	}
-	require.Equal(t, reads(200), reads(2000))
+	require.Equal(t, reads(wire.Protocol, 2), reads(wire.Protocol, 2000))
+	require.Equal(t, reads(5, 2), reads(5, 2000))
 }
 
 func TestAWallOfAnEarlierProtocolMakesALeaverLate(t *testing.T) {
@@ -53,7 +56,8 @@ func TestASummaryOfWallsAdmitsNoLateWrite(t *testing.T) {
 	var late, admitted, needless int
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		summed, twin := withWalls(t, wire.Protocol, 120), withWalls(t, 5, 120)
+		summed, twin := withWalls(t, 5+uint32(seed%2), 120), withWalls(t, 5, 120)
+		summed.Protocol = wire.Protocol
 		points := [][2]*wire.Point{{summed.Point(), twin.Point()}}
 		for range 200 {
 			req, rows := drawWriteAboutWalls(random)

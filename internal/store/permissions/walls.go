@@ -88,9 +88,9 @@ func (x *wallIndex) wallsIn(bucket keys.Bucket) (walls []indexedWall) {
 func (x *wallIndex) update(s *slot) {
 	object, principal := s.fact.Name(), indexedAs(s.fact.Relation, string(s.fact.Target))
 	if isIndexed(s.fact.Relation) && !isTempWallGroup(principal) {
+		x.extendSummary(s)
 		x.setIf(s.present, indexKey(wallsPrefix, principal, object))
 		delete(x.cache, principal)
-		x.extendSummary(s)
 		if objects, ok := x.rest[principal]; ok && !s.present {
 			x.rest[principal] = slices.DeleteFunc(objects, func(walled string) bool { return walled == object })
 		}
