@@ -11,3 +11,37 @@ with its true share of the load over twenty small shards. The same sum gives 41 
 4. What does the loss of a third of the machines do to the p99?
 
 Each needs full shards on machines of their own, so the smallest cluster that answers them is the reference one.
+
+## The first cluster
+
+It was 20 × 3 in three zones, with six gateways, on virtual Zen 4 machines. The draw was poor: under load the mean index machine lost an eighth of its time to other tenants, the worst over half,
+and so did two replicas of the permission store. A search that does no work had a p99 of 28 ms. Loading took 16.7 minutes until saved and 19.2 until merged, at the permission store's pace.
+
+**The first run, with the churn, answered 660 of 3,000 a second, and acknowledged no revocation.** None of its 48,018 answers was wrong. It had four causes, and one machine had shown none of them:
+
+| cause | how it showed | where it is mended |
+| --- | --- | --- |
+| A leaver of a group read all 25,000 walls against it | The permission store's profile | [leaving-a-walled-group.md](leaving-a-walled-group.md) |
+| Gateways were compacting their index of history, long after the load | 45% of a gateway; 11 cores in all, at any rate of searches | 71fbbc89 |
+| The client's new regulator took slow moments for a queue | It refused 78% while the index was a third busy | 9b241f98 |
+| Bounds were still being made, 75 s after the first words | A node's anonymous memory | da6555e5 |
+
+These runs came next, at bb2db495, warm, for 20 s each. They had no churn, so their answers weren't checked. Gateways were still compacting.
+
+| searches a second | failed | p50; p99 of staff, ms | p99 of auditors | the index's CPU, ms an answer |
+| --- | --: | --- | --: | --: |
+| words, 1,000 | 0 | 32; 62 | 128 | 20.5 |
+| words, 3,000 | 0 | 67; 151 | 347 | 15.7 |
+| the search box, 1,500 | 3% | 90; overloaded | overloaded | 30 |
+| words and a vector, 1,500 | 42% | overloaded | overloaded | 77 |
+| a vector, 3,000 | 0 | 61; 262 | 695 | 18.6 |
+
+**The prediction was wrong by a factor of two where it seemed safest.** A call's engine took 590 µs here, against 280 on our own Zen 5. It waits for memory, and these hosts' memory is slower and shared.
+No node ran out of memory: each locked 4.3 GiB of postings, and had 0.7 to 0.9 left. A restart of all nodes was healthy after 73 s.
+
+One more fault is open. `picket revoke` of such a membership keeps the walls, by copying all 25,000 to the member, and each later membership of that user reads them again. A loop over the twenty groups
+didn't end in ten minutes, and searches beside it were shed. I didn't time one step by itself.
+
+## The questions for a second cluster
+
+The first never ran well with the churn, so questions 2 and 4 stand. And do the changes above hold where their faults showed?
