@@ -28,6 +28,8 @@ type document struct {
 	content.Key
 	label  gate.Label
 	source *source
+	// neighbours has those that Search.Neighbour has made, by chunk.
+	neighbours map[uint32]*Candidate
 }
 
 // Reflects returns the revision of the version store that the candidate's shard had taken in.

@@ -62,3 +62,11 @@ func TestTextThatCameBesideAFenceIsRecheckedAndNotFetchedAgain(t *testing.T) {
 		require.Equal(t, 1, s.fetches)
 	})
 }
+
+func TestContextThatCameBesideAFenceIsNotFetchedAgain(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.put("x", "a", 0, .9, .1)
+		require.Equal(t, []string{"x/0", "(x/1)"}, s.find(&picketv1.SearchRequest{Limit: 2, MaxPerDocument: 1, Context: 1}))
+		require.Equal(t, 1, s.fetches)
+	})
+}
