@@ -1,5 +1,7 @@
 # Restoring without bringing anything back
 
+Its merging has since been [replaced by a replay and a list](catch-up-without-merging.md).
+
 ## The problem
 
 `restore-rerun`: a restore took writes while unfinished, and running it again overwrote them. The manual's step 3 told the

@@ -1,0 +1,37 @@
+# Catch-up is a replay, or a list
+
+## The problem
+
+[The first catch-up](restore-and-catch-up.md) merged two histories that had both been written to, in 5,261 lines. A restore to a time needs much the same: an old state, and a later one's restrictions.
+
+## The decision
+
+One `replay` writes another cluster's records as they were, for backups, archives, standbys and old disks. It runs only where nobody's work is overwritten, and the result is a closed pair.
+Anywhere else, one `lister` compares three states of each key (the backup's, ours and theirs), and lists what a person would repeat.
+
+| for a restore to a time | why not, or why |
+| --- | --- |
+| Replay only the later changes that close | A move or a membership both opens and closes |
+| Restore the latest state, and undo what opened | Holds and purges would be exact. But each undone grant would be pinned against its feed, and catch-up couldn't share it |
+| **Restore the time, and apply the list** | Chosen. A document that later gave text away, or had any retracted, stays withdrawn: its old text may have been closed under another id |
+
+## What the old tests found
+
+I kept their histories, and ran them against the list. Each of these was a leak or a loss in my first version.
+
+| what happened | cause |
+| --- | --- |
+| A user whom the old directory had removed read on, under a name given here | A key that both sides have deleted is in neither scan, so nothing compared it |
+| A copy of a renamed, expired file was served | The old id's record didn't say that the file had moved. It now takes theirs, if their permissions are whole. If not, it must not: the import then finds the move, and copies the walls |
+| A purge was refused by a hold that had come after it | Holds were applied first |
+| An exact replay without index disks erased the only copy of a version that was held later | Such copies are now made from our own index first |
+| The later of two folders lost its document | A walls-only parent doesn't displace a person's. All of their links now go in, and come out again, before ours return |
+
+`late-catch-up-misses-moved-file` passed, since the command exited with 1, while its output showed retracted text being served. The design has a written cluster only list. That is safe on hold, where
+the release waits. A cluster that serves now gets the list at once, but for the lines that would undo a correction or purge its own text.
+
+## What it costs
+
+- Where both clusters have moved a file or renamed a user, the merge closed the right things. The list names the move, and a person must act. A released cluster serves meanwhile. Scans get one general warning.
+- The old cluster's links between documents aren't listed, so a later retraction under an id that only it had doesn't reach the file here.
+- After any write, no later text is recovered, and later questions' restrictions are permanent. Restoring again, and catching up first, loses neither.
