@@ -24,6 +24,7 @@ const (
 	// tendAgainAfter follows a failure.
 	tendAgainAfter = 5 * time.Second
 	// snapshotFetchers is low, since a snapshot shares its gateway and the index nodes with searches.
+	// The first snapshot has as many as a backup, since nothing can be restored until it is done.
 	snapshotFetchers = 8
 	// scratchFolder, in the gateway's data directory, holds the stores' scans during a snapshot.
 	scratchFolder = "archive-scratch"
@@ -60,13 +61,16 @@ func (a *archiving) tend(ctx context.Context) error {
 	}
 	// Deleting comes first, since a full archive has no room for a snapshot until then.
 	pruneErr := a.prune(ctx, snapshots)
-	if n := len(snapshots); n > 0 && snapshots[n-1].Start == a.head.Load().Start && a.ageOf(snapshots[n-1]) < a.settings.SnapshotEvery {
-		return pruneErr
+	atOnce := fetchers
+	if n := len(snapshots); n > 0 && snapshots[n-1].Start == a.head.Load().Start {
+		if atOnce = snapshotFetchers; a.ageOf(snapshots[n-1]) < a.settings.SnapshotEvery {
+			return pruneErr
+		}
 	}
 	if a.lag() > lagWarning { // the log comes first, and a snapshot would wait for it
 		return cmp.Or(pruneErr, errors.New("its log lags"))
 	}
-	return errors.Join(pruneErr, a.takeSnapshot(ctx))
+	return errors.Join(pruneErr, a.takeSnapshot(ctx, atOnce))
 }
 
 func (a *archiving) ageOf(snapshot *wire.ArchiveEntry) time.Duration {
@@ -100,8 +104,8 @@ func (a *archiving) prune(ctx context.Context, snapshots []*wire.ArchiveEntry) e
 	return err
 }
 
-// takeSnapshot saves every record as it is after some entry of the log.
-func (a *archiving) takeSnapshot(ctx context.Context) error {
+// takeSnapshot saves every record as it is after some entry of the log. It reads so many documents at once.
+func (a *archiving) takeSnapshot(ctx context.Context, atOnce int) error {
 	scratch := filepath.Join(a.DataDir, scratchFolder)
 	if err := os.MkdirAll(scratch, 0o700); err != nil {
 		return err
@@ -126,7 +130,7 @@ func (a *archiving) takeSnapshot(ctx context.Context) error {
 		Kind: wire.ArchiveEntry_KIND_SNAPSHOT, Number: head.Number, Start: head.Start, Cluster: head.Cluster, Writer: a.Name,
 		Pair: head.Pair, CompleteUntil: head.CompleteUntil,
 	}
-	if err := withIndex(ctx, a.Session, 0, func(x *index) error { return a.packSnapshot(ctx, x, snap, e, m) }); err != nil {
+	if err := withIndex(ctx, a.Session, 0, func(x *index) error { return a.packSnapshot(ctx, x, snap, e, m, atOnce) }); err != nil {
 		a.log.discardParts(ctx, e)
 		return err
 	}
@@ -154,10 +158,10 @@ func (a *archiving) awaitEntry(ctx context.Context, pair token.Pair) (*wire.Arch
 	}
 }
 
-func (a *archiving) packSnapshot(ctx context.Context, x *index, snap *snapshot, e *wire.ArchiveEntry, m *Manifest) error {
+func (a *archiving) packSnapshot(ctx context.Context, x *index, snap *snapshot, e *wire.ArchiveEntry, m *Manifest, atOnce int) error {
 	p := newPacker(a.log, e, e.Number+1, func(ctx context.Context, records []*packedRecord) error {
 		return operator.Retry(ctx, func() error {
-			unread, err := x.fetchAll(ctx, records, snapshotFetchers)
+			unread, err := x.fetchAll(ctx, records, atOnce)
 			if err != nil || len(unread) == 0 {
 				return err
 			}

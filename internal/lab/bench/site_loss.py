@@ -84,7 +84,7 @@ def burn(old, standby):
     bench, acknowledged = old.searches(120), []
     writer = threading.Thread(target=write_steps, args=(old, acknowledged))
     writer.start()
-    lags, end = [], time.time() + random.uniform(25, 30)
+    lags, end = [], time.time() + random.uniform(35, 40)
     while time.time() < end:
         lags.append([json.loads(site.start("status", "--json", stderr=subprocess.DEVNULL).communicate()[0])["archive_lag_seconds"] for site in (old, standby)])
         time.sleep(random.random())
@@ -113,19 +113,20 @@ def burn(old, standby):
 
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 try:
-    old, standby = Site("old", "21000", cores[:split]), Site("standby", "22000", cores[split:])
+    old = Site("old", "21000", cores[:split])
     old.timed("bench", "--chunks", chunks, "--load-only")
-    report("no archive", old.searches(12))
     bench = old.searches(12)
     time.sleep(4)
     old.timed("archive", "start", *archive)
     report("snapshot", bench)
-    standby.timed("restore", *archive, "--standby")
-    for turn in range(3):
+    for _ in range(4):
         old.run("archive", "stop")
         report("no archive", old.searches(12))
         old.run("archive", "start", *archive)
         report("archive", old.searches(12))
+    # It starts only now, since its syncs on the one disk would count against the archive.
+    standby = Site("standby", "22000", cores[split:])
+    standby.timed("restore", *archive, "--standby")
     burn(old, standby)
     subprocess.run(["du", "-sh", "archive", "old"], cwd=root, stderr=subprocess.DEVNULL, check=False)
 finally:
