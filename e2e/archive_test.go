@@ -267,7 +267,9 @@ func TestNothingIsServedFromBeyondAGapInAnArchive(t *testing.T) {
 func TestARestoreToATimeBringsBackNothingThatWasClosedLater(t *testing.T) {
 	t.Parallel()
 	a, shelf := newArchive(t), filepath.Join(t.TempDir(), "shelf")
-	old, s := startSite(t, smallClusterWith(cluster.Embedding{}))
+	shape := smallClusterWith(cluster.Embedding{})
+	shape.Settings.StagingEpoch = 0 // the default, under which replaced text outlasts its way to the archive
+	old, s := startSite(t, shape)
 	mustRun(t, a.start(old)...)
 	const moved = "The adjuster found the cellar flooded to the second step."
 	loadTexts(t, old, shelf, map[string]string{"report.md": moved})
@@ -304,7 +306,9 @@ func TestARestoreToATimeBringsBackNothingThatWasClosedLater(t *testing.T) {
 	require.NoError(t, errorOf(credentials.RevokeKey(s.ctx(), &pb.RevokeKeyRequest{Name: "leaked"})))
 	loadTexts(t, old, shelf, map[string]string{"renamed.md": moved})
 	s.retract("shelf/renamed.md")
-	require.Contains(t, mustRun(t, "purge", "--dir", old.Dir, "purged"), "The archive at "+a.url+" may have it")
+	awaitArchive(t, old) // a purge hurries all erasing
+	receipt, err := retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "purged"})
+	require.Contains(t, fmt.Sprint(receipt.GetCaveats()), "The archive at "+a.url+" may have it", err)
 	awaitArchive(t, old)
 	old.Kill(old.All()...)
 

@@ -35,6 +35,4 @@ let a default `history_keep` delete seven years, and a fenced cluster delete its
 - Eight writers of one name timed out on SeaweedFS 4.18. I blamed its warm-up, which does hold writes back for 15 s. They still timed out afterwards: it seems to let conditional writers through one at a time,
   seconds apart. The test now races three.
 - A gateway that starts waits 3 s for the archive before it serves unchecked. That time first ran from its start, so stores that came up late used it up.
-
-## Figures
-
+- One run in five, on two cores, a fenced cluster answered a read as it restarted. Its gateway had asked one replica whether there is an archive, with no fence, and I take it that the replica was still applying its log.

@@ -127,7 +127,7 @@ func (a *Agent) Run(ctx context.Context) {
 	stop := func() {}
 	defer func() { stop() }()
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
-		found, err := a.Versions.Get(ctx, &wire.GetRequest{Keys: [][]byte{keys.ArchiveKey, keys.ArchiveSourceKey}})
+		found, err := a.readInstructions(ctx)
 		if pause = shipEvery; err != nil {
 			pause = shipEvery / 20
 			continue
@@ -141,6 +141,15 @@ func (a *Agent) Run(ctx context.Context) {
 			current, stop = instructions, a.start(ctx, work)
 		}
 	}
+}
+
+// readInstructions takes a fence, since a replica that has just started may not have applied them again yet.
+func (a *Agent) readInstructions(ctx context.Context) (*wire.GetResponse, error) {
+	at, err := a.Versions.Fence(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return a.Versions.Get(ctx, &wire.GetRequest{Keys: [][]byte{keys.ArchiveKey, keys.ArchiveSourceKey}, AtLeast: at.Revision})
 }
 
 func (a *Agent) workFor(records []*wire.Op) (instructions []byte, work func(context.Context, *operator.Session)) {
