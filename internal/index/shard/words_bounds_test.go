@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"math"
+	"os"
 	"runtime"
 	"testing"
 	"time"
@@ -81,7 +82,10 @@ func TestAShardThatWasSearchedByWordsHasBoundsBeforeItIsAgain(t *testing.T) {
 	w.fill("d", 50, in("f"))
 	w.awaitMerges()
 	require.True(t, w.shard.WithWords(func() {}))
-	require.Eventually(t, func() bool { return len(w.files(wordsMarker)) == 1 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(w.shard.dir + wordsMarker)
+		return err == nil
+	}, time.Minute, time.Millisecond)
 	for _, wasSearched := range []bool{true, false} {
 		w.restart(func() {})
 		require.Eventually(t, w.shard.hasWords, time.Minute, time.Millisecond)

@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,8 +28,9 @@ const (
 	// Touching never ends where the postings don't fit the memory. Copying takes no rests, since searches cost four times
 	// as much until it is done.
 	touchRestFactor = 9
-	// wordsMarker is an empty file, which tells the next process that this one was searched by words.
-	wordsMarker = "searched-by-words"
+	// wordsMarker ends the name of an empty file beside the segments' directory, which tells the next process that this
+	// one was searched by words.
+	wordsMarker = ".searched-by-words"
 )
 
 func (s *Shard) keepWordsCached(ctx context.Context) {
@@ -45,7 +45,7 @@ func (s *Shard) keepWordsCached(ctx context.Context) {
 	})
 	for marked := false; clock.Sleep(ctx, clock.OnBeat(keepInterval)); {
 		if s.searchedByWords.Swap(false) {
-			marked = marked || os.WriteFile(filepath.Join(s.dir, wordsMarker), nil, 0o600) == nil
+			marked = marked || os.WriteFile(s.dir+wordsMarker, nil, 0o600) == nil
 			s.keepAndBoundWords(pages.Spare, s.isRunning)
 			touchDue.Store(true)
 		}
@@ -58,7 +58,7 @@ func (s *Shard) keepWordsCached(ctx context.Context) {
 func (s *Shard) isRunning() bool { return s.running.Err() == nil }
 
 // takeWordsMarker reports whether the last process was searched by words.
-func (s *Shard) takeWordsMarker() bool { return os.Remove(filepath.Join(s.dir, wordsMarker)) == nil }
+func (s *Shard) takeWordsMarker() bool { return os.Remove(s.dir+wordsMarker) == nil }
 
 // relieveMemory gives back copies, and then bounds, whenever memory is short.
 func (s *Shard) relieveMemory(ctx context.Context) {
