@@ -4,7 +4,7 @@
 At 3,000 those were 68, 151 and 347. A call took an index node 1 to 3 ms on average. The rest was three rounds in turn: the pilot, the other shards, and the winners' text.
 Each waited for the outbox's next send, and then for the slowest of up to nineteen machines. Those were virtual Zen 4s, and many lost 15 to 60% of their time to other tenants.
 
-**None of the changes below has been timed on separate machines by itself.**
+**Of the changes below, only the pilot's leaving at once has been timed on separate machines by itself.**
 
 ## Why the median was 5 ms later than 0.2.0's
 
@@ -51,6 +51,21 @@ At 3,000 a second it gave about what the real cluster did at 2,000, so it unders
 | hedges after 4 ms, not 10 | 44.1 | 83, 91 | 4,680 |
 
 I kept the two in bold. A shorter wait would split the longer batches of searches by vector. I had expected most from hedges, but under load the slow searches are the costly ones, which are slow everywhere.
+
+The cluster then changed variant every 2 s, at 2,500 a second with no churn. Each had only six noisy seconds, whose medians these are.
+
+| | p50, ms | p99 |
+| --- | --: | --: |
+| before | 81 | 166 |
+| ranking by mean square | 79 | 153 |
+| earlier hedges | 85 | 179 |
+| both | 87 | 217 |
+| both, and the pilot leaves at once | 70 | 152 |
+| those three, and sends 3 ms apart | 70 | 160 |
+| those three, and slow searches' candidates bring text | 69 | 140 |
+| those three, sends 3 ms apart, and all candidates bring text | 69 | 179 |
+
+That agrees on hedges and the pilot. It doesn't confirm the shorter gap, though a gain of 5 ms would be lost in its noise.
 
 ## Slow searches
 

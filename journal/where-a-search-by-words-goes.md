@@ -60,6 +60,9 @@ The reserve is now a twelfth, and is looked at every 250 ms, not every second. L
 On the cluster, warm nodes then had 6.7 to 6.9 GB of their own, 700 to 970 MB available, and no major fault while searched by words. None was killed in a load, a merge or a restart, with `CollapseHeap` at work.
 The load and its merges ran before the change, and with no copies yet. **A whole merge under searches, with the smaller reserve, has not been run.**
 
+The margin is only 100 to 250 MB. In an overload with counts and typos, one shard's heaps grew by 400 MB, its nodes gave back 250 MB of wordings, and they took 2,000 major faults a second, which kept them overloaded.
+I take that growth to be the buffers of paused searches, though I have no heap profile of it. A node of two cores now pauses 16 of a credential's, not 64.
+
 Copying postings under 1,000 searches a second took over 30 s, with up to 13,000 major faults a second, and two thirds of the searches were refused. So a node that was searched by words now copies them and makes its bounds
 before it takes such searches again. At 3.75M rows a restart took 12.7 s in place of 9.2. Neither step rests any more. The first searches after a load, a repair or a large merge still meet a cold node.
 

@@ -17,6 +17,8 @@ const (
 	placesPerCore = 2 * int(longestWait/turnLength)
 	// A paused search keeps its buffers. So a user or a credential with this many must go on with one of those.
 	pausedPerUser, pausedPerCredential = 4, 64
+	// A small node allows a credential fewer. Their buffers would take the memory of postings, and so prolong the overload.
+	pausedPerCore = 8
 )
 
 // A call is one search, from its arrival to its reply.
@@ -139,7 +141,7 @@ func (q *fairQueue) enqueue(c *call) {
 // pop takes the next call, of which there must be one. Its turn must end with pause or finish.
 func (q *fairQueue) pop() *call {
 	credential := q.all.leastServed(false)
-	onlyPaused := credential.paused >= pausedPerCredential
+	onlyPaused := credential.paused >= min(pausedPerCredential, pausedPerCore*q.cores)
 	user := credential.leastServed(onlyPaused)
 	next := 0
 	if onlyPaused || user.paused >= pausedPerUser {

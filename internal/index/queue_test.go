@@ -153,3 +153,15 @@ func TestASearchNamesItsCallerFirst(t *testing.T) {
 		require.Empty(t, credential)
 	}
 }
+
+func TestASmallNodePausesFewerSearches(t *testing.T) {
+	q := newScriptedQueue(nil)
+	q.cores = 2
+	for i := range 100 {
+		require.True(t, q.add(fmt.Sprint("portal/", i)))
+	}
+	for range 500 {
+		q.pause(q.pop(), turnLength)
+	}
+	require.Equal(t, 2*pausedPerCore, q.all.paused)
+}
