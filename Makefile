@@ -13,7 +13,7 @@ CONCURRENT := audit/... base/admission cluster/... consistency/... fanout node s
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build test race python faults demo lint typecheck release docs proto
+.PHONY: build test s3 race python faults demo lint typecheck release docs proto
 
 build:
 	go build -o bin/picket ./cmd/picket
@@ -22,6 +22,13 @@ build:
 test:
 	go test -count 1 -timeout 60m $$(go list ./... | grep -v /e2e)
 	go test -count 1 -timeout 60m -p 1 ./e2e/...
+
+# Tests the archive against a real S3 server. It needs micromamba.
+s3: bin/seaweedfs
+	PICKET_TEST_WEED=$(CURDIR)/bin/seaweedfs/bin/weed go test -count 1 -run S3 ./internal/archive ./e2e
+
+bin/seaweedfs:
+	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --channel conda-forge seaweedfs
 
 # Runs the race detector, which needs a C compiler, on the packages with concurrency and then on a cluster under load and faults.
 # Of the shard's tests it runs those that search during changes, since the rest take it half an hour of CPU.
