@@ -37,6 +37,7 @@
 //	consistency/gate/source.go     waiting for the fence, and then for the mirror
 //	consistency/gate/snapshot.go   the recheck, which makes a passage
 //	consistency/gate/passage.go    what a search shows of one, and what its filter may see
+//	consistency/gate/words.go      the title and values that its words may match
 //	consistency/gate/document.go   GetDocument
 //	consistency/gate/check.go      Check
 //	consistency/gate/export.go     FetchDocuments and ReadKept, which act for no user
