@@ -11,6 +11,7 @@ import (
 
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/lab/watch"
 )
 
 func TestEachCallEndsAtItsOwnDeadline(t *testing.T) {
@@ -83,7 +84,7 @@ func TestRepliesThatComeTogetherSendNoQueuedCall(t *testing.T) {
 		second(nil, nil)
 	})
 	require.NoError(t, errors.Join(<-answered, <-answered))
-	require.Never(t, func() bool { return len(arrived) > 0 }, 50*time.Millisecond, 5*time.Millisecond)
+	watch.Never(t, func() bool { return len(arrived) > 0 }, 50*time.Millisecond, 5*time.Millisecond)
 	queued.Flush()
 	<-arrived
 }
