@@ -69,8 +69,9 @@ func (s *Searcher) searchBlocks(b *bounds, runs []Run) {
 		blocks := c.choose(cut, left, wanted)
 		more = blocks < left
 		// The rows of a phrase, and of blocks that lie close together, are ruled out for less a group at a time.
-		if len(s.terms) >= leastRefined && len(s.pairs) == 0 && s.least > 0 && blocks < groupRows/blockRows*len(c.chosen) {
-			s.refine()
+		byTerms := len(s.terms) >= leastRefined && len(s.pairs) == 0 && s.least > 0 && blocks < groupRows/blockRows*len(c.chosen)
+		if byTerms || s.Handicap != nil {
+			s.refine(byTerms)
 		}
 		s.readChosen(runs)
 		s.offerPending()

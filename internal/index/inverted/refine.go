@@ -41,12 +41,17 @@ type refiner struct {
 }
 
 // refine drops chosen blocks in which no row can have the points that are wanted.
-func (s *Searcher) refine() {
+func (s *Searcher) refine(byTerms bool) {
 	c, r := &s.blocks, &s.refiner
-	s.orderForRefining()
+	if r.order = r.order[:0]; byTerms {
+		s.orderForRefining()
+	}
 	for at, cut := 0, c.cut(s.least); at < len(c.chosen) && !s.effort.stopped; {
 		for r.candidates = r.candidates[:0]; at < len(c.chosen) && len(r.candidates) < refinedAtOnce; at++ {
 			r.takeCandidates(c, at, cut)
+		}
+		if s.Handicap != nil {
+			s.applyHandicap(cut)
 		}
 		for _, i := range r.order {
 			if len(r.candidates) > 0 {
@@ -62,7 +67,6 @@ func (s *Searcher) refine() {
 // orderForRefining puts first the terms that are cheapest to look up, and among those the weightiest.
 func (s *Searcher) orderForRefining() {
 	r := &s.refiner
-	r.order = r.order[:0]
 	for i := range s.terms {
 		r.order = append(r.order, i)
 	}
@@ -125,12 +129,19 @@ func (r *refiner) withTerm(grades *gradedTerm) (n int) {
 
 // subtract takes a term's grade from the rows that lack it, in so many listed candidates, and drops those with no row left.
 func (r *refiner) subtract(listed int) {
-	candidates, n := r.candidates, 0
 	for i, place := range r.places[:listed] {
-		slack := &candidates[place].slack
-		lost := (r.present[i] ^ lowBits) * min(uint64(r.worths[place]), 127)
-		*slack = ((*slack | highBits) - lost) & (*slack | ^uint64(highBits))
+		r.candidates[place].lose((r.present[i] ^ lowBits) * min(uint64(r.worths[place]), 127))
 	}
+	r.dropLost()
+}
+
+// lose takes a byte of up to 127 from each row's slack.
+func (c *candidate) lose(lost uint64) {
+	c.slack = ((c.slack | highBits) - lost) & (c.slack | ^uint64(highBits))
+}
+
+func (r *refiner) dropLost() {
+	candidates, n := r.candidates, 0
 	for _, each := range candidates {
 		candidates[n] = each
 		n += int(-(each.slack & highBits >> 7) >> 63)

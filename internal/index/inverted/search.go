@@ -46,6 +46,8 @@ type Searcher struct {
 	Sift func(rows []uint32, atMost []keyword.Points)
 	// SiftFirst has Sift told of rows sooner, before their postings are looked up. That pays if it rules out most of them.
 	SiftFirst bool
+	// Handicap may be nil. Only an index with bounds makes use of it.
+	Handicap Handicap
 	// Sieve must be set for a query that has a condition. It has rows ruled out after step 2.
 	Sieve *Sieve
 	// Triage, if it is set, chooses the rows for step 3, in place of their bounds.

@@ -18,6 +18,8 @@ const (
 	// root of the limit times the matches. More neighbours leave fewer matches to look at, and this evens the two costs.
 	spareNeighbours, neighbourDivisor = 8, 48
 	estimatingEffort                  = 8
+	// Step 1 saves step 2 about a nanosecond for each term and each so many expected matches.
+	matchesPerNanosecond = 2
 	// noSimilarity is below that of any row.
 	noSimilarity = -2
 )
@@ -27,11 +29,13 @@ const (
 //
 //  1. It finds the nearest rows, and scores their words. No other row is more similar than the last of them.
 //  2. So any other row needs a certain number of points to beat the best so far. It searches the postings for those,
-//     and asks the engine for the similarity of each. The points that are needed rise as it goes.
+//     and asks the engine for the similarity of each. The points that are needed rise as it goes, and are higher for
+//     a row whose signs show it to be unlike the query.
 //  3. If a row with none of the words could still win, it searches for the rows that are similar enough for that.
 //
 // That misses only what the engine does. Step 1 is taken once, however many passes a cap on documents needs, and not at
-// all if the matches are few.
+// all if it would cost more than it saves. It is sure only of the limit's worth of nearest rows. One that it misses
+// beyond those is barely nearer than the last, so step 2 finds it unless it only just wins.
 //
 // Similarities are the engine's, so no content is read. Each follows from the query and that row's vector alone, so no
 // other row, hidden or not, changes a score, and every replica gives the same one.
@@ -48,6 +52,7 @@ type fusion struct {
 	best  matches
 	limit int
 
+	glance       *nearest.Glance // of the current part
 	similarities []float32
 	further      []neighbour // of step 3
 	runs         []sets.Run
@@ -74,11 +79,13 @@ func (w wordSearch) searchFused() []Hit {
 // pass returns so many of the best hits, in order.
 func (f *fusion) pass(limit int) []Hit {
 	f.best, f.limit = make(matches, 0, limit), limit
-	expected := f.planParts()
+	expected, scanCost := f.planParts()
 	if f.passes++; f.passes == 1 {
 		count := limit + spareNeighbours + int(math.Sqrt(float64(limit*expected)))/neighbourDivisor
-		if expected > count {
+		if expected > count && expected*len(f.scorer.Terms)/matchesPerNanosecond >= scanCost {
+			f.filter.Sure = limit
 			f.neighbours, f.reach = f.findNearest(f.neighbours, count, noSimilarity)
+			f.filter.Sure = 0
 		} else {
 			f.engine.Start(f.req.Vector, 0, noSimilarity) // the matches' similarities need the query
 		}
@@ -92,8 +99,9 @@ func (f *fusion) pass(limit int) []Hit {
 	return f.best.hits()
 }
 
-// planParts sets f.plans, and guesses how many of their rows have the words. It errs high.
-func (f *fusion) planParts() (expected int) {
+// planParts sets f.plans, and guesses how many of their rows have the words. It errs high. It also returns what
+// step 1 would cost, or 0 for long vectors, whose matches may each cost a read of the disk.
+func (f *fusion) planParts() (expected, scanCost int) {
 	parts := f.view.parts
 	f.plans = slices.Grow(f.plans[:0], len(parts))[:len(parts)]
 	for i := range parts {
@@ -101,9 +109,12 @@ func (f *fusion) planParts() (expected int) {
 		f.plans[i] = append(f.plans[i][:0], f.planWords()...)
 		if planned := nearest.CountRows(f.plans[i]); planned > 0 {
 			expected += f.expectedAmong(planned)
+			if short, ok := f.part.segment.vectors.(*nearest.Segment); ok {
+				scanCost += short.Cost(planned)
+			}
 		}
 	}
-	return expected
+	return expected, scanCost
 }
 
 // expectedAmong guesses the matches among so many rows of the current part.
@@ -195,7 +206,11 @@ func (f *fusion) searchMatches(part uint32) {
 		return
 	}
 	f.postings.Sift, f.postings.SiftFirst = f.sift, true
-	defer func() { f.postings.Sift, f.postings.SiftFirst = nil, false }()
+	// A phrase rules out more rows than their signs do, and for less.
+	if f.glance = f.engine.Glance(f.part.segment.vectors, f.reach); f.glance != nil && !f.scorer.HasPhrases() {
+		f.postings.Handicap = f
+	}
+	defer func() { f.postings.Sift, f.postings.SiftFirst, f.postings.Handicap = nil, false, nil }()
 	least := func() keyword.Points { return f.scorer.PointsToReach(f.toBeat(), f.reach) }
 	f.searchRuns(f.plans[part], least(), func(row uint32, points keyword.Points) keyword.Points {
 		if _, isNeighbour := findRow(f.neighbours, part, row); !isNeighbour {
@@ -203,6 +218,14 @@ func (f *fusion) searchMatches(part uint32) {
 		}
 		return least()
 	})
+}
+
+// SetLevels implements inverted.Handicap.
+func (f *fusion) SetLevels(levels []uint64, blocks []uint32) { f.glance.SetLevels(levels, blocks) }
+
+// Least implements inverted.Handicap.
+func (f *fusion) Least(level int) keyword.Points {
+	return f.scorer.PointsToReach(f.toBeat(), f.glance.AtMost[level])
 }
 
 // sift rules out the rows whose similarities are too low for their points, which is nearly all of them.

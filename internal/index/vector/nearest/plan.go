@@ -44,7 +44,7 @@ func (s *Searcher) plan() {
 		s.scoreAll()
 		return
 	}
-	s.target.start(s.seg.centring, &s.query, s.top.kthScore)
+	s.target.start(s.seg.centring, &s.query, s.top.aim())
 	if !s.startWalk(rows, cost) {
 		s.scanRuns(&s.seg.scanned, s.filter.Runs)
 		s.scanBundled()

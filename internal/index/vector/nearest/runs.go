@@ -23,9 +23,9 @@ func (s *Searcher) scanRuns(sheet *sheet, runs []Run) {
 // followInRowOrder moves the target if it has drifted. The few rows that a stream has listed are judged first, and the
 // batch is summed again.
 func (s *Searcher) followInRowOrder() {
-	if s.target.hasDrifted(s.top.kthScore) {
+	if s.target.hasDrifted(s.top.aim()) {
 		s.scoreDoubtful()
-		s.target.follow(s.top.kthScore)
+		s.target.follow(s.top.aim())
 		kernel.Scan(s.window.sheet.tiles, s.batch.tiles, &s.target.table, s.batch.sums)
 	}
 }

@@ -43,7 +43,7 @@ func (s *Searcher) score(rows []uint32) {
 // admit adds the contenders that the filter allows. Asking it costs several cache misses. So the best go
 // first, to raise the kth score over the others, and it hears of a few at a time before it is asked.
 func (s *Searcher) admit() {
-	before := s.top.kthScore
+	before := s.top.aim()
 	slices.Sort(s.contenders)
 	for left := s.contenders; len(left) > 0 && !s.stopped; {
 		least, n := s.top.least(), 0
@@ -64,7 +64,7 @@ func (s *Searcher) admit() {
 		left = left[:len(left)-n]
 	}
 	// A centring magnifies the error of the kth score too, which must then have its tail at once.
-	if s.contenders = s.contenders[:0]; s.top.crowded() || s.seg.centring != nil && s.top.kthScore > before {
+	if s.contenders = s.contenders[:0]; s.top.crowded() || s.seg.centring != nil && s.top.aim() > before {
 		s.top.settle(&s.query, s.store)
 	}
 }

@@ -24,6 +24,7 @@ type Searcher struct {
 	dots            [scoreRows]int32
 	few             [fewRows]uint32
 	walk            walk
+	glance          Glance
 	visible         int // rows in the filters so far
 	spent           int // the cost so far
 	yieldAt         int // the cost at which to yield next
@@ -74,6 +75,7 @@ func (s *Searcher) Search(seg *Segment, filter Filter, tag uint32) (complete boo
 	}
 	visible := s.visible
 	s.seg, s.store, s.filter = seg, seg.store.Load(), filter
+	s.top.sure = filter.Sure
 	s.plan()
 	s.top.settle(&s.query, s.store)
 	s.seg, s.store, s.filter, s.walk.cells = nil, nil, Filter{}, nil
@@ -84,7 +86,7 @@ func (s *Searcher) Search(seg *Segment, filter Filter, tag uint32) (complete boo
 }
 
 // need returns the cosine with the target that a row needs to reach the kth score.
-func (s *Searcher) need() float32 { return s.target.need(s.top.kthScore) }
+func (s *Searcher) need() float32 { return s.target.need(s.top.aim()) }
 
 // hasKthScore reports whether the score to beat comes from rows that have been found. The minimum of a search that
 // copies share is such a score, from the copy that searched first.

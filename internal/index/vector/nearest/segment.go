@@ -46,6 +46,10 @@ type Filter struct {
 	Yield func() bool
 	// Copies may be nil. All the segments of one search are given the same one.
 	Copies *Copies
+	// Sure, unless it is 0, says that only so many of the best rows must be found as surely as usual. The search then costs
+	// little more than one for that many, and misses the others more often, the lower they score. All the segments of one
+	// search are given the same.
+	Sure int
 }
 
 // Segment is a set of rows that only Erase changes. Any number of searches may read it at once.

@@ -32,10 +32,10 @@ func (s *Searcher) walkCells(budget int) (done bool) {
 
 // followInCellOrder moves the target if it has drifted, once the cells that were added for it have been searched.
 func (s *Searcher) followInCellOrder() {
-	if s.target.hasDrifted(s.top.kthScore) {
+	if s.target.hasDrifted(s.top.aim()) {
 		s.scanWindow()
 		s.secondLook()
-		s.target.follow(s.top.kthScore)
+		s.target.follow(s.top.aim())
 		s.walk.aim(&s.target)
 	}
 }
