@@ -77,7 +77,7 @@ against 1,056, 785 and 858.
 waits, and planning was 3% of a call.
 
 **What is left.** The search by words runs against a lower bar than it would alone, since any row may be as similar as the last neighbour.
-A bound on similarity for each block, from the signs that the scan reads anyway, should close most of the gap. It was not built.
+A bound on similarity for each block, from the signs that the scan reads anyway, should close most of the gap. [It was built later](#at-full-size-and-three-more-steps).
 
 ## On a cluster
 
@@ -92,3 +92,33 @@ tenth of the usual changes. The runs are in turn with 0.2.0, so they also have t
 | the Python client's median, ms | 12.4, 10.9, 13.5 | 12.0, 8.4, 9.9 |
 
 All content was in the page cache. Neither a slow disk nor the full size was run again.
+
+## At full size, and three more steps
+
+On twenty shards of 7.5M rows, 1,500 hybrid searches a second overloaded the index. A call took 2.7 ms of CPU there, over twice what it does here: 44% for the matches, and 37% for the neighbours.
+Nodes also had 1,000 major faults a second, probably on the wordings that didn't fit their private memory. I didn't confirm that, or mend it.
+
+Mean µs of CPU a call on such a shard, for 2,500 searches of a new seed, with variants in turn at a load of over 100:
+
+| | with a floor | no floor |
+| --- | --: | --: |
+| before | 1,727 | 1,954 |
+| the scan is sure only of the limit's worth of neighbours | 1,596 | 1,769 |
+| that, and signs rule out blocks before their postings are read | 1,537 | 1,662 |
+| that, and no scan where matches times terms are under 0.56 of the rows | 1,427 | 1,568 |
+| all three | 1,234 | 1,556 |
+| **all three, at 1.1 of the rows** | **1,207** | **1,519** |
+
+Of 10,800 hits, 13 were lost. Against exact fusion the worst kind of user or query has a recall of 0.991. In a later run a call cost 1.01 times its halves with a floor, and 1.39 without.
+
+**Wrong guesses.** I had expected the signs' bounds to close most of the gap. By themselves they gain 4%, and 13% on questions. Their use is that they make it cheap to do without the scan,
+which had been skipped only for a few dozen matches. They cost phrases more than they saved without a floor, and are off for those.
+
+| what lost | |
+| --- | --- |
+| Two or four times the neighbours, now that the scan doesn't pay for them | 1,062 became 1,086 and 1,142, since each is put to the rule and its words are scored |
+| Sure of only two neighbours | 961, but it lost 1.6% of the hits |
+| Never scan first | Questions took 6,860 for 3,067, and 17,946 without the signs' bounds |
+| Begin without the scan, and start again with it if many blocks are left | 1,442 for 1,663, where the simple rule gains more |
+
+Questions are now 40% of the cost, and auditors' take 20 ms and more. By arithmetic 1,500 a second need about 67 of the reference cluster's 120 cores, and at 56 a search by vector already missed 80 ms there. **So expect that must to be missed still.**
