@@ -112,7 +112,7 @@ func MakeKey(file string) error {
 	if err := durable.MakeDir(filepath.Dir(file)); err != nil {
 		return err
 	}
-	return createFile(file, []byte(text))
+	return createFile(file, filepath.Dir(file), []byte(text))
 }
 
 // Seal encrypts an access under a secret of the gateways, for a record that index nodes can read too.

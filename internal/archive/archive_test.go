@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -125,4 +126,17 @@ func TestOnlyAGatewaysSecretOpensASealedAccess(t *testing.T) {
 	require.Equal(t, access, opened, err)
 	_, err = unseal(sealed, [][]byte{newer})
 	require.Error(t, err)
+}
+
+func TestWhatACrashedWriterLeftGoesWithTheRetention(t *testing.T) {
+	dir := t.TempDir()
+	a, err := Create(t.Context(), accessTo(t, "file://"+dir))
+	require.NoError(t, err)
+	abandoned, underWay := filepath.Join(dir, unfinishedPrefix+"1"), filepath.Join(dir, unfinishedPrefix+"2")
+	require.NoError(t, os.WriteFile(abandoned, nil, 0o600))
+	require.NoError(t, os.WriteFile(underWay, nil, 0o600))
+	require.NoError(t, os.Chtimes(abandoned, time.Time{}, time.Now().Add(-2*abandonedAfter)))
+	require.NoError(t, a.Delete(t.Context(), "log/0/1"))
+	require.NoFileExists(t, abandoned)
+	require.FileExists(t, underWay)
 }

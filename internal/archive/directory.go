@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"larkmoor.example/picket/internal/base/durable"
 )
@@ -50,14 +51,20 @@ func (d directory) create(ctx context.Context, name string, data []byte) error {
 		if err := durable.MakeDir(filepath.Dir(d.path(name))); err != nil {
 			return nil, err
 		}
-		return nil, createFile(d.path(name), data)
+		return nil, createFile(d.path(name), string(d), data)
 	})
 	return err
 }
 
-// createFile gives a file its name only once it is durable. Unlike a rename, a link replaces nothing.
-func createFile(name string, data []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(name), ".unfinished-")
+const (
+	unfinishedPrefix = ".unfinished-"
+	// abandonedAfter is far longer than any write may take.
+	abandonedAfter = time.Hour
+)
+
+// createFile writes a file in a scratch folder, and gives it its name only once it is durable. Unlike a rename, a link replaces nothing.
+func createFile(name, scratch string, data []byte) error {
+	file, err := os.CreateTemp(scratch, unfinishedPrefix)
 	if err != nil {
 		return err
 	}
@@ -110,7 +117,21 @@ func (d directory) remove(ctx context.Context, name string) error {
 		if strings.Count(name, "/") > 1 {
 			_ = os.Remove(filepath.Dir(d.path(name))) // which fails until the folder is empty
 		}
-		return nil, nil
+		return nil, d.removeAbandoned()
 	})
+	return err
+}
+
+// removeAbandoned deletes what writers that crashed have left. That may have purged text, and no retention would list it.
+func (d directory) removeAbandoned() error {
+	entries, err := os.ReadDir(string(d))
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), unfinishedPrefix) {
+			continue
+		}
+		if info, gone := entry.Info(); gone == nil && time.Since(info.ModTime()) > abandonedAfter {
+			err = errors.Join(err, os.RemoveAll(d.path(entry.Name())))
+		}
+	}
 	return err
 }

@@ -120,7 +120,26 @@ func (l archiveLog) head(ctx context.Context, known *wire.ArchiveEntry) (*wire.A
 	case known != nil && slices.Max(numbers) == known.Number:
 		return known, nil
 	}
-	return l.read(ctx, logFolder, slices.Max(numbers))
+	head, err := l.read(ctx, logFolder, slices.Max(numbers))
+	if errors.Is(err, archive.ErrDamaged) {
+		return nil, damagedHeadError{err, slices.Max(numbers)}
+	}
+	return head, err
+}
+
+type damagedHeadError struct {
+	error
+	number uint64
+}
+
+// end is head for a restore and its fence, which a damaged last entry must not prevent. It gives only the number of
+// such a one, so a walk that goes so far meets a gap, and a claim that follows it starts the log anew.
+func (l archiveLog) end(ctx context.Context, known *wire.ArchiveEntry) (*wire.ArchiveEntry, error) {
+	head, err := l.head(ctx, known)
+	if damaged, ok := errors.AsType[damagedHeadError](err); ok {
+		return &wire.ArchiveEntry{Number: damaged.number}, nil
+	}
+	return head, err
 }
 
 // isFinalFor reports whether a cluster that has restored through the head lacks no write. Another that has claimed the
@@ -141,7 +160,7 @@ func claimAfter(head *wire.ArchiveEntry, cluster uint64) *wire.ArchiveEntry {
 // append writes the entry that next makes of the head, unless that is nil, however often a shipper gets in first.
 func (l archiveLog) append(ctx context.Context, next func(head *wire.ArchiveEntry) *wire.ArchiveEntry) (err error) {
 	for head := (*wire.ArchiveEntry)(nil); ; {
-		if head, err = l.head(ctx, head); err != nil {
+		if head, err = l.end(ctx, head); err != nil {
 			return err
 		}
 		e := next(head)

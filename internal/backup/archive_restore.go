@@ -211,7 +211,7 @@ func (src *source) restore(ctx context.Context, p *replay, log archiveLog, optio
 			return err
 		}
 	}
-	head, err := log.head(ctx, nil)
+	head, err := log.end(ctx, nil)
 	if err != nil {
 		return err
 	}
@@ -376,7 +376,7 @@ func (src *source) finish(ctx context.Context, p *replay, o *origin) error {
 // update brings in what the archive has gained: by a replay if that overwrites nobody's work, and otherwise
 // only its restrictions. It ends a standby if it is told to.
 func (src *source) update(ctx context.Context, s *operator.Session, log archiveLog, endStandby bool) error {
-	head, err := log.head(ctx, nil)
+	head, err := log.end(ctx, nil)
 	if err != nil || src.DropLaterRestrictions {
 		return err
 	}

@@ -149,7 +149,7 @@ func (s *shipper) addEntry(ctx context.Context) (caughtUp bool, _ error) {
 		return false, err
 	}
 	pair, _ := s.pairing.Pair()
-	e.Pair, e.CompleteUntil, e.Final = pointsOf(pair), t.time, t.final && pair.Covers(t.pair)
+	e.Pair, e.CompleteUntil = pointsOf(pair), t.time
 	for _, of := range token.Stores {
 		if n := len(changes[of]); n > 0 {
 			e.LastChanges[of] = &wire.Change{Revision: changes[of][n-1].Revision, Time: changes[of][n-1].Time}
@@ -164,7 +164,7 @@ func (s *shipper) addEntry(ctx context.Context) (caughtUp bool, _ error) {
 			return false, err
 		}
 	}
-	e.Written = s.Clock.Now().UnixMicro()
+	e.Written, e.Final = s.Clock.Now().UnixMicro(), t.final && pair.Covers(t.pair) && len(e.Owed) == 0
 	if err := s.log.write(ctx, logFolder, e); err != nil {
 		return false, err
 	}

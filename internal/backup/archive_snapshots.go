@@ -97,7 +97,11 @@ func (a *archiving) prune(ctx context.Context, snapshots []*wire.ArchiveEntry) e
 	if err := a.log.dropBefore(ctx, oldest.Number); err != nil {
 		return err
 	}
-	err = registerArchive(ctx, a.Session, a.Name, a.log, a.settings, oldest.Pair[token.Versions])
+	point := oldest.Pair[token.Versions]
+	if oldest.Start != a.head.Load().Start { // the store may have used its revisions again, for a purge among other things
+		point = nil
+	}
+	err = registerArchive(ctx, a.Session, a.Name, a.log, a.settings, point)
 	if err == nil {
 		a.prunedTo = oldest.Number
 	}

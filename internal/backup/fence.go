@@ -67,7 +67,8 @@ func HandOver(ctx context.Context, s *operator.Session) error {
 	if err != nil {
 		return err
 	}
-	if err := log.awaitRestorable(ctx, s, hasVersions(at)); err != nil {
+	hasAll := func(e *wire.ArchiveEntry) bool { return hasVersions(at)(e) && len(e.Owed) == 0 }
+	if err := log.awaitRestorable(ctx, s, hasAll); err != nil {
 		return err
 	}
 	if err := shut(ctx, s, handedOver); err != nil {
@@ -76,7 +77,8 @@ func HandOver(ctx context.Context, s *operator.Session) error {
 	if err := log.awaitRestorable(ctx, s, (*wire.ArchiveEntry).GetFinal); err != nil {
 		return err
 	}
-	s.Say("This cluster serves nothing more, and %s has all of its writes. Run picket release on the standby.", log.URL)
+	s.Say("This cluster serves nothing more, and %s has all of its writes. Run picket release on the standby. "+
+		"Leave this one running for a minute, in which it archives the end of its audit trail.", log.URL)
 	return nil
 }
 
@@ -98,6 +100,9 @@ func takeBackHandOver(ctx context.Context, s *operator.Session, settings *archiv
 	}
 	at, err := s.Fence(ctx, token.Versions)
 	if err != nil {
+		return err
+	}
+	if _, err := log.head(ctx, nil); err != nil { // a damaged one doesn't say whose the archive is
 		return err
 	}
 	return log.append(ctx, func(head *wire.ArchiveEntry) *wire.ArchiveEntry {

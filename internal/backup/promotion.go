@@ -54,10 +54,9 @@ func (p *promotion) begin(ctx context.Context, hold string) (_ []gap, err error)
 		}
 	}
 	if len(gaps) > 0 && !p.options.AcceptGap {
-		p.Say("An old cluster that can't reach the archive can't see the fence, so --accept-gap also affirms that it is off. " +
-			"If it still runs, picket archive hand-over there leaves no gap.")
+		err = p.explainFence(ctx)
 	}
-	return gaps, nil
+	return gaps, err
 }
 
 // update tries again if a standby's gateway takes the gates at the same moment.
@@ -79,14 +78,10 @@ func (p *promotion) update(ctx context.Context, endStandby bool) (err error) {
 func (p *promotion) finish(ctx context.Context) error {
 	var serveAt time.Time
 	if !p.options.NoFence {
-		at, err := p.Fence(ctx, token.Versions)
-		if err != nil {
+		if err := p.fence(ctx); err != nil {
 			return err
 		}
-		if err := p.log.append(ctx, func(head *wire.ArchiveEntry) *wire.ArchiveEntry { return claimAfter(head, at.History) }); err != nil {
-			return errNoFence(err)
-		}
-		if p.Say("The old cluster is fenced: it serves nothing once it can read %s.", p.log.URL); !p.src.Final {
+		if !p.src.Final {
 			serveAt = time.Now().Add(fenceDelay)
 		}
 	}
@@ -96,11 +91,66 @@ func (p *promotion) finish(ctx context.Context) error {
 	if err := sayLacking(ctx, p.Session); err != nil || !clock.Sleep(ctx, time.Until(serveAt)) {
 		return cmp.Or(err, context.Cause(ctx))
 	}
+	// This comes before the hold is lifted, since a release that is run again after that does nothing.
+	trail := operator.Write{Entries: []*wire.RawWrite_Entry{trailArchiveEntry(p.src.Manifest.Archive, p.src.Access)}}
+	if _, err := write(ctx, p.Session, token.Versions, trail); err != nil {
+		return err
+	}
 	if err := releaseRestore(ctx, p.Session, restoredHold(p.src.Manifest)); err != nil {
 		return err
 	}
 	p.Say("This cluster has no archive of its own until picket archive start.")
-	entries := []*wire.RawWrite_Entry{{Key: keys.ArchiveSourceKey, Delete: true}, trailArchiveEntry(p.src.Manifest.Archive, p.src.Access)}
-	_, err := write(ctx, p.Session, token.Versions, operator.Write{Entries: entries})
+	_, err := write(ctx, p.Session, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{{Key: keys.ArchiveSourceKey, Delete: true}}})
+	return err
+}
+
+// fence claims the archive, unless the hand-over that the release relies on has been taken back or used since it began.
+func (p *promotion) fence(ctx context.Context) error {
+	at, err := p.Fence(ctx, token.Versions)
+	if err != nil {
+		return err
+	}
+	var hasGap, isUnwatched bool
+	err = p.log.append(ctx, func(head *wire.ArchiveEntry) *wire.ArchiveEntry {
+		isUnwatched = isAnothersClaim(head, at.History)
+		if hasGap = p.src.Final && !p.options.AcceptGap && !isFinalFor(at.History, head); hasGap {
+			return nil
+		}
+		if applied := p.src.Applied; head.Pair == nil && head.Number == applied.Number { // it was read before it was damaged
+			head.Pair, head.CompleteUntil = pointsOf(applied.Pair), applied.CompleteUntil
+		}
+		return claimAfter(head, at.History)
+	})
+	switch {
+	case err != nil:
+		return errNoFence(err)
+	case hasGap:
+		return errors.New("another cluster has just taken the archive: run picket release again")
+	case isUnwatched:
+		p.Say("%s", unwatched)
+	default:
+		p.Say("The old cluster is fenced: it serves nothing once it can read %s.", p.log.URL)
+	}
+	return nil
+}
+
+const unwatched = "Another cluster has taken this archive but doesn't keep it, so no fence reaches that one. It serves until you turn it off."
+
+func isAnothersClaim(head *wire.ArchiveEntry, cluster uint64) bool {
+	return head.Kind == wire.ArchiveEntry_KIND_CLAIM && !token.SameOrigin(head.Cluster, cluster)
+}
+
+// explainFence says what --accept-gap would affirm.
+func (p *promotion) explainFence(ctx context.Context) error {
+	p.Say("An old cluster that can't reach the archive can't see the fence, so --accept-gap also affirms that it is off. " +
+		"If it still runs, picket archive hand-over there leaves no gap.")
+	if p.log.Archive == nil {
+		return nil
+	}
+	at, fenceErr := p.Fence(ctx, token.Versions)
+	head, err := p.log.end(ctx, nil)
+	if err = cmp.Or(err, fenceErr); err == nil && isAnothersClaim(head, at.History) {
+		p.Say("%s", unwatched)
+	}
 	return err
 }

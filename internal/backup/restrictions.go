@@ -245,11 +245,13 @@ func errUnapplied(file string, list []restriction) error {
 
 // restrictThrough applies the restrictions in an archive's entries up to a head.
 func (src *source) restrictThrough(ctx context.Context, s *operator.Session, o *origin, log archiveLog, head *wire.ArchiveEntry) error {
-	later, has := newOverlay(), o.pair()
+	later, between, has := newOverlay(), newInterim(), o.pair()
 	err := log.walk(ctx, src.Applied, head.Number, func(e *wire.ArchiveEntry) error {
 		return log.eachPart(ctx, e, func(part *wire.ArchivePart) error {
 			part.Blobs = slices.DeleteFunc(part.Blobs, func(blob []byte) bool { return !keys.IsCopy(content.Blob(blob).Key().Doc) })
-			later.add(part, isAfter(has, e))
+			if later.add(part, isAfter(has, e)); o.Earlier {
+				between.add(part, isAfter(has, e))
+			}
 			return nil
 		})
 	})
@@ -258,6 +260,9 @@ func (src *source) restrictThrough(ctx context.Context, s *operator.Session, o *
 	}
 	l, err := newLister(ctx, s, o)
 	if err != nil {
+		return err
+	}
+	if err := l.listInterim(ctx, between, later, has); err != nil {
 		return err
 	}
 	var n *news
@@ -269,6 +274,9 @@ func (src *source) restrictThrough(ctx context.Context, s *operator.Session, o *
 		if err := l.take(n); err != nil {
 			return err
 		}
+	}
+	if len(l.leftOut) > 0 && !o.Earlier {
+		s.Say("This cluster has been written to, so these later writes, which would open access, are left out: %s.", wholeList(l.leftOut))
 	}
 	settled := l.settle(ctx, true)
 	if settled != nil && !waitsForOperator(settled) {

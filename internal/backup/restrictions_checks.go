@@ -48,7 +48,8 @@ func (l *lister) listChecks(ctx context.Context) error {
 	}
 	for _, doc := range slices.Compact(l.theirGivers) {
 		if changedHere["doc:"+doc] || versions.clients[string(keys.VersionKey(doc))] {
-			l.add(check, "the old cluster moved text of %q, which has been changed here: repeat any restriction of it at the new place", doc)
+			l.add(check, "the old cluster moved text of %q, which has been changed here: repeat any restriction of it at the new place. "+
+				"Later ones won't pass between the two clusters' ids for it either", doc)
 		}
 	}
 	for _, user := range slices.Sorted(maps.Keys(changedHere)) {

@@ -42,10 +42,9 @@ func (l *lister) listDocuments(n *news) error {
 		}
 	}
 	ourTakers := n.edits.takers()
-	for _, d := range n.under(func(key []byte) bool { return isDocument(key) && !keys.IsCopy(string(keys.Name(key))) }) {
-		c := documentChange{id: string(keys.Name(d.key)), since: n.since, base: recordOf(entry{key: d.key, value: d.base.GetValue()})}
-		var err error
-		if c.ours, c.theirs, err = parsePair[wire.Version](d.pair); err != nil {
+	for _, d := range n.under(isServedDocument) {
+		c, err := n.documentChange(d)
+		if err != nil {
 			return err
 		}
 		for _, doc := range reachable(c.id, takers) {
@@ -80,6 +79,22 @@ type documentChange struct {
 	since              uint64
 	marks              [][]byte
 	hasGiven           bool
+}
+
+func isServedDocument(key []byte) bool {
+	return isDocument(key) && !keys.IsCopy(string(keys.Name(key)))
+}
+
+func (n *news) documentChange(d difference) (c documentChange, err error) {
+	c = documentChange{id: string(keys.Name(d.key)), since: n.since, base: recordOf(entry{key: d.key, value: d.base.GetValue()})}
+	c.ours, c.theirs, err = parsePair[wire.Version](d.pair)
+	return c, err
+}
+
+// expiryFor gives a document the old cluster's expiry of this one.
+func (c documentChange) expiryFor(doc string) restriction {
+	expiry := &document{version: &wire.Version{Expires: c.theirs.Expires}}
+	return restriction{Kind: kindDocument, Document: doc, Value: expiry.entry().Value}
 }
 
 // isRetractedSince reports whether any of its text may have been retracted since the backup.
@@ -170,8 +185,7 @@ func (l *lister) listOurTakers(c documentChange, takers []string) {
 			l.add(r, "%q: withdraw it until it is put again, since it may have text that was retracted from %q", taker, c.id)
 		}
 		if c.ours.MovedTo != "" && c.expiresSooner() {
-			expiry := &document{version: &wire.Version{Expires: c.theirs.Expires}}
-			l.add(restriction{Kind: kindDocument, Document: taker, Value: expiry.entry().Value}, "%q: expire it with %q", taker, c.id)
+			l.add(c.expiryFor(taker), "%q: expire it with %q", taker, c.id)
 		}
 	}
 }

@@ -64,12 +64,16 @@ func (l *lister) listRecords(n *news) error {
 			}
 		}
 	}
+	l.listCredentials(n)
+	return nil
+}
+
+func (l *lister) listCredentials(n *news) {
 	for _, d := range n.under(hasPrefix(keys.Control.Key(""))) {
 		if r := (restriction{Kind: kindCredential, Key: d.key, Value: d.theirs.GetValue()}); r.recordEntry(d.ours) != nil {
 			l.add(r, "revoke, narrow or turn off %q", keys.Name(d.key))
 		}
 	}
-	return nil
 }
 
 // isReleased reports whether a key has the provisional restrictions of a document that the old cluster has none on.

@@ -53,7 +53,7 @@ func (s *Service) scanEarlierClusters(ctx context.Context, anchors *trail.Anchor
 	}
 	defer s.scanning.Release(1)
 	oldest, err := oldestEntry(ctx, all)
-	if err != nil {
+	if err != nil || oldest == math.MaxInt64 {
 		return err
 	}
 	keptSince := oldest / 1000 * 1000
@@ -84,27 +84,33 @@ func (s *Service) scanEarlierClusters(ctx context.Context, anchors *trail.Anchor
 	return ctx.Err()
 }
 
-// oldestEntry returns when the first archived segment that the earliest cluster made begins.
+// oldestEntry returns when the first archived response began, or math.MaxInt64 if there is none.
 func oldestEntry(ctx context.Context, all []copies.Archived) (int64, error) {
-	first := all[0]
-	for _, a := range all {
-		if a.Cluster == first.Cluster && a.Segment.Revision < first.Segment.Revision {
-			first = a
-		}
+	type owner struct {
+		cluster uint64
+		gateway string
 	}
-	oldest := int64(math.MaxInt64)
-	for _, gateway := range gatewaysOf(all) {
-		source := copies.TrailOf(all, first.Cluster, gateway)
-		if len(source) == 0 {
+	oldest, seen := int64(math.MaxInt64), map[owner]bool{}
+	for _, a := range all {
+		if seen[owner{a.Cluster, a.Gateway}] {
 			continue
 		}
-		s := slices.MinFunc(slices.Collect(maps.Keys(source)), func(a, b trail.Segment) int { return cmp.Compare(a.Revision, b.Revision) })
-		data, err := source.Read(ctx, s)
-		if err != nil {
-			return 0, err
+		seen[owner{a.Cluster, a.Gateway}] = true
+		source := copies.TrailOf(all, a.Cluster, a.Gateway)
+		inOrder := func(a, b trail.Segment) int {
+			return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Before, b.Before))
 		}
-		summary, _, _ := trail.Summarize(s, data, func(trail.Frame) error { return nil })
-		oldest = min(oldest, cmp.Or(summary.Oldest, oldest))
+		for _, s := range slices.SortedFunc(maps.Keys(source), inOrder) {
+			data, err := source.Read(ctx, s)
+			if err != nil {
+				return 0, err
+			}
+			// A gateway that stopped before its first response has left a segment without any.
+			if summary, _, _ := trail.Summarize(s, data, func(trail.Frame) error { return nil }); summary.Oldest > 0 && summary.Oldest < math.MaxInt64 {
+				oldest = min(oldest, summary.Oldest)
+				break
+			}
+		}
 	}
 	return oldest, nil
 }
