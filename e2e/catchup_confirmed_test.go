@@ -157,7 +157,7 @@ func TestWhatIsClosedHereReachesTheOldClustersTakersOrIsNamed(t *testing.T) {
 
 func TestAnOldIDThatOnlyTheOtherClusterHadPassesOnItsRestrictionsOrIsNamed(t *testing.T) {
 	t.Parallel()
-	acts := []string{"none", "retract", "hold"}
+	acts := []string{"none", "retract", "hold", "retract-later"}
 	// Each cluster has one side's old ids, and the other side's new ones.
 	write := func(c *rig.Cluster, s session, side, other string) {
 		for _, act := range acts {
@@ -172,6 +172,7 @@ func TestAnOldIDThatOnlyTheOtherClusterHadPassesOnItsRestrictionsOrIsNamed(t *te
 	write(c, s, "here-", "there-")
 	_, left := catchUpAndApply(t, c, old, ".")
 	for _, side := range []string{"here-", "there-"} {
+		s.retract(side + "retract-later")
 		for _, act := range acts {
 			s.loadForAna("new-"+side+act, "the text of "+side+act)
 		}
@@ -181,7 +182,8 @@ func TestAnOldIDThatOnlyTheOtherClusterHadPassesOnItsRestrictionsOrIsNamed(t *te
 		assert.True(t, isHeld(side+"hold"), side)
 		assert.NotNil(t, s.get("ana", "new-"+side+"none"), side)
 		closedOrNamed(t, !isHeld("new-"+side+"hold"), left, side+"hold")
-		closedOrNamed(t, s.get("ana", "new-"+side+"retract") != nil, left, side+"retract")
+		closedOrNamed(t, s.get("ana", "new-"+side+"retract") != nil, left, side+`retract"`)
+		closedOrNamed(t, s.get("ana", "new-"+side+"retract-later") != nil, left, side+"retract-later")
 	}
 }
 

@@ -71,10 +71,10 @@ func everyMix() (mixes []mix, backedUp, lost, present map[string]string) {
 	section := func() string { return "# Part\n\n" + randomParagraph(r) + "\n\n" }
 	backedUp, lost, present = map[string]string{}, map[string]string{}, map[string]string{}
 	for _, there := range []string{"stays", "renamed"} {
-		for _, act := range []string{"retract", "wall", "level", "folder", "none"} {
+		for _, act := range []string{"retract", "wall", "level", "folder", "none", "later-wall"} {
 			for _, here := range []string{"split", "copied", "moved", "edited"} {
-				// A copy gets no walls.
-				if here == "copied" && act != "retract" && act != "none" {
+				// A copy gets no walls. An act on a file's own id, once the text has left, is not about that text.
+				if here == "copied" && act != "retract" && act != "none" || act == "later-wall" && there == "stays" {
 					continue
 				}
 				m, first, second := mix{there: there, act: act, here: here, folder: there + "-" + act + "-" + here}, section(), section()
@@ -152,6 +152,11 @@ func TestACatchUpClosesOrNamesTheSameTextInAnyOrder(t *testing.T) {
 			for _, disks := range runs {
 				_, more := catchUpAndApply(t, c, old, disks)
 				left += more
+			}
+			for _, m := range mixes {
+				if m.act == "later-wall" {
+					s.permit("doc:shelf/" + m.theirs + " blocked user:ana")
+				}
 			}
 			for _, m := range mixes {
 				isOpen := s.get("ana", "shelf/"+m.ours) != nil
@@ -256,6 +261,30 @@ func TestACatchUpFromPartOfTheDisksKeepsWalls(t *testing.T) {
 		require.Contains(t, strings.Join(s.texts("ana"), " "), strings.TrimSpace(clause))
 		require.Equal(t, []string{moved["new.md"]}, s.texts("ben"))
 	})
+}
+
+func TestARetractionUnderTheOldClustersNameReachesAPastedSectionOrIsNamed(t *testing.T) {
+	t.Parallel()
+	backup, old, r := filepath.Join(t.TempDir(), "backup"), t.TempDir(), rand.New(rand.NewPCG(15, 16))
+	section := func() string { return "# Part\n\n" + randomParagraph(r) + "\n\n" }
+	pasted, rest, host := section(), section()+section(), section()+section()+section()+section()
+	require.True(t, t.Run("the old cluster", func(t *testing.T) {
+		c, shelf := rig.Start(t, smallClusterWith(cluster.Embedding{})), filepath.Join(t.TempDir(), "shelf")
+		loadTexts(t, c, shelf, map[string]string{"first.md": pasted + rest, "host.md": host})
+		open(t, c).permit("folder:shelf viewer user:ana")
+		mustRun(t, "backup", "--dir", c.Dir, backup)
+		loadTexts(t, c, shelf, map[string]string{"final.md": pasted + rest, "host.md": host})
+		c.WaitReady()
+		retire(t, c, old)
+	}))
+	c, s := restoredFrom(t, backup)
+	serveAgain(t, c)
+	loadTexts(t, c, filepath.Join(t.TempDir(), "shelf"), map[string]string{"third.md": rest, "host.md": host + pasted})
+	_, left := catchUpAndApply(t, c, old, ".")
+	served := strings.Join(s.texts("ana", s.retract("shelf/final.md")), " ")
+	for _, id := range []string{"shelf/host.md", "shelf/third.md"} {
+		closedOrNamed(t, strings.Count(served, ".") > strings.Count(host, "."), left, id)
+	}
 }
 
 func TestABackupMarksRetractedTextItself(t *testing.T) {
