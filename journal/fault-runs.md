@@ -207,3 +207,4 @@ postings locked beyond the machine's limit of 8 MiB.
 Two runs of 30 minutes failed. In the first, a repeated `spare add` left a second spare, which later took a killed gateway's place, and the rig started it twice. Repair is now off between the rig's own repairs.
 In the second, a gateway on a spare answered during a partition. By the rig's code, the links that it had made as a spare went by that name, and were never cut. The rig now restarts it, which ends them.
 That run also [lost five seconds of a trail](trail-second-copy.md#a-keeper-that-retires), which was the product's fault.
+The third found [a gap that was reported as a crash](trail-second-copy.md#a-gap-that-was-reported-as-a-crash). No run of that length has followed its fix.

@@ -62,3 +62,8 @@ at the price of a third copy. That isn't built. The loss stays: about 100 ms of 
 
 `picket chaos` lost five seconds of a trail. The copy had just moved off the other gateways, a shard was being retired, and the gateway lost its disk in that second. I had deleted the retired disks by then, so it is an inference
 that the copy was there. But a leaving node did hand on only what nobody else had, and counted the gateway's own disk as somebody. It no longer does. What is streamed to it between that and its retirement is still lost with the gateway.
+
+## A gap that was reported as a crash
+
+In the next run, `WhoSaw` lacked a response from 23 ms before its gateway lost its disk, and named only the uncertain window of a crash. It had read the anchors while the chain was still open.
+The gateway then anchored the loss and fetched the chain back, and after that the walk found the gateway's own disk intact. A walk that finds that now reads the anchor again.

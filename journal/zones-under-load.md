@@ -29,6 +29,20 @@ What is left of a crash is the time in which the store has no majority: the rest
 A lossy zone's 69 ms is, by the constants, the client's way round a stalled gateway: a late round, 15 ms more, a health check, and the search again.
 The one earlier run with 259 ms did not come back in four more, so its cause is still unknown.
 
+## Real packets, at the full rate
+
+Each zone was a network namespace on one bridge, with no added delay, and `nft` dropped packets at the border of one that had two of each store's five replicas. The client's connections crossed that border too.
+Each node had its own cores, and there were 50,000 chunks. The leaders were wherever they fell. The fault lasted 14 s of a 22 s run, which stands for the window. One run each, in ms:
+
+| searches a second | the zone | p99 of the worst kind of user | worst second's p99 | slowest revocation |
+| --- | --- | --- | --- | --- |
+| 3,000 by vector | loses 2% each way | 17 | 22 | 431 |
+| 3,000 by vector | is deaf | 51 | 91 | 1,240 |
+| 2,000 by words | loses 2% each way | 19 | 29 | 221 |
+| 2,000 by words | is mute | 40 | 63 | 1,540 |
+
+None failed or was wrong. So the proxy's stall of 200 ms makes loss look much worse than it is on a busy connection.
+
 ## A deaf leader kept its followers
 
 A revocation took up to 2.1 s in a deaf zone, against 0.9 in a dead one. The deaf leader's heartbeats still arrived. Raft deposes it after one or two leases of 0.7 s, and only then does its followers' lease begin to run out.
@@ -54,7 +68,7 @@ A round is overdue 15 ms after it is late, which is at twice the usual round tri
 may be sent to each other gateway once, until the client has found that one stalled too. Clients behind one load balancer's address gain nothing.
 
 One lossy run after the change still had 259 ms. In it no gateway answered for 168 ms, which is something else, and I didn't find what. The machine's disk was shared.
-The proxy stalls a connection for 200 ms at each loss, where TCP on a busy connection recovers in a few round trips. The kernel had no `netem`, so no real loss was tried.
+The proxy stalls a connection for 200 ms at each loss, where TCP on a busy connection recovers in a few round trips. Real loss is [measured above](#real-packets-at-the-full-rate).
 
 ## The rolling upgrade
 

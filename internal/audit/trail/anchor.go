@@ -184,10 +184,13 @@ func (a *Anchors) recall(gateway string, chain uint64, earlier *wire.Anchor) {
 	}
 }
 
-// Anchored reports whether the store has an anchor of a chain now.
-func Anchored(ctx context.Context, versions *store.Client, c *Chain) (bool, error) {
+// FreshAnchor returns the anchor that the store has of a chain now, or nil.
+func FreshAnchor(ctx context.Context, versions *store.Client, c *Chain) (*wire.Anchor, error) {
 	a, err := ReadAnchors(ctx, versions)
-	return err == nil && a.latest[c.Gateway][c.ID] != nil, err
+	if err != nil {
+		return nil, err
+	}
+	return a.Latest(c.Gateway, c.ID), nil
 }
 
 // Gateways returns the given gateways and those that have ever had a chain, sorted.

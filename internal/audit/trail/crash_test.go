@@ -57,6 +57,7 @@ func requireWhole(t *testing.T, dir Dir, w *Writer) (flaws error) {
 	}
 	var entries uint64
 	walk := Walk{To: math.MaxInt64, Source: ownDisk{dir}}
+	walk.FreshAnchor = func(c *Chain) (*wire.Anchor, error) { return c.Latest, nil }
 	walk.Entry = func(Frame) error { entries++; return nil }
 	walk.Flaw = func(f Flaw) { flaws = errors.Join(flaws, errors.New(f.Message)) }
 	_, err = walk.Run(t.Context(), anchors.Chains("", maps.Keys(files), 0, 0)[0])

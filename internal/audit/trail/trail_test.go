@@ -94,6 +94,9 @@ type outcome struct {
 }
 
 func (c *written) walk(w Walk) (o outcome) {
+	if w.FreshAnchor == nil {
+		w.FreshAnchor = func(c *Chain) (*wire.Anchor, error) { return c.Latest, nil }
+	}
 	if w.To == 0 {
 		w.To = math.MaxInt64
 	}
@@ -223,17 +226,25 @@ func TestARewrittenChainDiffersFromItsAnchors(t *testing.T) {
 	}}).has(t, Edit, "entry 5 differs from its anchor")
 
 	c.Latest = nil
-	c.walk(Walk{Anchored: func(*Chain) (bool, error) { return false, nil }}).has(t, Edit, "has no anchor")
+	c.walk(Walk{FreshAnchor: func(*Chain) (*wire.Anchor, error) { return nil, nil }}).has(t, Edit, "has no anchor")
 }
 
 // A gateway may start, serve and crash between the reading of the anchors and the listing of its files.
 func TestAChainYoungerThanTheAnchorsIsNoFlaw(t *testing.T) {
 	c := write(t, 5)
 	c.Latest = nil
-	o := c.walk(Walk{Anchored: func(*Chain) (bool, error) { return true, nil }})
+	o := c.walk(Walk{FreshAnchor: func(*Chain) (*wire.Anchor, error) { return &wire.Anchor{}, nil }})
 	require.Empty(t, o.flaws)
 	require.Len(t, o.numbers, 5)
 	require.Equal(t, 5, o.unanchored)
+}
+
+func TestAChainThatIsFetchedBackDuringAWalkStillHasItsGap(t *testing.T) {
+	c := write(t, 5)
+	c.Latest = c.heads[3].Anchor(3, wire.Anchor_END_OPEN)
+	require.Empty(t, c.walk(Walk{}).flaws)
+	lost := &wire.Anchor{End: wire.Anchor_END_LOST, LostAt: 1}
+	c.walk(Walk{FreshAnchor: func(*Chain) (*wire.Anchor, error) { return lost, nil }}).has(t, Gap, "may be missing")
 }
 
 // A power loss keeps any parts of the last write. Here entries 49 and 50 were that write, and 30 the last anchored.

@@ -53,8 +53,8 @@ type Walk struct {
 	Source    Source
 	// Anchor, if set, returns the earlier anchor of an entry, or nil. It is asked in order.
 	Anchor func(Frame) (*wire.Anchor, error)
-	// Anchored asks the store afresh about a chain that had no anchor: it may have begun since they were read.
-	Anchored func(*Chain) (bool, error)
+	// FreshAnchor asks the store again about a chain, which may have begun or ended since the anchors were read.
+	FreshAnchor func(*Chain) (*wire.Anchor, error)
 	Entry    func(Frame) error
 	Flaw     func(Flaw)
 	// Uncertain, if set, hears of the window after each crash. That had no response, unless the gateway's disk also
@@ -261,7 +261,9 @@ func (k *walker) checkKnown(f Frame) (err error) {
 	k.begun = true
 	known := k.Latest.GetEnd() != wire.Anchor_END_UNANCHORED
 	if k.Latest == nil {
-		known, err = k.Anchored(k.Chain)
+		var fresh *wire.Anchor
+		fresh, err = k.FreshAnchor(k.Chain)
+		known = fresh != nil
 	}
 	if !known && err == nil {
 		k.flaw(
@@ -331,7 +333,7 @@ func (k *walker) checkEnd(ctx context.Context) error {
 		kind, why = Unread, k.Source.Unreachable().Error()
 	default:
 		var err error
-		if intact, err = k.Intact(ctx, k.Source); err != nil {
+		if intact, err = k.keptItsDisk(ctx); err != nil {
 			return err
 		}
 		why += ", or another process of this name is writing it"
@@ -346,4 +348,14 @@ func (k *walker) checkEnd(ctx context.Context) error {
 		k.Uncertain("it crashed, and only its own disk says that it sent nothing more " + window)
 	}
 	return nil
+}
+
+// keptItsDisk is Intact for a reader. The gateway may have fetched the chain back during the walk, and it anchors the
+// loss before it does.
+func (k *walker) keptItsDisk(ctx context.Context) (bool, error) {
+	if intact, err := k.Intact(ctx, k.Source); err != nil || !intact {
+		return false, err
+	}
+	fresh, err := k.FreshAnchor(k.Chain)
+	return fresh.GetLostAt() == 0, err
 }

@@ -225,12 +225,12 @@ func (v *verifier) chain(ctx context.Context, from *copies.Survey, c *trail.Chai
 		KeptAfter: v.stores[token.Versions].keptAfter,
 		Source:    from,
 		Anchor:    func(f trail.Frame) (*wire.Anchor, error) { return earlier.of(ctx, f) },
-		Anchored: func(c *trail.Chain) (anchored bool, err error) {
+		FreshAnchor: func(c *trail.Chain) (anchor *wire.Anchor, err error) {
 			err = operator.Retry(ctx, func() (err error) {
-				anchored, err = trail.Anchored(ctx, v.session.Stores[token.Versions], c)
+				anchor, err = trail.FreshAnchor(ctx, v.session.Stores[token.Versions], c)
 				return err
 			})
-			return anchored, err
+			return anchor, err
 		},
 		Flaw: func(f trail.Flaw) { v.tally.find(flawKinds[f.Kind], c.Gateway, "%s", from.Explain(f).Message) },
 		Uncertain: func(message string) {

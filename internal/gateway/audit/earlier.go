@@ -12,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A cluster that was restored from an archive can say who saw what in the clusters before it. Their anchors and
@@ -70,7 +71,7 @@ func (s *Service) scanEarlierClusters(ctx context.Context, anchors *trail.Anchor
 			}
 		}
 		walk := s.newWalk(gateway, source, req, resp)
-		walk.From, walk.Anchored = max(walk.From, keptSince), func(*trail.Chain) (bool, error) { return true, nil }
+		walk.From, walk.FreshAnchor = max(walk.From, keptSince), func(*trail.Chain) (*wire.Anchor, error) { return &wire.Anchor{}, nil }
 		for _, c := range new(trail.Anchors).Chains(gateway, maps.Keys(source), 0, 0) {
 			walk.Entry = s.entryVisitor(c, req, resp)
 			if _, err := walk.Run(ctx, c); err != nil {

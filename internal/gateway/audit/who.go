@@ -217,7 +217,7 @@ func (s *Service) scan(
 	walk := s.newWalk(gateway, survey, req, resp)
 	report := walk.Flaw
 	walk.KeptAfter, walk.Flaw = anchors.Position.KeptAfter, func(f trail.Flaw) { report(survey.Explain(f)) }
-	walk.Anchored = func(c *trail.Chain) (bool, error) { return trail.Anchored(ctx, s.Stores[token.Versions], c) }
+	walk.FreshAnchor = func(c *trail.Chain) (*wire.Anchor, error) { return trail.FreshAnchor(ctx, s.Stores[token.Versions], c) }
 	indexed := s.lookUp(req)
 	walk.Summaries = indexed.Summaries
 	var unread []unreadSegment
