@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -59,6 +60,7 @@ func TestAConfinedKeyChangesNothingElse(t *testing.T) {
 			"doc:contract viewer user:ana", "-doc:contract viewer user:lee", "doc:contract parent folder:marine",
 			"folder:legal parent folder:marine", "doc:loose parent folder:marine", "doc:awaited parent folder:marine",
 			"doc:marine/hull parent folder:legal", "doc:marine/hull parent folder:elsewhere", "folder:legal level 3",
+			"doc:merger viewer user:ana", "doc:merger parent folder:marine", "folder:deals viewer user:ana", "folder:deals parent folder:marine",
 			"group:staff member user:ana", "user:ana level 9", "suspend user:lee", "-group:picket-hold-1-moves member user:lee",
 		} {
 			refused(t, errorOf(s.WritePermissions(s.ctx(), changes("doc:marine/hull blocked user:ana", line))), connect.CodePermissionDenied, "key:marine")
@@ -68,7 +70,10 @@ func TestAConfinedKeyChangesNothingElse(t *testing.T) {
 		copied := &pb.WritePermissionsRequest{Changes: []*pb.PermissionChange{{Change: &pb.PermissionChange_CopyRestrictions{
 			CopyRestrictions: &pb.CopyRestrictions{From: "doc:marine/hull", To: "doc:contract"},
 		}}}}
+		asOther := changes("doc:marine/hull viewer user:bo")
+		asOther.Source, asOther.Changes[0].Source = "marine", "hr"
 		for _, err := range []error{
+			errorOf(s.WritePermissions(s.ctx(), asOther)),
 			errorOf(s.tryPut(doc("marine/hull", "paint"), doc("contract", "other terms"))),
 			errorOf(s.tryPut(doc("unfiled", "text"))),
 			errorOf(s.PutDocuments(s.ctx(), moved)),
@@ -101,6 +106,34 @@ func TestAConfinedKeyChangesNothingElse(t *testing.T) {
 			require.Error(t, errorOf(rig.Run(t, append(strings.Fields("key "+args), "--dir", c.Dir)...)), args)
 		}
 	})
+}
+
+// A release that reads format 4 would restore a confined key as one that may change anything.
+func TestNoEarlierReleaseRestoresAConfinedKey(t *testing.T) {
+	c, _ := start(t, smallClusterWith(cluster.Embedding{}))
+	createKey(t, c, "--scope=documents", "--prefix=marine/", "marine")
+	dir := t.TempDir()
+	mustRun(t, "backup", "--dir", c.Dir, dir)
+	text, err := os.ReadFile(filepath.Join(dir, "manifest.json"))
+	require.NoError(t, err)
+	var manifest struct {
+		Format int `json:"format"`
+	}
+	require.NoError(t, json.Unmarshal(text, &manifest))
+	require.Greater(t, manifest.Format, 4)
+}
+
+func TestAKeyOfAFolderTakesOnlyUnusedIDsWithItsPrefix(t *testing.T) {
+	c, admin := start(t, smallClusterWith(cluster.Embedding{}))
+	admin.permit("folder:marine viewer user:ana", "doc:CLM-1 parent folder:motor")
+	key := createKey(t, c, "--scope=documents,permissions", "--folder=marine", "--prefix=CLM-", "marine")
+	s := session{c.Client(client.Config{Key: key, RetryFor: rig.Patience}), t}
+	s.permit("doc:CLM-2 parent folder:marine")
+	s.put(doc("CLM-2", "rust"))
+	require.NotNil(t, admin.get("ana", "CLM-2"))
+	for _, line := range []string{"doc:CLM-1 viewer user:ana", "doc:CLM-1 parent folder:marine", "doc:POL-1 parent folder:marine"} {
+		refused(t, errorOf(s.WritePermissions(s.ctx(), changes(line))), connect.CodePermissionDenied, "CLM-")
+	}
 }
 
 func TestAConfinedKeyImportsItsOwnFolder(t *testing.T) {

@@ -217,6 +217,19 @@ func TestAnAuthoritativeSyncLiftsOnlyItsOwnAndOnlyByAWholeCurrentFile(t *testing
 	require.Len(t, exportedRows(t, c), len(whole)-5)
 }
 
+func TestAnAuthoritativeFileWithoutTheColumnLiftsNoEnd(t *testing.T) {
+	c, s := start(t, smallClusterWith(cluster.Embedding{}))
+	s.put(doc("a", "flood"))
+	sync := func(rows ...string) string {
+		return mustRun(t, "sync", "--dir", c.Dir, "--authoritative", "--complete", inputFile(t, "acl.csv", append(rows, "")...))
+	}
+	sync("object,relation,subject,until", "doc:a,viewer,user:carl,2020-01-01")
+	require.Contains(t, sync("object,relation,subject", "doc:a,viewer,user:carl"), "no column until")
+	require.Nil(t, s.get("carl", "a"))
+	sync("object,relation,subject,until", "doc:a,viewer,user:carl,")
+	require.NotNil(t, s.get("carl", "a"))
+}
+
 func TestNoPageOfAListingHasAGrantWithoutItsEnd(t *testing.T) {
 	_, s := start(t, smallClusterWith(cluster.Embedding{}))
 	long, until := strings.Repeat("x", 200), timestamppb.New(time.Unix(1e9, 0))

@@ -140,7 +140,7 @@ func TestJSONLinesDelete(t *testing.T) {
 		require.ErrorContains(t, errorOf(importLines(t, c, `{"id": "gone", "deleted": true}`, bad)), "Nothing was written", bad)
 	}
 	deletions := []string{
-		`{"id": "gone", "deleted": true}`, `{"id": "newer", "deleted": true, "source_version": 4}`, `{"id": "absent", "deleted": true}`,
+		`{"id": "gone", "deleted": true}`, `{"id": "newer", "deleted": true, "source_version": 4}`,
 		`{"id": "older", "deleted": true}`, `{"id": "old", "deleted": true}`, `{"id": "new", "moved_from": ["old"], "chunks": [{"text": "old"}]}`,
 	}
 	for _, want := range []string{"3 deleted", "4 unchanged"} {
@@ -153,6 +153,28 @@ func TestJSONLinesDelete(t *testing.T) {
 	require.Equal(t, []string{"new", "newer", "renamed"}, provisioner{session: s}.reads("ana", ids...))
 	require.NoError(t, errorOf(importLines(t, c, `{"id": "newer", "deleted": true, "source_version": 5}`)))
 	require.Nil(t, s.get("ana", "newer"))
+}
+
+func TestADeletionIsNeitherMisspeltNorUndoneUnnoticed(t *testing.T) {
+	c, s := start(t, smallClusterWith(cluster.Embedding{}))
+	ids := []string{"away", "gone", "new", "old"}
+	line := func(id string) string { return fmt.Sprintf(`{"id": %q, "chunks": [{"text": %[1]q}]}`, id) }
+	for _, id := range ids {
+		s.permit("doc:" + id + " viewer user:ana")
+	}
+	first := []string{line("away"), line("gone"), line("old")}
+	require.NoError(t, errorOf(importLines(t, c, first...)))
+	require.NoError(t, s.withdrawFiles(&pb.WithdrawFilesRequest_File{DocumentId: "away", Version: 1}), "as a catch-up does")
+	_, err := importLines(t, c, `{"id": "away", "deleted": true}`, `{"id": "gone", "deleted": true}`, `{"id": "misspelt", "deleted": true}`,
+		`{"id": "old", "deleted": true}`, `{"id": "new", "moved_from": ["old"], "chunks": [{"text": "corrected"}]}`)
+	require.ErrorContains(t, err, "misspelt")
+	require.NoError(t, errorOf(importLines(t, c, first...)))
+	require.Equal(t, []string{"new"}, provisioner{session: s}.reads("ana", ids...))
+
+	file := filepath.Join(t.TempDir(), "feed.jsonl")
+	require.NoError(t, os.WriteFile(file, []byte(line("old")+"\n"+`{"id": "misspelt", "deleted": true}`+"\n"), 0o644))
+	mustRun(t, "import", "--dir", c.Dir, "--reinstate", "--allow-unknown", file)
+	require.Equal(t, []string{"new", "old"}, provisioner{session: s}.reads("ana", ids...))
 }
 
 func TestRetractByFolderOrFilter(t *testing.T) {
@@ -173,7 +195,7 @@ func TestRetractByFolderOrFilter(t *testing.T) {
 	listed, err := retract("--where=age<2000 --preview")
 	require.NoError(t, err)
 	require.Equal(t, each(2000, "claim-%04d"), listed)
-	for _, bad := range []string{"", "--folder=", "--folder=claimz", "--where=agee>1", "other --folder=claims", "other --preview"} {
+	for _, bad := range []string{"", "--folder=", "--folder=claimz", "--folder=claims --folder=claimz", "--where=agee>1", "other --folder=claims", "other --preview"} {
 		require.Error(t, errorOf(retract(bad)), bad)
 	}
 	out, err := commandWith(t, c, createKey(t, c, "--scope=documents", "feed"), "retract", "--filter=age=1").CombinedOutput()

@@ -47,10 +47,10 @@ func createKeyCommand() *cobra.Command {
 	scopes := addScopeFlag(cmd)
 	user := cmd.Flags().String("user", "", "let the key search only as this user")
 	to := &picketv1.Confinement{}
-	cmd.Flags().StringArrayVar(&to.Prefixes, "prefix", nil, "let it change only documents and folders whose ids begin with this; may be repeated")
+	cmd.Flags().StringArrayVar(&to.Prefixes, "prefix", nil,
+		"let it change only documents and folders whose ids begin with this, or with --folder, file new ones that do; may be repeated")
 	cmd.Flags().StringArrayVar(&to.Folders, "folder", nil, "let it change only this folder and what lies below it; may be repeated")
 	cmd.Flags().StringVar(&to.Source, "source", "", "with --prefix or --folder, the one source that it may load as (default NAME)")
-	cmd.MarkFlagsMutuallyExclusive("prefix", "folder")
 	return withCredentials(cmd, func(service credentials, args []string) error {
 		if cmd.Flags().Changed("user") && (*user == "" || strings.HasPrefix(*user, "user:")) {
 			return fmt.Errorf("--user %q must be a name, such as ana", *user)

@@ -86,7 +86,7 @@ func loadFlags(cmd *cobra.Command, source *string, allowUnknown *bool, asOf *tim
 	cmd.Flags().StringVar(source, "source", keys.DefaultSource,
 		"the feed that the files come from, which owns what they load")
 	cmd.Flags().BoolVar(allowUnknown, "allow-unknown", false,
-		"accept walls, levels and suspensions on names that nothing else mentions")
+		"accept walls, levels and suspensions on names that nothing else mentions, and an import's deletions of unknown ids")
 	cmd.Flags().Func("as-of", "the `time` that the files speak for, in place of their own dates: now, a day, or an RFC 3339 time",
 		func(text string) (err error) {
 			*asOf, err = age.ParseAsOf(text, time.Now())

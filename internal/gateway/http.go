@@ -107,7 +107,7 @@ func (g *gateway) routes() http.Handler {
 	api(picketv1connect.NewDocumentServiceHandler(g.writes, options))
 	api(picketv1connect.NewTokenServiceHandler(g, options))
 	api(picketv1connect.NewAuditServiceHandler(g.audit, options))
-	api(picketv1connect.NewWatchServiceHandler(audit.NewWatcher(g.audit, g.awaitNewer), options))
+	api(picketv1connect.NewWatchServiceHandler(audit.NewWatcher(g.audit, g.Follower.Mirror), options))
 	api(picketv1connect.NewAccessServiceHandler(g.review, options))
 	api(picketv1connect.NewRetentionServiceHandler(g.writes, options))
 	api(picketv1connect.NewSynonymServiceHandler(g.writes, options))

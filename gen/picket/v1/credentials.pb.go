@@ -110,12 +110,13 @@ func (x *Key) GetConfinement() *Confinement {
 	return nil
 }
 
-// What a key may change. It has either prefixes or folders, and up to 100. It doesn't limit what the key may list.
+// What a key may change. It has 1 to 100 prefixes and folders. It doesn't limit what the key may list.
 type Confinement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The documents and folders whose ids begin with one of these. "marine/" also covers the folder "marine".
 	Prefixes []string `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	// These folders, all that lies below them, and unused ids that the key files there. They have no "folder:".
+	// An unused id must begin with one of the folders and "/", or with one of the prefixes, which then allow nothing else.
 	Folders []string `protobuf:"bytes,2,rep,name=folders,proto3" json:"folders,omitempty"`
 	// The one source that its loads may name; the key's name if unset.
 	Source        string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`

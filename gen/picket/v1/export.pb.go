@@ -255,6 +255,7 @@ type ListDocumentsRequest struct {
 	// and each is judged when it is asked for.
 	PageToken string `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Keeps only the documents below these folders, at any depth. Those that have only a folder's walls count too.
+	// A folder with nothing in it is not_found.
 	Folders []string `protobuf:"bytes,2,rep,name=folders,proto3" json:"folders,omitempty"`
 	// As in SearchRequest. They read each document's content, need the scope admin, and keep no retracted document.
 	Filter        map[string]string     `protobuf:"bytes,3,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`

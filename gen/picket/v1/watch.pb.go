@@ -73,6 +73,8 @@ type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whole writes, each store's in its order, and without authors or holds. There is one more action, "changed":
 	// some other part of the document has been withheld, or is served again.
+	// With caught_up, these follow, and have no revision: "expired" for each expiry that has come since the token's time, and
+	// "ended" for each until. A single "many ended", with no object, stands for over 10,000 of them.
 	Changes []*RecordedChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	Token   string            `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	// The changes so far include every write that was acknowledged before the call.

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -53,6 +54,8 @@ type shard[Row comparable] struct {
 	// changes counts them, so that a copy can tell whether it is current.
 	changes uint64
 	mu      sync.Mutex
+	// lull is what Mirror.Due last learned of the shard.
+	lull atomic.Pointer[lull]
 	// warmth keeps the compiler from dropping the loads that come before a change.
 	warmth uint32
 }

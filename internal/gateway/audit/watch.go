@@ -14,6 +14,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/audit/past"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
@@ -29,14 +30,14 @@ const (
 
 // A Watcher implements picketv1connect.WatchServiceHandler. It keeps nothing of its callers.
 type Watcher struct {
-	audit      *Service
-	awaitNewer func(context.Context, token.Pair) error
-	reading    *semaphore.Weighted
+	audit   *Service
+	mirror  func() (*mirror.Mirror, error)
+	reading *semaphore.Weighted
 }
 
-// NewWatcher takes a function that returns once either store is known to be past some revisions.
-func NewWatcher(s *Service, awaitNewer func(context.Context, token.Pair) error) *Watcher {
-	return &Watcher{audit: s, awaitNewer: awaitNewer, reading: semaphore.NewWeighted(parallelWatches)}
+// NewWatcher takes a function that returns the gateway's current mirror.
+func NewWatcher(s *Service, current func() (*mirror.Mirror, error)) *Watcher {
+	return &Watcher{audit: s, mirror: current, reading: semaphore.NewWeighted(parallelWatches)}
 }
 
 // Watch returns the changes that follow the request's tokens.
@@ -51,58 +52,71 @@ func (w *Watcher) Watch(ctx context.Context, req *picketv1.WatchRequest) (*picke
 	if len(req.After) == 0 {
 		return &picketv1.WatchResponse{Token: w.audit.Tokens.Encode(now), CaughtUp: true}, nil
 	}
-	after, err := w.startOf(req.After, now.Pair)
+	after, err := w.startOf(req.After)
 	if err != nil {
 		return nil, err
 	}
 	waiting, cancel := context.WithTimeout(ctx, watchWait)
 	defer cancel()
 	for {
+		now.Time = max(now.Time, after.Time) // another gateway's clock may be ahead
 		resp, err := w.read(ctx, after, now)
 		if errors.Is(err, past.ErrGone) {
 			return nil, errUnwatchable
 		}
-		if err != nil || len(resp.Changes) > 0 || !resp.CaughtUp || waiting.Err() != nil || w.awaitNewer(waiting, now.Pair) != nil {
+		if err != nil || len(resp.Changes) > 0 || !resp.CaughtUp || waiting.Err() != nil || !w.hearsOfNewer(waiting, now.Pair) {
 			return resp, err
 		}
-		after = now.Pair
+		after = now
 		if now, err = w.audit.Snapshot(ctx); err != nil {
 			return nil, err
 		}
 	}
 }
 
+func (w *Watcher) hearsOfNewer(ctx context.Context, seen token.Pair) bool {
+	_, err := w.await(ctx, func(p mirror.Progress) bool { return !seen.Covers(p.Received) })
+	return err == nil
+}
+
+func (w *Watcher) await(ctx context.Context, wanted func(mirror.Progress) bool) (*mirror.Mirror, error) {
+	m, err := w.mirror()
+	if err != nil {
+		return nil, err
+	}
+	return m, m.Wait(ctx, wanted)
+}
+
 var errUnwatchable = refusal.New(connect.CodeFailedPrecondition, refusal.HistoryGone, "the changes since that token are no longer known: "+
 	"it is older than history_keep, or from before a restore or a loss of writes; drop what you have cached, and begin again without it")
 
-func (w *Watcher) startOf(tokens []string, now token.Pair) (token.Pair, error) {
+func (w *Watcher) startOf(tokens []string) (start token.Token, _ error) {
 	if len(tokens) > validate.MaxTokens {
-		return now, refusal.Invalid("after has %d tokens; the limit is %d", len(tokens), validate.MaxTokens)
+		return start, refusal.Invalid("after has %d tokens; the limit is %d", len(tokens), validate.MaxTokens)
 	}
-	var start token.Token
 	for _, text := range tokens {
 		t, err := w.audit.Tokens.Decode(text)
 		if err != nil {
-			return now, err
+			return start, err
 		}
 		var ok bool
 		if start, ok = start.Join(t); !ok {
-			return now, errUnwatchable
+			return start, errUnwatchable
 		}
 	}
 	for _, of := range token.Stores {
 		if start.Pair[of] == (token.Point{}) {
-			return now, refusal.Invalid("after says nothing of the %s: give a snapshot, or a token of each store", of)
+			return start, refusal.Invalid("after says nothing of the %s: give a snapshot, or a token of each store", of)
 		}
 	}
-	return start.Pair, nil
+	return start, nil
 }
 
 // read returns a page of the changes up to a snapshot.
-func (w *Watcher) read(ctx context.Context, after token.Pair, now token.Token) (*picketv1.WatchResponse, error) {
-	if _, sameHistory := now.Join(token.Token{Pair: after}); !sameHistory {
+func (w *Watcher) read(ctx context.Context, after, now token.Token) (*picketv1.WatchResponse, error) {
+	if _, sameHistory := now.Join(after); !sameHistory {
 		return nil, past.ErrGone
-	} else if !now.Pair.Covers(after) {
+	} else if !now.Pair.Covers(after.Pair) {
 		return nil, refusal.Unavailable(refusal.CatchingUp, "this gateway has not caught up with that token")
 	}
 	if err := w.reading.Acquire(ctx, 1); err != nil {
@@ -112,7 +126,7 @@ func (w *Watcher) read(ctx context.Context, after token.Pair, now token.Token) (
 	var feeds [2]*changeFeed
 	for _, of := range token.Stores {
 		feeds[of] = &changeFeed{
-			log: w.audit.logOf(of, now), buckets: past.RuleBuckets(of), after: after[of].Revision, last: now.Pair[of].Revision, until: math.MaxInt64,
+			log: w.audit.logOf(of, now), buckets: past.RuleBuckets(of), after: after.Pair[of].Revision, last: now.Pair[of].Revision, until: math.MaxInt64,
 		}
 	}
 	resp := &picketv1.WatchResponse{}
@@ -126,13 +140,16 @@ func (w *Watcher) read(ctx context.Context, after token.Pair, now token.Token) (
 		}
 	}
 	if !resp.CaughtUp {
-		now.Time = 0 // the two revisions need not have been a snapshot
+		now.Time = after.Time // what has come due since is given with the last page
 		for of, feed := range feeds {
 			now.Pair[of].Revision = min(feed.position(), feed.last)
 		}
 	}
-	resp.Token = w.audit.Tokens.Encode(now)
-	return resp, nil
+	var err error
+	if resp.Token = w.audit.Tokens.Encode(now); resp.CaughtUp {
+		resp.Changes, err = w.appendDue(ctx, resp.Changes, after.Time, now)
+	}
+	return resp, err
 }
 
 func appendWatched(all []*picketv1.RecordedChange, of token.Store, change *wire.Change) ([]*picketv1.RecordedChange, error) {

@@ -21,18 +21,19 @@ func Check(ctx context.Context, who *credential.Caller, request any, cluster *vi
 		return nil
 	}
 	e, known := effectsOf(request)
+	foreign := slices.IndexFunc(e.sources, func(source string) bool { return source != "" && source != to.Source })
 	switch {
 	case !known:
 		return deny("%s is confined, and may not make this call", who.Name)
-	case e.source != "" && e.source != to.Source:
-		return deny("%s may load only as the source %q, and not as %.80q: give --source %s", who.Name, to.Source, e.source, to.Source)
+	case foreign >= 0:
+		return deny("%s may load only as the source %q, and not as %.80q: give --source %s", who.Name, to.Source, e.sources[foreign], to.Source)
 	case len(to.Folders) > 0:
 		outside, err := firstOutside(ctx, to, e, cluster)
 		if err != nil || outside < 0 {
 			return err
 		}
-		return deny("%s may change only what lies in the folders %s, and %.200q doesn't; a new document needs its parent first",
-			who.Name, refusal.List(to.Folders), e.changed[outside])
+		return deny("%s may change only what lies in the folders %s, and %.200q doesn't; a new document needs its parent first, "+
+			"and an id that begins with %s", who.Name, refusal.List(to.Folders), e.changed[outside], refusal.List(prefixesOfNewIDs(to)))
 	}
 	for _, object := range e.changed {
 		if !hasPrefix(object, to.Prefixes) {

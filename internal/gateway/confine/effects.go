@@ -15,8 +15,8 @@ import (
 type effects struct {
 	// changed has objects, written "type:id".
 	changed []string
-	// source is empty unless the request is a load.
-	source string
+	// sources has those that the request speaks for.
+	sources []string
 	// mayBeNew says that the request stores no document and no retraction, so it may name ids that are about to be filed.
 	mayBeNew bool
 	// filed has the folders that the request puts things into, and parents the last one for each thing.
@@ -30,7 +30,7 @@ func effectsOf(request any) (e effects, known bool) {
 		e.permissions(req)
 	case *picketv1.PutDocumentsRequest:
 		if req.Load != nil {
-			e.source = cmp.Or(req.Load.Source, keys.DefaultSource)
+			e.sources = append(e.sources, cmp.Or(req.Load.Source, keys.DefaultSource))
 		}
 		for _, doc := range req.Documents {
 			e.documents(doc.GetId())
@@ -76,8 +76,12 @@ func (e *effects) documents(ids ...string) {
 }
 
 func (e *effects) permissions(req *picketv1.WritePermissionsRequest) {
-	e.source, e.mayBeNew, e.filed, e.parents = req.Source, true, map[string]bool{}, map[string]string{}
+	e.sources, e.mayBeNew, e.filed, e.parents = []string{req.Source}, true, map[string]bool{}, map[string]string{}
 	for _, change := range req.Changes {
+		// A lift only names the source whose change was held back.
+		if !req.Lift && change.GetSource() != keys.ByHand && change.GetSource() != keys.FolderSource {
+			e.sources = append(e.sources, change.GetSource())
+		}
 		row, copied := cmp.Or(change.GetAdd(), change.GetRemove()), change.GetCopyRestrictions()
 		isParent := row.GetRelation() == "parent" || row.GetRelation() == keys.ParentWalls
 		switch {
@@ -129,7 +133,7 @@ func (e *effects) roots(req *picketv1.SaveRootsRequest) bool {
 	case h.Source == keys.CopiesSource:
 		return len(req.Changes) == 0 && e.recordedCopies(h.History)
 	default:
-		e.source = cmp.Or(h.Source, keys.DefaultSource)
+		e.sources = append(e.sources, cmp.Or(h.Source, keys.DefaultSource))
 	}
 	return true
 }

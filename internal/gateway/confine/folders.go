@@ -22,8 +22,9 @@ func firstOutside(ctx context.Context, to *picketv1.Confinement, e effects, clus
 	}
 	var unused map[string]bool
 	if e.mayBeNew {
+		mayTake := prefixesOfNewIDs(to)
 		unfiled := slices.DeleteFunc(slices.Clone(e.changed), func(object string) bool {
-			return parents[object] != "" || !isFileable(object) || isOneOf(object, to.Folders)
+			return parents[object] != "" || !hasPrefix(object, mayTake) || isOneOf(object, to.Folders)
 		})
 		if unused, err = readUnused(ctx, unfiled, cluster); err != nil {
 			return 0, err
@@ -42,6 +43,16 @@ func firstOutside(ctx context.Context, to *picketv1.Confinement, e effects, clus
 		return inside[object]
 	}
 	return slices.IndexFunc(e.changed, func(object string) bool { return !isInside(object) && (!unused[object] || e.filed[object]) }), nil
+}
+
+// prefixesOfNewIDs bounds the unused ids that a key of folders may name. If it could grant or file any, the document
+// that another feed later puts under that id would be served to this key's readers.
+func prefixesOfNewIDs(to *picketv1.Confinement) []string {
+	prefixes := slices.Clone(to.Prefixes)
+	for _, folder := range to.Folders {
+		prefixes = append(prefixes, folder+"/")
+	}
+	return prefixes
 }
 
 func isOneOf(object string, folders []string) bool {

@@ -32,8 +32,8 @@ func checkConfinement(req *picketv1.CreateKeyRequest) error {
 		return nil
 	}
 	ids := slices.Concat(to.Prefixes, to.Folders)
-	if (len(to.Prefixes) == 0) == (len(to.Folders) == 0) || len(ids) > maxConfinedTo {
-		return refusal.Invalid("a key is confined either to prefixes or to folders, and to 1 to %d of them", maxConfinedTo)
+	if len(ids) == 0 || len(ids) > maxConfinedTo {
+		return refusal.Invalid("a key is confined to 1 to %d prefixes or folders", maxConfinedTo)
 	}
 	for _, id := range ids {
 		if strings.HasPrefix(id, "doc:") || strings.HasPrefix(id, "folder:") || strings.HasSuffix(id, "*") {

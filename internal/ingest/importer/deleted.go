@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/ingest/source"
 	"larkmoor.example/picket/internal/ingest/tree"
 )
@@ -16,6 +17,8 @@ import (
 type deletedLines struct {
 	byID    map[string]source.Deletion
 	settled bool
+	// unknown has the ids without a document.
+	unknown []string
 }
 
 func (d *deletedLines) note(line source.Deletion) {
@@ -45,6 +48,15 @@ func (d *deletedLines) settle(put map[string]place) error {
 	return nil
 }
 
+// unknownError keeps a misspelt id from passing for a deletion.
+func (d *deletedLines) unknownError() error {
+	if len(d.unknown) == 0 {
+		return nil
+	}
+	return fmt.Errorf("these deleted ids have no document: %s\nThe other lines are loaded. If the ids are spelt right, pass --allow-unknown",
+		refusal.List(d.unknown))
+}
+
 // retractDeleted comes before an import's other writes. A retraction would follow a document from its old id to its new
 // one. So deleted old ids are returned instead, to be withdrawn once the moves are made.
 func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
@@ -68,7 +80,7 @@ func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 			id := doc.GetId()
 			switch known[id] = doc.GetVersion() > 0; {
 			case !known[id]:
-			case doc.GetRetracted() || doc.GetWithdrawn():
+			case doc.GetRetracted() || doc.GetWithdrawn() && (moved[id] || doc.GetMovedTo() != ""):
 				l.report.Unchanged++
 			case isOlder(lines[id], doc.SourceVersion):
 				l.report.Outdated++
@@ -90,7 +102,11 @@ func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 		l.report.Deleted += len(req.Retractions)
 	}
 	l.report.Deleted += len(left)
-	l.warn("these deleted ids have no document", unknown)
+	if l.allowUnknown {
+		l.warn("these deleted ids have no document", unknown)
+	} else {
+		l.input.deleted.unknown = unknown
+	}
 	l.warn("these deleted ids have moved, and their documents are still served under the new ids", left)
 	return oldIDs, nil
 }

@@ -112,9 +112,9 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	}
 	slices.SortFunc(l.report.HeldDocuments, func(a, b HeldDocument) int { return strings.Compare(a.ID, b.ID) })
 	if len(in.textless) > 0 {
-		return &l.report, fmt.Errorf("these files are not served, though the others are:\n%w", errors.Join(in.textless...))
+		err = fmt.Errorf("these files are not served, though the others are:\n%w", errors.Join(in.textless...))
 	}
-	return &l.report, l.staleError()
+	return &l.report, errors.Join(cmp.Or(err, l.staleError()), in.deleted.unknownError())
 }
 
 // load writes in the one order that shows nothing too early: what closes access,

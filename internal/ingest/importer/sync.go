@@ -167,6 +167,9 @@ func (s *session) claimAuthority(diff *rules.Diff, note rules.Note, load age.Loa
 	case len(stale) > 0 || !s.endsPins || !load.Complete && claimed.MayBeCut(note, now):
 		return claimed, []string{"Nothing is lifted, since the files may be cut short; if they are whole, pass --complete"}
 	}
+	if file := claimed.SilentAboutEnds(); file != "" {
+		return claimed, []string{"Nothing is lifted, since " + file + " has grants that end, and no column until; to clear their ends, leave its cells empty"}
+	}
 	s.authoritative = true
 	return claimed, nil
 }

@@ -39,6 +39,22 @@ func (d *Diff) outlastsGrant(r Rule) bool {
 	return !wanted
 }
 
+// SilentAboutEnds returns a file that has no column until, though it has a grant whose end would be lifted, or else "".
+// An export that has lost the column hasn't said that its contractors stay for good.
+func (d *Diff) SilentAboutEnds() string {
+	for _, s := range d.Steps {
+		if !s.Relation.isEnd() || !d.lifts(s) {
+			continue
+		}
+		place, _, _ := d.wanted.find(s.grant().slot())
+		file := d.wanted.from[place].File
+		if !slices.ContainsFunc(d.wanted.ends, func(end fileEnd) bool { return end.file == file && end.hasUntil }) {
+			return file
+		}
+	}
+	return ""
+}
+
 // mayLiftByCut reports whether a file may end in the middle of a row, while something would be lifted.
 func (d *Diff) mayLiftByCut() bool {
 	return slices.ContainsFunc(d.wanted.ends, func(end fileEnd) bool { return end.unterminated }) && slices.ContainsFunc(d.Steps, d.lifts)

@@ -85,7 +85,7 @@ func (s *Set) read(file string, r io.Reader, ignored []string, skip func(badRow)
 	}
 	t.ignored, t.zone = ignored, s.Zone
 	rows := &rowReader{table: t, text: text}
-	end := fileEnd{file: file, written: writtenAt(r), unterminated: !bytes.HasSuffix(text, []byte("\n"))}
+	end := fileEnd{file: file, written: writtenAt(r), unterminated: !bytes.HasSuffix(text, []byte("\n")), hasUntil: t.until >= 0}
 	counted := make([]bool, s.Len())
 	for lastCell := ""; ; {
 		cells, line, err := rows.next()

@@ -31,6 +31,8 @@ type fileEnd struct {
 	damaged bool
 	// openName is the name that the file ends in, if its last row can open access.
 	openName string
+	// hasUntil says that the file has that column.
+	hasUntil bool
 	// openUntil says that the file ends in a grant whose until may have been cut off.
 	openUntil bool
 	// openLevel says that the file ends in a document's or folder's level, which may be the start of a higher one.

@@ -2,6 +2,7 @@ package export
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -42,6 +43,15 @@ func (s *Service) keepInFolders(ctx context.Context, page *picketv1.ListDocument
 		folders[strings.TrimPrefix(name, "folder:")] = true
 	}
 	read := s.gate.BeginProbe()
+	var empty []string
+	if err := read.At(ctx, func(snap *gate.Snapshot) {
+		empty = slices.DeleteFunc(slices.Sorted(maps.Keys(folders)), snap.IsOccupied)
+	}); err != nil {
+		return err
+	}
+	if len(empty) > 0 { // beside another folder, a misspelt one would pass for retracted
+		return refusal.New(connect.CodeNotFound, refusal.Unknown, "nothing lies in these folders: %s", refusal.List(empty))
+	}
 	page.Documents = nil
 	for some := range slices.Chunk(all, judgedAtOnce) {
 		if err := read.At(ctx, func(snap *gate.Snapshot) {

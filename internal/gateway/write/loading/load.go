@@ -83,6 +83,9 @@ func (l *load) decide(ctx context.Context) (step, error) {
 		l.outcome.ExpiryKept = false
 		return l.skip(picketv1.LoadOutcome_KIND_OUTDATED), nil
 	}
+	if revives, err := l.revivesDeletedID(ctx); err != nil || revives {
+		return l.skip(picketv1.LoadOutcome_KIND_RETRACTED), err
+	}
 	return l.write(), nil
 }
 

@@ -132,6 +132,17 @@ func (l *load) planMoves() (givers []string) {
 	return givers
 }
 
+// revivesDeletedID reports whether a feed has deleted the id after its document moved on, and nothing shows this line to be
+// later than that. Such an id is only withdrawn, since a retraction would follow the move.
+func (l *load) revivesDeletedID(ctx context.Context) (bool, error) {
+	isLater := l.reinstates || l.isNewer() || l.put.ReusesAt != 0 || len(l.put.Moves) > 0
+	if isLater || l.GetFiles() || !l.latest.GetWithdrawn() || l.latest.GetOrigin() == wire.Version_ORIGIN_FILE {
+		return false, nil
+	}
+	moves, err := l.describeMoves(ctx, []string{l.doc.GetId()})
+	return slices.ContainsFunc(moves, func(m *picketv1.Move) bool { return m.GetUntil() == 0 && m.GetTo() != m.GetFrom() }), err
+}
+
 // retractedSince returns the old ids of repeated moves that still stand for the document, and have had chunks retracted
 // since it last took their marks. That reaches only a later id that has the same chunks, and an edit may bring the text.
 func (l *load) retractedSince() (givers []string) {

@@ -139,6 +139,13 @@ func (c *Checker) judgeReplay(e *history.Event, request, response proto.Message)
 	}
 }
 
+// needsFinalize reports whether a gateway may refuse the call until it has heard that an upgrade is final.
+func needsFinalize(e *history.Event) bool {
+	request, _, _ := e.Messages()
+	req, isSearch := request.(*picketv1.SearchRequest)
+	return isSearch && (isListed(req) || req.GetCount() || len(req.GetFacets()) > 0 || req.GetPreferRecent() != nil)
+}
+
 // judgeCodes checks that a well-formed call failed only in the ways that the API names.
 func (c *Checker) judgeCodes(e *history.Event) {
 	for _, o := range append(slices.Clip(e.Retried), e.Outcome) {
@@ -150,7 +157,7 @@ func (c *Checker) judgeCodes(e *history.Event) {
 			o.Code == connect.CodeDeadlineExceeded || // the client's own deadline, noticed by the gateway
 			o.Known() && e.Kind.IsWrite() ||
 			o.Code == connect.CodeNotFound && e.Kind == history.Get ||
-			o.Code == connect.CodeFailedPrecondition && e.Kind == history.Search && strings.Contains(o.Message, "upgrade finalize") || // gateways learn of that in turn
+			o.Code == connect.CodeFailedPrecondition && strings.Contains(o.Message, "upgrade finalize") && needsFinalize(e) ||
 			o.Code == connect.CodeAborted && e.Kind == history.List ||
 			e.Kind == history.Explain && c.pastHistory(e)
 		c.expect(Errors, e, ok, "%s answered %v, reason %q: %s", o.Gateway, o.Code, o.Reason, o.Message)
