@@ -79,6 +79,7 @@ func TestAConfinedKeyChangesNothingElse(t *testing.T) {
 			errorOf(s.PutDocuments(s.ctx(), moved)),
 			errorOf(s.WritePermissions(s.ctx(), copied)),
 			errorOf(s.WritePermissions(s.ctx(), &pb.WritePermissionsRequest{Source: "hr", SourceNote: []byte("x")})),
+			errorOf(s.WritePermissions(s.ctx(), &pb.WritePermissionsRequest{Source: "hr", SourceNote: []byte("x"), Lift: true})),
 			errorOf(s.RetractDocuments(s.ctx(), retractions("contract"))),
 			errorOf(s.SetExpiry(s.ctx(), &pb.SetExpiryRequest{DocumentIds: []string{"contract"}, ExpiresAt: timestamppb.Now()})),
 			errorOf(s.tryHold("contract", "a case")),
@@ -173,6 +174,10 @@ func TestAConfinedKeyImportsItsOwnFolder(t *testing.T) {
 		require.NotNil(t, admin.get("bo", "marine/ships/new/1.txt"))
 		require.Nil(t, admin.get("lee", "marine/ships/new/1.txt"))
 		require.Nil(t, admin.get("bo", "marine/ships/old/2.txt"))
+
+		lifted, err := commandWith(t, c, key, "lift", "doc:marine/ships/new/1.txt").CombinedOutput()
+		require.NoError(t, err, string(lifted))
+		require.Contains(t, string(lifted), "Lifted: 1.")
 
 		write("stray.jsonl", `{"id": "contract", "chunks": [{"text": "other terms"}]}`+"\n")
 		out, err = run("--source=marine stray.jsonl")

@@ -76,7 +76,7 @@ func TestEveryFieldIsSavedOrDerived(t *testing.T) {
 	}
 	expect(others, "retractions", "applying hold loss scratch")
 	expect(fieldsOf[table[rule]](), "shards seed", "bits setsOf scratch loaded checkpoints")
-	expect(fieldsOf[shard[rule]](), "entries names sets references inUse", "slots free changes mu warmth")
+	expect(fieldsOf[shard[rule]](), "entries names sets references inUse", "slots free changes mu lull warmth")
 	expect(fieldsOf[entry[rule]](), "row name", "")
 	expect(fieldsOf[sets](), "arena wide", "garbage")
 	expect(fieldsOf[access.Subjects](), "Members", "Positions")

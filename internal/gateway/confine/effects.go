@@ -76,9 +76,12 @@ func (e *effects) documents(ids ...string) {
 }
 
 func (e *effects) permissions(req *picketv1.WritePermissionsRequest) {
-	e.sources, e.mayBeNew, e.filed, e.parents = []string{req.Source}, true, map[string]bool{}, map[string]string{}
+	e.mayBeNew, e.filed, e.parents = true, map[string]bool{}, map[string]string{}
+	// A lift only names the sources whose changes were held back.
+	if !req.Lift || len(req.SourceNote) > 0 || req.ExportId != "" {
+		e.sources = append(e.sources, req.Source)
+	}
 	for _, change := range req.Changes {
-		// A lift only names the source whose change was held back.
 		if !req.Lift && change.GetSource() != keys.ByHand && change.GetSource() != keys.FolderSource {
 			e.sources = append(e.sources, change.GetSource())
 		}
