@@ -55,8 +55,8 @@ type Walk struct {
 	Anchor func(Frame) (*wire.Anchor, error)
 	// FreshAnchor asks the store again about a chain, which may have begun or ended since the anchors were read.
 	FreshAnchor func(*Chain) (*wire.Anchor, error)
-	Entry    func(Frame) error
-	Flaw     func(Flaw)
+	Entry       func(Frame) error
+	Flaw        func(Flaw)
 	// Uncertain, if set, hears of the window after each crash. That had no response, unless the gateway's disk also
 	// went back by less than its anchor and its copy lagged, which nothing can show.
 	Uncertain func(message string)
