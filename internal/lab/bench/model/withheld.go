@@ -14,7 +14,8 @@ import (
 const TitleDelay = 30 * time.Second
 
 // mayLackTitle reports whether a document's title may be withheld at a snapshot. A retraction withholds it until it
-// has been checked, and for good if it repeats the retracted chunk. Only the second put in a row lifts that.
+// has been checked, and for good if it repeats the retracted chunk, or a sentence of a version that is retracted whole.
+// Only the second put in a row lifts that.
 func (v *view) mayLackTitle(d *document) bool {
 	puts := 0
 	for _, version := range slices.Backward(d.versions) {
@@ -25,6 +26,8 @@ func (v *view) mayLackTitle(d *document) bool {
 		case v.at.Time < version.RetractedAt+TitleDelay.Microseconds():
 			return true
 		case puts < 2 && version.WithoutLast && v.repeatsLastChunk(d, version):
+			return true
+		case puts < 2 && version.Retracted && v.hasSentenceOfVersion(d, version):
 			return true
 		case puts < 2:
 			puts = 0
@@ -38,16 +41,33 @@ func (v *view) repeatsLastChunk(d *document, version Version) bool {
 	return repeats(d.Title(), chunks[len(chunks)-1].GetText())
 }
 
-// repeats reports whether a title has a sentence of a text, is wholly in it, or shares 20 letters or digits in a row
-// with it. A sentence of under 12 doesn't count.
-func repeats(title, text string) bool {
+func (v *view) hasSentenceOfVersion(d *document, version Version) bool {
+	for _, chunk := range v.World.Document(&d.Doc, version.Edition, version.Expires).GetChunks() {
+		if hasSentenceOf(d.Title(), chunk.GetText()) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasSentenceOf reports whether a title has a sentence of a text. One of under 12 letters and digits doesn't count.
+func hasSentenceOf(title, text string) bool {
 	title = lettersOf(title)
 	for sentence := range strings.SplitSeq(text, ". ") {
 		if letters := lettersOf(sentence); len(letters) >= 12 && strings.Contains(title, letters) {
 			return true
 		}
 	}
-	text = lettersOf(text)
+	return false
+}
+
+// repeats reports whether a title has a sentence of a text, is wholly in it, or shares 20 letters or digits in a row
+// with it.
+func repeats(title, text string) bool {
+	if hasSentenceOf(title, text) {
+		return true
+	}
+	title, text = lettersOf(title), lettersOf(text)
 	size := min(len(title), 20)
 	for start := 0; start+size <= len(title); start++ {
 		if strings.Contains(text, title[start:start+size]) {
