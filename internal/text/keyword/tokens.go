@@ -1,6 +1,7 @@
 package keyword
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -115,10 +116,15 @@ func cutOperator(text string, touchesPhrase bool) (first token, rest string, ok 
 	return token{kind: fieldToken, text: name}, rest, isEnclosed(rest) || unicode.In(firstRune(rest), unicode.L, unicode.N) && !isLabelOf(name, rest)
 }
 
+// hostOrStandard matches a host with its port, or a standard with its year, such as iso9001:2015.
+var hostOrStandard = regexp.MustCompile(`^((localhost|[^:]+\.[^:]+\.[^:]+):\d{2,5}\b|[^:]+\.[^:]+:\d{2,5}/|[^:]*\d{4}:(19|20)\d\d$)`)
+
 // isLabelOf reports whether a name and a colon only say what the text after them is, as in Ref:CLM-2026-004417.
 func isLabelOf(name, text string) bool {
 	return slices.Contains(notFields, strings.ToLower(name)) ||
-		unicode.IsUpper(firstRune(name)) && strings.ContainsFunc(text, unicode.IsDigit) ||
+		unicode.IsUpper(firstRune(name)) && (strings.ContainsFunc(text, unicode.IsDigit) || stopWords[text] != 0) ||
+		strings.ContainsFunc(name, words.IsSpaceless) || // no space follows a colon in such a script
+		hostOrStandard.MatchString(name+":"+text) ||
 		len(name) <= 4 && strings.Contains(text, ":") && strings.Trim(name, "0123456789abcdefABCDEF") == "" // an address in hex
 }
 
