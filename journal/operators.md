@@ -32,7 +32,7 @@ withheld after their revision. A plain query tells them only of those that it me
 ## A bound on the cost
 
 I first bounded only the chunks read. Then I timed common phrases, whose wordings are read for a sixth of the rows each, and 32 of them would have taken seconds. Both now share one budget. It counts only rows that the user may see,
-or else a query tuned to just under it would ask about hidden ones. Near the limit, the order of rows can still decide a refusal, and a stale shard counts what was just revoked.
+or else a query tuned to just under it would ask about hidden ones. Near the limit, the order of rows can still decide a refusal. A stale shard [has its count rechecked](limits-that-tell-nothing.md).
 
 One shard of the typed workload with 3M rows, on an otherwise idle EPYC. The range of three runs of `BenchmarkCostliestOperators`, for an auditor:
 

@@ -26,7 +26,7 @@ A prefix has no samples, since that would need tiers of a list that isn't stored
 ## Erasing
 
 The list is plain text, so it can't wait an hour as hashes do. To look up every word at each erasure would read the whole file. Each word instead names one row that has it, and is looked at only when that row goes.
-The next row is recognised by a code of two bytes, so a rare form of a common stem may find a false one and stay.
+The next row was at first recognised by a code of two bytes alone, so a rare form of a common stem could find a false one and stay on the disk for good. Its text is now read too.
 
 ## What it costs
 

@@ -40,5 +40,4 @@ The cost is time, which was never disguised.
 **A leak that I had not been looking for.** A shard was told of a closed folder once a search had met a hidden chunk in it. It then also skipped a document that had just been moved out of that folder. So that document
 was found unless the guessed word matched. Searches by words now name only documents for their first two seconds. Without folders at all, one who had lost a large folder would wait 30 s for each search of a cut-off shard.
 
-**What remains.** A sort is `partial` if over 40,000 documents of one shard have a newly withheld value that goes first, and a newly withheld text counts towards the 10,000 that a shard will sort.
-A count is refused if the documents whose newly withheld values meet its filter have over 64 MiB to open.
+The limits of 10,000 texts, 64 MiB and 40,000 documents still counted withheld values after this. [They were mended next](limits-that-tell-nothing.md).

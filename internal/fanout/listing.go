@@ -156,12 +156,9 @@ func parseListing(resp []byte, req *wire.ListingRequest) *wire.Listing {
 		return nil
 	}
 	n, distinct := len(e.Contents), len(e.DistinctValues)/wire.DistinctValueWords
-	areEnds := func(ends []uint32, size int) bool {
-		return len(ends) == n && slices.IsSorted(ends) && (n == 0 || int(ends[n-1]) <= size)
-	}
-	sound := n <= maxListed && len(e.Chunks) == n && len(e.Flags) == n && areEnds(e.NameEnds, len(e.Names)) &&
+	sound := n <= maxListed && len(e.Chunks) == n && len(e.Flags) == n && areEnds(e.NameEnds, n, len(e.Names)) &&
 		(n > 0 || !e.More && !e.TooManyTexts) && (req.Order == nil || len(e.SortKeys) == n) &&
-		(areEnds(e.ValueEnds, len(e.Values)) || len(e.ValueEnds) == 0 && (e.More || len(req.Facets) == 0)) &&
+		(areEnds(e.ValueEnds, n, len(e.Values)) || len(e.ValueEnds) == 0 && (e.More || len(req.Facets) == 0)) &&
 		!slices.ContainsFunc(e.Values, func(place uint32) bool { return int(place) >= distinct })
 	for i := range distinct {
 		sound = sound && e.DistinctValues[i*wire.DistinctValueWords] < uint64(len(req.Facets))
@@ -170,6 +167,11 @@ func parseListing(resp []byte, req *wire.ListingRequest) *wire.Listing {
 		return nil
 	}
 	return e
+}
+
+// areEnds reports whether some offsets can be the ends of n parts of something of a size.
+func areEnds(ends []uint32, n, size int) bool {
+	return len(ends) == n && slices.IsSorted(ends) && (n == 0 || int(ends[n-1]) <= size)
 }
 
 // take replaces a list, and numbers its values as the other lists do.
@@ -212,6 +214,11 @@ func (d *Listed) Values() []uint32 {
 // SortKey returns the place that the shard gives the document, in a listing that has an order.
 func (d *Listed) SortKey() metadata.SortKey { return d.list.encoded.SortKeys[d.at] }
 
+// IsPlacedByValue reports whether it has that place by some value of its metadata.
+func (d *Listed) IsPlacedByValue() bool {
+	return int(d.at) < len(d.list.encoded.SortKeys) && len(d.SortKey()) > 0
+}
+
 // Reflects returns the revision of the version store that the document's shard had taken in.
 func (d *Listed) Reflects() uint64 { return d.list.source.progress.GetVersions() }
 
@@ -248,13 +255,17 @@ func (d *Listed) CloseFolder(id []byte) bool { return d.list.source.mistakes().a
 // MatchWithout sets the document aside, and has Relist ask whether it matches without some chunks, and without what
 // a label withholds, unless that is nil.
 func (d *Listed) MatchWithout(chunks []uint32, label *wire.WithheldLabel) {
-	list := d.list
+	d.list.source.mistakes().addParts(d.ID, chunks, label)
+	d.dropped = true
+	d.list.Repeat()
+}
+
+// addParts notes that some chunks of a content are retracted, and what is withheld of its label, unless that is nil.
+func (s *skip) addParts(id uint64, chunks []uint32, label *wire.WithheldLabel) {
 	for _, chunk := range chunks {
-		list.source.mistakes().addChunk(d.ID, chunk)
+		s.addChunk(id, chunk)
 	}
 	if label != nil {
-		list.source.mistakes().addWithheld(label)
+		s.addWithheld(label)
 	}
-	d.dropped = true
-	list.Repeat()
 }

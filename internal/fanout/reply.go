@@ -21,7 +21,7 @@ const (
 
 	fieldSamples, fieldPilotQuery, fieldReadsDisk = 22, 50, 51
 
-	fieldTooCostly, fieldOutdatedPostings = 80, 81
+	fieldTooCostly, fieldOutdatedPostings, fieldCharged = 80, 81, 82
 )
 
 var errMalformed = errors.New("the replica's reply is malformed")
@@ -43,6 +43,7 @@ type reply struct {
 	copies int
 	// These are as in the message.
 	tooCostly, outdatedPostings bool
+	charged                     []byte
 
 	decoded []*Candidate
 	unread  fields
@@ -62,6 +63,8 @@ func parseReply(encoded, knownCovers []byte) (r reply, err error) {
 			r.readsDisk = f.value != 0
 		case fieldTooCostly:
 			r.tooCostly = f.value != 0
+		case fieldCharged:
+			r.charged = f.bytes
 		case fieldOutdatedPostings:
 			r.outdatedPostings = f.value != 0
 		case fieldPilotQuery:

@@ -38,6 +38,7 @@ type findings struct {
 	withText []shard.Hit
 	samples  *wire.Samples
 	listing  *wire.Listing
+	charged  *wire.Listing
 	// ceiling is set if a pilot has left its search unfinished.
 	ceiling float32
 	// pilotQuery is set if the hits answer the pilot of a request for samples.
@@ -102,7 +103,7 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 		reply(nil, refusal.Unavailable(refusal.CatchingUp, "%s is catching up", w.Node.Name))
 		return
 	}
-	f.copies, f.tooCostly = req.Copies, shard.GaveUp(keywords) // which the search may have set
+	f.copies, f.tooCostly, f.charged = req.Copies, shard.GaveUp(keywords), keywords.GetCharged() // which the search may have set
 	w.answer(f, reply)
 }
 
@@ -136,7 +137,7 @@ func (w *worker) encode(f *findings) ([]byte, error) {
 		}
 	}
 	resp.Copies, resp.Ceiling, resp.ReadsDisk = f.copies, f.ceiling, w.cache.missed.Load()
-	resp.Listing, resp.TooCostly, resp.OutdatedPostings = f.listing, f.tooCostly, f.outdatedPostings
+	resp.Listing, resp.TooCostly, resp.Charged, resp.OutdatedPostings = f.listing, f.tooCostly, f.charged, f.outdatedPostings
 	size := resp.SizeVT()
 	if cap(w.reply) < size {
 		w.reply = make([]byte, 2*size)

@@ -50,6 +50,10 @@ type Run = nearest.Run
 
 // An Index is safe for concurrent use. One that has a file must be searched and counted within a segfile.Guard.
 type Index struct {
+	// RowMayHave reads a row's text, for an erasure or a merge that looks for another row with a word. Without it, a word
+	// may stay for the sake of some other with its code. It belongs to whoever erases or merges the index.
+	RowMayHave func(row uint32, w *keyword.Word) bool
+
 	body []byte
 	// directory has the offset in the body of each bucket's first entry, then that of the end, and last the number of
 	// terms.

@@ -90,8 +90,7 @@ func (v *Sieve) dropOtherForms(p *prefixList, group uint32, rows uint64) {
 	for rest := p.onlyUncovered(group, rows); rest != 0; rest &= rest - 1 {
 		row := group*groupRows + uint32(bits.TrailingZeros64(rest))
 		v.effort.Spend(wordingEffort + 4*len(p.uncovered))
-		v.NoteWording(row)
-		if !readWording(v.index, row, func(wording keyword.Wording) bool {
+		if readWording(v.index, row, func(wording keyword.Wording) bool {
 			for i := range p.uncovered {
 				if w := &p.uncovered[i]; w.at(row) != 0 && p.of.MayHaveWord(wording, &w.Word) {
 					return true
@@ -99,6 +98,8 @@ func (v *Sieve) dropOtherForms(p *prefixList, group uint32, rows uint64) {
 			}
 			return false
 		}) {
+			v.NoteWording(row)
+		} else {
 			lacking |= rest & -rest
 		}
 	}

@@ -49,7 +49,9 @@ type Facts struct {
 	Hopeful bool
 	// Proves is asked otherwise whether a row that has been offered surely has a phrase.
 	Proves func(phrase *keyword.Condition, row uint32) bool
-	// NoteWording is told of each row whose wording is read.
+	// HasExcluded is asked whether a row surely has a phrase that would rule it out, once its wording has that.
+	HasExcluded func(v *Sieve, phrase *keyword.Condition, row uint32) bool
+	// NoteWording is told of each row whose wording is read, unless only some other row's word led to it.
 	NoteWording func(row uint32)
 }
 
@@ -125,6 +127,9 @@ func (v *Sieve) keepPossibleInBatch() {
 			v.dropOtherForms(&v.prefixes[i], group, masks[j])
 		}
 	}
+	if v.hasPrefixes() { // a row that only another's word has brought here must go before any wording is noted
+		v.keep(v.root, masks, standard{byPostings: true})
+	}
 	v.keep(v.root, masks, standard{})
 	v.masks = masks
 }
@@ -163,6 +168,8 @@ type standard struct {
 	surely bool
 	// negated says that meeting it counts against a row.
 	negated bool
+	// byPostings says that no wording may be read.
+	byPostings bool
 }
 
 func isEmpty(masks []uint64) bool {
@@ -198,7 +205,7 @@ func (v *Sieve) keep(c *keyword.Condition, masks []uint64, by standard) {
 		v.dropAny(c.Operands, failing, by)
 		remove(masks, failing)
 	case keyword.NoneOf:
-		v.dropAny(c.Operands, masks, standard{!by.surely, !by.negated})
+		v.dropAny(c.Operands, masks, standard{!by.surely, !by.negated, by.byPostings})
 	default:
 		if by.surely && len(v.Doubted) > 0 {
 			remove(masks, v.keepWithin(v.push(masks), v.Doubted))
@@ -219,6 +226,12 @@ func (v *Sieve) dropAny(conditions []*keyword.Condition, masks []uint64, by stan
 }
 
 func (v *Sieve) keepLeaf(c *keyword.Condition, masks []uint64, by standard) {
+	if by.byPostings && (c.Test == keyword.HasPhrase || c.InTitle && by.surely) {
+		if by.surely {
+			clear(masks)
+		}
+		return
+	}
 	switch c.Test {
 	case keyword.HasTerm:
 		if v.keepListed(masks, c.Term, c.InTitle); c.InTitle && by.surely {
@@ -240,7 +253,6 @@ func (v *Sieve) keepLeaf(c *keyword.Condition, masks []uint64, by standard) {
 	}
 }
 
-// keepPhrase lets a wording exclude a row if its evidence is compelling. To read them all would have no bound.
 func (v *Sieve) keepPhrase(c *keyword.Condition, masks []uint64, by standard) {
 	if len(masks) > 1 {
 		v.masks = masks
@@ -254,30 +266,44 @@ func (v *Sieve) keepPhrase(c *keyword.Condition, masks []uint64, by standard) {
 		v.keepByWording(c, masks, keyword.Unknown)
 	case by.negated:
 		v.keepByWording(c, masks, keyword.Compelling)
+		v.keepRows(masks, func(row uint32) bool { return v.effort.stopped || v.HasExcluded(v, c, row) })
 	case v.Hopeful:
 		v.keepByWording(c, masks, keyword.Likely)
 	default:
-		for i, group := range v.groups {
-			for rest := masks[i]; rest != 0; rest &= rest - 1 {
-				if !v.Proves(c, group*groupRows+uint32(bits.TrailingZeros64(rest))) {
-					masks[i] &^= rest & -rest
-				}
+		v.keepRows(masks, func(row uint32) bool { return v.Proves(c, row) })
+	}
+}
+
+func (v *Sieve) keepRows(masks []uint64, keeps func(row uint32) bool) {
+	for i, group := range v.groups {
+		for rest := masks[i]; rest != 0; rest &= rest - 1 {
+			if !keeps(group*groupRows + uint32(bits.TrailingZeros64(rest))) {
+				masks[i] &^= rest & -rest
 			}
 		}
 	}
 }
 
+// Enter readies a proof for the sieve's index, and reports whether it applies there.
+func (v *Sieve) Enter(p *keyword.Proof) bool { return p.Enter(v.index.FormsOf) }
+
+// ProvesPhrase applies the proof of one of the condition's phrases to a row of the batch.
+func (v *Sieve) ProvesPhrase(p *keyword.Proof, row uint32) bool {
+	v.effort.Spend(wordingEffort)
+	return readWording(v.index, row, func(w keyword.Wording) bool {
+		return p.Proves(w, func(term keyword.Term) keyword.Posting {
+			l := v.lists[term]
+			return l.at(row)
+		})
+	})
+}
+
 func (v *Sieve) keepByWording(c *keyword.Condition, masks []uint64, least keyword.Evidence) {
-	for i, group := range v.groups {
-		for rest := masks[i]; rest != 0; rest &= rest - 1 {
-			row := group*groupRows + uint32(bits.TrailingZeros64(rest))
-			v.effort.Spend(wordingEffort)
-			v.NoteWording(row)
-			if readWording(v.index, row, c.Evidence) < least {
-				masks[i] &^= rest & -rest
-			}
-		}
-	}
+	v.keepRows(masks, func(row uint32) bool {
+		v.effort.Spend(wordingEffort)
+		v.NoteWording(row)
+		return readWording(v.index, row, c.Evidence) >= least
+	})
 }
 
 // inLabel makes a sum of 1 of each posting that has the title or the metadata.

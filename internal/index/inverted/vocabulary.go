@@ -58,7 +58,7 @@ func (x *Index) findRowWith(w *keyword.Word, wanted func(row uint32) bool) (row 
 		postings = l.appendRun(postings[:0], r)
 		verifier.verifyRun(r)
 		for _, p := range postings {
-			if wanted(p.row()) && readWording(x, p.row(), w.MayBeIn) {
+			if wanted(p.row()) && readWording(x, p.row(), w.MayBeIn) && (x.RowMayHave == nil || x.RowMayHave(p.row(), w)) {
 				return p.row(), true
 			}
 		}

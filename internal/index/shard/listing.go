@@ -61,7 +61,7 @@ func (s *Shard) List(req *wire.ShardSearchRequest, turn Turn, read ReadValues) *
 	} else {
 		describeValues(out, documents, req.Listing.Facets)
 	}
-	l.describe(out, documents)
+	describeDocuments(out, documents)
 	q.finish()
 	return out
 }
@@ -129,7 +129,7 @@ func (l *lister) isVisible(d *listed) bool {
 	return false
 }
 
-func (l *lister) describe(out *wire.Listing, documents []listed) {
+func describeDocuments(out *wire.Listing, documents []listed) {
 	n := len(documents)
 	out.NameEnds, out.Contents, out.Chunks, out.Flags = make([]uint32, n), make([]uint64, n), make([]uint32, n), make([]byte, n)
 	var names strings.Builder

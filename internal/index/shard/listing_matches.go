@@ -107,7 +107,7 @@ func (m *matcher) readDoubts() {
 func (m *matcher) read(row uint32) bool {
 	_, matches := m.scoreText(row)
 	if !matches && m.scorer.Condition != nil {
-		m.addReading(chunkReading)
+		m.addReading(row, chunkReading)
 	}
 	return matches
 }

@@ -170,7 +170,7 @@ func (s *Shard) mergeParts(
 		return err
 	})
 	if err = tasks.Wait(); err == nil {
-		merged.sections = sections
+		merged.setSections(sections)
 		return merged, name, nil
 	}
 	for _, made := range sections {

@@ -238,3 +238,55 @@ func TestASearchThatWouldReadEveryChunkGivesUp(t *testing.T) {
 		require.Less(t, int(q.Keywords.Reading), mostReading+chunkReading)
 	}
 }
+
+func withTexts(id string, texts ...string) *picketv1.Document {
+	d := &picketv1.Document{Id: id}
+	for _, text := range texts {
+		d.Chunks = append(d.Chunks, &picketv1.Chunk{Text: text})
+	}
+	return d
+}
+
+// "relations" and "relatedly" have the same stem, and the same code in a wording.
+func TestAnExcludedPhraseSparesAFormWithTheSameCode(t *testing.T) {
+	w := newTwin(t, 1, finalized(defaultTuning))
+	titled := func(id, title string) *picketv1.Document {
+		d := withTexts(id, "memo", "memo")
+		d.Title = title
+		return d
+	}
+	w.putWritten(withTexts("a", "public relations", "public relatedly", "public relations"), titled("b", "Staff relations"), titled("c", "Staff relatedly"))
+	require.Equal(t, 1, w.countMatches(`public -"public relations"`))
+	require.Equal(t, 2, w.countMatches(`public -"public relatedly"`))
+	require.Equal(t, 2, w.countMatches(`memo -title:"staff relations"`))
+}
+
+func TestAnErasedWordDoesNotStayForAnotherWithItsCode(t *testing.T) {
+	w := newTwin(t, 1, finalized(small))
+	w.putWritten(withTexts("a", "relatedly"), withTexts("b", "relations"), withTexts("c", "relatedly"))
+	w.putForms(200)
+	w.awaitMerges()
+	w.update(Update{"a", nil})
+	w.purge()
+	require.True(t, w.isInPostings("relatedly"))
+	require.Equal(t, 1, w.countMatches("relatedl*"))
+	w.update(Update{"c", nil})
+	w.purge()
+	require.False(t, w.isInPostings("relatedly"))
+}
+
+func TestAHiddenWordAddsNothingToTheCostOfAPrefix(t *testing.T) {
+	cost := func(hidden, text string) uint32 {
+		w := newTwin(t, 1, finalized(defaultTuning))
+		w.putWritten(withTexts("a", slices.Repeat([]string{"the insurer of the roof"}, 100)...), withTexts("hidden", hidden))
+		w.set("doc:hidden", keys.Viewer, "user:ana", false)
+		w.flush()
+		q, _ := w.withOperators(text, 10)
+		q.Vector = nil
+		require.Empty(t, w.shard.Search(q.ShardSearchRequest))
+		return q.Keywords.Reading
+	}
+	for _, text := range []string{"insura*", `-"of the" AND insura*`} {
+		require.Equal(t, cost("hail", text), cost("insurance", text), text)
+	}
+}

@@ -111,6 +111,10 @@ type searcher struct {
 	skipped  sets.HashSet
 	withheld wire.WithheldLabels // nil for nearly all searches
 
+	// These are for a query with operators. A document may have been charged for more than once.
+	charged  []chargedDocument
+	excluded phraseProofs
+
 	// What the search wants of that. Conditions and their numbers belong to the part.
 	where      metadata.Where
 	conditions []condition
@@ -133,7 +137,7 @@ type searcher struct {
 }
 
 func newSearcher(s *Shard) *searcher {
-	q := &searcher{shard: s, turn: onlyTurn{}}
+	q := &searcher{shard: s, turn: onlyTurn{}, excluded: phraseProofs{}}
 	q.filter = nearest.Filter{Allow: q.allows, Prepare: q.prepare, Yield: q.goOn}
 	q.engine = s.engine.NewSearcher(q)
 	return q
@@ -174,6 +178,8 @@ func (q *searcher) start(v *view, req *wire.ShardSearchRequest) {
 func (q *searcher) finish() {
 	q.view, q.req, q.part, q.filter.Runs, q.tooHigh = nil, nil, nil, nil, nil
 	clear(q.lists[:cap(q.lists)])
+	clear(q.excluded)
+	q.charged = nil
 	clear(q.conditions[:cap(q.conditions)])
 	q.exclusions, q.withheld = nil, nil
 	q.full, q.window, q.turn, q.abandoned = nil, window{}, onlyTurn{}, false

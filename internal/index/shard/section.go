@@ -70,7 +70,7 @@ func (seg *segment) addSections(obtain func(kind sectionKind) (section, error)) 
 			seg.close()
 			return err
 		}
-		seg.sections = append(seg.sections, made)
+		seg.setSections(append(seg.sections, made))
 	}
 	return nil
 }
@@ -116,4 +116,13 @@ func (builders sectionBuilders) finish() (sections []section) {
 		sections = append(sections, b.Finish())
 	}
 	return sections
+}
+
+func (seg *segment) setSections(sections []section) {
+	seg.sections = sections
+	for _, s := range sections {
+		if w, ok := s.(*words); ok {
+			w.segment = seg
+		}
+	}
 }

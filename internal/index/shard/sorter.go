@@ -37,6 +37,8 @@ type sorter struct {
 	// texts is nil while only numbers and dates are wanted. readFor has the document that each was read for.
 	texts   map[metadata.Value]metadata.SortKey
 	readFor []listed
+	// termsLeft has what termsOf has had to read for, by content id.
+	termsLeft map[uint64][]uint32
 
 	scratch        metadata.SortKey
 	staged, shared sets.RunSet
@@ -44,7 +46,7 @@ type sorter struct {
 
 func newSorter(l *lister, limit int, read ReadValues) *sorter {
 	order := metadata.Order{Key: l.req.Listing.Order.Key, Descending: l.req.Listing.Order.Descending}
-	return &sorter{lister: l, order: order, limit: limit, read: read, places: map[uint64]int{}}
+	return &sorter{lister: l, order: order, limit: limit, read: read, places: map[uint64]int{}, termsLeft: map[uint64][]uint32{}}
 }
 
 // first returns the documents of the list, and describes their order.
@@ -188,13 +190,38 @@ func (d *listed) isBetterRow(than *listed) bool {
 	return d.points > than.points || d.points == than.points && d.row < than.row
 }
 
+// termsOf returns the numbers of a document's values. Those of the order's key are without any that the request says are withheld.
+// Values that are only unchecked stay, since the gateway may yet clear them.
+func (s *sorter) termsOf(slot uint32) []uint32 {
+	terms := s.part.TermsOf(slot)
+	if s.withheld == nil {
+		return terms
+	}
+	told := s.withheld[s.part.ID(slot)]
+	if told == nil || told.AllValues {
+		return terms
+	}
+	if known, ok := s.termsLeft[told.Content]; ok {
+		return known
+	}
+	s.effort.Spend(readingEffort)
+	if left, ok := s.valuesLeft(slot, told, s.order.Key); ok {
+		terms = slices.DeleteFunc(slices.Clone(terms), func(number uint32) bool {
+			v := s.part.Dictionary.Values[number]
+			return v != metadata.Unchecked && !slices.Contains(left, v)
+		})
+	}
+	s.termsLeft[told.Content] = terms
+	return terms
+}
+
 // orderedKey returns a document's key if that takes no reading, and otherwise nil. It is valid until the next call.
 func (s *sorter) orderedKey(slot uint32) (key metadata.SortKey, hasText bool) {
 	if s.numbers.Start == s.numbers.End {
 		return nil, false
 	}
 	var first *metadata.Value
-	for _, number := range s.part.TermsOf(slot) {
+	for _, number := range s.termsOf(slot) {
 		if !isAmong(number, s.numbers) {
 			continue
 		}
@@ -217,7 +244,7 @@ func (s *sorter) orderedKey(slot uint32) (key metadata.SortKey, hasText bool) {
 // textKey returns the key of a document whose values are all text. Each different text is read once.
 func (s *sorter) textKey(d listed) (first metadata.SortKey) {
 	var stored map[metadata.Value]string
-	for _, number := range s.part.TermsOf(d.slot) {
+	for _, number := range s.termsOf(d.slot) {
 		if !isAmong(number, s.numbers) || s.done {
 			continue
 		}
@@ -231,8 +258,9 @@ func (s *sorter) textKey(d listed) (first metadata.SortKey) {
 			if !ok {
 				return metadata.UnknownKey
 			}
-			key = metadata.SortKeyOf(text)
-			s.texts[v], s.readFor = key, append(s.readFor, d)
+			if key = metadata.SortKeyOf(text); s.toldWithheld(d.row) == nil { // or else it may have passed a filter by a withheld value
+				s.texts[v], s.readFor = key, append(s.readFor, d)
+			}
 			s.done = s.done || len(s.readFor) > metadata.MaxSortedTexts
 		}
 		if s.order.Compare(key, first) < 0 {

@@ -168,7 +168,7 @@ func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (taken int, u
 		return taken, unreadable
 	}
 	seg := newSegment(catalog.Finish(), built)
-	seg.sections = sections.finish()
+	seg.setSections(sections.finish())
 	s.inflow.add(seg.Rows())
 	s.adopt(seg)
 	for i, a := range added {

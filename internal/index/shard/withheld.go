@@ -9,6 +9,7 @@ import (
 	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/keyword"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // A shard that is behind may have postings of a title or a value that has since been withheld. A gateway that knows of such
@@ -41,17 +42,19 @@ func (q *searcher) rowsToldWithheld() []sets.Run {
 func (q *searcher) readRow(row uint32, use func(*keyword.Reader)) (bytes int) {
 	key, chunk := q.part.ChunkAt(row)
 	q.shard.source.Prefetch([]Hit{{Key: key, Chunk: chunk}}, q.turn)
-	title, text, ok := q.shard.textOf(q.part.segment, row)
-	values, lists, hasValues := q.shard.source.Metadata(key, chunk)
+	return q.shard.readRow(q.part.segment, row, q.toldWithheld(row), use)
+}
+
+// readRow is the searcher's, for any segment. told may be nil.
+func (s *Shard) readRow(seg *segment, row uint32, told *wire.WithheldLabel, use func(*keyword.Reader)) (bytes int) {
+	title, text, ok := s.textOf(seg, row)
+	values, lists, hasValues := s.source.Metadata(seg.ChunkAt(row))
 	if !ok || !hasValues {
 		return 0
 	}
-	values, lists = indexedValues(q.part.Catalog, q.part.SlotOf(row), values, lists)
-	if told := q.toldWithheld(row); told != nil {
-		withheld := markset.Values{Exact: string(told.ExactValues), Phrases: told.Phrases, All: told.AllValues}
-		if values, lists = withheld.OutOf(values), withheld.OutOfLists(lists); told.Title {
-			title, values = "", content.MetadataWithout(title, values)
-		}
+	values, lists = indexedValues(seg.Catalog, seg.SlotOf(row), values, lists)
+	if told != nil {
+		title, values, lists = withoutLabel(told, title, values, lists)
 	}
 	r := keyword.NewReader()
 	defer r.Close()
@@ -59,6 +62,33 @@ func (q *searcher) readRow(row uint32, use func(*keyword.Reader)) (bytes int) {
 	r.WithValues(r.ReadValues(values, lists))
 	use(r)
 	return len(text)
+}
+
+func withoutLabel(told *wire.WithheldLabel, title string, values map[string]string, lists metadata.Lists) (string, map[string]string, metadata.Lists) {
+	withheld := markset.Values{Exact: string(told.ExactValues), Phrases: told.Phrases, All: told.AllValues}
+	if values, lists = withheld.OutOf(values), withheld.OutOfLists(lists); told.Title {
+		title, values = "", content.MetadataWithout(title, values)
+	}
+	return title, values, lists
+}
+
+// valuesLeft returns a document's values for a key, without those that a label withholds. It reports false if it can't read them.
+func (q *searcher) valuesLeft(slot uint32, told *wire.WithheldLabel, key string) (left []metadata.Value, ok bool) {
+	for rows := q.part.RowsOf(slot); rows.Start < rows.End; rows.Start++ {
+		if !q.allows(rows.Start) {
+			continue
+		}
+		of, chunk := q.part.ChunkAt(rows.Start)
+		q.shard.source.Prefetch([]Hit{{Key: of, Chunk: chunk}}, q.turn)
+		title, _, hasText := q.shard.textOf(q.part.segment, rows.Start)
+		values, lists, hasValues := q.shard.source.Metadata(of, chunk)
+		_, values, lists = withoutLabel(told, title, values, lists)
+		for _, text := range metadata.ValuesOf(key, values, lists) {
+			left = append(left, metadata.ValueOf([]byte(text)))
+		}
+		return left, hasText && hasValues
+	}
+	return nil, false
 }
 
 // scoreText scores a row of the current part from its text. One that can't be read doesn't match.

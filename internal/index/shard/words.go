@@ -32,8 +32,9 @@ var wordsKind = sectionKind{suffix: wordsSuffix, start: startWords, merge: merge
 
 // words is the section that keyword search reads: a segment's postings.
 type words struct {
-	shard *Shard
-	index atomic.Pointer[inverted.Index]
+	shard   *Shard
+	segment *segment
+	index   atomic.Pointer[inverted.Index]
 	// lacking says that the index is an empty one, in place of the real one (words_mend.go).
 	lacking atomic.Bool
 	// damaged says that the scrub has found the index damaged, and nobody has dropped it yet.
@@ -261,7 +262,7 @@ func mergeWords(
 		if err := s.checkWords(ctx, seg); err != nil || seg.words().lacking.Load() {
 			return w, err
 		}
-		inputs[i] = seg.words().index.Load()
+		inputs[i] = seg.words().withText()
 		size += inputs[i].Size()
 	}
 	var pace pace.Pacer
@@ -365,7 +366,7 @@ func (w *words) Save(path string) error {
 
 // saveWanted writes nothing of the unwanted rows, which a purge may have called erased already.
 func (w *words) saveWanted(path string) (*inverted.Index, error) {
-	x := w.index.Load()
+	x := w.withText()
 	if w.unwanted.Rows == nil {
 		return x.SaveAndMap(path)
 	}

@@ -8,6 +8,7 @@ import (
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/index/inverted"
 	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/text/keyword"
 )
 
 // A row's postings lie all over their file. Blanking them takes a pass over it, and writes a page for each of the
@@ -25,12 +26,23 @@ func (w *words) Erase(rows []sets.Run, path string) error {
 	if w.lacking.Load() {
 		return nil // they will be made without these rows
 	}
-	x := w.index.Load()
+	x := w.withText()
 	w.unwanted = w.unwanted.With(x, rows)
 	if path = w.fileOr(path); path == "" {
 		return nil // Save will erase them
 	}
 	return x.EraseWordings(path, rows, w.unwanted)
+}
+
+// withText returns the postings of a busy segment, ready to have rows erased or left out of a merge.
+func (w *words) withText() *inverted.Index {
+	x := w.index.Load()
+	x.RowMayHave = func(row uint32, word *keyword.Word) bool {
+		has := true
+		w.shard.readRow(w.segment, row, nil, func(r *keyword.Reader) { has = r.HasListed(word) })
+		return has
+	}
+	return x
 }
 
 // purgeWait returns how long the unwanted rows wait, from when the first of them became so.
@@ -68,7 +80,7 @@ func (w *words) purge(ctx context.Context, path string, rest func()) error {
 	if w.unwanted.Rows == nil {
 		return nil
 	}
-	if err := w.index.Load().ErasePostings(ctx, path, w.unwanted.Rows, rest); err != nil {
+	if err := w.withText().ErasePostings(ctx, path, w.unwanted.Rows, rest); err != nil {
 		return err
 	}
 	w.unwanted = inverted.Unwanted{}

@@ -748,7 +748,9 @@ type Keywords struct {
 	// The query has a prefix or a field, which postings of the last format can't answer.
 	NeedsCurrentPostings bool `protobuf:"varint,7,opt,name=needs_current_postings,json=needsCurrentPostings,proto3" json:"needs_current_postings,omitempty"`
 	// The replica counts here what the query's operators have had it read. It is never sent.
-	Reading       uint32 `protobuf:"varint,8,opt,name=reading,proto3" json:"reading,omitempty"`
+	Reading uint32 `protobuf:"varint,8,opt,name=reading,proto3" json:"reading,omitempty"`
+	// The replica puts ShardSearchResponse.charged here when it gives up. It is never sent either.
+	Charged       *Listing `protobuf:"bytes,9,opt,name=charged,proto3" json:"charged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,6 +818,13 @@ func (x *Keywords) GetReading() uint32 {
 		return x.Reading
 	}
 	return 0
+}
+
+func (x *Keywords) GetCharged() *Listing {
+	if x != nil {
+		return x.Charged
+	}
+	return nil
 }
 
 // For each of some terms, a list of the visible chunks that have it, from the lowest keyword.Lot up. It is flat, so
@@ -1190,8 +1199,10 @@ type ShardSearchResponse struct {
 	TooCostly bool `protobuf:"varint,80,opt,name=too_costly,json=tooCostly,proto3" json:"too_costly,omitempty"`
 	// Some of its postings are of the last format, so words have not matched their metadata.
 	OutdatedPostings bool `protobuf:"varint,81,opt,name=outdated_postings,json=outdatedPostings,proto3" json:"outdated_postings,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With too_costly, the documents whose chunks were counted.
+	Charged       *Listing `protobuf:"bytes,82,opt,name=charged,proto3" json:"charged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardSearchResponse) Reset() {
@@ -1299,6 +1310,13 @@ func (x *ShardSearchResponse) GetOutdatedPostings() bool {
 		return x.OutdatedPostings
 	}
 	return false
+}
+
+func (x *ShardSearchResponse) GetCharged() *Listing {
+	if x != nil {
+		return x.Charged
+	}
+	return nil
 }
 
 // Answered with Progress, once it has reached both revisions or after wait_ms.
@@ -2284,13 +2302,14 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\bfield_hi\x18\x01 \x01(\x06R\afieldHi\x12\x19\n" +
 	"\bfield_lo\x18\x02 \x01(\x06R\afieldLo\x12\x1c\n" +
 	"\tintervals\x18\x03 \x03(\x06R\tintervals\x12\x18\n" +
-	"\anegated\x18\x04 \x01(\bR\anegated\"\xc6\x01\n" +
+	"\anegated\x18\x04 \x01(\bR\anegated\"\xf6\x01\n" +
 	"\bKeywords\x12\x14\n" +
 	"\x05query\x18\x06 \x01(\fR\x05query\x12%\n" +
 	"\x0emin_similarity\x18\x03 \x01(\x02R\rminSimilarity\x12\x1b\n" +
 	"\tread_text\x18\x04 \x01(\bR\breadText\x124\n" +
 	"\x16needs_current_postings\x18\a \x01(\bR\x14needsCurrentPostings\x12\x18\n" +
-	"\areading\x18\b \x01(\rR\areadingJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x05\x10\x06\"\xbd\x01\n" +
+	"\areading\x18\b \x01(\rR\areading\x12.\n" +
+	"\acharged\x18\t \x01(\v2\x14.picket.wire.ListingR\achargedJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x05\x10\x06\"\xbd\x01\n" +
 	"\aSamples\x12\x1b\n" +
 	"\tname_ends\x18\x01 \x03(\rR\bnameEnds\x12\x1a\n" +
 	"\bcontents\x18\x02 \x03(\x06R\bcontents\x12\x16\n" +
@@ -2320,7 +2339,7 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x13permissions_history\x18\x04 \x01(\x06R\x12permissionsHistory\x12)\n" +
 	"\x10versions_history\x18\x05 \x01(\x06R\x0fversionsHistory\x12+\n" +
 	"\x11permissions_begun\x18\x06 \x01(\x04R\x10permissionsBegun\x12%\n" +
-	"\x0eversions_begun\x18\a \x01(\x04R\rversionsBegun\"\xc5\x03\n" +
+	"\x0eversions_begun\x18\a \x01(\x04R\rversionsBegun\"\xf5\x03\n" +
 	"\x13ShardSearchResponse\x126\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x16.picket.wire.CandidateR\n" +
@@ -2338,7 +2357,8 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\alisting\x18< \x01(\v2\x14.picket.wire.ListingR\alisting\x12\x1d\n" +
 	"\n" +
 	"too_costly\x18P \x01(\bR\ttooCostly\x12+\n" +
-	"\x11outdated_postings\x18Q \x01(\bR\x10outdatedPostingsJ\x04\b\x14\x10\x15\"h\n" +
+	"\x11outdated_postings\x18Q \x01(\bR\x10outdatedPostings\x12.\n" +
+	"\acharged\x18R \x01(\v2\x14.picket.wire.ListingR\achargedJ\x04\b\x14\x10\x15\"h\n" +
 	"\x0fProgressRequest\x12 \n" +
 	"\vpermissions\x18\x01 \x01(\x04R\vpermissions\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\x04R\bversions\x12\x17\n" +
@@ -2456,21 +2476,23 @@ var file_picket_wire_index_proto_depIdxs = []int32{
 	5,  // 9: picket.wire.Selection.where:type_name -> picket.wire.Clause
 	4,  // 10: picket.wire.Selection.recency:type_name -> picket.wire.Recency
 	1,  // 11: picket.wire.Selection.withheld:type_name -> picket.wire.WithheldLabel
-	9,  // 12: picket.wire.ShardSearchResponse.candidates:type_name -> picket.wire.Candidate
-	10, // 13: picket.wire.ShardSearchResponse.progress:type_name -> picket.wire.Progress
-	7,  // 14: picket.wire.ShardSearchResponse.samples:type_name -> picket.wire.Samples
-	30, // 15: picket.wire.ShardSearchResponse.listing:type_name -> picket.wire.Listing
-	8,  // 16: picket.wire.FetchRequest.refs:type_name -> picket.wire.ChunkRef
-	16, // 17: picket.wire.HoldsRequest.slots:type_name -> picket.wire.Slot
-	27, // 18: picket.wire.HoldsRequest.vouch:type_name -> picket.wire.HoldsRequest.Vouch
-	16, // 19: picket.wire.CopyRequest.slots:type_name -> picket.wire.Slot
-	16, // 20: picket.wire.ListResponse.slots:type_name -> picket.wire.Slot
-	28, // 21: picket.wire.ErasedResponse.blobs:type_name -> picket.wire.ErasedResponse.Blob
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	30, // 12: picket.wire.Keywords.charged:type_name -> picket.wire.Listing
+	9,  // 13: picket.wire.ShardSearchResponse.candidates:type_name -> picket.wire.Candidate
+	10, // 14: picket.wire.ShardSearchResponse.progress:type_name -> picket.wire.Progress
+	7,  // 15: picket.wire.ShardSearchResponse.samples:type_name -> picket.wire.Samples
+	30, // 16: picket.wire.ShardSearchResponse.listing:type_name -> picket.wire.Listing
+	30, // 17: picket.wire.ShardSearchResponse.charged:type_name -> picket.wire.Listing
+	8,  // 18: picket.wire.FetchRequest.refs:type_name -> picket.wire.ChunkRef
+	16, // 19: picket.wire.HoldsRequest.slots:type_name -> picket.wire.Slot
+	27, // 20: picket.wire.HoldsRequest.vouch:type_name -> picket.wire.HoldsRequest.Vouch
+	16, // 21: picket.wire.CopyRequest.slots:type_name -> picket.wire.Slot
+	16, // 22: picket.wire.ListResponse.slots:type_name -> picket.wire.Slot
+	28, // 23: picket.wire.ErasedResponse.blobs:type_name -> picket.wire.ErasedResponse.Blob
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_index_proto_init() }

@@ -3,6 +3,7 @@ package keyword
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -78,6 +79,11 @@ func (r *Reader) AppendWords(to []Word, isNew func(hash uint64) bool) []Word {
 		}
 	}
 	return to
+}
+
+// HasListed reports whether AppendWords would give a word.
+func (r *Reader) HasListed(w *Word) bool {
+	return slices.ContainsFunc(r.AppendWords(nil, func(uint64) bool { return true }), func(own Word) bool { return own.Compare(w) == 0 })
 }
 
 func newPrefix(folded string, ofTitle bool) *Condition {

@@ -16,6 +16,8 @@ type Proof struct {
 	phrases []Wording
 	// words are those of the phrases, but for the stop words, whose codes are exact.
 	words []provenWord
+	// inTitle says that only the title's phrases count.
+	inTitle bool
 }
 
 type provenWord struct {
@@ -56,6 +58,17 @@ func (q *Query) NewProof(r *Reader) *Proof {
 		}
 	}
 	return p
+}
+
+// ProofFrom reports whether the reader's chunk meets a condition of HasPhrase, and if so returns what NewProof does.
+func (c *Condition) ProofFrom(r *Reader) (holds bool, p *Proof) {
+	if !c.holds(r, false) {
+		return false, nil
+	}
+	if p = (&Query{phrases: []phrase{*c.phrase}}).NewProof(r); p != nil {
+		p.inTitle = c.InTitle
+	}
+	return true, p
 }
 
 // findExact returns a word of the chunk by its hash, and the text that it is in, or nil.
@@ -143,6 +156,10 @@ func (p *Proof) Proves(w Wording, postingOf func(Term) Posting) bool {
 			return 1
 		}
 		return 0
+	}
+	if p.inTitle {
+		title, _, _ := w.sections()
+		return title.count(p.phrases[0]) > 0 && p.provesIn(label, inLabel)
 	}
 	return p.provesIn(text, func(w *provenWord) int { return postingOf(w.Term).leastTimes() }) || p.provesIn(label, inLabel)
 }

@@ -88,7 +88,7 @@ func (l *listing) isComplete(v *verdict) bool {
 	return l.Complete(fanout.NoMinScore) && v.hints.Equal(l.hints) && !l.isAheadOf(v.snapshot)
 }
 
-// admitListed rechecks a listed document. If it fails, its shard is told why: a stale one may have matched it by a
+// admitListed rechecks a listed document. If it fails, its shard is told why: a stale one may have matched or placed it by a
 // retracted chunk or a withheld title or value, and it may match without them too.
 func (s *search) admitListed(snap *gate.Snapshot, d *fanout.Listed, text *gate.Text) (passage gate.Passage, ok bool) {
 	if d.Dropped() {
@@ -96,7 +96,7 @@ func (s *search) admitListed(snap *gate.Snapshot, d *fanout.Listed, text *gate.T
 	}
 	passage, ok = snap.Admit(d.Key, d.Chunk, text)
 	var withheld *wire.WithheldLabel
-	if s.keywords != nil {
+	if s.keywords != nil || d.IsPlacedByValue() {
 		withheld = passage.WithheldSince(d.Reflects())
 	}
 	switch {

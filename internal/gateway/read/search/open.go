@@ -3,6 +3,8 @@ package search
 import (
 	"context"
 	"slices"
+
+	"larkmoor.example/picket/internal/consistency/gate"
 )
 
 // textFaults is what the winners' text showed to be wrong with a verdict.
@@ -59,6 +61,22 @@ func (s *search) fetchText(ctx context.Context, v *verdict) (someMissing bool, e
 	wanted := append(slices.Clip(v.winners), v.neighbours...)
 	missing, err := s.found.Open(ctx, wanted, func() error { return s.chargeBytes(ctx, v) })
 	return len(missing) > 0, err
+}
+
+// dropFiltered drops the open winners that met the filter only by a withheld value, lets go of their text, and reports whether
+// there were any. A refusal for size stands only once there are none, or else it would confirm a guess at the value.
+func (s *search) dropFiltered(ctx context.Context, v *verdict, drop func(winner int)) (dropped bool) {
+	if len(s.where) == 0 {
+		return false
+	}
+	v.snapshot.CheckValues(ctx, v.passages)
+	for i, c := range v.winners {
+		if passes, undecided := v.passages[i].Passes(s.where); v.passages[i].IsOpen() && !passes && !undecided {
+			drop(i)
+			c.Text, dropped = gate.Text{}, true
+		}
+	}
+	return dropped
 }
 
 // dropFailed takes the winners that failed out of the verdict, and out of every later ranking.

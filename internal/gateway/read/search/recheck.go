@@ -60,6 +60,11 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 				}
 			}
 		}
+		if s.found.IsTooCostly() {
+			if v.dropped = true; s.refenced { // as in drop
+				s.found.RecheckCosts(snap, s.isWithin)
+			}
+		}
 		s.recheckNeighbours(v)
 		s.recheckTally(v)
 		s.recheckWitnesses(snap)

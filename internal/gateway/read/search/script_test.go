@@ -62,6 +62,8 @@ type script struct {
 	mirrors           map[uint64]*mirror.Mirror
 	// searches and fetches count the calls that shards have had.
 	searches, fetches int
+	// withheld has the values that repeat any retracted chunk.
+	withheld fingerprint.Marks
 
 	// How shards misbehave. tamper may change a request before they read it, and a passage that they send.
 	tamper    func(*wire.ShardSearchRequest)
@@ -112,9 +114,9 @@ func newScript(t testing.TB) (s *script, stop func()) {
 	s.layout, err = index.Layout(nil)
 	require.NoError(t, err)
 	tokens := token.NewCodec(secret)
-	noValueRepeatsAChunk := func(context.Context, string, uint64) (fingerprint.Marks, error) { return nil, nil }
+	compareValues := func(context.Context, string, uint64) (fingerprint.Marks, error) { return s.withheld, nil }
 	s.service = New(Config{
-		Host: s, Gate: gate.New(s, tokens, noValueRepeatsAChunk), Index: index, Tokens: tokens, Space: embed.DefaultSpace,
+		Host: s, Gate: gate.New(s, tokens, compareValues), Index: index, Tokens: tokens, Space: embed.DefaultSpace,
 	})
 	ctx, cancel := context.WithCancel(t.Context())
 	running.Go(func() { index.Run(ctx) })
@@ -315,6 +317,9 @@ func (n fakeShard) answer(m wire.Method, body []byte) ([]byte, error) {
 		if req.Keywords != nil || len(req.SampleTerms) > 0 {
 			return n.answerWords(&req, progress)
 		}
+		if req.Listing != nil {
+			return encode(&wire.ShardSearchResponse{Listing: n.listAll(&req), Progress: progress}), err
+		}
 		return encode(&wire.ShardSearchResponse{Candidates: n.propose(&req), Progress: progress}), err
 	case m == wire.MethodFetch:
 		var req wire.FetchRequest
@@ -361,6 +366,19 @@ func (n fakeShard) propose(req *wire.ShardSearchRequest) (found []*wire.Candidat
 		c.Passage = n.passageOf(c.Document, c.Chunk)
 	}
 	return found
+}
+
+// listAll ignores the request's limit, and lists each document by its first chunk.
+func (n fakeShard) listAll(req *wire.ShardSearchRequest) *wire.Listing {
+	l := &wire.Listing{}
+	for _, doc := range slices.Sorted(maps.Keys(n.states[n.indexed])) {
+		if f := n.states[n.indexed][doc]; n.layout.Home(doc) == n.number && wantsDocument(req, doc, f) {
+			l.Names += doc
+			l.NameEnds, l.Contents = append(l.NameEnds, uint32(len(l.Names))), append(l.Contents, f.blob.Key().ID)
+			l.Chunks, l.Flags, l.SortKeys = append(l.Chunks, 0), append(l.Flags, 0), append(l.SortKeys, nil)
+		}
+	}
+	return l
 }
 
 func wantsDocument(req *wire.ShardSearchRequest, doc string, f file) bool {

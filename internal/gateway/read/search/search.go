@@ -156,6 +156,8 @@ func (s *search) nextStep(ctx context.Context, v *verdict) (again bool, err erro
 	}
 	faults, err := s.openWinners(ctx, v)
 	switch {
+	case err != nil && s.dropFiltered(ctx, v, func(i int) { v.winners[i].DropDocument() }):
+		return true, ctx.Err()
 	case err != nil:
 		return false, err
 	case faults.outdated && !s.refencedForText:

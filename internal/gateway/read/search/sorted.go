@@ -124,6 +124,7 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 			return
 		}
 		s.noteExempt(snap, s.found)
+		s.found.RecheckCosts(snap, s.isWithin)
 		for i := 0; i < len(all) && len(v.winners) < s.limit+s.spare; i++ {
 			c := all[i].Candidate()
 			if passage, ok := s.admitListed(snap, all[i].Listed, &c.Text); ok && quota.take(c) {
@@ -137,7 +138,7 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 	})
 }
 
-// hasTooManyTexts believes a shard that won't sort only if the user may see all the documents that it blames.
+// hasTooManyTexts believes a shard that won't sort only if the user may see all the documents that it blames, with nothing withheld.
 func (s *sortedSearch) hasTooManyTexts(snap *gate.Snapshot) bool {
 	for list := range s.listing.Lists() {
 		if !list.TooManyTexts {
@@ -145,8 +146,11 @@ func (s *sortedSearch) hasTooManyTexts(snap *gate.Snapshot) bool {
 		}
 		allPass := true
 		for i := range list.Documents {
-			_, ok := s.admitListed(snap, &list.Documents[i], nil)
-			allPass = allPass && ok
+			d := &list.Documents[i]
+			if _, ok := s.admitListed(snap, d, nil); ok && !d.Heeds(snap.LabelWithheld(d.Key)) {
+				d.MatchWithout(nil, snap.LabelWithheld(d.Key))
+			}
+			allPass = allPass && !d.Dropped()
 		}
 		if allPass {
 			return true
@@ -172,6 +176,9 @@ func (s *sortedSearch) nextStep(ctx context.Context, v *verdict) (again bool, er
 	}
 	current, err := s.openListed(ctx, l, v)
 	switch {
+	case err != nil && (s.dropFiltered(ctx, v, func(i int) { s.winners[i].Drop() }) || s.spare > 0):
+		s.spare = 0
+		return true, ctx.Err()
 	case err != nil:
 		return false, err
 	case !current && !s.refenced:

@@ -36,6 +36,8 @@ type count struct {
 	// toOpen has the doubted documents, which are not counted yet, and after them the witnesses.
 	toOpen  verdict
 	doubted int
+	// listed has the last of the doubted, which are those from the lists.
+	listed []*fanout.Listed
 	// lost says that some document or value could not be read.
 	lost bool
 }
@@ -80,6 +82,7 @@ func (s *search) recheckTally(v *verdict) {
 	if t == nil || s.needsListing(v) || t.needsFence(snap) {
 		return
 	}
+	t.RecheckCosts(snap, s.isWithin)
 	c := &count{values: make([]countedValue, len(t.Values)), toOpen: verdict{snapshot: snap}, lost: s.hasNewExempt(t.Search) || s.lacksValues()}
 	v.count = c
 	var doubted, witnesses []*fanout.Listed
@@ -108,7 +111,7 @@ func (s *search) recheckTally(v *verdict) {
 			c.toOpen.winners, c.toOpen.passages = append(c.toOpen.winners, winner), append(c.toOpen.passages, v.passages[i])
 		}
 	}
-	c.doubted = len(c.toOpen.winners) + len(doubted)
+	c.doubted, c.listed = len(c.toOpen.winners)+len(doubted), doubted
 	for i := range c.values {
 		c.values[i].FacetValue = t.Values[i]
 		c.values[i].witness += c.doubted
@@ -164,6 +167,9 @@ func (s *search) settleTally(ctx context.Context, v *verdict) (again bool, err e
 	for list := range t.Lists() {
 		list.Extend()
 	}
+	if dropped, err := s.filterDoubted(ctx, c); dropped || err != nil {
+		return true, err
+	}
 	current, err := s.countDoubted(ctx, c)
 	if err != nil || c.isOver() {
 		return false, err
@@ -187,6 +193,22 @@ func (s *search) listForTally(ctx context.Context, v *verdict) {
 	}
 	req.Limit, req.Listing, t.words = validate.MaxCounted+1, &wire.ListingRequest{Facets: t.keys}, s.queryWords()
 	s.list(ctx, &t.listing, v.hints, req)
+}
+
+// filterDoubted drops the listed documents that met the filter only by a withheld value, and reports whether there were any.
+func (s *search) filterDoubted(ctx context.Context, c *count) (dropped bool, err error) {
+	if len(c.listed) == 0 || len(s.where) == 0 {
+		return false, nil
+	}
+	first := c.doubted - len(c.listed)
+	doubted := &verdict{
+		snapshot: c.toOpen.snapshot, winners: c.toOpen.winners[first:c.doubted], passages: c.toOpen.passages[first:c.doubted], isCounted: true,
+	}
+	_, err = s.openListed(ctx, &s.tally.listing, doubted)
+	if s.dropFiltered(ctx, doubted, func(i int) { c.listed[i].Drop() }) {
+		return true, ctx.Err()
+	}
+	return false, err
 }
 
 // countDoubted filters and counts the doubted documents by what may be shown of their labels.

@@ -12,9 +12,7 @@ import (
 
 // The shards index the only document with a word after each number of calls in turn.
 func TestAWordThatIsIndexedDuringASearchIsNoTypo(t *testing.T) {
-	own := protocol.Own
-	protocol.Own.Oldest = wire.ListingProtocol
-	t.Cleanup(func() { protocol.Own.Oldest = own.Oldest })
+	allowListings(t)
 	for calls := range 12 {
 		runScript(t, func(s *script) {
 			ask := func(text string) *picketv1.SearchResponse {
@@ -37,4 +35,10 @@ func TestAWordThatIsIndexedDuringASearchIsNoTypo(t *testing.T) {
 			require.Len(s.t, ask("flodo").Corrections, 1)
 		})
 	}
+}
+
+func allowListings(t *testing.T) {
+	own := protocol.Own
+	protocol.Own.Oldest = wire.ListingProtocol
+	t.Cleanup(func() { protocol.Own.Oldest = own.Oldest })
 }

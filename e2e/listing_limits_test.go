@@ -1,0 +1,93 @@
+package e2e
+
+import (
+	"slices"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/lab/rig"
+)
+
+var oneLoneShard = rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1}, Links: true}
+
+const admitted = "A driver admits the fault"
+
+// withAdmission returns a document whose note is withheld once its second chunk is retracted.
+func withAdmission(id, text, note string) *pb.Document {
+	return with(doc(id, text, admitted), func(d *pb.Document) { d.Metadata = map[string]string{"note": note, "name": id} })
+}
+
+func (s session) strikeSecondChunks(ids ...string) {
+	for some := range slices.Chunk(ids, 1000) {
+		req := &pb.RetractDocumentsRequest{}
+		for _, id := range some {
+			req.Retractions = append(req.Retractions, &pb.Retraction{DocumentId: id, Chunks: []uint32{1}, ExpectedVersion: new(uint64(1))})
+		}
+		require.NoError(s.t, errorOf(s.RetractDocuments(s.ctx(), req)))
+	}
+}
+
+func TestWhatAStaleShardStillAllowsCausesNoRefusalForCost(t *testing.T) {
+	c, s := start(t, oneLoneShard)
+	costly := slices.Repeat([]string{"insurance"}, 5000)
+	s.texts("ana", s.share("ana", doc("revoked", costly...), doc("struck", append(costly, "hail")...), doc("kept", "the insurer of the roof"))...)
+	const text = `insurer -"insurance"`
+	requests := []*pb.SearchRequest{{User: "ana", Text: text}, {User: "ana", Text: "roof " + text, Count: true}, {User: "ana", Text: text, Sort: "opened:asc"}}
+	for _, req := range requests {
+		refused(t, errorOf(s.Search(s.ctx(), req)), connect.CodeInvalidArgument, "too many chunks")
+	}
+
+	c.Cut(c.Role(cluster.Index), storeNodes(c))
+	s.permit("-doc:revoked viewer user:ana")
+	for _, req := range requests {
+		refused(t, errorOf(s.Search(s.ctx(), req)), connect.CodeInvalidArgument, "too many chunks")
+	}
+
+	struck := &pb.Retraction{DocumentId: "struck", ExpectedVersion: new(uint64(1))}
+	for i := range costly {
+		struck.Chunks = append(struck.Chunks, uint32(i))
+	}
+	require.NoError(t, errorOf(s.RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{Retractions: []*pb.Retraction{struck}})))
+	for _, req := range requests {
+		require.Equal(t, []string{"kept"}, idsFound(s.search(req)))
+	}
+}
+
+func TestAWithheldValueTakesNoSortPastItsLimitOfTexts(t *testing.T) {
+	c, s := start(t, oneLoneShard)
+	for ids := range slices.Chunk(each(10_000, "n%05d"), 5000) {
+		var documents []*pb.Document
+		for _, id := range ids {
+			documents = append(documents, withAdmission(id, "storm", id))
+		}
+		s.share("ana", documents...)
+	}
+	s.texts("ana", s.share("ana", withAdmission("struck", "storm", admitted))...)
+
+	c.Cut(c.Role(cluster.Index), storeNodes(c))
+	s.strikeSecondChunks("struck")
+	require.Equal(t, []string{"n00000"}, idsFound(s.search(&pb.SearchRequest{User: "ana", Sort: "note:asc", Limit: 1})))
+	byName := &pb.SearchRequest{User: "ana", Sort: "name:asc", Limit: 1, Where: map[string]*pb.Condition{"note": {Exists: new(true)}}}
+	require.Equal(t, []string{"n00000"}, idsFound(s.search(byName)))
+}
+
+func TestMoreWithheldValuesThanAListHoldsLeaveAnAnswerWhole(t *testing.T) {
+	c, s := start(t, oneLoneShard)
+	ids := each(40_100, "n%05d")
+	for some := range slices.Chunk(ids, 5000) {
+		var documents []*pb.Document
+		for _, id := range some {
+			documents = append(documents, withAdmission(id, "storm", admitted))
+		}
+		s.share("ana", documents...)
+	}
+	s.texts("ana", s.share("ana", withAdmission("open", "storm", "Under review"))...)
+
+	c.Cut(c.Role(cluster.Index), storeNodes(c))
+	s.strikeSecondChunks(ids...)
+	require.Equal(t, []string{"open"}, idsFound(s.search(&pb.SearchRequest{User: "ana", Sort: "note:asc", Limit: 1})))
+}
