@@ -66,10 +66,7 @@ type wordSearch struct {
 
 // searchWords is SearchInTurns for a request with keywords, once the searcher has started.
 func (q *searcher) searchWords(keywords *wire.Keywords, yield func() bool) []Hit {
-	w := wordSearch{
-		searcher: q, scorer: keyword.DecodeScorer(keywords.Query),
-		postings: q.wordSearcher(), effort: &inverted.Effort{Yield: yield},
-	}
+	w := q.newWordSearch(keywords, yield)
 	switch {
 	case w.scorer == nil:
 		return nil
@@ -79,6 +76,13 @@ func (q *searcher) searchWords(keywords *wire.Keywords, yield func() bool) []Hit
 	return q.capPerDocument(func(limit int) []Hit { return w.best(limit, keyword.PointsFor(q.floor)).hits() })
 }
 
+func (q *searcher) newWordSearch(keywords *wire.Keywords, yield func() bool) wordSearch {
+	return wordSearch{
+		searcher: q, scorer: keyword.DecodeScorer(keywords.Query),
+		postings: q.wordSearcher(), effort: &inverted.Effort{Yield: yield},
+	}
+}
+
 func (q *searcher) wordSearcher() *inverted.Searcher {
 	if q.postings == nil {
 		q.postings = new(inverted.Searcher)
@@ -86,51 +90,75 @@ func (q *searcher) wordSearcher() *inverted.Searcher {
 	return q.postings
 }
 
+// A ranking is the best matches so far, of those with at least so many points. They are a heap once it is full.
+type ranking struct {
+	best  matches
+	limit int
+	least keyword.Points
+}
+
+func (r *ranking) isFull() bool { return len(r.best) == r.limit }
+
+// passesOver reports whether a match is worse than all that are kept.
+func (r *ranking) passesOver(m *match) bool {
+	return r.isFull() && compareHits(&m.Hit, &r.best[0].Hit) > 0
+}
+
+// add takes a match that is not passed over.
+func (r *ranking) add(m match) {
+	if r.isFull() {
+		r.best[0] = m
+		heap.Fix(&r.best, 0)
+	} else if r.best = append(r.best, m); r.isFull() {
+		heap.Init(&r.best)
+	}
+	if r.isFull() {
+		r.least = max(r.least, r.best[0].points)
+	}
+}
+
 // best returns exactly the best matches of those with at least so many points, in order.
 func (w wordSearch) best(limit int, least keyword.Points) matches {
-	best := make(matches, 0, limit)
-	w.postings.Prepare = w.filter.Prepare
-	defer func() { w.postings.Prepare, w.postings.Sift = nil, nil }()
+	r := &ranking{best: make(matches, 0, limit), limit: limit, least: least}
 	for i := range w.view.parts {
 		w.part = &w.view.parts[i]
-		// Many rows tie with the last of the best. One that would lose the tie by its name needs no wording read.
-		w.postings.Sift = func(rows []uint32, atMost []keyword.Points) {
-			for j, row := range rows {
-				if len(best) < limit || atMost[j] != least {
-					continue
-				}
-				if m := w.matchAt(uint32(i), row, least); compareHits(&m.Hit, &best[0].Hit) > 0 {
-					atMost[j] = -1
-				}
-			}
+		if runs := w.planWords(); !w.rankWithHelpers(r, uint32(i), runs) {
+			w.rank(r, uint32(i), runs)
 		}
-		if w.scorer.Condition != nil {
-			w.isWanted = func(row uint32, points keyword.Points) bool {
-				m := w.matchAt(uint32(i), row, points)
-				return len(best) < limit || compareHits(&m.Hit, &best[0].Hit) < 0
-			}
-		}
-		w.searchRuns(w.planWords(), least, func(row uint32, points keyword.Points) keyword.Points {
-			m := w.matchAt(uint32(i), row, points)
-			full := len(best) == limit
-			w.effort.Spend(askingEffort)
-			if full && compareHits(&m.Hit, &best[0].Hit) > 0 || !w.allows(row) || !w.hasPhrases(&m) {
-				return least
-			}
-			if full {
-				best[0] = m
-				heap.Fix(&best, 0)
-			} else if best = append(best, m); len(best) == limit {
-				heap.Init(&best)
-			}
-			if len(best) == limit {
-				least = best[0].points
-			}
-			return least
-		})
 	}
-	best.sort()
-	return best
+	r.best.sort()
+	return r.best
+}
+
+// rank adds the matches in some runs of the current part.
+func (w wordSearch) rank(r *ranking, part uint32, runs []sets.Run) {
+	w.postings.Prepare = w.filter.Prepare
+	defer func() { w.postings.Prepare, w.postings.Sift = nil, nil }()
+	// Many rows tie with the last of the best. One that would lose the tie by its name needs no wording read.
+	w.postings.Sift = func(rows []uint32, atMost []keyword.Points) {
+		for j, row := range rows {
+			if !r.isFull() || atMost[j] != r.least {
+				continue
+			}
+			if m := w.matchAt(part, row, r.least); r.passesOver(&m) {
+				atMost[j] = -1
+			}
+		}
+	}
+	if w.scorer.Condition != nil {
+		w.isWanted = func(row uint32, points keyword.Points) bool {
+			m := w.matchAt(part, row, points)
+			return !r.passesOver(&m)
+		}
+	}
+	w.searchRuns(runs, r.least, func(row uint32, points keyword.Points) keyword.Points {
+		m := w.matchAt(part, row, points)
+		w.effort.Spend(askingEffort)
+		if !r.passesOver(&m) && w.allows(row) && w.hasPhrases(&m) {
+			r.add(m)
+		}
+		return r.least
+	})
 }
 
 // fewPostings cost less to put to the rule one by one than a plan does.

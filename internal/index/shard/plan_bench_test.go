@@ -114,8 +114,8 @@ func (c textlessCorpus) timeCold(b *testing.B, search func(*wire.ShardSearchRequ
 			sum += took
 		}
 		n := len(t.times)
-		fmt.Fprintf(b.Output(), "%-12s µs: mean %5d, median %5d; %5d runs of %d rows\n",
-			kind, sum.Microseconds()/int64(n), t.times[n/2].Microseconds(), t.runs/n, t.rows/n)
+		fmt.Fprintf(b.Output(), "%-12s µs: mean %5d, median %5d, p99 %5d; %5d runs of %d rows\n",
+			kind, sum.Microseconds()/int64(n), t.times[n/2].Microseconds(), t.times[n*99/100].Microseconds(), t.runs/n, t.rows/n)
 	}
 }
 

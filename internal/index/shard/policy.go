@@ -35,6 +35,7 @@ type tuning struct {
 	refusals         int // a search narrows its plan after this many refusals, or more in a large segment
 	mostAsked        int // the hits of one pass of a search with a cap on each document
 	documents        int // it asks the whole rule about this many documents at once
+	shareRows        int // a search by words of twice as many rows is split among idle cores; 0 is never
 	graftWork        int // grafts may cost this many times what it does to order the folders again
 
 	// A segment is merged with all smaller ones when it is no more than a ratio
@@ -48,7 +49,7 @@ var defaultTuning = tuning{
 	batchRows: 32 << 10, tailRows: 256, saveRows: 32 << 10, minorRows: 128 << 10, costlyRows: 1 << 20,
 	backlog: 1024, refusals: 48, mostAsked: 8192, documents: 512, graftWork: 1, largePostings: 32 << 20, heapPostings: 256 << 20,
 	batchBytes: 32 << 20, retryPause: 2 * time.Second, freeBytes: freeBytes, inForce: protocol.InForce,
-	purgeWaitPerByte: time.Hour / 1e9, freePurgeBytes: 32 << 20,
+	purgeWaitPerByte: time.Hour / 1e9, freePurgeBytes: 32 << 20, shareRows: 4 << 20,
 	rewriteRate: 15000, loadRatio: 1.0 / 4, quietRatio: 32, parallelRows: leastParallelRows(),
 }
 

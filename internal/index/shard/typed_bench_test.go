@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -28,6 +29,7 @@ import (
 
 var (
 	typedDir     = flag.String("dir", "", "where BenchmarkTyped keeps its segments between runs")
+	idleCores    = flag.Int("idle", 0, "cores that a search of BenchmarkTyped may borrow")
 	typedRun     = flag.Uint64("seed", 1, "the seed of BenchmarkTyped's searches")
 	typedQueries = flag.Int("queries", 4000, "searches in each case of BenchmarkTyped")
 )
@@ -67,6 +69,7 @@ func BenchmarkTyped(b *testing.B) {
 			t.req.Floor = floorOf(s, t.req)
 		}},
 		{"operators", withOperators, 2, func(t *typedSearch) { t.req.Vector = nil }},
+		{"vector", usual, 1, func(t *typedSearch) { t.req.Keywords = nil }},
 		{"both", usual, 1, func(*typedSearch) {}},
 		{"shortPaste", paste(larkmoor.ShortPaste), 10, func(t *typedSearch) { t.req.Vector = nil }},
 		{"longPaste", paste(larkmoor.LongPaste), 40, func(t *typedSearch) { t.req.Vector = nil }},
@@ -165,8 +168,8 @@ func (c *madeCorpus) timeTyped(b *testing.B, s *Shard, searches []typedSearch) {
 	c.reads.Store(0)
 	for i, t := range searches {
 		began := time.Now()
-		if t.req.Keywords != nil {
-			s.Search(t.req)
+		if t.req.Keywords != nil || t.req.Vector != nil {
+			s.SearchInTurns(t.req, newLendingTurn(*idleCores, math.MaxInt))
 		} else if t.req.Limit > 0 {
 			s.Sample(t.req)
 		}

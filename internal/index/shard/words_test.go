@@ -90,6 +90,7 @@ func (w *twin) checkWords(q *query) {
 	}
 	req.Vector = nil
 	require.Equal(w.t, first(byWords), append([]Hit{}, w.shard.Search(req)...), text)
+	w.checkSplit(req)
 
 	if len(req.Selection.GetShownChunks()) > 0 { // no request for samples has those
 		return
