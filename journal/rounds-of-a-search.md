@@ -21,6 +21,9 @@ Four shards, 500,000 chunks, one gateway at 900 a second, on six busy cores. Eac
 
 So it was the waits for a send, and not the slack. The gap follows the calls under way, which include those that wait for the gap. With three rounds that loop drove it to 6 ms, where four shards save few writes.
 
+**The price is packets.** With every change here (695efc70), 300,000 chunks at 700 a second had medians of 8.7, 10.8 and 7.0 ms, where 0.2.0 in turn had 11.3, 9.4 and 9.2. Index nodes had 12.3 segments a search against 8.9,
+and all nodes took 5.8, 6.0 and 5.3 ms against 5.4, 5.5 and 5.1. The gateway took 11 to 16% more, which also pays for other changes since 0.2.0. Shards this small gain nothing from the engine's.
+
 ## Packets that nobody meant to send
 
 Twenty small shards, one gateway at 460 a second. Sends 6 ms apart should make 3,300 writes a second.
