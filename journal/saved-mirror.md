@@ -40,7 +40,7 @@ leak alive. The price is a scan at each upgrade.
 
 A restart no longer cures a mirror that a bug or bad memory has spoilt. Deleting the file does.
 
-The planted bug `unchecked-mirror` is caught at seed 148 of the simulation. Of four faults put by hand into the checkpoint, one passed at first, since a save
+The planted bug `unchecked-mirror` is caught within 400 seeds of the simulation. Of four faults put by hand into the checkpoint, one passed at first, since a save
 rebuilds each shard anyway. `TestACheckpointOutlastsChangesAndReusedIDs` came from that.
 
 ## Smaller
