@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -15,6 +16,7 @@ import (
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
@@ -247,18 +249,35 @@ func TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer(t *testing.T) {
 	for _, d := range visible[12:24] {
 		delete(d.Metadata, "opened")
 	}
-	both := []secretive{startSecretive(t, visible, seeded(2)), startSecretive(t, visible, seeded(3))}
 	// Each of s1, s2 and so on stands for a word, a phrase, and words that only secrets have.
 	rules := &pb.WriteSynonymsRequest{}
 	for _, word := range each(20, "s%d") {
 		rules.Add = append(rules.Add, &pb.SynonymRule{Words: []string{word}, Finds: []string{someWords(random, 1), someWords(random, 1+random.IntN(2)), "admission", likeName(random)}})
 	}
-	for _, c := range both {
-		require.NoError(t, errorOf(c.session.WriteSynonyms(c.session.ctx(), rules)))
+	var (
+		both   []secretive
+		tokens [][]string
+		cutAt  time.Time
+	)
+	// A shard that is stale for MaxLag makes every answer partial, so a slow machine goes on with two new clusters.
+	keepStale := func() {
+		if time.Since(cutAt) < fanout.MaxLag/2 {
+			return
+		}
+		both = []secretive{startSecretive(t, visible, seeded(2)), startSecretive(t, visible, seeded(3))}
+		for _, c := range both {
+			require.NoError(t, errorOf(c.session.WriteSynonyms(c.session.ctx(), rules)))
+		}
+		tokens, cutAt = nil, time.Now()
+		for _, c := range both {
+			c.Cut(c.Role(cluster.Index), storeNodes(c.Cluster))
+			tokens = append(tokens, c.hide())
+		}
 	}
 	corrected := 0
-	compare := func(when string, queries int, whole bool) {
+	compare := func(when string, queries int, whole bool, beforeEach func()) {
 		for i := range 2 * queries {
+			beforeEach()
 			q := randomListingQuery(random)
 			mayBeTypo := random.IntN(3) == 0
 			if i >= queries {
@@ -289,17 +308,12 @@ func TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer(t *testing.T) {
 		}
 	}
 
-	var tokens [][]string
-	for _, c := range both {
-		c.Cut(c.Role(cluster.Index), storeNodes(c.Cluster))
-		tokens = append(tokens, c.hide())
-	}
-	compare("while the shards are stale", 300, true)
+	compare("while the shards are stale", 300, true, keepStale)
 
 	for _, c := range both {
 		c.Pause(c.Replicas(1)...)
 	}
-	compare("while one is paused too", 10, false)
+	compare("while one is paused too", 10, false, func() {})
 
 	for i, c := range both {
 		c.Resume(c.Replicas(1)...)
@@ -307,7 +321,7 @@ func TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer(t *testing.T) {
 		c.WaitReady()
 		c.session.texts("ana", tokens[i]...)
 	}
-	compare("once they have caught up", 100, true)
+	compare("once they have caught up", 100, true, func() {})
 	require.Greater(t, corrected, 20)
 }
 

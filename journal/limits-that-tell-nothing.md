@@ -19,6 +19,7 @@ Near the limit, the order of rows and the floor of scores still decide how many 
 
 **Excluded phrases** were judged by codes, so `-"public relations"` excluded "public relatedly". They now use the [proofs](cheap-counts.md) that counts do, and a row that has none is read.
 That reading is not charged, since a hidden form can be why a proof fails. Its bound is the million checks of wordings.
+In `BenchmarkCostliestOperators`, with 40,000 rows on a busy core, the query that excludes the commonest phrases went from 16 and 17 ms to 28, 29 and 30. No other case moved beyond the noise.
 
 **The 64 words of names** remain. Room by key doesn't help, since the items of a list share one. To let a withheld name keep its room would tell its length for good, and not only while a shard is stale.
 A fix needs names indexed once a document and without a cap, or every plain query telling the shards of all withheld labels.
@@ -30,3 +31,6 @@ would fail searches that now succeed after each large retraction. To compare all
 **A false alarm.** The typed benchmark once reported "its title is withheld without cause" during an upgrade, and the first guess was a late check. The upgrade had no part in it. That document's title
 has a sentence of one of its chunks, so after a whole retraction the next version's title is withheld, as the manual says. The checker allowed that only after the retraction of a last chunk.
 `TestATitleMayBeMissingAfterAWholeRetractionOnlyIfItHasASentenceOfIt` holds its new rule to the product's in both directions.
+
+**A test that depended on speed.** `TestClustersThatDifferOnlyInWhatIsHiddenGiveTheSameAnswer` makes 1,200 searches of stale shards, and wants none `partial`. On an overloaded machine one was, 31 s after the clusters
+were ready, which is when a cut-off shard must say so. The test now moves to two new clusters of the same seeds after 15 s. Its queries and assertions are unchanged.

@@ -18,6 +18,7 @@ import (
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/fingerprint"
 	"larkmoor.example/picket/internal/text/keyword"
 )
 
@@ -289,4 +290,16 @@ func TestAHiddenWordAddsNothingToTheCostOfAPrefix(t *testing.T) {
 	for _, text := range []string{"insura*", `-"of the" AND insura*`} {
 		require.Equal(t, cost("hail", text), cost("insurance", text), text)
 	}
+}
+
+func TestAShardSortsWithoutTheValuesThatItIsToldAreWithheld(t *testing.T) {
+	w := newTwin(t, 1, finalized(defaultTuning))
+	first, second := withTexts("a", "storm"), withTexts("b", "storm")
+	first.Metadata, second.Metadata = map[string]string{"amount": "10000"}, map[string]string{"amount": "20000"}
+	w.putWritten(first, second)
+	q, _ := w.withOperators("storm", 1)
+	q.Vector, q.Listing = nil, &wire.ListingRequest{Order: &wire.Order{Key: "amount"}}
+	require.Equal(t, "a", w.shard.List(q.ShardSearchRequest, onlyTurn{}, nil).Names)
+	q.Withheld = []*wire.WithheldLabel{{Document: "a", Content: w.versions["a"].Content, ExactValues: fingerprint.AllValues(first)}}
+	require.Equal(t, "b", w.shard.List(q.ShardSearchRequest, onlyTurn{}, nil).Names)
 }

@@ -22,7 +22,9 @@ func TestAWithheldValueCausesNoRefusalForSize(t *testing.T) {
 		const documents = 2 * maxAnswer >> 20
 		for i := range documents {
 			d.Id = strconv.Itoa(i)
-			s.write(d.Id, func(f *file) { *f = file{folder: "a", scores: []float32{0.9, 0.1}, blob: s.sealer.Encode(s.latest(), d)} })
+			s.write(d.Id, func(f *file) {
+				*f = file{folder: "a", scores: []float32{0.9, 0.1}, blob: s.sealer.Encode(s.latest(), d)}
+			})
 		}
 		s.catchUp()
 		for i := range documents {
