@@ -117,7 +117,7 @@ func TestALostZoneIsRepairedUnderLoad(t *testing.T) {
 	load := startTraffic(t, d.Cluster, s)
 	s.share("cy", doc("memo", "flood"))
 	open(t, d.Cluster, 1).get("cy", "memo")
-	awaitTwoCopies(t, d.Cluster, "gateway-1", "gateway-0")
+	awaitTwoCopies(t, d.Cluster, "gateway-1", d.processesIn("bc")...) // gateway-0 is passed over if it starts late
 	rig.Eventually(t, "the response is anchored", func() bool {
 		anchors, err := trail.ReadAnchors(t.Context(), admin.Stores[token.Versions])
 		require.NoError(t, err)

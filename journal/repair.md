@@ -107,3 +107,8 @@ Thirty minutes need disks and links that keep up 60 MB a second. Ten would need 
 
 Epochs, marking and kept copies stay with the gateways, since moving them would add mechanism. Marking and copying need the seals' secret, the mirror and the index, which the store's leader lacks,
 and marking is shared out among gateways on purpose. Closing an epoch is one compare-and-swap, which a purge hurries with a local flag. An elected closer would still need the swap, and a call for the flag.
+
+## A test that asked too much
+
+`TestALostZoneIsRepairedUnderLoad` waited for the other gateway to have every file of the doomed one's trail, and once waited in vain on a busy machine. A gateway that answers late is passed over for any node
+in another zone, and a closed chain is never moved back. That is the likely cause; the files were gone. The test now accepts any keeper outside the doomed zone, and still requires the reading after its loss.
