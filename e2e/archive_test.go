@@ -24,6 +24,7 @@ import (
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/archive"
 	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
 	"larkmoor.example/picket/internal/lab/s3test"
@@ -77,6 +78,9 @@ func requireFenced(t *testing.T, c *rig.Cluster) {
 	ctx := within(t, rig.Patience)
 	awaitHeld(t, c, 0)
 	refused(t, errorOf(once(c, 0).WritePermissions(ctx, changes("doc:d viewer user:bo"))), connect.CodeUnavailable, "archive")
+	rig.Eventually(t, "the version store, which is closed second, refuses too", func() bool {
+		return refusal.ReasonOf(errorOf(once(c, 0).RetractDocuments(ctx, retractions("unknown")))) == refusal.Held
+	})
 	refused(t, errorOf(once(c, 0).PutDocuments(ctx, docs(doc("d", "too late")))), connect.CodeUnavailable)
 }
 
@@ -151,6 +155,12 @@ func testArchiveAndRestore(t *testing.T, a testArchive, outage func(during func(
 	t.Log("the new cluster goes on with the archive, and the old one answers nothing when it comes back")
 	mustRun(t, a.start(c)...)
 	old.Start(old.All()...)
+	asker := once(old, 0)
+	rig.Eventually(t, "the fence is seen", func() bool { // until then a gateway may refuse, but must show nothing
+		_, err := asker.GetDocument(s.ctx(), &pb.GetDocumentRequest{User: "ana", DocumentId: "early"})
+		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), "%v", err)
+		return refusal.ReasonOf(err) == refusal.Held
+	})
 	requireFenced(t, old)
 	picketFails(t, "fenced", "release", "--accept-gap", "--dir", old.Dir)
 	require.Contains(t, mustRun(t, "archive", "verify", a.url, "--key-file", a.key), "is sound")

@@ -35,4 +35,20 @@ let a default `history_keep` delete seven years, and a fenced cluster delete its
 - Eight writers of one name timed out on SeaweedFS 4.18. I blamed its warm-up, which does hold writes back for 15 s. They still timed out afterwards: it seems to let conditional writers through one at a time,
   seconds apart. The test now races three.
 - A gateway that starts waits 3 s for the archive before it serves unchecked. That time first ran from its start, so stores that came up late used it up.
-- One run in five, on two cores, a fenced cluster answered a read as it restarted. Its gateway had asked one replica whether there is an archive, with no fence, and I take it that the replica was still applying its log.
+- One run in five, a fenced cluster that restarted answered `not_found` before its hold was written. I blamed a read of the settings without a fence, and added one. Nothing changed. A gateway waits for the archive by
+  opening no trail, and refusals need none. So it shows nothing in that moment, but it may refuse for other reasons, and take a write. The test now asks for a document that the user may see.
+
+## Figures
+
+`internal/lab/bench/site_loss.py bin/picket 15000000 6 2000`, on 32 quiet AMD EPYC cores and one disk, with the archive in a directory and the benchmark's churn. The cluster had 24 cores, and the standby 8.
+
+The first snapshot took 295 s with 8 reads at once, and restoring it 58 s. The first one now reads 32 at once. Searches' p99 was 13.0 ms before it, and 16.1 during its start.
+
+| p99 of 12 s, in turn, ms | | | |
+| --- | --: | --: | --: |
+| no archive | 16.8 | 21.4 | 12.0 |
+| an archive, and a standby replaying on the same disk | 15.4 | 42.2 | 22.4 |
+
+That doesn't show the 10% that was wanted. The runs differ by far more than that among themselves, and every search syncs its trail on the disk that the standby writes to.
+The run's time ended before the site's loss. With 300,000 chunks on four busy cores, the loss was 0.41 s, and the standby served after 4.9 s, of which 4.5 are fixed waits.
+`TestDestroyingEveryNodeLosesNoWriteThatIsTenSecondsOld` lost 0.08 to 0.89 s in six runs.

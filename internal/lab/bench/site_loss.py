@@ -5,6 +5,7 @@
 The standby gets the last quarter of the cores. Without a URL, the archive is a temporary directory.
 """
 
+import itertools
 import json
 import os
 import random
@@ -67,17 +68,23 @@ def report(what, bench):
 
 def write_steps(site, acknowledged):
     """Step N puts version N of a document, and then grants it to the user N."""
-    try:
-        while True:
-            step = len(acknowledged) + 1
-            site.call("DocumentService/PutDocuments", {"documents": [{"id": "probe", "chunks": [{"text": f"step {step}"}]}]})
-            put = time.time()
-            grant = {"object": "doc:probe", "relation": "viewer", "subject": f"user:probe{step}"}
-            site.call("PermissionService/WritePermissions", {"changes": [{"add": grant}]})
-            acknowledged.append((put, time.time()))
-            time.sleep(0.02)
-    except OSError:
-        pass
+
+    def write(method, body):
+        body["request_id"] = f"{method} {step}"
+        while site.nodes[0].poll() is None:
+            try:
+                return site.call(method, body)
+            except OSError:
+                time.sleep(0.02)
+
+    for step in itertools.count(1):
+        grant = {"object": "doc:probe", "relation": "viewer", "subject": f"user:probe{step}"}
+        if not write("DocumentService/PutDocuments", {"documents": [{"id": "probe", "chunks": [{"text": f"step {step}"}]}]}):
+            return
+        if not write("PermissionService/WritePermissions", {"changes": [{"add": grant}]}):
+            return
+        acknowledged.append(time.time())
+        time.sleep(0.02)
 
 
 def burn(old, standby):
@@ -106,7 +113,7 @@ def burn(old, standby):
     step = int(standby.call("SearchService/GetDocument", {"user": "probe1", "document_id": "probe"})["version"])
     for earlier in range(1, step):
         standby.call("SearchService/GetDocument", {"user": f"probe{earlier}", "document_id": "probe"})
-    lost = burnt - acknowledged[step - 1][1] if step <= len(acknowledged) else 0
+    lost = burnt - acknowledged[step - 1] if step <= len(acknowledged) else 0
     print(f"worst lag: archive {max(lag for lag, _ in lags):.1f} s, standby {max(lag for _, lag in lags):.1f} s")
     print(f"{step} of {len(acknowledged)} steps kept; the oldest lost write was at most {lost:.2f} s old; the standby served after {serving:.1f} s")
 
@@ -119,7 +126,7 @@ try:
     time.sleep(4)
     old.timed("archive", "start", *archive)
     report("snapshot", bench)
-    for _ in range(4):
+    for _ in range(3):
         old.run("archive", "stop")
         report("no archive", old.searches(12))
         old.run("archive", "start", *archive)
