@@ -44,7 +44,18 @@ all rounds, so their product was under the window in use, round after round. Wit
 | answered of 0.7 offered, after a delay began in an overload | **0.05** | 0.70 | 0.70 |
 | answered, with a delay of 90 ms that is 10 now and then | not run | **0.10** | 0.63, 0.85 |
 
-The last row's test asks only for half. **The final version has not been timed on a cluster.**
+The last row's test asks only for half.
+
+The final version then ran as above, with finer ramps. **It has not run at full size.**
+
+| answered a second inside 80 ms, of the ramp's best | | | |
+| --- | --- | --- | --- |
+| typed | 1,440 of 1,522 | 1,353 of 1,565 | 1,510 of 1,670 |
+| with 20 ms of delay | 1,295 of 1,571 | **1,368 of 2,010** | 1,368 of 1,213 |
+| by vector | 4,708 of 4,950 | 5,469 of 3,834 | 5,596 of 5,402 |
+| with 20 ms of delay | 3,717 of 4,422 | 3,933 of 3,954 | 3,574 of 4,424 |
+
+Eleven of twelve are over 80%. A ramp ends at its first slow p99, which may be early. Against the best ramp of each workload, typed searches have 64 to 75%, and those by vector 66 to 104%.
 
 ## What it costs
 

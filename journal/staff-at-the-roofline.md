@@ -41,3 +41,9 @@ Telling the planner that row order costs 1.5 to 3.5 times as much took managers'
 [It had been worse than 0.2.0's](long-vectors-columns.md#on-a-cluster) in three pairs of runs. I suspected the private copy of the codes, which is made during the first searches, so I timed a first and a second run after each start.
 With 400,000 rows at 800 a second on four cores, the worst kind's p99 was 39, 28 and 20, 17 ms for 0.2.0, and 15, 16 and 18, 14 now. So it didn't come back, and no cause was found.
 As JSON it was 45, 123 and 85 before the change above; half of the decoding was of puts. 0.2.0's driver can't put that corpus as JSON, so there is no pair.
+
+## Other comparisons
+
+- **A named model of 64 dimensions** and the built-in embedding ran side by side, on 1.2M chunks at 600 searches a second. The index's CPU a search was 0.36, 0.36, 0.34 ms, against 0.39, 0.41, 0.36.
+- **pgvector.** Without churn Picket [holds 24 and 40 times its rate](../docs/peers.md). At 1101f64 that was 32, at 0.33 ms of CPU a search, where it is now about 0.5 with PostgreSQL's nearly unchanged. I didn't look for the cause.
+  With churn it was then 8,000 a second against 120. This time those runs outlasted the time that I allowed them.

@@ -5,7 +5,7 @@
 # usage: peers/faiss/compare.sh WORK_DIR SET [FLAG...]
 #
 # SET is clustered, uniform or crowded, or learned with the flag -vectors DIR, where DIR is what learn.py wrote. Flags go
-# to BenchmarkQuestions. WORK_DIR needs 256 bytes a row. FAISS_FLAGS says how to compile against FAISS 1.11, as in
+# to BenchmarkQuestions. WORK_DIR needs 256 bytes a row. FAISS_FLAGS says how to compile against FAISS 1.16, as in
 # "-I DIR DIR/build/faiss/libfaiss_avx512.a -lopenblas". It must be a build with AVX2 or AVX-512, which conda-forge's
 # faiss-cpu is not.
 set -euo pipefail
