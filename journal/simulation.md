@@ -34,3 +34,8 @@ few rejections; with puts that omit `reinstate` it fails about one seed in 150.
 
 6,000 seeds ran at f103c9a with no violation: 105,000 faults (4,100 replacements, 2,400 stores going back), 40,000 elections,
 550,000 acknowledged writes and 370,000 checked answers.
+
+## With the controller and two builds
+
+Seeds 1 to 15,000 made 3,167 repairs and 37,574 changes of build. Seed 7407 failed to recover, by the simulation's fault: a replica that finished its stop after the faults had ended was given a boot of 74 s, and
+recovery has 60. No boot is late any more once the faults have ended.

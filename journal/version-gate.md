@@ -38,7 +38,7 @@ These were decided by argument. None of the rejected ones was built or measured.
 - A store whose every disk is emptied mints again at its leader's newest. In the middle of an upgrade that ends the way back,
   and nodes with the old binary exit. A cluster that is restored from a backup is new too.
 - If all of a store's disks are put back to before a raise, the other nodes keep the higher protocol. `finalize` raises the store again.
-- The simulation is one binary, so it has one version. `picket chaos` and `picket bench` mix real builds: see [the measurements](zones-under-load.md#the-rolling-upgrade).
+- The simulation is one binary. Its earlier build only lacks notes and seals, and founds stores of protocol 5. `picket chaos` and `picket bench` mix real builds: see [the measurements](zones-under-load.md#the-rolling-upgrade).
   `e2e/rolling_upgrade_test.go` has a next protocol that differs in nothing but its number, and stages the interruptions by making `finalize`'s own calls.
 
 ## How it was checked

@@ -103,3 +103,5 @@ The rig restarts nearly two nodes a second on the cores that serve, which separa
 
 The stop itself is a plain restart's. What grows with the corpus is the postings, whose words have changed. By arithmetic, 25 µs a row is three minutes for a shard of 7.5M rows on two cores,
 during which searches by words are `partial`. Reading the content and merging the pieces are still serial. Four pieces at once take 128 MiB of content in memory, in place of 32.
+
+With postings of format 7, and 100,000 chunks in one shard, the upgrade gave its first answer after 1.7 s, and full ones by words after 3.7 s. A plain restart of 0.2.0 took 1.9 s.

@@ -107,7 +107,7 @@ func (w *world) restartAll() {
 }
 
 func (w *world) bootTime(isLate bool) time.Duration {
-	if isLate {
+	if isLate && !w.calm { // a stop may end after the faults have
 		return w.about(6 * time.Second)
 	}
 	return 200*time.Millisecond + w.about(100*time.Millisecond)
