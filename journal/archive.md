@@ -52,3 +52,7 @@ The first snapshot took 295 s with 8 reads at once, and restoring it 58 s. The f
 That doesn't show the 10% that was wanted. The runs differ by far more than that among themselves, and every search syncs its trail on the disk that the standby writes to.
 The run's time ended before the site's loss. With 300,000 chunks on four busy cores, the loss was 0.41 s, and the standby served after 4.9 s, of which 4.5 are fixed waits.
 `TestDestroyingEveryNodeLosesNoWriteThatIsTenSecondsOld` lost 0.08 to 0.89 s in six runs.
+
+A second run at 15M chunks left those turns out, and destroyed the site once. The oldest lost write was at most 0.20 s old, and the standby served after 4.8 s. But in the 40 s before that the archive's lag once reached 7.5 s,
+and the standby's 8.6. The standby had only just been loaded onto the same disk, which I suspect and did not confirm. With 32 reads at once the snapshot still took 242 s, so their number is not what bounds it.
+Its windows and parts are read, compressed and written in turn, and I didn't profile that. The p99 during its start was 12.5 ms, and the archive had 4.9 GB.
