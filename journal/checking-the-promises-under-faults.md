@@ -33,3 +33,8 @@ stores, and judges every answer and refusal by it. All ran on four cores.
 
 The six faults that this check found all came from reading the changes, and five were then shown with one case each: two in [retention](retention-in-the-stores.md), two in
 [the lag of replicas](replicas-far-behind.md), one in the [time floor](time-floor.md) and one in the [trail's zones](placing-replicas.md). The record's faults last seconds, and its settings are ordinary ones.
+
+## A correction in a partial answer
+
+In a later run, four answers were both corrected and `partial`, which the manual rules out. Each search was under way when all of a shard's replicas were killed, so the survey of words was whole and the
+corrected search was not. Nothing leaked. The gateway now returns the answer as it was typed, with `partial` set, as it already did when the survey failed.

@@ -81,6 +81,10 @@ func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchReques
 		if err != nil {
 			return nil, err
 		}
+		if resp.Partial { // a shard has failed since the survey, and no partial answer is corrected
+			asTyped.Partial = true
+			return asTyped, nil
+		}
 		// A word may have been indexed since it was looked for. No answer may both have it and say that nothing does.
 		before := len(suspects)
 		if suspects = s.keywords.absentFrom(resp.Results, suspects); len(suspects) == before && !corrected.lostWitness {

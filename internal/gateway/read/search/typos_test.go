@@ -37,6 +37,29 @@ func TestAWordThatIsIndexedDuringASearchIsNoTypo(t *testing.T) {
 	}
 }
 
+// A shard goes down after each number of calls in turn.
+func TestAnAnswerIsCorrectedOrPartialButNotBoth(t *testing.T) {
+	allowListings(t)
+	seen := map[bool]bool{}
+	for calls := range 16 {
+		runScript(t, func(s *script) {
+			s.put("flood", "a", 1, 0)
+			s.mu.Lock()
+			s.beforeSearch = func() {
+				if s.searches >= calls {
+					s.downShard = 0
+				}
+			}
+			s.mu.Unlock()
+			resp, err := s.service.Search(s.t.Context(), &request{User: "ana", Text: "flodo", Mode: picketv1.SearchMode_SEARCH_MODE_KEYWORD})
+			require.NoError(s.t, err)
+			require.Equal(s.t, resp.Partial, len(resp.Corrections) == 0, "after %d calls", calls)
+			seen[resp.Partial] = true
+		})
+	}
+	require.Len(t, seen, 2)
+}
+
 func allowListings(t *testing.T) {
 	own := protocol.Own
 	protocol.Own.Oldest = wire.ListingProtocol
