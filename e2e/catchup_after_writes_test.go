@@ -89,6 +89,10 @@ func TestAUserWhomBothClustersRenamedIsRestrictedOrNamed(t *testing.T) {
 				closedOrNamed(t, len(p.reads(name, "menu")) > 0, left, "user:"+u.name)
 			}
 		}
+		// To the list, a name that the old cluster has given up is one that has lost its grants.
+		if isGivenUp := u.there == "ab" && u.here == "a" || u.here == "a0"; u.act == "none" && !isGivenUp {
+			assert.NotEmpty(t, p.reads(present[u], "menu"), u.name)
+		}
 	}
 }
 
@@ -141,4 +145,36 @@ func TestACatchUpAfterWritesNamesLaterVersionsAndServesNone(t *testing.T) {
 	}
 	s.needsReinstate("policy", wrongClause)
 	assert.Nil(t, s.get("ana", "shelf/wall/giver.md"))
+}
+
+// The old cluster restricts a folder or a group, and a feed takes something out of it here before the catch-up.
+func TestWhatAFeedHasTakenFromBehindALostWallIsClosedOrNamed(t *testing.T) {
+	t.Parallel()
+	feed := func(s session, rows ...string) {
+		req := changes(rows...)
+		req.Source = "feed"
+		for _, change := range req.Changes {
+			change.Missing = change.GetRemove() != nil
+		}
+		require.NoError(t, errorOf(s.WritePermissions(s.ctx(), req)))
+	}
+	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
+		for _, id := range []string{"direct", "nested", "carried", "levelled", "member", "indirect", "free"} {
+			s.share("ana", doc(id, "text"))
+		}
+		feed(s, "doc:direct parent folder:walled", "doc:nested parent folder:inner", "folder:inner parent folder:walled",
+			"doc:carried parent folder:moving", "folder:moving parent folder:walled", "doc:levelled parent folder:secret",
+			"group:rivals member user:ana", "group:team member user:ana", "group:firm member group:team", "doc:free parent folder:open")
+	}, func(_ *rig.Cluster, s session) {
+		s.permit("folder:walled blocked user:ana", "folder:secret level 2", "doc:member blocked group:rivals", "doc:indirect blocked group:firm")
+	})
+	feed(s, "-doc:direct parent folder:walled", "-doc:nested parent folder:inner", "-folder:moving parent folder:walled",
+		"-doc:levelled parent folder:secret", "-group:rivals member user:ana", "-group:firm member group:team", "-doc:free parent folder:open")
+	_, left := catchUpAndApply(t, c, old, ".")
+	for id, leaver := range map[string]string{
+		"direct": "doc:direct", "nested": "doc:nested", "carried": "folder:moving", "levelled": "doc:levelled", "member": "user:ana", "indirect": "group:team",
+	} {
+		closedOrNamed(t, s.get("ana", id) != nil, left, leaver+`"`)
+	}
+	s.sees("ana", "free", true)
 }

@@ -130,6 +130,7 @@ func TestCatchingUpBeforeOrAfterAnImportClosesOrNamesTheSame(t *testing.T) {
 			}
 			for _, f := range files {
 				assert.True(t, f.isClosed || strings.Contains(served, f.paragraphs[1]), "%+v", f)
+				assert.True(t, f.isHeld || !held[f.name], "%+v", f)
 				closedOrNamed(t, f.isHeld && !held[f.name], left, "shelf/"+f.name)
 			}
 		})

@@ -160,8 +160,8 @@ func TestACatchUpClosesOrNamesTheSameTextInAnyOrder(t *testing.T) {
 			}
 			for _, m := range mixes {
 				isOpen := s.get("ana", "shelf/"+m.ours) != nil
-				if m.act == "none" {
-					assert.True(t, isOpen, m.folder)
+				if m.act == "none" || m.ours == m.theirs { // only a move is left to a person
+					assert.Equal(t, m.act == "none", isOpen, m.folder)
 				} else {
 					closedOrNamed(t, isOpen, left, "shelf/"+m.ours)
 				}

@@ -91,6 +91,8 @@ func TestALateCatchUpWallsScansThatStayedAndWarnsOfTheRest(t *testing.T) {
 	load(c, 3)
 	for claim, fate := range scanFates {
 		report := "shelf/" + claim + "/" + strings.TrimSuffix(fate.nights[3], "+")
+		assert.Equal(t, claim != "read-closed", s.get("ana", report) != nil, claim)
+		assert.Nil(t, s.get("cy", report), claim)
 		if fate.walled == "" || fate.walled == "doc:"+strings.TrimSuffix(fate.nights[3], "+") { // the others are left to a person
 			assert.Equal(t, fate.walled == "", s.get("ben", report) != nil, claim)
 		}

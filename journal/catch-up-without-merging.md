@@ -30,8 +30,13 @@ I kept their histories, and ran them against the list. Each of these was a leak 
 `late-catch-up-misses-moved-file` passed, since the command exited with 1, while its output showed retracted text being served. The design has a written cluster only list. That is safe on hold, where
 the release waits. A cluster that serves now gets the list at once, but for the lines that would undo a correction or purge its own text.
 
+A second reader put back the assertions that the new tests had dropped, and one showed a leak that no line named. A file arrived after the backup, and a person revoked its parent. The new cluster imported it
+before the catch-up, and went on serving it. The list took differences from the backup, and a parent that came and went is none. Only its pin tells, and pins were read for viewers and members alone. A seeded
+comparison then showed the same for a clearance that a feed raised and a person lowered again. The list now reads pins for parents, clearances and restrictions too.
+
 ## What it costs
 
+- Two of the seven orders in which both clusters can rename a user lock an unrestricted user out, and provisioning them again doesn't help. In both, their name here is one that the old cluster gave up.
 - Where both clusters have moved a file or renamed a user, the merge closed the right things. The list names the move, and a person must act. A released cluster serves meanwhile. Scans get one general warning.
 - The old cluster's links between documents aren't listed, so a later retraction under an id that only it had doesn't reach the file here.
 - After any write, no later text is recovered, and later questions' restrictions are permanent. Restoring again, and catching up first, loses neither.

@@ -88,7 +88,9 @@ type difference struct {
 type news struct {
 	of      token.Store
 	changed map[string]difference
-	edits   *edits
+	// onlyHere has the facts that this cluster has changed, and that are as in the backup there.
+	onlyHere map[string]pair
+	edits    *edits
 	// repeated is as in a lister.
 	repeated []string
 	// since is a revision of that history up to which this cluster has everything.
@@ -101,7 +103,13 @@ type news struct {
 
 func (n *news) add(p pair) {
 	d := difference{pair: p, base: n.edits.base(p)}
-	if isSameRecord(n.of, pair{key: p.key, ours: d.base, theirs: p.theirs}) || !belongs(n.of, p.key) {
+	if !belongs(n.of, p.key) {
+		return
+	}
+	if isSameRecord(n.of, pair{key: p.key, ours: d.base, theirs: p.theirs}) {
+		if n.of == token.Permissions && keys.BucketOf(p.key).HoldsFacts() && p.differs() {
+			n.onlyHere[string(p.key)] = p.clone()
+		}
 		return
 	}
 	if isSameRecord(n.of, p) {
@@ -173,7 +181,7 @@ func newLister(ctx context.Context, s *operator.Session, o *origin) (l *lister, 
 }
 
 func (l *lister) newNews(of token.Store, since uint64) *news {
-	return &news{of: of, changed: map[string]difference{}, edits: l.edits[of], since: since}
+	return &news{of: of, changed: map[string]difference{}, onlyHere: map[string]pair{}, edits: l.edits[of], since: since}
 }
 
 func (l *lister) add(r restriction, format string, args ...any) {

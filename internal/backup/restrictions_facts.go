@@ -42,17 +42,34 @@ func (l *lister) listFacts(n *news) error {
 		}
 		l.noteLeftOut(d.pair, ours, theirs)
 	}
-	// A grant that came and was revoked there has left only its pin, and a feed may have loaded it here.
+	return l.listPinned(n)
+}
+
+// listPinned lists what a person closed there without leaving a fact that says so, such as a grant that came and was
+// revoked. Only its pin tells, and a feed may have opened it here.
+func (l *lister) listPinned(n *news) error {
 	for _, d := range n.under(hasPrefix(keys.Pinned.Key(""))) {
 		key := keys.Name(d.key)
 		before, isEdited := n.edits.before[string(key)]
 		stricter, err := theirPinIsStricter(d.pair)
-		fact, malformed := keys.ParseFact(key, nil)
+		p, isOnlyHere := n.onlyHere[string(key)]
+		if !isOnlyHere {
+			p = n.changed[string(key)].pair
+		}
+		ours, malformed := keys.ParseFact(key, p.ours.GetValue())
 		if err = cmp.Or(err, malformed); err != nil {
 			return err
 		}
-		if stricter && isEdited && before == nil && (fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf) {
+		theirs, _ := keys.ParseFact(key, p.theirs.GetValue())
+		hadNoText := theirs.WallsOnly && theirs.Sources() == keys.FolderSource && bytes.Equal(ours.Target, theirs.Target)
+		switch {
+		case !stricter || !isEdited:
+		case before == nil && (ours.Relation == keys.Viewer || ours.Relation == keys.MemberOf):
 			l.addFact(kindRemove, key, nil)
+		case ours.Relation == keys.Parent && (isOnlyHere && p.theirs == nil || hadNoText):
+			l.addFact(kindRemove, key, p.ours.GetValue())
+		case isOnlyHere && (ours.Restricts() || ours.Relation == keys.Level) && isStricter(p):
+			l.addFact(kindRestrict, key, p.theirs.GetValue())
 		}
 	}
 	return nil

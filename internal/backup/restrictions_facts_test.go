@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -226,4 +228,74 @@ func TestARepeatedLoweringOrPlacementHoldsTheFeedBack(t *testing.T) {
 		write("feed", fact.closed)
 		require.EqualValues(t, fact.open, write("feed", fact.open), "the feed has agreed, so it means this")
 	}
+}
+
+// The fact is absent both from the backup and from the old cluster, so only its pin tells of the revocation.
+func TestWhatCameAndWasRevokedThereIsRevokedAfterALoadHere(t *testing.T) {
+	row := func(owner string, relation keys.Relation, target, value string) keys.Fact {
+		fact, err := keys.ParseFact(keys.FactKey(owner, relation, target), []byte(value))
+		require.NoError(t, err)
+		return fact
+	}
+	needed := []keys.Fact{
+		row("doc:0", keys.Parent, "", "0"), row("folder:0", keys.Viewer, "group:0", ""),
+		row("user:0", keys.MemberOf, "group:0", ""), row("user:0", keys.Level, "", "\x01"),
+	}
+	for i, revoked := range needed {
+		t.Run(quoteRow(revoked), func(t *testing.T) {
+			ours, theirs := newFirm(t), newFirm(t)
+			load := func(facts ...keys.Fact) {
+				for _, fact := range facts {
+					change := fact.Change(true)
+					change.Source = "feed"
+					require.NoError(t, errors.Join(ours.write(change, true), theirs.write(change, true)))
+				}
+			}
+			load(row("doc:0", keys.Level, "", "\x01"))
+			load(slices.Concat(needed[:i], needed[i+1:])...)
+			base := ours.recordsIn(nil)
+			load(revoked)
+			require.NoError(t, theirs.write(revoked.Change(false), true))
+			require.Empty(t, theirs.visible())
+			require.NotEmpty(t, ours.visible())
+
+			require.True(t, ours.restrictSince(base, theirs, true))
+			require.Empty(t, ours.visible())
+			load(revoked)
+			require.Empty(t, ours.visible())
+		})
+	}
+}
+
+// Both clusters get the feed's later rows, and a person then undoes some of them in the old one.
+func TestWhatAPersonUndidThereIsHiddenAfterTheSameLoadsHere(t *testing.T) {
+	hidden := 0
+	for seed := range uint64(300) {
+		r, ours, theirs := rand.New(rand.NewPCG(seed, 5)), newFirm(t), newFirm(t)
+		load := func() {
+			for range 30 {
+				change := randomChange(r)
+				change.Source = "feed"
+				_, _ = ours.write(change, true), theirs.write(change, true) // a cycle is refused
+			}
+		}
+		load()
+		base := ours.recordsIn(nil)
+		load()
+		now := theirs.recordsIn(keys.Through(keys.Principals))
+		for _, key := range slices.Sorted(maps.Keys(now)) {
+			if was := base[key]; (pair{ours: was, theirs: now[key]}).differs() && r.IntN(3) == 0 {
+				fact, err := keys.ParseFact([]byte(key), cmp.Or(was, now[key]).Value)
+				require.NoError(t, err)
+				_ = theirs.write(fact.Change(was != nil), true)
+			}
+		}
+		before := ours.visible()
+		if ours.restrictSince(base, theirs, true) { // or else a line is left for a person
+			require.Subset(t, theirs.visible(), ours.visible(), "seed %d", seed)
+			hidden += len(before) - len(ours.visible())
+		}
+		require.NoError(t, errors.Join(ours.Close(), theirs.Close()))
+	}
+	require.Greater(t, hidden, 100)
 }
