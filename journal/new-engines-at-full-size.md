@@ -45,3 +45,23 @@ didn't end in ten minutes, and searches beside it were shed. I didn't time one s
 ## The questions for a second cluster
 
 The first never ran well with the churn, so questions 2 and 4 stand. And do the changes above hold where their faults showed?
+
+## The second cluster
+
+[The manual](../docs/performance.md) has its figures. The runs were of db4ff4da, but for the zone's and the last three at 3,000 a second, which were of 1f928db0. Of 1,083,220 answers none was wrong, and the 67 that
+were compared with exact search were identical. All four causes were gone: revocations took 25 to 32 ms at the median, and a gateway 2.9 ms a search.
+
+**How far to trust it.** This draw was Zen 5, so the two clusters can't be compared. 0.2.0 wasn't run in turn: I didn't load a second corpus beside the first. One gateway lost 60% of its time to other tenants. I replaced it after
+the first run, and the new one lost 56%. That first run began 80 s after a restart, and the p99 of its first two seconds was 500 ms. In the last, the driver's own machine lost a third of its time, and sent searches up to 775 ms late.
+
+| question | answer |
+| --- | --- |
+| Packets, and six gateways | They carry 3,000 a second with their machines 55% busy, a third of it for the network. The tunnel sends five segments for each of a gateway's, so bytes count as well as writes |
+| The churn | With it, the index takes 13.4 to 14.4 ms a search, and the stores 1.7 to 2.0. I didn't meter it apart |
+| Memory | No node was killed. Each has about 0.8 GiB to spare, and a few had hundreds of major faults a second |
+| A zone | The median went from 27 ms to about 40, and a usual second's p99 from 68 to 120 |
+
+**CPU meets its must, and the p99 misses by 10 to 36 ms.** A usual search spends 19 ms on the index's two rounds, 11 on fetching text, and 2 on the trail. Contractors, whose searches cost least, have the highest median, and a p99 of 82 to 103.
+So their time is rounds and not work; top-ups are my guess. Auditors' is work. Next I would look at contractors' rounds, at the round for text, and at steering clients from a slow gateway.
+
+**When the zone came back,** 166 answers were incomplete in one second, the one in which its gateways became ready. I infer that they had reached the stores, and not yet every shard.

@@ -1,7 +1,23 @@
 # Words, end to end on one machine
 
 A shard's call became about four times cheaper. The question was how much of that a whole cluster keeps, and whether that predicts the must at full size.
-[The manual](../docs/performance.md#against-020) has the commands and the table. No run had a wrong answer.
+No run had a wrong answer.
+
+## Against 0.2.0
+
+Three runs of each, in turn, on 32 virtual EPYC cores that the driver shares. Index nodes then asked for changes every 225 ms. The host was overbooked in the runs marked †, whose cores waited for it for 300 s or more.
+
+```sh
+picket bench --workload typed --shards 4 --gateways 2 --chunks 6000000 --seed 77 --rate 2000 --warmup 35s --duration 20s
+picket bench --workload typed --shards 4 --gateways 2 --chunks 1000000 --seed 78 --rate 1000,2000,3000,4000 --warmup 4s --duration 7s
+```
+
+| | 0.2.0 | now |
+| --- | --- | --- |
+| 6M chunks: CPU for one search, all nodes, ms | 10.1, 10.0†, 9.4 | 8.2†, overloaded†, 8.1 |
+| the index's part | 5.1, 5.0†, 4.5 | 3.4†, overloaded†, 3.3 |
+| p99 | 59, 49†, 34 | **115**†, **42% refused**†, 36 |
+| 1M chunks: the highest rate inside 80 ms | none†, 1,000†, 3,000 | 2,000†, 4,000, 4,000 |
 
 ## It doesn't predict the must yet
 
