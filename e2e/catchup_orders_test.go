@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
 )
@@ -23,7 +24,8 @@ func catchUpWith(t *testing.T, c *rig.Cluster, old, pattern string) []string {
 }
 
 // catchUpAndApply runs a catch-up, and applies any list. It returns what the catch-up said, and the lines that were left
-// for a person, which it deletes without acting on them.
+// for a person, which it deletes without acting on them. While any is a check, the cluster must serve nothing and refuse
+// a release. One that was serving is then released again.
 func catchUpAndApply(t *testing.T, c *rig.Cluster, old, pattern string) (said, left string) {
 	t.Helper()
 	said, err := rig.Run(t, catchUpWith(t, c, old, pattern)...)
@@ -35,16 +37,35 @@ func catchUpAndApply(t *testing.T, c *rig.Cluster, old, pattern string) (said, l
 		return said, ""
 	}
 	list := filepath.Join(c.Dir, "missing-restrictions.jsonl")
+	requireHeldForChecks(t, c, list)
 	if _, err := rig.Run(t, "catch-up", "--dir", c.Dir, "--apply", list); err != nil {
 		require.ErrorContains(t, err, "these are left")
+		requireHeldForChecks(t, c, list)
 		require.NoError(t, os.WriteFile(list, []byte(`{"picket_restrictions":1}`), 0o600))
 		mustRun(t, "catch-up", "--dir", c.Dir, "--apply", list)
 		left = err.Error()
 	}
+	if strings.Contains(said, "on hold again") {
+		require.NotEmpty(t, left)
+		serveAgain(t, c)
+	}
 	return said, left
 }
 
-// closedOrNamed checks that what must be closed is, or else that a line which was left for a person names it.
+func requireHeldForChecks(t *testing.T, c *rig.Cluster, list string) {
+	t.Helper()
+	lines, err := os.ReadFile(list)
+	require.NoError(t, err)
+	if !strings.Contains(string(lines), `"kind":"check"`) {
+		return
+	}
+	s := open(t, c)
+	require.ErrorContains(t, errorOf(s.Search(s.ctx(), everything("ana"))), "picket release")
+	require.ErrorContains(t, errorOf(s.GetDocument(s.ctx(), &pb.GetDocumentRequest{User: "ana", DocumentId: "any"})), "picket release")
+	picketFails(t, "--apply", "release", "--accept-gap", "--dir", c.Dir)
+}
+
+// closedOrNamed checks that what must be closed is, or else that it was until catchUpAndApply deleted a line that names it.
 func closedOrNamed(t *testing.T, isOpen bool, left, name string) {
 	t.Helper()
 	if isOpen {

@@ -34,9 +34,21 @@ A second reader put back the assertions that the new tests had dropped, and one 
 before the catch-up, and went on serving it. The list took differences from the backup, and a parent that came and went is none. Only its pin tells, and pins were read for viewers and members alone. A seeded
 comparison then showed the same for a clearance that a feed raised and a person lowered again. The list now reads pins for parents, clearances and restrictions too.
 
+## When the list can't tell
+
+At first a released cluster served while `check` lines waited, and about ten tests had gone from "closed" to "closed or named". That was a leak with a warning.
+
+| option | why not, or why |
+| --- | --- |
+| Withdraw or suspend what each line names | Not built. The next import puts a withdrawn file back, and the lines for scans, for a lost history and for "any new name" name no bounded set |
+| **Put the cluster back on hold** | Chosen. It is one write of the restore's own hold, and `release` already waits for the list |
+
+Every line now costs an outage, so the commonest needless one is gone: that for a file which was only renamed here, and whose retraction, expiry or hold the list carries anyway.
+The tests require that reads and `release` are refused while any line is left. They then delete the lines without acting on them, and whatever is open must have been named.
+
 ## What it costs
 
 - Two of the seven orders in which both clusters can rename a user lock an unrestricted user out, and provisioning them again doesn't help. In both, their name here is one that the old cluster gave up.
-- Where both clusters have moved a file or renamed a user, the merge closed the right things. The list names the move, and a person must act. A released cluster serves meanwhile. Scans get one general warning.
+- Where both clusters have moved a file or renamed a user, the merge closed the right things. The list names the move, and a person must act. The cluster serves nothing meanwhile, and nothing checks that the person did act. Scans get one general warning.
 - The old cluster's links between documents aren't listed, so a later retraction under an id that only it had doesn't reach the file here.
 - After any write, no later text is recovered, and later questions' restrictions are permanent. Restoring again, and catching up first, loses neither.

@@ -38,6 +38,19 @@ func readHold(ctx context.Context, s *operator.Session) (string, error) {
 	return readRecord(ctx, s, token.Permissions, keys.HoldKey)
 }
 
+// holdAgain stops a released cluster from serving, when a catch-up can't tell what a restriction must reach.
+// Nothing less would do: the text may be in any copy, and the user may have any name.
+func holdAgain(ctx context.Context, s *operator.Session, m *Manifest) error {
+	if hold, err := readHold(ctx, s); err != nil || hold != "" {
+		return err
+	}
+	if _, err := write(ctx, s, token.Permissions, operator.Write{Entries: swap(keys.HoldKey, "", restoredHold(m))}); err != nil {
+		return fmt.Errorf("the cluster may serve what the old one restricted, and couldn't be put on hold: %w", err)
+	}
+	s.Say("The cluster is on hold again, since it could serve what the old one restricted. Settle the list, and then run picket release.")
+	return nil
+}
+
 // ReleaseOptions are what the operator affirms.
 type ReleaseOptions struct {
 	// AcceptGap lets the cluster serve although it may lack writes that were acknowledged.

@@ -37,7 +37,7 @@ const (
 	kindRetract    kind = "retract"
 	kindEndHold    kind = "release-hold"
 	kindPurge      kind = "purge"
-	// kindCheck is what only a person can do. It is never applied, so the line must be deleted.
+	// kindCheck is what only a person can do. It is never applied, so the line must be deleted, and until then the cluster is on hold.
 	kindCheck kind = "check"
 )
 
@@ -163,6 +163,8 @@ type lister struct {
 	leftOut []string
 	// theirGivers are the documents whose text the old cluster has moved to others.
 	theirGivers []string
+	// renamed has the new ids of the documents that have moved whole here, and have given no text away there.
+	renamed map[string]string
 	// lacksPermissions says that the old permission store may have had more than is listed.
 	lacksPermissions bool
 	// repeated are the owners of its restrictions that clients have made here too, perhaps only after something moved.
@@ -171,7 +173,7 @@ type lister struct {
 }
 
 func newLister(ctx context.Context, s *operator.Session, o *origin) (l *lister, err error) {
-	l = &lister{Session: s, origin: o}
+	l = &lister{Session: s, origin: o, renamed: map[string]string{}}
 	for _, of := range token.Stores {
 		if l.edits[of], err = o.readEdits(ctx, s, of); err != nil {
 			break

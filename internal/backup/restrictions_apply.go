@@ -102,6 +102,11 @@ func (o *origin) applyList(ctx context.Context, s *operator.Session, file string
 	if err != nil {
 		return err
 	}
+	if slices.ContainsFunc(list, func(r restriction) bool { return r.Kind == kindCheck }) {
+		if err := holdAgain(ctx, s, o.Backup); err != nil {
+			return err
+		}
+	}
 	api, err := client.FromDir(s.Cluster.Config().Dir)
 	if err != nil {
 		return err

@@ -18,7 +18,7 @@ func (l *lister) listChecks(ctx context.Context) error {
 	if !l.hasNews {
 		return nil
 	}
-	restricted := l.restrictedNames()
+	restricted, inPlace := l.restrictedNames()
 	check := restriction{Kind: kindCheck}
 	facts, versions := l.edits[token.Permissions], l.edits[token.Versions]
 	if facts.before == nil || versions.before == nil {
@@ -27,6 +27,9 @@ func (l *lister) listChecks(ctx context.Context) error {
 	}
 	takers := versions.takers()
 	for _, from := range slices.Sorted(maps.Keys(takers)) {
+		if !restricted[anyFolder] && !inPlace["doc:"+from] && l.isOnlyRenamed(from, takers) {
+			continue
+		}
 		for _, to := range takers[from] {
 			if !restricted["doc:"+from] && !restricted["doc:"+to] && !restricted[anyFolder] {
 				continue
@@ -60,12 +63,17 @@ func (l *lister) listChecks(ctx context.Context) error {
 	return l.checkLeavers(ctx, links, restricted)
 }
 
+// isOnlyRenamed reports whether all of a document's text is under one new id. Its retractions, expiry and holds then reach that.
+func (l *lister) isOnlyRenamed(doc string, takers map[string][]string) bool {
+	return slices.Equal(reachable(doc, takers), []string{doc, l.renamed[doc]})
+}
+
 // anyFolder and anyGroup are restricted if any folder or group is, since the others may lie inside that.
 const anyFolder, anyGroup = "folder:", "group:"
 
-// restrictedNames returns all that the list names, as "type:id".
-func (l *lister) restrictedNames() map[string]bool {
-	names := map[string]bool{}
+// restrictedNames returns all that the list names, as "type:id", and those with a fact or a purge, which may not follow a move.
+func (l *lister) restrictedNames() (names, inPlace map[string]bool) {
+	names, inPlace = map[string]bool{}, map[string]bool{}
 	note := func(name string) {
 		kind, _, _ := strings.Cut(name, ":")
 		names[name], names[kind+":"] = true, true
@@ -75,17 +83,21 @@ func (l *lister) restrictedNames() map[string]bool {
 	}
 	for _, name := range l.repeated {
 		note(name)
+		inPlace[name] = true
 	}
 	for _, r := range l.list {
 		if r.Document != "" {
-			note("doc:" + r.Document)
+			if note("doc:" + r.Document); r.Kind == kindPurge {
+				inPlace["doc:"+r.Document] = true
+			}
 		} else if fact, err := keys.ParseFact(bytes.TrimPrefix(r.Key, keys.Pinned.Key("")), nil); err == nil {
+			inPlace[fact.Name()] = true
 			if note(fact.Name()); fact.Relation == keys.Blocked {
 				note(string(fact.Target))
 			}
 		}
 	}
-	return names
+	return names, inPlace
 }
 
 // checkLeavers takes the keys of the backup's memberships and parents that clients have changed.

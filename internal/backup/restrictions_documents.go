@@ -51,6 +51,10 @@ func (l *lister) listDocuments(n *news) error {
 			c.marks = append(c.marks, marks[doc]...)
 		}
 		c.hasGiven = len(takers[c.id]) > 0 || c.theirs.MovedTo != ""
+		lacksMarks := c.isRetractedSince() && len(c.marks) == 0 && !keys.WhollyRetracted(c.theirs)
+		if c.ours.MovedTo != "" && !c.hasGiven && !lacksMarks {
+			l.renamed[c.id] = c.ours.MovedTo
+		}
 		if d.theirs != nil {
 			l.listDocument(c)
 			l.listOurTakers(c, reachable(c.id, ourTakers)[1:])
