@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
 )
@@ -59,9 +58,7 @@ func requireHeldForChecks(t *testing.T, c *rig.Cluster, list string) {
 	if !strings.Contains(string(lines), `"kind":"check"`) {
 		return
 	}
-	s := open(t, c)
-	require.ErrorContains(t, errorOf(s.Search(s.ctx(), everything("ana"))), "picket release")
-	require.ErrorContains(t, errorOf(s.GetDocument(s.ctx(), &pb.GetDocumentRequest{User: "ana", DocumentId: "any"})), "picket release")
+	awaitHeld(t, c, 0)
 	picketFails(t, "--apply", "release", "--accept-gap", "--dir", c.Dir)
 }
 
@@ -305,6 +302,36 @@ func TestARetractionUnderTheOldClustersNameReachesAPastedSectionOrIsNamed(t *tes
 	served := strings.Join(s.texts("ana", s.retract("shelf/final.md")), " ")
 	for _, id := range []string{"shelf/host.md", "shelf/third.md"} {
 		closedOrNamed(t, strings.Count(served, ".") > strings.Count(host, "."), left, id)
+	}
+}
+
+func TestARetractionUnderTheOldClustersNameReachesAFileThatBothRenamed(t *testing.T) {
+	t.Parallel()
+	shelf, r := filepath.Join(t.TempDir(), "shelf"), rand.New(rand.NewPCG(17, 18))
+	texts := map[string]string{"second": randomParagraph(r), "third": randomParagraph(r), "none": randomParagraph(r)}
+	rename := func(c *rig.Cluster, name string) {
+		files := map[string]string{}
+		for stem, text := range texts {
+			files[stem+"-"+name+".md"] = text
+		}
+		loadTexts(t, c, shelf, files)
+	}
+	c, s, old := afterALoss(t, func(c *rig.Cluster, s session) {
+		rename(c, "first")
+		s.permit("folder:shelf viewer user:ana")
+	}, func(c *rig.Cluster, _ session) {
+		rename(c, "second")
+		rename(c, "third")
+	})
+	rename(c, "ours")
+	said, _ := catchUpAndApply(t, c, old, ".")
+	require.Contains(t, said, "on hold again")
+	s.retract("shelf/second-second.md", "shelf/third-third.md")
+	for range 2 { // before and after the next import
+		for stem := range texts {
+			assert.Equal(t, stem == "none", s.get("ana", "shelf/"+stem+"-ours.md") != nil, stem)
+		}
+		rename(c, "ours")
 	}
 }
 

@@ -1,6 +1,6 @@
-"""A file is renamed after the backup, and renamed differently in the restored cluster before the catch-up. The list
-says that a person must see to it. A later retraction under the old cluster's id is acknowledged, and the file stays in
-service. CONTROL=1 catches up first. See journal/archive-check.md.
+"""A file is renamed after the backup, another takes its name, and the new cluster renames it differently before the
+catch-up. The operator settles the list and releases the cluster. A later retraction under the old cluster's id is
+acknowledged, and the file stays in service. CONTROL=1 catches up first. See journal/archive-check.md.
 """
 
 import os
@@ -15,6 +15,7 @@ a.cli("import", "--folders", shelf)
 a.cli("grant", "folder:shelf", "viewer", "user:ana")
 a.cli("backup", ROOT + "/backup")
 os.rename(shelf + "/first.md", shelf + "/second.md")
+write("shelf/first.md", "Soup is served in the canteen from noon on every working day.")
 a.cli("import", "--folders", shelf)
 a.stop(*a.nodes)
 b = Cluster(port(12000) + 20, *small, name="b")
@@ -26,6 +27,9 @@ b.healthy()
 os.rename(shelf + "/second.md", shelf + "/third.md")
 b.cli("import", "--folders", shelf)
 say(b.cli("catch-up", a.dir + "/data", check=False).text)
+b.cli("catch-up", "--apply", write("settled.jsonl", '{"picket_restrictions":1}'))
+b.cli("release")
+b.healthy()
 retracted = b.cli("retract", "shelf/second.md", check=False)
 served = b.sees("ana", "shelf/third.md")
 finish(

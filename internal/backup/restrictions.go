@@ -32,6 +32,7 @@ const (
 	kindOwnLink    kind = "own-walls-only"
 	kindRecord     kind = "record"
 	kindUnknown    kind = "remember-document"
+	kindSameFile   kind = "same-file"
 	kindHold       kind = "hold"
 	kindDocument   kind = "restrict-document"
 	kindRetract    kind = "retract"
@@ -47,7 +48,7 @@ const (
 // text out of service.
 var kinds = []kind{
 	kindCredential, kindRemove, kindRestrict, kindWallsOnly, kindLeave, kindOwnLink, kindRecord,
-	kindUnknown, kindEndHold, kindPurge, kindHold, kindDocument, kindRetract, kindCheck,
+	kindUnknown, kindEndHold, kindPurge, kindHold, kindSameFile, kindDocument, kindRetract, kindCheck,
 }
 
 // A restriction is one line of a list: a write of the old cluster's that this one lacks, and that opens nothing. It is
@@ -76,6 +77,8 @@ type restriction struct {
 	// Marks are pages of the fingerprints of retracted text.
 	Marks  [][]byte `json:"marks,omitempty"`
 	Reason string   `json:"reason,omitempty"`
+	// MovedTo is this cluster's id for the file.
+	MovedTo string `json:"moved_to,omitempty"`
 }
 
 // A difference is a key that the old cluster has changed since the backup. Each record may be nil.

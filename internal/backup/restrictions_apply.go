@@ -191,6 +191,8 @@ func (a *applier) applyAtOnce(ctx context.Context, batch []restriction) error {
 		return a.applyRecords(ctx, batch)
 	case kindUnknown, kindDocument:
 		return a.applyDocuments(ctx, batch)
+	case kindSameFile:
+		return a.applyMoves(ctx, batch)
 	case kindRetract:
 		req := &picketv1.RetractDocumentsRequest{}
 		for _, r := range batch {
@@ -247,6 +249,26 @@ func (a *applier) applyRecords(ctx context.Context, batch []restriction) error {
 		}
 	}
 	return nil
+}
+
+// applyMoves leaves alone an id that has been put since the list was made. A move passes on holds, so it needs a gateway,
+// which copies the held text.
+func (a *applier) applyMoves(ctx context.Context, batch []restriction) error {
+	ours, err := readEach(ctx, a.Session, token.Versions, batch, restriction.recordKey)
+	if err != nil {
+		return err
+	}
+	req := &picketv1.WithdrawFilesRequest{RequestId: rand.Text()}
+	for i, r := range batch {
+		if recordOf(entry{key: r.recordKey(), value: ours[i].GetValue()}).GetRetracted() {
+			move := &picketv1.WithdrawFilesRequest_File{DocumentId: r.Document, Version: r.Version, MovedTo: r.MovedTo, Guessed: true}
+			req.Files = append(req.Files, move)
+		}
+	}
+	if len(req.Files) > 0 {
+		_, err = client.Service(a.api, picketv1connect.NewLoadServiceClient).WithdrawFiles(ctx, req)
+	}
+	return err
 }
 
 func (a *applier) applyDocuments(ctx context.Context, batch []restriction) error {

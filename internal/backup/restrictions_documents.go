@@ -59,6 +59,29 @@ func (l *lister) listDocuments(n *news) error {
 			l.listDocument(c)
 			l.listOurTakers(c, reachable(c.id, ourTakers)[1:])
 		}
+		if err := l.listTheirNames(n, c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listTheirNames makes old ids of those that only the old cluster gave a file that both have moved. A later retraction
+// under one would otherwise be acknowledged, and miss the file.
+func (l *lister) listTheirNames(n *news, c documentChange) (err error) {
+	ours, seen := c.ours.MovedTo, map[string]bool{}
+	for ours != "" && c.theirs.MovedTo != "" && !seen[c.id] {
+		d := n.changed[string(keys.VersionKey(c.theirs.MovedTo))]
+		if seen[c.id] = true; d.theirs == nil {
+			break
+		}
+		if c, err = n.documentChange(d); err != nil {
+			return err
+		}
+		if c.ours.Number == 0 && c.id != ours {
+			r := restriction{Kind: kindSameFile, Document: c.id, Version: c.theirs.Number, MovedTo: ours}
+			l.add(r, "note that the old cluster's %q is %q here", c.id, ours)
+		}
 	}
 	return nil
 }
