@@ -112,3 +112,9 @@ and marking is shared out among gateways on purpose. Closing an epoch is one com
 
 `TestALostZoneIsRepairedUnderLoad` waited for the other gateway to have every file of the doomed one's trail, and once waited in vain on a busy machine. A gateway that answers late is passed over for any node
 in another zone, and a closed chain is never moved back. That is the likely cause; the files were gone. The test now accepts any keeper outside the doomed zone, and still requires the reading after its loss.
+
+## A long run that the rig spoils
+
+`picket chaos --duration 30m --seed 4001 --queries 80 --writes 40 --history-keep 1h`, upgrading from 3d7133f8 to 34192655, went wrong after seven minutes. A spare took the place of a serving copy
+while another job removed that copy. The spare exited, as it should, but the rig had never seen it as that node. So it restarted the spare every second, and counted each exit as a crash. That isn't mended:
+`supervise` should ask whether the spare is still listed, as it asks whether a node is retired.
