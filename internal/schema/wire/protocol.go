@@ -10,7 +10,7 @@ import (
 // Protocol numbers everything that nodes must agree on: frames, messages, formats, and what each command does to a
 // store. This is the newest that the binary speaks. Raise it in any release that changes one of those, and never
 // decide by it what to do: package protocol says what the cluster may use.
-const Protocol = 6
+const Protocol = 7
 
 // OldestProtocol is the oldest that the binary speaks.
 const OldestProtocol = 5
