@@ -57,7 +57,8 @@ func (o *origin) readEdits(ctx context.Context, s *operator.Session, of token.St
 // isClients is false of a gateway's announcement of the other store's new leader, which has no author.
 func isClients(change *wire.Change, nodes []string) bool {
 	isAnnouncement := change.Author == "" && len(change.Ops) == 0
-	return !isAnnouncement && change.Author != listAuthor && !slices.Contains(nodes, change.Author)
+	isListed := change.Author == listAuthor || change.Source == keys.CatchUpSource
+	return !isAnnouncement && !isListed && !slices.Contains(nodes, change.Author)
 }
 
 func (e *edits) add(ops []*wire.Op, byClient bool) {

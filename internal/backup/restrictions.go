@@ -37,6 +37,7 @@ const (
 	kindDocument   kind = "restrict-document"
 	kindRetract    kind = "retract"
 	kindEndHold    kind = "release-hold"
+	kindDropKept   kind = "purge-version"
 	kindPurge      kind = "purge"
 	// kindCheck is what only a person can do. It is never applied, so the line must be deleted, and until then the cluster is on hold.
 	kindCheck kind = "check"
@@ -48,7 +49,7 @@ const (
 // text out of service.
 var kinds = []kind{
 	kindCredential, kindRemove, kindRestrict, kindWallsOnly, kindLeave, kindOwnLink, kindRecord,
-	kindUnknown, kindEndHold, kindPurge, kindHold, kindSameFile, kindDocument, kindRetract, kindCheck,
+	kindUnknown, kindEndHold, kindDropKept, kindPurge, kindHold, kindSameFile, kindDocument, kindRetract, kindCheck,
 }
 
 // A restriction is one line of a list: a write of the old cluster's that this one lacks, and that opens nothing. It is
@@ -172,7 +173,9 @@ type lister struct {
 	lacksPermissions bool
 	// repeated are the owners of its restrictions that clients have made here too, perhaps only after something moved.
 	repeated []string
-	edits    [2]*edits
+	// covered are the ids that the purge of another has reached.
+	covered []coveredID
+	edits   [2]*edits
 }
 
 func newLister(ctx context.Context, s *operator.Session, o *origin) (l *lister, err error) {
@@ -206,6 +209,9 @@ func (l *lister) take(n *news) error {
 
 // settle saves the list, for which the release then waits. Unless the operator is to look at it first, it applies it.
 func (l *lister) settle(ctx context.Context, apply bool) error {
+	if err := l.listCovered(ctx); err != nil {
+		return err
+	}
 	if err := l.listChecks(ctx); err != nil {
 		return err
 	}

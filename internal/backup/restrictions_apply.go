@@ -155,6 +155,8 @@ func (r restriction) recordKey() []byte {
 	return keys.VersionKey(r.Document)
 }
 
+func newRequestID() string { return keys.CatchUpRequest + rand.Text() }
+
 type applier struct {
 	*operator.Session
 	api        *client.Client
@@ -194,7 +196,7 @@ func (a *applier) applyAtOnce(ctx context.Context, batch []restriction) error {
 	case kindSameFile:
 		return a.applyMoves(ctx, batch)
 	case kindRetract:
-		req := &picketv1.RetractDocumentsRequest{}
+		req := &picketv1.RetractDocumentsRequest{RequestId: newRequestID()}
 		for _, r := range batch {
 			retraction := &picketv1.Retraction{DocumentId: r.Document, Chunks: r.Chunks}
 			if req.Retractions = append(req.Retractions, retraction); len(r.Chunks) > 0 {
@@ -214,11 +216,16 @@ func (a *applier) applyAtOnce(ctx context.Context, batch []restriction) error {
 func (a *applier) applyRetention(ctx context.Context, r restriction) (err error) {
 	switch retention := client.Service(a.api, picketv1connect.NewRetentionServiceClient); r.Kind {
 	case kindHold:
-		_, err = retention.Hold(ctx, &picketv1.HoldRequest{DocumentId: r.Document, Reason: r.Reason})
+		_, err = retention.Hold(ctx, &picketv1.HoldRequest{DocumentId: r.Document, Reason: r.Reason, RequestId: newRequestID()})
 	case kindEndHold:
-		_, err = retention.ReleaseHold(ctx, &picketv1.ReleaseHoldRequest{DocumentId: r.Document, Reason: r.Reason})
+		_, err = retention.ReleaseHold(ctx, &picketv1.ReleaseHoldRequest{DocumentId: r.Document, Reason: r.Reason, RequestId: newRequestID()})
 	case kindPurge:
-		_, err = retention.Purge(ctx, &picketv1.PurgeRequest{DocumentId: r.Document, RequestId: rand.Text()})
+		_, err = retention.Purge(ctx, &picketv1.PurgeRequest{DocumentId: r.Document, RequestId: newRequestID()})
+		if err != nil && !refusal.MayPass(err) {
+			err = a.unlessPurged(ctx, r.Document, err)
+		}
+	case kindDropKept:
+		err = a.dropKept(ctx, r.Document, r.Version)
 	default:
 		err = errors.New("only a person can tell")
 	}
@@ -258,7 +265,7 @@ func (a *applier) applyMoves(ctx context.Context, batch []restriction) error {
 	if err != nil {
 		return err
 	}
-	req := &picketv1.WithdrawFilesRequest{RequestId: rand.Text()}
+	req := &picketv1.WithdrawFilesRequest{RequestId: newRequestID()}
 	for i, r := range batch {
 		if recordOf(entry{key: r.recordKey(), value: ours[i].GetValue()}).GetRetracted() {
 			move := &picketv1.WithdrawFilesRequest_File{DocumentId: r.Document, Version: r.Version, MovedTo: r.MovedTo, Guessed: true}

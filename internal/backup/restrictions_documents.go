@@ -277,14 +277,7 @@ func (r restriction) documentEntries(stored *wire.Op, revision uint64) (entries 
 // listRetention lists later holds and purges. A hold is released only if a purge followed, which it would refuse,
 // and if it has covered nothing of this cluster's own.
 func (l *lister) listRetention(n *news) error {
-	purged := map[string]bool{}
-	for _, d := range n.under(hasPrefix(keys.PurgesPrefix, keys.PurgedPrefix)) {
-		if doc := string(d.key[len(keys.PurgesPrefix):]); d.theirs != nil && !purged[doc] {
-			purged[doc] = true
-			r := restriction{Kind: kindPurge, Document: doc, Overrules: n.edits.clients[string(keys.VersionKey(doc))]}
-			l.add(r, "purge %q, with any version that was put here", doc)
-		}
-	}
+	purged := l.listPurges(n)
 	for _, d := range n.under(hasPrefix(keys.HoldsPrefix)) {
 		doc := string(d.key[len(keys.HoldsPrefix):])
 		base, theirs, err := parsePair[wire.HoldRecords](pair{ours: d.base, theirs: d.theirs})
@@ -351,7 +344,8 @@ func (l *lister) copyHeld(ctx context.Context, n *news) (missing []string, _ err
 }
 
 func (l *lister) isPurgedHere(doc string) bool {
-	return l.edits[token.Versions].clients[string(keys.Under(keys.PurgedPrefix, doc))]
+	_, isPurged := l.edits[token.Versions].before[string(keys.Under(keys.PurgedPrefix, doc))]
+	return isPurged
 }
 
 func keptName(key []byte) string {

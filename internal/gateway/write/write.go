@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,6 +17,7 @@ import (
 	"larkmoor.example/picket/internal/gateway/audit"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/lanes"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -47,6 +49,9 @@ type write struct {
 // newWrite must be called after the request has arrived, since it takes the stamp.
 func (svc *Service) newWrite(ctx context.Context, s token.Store, req writeRequest) (*write, error) {
 	cmd := &wire.Command{RequestId: req.GetRequestId(), Author: credential.Of(ctx).Name, Source: audit.SourceOf(req)}
+	if cmd.Author == credential.Admin && strings.HasPrefix(cmd.RequestId, keys.CatchUpRequest) {
+		cmd.Source = keys.CatchUpSource
+	}
 	w := &write{Service: svc, store: s, command: cmd}
 	basedOn := ""
 	if req, ok := req.(interface{ GetBasedOn() string }); ok {

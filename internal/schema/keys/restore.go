@@ -7,6 +7,10 @@ var (
 	RestoredKey = Control.Key("restored")
 )
 
+// A catch-up makes some writes through a gateway, with the admin key. Their request ids begin with CatchUpRequest, for
+// which the store's history gives them CatchUpSource. No feed can have that name, so a later run knows them from a client's.
+const CatchUpRequest, CatchUpSource = "picket-catch-up-", "picket catch-up"
+
 // HeldHereKey is written with every hold in a restored cluster, so that its history shows even one that changes nothing.
 func HeldHereKey(doc string) []byte { return Derived.Key("held/" + doc) }
 

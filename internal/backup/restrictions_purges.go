@@ -1,0 +1,114 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// A coveredID had the text of a purged document up to some version. Its later versions are another document's.
+type coveredID struct {
+	doc     string
+	through uint64
+	// latest is its last version in the old cluster, if that has changed since the backup.
+	latest uint64
+	// dropped are the versions that are kept here, and no longer there.
+	dropped []uint64
+}
+
+// listPurges returns every id that a later purge has reached.
+func (l *lister) listPurges(n *news) (reached map[string]bool) {
+	reached, dropped := map[string]bool{}, map[string][]uint64{}
+	for _, d := range n.under(hasPrefix(keys.PurgesPrefix)) {
+		if doc := string(d.key[len(keys.PurgesPrefix):]); d.theirs != nil {
+			reached[doc] = true
+			l.addPurge(doc)
+		}
+	}
+	for _, d := range n.under(hasPrefix(keys.AllKeptPrefix)) {
+		if doc := keys.KeptDocument(d.key); d.theirs == nil {
+			dropped[doc] = append(dropped[doc], keys.KeptNumber(d.key))
+		}
+	}
+	for _, d := range n.under(hasPrefix(keys.PurgedPrefix)) {
+		if doc := string(d.key[len(keys.PurgedPrefix):]); d.theirs != nil && !reached[doc] {
+			reached[doc] = true
+			through, _ := binary.Uvarint(d.theirs.Value)
+			latest := numberIn(doc, n.changed[string(keys.VersionKey(doc))].theirs)
+			l.covered = append(l.covered, coveredID{doc: doc, through: through, latest: latest, dropped: dropped[doc]})
+		}
+	}
+	return reached
+}
+
+// numberIn returns the version in a document's record, or 0 if that is nil.
+func numberIn(doc string, record *wire.Op) uint64 {
+	return recordOf(entry{key: keys.VersionKey(doc), value: record.GetValue()}).GetNumber()
+}
+
+func (l *lister) addPurge(doc string) {
+	r := restriction{Kind: kindPurge, Document: doc, Overrules: l.edits[token.Versions].clients[string(keys.VersionKey(doc))]}
+	l.add(r, "purge %q, with any version that was put here", doc)
+}
+
+// listCovered purges a covered id by itself if the text may still be under it here, where no link would lead a purge.
+// If another document had taken the id by the backup, only the kept versions go.
+func (l *lister) listCovered(ctx context.Context) error {
+	if len(l.covered) == 0 {
+		return nil
+	}
+	ours, err := readEach(ctx, l.Session, token.Versions, l.covered, func(c coveredID) []byte { return keys.VersionKey(c.doc) })
+	if err != nil {
+		return err
+	}
+	for i, c := range l.covered {
+		restored := numberIn(c.doc, l.edits[token.Versions].base(pair{key: keys.VersionKey(c.doc), ours: ours[i]}))
+		isPutHere := restored == 0 && l.edits[token.Versions].clients[string(keys.VersionKey(c.doc))] || restored > l.origin.VersionsUsed
+		if isPutHere || cmp.Or(restored, c.latest) <= c.through {
+			l.addPurge(c.doc)
+			continue
+		}
+		for _, number := range c.dropped {
+			if number <= c.through {
+				l.add(restriction{Kind: kindDropKept, Document: c.doc, Version: number}, "purge the kept version %d of %q", number, c.doc)
+			}
+		}
+	}
+	return nil
+}
+
+// unlessPurged returns a purge's refusal, unless an earlier run has made that purge. A hold that followed it refuses another.
+func (a *applier) unlessPurged(ctx context.Context, doc string, refused error) error {
+	wanted := [][]byte{keys.Under(keys.PurgesPrefix, doc), keys.Under(keys.PurgedPrefix, doc), keys.VersionKey(doc)}
+	found, err := readEach(ctx, a.Session, token.Versions, wanted, bytes.Clone)
+	if through, _ := binary.Uvarint(found[1].GetValue()); err != nil || found[0] != nil && through >= numberIn(doc, found[2]) {
+		return err
+	}
+	return refused
+}
+
+func (a *applier) dropKept(ctx context.Context, doc string, number uint64) error {
+	key, holdsKey := keys.KeptKey(doc, number), keys.Under(keys.HoldsPrefix, doc)
+	found, err := readEach(ctx, a.Session, token.Versions, [][]byte{key, holdsKey}, bytes.Clone)
+	var kept wire.KeptVersion
+	if err = cmp.Or(err, kept.UnmarshalVT(found[0].GetValue())); err != nil || found[0] == nil {
+		return err
+	}
+	if found[1] != nil {
+		return fmt.Errorf("%q is on legal hold", doc)
+	}
+	w := operator.Write{Author: listAuthor, Entries: swap(holdsKey, "", "")}
+	for _, gone := range [][]byte{key, keys.VersionKey(kept.Copy), slices.Concat(keys.LostPrefix, key), slices.Concat(keys.ProvisionalPrefix, key)} {
+		w.Entries = append(w.Entries, &wire.RawWrite_Entry{Key: gone, Delete: true})
+	}
+	_, err = a.Write(ctx, token.Versions, w)
+	return err
+}
