@@ -107,7 +107,9 @@ type ArchiveEntry struct {
 	// Of a snapshot: the cluster's settings and counts, as in a backup's manifest.json.
 	Manifest []byte `protobuf:"bytes,14,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// The number of the last KIND_START so far.
-	Start         uint64 `protobuf:"varint,15,opt,name=start,proto3" json:"start,omitempty"`
+	Start uint64 `protobuf:"varint,15,opt,name=start,proto3" json:"start,omitempty"`
+	// What owed has no room for is in the objects of these names, each an ArchivePart with one change of the version store.
+	OwedParts     []string `protobuf:"bytes,16,rep,name=owed_parts,json=owedParts,proto3" json:"owed_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +249,13 @@ func (x *ArchiveEntry) GetStart() uint64 {
 	return 0
 }
 
+func (x *ArchiveEntry) GetOwedParts() []string {
+	if x != nil {
+		return x.OwedParts
+	}
+	return nil
+}
+
 // A large change may be split over several parts.
 type ArchivePart struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -313,7 +322,7 @@ var File_picket_wire_archive_proto protoreflect.FileDescriptor
 
 const file_picket_wire_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/archive.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xd5\x04\n" +
+	"\x19picket/wire/archive.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xf4\x04\n" +
 	"\fArchiveEntry\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.picket.wire.ArchiveEntry.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -330,7 +339,9 @@ const file_picket_wire_archive_proto_rawDesc = "" +
 	"\x05parts\x18\f \x03(\tR\x05parts\x12,\n" +
 	"\x04rest\x18\r \x01(\v2\x18.picket.wire.ArchivePartR\x04rest\x12\x1a\n" +
 	"\bmanifest\x18\x0e \x01(\fR\bmanifest\x12\x14\n" +
-	"\x05start\x18\x0f \x01(\x04R\x05start\"K\n" +
+	"\x05start\x18\x0f \x01(\x04R\x05start\x12\x1d\n" +
+	"\n" +
+	"owed_parts\x18\x10 \x03(\tR\towedParts\"K\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_CHANGES\x10\x00\x12\x0e\n" +
 	"\n" +
