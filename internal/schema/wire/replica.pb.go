@@ -51,6 +51,8 @@ type Envelope struct {
 	HearFromTerms []uint64 `protobuf:"varint,14,rep,packed,name=hear_from_terms,json=hearFromTerms,proto3" json:"hear_from_terms,omitempty"`
 	// Raft will answer this message, so the sender has made a call of it, and the answer can be its reply.
 	ExpectsAnswer bool `protobuf:"varint,15,opt,name=expects_answer,json=expectsAnswer,proto3" json:"expects_answer,omitempty"`
+	// In such a reply: the term in which the sender could not deliver a write to the receiver.
+	Undelivered   uint64 `protobuf:"varint,16,opt,name=undelivered,proto3" json:"undelivered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,13 @@ func (x *Envelope) GetExpectsAnswer() bool {
 		return x.ExpectsAnswer
 	}
 	return false
+}
+
+func (x *Envelope) GetUndelivered() uint64 {
+	if x != nil {
+		return x.Undelivered
+	}
+	return 0
 }
 
 // An entry's place in the Raft log.
@@ -513,8 +522,12 @@ type Note struct {
 	HearFromTerms []uint64 `protobuf:"varint,7,rep,packed,name=hear_from_terms,json=hearFromTerms,proto3" json:"hear_from_terms,omitempty"`
 	// The last incarnation that joined on this machine. A note that has nothing else can only confirm a seal.
 	Incarnation uint64 `protobuf:"fixed64,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The store's protocol.
-	Protocol      uint32 `protobuf:"varint,9,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// The store's protocol, which release 0.3.0 reads.
+	Protocol uint32 `protobuf:"varint,9,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// After a clean stop that left a proof: the Raft ids of its holders, and the rest of the note, which counts only
+	// with the word of one of them.
+	ProofHolders  []uint32 `protobuf:"varint,10,rep,packed,name=proof_holders,json=proofHolders,proto3" json:"proof_holders,omitempty"`
+	BesideProof   *Note    `protobuf:"bytes,11,opt,name=beside_proof,json=besideProof,proto3" json:"beside_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +623,20 @@ func (x *Note) GetProtocol() uint32 {
 		return x.Protocol
 	}
 	return 0
+}
+
+func (x *Note) GetProofHolders() []uint32 {
+	if x != nil {
+		return x.ProofHolders
+	}
+	return nil
+}
+
+func (x *Note) GetBesideProof() *Note {
+	if x != nil {
+		return x.BesideProof
+	}
+	return nil
 }
 
 // A bulk command that the leader is about to propose, for the receiver to evaluate beforehand.
@@ -1707,7 +1734,7 @@ var File_picket_wire_replica_proto protoreflect.FileDescriptor
 
 const file_picket_wire_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/replica.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xb9\x05\n" +
+	"\x19picket/wire/replica.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xdb\x05\n" +
 	"\bEnvelope\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0eto_incarnation\x18\x02 \x01(\x06R\rtoIncarnation\x12\x12\n" +
@@ -1724,7 +1751,8 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\trehearsal\x18\f \x01(\v2\x16.picket.wire.RehearsalR\trehearsal\x12\x1c\n" +
 	"\trehearsed\x18\r \x01(\x06R\trehearsed\x12&\n" +
 	"\x0fhear_from_terms\x18\x0e \x03(\x04R\rhearFromTerms\x12%\n" +
-	"\x0eexpects_answer\x18\x0f \x01(\bR\rexpectsAnswer\"3\n" +
+	"\x0eexpects_answer\x18\x0f \x01(\bR\rexpectsAnswer\x12 \n" +
+	"\vundelivered\x18\x10 \x01(\x04R\vundelivered\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9f\x04\n" +
@@ -1753,7 +1781,7 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\fR\x06roster\x12\x1c\n" +
 	"\twitnesses\x18\x03 \x01(\fR\twitnesses\x12\x1c\n" +
-	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\"\xb0\x02\n" +
+	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\"\x8b\x03\n" +
 	"\x04Note\x12+\n" +
 	"\x06roster\x18\x01 \x01(\v2\x13.picket.wire.RosterR\x06roster\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1763,7 +1791,10 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\x05doubt\x18\x06 \x01(\x04R\x05doubt\x12&\n" +
 	"\x0fhear_from_terms\x18\a \x03(\x04R\rhearFromTerms\x12 \n" +
 	"\vincarnation\x18\b \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bprotocol\x18\t \x01(\rR\bprotocol\"K\n" +
+	"\bprotocol\x18\t \x01(\rR\bprotocol\x12#\n" +
+	"\rproof_holders\x18\n" +
+	" \x03(\rR\fproofHolders\x124\n" +
+	"\fbeside_proof\x18\v \x01(\v2\x11.picket.wire.NoteR\vbesideProof\"K\n" +
 	"\tRehearsal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x14\n" +
@@ -1906,24 +1937,25 @@ var file_picket_wire_replica_proto_depIdxs = []int32{
 	19, // 11: picket.wire.Note.roster:type_name -> picket.wire.Roster
 	1,  // 12: picket.wire.Note.last:type_name -> picket.wire.EntryID
 	1,  // 13: picket.wire.Note.min_log:type_name -> picket.wire.EntryID
-	6,  // 14: picket.wire.Gaps.gaps:type_name -> picket.wire.Revisions
-	20, // 15: picket.wire.HistoryRequest.through:type_name -> picket.wire.Point
-	20, // 16: picket.wire.HistoryPage.through:type_name -> picket.wire.Point
-	21, // 17: picket.wire.HistoryPage.pairs:type_name -> picket.wire.Op
-	6,  // 18: picket.wire.TransferRequest.history:type_name -> picket.wire.Revisions
-	21, // 19: picket.wire.TransferPage.pairs:type_name -> picket.wire.Op
-	13, // 20: picket.wire.LogEntry.fork:type_name -> picket.wire.Fork
-	1,  // 21: picket.wire.Lineage.terms:type_name -> picket.wire.EntryID
-	1,  // 22: picket.wire.LogHeader.base:type_name -> picket.wire.EntryID
-	19, // 23: picket.wire.LogHeader.roster:type_name -> picket.wire.Roster
-	3,  // 24: picket.wire.LogHeader.seal:type_name -> picket.wire.Seal
-	22, // 25: picket.wire.StateHeader.position:type_name -> picket.wire.Position
-	18, // 26: picket.wire.StateHeader.marks:type_name -> picket.wire.StateHeader.Mark
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	4,  // 14: picket.wire.Note.beside_proof:type_name -> picket.wire.Note
+	6,  // 15: picket.wire.Gaps.gaps:type_name -> picket.wire.Revisions
+	20, // 16: picket.wire.HistoryRequest.through:type_name -> picket.wire.Point
+	20, // 17: picket.wire.HistoryPage.through:type_name -> picket.wire.Point
+	21, // 18: picket.wire.HistoryPage.pairs:type_name -> picket.wire.Op
+	6,  // 19: picket.wire.TransferRequest.history:type_name -> picket.wire.Revisions
+	21, // 20: picket.wire.TransferPage.pairs:type_name -> picket.wire.Op
+	13, // 21: picket.wire.LogEntry.fork:type_name -> picket.wire.Fork
+	1,  // 22: picket.wire.Lineage.terms:type_name -> picket.wire.EntryID
+	1,  // 23: picket.wire.LogHeader.base:type_name -> picket.wire.EntryID
+	19, // 24: picket.wire.LogHeader.roster:type_name -> picket.wire.Roster
+	3,  // 25: picket.wire.LogHeader.seal:type_name -> picket.wire.Seal
+	22, // 26: picket.wire.StateHeader.position:type_name -> picket.wire.Position
+	18, // 27: picket.wire.StateHeader.marks:type_name -> picket.wire.StateHeader.Mark
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_replica_proto_init() }

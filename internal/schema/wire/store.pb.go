@@ -1108,7 +1108,9 @@ type Testimony struct {
 	// The gateways in its cluster.json, which may be newer than the store's.
 	Gateways []string `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// It was asked to sync, and seen would now outlast a power cut.
-	Synced        bool `protobuf:"varint,3,opt,name=synced,proto3" json:"synced,omitempty"`
+	Synced bool `protobuf:"varint,3,opt,name=synced,proto3" json:"synced,omitempty"`
+	// The generation of each node that has been added, moved or replaced, in the membership that it knows.
+	Places        map[string]uint64 `protobuf:"bytes,4,rep,name=places,proto3" json:"places,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1162,6 +1164,13 @@ func (x *Testimony) GetSynced() bool {
 		return x.Synced
 	}
 	return false
+}
+
+func (x *Testimony) GetPlaces() map[string]uint64 {
+	if x != nil {
+		return x.Places
+	}
+	return nil
 }
 
 type FollowRequest struct {
@@ -1773,11 +1782,15 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"lastChange\"Y\n" +
 	"\aSummons\x12&\n" +
 	"\x04kept\x18\x01 \x01(\v2\x12.picket.wire.PointR\x04kept\x12&\n" +
-	"\x04next\x18\x02 \x01(\v2\x12.picket.wire.PointR\x04next\"g\n" +
+	"\x04next\x18\x02 \x01(\v2\x12.picket.wire.PointR\x04next\"\xde\x01\n" +
 	"\tTestimony\x12&\n" +
 	"\x04seen\x18\x01 \x01(\v2\x12.picket.wire.PointR\x04seen\x12\x1a\n" +
 	"\bgateways\x18\x02 \x03(\tR\bgateways\x12\x16\n" +
-	"\x06synced\x18\x03 \x01(\bR\x06synced\"\xc1\x01\n" +
+	"\x06synced\x18\x03 \x01(\bR\x06synced\x12:\n" +
+	"\x06places\x18\x04 \x03(\v2\".picket.wire.Testimony.PlacesEntryR\x06places\x1a9\n" +
+	"\vPlacesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc1\x01\n" +
 	"\rFollowRequest\x12(\n" +
 	"\x05after\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05after\x12\x18\n" +
 	"\abuckets\x18\x02 \x01(\fR\abuckets\x12\x17\n" +
@@ -1838,7 +1851,7 @@ func file_picket_wire_store_proto_rawDescGZIP() []byte {
 	return file_picket_wire_store_proto_rawDescData
 }
 
-var file_picket_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_picket_wire_store_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_picket_wire_store_proto_goTypes = []any{
 	(*Point)(nil),         // 0: picket.wire.Point
 	(*Roster)(nil),        // 1: picket.wire.Roster
@@ -1860,6 +1873,7 @@ var file_picket_wire_store_proto_goTypes = []any{
 	(*ScanResponse)(nil),  // 17: picket.wire.ScanResponse
 	(*GetRequest)(nil),    // 18: picket.wire.GetRequest
 	(*GetResponse)(nil),   // 19: picket.wire.GetResponse
+	nil,                   // 20: picket.wire.Testimony.PlacesEntry
 }
 var file_picket_wire_store_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Command.stamp:type_name -> picket.wire.Point
@@ -1880,19 +1894,20 @@ var file_picket_wire_store_proto_depIdxs = []int32{
 	0,  // 15: picket.wire.Summons.kept:type_name -> picket.wire.Point
 	0,  // 16: picket.wire.Summons.next:type_name -> picket.wire.Point
 	0,  // 17: picket.wire.Testimony.seen:type_name -> picket.wire.Point
-	0,  // 18: picket.wire.FollowRequest.after:type_name -> picket.wire.Point
-	0,  // 19: picket.wire.Position.point:type_name -> picket.wire.Point
-	0,  // 20: picket.wire.Position.highest_stamp:type_name -> picket.wire.Point
-	0,  // 21: picket.wire.Position.announced:type_name -> picket.wire.Point
-	15, // 22: picket.wire.ScanResponse.position:type_name -> picket.wire.Position
-	6,  // 23: picket.wire.ScanResponse.ops:type_name -> picket.wire.Op
-	15, // 24: picket.wire.GetResponse.position:type_name -> picket.wire.Position
-	6,  // 25: picket.wire.GetResponse.ops:type_name -> picket.wire.Op
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	20, // 18: picket.wire.Testimony.places:type_name -> picket.wire.Testimony.PlacesEntry
+	0,  // 19: picket.wire.FollowRequest.after:type_name -> picket.wire.Point
+	0,  // 20: picket.wire.Position.point:type_name -> picket.wire.Point
+	0,  // 21: picket.wire.Position.highest_stamp:type_name -> picket.wire.Point
+	0,  // 22: picket.wire.Position.announced:type_name -> picket.wire.Point
+	15, // 23: picket.wire.ScanResponse.position:type_name -> picket.wire.Position
+	6,  // 24: picket.wire.ScanResponse.ops:type_name -> picket.wire.Op
+	15, // 25: picket.wire.GetResponse.position:type_name -> picket.wire.Position
+	6,  // 26: picket.wire.GetResponse.ops:type_name -> picket.wire.Op
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_store_proto_init() }
@@ -1906,7 +1921,7 @@ func file_picket_wire_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_store_proto_rawDesc), len(file_picket_wire_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
