@@ -3,12 +3,14 @@ package e2e
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
@@ -19,6 +21,16 @@ const admitted = "A driver admits the fault"
 // withAdmission returns a document whose note is withheld once its second chunk is retracted.
 func withAdmission(id, text, note string) *pb.Document {
 	return with(doc(id, text, admitted), func(d *pb.Document) { d.Metadata = map[string]string{"note": note, "name": id} })
+}
+
+func (s session) strikeSecondChunks(ids ...string) {
+	for some := range slices.Chunk(ids, 1000) {
+		req := &pb.RetractDocumentsRequest{}
+		for _, id := range some {
+			req.Retractions = append(req.Retractions, &pb.Retraction{DocumentId: id, Chunks: []uint32{1}, ExpectedVersion: new(uint64(1))})
+		}
+		require.NoError(s.t, errorOf(s.RetractDocuments(s.ctx(), req)))
+	}
 }
 
 func TestWhatAStaleShardStillAllowsCausesNoRefusalForCost(t *testing.T) {
@@ -59,9 +71,30 @@ func TestAWithheldValueTakesNoSortPastItsLimitOfTexts(t *testing.T) {
 	s.texts("ana", s.share("ana", withAdmission("struck", "storm", admitted))...)
 
 	c.Cut(c.Role(cluster.Index), storeNodes(c))
-	struck := &pb.Retraction{DocumentId: "struck", Chunks: []uint32{1}, ExpectedVersion: new(uint64(1))}
-	require.NoError(t, errorOf(s.RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{Retractions: []*pb.Retraction{struck}})))
+	s.strikeSecondChunks("struck")
 	require.Equal(t, []string{"n00000"}, idsFound(s.search(&pb.SearchRequest{User: "ana", Sort: "note:asc", Limit: 1})))
 	byName := &pb.SearchRequest{User: "ana", Sort: "name:asc", Limit: 1, Where: map[string]*pb.Condition{"note": {Exists: new(true)}}}
 	require.Equal(t, []string{"n00000"}, idsFound(s.search(byName)))
+}
+
+func TestMoreWithheldValuesThanAListHoldsLeaveAnAnswerWhole(t *testing.T) {
+	c, s := start(t, oneLoneShard)
+	ids := each(40_100, "n%05d")
+	for some := range slices.Chunk(ids, 5000) {
+		var documents []*pb.Document
+		for _, id := range some {
+			documents = append(documents, withAdmission(id, "storm", admitted))
+		}
+		s.share("ana", documents...)
+	}
+	s.texts("ana", s.share("ana", withAdmission("open", "storm", "Under review"))...)
+
+	c.Cut(c.Role(cluster.Index), storeNodes(c))
+	cut := time.Now()
+	s.strikeSecondChunks(ids...)
+	found, err := s.Search(s.ctx(), &pb.SearchRequest{User: "ana", Sort: "note:asc", Limit: 1})
+	require.NoError(t, err)
+	require.Equal(t, []string{"open"}, idsFound(found))
+	// On a slow machine the retractions take so long that the shard must by then count as far behind.
+	require.False(t, found.GetPartial() && time.Since(cut) < fanout.MaxLag-time.Second)
 }

@@ -385,6 +385,7 @@
 //	consistency/mirror/similar.go           suggests the name that was meant
 //	consistency/mirror/unmarked.go          lists retractions that still need fingerprints
 //	consistency/mirror/due.go               lists the expiries and ends whose time has come
+//	consistency/mirror/relabelled.go        lists the documents that a shard may have yet to index again
 //	consistency/mirror/visible_planted.go   skips the recheck, in builds that test the checkers
 //	consistency/token/seal.go               hides what a page token lists
 //	consistency/mirror/within.go            says whether a document is below a folder, for a search's filter

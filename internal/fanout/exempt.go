@@ -1,6 +1,11 @@
 package fanout
 
-import "math"
+import (
+	"cmp"
+	"math"
+
+	"larkmoor.example/picket/internal/schema/keys"
+)
 
 // OldestVersions returns the lowest revision of the version store that any shard has answered at.
 func (s *Search) OldestVersions() uint64 {
@@ -11,6 +16,18 @@ func (s *Search) OldestVersions() uint64 {
 		}
 	}
 	return oldest
+}
+
+// VersionsOf returns the highest revision of the version store at which a partition was searched. If it was not, the
+// answer is partial anyway, and no revision would help: it then returns the highest there is.
+func (s *Search) VersionsOf(partition keys.Bucket) uint64 {
+	var newest uint64
+	for i := range s.sources {
+		if p := s.sources[i].progress; p != nil && keys.Set(p.Covers).Has(partition) {
+			newest = max(newest, p.Versions)
+		}
+	}
+	return cmp.Or(newest, math.MaxUint64)
 }
 
 // Exempt counts the documents that the shards were told not to exclude, by a filter or by operators.

@@ -79,15 +79,16 @@ type sighting struct {
 	point token.Point
 }
 
-// step notes where the store is now, and returns a point that it had reached by MaxLag before the next step.
+// step notes where the store is now, and returns a point that it had, or may have, reached by MaxLag before the next step.
 func (t *timeline) step(ctx context.Context, store Store, now time.Time) token.Point {
 	newest, then := token.PointOf(store.Newest()), now.Add(lagStep-MaxLag)
 	if len(*t) > 0 && (*t)[0].point.History != newest.History {
-		*t = nil // the store has gone back, and the replicas get as long to follow that as any other change
+		*t = nil // the store has gone back, or is heard for the first time
 	}
 	*t = append(*t, sighting{now, newest})
 	var due token.Point
-	if later := slices.IndexFunc(*t, func(s sighting) bool { return s.at.After(then) }); later > 0 {
+	later := slices.IndexFunc(*t, func(s sighting) bool { return s.at.After(then) })
+	if later > 0 {
 		*t = (*t)[later-1:]
 		due = (*t)[0].point
 	}
@@ -95,7 +96,10 @@ func (t *timeline) step(ctx context.Context, store Store, now time.Time) token.P
 	// to remember or has restarted since.
 	ctx, cancel := context.WithTimeout(ctx, lagStep)
 	defer cancel()
-	if point, _ := store.LastChangeAt(ctx, then); point.GetRevision() > due.Revision && point.History == newest.History {
+	switch point, _ := store.LastChangeAt(ctx, then); {
+	case point == nil && later == 0: // nobody can tell how old the writes are that the store had when it was first seen
+		return (*t)[0].point
+	case point.GetRevision() > due.Revision && point.History == newest.History:
 		return token.PointOf(point)
 	}
 	return due

@@ -136,3 +136,30 @@ func TestTheFirstSearchAfterAPauseGoesByANewReading(t *testing.T) {
 		require.Equal(t, token.Pair{{History: 1, Revision: 1}, {History: 1, Revision: 1}}, x.overdue(t.Context()))
 	})
 }
+
+// A restartedStore can't say when it applied anything.
+type restartedStore struct{ *fakeStore }
+
+func (restartedStore) LastChangeAt(context.Context, time.Time) (*wire.Point, error) { return nil, nil }
+
+func TestAWriteOfUnknownAgeIsDue(t *testing.T) {
+	runScript(t, 1, 1, func(s *script) {
+		ctx, stop := context.WithCancel(s.t.Context())
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		defer stop()
+		store := restartedStore{&fakeStore{history: 1}}
+		isCompleteAt := func(revision uint64) bool {
+			change(s.nodes[0], func(n *fakeNode) { n.revision = revision })
+			time.Sleep(time.Second)
+			found, _ := s.search(Caller{}, 10)
+			return found.Complete(NoMinScore)
+		}
+		store.write()
+		store.write()
+		watching.Go(func() { s.WatchLag(ctx, [2]Store{store, store}) })
+		require.False(s.t, isCompleteAt(1))
+		store.write()
+		require.True(s.t, isCompleteAt(2), "the gateway has seen for itself that the last write is young")
+	})
+}

@@ -22,7 +22,7 @@ const fieldListing = 60
 // Of the Search's own methods, Rank and TopUp don't apply.
 type Listing struct {
 	*Search
-	// Values has each value of a facet that any list has named, once.
+	// Values has each value of a facet that any list has named, once, after NumberValues.
 	Values []FacetValue
 
 	lists   []List
@@ -44,6 +44,8 @@ type List struct {
 	source  *source
 	encoded *wire.Listing
 	asked   int
+	// isNumbered says that the values of encoded are places in Listing.Values.
+	isNumbered bool
 }
 
 // A Listed document has a chunk that matches, says its shard. It proves nothing until it is rechecked.
@@ -138,7 +140,7 @@ func (l *Listing) callFor(list *List) call {
 		before := list.source.progress
 		err := acceptProgress(replica, resp)
 		if list.source.progress != before {
-			l.take(list, encoded)
+			list.take(encoded)
 		}
 		return err
 	}
@@ -158,7 +160,7 @@ func parseListing(resp []byte, req *wire.ListingRequest) *wire.Listing {
 	n, distinct := len(e.Contents), len(e.DistinctValues)/wire.DistinctValueWords
 	sound := n <= maxListed && len(e.Chunks) == n && len(e.Flags) == n && areEnds(e.NameEnds, n, len(e.Names)) &&
 		(n > 0 || !e.More && !e.TooManyTexts) && (req.Order == nil || len(e.SortKeys) == n) &&
-		(areEnds(e.ValueEnds, n, len(e.Values)) || len(e.ValueEnds) == 0 && (e.More || len(req.Facets) == 0)) &&
+		(areEnds(e.ValueEnds, n, len(e.Values)) || len(e.ValueEnds) == 0 && (e.More || e.TooManyTexts || len(req.Facets) == 0)) &&
 		!slices.ContainsFunc(e.Values, func(place uint32) bool { return int(place) >= distinct })
 	for i := range distinct {
 		sound = sound && e.DistinctValues[i*wire.DistinctValueWords] < uint64(len(req.Facets))
@@ -174,15 +176,36 @@ func areEnds(ends []uint32, n, size int) bool {
 	return len(ends) == n && slices.IsSorted(ends) && (n == 0 || int(ends[n-1]) <= size)
 }
 
-// take replaces a list, and numbers its values as the other lists do.
-func (l *Listing) take(list *List, e *wire.Listing) {
-	list.encoded, list.More, list.TooManyTexts = e, e.More, e.TooManyTexts
+// take replaces the list.
+func (list *List) take(e *wire.Listing) {
+	list.encoded, list.More, list.TooManyTexts, list.isNumbered = e, e.More, e.TooManyTexts, false
 	list.Documents = make([]Listed, len(e.Contents))
 	start := uint32(0)
 	for i, end := range e.NameEnds {
 		key := content.Key{Doc: e.Names[start:end], ID: e.Contents[i]}
 		list.Documents[i], start = Listed{Key: key, Chunk: e.Chunks[i], at: uint32(i), list: list}, end
 	}
+}
+
+// distinctValueBytes is about how much memory a gateway needs to number, count and rank one value of a facet.
+const distinctValueBytes = 256
+
+// NumberValues must precede Listed.Values whenever lists have come. It first asks charge for the memory that they will need.
+func (l *Listing) NumberValues(charge func(bytes int) error) error {
+	for list := range l.Lists() {
+		if e := list.encoded; e != nil && !list.isNumbered {
+			if err := charge(len(e.DistinctValues)/wire.DistinctValueWords*distinctValueBytes + 4*len(e.Values)); err != nil {
+				return err
+			}
+			l.number(e)
+			list.isNumbered = true
+		}
+	}
+	return nil
+}
+
+// number numbers a list's values as the other lists do.
+func (l *Listing) number(e *wire.Listing) {
 	numbers := make([]uint32, len(e.DistinctValues)/wire.DistinctValueWords)
 	for i := range numbers {
 		words := e.DistinctValues[i*wire.DistinctValueWords:]

@@ -18,7 +18,7 @@ const pilotTime = 8 * time.Millisecond
 // The gateway weighs the query for itself, and keeps the hits only if it comes to the same.
 func (w *worker) sample(s *shard.Shard, req *wire.ShardSearchRequest, f *findings) {
 	f.set(nil, 0) // it may have run before, on a view that has been replaced
-	f.samples, f.pilotQuery = s.Sample(req), nil
+	f.samples, f.pilotQuery = s.Sample(req, w.turn), nil
 	pilot := req.Pilot
 	query := keyword.DecodeUnweighed(pilot.GetKeywords().GetQuery())
 	if query == nil || len(query.Sampled()) != len(req.SampleTerms) {

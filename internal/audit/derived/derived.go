@@ -28,8 +28,8 @@ func Open(dir string, health *Health, log *slog.Logger) (*pebble.DB, error) {
 	options := &pebble.Options{
 		FS: pacedFS{vfs.Default}, DisableWAL: true, CacheSize: 4 << 20, Logger: logger{health, log.With("index", dir)},
 		// Keys come in no order, so a compaction rewrites all of the level below, however little it brings. These
-		// have it wait for sixteen large flushes, which Pebble counts double.
-		MemTableSize: 16 << 20, L0CompactionThreshold: 32, L0StopWritesThreshold: 64,
+		// have it wait for 32 flushes, which Pebble counts double. Memtables are small, since Pebble keeps two for good.
+		MemTableSize: 4 << 20, L0CompactionThreshold: 64, L0StopWritesThreshold: 256,
 	}
 	options.EventListener = &pebble.EventListener{
 		DataCorruption:  func(pebble.DataCorruptionInfo) { health.Damaged.Store(true) },

@@ -5,6 +5,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // A Snapshot is a fenced state of both stores, as one user sees it. Once the function given to [Read.At] has returned,
@@ -67,3 +68,8 @@ func (s *Snapshot) LiesIn(doc string, folders map[string]bool) bool {
 
 // IsOccupied is [mirror.Snapshot.IsOccupied].
 func (s *Snapshot) IsOccupied(folder string) bool { return s.state.IsOccupied(folder) }
+
+// RelabelledUntil is [mirror.Snapshot.RelabelledUntil].
+func (s *Snapshot) RelabelledUntil(oldest uint64, indexed func(keys.Bucket) uint64, isWanted func(doc string) bool) uint64 {
+	return s.state.RelabelledUntil(oldest, indexed, isWanted)
+}

@@ -85,13 +85,7 @@ func (s *state) applyFacts(ops []*wire.Op) error {
 
 	// A set that gained its target keeps the edit's reference. One that lost it gives up its own as well.
 	target := func(i int) id { return toPrincipals.at(i).target }
-	s.principals.release(toPrincipals.len(), target, func(i int, p *principal) (references int32) {
-		e := toPrincipals.at(i)
-		if e.Relation != keys.MemberOf {
-			p.mentions += e.gained
-		}
-		return 1 - e.gained
-	})
+	s.principals.release(toPrincipals.len(), target, func(i int, _ *principal) (references int32) { return 1 - toPrincipals.at(i).gained })
 	var left []id
 	for i := range edits {
 		if edits[i].oldParent != 0 {
@@ -217,8 +211,9 @@ func (s *state) applyVersion(d *document, op *wire.Op) error {
 		number: v.Number, textSince: v.TextSince, expires: expires, chunks: v.Chunks,
 		shard: uint16(v.Shard), retracted: v.Retracted, someRetracted: len(v.RetractedChunks) > 0 || title != Title{},
 	})
-	binary.LittleEndian.PutUint64(d.content[:], v.Content)
 	r := &s.retractions[s.documents.number(s.documents.hash(name))]
+	r.Relabellings.noteVersion(name, &v, r.Titles[string(name)], binary.LittleEndian.Uint64(d.content[:]) != v.Content, s.applying)
+	binary.LittleEndian.PutUint64(d.content[:], v.Content)
 	r.note(name, v.RetractedChunks, title, keys.LabelUnchecked(string(name), &v))
 	return nil
 }

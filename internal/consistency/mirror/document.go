@@ -95,6 +95,8 @@ type retractions struct {
 	ValuesChanged uint64
 	// Unmarked is no part of any recheck: see Mirror.Unmarked.
 	Unmarked map[string]bool
+	// Relabellings is none either.
+	Relabellings relabellings
 	// shared says that a checkpoint has the same maps, so they must be copied before they change.
 	shared bool
 }

@@ -180,8 +180,10 @@ func (w *shapes) change() (ops []*wire.Op) {
 func (w *shapes) compare(t *testing.T, m *Mirror, user string, answers map[bool]int) {
 	hinted, principals, grantees := map[string]bool{}, w.principals(user), w.granting().principals(user)
 	for tuple := range w.tuples {
-		if (tuple[1] == "viewer" || tuple[1] == "blocked" || tuple[1] == "requires") && principals[tuple[2]] {
-			hinted[map[bool]string{false: "!"}[grantees[tuple[2]]]+tuple[2]] = true
+		for _, name := range []string{tuple[0], tuple[2]} {
+			if principals[name] && tuple[1] != "viewer_until" {
+				hinted[map[bool]string{false: "!"}[grantees[name]]+name] = true
+			}
 		}
 	}
 	require.NoError(t, m.Read(token.Token{}, strings.TrimPrefix(user, "user:"), func(snap *Snapshot) {

@@ -57,7 +57,7 @@ func (s *Snapshot) AdvanceTo(time int64) {
 
 func (s *state) user(name string, time int64) (_ access.User, isTimed bool) {
 	i := s.principals.find([]byte("user:" + name))
-	if i == 0 {
+	if shard, position := s.principals.locate(i); i == 0 || !shard.used(position) {
 		return access.User{}, false
 	}
 	p, _ := s.principals.row(i)
@@ -171,7 +171,8 @@ func (s *Snapshot) folderChain(folder id, steps int) access.Chain {
 
 // Hints is what the index needs to search only what the user may see.
 type Hints struct {
-	// Principals holds those that some rule names, and last those with keys.WallsOnlyHint. It is empty for a user who can see nothing.
+	// Principals holds all of the user's, and last those with keys.WallsOnlyHint. Even one that no rule names is needed, since
+	// a shard that is behind may still have such a rule. It is empty for a user who is unknown or suspended.
 	// The names alias the mirror's bytes, which are never overwritten.
 	Principals [][]byte
 	Level      uint8
@@ -183,14 +184,10 @@ func (s *Snapshot) Hints() Hints {
 	if !s.user.Suspended {
 		h.Principals = make([][]byte, 0, len(s.user.Principals.Members))
 		for _, p := range s.user.Principals.Members {
-			if row, _ := s.state.principals.row(id(p)); row.mentions > 0 {
-				h.Principals = append(h.Principals, s.state.principals.name(id(p)))
-			}
+			h.Principals = append(h.Principals, s.state.principals.name(id(p)))
 		}
 		for _, p := range s.user.WallsOnly() {
-			if row, _ := s.state.principals.row(id(p)); row.mentions > 0 {
-				h.Principals = append(h.Principals, append([]byte{keys.WallsOnlyHint}, s.state.principals.name(id(p))...))
-			}
+			h.Principals = append(h.Principals, append([]byte{keys.WallsOnlyHint}, s.state.principals.name(id(p))...))
 		}
 	}
 	return h

@@ -30,10 +30,8 @@ type state struct {
 type principal struct {
 	// groups are those that it is directly in, and wallGroups those that it has only the walls of.
 	groups, wallGroups set
-	// mentions counts the rules that name it. The index needn't hear of the others.
-	mentions  int32
-	level     uint8
-	suspended bool
+	level              uint8
+	suspended          bool
 	// limited says that state.limits has a row for it.
 	limited bool
 }

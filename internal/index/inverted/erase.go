@@ -94,6 +94,9 @@ func (x *Index) Unwanted() Unwanted {
 	return Unwanted{Rows: encoded[8:], Since: time.UnixMicro(int64(le.Uint64(encoded)))}
 }
 
+// IsBlank reports whether a row was skipped, or has had its wording erased. It needs a segfile.Guard.
+func (x *Index) IsBlank(row uint32) bool { return x.lots[row] == 0 }
+
 // EraseWordings durably blanks some rows' wordings and lots in the index's file, which is at path, and the words that only
 // they had. It notes there what is unwanted.
 func (x *Index) EraseWordings(path string, runs []Run, unwanted Unwanted) error {

@@ -3,8 +3,9 @@
 // stale, since the gateway rechecks; while they are current, a search returns
 // exactly what the user may see.
 //
-// A search waits for no update. It reads an immutable view, and the few things
-// that change in place (slots, names and multimaps) through atomics. Updates
+// A search reads an immutable view, and the few things that change in place
+// (slots, names and multimaps) through atomics. If an update changes those
+// meanwhile, the search is made again (steady.go). Updates
 // take turns under one mutex. Merging, making an index again and ordering the
 // folders again hold it only to begin, and to catch up with what changed since.
 //

@@ -165,7 +165,7 @@ func (s *Shard) unwantedRows(seg *segment) (runs []sets.Run) {
 }
 
 // canRevive reports whether a dormant slot has the rows of an update. Those of a partition that left the shard and
-// came back may have been erased.
+// came back may have been erased. It asks only the vectors, since words.checkRows holds the postings to those.
 func (s *Shard) canRevive(u Update, at place) bool {
 	seg := s.byNumber[at.segment]
 	rows := seg.RowsOf(at.slot)

@@ -105,3 +105,46 @@ func TestARetractedChunkLeavesTheDiskAfterItsRowsAreMadeAgain(t *testing.T) {
 		require.True(t, w.onDisk("kept"))
 	}
 }
+
+// A document can come back to the slot that it left: its title is cleared again, or its partition returns.
+func TestASlotThatComesBackHasItsWordsHoweverFarItsErasureGot(t *testing.T) {
+	eraseWordings := func(w *twin, seg *segment) error {
+		return seg.words().Erase(w.shard.unwantedRows(seg), w.shard.wordsFile(seg))
+	}
+	purgePostings := func(w *twin, seg *segment) error {
+		return seg.words().purge(w.t.Context(), w.shard.wordsFile(seg), func() {})
+	}
+	eraseVectors := func(w *twin, seg *segment) error {
+		return seg.vectors.Erase(w.shard.unwantedRows(seg), w.files(vectorsSuffix)[0])
+	}
+	eraseMetadata := func(w *twin, seg *segment) error { return seg.eraseMetadata(w.files(catalogSuffix)[0]) }
+	remakePostings := func(w *twin, seg *segment) error { return w.shard.upgradeWords(w.t.Context(), seg) }
+	for name, steps := range map[string][]func(*twin, *segment) error{
+		"nothing":               {},
+		"wordings":              {eraseWordings},
+		"wordings and postings": {eraseWordings, purgePostings},
+		"vectors":               {eraseWordings, eraseVectors},
+		"metadata":              {eraseWordings, eraseVectors, eraseMetadata},
+		"all":                   {eraseWordings, eraseVectors, eraseMetadata, purgePostings},
+		"postings made again":   {remakePostings},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := saved(t)
+			seg, left := w.shard.view.Load().parts[0].segment, w.versions["d0"]
+			w.shard.stop()
+			w.shard.workers.Wait()
+			w.update(Update{"d0", nil})
+			for _, step := range steps {
+				require.NoError(t, step(w, seg))
+			}
+			for range 2 {
+				w.restart(func() { w.versions["d0"] = left })
+				w.shard.Settle()
+				w.awaitWords()
+				for range 50 {
+					w.checkWords(w.query(100, "user:ana"))
+				}
+			}
+		})
+	}
+}

@@ -3,6 +3,7 @@ package shard
 import (
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"larkmoor.example/picket/internal/index/access"
 	"larkmoor.example/picket/internal/index/sets"
@@ -25,9 +26,9 @@ type userAccess struct {
 	tooHigh sets.Bitmap     // a level keeps the user out; it belongs to the tree
 	open    []sets.Span     // granted, and seldom either of the others
 
-	// lastLimited is the folder that isLimitedAway was last asked about, and lastIsAway the answer.
-	lastLimited access.FolderID
-	lastIsAway  bool
+	// lastLimited is twice the folder that isLimitedAway was last asked about, plus 1 if the answer was yes. They are one
+	// word, since the helpers of a wide search ask at once.
+	lastLimited atomic.Uint64
 
 	rules         []uint64 // the folderRules that name the user
 	grants, walls []access.FolderID

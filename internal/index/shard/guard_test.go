@@ -45,7 +45,7 @@ func (w *twin) searchEveryWay() {
 	req.Vector = nil
 	s.WithWords(search)
 	req.SampleTerms = []uint64{uint64(terms.Terms[0].Term)}
-	s.WithWords(func() { s.Sample(req) })
+	s.WithWords(func() { s.Sample(req, onlyTurn{}) })
 }
 
 func TestWreckedFilesAreSurvivedAndMended(t *testing.T) {

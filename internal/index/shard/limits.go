@@ -64,7 +64,7 @@ func (q *searcher) dropEndedGrants() {
 // wallWidestLimits adds the widest limited folders that are closed to q.walled, so that plans leave them out.
 func (q *searcher) wallWidestLimits() {
 	t := q.view.tree
-	if q.lastLimited, q.lastIsAway = access.NoFolder, false; t.Limits == nil {
+	if q.lastLimited.Store(2 * uint64(access.NoFolder)); t.Limits == nil {
 		return
 	}
 	q.walls = q.walls[:0]
@@ -79,10 +79,14 @@ func (q *searcher) wallWidestLimits() {
 // isLimitedAway reports whether a folder's chain is closed to the user in a way that isClosed can't see: by a required group,
 // or by a wall or level beyond a parent that passes down no grants. Rows come folder by folder, so it remembers one answer.
 func (q *searcher) isLimitedAway(folder access.FolderID) bool {
-	if folder != q.lastLimited {
-		q.lastLimited, q.lastIsAway = folder, q.walkLimits(folder)
+	last := q.lastLimited.Load()
+	if last/2 != uint64(folder) {
+		if last = 2 * uint64(folder); q.walkLimits(folder) {
+			last++
+		}
+		q.lastLimited.Store(last)
 	}
-	return q.lastIsAway
+	return last%2 == 1
 }
 
 func (q *searcher) walkLimits(folder access.FolderID) (closed bool) {

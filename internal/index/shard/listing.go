@@ -38,31 +38,29 @@ type lister struct {
 
 // List answers a request that has a Listing. If it is told that it is no longer wanted, it stops, and its list is of no use.
 func (s *Shard) List(req *wire.ShardSearchRequest, turn Turn, read ReadValues) *wire.Listing {
-	out, l := &wire.Listing{}, &lister{wordSearch: wordSearch{proofs: phraseProofs{}}}
+	out := &wire.Listing{}
+	var scorer *keyword.Scorer
 	if req.Keywords != nil {
-		if l.scorer = keyword.DecodeScorer(req.Keywords.Query); l.scorer == nil {
+		if scorer = keyword.DecodeScorer(req.Keywords.Query); scorer == nil {
 			return out
 		}
 	}
-	v := s.acquire()
-	if v == nil {
-		return out
-	}
-	defer v.release()
-	q := s.searchers.Get().(*searcher)
-	q.start(v, req)
-	q.turn = turn
+	s.searchSteadily(req, turn, func(q *searcher) { out = q.list(scorer, read) })
+	return out
+}
+
+func (q *searcher) list(scorer *keyword.Scorer, read ReadValues) *wire.Listing {
+	out, l := &wire.Listing{}, &lister{wordSearch: wordSearch{scorer: scorer, proofs: phraseProofs{}}}
 	l.searcher, l.postings, l.effort = q, q.wordSearcher(), &inverted.Effort{Yield: l.wantsMore}
 	var documents []listed
-	if limit := max(1, int(req.Limit)); req.Listing.Order != nil {
+	if limit := max(1, int(q.req.Limit)); q.req.Listing.Order != nil {
 		documents = newSorter(l, limit, read).first(out)
 	} else if documents = l.some(limit); len(documents) == limit {
 		out.More = true
 	} else {
-		describeValues(out, documents, req.Listing.Facets)
+		describeValues(out, documents, q.req.Listing.Facets)
 	}
 	describeDocuments(out, documents)
-	q.finish()
 	return out
 }
 
@@ -144,7 +142,7 @@ func describeDocuments(out *wire.Listing, documents []listed) {
 	out.Names = names.String()
 }
 
-// describeValues adds the documents' values for some keys.
+// describeValues adds the documents' values for some keys, or else says that they are too many.
 func describeValues(out *wire.Listing, documents []listed, keys []string) {
 	if len(keys) == 0 {
 		return
@@ -176,6 +174,10 @@ func describeValues(out *wire.Listing, documents []listed, keys []string) {
 			out.Values = append(out.Values, place)
 		}
 		out.ValueEnds = append(out.ValueEnds, uint32(len(out.Values)))
+		if len(out.DistinctValues) > metadata.MaxFacetedValues*wire.DistinctValueWords {
+			out.Values, out.ValueEnds, out.DistinctValues, out.TooManyTexts = nil, nil, nil, true
+			return
+		}
 	}
 }
 

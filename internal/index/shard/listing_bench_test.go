@@ -72,7 +72,7 @@ func (c *madeCorpus) timeSearchBox(b *testing.B, s *Shard, searches []typedSearc
 		case t.req.Keywords != nil:
 			found += len(s.Search(t.req))
 		default:
-			found += len(s.Sample(t.req).Lists)
+			found += len(s.Sample(t.req, onlyTurn{}).Lists)
 		}
 		times[i] = time.Since(began)
 	}

@@ -69,6 +69,7 @@ func (s *Shard) commitRules() {
 }
 
 func (s *Shard) applyToFolder(fact keys.Fact, present bool) {
+	s.steady.beginChange()
 	id := s.folders.ID(s.folderNames.Add(fact.Owner))
 	stage := func(kind access.RuleKind) (principal uint64) {
 		principal = s.principalNames.Add(fact.Target)
@@ -97,6 +98,9 @@ func (s *Shard) applyToDoc(fact keys.Fact, present bool) {
 	key := s.docNames.Add(fact.Owner)
 	d := s.doc(key)
 	seg := s.byNumber[d.segment]
+	if seg != nil {
+		s.steady.beginChange()
+	}
 	switch fact.Relation {
 	case keys.Viewer:
 		principal := s.principalNames.Add(fact.Target)

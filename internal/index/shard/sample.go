@@ -23,18 +23,15 @@ func (d drawn) compare(lot keyword.Lot) int { return cmp.Compare(d.lot, lot) }
 
 // Sample returns, for each of the request's terms, the chunks with the lowest lots among those of its slice
 // that have the term and that the hints let the user see. Package keyword says what they are for.
-func (s *Shard) Sample(req *wire.ShardSearchRequest) *wire.Samples {
+func (s *Shard) Sample(req *wire.ShardSearchRequest, turn Turn) *wire.Samples {
 	lowest := make([][]drawn, len(req.SampleTerms))
-	if v := s.acquire(); v != nil {
-		defer v.release()
-		q := s.searchers.Get().(*searcher)
-		q.start(v, req)
-		for i := range v.parts {
-			q.part = &v.parts[i]
+	s.searchSteadily(req, turn, func(q *searcher) {
+		clear(lowest)
+		for i := range q.view.parts {
+			q.part = &q.view.parts[i]
 			q.drawFromPart(lowest)
 		}
-		q.finish()
-	}
+	})
 	room := 0
 	for _, list := range lowest {
 		room += len(list)

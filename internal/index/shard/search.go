@@ -31,20 +31,13 @@ func (s *Shard) SearchInTurns(req *wire.ShardSearchRequest, turn Turn) (hits []H
 	if len(req.Vector) != s.space.Dimensions && !byWordsAlone || req.Limit == 0 {
 		return nil
 	}
-	v := s.acquire()
-	if v == nil {
-		return nil
-	}
-	defer v.release()
-	q := s.searchers.Get().(*searcher)
-	q.start(v, req)
-	q.turn = turn
-	if req.Keywords != nil {
-		hits = q.searchWords(req.Keywords, q.goOn)
-	} else {
-		hits = q.searchByVector()
-	}
-	q.finish()
+	s.searchSteadily(req, turn, func(q *searcher) {
+		if req.Keywords != nil {
+			hits = q.searchWords(req.Keywords, q.goOn)
+		} else {
+			hits = q.searchByVector()
+		}
+	})
 	return hits
 }
 
@@ -105,7 +98,8 @@ type searcher struct {
 	part *part // being searched
 
 	turn      Turn
-	abandoned bool // the turn has said to stop
+	watched   watchedTurn // what turn points to, kept here to spare an allocation
+	abandoned bool        // the turn has said to stop
 
 	userAccess
 	skipped  sets.HashSet

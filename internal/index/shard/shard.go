@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"larkmoor.example/picket/internal/index/access"
 	"larkmoor.example/picket/internal/index/names"
 	"larkmoor.example/picket/internal/index/segment/segcopy"
@@ -74,6 +76,7 @@ type Shard struct {
 	tuning tuning
 
 	view             atomic.Pointer[view] // nil once closed
+	steady           steadiness
 	stats            atomic.Pointer[Stats]
 	searchers        sync.Pool
 	searched         atomic.Int64 // when the latest search began, in nanoseconds since 1970
@@ -163,6 +166,7 @@ func open(dir string, space embed.Space, source Source, log *slog.Logger, tuning
 		byNumber:  map[uint32]*segment{},
 		dormant:   map[uint64]place{},
 	}
+	s.steady.holds = semaphore.NewWeighted(allHolds)
 	s.searchers.New = func() any { return newSearcher(s) }
 	s.load()
 	s.room.free = tuning.freeBytes(dir)

@@ -42,6 +42,12 @@ func (u Update) leadingChunks() []uint32 {
 	return retracted[:n]
 }
 
+// isLeading reports whether a row is one of those, which are made without words.
+func (seg *segment) isLeading(row uint32) bool {
+	slot := seg.SlotOf(row)
+	return uint64(row-seg.RowsOf(slot).Start) < seg.omission(slot).leading
+}
+
 // An omission tells what rows were made without. It is zero for nearly all.
 type omission struct {
 	title   bool

@@ -153,7 +153,7 @@ func (c *madeCorpus) typedSearch(s *Shard, q larkmoor.TypedQuery, i uint64) type
 	for j, term := range query.Sampled() {
 		drawn.SampleTerms, drawn.Limit = append(drawn.SampleTerms, uint64(term)), uint32(samples[j].Full)
 	}
-	lists := s.Sample(drawn)
+	lists := s.Sample(drawn, onlyTurn{})
 	for j := range samples {
 		for _, at := range lists.Of(j) {
 			samples[j].Add(keyword.LotOf(lists.Document(at), lists.Chunks[at]), keyword.Length(lists.Lengths[at]))
@@ -171,7 +171,7 @@ func (c *madeCorpus) timeTyped(b *testing.B, s *Shard, searches []typedSearch) {
 		if t.req.Keywords != nil || t.req.Vector != nil {
 			s.SearchInTurns(t.req, newLendingTurn(*idleCores, math.MaxInt))
 		} else if t.req.Limit > 0 {
-			s.Sample(t.req)
+			s.Sample(t.req, onlyTurn{})
 		}
 		times[i] = time.Since(began)
 	}

@@ -106,6 +106,7 @@ func (s *Shard) forget(key docKey) {
 func (s *Shard) assign(key docKey, u Update, seg *segment, slot uint32) {
 	d := s.doc(key)
 	if d.segment != 0 {
+		s.steady.beginChange()
 		s.byNumber[d.segment].kill(d.slot)
 	}
 	d.place = place{seg.number, slot}

@@ -59,6 +59,7 @@ func (s *Shard) publish() {
 	if old := s.view.Swap(v); old != nil {
 		old.release()
 	}
+	s.steady.endChange()
 	s.wakeDue(filesFreed || len(s.abandoned) > 0)
 }
 

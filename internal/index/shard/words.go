@@ -332,12 +332,25 @@ func (w *words) open(ctx context.Context, path string, rows int) error {
 	}
 	if err := segfile.Guard(func() error {
 		w.unwanted = x.Unwanted()
-		return nil
+		return w.checkRows(x)
 	}); err != nil {
 		x.Release()
 		return err
 	}
 	w.take(x)
+	return nil
+}
+
+// checkRows fails unless saved postings have every row whose vector is not erased. A slot is revived on the word of its
+// vectors, but a crash during an erasure, or a stop after the postings were made again, leaves vectors without words.
+func (w *words) checkRows(x *inverted.Index) error {
+	var pace pace.Pacer
+	for row := range uint32(x.Rows()) {
+		pace.Step(1)
+		if (x.IsBlank(row) || w.unwanted.Rows.Has(row)) && !w.segment.vectors.IsErased(row) && !w.segment.isLeading(row) {
+			return fmt.Errorf("the postings lack row %d, which has not been erased", row)
+		}
+	}
 	return nil
 }
 

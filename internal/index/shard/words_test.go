@@ -99,7 +99,7 @@ func (w *twin) checkWords(q *query) {
 		return cmp.Compare(keyword.LotOf(a.Key.Doc, a.Chunk), keyword.LotOf(b.Key.Doc, b.Chunk))
 	})
 	req.SampleTerms = []uint64{uint64(keyword.Parse("w2").Terms[0].Term)}
-	samples := w.shard.Sample(req)
+	samples := w.shard.Sample(req, onlyTurn{})
 	require.Len(w.t, samples.Of(0), min(len(holders), int(q.Limit)))
 	for i, at := range samples.Of(0) {
 		want := holders[i]

@@ -101,3 +101,6 @@ func SortKeyOf(text string) SortKey {
 	c.buffer.Reset()
 	return append(SortKey{classText}, c.KeyFromString(&c.buffer, text[:min(len(text), sortedBytes)])...)
 }
+
+// MaxFacetedValues bounds the different values that one shard lists for a search's facets.
+const MaxFacetedValues = 250_000

@@ -122,3 +122,26 @@ func (s *search) openListed(ctx context.Context, l *listing, v *verdict) (curren
 	}
 	return v.snapshot.CheckValues(ctx, v.passages) && len(missing) == 0, nil
 }
+
+// hasTooManyTexts believes a shard that won't sort, or list values, only if the user may see all the documents that it
+// blames, with nothing withheld.
+func (s *search) hasTooManyTexts(snap *gate.Snapshot, l *listing) bool {
+	for list := range l.Lists() {
+		if !list.TooManyTexts {
+			continue
+		}
+		allPass := true
+		for i := range list.Documents {
+			d := &list.Documents[i]
+			if _, ok := s.admitListed(snap, d, nil); ok && !d.Heeds(snap.LabelWithheld(d.Key)) {
+				d.MatchWithout(nil, snap.LabelWithheld(d.Key))
+			}
+			allPass = allPass && !d.Dropped()
+		}
+		if allPass {
+			return true
+		}
+		list.Repeat()
+	}
+	return false
+}

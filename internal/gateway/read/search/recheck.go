@@ -28,6 +28,8 @@ type verdict struct {
 	facets []*picketv1.Facet
 	// isCounted says that its winners are opened only to be counted, or to name a facet's values.
 	isCounted bool
+	// relabelled is a revision of the version store without which some shard may have missed a document, or else 0.
+	relabelled uint64
 	// tooManyTexts says that the documents can't be sorted.
 	tooManyTexts bool
 }
@@ -64,6 +66,9 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 			if v.dropped = true; s.refenced { // as in drop
 				s.found.RecheckCosts(snap, s.isWithin)
 			}
+		}
+		if !s.isFullByVectors(v) {
+			s.noteRelabelled(v, s.found)
 		}
 		s.recheckNeighbours(v)
 		s.recheckTally(v)

@@ -60,7 +60,7 @@ func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 	resp.Mode, resp.Interpreted = s.mode, s.interpreted()
 	resp.PreferredRecent = s.recency != nil
 	s.tally.addTo(resp, v)
-	resp.Partial = lost || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints) || s.hasNewExempt(s.found)
+	resp.Partial = lost || v.relabelled > 0 || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints) || s.hasNewExempt(s.found)
 	if resp.Partial {
 		if err := cmp.Or(s.found.Overloaded(), s.tally.overloaded()); err != nil {
 			return nil, err

@@ -39,6 +39,8 @@ type search struct {
 	refencedForText bool
 	// awaited is what the shards' answers reflected when that was last done.
 	awaited [2]uint64
+	// labelsAreLate says that it has waited in vain for relabelled documents.
+	labelsAreLate bool
 	// lostText says that a winner or a neighbour was left out for want of its text.
 	lostText bool
 	// charged counts the bytes of text that have been charged to its lane.
@@ -175,7 +177,7 @@ func (s *search) nextStep(ctx context.Context, v *verdict) (again bool, err erro
 // asked the index again, or taken a newer fence.
 func (s *search) mendCandidates(ctx context.Context, v *verdict, mayAsk bool) (bool, error) {
 	switch {
-	case mayAsk && s.awaitTitles(ctx):
+	case mayAsk && (s.awaitTitles(ctx) || s.awaitRelabelled(ctx, v)):
 		s.restarts++
 		return true, s.askAgain(ctx, v.time())
 	case v.reweigh: // even if it may not ask, since the scores depend on what the user may no longer see
@@ -217,13 +219,17 @@ func (s *search) fetchBesideFence(ctx context.Context, v *verdict) error {
 }
 
 // mayLackChunks reports whether a shard that is ahead of the snapshot may have withheld a chunk that the answer must have.
-// A full answer by vectors alone promises no particular chunk.
 func (s *search) mayLackChunks(v *verdict) bool {
-	if len(v.winners) == s.limit && s.mode == picketv1.SearchMode_SEARCH_MODE_VECTOR {
+	if s.isFullByVectors(v) {
 		return false
 	}
 	reflects, at := s.found.Reflects(), v.snapshot.Token().Pair
 	return reflects[token.Permissions] > at[token.Permissions].Revision || reflects[token.Versions] > at[token.Versions].Revision
+}
+
+// isFullByVectors reports whether the verdict is a full answer by vectors alone, which promises no particular chunk.
+func (s *search) isFullByVectors(v *verdict) bool {
+	return len(v.winners) == s.limit && s.mode == picketv1.SearchMode_SEARCH_MODE_VECTOR
 }
 
 // refence raises the bound past what the shards have seen. A shard that is

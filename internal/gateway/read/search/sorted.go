@@ -124,6 +124,7 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 			return
 		}
 		s.noteExempt(snap, s.found)
+		s.noteRelabelled(v, s.found)
 		s.found.RecheckCosts(snap, s.isWithin)
 		for i := 0; i < len(all) && len(v.winners) < s.limit+s.spare; i++ {
 			c := all[i].Candidate()
@@ -131,33 +132,11 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 				s.winners, v.winners, v.passages = append(s.winners, all[i]), append(v.winners, c), append(v.passages, passage)
 			}
 		}
-		v.tooManyTexts = s.hasTooManyTexts(snap)
+		v.tooManyTexts = s.hasTooManyTexts(snap, &s.listing)
 		s.recheckNeighbours(v)
 		s.recheckTally(v)
 		s.recheckWitnesses(snap)
 	})
-}
-
-// hasTooManyTexts believes a shard that won't sort only if the user may see all the documents that it blames, with nothing withheld.
-func (s *sortedSearch) hasTooManyTexts(snap *gate.Snapshot) bool {
-	for list := range s.listing.Lists() {
-		if !list.TooManyTexts {
-			continue
-		}
-		allPass := true
-		for i := range list.Documents {
-			d := &list.Documents[i]
-			if _, ok := s.admitListed(snap, d, nil); ok && !d.Heeds(snap.LabelWithheld(d.Key)) {
-				d.MatchWithout(nil, snap.LabelWithheld(d.Key))
-			}
-			allPass = allPass && !d.Dropped()
-		}
-		if allPass {
-			return true
-		}
-		list.Repeat()
-	}
-	return false
 }
 
 // nextStep does the next thing that the verdict calls for, and reports whether to recheck again. Otherwise every winner
@@ -165,7 +144,7 @@ func (s *sortedSearch) hasTooManyTexts(snap *gate.Snapshot) bool {
 func (s *sortedSearch) nextStep(ctx context.Context, v *verdict) (again bool, err error) {
 	l := &s.listing
 	switch {
-	case l.asks < maxAsks && (!v.hints.Equal(l.hints) || s.hasNewExempt(l.Search)):
+	case l.asks < maxAsks && (!v.hints.Equal(l.hints) || s.hasNewExempt(l.Search) || s.awaitRelabelled(ctx, v)):
 		s.ask(ctx, v.hints, v.time())
 		return true, nil
 	case l.needsFence(v.snapshot):

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -40,6 +41,8 @@ type count struct {
 	listed []*fanout.Listed
 	// lost says that some document or value could not be read.
 	lost bool
+	// tooManyValues says that some shard rightly won't list its values.
+	tooManyValues bool
 }
 
 type countedValue struct {
@@ -78,13 +81,14 @@ func (s *search) recheckTally(v *verdict) {
 	t, snap := s.tally, v.snapshot
 	if t != nil && t.Listing != nil {
 		s.noteExempt(snap, t.Search)
+		s.noteRelabelled(v, t.Search)
 	}
 	if t == nil || s.needsListing(v) || t.needsFence(snap) {
 		return
 	}
 	t.RecheckCosts(snap, s.isWithin)
 	c := &count{values: make([]countedValue, len(t.Values)), toOpen: verdict{snapshot: snap}, lost: s.hasNewExempt(t.Search) || s.lacksValues()}
-	v.count = c
+	v.count, c.tooManyValues = c, s.hasTooManyTexts(snap, &t.listing)
 	var doubted, witnesses []*fanout.Listed
 	seen := make(contentSet, t.Size())
 	for list := range t.Lists() {
@@ -158,7 +162,7 @@ func (s *search) settleTally(ctx context.Context, v *verdict) (again bool, err e
 	switch {
 	case s.needsListing(v):
 		s.listForTally(ctx, v)
-		return true, ctx.Err()
+		return true, s.numberValues(ctx)
 	case c == nil:
 		return true, s.refenceFor(ctx, &t.listing)
 	case c.isOver():
@@ -175,7 +179,11 @@ func (s *search) settleTally(ctx context.Context, v *verdict) (again bool, err e
 		return false, err
 	}
 	if s.relist(ctx, &t.listing) {
-		return true, ctx.Err()
+		return true, s.numberValues(ctx)
+	}
+	if c.tooManyValues {
+		return false, refusal.Invalid("the matching documents have over %d different values for these facets, which is too many to count: "+
+			"ask for fewer facets, or narrow the search", metadata.MaxFacetedValues)
 	}
 	named, err := s.nameFacets(ctx, v)
 	if err != nil || current && named || t.refenced {
@@ -183,6 +191,10 @@ func (s *search) settleTally(ctx context.Context, v *verdict) (again bool, err e
 	}
 	t.refenced = true
 	return true, s.refenceFor(ctx, &t.listing)
+}
+
+func (s *search) numberValues(ctx context.Context) error {
+	return cmp.Or(s.tally.NumberValues(func(bytes int) error { return s.Host.Charge(ctx, bytes) }), ctx.Err())
 }
 
 // listForTally asks for the documents of all pages.
@@ -299,7 +311,7 @@ func (t *tally) emptyFacets() (facets []*picketv1.Facet) {
 
 // isShort reports whether some documents that belong in the verdict's count may be missing from it.
 func (t *tally) isShort(v *verdict) bool {
-	return t != nil && !v.count.isOver() && (v.count.lost || !t.isComplete(v))
+	return t != nil && !v.count.isOver() && (v.count.lost || v.relabelled > 0 || !t.isComplete(v))
 }
 
 // overloaded returns a shard's refusal, if one shed the tally's call.

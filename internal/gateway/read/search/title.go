@@ -18,7 +18,7 @@ import (
 // Only until an upgrade from protocol 5 is final, since those shards can't be told, does it wait and begin again.
 //
 // Every retraction of a chunk has an innocent title cleared, but a shard that has missed both steps still has it right.
-// So a search waits for a cleared title only if a winner's score proves to be wrong. Otherwise the title is at most late.
+// So a search waits for a cleared title only if a shard is between the two (relabelled.go), or a winner's score proves to be wrong.
 
 // titleTimeout bounds that wait. After it, the answer is partial.
 const titleTimeout = 2 * time.Second
@@ -59,11 +59,18 @@ func (s *search) awaitTitles(ctx context.Context) bool {
 	if !s.droppedStaleTitles() || s.keywords.titlesAreLate {
 		return false
 	}
+	s.keywords.titlesAreLate = !s.awaitVersions(ctx, s.keywords.titlesChanged)
+	return !s.keywords.titlesAreLate
+}
+
+// awaitVersions reports whether the shards have reached a point of the version store in time. If so, no replica that
+// lacks it is heard again.
+func (s *search) awaitVersions(ctx context.Context, point token.Point) bool {
 	need := s.indexed
-	need[token.Versions] = s.keywords.titlesChanged
+	need[token.Versions] = point
 	ctx, cancel := context.WithTimeout(ctx, titleTimeout)
 	defer cancel()
-	if s.keywords.titlesAreLate = s.Index.Await(ctx, s.layout, need, need) != nil; s.keywords.titlesAreLate {
+	if s.Index.Await(ctx, s.layout, need, need) != nil {
 		return false
 	}
 	s.indexed = need
@@ -72,7 +79,7 @@ func (s *search) awaitTitles(ctx context.Context) bool {
 
 // askAgain begins again with the samples, if the query has any.
 func (s *search) askAgain(ctx context.Context, time int64) error {
-	if s.keywords.sampling == nil {
+	if s.keywords == nil || s.keywords.sampling == nil {
 		s.ask(ctx, time)
 		return nil
 	}

@@ -1,0 +1,116 @@
+package shard
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// An update changes slots and rules in place, before it publishes the view that explains them. A search of the earlier
+// view would then see a state that never existed, in which a document has left one place and not reached the next. So
+// a search counts only if no such update overlapped it. Otherwise it is made again.
+
+const (
+	// freeTries is how often a search runs beside updates. After that it makes them wait, so that a long one ends.
+	freeTries = 2
+	// holdWait is how long a search waits for an update at a time. It may have kept its core, which the searches that
+	// the update is waiting for need.
+	holdWait = 5 * time.Millisecond
+	// allHolds is what an update takes of steadiness.holds. A search takes one.
+	allHolds = math.MaxInt32
+)
+
+// steadiness is a sequence lock, with a readers' lock to fall back on.
+type steadiness struct {
+	// sequence is odd from an update's first change in place until its view is published.
+	sequence atomic.Uint64
+	holds    *semaphore.Weighted
+}
+
+func (s *steadiness) isChanging() bool { return s.sequence.Load()%2 == 1 }
+
+// beginChange must precede a change in place that could hide a document which stays visible. It needs Shard.mu.
+func (s *steadiness) beginChange() {
+	if !s.isChanging() {
+		_ = s.holds.Acquire(context.Background(), allHolds) // only a context makes it fail
+		s.sequence.Add(1)
+	}
+}
+
+// endChange follows the publishing of a view. It needs Shard.mu.
+func (s *steadiness) endChange() {
+	if s.isChanging() {
+		s.sequence.Add(1)
+		s.holds.Release(allHolds)
+	}
+}
+
+// hold keeps changes out, unless it reports that the search is no longer wanted.
+func (s *steadiness) hold(turn Turn) (held bool) {
+	for held = s.holds.TryAcquire(1); !held && turn.Yield(); {
+		turn.Wait(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), holdWait)
+			defer cancel()
+			held = s.holds.Acquire(ctx, 1) == nil
+		})
+	}
+	return held
+}
+
+// searchSteadily calls search until one call has seen a single state of the shard, or the turn has said to stop. It does
+// not call it if the shard is closed.
+func (s *Shard) searchSteadily(req *wire.ShardSearchRequest, turn Turn, search func(*searcher)) {
+	copies, reading := req.Copies, req.Keywords.GetReading() // a search notes these in its request
+	for try := 0; try < freeTries && !s.steady.isChanging(); try++ {
+		if s.searchOnce(req, turn, search) {
+			return
+		}
+		if req.Copies = copies; req.Keywords != nil {
+			req.Keywords.Reading, req.Keywords.Charged = reading, nil
+		}
+	}
+	if s.steady.hold(turn) {
+		defer s.steady.holds.Release(1)
+		s.searchOnce(req, turn, search)
+	}
+}
+
+// searchOnce reports false if the search must be made again.
+func (s *Shard) searchOnce(req *wire.ShardSearchRequest, turn Turn, search func(*searcher)) (done bool) {
+	sequence := s.steady.sequence.Load() &^ 1 // so a change that has begun already counts too
+	v := s.acquire()
+	if v == nil {
+		return true
+	}
+	defer v.release()
+	q := s.searchers.Get().(*searcher)
+	q.start(v, req)
+	q.watched = watchedTurn{Turn: turn, steady: &s.steady, sequence: sequence}
+	q.turn = &q.watched
+	search(q)
+	done = q.watched.stopped || !q.watched.isOvertaken()
+	q.watched = watchedTurn{}
+	q.finish()
+	return done
+}
+
+// A watchedTurn also stops a search as soon as a change has made it useless.
+type watchedTurn struct {
+	Turn
+	steady   *steadiness
+	sequence uint64
+	// stopped says that the turn itself has said to stop.
+	stopped bool
+}
+
+func (t *watchedTurn) isOvertaken() bool { return t.steady.sequence.Load() != t.sequence }
+
+func (t *watchedTurn) Yield() bool {
+	t.stopped = t.stopped || !t.Turn.Yield()
+	return !t.stopped && !t.isOvertaken()
+}
