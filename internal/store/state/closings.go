@@ -78,6 +78,11 @@ type guard struct {
 	// recordedAfter is the header's ClosingsAfter.
 	recordedAfter uint64
 
+	findings
+}
+
+// findings is all that a guard learns while its command is evaluated. A rehearsal hands it on whole.
+type findings struct {
 	// opened has the names of the keys that it could open, and bases those of their bases that aren't the command's.
 	opened map[uint64]string
 	bases  map[uint64]*wire.Point
@@ -101,7 +106,7 @@ func (s *State) newGuard(entry *wire.LogEntry, command *wire.Command) *guard {
 	}
 	return &guard{
 		at: at, basis: command.Basis, own: command.OwnRevisions, protocol: entry.Protocol,
-		recordedAfter: *s.header.ClosingsAfter, opened: map[uint64]string{},
+		recordedAfter: *s.header.ClosingsAfter, findings: findings{opened: map[uint64]string{}},
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 func (v *View) DryRun(machine Machine, body []byte) (ops []*wire.Op, at *wire.Position, rejection error) {
 	s := v.state
 	err := s.use(func() error {
-		tx := newTxn(s.db, &guard{at: &wire.Point{Revision: 1}, protocol: s.Protocol(), opened: map[uint64]string{}})
+		tx := newTxn(s.db, &guard{at: &wire.Point{Revision: 1}, protocol: s.Protocol(), findings: findings{opened: map[uint64]string{}}})
 		s.writing.Lock()
 		// These open both iterators, so all reads are of one revision.
 		_, _, getErr := tx.Get(keys.RestoringKey)

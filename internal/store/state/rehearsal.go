@@ -16,6 +16,10 @@ import (
 // maxChangedKeys ends a rehearsal whose command is long in coming.
 const maxChangedKeys = 10_000
 
+// wholeFindingsProtocol is the first in which a rehearsal keeps the values that its command sets. Release 0.3.0 drops
+// them, and while it may be among the replicas, those that have rehearsed an entry must still agree with each other.
+const wholeFindingsProtocol = 7
+
 // A Rehearsable is a Machine whose commands don't depend on their revisions. One that does is rehearsed in vain.
 type Rehearsable interface {
 	Machine
@@ -46,7 +50,7 @@ func (s *State) Rehearse(machine Machine, encoded []byte) error {
 		return nil // its entry is dealt with when it comes
 	}
 	return s.use(func() error {
-		g := &guard{at: &wire.Point{Revision: 1}, basis: command.Basis, protocol: s.Protocol(), opened: map[uint64]string{}}
+		g := &guard{at: &wire.Point{Revision: 1}, basis: command.Basis, protocol: s.Protocol(), findings: findings{opened: map[uint64]string{}}}
 		tx := s.commandTxn(g, &command)
 		tx.prefixes = map[string]bool{}
 		r := &rehearsal{command: encoded, protocol: g.protocol, done: make(chan struct{}), evaluation: evaluation{tx: tx}}
@@ -89,7 +93,10 @@ func (s *State) evaluateEntry(machine Machine, entry *wire.LogEntry, command *wi
 	if r := s.rehearsal; r != nil && entry.Protocol == r.protocol && bytes.Equal(r.command, entry.Command) {
 		s.rehearsal = nil
 		if <-r.done; r.holds() {
-			g.opened, g.closed = r.tx.opened, r.tx.closed
+			g.findings = r.tx.findings
+			if entry.Protocol < wholeFindingsProtocol {
+				g.values = nil
+			}
 			r.tx.guard = g
 			return r.evaluation, nil
 		}

@@ -27,7 +27,9 @@ func scrambler(evaluations *int) Machine {
 				read = fmt.Append(read, ok)
 			case n < 25:
 				_ = tx.Scan(key[:2], func(key, value []byte) { read = fmt.Append(read, key, value) })
-			case n < 32:
+			case n < 29:
+				tx.Sets(key, []byte{body[0] % 2}, "key", true)
+			case n < 34:
 				_ = tx.Set(key, body[:1])
 				tx.Opens(key, "key")
 			case n < 47:
@@ -48,6 +50,9 @@ func scrambler(evaluations *int) Machine {
 func TestARehearsalChangesNothingButTheTime(t *testing.T) {
 	const rounds = 3000
 	plain, rehearsing, seeds := newFixture(t), newFixture(t), rand.NewChaCha8([32]byte{})
+	for _, f := range []fixture{plain, rehearsing} {
+		f.apply(scrambler(new(int)), &wire.LogEntry{Protocol: f.Protocol()}, &wire.Command{Body: make([]byte, 32), RaiseProtocol: wire.Protocol})
+	}
 	draw := func() *wire.Command {
 		at, _ := plain.Applied()
 		command := &wire.Command{Body: make([]byte, 32), Basis: &wire.Point{History: history, Revision: at.Index}}
