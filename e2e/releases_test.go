@@ -58,7 +58,7 @@ func TestDataOfEveryRelease(t *testing.T) {
 		data, err := os.ReadFile(filepath.Join(old, keptFile))
 		require.NoError(t, err)
 		require.NoError(t, json.Unmarshal(data, &kept))
-		t.Run(release+" cluster", func(t *testing.T) { testOldCluster(t, old, kept) })
+		t.Run(release+" cluster", func(t *testing.T) { testOldCluster(t, old, kept, isOfRollingRelease(archive)) })
 		t.Run(release+" backup", func(t *testing.T) { testOldBackup(t, old, kept) })
 		if kept.DirectoryKey != "" {
 			t.Run(release+" catch-up", func(t *testing.T) { testOldSurvivors(t, old, kept) })
@@ -66,7 +66,10 @@ func TestDataOfEveryRelease(t *testing.T) {
 	}
 }
 
-func testOldCluster(t *testing.T, old string, kept keptByClients) {
+// isOfRollingRelease reports whether an archive's release records its membership, and may run beside a later one.
+func isOfRollingRelease(archive string) bool { return filepath.Base(archive) >= "0.3.0" }
+
+func testOldCluster(t *testing.T, old string, kept keptByClients, needsFinalizing bool) {
 	c := rig.Start(t, rig.Options{Options: releaseShape, Prepare: func(dir string) {
 		require.NoError(t, os.CopyFS(filepath.Join(dir, "data"), os.DirFS(filepath.Join(old, "data"))))
 		require.NoError(t, os.Rename(filepath.Join(old, secretFile), filepath.Join(dir, secretFile)))
@@ -74,6 +77,11 @@ func testOldCluster(t *testing.T, old string, kept keptByClients) {
 	config, err := cluster.Load(old)
 	require.NoError(t, err)
 	require.Equal(t, c.All(), cluster.Names(config.Nodes))
+	if needsFinalizing {
+		requireOldContents(t, c, kept)
+		mustRun(t, "upgrade", "finalize", "--dir", c.Dir)
+		c.WaitReady()
+	}
 	require.Contains(t, mustRun(t, "upgrade", "status", "--dir", c.Dir), "There is nothing to finalize.")
 
 	check := func() {

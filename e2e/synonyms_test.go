@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,10 +16,8 @@ import (
 
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
-	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func synonyms(words ...string) *pb.WriteSynonymsRequest {
@@ -157,39 +154,4 @@ func TestSynonymsInTheConsole(t *testing.T) {
 	b.click("#remove-synonyms")
 	b.mentions("#synonym-outcome .good", "Removed: car, vehicle")
 	b.shows("#synonyms li")
-}
-
-func TestTheSearchBoxWaitsForAnUpgradeToBeFinal(t *testing.T) {
-	c, s := start(t, oneOfEach)
-	r := rollout{c, t, rig.BinaryBehind(t), rig.Binary(t)}
-	c.Kill(c.All()...)
-	c.Wipe(c.All()...)
-	for _, name := range c.All() {
-		c.StartBinary(r.old, name)
-	}
-	r.wait()
-	s.texts("ana", s.share("ana", ofLine("a", "motor", "A vehicle"))...)
-	r.restart(r.next, c.All()...)
-	tryAll := func() (errs []error) {
-		for _, req := range []*pb.SearchRequest{
-			{Text: "vehicle", Count: true},
-			{Text: "vehicle", Facets: []string{"line"}},
-			{Text: "vehicle", Sort: "line:asc"},
-			{Text: "vehicle", PreferRecent: &pb.Recency{Key: "opened"}},
-			{Filter: map[string]string{"line": "motor"}},
-		} {
-			req.User = "ana"
-			errs = append(errs, errorOf(s.Search(s.ctx(), req)))
-		}
-		return append(errs, errorOf(s.WriteSynonyms(s.ctx(), synonyms("car", "vehicle"))),
-			errorOf(client.Service(s.Client, picketv1connect.NewAuditServiceClient).WhoSaw(s.ctx(), &pb.WhoSawRequest{Counts: true})))
-	}
-	for _, err := range tryAll() {
-		refused(t, err, connect.CodeFailedPrecondition, "run picket upgrade finalize")
-	}
-	require.Empty(t, picket(t, "synonyms", "list", "--dir", c.Dir))
-
-	r.says("finalize", "The cluster's protocol is %d, and every node uses it.", wire.Protocol)
-	require.NoError(t, errors.Join(tryAll()...))
-	require.Equal(t, []string{"a"}, idsFound(s.search(&pb.SearchRequest{User: "ana", Text: "car"})))
 }

@@ -69,7 +69,7 @@ func TestANodeWithoutPostingsSearchesByVectorAndRefusesWords(t *testing.T) {
 }
 
 // This process has no record of the cluster's protocol, so its nodes write the last format.
-func TestPostingsOfTheLastFormatAnswerNoPrefix(t *testing.T) {
+func TestPostingsOfTheLastFormatSaySo(t *testing.T) {
 	w := newWorld(t)
 	blob := sealer.Encode(1, &picketv1.Document{Id: "a", Chunks: []*picketv1.Chunk{{Text: "text"}}})
 	w.send(blob, shard0...)
@@ -82,7 +82,4 @@ func TestPostingsOfTheLastFormatAnswerNoPrefix(t *testing.T) {
 	var resp wire.ShardSearchResponse
 	require.NoError(t, w.peers[shard0[0]].Call(w.Context(), wire.MethodSearch, req, &resp))
 	require.True(t, len(resp.Candidates) == 1 && resp.OutdatedPostings)
-
-	req.Keywords.NeedsCurrentPostings = true
-	require.Equal(t, refusal.CatchingUp, refusal.ReasonOf(w.peers[shard0[0]].Call(w.Context(), wire.MethodSearch, req, &resp)))
 }

@@ -68,14 +68,9 @@ func (w *worker) search(body []byte, reply transport.Reply) {
 	complete, keywords := true, cmp.Or(req.Keywords, req.Pilot.GetKeywords())
 	f.progress = w.inShard(func(s *shard.Shard) {
 		// A merge or a peer's segment may replace the postings meanwhile, so they are looked at before and after.
-		lacksTerms := func() bool {
-			f.outdatedPostings = f.outdatedPostings || keywords != nil && s.Stats().OutdatedRows > 0
-			return f.outdatedPostings && keywords.NeedsCurrentPostings
-		}
-		if complete = !lacksTerms(); !complete {
-			return
-		}
-		defer func() { complete = complete && !lacksTerms() }()
+		noteOutdated := func() { f.outdatedPostings = f.outdatedPostings || keywords != nil && s.Stats().OutdatedRows > 0 }
+		noteOutdated()
+		defer noteOutdated()
 		search := func() { f.set(s.SearchInTurns(&req, w.turn), req.Passages) }
 		if len(req.SampleTerms) > 0 {
 			search = func() { w.sample(s, &req, f) }

@@ -161,7 +161,7 @@ func (v *view) ready() bool { return v.whole && segmentsProblem(v.stats()) == ""
 func segmentsProblem(stats shard.Stats) string {
 	if stats.DamagedRows > 0 {
 		return fmt.Sprintf("is making the damaged vectors of %d chunks again: searches by a vector "+
-			"go to another replica, or are partial if none is ready", stats.DamagedRows)
+			"are partial", stats.DamagedRows)
 	}
 	if stats.WordlessRows == 0 {
 		return ""
@@ -175,7 +175,7 @@ func warnings(stats shard.Stats) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("has put off a merge (%s), so searches are slower: "+
 			"free some space, or run picket shard add", stats.PutOff))
 	}
-	if stats.OutdatedRows > 0 && protocol.InForce(wire.OperatorsProtocol) {
+	if stats.OutdatedRows > 0 && protocol.InForce(wire.PostingsProtocol) {
 		warnings = append(warnings, fmt.Sprintf("has yet to upgrade the postings of %d chunks (%s): searches with prefixes or fields "+
 			"go to another replica, or are partial if none is ready", stats.OutdatedRows, cmp.Or(stats.UpgradeFailure, "replicas take turns")))
 	}

@@ -7,7 +7,6 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -22,7 +21,7 @@ func checkCounts(req *picketv1.WhoSawRequest) error {
 	case req.DocumentId != "":
 		return refusal.Invalid("counts can't have a document_id, since the trail doesn't name the documents that were counted")
 	}
-	return protocol.Require(wire.ListingProtocol, "counts")
+	return nil
 }
 
 // describeCounted returns nil if an entry counted nothing, or if a value is given that none of its facets had.

@@ -7,7 +7,6 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
@@ -21,7 +20,7 @@ const synonymAttempts = 50
 // WriteSynonyms implements picketv1connect.SynonymServiceHandler. It writes only over the list that it read, and begins
 // again if another write came first.
 func (svc *Service) WriteSynonyms(ctx context.Context, req *picketv1.WriteSynonymsRequest) (*picketv1.WriteSynonymsResponse, error) {
-	if err := cmp.Or(validate.Known(req), protocol.Require(wire.SynonymsProtocol, "synonyms")); err != nil {
+	if err := validate.Known(req); err != nil {
 		return nil, err
 	}
 	for attempt := 1; ; attempt++ {

@@ -20,7 +20,7 @@ const pieceTerms = 1 << 20
 type Builder struct {
 	// Park, if set, gets each piece that is full, and returns it or a copy in a file.
 	Park func(*Index) *Index
-	// Outdated has it make an index of the last format. Its readers must then have no values.
+	// Outdated has it mark its index as of the last format, which an older node can open.
 	Outdated bool
 
 	pieces []*Index
@@ -89,11 +89,10 @@ func (b *Builder) Add(r *keyword.Reader, doc string, position uint32) {
 	for _, term := range r.DocumentTerms() { // these are never sampled, so they need no tiers
 		b.record(term, keyword.Listed, first)
 	}
-	if known := len(b.words); !b.Outdated {
-		b.words = r.AppendWords(b.words, b.met.add)
-		for i := range b.words[known:] {
-			b.words[known+i].Row = uint32(b.Rows())
-		}
+	known := len(b.words)
+	b.words = r.AppendWords(b.words, b.met.add)
+	for i := range b.words[known:] {
+		b.words[known+i].Row = uint32(b.Rows())
 	}
 	b.wordings = r.AppendWording(b.wordings)
 	b.endRow(r.Length(), shorten(lot, keyword.SliceOf(keys.Partition(doc))))

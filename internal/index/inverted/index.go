@@ -18,8 +18,8 @@ import (
 )
 
 // format also stands for the terms, lots, postings and wordings of package keyword.
-// The last one has no vocabulary, and no terms of metadata.
-const format, lastFormat = "postings 8", "postings 6"
+// The last one lists no word that has a digit, and its terms of metadata lack the signs of numbers.
+const format, lastFormat = "postings 9", "postings 8"
 
 // The arrays of a file.
 const (
@@ -78,13 +78,13 @@ type Index struct {
 	users atomic.Int32
 }
 
-// A lexicon is what the current format adds to the last.
+// A lexicon is an index's words, and the format that chose them.
 type lexicon struct {
 	words    vocabulary
 	outdated bool
 }
 
-// IsOutdated reports whether the index is of the last format, and so can't answer prefixes and fields.
+// IsOutdated reports whether the index is of the last format, and so may misjudge a prefix or a field.
 func (l *lexicon) IsOutdated() bool { return l.outdated }
 
 func (l *lexicon) format() string {
@@ -96,9 +96,6 @@ func (l *lexicon) format() string {
 
 // appendArray adds what follows the laterArrays.
 func (l *lexicon) appendArray(arrays [][]byte) [][]byte {
-	if l.outdated {
-		return arrays
-	}
 	return append(arrays, segfile.Bytes(l.words))
 }
 
@@ -160,20 +157,19 @@ func Empty(rows int) *Index {
 
 // Open checks a saved index and maps it. Its error may wrap segfile.ErrFormat or segfile.ErrDamaged.
 func Open(ctx context.Context, path string) (x *Index, err error) {
-	expected := arrays
 	file, err := segfile.OpenContext(ctx, path, format)
-	if errors.Is(err, segfile.ErrFormat) {
-		expected = vocabularyArray
+	outdated := errors.Is(err, segfile.ErrFormat)
+	if outdated {
 		file, err = segfile.OpenContext(ctx, path, lastFormat)
 	}
 	if err != nil {
 		return nil, err
 	}
 	if err := segfile.Guard(func() error {
-		if file.Arrays() != expected {
+		if file.Arrays() != arrays {
 			return fmt.Errorf("%s: %w: it has %d arrays", path, segfile.ErrDamaged, file.Arrays())
 		}
-		x = indexIn(file)
+		x = indexIn(file, outdated)
 		return nil
 	}); err != nil {
 		file.Close()
@@ -182,15 +178,13 @@ func Open(ctx context.Context, path string) (x *Index, err error) {
 	return x, nil
 }
 
-func indexIn(file *segfile.File) *Index {
+func indexIn(file *segfile.File, outdated bool) *Index {
 	x := newIndex(file.Array(bodyArray), segfile.Values[uint64](file.Array(directoryArray)), columns{
 		lengths:     slices.Clone(segfile.Values[keyword.Length](file.Array(lengthsArray))),
 		lots:        segfile.Values[shortLot](file.Array(lotsArray)),
 		wordingEnds: segfile.Values[uint64](file.Array(wordingEndsArray)),
 	})
-	if x.file, x.outdated = file, file.Arrays() == vocabularyArray; !x.outdated {
-		x.words = segfile.Values[keyword.Word](file.Array(vocabularyArray))
-	}
+	x.file, x.lexicon = file, lexicon{segfile.Values[keyword.Word](file.Array(vocabularyArray)), outdated}
 	file.Verify(file.Array(lengthsArray))
 	file.Verify(segfile.Bytes(x.directory[len(x.directory)-1:]))
 	file.Verify(segfile.Bytes(x.wordingEnds[x.Rows():]))

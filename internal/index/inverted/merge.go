@@ -211,9 +211,7 @@ func (m *merger) run(ctx context.Context, of *Merge) error {
 	if m.file != nil {
 		m.endBody()
 	}
-	if !m.outdated {
-		m.mergeVocabularies(of.inputs)
-	}
+	m.mergeVocabularies(of.inputs)
 	// Only a check that follows the reading covers all that was read.
 	for _, in := range of.inputs {
 		if err := in.Check(ctx.Err); err != nil {

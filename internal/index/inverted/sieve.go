@@ -247,7 +247,9 @@ func (v *Sieve) keepLeaf(c *keyword.Condition, masks []uint64, by standard) {
 			}
 		}
 	case keyword.HasValueTerm:
-		v.keepWithin(masks, v.documents[c.Term])
+		if v.keepWithin(masks, v.documents[c.Term]); by.surely && c.NeedsValues() {
+			clear(masks)
+		}
 	default:
 		v.keepWithin(masks, v.rows[c])
 	}

@@ -66,9 +66,6 @@ func (l *lister) confirm(d *listed) bool {
 // rare or no words, and to find that out would take the wording of every row with their stem. The vocabulary tells at
 // once, and names a row with the form, which will do if the user may see it.
 func (l *lister) planSpelling(w *keyword.Word) []sets.Run {
-	if l.part.segment.words().isOutdated() {
-		return l.planWords()
-	}
 	x := l.part.segment.words().acquire()
 	defer x.Release()
 	forms := x.FormsOf(w)

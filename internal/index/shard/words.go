@@ -162,9 +162,7 @@ func (b *wordsBuilder) Add(blob content.Blob) {
 
 // setValues gives the metadata of the chunks that follow.
 func (b *wordsBuilder) setValues(values map[string]string, lists metadata.Lists) {
-	if !b.builder.Outdated {
-		b.values = b.reader.ReadValues(values, lists)
-	}
+	b.values = b.reader.ReadValues(values, lists)
 }
 
 func (b *wordsBuilder) addChunk(doc string, chunk uint32, title, text string) {

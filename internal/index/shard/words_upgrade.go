@@ -11,11 +11,11 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-// Postings of the last format have no vocabulary and nothing of metadata. They are read, merged and, until the upgrade is
+// Postings of the last format are read, merged and, until the upgrade is
 // final, written as before, so a node can go back. After that each is made again from content, and is searched meanwhile.
 
 // writesCurrentWords reports whether new postings may be of the current format.
-func (s *Shard) writesCurrentWords() bool { return s.tuning.inForce(wire.OperatorsProtocol) }
+func (s *Shard) writesCurrentWords() bool { return s.tuning.inForce(wire.PostingsProtocol) }
 
 func (w *words) isOutdated() bool { return w.index.Load().IsOutdated() }
 

@@ -2,8 +2,8 @@ package wire
 
 import "bytes"
 
-// OperatorsProtocol is the first in which a query may have a Condition, and postings have a vocabulary and words of metadata.
-const OperatorsProtocol = 6
+// PostingsProtocol is the first in which index nodes write postings 9.
+const PostingsProtocol = 7
 
 // WithheldLabels has labels by their content ids.
 type WithheldLabels map[uint64]*WithheldLabel

@@ -30,7 +30,9 @@ type Page struct {
 	Contents []uint64 `protobuf:"fixed64,1,rep,packed,name=contents,proto3" json:"contents,omitempty"`
 	Chunks   []uint32 `protobuf:"varint,2,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
 	// They have reached the limit on paging, and are not listed.
-	TooDeep       bool `protobuf:"varint,3,opt,name=too_deep,json=tooDeep,proto3" json:"too_deep,omitempty"`
+	TooDeep bool `protobuf:"varint,3,opt,name=too_deep,json=tooDeep,proto3" json:"too_deep,omitempty"`
+	// For each typo that they corrected: what was typed and then the words, with spaces between them.
+	Corrections   []string `protobuf:"bytes,4,rep,name=corrections,proto3" json:"corrections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,15 +88,23 @@ func (x *Page) GetTooDeep() bool {
 	return false
 }
 
+func (x *Page) GetCorrections() []string {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
+}
+
 var File_picket_wire_page_proto protoreflect.FileDescriptor
 
 const file_picket_wire_page_proto_rawDesc = "" +
 	"\n" +
-	"\x16picket/wire/page.proto\x12\vpicket.wire\"U\n" +
+	"\x16picket/wire/page.proto\x12\vpicket.wire\"w\n" +
 	"\x04Page\x12\x1a\n" +
 	"\bcontents\x18\x01 \x03(\x06R\bcontents\x12\x16\n" +
 	"\x06chunks\x18\x02 \x03(\rR\x06chunks\x12\x19\n" +
-	"\btoo_deep\x18\x03 \x01(\bR\atooDeepB.Z,larkmoor.example/picket/internal/schema/wireb\x06proto3"
+	"\btoo_deep\x18\x03 \x01(\bR\atooDeep\x12 \n" +
+	"\vcorrections\x18\x04 \x03(\tR\vcorrectionsB.Z,larkmoor.example/picket/internal/schema/wireb\x06proto3"
 
 var (
 	file_picket_wire_page_proto_rawDescOnce sync.Once

@@ -49,6 +49,15 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Corrections) > 0 {
+		for iNdEx := len(m.Corrections) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Corrections[iNdEx])
+			copy(dAtA[i:], m.Corrections[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Corrections[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.TooDeep {
 		i--
 		if m.TooDeep {
@@ -109,6 +118,12 @@ func (m *Page) SizeVT() (n int) {
 	}
 	if m.TooDeep {
 		n += 2
+	}
+	if len(m.Corrections) > 0 {
+		for _, s := range m.Corrections {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -291,6 +306,38 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TooDeep = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Corrections", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Corrections = append(m.Corrections, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

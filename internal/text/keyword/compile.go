@@ -83,7 +83,11 @@ func (c *compiler) words(e *Expr, negated bool) *Condition {
 	if len(q.Terms) == 0 {
 		c.operands++
 	}
-	return conditionOfWords(q, e.Field == TitleField)
+	made := conditionOfWords(q, e.Field == TitleField)
+	for _, prefix := range e.optional { // a shard scores only the prefixes of the condition, so each goes beside a part that holds anyway
+		made.Operands = append(made.Operands, &Condition{Test: AnyOf, Operands: []*Condition{new(*made.Operands[0]), c.prefix(prefix, negated)}})
+	}
+	return made
 }
 
 // conditionOfWords requires each phrase of a plain query, or else any of its terms.
@@ -117,7 +121,7 @@ func stemByteOf(t QueryTerm) byte {
 
 // value tries the key in small letters too, since a phone gives a query's first word a capital.
 func (c *compiler) value(key, text string) *Condition {
-	made, parts := &Condition{Test: AnyOf}, partsOfValue(text)
+	made, parts := &Condition{Test: AnyOf}, partsOfValue(text, false)
 	c.operands += max(1, len(parts))
 	for _, key := range slices.Compact([]string{key, strings.ToLower(key)}) {
 		bare := fold(strings.TrimRight(text, ",.;?*"))
@@ -126,6 +130,13 @@ func (c *compiler) value(key, text string) *Condition {
 		inTurn := &Condition{Test: AllOf}
 		for _, term := range valueTermsSought(key, parts) {
 			inTurn.Operands = append(inTurn.Operands, &Condition{Test: HasValueTerm, Term: term})
+		}
+		// The pairs may stand apart, even in different items, and no term has a grade. Then only the values can tell.
+		if graded := partsOfValue(text, true); len(parts) > 2 || !slices.Equal(parts, graded) {
+			inTurn.Operands[0].phrase = &phrase{exact: append([]uint64{fieldOf(key)}, graded...)}
+			if slices.Equal(parts, graded) {
+				made.Operands = append(made.Operands, &Condition{Test: HasValueTerm, Term: wholeValueTerm(key, parts)})
+			}
 		}
 		if len(inTurn.Operands) > 0 {
 			made.Operands = append(made.Operands, inTurn)

@@ -23,6 +23,7 @@ type Condition struct {
 	// OrSimilar says that in a hybrid search, a chunk that is similar enough need not meet it.
 	OrSimilar bool
 
+	// phrase belongs to HasPhrase. That of a HasValueTerm is a field, and then the parts that one of its values must have.
 	phrase *phrase
 	stem   byte // from stemByteOf, for a term of the title
 	// ofPhrase says that a term is required for a phrase's sake, so no synonym can stand for it. Shards aren't told.
@@ -83,6 +84,9 @@ func (c *Condition) needsTerm() bool {
 	}
 }
 
+// NeedsValues reports whether a condition of HasValueTerm asks more than its term's postings can tell.
+func (c *Condition) NeedsValues() bool { return c.phrase != nil }
+
 // holds judges the reader's chunk. isSimilar says that it is similar enough for OrSimilar.
 func (c *Condition) holds(r *Reader, isSimilar bool) bool {
 	holds := func(operand *Condition) bool { return operand.holds(r, isSimilar) }
@@ -109,7 +113,8 @@ func (c *Condition) holds(r *Reader, isSimilar bool) bool {
 	case HasValue:
 		return r.values != nil && metadata.Where{*c.Clause}.Matches(r.values.single, r.values.lists)
 	case HasValueTerm:
-		return r.values != nil && slices.Contains(r.values.allFieldTerms(), c.Term)
+		return r.values != nil && slices.Contains(r.values.allFieldTerms(), c.Term) &&
+			(!c.NeedsValues() || r.values.hasInTurn(c.phrase.exact[0], c.phrase.exact[1:]))
 	}
 	return false
 }

@@ -13,6 +13,8 @@ type Expr struct {
 	Operands    []*Expr
 	// loose says that it is the words and prefixes which stood beside no operator.
 	loose bool
+	// optional has the prefixes beside the phrases of Words. As words there do, they only add to a score.
+	optional []*Expr
 }
 
 // An Op is the kind of an Expr.
@@ -64,6 +66,9 @@ func (e *Expr) spell() (text string, outermost Op) {
 		text, outermost = e.Text+"*", Not
 	case Words:
 		text, outermost = spellWords(e.Text)
+		for _, prefix := range e.optional {
+			text, outermost = text+" "+prefix.Text+"*", Words
+		}
 	}
 	if e.Field == "" {
 		return text, outermost

@@ -47,7 +47,7 @@ func ParseOperators(text string) (*Expr, Unread, error) {
 	tokens := tokenize(text)
 	readCapitalsAsWords(tokens)
 	readEmphasisAsWords(tokens)
-	p := parser{tokens: tokens}
+	p := parser{tokens: dropIdleStopWords(tokens)}
 	var e *Expr
 	switch {
 	case !slices.ContainsFunc(tokens, func(t token) bool { return t.kind >= prefixToken }):
@@ -107,7 +107,7 @@ func (p *parser) sequence(field string, depth int) *Expr {
 	var loose, required []*Expr
 	for first := true; first || len(p.tokens) > 0 && p.tokens[0].kind != closeToken; first = false {
 		switch e := p.choice(field, depth); {
-		case e.Op > Prefix || e.Field != field || isKey(field) && strings.HasPrefix(e.Text, `"`):
+		case e.Op > Prefix || e.optional != nil || e.Field != field || isKey(field) && strings.HasPrefix(e.Text, `"`):
 			required = append(required, e)
 		case e.Op == Prefix || isKey(field):
 			loose = append(loose, e)
@@ -118,7 +118,11 @@ func (p *parser) sequence(field string, depth int) *Expr {
 	// As in a plain query, words like "the" count only if nothing else is sought.
 	seeksMore := len(loose) > 0 || slices.ContainsFunc(required, func(e *Expr) bool { return e.Op != Not })
 	if text := strings.Join(texts, " "); len(texts) > 0 && (len(loose)+len(required) == 0 || counts(text, !seeksMore)) {
-		loose = slices.Insert(loose, 0, &Expr{Text: text, Field: field})
+		plain := &Expr{Text: text, Field: field}
+		if len(loose) > 0 && Parse(text).HasPhrases() {
+			plain.optional, loose = loose, nil
+		}
+		loose = slices.Insert(loose, 0, plain)
 	}
 	if len(loose) > 0 {
 		required = slices.Insert(required, 0, combine(Or, loose...))
@@ -195,6 +199,8 @@ func (p *parser) operand(field string, depth int) *Expr {
 		t.text += "*" // shards have only a hash of a value that is one word
 	case wordToken, phraseToken:
 	}
-	p.plain = append(p.plain, t.text)
+	if !isKey(field) || !isNegative(t.text) {
+		p.plain = append(p.plain, t.text)
+	}
 	return &Expr{Text: t.text, Field: field}
 }

@@ -11,30 +11,37 @@ import (
 const maxOperators, maxOperatorBytes = 8, 80
 
 // operator matches a word that other search engines take for an operator, or that has one: NOT, -cargo, +"cargo,
-// subsid*, flood~, w/5 or title:flood. A phone turns the minus into a dash. A negative number is none, nor is a label before a code, as in Ref:CLM-1.
+// subsid*, flood~, w/5 or title:flood. A phone turns the minus into a dash. A label before a code is none, as in Ref:CLM-1.
 var operator = regexp.MustCompile(
 	`^(("…")?(AND|OR|NOT|XOR|NEAR)([("].*)?|(?i:near|w|pre)/\d+|&&|\pL*\|\|?\pL*|[-+!` + dash + `]["(\pL].*|` +
+		`[-` + dash + `]\p{Sc}?\pN.*|"…"\*|.*\pL{2}\)-[(\pL].*|_?\pL[\pL\pN_.-]+:[-+<>=\[{*#@!~\p{Sc}].*|` +
 		`[\pL\pN][\pL\pN-]*\*\pL*|\*\pL+|(\pL+|"…")(~\d*|\^\d+)|\pL{2,}:(\pL[\pL.]*|["(].*))$`)
+
+// wildcard matches a star, which nothing obeys within a phrase.
+var wildcard = regexp.MustCompile(`[\pL\pN]*\*[\pL\pN]*`)
 
 // betweenPhrases matches what joins two phrases as an operator would, in small letters too.
 var betweenPhrases = regexp.MustCompile(`(?i)"…"\s*(or|not)\s*"…"`)
 
-// Operators returns the words of plain text, outside its phrases, that look like operators. Parse reads them as
+// Operators returns the words of plain text that look like operators. Parse reads them as
 // words, so whoever asked should be told.
 func Operators(text string) (found []string) {
 	var n normalText
 	n.normalize(text)
 	var outside strings.Builder
+	add := func(word string) {
+		if len(found) < maxOperators && len(word) <= maxOperatorBytes && !slices.Contains(found, word) {
+			found = append(found, word)
+		}
+	}
 	for part, quoted := range splitQuotes(n.text) {
 		if quoted {
 			outside.WriteString(`"…"`)
+			for _, word := range wildcard.FindAllString(n.text[part.start:part.end], maxOperators) {
+				add(word)
+			}
 		} else {
 			outside.WriteString(n.text[part.start:part.end])
-		}
-	}
-	add := func(word string) {
-		if len(found) < maxOperators && !slices.Contains(found, word) {
-			found = append(found, word)
 		}
 	}
 	for field := range strings.FieldsSeq(outside.String()) {

@@ -44,7 +44,10 @@ func (w *Word) Compare(other *Word) int {
 func (w *Word) MayBeIn(wording Wording) bool { return typedForm{word: w.code}.lacksIn(wording) == 0 }
 
 // isListed reports whether a prefix can match the word.
-func (w *word) isListed() bool { return w.digits == 0 && w.letters >= shortestPrefix && !w.spaceless }
+func (w *word) isListed(text string) bool {
+	return w.letters >= shortestPrefix && !w.spaceless &&
+		(w.digits == 0 || strings.IndexAny(fold(text[w.start:w.end]), "0123456789") >= shortestPrefix)
+}
 
 // folded leaves out the hyphen and the line's end of a word that was broken.
 func (w *word) folded(text string) string {
@@ -72,7 +75,7 @@ func (r *Reader) AppendWords(to []Word, isNew func(hash uint64) bool) []Word {
 	for t := range r.texts {
 		for _, ws := range [...][]word{t.words, t.second.words} {
 			for i := range ws {
-				if w := &ws[i]; w.isListed() && isNew(w.exact) {
+				if w := &ws[i]; w.isListed(t.text) && isNew(w.exact) {
 					to = append(to, w.listed(t.text))
 				}
 			}
@@ -149,7 +152,7 @@ func (c *Condition) eachWithPrefix(t *analyzed, do func(*word, *Word)) {
 	for _, ws := range [...][]word{t.words, t.second.words} {
 		for i := range ws {
 			w := &ws[i]
-			if first := t.text[w.start]; !w.isListed() || first < utf8.RuneSelf && first|0x20 != c.Prefix[0] {
+			if first := t.text[w.start]; !w.isListed(t.text) || first < utf8.RuneSelf && first|0x20 != c.Prefix[0] {
 				continue
 			}
 			if strings.HasPrefix(w.folded(t.text), c.Prefix) {

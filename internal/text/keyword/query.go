@@ -314,8 +314,11 @@ func countChains(ws []word) (count int) {
 // stemsFrom returns the stems of the first word and of the next that is not a stop word, as a Wording has them.
 // They are zero unless there are two such words.
 func stemsFrom(ws []word) (first, next byte) {
+	if ws[0].stop { // or else each letter of "a.a.a…" would look through all the rest
+		return 0, 0
+	}
 	at := slices.IndexFunc(ws[1:], func(w word) bool { return !w.stop })
-	if ws[0].stop || at < 0 {
+	if at < 0 {
 		return 0, 0
 	}
 	return ws[0].code.stem, ws[1+at].code.stem

@@ -73,7 +73,7 @@ func (t *Thesaurus) Expand(q *Query, sought ...string) (added []Expansion) {
 	if t == nil {
 		return nil
 	}
-	x := expander{Query: q, typed: len(q.Terms), room: min(MaxSynonymTerms, MaxTerms-len(q.Terms))}
+	x := expander{Query: q, typed: len(q.Terms), room: min(MaxSynonymTerms, MaxTerms-len(q.Terms)), hasOperators: q.Condition != nil}
 	var done []*entry
 	for _, text := range sought {
 		eachLooseStretch(text, func(stretch string, ws []word) {
@@ -107,6 +107,8 @@ func (t *Thesaurus) longestAt(ws []word) *entry {
 type expander struct {
 	*Query
 	typed, room int
+	// hasOperators says that a word which was typed counts only in its own place, so it may be a synonym in another.
+	hasOperators bool
 }
 
 // expand adds nothing unless the query has the words' own terms, which it lacks for a stop word or a part of an identifier.
@@ -141,7 +143,7 @@ func (x *expander) add(made *Expansion, typed Term, text string) {
 	other := Parse(text)
 	// "IT" may bring "information technology", but the reverse would find every "it".
 	if !slices.ContainsFunc(other.Terms, func(t QueryTerm) bool {
-		return !x.wasTyped(t.Term) && (t.joined || stopWords[fold(text)] == 0) && !t.stop
+		return (x.hasOperators || !x.wasTyped(t.Term)) && (t.joined || stopWords[fold(text)] == 0) && !t.stop
 	}) {
 		return
 	}

@@ -43,6 +43,13 @@ var notFields = strings.Fields("ref re fw fwd mailto tel urn doi")
 // shortestPrefix is in letters. A shorter one would match most chunks, and cost as much as reading them.
 const shortestPrefix = 3
 
+var (
+	operatorAfterBracket = regexp.MustCompile(`\)((AND|OR|NOT)([(\s]|$))`)
+	// A minus before a quantity may be its sign. A year is no quantity.
+	quantity = regexp.MustCompile(`^\d[\d.,]*(%|\pL|bn)?[),.;?]*$`)
+	year     = regexp.MustCompile(`^(19|20)\d\d[),.;?]*$`)
+)
+
 func tokenize(text string) (tokens []token) {
 	var normal normalText
 	normal.normalize(text)
@@ -52,6 +59,7 @@ func tokenize(text string) (tokens []token) {
 			tokens = append(tokens, token{kind: phraseToken, text: `"` + rest + `"`})
 			continue
 		}
+		rest = operatorAfterBracket.ReplaceAllString(rest, ") $1")
 		fields := strings.Fields(rest)
 		for i, field := range fields {
 			touchesPhrase := i == len(fields)-1 && part.end < len(normal.text) && strings.HasSuffix(rest, field)
@@ -65,8 +73,14 @@ func tokenize(text string) (tokens []token) {
 func appendTokens(tokens []token, text string, touchesPhrase bool) []token {
 	// A word keeps the brackets that pair up within it, as those of 512(f) and (a)(1) do.
 	opened, closed := strings.Count(text, "("), strings.Count(text, ")")
-	for text != "" {
-		first, rest, ok := cutOperator(text, touchesPhrase)
+	// Each cut reads the rest of the text, so they end once the query is sure to nest too deep.
+	start := len(tokens)
+	follows := func(kind tokenKind) bool { return len(tokens) > start && tokens[len(tokens)-1].kind == kind }
+	for text != "" && len(tokens)-start <= maxDepth+1 {
+		first, rest, ok := cutOperator(text, touchesPhrase, follows(minusToken))
+		if follows(fieldToken) && isNegative(text) {
+			break
+		}
 		if !ok && text[0] == '(' && (opened > closed || !closesEarly(text)) {
 			first, rest, ok, opened = token{kind: openToken}, text[1:], true, opened-1
 		}
@@ -83,10 +97,16 @@ func appendTokens(tokens []token, text string, touchesPhrase bool) []token {
 		}
 		text = before
 	}
-	if text != "" {
+	if _, isSpelled := spelledOperators[text]; isSpelled && follows(fieldToken) { // as in state:OR
+		tokens = append(tokens, token{kind: phraseToken, text: `"` + text + `"`})
+	} else if text != "" {
 		tokens = append(tokens, wordOrOperator(text))
 	}
 	return append(tokens, slices.Repeat([]token{{kind: closeToken}}, closing)...)
+}
+
+func isNegative(text string) bool {
+	return len(text) > 1 && text[0] == '-' && leadingDigits(text[1:]) > 0
 }
 
 // closesEarly reports whether more of a word follows its first closing bracket.
@@ -96,10 +116,11 @@ func closesEarly(text string) bool {
 }
 
 // cutOperator cuts off an operator that stands against its operand: a minus, a field's name, or a word before a bracket.
-func cutOperator(text string, touchesPhrase bool) (first token, rest string, ok bool) {
+func cutOperator(text string, touchesPhrase, isExcluded bool) (first token, rest string, ok bool) {
 	isEnclosed := func(operand string) bool { return operand == "" && touchesPhrase || strings.HasPrefix(operand, "(") }
 	if rest, found := strings.CutPrefix(text, "-"); found { // but not -5, or a caption's -and-
-		return token{kind: minusToken}, rest, isEnclosed(rest) || unicode.IsLetter(firstRune(rest)) && !strings.HasSuffix(rest, "-")
+		isCode := leadingDigits(rest) > 0 && (!quantity.MatchString(rest) || year.MatchString(rest))
+		return token{kind: minusToken}, rest, isEnclosed(rest) || (startsName(rest) || isCode) && !strings.HasSuffix(rest, "-")
 	}
 	rest = strings.TrimLeftFunc(text, func(r rune) bool { return unicode.In(r, unicode.L, unicode.N) || strings.ContainsRune("_-.", r) })
 	name := text[:len(text)-len(rest)]
@@ -107,22 +128,27 @@ func cutOperator(text string, touchesPhrase bool) (first token, rest string, ok 
 		return token{kind: kind, text: name}, rest, true
 	}
 	rest, found := strings.CutPrefix(rest, ":")
-	if !found || !unicode.IsLetter(firstRune(name)) {
+	if !found || !startsName(name) {
 		return token{}, "", false
 	}
 	if strings.EqualFold(name, TitleField) {
 		name = TitleField
 	}
-	return token{kind: fieldToken, text: name}, rest, isEnclosed(rest) || unicode.In(firstRune(rest), unicode.L, unicode.N) && !isLabelOf(name, rest)
+	isValue := unicode.In(firstRune(rest), unicode.L, unicode.N) || isNegative(rest)
+	return token{kind: fieldToken, text: name}, rest, isEnclosed(rest) || isValue && !isLabelOf(name, rest, isExcluded)
 }
+
+func startsName(text string) bool { return unicode.IsLetter(firstRune(strings.TrimPrefix(text, "_"))) }
 
 // hostOrStandard matches a host with its port, or a standard with its year, such as iso9001:2015.
 var hostOrStandard = regexp.MustCompile(`^((localhost|[^:]+\.[^:]+\.[^:]+):\d{2,5}\b|[^:]+\.[^:]+:\d{2,5}/|[^:]*\d{4}:(19|20)\d\d$)`)
 
 // isLabelOf reports whether a name and a colon only say what the text after them is, as in Ref:CLM-2026-004417.
-func isLabelOf(name, text string) bool {
+// Pasted text has no minus before a label, so -Year:2026 names a key.
+func isLabelOf(name, text string, isExcluded bool) bool {
+	text = text[:min(len(text), maxOperatorBytes)]
 	return slices.Contains(notFields, strings.ToLower(name)) ||
-		unicode.IsUpper(firstRune(name)) && (strings.ContainsFunc(text, unicode.IsDigit) || stopWords[text] != 0) ||
+		!isExcluded && unicode.IsUpper(firstRune(name)) && (strings.ContainsFunc(text, unicode.IsDigit) || stopWords[text] != 0) ||
 		strings.ContainsFunc(name, words.IsSpaceless) || // no space follows a colon in such a script
 		hostOrStandard.MatchString(name+":"+text) ||
 		len(name) <= 4 && strings.Contains(text, ":") && strings.Trim(name, "0123456789abcdefABCDEF") == "" // an address in hex
@@ -182,4 +208,30 @@ func readEmphasisAsWords(tokens []token) {
 			tokens[i].kind = wordToken
 		}
 	}
+}
+
+// dropIdleStopWords removes the words like "the" that stand between AND or OR and what it joins, as in "flood OR the storm".
+func dropIdleStopWords(tokens []token) (kept []token) {
+	joins := func(t token) bool { return t.kind == andToken || t.kind == orToken }
+	isOneOf := func(t token, kinds ...tokenKind) bool {
+		return t.kind == wordToken || t.kind == phraseToken || t.kind == prefixToken || slices.Contains(kinds, t.kind)
+	}
+	for start := 0; start < len(tokens); {
+		end := start
+		for end < len(tokens) && tokens[end].isIdle() {
+			end++
+		}
+		isBetween := 0 < start && start < end && end < len(tokens) &&
+			(joins(tokens[start-1]) && isOneOf(tokens[end], openToken, fieldToken) || isOneOf(tokens[start-1], closeToken) && joins(tokens[end]))
+		if end = max(end, start+1); !isBetween {
+			kept = append(kept, tokens[start:end]...)
+		}
+		start = end
+	}
+	return kept
+}
+
+// isIdle reports whether it is a stop word that can't be a name or a noun, as IT, A and "will" can.
+func (t token) isIdle() bool {
+	return t.kind == wordToken && (stopWords[t.text] != 0 && t.text != "will" && t.text != "may" || t.text == "The")
 }

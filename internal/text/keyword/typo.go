@@ -136,10 +136,10 @@ func (r *Reader) HasWord(folded string) bool {
 // CompareCounts orders samples by how many chunks they were drawn from.
 func CompareCounts(a, b Sample) int { return cmp.Compare(a.count(), b.count()) }
 
-// WordOf returns a folded word as a vocabulary has it, and whether one would.
+// WordOf returns a folded word as a vocabulary has it, and whether one of any format would.
 func WordOf(folded string) (listed Word, ok bool) {
 	w := word{meaning: meaningOf(folded, false), end: int32(len(folded))}
-	if !w.isListed() {
+	if w.digits > 0 || !w.isListed(folded) {
 		return Word{}, false
 	}
 	return w.listed(folded), true

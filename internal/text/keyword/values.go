@@ -2,6 +2,7 @@ package keyword
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -17,7 +18,7 @@ import (
 // Its names and identifiers count as words of the title, so plain words find them.
 //
 // key:word is first a filter, which the catalog answers. Only a value that no filter would find, such as one of
-// several words, has field terms: one for each of its words and identifiers, and one for each two in turn.
+// several words, has field terms: one for each of its words and identifiers, one for each two in turn, and one for all.
 
 const (
 	// A longer value has no name and no identifier.
@@ -126,7 +127,7 @@ func (v *Values) allFieldTerms() []Term {
 	}
 	v.fieldTerms = []Term{}
 	for key, value := range v.all {
-		parts := partsOfValue(value)
+		parts := partsOfValue(value, false)
 		if len(parts) == 1 && isFoundByFilter(value) {
 			continue
 		}
@@ -135,6 +136,9 @@ func (v *Values) allFieldTerms() []Term {
 		}
 		if len(parts) > 1 {
 			v.fieldTerms = append(v.fieldTerms, valueTermsSought(key, parts)...)
+		}
+		if len(parts) > 2 {
+			v.fieldTerms = append(v.fieldTerms, wholeValueTerm(key, parts))
 		}
 	}
 	return v.fieldTerms
@@ -148,17 +152,30 @@ func isFoundByFilter(value string) bool {
 }
 
 // partsOfValue returns a hash of each word and identifier of a value, in order. Words are not stemmed, since most are names.
-func partsOfValue(value string) (parts []uint64) {
+// A number has its minus. If graded, a word also has the signs that end it, as in A+ and C#.
+func partsOfValue(value string, graded bool) (parts []uint64) {
 	r := NewReader()
 	defer r.Close()
 	r.Read("", value)
+	add := func(hash uint64, first, last *word) {
+		text := r.ofText.text
+		if first.letters == 0 && minusAtEnd.MatchString(text[max(0, first.start-signBytes):first.start]) {
+			hash = joined(0, '-', hash)
+		}
+		if graded {
+			if grade := gradeAtStart.FindStringSubmatch(text[last.end:min(len(text), int(last.end)+signBytes)]); grade != nil {
+				hash = joined(hash, 0, xxh3.HashString(strings.ReplaceAll(grade[1], dash, "-")))
+			}
+		}
+		parts = append(parts, hash)
+	}
 	for ws := r.ofText.words; len(ws) > 0; {
 		last := chainEnd(ws, 0)
 		if isIdentifier(ws[:last+1]) {
-			parts = append(parts, uint64(compound(ws, 0, last).term))
+			add(uint64(compound(ws, 0, last).term), &ws[0], &ws[last])
 		} else {
 			for i := range last + 1 {
-				parts = append(parts, ws[i].exact)
+				add(ws[i].exact, &ws[i], &ws[i])
 			}
 		}
 		ws = ws[last+1:]
@@ -166,9 +183,47 @@ func partsOfValue(value string) (parts []uint64) {
 	return parts
 }
 
+// signBytes is more than these two match.
+const signBytes = 12
+
+var (
+	minusAtEnd   = regexp.MustCompile(`(^|[\s(\p{Sc}])[-` + dash + `]\p{Sc}?$`)
+	gradeAtStart = regexp.MustCompile(`^([-+#` + dash + `]{1,2})($|[\s),.;/])`)
+)
+
+// hasInTurn reports whether one value of a field has some parts in turn. A part without a grade matches any grade.
+func (v *Values) hasInTurn(field uint64, wanted []uint64) bool {
+	for key, value := range v.all {
+		if fieldOf(key) != field {
+			continue
+		}
+		plain, graded := partsOfValue(value, false), partsOfValue(value, true)
+		for start := 0; start+len(wanted) <= len(plain); start++ {
+			met := 0
+			for met < len(wanted) && (wanted[met] == plain[start+met] || wanted[met] == graded[start+met]) {
+				met++
+			}
+			if met == len(wanted) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func fieldOf(key string) uint64 { return xxh3.HashString("\x00" + key) }
+
+func wholeValueTerm(key string, parts []uint64) Term {
+	hash := fieldOf(key)
+	for _, part := range parts {
+		hash = joined(hash, ' ', part)
+	}
+	return Term(mix(hash))
+}
+
 // valueTermsSought returns the field term of a lone part, or else those of each two in turn.
 func valueTermsSought(key string, parts []uint64) (terms []Term) {
-	field := xxh3.HashString("\x00" + key)
+	field := fieldOf(key)
 	if len(parts) == 1 {
 		return []Term{Term(mix(field ^ parts[0]))}
 	}

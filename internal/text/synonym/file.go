@@ -9,8 +9,8 @@ import (
 )
 
 // A file has a rule on each line. That covers Solr's and Elasticsearch's files, and a spreadsheet with a rule in each row
-// however it was saved. No entry can hold a separator or a quotation mark, so the quotes around a cell say nothing, and a
-// cell may list several entries.
+// however it was saved. No entry can hold a separator or a quotation mark, so a cell that has one is refused, unless it is
+// its row's only cell: nothing tells a list of entries from "Harlow, Mead and Thorne".
 const (
 	separators  = ",;\t|，、；"
 	quotes      = `"“”„«»「」『』`
@@ -28,14 +28,36 @@ func ParseLine(line string) (*Rule, error) {
 	switch {
 	case strings.Count(line, `"`)%2 == 1:
 		return nil, errors.New("a quotation mark has no partner, as when a cell has several lines")
+	case hasDividedCell(line):
+		return nil, errors.New("a cell has a comma or another separator: give each entry a cell of its own, and write a name without its commas")
 	case isOneWay && len(r.Finds) == 0:
 		return nil, errors.New("nothing follows " + arrow)
 	}
 	return checked(r)
 }
 
+// padding matches the tabs that only align a file, which separate no cells.
+var padding = regexp.MustCompile(`\s*(,|` + arrow + `)\s*`)
+
+func isSeparator(r rune) bool { return strings.ContainsRune(separators, r) }
+
+// hasDividedCell reports whether a line has separators of two kinds: different marks, or both within and outside quotes.
+func hasDividedCell(line string) bool {
+	type kind struct {
+		mark   rune
+		quoted bool
+	}
+	kinds, quoted := map[kind]bool{}, false
+	for _, r := range padding.ReplaceAllString(strings.Trim(line, separators+" "), "$1") {
+		if quoted = quoted != (r == '"'); isSeparator(r) {
+			kinds[kind{r, quoted}] = true
+		}
+	}
+	return len(kinds) > 1
+}
+
 func entriesOf(text string) (entries []string) {
-	for cell := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune(separators, r) }) {
+	for cell := range strings.FieldsFuncSeq(text, isSeparator) {
 		entries = append(entries, strings.Trim(tidy(cell), quotes+" "))
 	}
 	return slices.DeleteFunc(entries, func(entry string) bool { return entry == "" })

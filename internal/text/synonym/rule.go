@@ -76,7 +76,7 @@ func checkedEntries(given []string) (entries []string, _ error) {
 			return nil, errTooManyEntries
 		case len(entry) > maxEntryBytes || strings.Count(entry, " ") >= maxEntryWords:
 			return nil, fmt.Errorf("%.80q is over %d words or %d bytes", entry, maxEntryWords, maxEntryBytes)
-		case !strings.ContainsFunc(entry, words.InWord):
+		case !strings.ContainsFunc(entry, words.InWord) && !strings.ContainsFunc(entry, words.IsSpaceless):
 			return nil, fmt.Errorf("%q has no word", entry)
 		case strings.ContainsAny(entry, separators+quotes+commentMark+`=*\`) || strings.ContainsFunc(entry, unicode.IsControl):
 			return nil, fmt.Errorf(`%q must be plain words, without any of , ; | " # = * \`, entry)

@@ -23,7 +23,8 @@ func TestFilesAreReadAsPeopleSaveThem(t *testing.T) {
 		strings.Join(want, "\n"),
 		"# Motor\n\ncar,vehicle,  motor\u00a0car # the usual\r\nTP,third party,tp\n",
 		"Term,Synonym 1,Synonym 2\r\ncar,vehicle,motor car\r\nTP,third party,\r\n,,\r\n",
-		"sep=;\r\n\"word\";\"synonyms\"\r\n\"car\";\"vehicle, motor car\"\r\n\"TP\";\"\"\"third party\"\"\"\r\n",
+		"sep=;\r\n\"word\";\"synonyms\"\r\n\"car\";\"vehicle\";\"motor car\"\r\n\"TP\";\"\"\"third party\"\"\"\r\n",
+		"\"car, vehicle, motor car\",,\nTP,\tthird party\n",
 		"car\tvehicle\tmotor car\rTP\t“third party”\t\r",
 	} {
 		rules, err := ParseFile("f", text)
@@ -36,6 +37,7 @@ func TestABadLineIsNamed(t *testing.T) {
 	for line, want := range map[string]string{
 		"car vehicle": "two different", "car, Car": "two different", "car = vehicle": "plain words", "car =>": "nothing follows",
 		"=> car, van": "two different", "a => b => c": "plain words", `car,"van`: "no partner", "car, --": "no word", "C#, csharp": "plain words",
+		`HMT,"Harlow, Mead and Thorne"`: "a cell has a comma", "HMT;Harlow, Mead and Thorne": "a cell has a comma", "洪水": "two different",
 		"subsid*, heave": "plain words", "w2, form #12": "plain words", "car, a b c d e f g h i": "over 8 words", "a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,q": "up to 16",
 	} {
 		_, err := ParseFile("f", "tv, telly => television\n"+line)

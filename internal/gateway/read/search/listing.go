@@ -6,7 +6,6 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -31,9 +30,6 @@ type listing struct {
 func (q *query) parseListing(req *picketv1.SearchRequest) error {
 	if !validate.TakesNoVector(req) {
 		return nil
-	}
-	if err := protocol.Require(wire.ListingProtocol, "sort, count, facets, prefer_recent and a search by a filter alone"); err != nil {
-		return err
 	}
 	if req.Count || len(req.Facets) > 0 {
 		q.tally = &tally{keys: req.Facets}

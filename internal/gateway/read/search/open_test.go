@@ -12,7 +12,6 @@ import (
 )
 
 func TestAWithheldValueCausesNoRefusalForSize(t *testing.T) {
-	allowListings(t)
 	runScript(t, func(s *script) {
 		d := &picketv1.Document{
 			Metadata: map[string]string{"amount": "48000"},

@@ -1,7 +1,6 @@
 package search
 
 import (
-	"errors"
 	"strings"
 
 	"larkmoor.example/picket/internal/base/refusal"
@@ -21,8 +20,6 @@ type typedText struct {
 	unread keyword.Unread
 }
 
-var errNotFinalized = errors.New("operators need every node to be upgraded, and picket upgrade finalize")
-
 func readText(text string, plain bool) (typedText, error) {
 	if plain {
 		return typedText{words: text}, nil
@@ -33,8 +30,6 @@ func readText(text string, plain bool) (typedText, error) {
 		return typedText{}, refusal.Invalid("%v", err)
 	case expr == nil:
 		return typedText{words: text, unread: unread}, nil
-	case !protocol.InForce(wire.OperatorsProtocol):
-		return typedText{words: text, unread: keyword.Unread{Words: keyword.Operators(text), Cause: errNotFinalized}}, nil
 	}
 	return typedText{expr.Sought(), expr, unread}, nil
 }
@@ -78,10 +73,15 @@ func (s *search) interpreted() string {
 		return ""
 	}
 	sentences := append(s.keywords.text.describeOperators(), describeSynonyms(s.keywords.synonyms)...)
-	if s.found.HasOutdatedPostings() && protocol.InForce(wire.OperatorsProtocol) {
-		sentences = append(sentences, "Part of the index is still being upgraded, and words did not match its metadata.")
+	if s.lacksPostings() {
+		sentences = append(sentences, "Part of the index is still being upgraded, and may lack matches of a prefix or a key.")
 	}
 	return strings.Join(sentences, " ")
+}
+
+// lacksPostings reports whether a shard has answered a prefix or a key from postings that it has yet to make again.
+func (s *search) lacksPostings() bool {
+	return s.keywords != nil && s.keywords.request.NeedsCurrentPostings && s.found.HasOutdatedPostings() && protocol.InForce(wire.PostingsProtocol)
 }
 
 // checkCost refuses a search that some shard has given up.

@@ -2,6 +2,7 @@ package search
 
 import (
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -69,7 +70,7 @@ func subjectOf(req *picketv1.SearchRequest) ([]byte, error) {
 }
 
 // nextToken returns the token of the page after this one, whose results are the winners.
-func (p *page) nextToken(tokens token.Codec, winners []*fanout.Candidate) string {
+func (p *page) nextToken(tokens token.Codec, winners []*fanout.Candidate, corrections []*picketv1.Correction) string {
 	next := &wire.Page{TooDeep: len(p.Contents)+len(winners) >= validate.MaxPaged}
 	if !next.TooDeep {
 		next.Contents = slices.Grow(slices.Clip(p.Contents), len(winners))
@@ -78,6 +79,18 @@ func (p *page) nextToken(tokens token.Codec, winners []*fanout.Candidate) string
 			next.Contents, next.Chunks = append(next.Contents, c.ID), append(next.Chunks, c.Chunk)
 		}
 	}
+	for _, c := range corrections {
+		next.Corrections = append(next.Corrections, c.Typed+" "+strings.Join(c.Words, " "))
+	}
 	message, _ := next.MarshalVT() // encoding fails only on a short buffer
 	return tokens.Seal(message, p.subject)
+}
+
+// corrections returns those of the earlier pages.
+func (p *page) corrections() (made []*picketv1.Correction) {
+	for _, text := range p.GetCorrections() {
+		typed, words, _ := strings.Cut(text, " ")
+		made = append(made, &picketv1.Correction{Typed: typed, Words: strings.Fields(words)})
+	}
+	return made
 }

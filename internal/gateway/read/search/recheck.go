@@ -56,7 +56,7 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 				case !ok || !s.isWithin(snap, c.Doc) || s.page.shown[idOf(c)]:
 					v.dropped = true
 					s.drop(snap, c)
-				case s.keywords.dropIfTitleIsStale(snap, c, &passage):
+				case s.keywords.dropIfTitleIsStale(c, &passage):
 				case quota.take(c):
 					v.winners, v.passages = append(v.winners, c), append(v.passages, passage)
 				}

@@ -52,7 +52,7 @@ func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 	if err := s.checkCost(); err != nil {
 		return nil, err
 	}
-	lost := s.lostText || s.lacksValues() || s.keywords.lacksSamples() || s.droppedStaleTitles() || s.mayLackChunks(v) || s.tally.isShort(v)
+	lost := s.lostText || s.lacksValues() || s.lacksPostings() || s.keywords.lacksSamples() || s.droppedStaleTitles() || s.mayLackChunks(v) || s.tally.isShort(v)
 	resp, err := v.snapshot.Respond(v.passages)
 	if err != nil {
 		return nil, err
@@ -70,8 +70,8 @@ func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 		}
 		s.metrics.partial.Inc()
 	}
-	if len(v.winners) == s.limit || resp.Partial {
-		resp.NextPageToken = s.page.nextToken(s.Tokens, v.winners)
+	if s.shown = v.winners; len(v.winners) == s.limit || resp.Partial {
+		resp.NextPageToken = s.page.nextToken(s.Tokens, v.winners, s.corrections)
 	}
 	for i, c := range v.winners {
 		r := resp.Results[i]

@@ -153,7 +153,7 @@ func TestPageTokensAreBoundedAndOpaque(t *testing.T) {
 		require.NoError(t, err)
 		deepest.Contents = slices.Repeat([]uint64{1 << 63}, validate.MaxPaged-1)
 		deepest.Chunks = slices.Repeat([]uint32{validate.MaxChunks - 1}, validate.MaxPaged-1)
-		req.PageToken = deepest.nextToken(s.service.Tokens, nil)
+		req.PageToken = deepest.nextToken(s.service.Tokens, nil, nil)
 		require.LessOrEqual(t, len(req.PageToken), validate.MaxPageToken)
 		want(s, req, "x/0")
 		searches := s.searches
@@ -247,6 +247,6 @@ func BenchmarkPageToken(b *testing.B) {
 	for b.Loop() {
 		p, _ := openPage(s.service.Tokens, req)
 		p.Contents, p.Chunks = contents, chunks
-		p.nextToken(s.service.Tokens, nil)
+		p.nextToken(s.service.Tokens, nil, nil)
 	}
 }

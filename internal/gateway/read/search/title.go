@@ -4,18 +4,15 @@ import (
 	"context"
 	"time"
 
-	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
-	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A shard indexes a document again when its title is withheld or cleared. Until it has, its matches, scores and
 // samples of that document are wrong. So a search by words drops those.
 //
 // If the title or a value is withheld, it asks again, and tells the shard so. To wait would show that the query matched it.
-// Only until an upgrade from protocol 5 is final, since those shards can't be told, does it wait and begin again.
 //
 // Every retraction of a chunk has an innocent title cleared, but a shard that has missed both steps still has it right.
 // So a search waits for a cleared title only if a shard is between the two (relabelled.go), or a winner's score proves to be wrong.
@@ -24,16 +21,8 @@ import (
 const titleTimeout = 2 * time.Second
 
 // dropIfTitleIsStale drops a candidate whose shard had not heard that its title, or a value, is withheld.
-func (k *keywords) dropIfTitleIsStale(snap *gate.Snapshot, c *fanout.Candidate, passage *gate.Passage) bool {
-	if k != nil && protocol.InForce(wire.ListingProtocol) {
-		return c.DropLabel(passage.WithheldSince(c.Reflects()))
-	}
-	if withheld, _ := passage.Withholds(); k == nil || !withheld || !titleIsStale(snap, c, passage) {
-		return false
-	}
-	c.DropDocument()
-	k.noteStaleTitle(snap, passage)
-	return true
+func (k *keywords) dropIfTitleIsStale(c *fanout.Candidate, passage *gate.Passage) bool {
+	return k != nil && c.DropLabel(passage.WithheldSince(c.Reflects()))
 }
 
 // titleIsStale reports whether a candidate's shard had not heard of the last change to its title.

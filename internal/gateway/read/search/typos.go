@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -57,7 +56,12 @@ func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchReques
 			asTyped, err = s.answer(ctx, req)
 		}
 	}
-	if err != nil || req.Plain || s.keywords == nil || asTyped.Partial || !protocol.InForce(wire.ListingProtocol) {
+	if earlier := s.page.corrections(); err == nil && s.keywords != nil && len(earlier) > 0 {
+		// All pages are of one query, even if some document has gained the typo since the first.
+		resp, _, err := s.answerWith(ctx, req, earlier, nil)
+		return resp, err
+	}
+	if err != nil || req.Plain || s.keywords == nil || asTyped.Partial {
 		return asTyped, err
 	}
 	suspects := s.keywords.suspects(s.keywords.text.words, asTyped.Results)
@@ -73,22 +77,16 @@ func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchReques
 		if len(corrections) == 0 {
 			return asTyped, nil
 		}
-		corrected, err := s.corrected(corrections, witnesses)
-		if err != nil {
-			return nil, err
-		}
-		resp, err := corrected.answer(ctx, req)
+		resp, lostWitness, err := s.answerWith(ctx, req, corrections, witnesses)
 		if err != nil {
 			return nil, err
 		}
 		if resp.Partial { // a shard has failed since the survey, and no partial answer is corrected
-			asTyped.Partial = true
-			return asTyped, nil
+			return s.asPartial(asTyped), nil
 		}
 		// A word may have been indexed since it was looked for. No answer may both have it and say that nothing does.
 		before := len(suspects)
-		if suspects = s.keywords.absentFrom(resp.Results, suspects); len(suspects) == before && !corrected.lostWitness {
-			resp.Corrections, resp.Interpreted = corrections, strings.TrimSpace(describeCorrections(corrections)+resp.Interpreted)
+		if suspects = s.keywords.absentFrom(resp.Results, suspects); len(suspects) == before && !lostWitness {
 			return resp, nil
 		}
 	}
@@ -99,8 +97,13 @@ func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchReques
 		return nil, errIncomplete()
 	}
 	s.metrics.partial.Inc()
-	asTyped.Partial = true
-	return asTyped, ctx.Err()
+	return s.asPartial(asTyped), ctx.Err()
+}
+
+// asPartial marks the search's answer, which then has a next page however short it is.
+func (s *search) asPartial(resp *picketv1.SearchResponse) *picketv1.SearchResponse {
+	resp.Partial, resp.NextPageToken = true, s.page.nextToken(s.Tokens, s.shown, nil)
+	return resp
 }
 
 // suspects returns the words that may be typos, since neither the samples nor the results have them.
@@ -318,18 +321,25 @@ func (of *survey) firstSpelt(term keyword.Term, spellings []string) (word string
 	return "", false
 }
 
-// corrected returns the same search with some typos replaced.
-func (s *search) corrected(corrections []*picketv1.Correction, witnesses []witness) (*search, error) {
+// answerWith answers the query with some corrections, and reports whether any of their witnesses is hidden by now.
+func (s *search) answerWith(
+	ctx context.Context, req *picketv1.SearchRequest, corrections []*picketv1.Correction, witnesses []witness,
+) (_ *picketv1.SearchResponse, lostWitness bool, _ error) {
 	words := map[string][]string{}
 	for _, c := range corrections {
 		words[c.Typed] = c.Words
 	}
 	next, err := s.reworded(s.keywords.text.rewritten(func(text string) string { return keyword.Respell(text, words) }))
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	next.witnesses = witnesses
-	return next, nil
+	next.corrections, next.witnesses = corrections, witnesses
+	resp, err := next.answer(ctx, req)
+	if err != nil {
+		return nil, false, err
+	}
+	resp.Corrections, resp.Interpreted = corrections, strings.TrimSpace(describeCorrections(corrections)+resp.Interpreted)
+	return resp, next.lostWitness, nil
 }
 
 // reworded returns a new search for another text. Its vector is still that of the text as it was typed.

@@ -6,13 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/cluster/protocol"
-	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // The shards index the only document with a word after each number of calls in turn.
 func TestAWordThatIsIndexedDuringASearchIsNoTypo(t *testing.T) {
-	allowListings(t)
 	for calls := range 12 {
 		runScript(t, func(s *script) {
 			ask := func(text string) *picketv1.SearchResponse {
@@ -39,7 +36,6 @@ func TestAWordThatIsIndexedDuringASearchIsNoTypo(t *testing.T) {
 
 // A shard goes down after each number of calls in turn.
 func TestAnAnswerIsCorrectedOrPartialButNotBoth(t *testing.T) {
-	allowListings(t)
 	seen := map[bool]bool{}
 	for calls := range 16 {
 		runScript(t, func(s *script) {
@@ -60,8 +56,17 @@ func TestAnAnswerIsCorrectedOrPartialButNotBoth(t *testing.T) {
 	require.Len(t, seen, 2)
 }
 
-func allowListings(t *testing.T) {
-	own := protocol.Own
-	protocol.Own.Oldest = wire.ListingProtocol
-	t.Cleanup(func() { protocol.Own.Oldest = own.Oldest })
+func TestLaterPagesKeepTheCorrectionsOfTheFirst(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.put("flood", "a", 1, 0)
+		s.put("flood", "b", 1, 0)
+		req := &request{User: "ana", Text: "flodo", Limit: 1, Mode: picketv1.SearchMode_SEARCH_MODE_KEYWORD}
+		first, err := s.service.Search(s.t.Context(), req)
+		require.NoError(s.t, err)
+		s.put("flodo", "c", 1, 0)
+		req.PageToken = first.NextPageToken
+		second, err := s.service.Search(s.t.Context(), req)
+		require.NoError(s.t, err)
+		require.ElementsMatch(s.t, []string{"a", "b"}, []string{first.Results[0].DocumentId, second.Results[0].DocumentId})
+	})
 }
