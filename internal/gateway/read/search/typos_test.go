@@ -58,15 +58,15 @@ func TestAnAnswerIsCorrectedOrPartialButNotBoth(t *testing.T) {
 
 func TestLaterPagesKeepTheCorrectionsOfTheFirst(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.put("flood", "a", 1, 0)
-		s.put("flood", "b", 1, 0)
+		s.put("flood one", "a", 1, 0)
+		s.put("flood two", "a", 1, 0)
 		req := &request{User: "ana", Text: "flodo", Limit: 1, Mode: picketv1.SearchMode_SEARCH_MODE_KEYWORD}
 		first, err := s.service.Search(s.t.Context(), req)
 		require.NoError(s.t, err)
-		s.put("flodo", "c", 1, 0)
+		s.put("flodo three", "a", 1, 0)
 		req.PageToken = first.NextPageToken
 		second, err := s.service.Search(s.t.Context(), req)
 		require.NoError(s.t, err)
-		require.ElementsMatch(s.t, []string{"a", "b"}, []string{first.Results[0].DocumentId, second.Results[0].DocumentId})
+		require.ElementsMatch(s.t, []string{"flood one", "flood two"}, []string{first.Results[0].DocumentId, second.Results[0].DocumentId})
 	})
 }
