@@ -92,7 +92,7 @@ func TestMoreWithheldValuesThanAListHoldsLeaveAnAnswerWhole(t *testing.T) {
 	c.Cut(c.Role(cluster.Index), storeNodes(c))
 	cut := time.Now()
 	s.strikeSecondChunks(ids...)
-	found, err := s.Search(s.ctx(), &pb.SearchRequest{User: "ana", Sort: "note:asc", Limit: 1})
+	found, err := s.Search(within(t, 10*rig.Patience), &pb.SearchRequest{User: "ana", Sort: "note:asc", Limit: 1})
 	require.NoError(t, err)
 	require.Equal(t, []string{"open"}, idsFound(found))
 	// On a slow machine the retractions take so long that the shard must by then count as far behind.
