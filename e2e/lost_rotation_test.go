@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -8,6 +10,7 @@ import (
 
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
@@ -43,7 +46,8 @@ func TestAReplacedAdminKeyStaysReplacedWhenStoresGoBack(t *testing.T) {
 			awaitHeld(t, c, 0)
 			restartWithoutVersions := func() {
 				c.Kill("versions-0", "gateway-0")
-				c.Start("gateway-0") // its file has the old key
+				require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, "data", "gateway-0", credential.AdminKeysFile))) // so only the stores can tell
+				c.Start("gateway-0")                                                                                  // its file has the old key
 				rig.Eventually(t, "the gateway answers", func() bool { return c.Status("gateway-0") != nil })
 			}
 

@@ -31,3 +31,20 @@ func cacheFlag(cmd *cobra.Command, target *clientFlags) func() string {
 		return filepath.Join(home, "picket", "import-"+hex.EncodeToString(name[:8]))
 	}
 }
+
+// caveatsOfCaches names, for a purge's receipt, the caches that are in the default places of this host. The cluster knows of none.
+func caveatsOfCaches(cmd *cobra.Command) (caveats []string) {
+	var caches []string
+	if dir, _ := cmd.Flags().GetString("dir"); dir != "" {
+		caches = []string{filepath.Join(dir, "import-cache")}
+	} else if home, err := os.UserCacheDir(); err == nil {
+		caches, _ = filepath.Glob(filepath.Join(home, "picket", "import-*")) // the pattern is sound
+	}
+	for _, cache := range caches {
+		if _, err := os.Stat(cache); err == nil {
+			caveats = append(caveats, "The cache in "+cache+", and that of any other host that imports, may have hashes of its "+
+				"sentences, which confirm a guess. Delete them; the next import makes them again.")
+		}
+	}
+	return caveats
+}

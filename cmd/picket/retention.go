@@ -134,12 +134,12 @@ that flag each run is a new purge, which also erases whatever has been put since
 		for err == nil && len(receipt.Erasing) > 0 && time.Now().Before(deadline) && clock.Sleep(ctx, time.Second) {
 			receipt, err = service.Purge(ctx, confirm)
 		}
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case *asJSON:
+		}
+		if receipt.Caveats = append(receipt.Caveats, caveatsOfCaches(cmd)...); *asJSON {
 			err = display.JSON(cmd.OutOrStdout(), receipt)
-		default:
+		} else {
 			err = display.Receipt(cmd.OutOrStdout(), receipt)
 		}
 		if err == nil && len(receipt.Erasing) > 0 {

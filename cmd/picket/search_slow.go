@@ -49,7 +49,11 @@ func (f *slowSearchFlags) apply(ctx context.Context, s *operator.Session) error 
 		slow.WithText = f.given.WithText
 	}
 	if slow != keys.ParseSlowSearch(stored) {
-		if _, err := s.Write(ctx, token.Versions, operator.Swap(keys.SlowSearchKey, stored, slow.Encode())); err != nil {
+		change := operator.Swap(keys.SlowSearchKey, stored, slow.Encode())
+		if keys.ParseSlowSearch(stored).WithText { // a purge's receipt must go on naming the logs
+			change.Entries = append(change.Entries, &wire.RawWrite_Entry{Key: keys.LoggedTextKey, Value: []byte{1}})
+		}
+		if _, err := s.Write(ctx, token.Versions, change); err != nil {
 			return err
 		}
 	}

@@ -142,6 +142,9 @@ func Create(ctx context.Context, access Access) (*Archive, error) {
 
 // Put writes a new object, or returns ErrExists.
 func (a *Archive) Put(ctx context.Context, name string, data []byte) error {
+	if err := a.checkMounted(ctx, name); err != nil {
+		return err
+	}
 	plain := append([]byte(heading+name+"\n"), data...)
 	encrypted, err := encrypt(compressor().EncodeAll(plain, nil), a.key.Recipient())
 	if err != nil {
@@ -178,6 +181,9 @@ func (a *Archive) List(ctx context.Context, folder, after string) ([]string, err
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	names, err := a.objects.list(ctx, folder, after)
+	if err == nil && len(names) == 0 {
+		return nil, a.checkMounted(ctx, folder)
+	}
 	return names, a.describe("listing", folder, err)
 }
 
@@ -185,7 +191,26 @@ func (a *Archive) List(ctx context.Context, folder, after string) ([]string, err
 func (a *Archive) Delete(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	if err := a.checkMounted(ctx, name); err != nil {
+		return err
+	}
 	return a.describe("deleting", name, a.objects.remove(ctx, name))
+}
+
+// checkMounted fails if a directory has lost its marker, as the mount point has once its volume is unmounted. Whatever
+// was written there would be out of sight when the volume came back.
+func (a *Archive) checkMounted(ctx context.Context, name string) error {
+	if _, isDirectory := a.objects.(directory); !isDirectory || name == markerName {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err := a.objects.read(ctx, markerName)
+	if errors.Is(err, ErrMissing) {
+		return fmt.Errorf("%w at %s: this host has no directory there, or one without the object %s, as when its volume is not mounted",
+			ErrNoArchive, a.URL, markerName)
+	}
+	return a.describe("reading", markerName, err)
 }
 
 func (l Location) describe(doing, name string, err error) error {

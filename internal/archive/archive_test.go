@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -139,4 +141,18 @@ func TestWhatACrashedWriterLeftGoesWithTheRetention(t *testing.T) {
 	require.NoError(t, a.Delete(t.Context(), "log/0/1"))
 	require.NoFileExists(t, abandoned)
 	require.FileExists(t, underWay)
+}
+
+func TestAnEmptyMountPointIsNoArchive(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "mount")
+	a, err := Create(t.Context(), accessTo(t, "file://"+dir))
+	require.NoError(t, errors.Join(err, os.Rename(dir, dir+"-volume"), os.Mkdir(dir, 0o700)))
+	require.ErrorIs(t, a.Put(t.Context(), "trail/file", nil), ErrNoArchive)
+	require.ErrorIs(t, a.Delete(t.Context(), "trail/file"), ErrNoArchive)
+	_, err = a.List(t.Context(), "trail", "")
+	require.ErrorIs(t, err, ErrNoArchive)
+}
+
+func TestAConflictSaysNothingOfWhatIsStored(t *testing.T) {
+	require.NotErrorIs(t, translate(minio.ErrorResponse{Code: "ConditionalRequestConflict"}), ErrExists)
 }

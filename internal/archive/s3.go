@@ -7,9 +7,12 @@ import (
 	"io"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"larkmoor.example/picket/internal/base/clock"
 )
 
 // s3Attempts is low because every caller either tries again or has an operator waiting.
@@ -38,9 +41,16 @@ func newBucket(l Location, u *url.URL) (*bucket, error) {
 func (b *bucket) create(ctx context.Context, name string, data []byte) error {
 	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}
 	options.SetMatchETagExcept("*")
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
-	return translate(err)
+	for {
+		_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+		// A conflict says only that another write was under way. That may have failed too, so only another try can tell.
+		if minio.ToErrorResponse(err).Code != "ConditionalRequestConflict" || !clock.Sleep(ctx, conflictPause) {
+			return translate(err)
+		}
+	}
 }
+
+const conflictPause = 200 * time.Millisecond
 
 func (b *bucket) read(ctx context.Context, name string) ([]byte, error) {
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
@@ -74,7 +84,7 @@ func (b *bucket) remove(ctx context.Context, name string) error {
 
 func translate(err error) error {
 	switch minio.ToErrorResponse(err).Code {
-	case minio.PreconditionFailed, "ConditionalRequestConflict":
+	case minio.PreconditionFailed:
 		return ErrExists
 	case minio.NoSuchKey:
 		return ErrMissing

@@ -244,6 +244,13 @@ func VerifyArchive(ctx context.Context, url, keyFile string) (string, error) {
 			return "", err
 		}
 	}
+	if len(head.Owed) > 0 {
+		return "", fmt.Errorf("%s lacks the content of %d documents, which the cluster could not read, so a restore would too: "+
+			"if the cluster runs, bring its index nodes back", log.URL, len(head.Owed))
+	}
+	if err := verifyTrails(ctx, log.Archive); err != nil {
+		return "", err
+	}
 	return fmt.Sprintf("%s is sound, and can be restored to any time from %s to %s.",
 		log.URL, trail.FormatTime(since), trail.FormatTime(max(since, head.CompleteUntil))), nil
 }

@@ -86,7 +86,9 @@ func Release(ctx context.Context, s *operator.Session, options ReleaseOptions) e
 		for _, g := range restored {
 			s.Say("%s That is accepted.", g)
 		}
-		err = lift()
+		if err = lift(); err == nil {
+			noteRelease(ctx, s)
+		}
 	case len(lost) == 0:
 		s.Say("The cluster is not on hold.")
 		return nil

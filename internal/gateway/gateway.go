@@ -65,6 +65,7 @@ func Run(ctx context.Context, cfg view.Config) error {
 	g.writes.Reads = g.reads
 	g.uncheckedLog.Interval = 10 * time.Second
 	g.auth = credential.NewAuthenticator(adminKey, credentialRecords{g})
+	g.auth.RememberAdminKeysIn(cfg.Node.DataDir)
 	g.auth.OnProviderFailure(func(cause error) {
 		g.uncheckedLog.Do(func() { g.Log.Warn("the sign-in provider's keys could not be fetched", "cause", cause) })
 	})

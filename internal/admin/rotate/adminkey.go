@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/status"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -53,8 +55,8 @@ func EndOldAdminKeys(ctx context.Context, s *operator.Session) error {
 	return endOthers(ctx, s)
 }
 
-// RepairAdminKeys gives both stores the newer of their two records, after either has lost writes. If neither
-// knows the directory's key, then both have lost the rotation that made it, which is done again.
+// RepairAdminKeys gives both stores the newest record that they or the gateways have, after either has lost writes. If none
+// knows the directory's key, then all have lost the rotation that made it, which is done again.
 func RepairAdminKeys(ctx context.Context, s *operator.Session) error {
 	config := s.Cluster.Config()
 	unlock, err := config.LockAdminKey(ctx)
@@ -113,7 +115,7 @@ func endOthers(ctx context.Context, s *operator.Session) error {
 
 // editAdminKeys changes the record in the version store, which orders the changes, and then copies it to the other.
 func editAdminKeys(ctx context.Context, s *operator.Session, edit func(*wire.AdminKeys) error) error {
-	files := gatewayKeyFiles(ctx, s)
+	files, remembered := askGateways(ctx, s)
 	for {
 		stored, adminKeys, err := readAdminKeys(ctx, s, token.Versions)
 		if err != nil {
@@ -125,6 +127,9 @@ func editAdminKeys(ctx context.Context, s *operator.Session, edit func(*wire.Adm
 		}
 		if copied.GetGeneration() > adminKeys.GetGeneration() { // the version store has lost writes
 			adminKeys = copied
+		}
+		if remembered.GetGeneration() > adminKeys.GetGeneration() { // both have
+			adminKeys = proto.CloneOf(remembered)
 		}
 		if adminKeys == nil {
 			adminKeys = firstAdminKeys(s.Cluster.Config(), files)
@@ -186,8 +191,8 @@ func firstAdminKeys(config *cluster.Config, gateways [][]byte) *wire.AdminKeys {
 	return adminKeys
 }
 
-// gatewayKeyFiles returns the hash of keys/admin.key at each gateway that answers.
-func gatewayKeyFiles(ctx context.Context, s *operator.Session) (hashes [][]byte) {
+// askGateways returns the hash of keys/admin.key at each gateway that answers, and the newest record that any has seen.
+func askGateways(ctx context.Context, s *operator.Session) (hashes [][]byte, newest *wire.AdminKeys) {
 	gateways := s.Cluster.Config().Clone()
 	gateways.Nodes = gateways.ByRole(cluster.Gateway)
 	checker := status.CheckerOver(gateways, s.Dial)
@@ -196,6 +201,9 @@ func gatewayKeyFiles(ctx context.Context, s *operator.Session) (hashes [][]byte)
 		if hash := answer.Status.GetAdminKeyFile(); hash != nil {
 			hashes = append(hashes, hash)
 		}
+		if seen, _ := credential.ParseAdminKeys(answer.Status.GetAdminKeyRecord()); seen.GetGeneration() > newest.GetGeneration() {
+			newest = seen
+		}
 	}
-	return hashes
+	return hashes, newest
 }

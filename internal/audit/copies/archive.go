@@ -131,11 +131,7 @@ func (t ArchivedTrail) Finished(of trail.Segment) (Archived, bool) {
 
 // Read implements trail.Source. Pieces are read as far as they go without a hole.
 func (t ArchivedTrail) Read(ctx context.Context, of trail.Segment) (data []byte, _ error) {
-	objects := t[of]
-	if whole, ok := t.Finished(of); ok {
-		objects = []Archived{whole}
-	}
-	for _, a := range objects {
+	for _, a := range t.objectsOf(of) {
 		if a.Offset > int64(len(data)) {
 			break
 		}
@@ -143,9 +139,57 @@ func (t ArchivedTrail) Read(ctx context.Context, of trail.Segment) (data []byte,
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrUnread, err)
 		}
-		data = append(data, piece[min(len(piece), len(data)-int(a.Offset)):]...)
+		data = appendPiece(data, piece, a.Offset)
 	}
 	return data, nil
+}
+
+// Salvage returns all that can be read of a segment, with zeros in place of the rest, which it reports.
+func (t ArchivedTrail) Salvage(ctx context.Context, of trail.Segment, report func(error)) (data []byte) {
+	lacks := func(cause error) {
+		summary, _, _ := trail.Summarize(of, data, func(trail.Frame) error { return nil })
+		when := "at the start of " + of.Name()
+		if newest := max(summary.Newest, of.Newest); newest > 0 {
+			when = "after " + trail.FormatTime(newest)
+		}
+		report(fmt.Errorf("the archive lacks responses %s: %w", when, cause))
+	}
+	var unread error
+	var afterHoles []int
+	for _, a := range t.objectsOf(of) {
+		if hole := int(a.Offset) - len(data); hole > 0 {
+			if unread == nil {
+				lacks(fmt.Errorf("the piece before %s is gone", a.Name()))
+			}
+			data = append(data, make([]byte, min(hole, largestHole))...)
+			afterHoles = append(afterHoles, len(data))
+		}
+		var piece []byte
+		if piece, unread = a.In.Get(ctx, a.Name()); unread != nil {
+			lacks(unread)
+		}
+		data = appendPiece(data, piece, a.Offset)
+	}
+	for _, offset := range slices.Backward(afterHoles) {
+		data = trail.Readmit(data, offset)
+	}
+	return data
+}
+
+// largestHole is longer than any segment, so that a wrong name can't take all the memory.
+const largestHole = 256 << 20
+
+// objectsOf returns a segment's whole object, or else its pieces.
+func (t ArchivedTrail) objectsOf(s trail.Segment) []Archived {
+	if whole, ok := t.Finished(s); ok {
+		return []Archived{whole}
+	}
+	return t[s]
+}
+
+// appendPiece leaves out what the earlier pieces had too.
+func appendPiece(data, piece []byte, offset int64) []byte {
+	return append(data, piece[min(len(piece), max(0, len(data)-int(offset))):]...)
 }
 
 // ReadOwn implements trail.Source.

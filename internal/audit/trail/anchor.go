@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
@@ -40,6 +41,8 @@ type Anchors struct {
 	Position *wire.Position
 	// Restored says that the cluster was made from a backup, which holds no trail.
 	Restored bool
+	// Released is when it then began to serve, in microseconds since 1970, or 0 if that is not recorded.
+	Released int64
 	latest   map[string]map[uint64]*wire.Anchor // by gateway and chain
 	// deleted has the chains whose anchors only the store's history holds.
 	deleted map[uint64]bool
@@ -54,6 +57,7 @@ func ReadAnchors(ctx context.Context, versions *store.Client) (*Anchors, error) 
 	found, err := versions.Get(ctx, &wire.GetRequest{
 		Keys: [][]byte{
 			keys.RestoredKey,
+			keys.ReleasedKey,
 		},
 		Prefixes: [][]byte{keys.Control.Key(anchorPrefix)},
 		AtLeast:  fence.Revision,
@@ -63,6 +67,10 @@ func ReadAnchors(ctx context.Context, versions *store.Client) (*Anchors, error) 
 	}
 	a := &Anchors{Position: found.Position, latest: map[string]map[uint64]*wire.Anchor{}, deleted: map[uint64]bool{}}
 	for _, op := range found.Ops {
+		if bytes.Equal(op.Key, keys.ReleasedKey) {
+			a.Released, _ = binary.Varint(op.Value)
+			continue
+		}
 		if bytes.Equal(op.Key, keys.RestoredKey) {
 			a.Restored = true
 			continue

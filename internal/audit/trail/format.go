@@ -20,6 +20,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 	"unsafe"
 )
 
@@ -101,6 +102,18 @@ func SoundUntil(data []byte, offset int64) int64 {
 		}
 		offset = int64(f.end())
 	}
+}
+
+// Readmit makes the frame at an offset readable although the hash before it is lost, by giving it one that matches. Its own
+// hash follows that, for the next frame. Something else must vouch for the frame, as an archive's encryption does.
+func Readmit(data []byte, offset int) []byte {
+	f, isSound := frameAt(data, max(offset, firstFrame))
+	if isSound || f.offset == 0 {
+		return data
+	}
+	end := f.end() - sha256.Size
+	sum := sha256.Sum256(data[f.offset-sha256.Size : end])
+	return slices.Insert(data, end, sum[:]...)
 }
 
 func frameAt(data []byte, at int) (Frame, bool) {

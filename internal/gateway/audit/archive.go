@@ -157,7 +157,13 @@ func (a *archiver) send(ctx context.Context, cluster uint64, s trail.Segment, is
 }
 
 func (a *archiver) sendWhole(ctx context.Context, object copies.Archived, data []byte) error {
-	if err := a.in.Put(ctx, object.Name(), data); err != nil && !errors.Is(err, archive.ErrExists) {
+	err := a.in.Put(ctx, object.Name(), data)
+	if errors.Is(err, archive.ErrExists) { // the pieces go only if what is there can be read
+		_, err = a.in.Get(ctx, object.Name())
+	}
+	if errors.Is(err, archive.ErrDamaged) {
+		return errors.Join(err, a.in.Delete(ctx, object.Name()))
+	} else if err != nil {
 		return err
 	}
 	for _, piece := range a.has[object.Segment] {

@@ -232,13 +232,14 @@ func bucketsNaming(of token.Store, name string) keys.Set {
 	case isDocument:
 		buckets = keys.NewSet(keys.Partition(doc))
 	case strings.HasPrefix(name, "folder:") && of == token.Versions:
-		return keys.NewSet(keys.Roots)
+		return keys.NewSet(keys.Roots, keys.Questions)
 	case name != "" && of == token.Versions:
 		return nil
 	}
 	if of == token.Versions {
 		buckets.Add(keys.Retention)
 		buckets.Add(keys.Roots)
+		buckets.Add(keys.Questions)
 	} else if name == "" {
 		buckets.Add(keys.Control) // for the synonyms
 	}

@@ -49,8 +49,12 @@ func describeChange(of token.Store, change *wire.Change) (all []*picketv1.Record
 			describe = describeRoot
 		case keys.BucketOf(op.Key) == keys.Control:
 			describe = describeSynonyms
+		case keys.BucketOf(op.Key) == keys.Questions:
+			describe = describeAnswer
 		case of == token.Versions:
 			describe = describeVersion
+		case change.Source == keys.ReviewSource:
+			describe = describeAnsweredFact
 		}
 		found, err := describe(op)
 		if err != nil {
@@ -152,6 +156,8 @@ func describeVersion(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 		was.Retracted, was.Withdrawn, was.RetractedChunks = false, false, nil
 	}
 	switch {
+	case keys.WhollyRetracted(&was) && is.Retracted && !keys.WhollyRetracted(&is):
+		add("released", "its retraction is lifted, so its next load serves it")
 	case is.Withdrawn && !was.Withdrawn && is.MovedTo != "":
 		add("withdrawn", "its file has moved to doc:"+is.MovedTo)
 	case is.Withdrawn && !was.Withdrawn:

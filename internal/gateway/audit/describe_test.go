@@ -27,3 +27,19 @@ func TestTheHistoryTellsWhenARootIsImportedByPath(t *testing.T) {
 		require.Equal(t, []string{action, "folder:share", "key:nightly"}, []string{found[0].Action, found[0].Object, found[0].Author})
 	}
 }
+
+func TestTheHistoryTellsWhatAnAnswerDid(t *testing.T) {
+	retracted, _ := (&wire.Version{Number: 1, Retracted: true}).MarshalVT()
+	released, _ := (&wire.Version{Number: 1, Retracted: true, Withdrawn: true}).MarshalVT()
+	for action, op := range map[string]*wire.Op{
+		"answered":       {Key: keys.Under(keys.AnsweredNamePrefix, "doc:claim")},
+		"declared stock": {Key: keys.Under(keys.StockFolderPrefix, "forms")},
+		"released":       {Key: keys.VersionKey("claim"), Existed: true, Old: retracted, Value: released},
+	} {
+		found, err := describeChange(token.Versions, &wire.Change{Ops: []*wire.Op{op}, Source: keys.ReviewSource})
+		require.NoError(t, err)
+		require.Len(t, found, 1, action)
+		require.Equal(t, action, found[0].Action)
+		require.True(t, bucketsNaming(token.Versions, found[0].Object).Has(keys.BucketOf(op.Key)), action)
+	}
+}

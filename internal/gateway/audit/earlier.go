@@ -32,10 +32,22 @@ func gatewaysOf(all []copies.Archived) []string {
 	return slices.Sorted(maps.Keys(gateways))
 }
 
-// addEarlierClusters searches their trails if the range begins before this cluster's own, which its problems then say.
+// addEarlierClusters searches their trails if the range begins before this cluster was released. Its own history says
+// nothing of that, since a standby's overlaps the old cluster's service.
 func (s *Service) addEarlierClusters(ctx context.Context, anchors *trail.Anchors, req *picketv1.WhoSawRequest, resp *picketv1.WhoSawResponse) {
-	if !anchors.Restored || anchors.Position.KeptAfter > 0 || len(resp.Problems) == 0 || resp.Problems[0].Gateway != "" {
+	from, _ := rangeOf(req)
+	released := anchors.Released / 1000 * 1000
+	if !anchors.Restored || released != 0 && from >= released {
 		return
+	}
+	if released != 0 {
+		// Unless their trails are found, nothing is known of the time before.
+		unknown := &picketv1.TrailProblem{Message: trail.AgedOut(released)}
+		if resp.Problems = withLatestAging(append(resp.Problems, unknown)); resp.Problems[0] != unknown && anchors.Position.KeptAfter > 0 {
+			return // the release itself has outlived history_keep
+		}
+	} else if anchors.Position.KeptAfter > 0 {
+		return // release 0.3.0 recorded no time, so the start of the history stands for it
 	}
 	ctx, cancel := context.WithTimeout(ctx, scanTimeout)
 	defer cancel()
@@ -53,15 +65,14 @@ func (s *Service) scanEarlierClusters(ctx context.Context, anchors *trail.Anchor
 		return err
 	}
 	defer s.scanning.Release(1)
-	oldest, err := oldestEntry(ctx, all)
-	if err != nil || oldest == math.MaxInt64 {
-		return err
+	oldest := oldestEntry(ctx, all)
+	if oldest == math.MaxInt64 {
+		return ctx.Err()
 	}
 	keptSince := oldest / 1000 * 1000
+	resp.Problems = slices.DeleteFunc(resp.Problems, func(p *picketv1.TrailProblem) bool { return p.Gateway == "" })
 	if from, _ := rangeOf(req); from < keptSince {
-		resp.Problems[0].Message = trail.AgedOut(keptSince)
-	} else {
-		resp.Problems = resp.Problems[1:]
+		resp.Problems = withLatestAging(append(resp.Problems, &picketv1.TrailProblem{Message: trail.AgedOut(keptSince)}))
 	}
 	for _, gateway := range gatewaysOf(all) {
 		source := copies.ArchivedTrail{}
@@ -71,6 +82,7 @@ func (s *Service) scanEarlierClusters(ctx context.Context, anchors *trail.Anchor
 			}
 		}
 		walk := s.newWalk(gateway, source, req, resp)
+		walk.Source = salvaged{source, walk.Flaw}
 		walk.From, walk.FreshAnchor = max(walk.From, keptSince), func(*trail.Chain) (*wire.Anchor, error) { return &wire.Anchor{}, nil }
 		for _, c := range new(trail.Anchors).Chains(gateway, maps.Keys(source), 0, 0) {
 			walk.Entry = s.entryVisitor(c, req, resp)
@@ -85,8 +97,22 @@ func (s *Service) scanEarlierClusters(ctx context.Context, anchors *trail.Anchor
 	return ctx.Err()
 }
 
-// oldestEntry returns when the first archived response began, or math.MaxInt64 if there is none.
-func oldestEntry(ctx context.Context, all []copies.Archived) (int64, error) {
+// A salvaged trail reports what it lacks, which no anchor would show, and gives the rest.
+type salvaged struct {
+	copies.ArchivedTrail
+	report func(trail.Flaw)
+}
+
+func (t salvaged) Read(ctx context.Context, of trail.Segment) ([]byte, error) {
+	return t.Salvage(ctx, of, func(err error) { t.report(trail.Flaw{Message: err.Error()}) }), ctx.Err()
+}
+
+func (t salvaged) ReadOwn(ctx context.Context, of trail.Segment) ([]byte, error) {
+	return t.Salvage(ctx, of, func(error) {}), ctx.Err()
+}
+
+// oldestEntry returns when the first archived response that can be read began, or math.MaxInt64 if there is none.
+func oldestEntry(ctx context.Context, all []copies.Archived) int64 {
 	type owner struct {
 		cluster uint64
 		gateway string
@@ -102,10 +128,7 @@ func oldestEntry(ctx context.Context, all []copies.Archived) (int64, error) {
 			return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Before, b.Before))
 		}
 		for _, s := range slices.SortedFunc(maps.Keys(source), inOrder) {
-			data, err := source.Read(ctx, s)
-			if err != nil {
-				return 0, err
-			}
+			data := source.Salvage(ctx, s, func(error) {})
 			// A gateway that stopped before its first response has left a segment without any.
 			if summary, _, _ := trail.Summarize(s, data, func(trail.Frame) error { return nil }); summary.Oldest > 0 && summary.Oldest < math.MaxInt64 {
 				oldest = min(oldest, summary.Oldest)
@@ -113,5 +136,5 @@ func oldestEntry(ctx context.Context, all []copies.Archived) (int64, error) {
 			}
 		}
 	}
-	return oldest, nil
+	return oldest
 }

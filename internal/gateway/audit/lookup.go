@@ -22,14 +22,16 @@ import (
 const anchorsSetBack = "anchors"
 
 // topicBuckets are those of the version store that topicOf looks at.
-var topicBuckets = []keys.Bucket{keys.Control, keys.Retention, keys.Roots}
+var topicBuckets = []keys.Bucket{keys.Control, keys.Retention, keys.Roots, keys.Questions}
 
-// topicOf returns "doc:ID" for any op from which describeRetention or describeRoot may make a row about that document.
+var answeredDocuments = keys.Under(keys.AnsweredNamePrefix, "doc:")
+
+// topicOf returns "doc:ID" for any op from which describeRetention, describeRoot or describeAnswer may make a row about that document.
 func topicOf(op *wire.Op) string {
 	if trail.SetsAnchorBack(op) {
 		return anchorsSetBack
 	}
-	for _, prefix := range [][]byte{keys.HoldsPrefix, keys.PurgedPrefix, keys.PurgesPrefix, keys.Roots.Key("")} {
+	for _, prefix := range [][]byte{keys.HoldsPrefix, keys.PurgedPrefix, keys.PurgesPrefix, keys.Roots.Key(""), answeredDocuments} {
 		if doc, ok := bytes.CutPrefix(op.Key, prefix); ok {
 			return "doc:" + string(doc)
 		}

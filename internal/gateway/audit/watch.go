@@ -14,6 +14,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/audit/past"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/fence"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -26,6 +27,8 @@ const (
 	watchWait = 2 * time.Second
 	// parallelWatches bounds those that read the stores' history at a time.
 	parallelWatches = 8
+	// mostAhead is more than two gateways' snapshots can differ by while the clocks are right.
+	mostAhead = 4 * fence.MaxUncertainty
 )
 
 // A Watcher implements picketv1connect.WatchServiceHandler. It keeps nothing of its callers.
@@ -55,6 +58,9 @@ func (w *Watcher) Watch(ctx context.Context, req *picketv1.WatchRequest) (*picke
 	after, err := w.startOf(req.After)
 	if err != nil {
 		return nil, err
+	}
+	if after.Time > now.Time+mostAhead.Microseconds() {
+		return nil, errWatchedAhead
 	}
 	waiting, cancel := context.WithTimeout(ctx, watchWait)
 	defer cancel()
@@ -89,6 +95,9 @@ func (w *Watcher) await(ctx context.Context, wanted func(mirror.Progress) bool) 
 
 var errUnwatchable = refusal.New(connect.CodeFailedPrecondition, refusal.HistoryGone, "the changes since that token are no longer known: "+
 	"it is older than history_keep, or from before a restore or a loss of writes; drop what you have cached, and begin again without it")
+
+var errWatchedAhead = refusal.New(connect.CodeFailedPrecondition, refusal.HistoryGone, "that token's time has not come yet, as after "+
+	"picket reset-clock, so expiries and ends would be missed; drop what you have cached, and begin again without it")
 
 func (w *Watcher) startOf(tokens []string) (start token.Token, _ error) {
 	if len(tokens) > validate.MaxTokens {

@@ -48,6 +48,29 @@ func (s *Service) WhoSaw(ctx context.Context, req *picketv1.WhoSawRequest) (*pic
 	if err != nil {
 		return nil, err
 	}
+	places, err := s.placesOf(ctx, anchors, req.DocumentId)
+	if err != nil {
+		return nil, err
+	}
+	all, asked := &picketv1.WhoSawResponse{}, map[string]bool{}
+	for _, p := range places {
+		if !asked[p.id] {
+			one := proto.CloneOf(req)
+			one.DocumentId, asked[p.id] = p.id, true
+			join(all, s.searchTrails(ctx, anchors, one))
+		}
+	}
+	if keepNewest(all, req); all.More {
+		last := all.Showings[len(all.Showings)-1]
+		place, _ := proto.Marshal(&picketv1.Showing{Time: last.Time, ResponseId: last.ResponseId, DocumentId: last.DocumentId})
+		all.NextPageToken = base64.RawURLEncoding.EncodeToString(place)
+	}
+	keepPlaces(all, places)
+	return all, ctx.Err()
+}
+
+// searchTrails answers a request from every gateway's trail, and from those of earlier clusters.
+func (s *Service) searchTrails(ctx context.Context, anchors *trail.Anchors, req *picketv1.WhoSawRequest) *picketv1.WhoSawResponse {
 	all := &picketv1.WhoSawResponse{}
 	gateways := anchors.Gateways(cluster.Names(s.Cluster.Config().ByRole(cluster.Gateway)))
 	answers := make([]*picketv1.WhoSawResponse, len(gateways))
@@ -57,19 +80,22 @@ func (s *Service) WhoSaw(ctx context.Context, req *picketv1.WhoSawRequest) (*pic
 	}
 	calls.Wait()
 	for _, answer := range answers {
-		all.Showings = append(all.Showings, answer.Showings...)
-		all.Problems = append(all.Problems, answer.Problems...)
-		all.Uncertain = append(all.Uncertain, answer.Uncertain...)
-		all.More = all.More || answer.More
+		join(all, answer)
 	}
 	all.Problems = withLatestAging(all.Problems)
 	s.addEarlierClusters(ctx, anchors, req, all)
-	if keepNewest(all, req); all.More {
-		last := all.Showings[len(all.Showings)-1]
-		place, _ := proto.Marshal(&picketv1.Showing{Time: last.Time, ResponseId: last.ResponseId, DocumentId: last.DocumentId})
-		all.NextPageToken = base64.RawURLEncoding.EncodeToString(place)
+	return all
+}
+
+// join adds one answer to another, without the problems that it has already.
+func join(all, more *picketv1.WhoSawResponse) {
+	addNew := func(known, found []*picketv1.TrailProblem) []*picketv1.TrailProblem {
+		return append(known, slices.DeleteFunc(found, func(p *picketv1.TrailProblem) bool {
+			return slices.ContainsFunc(known, func(other *picketv1.TrailProblem) bool { return proto.Equal(p, other) })
+		})...)
 	}
-	return all, ctx.Err()
+	all.Showings, all.More = append(all.Showings, more.Showings...), all.More || more.More
+	all.Problems, all.Uncertain = addNew(all.Problems, more.Problems), addNew(all.Uncertain, more.Uncertain)
 }
 
 // withLatestAging puts first the latest of the gateways' reports that the range has aged out, and drops the others.

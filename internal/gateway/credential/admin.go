@@ -36,16 +36,19 @@ func ParseAdminKeys(value []byte) (*wire.AdminKeys, error) {
 type adminKeys struct {
 	// file is the hash of keys/admin.key, as it was when the gateway started.
 	file []byte
+	// path is that of AdminKeysFile, or empty.
+	path string
 
 	mu       sync.RWMutex
 	encoded  []byte
 	recorded *wire.AdminKeys
+	unsaved  bool
 }
 
 // learn keeps a copy of the record, unless it has seen a newer one.
 func (a *adminKeys) learn(value []byte) error {
 	a.mu.RLock()
-	known := len(value) == 0 || bytes.Equal(value, a.encoded)
+	known := !a.unsaved && (len(value) == 0 || bytes.Equal(value, a.encoded))
 	a.mu.RUnlock()
 	if known {
 		return nil
@@ -55,6 +58,9 @@ func (a *adminKeys) learn(value []byte) error {
 	defer a.mu.Unlock()
 	if adminKeys.GetGeneration() > a.recorded.GetGeneration() {
 		a.encoded, a.recorded = value, adminKeys
+		a.save()
+	} else if a.unsaved {
+		a.save()
 	}
 	return err
 }
@@ -125,7 +131,9 @@ func (d *Authenticator) confirmAdmin(c *Caller) error {
 
 // ReportAdminKeys says in a gateway's status which admin keys it accepts, and returns why it accepts none.
 func (d *Authenticator) ReportAdminKeys(status *wire.NodeStatus) error {
-	status.AdminKeyFile = d.admin.file
+	d.admin.mu.RLock()
+	status.AdminKeyFile, status.AdminKeyRecord = d.admin.file, d.admin.encoded
+	d.admin.mu.RUnlock()
 	if err := d.learnRecentAdminKeys(); err != nil {
 		return err
 	}

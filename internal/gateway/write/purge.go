@@ -101,7 +101,7 @@ func (svc *Service) receipt(ctx context.Context, id string, made *wire.PurgeReco
 		version.FirstWritten = *purge.FirstWritten
 	}
 	receipt := &picketv1.PurgeReceipt{DocumentId: id, Author: purge.Author, Time: view.Timestamp(purge.Time), OtherDocuments: purge.Others}
-	if receipt.Caveats, err = svc.caveatsAfterLosses(ctx); err != nil {
+	if receipt.Caveats, err = svc.caveatsOfUnlistedCopies(ctx); err != nil {
 		return nil, err
 	}
 	if putAgain {
@@ -149,15 +149,23 @@ func caveatsOfFormerDisks(config *cluster.Config) []string {
 	return []string{"Any disks that these nodes left behind may still have it: " + strings.Join(places, ", ") + "."}
 }
 
-// caveatsAfterLosses names the copies that a version store which went back can't account for.
-func (svc *Service) caveatsAfterLosses(ctx context.Context) (caveats []string, _ error) {
+// caveatsOfUnlistedCopies names the copies that the version store can't account for, as when it went back or was restored.
+func (svc *Service) caveatsOfUnlistedCopies(ctx context.Context) (caveats []string, _ error) {
 	recovered := keys.KeptPrefix(keys.RecoveredID)
-	ops, err := svc.GetLatest(ctx, token.Versions, &wire.GetRequest{Keys: [][]byte{keys.LossKey}, Prefixes: [][]byte{keys.GapsPrefix, recovered}})
+	ops, err := svc.GetLatest(ctx, token.Versions, &wire.GetRequest{
+		Keys: [][]byte{keys.LossKey, keys.RestoredKey, keys.SlowSearchKey, keys.LoggedTextKey}, Prefixes: [][]byte{keys.GapsPrefix, recovered},
+	})
 	for _, op := range ops {
 		switch {
 		case bytes.HasPrefix(op.Key, keys.GapsPrefix):
 			caveats = append(caveats, fmt.Sprintf("The version store has lost its record of any backups taken %s. "+
 				"Those may have it too.", keys.ParseGap(op.Key)))
+		case bytes.Equal(op.Key, keys.RestoredKey):
+			caveats = append(caveats, "This cluster was restored. The cluster before it may have taken later backups, of which this one "+
+				"has no record. Those, and its disks, may have it too.")
+		case bytes.Equal(op.Key, keys.SlowSearchKey) && !keys.ParseSlowSearch(op.Value).WithText:
+		case bytes.Equal(op.Key, keys.SlowSearchKey), bytes.Equal(op.Key, keys.LoggedTextKey):
+			caveats = append(caveats, "The gateways' logs have the text of slow searches, which may quote it.")
 		case bytes.HasPrefix(op.Key, recovered):
 			caveats = append(caveats, fmt.Sprintf("The kept versions of %q may have it, since nobody can tell whose they are.", keys.RecoveredID))
 		default:

@@ -8,6 +8,9 @@ import (
 // SlowSearchKey holds a SlowSearch in the version store. Backups leave it out, so a restored cluster logs no query.
 var SlowSearchKey = Control.Key("slow-search 1")
 
+// LoggedTextKey is in the version store if the text of slow searches was logged once, and that has been turned off.
+var LoggedTextKey = Control.Key("slow-search-text 1")
+
 // SlowSearch says which searches the gateways log.
 type SlowSearch struct {
 	// After is the time from which one is slow. It is negative if none is logged.

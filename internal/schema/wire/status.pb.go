@@ -176,6 +176,8 @@ type NodeStatus struct {
 	// SHA-256 of the admin keys that it accepts, and of the one in its own file.
 	AdminKeys    [][]byte `protobuf:"bytes,60,rep,name=admin_keys,json=adminKeys,proto3" json:"admin_keys,omitempty"`
 	AdminKeyFile []byte   `protobuf:"bytes,61,opt,name=admin_key_file,json=adminKeyFile,proto3" json:"admin_key_file,omitempty"`
+	// The newest AdminKeys that it has seen, which both stores may have lost.
+	AdminKeyRecord []byte `protobuf:"bytes,62,opt,name=admin_key_record,json=adminKeyRecord,proto3" json:"admin_key_record,omitempty"`
 	// The cluster's archive, or the one that it is a standby of, in words, and the age of the oldest write that may be missing.
 	Archive          string `protobuf:"bytes,130,opt,name=archive,proto3" json:"archive,omitempty"`
 	ArchiveLagMicros int64  `protobuf:"varint,131,opt,name=archive_lag_micros,json=archiveLagMicros,proto3" json:"archive_lag_micros,omitempty"`
@@ -437,6 +439,13 @@ func (x *NodeStatus) GetAdminKeyFile() []byte {
 	return nil
 }
 
+func (x *NodeStatus) GetAdminKeyRecord() []byte {
+	if x != nil {
+		return x.AdminKeyRecord
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetArchive() string {
 	if x != nil {
 		return x.Archive
@@ -538,7 +547,7 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\tRetention\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12&\n" +
 	"\x0fhistory_keep_ms\x18\x02 \x01(\x04R\rhistoryKeepMs\x12,\n" +
-	"\x12keep_superseded_ms\x18\x03 \x01(\x04R\x10keepSupersededMs\"\xe5\b\n" +
+	"\x12keep_superseded_ms\x18\x03 \x01(\x04R\x10keepSupersededMs\"\x8f\t\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x18\n" +
@@ -576,7 +585,8 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\rreads_refused\x18\x16 \x01(\x04R\freadsRefused\x12\x1d\n" +
 	"\n" +
 	"admin_keys\x18< \x03(\fR\tadminKeys\x12$\n" +
-	"\x0eadmin_key_file\x18= \x01(\fR\fadminKeyFile\x12\x19\n" +
+	"\x0eadmin_key_file\x18= \x01(\fR\fadminKeyFile\x12(\n" +
+	"\x10admin_key_record\x18> \x01(\fR\x0eadminKeyRecord\x12\x19\n" +
 	"\aarchive\x18\x82\x01 \x01(\tR\aarchive\x12-\n" +
 	"\x12archive_lag_micros\x18\x83\x01 \x01(\x03R\x10archiveLagMicrosJ\x04\b\x0e\x10\x0f\"\x8f\x01\n" +
 	"\tShardSize\x12\x1a\n" +

@@ -189,6 +189,15 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
+	if len(m.AdminKeyRecord) > 0 {
+		i -= len(m.AdminKeyRecord)
+		copy(dAtA[i:], m.AdminKeyRecord)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AdminKeyRecord)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.AdminKeyFile) > 0 {
 		i -= len(m.AdminKeyFile)
 		copy(dAtA[i:], m.AdminKeyFile)
@@ -624,6 +633,10 @@ func (m *NodeStatus) SizeVT() (n int) {
 		}
 	}
 	l = len(m.AdminKeyFile)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.AdminKeyRecord)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1514,6 +1527,40 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			m.AdminKeyFile = append(m.AdminKeyFile[:0], dAtA[iNdEx:postIndex]...)
 			if m.AdminKeyFile == nil {
 				m.AdminKeyFile = []byte{}
+			}
+			iNdEx = postIndex
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdminKeyRecord", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdminKeyRecord = append(m.AdminKeyRecord[:0], dAtA[iNdEx:postIndex]...)
+			if m.AdminKeyRecord == nil {
+				m.AdminKeyRecord = []byte{}
 			}
 			iNdEx = postIndex
 		case 71:
