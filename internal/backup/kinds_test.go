@@ -75,6 +75,9 @@ var keyKinds = []struct {
 	{"RestoringKey", token.Permissions, keys.RestoringKey, clustersOwn},
 	{"ArchiveKey ArchiveSourceKey TrailArchivesPrefix ReplayerKey", token.Versions, keys.ArchiveKey, clustersOwn},
 	{"SlowSearchKey", token.Versions, keys.SlowSearchKey, clustersOwn},
+	{"LoggedTextKey", token.Versions, keys.LoggedTextKey, clustersOwn},
+	{"DueTimeKey", token.Versions, keys.DueTimeKey, clustersOwn},
+	{"ReleasedKey", token.Versions, keys.ReleasedKey, clustersOwn},
 	{"SynonymsKey", token.Permissions, keys.SynonymsKey, onlyReplayed},
 	{"GapsPrefix", token.Versions, keys.GapsPrefix, clustersOwn},
 
