@@ -13,7 +13,7 @@ CONCURRENT := audit/... base/admission cluster/... consistency/... fanout node s
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build test s3 race python faults demo lint typecheck release docs proto
+.PHONY: build test s3 race race-packages race-shard race-cluster python faults demo lint typecheck release docs proto
 
 build:
 	go build -o bin/picket ./cmd/picket
@@ -33,10 +33,16 @@ bin/seaweedfs:
 # Runs the race detector, which needs a C compiler, on the packages with concurrency and then on a cluster under load and faults.
 # Of the shard's tests it runs those that search during changes, since the rest take it half an hour of CPU.
 # With more tests at once, it stalls a process for longer than a store's election takes.
-race: export CGO_ENABLED := 1
-race:
+race: race-packages race-shard race-cluster
+race-packages race-shard race-cluster: export CGO_ENABLED := 1
+
+race-packages:
 	go test -race -count 1 -parallel 4 -timeout 30m ./client $(addprefix ./internal/,$(CONCURRENT))
+
+race-shard:
 	go test -race -count 1 -timeout 30m ./internal/index/shard -run 'During|Eras|Bound|Damage|Adopted|MergeIsMadeOnce|^TestAgreesWithNaiveTwin/^[0-5]-2000$$'
+
+race-cluster:
 	go build -race -o bin/picket-race ./cmd/picket
 	rm -rf bin/race && mkdir bin/race
 	GORACE=log_path=$(CURDIR)/bin/race/report bin/picket-race chaos --dir bin/race/cluster --duration 1m --documents 400 --queries 40 --writes 20 \

@@ -70,8 +70,16 @@ def write(name: str, text: str) -> str:
     return path
 
 
+def rel(target: str, relation: str, subject: str) -> Json:
+    return {"object": target, "relation": relation, "subject": subject}
+
+
 def add(target: str, relation: str, subject: str) -> Json:
-    return {"add": {"object": target, "relation": relation, "subject": subject}}
+    return {"add": rel(target, relation, subject)}
+
+
+def remove(target: str, relation: str, subject: str) -> Json:
+    return {"remove": rel(target, relation, subject)}
 
 
 def doc(document_id: str, *texts: str, **more: object) -> Json:
@@ -99,10 +107,10 @@ class Cluster:
         self.start(*self.nodes)
         self.healthy()
 
-    def start(self, *names: str) -> None:
+    def start(self, *names: str, flags: tuple[str, ...] = ()) -> None:
         for node in names:
             with open(os.path.join(self.dir, node + ".log"), "ab") as log:
-                command = [PICKET, "node", "--dir", self.dir, "--name", node]
+                command = [PICKET, "node", "--dir", self.dir, "--name", node, *flags]
                 self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
             PROCESSES.append(self.processes[node])
 
@@ -114,6 +122,19 @@ class Cluster:
             self.processes[node].terminate()
         for node in names:
             self.processes[node].wait()
+
+    def kill(self, *names: str) -> None:
+        for node in names:
+            self.processes[node].kill()
+        for node in names:
+            self.processes[node].wait()
+
+    def data(self, node: str) -> str:
+        return str(self.nodes[node]["data_dir"])
+
+    def wipe(self, *names: str) -> None:
+        for node in names:
+            shutil.rmtree(self.data(node))
 
     def pause(self, *names: str) -> None:
         for node in names:
@@ -134,9 +155,11 @@ class Cluster:
     def healthy(self, wait: str = "60s") -> Result:
         return self.cli("status", "--wait", wait)
 
-    def call(self, method: str, body: Json, gw: int = 0, timeout: float = 40, check: bool = True) -> Json:
+    def call(
+        self, method: str, body: Json, gw: int = 0, key: str = "", timeout: float = 40, check: bool = True
+    ) -> Json:
         connection = http.client.HTTPConnection(self.nodes[f"gateway-{gw}"]["url"].split("//")[1], timeout=timeout)
-        headers = {"Authorization": "Bearer " + self.key, "Content-Type": "application/json"}
+        headers = {"Authorization": "Bearer " + (key or self.key), "Content-Type": "application/json"}
         try:
             connection.request("POST", "/picket.v1." + method, json.dumps(body), headers)
             response = connection.getresponse()
@@ -156,11 +179,20 @@ class Cluster:
     def retract(self, document_id: str, **options: Any) -> Json:
         return self.call("DocumentService/RetractDocuments", {"retractions": [{"document_id": document_id}]}, **options)
 
-    def get(self, user: str, document_id: str) -> Json:
-        return self.call("SearchService/GetDocument", {"user": user, "document_id": document_id}, check=False)
+    def search(self, user: str, text: str, *tokens: str, wait: bool = False, limit: int = 10, **options: Any) -> Json:
+        request = {"user": user, "text": text, "limit": limit, "at_least": list(tokens), "wait_for_index": wait}
+        return self.call("SearchService/Search", request, **options)
 
-    def sees(self, user: str, document_id: str) -> bool:
-        answer = self.get(user, document_id)
+    def texts(self, user: str, text: str, *tokens: str, **options: Any) -> list[str]:
+        return [result["text"] for result in self.search(user, text, *tokens, **options).get("results", [])]
+
+    def get(self, user: str, document_id: str, **options: Any) -> Json:
+        return self.call(
+            "SearchService/GetDocument", {"user": user, "document_id": document_id}, check=False, **options
+        )
+
+    def sees(self, user: str, document_id: str, **options: Any) -> bool:
+        answer = self.get(user, document_id, **options)
         if "document" not in answer and answer.get("code") != "not_found":
             raise RuntimeError(answer)
         return "document" in answer

@@ -4,6 +4,6 @@
 
 **Cause.** A rehearsal handed two of its guard's fields to the entry, and not the third, the values that the command sets. Two commands that set the same value are not late for each other, so only a replica that had rehearsed refused.
 
-**Fix.** All that a guard learns is one struct, which is handed on whole, from protocol 7. Replicas that already differ are not mended by this: the changelog has the step.
+**Fix.** All that a guard learns is one struct, which is handed on whole, from protocol 7. Until then an upgraded leader asks for no rehearsal. Replicas that already differ are not mended by this: the changelog has the step.
 
 **Test.** `TestARehearsalChangesNothingButTheTime` compares a rehearsing state with a plain one. Its machine never called `Sets`, which is how this got in. Now it does, and fails without the fix.

@@ -45,6 +45,7 @@ type rehearser struct {
 // rehearsed reports whether a bulk write may be proposed, and has it rehearsed if not.
 func (r *Replica) rehearsed(w *Write) bool {
 	_, able := r.cfg.Machine.(state.Rehearsable)
+	able = able && r.state.Load().Protocol() >= state.RehearsalProtocol
 	share := quietRehearsedShare
 	if r.ticks < r.quietAt {
 		share = rehearsedShare

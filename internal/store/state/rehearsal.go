@@ -16,9 +16,9 @@ import (
 // maxChangedKeys ends a rehearsal whose command is long in coming.
 const maxChangedKeys = 10_000
 
-// wholeFindingsProtocol is the first in which a rehearsal keeps the values that its command sets. Release 0.3.0 drops
-// them, and while it may be among the replicas, those that have rehearsed an entry must still agree with each other.
-const wholeFindingsProtocol = 7
+// RehearsalProtocol is the first in which a rehearsal keeps the values that its command sets. Release 0.3.0 drops
+// them, so before it only a leader of that release asks for a rehearsal, and those that oblige must agree with that leader.
+const RehearsalProtocol = 7
 
 // A Rehearsable is a Machine whose commands don't depend on their revisions. One that does is rehearsed in vain.
 type Rehearsable interface {
@@ -94,7 +94,7 @@ func (s *State) evaluateEntry(machine Machine, entry *wire.LogEntry, command *wi
 		s.rehearsal = nil
 		if <-r.done; r.holds() {
 			g.findings = r.tx.findings
-			if entry.Protocol < wholeFindingsProtocol {
+			if entry.Protocol < RehearsalProtocol {
 				g.values = nil
 			}
 			r.tx.guard = g
