@@ -58,7 +58,9 @@ func wordFileOf(t testing.TB, body string, styles ...string) []byte {
 	for name, content := range map[string]string{
 		"word/document.xml": `<w:document` + ns + `><w:body>` + body + `</w:body></w:document>`,
 		"word/_rels/document.xml.rels": `<Relationships><Relationship Type="x/styles" Target="styles.xml"/>
+			<Relationship Type="x/theme" Target="theme.xml"/>
 			<Relationship Type="x/footnotes" Target="/word/notes.xml"/></Relationships>`,
+		"word/theme.xml": `<theme><themeElements><clrScheme><accent1><srgbClr val="101020"/></accent1></clrScheme></themeElements></theme>`,
 		"word/styles.xml": `<w:styles` + ns + `><w:style w:styleId="U1"><w:name w:val="heading 1"/></w:style>
 			<w:style w:styleId="Base"><w:rPr><w:vanish/></w:rPr></w:style>
 			<w:style w:styleId="Note"><w:basedOn w:val="Base"/></w:style>` + strings.Join(styles, "") + `</w:styles>`,

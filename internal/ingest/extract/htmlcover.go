@@ -17,8 +17,23 @@ func (s *style) isPositioned() bool {
 	return hasAny(s.values["position"], "absolute", "relative", "fixed", "sticky")
 }
 
+// thickestLine is in pixels.
+const thickestLine = 8
+
+// fill returns the colour of a box's own background, or one of them.
+func (s *style) fill() *colour {
+	if cmp.Or(s.value("background-color"), s.value("background-image")) == "currentcolor" {
+		return s.ink
+	}
+	return cmp.Or(s.gradientFill, colourOf(s.value("background-color")))
+}
+
 func (s *style) isOpaqueInFront(fill *colour) bool {
-	if !hasAny(s.values["position"], "absolute", "fixed") || s.invisible || s.boxShown == no || strings.HasPrefix(s.value("z-index"), "-") {
+	return hasAny(s.values["position"], "absolute", "fixed") && !strings.HasPrefix(s.value("z-index"), "-") && s.isOpaque(fill)
+}
+
+func (s *style) isOpaque(fill *colour) bool {
+	if s.invisible || s.boxShown == no {
 		return false
 	}
 	opacity, _, isSet := number(s.value("opacity"))
@@ -28,7 +43,7 @@ func (s *style) isOpaqueInFront(fill *colour) bool {
 // isCover reports whether a box is opaque, and lies over what stands beside it. Nothing is laid out, so that is known
 // only of one that fills its parent, and suspected of a dark one that is more than a line, a dot or a check box.
 func (s *style) isCover() bool {
-	const thickestLine, widestDot = 8, 16 // pixels
+	const widestDot = 16 // pixels
 	fill := colourOf(s.value("background-color"))
 	if !s.isOpaqueInFront(fill) {
 		return false
@@ -45,16 +60,12 @@ func (s *style) isCover() bool {
 		fill.isDark() && exceeds(widestDot, "width", "left", "right") && exceeds(thickestLine, "height", "top", "bottom")
 }
 
-// isBar reports whether a box is plain, and either just fills its parent or is dark grey and the size of some words.
+// isBar reports whether a box is plain, and either just fills its parent or has room for some words.
 // It asks more than isCover, since icons and effects have such colours too.
 func (s *style) isBar() bool {
-	const widestIcon, lowest, highest = 32, 0.7, 2 // pixels, and ems
-	fill := colourOf(s.value("background-color"))
-	if cmp.Or(s.value("background-color"), s.value("background-image")) == "currentcolor" {
-		fill = s.ink
-	}
+	const widestIcon, lowest = 32, 0.7 // pixels, and ems
 	isSet := func(name string) bool { return !slices.Contains([]string{"", "none", "normal", "auto"}, s.value(name)) }
-	if s.value("position") != "absolute" || !s.isOpaqueInFront(fill) ||
+	if s.value("position") != "absolute" || !s.isOpaqueInFront(s.fill()) ||
 		slices.ContainsFunc(strings.Fields("transform translate scale clip-path mask mask-image mix-blend-mode"), isSet) {
 		return false
 	}
@@ -73,8 +84,7 @@ func (s *style) isBar() bool {
 	if isCapped("max-width", lowest*s.fontSize) || isCapped("max-height", lowest*s.fontSize) {
 		return false
 	}
-	return isWide && isTall ||
-		areDark(fill, fill) && (isWide || s.length("width") > widestIcon && !s.isBadge()) && (isTall || lowest <= ems && ems <= highest)
+	return (isWide || s.length("width") > widestIcon && !s.isBadge()) && (isTall || lowest <= ems)
 }
 
 // isBadge reports whether a box is placed beside its parent's text. One with a label is taken to be, unless it is placed
@@ -84,16 +94,16 @@ func (s *style) isBadge() bool {
 	before, after := s.parent.sides("padding")
 	hasLabel := strings.ContainsFunc(unescaped(s.value("content")), isOfLabel)
 	isOutside := func(side string) bool {
-		return side == "100%" || strings.HasPrefix(side, "calc(100% +")
+		n, unit, _ := number(side)
+		return unit == "%" && n >= 100
 	}
 	if _, isPlaced := pixels(left); isPlaced {
-		makesRoom := before+s.parent.length("text-indent") >= s.length("left")+s.length("width")/2 ||
-			strings.HasPrefix(s.parent.value("padding-left"), "calc(")
+		makesRoom := before+s.parent.length("text-indent") >= s.length("left")+s.length("width")/2
 		return isOutside(left) || s.endsBy(before, "left", "width") || hasLabel && makesRoom
 	}
 	distance, isPlaced := pixels(right)
 	return isOutside(left) || isOutside(right) || isPlaced && distance+s.length("width") <= after ||
-		hasLabel && (left+right != "" || math.Abs(s.summedLength("margin-left")) >= s.length("width")/2)
+		hasLabel && (left+right != "" || math.Abs(s.length("margin-left")) >= s.length("width")/2)
 }
 
 // isOfLabel is true of letters, digits, arrows and dingbats, but not of blocks or asterisks, which stand for withheld text.
@@ -124,26 +134,6 @@ func (s *style) length(name string) float64 {
 		return length
 	}
 	return 0
-}
-
-// summedLength is like length, but also knows a calc() that only adds and subtracts lengths.
-func (s *style) summedLength(name string) (sum float64) {
-	terms, isCalculated := strings.CutPrefix(s.value(name), "calc(")
-	if !isCalculated {
-		return s.length(name)
-	}
-	for term := range slices.Chunk(strings.Fields("+ "+strings.TrimSuffix(terms, ")")), 2) {
-		sign, size := term[0], term[len(term)-1]
-		length, ok := pixels(size)
-		if !ok || strings.HasSuffix(size, "%") || sign != "+" && sign != "-" {
-			return 0
-		}
-		if sign == "-" {
-			length = -length
-		}
-		sum += length
-	}
-	return sum
 }
 
 // endsBy reports whether a box surely ends within some distance of a side.
@@ -264,7 +254,8 @@ func (p *page) coveredIn(parent *html.Node, s *style) map[*html.Node]bool {
 		}
 		children = append(children, child)
 	}
-	if add(p.generatedCover(parent, s, true)); covers == nil {
+	stacked := p.cascade.stackedIn(s, children)
+	if add(p.generatedCover(parent, s, true)); covers == nil && len(stacked) == 0 {
 		return nil
 	}
 	// These are the least distances of a child's text from the top and the left of what a box is placed by.
@@ -277,7 +268,7 @@ func (p *page) coveredIn(parent *html.Node, s *style) map[*html.Node]bool {
 				top = max(top, own.length("margin-top"))
 			}
 		}
-		covered[n] = len(covers) > mostCovers || slices.ContainsFunc(covers, func(c cover) bool {
+		covered[n] = stacked[i] || len(covers) > mostCovers || slices.ContainsFunc(covers, func(c cover) bool {
 			if own.isPositioned() {
 				return i < c.place
 			}

@@ -11,7 +11,7 @@ var noBrightness = regexp.MustCompile(`^brightness\(\s*` + nearZero + `\s*\)`)
 // repaint gives an element the plain ground that it has by other means than a background's colour.
 func (s *style) repaint() {
 	background := s.values["background-image"]
-	gradient := slices.IndexFunc(background, func(word string) bool { return strings.Contains(word, "gradient(") })
+	gradient := slices.IndexFunc(background, isGradient)
 	// One with a size, a place or other layers is mostly an underline or a border.
 	isPartial := s.value("background-size") != "" || hasAny(background, "/", ",") || slices.ContainsFunc(background, isLength)
 	switch {

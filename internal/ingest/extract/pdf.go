@@ -193,6 +193,7 @@ func drawPage(reader pdfium.Pdfium, document references.FPDF_DOCUMENT, index int
 			now.readWords()
 		}
 		now.judge(now.drawn.words)
+		now.doubtCrossed(now.drawn.words)
 	}
 	if hasFields {
 		p.readFields(old, now)

@@ -60,6 +60,9 @@ func (p *pdfPage) readAnnotations(drawn *drawnPage) (hasFields bool) {
 			hasFields = true
 		case !slices.Contains(asideNotes, kind) && !p.isHidden(note):
 			drawn.doubts = append(drawn.doubts, "what is stamped, typed, drawn or attached on top of a page")
+			if kind != enums.FPDF_ANNOT_SUBTYPE_WATERMARK {
+				p.addSketch(note)
+			}
 		}
 		return true
 	})

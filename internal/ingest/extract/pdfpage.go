@@ -41,6 +41,9 @@ type pdfPage struct {
 	underline underline
 	// struck has what annotations strike out, or mark for redaction.
 	struck []image.Rectangle
+	// sketches has the areas of what is drawn in other ways than by level strokes, and sketchedLines the annotations' lines.
+	sketches      []image.Rectangle
+	sketchedLines []stroke
 	// struckLetters has those that words has left out.
 	struckLetters []image.Rectangle
 	err           error

@@ -126,14 +126,17 @@ func (s *style) isInWindow() truth {
 	return shown
 }
 
+func (s *style) cutsOverflow() bool {
+	return hasAny(slices.Concat(s.values["overflow-x"], s.values["overflow-y"]), "hidden", "clip", "auto", "scroll")
+}
+
 // hasRoom is about a box that has no width, or no height, and cuts off what overflows it.
 func (s *style) hasRoom(axis string) truth {
 	isFlat := func(name string) bool {
 		size, ok := pixels(s.value(name))
 		return ok && size <= 1
 	}
-	if !hasAny(slices.Concat(s.values["overflow-x"], s.values["overflow-y"]), "hidden", "clip", "auto", "scroll") ||
-		!slices.ContainsFunc([]string{axis, "max-" + axis}, isFlat) {
+	if !s.cutsOverflow() || !slices.ContainsFunc([]string{axis, "max-" + axis}, isFlat) {
 		return yes
 	}
 	// A least size, or a flexible layout, may give it room all the same.

@@ -145,6 +145,10 @@ func (p *pdfPage) addStrokes(object references.FPDF_PAGEOBJECT, outer transform)
 	placed := func() transform {
 		return outer.within(ask(p, p.reader.FPDFPageObj_GetMatrix, requests.FPDFPageObj_GetMatrix{PageObject: object}).Matrix)
 	}
+	addSketch := func() {
+		b := p.keyOf(object)
+		p.sketches = append(p.sketches, outer.box(float64(b.Left), float64(b.Top), float64(b.Right), float64(b.Bottom)).Inset(-1))
+	}
 	switch ask(p, p.reader.FPDFPageObj_GetType, requests.FPDFPageObj_GetType{PageObject: object}).Type {
 	case enums.FPDF_PAGEOBJ_FORM:
 		inner, before := placed(), len(p.textsInOrder)
@@ -159,7 +163,11 @@ func (p *pdfPage) addStrokes(object references.FPDF_PAGEOBJECT, outer transform)
 		p.addShape([]point{t(0, 0), t(1, 0), t(1, 1), t(0, 1)})
 		p.images = append(p.images, t.box(0, 0, 1, 1))
 	case enums.FPDF_PAGEOBJ_PATH:
-		p.addPath(object, placed())
+		if isFreehand := p.addPath(object, placed()); isFreehand {
+			addSketch()
+		}
+	case enums.FPDF_PAGEOBJ_SHADING:
+		addSketch()
 	case enums.FPDF_PAGEOBJ_TEXT:
 		key := p.keyOf(object)
 		p.spaces[key] = append(p.spaces[key], outer)
@@ -168,7 +176,8 @@ func (p *pdfPage) addStrokes(object references.FPDF_PAGEOBJECT, outer transform)
 	}
 }
 
-func (p *pdfPage) addPath(path references.FPDF_PAGEOBJECT, t transform) {
+func (p *pdfPage) addPath(path references.FPDF_PAGEOBJECT, t transform) (isFreehand bool) {
+	const cornersOfBox = 5
 	mode := ask(p, p.reader.FPDFPath_GetDrawMode, requests.FPDFPath_GetDrawMode{PageObject: path})
 	pen := ask(p, p.reader.FPDFPageObj_GetStrokeWidth, requests.FPDFPageObj_GetStrokeWidth{PageObject: path})
 	width := cmplx.Abs(t(0, float64(pen.StrokeWidth)) - t(0, 0))
@@ -178,6 +187,7 @@ func (p *pdfPage) addPath(path references.FPDF_PAGEOBJECT, t transform) {
 			p.addStroke(corners[i-1], corners[i], width)
 		}
 		start := corners[0]
+		isFreehand = isFreehand || mode.Stroke && len(corners) > cornersOfBox && start != corners[len(corners)-1]
 		isDot := !slices.ContainsFunc(corners, func(c point) bool { return cmplx.Abs(c-start) > widestDot })
 		if isDot || len(parts) >= leastDashes {
 			if cmplx.Abs(start-p.lastDash) <= widestDash {
@@ -189,6 +199,7 @@ func (p *pdfPage) addPath(path references.FPDF_PAGEOBJECT, t transform) {
 			p.addShape(corners)
 		}
 	}
+	return isFreehand
 }
 
 // subpaths straightens curves, which makes a wavy line a level one.

@@ -17,6 +17,8 @@ type style struct {
 	// values has the element's own properties, as words in lower case.
 	values    map[string][]string
 	variables map[string]tokens
+	// gradientFill is a colour of its own gradient, if that is opaque.
+	gradientFill *colour
 
 	// These are inherited.
 	invisible              bool
@@ -28,6 +30,9 @@ type style struct {
 	picksDark bool
 	// isMasked says that a shape is drawn for each letter.
 	isMasked bool
+	// shades has the colours of the gradients behind the text, and isStreaked says that one may draw a line through it.
+	shades     []colour
+	isStreaked bool
 	// underlineOffset is in pixels.
 	underlineOffset float64
 	// boxShown is about all that the element holds, whatever styles that has.
@@ -124,6 +129,9 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 		for _, d := range declarations {
 			unresolved := c.unresolved
 			value := c.substitute(d.value, &s, 0)
+			if c.knowsAllColours {
+				value = s.withNumbers(d.name, value, c.unresolved == unresolved)
+			}
 			words := value.words()
 			if c.knowsAllColours {
 				s.workOutColours(d.name, value, words)
@@ -154,12 +162,13 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 	s.boxShown = min(parent.boxShown, s.showsBox())
 	if c.knowsAllColours {
 		s.repaint()
+		s.paintGradients()
 		s.paintUnderline()
 		if mask := s.values["text-security"]; hasAny(mask, "none", "disc", "circle", "square") {
 			s.isMasked = !hasAny(mask, "none")
 		}
-		s.isInkUnsure = s.ink == nil && s.paper != nil && !s.paper.isPale() || areDark(s.ink, s.paper)
-		if s.isBlurred() {
+		s.isInkUnsure = s.ink == nil && s.paper != nil && !s.paper.isPale() || areDark(s.ink, s.paper) || s.isLostInGradient()
+		if s.isBlurred() || s.hasUnknownEffect() {
 			s.boxShown = min(s.boxShown, maybe)
 		}
 	}
@@ -197,10 +206,10 @@ func (c *cascade) substitute(value tokens, s *style, depth int) (filled tokens) 
 
 var (
 	bearsOnSight = regexp.MustCompile(`^(--.*|content|display|(content-)?visibility|opacity|filter|color|text-fill-color|` +
-		`float|font(-size|-family)?|background(-color|-image|-size)?|box-shadow|color-scheme|text-decoration(-line)?|text-indent|vertical-align|list-style(-type)?|position|inset|left|right|top|bottom|z-index|` +
+		`float|font(-size|-family)?|background(-color|-image|-size|-position)?|box-shadow|color-scheme|text-decoration(-line)?|text-indent|vertical-align|list-style(-type)?|position|inset|left|right|top|bottom|z-index|` +
 		`(margin|padding)(-left|-right|-top|-inline(-start|-end)?)?|mask(-image)?|mix-blend-mode|isolation|` +
 		`(min-|max-)?(width|height)|overflow(-[xy])?|clip(-path)?|transform|scale|translate|` +
-		`text-security|text-decoration-(color|thickness)|text-underline-offset|` +
+		`text-security|text-decoration-(color|thickness)|text-underline-offset|grid-(area|(row|column)(-start|-end)?)|` +
 		`animation(-name|-fill-mode)?|mso-(hide|element|style-name))$`)
 	// A browser passes over a value that it doesn't know, which leaves an earlier "none" in force.
 	validDisplay = regexp.MustCompile(`^(|none|contents|inherit|initial|unset|revert(-layer)?|` +

@@ -36,6 +36,7 @@ func Word(data []byte) (Text, error) {
 	styles := &wordStyles{
 		styles: sheet.by("styleId"), defaults: sheet.child("docDefaults", "rPrDefault", "rPr"),
 		defaultStyle: defaultParagraphStyle(sheet),
+		theme:        f.optionalPart(parts["theme"]).child("themeElements", "clrScheme"),
 		paper:        hexColour(document.child("background").attribute("color")).over(&white),
 	}
 	earlier := readEarlierWord(body, styles, notesOf(footnotes, endnotes), statedPages)

@@ -18,6 +18,18 @@ type wordField struct {
 // silentFields show nothing unless they have a result.
 var silentFields = strings.Fields("XE TC TA RD SET ASK ADVANCE PRIVATE ADDIN PRINT HYPERLINK TOC FORMTEXT PAGE NUMPAGES PAGEREF")
 
+func (f *wordField) kind() string {
+	for word := range strings.FieldsSeq(f.code) {
+		return strings.ToUpper(word)
+	}
+	return ""
+}
+
+// hidesResult is true of the fields whose result is a value that they keep for others to show.
+func (w *wordReader) hidesResult(f *wordField) bool {
+	return !w.asPrevious && (f.kind() == "SET" || f.kind() == "ASK")
+}
+
 func (w *wordReader) inFieldCode() bool {
 	return slices.ContainsFunc(w.fields, func(f *wordField) bool { return !f.hasResult })
 }
@@ -37,7 +49,7 @@ func (w *wordReader) markField(mark *element, shown truth) {
 	case kind == "separate":
 		// Some writers repeat a box or a list as a result, which is then passed over.
 		form := w.fields[last].form
-		w.fields[last].hasResult = form.child("checkBox") == nil && form.child("ddList") == nil
+		w.fields[last].hasResult = form.child("checkBox") == nil && form.child("ddList") == nil && !w.hidesResult(w.fields[last])
 	default:
 		field := w.fields[last]
 		if w.fields = w.fields[:last]; !field.hasResult && !w.inFieldCode() && field.shown != no {
@@ -47,16 +59,19 @@ func (w *wordReader) markField(mark *element, shown truth) {
 }
 
 func (w *wordReader) readSimpleField(e *element, at place) {
+	field := &wordField{code: e.attribute("instr"), shown: yes}
+	if w.hidesResult(field) {
+		return
+	}
 	if w.read(e, at); e.find("r") == nil && !w.inFieldCode() {
-		w.writeField(&wordField{code: e.attribute("instr"), shown: yes})
+		w.writeField(field)
 	}
 }
 
 // writeField is for a field without a result.
 func (w *wordReader) writeField(f *wordField) {
 	box, list := f.form.child("checkBox"), f.form.child("ddList")
-	kind, _, _ := strings.Cut(strings.ToUpper(strings.TrimSpace(f.code)), " ")
-	switch {
+	switch kind := f.kind(); {
 	case box != nil:
 		w.writeIf(f.shown, " "+tickBox(cmp.Or(box.child("checked"), box.child("default")).isOn())+" ")
 	case list != nil:

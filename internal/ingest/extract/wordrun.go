@@ -111,7 +111,7 @@ func (w *wordReader) readShapes(drawing *element, paper *colour) {
 			if isLargePicture(e) {
 				w.doubt(largePicture)
 			}
-			w.readShapes(e, shapeShade(e, paper))
+			w.readShapes(e, w.shapeGround(e, paper))
 		}
 	}
 }

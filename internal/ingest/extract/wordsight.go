@@ -15,6 +15,8 @@ type wordStyles struct {
 	defaultStyle string
 	// paper is the colour of the page.
 	paper *colour
+	// theme has the colours that shapes may name.
+	theme *element
 	// knowsEffects is false in the older readings, which passed over patterns and the fills of letters.
 	knowsEffects bool
 }
