@@ -81,6 +81,22 @@ def test_a_load_declares_a_move(client: picket.Client) -> None:
     assert client.put([new], load={"source": "claims"}).outcomes[0]["kind"] == "KIND_RETRACTED"
 
 
+def test_answers_keep_their_warnings(client: picket.Client) -> None:
+    named = "Hollis Brandreth is the informant here."
+    chunks: list[picket.Chunk] = [{"text": "Water entered the cellar."}, {"text": named}]
+    share(client, "ida", {"id": "tip", "title": named, "metadata": {"about": named}, "chunks": chunks})
+    whole = client.get("tip", user="ida")
+    assert (whole.title_withheld, whole.metadata_withheld) == (False, False)
+    assert client.retract([{"document_id": "tip", "chunks": [1], "expected_version": 1}]).other_documents == []
+    rest = client.get("tip", user="ida")
+    assert (rest.title_withheld, rest.metadata_withheld) == (True, True)
+
+    old: picket.Document = {"id": "shed-1", "chunks": [{"text": "A tree fell on the shed."}]}
+    client.put([old], load={"source": "sheds"})
+    client.put([{**old, "id": "shed-2", "moved_from": ["shed-1"]}], load={"source": "sheds"})
+    assert client.retract([{"document_id": "shed-1"}]).other_documents == ["shed-2"]
+
+
 def test_concurrent_calls_and_repeats(cluster: Cluster) -> None:
     async def put_twenty_times() -> list[picket.Written]:
         async with picket.AsyncClient(cluster.urls, cluster.key) as client:

@@ -261,6 +261,10 @@ class StoredDocument:
     passages: list[Passage]
     """Retracted chunks are left out."""
     snapshot: str
+    title_withheld: bool = False
+    """This copy lacks the title, so to edit it and put it would lose that."""
+    metadata_withheld: bool = False
+    """The same, for some of the metadata."""
 
     @classmethod
     def from_json(cls, answer: Json) -> Self:
@@ -275,6 +279,8 @@ class StoredDocument:
             expires_at=datetime.fromisoformat(document["expiresAt"]) if "expiresAt" in document else None,
             passages=[_passage(document["id"], version, position, chunk) for position, chunk in chunks if chunk],
             snapshot=answer["snapshot"],
+            title_withheld=answer.get("titleWithheld", False),
+            metadata_withheld=answer.get("metadataWithheld", False),
         )
 
 
@@ -289,12 +295,14 @@ class Written:
     """For permissions, the changes that were held back because they would open access."""
     outcomes: list[Json] = field(default_factory=list)
     """For a load, what became of each document."""
+    other_documents: list[str] = field(default_factory=list)
+    """For a retraction, the documents that it has closed too, wholly or in part, since the text has moved to them."""
 
     @classmethod
     def from_json(cls, answer: Json) -> Self:
         versions = [int(version) for version in answer.get("versions", [])]
         changed, held, outcomes = (answer.get(name, []) for name in ("changed", "held", "outcomes"))
-        return cls(answer["token"], versions, changed, held, outcomes)
+        return cls(answer["token"], versions, changed, held, outcomes, answer.get("otherDocuments", []))
 
 
 @dataclass(frozen=True)
