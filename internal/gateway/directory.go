@@ -8,11 +8,15 @@ import (
 	"larkmoor.example/picket/internal/gateway/credential"
 )
 
-// directory serves SCIM, after the checks that the API's interceptors make of any write.
+// directory serves SCIM, after the checks that the API's interceptors make of any write. Like those, they come once the body
+// has arrived, since its key may have been revoked meanwhile.
 func (g *gateway) directory() http.Handler {
 	serve := g.writes.Directory()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		err := g.confirmCaller(r.Context(), credential.SCIMPath)
+		err := scim.AwaitBody(r)
+		if err == nil {
+			err = g.confirmCaller(r.Context(), credential.SCIMPath)
+		}
 		if err == nil {
 			err = confine.Check(r.Context(), credential.Of(r.Context()), r, g.View)
 		}

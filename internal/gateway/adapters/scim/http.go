@@ -147,13 +147,34 @@ func (e endpoint) delete(r *http.Request) (object, error) {
 	return nil, e.remove(r.Context(), e.kind, r.PathValue("id"))
 }
 
-func (e endpoint) bodyOf(r *http.Request) (body object, _ error) {
+// An arrivedBody is one that has been read to its end.
+type arrivedBody struct{ *bytes.Buffer }
+
+func (arrivedBody) Close() error { return nil }
+
+// AwaitBody returns once all of a request has arrived.
+func AwaitBody(r *http.Request) error {
+	data, err := readBody(r)
+	r.Body = arrivedBody{bytes.NewBuffer(data)}
+	return err
+}
+
+func readBody(r *http.Request) ([]byte, error) {
+	if body, hasArrived := r.Body.(arrivedBody); hasArrived {
+		return body.Bytes(), nil
+	}
 	data, err := io.ReadAll(io.LimitReader(r.Body, maxBody+1))
+	if len(data) > maxBody {
+		return nil, errTooLarge("the limit is %d bytes", maxBody)
+	}
+	return data, err
+}
+
+func (e endpoint) bodyOf(r *http.Request) (body object, _ error) {
+	data, err := readBody(r)
 	switch {
 	case err != nil:
 		return nil, err
-	case len(data) > maxBody:
-		return nil, errTooLarge("the limit is %d bytes", maxBody)
 	case !utf8.Valid(data): // decoding would garble a name, and its owner would never be suspended
 		return nil, refusal.Invalid("the body must be UTF-8")
 	}
