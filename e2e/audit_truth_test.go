@@ -94,4 +94,8 @@ func TestChangesTellOfEachHoldPurgeAndRemoval(t *testing.T) {
 			"purged doc:patient 1 hand", "purged doc:old 1 hand", "purged doc:new 1 hand",
 		},
 	), rowsOf())
+
+	s.permit("doc:memo parent folder:hr")
+	s.permit("doc:memo parent folder:open")
+	require.Len(t, rowsOf("folder:hr"), 2, "the document's arrival, and its departure")
 }

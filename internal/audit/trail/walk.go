@@ -66,6 +66,9 @@ type Walk struct {
 	Skipped   func(Segment)
 }
 
+// Covers reports whether an entry began within the range.
+func (w *Walk) Covers(f Frame) bool { return w.From <= f.Start && f.Start <= w.To }
+
 type walker struct {
 	*Walk
 	*Chain
@@ -240,7 +243,7 @@ func (k *walker) entry(f Frame, s Segment, named *bool) error {
 	k.outgrown = k.outgrown || f.Number == k.Latest.GetNumber()+1 && f.Before == k.link
 	k.follow(f, f.Number-1, f.Start)
 	k.newest = max(k.newest, f.Start)
-	if k.lastEntry = f.Number; k.From <= f.Start && f.Start <= k.To {
+	if k.lastEntry = f.Number; k.Covers(f) {
 		if err := k.checkKnown(f); err != nil {
 			return err
 		}

@@ -114,7 +114,7 @@ func (s *Service) listChanges(
 			return nil, err
 		}
 		resp.Changes = append(resp.Changes, slices.DeleteFunc(found, func(c *picketv1.RecordedChange) bool {
-			return req.Name != "" && c.Object != req.Name && c.Subject != req.Name
+			return req.Name != "" && c.Object != req.Name && c.Subject != req.Name && !leaves(c, req.Name)
 		})...)
 	}
 	at.After = []uint64{feeds[0].position(), feeds[1].position()}

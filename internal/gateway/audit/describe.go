@@ -185,3 +185,8 @@ func describeVersion(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 	}
 	return found, nil
 }
+
+// leaves reports whether a change that describeFact has made is a move out of a folder.
+func leaves(c *picketv1.RecordedChange, folder string) bool {
+	return c.Action == actions[keys.Parent][0] && (c.Detail == "from "+folder || c.Detail == "from "+folder+", walls only")
+}

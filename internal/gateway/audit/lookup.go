@@ -85,18 +85,24 @@ func readNewestFirst(
 		if resp.More && u.summary.Newest < timeOf(resp.Showings[len(resp.Showings)-1]) || ctx.Err() != nil {
 			return
 		}
-		if problem := u.read(ctx, walk.Source); problem != "" {
+		if problem := u.read(ctx, walk); problem != "" {
 			walk.Flaw(trail.Flaw{Message: u.segment.Name() + ", with responses " + trail.Window(u.summary.Oldest, u.summary.Newest) + ": " + problem})
 		}
 	}
 }
 
-func (u unreadSegment) read(ctx context.Context, from trail.Source) (problem string) {
-	data, err := from.Read(ctx, u.segment)
+func (u unreadSegment) read(ctx context.Context, walk *trail.Walk) (problem string) {
+	data, err := walk.Source.Read(ctx, u.segment)
 	if err != nil {
 		return err.Error()
 	}
-	switch summary, whole, err := trail.Summarize(u.segment, data, u.visit); {
+	visitInRange := func(f trail.Frame) error {
+		if !walk.Covers(f) {
+			return nil
+		}
+		return u.visit(f)
+	}
+	switch summary, whole, err := trail.Summarize(u.segment, data, visitInRange); {
 	case err != nil:
 		return err.Error()
 	case !whole || summary != u.summary:

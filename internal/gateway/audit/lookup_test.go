@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
@@ -97,6 +98,16 @@ func TestWhoSawGivesTheSameAnswersFromItsIndex(t *testing.T) {
 			require.NotEmpty(t, want)
 			require.Equal(t, want, got)
 			require.Zero(t, problems)
+		}
+	}
+
+	middle, err := api.WhoSaw(t.Context(), &pb.WhoSawRequest{DocumentId: "only-150"})
+	require.NoError(t, err)
+	for i := range 7 {
+		for _, span := range [][2]*timestamppb.Timestamp{{middle.Showings[0].Time, nil}, {nil, middle.Showings[0].Time}} {
+			want, _ := ask(&pb.WhoSawRequest{DocumentId: fmt.Sprint("common-", i), From: span[0], To: span[1], ReadAll: true})
+			got, _ := ask(&pb.WhoSawRequest{DocumentId: fmt.Sprint("common-", i), From: span[0], To: span[1]})
+			require.Equal(t, want, got)
 		}
 	}
 

@@ -143,6 +143,11 @@ func caveatsOfFormerDisks(config *cluster.Config) []string {
 			places = append(places, place.Name+" at "+place.Addr)
 		}
 	}
+	for _, revoked := range config.Revoked { // a node that was retired leaves no place on record
+		if _, serves := config.Node(revoked.Name); !serves && (cluster.Place{Name: revoked.Name}).IsIndex() {
+			places = append(places, revoked.Name)
+		}
+	}
 	if len(places) == 0 {
 		return nil
 	}
