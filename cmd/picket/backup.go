@@ -45,15 +45,15 @@ func restoreCommand() *cobra.Command {
 		Long: `Loads a backup, or the archive at URL, into a new, running cluster, which then refuses reads
 until picket release. If the cluster has another embedding model or vector length, the text is
 embedded again. An interrupted restore goes on when it is run again.`,
-		Args: cobra.MatchAll(cobra.ExactArgs(1), func(_ *cobra.Command, args []string) (err error) {
-			switch {
+		Args: cobra.MatchAll(cobra.ExactArgs(1), func(cmd *cobra.Command, args []string) (err error) {
+			switch hasTime := cmd.Flags().Changed("to"); {
 			case archive.IsURL(args[0]) && keyFile == "":
 				return errors.New("an archive needs its --key-file")
-			case !archive.IsURL(args[0]) && (keyFile != "" || to != "" || options.Standby):
+			case !archive.IsURL(args[0]) && (keyFile != "" || hasTime || options.Standby):
 				return errors.New("--key-file, --to and --standby need an archive's URL, s3://BUCKET/PREFIX or file:///DIRECTORY")
-			case to == "" && options.DropLaterRestrictions:
+			case !hasTime && options.DropLaterRestrictions:
 				return errors.New("--drop-later-restrictions needs --to")
-			case to != "":
+			case hasTime:
 				options.To, err = parsePastTime(to)
 			}
 			return err

@@ -112,7 +112,7 @@ func MakeKey(file string) error {
 	if err := durable.MakeDir(filepath.Dir(file)); err != nil {
 		return err
 	}
-	return createFile(file, filepath.Dir(file), []byte(text))
+	return createFile(file, filepath.Dir(file), []byte(text), nil)
 }
 
 // Seal encrypts an access under a secret of the gateways, for a record that index nodes can read too.
@@ -135,6 +135,22 @@ func OpenSealed(ctx context.Context, sealed []byte, secrets [][]byte) (*Archive,
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	return Open(ctx, access)
+}
+
+// OpenSealedOrRenew is OpenSealed for a command, which may have newer credentials in its environment. The place stays as it is.
+func OpenSealedOrRenew(ctx context.Context, sealed []byte, secrets [][]byte) (*Archive, error) {
+	opened, err := OpenSealed(ctx, sealed, secrets)
+	access, _ := unseal(sealed, secrets) // its error is the first
+	if err == nil || access.AccessKey == "" {
+		return opened, err
+	}
+	if now, _ := Locate(access.URL); now.AccessKey != "" && now.Endpoint == access.Endpoint {
+		access.AccessKey, access.SecretKey, access.SessionToken = now.AccessKey, now.SecretKey, now.SessionToken
+		ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+		defer cancel()
+		return Open(ctx, access)
+	}
+	return nil, err
 }
 
 func unseal(sealed []byte, secrets [][]byte) (a Access, _ error) {

@@ -13,11 +13,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync"
 	"time"
 
 	"filippo.io/age"
 	"github.com/klauspost/compress/zstd"
+
+	"larkmoor.example/picket/internal/base/clock"
 )
 
 const (
@@ -29,6 +32,8 @@ const (
 	// A write may take writeTimeout, and as long as its bytes need at slowestLink a second. Other calls may take callTimeout.
 	writeTimeout, callTimeout = 15 * time.Second, 5 * time.Minute
 	slowestLink               = 64 << 10
+	// rivalCheck is how long a write goes unanswered before it looks whether another has taken its name.
+	rivalCheck = 2 * time.Second
 )
 
 // The errors that say what is wrong with an object. Any other may pass.
@@ -46,8 +51,8 @@ type objects interface {
 	// create returns once the object is durable. No reader sees a part of it.
 	create(ctx context.Context, name string, data []byte) error
 	read(ctx context.Context, name string) ([]byte, error)
-	// list returns, in order, the names under a folder that sort after a name.
-	list(ctx context.Context, folder, after string) ([]string, error)
+	// list returns, in order, the names under a folder that sort after a name, up to a number of them.
+	list(ctx context.Context, folder, after string, most int) ([]string, error)
 	// remove succeeds if the object is absent.
 	remove(ctx context.Context, name string) error
 }
@@ -111,7 +116,7 @@ func (l Location) IsEmpty(ctx context.Context) (bool, error) {
 	if _, err := place.read(ctx, markerName); !errors.Is(err, ErrMissing) {
 		return false, l.describe("reading", markerName, err)
 	}
-	names, err := place.list(ctx, "", "")
+	names, err := place.list(ctx, "", "", 1)
 	if errors.Is(err, ErrNoArchive) {
 		return true, nil
 	}
@@ -133,11 +138,32 @@ func Create(ctx context.Context, access Access) (*Archive, error) {
 	if err := a.Put(ctx, markerName, []byte(a.ID)); err != nil {
 		return nil, err
 	}
-	if err := a.Put(ctx, markerName, []byte(a.ID)); !errors.Is(err, ErrExists) {
-		unfit := fmt.Errorf("%s did not refuse to overwrite an object: an archive needs conditional writes (If-None-Match)", a.URL)
-		return nil, errors.Join(unfit, err, a.Delete(ctx, markerName))
+	if err := a.TestWrites(ctx); err != nil {
+		return nil, errors.Join(err, a.Delete(ctx, markerName))
 	}
 	return a, nil
+}
+
+// TestWrites returns an error unless the place refuses to overwrite an object. It writes only what is there already.
+func (a *Archive) TestWrites(ctx context.Context) error {
+	encrypted, err := a.encode(markerName, []byte(a.ID))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	switch err := a.objects.create(ctx, markerName, encrypted); {
+	case errors.Is(err, ErrExists):
+		return nil
+	case err != nil:
+		return a.describe("writing", markerName, err)
+	}
+	return fmt.Errorf("%s did not refuse to overwrite an object: an archive needs conditional writes (If-None-Match)", a.URL)
+}
+
+func (a *Archive) encode(name string, data []byte) ([]byte, error) {
+	plain := append([]byte(heading+name+"\n"), data...)
+	return encrypt(compressor().EncodeAll(plain, nil), a.key.Recipient())
 }
 
 // Put writes a new object, or returns ErrExists.
@@ -145,14 +171,36 @@ func (a *Archive) Put(ctx context.Context, name string, data []byte) error {
 	if err := a.checkMounted(ctx, name); err != nil {
 		return err
 	}
-	plain := append([]byte(heading+name+"\n"), data...)
-	encrypted, err := encrypt(compressor().EncodeAll(plain, nil), a.key.Recipient())
+	encrypted, err := a.encode(name, data)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout+time.Duration(len(encrypted)/slowestLink)*time.Second)
+	sending := time.Duration(len(encrypted)/slowestLink) * time.Second
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout+sending)
 	defer cancel()
-	return a.describe("writing", name, a.objects.create(ctx, name, encrypted))
+	return a.describe("writing", name, a.create(ctx, name, encrypted, rivalCheck+sending))
+}
+
+// create reads the object back where the write's own answer is late or in doubt. No two writes have the same bytes.
+// Some stores let the losers of a race wait for seconds each, and a write whose answer was lost meets its own object.
+func (a *Archive) create(ctx context.Context, name string, encrypted []byte, patience time.Duration) error {
+	done := make(chan error, 2)
+	go func() { done <- a.objects.create(ctx, name, encrypted) }()
+	go func() {
+		for clock.Sleep(ctx, patience) {
+			if stored, err := a.objects.read(ctx, name); err == nil && !bytes.Equal(stored, encrypted) {
+				done <- ErrExists
+				return
+			}
+		}
+	}()
+	err := <-done
+	if errors.Is(err, ErrExists) {
+		if stored, _ := a.objects.read(ctx, name); bytes.Equal(stored, encrypted) {
+			return nil
+		}
+	}
+	return err
 }
 
 // Get returns an object's data, having checked all of it.
@@ -178,9 +226,21 @@ func (a *Archive) Get(ctx context.Context, name string) ([]byte, error) {
 
 // List returns, in order, the names in a folder and below it that sort after a name, which may be empty.
 func (a *Archive) List(ctx context.Context, folder, after string) ([]string, error) {
+	return a.list(ctx, folder, after, math.MaxInt)
+}
+
+// PageNames is as many as S3 lists in one call.
+const PageNames = 1000
+
+// Page is List for the first PageNames names.
+func (a *Archive) Page(ctx context.Context, folder, after string) ([]string, error) {
+	return a.list(ctx, folder, after, PageNames)
+}
+
+func (a *Archive) list(ctx context.Context, folder, after string, most int) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	names, err := a.objects.list(ctx, folder, after)
+	names, err := a.objects.list(ctx, folder, after, most)
 	if err == nil && len(names) == 0 {
 		return nil, a.checkMounted(ctx, folder)
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"larkmoor.example/picket/internal/base/durable"
@@ -51,9 +52,24 @@ func (d directory) create(ctx context.Context, name string, data []byte) error {
 		if err := durable.MakeDir(filepath.Dir(d.path(name))); err != nil {
 			return nil, err
 		}
-		return nil, createFile(d.path(name), string(d), data)
+		top, err := os.Stat(string(d))
+		if err != nil {
+			return nil, err
+		}
+		for folder := path.Dir(name); folder != "."; folder = path.Dir(folder) {
+			giveToOwner(top, d.path(folder))
+		}
+		return nil, createFile(d.path(name), string(d), data, top)
 	})
 	return err
+}
+
+// giveToOwner gives what root has made to the owner of the archive's directory, or the gateways couldn't read it.
+// A file system that refuses has its own rules for that, and a gateway takes an entry that it can't read for a fence.
+func giveToOwner(top fs.FileInfo, file string) {
+	if owner, ok := top.Sys().(*syscall.Stat_t); ok && os.Geteuid() == 0 {
+		_ = os.Lchown(file, int(owner.Uid), int(owner.Gid))
+	}
 }
 
 const (
@@ -63,12 +79,16 @@ const (
 )
 
 // createFile writes a file in a scratch folder, and gives it its name only once it is durable. Unlike a rename, a link replaces nothing.
-func createFile(name, scratch string, data []byte) error {
+// top is the archive's directory, if the file is one of its objects.
+func createFile(name, scratch string, data []byte, top fs.FileInfo) error {
 	file, err := os.CreateTemp(scratch, unfinishedPrefix)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = os.Remove(file.Name()) }() // listings pass over any that is left
+	if top != nil {
+		giveToOwner(top, file.Name())
+	}
 	_, err = file.Write(data)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
@@ -89,11 +109,13 @@ func (d directory) read(ctx context.Context, name string) ([]byte, error) {
 	return data, err
 }
 
-func (d directory) list(ctx context.Context, folder, after string) ([]string, error) {
+func (d directory) list(ctx context.Context, folder, after string, most int) ([]string, error) {
 	return within(ctx, d, func() (names []string, _ error) {
 		top := path.Clean(folder)
 		err := fs.WalkDir(os.DirFS(string(d)), top, func(name string, entry fs.DirEntry, err error) error {
 			switch {
+			case len(names) == most:
+				return fs.SkipAll
 			case errors.Is(err, fs.ErrNotExist): // it is yet to be made, or has just been emptied
 			case err != nil || name == top:
 				return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"strings"
 	"time"
@@ -61,7 +62,7 @@ func (b *bucket) read(ctx context.Context, name string) ([]byte, error) {
 	return io.ReadAll(body)
 }
 
-func (b *bucket) list(ctx context.Context, folder, after string) (names []string, _ error) {
+func (b *bucket) list(ctx context.Context, folder, after string, most int) (names []string, _ error) {
 	options := minio.ListObjectsOptions{Prefix: b.prefix + strings.TrimPrefix(folder+"/", "/"), Recursive: true}
 	if after != "" {
 		options.StartAfter = b.prefix + after
@@ -73,6 +74,9 @@ func (b *bucket) list(ctx context.Context, folder, after string) (names []string
 		// Some servers list folders too.
 		if name := strings.TrimPrefix(object.Key, b.prefix); name > after && !strings.HasSuffix(name, "/") {
 			names = append(names, name)
+		}
+		if len(names) == most {
+			break
 		}
 	}
 	return names, context.Cause(ctx) // a listing that is cancelled just ends
@@ -88,6 +92,8 @@ func translate(err error) error {
 		return ErrExists
 	case minio.NoSuchKey:
 		return ErrMissing
+	case minio.AccessDenied:
+		return fmt.Errorf("%w (%w)", fs.ErrPermission, err)
 	}
 	return err
 }

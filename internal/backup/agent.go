@@ -36,8 +36,6 @@ const (
 	takeOverAfter, takeOverStep = 3 * time.Second, 500 * time.Millisecond
 	// lagWarning is the lag that picket status warns of.
 	lagWarning = 10 * time.Second
-	// firstLookTimeout is how long a gateway that starts serves no read, in case the archive has fenced its cluster.
-	firstLookTimeout = 3 * time.Second
 )
 
 // An Agent is a gateway's part in the archive. In a cluster that has one, it watches for the fence, and ships the
@@ -48,13 +46,14 @@ type Agent struct {
 	Name, DataDir string
 	Cluster       *cluster.Live
 	Keys          *cluster.Keyring
-	// Versions is the gateway's own client, which the agent only asks whether it has work.
-	Versions *store.Client
-	Clock    clock.Clock
-	Log      *slog.Logger
-	// Looked is called, perhaps often, once the gateway knows whether it is fenced, or can't find out.
-	Looked func()
+	// Readers are the gateway's own clients of the stores, which the agent only reads from.
+	Readers [2]*store.Client
+	Clock   clock.Clock
+	Log     *slog.Logger
+	// Instructed is called, perhaps often, once the version store has said whether the cluster keeps an archive.
+	Instructed func()
 
+	lookout lookout
 	// state is nil unless the cluster has an archive, or is a standby.
 	state           atomic.Pointer[agentState]
 	snapshotProblem atomic.Pointer[error]
@@ -126,30 +125,40 @@ func (a *Agent) Run(ctx context.Context) {
 	var current []byte
 	stop := func() {}
 	defer func() { stop() }()
+	isInstructed := false
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
-		found, err := a.readInstructions(ctx)
+		found, err := readFenced(ctx, a.Readers[token.Versions], keys.ArchiveKey, keys.ArchiveSourceKey)
 		if pause = shipEvery; err != nil {
-			pause = shipEvery / 20
+			if pause = shipEvery / 20; !isInstructed {
+				a.askOtherStore(ctx)
+			}
 			continue
 		}
-		instructions, work := a.workFor(found.Ops)
-		if work == nil {
-			a.Looked()
-		}
-		if !bytes.Equal(instructions, current) {
+		if instructions, work := a.workFor(found.Ops); !bytes.Equal(instructions, current) {
 			stop()
 			current, stop = instructions, a.start(ctx, work)
 		}
+		isKept := slices.ContainsFunc(found.Ops, func(op *wire.Op) bool { return bytes.Equal(op.Key, keys.ArchiveKey) })
+		a.lookout.noteArchive(time.Now(), isKept, isInstructed)
+		isInstructed = true
+		a.Instructed()
 	}
 }
 
-// readInstructions takes a fence, since a replica that has just started may not have applied them again yet.
-func (a *Agent) readInstructions(ctx context.Context) (*wire.GetResponse, error) {
-	at, err := a.Versions.Fence(ctx)
+// askOtherStore lets a gateway that starts without the version store take revocations, if the cluster keeps no archive.
+func (a *Agent) askOtherStore(ctx context.Context) {
+	if stored, present, err := readClearance(ctx, a.Readers[token.Permissions]); err == nil {
+		a.lookout.noteArchive(time.Now(), token.SameOrigin(stored.History, present.History), false)
+	}
+}
+
+// readFenced takes a fence, since a replica that has just started may not have applied the records again yet.
+func readFenced(ctx context.Context, from *store.Client, wanted ...[]byte) (*wire.GetResponse, error) {
+	at, err := from.Fence(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return a.Versions.Get(ctx, &wire.GetRequest{Keys: [][]byte{keys.ArchiveKey, keys.ArchiveSourceKey}, AtLeast: at.Revision})
+	return from.Get(ctx, &wire.GetRequest{Keys: wanted, AtLeast: at.Revision})
 }
 
 func (a *Agent) workFor(records []*wire.Op) (instructions []byte, work func(context.Context, *operator.Session)) {
@@ -213,24 +222,31 @@ type archiving struct {
 	// head is the last entry that is known, and heard is when it was first seen.
 	head  atomic.Pointer[wire.ArchiveEntry]
 	heard time.Time
+	// lastLook is when the head was last asked for. It is nil until the log is open.
+	lastLook atomic.Pointer[time.Time]
+	// isShut says that both stores know of the fence, and refuse all that they must.
+	isShut atomic.Bool
+	// yielded has when each request to yield was first seen.
+	yielded map[string]time.Time
 
 	background sync.WaitGroup
 	// tending is held during the work on snapshots, and guards the rest.
 	tending               sync.Mutex
 	tendAt                time.Time
 	tendedStart, prunedTo uint64
+	// unsound has the damage that has been found in snapshots, by their numbers.
+	unsound map[uint64]error
 }
 
 func (a *Agent) keepArchive(ctx context.Context, s *operator.Session, record []byte) {
-	work := &archiving{Agent: a, Session: s}
+	work := &archiving{Agent: a, Session: s, yielded: map[string]time.Time{}, unsound: map[uint64]error{}}
 	defer work.background.Wait()
 	err := json.Unmarshal(record, &work.settings)
 	a.state.Store(&agentState{subject: work.subject(), completeUntil: a.Clock.Now().UnixMicro(), problem: err})
+	work.background.Go(func() { work.watchStore(ctx) })
+	work.background.Go(func() { work.watchArchive(ctx) })
 	for pause := time.Duration(0); err == nil && clock.Sleep(ctx, pause); pause = shipEvery {
 		a.fail(ctx, work.round(ctx))
-	}
-	if err != nil {
-		a.Looked()
 	}
 }
 
@@ -245,19 +261,18 @@ func (a *archiving) round(ctx context.Context) error {
 		}
 		a.cluster = at.History
 	}
-	// Only the archive's silence lets reads begin unchecked. Without the stores there are none anyway.
-	giveUp := time.AfterFunc(firstLookTimeout, a.Looked)
-	err := a.look(ctx)
-	if giveUp.Stop(); err != nil {
-		a.Looked()
+	if err := a.look(ctx); err != nil {
 		return err
 	}
 	head := a.head.Load()
 	if !token.SameOrigin(head.Cluster, a.cluster) {
 		a.state.Store(nil)
-		return shut(ctx, a.Session, fenced)
+		err := shut(ctx, a.Session, fenced)
+		if err == nil {
+			a.isShut.Store(true)
+		}
+		return err
 	}
-	a.Looked()
 	if head.Writer == a.Name || a.mayTakeOver(a.heard) {
 		return a.ship(ctx)
 	}
@@ -267,19 +282,33 @@ func (a *archiving) round(ctx context.Context) error {
 // look learns the log's head.
 func (a *archiving) look(ctx context.Context) (err error) {
 	if a.log.Archive == nil {
+		began := time.Now()
 		if a.log, err = openSealed(ctx, a.Session, a.settings.Access); err != nil {
+			a.lookout.noteLook(began, time.Now(), err)
 			return err
 		}
 	}
-	known := a.head.Load()
-	head, err := a.log.head(ctx, known)
-	if errors.Is(err, archive.ErrMissing) { // the archive has gone back, and the stores can tell it the rest again
-		head, err = a.log.head(ctx, nil)
-	}
-	if err == nil && head != known {
+	head, err := a.readHead(ctx)
+	if err == nil && head != a.head.Load() {
 		a.noteHead(head)
 	}
 	return err
+}
+
+// readHead also tells the lookout. It is safe for concurrent use.
+func (a *archiving) readHead(ctx context.Context) (*wire.ArchiveEntry, error) {
+	began := time.Now()
+	a.lastLook.Store(&began)
+	head, err := a.log.head(ctx, a.head.Load())
+	if errors.Is(err, archive.ErrMissing) { // the archive has gone back, and the stores can tell it the rest again
+		head, err = a.log.head(ctx, nil)
+	}
+	outcome := err
+	if err == nil && !token.SameOrigin(head.Cluster, a.cluster) && !a.isShut.Load() {
+		outcome = errFenced
+	}
+	a.lookout.noteLook(began, time.Now(), outcome)
+	return head, err
 }
 
 func (a *archiving) noteHead(head *wire.ArchiveEntry) {
@@ -290,5 +319,5 @@ func (a *archiving) noteHead(head *wire.ArchiveEntry) {
 	if head.Writer != a.Name { // snapshots are the shipper's to worry about
 		a.snapshotProblem.Store(nil)
 	}
-	a.state.Store(&agentState{subject: a.subject(), completeUntil: head.CompleteUntil, owed: len(head.Owed)})
+	a.state.Store(&agentState{subject: a.subject(), completeUntil: head.CompleteUntil, owed: countOwed(head)})
 }

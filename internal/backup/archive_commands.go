@@ -37,6 +37,10 @@ func jsonEntry(key []byte, record any) *wire.RawWrite_Entry {
 	return &wire.RawWrite_Entry{Key: key, Value: value}
 }
 
+func deletion(key []byte) operator.Write {
+	return operator.Write{Entries: []*wire.RawWrite_Entry{{Key: key, Delete: true}}}
+}
+
 // openArchive opens an archive as the operator names it.
 func openArchive(ctx context.Context, url, keyFile string) (archiveLog, error) {
 	location, err := archive.Locate(url)
@@ -109,7 +113,7 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 	if err != nil {
 		return err
 	}
-	if err := log.checkOwner(ctx, at.History); err != nil {
+	if err := log.clearCluster(ctx, s, at.History); err != nil {
 		return err
 	}
 	if settings.Access, err = log.seal(ctx, s); err != nil {
@@ -158,7 +162,11 @@ func openOrCreate(ctx context.Context, s *operator.Session, location archive.Loc
 		s.Say("Made a new key in %s.", keyFile)
 	}
 	if !isEmpty {
-		return openArchive(ctx, location.URL, keyFile)
+		log, err := openArchive(ctx, location.URL, keyFile)
+		if err != nil {
+			return log, err
+		}
+		return log, log.TestWrites(ctx) // it may have been copied to another store
 	}
 	key, err := archive.ReadKey(keyFile)
 	if err != nil {
@@ -166,6 +174,22 @@ func openOrCreate(ctx context.Context, s *operator.Session, location archive.Loc
 	}
 	made, err := archive.Create(ctx, archive.Access{Location: location, Key: key})
 	return archiveLog{made}, err
+}
+
+// clearCluster is checkOwner, and lets the gateways know that the cluster isn't fenced.
+func (l archiveLog) clearCluster(ctx context.Context, s *operator.Session, history uint64) error {
+	var present clearance
+	err := operator.Retry(ctx, func() (err error) {
+		_, present, err = readClearance(ctx, s.Stores[token.Permissions])
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := l.checkOwner(ctx, history); err != nil {
+		return err
+	}
+	return present.save(ctx, s, cluster.Admin)
 }
 
 // checkOwner claims a new archive, and refuses another cluster's.
@@ -211,7 +235,10 @@ func StopArchive(ctx context.Context, s *operator.Session) error {
 	if err := takeBackHandOver(ctx, s, settings); err != nil {
 		return err
 	}
-	if _, err := s.Write(ctx, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{{Key: keys.ArchiveKey, Delete: true}}}); err != nil {
+	if _, err := s.Write(ctx, token.Versions, deletion(keys.ArchiveKey)); err != nil {
+		return err
+	}
+	if _, err := s.Write(ctx, token.Permissions, deletion(keys.ArchiveClearedKey)); err != nil {
 		return err
 	}
 	s.Say("Nothing more is added to %s, or deleted from it, and it can no longer fence this cluster. "+

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -65,18 +67,53 @@ func changesOf(part *wire.ArchivePart, of token.Store) *[]*wire.Change {
 }
 
 // numbers lists a folder's entries or snapshots from a number on.
-func (l archiveLog) numbers(ctx context.Context, folder string, from uint64) (numbers []uint64, _ error) {
-	after := ""
-	if from > 0 {
-		after = objectName(folder, from-1)
+func (l archiveLog) numbers(ctx context.Context, folder string, from uint64) ([]uint64, error) {
+	names, err := l.List(ctx, folder, nameBefore(folder, from))
+	return numbersIn(folder, names), err
+}
+
+// nameBefore sorts just before a number's name.
+func nameBefore(folder string, number uint64) string {
+	if number == 0 {
+		return ""
 	}
-	names, err := l.List(ctx, folder, after)
+	return objectName(folder, number-1) + "z"
+}
+
+func numbersIn(folder string, names []string) (numbers []uint64) {
 	for _, name := range names {
 		if number, ok := numberOf(name); ok && name == objectName(folder, number) {
 			numbers = append(numbers, number)
 		}
 	}
-	return numbers, err
+	return numbers
+}
+
+// lastNumber returns the log's highest, or 0 if it has none from a number on. page lists the first archive.PageNames
+// names after one. It leaps ahead and then halves, so that a day's entries take a dozen calls, and a year's thirty.
+func lastNumber(from uint64, page func(after string) ([]string, error)) (last uint64, _ error) {
+	// No entry has the number beyond, or a higher one.
+	beyond := uint64(math.MaxUint64)
+	for leap := uint64(archive.PageNames); ; leap *= 2 {
+		names, err := page(nameBefore(logFolder, from))
+		numbers := numbersIn(logFolder, names)
+		for len(numbers) == 0 && len(names) == archive.PageNames && err == nil { // something else has put objects there
+			names, err = page(names[len(names)-1])
+			numbers = numbersIn(logFolder, names)
+		}
+		if err != nil {
+			return 0, err
+		}
+		if len(numbers) == 0 {
+			beyond = from
+		} else if last = slices.Max(numbers); len(names) < archive.PageNames {
+			return last, nil
+		}
+		if last == 0 || last+1 >= beyond {
+			return last, nil
+		}
+		from = last + min(leap, (beyond-last)/2)
+	}
 }
 
 func (l archiveLog) read(ctx context.Context, folder string, number uint64) (*wire.ArchiveEntry, error) {
@@ -109,25 +146,31 @@ func (l archiveLog) head(ctx context.Context, known *wire.ArchiveEntry) (*wire.A
 		defer cancel()
 		ctx = brief
 	}
-	numbers, err := l.numbers(ctx, logFolder, from)
+	last, err := lastNumber(from, func(after string) ([]string, error) { return l.Page(ctx, logFolder, after) })
 	switch {
 	case err != nil:
 		return nil, err
-	case len(numbers) == 0 && from == 0:
+	case last == 0 && from == 0:
 		return nil, errNoEntries
-	case len(numbers) == 0:
+	case last == 0:
 		return nil, fmt.Errorf("%s/%s: %w, and so is every later entry", l.URL, objectName(logFolder, from), archive.ErrMissing)
-	case known != nil && slices.Max(numbers) == known.Number:
+	case last == known.GetNumber():
 		return known, nil
 	}
-	head, err := l.read(ctx, logFolder, slices.Max(numbers))
-	if errors.Is(err, archive.ErrDamaged) {
-		return nil, damagedHeadError{err, slices.Max(numbers)}
+	head, err := l.read(ctx, logFolder, last)
+	if errors.Is(err, fs.ErrPermission) {
+		if _, err := archive.Open(ctx, l.Access); err != nil { // then the credentials have ended, which says nothing of that entry
+			return nil, err
+		}
+	}
+	if errors.Is(err, archive.ErrDamaged) || errors.Is(err, fs.ErrPermission) {
+		return nil, unreadableHeadError{err, last}
 	}
 	return head, err
 }
 
-type damagedHeadError struct {
+// An unreadableHeadError says that the archive answers, but that its last entry is damaged or forbidden.
+type unreadableHeadError struct {
 	error
 	number uint64
 }
@@ -136,7 +179,7 @@ type damagedHeadError struct {
 // such a one, so a walk that goes so far meets a gap, and a claim that follows it starts the log anew.
 func (l archiveLog) end(ctx context.Context, known *wire.ArchiveEntry) (*wire.ArchiveEntry, error) {
 	head, err := l.head(ctx, known)
-	if damaged, ok := errors.AsType[damagedHeadError](err); ok {
+	if damaged, ok := errors.AsType[unreadableHeadError](err); ok && errors.Is(damaged.error, archive.ErrDamaged) {
 		return &wire.ArchiveEntry{Number: damaged.number}, nil
 	}
 	return head, err
@@ -152,24 +195,8 @@ func isFinalFor(cluster uint64, head *wire.ArchiveEntry) bool {
 func claimAfter(head *wire.ArchiveEntry, cluster uint64) *wire.ArchiveEntry {
 	return &wire.ArchiveEntry{
 		Kind: wire.ArchiveEntry_KIND_CLAIM, Number: head.Number + 1, Start: head.Start, Cluster: cluster,
-		After: head.Pair, Pair: head.Pair, LastChanges: head.LastChanges, Owed: head.Owed,
+		After: head.Pair, Pair: head.Pair, LastChanges: head.LastChanges, Owed: head.Owed, OwedParts: head.OwedParts,
 		CompleteUntil: head.CompleteUntil, Written: time.Now().UnixMicro(), Final: isFinalFor(cluster, head),
-	}
-}
-
-// append writes the entry that next makes of the head, unless that is nil, however often a shipper gets in first.
-func (l archiveLog) append(ctx context.Context, next func(head *wire.ArchiveEntry) *wire.ArchiveEntry) (err error) {
-	for head := (*wire.ArchiveEntry)(nil); ; {
-		if head, err = l.end(ctx, head); err != nil {
-			return err
-		}
-		e := next(head)
-		if e == nil {
-			return nil
-		}
-		if err := l.write(ctx, logFolder, e); !errors.Is(err, archive.ErrExists) {
-			return err
-		}
 	}
 }
 
@@ -297,19 +324,25 @@ func (l archiveLog) snapshots(ctx context.Context) (sound []*wire.ArchiveEntry, 
 // The snapshot's own entry goes too, so there must be a later one.
 func (l archiveLog) dropBefore(ctx context.Context, snapshot uint64) error {
 	for _, folder := range []string{snapshotFolder, logFolder, partFolder} {
-		names, err := l.List(ctx, folder, "")
-		if err != nil {
-			return err
-		}
-		group, deleting := errgroup.WithContext(ctx)
-		group.SetLimit(partsAtOnce)
-		for _, name := range names {
-			if number, ok := numberOf(name); ok && number <= snapshot && name != objectName(snapshotFolder, snapshot) {
-				group.Go(func() error { return l.Delete(deleting, name) })
+		for after, hasMore := "", true; hasMore; {
+			names, err := l.Page(ctx, folder, after)
+			if err != nil {
+				return err
 			}
-		}
-		if err := group.Wait(); err != nil {
-			return err
+			hasMore = len(names) == archive.PageNames
+			group, deleting := errgroup.WithContext(ctx)
+			group.SetLimit(partsAtOnce)
+			for _, name := range names {
+				after = name
+				if number, ok := numberOf(name); ok && number > snapshot {
+					hasMore = false
+				} else if ok && name != objectName(snapshotFolder, snapshot) {
+					group.Go(func() error { return l.Delete(deleting, name) })
+				}
+			}
+			if err := group.Wait(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -50,8 +50,11 @@ type packedRecord struct {
 
 // newPacker files the parts under the number of the first entry whose deletion they go with.
 func newPacker(log archiveLog, e *wire.ArchiveEntry, number uint64, fetch func(context.Context, []*packedRecord) error) *packer {
-	name := fmt.Sprintf("%s-%.12s-", objectName(partFolder, number), rand.Text())
-	return &packer{log: log, entry: e, partName: name, fetch: fetch, part: &wire.ArchivePart{}}
+	return &packer{log: log, entry: e, partName: newPartName(number), fetch: fetch, part: &wire.ArchivePart{}}
+}
+
+func newPartName(number uint64) string {
+	return fmt.Sprintf("%s-%.12s-", objectName(partFolder, number), rand.Text())
 }
 
 // add takes one op of a change. Content goes with it unless its old value had the same in service.
@@ -144,7 +147,7 @@ func (x *index) fetchAll(ctx context.Context, records []*packedRecord, atOnce in
 		group.Go(func() error {
 			blob, err := x.FetchRemains(brief, layout, keyOf(entry{key: r.op.Key}, r.version), int(r.version.Shard))
 			if err == nil {
-				r.blob = blob.Blank(r.version.RetractedChunks).Erased(r.version.LabelErasure)
+				r.blob = blob.Blank(erasableChunks(r.version)).Erased(r.version.LabelErasure)
 			}
 			return err
 		})

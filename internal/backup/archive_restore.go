@@ -63,6 +63,13 @@ func (src *source) save(ctx context.Context, s *operator.Session, g gate) error 
 	return g.write(ctx, s, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{jsonEntry(keys.ArchiveSourceKey, src)}})
 }
 
+// renew takes the place and the credentials that the command was given, in place of an earlier run's.
+func (src *source) renew(ctx context.Context, s *operator.Session, log archiveLog) (err error) {
+	src.URL = log.URL
+	src.Access, err = log.seal(ctx, s)
+	return err
+}
+
 // moveTo records that the cluster is at a closed pair.
 func (m *Manifest) moveTo(pair token.Pair, completeUntil int64) {
 	for _, of := range token.Stores {
@@ -115,9 +122,7 @@ func RestoreArchive(ctx context.Context, s *operator.Session, url, keyFile strin
 	}
 	loaded, err := r.begin(ctx)
 	if errors.Is(err, errFinished) {
-		if err = nil; options.Standby || !options.To.Equal(src.To) || options.DropLaterRestrictions != src.DropLaterRestrictions {
-			err = fmt.Errorf("%w, and this one has been restored with other options", errNotNew)
-		}
+		err = src.repeat(ctx, s, log, options)
 	} else if err == nil {
 		err = src.replaying(ctx, s, string(r.gate), func(p *replay) error {
 			if loaded != nil {
@@ -130,7 +135,7 @@ func RestoreArchive(ctx context.Context, s *operator.Session, url, keyFile strin
 		err = src.update(ctx, s, log, false)
 	}
 	if err != nil {
-		return adviseOnGap(err)
+		return adviseOnGap(err, options.To)
 	}
 	if options.Standby {
 		s.Say("This cluster is a standby, and has the writes up to %s. Its gateways go on restoring until picket release.",
@@ -141,7 +146,26 @@ func RestoreArchive(ctx context.Context, s *operator.Session, url, keyFile strin
 	return sayLacking(ctx, s)
 }
 
-func adviseOnGap(err error) error {
+// repeat is for a restore that has finished. It may give up the later restrictions, as long as none has been listed.
+func (src *source) repeat(ctx context.Context, s *operator.Session, log archiveLog, options ArchiveOptions) error {
+	o, err := readOrigin(ctx, s)
+	if err != nil {
+		return err
+	}
+	if options.DropLaterRestrictions && o != nil && !o.Diverged {
+		src.DropLaterRestrictions = true
+	}
+	if options.Standby || !options.To.Equal(src.To) || options.DropLaterRestrictions != src.DropLaterRestrictions || src.Access == nil {
+		return fmt.Errorf("%w, and this one has been restored with other options, or from another archive", errNotNew)
+	}
+	if err := src.renew(ctx, s, log); err != nil {
+		return err
+	}
+	return src.save(ctx, s, "")
+}
+
+// adviseOnGap takes the time that the operator asked for, if any, and advises none that is later.
+func adviseOnGap(err error, to time.Time) error {
 	gap, ok := errors.AsType[gapError](err)
 	if !ok {
 		return err
@@ -150,8 +174,11 @@ func adviseOnGap(err error) error {
 	if errors.Is(err, errBreak) {
 		advice = "A new cluster can be restored from any snapshot after that"
 	}
+	if sound := time.UnixMicro(gap.soundUntil); to.IsZero() || sound.Before(to) {
+		to = sound
+	}
 	return fmt.Errorf("%w. Nothing is served. %s. Or give up all that follows, revocations too, with "+
-		"picket restore --to %s --drop-later-restrictions", err, advice, time.UnixMicro(gap.soundUntil).UTC().Format(time.RFC3339Nano))
+		"picket restore --to %s --drop-later-restrictions", err, advice, to.UTC().Format(time.RFC3339Nano))
 }
 
 // newSource chooses the latest snapshot that is sound, and early enough. It reads all of that before anything is written.
@@ -175,15 +202,12 @@ func newSource(ctx context.Context, s *operator.Session, log archiveLog, options
 			s.Say("Another snapshot is used, since not all are sound: %v.", damage)
 		}
 		options.Standby = false // until this command has done its part
-		src := &source{ArchiveOptions: options, URL: log.URL, Snapshot: snapshot.Number, Applied: placeOf(snapshot)}
+		src := &source{ArchiveOptions: options, Snapshot: snapshot.Number, Applied: placeOf(snapshot)}
 		if err := json.Unmarshal(snapshot.Manifest, &src.Manifest); err != nil {
 			return nil, err
 		}
 		src.Manifest.Archive = log.ID
 		src.Manifest.moveTo(pairOf(snapshot.Pair), snapshot.CompleteUntil)
-		if src.Access, err = log.seal(ctx, s); err != nil {
-			return nil, err
-		}
 		src.Own, err = ownSettings(ctx, s)
 		return src, err
 	}
@@ -201,6 +225,9 @@ func (src *source) restore(ctx context.Context, p *replay, log archiveLog, optio
 	src.ArchiveOptions, src.Standby = options, false
 	if p.reembedder = newReembedder(p.Session, src.Manifest, options.AllowMissingVectors); p.reembedder != nil {
 		_ = p.reembedder.announce(src.Manifest.Embedding.WithDefaults()) // it has met no document yet, so it refuses none
+	}
+	if err := src.renew(ctx, p.Session, log); err != nil {
+		return err
 	}
 	if err := src.save(ctx, p.Session, p.gate); err != nil {
 		return err
@@ -283,8 +310,14 @@ func (src *source) replayThrough(ctx context.Context, p *replay, log archiveLog,
 		return src.save(ctx, p.Session, p.gate)
 	}
 	isThere := func() bool { return !src.To.IsZero() && applied.CompleteUntil >= src.To.UnixMicro() }
+	conclude := func() error {
+		if err := flush(); err != nil || src.To.IsZero() {
+			return err
+		}
+		return src.takeLateContent(ctx, p, log, head)
+	}
 	if isThere() {
-		return flush()
+		return conclude()
 	}
 	err = log.walk(ctx, applied, head.Number, func(e *wire.ArchiveEntry) error {
 		end, err := log.pairAt(ctx, e, src.To)
@@ -317,7 +350,7 @@ func (src *source) replayThrough(ctx context.Context, p *replay, log archiveLog,
 	if err != nil && !errors.Is(err, errTimeReached) {
 		return err
 	}
-	return flush()
+	return conclude()
 }
 
 // pairAt returns the last closed pair within an entry that has no change made after a time, which may be unset.

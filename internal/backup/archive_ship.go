@@ -22,8 +22,6 @@ const (
 	shipEvery = time.Second
 	// entryOps is about the most ops of each store in one entry, so that a backlog is saved in steps.
 	entryOps = 20_000
-	// mostOwed bounds the records that an entry carries on for want of their content.
-	mostOwed = 10_000
 )
 
 // A shipper adds the cluster's changes to the archive's log.
@@ -43,6 +41,11 @@ func (a *archiving) ship(ctx context.Context) error {
 		}
 		for {
 			began := time.Now()
+			if a.head.Load().Number%yieldEvery == 0 {
+				if must, err := a.mustYield(ctx); must || err != nil {
+					return err
+				}
+			}
 			caughtUp, err := s.addEntry(ctx)
 			if errors.Is(err, archive.ErrExists) {
 				return nil
@@ -130,11 +133,15 @@ func (s *shipper) readTarget(ctx context.Context) (target, error) {
 
 // addEntry reports whether the entry has every write that was acknowledged before the call.
 func (s *shipper) addEntry(ctx context.Context) (caughtUp bool, _ error) {
+	head := s.head.Load()
+	recalled, err := s.recallOwed(ctx, head)
+	if err != nil {
+		return false, err
+	}
 	t, err := s.readTarget(ctx)
 	if err != nil {
 		return false, err
 	}
-	head := s.head.Load()
 	e := &wire.ArchiveEntry{
 		Number: head.Number + 1, Start: head.Start, Cluster: t.pair[token.Versions].History, Writer: s.Name,
 		After: head.Pair, LastChanges: slices.Clone(head.LastChanges),
@@ -159,12 +166,20 @@ func (s *shipper) addEntry(ctx context.Context) (caughtUp bool, _ error) {
 		}
 	}
 	if e.Kind == wire.ArchiveEntry_KIND_CHANGES {
-		if err := s.pack(ctx, e, head.Owed, changes); err != nil {
+		if !pair.Covers(t.pair) { // the recalled records may be later than this entry
+			recalled = head
+		}
+		e.OwedParts = slices.Clone(recalled.OwedParts)
+		err := s.pack(ctx, e, recalled.Owed, changes)
+		if err == nil && t.positions[token.Versions].ProtocolInForce() >= owedPartsProtocol {
+			err = s.log.setOwedAside(ctx, e)
+		}
+		if err != nil {
 			s.log.discardParts(ctx, e)
 			return false, err
 		}
 	}
-	e.Written, e.Final = s.Clock.Now().UnixMicro(), t.final && pair.Covers(t.pair) && len(e.Owed) == 0
+	e.Written, e.Final = s.Clock.Now().UnixMicro(), t.final && pair.Covers(t.pair) && countOwed(e) == 0
 	if err := s.log.write(ctx, logFolder, e); err != nil {
 		return false, err
 	}
@@ -218,9 +233,6 @@ func (s *shipper) pack(ctx context.Context, e *wire.ArchiveEntry, owed []*wire.O
 		for _, r := range unread {
 			e.Owed = append(e.Owed, r.op)
 		}
-		if len(e.Owed) > mostOwed {
-			return fmt.Errorf("the content of over %d documents can't be read: bring the index nodes back", mostOwed)
-		}
 		return err
 	})
 	changes[token.Versions] = slices.Insert(changes[token.Versions], 0, &wire.Change{Ops: tried})
@@ -243,15 +255,4 @@ func (s *shipper) pack(ctx context.Context, e *wire.ArchiveEntry, owed []*wire.O
 	err := p.finish(ctx)
 	e.Owed = stillOwed(e.Owed, latest)
 	return err
-}
-
-// stillOwed returns the records as later changes have left them, without those whose content is out of service by then.
-func stillOwed(owed []*wire.Op, latest map[string]*wire.Op) (still []*wire.Op) {
-	for _, op := range owed {
-		now := cmp.Or(latest[string(op.Key)], op)
-		if serves(recordOf(entry{key: op.Key, value: now.Value}), recordOf(entry{key: op.Key, value: op.Value})) {
-			still = append(still, &wire.Op{Key: op.Key, Value: now.Value})
-		}
-	}
-	return still
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"larkmoor.example/picket/internal/archive"
@@ -62,7 +63,7 @@ func (a *archiving) tend(ctx context.Context) error {
 	// Deleting comes first, since a full archive has no room for a snapshot until then.
 	pruneErr := a.prune(ctx, snapshots)
 	atOnce := fetchers
-	if n := len(snapshots); n > 0 && snapshots[n-1].Start == a.head.Load().Start {
+	if n := len(snapshots); n > 0 && snapshots[n-1].Start == a.head.Load().Start && a.unsound[snapshots[n-1].Number] == nil {
 		if atOnce = snapshotFetchers; a.ageOf(snapshots[n-1]) < a.settings.SnapshotEvery {
 			return pruneErr
 		}
@@ -77,7 +78,7 @@ func (a *archiving) ageOf(snapshot *wire.ArchiveEntry) time.Duration {
 	return a.Clock.Now().Sub(time.UnixMicro(snapshot.Written))
 }
 
-// prune keeps the newest snapshot that is older than the retention, and all that follows it.
+// prune keeps the newest sound snapshot that is older than the retention, and all that follows it.
 func (a *archiving) prune(ctx context.Context, snapshots []*wire.ArchiveEntry) error {
 	// The stores' clocks must agree, so that this gateway's alone deletes nothing early.
 	minute, err := a.Minute(ctx)
@@ -85,15 +86,26 @@ func (a *archiving) prune(ctx context.Context, snapshots []*wire.ArchiveEntry) e
 		return err
 	}
 	horizon := min(a.Clock.Now().UnixMicro(), int64(minute)*time.Minute.Microseconds()) - a.settings.Keep.Microseconds()
-	var oldest *wire.ArchiveEntry
-	for _, snapshot := range snapshots {
-		if snapshot.Written < horizon && snapshot.Number < a.head.Load().Number {
-			oldest = snapshot
+	var damage error
+	for _, snapshot := range slices.Backward(snapshots) {
+		if snapshot.Written >= horizon || snapshot.Number >= a.head.Load().Number || snapshot.Number <= a.prunedTo {
+			continue
 		}
+		if a.unsound[snapshot.Number] == nil {
+			err := a.log.checkParts(ctx, snapshot)
+			if err == nil {
+				return cmp.Or(a.pruneTo(ctx, snapshot), damage)
+			} else if !isLost(err) {
+				return err
+			}
+			a.unsound[snapshot.Number] = err
+		}
+		damage = cmp.Or(damage, a.unsound[snapshot.Number])
 	}
-	if oldest.GetNumber() <= a.prunedTo {
-		return nil
-	}
+	return damage
+}
+
+func (a *archiving) pruneTo(ctx context.Context, oldest *wire.ArchiveEntry) error {
 	if err := a.log.dropBefore(ctx, oldest.Number); err != nil {
 		return err
 	}
@@ -101,7 +113,7 @@ func (a *archiving) prune(ctx context.Context, snapshots []*wire.ArchiveEntry) e
 	if oldest.Start != a.head.Load().Start { // the store may have used its revisions again, for a purge among other things
 		point = nil
 	}
-	err = registerArchive(ctx, a.Session, a.Name, a.log, a.settings, point)
+	err := registerArchive(ctx, a.Session, a.Name, a.log, a.settings, point)
 	if err == nil {
 		a.prunedTo = oldest.Number
 	}

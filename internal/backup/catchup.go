@@ -147,7 +147,7 @@ func (c *catchUp) apply(ctx context.Context) (err error) {
 	if o.Replaying && slices.Contains(whole[:], nil) {
 		return errEarlierRun
 	}
-	if err := o.update(ctx, c.Session, func() { o.CatchingUp = true }); err != nil {
+	if err := c.begin(ctx); err != nil {
 		return err
 	}
 	if err := c.makeOwnCopies(ctx); err != nil {
@@ -178,6 +178,23 @@ func (c *catchUp) apply(ctx context.Context) (err error) {
 	}
 	lacking, err := readLacking(ctx, c.Session)
 	c.noteUnrecovered(lackingAdvice, lacking)
+	return err
+}
+
+// begin records what the survivors show whether or not they are replayed: how far the old cluster ran, and which time has passed.
+func (c *catchUp) begin(ctx context.Context) error {
+	var floor int64
+	err := c.origin.update(ctx, c.Session, func() {
+		c.origin.CatchingUp = true
+		for _, old := range slices.Concat(c.best[:]...) {
+			if floor = max(floor, old.Position.TimeFloor); c.origin.Extents[old.history()].Whole {
+				c.origin.noteWentOn(token.Point{History: old.history(), Revision: old.certain()})
+			}
+		}
+	})
+	if err == nil && floor > 0 {
+		_, err = write(ctx, c.Session, token.Permissions, operator.Write{PastTime: floor})
+	}
 	return err
 }
 
@@ -315,7 +332,7 @@ func (c *catchUp) reach(of token.Store) (problems error) {
 		if !old.lastEntry.IsZero() {
 			until += ", of " + old.lastEntry.Format(time.RFC3339)
 		}
-		read := extent{Of: of, Until: backup.Taken}
+		read := extent{Of: of, Until: backup.Taken, End: old.end.Index}
 		if old.lastEntry.After(backup.Taken) && !old.diverged && old.loss == "" {
 			read.Until = old.lastEntry.UTC()
 		}

@@ -3,9 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 
 	"larkmoor.example/picket/internal/archive"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -25,20 +23,15 @@ const fenceDelay = 3 * shipEvery
 
 func isShut(hold string) bool { return hold == fenced || hold == handedOver }
 
-// shut stops the cluster from serving. With an empty reason, it lets it serve again.
+// shut stops the cluster from serving. The hold comes first, so that it always says why a gate is closed.
 func shut(ctx context.Context, s *operator.Session, why string) error {
 	records := [2][][]byte{token.Permissions: {keys.RestoringKey, keys.HoldKey}, token.Versions: {keys.RestoringKey}}
-	// The hold comes first and goes last, so that it always says why a gate is closed.
-	order := []token.Store{token.Permissions, token.Versions}
-	if why == "" {
-		slices.Reverse(order)
-	}
-	for _, of := range order {
+	for _, of := range token.Stores {
 		closed, err := readRecord(ctx, s, of, keys.RestoringKey)
 		if err == nil && closed != why {
 			var w operator.Write
 			for _, key := range records[of] {
-				w.Entries = append(w.Entries, &wire.RawWrite_Entry{Key: key, Value: []byte(why), Delete: why == ""})
+				w.Entries = append(w.Entries, &wire.RawWrite_Entry{Key: key, Value: []byte(why)})
 			}
 			_, err = write(ctx, s, of, w)
 		}
@@ -49,14 +42,33 @@ func shut(ctx context.Context, s *operator.Session, why string) error {
 	return nil
 }
 
+// liftFence undoes shut. The fence may have taken the place of a catch-up's hold, which then comes back.
+func liftFence(ctx context.Context, s *operator.Session) error {
+	o, err := readOrigin(ctx, s)
+	if err != nil {
+		return err
+	}
+	hold, unsettled := &wire.RawWrite_Entry{Key: keys.HoldKey, Delete: true}, o.requireSettled(ctx, s)
+	if unsettled != nil {
+		hold = &wire.RawWrite_Entry{Key: keys.HoldKey, Value: []byte(restoredHold(o.Backup))}
+	}
+	opening := deletion(keys.RestoringKey)
+	if _, err := write(ctx, s, token.Versions, opening); err != nil {
+		return err
+	}
+	opening.Entries = append(opening.Entries, hold)
+	_, err = write(ctx, s, token.Permissions, opening)
+	return cmp.Or(err, unsettled)
+}
+
 // HandOver stops the cluster from serving, and returns once its archive has every write.
 func HandOver(ctx context.Context, s *operator.Session) error {
 	settings, err := readSettings(ctx, s)
 	if err != nil {
 		return err
 	}
-	if hold, err := readHold(ctx, s); err != nil || hold == fenced {
-		return cmp.Or(err, errors.New(fenced))
+	if hold, err := readHold(ctx, s); err != nil || hold != "" && hold != handedOver {
+		return cmp.Or(err, fmt.Errorf("a cluster that is on hold can't hand its archive over: %s", hold))
 	}
 	log, err := openSealed(ctx, s, settings.Access)
 	if err != nil {
@@ -67,7 +79,7 @@ func HandOver(ctx context.Context, s *operator.Session) error {
 	if err != nil {
 		return err
 	}
-	hasAll := func(e *wire.ArchiveEntry) bool { return hasVersions(at)(e) && len(e.Owed) == 0 }
+	hasAll := func(e *wire.ArchiveEntry) bool { return hasVersions(at)(e) && countOwed(e) == 0 }
 	if err := log.awaitRestorable(ctx, s, hasAll); err != nil {
 		return err
 	}

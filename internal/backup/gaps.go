@@ -36,6 +36,21 @@ type extent struct {
 	// Whole says that it had every acknowledged write. Otherwise it had those up to Until.
 	Whole bool      `json:"whole,omitempty"`
 	Until time.Time `json:"until,omitzero"`
+	// End is the last revision that it had. Releases up to 0.3.0 didn't record it.
+	End uint64 `json:"end,omitempty"`
+}
+
+// noteWentOn takes a point that an old store is known to have reached. If that is past the end that a catch-up has read,
+// the old cluster ran on afterwards, and so neither of its stores has been read to its end.
+func (o *origin) noteWentOn(reached token.Point) {
+	read, isRead := o.Extents[reached.History]
+	if isRead && (!read.Whole || reached.Revision <= max(read.End, o.CaughtUp[reached.History].End.Index)) {
+		return
+	}
+	for history, read := range o.Extents {
+		read.Whole = false
+		o.Extents[history] = read
+	}
 }
 
 func (o *origin) noteExtent(history uint64, read extent) {

@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -69,6 +68,9 @@ func Release(ctx context.Context, s *operator.Session, options ReleaseOptions) e
 	if err != nil {
 		return err
 	}
+	if err := refuseIfArchived(ctx, s, lost); err != nil {
+		return err
+	}
 	restored, lift, unreleasable := prepareRelease(ctx, s, options)
 	if unreleasable != nil && len(lost) == 0 {
 		return unreleasable
@@ -106,7 +108,7 @@ func prepareRelease(ctx context.Context, s *operator.Session, options ReleaseOpt
 		return nil, nil, err
 	}
 	if isShut(hold) {
-		return nil, func() error { return shut(ctx, s, "") }, mayLiftFence(ctx, s, hold, options.AcceptGap)
+		return nil, func() error { return liftFence(ctx, s) }, mayLiftFence(ctx, s, hold, options.AcceptGap)
 	}
 	src, err := readSource(ctx, s)
 	if err != nil {
@@ -134,13 +136,11 @@ func readFinishedRestore(ctx context.Context, s *operator.Session) (hold string,
 		return "", nil, fmt.Errorf("%s, and an earlier release began it: restore into a new cluster", hold)
 	}
 	o, err := readOrigin(ctx, s)
-	switch {
-	case err != nil:
+	if err == nil {
+		err = o.requireSettled(ctx, s)
+	}
+	if err != nil {
 		return "", nil, err
-	case o != nil && o.CatchingUp:
-		return "", nil, errors.New(catchingUp + ": run it again first")
-	case o != nil && o.Unapplied != "":
-		return "", nil, errUnapplied(o.Unapplied, nil)
 	}
 	return hold, o, nil
 }

@@ -90,6 +90,8 @@ var keyKinds = []struct {
 	{"ExportKey", token.Permissions, keys.ExportKey("s"), fate{true, "none: it only orders the loads that are running"}},
 	{"RetractionTraceKey", token.Permissions, keys.RetractionTraceKey, fate{false, "none: the write that sets it deletes it"}},
 	{"HoldKey", token.Permissions, keys.HoldKey, clustersOwn},
+	{"ArchiveClearedKey", token.Permissions, keys.ArchiveClearedKey, clustersOwn},
+	{"UnsettledKey", token.Permissions, keys.UnsettledKey, fate{true, "listUnsettled"}},
 	{"ClosedHerePrefix", token.Permissions, keys.ClosedHerePrefix, clustersOwn},
 	{"AdminKeysKey", token.Permissions, keys.AdminKeysKey, clustersOwn},
 	{"RetentionKey", token.Versions, keys.RetentionKey, clustersOwn},

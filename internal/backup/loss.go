@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/admin/rotate"
+	"larkmoor.example/picket/internal/archive"
 	"larkmoor.example/picket/internal/backup/setback"
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster/status"
@@ -131,6 +132,33 @@ func awaitLosses(ctx context.Context, s *operator.Session) (losses [2]string, er
 		err = errLossNotAccepted
 	}
 	return losses, err
+}
+
+// refuseIfArchived returns an error if the cluster's archive has, or may have, writes that a store has lost.
+// Those are no gap that the operator must accept: a restore brings them back.
+func refuseIfArchived(ctx context.Context, s *operator.Session, lost []gap) error {
+	if len(lost) == 0 {
+		return nil
+	}
+	settings, err := readJSON[archive.Settings](ctx, s, keys.ArchiveKey)
+	if err != nil || settings == nil {
+		return err
+	}
+	const advice = "Restore it into a new cluster, with picket restore. To give those writes up instead, revocations too, run picket archive stop first"
+	var head *wire.ArchiveEntry
+	log, err := openSealed(ctx, s, settings.Access)
+	if err == nil {
+		head, err = log.head(ctx, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("the cluster stays on hold, since its archive may have the lost writes: %w. %s", err, advice)
+	}
+	for _, g := range lost {
+		if int(g.of) < len(head.LastChanges) && time.UnixMicro(head.LastChanges[g.of].Time).After(g.from) {
+			return fmt.Errorf("the cluster stays on hold, since the archive at %s has writes that the %s has lost. %s", log.URL, g.of, advice)
+		}
+	}
+	return nil
 }
 
 // releaseLosses lifts the hold of each store that has gone back.

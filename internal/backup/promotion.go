@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"larkmoor.example/picket/internal/archive"
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
@@ -24,7 +25,8 @@ type promotion struct {
 }
 
 func errNoFence(cause error) error {
-	return fmt.Errorf("the old cluster can't be fenced: %w. If it is off for good, pass --no-fence", cause)
+	return fmt.Errorf("the old cluster can't be fenced: %w. Mend that, and run this again: the archive may have "+
+		"revocations that this cluster lacks. If the archive is lost, and that cluster is off for good, pass --no-fence", cause)
 }
 
 // begin brings the cluster up to date, and returns what it may still lack. A standby stays one.
@@ -32,7 +34,7 @@ func (p *promotion) begin(ctx context.Context, hold string) (_ []gap, err error)
 	if !p.src.Standby && hold == string(unfinished(p.src.Manifest)) {
 		return nil, errors.New("a restore from an archive is unfinished: run picket restore again first")
 	}
-	if p.log, err = openSealed(ctx, p.Session, p.src.Access); err == nil {
+	if err = p.open(ctx); err == nil {
 		err = p.update(ctx, false)
 	} else if p.options.NoFence {
 		p.Say("The archive may have more than this cluster: %v.", err)
@@ -40,23 +42,46 @@ func (p *promotion) begin(ctx context.Context, hold string) (_ []gap, err error)
 	} else {
 		err = errNoFence(err)
 	}
-	o := &origin{Backup: p.src.Manifest}
-	if err == nil && !p.src.Standby {
-		_, o, err = readFinishedRestore(ctx, p.Session)
-	}
-	if err != nil || p.src.Final {
+	if err != nil {
 		return nil, err
 	}
-	gaps := restoreGaps(hold, o)
+	gaps, err := p.gaps(ctx)
+	if len(gaps) > 0 && !p.options.AcceptGap {
+		p.explainGap()
+	}
+	return gaps, err
+}
+
+// open takes the environment's credentials if those of the restore no longer work.
+func (p *promotion) open(ctx context.Context) error {
+	secrets, _, err := p.Secrets(ctx)
+	if err == nil {
+		p.log.Archive, err = archive.OpenSealedOrRenew(ctx, p.src.Access, secrets)
+	}
+	return err
+}
+
+// gaps returns what the cluster may lack by now, or an error if it may not be released.
+func (p *promotion) gaps(ctx context.Context) (_ []gap, err error) {
+	o := &origin{Backup: p.src.Manifest}
+	if !p.src.Standby {
+		if _, o, err = readFinishedRestore(ctx, p.Session); o == nil {
+			return nil, cmp.Or(err, errOvertaken)
+		}
+	}
+	if p.src.Final {
+		return nil, nil
+	}
+	for _, of := range token.Stores {
+		o.noteWentOn(p.src.Applied.Pair[of])
+	}
+	gaps := o.gaps(time.Now())
 	for i, g := range gaps {
 		if until := time.UnixMicro(p.src.Applied.CompleteUntil); g.from.Before(until) {
 			gaps[i].from = until
 		}
 	}
-	if len(gaps) > 0 && !p.options.AcceptGap {
-		err = p.explainFence(ctx)
-	}
-	return gaps, err
+	return gaps, nil
 }
 
 // update tries again if a standby's gateway takes the gates at the same moment.
@@ -71,7 +96,7 @@ func (p *promotion) update(ctx context.Context, endStandby bool) (err error) {
 			break
 		}
 	}
-	return adviseOnGap(err)
+	return adviseOnGap(err, p.src.To)
 }
 
 // finish fences the old cluster, brings in the last that it has shipped, and lifts the hold.
@@ -88,6 +113,17 @@ func (p *promotion) finish(ctx context.Context) error {
 	if err := p.update(ctx, true); err != nil {
 		return err
 	}
+	// What has just come in may show that the old cluster ran on, or had a list to settle.
+	gaps, err := p.gaps(ctx)
+	if err == nil && !p.options.AcceptGap {
+		err = refuseGaps(gaps, nil)
+	}
+	if err == nil && p.log.Archive != nil {
+		p.src.Access, err = p.log.seal(ctx, p.Session)
+	}
+	if err != nil {
+		return err
+	}
 	if err := sayLacking(ctx, p.Session); err != nil || !clock.Sleep(ctx, time.Until(serveAt)) {
 		return cmp.Or(err, context.Cause(ctx))
 	}
@@ -100,7 +136,7 @@ func (p *promotion) finish(ctx context.Context) error {
 		return err
 	}
 	p.Say("This cluster has no archive of its own until picket archive start.")
-	_, err := write(ctx, p.Session, token.Versions, operator.Write{Entries: []*wire.RawWrite_Entry{{Key: keys.ArchiveSourceKey, Delete: true}}})
+	_, err = write(ctx, p.Session, token.Versions, deletion(keys.ArchiveSourceKey))
 	return err
 }
 
@@ -110,10 +146,13 @@ func (p *promotion) fence(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := p.log.TestWrites(ctx); err != nil {
+		return errNoFence(err)
+	}
 	var hasGap, isUnwatched bool
 	err = p.log.append(ctx, func(head *wire.ArchiveEntry) *wire.ArchiveEntry {
 		isUnwatched = isAnothersClaim(head, at.History)
-		if hasGap = p.src.Final && !p.options.AcceptGap && !isFinalFor(at.History, head); hasGap {
+		if hasGap = p.src.Final && !p.options.AcceptGap && !isFinalFor(at.History, head); hasGap || isUnwatched {
 			return nil
 		}
 		if applied := p.src.Applied; head.Pair == nil && head.Number == applied.Number { // it was read before it was damaged
@@ -124,33 +163,28 @@ func (p *promotion) fence(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return errNoFence(err)
+	case isUnwatched:
+		return errUnwatched
 	case hasGap:
 		return errors.New("another cluster has just taken the archive: run picket release again")
-	case isUnwatched:
-		p.Say("%s", unwatched)
-	default:
-		p.Say("The old cluster is fenced: it serves nothing once it can read %s.", p.log.URL)
 	}
+	p.Say("The old cluster is fenced: it serves nothing once it has read %s, or has been restarted.", p.log.URL)
 	return nil
 }
 
-const unwatched = "Another cluster has taken this archive but doesn't keep it, so no fence reaches that one. It serves until you turn it off."
+var errUnwatched = errors.New("another cluster has taken this archive but doesn't keep it, so no fence reaches that one. " +
+	"Run picket archive start there first. If it is off for good, pass --no-fence")
 
 func isAnothersClaim(head *wire.ArchiveEntry, cluster uint64) bool {
 	return head.Kind == wire.ArchiveEntry_KIND_CLAIM && !token.SameOrigin(head.Cluster, cluster)
 }
 
-// explainFence says what --accept-gap would affirm.
-func (p *promotion) explainFence(ctx context.Context) error {
-	p.Say("An old cluster that can't reach the archive can't see the fence, so --accept-gap also affirms that it is off. " +
+// explainGap says what --accept-gap would affirm, and what a standby needs before the gap can be closed.
+func (p *promotion) explainGap() {
+	p.Say("An old cluster that runs on, but can't reach the archive, can't see the fence, so --accept-gap also affirms that it is off. " +
 		"If it still runs, picket archive hand-over there leaves no gap.")
-	if p.log.Archive == nil {
-		return nil
+	if p.src.Standby {
+		p.Say("A standby takes no catch-up and no write. Before either, end it with picket restore --dir %s %s --key-file FILE, without --standby.",
+			p.Cluster.Config().Dir, p.src.URL)
 	}
-	at, fenceErr := p.Fence(ctx, token.Versions)
-	head, err := p.log.end(ctx, nil)
-	if err = cmp.Or(err, fenceErr); err == nil && isAnothersClaim(head, at.History) {
-		p.Say("%s", unwatched)
-	}
-	return err
 }

@@ -32,6 +32,8 @@ type document struct {
 	key     []byte
 	version *wire.Version
 	content *picketv1.Document
+	// blanks are the chunks whose text the content lacks.
+	blanks []uint32
 }
 
 // restoredAt dates the retractions that come from the old cluster. 0 would say that there have been none.
@@ -205,7 +207,7 @@ func sayLacking(ctx context.Context, s *operator.Session) error {
 func (x *index) save(ctx context.Context, docs []*document, commit func(epoch uint64) error) error {
 	blobs := make([]content.Blob, len(docs))
 	for i, d := range docs {
-		blobs[i] = x.sealer.Encode(d.version.Content, d.content).Blank(d.version.RetractedChunks)
+		blobs[i] = x.sealer.Encode(d.version.Content, d.content).Blank(d.blanks)
 	}
 	return operator.Retry(ctx, func() error {
 		stored, layout, err := x.layout(ctx)

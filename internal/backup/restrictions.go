@@ -202,7 +202,7 @@ func (l *lister) take(n *news) error {
 	l.hasNews = l.hasNews || len(n.changed)+len(n.repeated) > 0
 	if n.of == token.Permissions {
 		l.repeated = append(l.repeated, n.repeated...)
-		return errors.Join(l.listFacts(n), l.listRecords(n))
+		return errors.Join(l.listFacts(n), l.listRecords(n), l.listUnsettled(n.changed[string(keys.UnsettledKey)].theirs.GetValue()))
 	}
 	return errors.Join(l.listDocuments(n), l.listRetention(n), l.listRecords(n))
 }
@@ -307,6 +307,10 @@ func (src *source) restrictThrough(ctx context.Context, s *operator.Session, o *
 	}
 	ours, fenceErr := s.Fence(ctx, token.Versions)
 	if err = cmp.Or(err, fenceErr); err != nil {
+		return err
+	}
+	// What has expired since the time to restore stays so, also on machines whose clocks are behind.
+	if _, err := write(ctx, s, token.Permissions, operator.Write{PastTime: head.CompleteUntil}); err != nil {
 		return err
 	}
 	src.Applied, src.Final = placeOf(head), isFinalFor(ours.History, head)

@@ -102,8 +102,8 @@ func (o *origin) applyList(ctx context.Context, s *operator.Session, file string
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(list, func(r restriction) bool { return r.Kind == kindCheck }) {
-		if err := holdAgain(ctx, s, o.Backup); err != nil {
+	if hasCheck(list) {
+		if err := cmp.Or(holdAgain(ctx, s, o.Backup), noteUnsettled(ctx, s, list)); err != nil {
 			return err
 		}
 	}
@@ -121,6 +121,9 @@ func (o *origin) applyList(ctx context.Context, s *operator.Session, file string
 		}
 	}
 	s.Say("Applied %d later restrictions, of the list in %s.", len(list)-len(a.left), file)
+	if err := noteUnsettled(ctx, s, a.left); err != nil {
+		return err
+	}
 	if len(a.left) > 0 {
 		return cmp.Or[error](writeList(file, a.left), unappliedError{fmt.Errorf("these are left in %s. See to each yourself, delete its line, "+
 			"and run picket catch-up --apply with that file:\n  %s", file, strings.Join(a.reasons, "\n  "))})

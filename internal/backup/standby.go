@@ -15,7 +15,6 @@ import (
 
 // keepStandby replays the archive whenever no other process does, and otherwise reports that one's progress.
 func (a *Agent) keepStandby(ctx context.Context, s *operator.Session, src *source) {
-	a.Looked() // a standby serves nothing anyway
 	a.noteStandby(src)
 	beat, heard := "", time.Now()
 	for clock.Sleep(ctx, shipEvery/2) {

@@ -62,7 +62,7 @@ func belongs(s token.Store, key []byte) bool {
 		return !hasAnyPrefix(key, keys.Control.Key(""), unkeptPrefix,
 			keys.HeldHereKey(""), keys.ConfirmedHerePrefix, keys.ImportedPrefix, keys.Sources.Key(keys.CopiesSource))
 	}
-	own := [][]byte{keys.HoldKey, keys.AdminKeysKey, keys.RetentionKey, keys.RestoredKey, keys.RestoringKey, keys.RetractionTraceKey}
+	own := [][]byte{keys.HoldKey, keys.AdminKeysKey, keys.RetentionKey, keys.RestoredKey, keys.RestoringKey, keys.RetractionTraceKey, keys.ArchiveClearedKey}
 	return !hasAnyPrefix(key, keys.ClosedHerePrefix) && !slices.ContainsFunc(own, func(other []byte) bool { return bytes.Equal(key, other) })
 }
 
@@ -70,7 +70,15 @@ func hasAnyPrefix(key []byte, prefixes ...[]byte) bool {
 	return slices.ContainsFunc(prefixes, func(prefix []byte) bool { return bytes.HasPrefix(key, prefix) })
 }
 
-// parseDocument leaves out the text of retracted chunks, which a backup of format 1 has.
+// erasableChunks returns the chunks whose text a copy of a version goes without. Retracted text that has no fingerprints
+// yet must come along, or no gateway could tell which titles and metadata repeat it. The index erases it afterwards.
+func erasableChunks(v *wire.Version) []uint32 {
+	if keys.Unmarked(v) {
+		return nil
+	}
+	return v.RetractedChunks
+}
+
 func parseDocument(e entry) (*document, error) {
 	d := &document{key: e.key, version: &wire.Version{}}
 	if err := d.version.UnmarshalVT(e.value); err != nil || d.version.Retracted || len(e.blob) == 0 {
@@ -86,7 +94,8 @@ func parseDocument(e entry) (*document, error) {
 	// An archive may have read the content only after a later retraction was erased from it.
 	d.version.RetractedChunks = append(d.version.RetractedChunks, blob.Blanks()...)
 	keys.SortRetracted(d.version)
-	d.content = blob.Blank(d.version.RetractedChunks).Document()
+	blob = blob.Blank(erasableChunks(d.version))
+	d.content, d.blanks = blob.Document(), blob.Blanks()
 	return d, nil
 }
 

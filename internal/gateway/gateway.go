@@ -73,7 +73,7 @@ func Run(ctx context.Context, cfg view.Config) error {
 	g.audit = audit.New(audit.Config{
 		Node: cfg.Node, Cluster: cfg.Cluster, Server: cfg.Server, Dial: cfg.Dial, Partners: cfg.Partners, Stores: cfg.Stores,
 		Tokens: g.Tokens, Clock: cfg.Clock, Log: cfg.Log, Metrics: cfg.Metrics, Snapshot: g.Gate.SnapshotNow,
-		MayBegin: cfg.ArchiveChecked,
+		MayBegin: cfg.ArchiveKnown,
 	})
 	g.review = review.New(review.Config{
 		Name: cfg.Node.Name, Server: cfg.Server, Peers: g.Peers, Permissions: cfg.Stores[token.Permissions],

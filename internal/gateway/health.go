@@ -32,6 +32,9 @@ func (g *gateway) watchHealth(ctx context.Context) {
 			err = probe.At(ctx, func(*gate.Snapshot) {})
 		}
 		if err == nil {
+			err = g.CheckUnfenced(ctx)
+		}
+		if err == nil {
 			err = g.audit.Ready()
 		}
 		if err == nil && time.Now().Before(graceEnds) {

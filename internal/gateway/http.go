@@ -92,7 +92,7 @@ func (g *gateway) routes() http.Handler {
 			connect.UnaryInterceptorFunc(g.metrics.observe), connect.UnaryInterceptorFunc(refuseUnparsed),
 			connect.UnaryInterceptorFunc(snapshotOnce), connect.UnaryInterceptorFunc(g.writes.SendBasis),
 			connect.UnaryInterceptorFunc(g.reads.TimeSearches),
-			connect.UnaryInterceptorFunc(g.audit.Record), connect.UnaryInterceptorFunc(g.authorize),
+			connect.UnaryInterceptorFunc(g.audit.Record), connect.UnaryInterceptorFunc(g.authorize), connect.UnaryInterceptorFunc(g.unlessFenced),
 			connect.UnaryInterceptorFunc(g.Lanes.TakeTurns), connect.UnaryInterceptorFunc(g.secrets.Intercept),
 			connect.UnaryInterceptorFunc(g.withCurrentNodes)),
 	)

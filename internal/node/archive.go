@@ -9,12 +9,12 @@ import (
 	"larkmoor.example/picket/internal/store"
 )
 
-// startArchiving runs a gateway's part in the archive. looked is closed once the gateway knows whether it is fenced.
-func (p *process) startArchiving(ctx context.Context, versions *store.Client) (looked <-chan struct{}, stop func()) {
+// startArchiving runs a gateway's part in the archive. instructed is closed once the gateway knows whether there is one.
+func (p *process) startArchiving(ctx context.Context, stores [2]*store.Client) (instructed <-chan struct{}, stop func()) {
 	done := make(chan struct{})
 	agent := &backup.Agent{
-		Name: p.self.Name, DataDir: p.self.DataDir, Cluster: p.live, Keys: p.keys, Versions: versions, Clock: p.clock, Log: p.log,
-		Looked: sync.OnceFunc(func() { close(done) }),
+		Name: p.self.Name, DataDir: p.self.DataDir, Cluster: p.live, Keys: p.keys, Readers: stores, Clock: p.clock, Log: p.log,
+		Instructed: sync.OnceFunc(func() { close(done) }),
 	}
 	agent.Register(p.metrics)
 	p.archiver.Store(agent)

@@ -260,12 +260,13 @@ func (p *process) run(ctx context.Context) error {
 			return err
 		}
 		p.serveTrailSearch(stores[1])
-		unfenced, stopArchiving := p.startArchiving(ctx, stores[1])
+		instructed, stopArchiving := p.startArchiving(ctx, stores)
 		defer stopArchiving()
 		return gateway.Run(ctx, view.Config{
 			Node: p.self, Cluster: p.live, Server: p.server, Dial: p.dial, Log: p.log, Metrics: p.metrics, Clock: p.clock,
 			Stores: stores, Space: p.settings.Embedding.Space, Endpoint: embedder, Revocations: p.keys,
-			Listen: p.listen.API, Partners: p.partners, RetiredGateways: p.keys.RetiredGateways, ArchiveChecked: unfenced,
+			Listen: p.listen.API, Partners: p.partners, RetiredGateways: p.keys.RetiredGateways,
+			ArchiveKnown: instructed, MayAnswer: p.archiver.Load().MayAnswer,
 			OnStart: func(isReady func() bool) { // ctx ends when the gateway is drained, and the process lives on
 				p.probes.setCheck(func(context.Context) bool { return ctx.Err() == nil && isReady() })
 			},

@@ -36,8 +36,10 @@ type Config struct {
 	Revocations transport.Gossiper
 	// RetiredGateways counts the removed gateways that the process knows of.
 	RetiredGateways func() int
-	// ArchiveChecked, if set, is closed once a fence in the cluster's archive would have put it on hold.
-	ArchiveChecked <-chan struct{}
+	// ArchiveKnown, if set, is closed once the gateway knows whether the cluster keeps an archive.
+	ArchiveKnown <-chan struct{}
+	// MayAnswer, if set, returns an error while that archive may have fenced the cluster.
+	MayAnswer func(context.Context) error
 	// OnStart, if set, is given the check behind /readyz.
 	OnStart func(isReady func() bool)
 	// Stores is indexed by token.Store.
@@ -80,4 +82,12 @@ func New(cfg Config, held [][]byte) *View {
 // WatchIndexLag lets searches tell a replica that is far behind the stores.
 func (v *View) WatchIndexLag(ctx context.Context) {
 	v.Index.WatchLag(ctx, [2]fanout.Store{v.Stores[0], v.Stores[1]})
+}
+
+// CheckUnfenced returns an error while the cluster's archive may have fenced it.
+func (v *View) CheckUnfenced(ctx context.Context) error {
+	if v.MayAnswer == nil {
+		return nil
+	}
+	return v.MayAnswer(ctx)
 }

@@ -129,11 +129,17 @@ func (w *write) commit(ctx context.Context, body, result transport.Message) (_ s
 			return "", err
 		}
 	}
+	if err := w.CheckUnfenced(ctx); err != nil {
+		return "", err
+	}
 	timed, cancel := context.WithTimeout(ctx, lanes.WriteTimeout)
 	defer cancel()
 	outcome, err := w.send(timed)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		err = refusal.Unavailable(refusal.NoMajority, "no majority of the %s confirmed the write; it may or may not have happened", w.store)
+	}
+	if err == nil { // the store may have been down meanwhile
+		err = w.CheckUnfenced(ctx)
 	}
 	if err != nil {
 		return "", err

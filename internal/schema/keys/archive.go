@@ -11,3 +11,7 @@ var (
 	// ReplayerKey gets a new value every second while a process replays records into the cluster.
 	ReplayerKey = Control.Key("replayer")
 )
+
+// ArchiveClearedKey is in the permission store of a cluster that keeps an archive. It names the last leader of that
+// store under which a gateway knew that the cluster wasn't fenced.
+var ArchiveClearedKey = Control.Key("archive-cleared 1")

@@ -5,6 +5,9 @@ var (
 	RestoringKey = Control.Key("restoring")
 	// RestoredKey is in both stores of a restored cluster, and says which backup it was made from.
 	RestoredKey = Control.Key("restored")
+	// UnsettledKey, in the permission store, says what a person must see to before the data is served. It goes with
+	// the data into an archive, so that no cluster is released from that without it.
+	UnsettledKey = Control.Key("unsettled 1")
 )
 
 // A catch-up makes some writes through a gateway, with the admin key. Their request ids begin with CatchUpRequest, for
