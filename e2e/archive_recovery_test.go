@@ -136,13 +136,12 @@ func TestAHandOverWaitsForContentThatTheArchiveLacks(t *testing.T) {
 	c.WaitReady()
 	require.Equal(t, []string{"only the index has this"}, s.texts("ana"))
 
-	t.Log("a second release doesn't say that it has fenced the first, which keeps no archive")
+	t.Log("a second release is refused, since it can't fence the first, which keeps no archive")
 	second, _ := startSite(t, smallClusterWith(cluster.Embedding{}))
 	mustRun(t, a.restore(second)...)
 	picketFails(t, "may lack", "release", "--dir", second.Dir)
-	said := mustRun(t, "release", "--accept-gap", "--dir", second.Dir)
-	require.Contains(t, said, "no fence reaches")
-	require.NotContains(t, said, "is fenced")
+	picketFails(t, "no fence reaches", "release", "--accept-gap", "--dir", second.Dir)
+	awaitHeld(t, second, 0)
 }
 
 func TestAnArchivedTrailIsSearchedPastAFileWithoutResponses(t *testing.T) {

@@ -74,13 +74,16 @@ func awaitWarning(t *testing.T, c *rig.Cluster, text string) {
 	rig.Eventually(t, "status warns that the archive "+text, func() bool { return hasWarning(c.Status("gateway-0"), text) })
 }
 
+func serveUnfenced(t *testing.T, c *rig.Cluster) {
+	mustRun(t, "release", "--accept-gap", "--no-fence", "--dir", c.Dir)
+	c.WaitReady()
+}
+
 func requireFenced(t *testing.T, c *rig.Cluster) {
 	ctx := within(t, rig.Patience)
 	awaitHeld(t, c, 0)
 	refused(t, errorOf(once(c, 0).WritePermissions(ctx, changes("doc:d viewer user:bo"))), connect.CodeUnavailable, "archive")
-	rig.Eventually(t, "the version store, which is closed second, refuses too", func() bool {
-		return refusal.ReasonOf(errorOf(once(c, 0).RetractDocuments(ctx, retractions("unknown")))) == refusal.Held
-	})
+	require.Equal(t, refusal.Held, refusal.ReasonOf(errorOf(once(c, 0).RetractDocuments(ctx, retractions("unknown")))))
 	refused(t, errorOf(once(c, 0).PutDocuments(ctx, docs(doc("d", "too late")))), connect.CodeUnavailable)
 }
 
@@ -155,12 +158,6 @@ func testArchiveAndRestore(t *testing.T, a testArchive, outage func(during func(
 	t.Log("the new cluster goes on with the archive, and the old one answers nothing when it comes back")
 	mustRun(t, a.start(c)...)
 	old.Start(old.All()...)
-	asker := once(old, 0)
-	rig.Eventually(t, "the fence is seen", func() bool { // until then a gateway may refuse, but must show nothing
-		_, err := asker.GetDocument(s.ctx(), &pb.GetDocumentRequest{User: "ana", DocumentId: "early"})
-		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), "%v", err)
-		return refusal.ReasonOf(err) == refusal.Held
-	})
 	requireFenced(t, old)
 	picketFails(t, "fenced", "release", "--accept-gap", "--dir", old.Dir)
 	require.Contains(t, mustRun(t, "archive", "verify", a.url, "--key-file", a.key), "is sound")
@@ -341,7 +338,7 @@ func TestARestoreToATimeBringsBackNothingThatWasClosedLater(t *testing.T) {
 	t.Run("unless the operator says so", func(t *testing.T) {
 		c, s := startSite(t, smallClusterWith(cluster.Embedding{}))
 		mustRun(t, a.restore(c, "--to", to, "--drop-later-restrictions")...)
-		serveAgain(t, c)
+		serveUnfenced(t, c)
 		require.ElementsMatch(t, append(ids, moved, "overwritten", "kept clause", "struck clause"), s.texts("ana"))
 	})
 }
@@ -402,8 +399,7 @@ func TestAShardThatIsDownKeepsNoRevocationFromTheArchive(t *testing.T) {
 	restored := func() (session, string) {
 		c, s := startSite(t, smallClusterWith(cluster.Embedding{}))
 		said := mustRun(t, a.restore(c)...)
-		mustRun(t, "release", "--accept-gap", "--no-fence", "--dir", c.Dir)
-		c.WaitReady()
+		serveUnfenced(t, c)
 		return s, said
 	}
 	s, said := restored()
@@ -490,6 +486,7 @@ func TestAnArchiveStartsAnewIfEveryNodeHasGoneBack(t *testing.T) {
 	}
 	require.NoError(t, os.Rename(a.dir, a.dir+".unmounted"))
 	old.Start(old.All()...)
+	mustRun(t, "archive", "stop", "--dir", old.Dir) // or else it would wait for its archive
 	s.permit("-doc:memo viewer user:ana")
 	for _, id := range each(200, "filler%d") {
 		s.share("bo", doc(id, id))

@@ -54,7 +54,7 @@ func testObjects(t *testing.T, url string) {
 	for _, name := range names {
 		var winners atomic.Int32
 		var writers sync.WaitGroup
-		for writer := range 3 { // SeaweedFS makes each loser wait for seconds
+		for writer := range 8 {
 			writers.Go(func() {
 				if err := a.Put(ctx, name, fmt.Append(nil, writer)); err != nil {
 					assert.ErrorIs(t, err, ErrExists)

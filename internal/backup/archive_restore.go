@@ -52,6 +52,8 @@ type source struct {
 	Final bool `json:"final,omitempty"`
 	// Reached has the highest revisions of which any record may be here. It is ahead of the pair while a replay is under way.
 	Reached [2]uint64 `json:"reached"`
+	// LacksVectors says that text which was retracted after To has not been embedded, so those retractions must hold.
+	LacksVectors bool `json:"lacks_vectors,omitempty"`
 }
 
 func readSource(ctx context.Context, s *operator.Session) (*source, error) {
@@ -152,7 +154,7 @@ func (src *source) repeat(ctx context.Context, s *operator.Session, log archiveL
 	if err != nil {
 		return err
 	}
-	if options.DropLaterRestrictions && o != nil && !o.Diverged {
+	if options.DropLaterRestrictions && o != nil && !o.Diverged && !src.LacksVectors {
 		src.DropLaterRestrictions = true
 	}
 	if options.Standby || !options.To.Equal(src.To) || options.DropLaterRestrictions != src.DropLaterRestrictions || src.Access == nil {
@@ -222,6 +224,9 @@ func (src *source) restore(ctx context.Context, p *replay, log archiveLog, optio
 	if !options.To.IsZero() && options.To.Before(src.Manifest.Taken) {
 		return fmt.Errorf("%w, and this one has got past %s", errNotNew, trail.FormatTime(options.To.UnixMicro()))
 	}
+	if src.LacksVectors && options.DropLaterRestrictions {
+		return fmt.Errorf("%w, and this one has no vectors for the text that was retracted later", errNotNew)
+	}
 	src.ArchiveOptions, src.Standby = options, false
 	if p.reembedder = newReembedder(p.Session, src.Manifest, options.AllowMissingVectors); p.reembedder != nil {
 		_ = p.reembedder.announce(src.Manifest.Embedding.WithDefaults()) // it has met no document yet, so it refuses none
@@ -254,6 +259,13 @@ func (src *source) restore(ctx context.Context, p *replay, log archiveLog, optio
 func (src *source) loadSnapshot(ctx context.Context, p *replay, log archiveLog) error {
 	snapshot, err := log.read(ctx, snapshotFolder, src.Snapshot)
 	if err != nil {
+		return err
+	}
+	head, err := log.end(ctx, nil)
+	if err != nil {
+		return err
+	}
+	if err := src.readFates(ctx, p, log, head); err != nil {
 		return err
 	}
 	// The next overlay is read while one is written.
@@ -291,6 +303,9 @@ var errTimeReached = errors.New("the time to restore is reached")
 func (src *source) replayThrough(ctx context.Context, p *replay, log archiveLog, head *wire.ArchiveEntry) error {
 	ours, err := p.Fence(ctx, token.Versions)
 	if err != nil {
+		return err
+	}
+	if err := src.readFates(ctx, p, log, head); err != nil {
 		return err
 	}
 	gathered, applied, reached := newOverlay(), src.Applied, *src.Manifest

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -84,10 +83,10 @@ func (o *overlay) findContent(wanted map[content.Key]entry, take func(entry) err
 }
 
 // compare adds the overlay's records of one store to the news.
-func (o *overlay) compare(ctx context.Context, s *operator.Session, n *news) error {
+func (o *overlay) compare(read recordReader, n *news) error {
 	n.findContent = o.findContent
 	for ops := range slices.Chunk(slices.Collect(maps.Values(o.ops[n.of])), batchRecords) {
-		ours, err := readEach(ctx, s, n.of, ops, (*wire.Op).GetKey)
+		ours, err := read(n.of, ops)
 		if err != nil {
 			return err
 		}

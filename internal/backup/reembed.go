@@ -41,6 +41,8 @@ type reembedder struct {
 	allowMissing bool
 	// unembeddable lists the documents that can't have all of their vectors in this cluster.
 	unembeddable []string
+	// fates has what an archive says will become of some documents, by their keys.
+	fates map[string]*fateOfText
 	// calls spreads the work over the gateways.
 	calls atomic.Uint32
 }
@@ -57,6 +59,11 @@ func newReembedder(s *operator.Session, m *Manifest, allowMissing bool) *reembed
 // canEmbed is false for a document that has a vector with no text to make another from, or is too large for the new vectors.
 func (e *reembedder) canEmbed(doc *picketv1.Document) bool {
 	return !slices.ContainsFunc(doc.Chunks, isOnlyAVector) && (e.to.URL == "" || e.fits(doc))
+}
+
+// awaitsVectors reports whether a document will lack vectors that only its source can send.
+func (e *reembedder) awaitsVectors(doc *picketv1.Document) bool {
+	return e != nil && isSearched(doc.Id) && (e.to.URL == "" && !e.to.IsHashed() || !e.canEmbed(doc))
 }
 
 func (e *reembedder) inspect(doc *picketv1.Document) {
@@ -111,8 +118,8 @@ func (e *reembedder) replaceVectors(ctx context.Context, docs []*document) error
 	}
 	byText := map[string][]*picketv1.Chunk{}
 	for _, d := range searched {
-		for _, chunk := range d.content.Chunks {
-			if len(chunk.Vector) == 0 && embed.HasWords(chunk.Text) {
+		for i, chunk := range d.content.Chunks {
+			if embed.HasWords(chunk.Text) && e.fates[string(d.key)].serves(d.version, uint32(i)) {
 				byText[chunk.Text] = append(byText[chunk.Text], chunk)
 			}
 		}

@@ -132,11 +132,17 @@ func (p *replay) addDocument(ctx context.Context, batch *versionBatch, e entry, 
 	case d.version.Retracted:
 	case serves(ours, d.version):
 		d.version.Shard = ours.Shard
+		if p.reembedder != nil && ours.Number == d.version.Number && isStepBehind(ours, d.version) { // it still awaits its vectors
+			d.letSourceRepeat()
+		}
 		if erasure != nil {
 			d.version.LabelErasure = erasure
 			erasure.Seal, err = p.index.sealWithout(ctx, keyOf(e, ours).Doc, ours, content.OmissionOf(erasure))
 		}
 	case d.content != nil && (p.reembedder == nil || p.reembedder.allowMissing || p.reembedder.canEmbed(d.content)):
+		if p.reembedder.awaitsVectors(d.content) {
+			d.letSourceRepeat()
+		}
 		batch.unstaged = append(batch.unstaged, d)
 		return nil
 	default:
@@ -155,6 +161,16 @@ func serves(v, other *wire.Version) bool {
 // withdraw takes a version out of service until its source sends it again.
 func (d *document) withdraw() {
 	d.version.Retracted, d.version.Withdrawn = true, true
+	d.letSourceRepeat()
+}
+
+// isStepBehind reports whether letSourceRepeat makes one record's source version of another's.
+func isStepBehind(v, other *wire.Version) bool {
+	return other.SourceVersion != nil && (v.SourceVersion == nil || *v.SourceVersion+1 == *other.SourceVersion)
+}
+
+// letSourceRepeat lets a feed send the same version again, but no earlier one.
+func (d *document) letSourceRepeat() {
 	if sent := d.version.GetSourceVersion(); sent > 0 {
 		d.version.SourceVersion = new(sent - 1)
 	} else {

@@ -27,18 +27,20 @@ const (
 	kindCredential kind = "narrow-key"
 	kindRemove     kind = "revoke"
 	kindRestrict   kind = "restrict"
-	kindWallsOnly  kind = "walls-only"
-	kindLeave      kind = "revoke-again"
-	kindOwnLink    kind = "own-walls-only"
-	kindRecord     kind = "record"
-	kindUnknown    kind = "remember-document"
-	kindSameFile   kind = "same-file"
-	kindHold       kind = "hold"
-	kindDocument   kind = "restrict-document"
-	kindRetract    kind = "retract"
-	kindEndHold    kind = "release-hold"
-	kindDropKept   kind = "purge-version"
-	kindPurge      kind = "purge"
+	// kindRelink is one step in the history of a membership or a parent.
+	kindRelink    kind = "relink"
+	kindWallsOnly kind = "walls-only"
+	kindLeave     kind = "revoke-again"
+	kindOwnLink   kind = "own-walls-only"
+	kindRecord    kind = "record"
+	kindUnknown   kind = "remember-document"
+	kindSameFile  kind = "same-file"
+	kindHold      kind = "hold"
+	kindDocument  kind = "restrict-document"
+	kindRetract   kind = "retract"
+	kindEndHold   kind = "release-hold"
+	kindDropKept  kind = "purge-version"
+	kindPurge     kind = "purge"
 	// kindCheck is what only a person can do. It is never applied, so the line must be deleted, and until then the cluster is on hold.
 	kindCheck kind = "check"
 )
@@ -48,7 +50,7 @@ const (
 // whole chain there. A hold that the old cluster still has came after any purge, and comes before all else that takes
 // text out of service.
 var kinds = []kind{
-	kindCredential, kindRemove, kindRestrict, kindWallsOnly, kindLeave, kindOwnLink, kindRecord,
+	kindCredential, kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink, kindRecord,
 	kindUnknown, kindEndHold, kindDropKept, kindPurge, kindHold, kindSameFile, kindDocument, kindRetract, kindCheck,
 }
 
@@ -66,8 +68,10 @@ type restriction struct {
 	Value []byte      `json:"value,omitempty"`
 	// Replaces is the record's value in the backup.
 	Replaces []byte `json:"replaces,omitempty"`
-	// Adds says that the record is to exist even with no value.
+	// Adds says that the record is to exist even with no value, or that a link begins.
 	Adds bool `json:"adds,omitempty"`
+	// Revision is the old store's, for the lines that are applied in its order.
+	Revision uint64 `json:"revision,omitempty"`
 
 	Document string `json:"document,omitempty"`
 	// Version is that of ours which is withdrawn, or which loses Chunks.
@@ -281,18 +285,11 @@ func (src *source) restrictThrough(ctx context.Context, s *operator.Session, o *
 	if err != nil {
 		return err
 	}
-	if err := l.listInterim(ctx, between, later, has); err != nil {
+	n, err := l.listLater(later, between, has, func(of token.Store, ops []*wire.Op) ([]*wire.Op, error) {
+		return readEach(ctx, s, of, ops, (*wire.Op).GetKey)
+	})
+	if err != nil {
 		return err
-	}
-	var n *news
-	for _, of := range token.Stores {
-		n = l.newNews(of, has[of].Revision)
-		if err := later.compare(ctx, s, n); err != nil {
-			return err
-		}
-		if err := l.take(n); err != nil {
-			return err
-		}
 	}
 	if len(l.leftOut) > 0 && !o.Earlier {
 		s.Say("This cluster has been written to, so these later writes, which would open access, are left out: %s.", wholeList(l.leftOut))
@@ -315,6 +312,26 @@ func (src *source) restrictThrough(ctx context.Context, s *operator.Session, o *
 	}
 	src.Applied, src.Final = placeOf(head), isFinalFor(ours.History, head)
 	return cmp.Or(src.save(ctx, s, ""), settled)
+}
+
+// A recordReader returns this cluster's record of each op's key, or nil where there is none.
+type recordReader func(token.Store, []*wire.Op) ([]*wire.Op, error)
+
+// listLater lists the restrictions of the changes after a pair, and returns the version store's news.
+func (l *lister) listLater(last *overlay, between interim, since token.Pair, read recordReader) (n *news, _ error) {
+	if err := l.listInterim(between, last, since, read); err != nil {
+		return nil, err
+	}
+	for _, of := range token.Stores {
+		n = l.newNews(of, since[of].Revision)
+		if err := last.compare(read, n); err != nil {
+			return nil, err
+		}
+		if err := l.take(n); err != nil {
+			return nil, err
+		}
+	}
+	return n, l.listLinksInOrder(between, read)
 }
 
 // readEach returns the record of each item's key, or nil where there is none.

@@ -112,12 +112,9 @@ func (o *origin) applyList(ctx context.Context, s *operator.Session, file string
 		return err
 	}
 	a := &applier{Session: s, api: api, byOperator: byOperator}
-	for _, k := range kinds {
-		alike := slices.DeleteFunc(slices.Clone(list), func(r restriction) bool { return r.Kind != k })
-		for _, batch := range distinctBatches(alike) {
-			if err := a.apply(ctx, batch); err != nil {
-				return fmt.Errorf("%s is not all applied, so run picket catch-up --apply with it again: %w", file, err)
-			}
+	for _, batch := range batchesInOrder(list) {
+		if err := a.apply(ctx, batch); err != nil {
+			return fmt.Errorf("%s is not all applied, so run picket catch-up --apply with it again: %w", file, err)
 		}
 	}
 	s.Say("Applied %d later restrictions, of the list in %s.", len(list)-len(a.left), file)
@@ -131,8 +128,17 @@ func (o *origin) applyList(ctx context.Context, s *operator.Session, file string
 	return o.update(ctx, s, func() { o.Unapplied, o.Diverged = "", true })
 }
 
-// distinctBatches keeps the order, and puts no record twice in a batch, since each write expects the record as it was read.
-func distinctBatches(list []restriction) (batches [][]restriction) {
+// rank orders the lines of a list. Of one revision's links, those that end come first.
+func (r restriction) rank() []uint64 {
+	if r.Kind == kindRelink && r.Adds {
+		return []uint64{uint64(slices.Index(kinds, r.Kind)), r.Revision, 1}
+	}
+	return []uint64{uint64(slices.Index(kinds, r.Kind)), r.Revision, 0}
+}
+
+// batchesInOrder returns batches of one rank each. None has a record twice, since each write expects the record as it was read.
+func batchesInOrder(list []restriction) (batches [][]restriction) {
+	list = slices.SortedStableFunc(slices.Values(list), func(a, b restriction) int { return slices.Compare(a.rank(), b.rank()) })
 	out := batcher[restriction]{size: func(r restriction) int { return len(r.Value) + len(slices.Concat(r.Marks...)) }}
 	seen := map[string]bool{}
 	out.send = func(batch []restriction) error {
@@ -140,8 +146,8 @@ func distinctBatches(list []restriction) (batches [][]restriction) {
 		clear(seen)
 		return nil
 	}
-	for _, r := range list { // sending can't fail
-		if seen[string(r.recordKey())] {
+	for i, r := range list { // sending can't fail
+		if seen[string(r.recordKey())] || i > 0 && !slices.Equal(r.rank(), list[i-1].rank()) {
 			_ = out.flush()
 		}
 		seen[string(r.recordKey())] = true
@@ -190,7 +196,7 @@ func (a *applier) applyAtOnce(ctx context.Context, batch []restriction) error {
 		return errors.New("it would undo a write here: keep the line to have it applied")
 	}
 	switch batch[0].Kind {
-	case kindRemove, kindRestrict, kindWallsOnly, kindLeave, kindOwnLink:
+	case kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink:
 		return a.applyFacts(ctx, batch)
 	case kindCredential, kindRecord:
 		return a.applyRecords(ctx, batch)

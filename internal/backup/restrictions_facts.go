@@ -171,14 +171,14 @@ func isByHand(f keys.Fact) bool { return slices.Contains(sourcesOf(f), keys.ByHa
 func factCommand(list []restriction, ours []*wire.Op) (*wire.PermissionCommand, error) {
 	req := &picketv1.WritePermissionsRequest{AllowUnknown: true, KeepWalls: true}
 	// A walls-only membership in place of one that grants there must end no grant under the user's other names.
-	command := &wire.PermissionCommand{Raw: &wire.RawWrite{}, StandIns: list[0].Kind == kindWallsOnly}
+	command := &wire.PermissionCommand{Raw: &wire.RawWrite{}, StandIns: list[0].Kind == kindWallsOnly || list[0].Adds}
 	for i, r := range list {
 		fact, err := keys.ParseFact(r.Key, r.Value)
 		if err != nil {
 			return nil, err
 		}
 		switch p := (pair{key: r.Key, ours: ours[i], theirs: &wire.Op{Value: r.Value}}); {
-		case r.Kind == kindRemove || r.Kind == kindLeave:
+		case r.Kind == kindRemove || r.Kind == kindLeave || r.Kind == kindRelink && !r.Adds:
 			req.Changes = append(req.Changes, fact.Change(false))
 		case r.Kind != kindRestrict:
 			req.Changes = append(req.Changes, wallsOnlyChanges(fact)...)

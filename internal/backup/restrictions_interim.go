@@ -2,7 +2,7 @@ package backup
 
 import (
 	"bytes"
-	"context"
+	"maps"
 	"slices"
 
 	"larkmoor.example/picket/internal/audit/trail"
@@ -87,11 +87,11 @@ func (in interim) layers(of token.Store, last *overlay) (layers []*overlay) {
 }
 
 // listInterim lists the restrictions that the old cluster has made, and has changed again by the last values.
-func (l *lister) listInterim(ctx context.Context, in interim, last *overlay, since token.Pair) error {
+func (l *lister) listInterim(in interim, last *overlay, since token.Pair, read recordReader) error {
 	for _, of := range token.Stores {
 		for _, layer := range in.layers(of, last) {
 			n := l.newNews(of, since[of].Revision)
-			if err := layer.compare(ctx, l.Session, n); err != nil {
+			if err := layer.compare(read, n); err != nil {
 				return err
 			}
 			list := l.listExpiries
@@ -120,4 +120,49 @@ func (l *lister) listExpiries(n *news) error {
 		}
 	}
 	return nil
+}
+
+// listLinksInOrder lists each change of a membership or a parent, in place of the lines that only compare the two ends.
+// They are applied in their order, once every wall is in place. So whatever leaves a group or a folder keeps the walls of
+// all that it has ever been inside, by the store's own rule.
+func (l *lister) listLinksInOrder(in interim, read recordReader) error {
+	var links []*wire.Op
+	for _, key := range slices.Sorted(maps.Keys(in[token.Permissions])) {
+		edits := l.edits[token.Permissions]
+		if fact, err := keys.ParseFact([]byte(key), nil); err == nil && isLink(fact) && !edits.clients[key] && !edits.isClosedByHand([]byte(key)) {
+			links = append(links, &wire.Op{Key: []byte(key)})
+		}
+	}
+	relinked := map[string]bool{}
+	for batch := range slices.Chunk(links, batchRecords) {
+		ours, err := read(token.Permissions, batch)
+		if err != nil {
+			return err
+		}
+		for i, link := range batch {
+			listed := len(l.list)
+			l.listSteps(ours[i], in[token.Permissions][string(link.Key)])
+			relinked[string(link.Key)] = len(l.list) > listed
+		}
+	}
+	l.list = slices.DeleteFunc(l.list, func(r restriction) bool {
+		return relinked[string(r.Key)] && (r.Kind == kindRemove || r.Kind == kindWallsOnly)
+	})
+	return nil
+}
+
+// listSteps takes our record of a link, which may be nil, and its later values.
+func (l *lister) listSteps(now *wire.Op, values []interimValue) {
+	for _, v := range values {
+		was, _ := keys.ParseFact(v.op.Key, now.GetValue()) // the key has been parsed before
+		is, _ := keys.ParseFact(v.op.Key, v.op.Value)
+		if now != nil && (v.op.Deleted || !bytes.Equal(was.Target, is.Target)) {
+			l.add(restriction{Kind: kindRelink, Key: v.op.Key, Value: now.Value, Revision: v.revision}, "revoke %s", quoteRow(was))
+			now = nil
+		}
+		if now == nil && !v.op.Deleted {
+			now, is.WallsOnly = v.op, true
+			l.add(restriction{Kind: kindRelink, Key: v.op.Key, Value: now.Value, Revision: v.revision, Adds: true}, "set %s", quoteRow(is))
+		}
+	}
 }

@@ -1,0 +1,148 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// A story is some random writes, with what each changed and what was visible after it.
+type story struct {
+	writes  []*picketv1.PermissionChange
+	changes []*wire.Change
+	visible [][]string
+}
+
+// randomMove is mostly a move, a membership or a wall among a few names, so that they bear on each other.
+func randomMove(r *rand.Rand) *picketv1.PermissionChange {
+	name := func(kinds ...string) string { return fmt.Sprint(kinds[r.IntN(len(kinds))], ":", r.IntN(size-1)) }
+	var key, value []byte
+	isAdded := r.IntN(8) > 0
+	switch n := r.IntN(10); {
+	case n < 5:
+		key, value = keys.FactKey(name("doc", "doc", "folder"), keys.Parent, ""), fmt.Append(nil, r.IntN(size-1))
+	case n < 7:
+		key, isAdded = keys.FactKey(name("user", "user", "group"), keys.MemberOf, fmt.Sprint("group:", r.IntN(2))), r.IntN(2) > 0
+	case n < 9:
+		key = keys.FactKey(name("folder"), keys.Blocked, name("user", "group"))
+	default:
+		return randomChange(r)
+	}
+	fact, _ := keys.ParseFact(key, value)
+	return fact.Change(isAdded)
+}
+
+// newStory begins with everything open, so that a wall that goes missing shows.
+func newStory(t *testing.T, r *rand.Rand, length int) (s story) {
+	f := newFirm(t)
+	for i := range size * size {
+		fact, err := keys.ParseFact(keys.FactKey(fmt.Sprint("doc:", i/size), keys.Viewer, fmt.Sprint("user:", i%size)), nil)
+		require.NoError(t, err)
+		s.writes = append(s.writes, fact.Change(true))
+	}
+	for range length {
+		change := randomMove(r)
+		if change.GetRemove() == nil && r.IntN(3) == 0 {
+			change.Source = "feed"
+		}
+		s.writes = append(s.writes, change)
+	}
+	for i, w := range s.writes {
+		before := f.recordsIn(nil)
+		_ = f.write(w, true) // one that makes a cycle of folders is refused
+		change := &wire.Change{Revision: uint64(i + 1)}
+		for key, op := range f.recordsIn(nil) {
+			if (pair{ours: before[key], theirs: op}).differs() {
+				change.Ops = append(change.Ops, op)
+			}
+			delete(before, key)
+		}
+		for key := range before {
+			change.Ops = append(change.Ops, &wire.Op{Key: []byte(key), Deleted: true})
+		}
+		s.changes, s.visible = append(s.changes, change), append(s.visible, f.visible())
+	}
+	require.NoError(t, f.Close())
+	return s
+}
+
+func (s story) restoreTo(t *testing.T, revision int) firm {
+	f := newFirm(t)
+	for _, w := range s.writes[:revision] {
+		_ = f.write(w, true)
+	}
+	return f
+}
+
+func (f firm) readEach(_ token.Store, ops []*wire.Op) (ours []*wire.Op, _ error) {
+	records := f.recordsIn(nil)
+	for _, op := range ops {
+		ours = append(ours, records[string(op.Key)])
+	}
+	return ours, nil
+}
+
+func (f firm) listAfter(later []*wire.Change) []restriction {
+	part, last, between := &wire.ArchivePart{Permissions: later}, newOverlay(), newInterim()
+	all := func(token.Store, *wire.Change) bool { return true }
+	last.add(part, all)
+	between.add(part, all)
+	l := &lister{origin: &origin{Earlier: true}, edits: [2]*edits{{}, {}}}
+	_, err := l.listLater(last, between, token.Pair{}, f.readEach)
+	require.NoError(f.t, err)
+	return l.list
+}
+
+// applyBatches reports whether the store took them all.
+func (f firm) applyBatches(batches [][]restriction) (isApplied bool) {
+	isApplied = true
+	for _, batch := range batches {
+		records, ours := f.recordsIn(nil), make([]*wire.Op, len(batch))
+		for i, r := range batch {
+			ours[i] = records[string(r.Key)]
+		}
+		command := &wire.PermissionCommand{Raw: &wire.RawWrite{Entries: recordEntries(token.Permissions, batch, ours)}}
+		if batch[0].Kind != kindRecord {
+			var err error
+			command, err = factCommand(batch, ours)
+			require.NoError(f.t, err)
+		}
+		isApplied = f.apply(command) == nil && isApplied
+	}
+	return isApplied
+}
+
+func TestARestoreToAnyRevisionHidesAllThatALaterStateHid(t *testing.T) {
+	t.Parallel()
+	var innocent, stillSeen int
+	for seed := range uint64(20) {
+		r := rand.New(rand.NewPCG(seed, 8))
+		s := newStory(t, r, 24)
+		for revision := size * size; revision < len(s.writes); revision++ {
+			whole, interrupted := s.restoreTo(t, revision), s.restoreTo(t, revision)
+			batches := batchesInOrder(whole.listAfter(s.changes[revision:]))
+			require.True(t, whole.applyBatches(batches), "seed %d, revision %d", seed, revision)
+			got, always := whole.visible(), slices.Clone(s.visible[revision-1])
+			for _, later := range s.visible[revision:] {
+				always = slices.DeleteFunc(always, func(reading string) bool { return !slices.Contains(later, reading) })
+			}
+			require.Subset(t, always, got, "seed %d, revision %d", seed, revision)
+			innocent, stillSeen = innocent+len(always), stillSeen+len(got)
+
+			require.True(t, interrupted.applyBatches(slices.Concat(batches[:r.IntN(len(batches)+1)], batches)), "seed %d, revision %d", seed, revision)
+			require.Equal(t, got, interrupted.visible(), "seed %d, revision %d", seed, revision)
+			require.NoError(t, errors.Join(whole.Close(), interrupted.Close()))
+		}
+	}
+	t.Logf("%d of %d readings that no later state hid are served", stillSeen, innocent)
+	require.Greater(t, stillSeen, innocent*9/10, "a wall reaches only what has been inside it")
+}
