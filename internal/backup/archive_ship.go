@@ -131,7 +131,7 @@ func (s *shipper) readTarget(ctx context.Context) (target, error) {
 	return t, nil
 }
 
-// addEntry reports whether the entry has every write that was acknowledged before the call.
+// addEntry reports whether the entry has every write that was acknowledged before the call, and all content that can be had.
 func (s *shipper) addEntry(ctx context.Context) (caughtUp bool, _ error) {
 	head := s.head.Load()
 	recalled, err := s.recallOwed(ctx, head)
@@ -184,7 +184,7 @@ func (s *shipper) addEntry(ctx context.Context) (caughtUp bool, _ error) {
 		return false, err
 	}
 	s.noteHead(e)
-	return pair.Covers(t.pair), nil
+	return pair.Covers(t.pair) && (countOwed(e) == 0 || countOwed(e) >= countOwed(head)), nil
 }
 
 // release returns the changes up to a closed pair that covers the target, or to an earlier one if those are too many.
