@@ -56,5 +56,5 @@ func (f *clientFlags) dial() (*client.Client, error) {
 
 func ignoreColumnFlag(cmd *cobra.Command, names *[]string) {
 	cmd.Flags().StringArrayVar(names, "ignore-column", nil,
-		"a column to pass over, as NAME, or as NAME=no-end if it has dates that end nothing; repeat the flag for more")
+		"a column to pass over, as NAME, or as NAME=no-end if its dates and notes end nothing; repeat the flag for more")
 }

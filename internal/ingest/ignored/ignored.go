@@ -45,12 +45,9 @@ var (
 	dayCount = regexp.MustCompile(`^([3-6]\d{4})([.,]\d+)?$`)
 	// numericDate is 20270131, perhaps with a time, or a count of seconds, or of their parts, since 1970.
 	numericDate = regexp.MustCompile(`^((19|20)\d\d(0[1-9]|1[0-2])[0-3]\d(T?\d{4,6}(\.\d+)?Z?)?|[12]\d{9}(\d{3}){0,3}(\.\d+)?)$`)
-	// timeInWords is how English limits a time without a date: "until Friday", "expires next week", "for 3 months".
-	timeInWords = regexp.MustCompile(`(?i)\b(until+|thru|expir\w*|lapse[sd]?|ends|ended|ending|temporar\w*|tomorrow|tonight|yesterday)\b|` +
-		`\b(till?|through|end of|last day) (the |next |this |\d|q\d|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|end|contract|project))|` +
-		`\b(mon|tues|wednes|thurs|fri|satur|sun)day\b|\b(for|only|next|this|end of) (\w+ ){0,2}(hour|day|week|month|quarter|year)s?\b|` +
-		`\b(today|hours?|days?|weeks?|months?) only\b`)
-	year = regexp.MustCompile(`^2\d{3}|\b2\d{3}\b`)
+	// endsInWord finds a note after a date. A zone is in capitals.
+	endsInWord = regexp.MustCompile(`\p{Ll}{3}\D*$`)
+	year       = regexp.MustCompile(`^2\d{3}|\b2\d{3}\b`)
 )
 
 // LongestDate is enough for a weekday, a month's name, a time and a zone. Anything longer is prose.
@@ -95,9 +92,12 @@ func (c Column) isDate(cell string) bool {
 	return date.MatchString(cell) || !c.namesNumber && (numericDate.MatchString(cell) || dayCount.MatchString(cell))
 }
 
-// MayEndInWords reports whether a note on a grant may say when that ends. No list of words has every way to say so.
-func (c Column) MayEndInWords(cell string) bool {
-	return !c.isVouchedFor && timeInWords.MatchString(cell)
+// MayQualify reports whether a filled cell beside a grant may end or limit that. A note can say so in any words, so all may,
+// but for an id, the date on which the row was made, and a cell that says that there is no end.
+func (c Column) MayQualify(cell string) bool {
+	isID := c.namesNumber && !strings.Contains(cell, " ") && strings.ContainsAny(cell, "0123456789")
+	isStart := c.namesPast && len(cell) <= LongestDate && c.isDate(cell) && !endsInWord.MatchString(cell)
+	return !c.isVouchedFor && !isID && !isStart && (!c.NamesEnd || !IsNever(cell))
 }
 
 // IsNever reports whether a cell says that its row has no end.

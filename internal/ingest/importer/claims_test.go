@@ -227,7 +227,7 @@ func TestStrayQuotesSwallowNoRows(t *testing.T) {
 		"object,note,relation,subject\ndoc:a,\",blocked,user:c\ndoc:b,\",viewer,user:c\n":                        true,
 		"object,relation,subject,note\ndoc:a,viewer,user:b,\"asked by user:c,\nas a viewer\"\n":                  false,
 	} {
-		err := (&rules.Set{}).ReadCSV("f.csv", strings.NewReader(text), list("note"))
+		err := (&rules.Set{}).ReadCSV("f.csv", strings.NewReader(text), list("note=no-end"))
 		require.Equal(t, refused, err != nil, text, err)
 	}
 }

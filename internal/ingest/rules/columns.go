@@ -38,7 +38,7 @@ func (t *table) extra(column int) extraColumn {
 type endedError struct{ error }
 
 // checkEnd refuses a cell that ends its row, or may, even in an ignored column: the row would hold for good.
-func (t *table) checkEnd(column int, cell string, hasUntil bool) error {
+func (t *table) checkEnd(column int, cell string) error {
 	const advice = "export only the rows that are in force, without that column, and load each new export with picket sync"
 	c := t.extra(column)
 	switch {
@@ -58,7 +58,7 @@ func (t *table) checkEnd(column int, cell string, hasUntil bool) error {
 		return fmt.Errorf("the column %q has a date (%.40q), and the row would hold from now on for good; if it says when rows end, head it until; "+
 			"if it says when they begin, %s. "+
 			"Only if it doesn't, pass --ignore-column %q", c.heading, cell, advice, c.heading+ignored.NoEnd)
-	case c.IsIgnored && !hasUntil && c.MayEndInWords(cell):
+	case c.IsIgnored && c.MayQualify(cell) && (c.heading != "" || !rowNumber.MatchString(cell)):
 		return fmt.Errorf("the column %q may say when this row ends (%.40q); if it does, give the date in a column headed until. "+
 			"Only if it doesn't, pass --ignore-column %q", c.heading, cell, c.heading+ignored.NoEnd)
 	}

@@ -78,6 +78,9 @@ func (s *Set) read(file string, r io.Reader, ignored []string, skip func(badRow)
 		return fmt.Errorf("%s: %w", file, err)
 	}
 	text = bytes.ReplaceAll(text, []byte("\n\ufeff"), []byte("\n")) // files that were joined keep their marks
+	if line := lineWithSeveralRows(text); line > 0 {
+		return textfile.Position{File: file, Line: line}.Wrap(textfile.ErrLineEnds)
+	}
 	head := text[:min(len(text), headSize)]
 	t := findTable(head)
 	if t == nil {
@@ -175,6 +178,18 @@ func (s *Set) addRow(r Rule, at textfile.Position, end *fileEnd, counted []bool)
 		end.count(r)
 	}
 	return err
+}
+
+// lineWithSeveralRows returns the first line in which a bare carriage return comes before what may be a row, or 0.
+// Such rows would pass for further columns of a header.
+func lineWithSeveralRows(text []byte) (number int) {
+	for line := range bytes.Lines(text) {
+		number++
+		if _, rest, found := bytes.Cut(bytes.TrimSpace(line), []byte("\r")); found && looksLikeName(string(rest)) {
+			return number
+		}
+	}
+	return 0
 }
 
 func whyNoTable(head []byte) error {
@@ -276,7 +291,7 @@ func (t *table) parse(line int, cells []string) (Rule, bool, error) {
 		if column := slices.Index(t.columns[:], i); column >= 0 {
 			row[column] = cell
 		} else if i != t.until {
-			ends, extra = cmp.Or(ends, t.checkEnd(i, cell, t.untilIn(cells) != "")), cmp.Or(extra, t.checkExtra(i, cell))
+			ends, extra = cmp.Or(ends, t.checkEnd(i, cell)), cmp.Or(extra, t.checkExtra(i, cell))
 		}
 	}
 	if missing := slices.Index(row[:], ""); missing >= 0 {

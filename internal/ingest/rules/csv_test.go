@@ -92,7 +92,7 @@ func TestAColumnThatEndsAGrantCannotBeIgnored(t *testing.T) {
 	}
 	require.NoError(t, read("created_at", opening[0], "2020-01-01"))
 	for _, heading := range []string{"vendor", "weekend", "assigned_to", "sender", "utility"} {
-		require.NoError(t, read(heading, opening[0], "Aldous"), heading)
+		require.ErrorContains(t, read(heading, opening[0], "Aldous"), heading+"=no-end", "its heading names no end")
 	}
 	for _, heading := range []string{"gültig_bis", "date_fin", "有効期限", "leaving"} {
 		require.ErrorContains(t, read(heading, opening[0], "31.01.2020"), heading+"=no-end")
@@ -102,7 +102,10 @@ func TestAColumnThatEndsAGrantCannotBeIgnored(t *testing.T) {
 	for heading, cell := range map[string]string{"status": "Revoked", "effect": "deny", "is_active": "FALSE", "deleted": "1"} {
 		require.ErrorContains(t, read(heading, opening[0], cell), "not in force", heading)
 	}
-	for heading, cell := range map[string]string{"status": "active", "is_active": "true", "deleted": "0", "revoked": "0"} {
+	for heading, cell := range map[string]string{"status": "active", "is_active": "true", "deleted": "0", "added": "2020-01-01 (withdrawn)"} {
+		require.ErrorContains(t, read(heading, opening[0], cell), heading+"=no-end")
+	}
+	for heading, cell := range map[string]string{"revoked": "0", "row_id": "A-17"} {
 		require.NoError(t, read(heading, opening[0], cell), heading)
 	}
 }
@@ -137,4 +140,11 @@ func FuzzExportRoundTripsWithoutFormulas(f *testing.F) {
 		require.NotRegexp(t, cellStartsFormula, file.String())
 		require.Equal(t, want, mustRead(t, file.String()).Sorted())
 	})
+}
+
+func TestRowsAfterABareCarriageReturnAreNoColumnsOfTheHeader(t *testing.T) {
+	const table = "object,relation,subject,until\rdoc:1,blocked,user:a,\r"
+	for _, text := range []string{table, table + "\n", "object,relation,subject\ndoc:1,viewer,user:a\n" + table} {
+		require.ErrorContains(t, new(Set).ReadCSV("f.csv", strings.NewReader(text), nil), "bare carriage return")
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -59,12 +60,26 @@ func TestAnIgnoredNoteMayNotEndAGrantInWords(t *testing.T) {
 		text := "object,relation,subject,until,note\ndoc:1,viewer,user:a," + until + "," + note + "\n"
 		return new(Set).ReadCSV("f.csv", strings.NewReader(text), []string{flag})
 	}
-	for _, note := range []string{"only until last Friday", "Expires next week", "for three months", "temporary cover", "till 3 March", "30 days only"} {
+	for _, note := range []string{
+		"only until last Friday", "Expires next week", "for three months", "temporary cover", "till 3 March", "30 days only",
+		"while Ben is away", "30", "abgelaufen", "no",
+	} {
 		require.ErrorContains(t, read("", note, "note"), "a column headed until", note)
 		require.NoError(t, read("", note, "note=no-end"))
-		require.NoError(t, read("2030-01-01", note, "note"))
+		require.ErrorContains(t, read("2030-01-01", note, "note"), "note=no-end", "it may end the grant sooner")
 	}
-	for _, note := range []string{"Till Meyer", "asked for by Legal", "granted through SSO"} {
-		require.NoError(t, read("", note, "note"), note)
+	require.NoError(t, read("", "", "note"))
+}
+
+func TestNoCutPostponesAStoredEnd(t *testing.T) {
+	const row = "doc:1,viewer,user:carl,2030-12-15T01:00:00+05:30\n"
+	current := &State{}
+	require.NoError(t, current.ReadCSV("f.csv", strings.NewReader(timedHeader+row), nil))
+	stored, _ := current.endOf(Rule{Object: "doc:1", Relation: Viewer, Subject: "user:carl"})
+	for size := range len(row) {
+		set := &Set{Zone: time.UTC}
+		require.NoError(t, set.ReadExport("f.csv", strings.NewReader(timedHeader+row[:size]), nil))
+		rest, _ := set.WithoutCutRows(current)
+		require.False(t, slices.ContainsFunc(rest.rules, func(r Rule) bool { return r.Until > stored.Until }), row[:size])
 	}
 }

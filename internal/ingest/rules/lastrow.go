@@ -31,8 +31,13 @@ func (s *Set) EndsInName() bool {
 // WithoutCutRows leaves out the new last rows that end in a name, with a warning for each.
 // One that brings walls or a level, or takes something out of its folder, still does that, as a walls-only row.
 func (s *Set) WithoutCutRows(current *State) (rest *Set, warnings []string) {
-	var doubted []Rule
+	var doubted, postponed []Rule
 	for _, end := range s.ends {
+		if until, ok := s.postponedEnd(end.last, current); ok && end.openUntil {
+			postponed = append(postponed, until)
+			warnings = append(warnings, fmt.Sprintf("%s may be cut short: it has no final line end, so an until may be incomplete. "+
+				"Its last row, %q, postpones nothing; end the line to load it", end.file, end.last))
+		}
 		now, _ := current.Get(end.last)
 		lowersClearance := end.last.Relation == Level && end.last.Value < now.Value
 		if end.openName == "" && !end.openUntil || current.Has(end.last) || lowersClearance {
@@ -46,14 +51,14 @@ func (s *Set) WithoutCutRows(current *State) (rest *Set, warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("%s may be cut short: it has no final line end, so %s. "+
 			"Its last row, %q, grants nothing; end the line to load it", end.file, doubt, end.last))
 	}
-	if len(doubted) == 0 {
+	if len(doubted)+len(postponed) == 0 {
 		return s, nil
 	}
 	restricts := restricting(&current.Set, s)
 	rest = s.without(func(place int) bool {
 		r := s.rules[place]
 		if !slices.Contains(doubted, r) {
-			return false
+			return slices.Contains(postponed, r)
 		}
 		_, entered := r.entering()
 		return !restricts[entered] && (r.Relation != Parent || current.parentOf(r.Object) == "")
@@ -65,6 +70,13 @@ func (s *Set) WithoutCutRows(current *State) (rest *Set, warnings []string) {
 	}
 	rest.weakened = append(rest.weakened, doubted...)
 	return rest, warnings
+}
+
+// postponedEnd returns the set's end of a grant, if that is later than the stored one.
+func (s *Set) postponedEnd(grant Rule, current *State) (Rule, bool) {
+	until, hasEnd := s.endOf(grant)
+	stored, _ := current.endOf(grant)
+	return until, hasEnd && stored.Until != 0 && until.Until > stored.Until
 }
 
 // isOpenLevel reports whether a file ends in a level that restricts, and that another digit would raise.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -62,11 +63,12 @@ func findColumns(table *parquet.File, options Options) ([]column, error) {
 		}
 		source[name] = path[0]
 		leaf.Path = path // Lookup keeps only its last part
-		c, takes := columnFor(name, leaf, options.Zone)
+		zone := zoneOf(table, leaf, options.Zone)
+		c, takes := columnFor(name, leaf, zone)
 		if i := slices.IndexFunc(options.Metadata, named); i >= 0 && takes == "" {
-			c, takes = valueColumn(options.Metadata[i], leaf, options.Zone, ofDocument), takesValues
+			c, takes = valueColumn(options.Metadata[i], leaf, zone, ofDocument), takesValues
 		} else if i := slices.IndexFunc(options.ChunkMetadata, named); i >= 0 && takes == "" {
-			c, takes = valueColumn(options.ChunkMetadata[i], leaf, options.Zone, ofChunk), takesValues
+			c, takes = valueColumn(options.ChunkMetadata[i], leaf, zone, ofChunk), takesValues
 		}
 		switch {
 		case takes == "":
@@ -84,6 +86,15 @@ func findColumns(table *parquet.File, options Options) ([]column, error) {
 		return nil, errors.New(`the file has no column "id"`)
 	}
 	return columns, nil
+}
+
+// zoneOf returns the zone of a column's times, given the operator's. Spark writes INT96 in UTC, and names itself in the footer.
+func zoneOf(table *parquet.File, leaf parquet.LeafColumn, given *time.Location) *time.Location {
+	isSparks := func(entry format.KeyValue) bool { return strings.HasPrefix(entry.Key, "org.apache.spark.") }
+	if leaf.Node.Type().Kind() == parquet.Int96 && slices.ContainsFunc(table.Metadata().KeyValueMetadata, isSparks) {
+		return time.UTC
+	}
+	return given
 }
 
 // onlyNulls refuses any value. Writers give a column that has none whatever type they like.

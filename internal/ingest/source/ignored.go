@@ -23,9 +23,9 @@ func ignoredColumn(about ignored.Column, path []string, t parquet.Type) column {
 			if v.IsNull() {
 				continue
 			}
-			// A longer text is a summary or a body, whose dates are what the document says, and not when it ends.
-			if cell := spell(v); len(cell) <= ignored.LongestDate && about.MayEnd(cell, now) {
-				return fmt.Errorf("the column %q has %q, so it may say when this document ends, and ignoring it would serve the document for good; "+
+			// A longer text is a summary or a body, whose dates are what the document says, unless its heading names an end.
+			if cell := spell(v); (about.NamesEnd || len(cell) <= ignored.LongestDate) && about.MayEnd(cell, now) {
+				return fmt.Errorf("the column %q has %.80q, so it may say when this document ends, and ignoring it would serve the document for good; "+
 					"if so, call it expires_at, and if not, pass --ignore-column %q", strings.Join(path, "."), cell, path[0]+ignored.NoEnd)
 			}
 		}

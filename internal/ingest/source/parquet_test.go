@@ -152,3 +152,16 @@ func TestDeltasThatWrapAroundAreRead(t *testing.T) {
 		require.Equal(t, uint64(claims[i].Version), doc.GetSourceVersion())
 	}
 }
+
+func TestSparksTimestampsAreInUTCWhateverTheZone(t *testing.T) {
+	docs, err := readAll(Parquet("testdata/spark.parquet", Options{Zone: time.FixedZone("", -5*3600)}))
+	require.NoError(t, err)
+	require.Equal(t, "2050-01-01T05:00:00Z", docs[0].ExpiresAt.AsTime().Format(time.RFC3339))
+}
+
+func TestALongNoteUnderAHeadingForAnEndCannotBeIgnored(t *testing.T) {
+	type noted struct{ ID, ValidUntil string }
+	path := writeParquet(t, noted{"a", "2020-12-31, after which legal says that this offer must not be shown to staff"})
+	_, err := readAll(Parquet(path, Options{IgnoredColumns: []string{"ValidUntil"}}))
+	require.ErrorContains(t, err, "may say when this document ends")
+}
