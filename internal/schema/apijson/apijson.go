@@ -8,6 +8,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -44,7 +46,7 @@ func unmarshal(data []byte, m proto.Message) error {
 	case *picketv1.PutDocumentsRequest:
 		own = members.respellEach("documents", respellDocument)
 	case *picketv1.PatchDocumentsRequest:
-		own = members.respellEach("patches", respellDocument)
+		own = members.respellEach("patches", respellPatch)
 	case *picketv1.Document:
 		own = respellDocument(members)
 	case *picketv1.SearchRequest:
@@ -101,6 +103,31 @@ func (o object) respellEach(name string, respell func(object) error) error {
 	}
 	o[name] = encode(items)
 	return nil
+}
+
+// respellPatch also removes each key whose value is null. A put leaves such a key out, and a patch that did so would keep it.
+func respellPatch(patch object) error {
+	var removed []string
+	if patch["remove"] != nil && json.Unmarshal(patch["remove"], &removed) != nil {
+		return errors.New("remove must be a list of keys")
+	}
+	for _, name := range []string{"metadata", "metadata_lists", "metadataLists"} {
+		var members object
+		if patch[name].Kind() != '{' || json.Unmarshal(patch[name], &members) != nil {
+			continue
+		}
+		for _, key := range slices.Sorted(maps.Keys(members)) {
+			if members[key].Kind() != 'n' {
+				continue
+			}
+			if delete(members, key); !slices.Contains(removed, key) {
+				removed = append(removed, key)
+			}
+		}
+		patch[name] = encode(members)
+	}
+	patch["remove"] = encode(removed)
+	return respellDocument(patch)
 }
 
 func respellDocument(doc object) error {

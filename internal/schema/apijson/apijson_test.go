@@ -69,3 +69,11 @@ func TestTextThatIsNoUnicodeIsNamed(t *testing.T) {
 	}
 	require.NotContains(t, Unmarshal([]byte(`{"documents": [`), &picketv1.PutDocumentsRequest{}).Error(), "Unicode")
 }
+
+func TestANullInAPatchRemovesItsKey(t *testing.T) {
+	var got picketv1.PatchDocumentsRequest
+	require.NoError(t, Unmarshal([]byte(`{"patches": [
+		{"metadata": {"status": "closed", "reserve": null, "a": null}, "metadata_lists": {"tags": null}, "remove": ["a"]}]}`), &got))
+	require.Equal(t, []string{"a", "reserve", "tags"}, got.Patches[0].Remove)
+	require.Equal(t, map[string]string{"status": "closed"}, got.Patches[0].Metadata)
+}
