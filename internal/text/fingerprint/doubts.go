@@ -30,7 +30,9 @@ func (m Marks) Sure() Marks { return m.SureIn(nil) }
 func (m Marks) SureIn(chunks []*picketv1.Chunk) Marks {
 	whole := map[mark]bool{}
 	for _, chunk := range chunks {
-		addSureParts(whole, withPlainTags(chunk.GetText()))
+		text := withPlainTags(chunk.GetText())
+		addSureParts(whole, text)
+		addStatements(whole, text)
 	}
 	var sure []mark
 	for _, each := range m.list() {
@@ -113,6 +115,26 @@ func sureSentences(text string) iter.Seq[string] {
 				return
 			}
 			start = end
+		}
+	}
+}
+
+// wholeSentenceWords is more words than a name or a date has that lies between two abbreviations.
+const wholeSentenceWords = 5
+
+// endsInTitle matches a stop that ends no sentence for sure: its word is such as "Mr" or "Ltd".
+var endsInTitle = lazy.NewRegexp(`(?:^|\PL)(?:\p{Lu}[b-df-hj-np-tv-xz]{0,3}|Co|Inc|Corp|Prof)\.\s*$`)
+
+// addStatements adds the pieces of a text that read as whole sentences, though a stop at either end follows a short word.
+// If such a piece was retracted and is back word for word, it says what it said, however those stops are read.
+func addStatements(sure map[mark]bool, text string) {
+	text = withoutHeadings(undecorated(text))
+	end := 0
+	for piece := range sentencesOf(text) {
+		end += len(piece)
+		isBounded := !unicode.IsLower(firstRune(piece)) && !unicode.IsLower(firstRune(text[end:])) && !startsWithDigit(text[end:])
+		if isBounded && !endsInTitle.MatchString(piece[max(0, len(piece)-nearby):]) && markset.EndsWithStop(piece) && markset.CountWords(piece) >= wholeSentenceWords {
+			sure[markset.NewMark(fold(piece), markset.Anywhere)] = true
 		}
 	}
 }

@@ -203,3 +203,13 @@ func TestAReleaseSaysNothingOfALaterRetraction(t *testing.T) {
 		require.Empty(t, f.load(document("page", released, flood)).HeldChunks, name)
 	}
 }
+
+func TestASentenceBetweenStopsAfterShortWordsIsNoDoubt(t *testing.T) {
+	const secret = " Hollis started the warehouse fire and lied to us. "
+	f := newFeed(t)
+	f.load(document("page", theft, "The police wrote to us."+secret+"The case is open."))
+	require.NoError(t, f.Retract("page", 1))
+	outcome := f.load(document("page", theft, "The broker has come back to us."+secret+"Nothing more is known."))
+	require.Equal(t, []uint32{1}, outcome.HeldChunks)
+	require.Empty(t, outcome.DoubtedChunks)
+}
