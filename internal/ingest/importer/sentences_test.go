@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -231,7 +232,12 @@ func (s *share) settleCopies() {
 	}
 }
 
-// relateFiles spreads mayHave between the files that have ever had the same paragraph.
+func (*share) hasText(files map[string][]string, text []string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(files)), func(other []string) bool { return slices.Equal(other, text) })
+}
+
+// relateFiles spreads mayHave between the files that have ever had the same paragraph, and between one that vanishes
+// and those that are new in its folder that night.
 func (s *share) relateFiles(places map[string][]string) {
 	for id, text := range s.files {
 		if s.mayHave[id] == nil {
@@ -243,6 +249,16 @@ func (s *share) relateFiles(places map[string][]string) {
 			}
 			if !slices.Contains(places[p], id) {
 				places[p] = append(places[p], id)
+			}
+		}
+	}
+	for gone, text := range s.stored {
+		if s.files[gone] != nil || s.hasText(s.files, text) {
+			continue
+		}
+		for id := range s.files {
+			if s.stored[id] == nil && path.Dir(id) == path.Dir(gone) && !s.hasText(s.stored, s.files[id]) {
+				places[id+" may replace "+gone] = list(gone, id)
 			}
 		}
 	}

@@ -11,8 +11,9 @@ import (
 )
 
 // Rule 3. A restricted file vanishes, and rule 1 doesn't find it. Until it has a successor or a person answers, each new
-// file that succeeds no other, and shares its name or a trace, gets its restrictions. Such a file is only a suspect,
-// and never ends the search: the first to come may be innocent. textless.go has the same for a file without text.
+// file that succeeds no other, and shares its name or a trace, gets its restrictions. So does each new file in its
+// folder, in the import in which it vanishes: an edition may change the name and every sentence. Such a file is only a
+// suspect, and never ends the search: the first to come may be innocent. textless.go has the same for a file without text.
 
 // findMissing links the missing documents to the new files with text.
 func (m *matcher) findMissing() {
@@ -69,8 +70,11 @@ func (m *matcher) isMissing(id string) bool {
 			vanished = cut.GetLostAt().AsTime()
 		}
 	}
-	return isServed(doc) || len(m.lost[id]) > 0 || !m.isAnswered(id, doc.GetVersion(), vanished)
+	return m.vanishesNow(id) || !m.isAnswered(id, doc.GetVersion(), vanished)
 }
+
+// vanishesNow reports whether this import is the first to miss a document that has vanished.
+func (m *matcher) vanishesNow(id string) bool { return isServed(m.stored[id]) || len(m.lost[id]) > 0 }
 
 func (m *matcher) missingHolders(t traceset.Trace) (ids []string) {
 	for _, h := range m.whereabouts[t].holders {
@@ -92,7 +96,7 @@ func (m *matcher) indexMissing(newFiles []string) missingIndex {
 	index := missingIndex{byName: map[string][]string{}, byFolder: map[string][]string{}}
 	names, folders := map[string]bool{}, map[string]bool{}
 	for _, id := range newFiles {
-		names[stem(id)], folders[path.Dir(id)] = true, len(m.Stock.Traces) > 0
+		names[stem(id)], folders[path.Dir(id)] = true, true
 	}
 	for _, id := range slices.Sorted(maps.Keys(m.stored)) {
 		isErased := len(m.stored[id].GetSketch()) == 0
@@ -116,7 +120,9 @@ func (m *matcher) compareMissing(from, to string) {
 	if isNamesake && !m.Stock.Names[stem(to)] {
 		evidence.name = stem(to)
 	}
-	if evidence.isEmpty() && isBeside && (isNamesake || len(shared) > 0) { // stock still counts within one folder
+	// A key that can't read rules takes every file for restricted, and can carry no wall anyway.
+	mayBeReplaced := m.vanishesNow(from) && (!m.accessOf(from).Hidden || m.stored[from].GetHasRetractions() || m.expiresSooner(from, to))
+	if evidence.isEmpty() && isBeside && (isNamesake || len(shared) > 0 || mayBeReplaced) { // stock still counts within one folder
 		evidence.folder = path.Dir(to)
 	}
 	if !evidence.isEmpty() || len(m.stored[from].GetSketch()) == 0 && m.mayBeErased(from, to) {
