@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -109,6 +110,17 @@ func TestAPatchBringsBackNoRetractedText(t *testing.T) {
 	s.needsReinstate("memo", secret)
 }
 
+func TestARepeatedPatchGetsItsAnswerThoughItNoLongerFits(t *testing.T) {
+	_, s := start(t, smallClusterWith(cluster.Embedding{}))
+	claim, req := doc("claim", "text"), patchOf("claim", "note", strings.Repeat("n", 10_000))
+	s.put(claim)
+	req.RequestId = "once"
+	first := s.patch(req)
+	claim.Metadata = map[string]string{"history": strings.Repeat("h", 60_000)}
+	s.put(claim)
+	require.EqualExportedValues(t, first, s.patch(req))
+}
+
 func TestPatchesOfOneDocumentLoseNoKey(t *testing.T) {
 	c, s := start(t, smallClusterWith(cluster.Embedding{}))
 	s.share("ana", doc("claim", "text"))
@@ -204,8 +216,22 @@ func TestRetractByFolderOrFilter(t *testing.T) {
 
 	require.NoError(t, errorOf(retract("--folder=claims --where=age>1")))
 	require.Len(t, s.texts("ana"), 3)
-	listed, err = retract("--folder=claims")
+
+	t.Log("one document is renamed out of the folder, one is missing, and a question keeps one retracted")
+	s.put(doc("former", "text"))
+	s.permit("doc:asked parent folder:claims", "doc:renamed parent folder:elsewhere")
+	require.NoError(t, errorOf(importLines(t, c, `{"id": "asked", "moved_from": ["former"], "chunks": [{"text": "text"}]}`,
+		`{"id": "renamed", "moved_from": ["claim-0000"], "chunks": [{"text": "text"}]}`)))
+	require.NoError(t, errorOf(retract("former")))
+	require.ErrorContains(t, errorOf(retract("--folder=claims --where=age!=0 --where=age!=1")), `"asked"`)
+	require.NoError(t, s.withdrawFiles(&pb.WithdrawFilesRequest_File{DocumentId: "claim-0001", Version: 1}))
+	listed, err = retract("--folder=claims --preview")
 	require.NoError(t, err)
-	require.Equal(t, []string{"claim-0000", "claim-0001", "withheld", "Retracted."}, listed[:4])
-	require.NotNil(t, s.get("ana", "other"))
+	require.Equal(t, slices.Concat([]string{"asked"}, each(many, "claim-%04d"), []string{"renamed", "withheld"}), listed)
+	require.NoError(t, errorOf(retract("--folder=claims")))
+	for stored, err := range s.Documents(s.ctx(), &pb.ListDocumentsRequest{}) {
+		require.NoError(t, err)
+		require.Equal(t, stored.Id != "other", stored.Retracted, stored.Id)
+	}
+	require.NotContains(t, openQuestions(t, c), "doc:former")
 }

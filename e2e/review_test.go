@@ -170,4 +170,15 @@ func TestConsoleReview(t *testing.T) {
 	b.click(".confirm")
 	b.shows("#review-total", "1 open question")
 	s.sees("ana", "two", false)
+
+	s.suspect("expired", "unseen")
+	b.click(".question > .pair .release")
+	b.click(".confirm")
+	b.mentions("#review-outcome", "has changed since it was listed")
+	b.shows(".question li > p:first-child .id", "doc:four", "doc:three", "doc:unseen")
+	picket(t, "review", "--dir", c.Dir, "--keep", openQuestions(t, c)["doc:expired"])
+	b.click(".question > .pair .release")
+	b.click(".confirm")
+	b.mentions("#review-outcome", "Nothing is open")
+	s.sees("ana", "unseen", false)
 }

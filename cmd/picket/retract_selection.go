@@ -3,13 +3,17 @@ package main
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster/display"
 	"larkmoor.example/picket/internal/schema/validate"
 )
@@ -35,7 +39,8 @@ func addRetractionSelection(cmd *cobra.Command) *retractionSelection {
 
 func (s *retractionSelection) isSet() bool { return len(s.folders)+len(s.filters)+len(s.where) > 0 }
 
-// list returns the selected documents that are still in service, by id.
+// list returns the selected documents, by id. Those that are out of service are among them: a file that is missing may
+// return, and a retraction may be one that a release ends.
 func (s *retractionSelection) list(cmd *cobra.Command, c *client.Client) (found []*picketv1.StoredDocument, err error) {
 	req := &picketv1.ListDocumentsRequest{Folders: s.folders}
 	if req.Filter, err = parseFilters(s.filters); err != nil {
@@ -48,16 +53,49 @@ func (s *retractionSelection) list(cmd *cobra.Command, c *client.Client) (found 
 		if err != nil {
 			return nil, err
 		}
-		if !doc.Retracted && !doc.Withdrawn { // a withdrawn id stands for a file that may have moved out of the folder
+		if doc.MovedTo == "" { // a file that has moved is judged in its new place
 			found = append(found, doc)
 		}
 	}
 	if len(found) == 0 { // a misspelt name must not pass for a retraction
-		return nil, errors.New("no document that is in service matches; nothing was done")
+		return nil, errors.New("no document matches; nothing was done")
 	}
-	slices.SortFunc(found, func(a, b *picketv1.StoredDocument) int { return strings.Compare(a.Id, b.Id) })
+	slices.SortFunc(found, compareIDs)
 	return found, nil
 }
+
+// withOthersReached adds the documents that a retraction of some would close too, since they have the same text under other ids.
+func withOthersReached(
+	cmd *cobra.Command, c *client.Client, found []*picketv1.StoredDocument, options *picketv1.RetractDocumentsRequest,
+) ([]*picketv1.StoredDocument, error) {
+	const batch = 200 // the gateway reads the links of each
+	loads, byID := client.Service(c, picketv1connect.NewLoadServiceClient), map[string]*picketv1.StoredDocument{}
+	for _, doc := range found {
+		byID[doc.Id] = doc
+	}
+	var others []string
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(byID)), batch) {
+		told, err := loads.DescribeDocuments(cmd.Context(), &picketv1.DescribeDocumentsRequest{
+			DocumentIds: ids, Retraction: &picketv1.RetractionPreview{Also: options.Also, Spare: options.Spare},
+		})
+		if err != nil {
+			return nil, err
+		}
+		others = append(others, slices.DeleteFunc(told.OtherDocuments, func(id string) bool { return byID[id] != nil })...)
+	}
+	slices.Sort(others)
+	for ids := range slices.Chunk(slices.Compact(others), batch) {
+		told, err := loads.DescribeDocuments(cmd.Context(), &picketv1.DescribeDocumentsRequest{DocumentIds: ids})
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, told.Documents...)
+	}
+	slices.SortFunc(found, compareIDs)
+	return found, nil
+}
+
+func compareIDs(a, b *picketv1.StoredDocument) int { return strings.Compare(a.Id, b.Id) }
 
 func (s *retractionSelection) retract(
 	cmd *cobra.Command, dial func() (*client.Client, error), options *picketv1.RetractDocumentsRequest, asJSON bool,
@@ -67,6 +105,9 @@ func (s *retractionSelection) retract(
 		return err
 	}
 	found, err := s.list(cmd, c)
+	if err == nil && s.preview {
+		found, err = withOthersReached(cmd, c, found, options)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -81,6 +122,7 @@ func (s *retractionSelection) retract(
 		fmt.Fprintf(cmd.ErrOrStderr(), "Documents that would be retracted: %d. Nothing was changed.\n", len(found))
 		return nil
 	}
+	unjudged := s.checkAllJudged(cmd, c) // before the retraction raises questions of its own
 	all, done := &picketv1.RetractDocumentsResponse{}, 0
 	for some := range slices.Chunk(found, validate.MaxItems) {
 		req := &picketv1.RetractDocumentsRequest{Also: options.Also, Spare: options.Spare}
@@ -93,5 +135,38 @@ func (s *retractionSelection) retract(
 		}
 		all.Token, all.OtherDocuments, done = saved.Token, append(all.OtherDocuments, saved.OtherDocuments...), done+len(some)
 	}
-	return printRetraction(cmd, all, asJSON)
+	return errors.Join(printRetraction(cmd, all, asJSON), unjudged)
+}
+
+// checkAllJudged fails if a condition has passed over documents that a release would serve. Their metadata isn't stored.
+func (s *retractionSelection) checkAllJudged(cmd *cobra.Command, c *client.Client) error {
+	if len(s.filters)+len(s.where) == 0 {
+		return nil
+	}
+	open, err := c.ListQuestions(cmd.Context(), &picketv1.ListQuestionsRequest{})
+	inQuestion := map[string]bool{}
+	for _, question := range open.GetQuestions() {
+		for _, held := range question.Held {
+			if held.Retracted {
+				inQuestion[held.Object] = true
+			}
+		}
+	}
+	if len(inQuestion) == 0 {
+		return err
+	}
+	var unjudged []string
+	for doc, err := range c.Documents(cmd.Context(), &picketv1.ListDocumentsRequest{Folders: s.folders}) {
+		if err != nil {
+			return err
+		}
+		if inQuestion["doc:"+doc.Id] {
+			unjudged = append(unjudged, strconv.Quote(doc.Id))
+		}
+	}
+	if len(unjudged) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the others are retracted, but nothing tells whether %s match, since only a question keeps them retracted: "+
+		"retract them by id, or answer it with picket review, import, and run this again", refusal.List(unjudged))
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -19,6 +20,7 @@ type review struct {
 	cluster                               *client.Client
 	keep, release, stock, suggest, asJSON bool
 	leastFiles                            int
+	seen                                  string
 }
 
 func reviewCommand() *cobra.Command {
@@ -38,6 +40,7 @@ a trace:HASH that a question or --suggest-stock shows.`,
 	cmd.Flags().BoolVar(&r.keep, "keep", false, "make the restrictions permanent")
 	cmd.Flags().BoolVar(&r.release, "release", false, "remove what the question added, but no hold; needs the scope lift")
 	cmd.Flags().BoolVar(&r.stock, "stock", false, "with --release, the shared sentences and name link no files from now on")
+	cmd.Flags().StringVar(&r.seen, "seen", "", "refuse the answer unless NAME still has the `STATE` that its listing showed")
 	cmd.Flags().BoolVar(&r.suggest, "suggest-stock", false, "list the sentences that many documents have; reads all text, and needs the scope admin")
 	cmd.Flags().IntVar(&r.leastFiles, "min-files", 10, "with --suggest-stock, how many documents must have a sentence")
 	cmd.Flags().BoolVar(&r.asJSON, "json", false, "print JSON")
@@ -63,6 +66,8 @@ func (r *review) check(names []string) error {
 	switch answers := r.keep || r.release; {
 	case answers && len(names) == 0:
 		return errors.New("name a question or a doc:ID; picket review lists them")
+	case r.cmd.Flags().Changed("seen") && (r.seen == "" || !answers || len(names) > 1):
+		return errors.New("--seen takes a state, and goes with --keep or --release and one name")
 	case r.stock && !r.release:
 		return errors.New("--stock goes with --release")
 	case r.suggest && len(names) > 0, !answers && len(names) > 1:
@@ -79,6 +84,9 @@ func (r *review) list(name string) error {
 		return err
 	}
 	questions, out := queue.Of(listed.Questions), r.cmd.OutOrStdout()
+	for i := range questions { // an answer by a holder's name covers all of its questions
+		questions[i].State = cmp.Or(listed.State, questions[i].State)
+	}
 	var moreHeld map[string]int
 	if name == "" && !r.asJSON {
 		moreHeld = queue.Overview(questions)
@@ -114,7 +122,7 @@ func (r *review) answer(names []string) error {
 		case isHash:
 			declared.Traces = append(declared.Traces, hash)
 		default:
-			requests = append(requests, &picketv1.AnswerQuestionRequest{Name: name, Verdict: verdict, Stock: r.stock})
+			requests = append(requests, &picketv1.AnswerQuestionRequest{Name: name, Verdict: verdict, Stock: r.stock, ExpectedState: r.seen})
 		}
 	}
 	if len(declared.Traces) > 0 {

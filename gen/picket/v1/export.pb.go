@@ -504,10 +504,10 @@ type StoredDocument struct {
 	Content *Document `protobuf:"bytes,8,opt,name=content,proto3" json:"content,omitempty"`
 	// Its file is gone, so it is not served, though it is not retracted.
 	Withdrawn bool `protobuf:"varint,9,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	// The rest is set only by DescribeDocuments.
 	// The id of its file's new place.
 	MovedTo string `protobuf:"bytes,10,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
-	Origin  Origin `protobuf:"varint,11,opt,name=origin,proto3,enum=picket.v1.Origin" json:"origin,omitempty"`
+	// The rest is set only by DescribeDocuments.
+	Origin Origin `protobuf:"varint,11,opt,name=origin,proto3,enum=picket.v1.Origin" json:"origin,omitempty"`
 	// Tells how like another file's its text is, and nothing of what it says.
 	Sketch []byte `protobuf:"bytes,12,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Text has been retracted from this version or an earlier one.

@@ -408,7 +408,9 @@ type DescribeDocumentsRequest struct {
 	WithTraces bool `protobuf:"varint,30,opt,name=with_traces,json=withTraces,proto3" json:"with_traces,omitempty"`
 	// The documents in roots whose records have changed since an earlier response's cursor. To begin, send "", list the
 	// roots by prefix, and then go on from the cursor.
-	ChangedSince  *string `protobuf:"bytes,31,opt,name=changed_since,json=changedSince,proto3,oneof" json:"changed_since,omitempty"`
+	ChangedSince *string `protobuf:"bytes,31,opt,name=changed_since,json=changedSince,proto3,oneof" json:"changed_since,omitempty"`
+	// With document_ids: also says what else their retraction would reach, or is refused as that would be.
+	Retraction    *RetractionPreview `protobuf:"bytes,100,opt,name=retraction,proto3" json:"retraction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +501,66 @@ func (x *DescribeDocumentsRequest) GetChangedSince() string {
 	return ""
 }
 
+func (x *DescribeDocumentsRequest) GetRetraction() *RetractionPreview {
+	if x != nil {
+		return x.Retraction
+	}
+	return nil
+}
+
+// The options of a retraction, as in RetractDocumentsRequest.
+type RetractionPreview struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Also          []string               `protobuf:"bytes,1,rep,name=also,proto3" json:"also,omitempty"`
+	Spare         []string               `protobuf:"bytes,2,rep,name=spare,proto3" json:"spare,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetractionPreview) Reset() {
+	*x = RetractionPreview{}
+	mi := &file_picket_v1_load_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetractionPreview) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetractionPreview) ProtoMessage() {}
+
+func (x *RetractionPreview) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_load_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetractionPreview.ProtoReflect.Descriptor instead.
+func (*RetractionPreview) Descriptor() ([]byte, []int) {
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RetractionPreview) GetAlso() []string {
+	if x != nil {
+		return x.Also
+	}
+	return nil
+}
+
+func (x *RetractionPreview) GetSpare() []string {
+	if x != nil {
+		return x.Spare
+	}
+	return nil
+}
+
 type DescribeDocumentsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In no useful order, without content, and without those that never existed.
@@ -513,14 +575,16 @@ type DescribeDocumentsResponse struct {
 	// longer has. Whatever the caller remembers must be listed again.
 	StartOver bool `protobuf:"varint,32,opt,name=start_over,json=startOver,proto3" json:"start_over,omitempty"`
 	// The changed ids that have no record now.
-	RemovedIds    []string `protobuf:"bytes,33,rep,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovedIds []string `protobuf:"bytes,33,rep,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
+	// Answers retraction, as in RetractDocumentsResponse.
+	OtherDocuments []string `protobuf:"bytes,100,rep,name=other_documents,json=otherDocuments,proto3" json:"other_documents,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DescribeDocumentsResponse) Reset() {
 	*x = DescribeDocumentsResponse{}
-	mi := &file_picket_v1_load_proto_msgTypes[7]
+	mi := &file_picket_v1_load_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +596,7 @@ func (x *DescribeDocumentsResponse) String() string {
 func (*DescribeDocumentsResponse) ProtoMessage() {}
 
 func (x *DescribeDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[7]
+	mi := &file_picket_v1_load_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +609,7 @@ func (x *DescribeDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*DescribeDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{7}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DescribeDocumentsResponse) GetDocuments() []*StoredDocument {
@@ -597,6 +661,13 @@ func (x *DescribeDocumentsResponse) GetRemovedIds() []string {
 	return nil
 }
 
+func (x *DescribeDocumentsResponse) GetOtherDocuments() []string {
+	if x != nil {
+		return x.OtherDocuments
+	}
+	return nil
+}
+
 type DescribeAccessRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 10,000 of "doc:ID" and "folder:ID". They need not exist.
@@ -607,7 +678,7 @@ type DescribeAccessRequest struct {
 
 func (x *DescribeAccessRequest) Reset() {
 	*x = DescribeAccessRequest{}
-	mi := &file_picket_v1_load_proto_msgTypes[8]
+	mi := &file_picket_v1_load_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +690,7 @@ func (x *DescribeAccessRequest) String() string {
 func (*DescribeAccessRequest) ProtoMessage() {}
 
 func (x *DescribeAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[8]
+	mi := &file_picket_v1_load_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +703,7 @@ func (x *DescribeAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeAccessRequest.ProtoReflect.Descriptor instead.
 func (*DescribeAccessRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{8}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DescribeAccessRequest) GetObjects() []string {
@@ -656,7 +727,7 @@ type DescribeAccessResponse struct {
 
 func (x *DescribeAccessResponse) Reset() {
 	*x = DescribeAccessResponse{}
-	mi := &file_picket_v1_load_proto_msgTypes[9]
+	mi := &file_picket_v1_load_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +739,7 @@ func (x *DescribeAccessResponse) String() string {
 func (*DescribeAccessResponse) ProtoMessage() {}
 
 func (x *DescribeAccessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[9]
+	mi := &file_picket_v1_load_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +752,7 @@ func (x *DescribeAccessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeAccessResponse.ProtoReflect.Descriptor instead.
 func (*DescribeAccessResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{9}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DescribeAccessResponse) GetObjects() []*ObjectAccess {
@@ -735,7 +806,7 @@ type ObjectAccess struct {
 
 func (x *ObjectAccess) Reset() {
 	*x = ObjectAccess{}
-	mi := &file_picket_v1_load_proto_msgTypes[10]
+	mi := &file_picket_v1_load_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +818,7 @@ func (x *ObjectAccess) String() string {
 func (*ObjectAccess) ProtoMessage() {}
 
 func (x *ObjectAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[10]
+	mi := &file_picket_v1_load_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +831,7 @@ func (x *ObjectAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectAccess.ProtoReflect.Descriptor instead.
 func (*ObjectAccess) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{10}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ObjectAccess) GetObject() string {
@@ -872,7 +943,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_picket_v1_load_proto_msgTypes[11]
+	mi := &file_picket_v1_load_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +955,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[11]
+	mi := &file_picket_v1_load_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +968,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{11}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Move) GetFrom() string {
@@ -983,7 +1054,7 @@ type WithdrawFilesRequest struct {
 
 func (x *WithdrawFilesRequest) Reset() {
 	*x = WithdrawFilesRequest{}
-	mi := &file_picket_v1_load_proto_msgTypes[12]
+	mi := &file_picket_v1_load_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1066,7 @@ func (x *WithdrawFilesRequest) String() string {
 func (*WithdrawFilesRequest) ProtoMessage() {}
 
 func (x *WithdrawFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[12]
+	mi := &file_picket_v1_load_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1079,7 @@ func (x *WithdrawFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawFilesRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawFilesRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{12}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WithdrawFilesRequest) GetFiles() []*WithdrawFilesRequest_File {
@@ -1041,7 +1112,7 @@ type WithdrawFilesResponse struct {
 
 func (x *WithdrawFilesResponse) Reset() {
 	*x = WithdrawFilesResponse{}
-	mi := &file_picket_v1_load_proto_msgTypes[13]
+	mi := &file_picket_v1_load_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1124,7 @@ func (x *WithdrawFilesResponse) String() string {
 func (*WithdrawFilesResponse) ProtoMessage() {}
 
 func (x *WithdrawFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[13]
+	mi := &file_picket_v1_load_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1137,7 @@ func (x *WithdrawFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawFilesResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawFilesResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{13}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WithdrawFilesResponse) GetToken() string {
@@ -1085,7 +1156,7 @@ type AwaitIndexRequest struct {
 
 func (x *AwaitIndexRequest) Reset() {
 	*x = AwaitIndexRequest{}
-	mi := &file_picket_v1_load_proto_msgTypes[14]
+	mi := &file_picket_v1_load_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1168,7 @@ func (x *AwaitIndexRequest) String() string {
 func (*AwaitIndexRequest) ProtoMessage() {}
 
 func (x *AwaitIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[14]
+	mi := &file_picket_v1_load_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1181,7 @@ func (x *AwaitIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitIndexRequest.ProtoReflect.Descriptor instead.
 func (*AwaitIndexRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{14}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AwaitIndexRequest) GetAtLeast() []string {
@@ -1128,7 +1199,7 @@ type AwaitIndexResponse struct {
 
 func (x *AwaitIndexResponse) Reset() {
 	*x = AwaitIndexResponse{}
-	mi := &file_picket_v1_load_proto_msgTypes[15]
+	mi := &file_picket_v1_load_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1211,7 @@ func (x *AwaitIndexResponse) String() string {
 func (*AwaitIndexResponse) ProtoMessage() {}
 
 func (x *AwaitIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[15]
+	mi := &file_picket_v1_load_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1224,7 @@ func (x *AwaitIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitIndexResponse.ProtoReflect.Descriptor instead.
 func (*AwaitIndexResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{15}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{16}
 }
 
 type SaveRootsRequest_Change struct {
@@ -1167,7 +1238,7 @@ type SaveRootsRequest_Change struct {
 
 func (x *SaveRootsRequest_Change) Reset() {
 	*x = SaveRootsRequest_Change{}
-	mi := &file_picket_v1_load_proto_msgTypes[16]
+	mi := &file_picket_v1_load_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1250,7 @@ func (x *SaveRootsRequest_Change) String() string {
 func (*SaveRootsRequest_Change) ProtoMessage() {}
 
 func (x *SaveRootsRequest_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[16]
+	mi := &file_picket_v1_load_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,14 +1291,16 @@ type WithdrawFilesRequest_File struct {
 	AlsoMovedTo []string `protobuf:"bytes,4,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
 	// The caller has only inferred the move, or the new place has other text too. Restrictions and holds follow
 	// it all the same, but no purge erases a live document by it.
-	Guessed       bool `protobuf:"varint,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	Guessed bool `protobuf:"varint,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	// That of a feed's deletion. No put with this one or a lower one serves the id again.
+	SourceVersion *uint64 `protobuf:"varint,6,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WithdrawFilesRequest_File) Reset() {
 	*x = WithdrawFilesRequest_File{}
-	mi := &file_picket_v1_load_proto_msgTypes[17]
+	mi := &file_picket_v1_load_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1312,7 @@ func (x *WithdrawFilesRequest_File) String() string {
 func (*WithdrawFilesRequest_File) ProtoMessage() {}
 
 func (x *WithdrawFilesRequest_File) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_load_proto_msgTypes[17]
+	mi := &file_picket_v1_load_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1325,7 @@ func (x *WithdrawFilesRequest_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawFilesRequest_File.ProtoReflect.Descriptor instead.
 func (*WithdrawFilesRequest_File) Descriptor() ([]byte, []int) {
-	return file_picket_v1_load_proto_rawDescGZIP(), []int{12, 0}
+	return file_picket_v1_load_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *WithdrawFilesRequest_File) GetDocumentId() string {
@@ -1290,6 +1363,13 @@ func (x *WithdrawFilesRequest_File) GetGuessed() bool {
 	return false
 }
 
+func (x *WithdrawFilesRequest_File) GetSourceVersion() uint64 {
+	if x != nil && x.SourceVersion != nil {
+		return *x.SourceVersion
+	}
+	return 0
+}
+
 var File_picket_v1_load_proto protoreflect.FileDescriptor
 
 const file_picket_v1_load_proto_rawDesc = "" +
@@ -1322,7 +1402,7 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\v2\x0f.picket.v1.RootR\x04root\x12+\n" +
 	"\bexpected\x18\x02 \x01(\v2\x0f.picket.v1.RootR\bexpected\")\n" +
 	"\x11SaveRootsResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xae\x02\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xec\x02\n" +
 	"\x18DescribeDocumentsRequest\x12!\n" +
 	"\fdocument_ids\x18\x01 \x03(\tR\vdocumentIds\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -1332,8 +1412,14 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x05moves\x18Z \x01(\bR\x05moves\x12\x1f\n" +
 	"\vwith_traces\x18\x1e \x01(\bR\n" +
 	"withTraces\x12(\n" +
-	"\rchanged_since\x18\x1f \x01(\tH\x00R\fchangedSince\x88\x01\x01B\x10\n" +
-	"\x0e_changed_sinceJ\x04\b\x14\x10\x15\"\x90\x02\n" +
+	"\rchanged_since\x18\x1f \x01(\tH\x00R\fchangedSince\x88\x01\x01\x12<\n" +
+	"\n" +
+	"retraction\x18d \x01(\v2\x1c.picket.v1.RetractionPreviewR\n" +
+	"retractionB\x10\n" +
+	"\x0e_changed_sinceJ\x04\b\x14\x10\x15\"=\n" +
+	"\x11RetractionPreview\x12\x12\n" +
+	"\x04also\x18\x01 \x03(\tR\x04also\x12\x14\n" +
+	"\x05spare\x18\x02 \x03(\tR\x05spare\"\xb9\x02\n" +
 	"\x19DescribeDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\rR\bnextPage\x12%\n" +
@@ -1343,7 +1429,8 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\n" +
 	"start_over\x18  \x01(\bR\tstartOver\x12\x1f\n" +
 	"\vremoved_ids\x18! \x03(\tR\n" +
-	"removedIdsJ\x04\b\x03\x10\x04J\x04\b\x14\x10\x15\"1\n" +
+	"removedIds\x12'\n" +
+	"\x0fother_documents\x18d \x03(\tR\x0eotherDocumentsJ\x04\b\x03\x10\x04J\x04\b\x14\x10\x15\"1\n" +
 	"\x15DescribeAccessRequest\x12\x18\n" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\"\x9d\x01\n" +
 	"\x16DescribeAccessResponse\x121\n" +
@@ -1376,19 +1463,21 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\n" +
 	"to_changed\x18\t \x01(\bR\ttoChanged\x12\x14\n" +
 	"\x05whole\x18\n" +
-	" \x01(\bR\x05whole\"\xc1\x02\n" +
+	" \x01(\bR\x05whole\"\x80\x03\n" +
 	"\x14WithdrawFilesRequest\x12:\n" +
 	"\x05files\x18\x01 \x03(\v2$.picket.v1.WithdrawFilesRequest.FileR\x05files\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x121\n" +
-	"\ttransfers\x18\x03 \x03(\v2\x13.picket.v1.TransferR\ttransfers\x1a\x9a\x01\n" +
+	"\ttransfers\x18\x03 \x03(\v2\x13.picket.v1.TransferR\ttransfers\x1a\xd9\x01\n" +
 	"\x04File\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
 	"\bmoved_to\x18\x03 \x01(\tR\amovedTo\x12\"\n" +
 	"\ralso_moved_to\x18\x04 \x03(\tR\valsoMovedTo\x12\x18\n" +
-	"\aguessed\x18\x05 \x01(\bR\aguessed\"-\n" +
+	"\aguessed\x18\x05 \x01(\bR\aguessed\x12*\n" +
+	"\x0esource_version\x18\x06 \x01(\x04H\x00R\rsourceVersion\x88\x01\x01B\x11\n" +
+	"\x0f_source_version\"-\n" +
 	"\x15WithdrawFilesResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\".\n" +
 	"\x11AwaitIndexRequest\x12\x19\n" +
@@ -1415,7 +1504,7 @@ func file_picket_v1_load_proto_rawDescGZIP() []byte {
 	return file_picket_v1_load_proto_rawDescData
 }
 
-var file_picket_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_picket_v1_load_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_picket_v1_load_proto_goTypes = []any{
 	(*Root)(nil),                      // 0: picket.v1.Root
 	(*SourceHistory)(nil),             // 1: picket.v1.SourceHistory
@@ -1424,48 +1513,50 @@ var file_picket_v1_load_proto_goTypes = []any{
 	(*SaveRootsRequest)(nil),          // 4: picket.v1.SaveRootsRequest
 	(*SaveRootsResponse)(nil),         // 5: picket.v1.SaveRootsResponse
 	(*DescribeDocumentsRequest)(nil),  // 6: picket.v1.DescribeDocumentsRequest
-	(*DescribeDocumentsResponse)(nil), // 7: picket.v1.DescribeDocumentsResponse
-	(*DescribeAccessRequest)(nil),     // 8: picket.v1.DescribeAccessRequest
-	(*DescribeAccessResponse)(nil),    // 9: picket.v1.DescribeAccessResponse
-	(*ObjectAccess)(nil),              // 10: picket.v1.ObjectAccess
-	(*Move)(nil),                      // 11: picket.v1.Move
-	(*WithdrawFilesRequest)(nil),      // 12: picket.v1.WithdrawFilesRequest
-	(*WithdrawFilesResponse)(nil),     // 13: picket.v1.WithdrawFilesResponse
-	(*AwaitIndexRequest)(nil),         // 14: picket.v1.AwaitIndexRequest
-	(*AwaitIndexResponse)(nil),        // 15: picket.v1.AwaitIndexResponse
-	(*SaveRootsRequest_Change)(nil),   // 16: picket.v1.SaveRootsRequest.Change
-	(*WithdrawFilesRequest_File)(nil), // 17: picket.v1.WithdrawFilesRequest.File
-	(*StoredDocument)(nil),            // 18: picket.v1.StoredDocument
-	(*Transfer)(nil),                  // 19: picket.v1.Transfer
+	(*RetractionPreview)(nil),         // 7: picket.v1.RetractionPreview
+	(*DescribeDocumentsResponse)(nil), // 8: picket.v1.DescribeDocumentsResponse
+	(*DescribeAccessRequest)(nil),     // 9: picket.v1.DescribeAccessRequest
+	(*DescribeAccessResponse)(nil),    // 10: picket.v1.DescribeAccessResponse
+	(*ObjectAccess)(nil),              // 11: picket.v1.ObjectAccess
+	(*Move)(nil),                      // 12: picket.v1.Move
+	(*WithdrawFilesRequest)(nil),      // 13: picket.v1.WithdrawFilesRequest
+	(*WithdrawFilesResponse)(nil),     // 14: picket.v1.WithdrawFilesResponse
+	(*AwaitIndexRequest)(nil),         // 15: picket.v1.AwaitIndexRequest
+	(*AwaitIndexResponse)(nil),        // 16: picket.v1.AwaitIndexResponse
+	(*SaveRootsRequest_Change)(nil),   // 17: picket.v1.SaveRootsRequest.Change
+	(*WithdrawFilesRequest_File)(nil), // 18: picket.v1.WithdrawFilesRequest.File
+	(*StoredDocument)(nil),            // 19: picket.v1.StoredDocument
+	(*Transfer)(nil),                  // 20: picket.v1.Transfer
 }
 var file_picket_v1_load_proto_depIdxs = []int32{
 	0,  // 0: picket.v1.ListRootsResponse.roots:type_name -> picket.v1.Root
-	16, // 1: picket.v1.SaveRootsRequest.changes:type_name -> picket.v1.SaveRootsRequest.Change
+	17, // 1: picket.v1.SaveRootsRequest.changes:type_name -> picket.v1.SaveRootsRequest.Change
 	1,  // 2: picket.v1.SaveRootsRequest.history:type_name -> picket.v1.SourceHistory
-	18, // 3: picket.v1.DescribeDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	11, // 4: picket.v1.DescribeDocumentsResponse.moves:type_name -> picket.v1.Move
-	10, // 5: picket.v1.DescribeAccessResponse.objects:type_name -> picket.v1.ObjectAccess
-	17, // 6: picket.v1.WithdrawFilesRequest.files:type_name -> picket.v1.WithdrawFilesRequest.File
-	19, // 7: picket.v1.WithdrawFilesRequest.transfers:type_name -> picket.v1.Transfer
-	0,  // 8: picket.v1.SaveRootsRequest.Change.root:type_name -> picket.v1.Root
-	0,  // 9: picket.v1.SaveRootsRequest.Change.expected:type_name -> picket.v1.Root
-	2,  // 10: picket.v1.LoadService.ListRoots:input_type -> picket.v1.ListRootsRequest
-	4,  // 11: picket.v1.LoadService.SaveRoots:input_type -> picket.v1.SaveRootsRequest
-	6,  // 12: picket.v1.LoadService.DescribeDocuments:input_type -> picket.v1.DescribeDocumentsRequest
-	8,  // 13: picket.v1.LoadService.DescribeAccess:input_type -> picket.v1.DescribeAccessRequest
-	12, // 14: picket.v1.LoadService.WithdrawFiles:input_type -> picket.v1.WithdrawFilesRequest
-	14, // 15: picket.v1.LoadService.AwaitIndex:input_type -> picket.v1.AwaitIndexRequest
-	3,  // 16: picket.v1.LoadService.ListRoots:output_type -> picket.v1.ListRootsResponse
-	5,  // 17: picket.v1.LoadService.SaveRoots:output_type -> picket.v1.SaveRootsResponse
-	7,  // 18: picket.v1.LoadService.DescribeDocuments:output_type -> picket.v1.DescribeDocumentsResponse
-	9,  // 19: picket.v1.LoadService.DescribeAccess:output_type -> picket.v1.DescribeAccessResponse
-	13, // 20: picket.v1.LoadService.WithdrawFiles:output_type -> picket.v1.WithdrawFilesResponse
-	15, // 21: picket.v1.LoadService.AwaitIndex:output_type -> picket.v1.AwaitIndexResponse
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 3: picket.v1.DescribeDocumentsRequest.retraction:type_name -> picket.v1.RetractionPreview
+	19, // 4: picket.v1.DescribeDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
+	12, // 5: picket.v1.DescribeDocumentsResponse.moves:type_name -> picket.v1.Move
+	11, // 6: picket.v1.DescribeAccessResponse.objects:type_name -> picket.v1.ObjectAccess
+	18, // 7: picket.v1.WithdrawFilesRequest.files:type_name -> picket.v1.WithdrawFilesRequest.File
+	20, // 8: picket.v1.WithdrawFilesRequest.transfers:type_name -> picket.v1.Transfer
+	0,  // 9: picket.v1.SaveRootsRequest.Change.root:type_name -> picket.v1.Root
+	0,  // 10: picket.v1.SaveRootsRequest.Change.expected:type_name -> picket.v1.Root
+	2,  // 11: picket.v1.LoadService.ListRoots:input_type -> picket.v1.ListRootsRequest
+	4,  // 12: picket.v1.LoadService.SaveRoots:input_type -> picket.v1.SaveRootsRequest
+	6,  // 13: picket.v1.LoadService.DescribeDocuments:input_type -> picket.v1.DescribeDocumentsRequest
+	9,  // 14: picket.v1.LoadService.DescribeAccess:input_type -> picket.v1.DescribeAccessRequest
+	13, // 15: picket.v1.LoadService.WithdrawFiles:input_type -> picket.v1.WithdrawFilesRequest
+	15, // 16: picket.v1.LoadService.AwaitIndex:input_type -> picket.v1.AwaitIndexRequest
+	3,  // 17: picket.v1.LoadService.ListRoots:output_type -> picket.v1.ListRootsResponse
+	5,  // 18: picket.v1.LoadService.SaveRoots:output_type -> picket.v1.SaveRootsResponse
+	8,  // 19: picket.v1.LoadService.DescribeDocuments:output_type -> picket.v1.DescribeDocumentsResponse
+	10, // 20: picket.v1.LoadService.DescribeAccess:output_type -> picket.v1.DescribeAccessResponse
+	14, // 21: picket.v1.LoadService.WithdrawFiles:output_type -> picket.v1.WithdrawFilesResponse
+	16, // 22: picket.v1.LoadService.AwaitIndex:output_type -> picket.v1.AwaitIndexResponse
+	17, // [17:23] is the sub-list for method output_type
+	11, // [11:17] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_load_proto_init() }
@@ -1475,13 +1566,14 @@ func file_picket_v1_load_proto_init() {
 	}
 	file_picket_v1_export_proto_init()
 	file_picket_v1_load_proto_msgTypes[6].OneofWrappers = []any{}
+	file_picket_v1_load_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_load_proto_rawDesc), len(file_picket_v1_load_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

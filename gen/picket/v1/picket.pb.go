@@ -1506,7 +1506,10 @@ type Document struct {
 	// In a load, what an earlier reader made of the same file, if that differs. It is never stored.
 	EarlierReading *EarlierReading `protobuf:"bytes,40,opt,name=earlier_reading,json=earlierReading,proto3" json:"earlier_reading,omitempty"`
 	// In a load of files, a hash of the file's inode and time of birth, or 0 if those can't be trusted. It makes no new version.
-	FileIdentity  uint64 `protobuf:"fixed64,41,opt,name=file_identity,json=fileIdentity,proto3" json:"file_identity,omitempty"`
+	FileIdentity uint64 `protobuf:"fixed64,41,opt,name=file_identity,json=fileIdentity,proto3" json:"file_identity,omitempty"`
+	// Only in answers: the title or some metadata is left out for now, until it has been compared with retracted text.
+	// A put of such a copy is refused, since it would lose them. Read the document again.
+	Incomplete    bool `protobuf:"varint,110,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1651,6 +1654,13 @@ func (x *Document) GetFileIdentity() uint64 {
 		return x.FileIdentity
 	}
 	return 0
+}
+
+func (x *Document) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 // Retracted text is known by its exact wording, which changes when a file is read in a better way.
@@ -4066,7 +4076,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\rKIND_REPLACED\x10\x02\x12\x12\n" +
 	"\x0eKIND_UNCHANGED\x10\x03\x12\x11\n" +
 	"\rKIND_OUTDATED\x10\x04\x12\x12\n" +
-	"\x0eKIND_RETRACTED\x10\x05\"\xfc\x06\n" +
+	"\x0eKIND_RETRACTED\x10\x05\"\x9c\a\n" +
 	"\bDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12=\n" +
@@ -4086,7 +4096,10 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\ttext_from\x18\f \x03(\tR\btextFrom\x12M\n" +
 	"\x0emetadata_lists\x18\x1e \x03(\v2&.picket.v1.Document.MetadataListsEntryR\rmetadataLists\x12B\n" +
 	"\x0fearlier_reading\x18( \x01(\v2\x19.picket.v1.EarlierReadingR\x0eearlierReading\x12#\n" +
-	"\rfile_identity\x18) \x01(\x06R\ffileIdentity\x1a;\n" +
+	"\rfile_identity\x18) \x01(\x06R\ffileIdentity\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18n \x01(\bR\n" +
+	"incomplete\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a\\\n" +

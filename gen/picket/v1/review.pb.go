@@ -100,6 +100,8 @@ const (
 	Suspicion_REASON_DOUBTED_TEXT Suspicion_Reason = 9
 	// A copy that was guessed, and not provisional, has closed it. Those of earlier releases all were.
 	Suspicion_REASON_EARLIER_GUESS Suspicion_Reason = 10
+	// A feed has moved the taker to the giver, and the new id has been closed since.
+	Suspicion_REASON_NEW_ID Suspicion_Reason = 11
 )
 
 // Enum value maps for Suspicion_Reason.
@@ -116,6 +118,7 @@ var (
 		8:  "REASON_OLD_ID",
 		9:  "REASON_DOUBTED_TEXT",
 		10: "REASON_EARLIER_GUESS",
+		11: "REASON_NEW_ID",
 	}
 	Suspicion_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":    0,
@@ -129,6 +132,7 @@ var (
 		"REASON_OLD_ID":         8,
 		"REASON_DOUBTED_TEXT":   9,
 		"REASON_EARLIER_GUESS":  10,
+		"REASON_NEW_ID":         11,
 	}
 )
 
@@ -485,7 +489,9 @@ type ListQuestionsResponse struct {
 	Questions []*Question `protobuf:"bytes,1,rep,name=questions,proto3" json:"questions,omitempty"`
 	Total     uint32      `protobuf:"varint,2,opt,name=total,proto3" json:"total,omitempty"`
 	// When the oldest was opened.
-	Oldest        *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	Oldest *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	// With a name: a digest of all that is listed.
+	State         string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +547,13 @@ func (x *ListQuestionsResponse) GetOldest() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ListQuestionsResponse) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
 // All that one giver has added to others.
 type Question struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -548,8 +561,10 @@ type Question struct {
 	Name  string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Giver string `protobuf:"bytes,2,opt,name=giver,proto3" json:"giver,omitempty"`
 	// When it first restricted something.
-	Opened        *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=opened,proto3" json:"opened,omitempty"`
-	Held          []*HeldItem            `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
+	Opened *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=opened,proto3" json:"opened,omitempty"`
+	Held   []*HeldItem            `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
+	// A digest of all that is listed in held. See expected_state.
+	State         string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,6 +627,13 @@ func (x *Question) GetHeld() []*HeldItem {
 	return nil
 }
 
+func (x *Question) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
 // A document or folder, and what one question has added to it.
 type HeldItem struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -633,7 +655,9 @@ type HeldItem struct {
 	// The suspicion's traces are listed rarest first. A listing without a name has 20 at most, and this counts the rest.
 	MoreTraces uint32 `protobuf:"varint,10,opt,name=more_traces,json=moreTraces,proto3" json:"more_traces,omitempty"`
 	// Each is "requires GROUP", "inherit false" or "SUBJECT until TIME".
-	Limits        []string `protobuf:"bytes,11,rep,name=limits,proto3" json:"limits,omitempty"`
+	Limits []string `protobuf:"bytes,11,rep,name=limits,proto3" json:"limits,omitempty"`
+	// A digest of all that the question lists for this object.
+	State         string `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -743,6 +767,13 @@ func (x *HeldItem) GetLimits() []string {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *HeldItem) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
 }
 
 type QuoteTracesRequest struct {
@@ -877,8 +908,13 @@ type AnswerQuestionRequest struct {
 	// With a release: the shared traces, name and folder link nothing from now on.
 	Stock bool `protobuf:"varint,3,opt,name=stock,proto3" json:"stock,omitempty"`
 	// With a release: more stock.
-	Declared      *Stock `protobuf:"bytes,4,opt,name=declared,proto3" json:"declared,omitempty"`
-	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Declared  *Stock `protobuf:"bytes,4,opt,name=declared,proto3" json:"declared,omitempty"`
+	RequestId string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// With a question's name: answers it only for this one of its objects.
+	Holder string `protobuf:"bytes,6,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The state of what the person was shown: the question's, the holder's in it, or that of the listing of an object.
+	// If more or other things are held by now, the answer is failed_precondition.
+	ExpectedState string `protobuf:"bytes,7,opt,name=expected_state,json=expectedState,proto3" json:"expected_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,6 +980,20 @@ func (x *AnswerQuestionRequest) GetDeclared() *Stock {
 func (x *AnswerQuestionRequest) GetRequestId() string {
 	if x != nil {
 		return x.RequestId
+	}
+	return ""
+}
+
+func (x *AnswerQuestionRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *AnswerQuestionRequest) GetExpectedState() string {
+	if x != nil {
+		return x.ExpectedState
 	}
 	return ""
 }
@@ -1217,7 +1267,7 @@ var File_picket_v1_review_proto protoreflect.FileDescriptor
 
 const file_picket_v1_review_proto_rawDesc = "" +
 	"\n" +
-	"\x16picket/v1/review.proto\x12\tpicket.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16picket/v1/picket.proto\"\x8c\x04\n" +
+	"\x16picket/v1/review.proto\x12\tpicket.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16picket/v1/picket.proto\"\x9f\x04\n" +
 	"\tSuspicion\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\tR\x05giver\x12\x14\n" +
 	"\x05taker\x18\x02 \x01(\tR\x05taker\x123\n" +
@@ -1226,7 +1276,7 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x16\n" +
 	"\x06folder\x18\x06 \x01(\tR\x06folder\x12\x14\n" +
 	"\x05waits\x18\a \x01(\bR\x05waits\x12\x16\n" +
-	"\x06chunks\x18\b \x03(\rR\x06chunks\"\x93\x02\n" +
+	"\x06chunks\x18\b \x03(\rR\x06chunks\"\xa6\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11REASON_MOVED_TEXT\x10\x01\x12\x16\n" +
@@ -1239,7 +1289,8 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"\rREASON_OLD_ID\x10\b\x12\x17\n" +
 	"\x13REASON_DOUBTED_TEXT\x10\t\x12\x18\n" +
 	"\x14REASON_EARLIER_GUESS\x10\n" +
-	"\"7\n" +
+	"\x12\x11\n" +
+	"\rREASON_NEW_ID\x10\v\"7\n" +
 	"\vSharedTrace\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\rR\x05files\"a\n" +
@@ -1256,16 +1307,18 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"\x14ListQuestionsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vtotals_only\x18\x02 \x01(\bR\n" +
-	"totalsOnly\"\x94\x01\n" +
+	"totalsOnly\"\xaa\x01\n" +
 	"\x15ListQuestionsResponse\x121\n" +
 	"\tquestions\x18\x01 \x03(\v2\x13.picket.v1.QuestionR\tquestions\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\rR\x05total\x122\n" +
-	"\x06oldest\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06oldest\"\x91\x01\n" +
+	"\x06oldest\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06oldest\x12\x14\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\"\xa7\x01\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05giver\x18\x02 \x01(\tR\x05giver\x122\n" +
 	"\x06opened\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06opened\x12'\n" +
-	"\x04held\x18\x04 \x03(\v2\x13.picket.v1.HeldItemR\x04held\"\xf1\x02\n" +
+	"\x04held\x18\x04 \x03(\v2\x13.picket.v1.HeldItemR\x04held\x12\x14\n" +
+	"\x05state\x18\x05 \x01(\tR\x05state\"\x87\x03\n" +
 	"\bHeldItem\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x122\n" +
 	"\tsuspicion\x18\x02 \x01(\v2\x14.picket.v1.SuspicionR\tsuspicion\x12\x19\n" +
@@ -1280,7 +1333,8 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"\vmore_traces\x18\n" +
 	" \x01(\rR\n" +
 	"moreTraces\x12\x16\n" +
-	"\x06limits\x18\v \x03(\tR\x06limits\"M\n" +
+	"\x06limits\x18\v \x03(\tR\x06limits\x12\x14\n" +
+	"\x05state\x18\f \x01(\tR\x05state\"M\n" +
 	"\x12QuoteTracesRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x16\n" +
@@ -1292,14 +1346,16 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"\bdocument\x18\x04 \x01(\v2\x13.picket.v1.DocumentR\bdocument\x1a1\n" +
 	"\x05Quote\x12\x14\n" +
 	"\x05trace\x18\x01 \x01(\x06R\x05trace\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xbc\x01\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xfb\x01\n" +
 	"\x15AnswerQuestionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\averdict\x18\x02 \x01(\x0e2\x12.picket.v1.VerdictR\averdict\x12\x14\n" +
 	"\x05stock\x18\x03 \x01(\bR\x05stock\x12,\n" +
 	"\bdeclared\x18\x04 \x01(\v2\x10.picket.v1.StockR\bdeclared\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestId\"a\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12\x16\n" +
+	"\x06holder\x18\x06 \x01(\tR\x06holder\x12%\n" +
+	"\x0eexpected_state\x18\a \x01(\tR\rexpectedState\"a\n" +
 	"\x16AnswerQuestionResponse\x12\x16\n" +
 	"\x06tokens\x18\x01 \x03(\tR\x06tokens\x12/\n" +
 	"\banswered\x18\x02 \x03(\v2\x13.picket.v1.QuestionR\banswered\"O\n" +

@@ -28,6 +28,7 @@ type Question struct {
 	Giver  string    `json:"giver"`
 	Opened time.Time `json:"opened,omitzero"`
 	Held   []Held    `json:"held"`
+	State  string    `json:"state"`
 }
 
 // Held is a picketv1.HeldItem, with its suspicion.
@@ -93,7 +94,7 @@ func timeOf(t *timestamppb.Timestamp) time.Time {
 func Of(listed []*picketv1.Question) []Question {
 	all := make([]Question, len(listed))
 	for i, q := range listed {
-		all[i] = Question{Name: q.Name, Giver: q.Giver, Opened: timeOf(q.Opened)}
+		all[i] = Question{Name: q.Name, Giver: q.Giver, Opened: timeOf(q.Opened), State: q.State}
 		for _, item := range q.Held {
 			all[i].Held = append(all[i].Held, heldOf(item))
 		}

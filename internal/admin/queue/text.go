@@ -23,6 +23,7 @@ var reasons = map[string]string{
 	"revoked_folder": "has left the giver, which has a standing revocation",
 	"unchecked_file": "has text of the giver, whose file can't be checked",
 	"old_id":         "is a new id of the giver, which was closed after the move",
+	"new_id":         "is an old id of the giver, which was closed after the move",
 	"doubted_text":   "has text that may have been retracted from it",
 	"earlier_guess":  "was closed by a guess that recorded no giver",
 	"unspecified":    "may come from the giver",
@@ -75,6 +76,7 @@ func Write(to io.Writer, questions []Question, moreHeld map[string]int) error {
 		if moreHeld[q.Name] > 0 {
 			line("  and %d more held; picket review %s lists them", moreHeld[q.Name], q.Name)
 		}
+		line("  to answer just what is listed now, add --seen %s", q.State)
 		line("")
 	}
 	return out.Flush()

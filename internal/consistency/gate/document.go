@@ -74,10 +74,12 @@ func (g *Gate) showVersion(
 		blob = blob.Untitled()
 	}
 	doc := blob.Document()
+	lacksTitleForNow := v.TitleWithheld && v.WithheldValues.All && fetched.blob.Title() != ""
 	current = g.checkValues(ctx, id, &v)
 	resp = &picketv1.GetDocumentResponse{
 		Document: doc, Version: v.Number, TitleWithheld: v.TitleWithheld, MetadataWithheld: v.WithheldValues.Withholds(doc),
 	}
+	doc.Incomplete = lacksTitleForNow || v.WithheldValues.All && resp.MetadataWithheld
 	v.WithheldValues.RemoveFrom(doc)
 	doc.Title = cmp.Or(doc.Title, v.TitleInstead)
 	for i := range doc.Chunks {

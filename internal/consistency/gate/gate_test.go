@@ -15,6 +15,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
@@ -188,5 +189,15 @@ func TestNoOtherPackageCanMakeOrOpenTheGatesTypes(t *testing.T) {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(value).Elem()) {
 			require.False(t, field.IsExported(), "%T has %s", value, field.Name)
 		}
+	}
+}
+
+func TestACopyThatLacksItsLabelForNowCannotBePut(t *testing.T) {
+	for _, revision := range []uint64{granted, retracted} {
+		got, err := readAsAna(t, storesAt(t, revision)).Document(t.Context(), "claim", fetcherOf(latest))
+		require.NoError(t, err)
+		got.Document.Chunks = got.Document.Chunks[:1]
+		err = validate.PutDocuments(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{got.Document}}, 0)
+		require.Equal(t, revision == retracted, err != nil, err)
 	}
 }

@@ -260,7 +260,11 @@ func (w *write) renewBasis(ctx context.Context, stale error) error {
 }
 
 // takesTurns reports whether the write replaces whole records, so that whatever competes with it counts as a restriction.
+// A patch replaces only some keys, so it may not be laid over one that came after it.
 func (w *write) takesTurns() bool {
+	if isPatch(w.versions) {
+		return false
+	}
 	return w.arrival.onlyRecords || w.versions != nil && w.versions.Expire == nil && w.versions.Retention == nil && w.versions.Answer == nil
 }
 

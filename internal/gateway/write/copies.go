@@ -46,11 +46,25 @@ func (svc *Service) confirmCopies(ctx context.Context, put *stagedPut, result *w
 		}
 	}
 	if err := svc.Index.Confirm(ctx, put.layout, put.history, epoch, blobs, shards); err != nil {
-		return refusal.Unavailable(refusal.NoMajority,
-			"the put is recorded, but its content may have too few copies: send it again with the same request_id (%s)",
-			refusal.Message(err))
+		return errUnconfirmed(err)
 	}
 	return nil
+}
+
+func errUnconfirmed(cause error) error {
+	return refusal.Unavailable(refusal.NoMajority,
+		"the put is recorded, but its content may have too few copies: send it again with the same request_id (%s)", refusal.Message(cause))
+}
+
+// committedDocument returns the content of the version that the first copy of a request made at some position. A put has
+// that in its request. A patch has only what this attempt has read, which may be another version's text, so it reads again.
+func (put *stagedPut) committedDocument(
+	ctx context.Context, i int, version *wire.Version, read func(context.Context, string, *wire.Version) (*picketv1.Document, error),
+) (*picketv1.Document, error) {
+	if isPatch(put.command) {
+		return read(ctx, put.command.Puts[i].Id, version)
+	}
+	return put.documents[i], nil
 }
 
 // contentToRepeat makes again the content of those of the first request's versions that are still live, and says where
@@ -65,10 +79,15 @@ func (svc *Service) contentToRepeat(ctx context.Context, put *stagedPut, numbers
 	var docs []*picketv1.Document
 	var shards []int
 	for i, version := range versions {
-		if version != nil {
-			live.Puts = append(live.Puts, &wire.VersionCommand_Put{Version: version})
-			docs, shards = append(docs, put.documents[i]), append(shards, int(version.Shard))
+		if version == nil {
+			continue
 		}
+		doc, err := put.committedDocument(ctx, i, version, loadBackend{svc}.Content)
+		if err != nil {
+			return nil, nil, errUnconfirmed(err)
+		}
+		live.Puts = append(live.Puts, &wire.VersionCommand_Put{Version: version})
+		docs, shards = append(docs, doc), append(shards, int(version.Shard))
 	}
 	sealAll := func() (blobs []content.Blob) {
 		for i, doc := range docs {

@@ -3,6 +3,7 @@ package write
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -12,6 +13,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/lanes"
 	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // patchProtocol is the first in which the version store and the gateways know a patch from a put.
@@ -35,14 +37,14 @@ func (svc *Service) PatchDocuments(ctx context.Context, req *picketv1.PatchDocum
 func (svc *Service) tryPatch(
 	ctx context.Context, w *write, req *picketv1.PatchDocumentsRequest, replanned bool,
 ) (*picketv1.PatchDocumentsResponse, error) {
-	cmd, docs, err := svc.Loading().PlanPatch(ctx, req, lanes.Charge)
+	cmd, docs, err := svc.planPatch(ctx, req, replanned)
+	if err != nil && req.RequestId != "" {
+		// What the documents are like now is no reason to refuse a repeat. The store answers that from its receipt.
+		if isRepeat, unknown := w.hasReceipt(ctx); isRepeat || unknown != nil {
+			cmd, docs, err = repeatOf(req, err), make([]*picketv1.Document, len(req.Patches)), unknown
+		}
+	}
 	if err != nil {
-		return nil, err
-	}
-	if err := svc.refuseOverUnchecked(ctx, docs); err != nil {
-		return nil, err
-	}
-	if docs, err = svc.addCopies(ctx, cmd, docs, replanned); err != nil {
 		return nil, err
 	}
 	saved, result, err := svc.stageAndCommit(ctx, w, cmd, docs)
@@ -53,4 +55,31 @@ func (svc *Service) tryPatch(
 		return nil, refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "%s; nothing was done", result.Refusal)
 	}
 	return &picketv1.PatchDocumentsResponse{Token: saved, Versions: result.Versions[:len(req.Patches)]}, nil
+}
+
+func (svc *Service) planPatch(
+	ctx context.Context, req *picketv1.PatchDocumentsRequest, replanned bool,
+) (*wire.VersionCommand, []*picketv1.Document, error) {
+	cmd, docs, err := svc.Loading().PlanPatch(ctx, req, lanes.Charge)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := svc.refuseOverUnchecked(ctx, docs); err != nil {
+		return nil, nil, err
+	}
+	docs, err = svc.addCopies(ctx, cmd, docs, replanned)
+	return cmd, docs, err
+}
+
+// repeatOf returns a command that changes nothing, and is refused if the receipt has gone by the time that it arrives.
+func repeatOf(req *picketv1.PatchDocumentsRequest, refused error) *wire.VersionCommand {
+	cmd := &wire.VersionCommand{Refusal: refusal.Message(refused)}
+	for _, patch := range req.Patches {
+		cmd.Puts = append(cmd.Puts, &wire.VersionCommand_Put{Id: patch.DocumentId, Patch: true})
+	}
+	return cmd
+}
+
+func isPatch(cmd *wire.VersionCommand) bool {
+	return slices.ContainsFunc(cmd.GetPuts(), (*wire.VersionCommand_Put).GetPatch)
 }

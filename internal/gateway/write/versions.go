@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -180,17 +179,13 @@ func (svc *Service) RetractDocuments(ctx context.Context, req *picketv1.RetractD
 func (svc *Service) tryRetract(
 	ctx context.Context, service loading.Service, req *picketv1.RetractDocumentsRequest,
 ) (*picketv1.RetractDocumentsResponse, error) {
-	parts, err := service.RetractionsOfParts(ctx, req)
+	cmd, retractions, err := service.PlanRetraction(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	cmd, retractions := &wire.VersionCommand{Spare: req.Spare}, slices.Concat(req.Retractions, parts)
 	var ids []string
-	for i, r := range retractions {
+	for _, r := range retractions {
 		ids = append(ids, r.DocumentId)
-		cmd.Retracts = append(cmd.Retracts, &wire.VersionCommand_Retract{
-			Id: r.DocumentId, Chunks: r.Chunks, ExpectedVersion: r.ExpectedVersion, Implied: i >= len(req.Retractions), Inherited: r.Inherited,
-		})
 	}
 	brief, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()

@@ -59,6 +59,8 @@ func (d *deletedLines) unknownError() error {
 
 // retractDeleted comes before an import's other writes. A retraction would follow a document from its old id to its new
 // one. So deleted old ids are returned instead, to be withdrawn once the moves are made.
+//
+// A deletion is written even if the id is out of service already, since that may be only until a question is answered.
 func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 	oldIDs, lines, moved := &tree.Plan{}, l.input.deleted.byID, map[string]bool{}
 	for _, givers := range l.input.movedFrom {
@@ -77,18 +79,24 @@ func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 		}
 		req, known := &picketv1.RetractDocumentsRequest{RequestId: rand.Text()}, map[string]bool{}
 		for _, doc := range stored.GetDocuments() {
-			id := doc.GetId()
+			id, isServed := doc.GetId(), !doc.GetRetracted() && !doc.GetWithdrawn()
 			switch known[id] = doc.GetVersion() > 0; {
 			case !known[id]:
-			case doc.GetRetracted() || doc.GetWithdrawn() && (moved[id] || doc.GetMovedTo() != ""):
-				l.report.Unchanged++
+				continue
+			case !isServed && !moved[id] && doc.GetMovedTo() != "": // a file has left it
 			case isOlder(lines[id], doc.SourceVersion):
 				l.report.Outdated++
+				continue
 			case moved[id]:
-				left = append(left, id)
-				oldIDs.Withdrawals = append(oldIDs.Withdrawals, &picketv1.WithdrawFilesRequest_File{DocumentId: id, Version: doc.GetVersion()})
+				oldIDs.Withdrawals = append(oldIDs.Withdrawals,
+					&picketv1.WithdrawFilesRequest_File{DocumentId: id, Version: doc.GetVersion(), SourceVersion: lines[id].SourceVersion})
 			default:
 				req.Retractions = append(req.Retractions, &picketv1.Retraction{DocumentId: id})
+			}
+			if !isServed {
+				l.report.Unchanged++
+			} else if l.report.Deleted++; moved[id] {
+				left = append(left, id)
 			}
 		}
 		unknown = append(unknown, slices.DeleteFunc(ids, func(id string) bool { return known[id] })...)
@@ -99,9 +107,7 @@ func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 		if l.noteWrite(err); err != nil {
 			return nil, err
 		}
-		l.report.Deleted += len(req.Retractions)
 	}
-	l.report.Deleted += len(left)
 	if l.allowUnknown {
 		l.warn("these deleted ids have no document", unknown)
 	} else {

@@ -132,6 +132,15 @@ func (w *twin) noteKept(q *picketv1.Question, now clusterView) {
 				w.kept[id] = unionOf(w.kept[id], restrictions{hidden: true})
 			}
 		}
+		// The answer confirms the walls and level that it lists, even if the giver has those only by a question of its own.
+		if folder, isFolder := strings.CutPrefix(held.GetObject(), "folder:"); isFolder {
+			if held.GetLevel() > 0 {
+				w.kept[folder] = unionOf(w.kept[folder], restrictions{{kind: byLevel}: true})
+			}
+			for _, user := range held.GetKeptOut() {
+				w.kept[folder] = unionOf(w.kept[folder], restrictions{{byWall, user}: true})
+			}
+		}
 		if folder, isFolder := strings.CutPrefix(held.GetObject(), "folder:"); isFolder && held.GetWithheld() {
 			w.kept[folder] = unionOf(w.kept[folder], restrictions{hidden: true})
 		}

@@ -266,7 +266,7 @@ func TestRestrictionsFollowFilesAsPromised(t *testing.T) {
 func TestRestrictionsFollowFilesInHistoriesThatOnceFailed(t *testing.T) {
 	for nights, seeds := range map[int][]uint64{
 		5:  {1121, 1810, 1968, 2103, 2460},
-		15: {62, 67, 325, 613, 695, 796, 902, 963, 979, 980, 995, 1029, 1065, 1306, 1337, 1483, 1661, 1747, 1871, 1887, 1927, 2063, 2261},
+		15: {62, 67, 325, 613, 695, 796, 902, 963, 979, 980, 995, 1029, 1065, 1306, 1337, 1483, 1661, 1747, 1871, 1887, 1927, 2063, 2261, 2507, 2957},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprintf("seed %d for %d nights", seed, nights), func(t *testing.T) {

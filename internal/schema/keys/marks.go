@@ -116,20 +116,32 @@ func withTraces(transfer *wire.Transfer, set traceset.Set) *wire.Transfer {
 	return transfer
 }
 
-// AddTransfer records that some sentences have gone from a document's file to another, or to none.
-// No entry of a protocol before 5 has high bits or a time, and without those the result has none.
-func AddTransfer(v *wire.Version, transfer *wire.Transfer) {
-	if transfer.To == "" { // no entry of an earlier protocol has this
-		addCut(v, transfer)
-		return
+// AddTransfer records that some sentences have gone from a document's file to others, or to none. It copies the record's
+// list, which may be shared. No entry of a protocol before 5 has high bits or a time, and without those the result has none.
+func AddTransfer(v *wire.Version, transfers ...*wire.Transfer) {
+	v.Transfers = slices.Clone(v.Transfers)
+	var positions map[string]int
+	for _, transfer := range transfers {
+		if transfer.To == "" { // no entry of an earlier protocol has this
+			addCut(v, transfer)
+			positions = nil
+			continue
+		}
+		if positions == nil {
+			positions = map[string]int{}
+			for i, t := range slices.Backward(v.Transfers) {
+				positions[t.To] = i
+			}
+		}
+		i, isKnown := positions[transfer.To]
+		if !isKnown {
+			i, v.Transfers = len(v.Transfers), append(v.Transfers, &wire.Transfer{To: transfer.To})
+			positions[transfer.To] = i
+		}
+		known := v.Transfers[i]
+		v.Transfers[i] = withTraces(&wire.Transfer{
+			To: known.To, Left: known.Left || transfer.Left, Outright: known.Outright || transfer.Outright,
+			LostAt: max(known.LostAt, transfer.LostAt),
+		}, traceset.OfTransfer(known).Union(traceset.OfTransfer(transfer)))
 	}
-	i := slices.IndexFunc(v.Transfers, func(t *wire.Transfer) bool { return t.To == transfer.To })
-	if i < 0 {
-		i, v.Transfers = len(v.Transfers), append(v.Transfers, &wire.Transfer{To: transfer.To})
-	}
-	known := v.Transfers[i]
-	v.Transfers[i] = withTraces(&wire.Transfer{
-		To: known.To, Left: known.Left || transfer.Left, Outright: known.Outright || transfer.Outright,
-		LostAt: max(known.LostAt, transfer.LostAt),
-	}, traceset.OfTransfer(known).Union(traceset.OfTransfer(transfer)))
 }

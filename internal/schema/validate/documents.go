@@ -18,6 +18,9 @@ func PutDocuments(req *picketv1.PutDocumentsRequest, dimensions int) error {
 			return fmt.Errorf("document %s appears twice", quote(doc.GetId()))
 		}
 		seen[doc.GetId()] = true
+		if doc.GetIncomplete() {
+			return fmt.Errorf("document %s was read while its title or metadata was withheld, and would lose that: read it again", quote(doc.GetId()))
+		}
 		if len(doc.GetMovedFrom()) > 0 && req.GetLoad() == nil {
 			return fmt.Errorf("document %s has moved_from, which needs load", quote(doc.GetId()))
 		}

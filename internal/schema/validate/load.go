@@ -113,6 +113,8 @@ func DescribeDocuments(req *picketv1.DescribeDocumentsRequest) error {
 		return invalid(checkText("changed_since", req.GetChangedSince(), MaxID))
 	case req.GetWithTraces() && len(req.GetDocumentIds()) == 0:
 		return invalid(errors.New("with_traces needs document_ids"))
+	case req.Retraction != nil && len(req.GetDocumentIds()) == 0:
+		return invalid(errors.New("retraction needs document_ids"))
 	case req.GetPrefix() == "":
 		return invalid(checkKnown(req), checkDocumentIDs(req.GetDocumentIds()))
 	case len(req.GetDocumentIds()) > 0 || req.GetMakeSketches() || req.GetWholeSketches():

@@ -66,6 +66,8 @@ func AnswerQuestion(req *picketv1.AnswerQuestionRequest) error {
 		err = errors.New("stock goes only with a release")
 	case req.GetName() == "" && declared == 0:
 		err = errors.New("name is missing")
+	case req.GetHolder() != "" && !questionName.MatchString(req.GetName()):
+		err = errors.New("holder goes only with a question's name")
 	case declared > MaxItems:
 		err = fmt.Errorf("declared has %d items, and may have %d", declared, MaxItems)
 	}

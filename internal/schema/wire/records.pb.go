@@ -231,7 +231,11 @@ type Version struct {
 	// What index nodes are to erase of its content's label.
 	LabelErasure *LabelErasure `protobuf:"bytes,74,opt,name=label_erasure,json=labelErasure,proto3" json:"label_erasure,omitempty"`
 	// Set if a patch made this version: the first of the unbroken run of versions that have its chunks.
-	TextSince     uint64 `protobuf:"varint,100,opt,name=text_since,json=textSince,proto3" json:"text_since,omitempty"`
+	TextSince uint64 `protobuf:"varint,100,opt,name=text_since,json=textSince,proto3" json:"text_since,omitempty"`
+	// The latest moved_at of a line that named its own id in moved_from. Moves up to then took only a part of the document.
+	StayedAt int64 `protobuf:"varint,110,opt,name=stayed_at,json=stayedAt,proto3" json:"stayed_at,omitempty"`
+	// The revision at which a person said that this old id has a document of its own, whatever has moved from it before.
+	PartedAt      uint64 `protobuf:"varint,111,opt,name=parted_at,json=partedAt,proto3" json:"parted_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,6 +595,20 @@ func (x *Version) GetLabelErasure() *LabelErasure {
 func (x *Version) GetTextSince() uint64 {
 	if x != nil {
 		return x.TextSince
+	}
+	return 0
+}
+
+func (x *Version) GetStayedAt() int64 {
+	if x != nil {
+		return x.StayedAt
+	}
+	return 0
+}
+
+func (x *Version) GetPartedAt() uint64 {
+	if x != nil {
+		return x.PartedAt
 	}
 	return 0
 }
@@ -2509,7 +2527,9 @@ type VersionCommand_Put struct {
 	// That expiry, in expires, expiry_source and expiry_shortened.
 	OnwardExpiry *Version `protobuf:"bytes,93,opt,name=onward_expiry,json=onwardExpiry,proto3" json:"onward_expiry,omitempty"`
 	// With whole_record: the version differs from the latest only in its metadata.
-	Patch         bool `protobuf:"varint,100,opt,name=patch,proto3" json:"patch,omitempty"`
+	Patch bool `protobuf:"varint,100,opt,name=patch,proto3" json:"patch,omitempty"`
+	// The document's moved_at, if it names its own id in moved_from.
+	StaysAt       int64 `protobuf:"varint,110,opt,name=stays_at,json=staysAt,proto3" json:"stays_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2752,6 +2772,13 @@ func (x *VersionCommand_Put) GetPatch() bool {
 		return x.Patch
 	}
 	return false
+}
+
+func (x *VersionCommand_Put) GetStaysAt() int64 {
+	if x != nil {
+		return x.StaysAt
+	}
+	return 0
 }
 
 // Its fields are as in picket.v1.Move.
@@ -3198,7 +3225,8 @@ type VersionCommand_Withdraw struct {
 	MovedTo     string                 `protobuf:"bytes,3,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
 	AlsoMovedTo []string               `protobuf:"bytes,4,rep,name=also_moved_to,json=alsoMovedTo,proto3" json:"also_moved_to,omitempty"`
 	// As in picket.v1.WithdrawFilesRequest.File.
-	Guessed       bool `protobuf:"varint,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	Guessed       bool    `protobuf:"varint,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	SourceVersion *uint64 `protobuf:"varint,6,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3266,6 +3294,13 @@ func (x *VersionCommand_Withdraw) GetGuessed() bool {
 		return x.Guessed
 	}
 	return false
+}
+
+func (x *VersionCommand_Withdraw) GetSourceVersion() uint64 {
+	if x != nil && x.SourceVersion != nil {
+		return *x.SourceVersion
+	}
+	return 0
 }
 
 type VersionCommand_Retract struct {
@@ -3479,7 +3514,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xc9\r\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\x83\x0e\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -3536,7 +3571,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x0fwithheld_values\x18I \x01(\fR\x0ewithheldValues\x12>\n" +
 	"\rlabel_erasure\x18J \x01(\v2\x19.picket.wire.LabelErasureR\flabelErasure\x12\x1d\n" +
 	"\n" +
-	"text_since\x18d \x01(\x04R\ttextSince\"?\n" +
+	"text_since\x18d \x01(\x04R\ttextSince\x12\x1b\n" +
+	"\tstayed_at\x18n \x01(\x03R\bstayedAt\x12\x1b\n" +
+	"\tparted_at\x18o \x01(\x04R\bpartedAt\"?\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x0eORIGIN_UNKNOWN\x10\x00\x12\x10\n" +
 	"\fORIGIN_NAMED\x10\x01\x12\x0f\n" +
@@ -3610,7 +3647,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
 	"\trestricts\x18\x06 \x01(\bR\trestricts\x12\x1c\n" +
 	"\tdisplaced\x18\a \x01(\fR\tdisplaced\x12\x18\n" +
-	"\apartial\x18\b \x01(\bR\apartial\"\xe2\x18\n" +
+	"\apartial\x18\b \x01(\bR\apartial\"\xbc\x19\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -3630,7 +3667,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"suspicions\x18P \x03(\fR\n" +
 	"suspicions\x12+\n" +
 	"\x06answer\x18Q \x01(\v2\x13.picket.wire.AnswerR\x06answer\x12\x12\n" +
-	"\x04time\x18R \x01(\x03R\x04time\x1a\xb7\b\n" +
+	"\x04time\x18R \x01(\x03R\x04time\x1a\xd2\b\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -3665,7 +3702,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\treuses_at\x18[ \x01(\x03R\breusesAt\x12\x16\n" +
 	"\x06onward\x18\\ \x03(\tR\x06onward\x129\n" +
 	"\ronward_expiry\x18] \x01(\v2\x14.picket.wire.VersionR\fonwardExpiry\x12\x14\n" +
-	"\x05patch\x18d \x01(\bR\x05patchB\x13\n" +
+	"\x05patch\x18d \x01(\bR\x05patch\x12\x19\n" +
+	"\bstays_at\x18n \x01(\x03R\astaysAtB\x13\n" +
 	"\x11_expected_versionB\x0f\n" +
 	"\r_named_expiry\x1a{\n" +
 	"\x04Move\x12\x12\n" +
@@ -3706,13 +3744,15 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
 	"moved_from\x18\x06 \x03(\tR\tmovedFrom\x12\x1b\n" +
 	"\tmade_from\x18\a \x03(\tR\bmadeFrom\x12\x1b\n" +
-	"\ttext_from\x18\b \x03(\tR\btextFrom\x1a\x8b\x01\n" +
+	"\ttext_from\x18\b \x03(\tR\btextFrom\x1a\xca\x01\n" +
 	"\bWithdraw\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
 	"\bmoved_to\x18\x03 \x01(\tR\amovedTo\x12\"\n" +
 	"\ralso_moved_to\x18\x04 \x03(\tR\valsoMovedTo\x12\x18\n" +
-	"\aguessed\x18\x05 \x01(\bR\aguessed\x1a\xae\x01\n" +
+	"\aguessed\x18\x05 \x01(\bR\aguessed\x12*\n" +
+	"\x0esource_version\x18\x06 \x01(\x04H\x00R\rsourceVersion\x88\x01\x01B\x11\n" +
+	"\x0f_source_version\x1a\xae\x01\n" +
 	"\aRetract\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06chunks\x18\x02 \x03(\rR\x06chunks\x12.\n" +
@@ -3927,6 +3967,7 @@ func file_picket_wire_records_proto_init() {
 	file_picket_wire_records_proto_msgTypes[23].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[24].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[26].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[28].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[29].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}

@@ -49,6 +49,20 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartedAt))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.StayedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StayedAt))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.TextSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TextSince))
 		i--
@@ -1344,6 +1358,13 @@ func (m *VersionCommand_Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StaysAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StaysAt))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Patch {
 		i--
 		if m.Patch {
@@ -2047,6 +2068,11 @@ func (m *VersionCommand_Withdraw) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SourceVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SourceVersion))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Guessed {
 		i--
@@ -3463,6 +3489,12 @@ func (m *Version) SizeVT() (n int) {
 	if m.TextSince != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TextSince))
 	}
+	if m.StayedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StayedAt))
+	}
+	if m.PartedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartedAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3910,6 +3942,9 @@ func (m *VersionCommand_Put) SizeVT() (n int) {
 	if m.Patch {
 		n += 3
 	}
+	if m.StaysAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StaysAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4102,6 +4137,9 @@ func (m *VersionCommand_Withdraw) SizeVT() (n int) {
 	}
 	if m.Guessed {
 		n += 2
+	}
+	if m.SourceVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SourceVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5890,6 +5928,44 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TextSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StayedAt", wireType)
+			}
+			m.StayedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StayedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartedAt", wireType)
+			}
+			m.PartedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8887,6 +8963,25 @@ func (m *VersionCommand_Put) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Patch = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StaysAt", wireType)
+			}
+			m.StaysAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StaysAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10118,6 +10213,26 @@ func (m *VersionCommand_Withdraw) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Guessed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SourceVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

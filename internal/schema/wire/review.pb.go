@@ -34,6 +34,8 @@ const (
 	Hop_KIND_OLD_ID         Hop_Kind = 3
 	// It stands for a guess in a pin, and is never stored.
 	Hop_KIND_EARLIER_GUESS Hop_Kind = 4
+	// From a feed's new id back to an old one.
+	Hop_KIND_NEW_ID Hop_Kind = 5
 )
 
 // Enum value maps for Hop_Kind.
@@ -44,6 +46,7 @@ var (
 		2: "KIND_REVOKED_FOLDER",
 		3: "KIND_OLD_ID",
 		4: "KIND_EARLIER_GUESS",
+		5: "KIND_NEW_ID",
 	}
 	Hop_Kind_value = map[string]int32{
 		"KIND_ASKED":          0,
@@ -51,6 +54,7 @@ var (
 		"KIND_REVOKED_FOLDER": 2,
 		"KIND_OLD_ID":         3,
 		"KIND_EARLIER_GUESS":  4,
+		"KIND_NEW_ID":         5,
 	}
 )
 
@@ -546,7 +550,11 @@ type PairRecord struct {
 	Released []uint64 `protobuf:"fixed64,3,rep,packed,name=released,proto3" json:"released,omitempty"`
 	Kept     []uint64 `protobuf:"fixed64,4,rep,packed,name=kept,proto3" json:"kept,omitempty"`
 	// The taker's next version when the pair was last asked about. A link to a later one has come without a question.
-	Through       uint64 `protobuf:"varint,5,opt,name=through,proto3" json:"through,omitempty"`
+	Through uint64 `protobuf:"varint,5,opt,name=through,proto3" json:"through,omitempty"`
+	// The giver's and the taker's versions when the pair was last released, and the revision of that release. Release 0.3.0 recorded none.
+	ReleasedGiver uint64 `protobuf:"varint,6,opt,name=released_giver,json=releasedGiver,proto3" json:"released_giver,omitempty"`
+	ReleasedTaker uint64 `protobuf:"varint,8,opt,name=released_taker,json=releasedTaker,proto3" json:"released_taker,omitempty"`
+	ReleasedAt    uint64 `protobuf:"varint,7,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,6 +620,27 @@ func (x *PairRecord) GetKept() []uint64 {
 func (x *PairRecord) GetThrough() uint64 {
 	if x != nil {
 		return x.Through
+	}
+	return 0
+}
+
+func (x *PairRecord) GetReleasedGiver() uint64 {
+	if x != nil {
+		return x.ReleasedGiver
+	}
+	return 0
+}
+
+func (x *PairRecord) GetReleasedTaker() uint64 {
+	if x != nil {
+		return x.ReleasedTaker
+	}
+	return 0
+}
+
+func (x *PairRecord) GetReleasedAt() uint64 {
+	if x != nil {
+		return x.ReleasedAt
 	}
 	return 0
 }
@@ -727,18 +756,19 @@ var File_picket_wire_review_proto protoreflect.FileDescriptor
 
 const file_picket_wire_review_proto_rawDesc = "" +
 	"\n" +
-	"\x18picket/wire/review.proto\x12\vpicket.wire\"\xc5\x01\n" +
+	"\x18picket/wire/review.proto\x12\vpicket.wire\"\xd6\x01\n" +
 	"\x03Hop\x12\x14\n" +
 	"\x05giver\x18\x01 \x01(\tR\x05giver\x12\x14\n" +
 	"\x05taker\x18\x02 \x01(\tR\x05taker\x12)\n" +
-	"\x04kind\x18\x03 \x01(\x0e2\x15.picket.wire.Hop.KindR\x04kind\"g\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x15.picket.wire.Hop.KindR\x04kind\"x\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_ASKED\x10\x00\x12\r\n" +
 	"\tKIND_SURE\x10\x01\x12\x17\n" +
 	"\x13KIND_REVOKED_FOLDER\x10\x02\x12\x0f\n" +
 	"\vKIND_OLD_ID\x10\x03\x12\x16\n" +
-	"\x12KIND_EARLIER_GUESS\x10\x04\",\n" +
+	"\x12KIND_EARLIER_GUESS\x10\x04\x12\x0f\n" +
+	"\vKIND_NEW_ID\x10\x05\",\n" +
 	"\x04Path\x12$\n" +
 	"\x04hops\x18\x01 \x03(\v2\x10.picket.wire.HopR\x04hops\"J\n" +
 	"\tLinkPaths\x12'\n" +
@@ -776,14 +806,18 @@ const file_picket_wire_review_proto_rawDesc = "" +
 	"\x12ProvisionalVersion\x12<\n" +
 	"\frestrictions\x18\x01 \x03(\v2\x18.picket.wire.RestrictionR\frestrictions\x12#\n" +
 	"\rexpiry_source\x18\x02 \x01(\tR\fexpirySource\x12)\n" +
-	"\x10expiry_shortened\x18\x03 \x01(\bR\x0fexpiryShortened\"\x8e\x01\n" +
+	"\x10expiry_shortened\x18\x03 \x01(\bR\x0fexpiryShortened\"\xfd\x01\n" +
 	"\n" +
 	"PairRecord\x12\x1c\n" +
 	"\tsuspicion\x18\x01 \x01(\fR\tsuspicion\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\rR\averdict\x12\x1a\n" +
 	"\breleased\x18\x03 \x03(\x06R\breleased\x12\x12\n" +
 	"\x04kept\x18\x04 \x03(\x06R\x04kept\x12\x18\n" +
-	"\athrough\x18\x05 \x01(\x04R\athrough\"\xdf\x01\n" +
+	"\athrough\x18\x05 \x01(\x04R\athrough\x12%\n" +
+	"\x0ereleased_giver\x18\x06 \x01(\x04R\rreleasedGiver\x12%\n" +
+	"\x0ereleased_taker\x18\b \x01(\x04R\rreleasedTaker\x12\x1f\n" +
+	"\vreleased_at\x18\a \x01(\x04R\n" +
+	"releasedAt\"\xdf\x01\n" +
 	"\x06Answer\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\bR\arelease\x12$\n" +
 	"\x04hops\x18\x02 \x03(\v2\x10.picket.wire.HopR\x04hops\x12\x18\n" +

@@ -395,6 +395,21 @@ func (m *PairRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleasedTaker != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedTaker))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.ReleasedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedAt))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.ReleasedGiver != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedGiver))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Through != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Through))
 		i--
@@ -692,6 +707,15 @@ func (m *PairRecord) SizeVT() (n int) {
 	}
 	if m.Through != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Through))
+	}
+	if m.ReleasedGiver != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedGiver))
+	}
+	if m.ReleasedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedAt))
+	}
+	if m.ReleasedTaker != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedTaker))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1747,6 +1771,63 @@ func (m *PairRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Through |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedGiver", wireType)
+			}
+			m.ReleasedGiver = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedGiver |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedAt", wireType)
+			}
+			m.ReleasedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedTaker", wireType)
+			}
+			m.ReleasedTaker = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedTaker |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -66,6 +66,7 @@ func (w *writer) linkBelated(p *wire.VersionCommand_Put) {
 		if _, isMade := w.get(keys.LinkKeys(l.from, l.to, l.MoveRecord)[0]); isMade {
 			continue
 		}
+		w.linking.putLate = append(w.linking.putLate, p.Id)
 		l.Doubted = !isSameDigest(p.Version, w.load(l.to))
 		if w.protocol4 {
 			l.addTextOf(p.Version)

@@ -38,6 +38,10 @@ type linking struct {
 	onward map[string][]string
 	// ends lists the versions that another document follows.
 	ends []versionName
+	// oldIDs is those of the documents that the command retracts. putLate is the ids that it brings into service, and
+	// that a document may have moved on from. See old_ids.go.
+	oldIDs  []oldID
+	putLate []string
 }
 
 // followLinks comes before a command's other work. It records the links that the command names, and extends its
@@ -58,10 +62,23 @@ func (w *writer) followLinks(cmd *wire.VersionCommand) {
 	if cmd.Retention.GetPurge() != nil {
 		purged = w.planPurge(cmd)
 	}
-	implied := w.laterRetractions(cmd.Retracts, cmd.Spare)
-	w.linking.others = w.othersClosed(cmd.Retracts, implied)
-	cmd.Retracts = slices.Concat(cmd.Retracts, implied, purged)
+	cmd.Retracts = slices.Concat(cmd.Retracts, w.followRetractions(cmd), purged)
 	w.expireLater(cmd.Expire)
+}
+
+// followRetractions finds the other ids of the documents that a command retracts, and returns the retractions of the later ones.
+func (w *writer) followRetractions(cmd *wire.VersionCommand) []*wire.VersionCommand_Retract {
+	implied := w.laterRetractions(cmd.Retracts, cmd.Spare)
+	others := w.othersClosed(cmd.Retracts, implied)
+	if !w.protocol6 && cmd.Retention.GetPurge() == nil { // a purge has asked about each
+		w.linking.oldIDs = w.oldIDsOfRetracted(cmd.Retracts, cmd.Spare)
+	}
+	for _, old := range w.linking.oldIDs {
+		others = append(others, old.id)
+	}
+	slices.Sort(others)
+	w.linking.others = slices.Compact(others)
+	return implied
 }
 
 // A taker is a put or a note, which may name the documents that its text comes from.
@@ -275,7 +292,6 @@ func (w *writer) othersClosed(sent, implied []*wire.VersionCommand_Retract) (ids
 		}
 		seen[r.Id] = true
 	}
-	slices.Sort(ids)
 	return ids
 }
 

@@ -74,9 +74,7 @@ func (w *writer) addTransfers(notes []*wire.VersionCommand_Note) {
 		if v.MovedTo != "" {
 			w.convertMoves(id)
 		}
-		for _, transfer := range given[id] {
-			keys.AddTransfer(v, transfer)
-		}
+		keys.AddTransfer(v, given[id]...)
 		w.save(id, v)
 		for _, transfer := range given[id] {
 			if transfer.Left && transfer.To != "" && w.load(transfer.To).Number > 0 {
@@ -175,6 +173,9 @@ func (w *writer) withdraw(file *wire.VersionCommand_Withdraw) (moved bool) {
 		w.convertMoves(file.Id)
 	}
 	v.Retracted, v.Withdrawn = true, !keys.WhollyRetracted(v)
+	if !w.protocol6 && file.SourceVersion != nil {
+		v.SourceVersion = new(max(v.GetSourceVersion(), *file.SourceVersion))
+	}
 	if v.Written = w.tx.Revision(); file.MovedTo == "" {
 		w.save(file.Id, v)
 		return false

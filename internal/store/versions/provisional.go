@@ -65,6 +65,8 @@ type acts struct {
 	// chunks are retracted, or with whole all of it is.
 	chunks []uint32
 	whole  bool
+	// deletes says that a feed deletes it as an old id, so that no release may serve it again.
+	deletes bool
 	// reached has those chunks too that a retraction of another document has reached.
 	reached []uint32
 	// setsExpiry says that a person gives it an expiry, or none. put may name one too.
@@ -85,6 +87,8 @@ type arrival struct {
 }
 
 func retraction() *wire.Restriction { return &wire.Restriction{Kind: wire.Restriction_KIND_RETRACTED} }
+
+func waiting() *wire.Restriction { return &wire.Restriction{Kind: wire.Restriction_KIND_WAITING} }
 
 // retractedText stands for all that a record knows of retracted text, but for the pages that have an entry of their own.
 func retractedText() *wire.Restriction {
@@ -161,6 +165,11 @@ func (w *writer) beginReview(cmd *wire.VersionCommand) *review {
 		}
 	}
 	r.noteActs(cmd)
+	for _, file := range cmd.Withdrawals {
+		if w.isDeletion(file) {
+			r.actsOn(file.Id).deletes = true
+		}
+	}
 	r.restricts = len(cmd.Retracts) > 0 || cmd.Expire != nil
 	w.tx = r
 	return r
@@ -169,7 +178,7 @@ func (w *writer) beginReview(cmd *wire.VersionCommand) *review {
 // noteQuestion is for the questions that hold something back by themselves.
 func (r *review) noteQuestion(s *picketv1.Suspicion, verdict picketv1.Verdict) {
 	id, isDocument := strings.CutPrefix(s.Taker, "doc:")
-	held := &wire.Restriction{Kind: wire.Restriction_KIND_WAITING}
+	held := waiting()
 	if s.Reason == picketv1.Suspicion_REASON_DOUBTED_TEXT {
 		held.Kind = wire.Restriction_KIND_DOUBTED_TEXT
 	} else if !s.Waits {
@@ -474,7 +483,10 @@ func (a *acts) addOwn(list provisional.Restrictions, before *wire.Version, recor
 	isKind := func(kind wire.Restriction_Kind) func(*wire.Restriction) bool {
 		return func(x *wire.Restriction) bool { return x.Kind == kind }
 	}
-	if a.whole || isPurge {
+	if a.deletes {
+		list = list.Without(isKind(wire.Restriction_KIND_WAITING))
+	}
+	if a.whole || isPurge || a.deletes {
 		list = list.Add(retraction(), 0)
 	}
 	if a.whole || isPurge || len(a.chunks) > 0 {

@@ -3,11 +3,13 @@ package versions
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/provisional"
 )
@@ -56,6 +58,7 @@ func (w *writer) parseSuspicions(encoded [][]byte) []*picketv1.Suspicion {
 // ask records a suspicion, unless a person has answered all that it goes by.
 func (w *writer) ask(s *picketv1.Suspicion) picketv1.Verdict {
 	p := w.loadPair(s.Giver, s.Taker)
+	w.endLapsedRelease(p, s)
 	if verdict := provisional.VerdictOn(p.PairRecord, s); verdict != picketv1.Verdict_VERDICT_UNSPECIFIED {
 		return verdict
 	}
@@ -73,6 +76,45 @@ func (w *writer) ask(s *picketv1.Suspicion) picketv1.Verdict {
 	return picketv1.Verdict_VERDICT_UNSPECIFIED
 }
 
+// endLapsedRelease forgets a release if its giver has changed since, or its taker has lost the text and now gains it again.
+// The same sentence may by now have been back in the giver, under other restrictions.
+func (w *writer) endLapsedRelease(p pair, s *picketv1.Suspicion) {
+	from, isDocument := strings.CutPrefix(s.Giver, "doc:")
+	if w.protocol6 || len(p.Released) == 0 || !isDocument || s.Giver == s.Taker || s.Reason == picketv1.Suspicion_REASON_OLD_ID {
+		return // the evidence of those questions has their date in it
+	}
+	giver, taker := w.load(from), w.load(strings.TrimPrefix(s.Taker, "doc:"))
+	hasLapsed := giver.Number > p.ReleasedGiver || giver.RetractedAt > p.ReleasedAt ||
+		taker.Number > p.ReleasedTaker && hasCutAny(taker, p.ReleasedTaker, s.Traces)
+	if p.ReleasedAt == 0 { // an earlier release has recorded only when the question was asked
+		hasLapsed = taker.Number > p.Through
+	}
+	if hasLapsed {
+		p.Released = nil
+	}
+}
+
+// hasCutAny reports whether a file has lost one of some traces, from a version on.
+func hasCutAny(v *wire.Version, since uint64, traces []*picketv1.SharedTrace) bool {
+	return slices.ContainsFunc(v.Transfers, func(cut *wire.Transfer) bool {
+		if cut.To != "" || cut.Last < since {
+			return false
+		}
+		lost := traceset.OfTransfer(cut)
+		return slices.ContainsFunc(traces, func(t *picketv1.SharedTrace) bool { return lost.Has(traceset.Trace(t.Hash)) })
+	})
+}
+
+// noteVerdict records an answer to a pair's suspicion, and the state of the giver that a release is for.
+func (w *writer) noteVerdict(p pair, s *picketv1.Suspicion, release bool) {
+	if w.endLapsedRelease(p, s); release && !w.protocol6 {
+		p.ReleasedGiver, p.ReleasedTaker = w.load(strings.TrimPrefix(s.Giver, "doc:")).Number, w.load(strings.TrimPrefix(s.Taker, "doc:")).Number
+		p.ReleasedAt = w.tx.Revision()
+	}
+	provisional.NoteVerdict(p.PairRecord, s, release)
+	w.savePair(p)
+}
+
 // addEvidence adds to a suspicion that is still open. It keeps its reason, unless that was only a copy.
 func addEvidence(open, s *picketv1.Suspicion) {
 	if open.Reason == picketv1.Suspicion_REASON_COPIED_TEXT {
@@ -87,14 +129,17 @@ func addEvidence(open, s *picketv1.Suspicion) {
 
 // answer applies a person's word on some hops.
 func (w *writer) answer(a provisional.Answer, now int64) {
+	left := map[string]map[string]bool{}
 	for _, hop := range a.Hops {
-		w.answerPair(a, hop)
+		w.answerPair(a, hop, left)
+	}
+	for _, from := range slices.Sorted(maps.Keys(left)) {
+		w.forgetPlaces(from, left[from])
 	}
 	for _, s := range w.parseSuspicions(a.PassedOn) {
 		p := w.loadPair(s.Giver, s.Taker)
 		p.suspicion = cmp.Or(p.suspicion, s)
-		provisional.NoteVerdict(p.PairRecord, s, a.Release)
-		w.savePair(p)
+		w.noteVerdict(p, s, a.Release)
 	}
 	for _, object := range a.Objects {
 		if id, ok := strings.CutPrefix(object, "doc:"); ok {
@@ -121,26 +166,26 @@ func (w *writer) answer(a provisional.Answer, now int64) {
 	}
 }
 
-func (w *writer) answerPair(a provisional.Answer, hop *wire.Hop) {
+// answerPair adds to left, by giver, the takers that are no longer its places. A giver may have thousands, and is saved once.
+func (w *writer) answerPair(a provisional.Answer, hop *wire.Hop, left map[string]map[string]bool) {
 	p, key := w.loadPair(hop.Giver, hop.Taker), keys.PairKey(hop.Giver, hop.Taker)
 	if p.suspicion == nil || provisional.HopFor(p.suspicion) != provisional.HopOf(hop) {
 		return
 	}
-	provisional.NoteVerdict(p.PairRecord, p.suspicion, a.Release)
-	if w.savePair(p); !a.Release {
+	if w.noteVerdict(p, p.suspicion, a.Release); !a.Release {
 		w.tx.Closes(key)
 		return
 	}
 	w.tx.Opens(key, hop.Taker)
 	from, isDocument := strings.CutPrefix(hop.Giver, "doc:")
 	if to := strings.TrimPrefix(hop.Taker, "doc:"); isDocument && from != to {
-		w.unlink(p, from, to)
+		w.unlink(p, from, to, left)
 	}
 }
 
 // unlink forgets that one document's text has gone to another, so that no later act on the first follows it there.
 // The giver's transfers stay, since they also say what it has lost.
-func (w *writer) unlink(p pair, from, to string) {
+func (w *writer) unlink(p pair, from, to string, left map[string]map[string]bool) {
 	links := w.linksBetween(from, to)
 	for _, l := range links {
 		if p.isAbout(l) {
@@ -152,18 +197,31 @@ func (w *writer) unlink(p pair, from, to string) {
 	if len(links) > 0 && !p.isAbout(links[len(links)-1]) {
 		return // the two have proved to be one since
 	}
-	giver, taker := w.load(from), w.load(to)
-	if places := nextPlaces(giver); slices.Contains(places, to) {
-		giver.MovedTo, giver.AlsoMovedTo = "", nil
-		if places = slices.DeleteFunc(places, func(id string) bool { return id == to }); len(places) > 0 {
-			giver.MovedTo, giver.AlsoMovedTo = places[0], places[1:]
-		}
-		w.save(from, giver)
+	if w.protocol6 {
+		w.forgetPlaces(from, map[string]bool{to: true})
+	} else if left[from] == nil {
+		left[from] = map[string]bool{to: true}
+	} else {
+		left[from][to] = true
 	}
-	if taker.FirstId != "" && taker.FirstId == cmp.Or(giver.FirstId, from) {
+	if taker := w.load(to); taker.FirstId != "" && taker.FirstId == cmp.Or(w.load(from).FirstId, from) {
 		taker.FirstId = ""
 		w.save(to, taker)
 	}
+}
+
+// forgetPlaces takes some ids out of those that a file has moved to.
+func (w *writer) forgetPlaces(from string, ids map[string]bool) {
+	giver := w.load(from)
+	all := nextPlaces(giver)
+	rest := slices.DeleteFunc(all, func(id string) bool { return ids[id] })
+	if len(rest) == len(all) {
+		return
+	}
+	if giver.MovedTo, giver.AlsoMovedTo = "", nil; len(rest) > 0 {
+		giver.MovedTo, giver.AlsoMovedTo = rest[0], rest[1:]
+	}
+	w.save(from, giver)
 }
 
 // answerDocument takes off a record what a release has ended.
@@ -175,7 +233,7 @@ func (w *writer) answerDocument(a provisional.Answer, id string) {
 	// Any answer ends a file's wait for that giver. A wait that was kept would hide the other givers' questions for good.
 	isWait := func(r *wire.Restriction) bool { return r.Kind == wire.Restriction_KIND_WAITING }
 	all, asRelease := provisional.Restrictions(record.Restrictions), provisional.AnswerOf(&wire.Answer{Hops: a.Hops, Release: true})
-	waits, _ := asRelease.Split(all.Without(func(r *wire.Restriction) bool { return !isWait(r) }))
+	waits, endedWaits := asRelease.Split(all.Without(func(r *wire.Restriction) bool { return !isWait(r) }))
 	standing, ended := a.Split(all.Without(isWait))
 	standing = append(standing, waits...)
 	if standing.Equal(record.Restrictions) {
@@ -188,6 +246,9 @@ func (w *writer) answerDocument(a provisional.Answer, id string) {
 		return
 	}
 	w.tx.Opens(keys.ProvisionalVersionKey(id), id)
+	if len(endedWaits) > 0 {
+		w.part(id)
+	}
 	v := w.load(id)
 	if v.Number == 0 {
 		return
@@ -235,6 +296,11 @@ func (w *writer) endRetraction(v *wire.Version) {
 	}
 	v.Withdrawn, v.Written, v.RetractedSketch = true, w.tx.Revision(), nil
 	v.Marked = min(v.Marked, keys.RetractedExtent(v))
+	admitSameSourceVersion(v)
+}
+
+// admitSameSourceVersion lets the line that a record was made from be loaded again.
+func admitSameSourceVersion(v *wire.Version) {
 	if v.GetSourceVersion() > 0 {
 		v.SourceVersion = new(v.GetSourceVersion() - 1)
 	} else {

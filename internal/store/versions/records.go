@@ -60,14 +60,12 @@ func (w *writer) load(id string) *wire.Version {
 	switch {
 	case !ok || w.err != nil:
 	case w.linking.giver.record != nil && bytes.Equal(value, w.linking.giver.value):
-		v = proto.CloneOf(w.linking.giver.record)
-		v.Transfers = slices.Clone(w.linking.giver.transfers)
+		v = w.linking.giver.copy()
 	default:
-		if w.err = v.UnmarshalVT(value); len(v.Transfers) > manyTransfers {
-			transfers := v.Transfers
-			v.Transfers = nil
-			w.linking.giver = decodedGiver{bytes.Clone(value), proto.CloneOf(v), transfers}
-			v.Transfers = slices.Clone(transfers)
+		if w.err = v.UnmarshalVT(value); len(v.Transfers)+len(v.AlsoMovedTo) > manyTransfers {
+			w.linking.giver = decodedGiver{value: value, record: v, transfers: v.Transfers, places: v.AlsoMovedTo}
+			v.Transfers, v.AlsoMovedTo = nil, nil
+			v = w.linking.giver.copy()
 		}
 	}
 	return v
@@ -76,12 +74,19 @@ func (w *writer) load(id string) *wire.Version {
 // manyTransfers is how many make a record worth decoding only once.
 const manyTransfers = 32
 
-// A decodedGiver is the record of a file that was split into many parts, each of which has it loaded several times.
-// Those loads share its transfers, which keys.AddTransfer replaces and never changes.
+// A decodedGiver is the record of a file that has given text to many others, each of which has it loaded several times.
+// Those loads share its long lists, so whoever changes one must copy it first.
 type decodedGiver struct {
 	value     []byte
 	record    *wire.Version
 	transfers []*wire.Transfer
+	places    []string
+}
+
+func (g *decodedGiver) copy() *wire.Version {
+	v := proto.CloneOf(g.record)
+	v.Transfers, v.AlsoMovedTo = slices.Clip(g.transfers), slices.Clip(g.places)
+	return v
 }
 
 // isOutOfReach is false for the entries of release 0.1.1, which could reach a copy, and have on other replicas.

@@ -31,7 +31,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	}
 	watched := &linkWatch{Txn: tx}
 	w := writer{tx: watched, err: raw.Apply(tx, cmd.Raw), protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4}
-	w.protocol4 = tx.Protocol() < 5
+	w.protocol4, w.protocol6 = tx.Protocol() < 5, tx.Protocol() < wire.LoadsProtocol
 	result := wire.VersionResult{Versions: make([]uint64, len(cmd.Puts)), Outcomes: cmd.Outcomes, Refusal: cmd.Refusal}
 	if len(cmd.Puts) > 0 && w.err == nil {
 		w.usedThrough, w.err = readNumber(tx, keys.VersionsUsedKey)
@@ -79,13 +79,16 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(cmd.Expire.GetIds()))) { // a record may be long
 		if v := w.existing(id); v != nil {
 			w.guardExpiry(id, v, cmd.Expire.Expires)
-			w.refuseMoved(id, v)
+			if w.protocol6 || v.MovedTo != "" || v.Origin != wire.Version_ORIGIN_NAMED { // a feed's old id passes it on, even if withdrawn
+				w.refuseMoved(id, v)
+			}
 			v.Expires, v.ExpiryWritten = cmd.Expire.Expires, tx.Revision()
 			v.ExpirySource, v.ExpiryShortened = "", false
 			w.save(id, v)
 		}
 	}
 	w.forwardExpiries(cmd.Puts)
+	w.withdrawOldIDs(&cmd, review)
 	w.dateConfirmations()
 	w.dropProvisional()
 	result.Verdicts = w.endReview(review)
@@ -152,6 +155,8 @@ type writer struct {
 	protocol3 bool
 	// protocol4 says the same of release 0.2.0 or an earlier one.
 	protocol4 bool
+	// protocol6 says the same of release 0.3.0 or an earlier one.
+	protocol6 bool
 }
 
 // prefetch reads the records that the puts will need, which the transaction then remembers.
@@ -219,6 +224,12 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		}
 		if next.MovedAt, next.MovedOver = latest.MovedAt, latest.MovedOver; p.ReusesAt != 0 {
 			next.MovedAt, next.MovedOver = p.ReusesAt, latest.Number
+		}
+		if !w.protocol6 {
+			next.StayedAt, next.PartedAt = max(latest.StayedAt, p.StaysAt), latest.PartedAt
+		}
+		if latest.Withdrawn && latest.Origin != wire.Version_ORIGIN_FILE {
+			w.linking.putLate = append(w.linking.putLate, p.Id)
 		}
 		next.TextSince = textSince(p, latest)
 		if !p.WholeRecord {

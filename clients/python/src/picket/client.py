@@ -105,14 +105,17 @@ class AsyncClient:
         return await self._write("DocumentService/PatchDocuments", {"patches": patches, "request_id": request_id})
 
     async def document_ids(self, **selection: Unpack[Selection]) -> list[str]:
-        """Returns the documents in service that are in some folders and meet some filters, whoever may see them."""
+        """Returns the documents that are in some folders and meet some filters, whoever may see them.
+
+        A folder's include those that are out of service, since they may return unless they are retracted.
+        """
         if not selection or not all(selection.values()):
             raise ValueError("give folders, filter or where, and leave none of them empty")
         ids: list[str] = []
         request: Json = {**selection}
         while True:
             page = await self._call("ExportService/ListDocuments", request, self._writes)
-            ids += [d["id"] for d in page.get("documents", []) if not d.get("retracted") and not d.get("withdrawn")]
+            ids += [d["id"] for d in page.get("documents", []) if not d.get("movedTo")]
             if not page.get("nextPageToken"):
                 return sorted(ids)
             request["page_token"] = page["nextPageToken"]

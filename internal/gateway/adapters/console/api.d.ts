@@ -64,10 +64,11 @@ type ClusterStatus = {
 type Suspicion = { taker: string; reason?: string; traces?: { hash: string; files?: number }[]; name?: string; folder?: string; chunks?: number[] };
 type HeldItem = {
   object: string; suspicion: Suspicion; keptOut?: string[]; limits?: string[]; level?: number; withheld?: boolean; expiresAt?: string;
-  retracted?: boolean; textHeldBack?: boolean; waits?: boolean; moreTraces?: number;
+  retracted?: boolean; textHeldBack?: boolean; waits?: boolean; moreTraces?: number; state: string;
 };
-type Question = { name: string; giver: string; opened?: string; held: HeldItem[] };
-type Answer = { name: string; verdict: "VERDICT_KEEP" | "VERDICT_RELEASE"; stock?: boolean };
+type Question = { name: string; giver: string; opened?: string; held: HeldItem[]; state: string };
+type Shown = { name: string; holder?: string; expectedState: string };
+type Answer = Shown & { verdict: "VERDICT_KEEP" | "VERDICT_RELEASE"; stock?: boolean };
 
 // Each procedure's request and response.
 type Procedures = {

@@ -107,7 +107,7 @@ func Describe(id string, v *wire.Version) *picketv1.StoredDocument {
 	stored := &picketv1.StoredDocument{
 		Id: id, Version: v.Number, Chunks: v.Chunks,
 		Retracted: keys.WhollyRetracted(v), RetractedChunks: v.RetractedChunks, Withdrawn: v.Withdrawn,
-		SourceVersion: v.SourceVersion,
+		SourceVersion: v.SourceVersion, MovedTo: v.MovedTo,
 	}
 	if v.Expires != nil {
 		stored.ExpiresAt = timestamppb.New(time.UnixMicro(*v.Expires))

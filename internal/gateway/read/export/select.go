@@ -80,6 +80,9 @@ func (s *Service) keepMatching(ctx context.Context, page *picketv1.ListDocuments
 	}
 	page.Documents = nil
 	for _, doc := range fetched.Documents {
+		if doc.Content.GetIncomplete() { // a value that is left out would pass for absent
+			return "", refusal.Unavailable(refusal.CatchingUp, "the metadata of %q has yet to be compared with its retracted text", doc.Id)
+		}
 		if doc.Content != nil && where.Matches(doc.Content.Metadata, doc.Content.MetadataLists) {
 			doc.Content, page.Documents = nil, append(page.Documents, doc)
 		}

@@ -63,6 +63,11 @@ func (s Service) DescribeDocuments(
 			return nil, err
 		}
 	}
+	if req.Retraction != nil {
+		if resp.OtherDocuments, err = s.previewRetraction(ctx, req.GetDocumentIds(), req.Retraction); err != nil {
+			return nil, err
+		}
+	}
 	var skippedBy map[string][]string
 	if req.GetPrefix() == "" {
 		if skippedBy, err = s.addNamedMoves(ctx, found); err != nil {
@@ -92,7 +97,7 @@ func (s Service) DescribeDocuments(
 // describe returns what every kind of request tells of a record.
 func describe(id string, v *wire.Version) *picketv1.StoredDocument {
 	doc := export.Describe(id, v)
-	doc.MovedTo, doc.AlsoMovedTo, doc.FirstId = v.MovedTo, v.AlsoMovedTo, v.FirstId
+	doc.AlsoMovedTo, doc.FirstId = v.AlsoMovedTo, v.FirstId
 	doc.Origin, doc.Sketch, doc.FileIdentity = picketv1.Origin(v.Origin), v.Sketch, v.FileIdentity
 	doc.HasRetractions, doc.RetractedSketch = keys.HasRetractions(v), v.RetractedSketch
 	if !v.Retracted || v.Withdrawn && v.Origin != wire.Version_ORIGIN_FILE {

@@ -20,6 +20,38 @@ import (
 // hostTimeout is how long a retraction waits for the text of a document that has taken a part of its file.
 const hostTimeout = 5 * time.Second
 
+// PlanRetraction returns the command for a validated request, without marks, and all the retractions that it has.
+func (s Service) PlanRetraction(
+	ctx context.Context, req *picketv1.RetractDocumentsRequest,
+) (*wire.VersionCommand, []*picketv1.Retraction, error) {
+	parts, err := s.RetractionsOfParts(ctx, req)
+	if err != nil {
+		return nil, nil, err
+	}
+	cmd, all := &wire.VersionCommand{Spare: req.Spare}, slices.Concat(req.Retractions, parts)
+	for i, r := range all {
+		cmd.Retracts = append(cmd.Retracts, &wire.VersionCommand_Retract{
+			Id: r.DocumentId, Chunks: r.Chunks, ExpectedVersion: r.ExpectedVersion, Implied: i >= len(req.Retractions), Inherited: r.Inherited,
+		})
+	}
+	return cmd, all, nil
+}
+
+// previewRetraction returns the other documents that a retraction of some would close.
+func (s Service) previewRetraction(ctx context.Context, ids []string, options *picketv1.RetractionPreview) ([]string, error) {
+	req := &picketv1.RetractDocumentsRequest{Also: options.GetAlso(), Spare: options.GetSpare()}
+	for _, id := range ids {
+		req.Retractions = append(req.Retractions, &picketv1.Retraction{DocumentId: id})
+	}
+	cmd, _, err := s.PlanRetraction(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	tracer := s.tracer(ctx)
+	others := tracer.OthersReached(cmd.Retracts, cmd.Spare)
+	return others, tracer.Err()
+}
+
 // RetractionsOfParts returns what retractions of old ids imply for the documents that have taken parts of their files.
 func (s Service) RetractionsOfParts(ctx context.Context, req *picketv1.RetractDocumentsRequest) ([]*picketv1.Retraction, error) {
 	var ids []string

@@ -38,6 +38,8 @@ type load struct {
 	reinstates bool
 	// doubt is the encoded question that holdInDoubt has raised, if any.
 	doubt []byte
+	// asked is the questions that takeFromNewcomers has raised.
+	asked []*picketv1.Suspicion
 	// writes says that the plan makes a version.
 	writes bool
 	// arrivedIn is set for a move that comes late. It is the first version from which the document has moved on.
@@ -56,6 +58,9 @@ func (l *load) plan(ctx context.Context) (step, error) {
 	l.outcome.ExpiryKept = l.inheritExpiry()
 	if l.GetOnlyExpiries() {
 		return l.shorten(), nil
+	}
+	if err := l.takeFromNewcomers(ctx); err != nil {
+		return step{}, err
 	}
 	if err := l.inheritRetractions(ctx); err != nil {
 		return step{}, err

@@ -9,7 +9,9 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/provisional"
 	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
@@ -103,6 +105,8 @@ func (l *load) planMoves() (givers []string) {
 	}
 	if moves.Reuses(id) {
 		l.put.ReusesAt = at
+	} else if slices.Contains(l.doc.GetMovedFrom(), id) {
+		l.put.StaysAt = at
 	}
 	var next []*picketv1.Move
 	next, l.hasMovedOn = moves.MovedOn(id)
@@ -132,10 +136,10 @@ func (l *load) planMoves() (givers []string) {
 	return givers
 }
 
-// revivesDeletedID reports whether a feed has deleted the id after its document moved on, and nothing shows this line to be
-// later than that. Such an id is only withdrawn, since a retraction would follow the move.
+// revivesDeletedID reports whether the id was deleted, or its document retracted, after that moved on, and nothing shows
+// this line to be later. Such an id is only withdrawn, since a retraction would follow the move.
 func (l *load) revivesDeletedID(ctx context.Context) (bool, error) {
-	isLater := l.reinstates || l.isNewer() || l.put.ReusesAt != 0 || len(l.put.Moves) > 0
+	isLater := l.reinstates || l.isNewer() || l.put.ReusesAt != 0 || len(l.put.Moves) > 0 || l.latest.GetPartedAt() > l.latest.GetWritten()
 	if isLater || l.GetFiles() || !l.latest.GetWithdrawn() || l.latest.GetOrigin() == wire.Version_ORIGIN_FILE {
 		return false, nil
 	}
@@ -148,20 +152,78 @@ func (l *load) revivesDeletedID(ctx context.Context) (bool, error) {
 func (l *load) retractedSince() (givers []string) {
 	id := l.doc.GetId()
 	for _, from := range l.stored.moves.OldIDs(id) {
-		var inherited uint64
-		isLinked := false
-		for _, link := range l.stored.links[pair{from, id}] {
-			inherited, isLinked = max(inherited, link.Inherited), isLinked || link.Kind == wire.MoveRecord_KIND_NAMED
-		}
-		if isLinked && l.stored.moves.StandsFor(from, id) && l.stored.of[from].GetRetractedAt() > inherited {
+		isLinked := slices.ContainsFunc(l.stored.links[pair{from, id}], func(link *wire.MoveRecord) bool {
+			return link.Kind == wire.MoveRecord_KIND_NAMED
+		})
+		if isLinked && l.stored.moves.StandsFor(from, id) && l.isRetractedSinceTaken(from) {
 			givers = append(givers, from)
 		}
 	}
 	return givers
 }
 
+// isRetractedSinceTaken reports whether an old id has lost text since the document last took its marks.
+func (l *load) isRetractedSinceTaken(from string) bool {
+	var inherited uint64
+	for _, link := range l.stored.links[pair{from, l.doc.GetId()}] {
+		inherited = max(inherited, link.Inherited)
+	}
+	return l.stored.of[from].GetRetractedAt() > inherited
+}
+
+// takeFromNewcomers finds the old ids of repeated moves that have been given to another document, and whose retracted
+// text this one now has. The line names those ids, so the text may have moved again under the old time. That is a question.
+func (l *load) takeFromNewcomers(ctx context.Context) error {
+	id := l.doc.GetId()
+	if bytes.Equal(l.next.Digest, l.latest.GetDigest()) || keys.WhollyRetracted(l.latest) {
+		return nil
+	}
+	for _, from := range l.stored.moves.OldIDs(id) {
+		if slices.Contains(l.ids, from) || l.stored.moves.StandsFor(from, id) || !l.isRetractedSinceTaken(from) {
+			continue
+		}
+		if gains, err := l.gainsRetractedTextOf(ctx, from); err != nil {
+			return err
+		} else if !gains {
+			continue
+		}
+		suspicion := &picketv1.Suspicion{
+			Giver: "doc:" + from, Taker: "doc:" + id, Reason: picketv1.Suspicion_REASON_COPIED_TEXT,
+			Traces: []*picketv1.SharedTrace{{Hash: l.stored.of[from].GetRetractedAt()}}, // an answer covers no later retraction
+		}
+		answered, err := l.readAnswers(ctx, suspicion.Giver, suspicion.Taker)
+		if err != nil {
+			return err
+		}
+		if provisional.VerdictOn(answered, suspicion) != picketv1.Verdict_VERDICT_RELEASE {
+			l.put.Inherits, l.ids, l.asked = append(l.put.Inherits, from), append(l.ids, from), append(l.asked, suspicion)
+		}
+	}
+	return nil
+}
+
+// distinctLength is that of a text which two documents don't have by chance, as they may "It has 12 days left to run".
+const distinctLength = 30
+
+// gainsRetractedTextOf leaves out what the document serves already, such as the sentences of a form that both have.
+func (l *load) gainsRetractedTextOf(ctx context.Context, id string) (bool, error) {
+	theirs := l.recall(ctx, l.stored, []string{id})
+	marks := fingerprint.Marks(markset.Of(slices.DeleteFunc(markset.List(theirs.marks), func(m markset.Mark) bool {
+		return m.Length() < distinctLength
+	})))
+	if found, _ := marks.Find(l.doc.GetChunks()); len(found) == 0 || theirs.unknown {
+		return theirs.unknown, nil
+	}
+	own := &past{debtors: []*debtor{l.newDebtor(l.doc.GetId(), l.latest)}}
+	served, err := own.served(ctx, l.doc, l.next.Digest, nil)
+	_, unserved := marks.Find(served)
+	found, _ := unserved.Find(l.doc.GetChunks())
+	return len(found) > 0, err
+}
+
 // suspicions makes a question of whatever later reaches the document from an old id, which may be another's by then.
 func (l *load) suspicions() (encoded [][]byte, _ error) {
+	all := slices.Clone(l.asked)
 	for _, m := range l.put.Moves {
 		if m.Until != 0 {
 			continue
@@ -170,6 +232,9 @@ func (l *load) suspicions() (encoded [][]byte, _ error) {
 		if l.stored.moves.HasMovedBefore(m.From, l.doc.GetId()) { // an answer about an earlier move doesn't cover this one
 			suspicion.Traces = []*picketv1.SharedTrace{{Hash: uint64(m.At)}}
 		}
+		all = append(all, suspicion)
+	}
+	for _, suspicion := range all {
 		value, err := suspicion.MarshalVT()
 		if err != nil {
 			return nil, err

@@ -66,7 +66,11 @@ func (s Service) PlanPatch(
 			return admission.Compute(ctx, size, func(context.Context) error { return s.applyPatch(patch, docs[i], stored.of[ids[i]], cmd.Puts[i]) })
 		})
 	}
-	return cmd, docs, group.Wait()
+	err = group.Wait()
+	for i, put := range cmd.Puts { // a patch that changes nothing still overtakes the writes that come late
+		cmd.Seen[i].Confirms = put.Version == nil
+	}
+	return cmd, docs, err
 }
 
 func whyUnpatchable(patch *picketv1.Patch, v *wire.Version) string {

@@ -22,11 +22,8 @@ func (l *load) holdInDoubt(ctx context.Context, doubted []uint32) (held []uint32
 	if len(doubted) == 0 {
 		return nil, nil
 	}
-	name, answered := "doc:"+l.doc.GetId(), &wire.PairRecord{}
-	found, err := l.Backend.Read(ctx, &wire.GetRequest{Keys: [][]byte{keys.PairKey(name, name)}})
-	if err == nil && len(found.GetOps()) > 0 {
-		err = answered.UnmarshalVT(found.Ops[0].Value)
-	}
+	name := "doc:" + l.doc.GetId()
+	answered, err := l.readAnswers(ctx, name, name)
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +61,16 @@ func (l *load) holdInDoubt(ctx context.Context, doubted []uint32) (held []uint32
 		l.doubt, err = doubt.MarshalVT()
 	}
 	return held, err
+}
+
+// readAnswers returns what people have said of a giver and a taker.
+func (s Service) readAnswers(ctx context.Context, giver, taker string) (*wire.PairRecord, error) {
+	answered := &wire.PairRecord{}
+	found, err := s.Backend.Read(ctx, &wire.GetRequest{Keys: [][]byte{keys.PairKey(giver, taker)}})
+	if err == nil && len(found.GetOps()) > 0 {
+		err = answered.UnmarshalVT(found.Ops[0].Value)
+	}
+	return answered, err
 }
 
 func chunkHash(chunk *picketv1.Chunk) uint64 {

@@ -116,7 +116,7 @@ func (s Service) WithdrawFiles(
 		ids = append(ids, file.GetDocumentId())
 		cmd.Withdrawals = append(cmd.Withdrawals, &wire.VersionCommand_Withdraw{
 			Id: file.GetDocumentId(), Number: file.GetVersion(), MovedTo: file.GetMovedTo(),
-			AlsoMovedTo: file.GetAlsoMovedTo(), Guessed: file.GetGuessed(),
+			AlsoMovedTo: file.GetAlsoMovedTo(), Guessed: file.GetGuessed(), SourceVersion: file.SourceVersion,
 		})
 	}
 	found, err := s.readDocuments(ctx, ids)

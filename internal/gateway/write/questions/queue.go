@@ -253,6 +253,7 @@ func (q *queue) questions(name string) []*picketv1.Question {
 var reasons = map[wire.Hop_Kind]picketv1.Suspicion_Reason{
 	wire.Hop_KIND_REVOKED_FOLDER: picketv1.Suspicion_REASON_REVOKED_FOLDER,
 	wire.Hop_KIND_OLD_ID:         picketv1.Suspicion_REASON_OLD_ID,
+	wire.Hop_KIND_NEW_ID:         picketv1.Suspicion_REASON_NEW_ID,
 	wire.Hop_KIND_EARLIER_GUESS:  picketv1.Suspicion_REASON_EARLIER_GUESS,
 }
 
@@ -296,6 +297,12 @@ func (q *queue) answerTo(name string) *wire.Answer {
 			}
 		}
 	}
+	q.addObjects(answer, hops)
+	return answer
+}
+
+// addObjects gives an answer all that has come over its hops.
+func (q *queue) addObjects(answer *wire.Answer, hops map[provisional.Hop]bool) {
 	for _, e := range q.entries {
 		switch {
 		case !slices.ContainsFunc(e.hops(), func(hop provisional.Hop) bool { return hops[hop] }):
@@ -306,7 +313,6 @@ func (q *queue) answerTo(name string) *wire.Answer {
 		}
 	}
 	answer.Objects = distinct(answer.Objects)
-	return answer
 }
 
 // idsOf returns a holder, and the ids that it has surely had before.

@@ -97,7 +97,9 @@ func (s Service) ListQuestions(ctx context.Context, req *picketv1.ListQuestionsR
 		return resp, nil
 	}
 	err = s.addSuspicions(ctx, resp.Questions)
-	if req.Name == "" {
+	if state := setStates(resp.Questions); req.Name != "" {
+		resp.State = state
+	} else {
 		cutTraces(resp.Questions)
 	}
 	return resp, err
@@ -116,7 +118,7 @@ func cutTraces(questions []*picketv1.Question) {
 	}
 }
 
-// AnswerQuestion answers what is listed under a name when the call arrives.
+// AnswerQuestion answers what is listed under a name when the call arrives, unless that is not what the caller saw.
 func (s Service) AnswerQuestion(ctx context.Context, req *picketv1.AnswerQuestionRequest) (*picketv1.AnswerQuestionResponse, error) {
 	if err := validate.AnswerQuestion(req); err != nil {
 		return nil, err
@@ -126,23 +128,13 @@ func (s Service) AnswerQuestion(ctx context.Context, req *picketv1.AnswerQuestio
 		return nil, refusal.New(connect.CodePermissionDenied, refusal.NoRight, "a release needs the scope lift")
 	}
 	resp, answer := &picketv1.AnswerQuestionResponse{}, &wire.Answer{}
+	var err error
 	if req.Name != "" {
-		q, err := s.readQueue(ctx)
-		if err != nil {
+		if resp.Answered, answer, err = s.findAnswered(ctx, req); err != nil {
 			return nil, err
-		}
-		resp.Answered, answer = q.questions(req.Name), q.answerTo(req.Name)
-		if err := s.addSuspicions(ctx, resp.Answered); err != nil {
-			return nil, err
-		}
-		if len(answer.Hops)+len(answer.Guesses) == 0 {
-			if err := s.checkAnswered(ctx, req.Name); err != nil {
-				return nil, err
-			}
 		}
 	}
 	answer.Release = release
-	var err error
 	if answer.Stock, err = stockOf(req, resp.Answered).MarshalVT(); err != nil {
 		return nil, err
 	}
@@ -160,6 +152,29 @@ func (s Service) AnswerQuestion(ctx context.Context, req *picketv1.AnswerQuestio
 		resp.Tokens = append(resp.Tokens, saved)
 	}
 	return resp, nil
+}
+
+// findAnswered returns what is listed under a request's name, and the answer that stands for that.
+func (s Service) findAnswered(ctx context.Context, req *picketv1.AnswerQuestionRequest) (open []*picketv1.Question, answer *wire.Answer, _ error) {
+	q, err := s.readQueue(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	if req.Holder == "" {
+		open, answer = q.questions(req.Name), q.answerTo(req.Name)
+	} else if open, answer, err = q.answerForHolder(req.Name, req.Holder); err != nil {
+		return nil, nil, err
+	}
+	if err := s.addSuspicions(ctx, open); err != nil {
+		return nil, nil, err
+	}
+	if req.ExpectedState != "" && len(open) == 0 {
+		return nil, &wire.Answer{}, nil
+	}
+	if len(answer.Hops)+len(answer.Guesses) == 0 {
+		err = s.checkAnswered(ctx, req.Name)
+	}
+	return open, answer, cmp.Or(err, checkState(req, open))
 }
 
 // passedOn returns the suspicions that an import would raise about the holders that only got retractions

@@ -18,6 +18,7 @@ const reasons = {
   REASON_REVOKED_FOLDER: "has left the giver, which has a standing revocation",
   REASON_UNCHECKED_FILE: "has text of the giver, whose file can't be checked",
   REASON_OLD_ID: "is a new id of the giver, which was closed after the move",
+  REASON_NEW_ID: "is an old id of the giver, which was closed after the move",
   REASON_DOUBTED_TEXT: "has text that may have been retracted from it",
   REASON_EARLIER_GUESS: "was closed by a guess that recorded no giver",
 };
@@ -47,20 +48,21 @@ async function list() {
 }
 
 /** @param {Question} question */
-function drawQuestion({ name: id, giver, opened, held }) {
+function drawQuestion({ name: id, giver, opened, held, state }) {
   const more = held.length - mostHeld;
   return el("section.card.question",
     el("div.bar", el("h2", "From ", name(giver)), el("span.faint", el("code", id), !!opened && ` · since ${utc(opened)}`)),
-    el("ul", ...held.slice(0, mostHeld).map((item) => drawHeld(item, held.length > 1))),
+    el("ul", ...held.slice(0, mostHeld).map((item) => drawHeld(id, item, held.length > 1))),
     more > 0 && el("p.faint", `and ${count(more)} more, which picket review ${id} lists`),
-    drawAnswers(id, held.length > 1 ? ` all ${count(held.length)}` : ""));
+    drawAnswers({ name: id, expectedState: state }, held.length > 1 ? ` all ${count(held.length)}` : ""));
 }
 
 /**
+ * @param {string} question
  * @param {HeldItem} item
  * @param {boolean} hasOthers
  */
-function drawHeld(item, hasOthers) {
+function drawHeld(question, item, hasOthers) {
   const { object, suspicion: { taker, reason = "", name: file, folder } } = item;
   return el("li",
     el("p", name(object), ...(taker === object ? [] : [" got it through ", name(taker), ", which"]), ` ${reasons[reason] ?? "may come from the giver"}`),
@@ -68,7 +70,7 @@ function drawHeld(item, hasOthers) {
     !!file && el("p.faint", "shares the name ", name(file)),
     !!folder && el("p.faint", "shares the folder ", name(folder)),
     reason !== "REASON_DOUBTED_TEXT" && drawTraces(item),
-    hasOthers && drawAnswers(object, " this one"));
+    hasOthers && drawAnswers({ name: question, holder: object, expectedState: item.state }, " this one"));
 }
 
 /** @param {HeldItem} item */
@@ -110,24 +112,24 @@ function drawTraces({ object, moreTraces = 0, suspicion: { traces = [] } }) {
 
 /**
  * An answer takes two presses, since it can't be taken back.
- * @param {string} id of a question or a holder
+ * @param {Shown} shown
  * @param {string} what follows the verb in each label
  */
-function drawAnswers(id, what) {
+function drawAnswers(shown, what) {
   if (!may(caller, "permissions")) return false;
   const row = el("div.pair");
   /**
    * @param {string} classes
    * @param {string} label
    * @param {string} effect
-   * @param {Omit<Answer, "name">} answer
+   * @param {Omit<Answer, keyof Shown>} answer
    */
   const choice = (classes, label, effect, answer) => button(classes, label, () => {
     const cancel = button("quiet", "Cancel", () => {
       offer();
       row.querySelector("button")?.focus();
     });
-    row.replaceChildren(el("span.faint", effect), cancel, button("primary.confirm", "Confirm", () => send({ name: id, ...answer })));
+    row.replaceChildren(el("span.faint", effect), cancel, button("primary.confirm", "Confirm", () => send({ ...shown, ...answer })));
     cancel.focus();
   });
   function offer() {
@@ -147,8 +149,11 @@ async function send(answer) {
     const { answered = [] } = await call("ReviewService/AnswerQuestion", answer);
     const released = answer.verdict === "VERDICT_RELEASE";
     const needsImport = released && answered.some(({ held }) => held.some((item) => item.retracted || item.textHeldBack || item.waits));
-    fill("review-outcome", el("p.notice.good", released ? "Released " : "Kept ", name(answer.name), ".",
-      needsImport && " Text that was retracted, held back or not loaded is served after the next import."));
+    const subject = name(answer.holder ?? answer.name);
+    fill("review-outcome", answered.length === 0
+      ? el("p.notice", "Nothing is open under ", subject, ". It has been answered already, and that answer stands.")
+      : el("p.notice.good", released ? "Released " : "Kept ", subject, ".",
+        needsImport && " Text that was retracted, held back or not loaded is served after the next import."));
   } catch (error) {
     fill("review-outcome", failure(error));
   }

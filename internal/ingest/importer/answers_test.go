@@ -1,0 +1,93 @@
+package importer_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/gateway/write/questions"
+)
+
+func TestAReleaseLapsesOnceItsGiverHasChanged(t *testing.T) {
+	for _, way := range []int{2, 3} {
+		s := newSite(t)
+		night := func(board, news []string) {
+			s.write("hb/board.md", board...)
+			s.write("hb/news.md", news...)
+			s.load("hb")
+		}
+		night(list("secret", "b1"), list("n1"))
+		s.relate("doc:hb/board.md", "blocked", "user:ana")
+		night(list("b2"), list("secret", "n2"))
+		s.releaseDocument("hb/news.md")
+		night(list("b3"), list("secret", "n3"))
+		require.Empty(t, s.heldByGiver(), "edits alone ask nothing again")
+		night(list("secret", "b4"), list("n4"))
+		s.closeSomehow(way, "hb/board.md")
+		night(list("b5"), list("secret", "n5"))
+		require.Contains(t, s.heldByGiver()["doc:hb/board.md"], "doc:hb/news.md")
+		if way == 3 {
+			require.NotContains(t, s.paragraphs(), "hb/news.md secret")
+		} else {
+			require.Contains(t, s.rows(), "doc:hb/news.md,blocked,user:ben")
+		}
+	}
+}
+
+func TestAnAnswerCoversOnlyWhatWasListed(t *testing.T) {
+	s := newSite(t)
+	s.write("hb/a.md", "a0", "a1", "a2", "a3")
+	s.write("hb/b.md", "b0", "b1")
+	s.load("hb")
+	s.relate("doc:hb/a.md", "blocked", "user:ana")
+	s.relate("doc:hb/b.md", "blocked", "user:ben")
+	s.write("hb/a.md", "a0", "a3")
+	s.write("hb/b.md", "b0")
+	s.write("hb/both.md", "a1", "b1")
+	s.write("hb/one.md", "a2")
+	s.load("hb")
+	name := questions.NameOf("doc:hb/a.md")
+	look := func() *picketv1.Question {
+		listed, err := s.ListQuestions(t.Context(), &picketv1.ListQuestionsRequest{Name: name})
+		require.NoError(t, err)
+		return listed.Questions[0]
+	}
+	release := func(holder, state string) ([]*picketv1.Question, error) {
+		resp, err := s.AnswerQuestion(t.Context(),
+			&picketv1.AnswerQuestionRequest{Name: name, Holder: holder, ExpectedState: state, Verdict: picketv1.Verdict_VERDICT_RELEASE})
+		return resp.GetAnswered(), err
+	}
+	seen := look()
+	s.write("hb/a.md", "a0")
+	s.write("hb/unseen.md", "a3")
+	s.load("hb")
+	_, err := release("", seen.State)
+	require.ErrorContains(t, err, "has changed since it was listed")
+
+	for _, count := range []int{1, 0} {
+		answered, err := release("doc:hb/both.md", seen.Held[0].State)
+		require.NoError(t, err)
+		require.Len(t, answered, count)
+	}
+	require.Subset(t, s.rows(), list("doc:hb/both.md,blocked,user:ben", "doc:hb/one.md,blocked,user:ana", "doc:hb/unseen.md,blocked,user:ana"))
+	require.NotContains(t, s.rows(), "doc:hb/both.md,blocked,user:ana")
+	_, err = release("", look().State)
+	require.NoError(t, err)
+	require.Equal(t, map[string][]string{"doc:hb/b.md": {"doc:hb/both.md"}}, s.heldByGiver())
+}
+
+func TestANewFileMayBeAnEditionOfOneThatVanishesFromItsFolderThatNight(t *testing.T) {
+	s := newSite(t)
+	s.write("hb/stays.md", "stays")
+	s.write("hb/a/first.md", "first")
+	s.load("hb")
+	s.relate("doc:hb/a/first.md", "blocked", "user:ana")
+	s.write("hb/a/second.md", "second")
+	s.write("hb/b/elsewhere.md", "elsewhere")
+	s.remove("hb/a/first.md")
+	s.load("hb")
+	s.write("hb/a/later.md", "later")
+	s.load("hb")
+	require.Equal(t, map[string][]string{"doc:hb/a/first.md": {"doc:hb/a/second.md"}}, s.heldByGiver())
+}

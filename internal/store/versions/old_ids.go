@@ -1,0 +1,171 @@
+package versions
+
+import (
+	"cmp"
+	"slices"
+
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/provisional"
+)
+
+// A feed's move leaves the old id in service, with the document as it was. So whatever retracts some of a document, or
+// makes it expire first, withdraws the old ids that still stand for it. They are not retracted: that would pass on to the
+// other parts of a split, and to the next document that is given the id.
+//
+// An old id that may have a document of its own is withdrawn too, and listed for review. It has one for certain once a
+// moved_at has reused it, its own line has said that it stays, or a person has released it.
+
+// An oldID is a document in service that a feed has moved to another id.
+type oldID struct {
+	id, movedTo string
+	// sure says that each move took all of it, and that nothing else has been put there since.
+	sure bool
+}
+
+// oldIDsOf follows a document's moves backwards, through any number of them.
+func (k *walk) oldIDsOf(id string) (found []oldID) {
+	clear(k.taken)
+	own := k.load(id)
+	k.add(step{id: id, number: own.Number, sure: true})
+	for s, ok := k.next(); ok; s, ok = k.next() {
+		for _, l := range k.linksTo(s.id) {
+			if l.Kind != named || l.First > s.number || l.First < k.of(s.id).startOf(s.number) {
+				continue
+			}
+			old, replaced := k.of(l.from), k.of(s.id).MovedOver
+			isReused := l.Last < old.startOf(old.Number)
+			if !isReused && k.hasStayed(old.Version, l) {
+				continue
+			}
+			sure := s.sure && !l.Doubted && (l.First > replaced || s.number <= replaced)
+			k.add(step{id: l.from, number: l.Last, sure: sure})
+			if l.from != id && !isReused && old.Number > 0 && !old.Retracted {
+				found = append(found, oldID{l.from, id, sure && l.Last == old.Number || isSameDigest(old.Version, own)})
+			}
+		}
+	}
+	return found
+}
+
+// hasStayed reports whether a link's old id is known to have gone on as a document of its own.
+func (w *writer) hasStayed(old *wire.Version, l link) bool {
+	if old.PartedAt > l.Inherited {
+		return true
+	}
+	if old.StayedAt == 0 || !l.Doubted {
+		return false
+	}
+	var declared wire.DeclaredMoves
+	value, _ := w.get(keys.DeclaredKey(l.from, l.to))
+	w.err = cmp.Or(w.err, declared.UnmarshalVT(value))
+	mayBeLater := func(m *wire.DeclaredMoves_Move) bool { return m.At == 0 || m.At > old.StayedAt }
+	return len(declared.Moves) > 0 && !slices.ContainsFunc(declared.Moves, mayBeLater)
+}
+
+// oldIDsOfRetracted leaves out the documents that the retractions name, and those that are spared and not sure.
+func (w *writer) oldIDsOfRetracted(retracts []*wire.VersionCommand_Retract, spared []string) (found []oldID) {
+	k, isNamed := w.newWalk(), map[string]bool{}
+	for _, r := range retracts {
+		if !r.Implied && !isNamed[r.Id] {
+			found, isNamed[r.Id] = append(found, k.oldIDsOf(r.Id)...), true
+		}
+	}
+	return slices.DeleteFunc(found, func(old oldID) bool { return isNamed[old.id] || !old.sure && slices.Contains(spared, old.id) })
+}
+
+// oldIDsOfExpiring returns those that would outlast a date which the command has set.
+func (w *writer) oldIDsOfExpiring(cmd *wire.VersionCommand) (found []oldID) {
+	k, ids := w.newWalk(), slices.Clone(cmd.Expire.GetIds())
+	for _, p := range cmd.Puts {
+		if p.NamedExpiry != nil {
+			ids = append(ids, p.Id)
+		}
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+		v := w.load(id)
+		if v.Expires != nil && max(v.Written, v.ExpiryWritten) == w.tx.Revision() {
+			found = append(found, k.outlasting(k.oldIDsOf(id), v)...)
+		}
+	}
+	return found
+}
+
+// outlasting returns the old ids that expire after their document. No answer names them, so none counts as sure.
+func (k *walk) outlasting(all []oldID, v *wire.Version) (found []oldID) {
+	for _, old := range all {
+		if keys.Postpones(v.Expires, k.of(old.id).Expires) {
+			found = append(found, oldID{id: old.id, movedTo: old.movedTo})
+		}
+	}
+	return found
+}
+
+// oldIDsOfLateLines returns those whose line, or a move on whose way, comes after their document was closed under a later id.
+func (w *writer) oldIDsOfLateLines(puts []*wire.VersionCommand_Put) (found []oldID) {
+	late := w.linking.putLate
+	for _, p := range puts {
+		if len(p.Onward) > 0 {
+			late = append(late, p.Id)
+		}
+	}
+	forward, back := w.newWalk(), w.newWalk()
+	for _, id := range late {
+		for _, p := range presentAmong(forward.later(id)) {
+			if p.latest.Expires == nil && p.latest.RetractedAt == 0 {
+				continue
+			}
+			all := back.oldIDsOf(p.id)
+			for _, old := range all {
+				if p.latest.RetractedAt > back.of(old.id).RetractedAt {
+					found = append(found, old)
+				}
+			}
+			found = append(found, back.outlasting(all, p.latest)...)
+		}
+	}
+	return found
+}
+
+// withdrawOldIDs follows a command's puts, retractions and expiries.
+func (w *writer) withdrawOldIDs(cmd *wire.VersionCommand, r *review) {
+	if w.protocol6 || w.err != nil {
+		return
+	}
+	for _, old := range slices.Concat(w.linking.oldIDs, w.oldIDsOfLateLines(cmd.Puts), w.oldIDsOfExpiring(cmd)) {
+		v := w.load(old.id)
+		if v.Retracted {
+			continue
+		}
+		v.Retracted, v.Withdrawn, v.Written = true, true, w.tx.Revision()
+		if w.save(old.id, v); !old.sure {
+			hop := provisional.Hop{Giver: "doc:" + old.movedTo, Taker: "doc:" + old.id, Kind: wire.Hop_KIND_NEW_ID}
+			r.actsOn(old.id).asked = append(r.actsOn(old.id).asked, provisional.Passed(waiting(), hop))
+		}
+	}
+}
+
+// part follows the release of a document's wait. If that was an old id's, its next line serves it again.
+func (w *writer) part(id string) {
+	if v := w.load(id); !w.protocol6 && v.Withdrawn && v.Origin != wire.Version_ORIGIN_FILE {
+		v.PartedAt = w.tx.Revision()
+		admitSameSourceVersion(v)
+		w.save(id, v)
+	}
+}
+
+// isDeletion reports whether a withdrawal is a feed's word that an old id is deleted. A file that has gone may return.
+func (w *writer) isDeletion(file *wire.VersionCommand_Withdraw) bool {
+	if w.protocol6 || file.MovedTo != "" {
+		return false
+	}
+	v := w.load(file.Id)
+	return v.Number == file.Number && v.Origin == wire.Version_ORIGIN_NAMED
+}
+
+// OthersReached returns the served documents that some retractions would close besides those that they name.
+func (t *Tracer) OthersReached(retracts []*wire.VersionCommand_Retract, spared []string) []string {
+	cmd := &wire.VersionCommand{Retracts: retracts, Spare: spared}
+	t.w.followRetractions(cmd)
+	return t.w.linking.others
+}
