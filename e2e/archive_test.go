@@ -395,6 +395,8 @@ func TestAShardThatIsDownKeepsNoRevocationFromTheArchive(t *testing.T) {
 	s.permit("-doc:memo viewer user:ana")
 	require.NoError(t, os.Rename(a.dir+".unmounted", a.dir))
 	awaitWarning(t, old, "lacks the content of 1 documents")
+	_, unsound := rig.Run(t, "archive", "verify", a.url, "--key-file", a.key)
+	require.ErrorContains(t, unsound, "lacks the content")
 
 	restored := func() (session, string) {
 		c, s := startSite(t, smallClusterWith(cluster.Embedding{}))

@@ -60,6 +60,10 @@ func TestARestoredClusterVouchesForNothingThatItCannotKnow(t *testing.T) {
 	found := s.whoSawSince("claim", since)
 	assert.Len(t, found.GetShowings(), 3)
 	assert.NotEmpty(t, found.GetUncertain())
+	history := client.Service(s.Client, picketv1connect.NewAuditServiceClient)
+	changed, err := history.ListChanges(s.ctx(), &pb.ListChangesRequest{From: timestamppb.New(since)})
+	require.NoError(t, err)
+	assert.NotNil(t, changed.GetKeptSince(), "it has none of the old cluster's history")
 	found = s.whoSawSince("claim", time.Now())
 	assert.Empty(t, slices.Concat(found.GetProblems(), found.GetUncertain()), "its own time is certain")
 

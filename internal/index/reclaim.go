@@ -48,17 +48,13 @@ func (r *replica) reclaim() {
 	c := &reclaimer{replica: r, pending: map[blobstore.Slot]pendingErasure{}, blanked: map[blobstore.Held]int{}}
 	for ; ; c.sweeps++ {
 		c.sweep()
-		pause := r.Cluster.Config().Settings.StagingEpoch
+		share := 1.0
 		if c.sweeps == 0 { // nodes that started together must not go on sweeping together
-			pause -= rand.N(pause/2 + 1)
+			share -= rand.Float64() / 2
 		}
-		if !clock.Sleep(r.ctx, min(pause, shortestPause)) {
-			return
-		}
-		select {
-		case <-time.After(pause - shortestPause):
-		case <-r.sweepWanted.Done():
-		case <-r.ctx.Done():
+		pause := func() time.Duration { return time.Duration(share * float64(r.Cluster.Config().Settings.StagingEpoch)) }
+		rest := func() time.Duration { return pause() - shortestPause }
+		if !clock.Sleep(r.ctx, min(pause(), shortestPause)) || !clock.SleepForSetting(r.ctx, rest, r.sweepWanted.Done()) {
 			return
 		}
 	}

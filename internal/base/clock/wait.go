@@ -14,6 +14,20 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// SleepForSetting is Sleep for a length that an operator may change meanwhile, so it asks for that again every second.
+// It also ends, and reports true, when wake is closed. That may be nil.
+func SleepForSetting(ctx context.Context, length func() time.Duration, wake <-chan struct{}) bool {
+	for began := time.Now(); ctx.Err() == nil && time.Since(began) < length(); {
+		select {
+		case <-ctx.Done():
+		case <-time.After(min(time.Second, length()-time.Since(began))):
+		case <-wake:
+			return ctx.Err() == nil
+		}
+	}
+	return ctx.Err() == nil
+}
+
 // Every calls do at the end of each interval, until ctx ends. It skips the turns that a slow call has missed.
 func Every(ctx context.Context, interval time.Duration, do func()) {
 	tick := time.NewTicker(interval)

@@ -188,7 +188,8 @@ func (s *Service) revisionBefore(
 		revision, err = log.RevisionAt(ctx, past.Span{First: keptAfter, Last: last}, micros)
 		return err
 	})
-	return revision, keptSince, err
+	// Until its release, a restored cluster's history is not that of the cluster that served.
+	return revision, max(keptSince, anchors.Released), err
 }
 
 // snapshotAt returns each store's last revision that was proposed by a time.

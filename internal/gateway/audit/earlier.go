@@ -36,7 +36,12 @@ func gatewaysOf(all []copies.Archived) []string {
 // nothing of that, since a standby's overlaps the old cluster's service.
 func (s *Service) addEarlierClusters(ctx context.Context, anchors *trail.Anchors, req *picketv1.WhoSawRequest, resp *picketv1.WhoSawResponse) {
 	from, _ := rangeOf(req)
-	released := anchors.Released / 1000 * 1000
+	released := anchors.Released
+	if anchors.Restored && released == 0 {
+		if _, err := s.Snapshot(ctx); refusal.ReasonOf(err) == refusal.Held { // the old cluster may serve even now
+			released = s.Clock.Now().UnixMicro()
+		}
+	}
 	if !anchors.Restored || released != 0 && from >= released {
 		return
 	}

@@ -189,7 +189,8 @@ func (svc *Service) heldAmong(ctx context.Context, ids []string) (map[string]boo
 
 // dropKept has the versions dropped whose time is up. It goes by a snapshot's time, which a majority's clocks vouch for.
 func (svc *Service) dropKept(ctx context.Context) {
-	for clock.Sleep(ctx, svc.Cluster.Config().Settings.StagingEpoch) {
+	epoch := func() time.Duration { return svc.Cluster.Config().Settings.StagingEpoch }
+	for clock.SleepForSetting(ctx, epoch, nil) {
 		for svc.sweepKept(ctx) {
 			continue
 		}
