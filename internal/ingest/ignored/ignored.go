@@ -36,7 +36,9 @@ var firstDay = time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)
 // These match a cell.
 var (
 	// never is how tables say that a row lasts.
-	never = regexp.MustCompile(`(?i)^(|-|0|never|none|null|n/a|no|false|\\N)$|\b9999\b`)
+	never = regexp.MustCompile(`(?i)^(|-|0|never|none|null|n/a|no|false|\\N)$`)
+	// endOfTime has the year 9999 alone, in a date without separators, or after a time.
+	endOfTime = regexp.MustCompile(`^9999((0[1-9]|1[0-2])[0-3]\d([T ]?\d\d:?\d\d[\d:.,+Z-]*)?)?$|^(\pL+ ){1,2} ?\d\d? [\d:]+ (\pL+ )?9999$`)
 	// date has a day's parts in any usual order, perhaps after a word and before a time.
 	date = regexp.MustCompile(`^(\pL+\.?,? )?` + day)
 	// dateInProse has them anywhere, or a year after a word.
@@ -101,7 +103,9 @@ func (c Column) MayQualify(cell string) bool {
 }
 
 // IsNever reports whether a cell says that its row has no end.
-func IsNever(cell string) bool { return never.MatchString(cell) }
+func IsNever(cell string) bool {
+	return never.MatchString(cell) || endOfTime.MatchString(cell) || strings.Contains(date.FindString(cell), "9999")
+}
 
 // IsToCome reports whether a cell plainly has a later day. Where the day and the month could be either way round, the year must show it.
 func IsToCome(cell string, now time.Time) bool {

@@ -108,7 +108,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	refusal, badRows := checkComplete(diff, note, files, len(own), options), errMalformed(malformed)
 	switch {
 	case options.DryRun:
-		return s.dryRun(diff, errors.Join(badRows, refusal), stale, problems, warnings, badRows != nil), nil
+		return s.dryRun(diff, errors.Join(badRows, refusal), stale, problems, warnings, !load.Whole), nil
 	case refusal != nil:
 		return nil, errors.Join(badRows, refusal, errUnwritten(stale))
 	case len(stale) > 0:

@@ -55,6 +55,8 @@ func WriteCSV(w io.Writer, rules []Rule) error {
 // IsCSV reports whether a file has a table of permissions near its beginning, and whether other text comes first.
 func IsCSV(r io.Reader) (isTable, hasTitle bool) {
 	head, _ := bufio.NewReaderSize(textfile.Decode(r), headSize).Peek(headSize) // the full read reports errors
+	// Rows with bare carriage returns count, so that reading them refuses the file.
+	head = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(head)))
 	t := findTable(head)
 	if t == nil {
 		return false, false
@@ -277,6 +279,9 @@ func (t *table) parse(line int, cells []string) (Rule, bool, error) {
 		if slices.ContainsFunc(cells, looksLikeName) || len(cells) > 1 && slices.ContainsFunc(cells[1:], isRelation) {
 			return Rule{}, false, fmt.Errorf("this is no valid row, and stands above the table that begins on line %d", t.start)
 		}
+		if t.header == nil && mayBeHeader(cells) {
+			return Rule{}, false, errors.New("this may be a header, but hasn't the columns object, relation and subject; mend or remove it")
+		}
 		return Rule{}, false, nil
 	}
 	if !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }) || t.readHeader(cells) {
@@ -303,6 +308,13 @@ func (t *table) parse(line int, cells []string) (Rule, bool, error) {
 	}
 	err = cmp.Or(ends, extra, err)
 	return rule, err == nil, err
+}
+
+// mayBeHeader keeps rows from being read in the usual order below a line that may give another, or show that they are padded.
+func mayBeHeader(cells []string) bool {
+	headings := strings.FieldsFunc(strings.Join(cells, ","), func(r rune) bool { return slices.Contains(separators, r) })
+	return len(headings) >= len(columnNames) ||
+		slices.ContainsFunc(headings, func(heading string) bool { return slices.Contains(columnNames, strings.ToLower(heading)) })
 }
 
 // looksLikeName keeps a misspelt wall from being skipped as a title.

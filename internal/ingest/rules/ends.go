@@ -64,7 +64,7 @@ func (t *table) untilIn(cells []string) string {
 	switch cell := cells[t.until]; {
 	case strings.EqualFold(cell, neverEnds):
 		return neverEnds
-	case ignored.IsNever(cell) && !strings.Contains(cell, ".9999"): // a fraction of a second is no year
+	case ignored.IsNever(cell):
 		return ""
 	default:
 		return cell
