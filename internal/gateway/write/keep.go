@@ -64,14 +64,18 @@ func (svc *Service) readVersions(ctx context.Context, ids ...string) (map[string
 // addCopies adds to a put the copies of held documents' new versions, and of the versions that it supersedes if the
 // cluster keeps those. Few documents are held, so it looks for holds only once the store has sent the put back.
 func (svc *Service) addCopies(
-	ctx context.Context, cmd *wire.VersionCommand, docs []*picketv1.Document, replanned bool,
+	ctx context.Context, w *write, cmd *wire.VersionCommand, docs []*picketv1.Document, replanned bool,
 ) ([]*picketv1.Document, error) {
-	retention, err := svc.retention(ctx)
+	read := svc.retention
+	if replanned {
+		read = svc.freshRetention
+	}
+	retention, err := read(ctx)
 	if err != nil {
 		return nil, err
 	}
 	keepsSuperseded := retention.KeepSuperseded > 0
-	if !replanned && !keepsSuperseded {
+	if w.dropsSuperseded = !replanned && !keepsSuperseded; w.dropsSuperseded {
 		return docs, nil
 	}
 	ids := make([]string, len(cmd.Puts))
@@ -132,6 +136,19 @@ func (svc *Service) addCopies(
 	}
 	old, err := svc.copyAll(ctx, wanted)
 	return appendCopies(cmd, slices.Clone(docs), append(copies, old...)), err
+}
+
+// confirmKeeping sends back a write that was planned by a mirror which had yet to learn that versions are kept.
+// It comes after staging, which the request's fence runs beside.
+func (w *write) confirmKeeping(ctx context.Context) error {
+	if !w.dropsSuperseded {
+		return nil
+	}
+	retention, err := w.freshRetention(ctx)
+	if err == nil && retention.KeepSuperseded > 0 {
+		return refusal.Unavailable(versions.Replan, "the cluster has begun to keep superseded versions; send the request again")
+	}
+	return err
 }
 
 // replacesLive reports whether a put makes a new version over one that is not retracted.

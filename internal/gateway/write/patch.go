@@ -37,7 +37,7 @@ func (svc *Service) PatchDocuments(ctx context.Context, req *picketv1.PatchDocum
 func (svc *Service) tryPatch(
 	ctx context.Context, w *write, req *picketv1.PatchDocumentsRequest, replanned bool,
 ) (*picketv1.PatchDocumentsResponse, error) {
-	cmd, docs, err := svc.planPatch(ctx, req, replanned)
+	cmd, docs, err := svc.planPatch(ctx, w, req, replanned)
 	if err != nil && req.RequestId != "" {
 		// What the documents are like now is no reason to refuse a repeat. The store answers that from its receipt.
 		if isRepeat, unknown := w.hasReceipt(ctx); isRepeat || unknown != nil {
@@ -58,7 +58,7 @@ func (svc *Service) tryPatch(
 }
 
 func (svc *Service) planPatch(
-	ctx context.Context, req *picketv1.PatchDocumentsRequest, replanned bool,
+	ctx context.Context, w *write, req *picketv1.PatchDocumentsRequest, replanned bool,
 ) (*wire.VersionCommand, []*picketv1.Document, error) {
 	cmd, docs, err := svc.Loading().PlanPatch(ctx, req, lanes.Charge)
 	if err != nil {
@@ -67,7 +67,7 @@ func (svc *Service) planPatch(
 	if err := svc.refuseOverUnchecked(ctx, docs); err != nil {
 		return nil, nil, err
 	}
-	docs, err = svc.addCopies(ctx, cmd, docs, replanned)
+	docs, err = svc.addCopies(ctx, w, cmd, docs, replanned)
 	return cmd, docs, err
 }
 

@@ -42,6 +42,15 @@ func (svc *Service) retention(ctx context.Context) (cluster.Retention, error) {
 	return svc.retentionOver(ctx, token.Versions, stored)
 }
 
+// freshRetention is retention as it was after the request arrived.
+func (svc *Service) freshRetention(ctx context.Context) (cluster.Retention, error) {
+	stored, err := svc.FreshControl(ctx, token.Versions, keys.RetentionKey)
+	if err != nil {
+		return cluster.Retention{}, err
+	}
+	return svc.retentionOver(ctx, token.Versions, stored)
+}
+
 // retentionOver returns what a store's record should be, given what it is.
 func (svc *Service) retentionOver(ctx context.Context, s token.Store, stored []byte) (record cluster.Retention, err error) {
 	if len(stored) == 0 {

@@ -90,7 +90,7 @@ func (svc *Service) tryPut(
 	if err != nil {
 		return nil, err
 	}
-	if docs, err = svc.addCopies(ctx, plan.Command, docs, replanned); err != nil {
+	if docs, err = svc.addCopies(ctx, w, plan.Command, docs, replanned); err != nil {
 		return nil, err
 	}
 	saved, result, err := svc.stageAndCommit(ctx, w, plan.Command, docs)
@@ -113,6 +113,9 @@ func (svc *Service) stageAndCommit(
 		return saved, result, err
 	}
 	staged, err := svc.stage(ctx, cmd, docs)
+	if err == nil {
+		err = w.confirmKeeping(ctx)
+	}
 	if err != nil {
 		return "", nil, err
 	}

@@ -44,6 +44,8 @@ type write struct {
 	slow bool
 	// versions is the body of a write to the version store.
 	versions *wire.VersionCommand
+	// dropsSuperseded says that it was planned by a setting that keeps no superseded version, and that may be out of date.
+	dropsSuperseded bool
 }
 
 // newWrite must be called after the request has arrived, since it takes the stamp.
