@@ -12,8 +12,9 @@ import (
 var (
 	rowNumber = regexp.MustCompile(`^\d+$`)
 	// negation matches a heading, "=" and a cell that say that their row is not in force.
-	negation = regexp.MustCompile(`(?i)=(revoked?|expired|ended|inactive|disabled|deleted?|removed?|deny|denied|terminated|suspended|pending|rejected)$|` +
-		`^(is.?)?(active|enabled|valid|allowed|granted)=(false|f|no|n|0)$|^(is.?)?(deleted|removed|disabled|inactive|denied)=(true|t|yes|y|1)$`)
+	negation = regexp.MustCompile(`(?i)=(revoked?|expired|ended|inactive|disabled|deleted?|removed?|deny|denied|terminated|suspended|pending|rejected|` +
+		`deprovisioned|deactivated|offboarded)$|^((is|account|user).?)?(active|enabled|valid|allowed|granted)=(false|f|no|n|0)$|` +
+		`^((is|account|user).?)?(deleted|removed|disabled|inactive|denied|suspended|deactivated|deprovisioned)=(true|t|yes|y|1)$`)
 )
 
 // An extraColumn is one besides object, relation and subject. Its heading may be empty.

@@ -51,3 +51,17 @@ func TestRowsWithBareCarriageReturnsAreATable(t *testing.T) {
 	isTable, _ := IsCSV(strings.NewReader("Dear Ben,\rfire, flood, and hail\rare covered.\r"))
 	require.False(t, isTable)
 }
+
+func TestARowThatADirectoryHasDisabledIsNotInForce(t *testing.T) {
+	read := func(cell string) error {
+		heading, value, _ := strings.Cut(cell, "=")
+		text := "object,relation,subject," + heading + "\ndoc:1,viewer,user:a," + value + "\n"
+		return new(Set).ReadCSV("f.csv", strings.NewReader(text), []string{heading + "=no-end"})
+	}
+	for _, cell := range []string{"accountEnabled=False", "status=DEPROVISIONED", "status=Deactivated", "suspended=TRUE", "Account Disabled=1", "inactive=yes"} {
+		require.ErrorContains(t, read(cell), "not in force", cell)
+	}
+	for _, cell := range []string{"accountEnabled=True", "status=ACTIVE", "suspended=FALSE", "inactive=no", "mfaEnabled=False"} {
+		require.NoError(t, read(cell), cell)
+	}
+}
