@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,4 +122,55 @@ func TestAFeedMaySendAVersionAgainWithTheVectorsThatARestoreDropped(t *testing.T
 	s.put(d)
 	found, err := s.Search(s.ctx(), &pb.SearchRequest{User: "ana", Vector: d.Chunks[0].Vector, WaitForIndex: true})
 	require.Len(t, found.GetResults(), 1, err)
+}
+
+func TestVersionsAreKeptAsLongAsTheOldClusterCameToKeepThem(t *testing.T) {
+	t.Parallel()
+	a, backup, disks := newArchive(t), filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	old, s := startSmallSite(t)
+	s.put(doc("policy", "The excess is 100."))
+	mustRun(t, "backup", "--dir", old.Dir, backup)
+	mustRun(t, a.start(old)...)
+	mustRun(t, "settings", "--dir", old.Dir, "--keep-superseded", "8761h")
+	awaitArchive(t, old)
+	retire(t, old, disks)
+
+	restored, _ := startSmallSite(t)
+	mustRun(t, a.restore(restored)...)
+	caughtUp, _ := restoredFrom(t, backup)
+	mustRun(t, "catch-up", "--dir", caughtUp.Dir, disks)
+	for _, c := range []*rig.Cluster{restored, caughtUp} {
+		require.Contains(t, mustRun(t, "settings", "--dir", c.Dir), "8761h")
+	}
+}
+
+func TestTheRetentionKeepsASoundSnapshot(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	old, s := startSmallSite(t)
+	for _, id := range each(100, "d%d") { // enough for a snapshot to have a part
+		s.put(doc(id, strings.Repeat("flood ", 600)))
+	}
+	mustRun(t, a.start(old, "--snapshot-every", "1s")...)
+	under := func(folder string) []string {
+		names, err := filepath.Glob(filepath.Join(a.dir, folder, "*", "*"))
+		require.NoError(t, err)
+		return names
+	}
+	rig.Eventually(t, "there are three snapshots", func() bool { return len(under("snapshots")) >= 3 })
+	mustRun(t, "archive", "stop", "--dir", old.Dir)
+	rig.Eventually(t, "the gateway has stopped", func() bool { return old.Status("gateway-0").GetArchive() == "" })
+	snapshots := under("snapshots")
+	for _, part := range under("parts")[2:] {
+		require.NoError(t, os.Truncate(part, 100))
+	}
+	old.Kill(old.All()...)
+	for _, name := range old.All() { // the retention counts whole minutes
+		old.StartWith(name, "--clock-offset", "2m")
+	}
+	mustRun(t, a.start(old, "--keep", "1s")...)
+	rig.Eventually(t, "the first snapshot's part is deleted", func() bool {
+		return under("parts")[0] > strings.Replace(snapshots[1], "snapshots", "parts", 1)
+	})
+	require.FileExists(t, snapshots[1])
 }

@@ -3,7 +3,9 @@ package e2e
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	pb "larkmoor.example/picket/gen/picket/v1"
@@ -60,4 +62,26 @@ func TestARepeatedPurgeSparesTheFileThatTookAnOldName(t *testing.T) {
 	require.Empty(t, left)
 	require.Equal(t, []string{innocent}, s.texts("ana"))
 	awaitErased(t, c, secret, later)
+}
+
+func TestACatchUpOntoClocksThatAreBehindRevivesNothing(t *testing.T) {
+	t.Parallel()
+	backup, disks := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	old, s := startSmallSite(t)
+	s.share("ana", doc("policy", "flood"))
+	mustRun(t, "expire", "--dir", old.Dir, "--at", time.Now().Add(time.Hour).Format(time.RFC3339), "policy")
+	mustRun(t, "backup", "--dir", old.Dir, backup)
+	old.Stop(old.All()...)
+	for _, name := range old.All() {
+		old.StartWith(name, "--clock-offset", "2h")
+	}
+	s.sees("ana", "policy", false)
+	s.permit("doc:policy viewer user:bo")
+	retire(t, old, disks)
+
+	c, s := restoredFrom(t, backup)
+	mustRun(t, "catch-up", "--dir", c.Dir, disks)
+	mustRun(t, "release", "--dir", c.Dir)
+	_, err := once(c, 0).GetDocument(s.ctx(), &pb.GetDocumentRequest{User: "ana", DocumentId: "policy"})
+	refused(t, err, connect.CodeUnavailable, "the clocks have gone back")
 }

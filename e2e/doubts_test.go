@@ -11,8 +11,8 @@ import (
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
-// No gateway is up to mark the retractions before a catch-up leaves their text out. The restored cluster is then
-// in the state that an earlier release left behind when it erased a chunk.
+// The stores' disks are from before the retractions were marked, and the index's from after their text was erased. The
+// restored cluster is then in the state that an earlier release left behind when it erased a chunk.
 func TestACatchUpThatMeetsADebtOpensNothingAndLosesNoTitle(t *testing.T) {
 	t.Parallel()
 	backup, old := filepath.Join(t.TempDir(), "backup"), t.TempDir()
@@ -30,6 +30,15 @@ func TestACatchUpThatMeetsADebtOpensNothingAndLosesNoTitle(t *testing.T) {
 		c.Kill(c.Role(cluster.Gateway)...)
 		c.Kill(append(c.Role(cluster.Permissions), c.Role(cluster.Versions)...)...)
 		require.NoError(t, os.CopyFS(old, os.DirFS(filepath.Join(c.Dir, "data"))))
+		c.Start(c.All()...)
+		awaitErased(t, c, wrongClause, struckTitle)
+		c.Kill(c.All()...)
+		for _, name := range index {
+			content := filepath.Join(name, "content")
+			require.DirExists(t, filepath.Join(old, content))
+			require.NoError(t, os.RemoveAll(filepath.Join(old, content)))
+			require.NoError(t, os.CopyFS(filepath.Join(old, content), os.DirFS(filepath.Join(c.Dir, "data", content))))
+		}
 	}))
 	c, s := restoredFrom(t, backup)
 	mustRun(t, "catch-up", "--dir", c.Dir, old)

@@ -339,6 +339,9 @@ func (src *source) replayThrough(ctx context.Context, p *replay, log archiveLog,
 		if err != nil {
 			return err
 		}
+		if err := keepAsLong(ctx, p.Session, &reached, time.Duration(e.KeepSupersededMs)*time.Millisecond); err != nil {
+			return err
+		}
 		isNew := isAfter(reached.pair(), e)
 		err = log.eachPart(ctx, e, func(part *wire.ArchivePart) error {
 			gathered.add(part, func(of token.Store, c *wire.Change) bool { return isNew(of, c) && c.Revision <= end[of].Revision })

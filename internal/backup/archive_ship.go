@@ -11,6 +11,7 @@ import (
 
 	"larkmoor.example/picket/internal/archive"
 	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/fence"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -108,10 +109,11 @@ type target struct {
 	// time is from before they were asked.
 	time int64
 	// final says that neither will take another write.
-	final bool
+	final     bool
+	retention cluster.Retention
 }
 
-func (s *shipper) readTarget(ctx context.Context) (target, error) {
+func (s *shipper) readTarget(ctx context.Context) (_ target, err error) {
 	t := target{time: s.Clock.Now().UnixMicro(), final: true}
 	for _, of := range token.Stores {
 		at, err := s.Fence(ctx, of)
@@ -128,7 +130,8 @@ func (s *shipper) readTarget(ctx context.Context) (target, error) {
 		t.positions[of], t.pair[of] = found.Position, token.PointOf(found.Position.Point)
 		t.final = t.final && len(found.Ops) > 0 && string(found.Ops[0].Value) == handedOver
 	}
-	return t, nil
+	t.retention, err = s.Retention(ctx)
+	return t, err
 }
 
 // addEntry reports whether the entry has every write that was acknowledged before the call, and all content that can be had.
@@ -144,7 +147,7 @@ func (s *shipper) addEntry(ctx context.Context) (caughtUp bool, _ error) {
 	}
 	e := &wire.ArchiveEntry{
 		Number: head.Number + 1, Start: head.Start, Cluster: t.pair[token.Versions].History, Writer: s.Name,
-		After: head.Pair, LastChanges: slices.Clone(head.LastChanges),
+		After: head.Pair, LastChanges: slices.Clone(head.LastChanges), KeepSupersededMs: t.retention.Wire().KeepSupersededMs,
 	}
 	if s.pairing == nil {
 		s.Log.Info("the archive's log starts anew, and needs a snapshot", "entry", e.Number)

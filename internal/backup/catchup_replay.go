@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/write/loading"
@@ -19,6 +20,13 @@ import (
 // replayExactly makes this cluster a copy of two survivors, with what the old index nodes' disks have of their content.
 func (c *catchUp) replayExactly(ctx context.Context, p *replay, old [2]*survivor) error {
 	p.reembedder = newReembedder(c.Session, c.origin.Backup, false)
+	var theirs wire.Retention
+	if err := old[token.Versions].read(keys.RetentionKey, &theirs); err != nil {
+		return err
+	}
+	if err := keepAsLong(ctx, c.Session, c.origin.Backup, cluster.RetentionOf(&theirs).KeepSuperseded); err != nil {
+		return err
+	}
 	for _, of := range token.Stores {
 		err := p.load(ctx, of, func(ctx context.Context, take func(entry) error) error { return c.eachDifference(ctx, old[of], take) })
 		if err != nil {

@@ -134,6 +134,30 @@ func (r *restore) checkKept(ctx context.Context) error {
 	return err
 }
 
+// keepAsLong takes how long the old cluster keeps replaced versions. If that has grown since checkKept saw the
+// manifest, this cluster follows, or it would drop the versions that it is about to be given.
+func keepAsLong(ctx context.Context, s *operator.Session, m *Manifest, theirs time.Duration) error {
+	if theirs <= *cmp.Or(m.KeepSuperseded, new(time.Duration)) {
+		return nil
+	}
+	if err := s.AwaitRetention(ctx); err != nil {
+		return err
+	}
+	for _, of := range token.Stores {
+		ours, stored, err := s.StoredRetention(ctx, of)
+		if err == nil && ours.KeepSuperseded < theirs {
+			ours.KeepSuperseded = theirs
+			_, err = write(ctx, s, of, operator.Swap(keys.RetentionKey, stored, ours.Encode()))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.Say("This cluster keeps replaced versions for at least %s, as the old one came to.", theirs)
+	m.KeepSuperseded = &theirs
+	return nil
+}
+
 // begin takes steps 1 and 2, and returns the origin if an earlier run got past step 4.
 func (r *restore) begin(ctx context.Context) (*origin, error) {
 	hold, err := readHold(ctx, r.Session)

@@ -15,6 +15,7 @@ import (
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/permissions"
 )
 
 // listAuthor is the name under which a list of restrictions is applied, in the stores' history.
@@ -101,6 +102,8 @@ type news struct {
 	edits    *edits
 	// repeated is as in a lister.
 	repeated []string
+	// sameRenames are those that both clusters have made.
+	sameRenames map[permissions.Forward]bool
 	// since is a revision of that history up to which this cluster has everything.
 	since uint64
 	// isOutlasted says that this cluster has the restrictions of another history, which went on for longer.
@@ -121,6 +124,9 @@ func (n *news) add(p pair) {
 		return
 	}
 	if isSameRecord(n.of, p) {
+		if f, ok := permissions.ParseForward(p.key); ok && p.theirs != nil {
+			n.sameRenames[f] = true
+		}
 		if fact, err := keys.ParseFact(p.key, nil); err == nil && n.of == token.Permissions && n.edits.clients[string(p.key)] {
 			n.repeated = append(n.repeated, fact.Name())
 		}
@@ -193,7 +199,10 @@ func newLister(ctx context.Context, s *operator.Session, o *origin) (l *lister, 
 }
 
 func (l *lister) newNews(of token.Store, since uint64) *news {
-	return &news{of: of, changed: map[string]difference{}, onlyHere: map[string]pair{}, edits: l.edits[of], since: since}
+	return &news{
+		of: of, edits: l.edits[of], since: since,
+		changed: map[string]difference{}, onlyHere: map[string]pair{}, sameRenames: map[permissions.Forward]bool{},
+	}
 }
 
 func (l *lister) add(r restriction, format string, args ...any) {
@@ -205,7 +214,7 @@ func (l *lister) add(r restriction, format string, args ...any) {
 func (l *lister) take(n *news) error {
 	l.hasNews = l.hasNews || len(n.changed)+len(n.repeated) > 0
 	if n.of == token.Permissions {
-		l.repeated = append(l.repeated, n.repeated...)
+		l.repeated = slices.Concat(l.repeated, n.repeated, n.dropRenamesOfOurNames())
 		return errors.Join(l.listFacts(n), l.listRecords(n), l.listUnsettled(n.changed[string(keys.UnsettledKey)].theirs.GetValue()))
 	}
 	return errors.Join(l.listDocuments(n), l.listRetention(n), l.listRecords(n))

@@ -109,9 +109,11 @@ type ArchiveEntry struct {
 	// The number of the last KIND_START so far.
 	Start uint64 `protobuf:"varint,15,opt,name=start,proto3" json:"start,omitempty"`
 	// What owed has no room for is in the objects of these names, each an ArchivePart with one change of the version store.
-	OwedParts     []string `protobuf:"bytes,16,rep,name=owed_parts,json=owedParts,proto3" json:"owed_parts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OwedParts []string `protobuf:"bytes,16,rep,name=owed_parts,json=owedParts,proto3" json:"owed_parts,omitempty"`
+	// How long the cluster keeps replaced versions.
+	KeepSupersededMs uint64 `protobuf:"varint,17,opt,name=keep_superseded_ms,json=keepSupersededMs,proto3" json:"keep_superseded_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ArchiveEntry) Reset() {
@@ -256,6 +258,13 @@ func (x *ArchiveEntry) GetOwedParts() []string {
 	return nil
 }
 
+func (x *ArchiveEntry) GetKeepSupersededMs() uint64 {
+	if x != nil {
+		return x.KeepSupersededMs
+	}
+	return 0
+}
+
 // A large change may be split over several parts.
 type ArchivePart struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -322,7 +331,7 @@ var File_picket_wire_archive_proto protoreflect.FileDescriptor
 
 const file_picket_wire_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/archive.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xf4\x04\n" +
+	"\x19picket/wire/archive.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xa2\x05\n" +
 	"\fArchiveEntry\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.picket.wire.ArchiveEntry.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -341,7 +350,8 @@ const file_picket_wire_archive_proto_rawDesc = "" +
 	"\bmanifest\x18\x0e \x01(\fR\bmanifest\x12\x14\n" +
 	"\x05start\x18\x0f \x01(\x04R\x05start\x12\x1d\n" +
 	"\n" +
-	"owed_parts\x18\x10 \x03(\tR\towedParts\"K\n" +
+	"owed_parts\x18\x10 \x03(\tR\towedParts\x12,\n" +
+	"\x12keep_superseded_ms\x18\x11 \x01(\x04R\x10keepSupersededMs\"K\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_CHANGES\x10\x00\x12\x0e\n" +
 	"\n" +

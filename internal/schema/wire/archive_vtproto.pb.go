@@ -49,6 +49,13 @@ func (m *ArchiveEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepSupersededMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepSupersededMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.OwedParts) > 0 {
 		for iNdEx := len(m.OwedParts) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.OwedParts[iNdEx])
@@ -325,6 +332,9 @@ func (m *ArchiveEntry) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.KeepSupersededMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepSupersededMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -814,6 +824,25 @@ func (m *ArchiveEntry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OwedParts = append(m.OwedParts, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepSupersededMs", wireType)
+			}
+			m.KeepSupersededMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepSupersededMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

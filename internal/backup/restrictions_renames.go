@@ -1,0 +1,74 @@
+package backup
+
+import (
+	"slices"
+	"strings"
+
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/store/permissions"
+)
+
+// dropRenamesOfOurNames is for a user whom both clusters gave a name, and the old one then another. That rename closed
+// the name which they still have here, and restricted nobody. So that is no news, provided that their last name
+// there has no restriction, and the same groups and grants. It returns those users, whom a person must still look at.
+func (n *news) dropRenamesOfOurNames() (users []string) {
+	if len(n.sameRenames) == 0 {
+		return nil
+	}
+	isOurs, renamed := map[string]bool{}, map[string][]string{}
+	for f := range n.sameRenames {
+		isOurs[f.To] = strings.HasPrefix(f.To, "user:")
+	}
+	ourFacts := map[string][]keys.Fact{}
+	for key := range n.edits.clients {
+		if f, ok := permissions.ParseForward([]byte(key)); ok {
+			delete(isOurs, f.From)
+		} else if fact, err := keys.ParseFact([]byte(key), nil); err == nil && keys.BucketOf([]byte(key)).HoldsFacts() {
+			for _, name := range []string{fact.Name(), string(fact.Target)} {
+				ourFacts[name] = append(ourFacts[name], fact)
+			}
+		}
+	}
+	isRestricted, groups := map[string]bool{}, map[string][]string{}
+	for _, d := range n.changed {
+		f, isForward := permissions.ParseForward(d.key)
+		switch fact, err := keys.ParseFact(d.key, d.theirs.GetValue()); {
+		case d.theirs == nil:
+		case isForward:
+			renamed[f.From] = append(renamed[f.From], f.To)
+		case err != nil || !keys.BucketOf(d.key).HoldsFacts():
+		case fact.Relation == keys.MemberOf && !fact.WallsOnly:
+			groups[fact.Name()] = append(groups[fact.Name()], string(fact.Target))
+		case fact.Relation != keys.Viewer:
+			isRestricted[fact.Name()], isRestricted[string(fact.Target)] = true, true
+		}
+	}
+	for user, next := range renamed {
+		names := reachable(user, renamed)
+		last := names[len(names)-1]
+		isOnlyThere := func(group string) bool { return !n.edits.clients[string(keys.FactKey(user, keys.MemberOf, group))] }
+		isOnlyHere := func(f keys.Fact) bool {
+			key := keys.FactKey(f.Name(), f.Relation, last)
+			if f.Name() == user {
+				key = keys.FactKey(last, f.Relation, string(f.Target))
+			}
+			return n.changed[string(key)].theirs == nil
+		}
+		if !isOurs[user] || len(next) > 1 || len(renamed[last]) > 0 || isRestricted[last] ||
+			slices.ContainsFunc(groups[last], isOnlyThere) || slices.ContainsFunc(ourFacts[user], isOnlyHere) {
+			continue
+		}
+		users = append(users, user)
+		delete(n.changed, string(permissions.Forward{From: user, To: next[0]}.Key()))
+		n.dropFact(keys.FactKey(user, keys.Suspended, ""))
+		for _, group := range groups[last] {
+			n.dropFact(keys.FactKey(user, keys.MemberOf, group))
+		}
+	}
+	return users
+}
+
+func (n *news) dropFact(key []byte) {
+	delete(n.changed, string(key))
+	delete(n.changed, string(keys.PinKey(key)))
+}
