@@ -175,7 +175,8 @@ func (a *analyzer) settleLast(text string, ws []word) (settled []word, end int) 
 	}
 	if last > 0 {
 		w.join(text, &ws[last-1])
-		a.ambiguous = a.ambiguous || text[w.start-1] <= ' ' && isBroken(text, &ws[last-1], w)
+		a.ambiguous = a.ambiguous || text[w.start-1] <= ' ' && isBroken(text, &ws[last-1], w) ||
+			w.joiner != 0 && gluedLabel(text, &ws[last-1]) > 0
 	}
 	if w.joiner == '@' {
 		joinMailbox(text, ws[:last])

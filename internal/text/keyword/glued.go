@@ -4,9 +4,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 // A sum may run on from its currency's code, as in GBP1,250, and a time from its date, as in 2026-03-14T09:30.
+// A code may run on from its label, as in RefCLM-2026-004417.
 // A chunk's second reading takes them apart. A query's does so only for a sum in groups, since SAR2026 may be a code.
 
 var currencyCodes = strings.Fields("USD EUR GBP JPY CHF CAD AUD NZD CNY RMB HKD SGD INR KRW SEK NOK DKK PLN CZK HUF ZAR BRL MXN AED SAR")
@@ -41,7 +44,9 @@ func isInIdentifier(text string, w *word) bool {
 // seamOf returns where the first part of such a word ends, and where the second starts. Both are 0 for any other word.
 func seamOf(text string, w *word) (end, start int32) {
 	const beforeDay = int32(len("2026-03-"))
-	switch {
+	switch label := gluedLabel(text, w); {
+	case label > 0:
+		return w.start + label, w.start + label
 	case w.digits == 0 || w.letters == 0:
 	case w.letters == 3 && startsWithSum(text[w.start:w.end]) && !isInIdentifier(text, w),
 		w.letters == 3 && isInGroups(text, w) && startsWithSum(strings.ToUpper(text[w.start:w.end])):
@@ -50,6 +55,21 @@ func seamOf(text string, w *word) (end, start int32) {
 		return w.start + 2, w.start + 3
 	}
 	return 0, 0
+}
+
+var startsCode = regexp.MustCompile(`^([A-Z]{2,}[-/]?\d|\d{5})`)
+
+// gluedLabel returns the length of the label that a word begins with, if a code runs on from it, and else 0.
+func gluedLabel(text string, w *word) int32 {
+	end := w.start + 1
+	for end < w.end && text[end]-'a' < 26 {
+		end++
+	}
+	if end == w.start+1 || end == w.end || text[w.start]-'A' >= 26 || !labels[xxh3.HashString(fold(text[w.start:end]))] ||
+		!startsCode.MatchString(text[end:min(len(text), int(end)+maxStemmed)]) {
+		return 0
+	}
+	return end - w.start
 }
 
 func isGlued(text string, w *word) bool {

@@ -67,3 +67,18 @@ func TestASumInGroupsIsFoundWhateverTheCaseOfItsCode(t *testing.T) {
 		}
 	}
 }
+
+func TestWordsThatRunTogetherAreFoundApart(t *testing.T) {
+	r := NewReader()
+	defer r.Close()
+	for pair, want := range map[[2]string]bool{
+		{"RefCLM-2026-031177", "CLM-2026-031177"}: true, {"Policy55443322", "55443322"}: true, {"InvoiceHP/778812", "HP/778812"}: true,
+		{"Email.ines@harbour.example", "ines@harbour.example"}: true, {"U.S.", "US"}: true, {"UK", "U.K."}: true, {"E.U.", "EU rules"}: true,
+		{"ReefCLM-2026-031177", "CLM-2026-031177"}: false, {"jo.ines@harbour.example", "ines@harbour.example"}: false, {"us", "U.S."}: false,
+	} {
+		r.Read("", "See "+pair[0]+" for the cargo.")
+		q := Parse(pair[1])
+		_, matches := q.Scorer(q.Weigh(nil)).Score(r)
+		require.Equal(t, want, matches, pair)
+	}
+}

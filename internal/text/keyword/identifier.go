@@ -88,6 +88,9 @@ func joinMailbox(text string, ws []word) {
 
 func (w *word) isJoinedBy(marks string) bool { return strings.IndexByte(marks, w.joiner) >= 0 }
 
+// addressLabel is the exact hash of the word that may run into an address, as in Email.ana@larkmoor.example.
+var addressLabel = xxh3.HashString("email")
+
 // cutsAddress reports whether the piece of a chain from one word to another has an @, and only part of its address.
 func cutsAddress(ws []word, from, to int) bool {
 	start, end := from+1, to
@@ -97,7 +100,8 @@ func cutsAddress(ws []word, from, to int) bool {
 	for end > from+1 && ws[end].isJoinedBy(domainMarks) {
 		end--
 	}
-	return ws[start].joiner == '@' && ws[from].isJoinedBy(mailboxMarks) ||
+	followsLabel := from == 1 && ws[from].joiner == '.' && ws[0].exact == addressLabel
+	return ws[start].joiner == '@' && ws[from].isJoinedBy(mailboxMarks) && !followsLabel ||
 		ws[end].joiner == '@' && !isVersion(ws[end:to+1]) && continuesDomain(ws[to+1:]) && !endsFileName(ws[to:])
 }
 

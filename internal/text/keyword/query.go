@@ -297,6 +297,9 @@ func queryTerms(text string, all []word, quoted bool) (terms []QueryTerm) {
 			t.lastStem, t.nextStem = stemsFrom(all[o.last:])
 		}
 		terms = append(terms, t)
+		if other, spelt, ok := written.otherInitials(int(o.first), int(o.last)); ok && !quoted {
+			terms = append(terms, QueryTerm{Term: other, loose: true, half: true, stop: t.stop, inSentence: isSentence, spelling: spelt})
+		}
 	}
 	return terms
 }
