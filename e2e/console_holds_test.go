@@ -3,6 +3,7 @@ package e2e
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,12 +39,17 @@ func TestAnAuditKeyPreviewsAChangeInTheConsole(t *testing.T) {
 	b.mentions("#answer .bad", "Refused")
 	preview("add", "group:legal", "viewer", "folder:claims")
 	b.shows("#answer .summary", "2 users would gain 2 documents, and 0 users would lose 0 documents. Nothing was changed.")
-	b.mentions("#answer tbody tr", "bo, cy")
+	b.mentions("#answer tbody tr", "bo cy")
+	b.shows("#answer th", "place", "documents", "people_gaining", "people_losing", "walled", "level", "first_gaining", "first_losing")
 	b.screenshot()
 	preview("add", "user:ana", "blocked", "doc:b")
 	b.shows("#answer .summary", "0 users would gain 0 documents, and 1 user would lose 1 document. Nothing was changed.")
 	preview("remove", "user:ana", "viewer", "folder:claims")
 	b.mentions("#answer .summary", "1 user would lose 2 documents")
+	s.put(doc("c", "Three"))
+	s.permit("doc:c parent folder:closed", "folder:closed blocked user:ana")
+	preview("add", "folder:claims", "parent", "doc:c")
+	b.mentions("#answer .summary", "1 user would gain 1 document")
 	preview("add", "group:legall", "viewer", "folder:claims")
 	b.mentions("#answer .warn", "Nothing has ever named “group:legall”.")
 	s.sees("ana", "b", true)
@@ -82,4 +88,27 @@ func TestHoldsArePlacedAndReadInTheConsole(t *testing.T) {
 	b.screenshot()
 	require.Equal(t, "Picket", b.eval("document.title"))
 	require.Equal(t, "ReadKept", s.whoSaw("memo").Showings[0].Call)
+
+	picket(t, "hold", "--dir", c.Dir, "memo", "--release")
+	b.eval(`String(document.dispatchEvent(new Event("visibilitychange")))`) // which spares the wait for the next repeat
+	b.mentions("#kept h2", "0 holds")
+	b.shows("#kept .text")
+}
+
+func TestTheConsoleShowsAnEndAndGrantsItBack(t *testing.T) {
+	browser := findBrowser(t)
+	c, s := start(t, oneOfEach)
+	s.put(doc("a", "One"))
+	s.permitUntil("doc:a viewer user:ana", time.Date(2200, 1, 2, 0, 0, 0, 0, time.UTC))
+	b := signInWith(t, browser, c, "admin")
+	b.enter("#explain-user", "ana")
+	b.enter("#explain-doc", "a")
+	b.click("#explain-form button")
+	b.mentions("#explanation .until", "2200-01-02")
+	b.click("#explanation .revoke")
+	b.click("#confirm-yes")
+	b.mentions("#explanation .verdict", "Denied")
+	b.click("#change-log .undo")
+	b.click("#confirm-yes")
+	b.mentions("#explanation .until", "2200-01-02")
 }

@@ -155,3 +155,12 @@ func TestSynonymsInTheConsole(t *testing.T) {
 	b.mentions("#synonym-outcome .good", "Removed: car, vehicle")
 	b.shows("#synonyms li")
 }
+
+func TestAWriteOfSynonymsThatChangesNothingIsRecorded(t *testing.T) {
+	_, s := start(t, oneOfEach)
+	write := func() (revision uint64) {
+		require.NoError(t, errorOf(s.WriteSynonyms(s.ctx(), synonyms("car", "vehicle"))))
+		return s.decode(s.search(everything("ana")).GetSnapshot()).GetPermissionRevision()
+	}
+	require.Less(t, write(), write())
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -32,6 +33,7 @@ type cursor struct {
 	replica *replica.Replica
 	view    *state.View
 	lister  string
+	buckets []byte
 	// cursors.mu guards these.
 	readers int
 	expires time.Time
@@ -54,7 +56,7 @@ func (c *cursors) begin(r *replica.Replica, view *state.View, req *wire.ScanRequ
 		c.open = map[uint64]*cursor{}
 	}
 	page.Cursor = rand.Uint64() | 1
-	c.open[page.Cursor] = &cursor{replica: r, view: view, lister: req.Lister, expires: time.Now().Add(cursorIdle)}
+	c.open[page.Cursor] = &cursor{replica: r, view: view, lister: req.Lister, buckets: bytes.Clone(req.Buckets), expires: time.Now().Add(cursorIdle)}
 	return page, nil
 }
 
@@ -107,7 +109,7 @@ func (c *cursors) resume(req *wire.ScanRequest) (*wire.ScanResponse, error) {
 	page, err := scan.replica.Page(scan.view, req)
 	page.Cursor = req.Cursor
 	idle := cursorIdle
-	if page.Next == nil {
+	if page.Next == nil && bytes.Equal(req.Buckets, scan.buckets) { // a listing may read ahead to the end of one bucket
 		idle = finishedIdle
 	}
 	c.mu.Lock()

@@ -319,7 +319,9 @@ type AccessPath struct {
 	// "user:ID", then groups, each with the one before it as a member.
 	Principals []string `protobuf:"bytes,1,rep,name=principals,proto3" json:"principals,omitempty"`
 	// "doc:ID", then folders, each the parent of the one before it.
-	Objects       []string `protobuf:"bytes,2,rep,name=objects,proto3" json:"objects,omitempty"`
+	Objects []string `protobuf:"bytes,2,rep,name=objects,proto3" json:"objects,omitempty"`
+	// Of a grant: the earliest until of its viewer and its memberships, if any has one.
+	Until         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +366,13 @@ func (x *AccessPath) GetPrincipals() []string {
 func (x *AccessPath) GetObjects() []string {
 	if x != nil {
 		return x.Objects
+	}
+	return nil
+}
+
+func (x *AccessPath) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
 	}
 	return nil
 }
@@ -1354,13 +1363,14 @@ const file_picket_v1_audit_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x1a\n" +
 	"\bsnapshot\x18\f \x01(\tR\bsnapshot\x12?\n" +
-	"\rsnapshot_time\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\fsnapshotTime\"F\n" +
+	"\rsnapshot_time\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\fsnapshotTime\"x\n" +
 	"\n" +
 	"AccessPath\x12\x1e\n" +
 	"\n" +
 	"principals\x18\x01 \x03(\tR\n" +
 	"principals\x12\x18\n" +
-	"\aobjects\x18\x02 \x03(\tR\aobjects\"\xad\x02\n" +
+	"\aobjects\x18\x02 \x03(\tR\aobjects\x120\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xad\x02\n" +
 	"\x06Denial\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.picket.v1.Denial.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12)\n" +
@@ -1498,37 +1508,38 @@ var file_picket_v1_audit_proto_depIdxs = []int32{
 	4,  // 2: picket.v1.ExplainResponse.denials:type_name -> picket.v1.Denial
 	16, // 3: picket.v1.ExplainResponse.expires_at:type_name -> google.protobuf.Timestamp
 	16, // 4: picket.v1.ExplainResponse.snapshot_time:type_name -> google.protobuf.Timestamp
-	0,  // 5: picket.v1.Denial.kind:type_name -> picket.v1.Denial.Kind
-	3,  // 6: picket.v1.Denial.path:type_name -> picket.v1.AccessPath
-	16, // 7: picket.v1.WhoSawRequest.from:type_name -> google.protobuf.Timestamp
-	16, // 8: picket.v1.WhoSawRequest.to:type_name -> google.protobuf.Timestamp
-	7,  // 9: picket.v1.WhoSawResponse.showings:type_name -> picket.v1.Showing
-	10, // 10: picket.v1.WhoSawResponse.problems:type_name -> picket.v1.TrailProblem
-	10, // 11: picket.v1.WhoSawResponse.uncertain:type_name -> picket.v1.TrailProblem
-	16, // 12: picket.v1.Showing.time:type_name -> google.protobuf.Timestamp
-	8,  // 13: picket.v1.Showing.counted:type_name -> picket.v1.Counted
-	9,  // 14: picket.v1.Counted.facets:type_name -> picket.v1.CountedFacet
-	16, // 15: picket.v1.ListChangesRequest.from:type_name -> google.protobuf.Timestamp
-	16, // 16: picket.v1.ListChangesRequest.to:type_name -> google.protobuf.Timestamp
-	15, // 17: picket.v1.ListChangesResponse.changes:type_name -> picket.v1.RecordedChange
-	16, // 18: picket.v1.ListChangesResponse.kept_since:type_name -> google.protobuf.Timestamp
-	14, // 19: picket.v1.ListChangesResponse.lost:type_name -> picket.v1.LostTime
-	16, // 20: picket.v1.LostTime.from:type_name -> google.protobuf.Timestamp
-	16, // 21: picket.v1.LostTime.to:type_name -> google.protobuf.Timestamp
-	16, // 22: picket.v1.RecordedChange.time:type_name -> google.protobuf.Timestamp
-	1,  // 23: picket.v1.AuditService.Explain:input_type -> picket.v1.ExplainRequest
-	5,  // 24: picket.v1.AuditService.WhoSaw:input_type -> picket.v1.WhoSawRequest
-	11, // 25: picket.v1.AuditService.ListChanges:input_type -> picket.v1.ListChangesRequest
-	12, // 26: picket.v1.AuditService.ListChangesAcrossUpgrade:input_type -> picket.v1.ListChangesAcrossUpgradeRequest
-	2,  // 27: picket.v1.AuditService.Explain:output_type -> picket.v1.ExplainResponse
-	6,  // 28: picket.v1.AuditService.WhoSaw:output_type -> picket.v1.WhoSawResponse
-	13, // 29: picket.v1.AuditService.ListChanges:output_type -> picket.v1.ListChangesResponse
-	13, // 30: picket.v1.AuditService.ListChangesAcrossUpgrade:output_type -> picket.v1.ListChangesResponse
-	27, // [27:31] is the sub-list for method output_type
-	23, // [23:27] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 5: picket.v1.AccessPath.until:type_name -> google.protobuf.Timestamp
+	0,  // 6: picket.v1.Denial.kind:type_name -> picket.v1.Denial.Kind
+	3,  // 7: picket.v1.Denial.path:type_name -> picket.v1.AccessPath
+	16, // 8: picket.v1.WhoSawRequest.from:type_name -> google.protobuf.Timestamp
+	16, // 9: picket.v1.WhoSawRequest.to:type_name -> google.protobuf.Timestamp
+	7,  // 10: picket.v1.WhoSawResponse.showings:type_name -> picket.v1.Showing
+	10, // 11: picket.v1.WhoSawResponse.problems:type_name -> picket.v1.TrailProblem
+	10, // 12: picket.v1.WhoSawResponse.uncertain:type_name -> picket.v1.TrailProblem
+	16, // 13: picket.v1.Showing.time:type_name -> google.protobuf.Timestamp
+	8,  // 14: picket.v1.Showing.counted:type_name -> picket.v1.Counted
+	9,  // 15: picket.v1.Counted.facets:type_name -> picket.v1.CountedFacet
+	16, // 16: picket.v1.ListChangesRequest.from:type_name -> google.protobuf.Timestamp
+	16, // 17: picket.v1.ListChangesRequest.to:type_name -> google.protobuf.Timestamp
+	15, // 18: picket.v1.ListChangesResponse.changes:type_name -> picket.v1.RecordedChange
+	16, // 19: picket.v1.ListChangesResponse.kept_since:type_name -> google.protobuf.Timestamp
+	14, // 20: picket.v1.ListChangesResponse.lost:type_name -> picket.v1.LostTime
+	16, // 21: picket.v1.LostTime.from:type_name -> google.protobuf.Timestamp
+	16, // 22: picket.v1.LostTime.to:type_name -> google.protobuf.Timestamp
+	16, // 23: picket.v1.RecordedChange.time:type_name -> google.protobuf.Timestamp
+	1,  // 24: picket.v1.AuditService.Explain:input_type -> picket.v1.ExplainRequest
+	5,  // 25: picket.v1.AuditService.WhoSaw:input_type -> picket.v1.WhoSawRequest
+	11, // 26: picket.v1.AuditService.ListChanges:input_type -> picket.v1.ListChangesRequest
+	12, // 27: picket.v1.AuditService.ListChangesAcrossUpgrade:input_type -> picket.v1.ListChangesAcrossUpgradeRequest
+	2,  // 28: picket.v1.AuditService.Explain:output_type -> picket.v1.ExplainResponse
+	6,  // 29: picket.v1.AuditService.WhoSaw:output_type -> picket.v1.WhoSawResponse
+	13, // 30: picket.v1.AuditService.ListChanges:output_type -> picket.v1.ListChangesResponse
+	13, // 31: picket.v1.AuditService.ListChangesAcrossUpgrade:output_type -> picket.v1.ListChangesResponse
+	28, // [28:32] is the sub-list for method output_type
+	24, // [24:28] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_audit_proto_init() }

@@ -3,6 +3,7 @@ package rule
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -148,11 +149,28 @@ func (v *Verdict) paths(meetings []meeting) []*picketv1.AccessPath {
 
 func (v *Verdict) path(m meeting) *picketv1.AccessPath {
 	path := &picketv1.AccessPath{Objects: names(v.chain[:m.depth+1])}
+	until := v.asker.endOf(v.chain[m.depth], m.principal)
 	for p := m.principal; p != nil; p = v.asker.via[p] {
 		path.Principals = append(path.Principals, p.Name)
+		if member := v.asker.via[p]; member != nil {
+			until = min(until, v.asker.endOf(member, p))
+		}
+	}
+	if until != math.MaxInt64 && slices.Contains(v.grants, m) {
+		path.Until = keys.EndTimestamp(until)
 	}
 	slices.Reverse(path.Principals)
 	return path
+}
+
+// endOf returns the end of an object's viewer or of a principal's group, or math.MaxInt64.
+func (a *Asker) endOf(object, target *past.Object) int64 {
+	for _, f := range object.Facts {
+		if f.Relation.IsEnd() && f.Target == target && f.Has(a.revision) {
+			return f.Until
+		}
+	}
+	return math.MaxInt64
 }
 
 func names(objects []*past.Object) []string {

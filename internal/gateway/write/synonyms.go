@@ -1,7 +1,6 @@
 package write
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 
@@ -41,7 +40,7 @@ func (svc *Service) replaceSynonyms(ctx context.Context, req *picketv1.WriteSyno
 		return nil, refusal.Invalid("%v", err)
 	}
 	value, err := next.MarshalVT()
-	if err == nil && !bytes.Equal(value, stored) {
+	if err == nil { // also if nothing changes, so that no late copy of an earlier write can undo this one
 		entry := &wire.RawWrite_Entry{Key: keys.SynonymsKey, Value: value, Delete: len(value) == 0, Expected: append([]byte{}, stored...)}
 		_, err = svc.WriteCredential(ctx, nil, entry)
 	}

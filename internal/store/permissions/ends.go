@@ -54,6 +54,9 @@ func (w *writer) dropEndByHand(end *picketv1.Relationship) {
 		after.lowerOwn(edit{source: keys.ByHand})
 		w.store(before, after)
 		w.tx.Opens(key, end.Object)
+		if w.req.CheckEffect {
+			w.details.RemovedUntil = keys.EndTimestamp(keys.ParseEnd(before.target))
+		}
 	}
 }
 

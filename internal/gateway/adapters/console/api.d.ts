@@ -1,7 +1,7 @@
 // The parts of proto/picket/v1 that the console uses, as JSON spells them:
 // a zero or empty field is absent, and a 64-bit number is a string.
 
-type Relationship = { object: string; relation: string; subject: string };
+type Relationship = { object: string; relation: string; subject: string; until?: string };
 type Caller = { caller: string; scopes: string[]; user?: string };
 type Match = { start?: number; end: number };
 type Result = {
@@ -41,10 +41,10 @@ type Preview = Listing & {
   }[];
 };
 type Write = { changes: ({ add: Relationship } | { remove: Relationship })[]; keepWalls: boolean; checkEffect?: boolean; requestId?: string };
-type Saved = { token: string; changed: boolean[]; held?: object[]; stillAllowed?: Relationship[] };
+type Saved = { token: string; changed: boolean[]; held?: object[]; stillAllowed?: Relationship[]; removedUntil?: string };
 type Login = { clientId: string; authUrl: string; tokenUrl: string };
 type Decoded = { permissionRevision?: string; versionRevision?: string; time?: string };
-type AccessPath = { principals: string[]; objects: string[] };
+type AccessPath = { principals: string[]; objects: string[]; until?: string };
 type Denial = { kind: string; message: string; path?: AccessPath };
 type Explanation = {
   allowed?: boolean; grants?: AccessPath[]; denials?: Denial[]; chain: string[]; groups?: string[];

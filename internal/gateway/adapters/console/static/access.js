@@ -2,7 +2,7 @@
 
 import { call, may, misspelt } from "./api.js";
 import { confirmChange, onChange } from "./changes.js";
-import { button, byId, count, el, field, fill, onSubmit, plural, reveal } from "./dom.js";
+import { button, byId, count, el, field, fill, onSubmit, plural, reveal, utc } from "./dom.js";
 import { live } from "./live.js";
 import { decode, inFull } from "./snapshot.js";
 
@@ -119,14 +119,14 @@ const descent = (objects) => objects.toReversed().flatMap((object, i) => [i > 0 
  * @param {"grants" | "overruled" | "forbids"} effect
  * @param {boolean} revocable
  */
-function drawPath({ principals, objects }, label, effect, revocable) {
+function drawPath({ principals, objects, until }, label, effect, revocable) {
   const ascent = principals.flatMap((group, i) => [
     i > 0 && step("member of", revocable && { object: group, relation: "member", subject: principals[i - 1] }),
     stop(group),
   ]);
   const meeting = step(label, revocable && { object: objects[objects.length - 1], relation: "viewer", subject: principals[principals.length - 1] });
   meeting.classList.add("meeting");
-  return el(`ol.path.${effect}`, ...ascent, meeting, ...descent(objects));
+  return el(`ol.path.${effect}`, ...ascent, meeting, ...descent(objects), !!until && el("li.step.until", `until ${utc(until)}`));
 }
 
 /**

@@ -71,7 +71,7 @@ export function endSession(why) {
  */
 export function reload(meanwhile) {
   isLeaving = true;
-  document.body.replaceChildren(el("p.empty", meanwhile));
+  document.body = el("body", el("p.empty", meanwhile));
   location.reload();
 }
 

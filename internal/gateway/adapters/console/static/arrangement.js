@@ -1,7 +1,7 @@
 // A search's sort and facets, which last as its filters do.
 
 import { button, byId, count, el, field, fill, onSubmit, plural, titled } from "./dom.js";
-import { addFilter } from "./filters.js";
+import { addFilter, chosenValue } from "./filters.js";
 
 /** @typedef {Pick<Query, "sort" | "facets" | "preferRecent">} Arrangement */
 
@@ -59,8 +59,11 @@ export function totalOf({ total, totalIsLowerBound, partial }) {
 export function facetItem({ key, values = [], partial, leftOut }) {
   return el("div.facet",
     el("b", el("bdi", key)),
-    ...values.map(({ value = "", count: documents }) =>
-      titled("Show only these", button("tag", el("span", el("bdi", value), ` (${count(documents)})`), () => addFilter({ key, test: "is", value })))),
+    ...values.map(({ value = "", count: documents }) => {
+      const counted = el("span", el("bdi", value), ` (${count(documents)})`);
+      // These counts are of the documents that also have the chosen item, and no filter could show only those.
+      return (chosenValue(key) ?? value) === value ? titled("Show only these", button("tag", counted, () => addFilter({ key, test: "is", value }))) : el("span.tag", counted);
+    }),
     leftOut && el("span.faint", "Too many documents match to count their values. Add a filter."),
     partial && el("span.faint", "and perhaps more"),
     values.length === 0 && !leftOut && !partial && el("span.faint", "No matching document has this field."));

@@ -19,12 +19,6 @@ const iso = (/** @type {string} */ time) => new Date(time).toISOString();
 const allFields = ["doc", "user", "name", "from", "verb", "subject", "relation", "object"];
 
 /**
- * @param {string[]} first
- * @param {number} all
- */
-const people = (first, all) => first.join(", ") + (all > first.length ? ` and ${count(all - first.length)} more` : "");
-
-/**
  * @param {string} verb
  * @param {string} [users]
  * @param {string} [documents]
@@ -50,6 +44,7 @@ const questions = {
   "Who was shown what?": {
     command: "who", fields: ["doc", "user", "from"], columns: ["TIME", "USER", "CALLER", "CALL", "VERSION", "CHUNKS", "RESPONSE", "SNAPSHOT", "DOCUMENT"],
     async page({ doc, user, from }, pageToken, unwanted) {
+      if (!doc && !user) throw new Error("Name a document, a user, or both.");
       const { showings = [], nextPageToken, problems = [], uncertain = [] } =
         await call("AuditService/WhoSaw", { documentId: doc, user, from, limit: 10_000, pageToken }, unwanted);
       return {
@@ -76,12 +71,13 @@ const questions = {
     },
   },
   "Who would gain or lose by a change?": {
-    command: "preview", fields: ["verb", "subject", "relation", "object"], columns: ["place", "documents", "gaining", "losing", "walled", "level"],
+    command: "preview", fields: ["verb", "subject", "relation", "object"],
+    columns: ["place", "documents", "people_gaining", "people_losing", "walled", "level", "first_gaining", "first_losing"],
     async page({ write }, pageToken, unwanted) {
       const found = await call("AccessService/Preview", pageToken ? { pageToken } : { write }, unwanted);
       return {
-        rows: (found.places ?? []).map((p) => [p.place, p.documents ?? "0", people(p.gaining ?? [], p.peopleGaining ?? 0),
-          people(p.losing ?? [], p.peopleLosing ?? 0), p.walled ? "yes" : "no", String(p.level ?? 0)]),
+        rows: (found.places ?? []).map((p) => [p.place, p.documents ?? "0", String(p.peopleGaining ?? 0), String(p.peopleLosing ?? 0),
+          String(p.walled ?? false), String(p.level ?? 0), p.gaining?.join(" ") ?? "", p.losing?.join(" ") ?? ""]),
         next: found.nextPageToken, total: found.total, snapshot: found.snapshot,
         summary: `${effect("gain", found.peopleGaining, found.documentsGained)}, and ${effect("lose", found.peopleLosing, found.documentsLost)}. Nothing was changed.`,
       };

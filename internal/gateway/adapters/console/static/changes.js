@@ -1,7 +1,7 @@
 // Grants and revokes, and lists this session's changes so that each can be undone.
 
 import { call, gatewayTime, may, misspelt, Unanswered } from "./api.js";
-import { button, byId, el, failure, field, fill, name, onSubmit, plural, reveal, waiting } from "./dom.js";
+import { button, byId, el, failure, field, fill, name, onSubmit, plural, reveal, utc, waiting } from "./dom.js";
 
 /** @typedef {"add" | "remove"} Verb */
 /** @typedef {{changed?: boolean, isHeld?: boolean, stillAllowed?: Relationship[]}} Outcome changed is unset if no answer came */
@@ -30,7 +30,7 @@ export function startChanges(caller) {
 }
 
 /** @param {Relationship} relationship */
-const inWords = ({ subject, relation, object }) => el("span", name(subject), ` as ${relation} of `, name(object));
+const inWords = ({ subject, relation, object, until }) => el("span", name(subject), ` as ${relation} of `, name(object), !!until && ` until ${utc(until)}`);
 
 /**
  * Asks first, since one relationship may stand for thousands of users.
@@ -57,7 +57,7 @@ export function confirmChange(verb, relationship) {
  * @param {Relationship} relationship
  * @returns {Write}
  */
-export const writeOf = (verb, relationship) => ({ changes: [verb === "add" ? { add: relationship } : { remove: relationship }], keepWalls: true });
+export const writeOf = (verb, relationship) => ({ changes: [verb === "add" ? { add: relationship } : { remove: relationship }], keepWalls: verb === "remove" });
 
 /**
  * @param {Verb} verb
@@ -103,6 +103,7 @@ async function change(verb, relationship) {
   try {
     const requestId = crypto.getRandomValues(new Uint32Array(4)).join("-");
     const saved = await send({ ...writeOf(verb, relationship), checkEffect: verb === "remove", requestId }, attempts);
+    if (verb === "remove") relationship = { ...relationship, until: saved.removedUntil }; // so that it is granted back as it was
     log({ changed: saved.changed[0], isHeld: Boolean(saved.held), stillAllowed: saved.stillAllowed });
     fill("change-error");
     if (verb === "add") grant = saved.token;
@@ -151,7 +152,8 @@ function showLog() {
       el("div", el("b", heading(change)), inWords(relationship), el("span.faint", ` ${time} UTC`),
         isHeld && el("p.faint", changed ? "The walls and level that came with it stay, until picket lift ends them." : "picket lift lists it, with the reason.")),
       undoable && changed === undefined && button("undo.again", "Send again", () => confirmChange(verb, relationship)),
-      undoable && button("undo", verb === "add" ? "Revoke" : "Grant back", () => confirmChange(verb === "add" ? "remove" : "add", relationship)),
+      // Only a revocation's answer tells whether the grant had an end.
+      undoable && (changed || verb === "add") && button("undo", verb === "add" ? "Revoke" : "Grant back", () => confirmChange(verb === "add" ? "remove" : "add", relationship)),
       remainingAccess(change, i === 0));
   }));
 }

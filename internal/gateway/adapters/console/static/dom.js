@@ -18,8 +18,11 @@ export function el(spec, ...children) {
   return element;
 }
 
+/** Timers still look for the page's parts after a sign-out has taken it off the screen. */
+const page = document.body;
+
 /** @param {string} id */
-export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+export const byId = (id) => /** @type {HTMLElement} */ (page.querySelector(`#${id}`));
 
 /** @param {string} id */
 export const field = (id) => /** @type {HTMLInputElement} */ (byId(id));

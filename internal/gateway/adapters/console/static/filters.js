@@ -70,3 +70,6 @@ export function suggestFields(results) {
   const keys = new Set(results.flatMap((result) => Object.keys({ ...result.metadata, ...result.metadataLists })));
   fill("filter-keys", ...[...keys].sort().map((key) => el("option", key)));
 }
+
+/** A condition can ask for only one of a list's items, so a second takes the place of this one. @param {string} key */
+export const chosenValue = (key) => filters().find((filter) => filter.key === key && filter.test === "is")?.value;

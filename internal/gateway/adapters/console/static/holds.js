@@ -1,19 +1,23 @@
 // Places legal holds, lists them, and opens the versions that they keep.
 
-import { call, may } from "./api.js";
+import { call, may, misspelt } from "./api.js";
 import { button, byId, count, el, failure, field, fill, name, onSubmit, plural, utc, waiting } from "./dom.js";
+import { live } from "./live.js";
 
 const holdsShown = 200;
 
 let mayList = false;
 let mayRead = false;
+let mayCheckNames = false;
+/** The document of the latest hold that this page placed. */
+let placed = "";
 
-/** Ends the reading under way, so that a slow answer never stands under a later one. */
-let latest = new AbortController();
+const reading = live((notice) => fill("kept", notice), () => 30_000);
 
 /** @param {Caller} caller */
 export function startHolds(caller) {
   mayRead = may(caller, "kept");
+  mayCheckNames = may(caller, "audit") || may(caller, "permissions");
   mayList = mayRead || may(caller, "audit");
   byId("hold-form").hidden = !may(caller, "documents");
   byId("kept-form").hidden = !mayList;
@@ -27,15 +31,18 @@ export function startHolds(caller) {
  * @param {string} reason
  */
 async function place(documentId, reason) {
+  placed = "";
   fill("hold-outcome", waiting("Saving…"));
   try {
     const { partlyErased } = await call("RetentionService/Hold", { documentId, reason });
+    placed = documentId;
     fill("hold-outcome", el("p.notice.good", name(documentId), " is held, until picket hold --release."),
       partlyErased && el("p.notice.warn", "Text that was retracted from its present version had been erased already."));
   } catch (error) {
     fill("hold-outcome", failure(error));
   }
   showHolds();
+  reading.repeat();
 }
 
 async function showHolds() {
@@ -60,22 +67,23 @@ const describe = ({ documentId, reason, author, time }) => el("div.hold", name(d
  * @param {string} [version]
  */
 async function showKept(documentId, version) {
-  latest.abort();
-  latest = new AbortController();
-  const { signal } = latest;
   field("kept-doc").value = documentId;
-  fill("kept", waiting("Asking…"));
-  try {
-    const { versions = [], holds = [] } = await call("RetentionService/ListKept", { documentId }, signal);
-    const kept = version ? await call("RetentionService/ReadKept", { documentId, version }, signal) : undefined;
-    if (signal.aborted) return;
-    fill("kept", el("h2", name(documentId), ` has ${plural(holds.length, "hold")} and ${plural(versions.length, "kept version")}`),
-      el("div.effects", ...versions.map((each) => (mayRead ? button("version", `Read version ${each}`, () => showKept(documentId, each)) : el("span.tag", `version ${each}`)))),
-      !mayRead && versions.length > 0 && el("p.faint", "Reading them needs the scope kept."),
-      kept && el("h3", el("bdi", kept.document.title || documentId), " ", el("span.tag", `version ${kept.version}`)),
-      ...(kept?.document.chunks ?? []).map(({ text }) => (text ? el("p.text", text) : el("p.faint", "A passage here was erased before the hold, or has no text."))));
-    byId("kept-form").scrollIntoView({ block: "nearest" });
-  } catch (error) {
-    if (!signal.aborted) fill("kept", failure(error));
-  }
+  await reading.ask(async () => {
+    const { versions = [], holds = [] } = await call("RetentionService/ListKept", { documentId });
+    const kept = version && versions.includes(version) ? await call("RetentionService/ReadKept", { documentId, version }) : undefined;
+    const doubt = versions.length + holds.length > 0 ? "" : await doubtName(documentId);
+    return () => {
+      if (holds.length === 0 && placed === documentId) fill("hold-outcome");
+      fill("kept", !!doubt && el("p.notice.warn", doubt),
+        el("h2", name(documentId), ` has ${plural(holds.length, "hold")} and ${plural(versions.length, "kept version")}`),
+        el("div.effects", ...versions.map((each) => (mayRead ? button("version", `Read version ${each}`, () => showKept(documentId, each)) : el("span.tag", `version ${each}`)))),
+        !mayRead && versions.length > 0 && el("p.faint", "Reading them needs the scope kept."),
+        kept && el("h3", el("bdi", kept.document.title || documentId), " ", el("span.tag", `version ${kept.version}`)),
+        ...(kept?.document.chunks ?? []).map(({ text }) => (text ? el("p.text", text) : el("p.faint", "A passage here was erased before the hold, or has no text."))));
+    };
+  });
+  byId("kept-form").scrollIntoView({ block: "nearest" });
 }
+
+/** @param {string} documentId */
+const doubtName = (documentId) => (mayCheckNames ? misspelt(`doc:${documentId}`) : "This key can't check that the id exists. It must be exact, in case and spaces.");

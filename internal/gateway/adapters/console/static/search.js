@@ -23,6 +23,7 @@ const results = live((notice) => {
   fill("summary");
   fill("facets");
   fill("gone");
+  suggestFields([]);
   fill("results", notice);
 }, () => (field("watch").checked ? 1000 : 60_000));
 let mayExplain = false;
@@ -30,6 +31,8 @@ let mayCheckNames = false;
 let isStaff = false;
 /** The user of the latest search, whose results, filters and explanation may be on the page. */
 let shownUser = "";
+/** The latest query that took a word from that user's documents. */
+let corrected = "";
 
 /**
  * Takes up the link's search, or the one from before a reload.
@@ -65,6 +68,7 @@ function showNoSearch() {
 function forgetOtherUser() {
   if (!shownUser || field("user").value === shownUser) return;
   shownUser = "";
+  if (field("query").value === corrected) field("query").value = "";
   sessionStorage.removeItem(formItem);
   showNoSearch();
   forgetFilters();
@@ -157,7 +161,8 @@ function show(page, found, snapshot, took, doubt) {
 function didYouMean({ text }, { typed, words }) {
   const isTyped = (/** @type {string} */ word) => word.localeCompare(typed, "en", { sensitivity: "base" }) === 0;
   const choose = (/** @type {string} */ meant) => {
-    field("query").value = text.replace(/[\p{L}\p{M}\p{N}]+/gu, (word) => (isTyped(word) ? meant : word));
+    corrected = text.replace(/[\p{L}\p{M}\p{N}]+/gu, (word) => (isTyped(word) ? meant : word));
+    field("query").value = corrected;
     field("query").focus();
     return search();
   };
