@@ -4,6 +4,6 @@
 
 **Cause.** A revocation by hand takes the end along, and no answer told the console of it.
 
-**Fix.** A revocation's answer has `removed_until`, and a grant's path has `until`. The console grants back that end, and offers no undo for a revocation that got no answer.
+**Fix.** A revocation's answer has `removed_until`, and a grant's path has `until`. The console grants back that end. If the revocation got no answer, it repeats that first. Offering no undo then was tried, and an older test rightly refused it.
 
 **Test.** `TestTheConsoleShowsAnEndAndGrantsItBack`.

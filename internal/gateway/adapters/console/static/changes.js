@@ -4,7 +4,7 @@ import { call, gatewayTime, may, misspelt, Unanswered } from "./api.js";
 import { button, byId, el, failure, field, fill, name, onSubmit, plural, reveal, utc, waiting } from "./dom.js";
 
 /** @typedef {"add" | "remove"} Verb */
-/** @typedef {{changed?: boolean, isHeld?: boolean, stillAllowed?: Relationship[]}} Outcome changed is unset if no answer came */
+/** @typedef {{changed?: boolean, isHeld?: boolean, stillAllowed?: Relationship[], unanswered?: Write}} Outcome changed is unset if no answer came */
 /** @typedef {{verb: Verb, relationship: Relationship, time: string} & Outcome} Change */
 
 const logItem = "picket.changes";
@@ -36,8 +36,9 @@ const inWords = ({ subject, relation, object, until }) => el("span", name(subjec
  * Asks first, since one relationship may stand for thousands of users.
  * @param {Verb} verb
  * @param {Relationship} relationship
+ * @param {Write} [undone] a revocation that this grants back, and that got no answer
  */
-export function confirmChange(verb, relationship) {
+export function confirmChange(verb, relationship, undone) {
   const dialog = /** @type {HTMLDialogElement} */ (byId("confirm"));
   const word = verb === "add" ? "Grant" : "Revoke";
   fill("confirm-title", `${word} this?`);
@@ -45,7 +46,7 @@ export function confirmChange(verb, relationship) {
   byId("confirm-walls").hidden = verb !== "remove" || relationship.relation !== "member";
   fill("confirm-yes", word);
   byId("confirm-yes").className = verb === "add" ? "primary" : "primary danger";
-  const submit = (/** @type {SubmitEvent} */ { submitter }) => void (submitter === byId("confirm-yes") && change(verb, relationship));
+  const submit = (/** @type {SubmitEvent} */ { submitter }) => void (submitter === byId("confirm-yes") && change(verb, relationship, undone));
   dialog.onsubmit = submit;
   fill("confirm-effect", waiting("Counting whom this affects…"));
   foresee(verb, relationship).catch((error) => [failure(error)]).then((effect) => dialog.onsubmit === submit && fill("confirm-effect", ...effect));
@@ -92,23 +93,27 @@ const send = (write, left) => call("PermissionService/WritePermissions", write)
 /**
  * @param {Verb} verb
  * @param {Relationship} relationship
+ * @param {Write} [undone]
  */
-async function change(verb, relationship) {
+async function change(verb, relationship, undone) {
   fill("change-error", waiting("Saving…"));
   const log = (/** @type {Outcome} */ outcome) => {
     const made = { verb, relationship, ...outcome, time: gatewayTime().toISOString().slice(11, 19) };
     sessionStorage.setItem(logItem, JSON.stringify([made, ...readLog()].slice(0, mostLogged)));
   };
-  let grant;
+  let grant, write;
   try {
+    // Only a revocation's answer tells whether the grant had an end, and its repeat gets that answer.
+    if (undone) relationship = { ...relationship, until: (await send(undone, attempts)).removedUntil };
     const requestId = crypto.getRandomValues(new Uint32Array(4)).join("-");
-    const saved = await send({ ...writeOf(verb, relationship), checkEffect: verb === "remove", requestId }, attempts);
+    write = { ...writeOf(verb, relationship), checkEffect: verb === "remove", requestId };
+    const saved = await send(write, attempts);
     if (verb === "remove") relationship = { ...relationship, until: saved.removedUntil }; // so that it is granted back as it was
     log({ changed: saved.changed[0], isHeld: Boolean(saved.held), stillAllowed: saved.stillAllowed });
     fill("change-error");
     if (verb === "add") grant = saved.token;
   } catch (error) {
-    if (error instanceof Unanswered) log({});
+    if (error instanceof Unanswered && write) log({ unanswered: write });
     fill("change-error", failure(error));
   }
   showLog();
@@ -152,8 +157,8 @@ function showLog() {
       el("div", el("b", heading(change)), inWords(relationship), el("span.faint", ` ${time} UTC`),
         isHeld && el("p.faint", changed ? "The walls and level that came with it stay, until picket lift ends them." : "picket lift lists it, with the reason.")),
       undoable && changed === undefined && button("undo.again", "Send again", () => confirmChange(verb, relationship)),
-      // Only a revocation's answer tells whether the grant had an end.
-      undoable && (changed || verb === "add") && button("undo", verb === "add" ? "Revoke" : "Grant back", () => confirmChange(verb === "add" ? "remove" : "add", relationship)),
+      undoable && (verb === "add" ? button("undo", "Revoke", () => confirmChange("remove", relationship))
+        : button("undo", "Grant back", () => confirmChange("add", relationship, change.unanswered))),
       remainingAccess(change, i === 0));
   }));
 }
