@@ -106,7 +106,7 @@ func TestConsoleInDailyUse(t *testing.T) {
 	run("a revocation whose replies are lost can be undone", func(t *testing.T, b tab) {
 		b.eval(`window.fetch = ((real) => async (url, init) => {
 			const reply = await real(url, init);
-			if (url.endsWith("WritePermissions") && init.body.includes("remove")) throw new TypeError();
+			if (url.endsWith("WritePermissions") && init.body.includes("remove") && !window.isMended) throw new TypeError();
 			return reply;
 		})(fetch)`)
 		b.enter("#subject", "group:claims")
@@ -117,6 +117,11 @@ func TestConsoleInDailyUse(t *testing.T) {
 		b.shows("#change-log b", "Perhaps revoked ")
 		b.mentions("#summary", "2 results")
 		require.Equal(t, "true", b.eval(`(({top, bottom}) => top >= 0 && bottom <= innerHeight)(document.querySelector(".undo").getBoundingClientRect())`))
+		b.click(".undo:not(.again)")
+		b.click("#confirm-yes")
+		b.mentions("#change-error .bad", "doesn't answer") // so nothing says whether the grant had an end
+		b.mentions("#summary", "2 results")
+		b.eval(`String(window.isMended = true)`)
 		b.click(".undo:not(.again)")
 		b.click("#confirm-yes")
 		b.mentions("#summary", "7 results")
