@@ -325,6 +325,15 @@ func (c *Config) where(keep func(Node) bool) []Node {
 	return nodes
 }
 
+// Generations returns Node.Generation for each node whose is not 0.
+func (c *Config) Generations() map[string]uint64 {
+	generations := map[string]uint64{}
+	for _, node := range c.where(func(node Node) bool { return node.Generation > 0 }) {
+		generations[node.Name] = node.Generation
+	}
+	return generations
+}
+
 // Names returns the nodes' names.
 func Names(nodes []Node) []string {
 	names := make([]string, len(nodes))

@@ -145,7 +145,7 @@ func (k *Keyring) Admit(id transport.Identity) error {
 	case !listed && id.Role == string(Spare):
 		return nil // a spare is given no data, and may be a witness that this node's disk has forgotten
 	case !listed && table.config.Shared:
-		return fmt.Errorf("%s has not heard of %s; if that is new, picket status tells the cluster of it", k.name, certified)
+		return fmt.Errorf("%s has not heard of %s; %w", k.name, certified, transport.ErrUnheardOf)
 	case !listed:
 		return fmt.Errorf("%s is not in the cluster.json of %s; if it is new, copy that file to every host",
 			id.Name, k.name)

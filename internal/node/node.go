@@ -136,7 +136,7 @@ func runAs(ctx context.Context, dir, data, name string, listen Listen, join []st
 		clock: wall, log: log.With("node", self.Name), metrics: prometheus.NewRegistry(),
 		misfitLog: rate.Sometimes{Interval: time.Minute},
 	}
-	p.server.Allow = p.allow
+	p.server.Allow, p.server.MayAllowLater = p.allow, p.involvesSpare
 	p.server.OnRefused = func(caller transport.Identity, why error) {
 		p.log.Error("refusing a caller", "caller", caller.Name, "error", why)
 	}
@@ -282,10 +282,25 @@ func (p *process) runStore(ctx context.Context, machine store.Machine) error {
 	settings := p.live.Config().Settings
 	p.probes.setCheck(p.storeIsReady)
 	return store.Run(ctx, store.Config{
-		Name: p.self.Name, Voters: p.voters(p.self.Role), Dir: p.self.DataDir, Machine: machine,
+		Name: p.self.Name, Voters: p.voters(p.self.Role), Place: p.place, Dir: p.self.DataDir, Machine: machine,
 		Server: p.server, Dial: p.dial, Clock: p.clock, Log: p.log, Metrics: p.metrics,
 		LogKeep: settings.LogKeep, Witnesses: witnesses{p},
 	})
+}
+
+// place is 0 until the cluster keeps its own membership, since hosts derive other generations from files of other ages.
+func (p *process) place() uint64 {
+	config := p.live.Config()
+	if !config.Shared || p.keys.AdmitSelf() != nil { // a moved node would find its successor's
+		return 0
+	}
+	self, _ := config.Process(p.self.ProcessName())
+	return self.Generation
+}
+
+// involvesSpare reports whether either end of a call may have a role that this process has yet to hear of.
+func (p *process) involvesSpare(caller transport.Identity) bool {
+	return p.self.Role == cluster.Spare || cluster.Role(caller.Role) == cluster.Spare
 }
 
 // allow keeps an index node's key, or the other store's, from changing a store.

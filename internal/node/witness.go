@@ -51,6 +51,9 @@ func (p *process) witnessStores(ctx context.Context) (clients [2]*store.Client, 
 		}
 		testimony := clients[of].Testify(summons)
 		testimony.Gateways = p.voters(cluster.Gateway)
+		if known, _ := p.live.Membership(); known != nil {
+			testimony.Places = known.Generations()
+		}
 		return testimony, nil
 	}))
 	return clients, startKeepers(ctx, keepers), nil
@@ -85,7 +88,7 @@ func (w witnesses) List() store.WitnessList {
 	if w.self.Role == other {
 		other = cluster.Versions
 	}
-	list := store.WitnessList{Gateways: w.voters(cluster.Gateway), OtherStore: w.voters(other)}
+	list := store.WitnessList{Gateways: w.voters(cluster.Gateway), OtherStore: w.voters(other), Places: config.Generations()}
 	for _, shard := range config.Shards() {
 		list.Shards = append(list.Shards, cluster.Names(config.Voters(shard)))
 	}

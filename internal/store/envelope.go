@@ -39,7 +39,7 @@ func (l *incarnation) Send(to int, m *wire.Envelope) {
 			}
 		})
 	case call >= 0 && len(m.Raft) > 0:
-		l.calls[call].reply(encoded, nil)
+		l.calls[call].reply(l.server.withReport(to, encoded), nil)
 		l.calls = slices.Delete(l.calls, call, call+1)
 	default:
 		peer.Send(wire.MethodEnvelope, encoded)
@@ -68,6 +68,9 @@ func (s *server) receive(from int, encoded []byte, reply transport.Reply) (willR
 	l, m := s.incarnation.Load(), new(wire.Envelope)
 	if l == nil || m.UnmarshalVT(encoded) != nil {
 		return false
+	}
+	if m.Undelivered != 0 {
+		s.countUndelivered(s.cfg.Voters[from], m.Undelivered)
 	}
 	release, ok := s.budgets.envelopes.take(len(encoded))
 	if !ok {

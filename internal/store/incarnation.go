@@ -49,7 +49,7 @@ func (s *server) live(ctx context.Context) (err error) {
 		witnesses = remoteWitnesses{s.cfg.Witnesses, l}
 	}
 	l.replica, err = replica.Open(replica.Config{
-		Voters: s.cfg.Voters, Self: s.self, Machine: s.cfg.Machine, Host: l, Rand: rand.New(rand.NewChaCha8(seed)),
+		Voters: s.cfg.Voters, Self: s.self, Place: s.cfg.Place, Machine: s.cfg.Machine, Host: l, Rand: rand.New(rand.NewChaCha8(seed)),
 		Disk:    disk.Disk{FS: s.fs, Dir: s.dataDir(), Log: s.cfg.Log, OnFault: l.fault},
 		LogKeep: s.cfg.LogKeep, Witnesses: witnesses, Notepad: s.notepad, Together: s.cfg.Server.Together,
 	})

@@ -18,6 +18,8 @@ import (
 // the others and its followers' answers are small. So a follower that can't deliver a write says so, on a connection
 // that has only ever carried small messages. The leader gives way once a majority has said that: they have shown that
 // they get what it doesn't. A relay has no time limit, so a slow link, disk or loop deposes nobody.
+//
+// A leader whose port is closed gets nothing but the replies on its own connections, so one of those has the report too.
 
 const (
 	// reportLife is how long a follower's report counts. It covers a client's tries at each of five replicas.
@@ -61,6 +63,7 @@ func (s *server) relay(req *wire.WriteRequest, reply transport.Reply) {
 		// A connection that was only reset proves nothing.
 		if refusal.ReasonOf(err) == refusal.Unreachable && (!transport.LostConnection(err) || peer.Losses().Stuck > before.Stuck) {
 			report, _ := (&wire.Point{Term: status.Term}).MarshalVT()
+			s.unreported[to].Store(status.Term)
 			s.heartbeats[to].Go(wire.MethodUndelivered, report, reportTimeout, func([]byte, error) {})
 		}
 		reply(answer, err)
@@ -98,14 +101,24 @@ func (u *undelivered) add(from string, term uint64, replicas int, now time.Time)
 	return true
 }
 
-// hearUndelivered takes a follower's report. One from another term is of another leader.
+// withReport adds to an encoded wire.Envelope the report that its receiver has yet to be given, if there is one.
+func (s *server) withReport(to int, envelope []byte) []byte {
+	report, _ := (&wire.Envelope{Undelivered: s.unreported[to].Swap(0)}).MarshalVT() // only a short buffer fails
+	return append(envelope, report...)                                               // encodings merge when joined
+}
+
 func (s *server) hearUndelivered(ctx context.Context, report *wire.Point) (*wire.Empty, error) {
-	status, from := s.current(), transport.Caller(ctx).Name
-	if status.Leading && status.Term == report.Term && slices.Contains(s.cfg.Voters, from) &&
-		s.undelivered.add(from, report.Term, len(s.cfg.Voters), time.Now()) {
-		s.cfg.Log.Warn("giving up the lead, since writes reach the other replicas but not this one: check its network's MTU")
+	s.countUndelivered(transport.Caller(ctx).Name, report.Term)
+	return &wire.Empty{}, nil
+}
+
+// countUndelivered takes a follower's report. One from another term is of another leader.
+func (s *server) countUndelivered(from string, term uint64) {
+	status := s.current()
+	if status.Leading && status.Term == term && slices.Contains(s.cfg.Voters, from) &&
+		s.undelivered.add(from, term, len(s.cfg.Voters), time.Now()) {
+		s.cfg.Log.Warn("giving up the lead, since writes reach the other replicas but not this one: check its network's MTU, and its firewall")
 		s.isGivingWay.Store(true)
 		time.AfterFunc(givingWay, func() { s.isGivingWay.Store(false) })
 	}
-	return &wire.Empty{}, nil
 }

@@ -27,7 +27,9 @@ const stopLimit = 15 * time.Second
 type Config struct {
 	Name string
 	// Voters names an odd number of replicas, in the same order on each.
-	Voters  []string
+	Voters []string
+	// Place, if set, returns the generation at which this process was given its place.
+	Place   func() uint64
 	Dir     string
 	Machine Machine
 	Server  *transport.Server
@@ -74,6 +76,8 @@ type server struct {
 	// isGivingWay is set while Raft's messages are withheld: see relay.go.
 	isGivingWay atomic.Bool
 	undelivered undelivered
+	// unreported has, for each voter, the term of a report that it has yet to be given, or 0.
+	unreported []atomic.Uint64
 	// slowDisk says how much slower the disk is than a peer's, or is nil: see slow_disk.go.
 	slowDisk atomic.Pointer[string]
 }
@@ -115,7 +119,7 @@ func newServer(cfg Config) (*server, error) {
 		cfg.FS = vfs.Default
 	}
 	s := &server{cfg: cfg, self: slices.Index(cfg.Voters, cfg.Name), fs: disk.NewWatchedFS(cfg.FS)}
-	s.lossAccepted = make(chan struct{})
+	s.lossAccepted, s.unreported = make(chan struct{}), make([]atomic.Uint64, len(cfg.Voters))
 	if s.self < 0 {
 		return nil, fmt.Errorf("%s is not one of the store's replicas %v", cfg.Name, cfg.Voters)
 	}

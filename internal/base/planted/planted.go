@@ -9,20 +9,20 @@ type Bug string
 
 // The bugs.
 const (
-	ReusedFence        Bug = "reused-fence"         // a query joins a round that began before it arrived
-	SkippedRecheck     Bug = "skipped-recheck"      // the index's candidates are returned unchecked
-	NoStamps           Bug = "no-stamps"            // any pair of revisions counts as closed
-	AckBeforeSync      Bug = "ack-before-sync"      // a replica acknowledges entries that it has not synced
-	NoStartupRule      Bug = "no-startup-rule"      // a replica trusts whatever disk it starts on
-	LowerExpiry        Bug = "lower-expiry"         // the snapshot's time is the interval's lower end
-	AnyLifeCounts      Bug = "any-life-counts"      // a majority may include a replica that has been replaced
-	NoWitnesses        Bug = "no-witnesses"         // no witness, stamp or empty disk shows that a store went back
-	UncheckedNote      Bug = "unchecked-note"       // a note passes an older disk of its incarnation
-	UnvouchedSeal      Bug = "unvouched-seal"       // a sealed replica joins with any bare majority
-	UnbrokenSeal       Bug = "unbroken-seal"        // a hearing ends before the witnesses have synced a new point
-	SealedUnheard      Bug = "sealed-unheard"       // a store that stops while a hearing is due counts as sealed
-	UnconfirmedSeal    Bug = "unconfirmed-seal"     // a store counts as sealed on the word of disks alone
-	NoteBeforeRollback Bug = "note-before-rollback" // a note spares a hearing although an earlier build may have run since
+	ReusedFence       Bug = "reused-fence"        // a query joins a round that began before it arrived
+	SkippedRecheck    Bug = "skipped-recheck"     // the index's candidates are returned unchecked
+	NoStamps          Bug = "no-stamps"           // any pair of revisions counts as closed
+	AckBeforeSync     Bug = "ack-before-sync"     // a replica acknowledges entries that it has not synced
+	NoStartupRule     Bug = "no-startup-rule"     // a replica trusts whatever disk it starts on
+	LowerExpiry       Bug = "lower-expiry"        // the snapshot's time is the interval's lower end
+	AnyLifeCounts     Bug = "any-life-counts"     // a majority may include a replica that has been replaced
+	NoWitnesses       Bug = "no-witnesses"        // no witness, stamp or empty disk shows that a store went back
+	UncheckedNote     Bug = "unchecked-note"      // a note passes an older disk of its incarnation
+	UnvouchedSeal     Bug = "unvouched-seal"      // a sealed replica joins with any bare majority
+	UnbrokenSeal      Bug = "unbroken-seal"       // a hearing ends before the witnesses have synced a new point
+	SealedUnheard     Bug = "sealed-unheard"      // a store that stops while a hearing is due counts as sealed
+	UnconfirmedSeal   Bug = "unconfirmed-seal"    // a store counts as sealed on the word of disks alone
+	NoteSparesHearing Bug = "note-spares-hearing" // a note spares a hearing although those who vouch for it have restarted too
 )
 
 // UncheckedMirror has a gateway resume from a saved mirror of any history.
@@ -64,7 +64,7 @@ const EarlyTestimony Bug = "early-testimony"
 // All lists the bugs.
 var All = []Bug{
 	ReusedFence, SkippedRecheck, NoStamps, AckBeforeSync, NoStartupRule, LowerExpiry, AnyLifeCounts, NoWitnesses,
-	UncheckedNote, UnvouchedSeal, UnbrokenSeal, SealedUnheard, UnconfirmedSeal, NoteBeforeRollback, UncheckedMirror,
+	UncheckedNote, UnvouchedSeal, UnbrokenSeal, SealedUnheard, UnconfirmedSeal, NoteSparesHearing, UncheckedMirror,
 	UnsyncedTrail, UnsyncedTrailCopy, UnsyncedTrailName, UnsyncedTrailDir,
 	UnsyncedContent, UnsyncedContentName, UnsyncedSalvage, UnsyncedListing, UnsyncedErasure, UnsyncedRemoval,
 	LastCopyWins, ReplacedAdmitted, RepairsMinority, RepairsTogether, ForgetsWitness, ForgetsTrail, SealsOnIndexHost, UncheckedDecision,

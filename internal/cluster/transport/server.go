@@ -35,6 +35,8 @@ func Caller(ctx context.Context) Identity {
 type Server struct {
 	// Allow, if set before Serve, says who may make which call.
 	Allow func(Identity, Method) bool
+	// MayAllowLater, if set before Serve, says whether a refusal of Allow's may pass, so that the caller should try again.
+	MayAllowLater func(Identity) bool
 	// Amend, if set before Serve, rewrites the successful replies of some methods.
 	Amend map[Method]func(resp []byte) []byte
 	// Cancellable, if set before Serve, is a method whose handler's ctx also ends when the caller cancels the call.
@@ -234,15 +236,25 @@ func (c *session) receive(ctx context.Context, f frame) {
 	case resolve(c.server.trust, c.caller) != c.caller: // a spare has been given a place, and dials again as that node
 		c.hangUp()
 	case refused != nil:
+		// This end may have gone back to before the caller was added. It gets no answer, but what it has witnessed counts.
+		if f.method == wire.MethodPoll && handler != nil && c.mismatch == nil && errors.Is(c.server.trust.Admit(c.caller), ErrUnheardOf) {
+			(*handler)(ctx, f.body, func([]byte, error) {})
+		}
 		reply(nil, refused)
 	case c.server.Allow != nil && !c.server.Allow(c.caller, f.method):
-		reply(nil, refusal.New(connect.CodePermissionDenied, refusal.NoRight, "%s may not make call %d",
-			c.caller.Name, f.method))
+		reply(nil, c.notAllowed(f.method))
 	case handler == nil:
 		reply(nil, refusal.Unavailable(refusal.CatchingUp, "call %d is not served yet", f.method))
 	default:
 		(*handler)(ctx, f.body, reply)
 	}
+}
+
+func (c *session) notAllowed(m Method) error {
+	if c.server.MayAllowLater != nil && c.server.MayAllowLater(c.caller) {
+		return refusal.Unavailable(refusal.CatchingUp, "%s may not make call %d yet", c.caller.Name, m)
+	}
+	return refusal.New(connect.CodePermissionDenied, refusal.NoRight, "%s may not make call %d", c.caller.Name, m)
 }
 
 // refusal returns an error if the caller may make no call now. One whose certificate

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"strconv"
 )
 
@@ -36,6 +37,9 @@ type Trust interface {
 	// It is called for every message, so it must be quick.
 	Admit(Identity) error
 }
+
+// ErrUnheardOf is in Admit's error for a certificate that may be newer than all that this end knows.
+var ErrUnheardOf = errors.New("if that is new, picket status tells the cluster of it")
 
 // A Gossiper is a Trust whose revocations travel with replies. A caller has heard of all that a server knows
 // before it reads that server's reply, so it can't combine the reply with those of nodes that have been replaced.

@@ -26,8 +26,10 @@ var machines = [2]store.Machine{permissions.Machine{}, versions.Machine{}}
 // A node hosts one replica, on real Pebble over a filesystem in memory.
 type node struct {
 	process
-	store   token.Store
-	index   int
+	store token.Store
+	index int
+	// place counts the nodes that have had its name before it.
+	place   uint64
 	replica *replica.Replica
 	fs      *vfs.MemFS
 	// note is in the memory of the node's machine.
@@ -91,7 +93,7 @@ func (n *node) start() {
 	cfg := replica.Config{
 		Voters: voters, Self: n.index, Machine: machines[n.store], Host: n, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Disk: disk.Disk{FS: n.fs, Dir: "/data", Log: log, OnFault: func(err error) { panic(err) }}, LogKeep: w.logKeep, PageBytes: w.pageBytes,
-		Witnesses: witnesses{n}, Notepad: &n.note,
+		Witnesses: witnesses{n}, Notepad: &n.note, Place: func() uint64 { return n.place },
 	}
 	if n.runsEarlier = !n.upgraded; n.runsEarlier {
 		configureEarlierBuild(&cfg)

@@ -17,21 +17,21 @@ import (
 
 // symptoms says which promise each bug should be seen to break.
 var symptoms = map[planted.Bug]string{
-	planted.ReusedFence:        "saved: ",
-	planted.SkippedRecheck:     "one snapshot: .* is shown",
-	planted.NoStamps:           "the stores agree: ",
-	planted.AckBeforeSync:      "durability: ",
-	planted.NoStartupRule:      "durability: |two leaders",
-	planted.LowerExpiry:        "expiry: ",
-	planted.AnyLifeCounts:      "saved: ",
-	planted.NoWitnesses:        "going back: ",
-	planted.UncheckedNote:      "durability: |two leaders|though it has not gone back",
-	planted.UnvouchedSeal:      "durability: |two leaders|though it has not gone back",
-	planted.UnbrokenSeal:       "going back: ",
-	planted.UnconfirmedSeal:    "going back: ",
-	planted.NoteBeforeRollback: "going back: ",
-	planted.UncheckedMirror:    "one snapshot: ",
-	planted.SealedUnheard:      "going back: ",
+	planted.ReusedFence:       "saved: ",
+	planted.SkippedRecheck:    "one snapshot: .* is shown",
+	planted.NoStamps:          "the stores agree: ",
+	planted.AckBeforeSync:     "durability: ",
+	planted.NoStartupRule:     "durability: |two leaders",
+	planted.LowerExpiry:       "expiry: ",
+	planted.AnyLifeCounts:     "saved: ",
+	planted.NoWitnesses:       "going back: ",
+	planted.UncheckedNote:     "durability: |two leaders|though it has not gone back",
+	planted.UnvouchedSeal:     "durability: |two leaders|though it has not gone back",
+	planted.UnbrokenSeal:      "going back: ",
+	planted.UnconfirmedSeal:   "going back: ",
+	planted.NoteSparesHearing: "going back: ",
+	planted.UncheckedMirror:   "one snapshot: ",
+	planted.SealedUnheard:     "going back: ",
 }
 
 // ofRepair has the bugs in membership and in the controller, which have tests of their own.

@@ -41,7 +41,7 @@ func (w *world) replace() {
 func (w *world) succeed(old *node, fs *vfs.MemFS) *node {
 	w.say("%s: replaced, and the old process is left running", old.name)
 	n := newNode(w, old.store, old.index)
-	n.fs, n.predecessor, n.unknownTo = fs, old, map[*process]bool{}
+	n.fs, n.predecessor, n.place, n.unknownTo = fs, old, old.place+1, map[*process]bool{}
 	n.life = old.life + 1000 // the model tells processes of one name apart by it
 	w.stores[n.store][n.index], w.nodes[slices.Index(w.nodes, old)] = n, n
 	w.replaced = append(w.replaced, old)

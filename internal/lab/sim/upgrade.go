@@ -11,7 +11,9 @@ import (
 // The earlier build is this one without what protocol 6 has added to a replica: it founds a store of protocol 5, leaves
 // the machine's note alone, and neither sends nor reads what vouches for a note or a seal.
 
-func configureEarlierBuild(cfg *replica.Config) { cfg.Protocol, cfg.Notepad = wire.OldestProtocol, nil }
+func configureEarlierBuild(cfg *replica.Config) {
+	cfg.Protocol, cfg.Notepad, cfg.Place = wire.OldestProtocol, nil, nil
+}
 
 func dropLaterFields(m *wire.Envelope) {
 	if greeting := m.Greeting; greeting != nil {

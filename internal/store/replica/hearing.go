@@ -45,6 +45,8 @@ type WitnessList struct {
 	// Shards has each shard's voters, of which a majority must be heard. They may be the only nodes that know
 	// of a write, or that the stores have been replaced.
 	Shards [][]string
+	// Places has the generation at which each was given its place, if that is not 0.
+	Places map[string]uint64
 }
 
 func (l WitnessList) groups() [][]string {
@@ -69,6 +71,8 @@ type hearing struct {
 	began       int
 	askAt       int
 	testimonies map[string]*wire.Testimony
+	// askedAt has the place that each testimony came from, and latest the newest that any has told of.
+	askedAt, latest map[string]uint64
 	// cleared is a point of this leader's that includes all that was testified to, or nil. It was found at clearedAt.
 	cleared   *wire.Point
 	clearedAt int
@@ -108,15 +112,19 @@ func (r *Replica) hearWitnesses() (points []*wire.Point, enough bool) {
 		return nil, false
 	}
 	if r.hearing == nil || r.hearing.term != r.leading {
-		r.hearing = &hearing{term: r.leading, began: r.ticks, testimonies: map[string]*wire.Testimony{}, synced: map[string]bool{}}
+		r.hearing = &hearing{
+			term: r.leading, began: r.ticks, testimonies: map[string]*wire.Testimony{}, synced: map[string]bool{},
+			askedAt: map[string]uint64{}, latest: map[string]uint64{},
+		}
 	}
 	h, list := r.hearing, r.listWitnesses()
 	if r.ticks >= h.askAt {
 		h.askAt = r.ticks + askEvery
 		for _, name := range h.silent(list.everyone()) {
-			r.cfg.Witnesses.Ask(name, &wire.Summons{}, func(testimony *wire.Testimony) { h.testimonies[name] = testimony })
+			r.cfg.Witnesses.Ask(name, &wire.Summons{}, func(testimony *wire.Testimony) { h.take(name, list.Places[name], testimony) })
 		}
 	}
+	h.forgetReplaced(list)
 	if h.ended || r.ticks < h.began+hearingTicks || len(h.missing(list)) > 0 && !r.heardMost(h, list) {
 		return nil, false
 	}
@@ -126,6 +134,25 @@ func (r *Replica) hearWitnesses() (points []*wire.Point, enough bool) {
 		}
 	}
 	return points, true
+}
+
+// take records the answer of the process that had a witness's place when it was asked.
+func (h *hearing) take(name string, place uint64, testimony *wire.Testimony) {
+	h.testimonies[name], h.askedAt[name] = testimony, place
+	for other, told := range testimony.Places {
+		h.latest[other] = max(h.latest[other], told)
+	}
+}
+
+// forgetReplaced drops the word of each process whose place has gone to another, which may have seen more.
+// This replica may have asked it because its own membership went back with its disk.
+func (h *hearing) forgetReplaced(list WitnessList) {
+	for name := range h.testimonies {
+		if h.askedAt[name] < max(list.Places[name], h.latest[name]) {
+			delete(h.testimonies, name)
+			delete(h.synced, name)
+		}
+	}
 }
 
 // heardMost reports whether a sealed store has heard enough. A witness that remembers nothing may have broken the seal.
@@ -204,8 +231,8 @@ func (r *Replica) unheard() []string {
 		return nil
 	}
 	h, list := r.hearing, r.listWitnesses()
-	if h.cleared == nil || h.ended {
-		return h.missing(list)
+	if missing := h.missing(list); h.cleared == nil || h.ended || len(missing) > 0 && !r.heardMost(h, list) {
+		return missing
 	}
 	unsynced := slices.DeleteFunc(list.everyone(), func(name string) bool { return h.synced[name] })
 	return []string{strings.Join(unsynced, ", ") + " (most of each kind must save that the store has started: see to their disks)"}

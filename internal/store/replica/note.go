@@ -2,6 +2,8 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 
 	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -10,7 +12,7 @@ import (
 // The note. A replica that has joined keeps a summary of its promises in its machine's memory, where it outlasts a
 // crash of the process. The next incarnation has forgotten nothing if its disk is no older than the note, and if no
 // other incarnation has joined meanwhile on another machine. Enough peers to make a majority with it vouch for that.
-// It then makes an ordinary Raft restart.
+// It then makes an ordinary Raft restart. That brings a hearing unless those peers have run on: see continuesRun.
 //
 // This assumes that a machine's memory is never restored or cloned unnoticed: see journal/starting-with-a-majority.md.
 
@@ -38,7 +40,7 @@ func (r *Replica) readNote() {
 		return
 	}
 	r.lastOnMachine = note.Incarnation
-	if note.Roster != nil && r.diskHas(note) {
+	if note = cmp.Or(note.BesideProof, note); note.Roster != nil && r.diskHas(note) {
 		r.inherited = note
 	}
 }
@@ -60,7 +62,14 @@ func (r *Replica) diskHas(note *wire.Note) bool {
 
 // noteHonoured reports whether the replica is known to have forgotten nothing.
 func (r *Replica) noteHonoured() bool {
-	return r.inherited != nil && r.vouchers()+1 >= r.majority()
+	if r.inherited == nil || r.vouchers()+1 < r.majority() {
+		return false
+	}
+	// A start that missed every holder of a proof would leave them to honour an older copy of the disk later.
+	holders := r.inherited.ProofHolders
+	return len(holders) == 0 || slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return p.answer != nil && slices.Contains(holders, uint32(raftID(p.index)))
+	})
 }
 
 // recallNote takes over what the previous incarnation had only in memory.
@@ -82,18 +91,19 @@ func (r *Replica) updateNote() {
 }
 
 func (r *Replica) note() *wire.Note {
-	// An only replica has nobody to vouch for it. And once peers hold a proof, a start by the note might miss
-	// them, and they would later honour an older copy of the disk.
-	if len(r.peers) == 0 || r.proofSaved {
+	if len(r.peers) == 0 { // an only replica has nobody to vouch for it
 		return &wire.Note{Incarnation: r.incarnation}
 	}
 	header := r.log.Header()
 	note := &wire.Note{
 		Incarnation: r.incarnation, Roster: r.roster, Term: header.Term, Vote: header.Vote, Last: r.log.Last(),
-		Doubt: r.doubt, HearFromTerms: r.hearFromTerms, Protocol: r.state.Load().Protocol(),
+		Doubt: r.doubt, HearFromTerms: r.hearFromTerms, Protocol: r.state.Load().Protocol(), ProofHolders: r.holders,
 	}
 	if !r.reachesMinLog(note.Last) {
 		note.MinLog = r.minLog()
+	}
+	if len(r.holders) > 0 { // release 0.3.0 knows nothing of the holders, so it must not find the rest
+		return &wire.Note{Incarnation: r.incarnation, BesideProof: note}
 	}
 	return note
 }

@@ -50,6 +50,8 @@ type Config struct {
 	LogKeep   uint64     // entries; 0: a default
 	PageBytes int        // of transfers, scans and batches; 0: a default
 	Protocol  uint32     // of a store that this replica founds; 0: the newest
+	// Place returns the generation at which this process was given its place: see roster.go. nil: it is the first.
+	Place func() uint64
 	// Together runs a function that answers several callers, so that their replies can share packets. nil: it is just run.
 	Together func(answer func())
 }
@@ -98,6 +100,9 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	if cfg.Protocol == 0 {
 		cfg.Protocol = wire.Protocol
+	}
+	if cfg.Place == nil {
+		cfg.Place = func() uint64 { return 0 }
 	}
 	if cfg.Together == nil {
 		cfg.Together = func(answer func()) { answer() }

@@ -19,6 +19,13 @@ import (
 //
 // A starting incarnation numbers itself above any that its peers know, and their answers
 // count for the start-up rule only if they have it on their rosters.
+//
+// A number begins with the generation of its process's place, which a move or a repair raises. So a process that was
+// replaced can't number itself above its successor, and any roster that has the successor tells of the replacement,
+// also to a replica whose disk has an older membership.
+
+// countBits is how much of a number counts the starts in one place. The rest has room for a time in milliseconds.
+const countBits = 21
 
 // ErrSuperseded ends an incarnation that has heard of a newer one.
 var ErrSuperseded = errors.New("another process has started as this replica")
@@ -33,6 +40,8 @@ func entryIn(roster *wire.Roster, voter int) rosterEntry {
 	}
 	return known
 }
+
+func (a rosterEntry) place() uint64 { return a.number >> countBits }
 
 func (a rosterEntry) newerThan(b rosterEntry) bool {
 	return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.incarnation, b.incarnation)) > 0
@@ -66,7 +75,7 @@ func (r *Replica) rosterWith(voter int, newest rosterEntry) *wire.Roster {
 // openRoster adds this incarnation to the roster on the disk.
 func (r *Replica) openRoster() {
 	r.roster = r.log.Header().Roster
-	r.roster = r.rosterWith(r.cfg.Self, rosterEntry{r.self().number + 1, r.incarnation})
+	r.roster = r.rosterWith(r.cfg.Self, rosterEntry{max(r.self().number, r.cfg.Place()<<countBits) + 1, r.incarnation})
 	r.feed.SetRoster(r.roster, r.cfg.Self)
 }
 
@@ -89,6 +98,9 @@ func (r *Replica) learnOf(p *peer, heard rosterEntry) {
 	}
 	if heard.incarnation != known.incarnation {
 		p.replaced = known.incarnation
+	}
+	if heard.place() != known.place() { // the successor may have what the replaced process knew nothing of
+		p.answer = nil
 	}
 	if heard != known {
 		r.saveRoster(r.rosterWith(p.index, heard))
@@ -136,6 +148,9 @@ func (r *Replica) Overhear(reply *wire.PollResponse) {
 	}
 }
 
+// wasReplaced reports whether a peer knows of a process that was given this one's place.
+func (r *Replica) wasReplaced() bool { return r.rival.place() > max(r.self().place(), r.cfg.Place()) }
+
 func (r *Replica) noteRival(theirs *wire.Roster) {
 	if heard := entryIn(theirs, r.cfg.Self); heard.incarnation != r.incarnation && heard.newerThan(r.rival) {
 		r.rival = heard
@@ -145,6 +160,9 @@ func (r *Replica) noteRival(theirs *wire.Roster) {
 	}
 	if !r.starting {
 		r.fail(ErrSuperseded)
+		return
+	}
+	if r.wasReplaced() {
 		return
 	}
 	// A process that too few peers address could never join, and would only unseat the one that can.

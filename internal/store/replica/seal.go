@@ -113,16 +113,16 @@ func (r *Replica) breakSeal(h *hearing) bool {
 	if r.ticks >= h.showAt {
 		h.showAt = r.ticks + askEvery
 		for _, name := range unsynced {
-			r.show(h, name)
+			r.show(h, name, list.Places[name])
 		}
 	}
 	hasSynced := func(name string) bool { return h.synced[name] }
 	return list.mostOfEach(hasSynced) && (len(unsynced) == 0 || r.ticks >= h.clearedAt+lastSyncTicks)
 }
 
-func (r *Replica) show(h *hearing, name string) {
+func (r *Replica) show(h *hearing, name string, place uint64) {
 	r.cfg.Witnesses.Ask(name, &wire.Summons{Kept: h.testimonies[name].Seen, Next: h.cleared}, func(testimony *wire.Testimony) {
-		h.testimonies[name] = testimony
+		h.take(name, place, testimony)
 		// One that still names nothing has another cluster's disk, and won't count for a seal either.
 		h.synced[name] = h.synced[name] || testimony.Synced && (testimony.Seen == nil || testimony.Seen.Term == h.term)
 	})

@@ -21,6 +21,8 @@ const (
 	// minLogTimeout is how long a minimum log stands with no leader in sight before
 	// the replica asks again. The log that set it may be gone.
 	minLogTimeout = 60
+	// hesitationTicks is how long a replica puts off a start that would bring a hearing, if later answers may spare it that.
+	hesitationTicks = 40
 )
 
 // maxTermJump leaves room for four billion starts, and makes two of them unlikely to meet.
@@ -63,6 +65,10 @@ type startup struct {
 	starting bool
 	// founder says that this incarnation joined a store with no history, so its disk has lost nothing.
 	founder bool
+	// continued says that it joined with the proof of continuesRun.
+	continued bool
+	// hesitatesUntil is the tick from which it joins even if that brings a hearing, or 0.
+	hesitatesUntil int
 	// rejoined stands in for the logs of peers that didn't answer. It is an entry that was proposed after this start and
 	// committed without us, or the minimum log in the note.
 	rejoined *wire.EntryID
@@ -105,7 +111,7 @@ func (r *Replica) greet(p *peer, echo uint64, wantsReply bool) {
 
 func (r *Replica) greeting(p *peer, echo uint64) *wire.Greeting {
 	greeting := &wire.Greeting{
-		Challenge: p.challenge, Echo: echo, Starting: r.starting, Behind: !r.serving && !r.founder,
+		Challenge: p.challenge, Echo: echo, Starting: r.starting, Behind: !r.serving && !r.founder && !r.continued,
 		CleanStopProof: p.honoured, Term: r.log.Header().Term, Last: r.log.Last(), Committed: r.lastCommitted(),
 		History: r.history, Copied: r.copied(), Doubt: r.pendingDoubt(), Unheard: r.unheard(),
 		VouchesFor: p.replaced, Seal: r.seal,
@@ -167,7 +173,7 @@ func (r *Replica) refuseForeign(p *peer, greeting *wire.Greeting) bool {
 func (r *Replica) onAnswer(p *peer, answer *wire.Greeting) {
 	if r.starting {
 		p.answer = answer
-		if r.mayJoin() {
+		if r.mayJoin() && !r.hesitates() {
 			r.join()
 		}
 		return
@@ -222,11 +228,19 @@ func (r *Replica) mayJoin() bool {
 		return true
 	case r.emptyMajority(): // or it seems so, until answers from before the store's founding are replaced
 		return false
-	case r.noteHonoured() && (r.seal == nil || r.majorityBehind()): // only a hearing may follow a store's seal
-		return true
 	default:
-		return r.heardEnough() || r.sealHonoured()
+		return r.noteHonoured() || r.heardEnough() || r.sealHonoured()
 	}
+}
+
+// hesitates reports whether a replica that may join should wait a little. A hearing stops the store for as long as a
+// gateway is down. A peer that has yet to answer, or to finish its own start, may show that none is needed.
+func (r *Replica) hesitates() bool {
+	if !r.mayHaveGoneBack() || r.countAnswers((*wire.Greeting).GetBehind) > len(r.peers)/2 {
+		return false // in the second case too few are left to have run on
+	}
+	r.hesitatesUntil = cmp.Or(r.hesitatesUntil, r.ticks+hesitationTicks)
+	return r.ticks < r.hesitatesUntil
 }
 
 // heardEnough reports whether the answers cover all that the replica may have promised, whatever its disk holds.
@@ -265,7 +279,7 @@ func (r *Replica) join() {
 	if r.lostMajority() && !r.proofHonoured() { // a disk that was left empty has lost nothing
 		r.doubt = max(term, r.doubt) + 1
 	}
-	r.founder = !r.used()
+	r.founder, r.continued = !r.used(), r.continuesRun()
 	coldStart := r.mayHaveGoneBack()
 	if coldStart {
 		r.requireHearing(term + 1)
@@ -299,12 +313,20 @@ func (r *Replica) takeMinLog() {
 	}
 }
 
+// continuesRun reports whether the replica has forgotten nothing, by the word of peers that make a majority with it and
+// have not gone back themselves. Peers that start with it show nothing: all may have run on from copies of their disks.
+func (r *Replica) continuesRun() bool {
+	ranOn := r.countAnswers(func(a *wire.Greeting) bool {
+		return a.VouchesFor == r.predecessor && (!a.Behind || planted.On(planted.NoteSparesHearing))
+	})
+	return (r.noteHonoured() || r.proofHonoured()) && ranOn+1 >= r.majority()
+}
+
 // mayHaveGoneBack reports whether a joining replica may be one of a majority whose disks have gone back.
 func (r *Replica) mayHaveGoneBack() bool {
 	switch {
-	case r.noteHonoured() && r.seal == nil:
-		// Until an upgrade is final, a build that keeps no notes may have run since this one was written.
-		return r.inherited.Protocol < sealProtocol && r.majorityBehind() && !planted.On(planted.NoteBeforeRollback)
+	case r.continuesRun():
+		return false
 	case r.proofHonoured() || r.heardEnough():
 		return r.majorityBehind()
 	default: // a silent peer may be behind too

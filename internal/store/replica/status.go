@@ -96,10 +96,16 @@ func (r *Replica) startupProblem() string {
 		return fmt.Sprintf("its data is from another history than that of %s: "+
 			"stop whichever has the wrong data, empty its data directory and start it again", foreign)
 	}
+	if r.wasReplaced() {
+		return "another process has taken its place, by picket move or a repair: stop this one, or move the replica again"
+	}
 	if r.emptyMajority() {
 		return fmt.Sprintf("a majority of the replicas have empty disks, so acknowledged writes may be missing from %s: "+
 			"bring back one of the lost disks, restore a backup, or run picket accept-loss to go on from what is left",
 			r.names(func(p *peer) bool { return p.answer.GetHistory() != 0 }))
+	}
+	if r.answers() == len(r.peers) {
+		return "waiting for the other replicas to finish starting"
 	}
 	return fmt.Sprintf("waiting to hear from %s before it trusts its own disk: "+
 		"start or reconnect each (an empty data directory will do if its own is lost)", r.names(func(p *peer) bool { return p.answer == nil }))

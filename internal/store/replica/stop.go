@@ -18,6 +18,9 @@ import (
 // Nothing heard earlier shows that a peer is still up, so the proof is offered
 // to all, and its holders are the first to confirm it. The others show it too,
 // but don't count: any two incarnations must depend on the same holders.
+//
+// The proof outlasts a reboot, which the note doesn't, but it ties the next start to those peers. So it is left only
+// where the note won't do: see needsProof.
 
 // Times, in ticks.
 const (
@@ -25,6 +28,8 @@ const (
 	noticeTicks   = 20
 	// A peer that has been quiet for longer is taken to be down.
 	quietTicks = 3 * greetEvery
+	// A peer that stopped cleanly within this time is taken to be part of the same stop as this replica.
+	sameStopTicks = 1200
 )
 
 type stopping struct {
@@ -33,8 +38,9 @@ type stopping struct {
 	deadline     int // of the present stage
 	noticeSentAt int
 	offered      uint64 // the proof, until it is saved or given up
-	// sealed and proofSaved say what this stop has left on the disk.
-	sealed, proofSaved bool
+	// sealed says that this stop has left a seal on the disk, and holders has the Raft ids of those with its proof.
+	sealed  bool
+	holders []uint32
 }
 
 // Stop begins a clean stop. The host goes on as before until Stopped.
@@ -121,16 +127,23 @@ func (r *Replica) leaveProof() {
 			holders = append(holders, uint32(raftID(p.index)))
 		}
 	}
-	switch needed := r.majority() - 1; {
-	case len(holders) >= needed:
-		r.proofSaved = true
-		if r.updateNote(); r.err == nil { // the note must stop counting before the proof starts to
-			r.fail(r.log.SaveProof(r.offered, holders[:needed]))
+	switch needed, late := r.majority()-1, r.ticks >= r.deadline; {
+	case len(holders) >= needed && (late || r.needsProof()): // a peer that is so late has only just died
+		r.holders = holders[:needed]
+		if r.updateNote(); r.err == nil { // the note must name the holders before the proof counts
+			r.fail(r.log.SaveProof(r.offered, r.holders))
 		}
 		r.offered = 0
-	case len(live) < needed || r.ticks >= r.deadline:
+	case len(live) < needed || len(holders) == len(live) || late:
 		r.offered = 0
 	}
+}
+
+// needsProof reports whether the next start has no note that peers vouch for, or could not hear all of them after a reboot.
+func (r *Replica) needsProof() bool {
+	isLost := func(p *peer) bool { return !r.alive(p) && (p.kept == 0 || r.ticks-p.heardAt > sameStopTicks) }
+	hasNote := r.cfg.Notepad != nil && r.cfg.Notepad.Read() != nil
+	return !hasNote || r.state.Load().Protocol() < sealProtocol || slices.ContainsFunc(r.peers, isLost)
 }
 
 func (r *Replica) onShutdownNotice(p *peer, proof uint64) {
