@@ -65,6 +65,9 @@ func moveCommand() *cobra.Command {
 			if node.URL != "" {
 				fmt.Fprintf(out, "Its clients must call %s. If the old machine is out of your hands, "+
 					"also run picket rotate admin-key and picket rotate secret.\n", node.URL)
+				if advice := config.APICertificateAdvice(); advice != "" {
+					fmt.Fprintln(out, advice)
+				}
 			}
 			return nil
 		},

@@ -100,3 +100,12 @@ func (c *Config) checkBalancers() error {
 func (c *Config) balancersNotIn(cert *x509.Certificate) []string {
 	return slices.DeleteFunc(slices.Clone(c.Balancers), func(name string) bool { return cert.VerifyHostname(name) == nil })
 }
+
+// APICertificateAdvice is what a command adds when a gateway has left a host. It is empty if gateways speak no TLS.
+func (c *Config) APICertificateAdvice() string {
+	if c.CAFile() == "" {
+		return ""
+	}
+	return "Clients check no revocations, so they accept that host's API certificate, also as the load balancer's, " +
+		"until you replace the CA: picket rotate certificates --ca begin."
+}

@@ -84,7 +84,7 @@ func (c *Config) saveWithNewKeys(names ...string) error {
 	if err := c.makeNodeKeys(ca, c.named(names), c.Generation); err != nil {
 		return err
 	}
-	if err := errors.Join(c.Revoke(ca, c.Generation, names...), c.Revoke(ca, forEver, c.formerHolders()...)); err != nil {
+	if err := errors.Join(c.Revoke(ca, c.Generation, names...), c.Revoke(ca, forEver, c.FormerHolders()...)); err != nil {
 		return err
 	}
 	return c.Save()
@@ -94,14 +94,17 @@ func (c *Config) named(names []string) []Node {
 	return slices.DeleteFunc(c.Processes(), func(node Node) bool { return !slices.Contains(names, node.Name) })
 }
 
-// formerHolders names the spares that have had a place and lost it. The membership refuses them already, but a
+// FormerHolders names the spares that have had a place and lost it. The membership refuses them already, but a
 // revocation also travels with every reply.
-func (c *Config) formerHolders() []string {
+func (c *Config) FormerHolders() []string {
 	return slices.DeleteFunc(slices.Clone(c.Spent), func(name string) bool {
 		_, holds := c.Process(name)
 		return holds
 	})
 }
+
+var errMayHavePlace = errors.New("most of the version store's replicas must answer before a spare is removed, " +
+	"since it may have taken a node's place")
 
 // Retire takes nodes or spares out of the configuration, revokes their names for good, and
 // deletes their keys. Their data stays.
@@ -110,13 +113,16 @@ func (c *Config) Retire(nodes ...Node) error {
 	if err != nil {
 		return err
 	}
+	if c.mayBeStale && slices.ContainsFunc(nodes, func(node Node) bool { return node.Role == Spare }) {
+		return errMayHavePlace
+	}
 	c.Generation = c.NextGeneration()
 	leaving := c.named(Names(nodes)) // a spare may have taken one's place since the caller looked
 	leaves := func(node Node) bool { return slices.Contains(leaving, node) }
 	c.Nodes, c.Spares = slices.DeleteFunc(slices.Clone(c.Nodes), leaves), slices.DeleteFunc(slices.Clone(c.Spares), leaves)
 	c.vacate(leaving...)
 	c.forgetUnused()
-	if err := c.Revoke(ca, forEver, append(Names(nodes), c.formerHolders()...)...); err != nil {
+	if err := c.Revoke(ca, forEver, append(Names(nodes), c.FormerHolders()...)...); err != nil {
 		return err
 	}
 	if err := c.Save(); err != nil {

@@ -86,6 +86,9 @@ type Config struct {
 
 // stored is cluster.json.
 type stored struct {
+	// Checksum is only in a node's membership.json, which may be copied here. See checksum.go.
+	Checksum string `json:"checksum,omitempty"`
+
 	Format     int            `json:"format"`
 	Settings   Settings       `json:"settings"`
 	Generation uint64         `json:"generation,omitempty"`

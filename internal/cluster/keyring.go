@@ -17,14 +17,16 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/base/planted"
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const (
 	// revokedFile, in a node's data directory, keeps the revocations that it has heard of.
-	revokedFile   = "revoked.json"
-	revokedFormat = 1
+	revokedFile = "revoked.json"
+	// Format 2 has the layout of format 1. It stops release 0.2.0, which reads no record of the protocol in force.
+	revokedFormat = 2
 )
 
 type storedRevocations struct {
@@ -51,7 +53,7 @@ type Keyring struct {
 	// saving is held while files are written, and is taken before mu.
 	saving sync.Mutex
 	saveTo string // or nowhere
-	saved  []Revocation
+	saved  storedRevocations
 }
 
 type keys struct {
@@ -267,15 +269,19 @@ func (k *Keyring) save() error {
 	revoked := k.revoked
 	k.mu.Unlock()
 	sameHeight := func(a, b Revocation) bool { return a.Name == b.Name && a.Below == b.Below }
-	if k.saveTo == "" || slices.EqualFunc(revoked, k.saved, sameHeight) {
+	file := storedRevocations{Format: 1, Revoked: revoked}
+	if protocol.InForce(guardedFilesFrom) {
+		file.Format = revokedFormat
+	}
+	if k.saveTo == "" || file.Format == max(1, k.saved.Format) && slices.EqualFunc(revoked, k.saved.Revoked, sameHeight) {
 		return nil
 	}
-	data, err := json.Marshal(storedRevocations{Format: revokedFormat, Revoked: revoked})
+	data, err := json.Marshal(file)
 	if err == nil {
 		err = replaceFile(k.saveTo, data, 0o600)
 	}
 	if err == nil {
-		k.saved = revoked
+		k.saved = file
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -105,21 +106,42 @@ func (l *Live) learn(heard *Config) error {
 	if err = errors.Join(err, l.Config().checkSuccessor(l.Config().Merge(heard))); err != nil {
 		return fmt.Errorf("the cluster's membership doesn't fit %s: %w", filepath.Join(heard.Dir, configFile), err)
 	}
-	if l.saveTo != "" {
-		if err := replaceFile(l.saveTo, encoded, 0o600); err != nil { // a node must run on a full disk too
-			slog.Warn("the membership can't be saved, and will be learned again after a restart", "error", err)
-		}
-	}
+	l.save(encoded)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.learnt.Store(&membership{heard, &wire.Membership{Digest: heard.ChangesDigest(), Encoded: encoded}})
 	return l.adopt(l.file)
 }
 
+// save needs l.learning.
+func (l *Live) save(encoded []byte) {
+	if l.saveTo == "" {
+		return
+	}
+	if protocol.InForce(guardedFilesFrom) {
+		encoded = withChecksum(encoded)
+	}
+	if err := replaceFile(l.saveTo, encoded, 0o600); err != nil { // a node must run on a full disk too
+		slog.Warn("the membership can't be saved, and will be learned again after a restart", "error", err)
+	}
+}
+
+// SaveAgain writes the membership in the format of the protocol that is now in force.
+func (l *Live) SaveAgain() {
+	l.learning.Lock()
+	defer l.learning.Unlock()
+	if _, known := l.Membership(); known != nil {
+		l.save(known.Encoded)
+	}
+}
+
 // RememberIn reads the membership kept in a data directory, and keeps later ones there.
 func (l *Live) RememberIn(dataDir string) error {
 	path := filepath.Join(dataDir, membershipFile)
 	data, err := os.ReadFile(path)
+	if err == nil {
+		err = verifyChecksum(data)
+	}
 	if err == nil {
 		_, err = l.Recall(data)
 	}

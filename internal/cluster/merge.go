@@ -51,10 +51,7 @@ func (c *Config) Merge(other *Config) *Config {
 	merged.Spares = slices.DeleteFunc(mergeNodes(c.Spares, other.Spares), hasLeft)
 
 	isNewer := func(part string) bool { return other.Changed[part] > c.Changed[part] }
-	if isNewer(settingsPart) {
-		merged.Settings = other.Settings
-		merged.Settings.Embedding = c.Settings.Embedding // it names a file of this host
-	}
+	merged.mergeSettings(c, other)
 	if isNewer(repairPart) {
 		merged.RepairAfter = other.RepairAfter
 	}
@@ -77,6 +74,41 @@ func (c *Config) Merge(other *Config) *Config {
 	}
 	merged.Zones = zones
 	return merged
+}
+
+// settingParts has the parts of Settings that a command can change, each with the function that copies it.
+var settingParts = map[string]func(to *Settings, from Settings){
+	"staging_epoch": func(to *Settings, from Settings) { to.StagingEpoch = from.StagingEpoch },
+	"log_keep":      func(to *Settings, from Settings) { to.LogKeep = from.LogKeep },
+	"retention": func(to *Settings, from Settings) {
+		to.HistoryKeep, to.KeepSuperseded, to.Revision = from.HistoryKeep, from.KeepSuperseded, from.Revision
+	},
+}
+
+// settingGeneration returns when one of settingParts was last changed. Release 0.3.0 records only settingsPart, so a
+// change that no part accounts for is one of all.
+func (c *Config) settingGeneration(part string) uint64 {
+	for other := range settingParts {
+		if c.Changed[other] == c.Changed[settingsPart] {
+			return c.Changed[part]
+		}
+	}
+	return c.Changed[settingsPart]
+}
+
+// mergeSettings gives the merge of two configurations the later value of each setting.
+func (c *Config) mergeSettings(own, other *Config) {
+	latest, implied := map[string]uint64{}, true
+	for part, take := range settingParts {
+		if other.settingGeneration(part) > own.settingGeneration(part) {
+			take(&c.Settings, other.Settings)
+		}
+		latest[part] = max(own.settingGeneration(part), other.settingGeneration(part))
+		implied = implied && latest[part] == c.settingGeneration(part)
+	}
+	if !implied {
+		maps.Copy(c.Changed, latest)
+	}
 }
 
 // mergeNodes leaves out the nodes of generation 0 that only the other list has. Every copy has those from the start,
@@ -160,6 +192,14 @@ func (c *Config) recordChanges(before *Config) {
 	for part, differs := range changed {
 		if differs {
 			generations[part] = max(c.Changed[part]+1, uint64(time.Now().UnixMilli()))
+		}
+	}
+	for part, take := range settingParts {
+		unchanged := c.Settings
+		if take(&unchanged, before.Settings); unchanged != c.Settings {
+			generations[part] = generations[settingsPart]
+		} else if last := before.settingGeneration(part); last > 0 && changed[settingsPart] {
+			generations[part] = last
 		}
 	}
 	c.Changed = highest(c.Changed, generations)

@@ -22,16 +22,15 @@ const probeTimeout = 2 * time.Second
 // that has stopped must hear most of each store and shard before it serves again, and those that know of the moves refuse it.
 func (c *Config) OldMajority(ctx context.Context, name string) []Place {
 	node, ok := c.Node(name)
-	stays := func(other string) bool { return other != name && !c.HasMoved(other) }
-	if !ok || node.Role == Gateway || most(c.ByRole(Permissions), stays) && most(c.ByRole(Versions), stays) {
+	if !ok || node.Role == Gateway {
 		return nil
 	}
 	left := append(slices.Clone(c.Vacated), node.Place())
-	if !c.witnessesWillKnow(ctx, stays) {
+	if c.OldMajorityMayReturn(name, func() []string { return c.sureToLearn(ctx) }) {
 		return left
 	}
 	replicas := c.ByRole(node.Role)
-	if node.Role == Index || most(replicas, stays) {
+	if node.Role == Index || most(replicas, c.staysWithout(name)) {
 		return nil
 	}
 	return mayBeRunning(ctx, slices.DeleteFunc(left, func(place Place) bool { return !slices.Contains(Names(replicas), place.Name) }))
@@ -41,13 +40,31 @@ func most(group []Node, are func(name string) bool) bool {
 	return 2*len(slices.DeleteFunc(Names(group), are)) < len(group)
 }
 
-// witnessesWillKnow reports whether most of a store, or of a shard's voters, stay and are sure to learn of the moves.
-// A node is if it answers now, or if it starts from this very directory.
-func (c *Config) witnessesWillKnow(ctx context.Context, stays func(name string) bool) bool {
+// staysWithout returns a test of whether a node has left no place, once the named one has.
+func (c *Config) staysWithout(leaving string) func(name string) bool {
+	return func(name string) bool { return name != leaving && !c.HasMoved(name) }
+}
+
+// OldMajorityMayReturn reports whether, once a node has left its place, most replicas of a store could start in their
+// old places and pass a hearing. They can't if most of a store, or of a shard's voters, stay and learn of the moves.
+func (c *Config) OldMajorityMayReturn(name string, sureToLearn func() []string) bool {
+	node, _ := c.Node(name)
+	stays := c.staysWithout(name)
+	if node.Role == Gateway || most(c.ByRole(Permissions), stays) && most(c.ByRole(Versions), stays) {
+		return false
+	}
 	groups := [][]Node{c.ByRole(Permissions), c.ByRole(Versions)}
 	for _, shard := range c.Shards() {
 		groups = append(groups, c.Voters(shard))
 	}
+	knowing := sureToLearn()
+	return !slices.ContainsFunc(groups, func(group []Node) bool {
+		return most(group, func(name string) bool { return stays(name) && slices.Contains(knowing, name) })
+	})
+}
+
+// sureToLearn names the nodes that answer now, or that start from this very directory.
+func (c *Config) sureToLearn(ctx context.Context) []string {
 	knowing, _ := announce(ctx, c) // a failure leaves no evidence, here and below
 	local, _ := c.LocalNodes(ctx)
 	for _, node := range local {
@@ -55,9 +72,7 @@ func (c *Config) witnessesWillKnow(ctx context.Context, stays func(name string) 
 			knowing = append(knowing, node.Name)
 		}
 	}
-	return slices.ContainsFunc(groups, func(group []Node) bool {
-		return most(group, func(name string) bool { return stays(name) && slices.Contains(knowing, name) })
-	})
+	return knowing
 }
 
 // mayBeRunning takes out the places that are known to be empty.

@@ -127,15 +127,15 @@ func (c *Config) accept(exposure Exposure) {
 	}
 }
 
-// checkRisks refuses a change that exposes a group anew, unless that is accepted. Before is nil for a new cluster.
+// checkRisks refuses a change that exposes a group anew, or more of its voters, unless that is accepted. Before is nil for a new cluster.
 //
 // So a cluster that is laid out badly can be mended one move at a time. One that outgrows its only host or zone keeps
 // the risks that it had there, as accepted ones.
 func (c *Config) checkRisks(before *Config) error {
-	var had []Exposure
+	had := map[Exposure]int{}
 	if before != nil {
 		for _, risk := range before.everyRisk() {
-			had = append(had, risk.Exposure)
+			had[risk.Exposure] = len(risk.Voters)
 		}
 		for _, loss := range []Loss{LossOfHost, LossOfZone} {
 			if before.isConfined(loss) {
@@ -146,7 +146,7 @@ func (c *Config) checkRisks(before *Config) error {
 	c.forgetUnused()
 	var refused []string
 	for _, risk := range c.Risks() {
-		if !risk.Accepted && !slices.Contains(had, risk.Exposure) {
+		if !risk.Accepted && len(risk.Voters) > had[risk.Exposure] {
 			refused = append(refused, risk.String())
 		}
 	}

@@ -59,7 +59,7 @@ func (c *Config) Replaced(old, spare Node) *Config {
 	// An operator's generations follow the clock, so a move that this has not heard of wins over it.
 	next.Generation++
 	node := old
-	node.Generation, node.Holder, node.Replaces = next.Generation, spare.Name, ""
+	node.Generation, node.Holder = next.Generation, spare.Name
 	node.Addr, node.MetricsAddr, node.DataDir = spare.Addr, spare.MetricsAddr, spare.DataDir
 	if node.Role == Gateway {
 		node.URL = spare.URL

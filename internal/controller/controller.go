@@ -38,7 +38,8 @@ type Cluster interface {
 	Answering(ctx context.Context, nodes []cluster.Node) []cluster.Node
 	// Sound returns those of the nodes that serve, with all of their groups' data.
 	Sound(ctx context.Context, nodes []cluster.Node) []cluster.Node
-	// ReachedByOthers returns those of the nodes that most of the version store's other replicas reach.
+	// ReachedByOthers returns those of the nodes that most of the version store's other replicas reach, and
+	// the gateways that still reach a store.
 	ReachedByOthers(ctx context.Context, nodes []cluster.Node) []cluster.Node
 	// OnlyTrails returns those of the gateways whose audit trails no node that answers has, as far as those asked can tell.
 	OnlyTrails(ctx context.Context, gateways, asked []cluster.Node) []cluster.Node

@@ -117,7 +117,7 @@ func (o Observation) whyUnsafe(node cluster.Node) string {
 	case o.StoresProblem != "" && !planted.On(planted.ForgetsWitness):
 		return o.StoresProblem
 	case slices.Contains(o.ReachedByOthers, node.Name):
-		return "other nodes still reach it"
+		return "other nodes still reach it, or hear from it"
 	case node.Role == cluster.Gateway && sound == 0:
 		return "no gateway is ready to give a spare the gateways' keys"
 	case slices.Contains(o.OnlyTrails, node.Name) && !planted.On(planted.ForgetsTrail):
@@ -130,6 +130,22 @@ func (o Observation) whyUnsafe(node cluster.Node) string {
 	// Every acknowledged write is on a majority, so any sound majority has it.
 	case node.Role != cluster.Gateway && 2*sound <= len(voters) && !planted.On(planted.RepairsMinority):
 		return fmt.Sprintf("only %d of the %d voters of %s are sound, and those may lack acknowledged writes", sound, len(voters), node.Group())
+	case node.Role == cluster.Index && !node.Copy && o.shardInNeed(node) != "":
+		return fmt.Sprintf("no replica of %s is sound, and it may have the last copy of content that it took for that shard", o.shardInNeed(node))
+	case o.Config.OldMajorityMayReturn(node.Name, func() []string { return cluster.Names(filter(o.Config.Nodes, o.answers)) }):
+		return "most of a store's replicas would then have left their places, and could serve from there unnoticed: " +
+			"use picket move, which asks whether their hosts are off"
+	}
+	return ""
+}
+
+// shardInNeed names another shard of which no replica is known to have all the content. While a shard is down, the
+// voters of any other may take its puts.
+func (o Observation) shardInNeed(node cluster.Node) string {
+	for _, shard := range o.Config.Shards() {
+		if replicas := o.Config.Shard(shard); shard != node.Shard && !slices.ContainsFunc(replicas, o.isSound) {
+			return replicas[0].Group()
+		}
 	}
 	return ""
 }

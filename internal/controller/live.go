@@ -192,6 +192,9 @@ func (l *Live) Sound(ctx context.Context, nodes []cluster.Node) []cluster.Node {
 // ReachedByOthers implements Cluster. It keeps a fault of the controller's own network from using up the spares.
 func (l *Live) ReachedByOthers(ctx context.Context, nodes []cluster.Node) []cluster.Node {
 	return which(ctx, askTimeout, nodes, func(ctx context.Context, silent cluster.Node) bool {
+		if silent.Role == cluster.Gateway && l.stillPolls(ctx, silent) {
+			return true
+		}
 		others := filter(l.Config.Config().ByRole(cluster.Versions), func(node cluster.Node) bool {
 			return node.Name != l.Name && node.Name != silent.Name
 		})
@@ -201,6 +204,16 @@ func (l *Live) ReachedByOthers(ctx context.Context, nodes []cluster.Node) []clus
 		})
 		return 2*len(reaching) > len(others)
 	})
+}
+
+// stillPolls reports whether a gateway reaches a store, and so may be serving. It alone has the end of its trail then.
+func (l *Live) stillPolls(ctx context.Context, gateway cluster.Node) bool {
+	config := l.Config.Config()
+	replicas := slices.Concat(config.ByRole(cluster.Permissions), config.ByRole(cluster.Versions))
+	return len(which(ctx, PingTimeout, replicas, func(ctx context.Context, replica cluster.Node) bool {
+		var told wire.ReachResponse
+		return l.call(ctx, replica, wire.MethodHasHeard, &wire.ReachRequest{Name: gateway.Name}, &told) == nil && told.Reached
+	})) > 0
 }
 
 // OnlyTrails implements Cluster. Only gateways may read trails, so it asks them.

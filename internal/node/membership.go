@@ -88,7 +88,14 @@ func (p *process) serveTrailSearch(versions *store.Client) {
 	}}
 	p.server.Handle(wire.MethodFindTrail, transport.Handler(func(ctx context.Context, req *wire.ListTrailRequest) (*wire.Empty, error) {
 		anchors, err := trail.ReadAnchors(ctx, versions)
-		if err == nil && !keepers.Survey(ctx, req.Gateway).HasEveryChain(ctx, anchors) {
+		if err != nil {
+			return nil, err
+		}
+		survey := keepers.Survey(ctx, req.Gateway)
+		if survey.HasEveryChain(ctx, anchors) {
+			return &wire.Empty{}, nil
+		}
+		if survey.AddArchived(ctx, versions, anchors, 0); !survey.HasEveryChain(ctx, anchors) {
 			err = refusal.Unavailable(refusal.Unreachable, "no node that answers has the audit trail of %s", req.Gateway)
 		}
 		return &wire.Empty{}, err

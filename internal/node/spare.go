@@ -103,7 +103,8 @@ func (p *process) fetchGatewayKeys(ctx context.Context) error {
 		}
 	}
 	if err != nil {
-		return err
+		return fmt.Errorf("no other gateway has given it the gateways' keys (%s): if none that has them is left, "+
+			"run picket move for one, and give it the new bundle", refusal.Message(err))
 	}
 	return config.TakeGatewayKeys(p.self, keys)
 }

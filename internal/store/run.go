@@ -56,7 +56,7 @@ type server struct {
 	heartbeats  []*transport.Peer // a second connection to each peer, for signs of life
 	witnesses   *transport.Peers
 	notepad     replica.Notepad // nil if the machine has no place for one
-	heard       sync.Map        // has the names of the witnesses whose polls have been answered
+	heard       sync.Map        // has, by a witness's name, about when its poll was last answered
 	relays      relays
 	incarnation atomic.Pointer[incarnation] // nil while the files are being opened
 	budgets     struct{ small, bulk, envelopes, relayed budget }

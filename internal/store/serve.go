@@ -23,6 +23,8 @@ const (
 	stalled = 2 * time.Second
 	// longApplying is how long a few entries may take to apply before status fails.
 	longApplying = 5 * time.Second
+	// stillPolling is how long after its last poll a witness counts as running.
+	stillPolling = 2 * time.Second
 )
 
 func (s *server) register() {
@@ -127,17 +129,19 @@ func (s *server) poll(ctx context.Context, encoded []byte, reply transport.Reply
 var errSpare = refusal.Unavailable(refusal.CatchingUp, "this replica has not heard that the spare has a place")
 
 func (s *server) noteHeard(witness string, answer *wire.PollResponse) {
-	if _, known := s.heard.Load(witness); !known && !answer.Unsure {
-		s.heard.Store(witness, true)
+	if at, known := s.heard.Load(witness); !answer.Unsure && (!known || time.Since(at.(time.Time)) > stillPolling/4) {
+		s.heard.Store(witness, time.Now())
 	}
 }
 
 // hasHeard refuses unless this process has answered a poll of the witness, and so has found in its log all that it named.
-func (s *server) hasHeard(_ context.Context, req *wire.ReachRequest) (*wire.Empty, error) {
-	if _, known := s.heard.Load(req.Name); !known {
+// The reply says whether the witness is still polling.
+func (s *server) hasHeard(_ context.Context, req *wire.ReachRequest) (*wire.ReachResponse, error) {
+	at, known := s.heard.Load(req.Name)
+	if !known {
 		return nil, refusal.Unavailable(refusal.Unreachable, "%s has not heard from %s since it started", s.cfg.Name, req.Name)
 	}
-	return &wire.Empty{}, nil
+	return &wire.ReachResponse{Reached: time.Since(at.(time.Time)) < stillPolling}, nil
 }
 
 // await returns the replica once it has applied a revision, or has waited for it in vain.

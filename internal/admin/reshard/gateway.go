@@ -73,6 +73,9 @@ func RemoveGateway(ctx context.Context, s *operator.Session, name string, lost b
 	sayRetired(s, name, []cluster.Node{node})
 	s.Say("Its host also holds the admin key and the secret. If you can't erase it, " +
 		"run picket rotate admin-key and picket rotate secret.")
+	if advice := s.Cluster.Config().APICertificateAdvice(); advice != "" {
+		s.Say("%s", advice)
+	}
 	return nil
 }
 

@@ -46,7 +46,7 @@ func Add(ctx context.Context, s *operator.Session, hosts []string, acceptRisk bo
 		if err != nil {
 			return err
 		}
-		idle := slices.DeleteFunc(config.Shards(), func(shard int) bool { return slices.Contains(shards, shard) })
+		idle := slices.DeleteFunc(usableShards(s, config, placed.Placement), func(shard int) bool { return slices.Contains(shards, shard) })
 		if len(idle) == 0 {
 			shard = config.NextShard()
 			return addNodes(s, config, shard, hosts, acceptRisk)
@@ -172,13 +172,17 @@ func retire(ctx context.Context, s *operator.Session, shards []int) error {
 }
 
 // remove takes drained shards out of cluster.json. Writing the placement once more
-// proves that nobody has given them partitions, and fails any write that is late.
-// Later commands find them gone, since they too write while they hold the lock.
+// proves that nobody has given them partitions, and fails any write that is late. It also records
+// the retirement, since this directory may tell the cluster of that only much later.
 func remove(
 	ctx context.Context, s *operator.Session, placed operator.Placed, shards []int,
 ) (retired []cluster.Node, err error) {
 	err = s.Edit(ctx, func(config *cluster.Config) error {
-		if _, err := write(ctx, s, placed, &wire.Placement{Owner: placed.Placement.Owner}); err != nil {
+		final := &wire.Placement{Owner: placed.Placement.Owner}
+		for _, shard := range shards {
+			final.Retired = append(final.Retired, uint32(shard))
+		}
+		if _, err := write(ctx, s, placed, final); err != nil {
 			return err
 		}
 		for _, shard := range shards {
@@ -196,7 +200,7 @@ func Balance(ctx context.Context, s *operator.Session) error {
 		err = checkListed(s.Cluster.Config(), owners(placed.Placement))
 	}
 	if err == nil {
-		_, err = move(ctx, s, placed, s.Cluster.Config().Shards())
+		_, err = move(ctx, s, placed, usableShards(s, s.Cluster.Config(), placed.Placement))
 	}
 	if err == nil {
 		s.Say("Every shard has an equal share.")
@@ -261,11 +265,37 @@ func replace(
 	return placed, err
 }
 
+// succeed makes a placement the one that follows another, unless it would bring back a shard that is retired.
+func succeed(last, p *wire.Placement) error {
+	p.Generation, p.Retired = last.Generation+1, slices.Compact(slices.Sorted(slices.Values(slices.Concat(last.Retired, p.Retired))))
+	for _, shard := range p.Retired {
+		if slices.Contains(p.Owner, shard) || slices.Contains(p.Next, shard) {
+			return fmt.Errorf(pastUndoing, shard)
+		}
+	}
+	return nil
+}
+
+const pastUndoing = "shard %[1]d is past the last step at which its retirement could be undone: finish that with picket shard retire %[1]d"
+
+// usableShards returns the shards of a configuration that may be given partitions, and names the others.
+func usableShards(s *operator.Session, config *cluster.Config, p *wire.Placement) []int {
+	return slices.DeleteFunc(config.Shards(), func(shard int) bool {
+		retired := slices.Contains(p.Retired, uint32(shard))
+		if retired {
+			s.Say("One shard is left out, since "+pastUndoing+".", shard)
+		}
+		return retired
+	})
+}
+
 // write stores the next generation of the placement, unless another command has.
 func write(
 	ctx context.Context, s *operator.Session, placed operator.Placed, p *wire.Placement,
 ) (operator.Placed, error) {
-	p.Generation = placed.Placement.Generation + 1
+	if err := succeed(placed.Placement, p); err != nil {
+		return placed, err
+	}
 	encoded, err := p.MarshalVT()
 	if err != nil {
 		return placed, err

@@ -45,6 +45,17 @@ func Certificates(ctx context.Context, s *operator.Session, stage CAStage, skipU
 	if !slices.Contains([]CAStage{KeepCA, BeginCA, FinishCA}, stage) {
 		return fmt.Errorf("--ca must be %s or %s, not %q", BeginCA, FinishCA, stage)
 	}
+	for {
+		if err := rotateOnce(ctx, s, stage, skipUnreachable); !errors.Is(err, errRepaired) {
+			return err
+		}
+		s.Say("A spare has taken a node's place, so the rotation begins again.")
+	}
+}
+
+var errRepaired = errors.New("a spare has taken a node's place")
+
+func rotateOnce(ctx context.Context, s *operator.Session, stage CAStage, skipUnreachable bool) error {
 	return s.Edit(ctx, func(config *cluster.Config) (err error) {
 		r := &certificateRotation{session: s, config: config, nodes: config.Processes(),
 			skipUnreachable: skipUnreachable}
@@ -226,6 +237,9 @@ func (r *certificateRotation) onEveryNode(ctx context.Context,
 	call func(context.Context, *transport.Peer) error) error {
 	left := cluster.Names(r.nodes)
 	return r.session.Await(ctx, func() (string, error) {
+		if len(r.session.Cluster.Config().Spent) > len(r.config.Spent) { // a name would lead to another process
+			return "", errRepaired
+		}
 		failures := make([]error, len(left))
 		brief, cancel := context.WithTimeout(ctx, installTimeout)
 		defer cancel()

@@ -31,11 +31,11 @@ func (n node) speaks() protocol.Range {
 	return protocol.Range{Oldest: n.GetOldest(), Newest: n.GetNewest()}
 }
 
-// callAll makes one call to every node at once.
+// callAll makes one call to every node and spare at once.
 func callAll(ctx context.Context, s *operator.Session, m wire.Method, req *wire.Protocols) []node {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	names := cluster.Names(s.Cluster.Config().Nodes)
+	names := cluster.Names(s.Cluster.Config().Processes())
 	nodes := make([]node, len(names))
 	var calling sync.WaitGroup
 	for i, name := range names {

@@ -904,7 +904,9 @@ type Placement struct {
 	// By partition.
 	Owner []uint32 `protobuf:"varint,2,rep,packed,name=owner,proto3" json:"owner,omitempty"`
 	// Empty, or by partition the owner that is taking over.
-	Next          []uint32 `protobuf:"varint,3,rep,packed,name=next,proto3" json:"next,omitempty"`
+	Next []uint32 `protobuf:"varint,3,rep,packed,name=next,proto3" json:"next,omitempty"`
+	// The shards whose retirement can't be undone any more. No later placement gives them partitions.
+	Retired       []uint32 `protobuf:"varint,4,rep,packed,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -956,6 +958,13 @@ func (x *Placement) GetOwner() []uint32 {
 func (x *Placement) GetNext() []uint32 {
 	if x != nil {
 		return x.Next
+	}
+	return nil
+}
+
+func (x *Placement) GetRetired() []uint32 {
+	if x != nil {
+		return x.Retired
 	}
 	return nil
 }
@@ -3601,13 +3610,14 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x10retracted_chunks\x18\x01 \x01(\rR\x0fretractedChunks\x12\x1c\n" +
 	"\tretracted\x18\x02 \x01(\bR\tretracted\x12\x18\n" +
 	"\adoubted\x18\x05 \x01(\bR\adoubted\x12\x18\n" +
-	"\awritten\x18\x04 \x01(\x04R\awrittenJ\x04\b\x03\x10\x04\"U\n" +
+	"\awritten\x18\x04 \x01(\x04R\awrittenJ\x04\b\x03\x10\x04\"o\n" +
 	"\tPlacement\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05owner\x18\x02 \x03(\rR\x05owner\x12\x12\n" +
-	"\x04next\x18\x03 \x03(\rR\x04next\"\xa0\x02\n" +
+	"\x04next\x18\x03 \x03(\rR\x04next\x12\x18\n" +
+	"\aretired\x18\x04 \x03(\rR\aretired\"\xa0\x02\n" +
 	"\bRawWrite\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.picket.wire.RawWrite.EntryR\aentries\x12\x19\n" +
 	"\bif_empty\x18\x02 \x01(\bR\aifEmpty\x1a\xc1\x01\n" +

@@ -22,6 +22,8 @@ type backfill struct {
 	filling bool
 	// refusals counts the peers in a row that have said that they lack the page.
 	refusals int
+	// misses counts those in a row that have said so, or nothing.
+	misses int
 }
 
 // MissingHistory returns the newest range of history that the replica has yet to fetch, or nil.
@@ -35,15 +37,24 @@ func (r *Replica) askForHistory() {
 		return
 	}
 	if len(r.peers) == 0 { // its disk was taken from a larger store
-		r.historyLost.Store(true)
+		r.historyLost = true
+		r.historyAway.Store(true)
 		return
 	}
 	if b.asked != nil {
 		b.source, b.refusals = (b.source+1)%len(r.peers), 0
+		r.missHistory()
 	}
 	through := &wire.Point{History: r.history, Revision: gap.Through, Term: state.TermAt(r.lineage, gap.Through)}
 	b.asked, b.nextAt = &wire.HistoryRequest{Through: through, After: gap.After}, r.ticks+pageRetry
 	r.send(r.peers[b.source], &wire.Envelope{HistoryRequest: b.asked})
+}
+
+// missHistory counts a peer that has not given the page.
+func (r *Replica) missHistory() {
+	if r.backfill.misses++; r.backfill.misses >= len(r.peers) {
+		r.historyAway.Store(true)
+	}
 }
 
 func (r *Replica) onHistoryRequest(p *peer, req *wire.HistoryRequest) {
@@ -84,7 +95,8 @@ func (r *Replica) onHistoryPage(from *peer, page *wire.HistoryPage) {
 		return
 	}
 	*b = backfill{source: slices.Index(r.peers, from), filling: true}
-	r.historyLost.Store(false)
+	r.historyLost = false
+	r.historyAway.Store(false)
 	s := r.state.Load()
 	r.background(func() error { return s.Fill(page) }, func() {
 		if b.filling = false; r.MissingHistory() == nil {
@@ -97,10 +109,11 @@ func (r *Replica) onHistoryPage(from *peer, page *wire.HistoryPage) {
 func (r *Replica) onHistoryRefused() {
 	b := &r.backfill
 	b.asked, b.source = nil, (b.source+1)%len(r.peers)
+	r.missHistory()
 	if b.refusals++; b.refusals < len(r.peers) {
 		b.nextAt = r.ticks
 	} else {
-		r.historyLost.Store(true)
+		r.historyLost = true
 	}
 }
 
@@ -110,7 +123,7 @@ func (r *Replica) historyProblem() string {
 	if len(gaps) == 0 && !r.backfill.filling {
 		return ""
 	}
-	if len(gaps) > 0 && r.historyLost.Load() {
+	if len(gaps) > 0 && r.historyLost {
 		return fmt.Sprintf("no replica has the history through revision %d: "+
 			"put back a disk that has it, or give it up by shortening history_keep with picket settings", gaps.Newest().Through)
 	}

@@ -126,7 +126,7 @@ func (r *Replica) unfiltered(req *wire.FollowRequest) (*wire.Batch, error) {
 	}
 	defer view.Close()
 	batch, err := view.Changes(req.After, limit)
-	if errors.Is(err, state.ErrHistoryMissing) && r.historyLost.Load() && !req.Audit {
+	if errors.Is(err, state.ErrHistoryMissing) && r.historyAway.Load() && !req.Audit {
 		after := req.After.GetRevision() // a follower can do without it, by scanning
 		return &wire.Batch{History: applied.History, After: after, Through: after, Gone: true}, nil
 	}

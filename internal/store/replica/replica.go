@@ -82,8 +82,10 @@ type Replica struct {
 	transfers
 	rehearser rehearser
 	backfill  backfill
-	// historyLost says that every peer lacks the newest gap too. Readers share it.
-	historyLost atomic.Bool
+	// historyLost says that every peer lacks the newest gap too.
+	historyLost bool
+	// historyAway says that each lacks it or is silent. Readers share it.
+	historyAway atomic.Bool
 	stopping
 }
 
@@ -159,7 +161,8 @@ func (r *Replica) adoptState(s *state.State) {
 	applied, history := s.Applied()
 	r.applied, r.history, r.lineage = applied.Index, history, s.Lineage()
 	r.state.Store(s)
-	r.historyLost.Store(false)
+	r.historyLost = false
+	r.historyAway.Store(false)
 	r.feed.Reset(r.lineage, applied.Index)
 }
 

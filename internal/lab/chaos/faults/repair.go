@@ -39,6 +39,12 @@ func (r *Rig) startSpares(config *cluster.Config) error {
 	return nil
 }
 
+// hasLostPlace reports whether a spare was given a place that has been removed, perhaps before the rig heard of either.
+func (r *Rig) hasLostPlace(spare string) bool {
+	latest, err := cluster.LoadLatest(r.ctx, r.picket.Dir)
+	return err == nil && slices.Contains(latest.FormerHolders(), spare)
+}
+
 // become makes a spare's process the node's.
 func (n *node) become(spare *node, listed cluster.Node) {
 	spare.mu.Lock()
@@ -114,6 +120,10 @@ func (t *turn) repair(n *node) plan {
 	how, deposes := oneOf(t.r, Silent, Silent, Deaf, Mute), t.coin()
 	// It claims every node, since the spare would go to any that another fault silenced first.
 	return plan{nodes: t.all(), run: func() {
+		if config := t.currentConfig(); config.OldMajorityMayReturn(n.Name, func() []string { return cluster.Names(config.Nodes) }) {
+			t.announce([]*node{n}, "is left alone, since the controller would leave it to the operator")
+			return
+		}
 		t.announce([]*node{n}, "is %s until a spare has its place; the controller is deposed: %v", how, deposes)
 		ctx, cancel := context.WithTimeout(t.Rig.ctx, recoveryLimit)
 		defer cancel()
