@@ -105,7 +105,7 @@ func TestRevocationsOutlastAnOldConfigurationAndARestart(t *testing.T) {
 		require.NoError(t, keyring.Admit(identity(t, config, "index-0-0")), "another cluster's CA revoked it")
 	}
 
-	require.NoError(t, os.WriteFile(filepath.Join(data, revokedFile), []byte(`{"format": 2}`), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(data, revokedFile), []byte(`{"format": 3}`), 0o600))
 	require.ErrorContains(t, mustOpen(t, stale, "versions-0").RememberIn(data), "newer release")
 }
 

@@ -1,8 +1,10 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -183,4 +185,70 @@ func TestARepairCountsNoProxysPortAsUsed(t *testing.T) {
 	want := config.Replaced(config.Nodes[0], spares[0]).PortsUsed
 	config.Nodes[0].Addr = loopback + ":60000"
 	require.Equal(t, want, config.Replaced(config.Nodes[0], spares[0]).PortsUsed)
+}
+
+// Each directory changes one setting, without having heard of the others' changes.
+func TestASettingUndoesNoOther(t *testing.T) {
+	first := withSpares(t)
+	changed := func(change func(*Settings)) *Config {
+		c := first.Clone()
+		change(&c.Settings)
+		c.recordChanges(first)
+		return c
+	}
+	epoch := changed(func(s *Settings) { s.StagingEpoch = time.Hour })
+	keep := changed(func(s *Settings) { s.LogKeep = 7 })
+	byEarlierRelease := epoch.Clone()
+	byEarlierRelease.Changed = map[string]uint64{settingsPart: 1}
+	for _, one := range []*Config{epoch, byEarlierRelease} {
+		for _, merged := range []*Config{one.Merge(keep), keep.Merge(one), keep.Merge(one.Merge(keep))} {
+			require.Equal(t, []any{time.Hour, uint64(7)}, []any{merged.Settings.StagingEpoch, merged.Settings.LogKeep})
+			require.NotEqual(t, keep.ChangesDigest(), merged.ChangesDigest())
+		}
+	}
+}
+
+func TestNoFlippedBitInAKeptMembershipIsBelieved(t *testing.T) {
+	first := mustInit(t, Options{})
+	moved := first.Clone()
+	_, err := moved.Move("gateway-0", loopback)
+	require.NoError(t, err)
+	encoded, err := moved.Encode()
+	require.NoError(t, err)
+	recall := func(file []byte) *Config {
+		live, dataDir := Fixed(first), t.TempDir()
+		require.NoError(t, errors.Join(os.WriteFile(filepath.Join(dataDir, membershipFile), file, 0o600), live.RememberIn(dataDir)))
+		return live.Config()
+	}
+	sound := withChecksum(encoded)
+	require.Equal(t, moved.ChangesDigest(), recall(sound).ChangesDigest())
+	for _, before := range []string{`"check`, `"checksum": "`, `"below": `, `"generation": `, `"addr": "127.0.0.`} {
+		damaged := slices.Clone(sound)
+		damaged[bytes.Index(sound, []byte(before))+len(before)] ^= 2
+		require.Same(t, first, recall(damaged), before)
+	}
+}
+
+func TestASpareIsNotRetiredFromADirectoryThatMayBeStale(t *testing.T) {
+	dir := withSpares(t).Dir
+	require.ErrorIs(t, Edit(t.Context(), dir, io.Discard, func(c *Config) error { return c.Retire(c.Spares[0]) }), errMayHavePlace)
+}
+
+func TestARepairKeepsTheRecordOfAReshape(t *testing.T) {
+	config := withSpares(t)
+	config.Nodes[0].Replaces = "index-1-0"
+	require.Equal(t, "index-1-0", config.Replaced(config.Nodes[0], config.Spares[0]).Nodes[0].Replaces)
+}
+
+func TestAMoveDoesNotWorsenWhatARepairHasCrowded(t *testing.T) {
+	three := []string{"a", "b", "c"}
+	config := mustInit(t, Options{
+		Hosts: Hosts{Permissions: three, Versions: three, Index: three, Gateway: three, Spare: {"s"}},
+		Zones: Zones{"a": "east", "b": "west", "c": "north", "s": "east"},
+	})
+	config = config.Replaced(config.Nodes[2], config.Spares[0])
+	_, err := config.Moved("permissions-1", "d=east")
+	require.ErrorContains(t, err, "--accept-risk")
+	_, err = config.Moved("permissions-1", "d=west")
+	require.NoError(t, err)
 }

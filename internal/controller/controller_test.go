@@ -206,3 +206,29 @@ func TestTheTrailOfARemovedGatewayIsNotGivenUp(t *testing.T) {
 	m.settle()
 	require.Len(t, m.config.Spent, 1, "one zone can't have had both copies, so a trail that was lost long ago stops no repair")
 }
+
+func TestAVoterKeepsItsPlaceWhileAnotherShardMayLackContent(t *testing.T) {
+	m := newModel(threeZones(t, "abc"))
+	for _, node := range append(m.config.Shard(0), m.config.Voters(1)[0]) {
+		m.of(node).down = true
+	}
+	require.Contains(t, m.settle(), "index-1-0 is not replaced, since no replica of shard 0 is sound")
+	require.Empty(t, m.config.Spent)
+	for _, node := range m.config.Shard(0) {
+		m.of(node).down = false
+	}
+	requireWhole(t, m)
+}
+
+func TestRepairsLeaveNoOldMajorityThatCouldServe(t *testing.T) {
+	m := newModel(layout(t, map[cluster.Role]string{
+		cluster.Permissions: "abc", cluster.Versions: "abc", cluster.Index: "abcabc", cluster.Gateway: "c", cluster.Spare: "ddddeeee",
+	}))
+	m.setZone("a", true)
+	requireWhole(t, m)
+	m.setZone("b", true)
+	require.Contains(t, m.settle(), "permissions-1 is not replaced, since most of a store's replicas would then have left")
+	require.False(t, m.config.HasMoved("permissions-1") || m.config.HasMoved("versions-1"))
+	m.config.AffirmOff(slices.Clone(m.config.Vacated))
+	requireWhole(t, m)
+}

@@ -54,6 +54,17 @@ func TestALeaderThatTakesNoNewConnectionIsReplaced(t *testing.T) {
 	g.insist(set("a", strings.Repeat("x", 2000)))
 }
 
+func TestALeaderWhosePortIsClosedIsReplaced(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, 0)
+	var closed atomic.Value
+	g.swallowOver(0, func(_, addr string) bool { return closed.Load() == addr })
+	g.startAll()
+	g.write(set("a", "before"))
+	closed.Store(g.member(g.leader()).addr.Load())
+	g.insist(set("a", "after"))
+}
+
 // gatewayClient returns a client whose connections can be told from those of the test's own questions.
 func (g *group) gatewayClient() *store.Client {
 	client := store.NewClient(g.names, g.dialer(gatewayName))

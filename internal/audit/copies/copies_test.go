@@ -200,3 +200,26 @@ func TestAKeeperTakesOnlyTheNamesOfTrails(t *testing.T) {
 		require.ErrorContains(t, err, "is not the name")
 	}
 }
+
+func TestAChainWithAHoleIsNotTakenForWhole(t *testing.T) {
+	w := newWorld(t)
+	w.append(60)
+	require.NoError(t, w.writer.Close())
+	has := func(spoil func(*Survey, *trail.Chain)) bool {
+		survey := w.Survey(t.Context(), gateway)
+		chain := survey.Chains(&trail.Anchors{})[0]
+		chain.Latest = w.writer.Head().Anchor(1, wire.Anchor_END_CLOSED)
+		require.Greater(t, len(chain.Segments), 3)
+		spoil(survey, chain)
+		return survey.has(t.Context(), chain, 0)
+	}
+	require.True(t, has(func(*Survey, *trail.Chain) {}))
+	require.False(t, has(func(_ *Survey, c *trail.Chain) { c.Segments = c.Segments[1:] }), "its start")
+	require.False(t, has(func(_ *Survey, c *trail.Chain) { c.Segments = slices.Delete(c.Segments, 1, 2) }), "its middle")
+	require.False(t, has(func(_ *Survey, c *trail.Chain) { c.Segments = c.Segments[:2] }), "its end")
+	require.False(t, has(func(s *Survey, c *trail.Chain) {
+		start := w.read(gateway, c.Segments[1])[:500]
+		require.NoError(t, w.dir("versions-0").WriteAt(c.Segments[1], 0, start))
+		s.copies[c.Segments[1]] = []Copy{{"versions-0", 500}}
+	}), "the end of a segment")
+}

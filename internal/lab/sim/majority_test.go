@@ -108,16 +108,57 @@ func TestACleanRestartNeedsNeitherEveryReplicaNorEveryGateway(t *testing.T) {
 	}
 }
 
+func TestAnyMajorityServesAfterACleanStopInTurn(t *testing.T) {
+	for missing := range 3 {
+		story(t, 3, func(w *world, _ *node, _ []*node) {
+			replicas := w.stores[token.Permissions]
+			for _, n := range replicas {
+				w.stopAll(n)
+			}
+			startAll(slices.Delete(slices.Clone(replicas), missing, missing+1)...)
+			w.demand(w.answersWithin(w.gateways[0], 7*time.Second), "searches are served")
+		})
+	}
+}
+
+func TestACleanRestartNeedsNoCertainPeer(t *testing.T) {
+	for dies := range 2 {
+		story(t, 3, func(w *world, restarts *node, others []*node) {
+			w.stopAll(restarts)
+			others[dies].kill()
+			restarts.start()
+			w.demand(w.answersWithin(w.gateways[0], 3*time.Second), "searches are served")
+		})
+	}
+}
+
+func TestCleanRestartsWhileAReplicaIsLost(t *testing.T) {
+	story(t, 3, func(w *world, lost *node, left []*node) {
+		lost.kill()
+		w.runFor(3 * time.Second)
+		w.shutDown(left[0])
+		left[0].start()
+		w.demand(w.answersWithin(w.gateways[0], 3*time.Second), "one may reboot")
+		w.stopAll(left[0])
+		w.stopAll(left[1])
+		startAll(left...)
+		w.demand(w.answersWithin(w.gateways[0], 7*time.Second), "both may stop")
+	})
+}
+
 // traps are stories in which a proof must not pass. Only the model judges them, and a planted bug springs each.
 var traps = map[string]func() error{
-	"an older disk under a note":       func() error { return tell(inZones(3), olderDiskUnderANote) },
-	"a sealed disk returns":            func() error { return tell(inZones(3), sealedDiskReturns) },
-	"a sealed disk returns among five": func() error { return tell(inZones(5), sealedDiskReturns) },
-	"a sealed store returns":           func() error { return tell(inZones(3), sealedStoreReturns) },
-	"all that are up return to a stop": func() error { return tell(inZones(3), allReturnToACleanStop((*world).stopAll)) },
-	"they return to it, and reboot":    func() error { return tell(inZones(5), allReturnToACleanStop((*world).shutDown)) },
-	"an earlier build follows a note":  earlierBuildFollowsANote,
-	"a clean stop follows a loss":      func() error { return tell(inZones(3), cleanStopFollowsALoss) },
+	"an older disk under a note":        func() error { return tell(inZones(3), olderDiskUnderANote) },
+	"a sealed disk returns":             func() error { return tell(inZones(3), sealedDiskReturns) },
+	"a sealed disk returns among five":  func() error { return tell(inZones(5), sealedDiskReturns) },
+	"a start misses a proof's holder":   func() error { return tell(inZones(3), startMissesTheHolder) },
+	"a sealed store returns":            func() error { return tell(inZones(3), sealedStoreReturns) },
+	"all that are up return to a stop":  func() error { return tell(inZones(3), allReturnToACleanStop((*world).stopAll)) },
+	"they return to it, and reboot":     func() error { return tell(inZones(5), allReturnToACleanStop((*world).shutDown)) },
+	"a run from copies follows a crash": func() error { return tell(inZones(3), copiesRunAfterACrash) },
+	"so it does among five":             func() error { return tell(inZones(5), copiesRunAfterACrash) },
+	"an earlier build follows a note":   earlierBuildFollowsANote,
+	"a clean stop follows a loss":       func() error { return tell(inZones(3), cleanStopFollowsALoss) },
 }
 
 func TestNoProofPassesAnOlderDisk(t *testing.T) {
@@ -157,6 +198,29 @@ func sealedDiskReturns(w *world, leader *node, followers []*node) {
 	w.answers()
 }
 
+// Were b to join c by its note, a would keep the proof, and honour it for a copy of the disk that b stopped with.
+func startMissesTheHolder(w *world, a *node, followers []*node) {
+	b, c := followers[0], followers[1]
+	isolate := func(n *node) {
+		clear(w.cuts)
+		w.cut(w.processes(), []*process{&n.process}, time.Minute)
+		w.cut([]*process{&n.process}, w.processes(), time.Minute)
+	}
+	isolate(c)
+	w.runFor(3 * time.Second)
+	image := w.stopAll(b)[0]
+	isolate(a)
+	b.start()
+	w.submit(w.gateways[0], grant(true))
+	w.runFor(6 * time.Second)
+	b.killOnto(image)
+	b.note = nil
+	isolate(c)
+	b.start()
+	w.answers()
+	clear(w.cuts)
+}
+
 // Only gateway-0 sees the revocation. The others take part in the hearing before it, and see nothing else.
 // That run keeps its notes elsewhere, so the old ones confirm the seal.
 func sealedStoreReturns(w *world, _ *node, _ []*node) {
@@ -191,6 +255,28 @@ func cleanStopFollowsALoss(w *world, _ *node, _ []*node) {
 	startAll(replicas...)
 	w.answers()
 	w.stopAll(replicas...)
+	startAll(replicas...)
+	w.askWithoutItsWitness()
+}
+
+// The copies are on other machines, so the first disks still match their notes when the store returns to them.
+func copiesRunAfterACrash(w *world, _ *node, _ []*node) {
+	replicas := w.stores[token.Permissions]
+	w.runFor(time.Second)
+	var images []*vfs.MemFS
+	var notes []notepad
+	for _, n := range replicas {
+		n.kill()
+		images, notes, n.note = append(images, n.synced()), append(notes, n.note), nil
+	}
+	forget := w.rememberWitnesses()
+	startAll(replicas...)
+	w.await("it serves", w.allReady)
+	w.loseARevocation(images)
+	forget()
+	for i, n := range replicas {
+		n.note = notes[i]
+	}
 	startAll(replicas...)
 	w.askWithoutItsWitness()
 }

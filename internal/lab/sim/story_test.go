@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // story runs a script in fair weather, under several seeds. The model checks it
@@ -123,9 +124,8 @@ func TestHistoryThatOnlyALogHasSurvivesAStateTransfer(t *testing.T) {
 	story(t, 3, func(w *world, a *node, _ []*node) {
 		nodes := w.stores[token.Permissions]
 		for a == nodes[0] {
-			a.replica.Stop()
-			w.runFor(5 * time.Second)
-			w.await("it is back", w.allReady)
+			a.replica.HandOver(1 + w.rand.IntN(2)) // after a restart it might fetch the state, which holds the leader's log
+			w.runFor(time.Second)
 			a = w.leader(token.Permissions)
 		}
 		b, c := nodes[3-a.index], nodes[0] // b asks c for history first
@@ -145,5 +145,25 @@ func TestHistoryThatOnlyALogHasSurvivesAStateTransfer(t *testing.T) {
 		w.demand(b.replica.MissingHistory() != nil, "it still lacks the history")
 		w.wipeNode(a)
 		w.runFor(2 * time.Second)
+	})
+}
+
+func TestFollowersDoNotWaitForHistoryThatOnlyADeadReplicaHas(t *testing.T) {
+	story(t, 3, func(w *world, a *node, followers []*node) {
+		b, c := followers[0], followers[1]
+		w.cut([]*process{&a.process}, []*process{&b.process}, time.Minute)
+		for range 10 {
+			w.commit(grant(true))
+			w.commit(grant(false))
+		}
+		c.kill()
+		clear(w.cuts)
+		for b.replica.MissingHistory() == nil {
+			w.runFor(100 * time.Microsecond)
+		}
+		a.kill()
+		w.runFor(3 * time.Second)
+		batch, err := b.replica.Changes(&wire.FollowRequest{After: &wire.Point{History: b.replica.Status().History, Revision: 4}})
+		w.demand(err == nil && batch.Gone, "a follower is told to scan")
 	})
 }

@@ -184,3 +184,23 @@ func TestALaterTermsHearingDoesNotEndThePresentOne(t *testing.T) {
 		require.False(t, s.serves(), "after hearing of term %d", from)
 	}
 }
+
+func TestAHearingTakesNoWordOfAReplacedWitness(t *testing.T) {
+	for _, toldByAWitness := range []bool{false, true} {
+		s, w, kept, lost := wentBack(t)
+		replaced := map[string]uint64{"g1": 5}
+		w.boot(kept, "g1")
+		s.tick(askEvery)
+		delete(w.up, "g1")
+		w.boot(kept, "g0", "v0", "v1", "i0", "i1")
+		if toldByAWitness {
+			w.up["i1"].Places = replaced
+		} else {
+			w.list.Places = replaced
+		}
+		s.requireWaitingFor("g1")
+		w.list.Places = replaced
+		w.boot(lost, "g1")
+		s.requireServing(kept, false)
+	}
+}
