@@ -68,6 +68,10 @@ func (c *Controller) Round(ctx context.Context, elapsed time.Duration) (Plan, er
 	if plan.Next == nil {
 		return plan, nil
 	}
+	// A process that stood still has seen nothing meanwhile, and its context may have yet to notice the time.
+	if deadline, bounded := ctx.Deadline(); bounded && time.Now().After(deadline) {
+		return Plan{}, nil
+	}
 	next := record.Config.Replaced(plan.Next.Node, plan.Next.Spare)
 	if planted.On(planted.UncheckedDecision) {
 		record, _ = c.Cluster.Read(ctx)

@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -231,4 +233,18 @@ func TestRepairsLeaveNoOldMajorityThatCouldServe(t *testing.T) {
 	require.False(t, m.config.HasMoved("permissions-1") || m.config.HasMoved("versions-1"))
 	m.config.AffirmOff(slices.Clone(m.config.Vacated))
 	requireWhole(t, m)
+}
+
+func TestARoundThatHasOutlastedItsTimeDecidesNothing(t *testing.T) {
+	m := newModel(threeZones(t, "a"))
+	m.machines["versions-0"].down = true
+	late, cancel := context.WithDeadline(t.Context(), time.Unix(0, 0))
+	defer cancel()
+	c := &Controller{Cluster: m}
+	for range 10 {
+		_, err := c.Round(late, time.Second)
+		require.NoError(t, err)
+	}
+	require.Empty(t, m.config.Spent)
+	require.NotNil(t, m.round(c).Next)
 }

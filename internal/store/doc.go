@@ -34,8 +34,8 @@
 // holds.
 //
 //   - All other replicas have answered this start.
-//   - It has proof of a clean stop. Such a stop hands over leadership, and leaves a one-use proof on the disk and in
-//     the memory of the first peer to confirm it (two peers, of five replicas).
+//   - It has proof of a clean stop. Such a stop hands over leadership. If a peer is lost, or there is no note, it leaves
+//     a one-use proof on the disk and in the memory of the first peer to confirm it (two peers, of five replicas).
 //   - Its disk is no older than the note in its machine's memory, and enough peers to make a majority with it vouch
 //     that no other incarnation has started since.
 //   - A clean stop has sealed its disk, and most of its peers vouch for that.

@@ -213,7 +213,7 @@ func (r *certificateRotation) replaceConnections(ctx context.Context) error {
 func (r *certificateRotation) revokeBelow(ctx context.Context, generation uint64) error {
 	names := []string{cluster.Admin}
 	for _, node := range r.nodes {
-		names = append(names, node.ProcessName())
+		names = append(names, node.ProcessName(), node.Name) // the host that a spare has replaced has a certificate too
 	}
 	if err := r.config.Revoke(r.ca, generation, names...); err != nil {
 		return err

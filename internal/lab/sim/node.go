@@ -62,6 +62,8 @@ func (p *notepad) Write(note []byte) error {
 	return nil
 }
 
+func (*notepad) DropOthers(func([]byte) bool) error { return nil }
+
 func newNode(w *world, s token.Store, index int) *node {
 	name := fmt.Sprint([2]string{"permissions-", "versions-"}[s], index)
 	return &node{

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 )
 
@@ -96,7 +97,25 @@ func (p *Pad) Read() []byte {
 	if p.file == nil {
 		return nil
 	}
-	data, err := os.ReadFile(p.file.Name())
+	return p.read(p.file.Name())
+}
+
+// DropOthers removes the notes of this machine's other directories that pass a test.
+func (p *Pad) DropOthers(test func(note []byte) bool) (err error) {
+	if p.file == nil {
+		return nil
+	}
+	links, _ := filepath.Glob(filepath.Join(filepath.Dir(p.file.Name()), "note-*"+linkSuffix)) // the pattern is sound
+	for _, link := range links {
+		if path := strings.TrimSuffix(link, linkSuffix); path != p.file.Name() && test(p.read(path)) {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
+}
+
+func (p *Pad) read(path string) []byte {
+	data, err := os.ReadFile(path)
 	if err != nil || len(data) < noteAt {
 		return nil
 	}

@@ -22,6 +22,8 @@ type Notepad interface {
 	Read() []byte
 	// Write replaces the note, and nil removes it. An error means that the earlier one may still be there.
 	Write(note []byte) error
+	// DropOthers removes the notes of the machine's other directories that pass a test.
+	DropOthers(test func(note []byte) bool) error
 }
 
 type notes struct {
@@ -43,6 +45,18 @@ func (r *Replica) readNote() {
 	if note = cmp.Or(note.BesideProof, note); note.Roster != nil && r.diskHas(note) {
 		r.inherited = note
 	}
+}
+
+// dropOriginalsNote is for a disk that may be a copy of another directory on this machine. That one's note would go on
+// confirming its seal, as if nothing had followed.
+func (r *Replica) dropOriginalsNote() error {
+	if r.cfg.Notepad == nil || r.seal == nil || r.lastOnMachine == r.predecessor {
+		return nil
+	}
+	return r.cfg.Notepad.DropOthers(func(encoded []byte) bool {
+		var note wire.Note
+		return note.UnmarshalVT(encoded) == nil && note.Incarnation == r.predecessor
+	})
 }
 
 // diskHas allows for a disk that is ahead of the note, as after a crash between a sync and the note.

@@ -123,7 +123,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.predecessor = entryIn(log.Header().Roster, cfg.Self).incarnation
 	r.readNote()
 	r.readSeal()
-	if err := r.openState(); err != nil {
+	if err := errors.Join(r.dropOriginalsNote(), r.openState()); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	r.openRoster()
