@@ -1,5 +1,7 @@
 # Starting with a majority
 
+The note's rules 4 and 5 have since changed: see [stale notes](bugs/return-from-copied-disks-skips-hearing.md) and [clean restarts](bugs/clean-restart-needs-one-certain-peer.md).
+
 ## The problem
 
 A replica that had crashed waited for all its peers, and a store that restarted whole waited for every replica and every gateway. So a crash after a zone's loss,

@@ -24,6 +24,8 @@ func (w *syncingWitnesses) Ask(name string, summons *wire.Summons, done func(*wi
 // memory implements Notepad.
 type memory []byte
 
+func (*memory) DropOthers(func([]byte) bool) error { return nil }
+
 func (m *memory) Read() []byte { return *m }
 
 func (m *memory) Write(note []byte) error {

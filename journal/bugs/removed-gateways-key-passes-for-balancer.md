@@ -1,0 +1,7 @@
+# A removed gateway's key passes for the load balancer
+
+- **Found by:** An independent check of membership and repair, run by a model.
+- **How it showed:** A client sent the new admin key to its holder.
+- **Cause:** Every gateway's API certificate has the balancer's name, and clients have only the CA's certificate.
+- **Fix:** None: such a client can't learn of a revocation before it trusts a server. `gateway remove` and `move` now say that only a new CA ends the certificate.
+- **Test:** None.

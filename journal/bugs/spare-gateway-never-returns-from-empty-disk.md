@@ -1,0 +1,7 @@
+# Spare gateways don't return from empty disks
+
+- **Found by:** An independent check of membership and repair, run by a model.
+- **How it showed:** With every gateway a spare, and all their disks empty, none served.
+- **Cause:** No node has the gateways' keys then, since a spare's bundle must not.
+- **Fix:** None that needs no operator. `picket status` now says to move one.
+- **Test:** None.
