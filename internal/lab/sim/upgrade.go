@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 
 	"larkmoor.example/picket/internal/consistency/token"
@@ -12,7 +13,13 @@ import (
 // the machine's note alone, and neither sends nor reads what vouches for a note or a seal.
 
 func configureEarlierBuild(cfg *replica.Config) {
-	cfg.Protocol, cfg.Notepad, cfg.Place = wire.OldestProtocol, nil, nil
+	cfg.Protocol, cfg.Notepad = wire.OldestProtocol, nil
+	// It knows nothing of places: its first number has none, and it then outbids a rival of any.
+	var next uint64
+	cfg.Place = func() (place uint64) {
+		place, next = next, math.MaxUint64
+		return place
+	}
 }
 
 func dropLaterFields(m *wire.Envelope) {
