@@ -40,13 +40,15 @@ func isGradient(word string) bool { return strings.Contains(word, "gradient(") }
 // paintGradients notes what an element's gradients put behind its text, over what those around it have.
 func (s *style) paintGradients() {
 	const mostShades = 256
-	if fill := colourOf(s.value("background-color")); fill != nil && fill.A >= 0.5 {
+	hasPicture := slices.ContainsFunc(s.values["background-image"], func(word string) bool { return strings.HasPrefix(word, "url(") })
+	if fill := colourOf(s.value("background-color")); hasPicture || fill != nil && fill.A >= 0.5 {
 		s.shades, s.isStreaked = nil, false
 	}
 	s.gradientFill = nil
 	if !slices.ContainsFunc(s.values["background-image"], isGradient) {
 		return
 	}
+	inherited := len(s.shades)
 	for _, layer := range lex(strings.Join(s.values["background-image"], " ")).list() {
 		words := layer.words()
 		i := slices.IndexFunc(words, isGradient)
@@ -66,8 +68,8 @@ func (s *style) paintGradients() {
 		}
 		s.isStreaked = s.isStreaked || s.hasStreak(stops) || len(s.shades) == mostShades
 		if len(stops) > 0 && !slices.ContainsFunc(stops, stop.isClear) {
-			s.gradientFill = &stops[0].colour
-			return // the other layers lie behind it
+			s.gradientFill, s.shades = &stops[0].colour, s.shades[inherited:]
+			return // all else lies behind it
 		}
 	}
 }

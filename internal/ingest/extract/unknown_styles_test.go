@@ -65,6 +65,8 @@ func TestHTMLKeepsOrdinaryFormulasGradientsAndGrids(t *testing.T) {
 	}
 	checkReadings(t, readHTML,
 		reading{file: divWith("display:grid", divWith("grid-area:1/1"+pale, "")+divWith("grid-area:1/1", "Fire")), want: "Fire"},
+		reading{file: divWith("background:linear-gradient(#fff,#eee)", divWith("color:#fff;background:linear-gradient(navy,blue)", "Fire")), want: "Fire"},
+		reading{file: divWith("background:linear-gradient(#fff,#eee)", divWith("color:#fff;background:url(a.jpg)", "Fire")), want: "Fire"},
 		reading{file: divWith("background:linear-gradient(#000,#123)", divWith("background:#fff", "Fire")), want: "Fire"},
 		reading{file: divWith("background:linear-gradient(#000,#123)", divWith("background:#fffe", "Fire")), want: "Fire"},
 	)
