@@ -6,7 +6,7 @@ Found by an independent check of loads, run by a model.
 
 **Cause.** Both stores followed a move only forwards.
 
-**Fix.** A retraction, or an earlier expiry, withdraws every old id that stands for the document, also when a line or a move comes late. One that may be a document of its own is listed.
+**Fix.** A retraction, or an earlier expiry, withdraws every old id that stands for the document, also when a line or a move comes late. One that may be a document of its own is listed. The permission store lays walls, levels, limits and revocations over old ids, provisionally.
 
 **Test.** `TestWhatClosesAFeedsDocumentReachesAllItsOldIDs`, and the tests beside it for the other side.
 

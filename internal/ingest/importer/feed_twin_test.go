@@ -24,6 +24,16 @@ type tenancy struct {
 
 func newTenancy(id string) *tenancy { return &tenancy{id, map[int][]*tenancy{}} }
 
+// leadsTo reports whether what a tenancy has had since some day has moved to another.
+func (t *tenancy) leadsTo(other *tenancy, since int) bool {
+	for day, later := range t.next {
+		if day > since && slices.ContainsFunc(later, func(next *tenancy) bool { return next == other || next.leadsTo(other, day) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // A naiveFeed is the twin. It knows what has happened at the source, in the true order, and never looks at a text.
 type naiveFeed struct {
 	r *rand.Rand
@@ -31,9 +41,11 @@ type naiveFeed struct {
 	lines  map[string]record
 	former []string
 	// closed has each id's restrictions, by names such as "wall u3".
-	closed   map[string]map[string]bool
-	tenant   map[string]*tenancy
-	day, ids int
+	closed map[string]map[string]bool
+	// fromNewIDs has the walls and levels that an id has only for a document that has left it. Those pass to no other.
+	fromNewIDs map[string]map[string]bool
+	tenant     map[string]*tenancy
+	day, ids   int
 	// hasSplit says that the feed must send all its lines, since a part that is left out may be where the whole has gone.
 	hasSplit bool
 }
@@ -41,6 +53,7 @@ type naiveFeed struct {
 func newNaiveFeed(seed uint64) *naiveFeed {
 	f := &naiveFeed{
 		r: rand.New(rand.NewPCG(seed, 37)), lines: map[string]record{}, closed: map[string]map[string]bool{}, tenant: map[string]*tenancy{},
+		fromNewIDs: map[string]map[string]bool{},
 	}
 	for range 6 {
 		id := f.newID()
@@ -52,7 +65,7 @@ func newNaiveFeed(seed uint64) *naiveFeed {
 func (f *naiveFeed) newID() string {
 	f.ids++
 	id := fmt.Sprint("r", f.ids)
-	f.closed[id], f.tenant[id] = map[string]bool{}, newTenancy(id)
+	f.closed[id], f.fromNewIDs[id], f.tenant[id] = map[string]bool{}, map[string]bool{}, newTenancy(id)
 	return id
 }
 
@@ -174,6 +187,11 @@ func (f *naiveFeed) restrict(s *site, id string) (how string) {
 	}
 	s.t.Log("day", f.day, id, how)
 	f.close(f.tenant[id], 0, how)
+	for _, old := range f.former {
+		if (how == "level" || strings.HasPrefix(how, "wall")) && f.tenant[old].leadsTo(f.tenant[id], 0) {
+			f.fromNewIDs[old][how] = true
+		}
+	}
 	return how
 }
 
@@ -243,7 +261,9 @@ func TestDeclaredMovesCarryJustTheTwinsRestrictions(t *testing.T) {
 			require.NoError(t, s.tryRecords(f.all()...))
 			check := func() {
 				got := s.closings()
-				for id, want := range f.closed {
+				for id, own := range f.closed {
+					want := maps.Clone(own)
+					maps.Copy(want, f.fromNewIDs[id])
 					require.ElementsMatch(t, slices.Collect(maps.Keys(want)), got[id], "day %d, %s", f.day, id)
 				}
 			}

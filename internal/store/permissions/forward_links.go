@@ -281,6 +281,7 @@ func (w *writer) relink(c *picketv1.CopyRestrictions) {
 	if !c.KeepsLinks && w.reuse(c.To) || c.From != c.To {
 		w.tx.Opens(linksKey(c.To), c.To)
 	}
+	w.noteOldID(c)
 	kind := w.kindOf(c)
 	to := place{c.To, kind, questionOf(c), c.Provisional || c.Strict && kind != exactLink}
 	if kind == mergedLink && !c.Provisional && w.hearingOf(c) != repeated { // it is no longer just the file that its earlier ids had

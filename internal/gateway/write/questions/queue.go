@@ -70,7 +70,7 @@ func (s Service) readQueue(ctx context.Context) (*queue, error) {
 	if err := s.Backend.Scan(ctx, token.Versions, keys.NewSet(keys.Provisional), q.addVersion); err != nil {
 		return nil, err
 	}
-	return q, s.findMoved(ctx, q)
+	return q, cmp.Or(s.findMoved(ctx, q), s.leaveOutOldIDs(ctx, q))
 }
 
 // addFact returns the pin that the fact would have without its provisional restrictions.
