@@ -167,7 +167,7 @@ func segmentsProblem(stats shard.Stats) string {
 		return ""
 	}
 	return fmt.Sprintf("is preparing the postings of %d chunks: it searches by vector meanwhile, and searches by words "+
-		"go to another replica, or are partial if none is ready", stats.WordlessRows)
+		"that it answers are partial", stats.WordlessRows)
 }
 
 func warnings(stats shard.Stats) (warnings []string) {

@@ -4,6 +4,6 @@
 
 **Cause.** A minus was an operator only before a letter.
 
-**Fix.** Before a year, a date or a code it excludes. Before a quantity it may be a sign, so `interpreted` names it.
+**Fix.** Before a year, a date or a serial number it excludes. Before any other number it may be a sign, so `interpreted` names it. The first fix listed the quantities instead, and an independent check showed that `-18°C` then hid its own chunk.
 
 **Test.** `TestTheGrammarAgreesWithANaiveEvaluator`, on generated queries.

@@ -18,7 +18,7 @@ import (
 )
 
 // format also stands for the terms, lots, postings and wordings of package keyword.
-// The last one lists no word that has a digit, and its terms of metadata lack the signs of numbers.
+// The last one lists no word that has a digit, and has no term for three words of a value in turn.
 const format, lastFormat = "postings 9", "postings 8"
 
 // The arrays of a file.

@@ -60,6 +60,7 @@ func TestWhatIsNoOperatorIsSearchedAsWords(t *testing.T) {
 		"SHALL NOT BE LIABLE": {}, "The Company SHALL NOT BE LIABLE FOR LOSS OR DAMAGE (DIRECT AND INDIRECT).": {},
 		"Ref:CLM-2026-004417": {}, "ref:CLM-2026-004417": {}, "Policy:778812": {}, "RE:flood": {Words: []string{"RE:flood"}}, "Note: see clause 4 (a) - or -5": {Words: []string{"-5"}},
 		`"water damag*"`: {Words: []string{"damag*"}}, `"water damag"*`: {Words: []string{`"…"*`}}, "(flood)-cargo": {Words: []string{"flood)-cargo"}},
+		"freezer -18°C -5mm UTC -05:00": {Words: []string{"-18°C", "-5mm", "-05:00"}},
 		"amount:>100 price:$1,200": {Words: []string{"amount:>100", "price:$1,200"}},
 		"third-party 09:30 https://a.example fe80::1 aa:bb:cc mailto:ana@a.example": {}, "Smith -and- Jones": {Words: []string{"-and-"}}, `"shall NOT pay"`: {},
 
@@ -124,7 +125,7 @@ func TestWhatOperatorsAndMetadataMatch(t *testing.T) {
 	r.WithValues(r.ReadValues(map[string]string{
 		"claimant": "Jan Kowalski-Nowak", "policy": "POL-778812", "number": "55443322", "status": "open", "amount": "1200.50",
 		"opened": "2026-03-14T09:30:00Z", "note": "burst pipe in the kitchen", "mail": "ana@larkmoor.example", "Line": "Marine",
-		"source": "scans/CLM-2026-004417.pdf",
+		"subject": "Invoice -4417", "source": "scans/CLM-2026-004417.pdf",
 	}, metadata.Lists{"agents": metadata.List("Ana Diaz", "Wei He")}))
 	matches := func(text string) bool {
 		q := compiled(t, text)
@@ -135,7 +136,7 @@ func TestWhatOperatorsAndMetadataMatch(t *testing.T) {
 		"subsid*", "lod*", "insure*", "kowal*", "title:endors*", "title:endorsements", "-cargo", `"storm surges" OR x`, `storm -"storm surge"`,
 		"kowalski", `"Jan Kowalski"`, "diaz", "POL-778812", "Ref:POL-778812", `"pol-778812"`, "55443322", "CLM-2026-004417", "ana@larkmoor.example",
 		"claimant:nowak", "Claimant:Jan", `claimant:"jan kowalski"`, "policy:pol-778812", "status:Open", "amount:1200.5", "opened:2026-03-14",
-		"note:kitchen", `agents:"Wei He"`, "Line:marine", "status:(open closed)", "nothing:x OR storm",
+		"subject:4417", "subject:-4417", "note:kitchen", `agents:"Wei He"`, "Line:marine", "status:(open closed)", "nothing:x OR storm",
 	} {
 		require.True(t, matches(text), text)
 	}

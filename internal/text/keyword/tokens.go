@@ -45,9 +45,8 @@ const shortestPrefix = 3
 
 var (
 	operatorAfterBracket = regexp.MustCompile(`\)((AND|OR|NOT)([(\s]|$))`)
-	// A minus before a quantity may be its sign. A year is no quantity.
-	quantity = regexp.MustCompile(`^\d[\d.,]*(%|\pL|bn)?[),.;?]*$`)
-	year     = regexp.MustCompile(`^(19|20)\d\d[),.;?]*$`)
+	// A minus before a number may be its sign, unless that is a year, a date or a serial number.
+	unsigned = regexp.MustCompile(`^((19|20)\d\d([),.;?]*$|[-/]\d\d)|0\d{4})`)
 )
 
 func tokenize(text string) (tokens []token) {
@@ -119,8 +118,7 @@ func closesEarly(text string) bool {
 func cutOperator(text string, touchesPhrase, isExcluded bool) (first token, rest string, ok bool) {
 	isEnclosed := func(operand string) bool { return operand == "" && touchesPhrase || strings.HasPrefix(operand, "(") }
 	if rest, found := strings.CutPrefix(text, "-"); found { // but not -5, or a caption's -and-
-		isCode := leadingDigits(rest) > 0 && (!quantity.MatchString(rest) || year.MatchString(rest))
-		return token{kind: minusToken}, rest, isEnclosed(rest) || (startsName(rest) || isCode) && !strings.HasSuffix(rest, "-")
+		return token{kind: minusToken}, rest, isEnclosed(rest) || (startsName(rest) || unsigned.MatchString(rest)) && !strings.HasSuffix(rest, "-")
 	}
 	rest = strings.TrimLeftFunc(text, func(r rune) bool { return unicode.In(r, unicode.L, unicode.N) || strings.ContainsRune("_-.", r) })
 	name := text[:len(text)-len(rest)]

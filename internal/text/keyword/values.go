@@ -18,7 +18,7 @@ import (
 // Its names and identifiers count as words of the title, so plain words find them.
 //
 // key:word is first a filter, which the catalog answers. Only a value that no filter would find, such as one of
-// several words, has field terms: one for each of its words and identifiers, one for each two in turn, and one for all.
+// several words, has field terms: one for each of its words and identifiers, one for each two in turn, and in a short value for each longer run.
 
 const (
 	// A longer value has no name and no identifier.
@@ -137,8 +137,10 @@ func (v *Values) allFieldTerms() []Term {
 		if len(parts) > 1 {
 			v.fieldTerms = append(v.fieldTerms, valueTermsSought(key, parts)...)
 		}
-		if len(parts) > 2 {
-			v.fieldTerms = append(v.fieldTerms, wholeValueTerm(key, parts))
+		for start := 0; start < len(parts) && len(parts) <= longestName; start++ {
+			for end := start + 3; end <= len(parts); end++ {
+				v.fieldTerms = append(v.fieldTerms, runTerm(key, parts[start:end]))
+			}
 		}
 	}
 	return v.fieldTerms
@@ -152,14 +154,14 @@ func isFoundByFilter(value string) bool {
 }
 
 // partsOfValue returns a hash of each word and identifier of a value, in order. Words are not stemmed, since most are names.
-// A number has its minus. If graded, a word also has the signs that end it, as in A+ and C#.
+// If graded, a number has its minus, and a word the signs that end it, as in A+ and C#.
 func partsOfValue(value string, graded bool) (parts []uint64) {
 	r := NewReader()
 	defer r.Close()
 	r.Read("", value)
 	add := func(hash uint64, first, last *word) {
 		text := r.ofText.text
-		if first.letters == 0 && minusAtEnd.MatchString(text[max(0, first.start-signBytes):first.start]) {
+		if graded && first.letters == 0 && minusAtEnd.MatchString(text[max(0, first.start-signBytes):first.start]) {
 			hash = joined(0, '-', hash)
 		}
 		if graded {
@@ -198,6 +200,9 @@ func (v *Values) hasInTurn(field uint64, wanted []uint64) bool {
 			continue
 		}
 		plain, graded := partsOfValue(value, false), partsOfValue(value, true)
+		if len(plain) == 1 && isNegative(value) { // elsewhere the minus may be a dash
+			plain = graded
+		}
 		for start := 0; start+len(wanted) <= len(plain); start++ {
 			met := 0
 			for met < len(wanted) && (wanted[met] == plain[start+met] || wanted[met] == graded[start+met]) {
@@ -213,7 +218,8 @@ func (v *Values) hasInTurn(field uint64, wanted []uint64) bool {
 
 func fieldOf(key string) uint64 { return xxh3.HashString("\x00" + key) }
 
-func wholeValueTerm(key string, parts []uint64) Term {
+// runTerm returns the field term of three or more parts in turn.
+func runTerm(key string, parts []uint64) Term {
 	hash := fieldOf(key)
 	for _, part := range parts {
 		hash = joined(hash, ' ', part)

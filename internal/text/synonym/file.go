@@ -37,7 +37,7 @@ func ParseLine(line string) (*Rule, error) {
 }
 
 // padding matches the tabs that only align a file, which separate no cells.
-var padding = regexp.MustCompile(`\s*(,|` + arrow + `)\s*`)
+var padding = regexp.MustCompile(`\s*([,;]|` + arrow + `)\s*`)
 
 func isSeparator(r rune) bool { return strings.ContainsRune(separators, r) }
 

@@ -81,7 +81,8 @@ func (s *search) interpreted() string {
 
 // lacksPostings reports whether a shard has answered a prefix or a key from postings that it has yet to make again.
 func (s *search) lacksPostings() bool {
-	return s.keywords != nil && s.keywords.request.NeedsCurrentPostings && s.found.HasOutdatedPostings() && protocol.InForce(wire.PostingsProtocol)
+	return s.keywords != nil && s.keywords.request.NeedsCurrentPostings && protocol.InForce(wire.PostingsProtocol) &&
+		(s.found.HasOutdatedPostings() || s.tally != nil && s.tally.Listing != nil && s.tally.HasOutdatedPostings())
 }
 
 // checkCost refuses a search that some shard has given up.

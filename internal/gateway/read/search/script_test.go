@@ -76,6 +76,8 @@ type script struct {
 	// onKeywords follows a search by words, under mu. refusesSamples is for the shard of the document x.
 	onKeywords     func()
 	refusesSamples bool
+
+	listsFromOutdatedPostings bool
 }
 
 // setDownShard takes the lock, since probes of the shards go on between searches.
@@ -315,6 +317,9 @@ func (n fakeShard) answer(m wire.Method, body []byte) ([]byte, error) {
 		err := req.UnmarshalVT(body)
 		n.searches++
 		if req.Keywords != nil || len(req.SampleTerms) > 0 {
+			if req.Listing != nil && n.listsFromOutdatedPostings {
+				return encode(&wire.ShardSearchResponse{Listing: &wire.Listing{}, Progress: progress, OutdatedPostings: true}), err
+			}
 			return n.answerWords(&req, progress)
 		}
 		if req.Listing != nil {
