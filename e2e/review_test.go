@@ -106,6 +106,13 @@ func TestReview(t *testing.T) {
 	require.Contains(t, review(), "No question is open")
 	require.NotContains(t, review("--suggest-stock", "--min-files", "4"), formSentence)
 	require.Regexp(t, `admin.*review`, picket(t, "audit", "changes", "--dir", c.Dir, "doc:one"))
+
+	t.Log("one answer settles the next")
+	s.put(doc("origin", "third"))
+	s.permit("doc:origin blocked user:ana")
+	s.suspect("origin", "first")
+	s.suspect("first", "second")
+	require.Contains(t, review("--release", "doc:first", "doc:second"), `Nothing is open under "doc:second"`)
 }
 
 func TestQuestionsSurviveARestore(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"larkmoor.example/picket/client"
@@ -128,13 +129,17 @@ func (r *review) answer(names []string) error {
 	if len(declared.Traces) > 0 {
 		requests = append(requests, &picketv1.AnswerQuestionRequest{Verdict: verdict, Declared: declared})
 	}
+	wasOpen, err := r.openNames(len(requests))
+	if err != nil {
+		return err
+	}
 	all := []queue.Question{}
 	for _, req := range requests {
 		resp, err := r.cluster.AnswerQuestion(r.cmd.Context(), req)
-		if err != nil {
+		if err != nil && (connect.CodeOf(err) != connect.CodeNotFound || !wasOpen[req.Name]) {
 			return err
 		}
-		answered := queue.Of(resp.Answered)
+		answered := queue.Of(resp.GetAnswered())
 		if all = append(all, answered...); !r.asJSON {
 			r.report(done, req, answered)
 		}
@@ -146,6 +151,22 @@ func (r *review) answer(names []string) error {
 		fmt.Fprintln(r.cmd.OutOrStdout(), "Text that was retracted, held back or not loaded is served after the next import.")
 	}
 	return nil
+}
+
+// openNames returns the names of all questions and holders, if there are several answers. One answer may settle the
+// question of the next, whose name must not then pass for misspelt.
+func (r *review) openNames(answers int) (map[string]bool, error) {
+	names := map[string]bool{}
+	if answers < 2 {
+		return names, nil
+	}
+	listed, err := r.cluster.ListQuestions(r.cmd.Context(), &picketv1.ListQuestionsRequest{})
+	for _, question := range listed.GetQuestions() {
+		for _, held := range question.Held {
+			names[question.Name], names[held.Object] = true, true
+		}
+	}
+	return names, err
 }
 
 func (r *review) report(done string, req *picketv1.AnswerQuestionRequest, answered []queue.Question) {

@@ -11,6 +11,7 @@ import (
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/ingest/source"
 	"larkmoor.example/picket/internal/ingest/tree"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 )
 
 // deletedLines collects the deletions in an import's JSON Lines, on the first reading.
@@ -63,9 +64,13 @@ func (d *deletedLines) unknownError() error {
 // A deletion is written even if the id is out of service already, since that may be only until a question is answered.
 func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 	oldIDs, lines, moved := &tree.Plan{}, l.input.deleted.byID, map[string]bool{}
-	for _, givers := range l.input.movedFrom {
+	takers := map[string]map[string]bool{} // by old id, those that the input moves it to
+	for to, givers := range l.input.movedFrom {
 		for _, id := range givers {
-			moved[id] = true
+			if takers[id] == nil {
+				takers[id] = map[string]bool{}
+			}
+			takers[id][to] = true
 		}
 	}
 	var unknown, left []string
@@ -76,10 +81,14 @@ func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 		}
 		for _, move := range stored.GetMoves() {
 			moved[move.GetFrom()] = moved[move.GetFrom()] || move.GetUntil() == 0 && move.GetTo() != move.GetFrom()
+			if at := l.input.movedAt[move.GetTo()]; at == move.GetAt() || at == feedmoves.Undated {
+				delete(takers[move.GetFrom()], move.GetTo()) // a repeat says nothing of the document that may have the id by now
+			}
 		}
 		req, known := &picketv1.RetractDocumentsRequest{RequestId: rand.Text()}, map[string]bool{}
 		for _, doc := range stored.GetDocuments() {
 			id, isServed := doc.GetId(), !doc.GetRetracted() && !doc.GetWithdrawn()
+			moved[id] = moved[id] || len(takers[id]) > 0
 			switch known[id] = doc.GetVersion() > 0; {
 			case !known[id]:
 				continue

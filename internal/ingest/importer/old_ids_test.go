@@ -104,6 +104,15 @@ func TestNoEarlierLineUndoesADeletion(t *testing.T) {
 		require.NotContains(t, s.live(), "claim")
 		require.Contains(t, s.live(), "annex")
 	})
+	t.Run("of the newcomer at an id that a repeated move names", func(t *testing.T) {
+		s, moved, newcomer := newSite(t), dated(1, feedLine("renamed", "First.", "claim")), dated(1, feedLine("claim", "Second."))
+		s.loadLines(feedLine("claim", "First."))
+		s.loadLines(moved, newcomer)
+		s.loadLines(moved, deletion)
+		s.loadLines(moved, newcomer)
+		require.NotContains(t, s.live(), "claim")
+		require.Contains(t, s.live(), "renamed")
+	})
 	t.Run("of a document that a question keeps retracted", func(t *testing.T) {
 		s, line := newSite(t), versioned(2, dated(1, feedLine("claim", "Main.", "old")))
 		s.loadLines(feedLine("old", "Main."))

@@ -9,6 +9,21 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
+// setExpiries gives documents the date that a person has named, or none.
+func (w *writer) setExpiries(expire *wire.VersionCommand_Expire) {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(expire.GetIds()))) { // a record may be long
+		if v := w.existing(id); v != nil {
+			w.guardExpiry(id, v, expire.Expires)
+			if w.protocol6 || v.MovedTo != "" || v.Origin != wire.Version_ORIGIN_NAMED { // a feed's old id passes it on, even if withdrawn
+				w.refuseMoved(id, v)
+			}
+			v.Expires, v.ExpiryWritten = expire.Expires, w.tx.Revision()
+			v.ExpirySource, v.ExpiryShortened = "", false
+			w.save(id, v)
+		}
+	}
+}
+
 // shareExpiries leaves it to people to postpone an expiry that a second source has named.
 func (w *writer) shareExpiries(notes []*wire.VersionCommand_Note) {
 	for _, note := range notes {

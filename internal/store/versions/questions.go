@@ -197,11 +197,12 @@ func (w *writer) unlink(p pair, from, to string, left map[string]map[string]bool
 	if len(links) > 0 && !p.isAbout(links[len(links)-1]) {
 		return // the two have proved to be one since
 	}
-	if w.protocol6 {
+	switch {
+	case w.protocol6:
 		w.forgetPlaces(from, map[string]bool{to: true})
-	} else if left[from] == nil {
+	case left[from] == nil:
 		left[from] = map[string]bool{to: true}
-	} else {
+	default:
 		left[from][to] = true
 	}
 	if taker := w.load(to); taker.FirstId != "" && taker.FirstId == cmp.Or(w.load(from).FirstId, from) {

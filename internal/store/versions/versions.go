@@ -76,17 +76,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		w.guardConfirmed(file.Id) // a later import may have found the file again
 	}
 	w.withdrawAll(cmd.Withdrawals)
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(cmd.Expire.GetIds()))) { // a record may be long
-		if v := w.existing(id); v != nil {
-			w.guardExpiry(id, v, cmd.Expire.Expires)
-			if w.protocol6 || v.MovedTo != "" || v.Origin != wire.Version_ORIGIN_NAMED { // a feed's old id passes it on, even if withdrawn
-				w.refuseMoved(id, v)
-			}
-			v.Expires, v.ExpiryWritten = cmd.Expire.Expires, tx.Revision()
-			v.ExpirySource, v.ExpiryShortened = "", false
-			w.save(id, v)
-		}
-	}
+	w.setExpiries(cmd.Expire)
 	w.forwardExpiries(cmd.Puts)
 	w.withdrawOldIDs(&cmd, review)
 	w.dateConfirmations()
