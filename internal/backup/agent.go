@@ -66,6 +66,12 @@ type agentState struct {
 	completeUntil int64
 	owed          int
 	problem       error
+	// isUnread says that this gateway has yet to read the archive, so that completeUntil is only when it began to try.
+	isUnread bool
+}
+
+func (a *Agent) unreadState(subject string) *agentState {
+	return &agentState{subject: subject, completeUntil: a.Clock.Now().UnixMicro(), isUnread: true}
 }
 
 func (a *Agent) lag() time.Duration {
@@ -73,7 +79,11 @@ func (a *Agent) lag() time.Duration {
 	if state == nil {
 		return 0
 	}
-	return max(0, a.Clock.Now().Sub(time.UnixMicro(state.completeUntil)))
+	lag := max(0, a.Clock.Now().Sub(time.UnixMicro(state.completeUntil)))
+	if state.isUnread && (state.problem != nil || lag > lagWarning) { // so a restart clears no alert
+		return a.Clock.Now().Sub(time.Unix(0, 0))
+	}
+	return lag
 }
 
 func (a *Agent) snapshotFailure() error {
@@ -105,10 +115,14 @@ func (a *Agent) Status() *wire.NodeStatus {
 	warn := func(format string, args ...any) {
 		status.Warnings = append(status.Warnings, state.subject+fmt.Sprintf(format, args...))
 	}
-	if since := trail.FormatTime(state.completeUntil); state.problem != nil {
-		warn(" lags, and may lack the writes since %s: %s", since, refusal.Message(state.problem))
+	lacking := "the writes since " + trail.FormatTime(state.completeUntil)
+	if state.isUnread {
+		lacking = "any write, for this gateway has not read it since its start"
+	}
+	if state.problem != nil {
+		warn(" lags, and may lack %s: %s", lacking, refusal.Message(state.problem))
 	} else if lag > lagWarning {
-		warn(" lags, and may lack the writes since %s", since)
+		warn(" lags, and may lack %s", lacking)
 	}
 	if state.owed > 0 {
 		warn(" lacks the content of %d documents, which no index node has sent yet", state.owed)
@@ -242,7 +256,8 @@ func (a *Agent) keepArchive(ctx context.Context, s *operator.Session, record []b
 	work := &archiving{Agent: a, Session: s, yielded: map[string]time.Time{}, unsound: map[uint64]error{}}
 	defer work.background.Wait()
 	err := json.Unmarshal(record, &work.settings)
-	a.state.Store(&agentState{subject: work.subject(), completeUntil: a.Clock.Now().UnixMicro(), problem: err})
+	a.state.Store(a.unreadState(work.subject()))
+	a.fail(ctx, err)
 	work.background.Go(func() { work.watchStore(ctx) })
 	work.background.Go(func() { work.watchArchive(ctx) })
 	for pause := time.Duration(0); err == nil && clock.Sleep(ctx, pause); pause = shipEvery {
