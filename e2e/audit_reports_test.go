@@ -171,3 +171,13 @@ func TestAGatewayRemembersARotationThatBothStoresHaveLost(t *testing.T) {
 	requireEnded()
 	current.permit("doc:d viewer user:bo")
 }
+
+func TestAFeedsDeletionIsRecordedAsItsOwn(t *testing.T) {
+	c, _ := start(t, smallest)
+	feed := filepath.Join(t.TempDir(), "tonight.jsonl")
+	for _, line := range []string{`{"id": "claim", "source_version": 1, "chunks": [{"text": "Water."}]}`, `{"id": "claim", "source_version": 2, "deleted": true}`} {
+		require.NoError(t, os.WriteFile(feed, []byte(line+"\n"), 0o600))
+		picket(t, "import", "--dir", c.Dir, "--source", "nightly", feed)
+	}
+	require.Regexp(t, `retracted .*nightly`, picket(t, "audit", "changes", "--dir", c.Dir, "doc:claim"))
+}

@@ -16,6 +16,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -31,6 +32,10 @@ func SourceOf(req proto.Message) string {
 	case *picketv1.PutDocumentsRequest:
 		if req.Load != nil {
 			return cmp.Or(req.Load.Source, keys.DefaultSource)
+		}
+	case *picketv1.RetractDocumentsRequest:
+		if feed := keys.FeedOfRequest(req.RequestId); feed != "" && validate.Source(feed) == nil {
+			return feed
 		}
 	case *picketv1.WithdrawFilesRequest:
 		return keys.FolderSource

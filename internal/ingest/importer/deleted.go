@@ -12,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/ingest/source"
 	"larkmoor.example/picket/internal/ingest/tree"
 	"larkmoor.example/picket/internal/schema/feedmoves"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // deletedLines collects the deletions in an import's JSON Lines, on the first reading.
@@ -85,7 +86,7 @@ func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 				delete(takers[move.GetFrom()], move.GetTo()) // a repeat says nothing of the document that may have the id by now
 			}
 		}
-		req, known := &picketv1.RetractDocumentsRequest{RequestId: rand.Text()}, map[string]bool{}
+		req, known := &picketv1.RetractDocumentsRequest{RequestId: keys.FeedRequestID(l.sourceName(), rand.Text())}, map[string]bool{}
 		for _, doc := range stored.GetDocuments() {
 			id, isServed := doc.GetId(), !doc.GetRetracted() && !doc.GetWithdrawn()
 			moved[id] = moved[id] || len(takers[id]) > 0

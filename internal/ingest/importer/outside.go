@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // retractOutside stops serving the retracted text that has moved to files outside the import. Where it can't, it
@@ -15,7 +16,7 @@ func (l *loader) retractOutside(ctx context.Context) error {
 	var done []string
 	unreached := l.plannedMoves.Unreached
 	for _, r := range l.plannedMoves.Retractions { // one by one, since a conflict refuses a whole request
-		req := &picketv1.RetractDocumentsRequest{Retractions: []*picketv1.Retraction{r}, RequestId: rand.Text()}
+		req := &picketv1.RetractDocumentsRequest{Retractions: []*picketv1.Retraction{r}, RequestId: keys.FeedRequestID(l.sourceName(), rand.Text())}
 		_, err := patiently(ctx, l.cluster.RetractDocuments, req)
 		switch l.noteWrite(err); {
 		case err == nil:
