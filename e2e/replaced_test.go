@@ -49,9 +49,11 @@ func TestAReplacedOnlyReplicaAnswersNoFence(t *testing.T) {
 	forEachStore(t, options, func(t *testing.T, c *rig.Cluster, s session, store cluster.Role) {
 		s.sees("ana", "d", true, s.share("ana", doc("d", "text"))...)
 		c.WaitReady()
+		c.Hold(c.Role(store), c.All()) // a background write that the copy lacks would put the clone on hold at its hearing
 		c.StartClone(c.Role(store)[0], slices.Concat(c.Replicas(0), []string{"gateway-1"})...)
 		fresh := open(t, c, 1)
 		fresh.sees("ana", "d", true)
+		c.Heal()
 		fresh.withdraw(store, "ana", "d")
 		requireRefusals(t, once(c, 0), "ana", "d")
 		c.Kill("gateway-0")
