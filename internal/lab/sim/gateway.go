@@ -132,7 +132,10 @@ func (g *gateway) checkMirror() {
 		return
 	}
 	err := g.mirror.Progress().Err
-	if errors.Is(err, fence.ErrGone) && g.w.model.setback != nil {
+	if errors.Is(err, fence.ErrGone) {
+		if g.w.model.setback == nil {
+			g.w.violate("%s finds that a store has another history, though it has not gone back", g.name)
+		}
 		g.mirror, err = nil, nil
 		g.resumeOrLoad()
 	}
