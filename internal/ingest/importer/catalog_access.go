@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -88,7 +89,8 @@ func (c chains) accessOf(name string) tree.Access {
 			a.Walls = append(a.Walls, asWall(limit, object.GetObject()))
 		}
 		if grants {
-			a.Viewers = append(a.Viewers, object.GetViewers()...)
+			viewers, anyEnds := viewersWithEnds(object)
+			a.Viewers, a.Excludes = append(a.Viewers, viewers...), a.Excludes || anyEnds || len(object.GetRevokedViewers()) > 0
 		}
 		a.Unplaced = a.Unplaced || object.GetParent() == "" && name != "" && !object.GetCutOff()
 		if object.GetCutOff() || object.GetParentChosen() || len(object.GetRevokedViewers()) > 0 {
@@ -101,6 +103,20 @@ func (c chains) accessOf(name string) tree.Access {
 	slices.Sort(a.Viewers)
 	a.Walls, a.Viewers = slices.Compact(a.Walls), slices.Compact(a.Viewers)
 	return a
+}
+
+// viewersWithEnds returns an object's own viewers as tree.Access has them, and whether it has any end.
+func viewersWithEnds(object *picketv1.ObjectAccess) (viewers []string, anyEnds bool) {
+	ends := map[string]string{}
+	for _, limit := range object.GetLimits() {
+		if at := strings.LastIndex(limit, " until "); at >= 0 {
+			ends[limit[:at]] = limit
+		}
+	}
+	for _, viewer := range object.GetViewers() {
+		viewers = append(viewers, cmp.Or(ends[viewer], viewer))
+	}
+	return viewers, len(ends) > 0
 }
 
 // asWall returns what stands for a limit among a file's walls. Two objects that don't inherit keep out different viewers.

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -48,7 +49,8 @@ func (c withComingRows) addRows(a tree.Access, object string, parentOf func(id s
 		for _, row := range rows {
 			switch row.Relation {
 			case rules.Viewer:
-				viewers = append(viewers, row.Subject)
+				end, _ := c.rows.EndOf(row)
+				viewers, a.Excludes = append(viewers, cmp.Or(end.Limit(), row.Subject)), a.Excludes || end.Until != 0
 			case rules.Blocked:
 				a.Walls = append(a.Walls, row.Subject)
 			case rules.Level:

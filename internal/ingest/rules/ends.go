@@ -1,7 +1,9 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -38,19 +40,25 @@ func (r Rule) grant() Rule {
 	return Rule{Object: r.Object, Relation: Viewer, Subject: r.Subject}
 }
 
-// endOf returns the set's end of a grant, if it has one.
-func (s *Set) endOf(grant Rule) (Rule, bool) {
+// EndOf returns the set's end of a grant, if it has one.
+func (s *Set) EndOf(grant Rule) (Rule, bool) {
 	if end, mayEnd := grant.end(); mayEnd {
 		return s.Get(end)
 	}
 	return Rule{}, false
 }
 
+// until returns the time up to which the set lets a grant last.
+func (s *Set) until(grant Rule) int64 {
+	end, _ := s.EndOf(grant)
+	return cmp.Or(end.Until, math.MaxInt64)
+}
+
 // AsRows returns some of the set's rules as a file has them: each grant with the Until of its end, whoever set that.
 func (s *Set) AsRows(rules []Rule) []Rule {
 	rows := slices.DeleteFunc(slices.Clone(rules), func(r Rule) bool { return r.Relation.isEnd() })
 	for i, r := range rows {
-		end, _ := s.endOf(r)
+		end, _ := s.EndOf(r)
 		rows[i].Until = end.Until
 	}
 	return rows

@@ -126,7 +126,7 @@ func (s *Set) IsGarbledCopy(own []Rule, note Note) bool {
 		if unmatched[like] > 0 && !slices.Contains(like[:], "") {
 			unmatched[like]--
 			mended.add(r)
-			if end, ok := ends.endOf(r); ok {
+			if end, ok := ends.EndOf(r); ok {
 				mended.add(end)
 			}
 		}

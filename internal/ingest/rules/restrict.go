@@ -137,20 +137,23 @@ func (d *Diff) FolderVisits() (visits [][]Step) {
 func visit(entry Step) []Step { return []Step{entry, {Rule: entry.Rule, Remove: true, Missing: true}} }
 
 // lasting returns the stored rules of folders that grant, and that no step ends. A row that is yet to be stored
-// counts for nothing, since only the store knows whether it would be held back.
-func (d *Diff) lasting() (viewers map[string][]string, parents map[string]string) {
+// counts for nothing, since only the store knows whether it would be held back. Each viewer has the time up to which it reads.
+func (d *Diff) lasting() (viewers map[string]map[string]int64, parents map[string]string) {
 	ending := map[slot]bool{}
 	for _, s := range d.Steps {
 		if strings.HasPrefix(s.Object, "folder:") {
 			ending[s.slot()] = s.isWallsOnly() || !d.HoldsBack(s)
 		}
 	}
-	viewers, parents = map[string][]string{}, map[string]string{}
+	viewers, parents = map[string]map[string]int64{}, map[string]string{}
 	for r := range d.current.All() {
 		switch {
 		case !strings.HasPrefix(r.Object, "folder:") || ending[r.slot()]:
 		case r.Relation == Viewer:
-			viewers[r.Object] = append(viewers[r.Object], r.Subject)
+			if viewers[r.Object] == nil {
+				viewers[r.Object] = map[string]int64{}
+			}
+			viewers[r.Object][r.Subject] = min(d.current.until(r), d.wanted.until(r))
 		case r.Relation == Parent && !r.isWallsOnly():
 			parents[r.Object] = r.Subject
 		}
@@ -158,8 +161,8 @@ func (d *Diff) lasting() (viewers map[string][]string, parents map[string]string
 	return viewers, parents
 }
 
-// losesViewers reports whether a step is a move, and the stored parent gives a viewer that the wanted one may not.
-func (d *Diff) losesViewers(now Rule, wanted Step, viewers map[string][]string, parents map[string]string) bool {
+// losesViewers reports whether a step is a move, and the stored parent gives a viewer that the wanted one may not, or for longer.
+func (d *Diff) losesViewers(now Rule, wanted Step, viewers map[string]map[string]int64, parents map[string]string) bool {
 	if now.Relation != Parent || d.HoldsBack(wanted) {
 		return false
 	}
@@ -168,8 +171,8 @@ func (d *Diff) losesViewers(now Rule, wanted Step, viewers map[string][]string, 
 		chain = append(chain, folder)
 	}
 	for now.Subject != "" && !now.isWallsOnly() && !slices.Contains(chain, now.Subject) {
-		for _, viewer := range viewers[now.Subject] {
-			if !slices.ContainsFunc(chain, func(folder string) bool { return slices.Contains(viewers[folder], viewer) }) {
+		for viewer, until := range viewers[now.Subject] {
+			if !slices.ContainsFunc(chain, func(folder string) bool { return viewers[folder][viewer] >= until }) {
 				return true
 			}
 		}

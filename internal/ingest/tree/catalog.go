@@ -27,6 +27,7 @@ type Holder = tracecache.Holder
 // Access is what opens and closes a document or folder, over its whole chain.
 type Access struct {
 	// Walls and Viewers are sorted subjects. Walls also has a description of each limit, since those are compared alike.
+	// A viewer with an end is written as that limit is, so that it stands for no viewer who reads for longer.
 	Walls, Viewers []string
 	Level          uint32
 	// Held says that the document is on legal hold.
@@ -35,6 +36,8 @@ type Access struct {
 	Unplaced bool
 	// Pinned has the objects in the chain with a standing revocation, or with a parent that doesn't just mirror their place.
 	Pinned []string
+	// Excludes says that a viewer in the chain has an end or is revoked.
+	Excludes bool
 	// Provisional says that some wall or level in the chain has come with an open question.
 	Provisional bool
 	// Hidden says that the key may not read permissions. Only Held is then known.

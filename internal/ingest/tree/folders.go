@@ -78,7 +78,8 @@ func (x *textlessMatcher) folderMoves() []Carry {
 	for pair, isSame := range pairs {
 		vacated := isVacated(pair.From)
 		if !isWithin(pair.From, pair.To) && (vacated || isSame || !isWithin(pair.To, pair.From)) {
-			moves = append(moves, Carry{Move: pair, Vacated: vacated, Exact: isSame && !c.before[pair.To], Provisional: !isSame, Empty: !c.after[pair.To]})
+			isExact := isSame && !c.before[pair.To] && !x.reusedFolders[pair.To]
+			moves = append(moves, Carry{Move: pair, Vacated: vacated, Exact: isExact, Provisional: !isSame, Empty: !c.after[pair.To]})
 		}
 	}
 	moves = slices.DeleteFunc(append(moves, x.subfolderMoves(moves, c)...), func(carry Carry) bool {

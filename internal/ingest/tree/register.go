@@ -18,7 +18,7 @@ import (
 type Textless struct {
 	// Mark stands for the file's bytes. It is empty if they couldn't be read.
 	Mark string `json:"mark,omitempty"`
-	// Identity is the one that the file has on disk, if any. A folder's entry has nothing else.
+	// Identity is the one that the file has on disk, if any. A folder's entry has only this, or a Mark.
 	Identity string `json:"identity,omitempty"`
 	// Pages has the hashes of a scan's pages. Release 0.2.0 kept the lowest 8.
 	Pages []uint64 `json:"pages,omitempty"`

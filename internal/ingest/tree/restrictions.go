@@ -33,7 +33,8 @@ func (t *Tree) expiresSooner(from, to string) bool {
 func (m *matcher) mayRestrict(from, to string) bool {
 	a := m.accessOf(from)
 	isPinned := slices.ContainsFunc(a.Pinned, func(object string) bool { return !slices.Contains(m.accessOf(to).Pinned, object) })
-	return m.isStricter(from, to) || a.Held || (isPinned || a.Hidden) && !m.IsByPath(from, to)
+	mayRegain := a.Excludes && !isSubset(m.viewersToCome(to), a.Viewers)
+	return m.isStricter(from, to) || a.Held || (isPinned || mayRegain || a.Hidden) && !m.IsByPath(from, to)
 }
 
 // isRestricted is mayRestrict, and counts any retraction.

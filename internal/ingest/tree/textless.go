@@ -35,6 +35,8 @@ type textlessMatcher struct {
 	became, cameFrom map[string][]string
 	// sameFolders has the folders that have kept their identity under another id. newFolders has all that rule 4 finds, by old id.
 	sameFolders map[Move]bool
+	// reusedFolders has the names that a folder has taken, and that another had last.
+	reusedFolders map[string]bool
 	newFolders  map[string][]string
 	scopeOf     func(id string) (scope, bool)
 }

@@ -15,6 +15,9 @@ import (
 // LimitsProtocol brought the limits, and authoritative loads.
 const LimitsProtocol = 6
 
+// ReadersProtocol is the first in which an end or a revocation holds through every kind of move.
+const ReadersProtocol = 7
+
 // InheritSubject is the only subject of the relation inherit.
 const InheritSubject = "false"
 

@@ -52,7 +52,11 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 	} else {
 		changed = w.copyForGood(c, heard, source)
 	}
-	return w.tx.Protocol() >= 5 && !isPrincipal(c.To) && w.withholdLeaver(c, heard) || changed
+	if w.tx.Protocol() < 5 || isPrincipal(c.To) {
+		return changed
+	}
+	withheld, isAsked := w.withholdLeaver(c, heard)
+	return w.judgeCopy(c, isAsked, source) || withheld || changed
 }
 
 // copyForGood writes the old id's restrictions into the new id's own slots.

@@ -64,6 +64,9 @@
 // A temporary wall, which a large load puts up while it writes, has no pin: its source takes it down.
 // One that was abandoned is listed, and one that was kept is an ordinary wall.
 //
+// An end or a standing revocation is an exclusion (exclusions.go). What moves gets a kept wall against whoever its new
+// place would let past one (exclusions_moves.go). readers.go is the one comparison of who reads two places.
+//
 // # New names
 //
 // All that closes one thing is a value, [restrictions]. A rename, move, merge, copy or return carries it to the

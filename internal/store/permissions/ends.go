@@ -89,7 +89,7 @@ func (w *writer) until(key []byte) int64 {
 	return noEnd
 }
 
-// hasEnded goes by one gateway's clock, so it is for advice alone. What the store keeps never depends on the time.
+// hasEnded goes by one gateway's clock, so it is for advice alone.
 func (w *writer) hasEnded(grant keys.Fact) bool {
 	return w.hasLimits() && w.now >= w.until(keys.FactKey(grant.Name(), grant.Relation.End(), string(grant.Target)))
 }

@@ -122,6 +122,9 @@ type place struct {
 
 func (p place) isGuess() bool { return p.link != exactLink && !p.asked }
 
+// isSame reports whether the place is beyond doubt the same thing under a later name.
+func (p place) isSame() bool { return p.link == exactLink && len(p.paths) == 0 }
+
 // then returns where a link from a place leads.
 func (p place) then(next place) place {
 	asked := (p.asked || next.asked) && !p.isGuess() && !next.isGuess()

@@ -21,7 +21,7 @@ type arrival struct {
 	change int
 	to     string
 	// readers is the viewers of the old id and of its folders.
-	readers []string
+	readers readers
 	// folder is empty unless the old id had a folder's grants. placers is who put it there.
 	folder  []byte
 	placers []string
@@ -40,11 +40,7 @@ func (w *writer) findArrivals() (arrivals []arrival) {
 			continue
 		}
 		a := arrival{change: i, to: c.To, source: w.sourceOf(change)}
-		for _, s := range w.restrictionsLeaving(c).own {
-			if s.present && s.fact.Relation == keys.Viewer {
-				a.readers = append(a.readers, string(s.fact.Target))
-			}
-		}
+		a.readers = readers{w.viewersAmong(w.restrictionsLeaving(c).own)}
 		if parent := w.asLeft(c, w.load(keys.FactKey(c.From, keys.Parent, ""))); parent.grants() {
 			if a.folder = parent.target; !w.isPrivate(c.From) {
 				a.readers = append(a.readers, w.viewers(parent.target)...)
@@ -76,8 +72,9 @@ func (w *writer) hasLostItsRows(name string) bool {
 func (w *writer) closeArrival(a arrival) (changed bool) {
 	w.copying = w.req.Changes[a.change].GetCopyRestrictions()
 	defer func() { w.copying = nil }()
+	own := w.ownViewers(a.to)
 	for _, viewer := range w.targets(a.to, keys.Viewer) {
-		if w.isKeptOut(viewer, a.readers) {
+		if w.gains(viewer, a.readers, own) {
 			before := w.load(keys.FactKey(a.to, keys.Viewer, viewer))
 			after := before.clone()
 			after.carryRevocation()

@@ -2,7 +2,6 @@ package permissions
 
 import (
 	"bytes"
-	"iter"
 	"path"
 	"slices"
 	"strings"
@@ -271,46 +270,6 @@ func (w *writer) exposes(host *slot, old string, filedIn []byte) bool {
 	directory := path.Dir(id)
 	isFile := w.known("folder:"+directory) && !w.isNamedMove(old, host.fact.Name())
 	return (!isFile || w.hasOtherReaders([]byte(directory), allowed)) && w.hasOtherReaders(host.target, allowed)
-}
-
-// hasOtherReaders reports whether a folder may be read by somebody who is not among some viewers.
-func (w *writer) hasOtherReaders(folder []byte, allowed []string) bool {
-	return slices.ContainsFunc(w.viewers(folder), func(viewer string) bool { return w.isKeptOut(viewer, allowed) })
-}
-
-// isKeptOut reports whether a user or group has none of some viewers' grants.
-func (w *writer) isKeptOut(viewer string, allowed []string) bool {
-	for name := range w.grantees(viewer) {
-		if slices.Contains(allowed, name) {
-			return false
-		}
-	}
-	return true
-}
-
-// grantees yields a user or group, and the groups whose grants it has. A walls-only membership gives none.
-func (w *writer) grantees(viewer string) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		found := map[string]bool{viewer: true}
-		for queue := []string{viewer}; len(queue) > 0 && yield(queue[0]); queue = queue[1:] {
-			for _, group := range w.targets(queue[0], keys.MemberOf) {
-				if !found[group] && w.load(keys.FactKey(queue[0], keys.MemberOf, group)).grants() {
-					found[group], queue = true, append(queue, group)
-				}
-			}
-		}
-	}
-}
-
-// viewers returns those of a folder and of all above it, as far as it inherits.
-func (w *writer) viewers(folder []byte) (principals []string) {
-	for f := range w.tree.chain(w.tree.folder(folder)) {
-		principals = append(principals, w.targets(f.name, keys.Viewer)...)
-		if !w.inherits(f.name) {
-			break
-		}
-	}
-	return principals
 }
 
 // placeAs puts a new id where its old one was placed.

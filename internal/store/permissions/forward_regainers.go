@@ -1,6 +1,7 @@
 package permissions
 
 import (
+	"maps"
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
@@ -97,7 +98,7 @@ func (w *writer) regainersOf(f *folder, readers *audience) *regainers {
 		f = nil
 	}
 	grantees := func(name string) []string {
-		return memo(&w.revoked.grantees, name, func() []string { return slices.Collect(w.grantees(name)) })
+		return memo(&w.revoked.grantees, name, func() []string { return slices.Sorted(maps.Keys(w.grantees(name))) })
 	}
 	return memo(&readers.regainers, f, func() *regainers {
 		r := &regainers{}

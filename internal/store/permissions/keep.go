@@ -123,6 +123,22 @@ func (w *writer) dropKeptWalls(member string) {
 	}
 }
 
+// dropKept takes some origins from a kept wall or limit, which ends with the last. It reports whether there were any.
+func (w *writer) dropKept(key []byte, isDropped func(origin string) bool) bool {
+	before := w.load(key)
+	if !before.has(keys.Kept) || len(before.pin.GetKeptFrom()) == 0 {
+		return false
+	}
+	after := before.clone()
+	after.pin.KeptFrom = slices.DeleteFunc(after.pin.KeptFrom, isDropped)
+	if len(after.pin.KeptFrom) == 0 {
+		after.dropSources(keys.Kept)
+		after.dropRequests(func(*wire.PermissionPin_Wish) bool { return !after.present })
+	}
+	w.store(before, after)
+	return len(after.pin.KeptFrom) < len(before.pin.KeptFrom)
+}
+
 func (w *writer) move(before, after *slot, source string) {
 	object := after.fact.Name()
 	defer w.dropKeptPrivacy(object)

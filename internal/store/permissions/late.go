@@ -163,7 +163,19 @@ func (w *writer) shedFolder(name string) (restricts bool) {
 	for _, key := range shed {
 		w.shedSlot(key)
 	}
-	return len(shed) > 0
+	return w.shedRevocations(name) || len(shed) > 0
+}
+
+// shedRevocations makes a move late if a viewer has since been revoked from a folder that it leaves.
+func (w *writer) shedRevocations(name string) (hasAny bool) {
+	if !w.comparesEnds() {
+		return false
+	}
+	excluded := w.exclusionsOf(name).until
+	for _, viewer := range slices.Sorted(maps.Keys(excluded)) {
+		w.tx.Opens(keys.FactKey(name, keys.Viewer, viewer), name)
+	}
+	return len(excluded) > 0
 }
 
 // direction says which way a change can move access. A membership or a move can do

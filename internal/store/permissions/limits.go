@@ -4,15 +4,14 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
-	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // What leaves a folder keeps its limits, as it keeps its walls:
 //
 //   - a required group, unless the new place requires it too;
-//   - "inherit false", unless the new place is the same private folder under another name, or another with no new reader;
-//   - a viewer's end, as a wall against that viewer, if the new place would let them read for longer.
+//   - "inherit false", unless the new place is the same private folder under another name, or another with no new reader.
 //
+// A viewer's end is an exclusion, and is kept as exclusions_moves.go says.
 // A kept wall or required group changes nothing once its object is back where it came from. A kept "inherit false" would
 // keep out that folder's own viewers, so it ends then.
 
@@ -34,11 +33,23 @@ func (w *writer) inherits(object string) bool {
 }
 
 // limitsOf returns those of a document or folder, provisional or not.
-func (w *writer) limitsOf(object string) (limits []folderFact) {
+func (w *writer) limitsOf(object string) []folderFact {
+	return w.limitsIn(object, keys.NoInherit, keys.Requires, keys.ViewerEnd)
+}
+
+// limitsToKeep returns those that limitsLost answers for.
+func (w *writer) limitsToKeep(object string) []folderFact {
+	if w.comparesEnds() {
+		return w.limitsIn(object, keys.NoInherit, keys.Requires)
+	}
+	return w.limitsOf(object)
+}
+
+func (w *writer) limitsIn(object string, relations ...keys.Relation) (limits []folderFact) {
 	if !w.hasLimits() {
 		return nil
 	}
-	for _, relation := range []keys.Relation{keys.NoInherit, keys.Requires, keys.ViewerEnd} {
+	for _, relation := range relations {
 		for _, target := range w.targets(object, relation) {
 			limits = append(limits, folderFact{object, relation, target})
 		}
@@ -57,7 +68,7 @@ func (w *writer) limitsLost(from, to *folder) []folderFact {
 			if slices.Contains(remaining, left) {
 				break
 			}
-			for _, limit := range w.limitsOf(left.name) {
+			for _, limit := range w.limitsToKeep(left.name) {
 				if (grantsReach || limit.relation == keys.Requires) && w.hasOwn(limit.keyAt(left.name)) && !w.stillHolds(limit, from, to) {
 					lost = append(lost, limit)
 				}
@@ -76,28 +87,12 @@ func (w *writer) stillHolds(limit folderFact, from, to *folder) bool {
 	case keys.Requires:
 		return slices.ContainsFunc(chain, hasIt)
 	case keys.ViewerEnd:
-		return w.readsUntil(limit.target, to) <= max(w.until(limit.keyAt(limit.folder)), w.readsUntil(limit.target, from))
+		return w.endHoldsAsProtocol6(limit, from, to)
 	default:
 		old := slices.Collect(w.tree.chain(from))
 		entersPrivate := slices.ContainsFunc(chain, func(f *folder) bool { return !slices.Contains(old, f) && hasIt(f) })
 		return w.isInPrivate(to, limit.folder) || entersPrivate && !w.hasOtherReaders(folderID(to.name), w.viewers(folderID(from.name)))
 	}
-}
-
-// readsUntil returns the latest end among the viewers that let a user or group into a folder, or 0 if none does.
-func (w *writer) readsUntil(principal string, in *folder) (until int64) {
-	grantees := slices.Collect(w.grantees(principal))
-	for f := range w.tree.chain(in) {
-		for _, grantee := range grantees {
-			if w.load(keys.FactKey(f.name, keys.Viewer, grantee)).present {
-				until = max(until, w.until(keys.FactKey(f.name, keys.ViewerEnd, grantee)))
-			}
-		}
-		if !w.inherits(f.name) {
-			break
-		}
-	}
-	return until
 }
 
 // isInPrivate reports whether a folder is at or below a private one, under that one's name or an exact later one.
@@ -116,15 +111,5 @@ func (w *writer) dropKeptPrivacy(object string) {
 	if !w.hasLimits() || !w.walls.hasKept() {
 		return
 	}
-	before := w.load(noInheritKey(object))
-	if !before.has(keys.Kept) || len(before.pin.GetKeptFrom()) == 0 {
-		return
-	}
-	after, in := before.clone(), w.folderOf(object)
-	after.pin.KeptFrom = slices.DeleteFunc(after.pin.KeptFrom, func(origin string) bool { return w.isInPrivate(in, origin) })
-	if len(after.pin.KeptFrom) == 0 {
-		after.dropSources(keys.Kept)
-		after.dropRequests(func(*wire.PermissionPin_Wish) bool { return !after.present })
-	}
-	w.store(before, after)
+	w.dropKept(noInheritKey(object), func(origin string) bool { return w.isInPrivate(w.folderOf(object), origin) })
 }

@@ -105,6 +105,16 @@ type writer struct {
 	// groups caches the groups that a group is directly a member of.
 	groups  map[string][]string
 	revoked revokedCache
+	access  accessCache
+	// transits has the request's moves on which an exclusion bears. The first transitsBeforeGrant of them were followed
+	// by a change that may have given their new places more readers.
+	transits            []*transit
+	transitsBeforeGrant int
+	// compared counts the readers that have been compared since countComparisons.
+	compared int
+	// newExclusions has the keys of those that the request has made, and granted is isGrantedNow's.
+	newExclusions map[string]bool
+	granted       map[[2]string]bool
 	// otherNames has, by user or group, the names whose walls reach it. It is nil until it is needed.
 	otherNames map[string][]string
 	// unknown are the names that a restriction found unseen. A grant in the request can vouch for the unproven.
@@ -117,6 +127,7 @@ func (w *writer) write(answer *wire.Answer) ([]byte, error) {
 		return nil, errNoRight("the request")
 	}
 	w.walls = openIndexes(w.records)
+	w.indexOlderExclusions()
 	w.leavers, w.closings, w.shed = map[string]bool{}, map[string][]keys.Fact{}, map[string]bool{}
 	w.prefetch(w.req.Changes)
 	for _, change := range w.req.Changes {
@@ -141,6 +152,7 @@ func (w *writer) write(answer *wire.Answer) ([]byte, error) {
 	w.noteNamedMoves()
 	w.notePartialGuesses()
 	w.restrictHeldMoves()
+	w.judgeTransitsAgain()
 	w.wallNewNames()
 	w.tree.save()
 	if w.req.CheckEffect {
@@ -248,10 +260,16 @@ func (w *writer) save(before, after *slot, source string) (saved bool) {
 		return w.store(before, after)
 	case relation == keys.Parent:
 		w.move(before, after, source)
+		w.judgeMove(before, after, source)
 	case relation == keys.MemberOf:
 		w.changeMembership(before, after, source)
 	default:
-		w.store(before, after)
+		if w.store(before, after); before.isTempWall() && !after.present {
+			w.judgeBehindTempWall(after.fact.Name(), source)
+		}
+	}
+	if relation := after.fact.Relation; relation.IsEnd() || after.grants() && !after.fact.Restricts() && (relation != keys.Parent || !isDocument(after.fact.Name())) {
+		w.transitsBeforeGrant = len(w.transits)
 	}
 	return true
 }

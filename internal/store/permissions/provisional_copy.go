@@ -152,31 +152,34 @@ func (w *writer) provisionalLost(left, to *folder) (lost []*slot) {
 
 // grantsBeyond returns the slots by which a document has a reader that another lacks.
 func (w *writer) grantsBeyond(doc, other string) []*slot {
-	readers := w.targets(other, keys.Viewer)
+	allowed := w.readersOf(other)
 	if parent := w.load(parentKey(other)).shown(); parent.grants() && !w.isPrivate(other) {
-		readers = append(readers, w.viewers(parent.target)...)
+		allowed = append(allowed, w.viewers(parent.target)...)
 	}
-	return slices.DeleteFunc(w.restrictionsOf(doc).own, func(s *slot) bool {
+	own := w.restrictionsOf(doc).own
+	viewers := w.viewersAmong(own)
+	return slices.DeleteFunc(own, func(s *slot) bool {
 		switch {
 		case !s.grants():
 			return true
 		case s.fact.Relation == keys.Parent:
-			return !w.hasOtherReaders(s.target, readers)
+			return !w.hasOtherReaders(s.target, allowed)
 		}
-		return s.fact.Relation != keys.Viewer || !w.isKeptOut(string(s.fact.Target), readers)
+		return s.fact.Relation != keys.Viewer || !w.gains(string(s.fact.Target), allowed, viewers)
 	})
 }
 
 // withholdLeaver keeps a copy's new id from its folder's grants if it has left a folder with a standing revocation.
 // Only a strict copy asks about permanent revocations. Any other has had them weighed by withholdIfRevoked.
-func (w *writer) withholdLeaver(c *picketv1.CopyRestrictions, heard hearing) (changed bool) {
+// isAsked says that a person has the question, or has answered it.
+func (w *writer) withholdLeaver(c *picketv1.CopyRestrictions, heard hearing) (changed, isAsked bool) {
 	if heard == first { // another file has come, of which no release has said anything
 		for _, folder := range w.suffixes(keys.PairsPrefix(c.To)) {
 			w.delete(keys.PairKey(folder, c.To))
 		}
 	}
 	if !c.Placed || c.Unchanged || c.Provisional && !isDocument(c.To) || !c.Strict && !w.anyProvisional() {
-		return false
+		return false, false
 	}
 	from, to := w.folderOf(c.From), w.folderOf(c.To)
 	withheld := withheldOutside(nil)
@@ -185,13 +188,15 @@ func (w *writer) withholdLeaver(c *picketv1.CopyRestrictions, heard hearing) (ch
 	}
 	for _, left := range slices.Concat(w.foldersLeftBehind(from, to), w.takenAlong(c, from, to)) {
 		if heard == repeated && w.has(keys.PairKey(left.name, c.To)) {
+			isAsked = true
 			continue
 		}
 		for _, paths := range w.revocationsOf(left, c) {
 			changed = w.restrict(parentKey(c.To), provisional.With(withheld, paths)) || changed
+			isAsked = c.Strict
 		}
 	}
-	return changed
+	return changed, isAsked
 }
 
 // revocationsOf returns the paths by which a folder's revocations withhold a copy's new id.

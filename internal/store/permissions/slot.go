@@ -109,6 +109,8 @@ func (w *writer) store(before, after *slot) (differs bool) {
 	if len(before.provisional)+len(after.provisional) > 0 {
 		return w.storeProvisional(before, after)
 	}
+	w.access.forget(after.fact)
+	defer w.updateIndex(before, after)
 	if !after.sameFact(before) || !slices.Equal(before.sources, after.sources) {
 		differs = true
 		w.storeFact(before, after)

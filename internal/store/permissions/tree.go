@@ -33,6 +33,14 @@ type folder struct {
 	changed bool
 }
 
+// String returns the name of a folder, or "" for none.
+func (f *folder) String() string {
+	if f == nil {
+		return ""
+	}
+	return f.name
+}
+
 func newTree(k *records) *tree { return &tree{records: k, folders: map[string]*folder{}} }
 
 // folder returns nil for an empty id.

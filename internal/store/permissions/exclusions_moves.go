@@ -1,0 +1,396 @@
+package permissions
+
+import (
+	"slices"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/store/provisional"
+)
+
+// Whoever an exclusion keeps from a text is still kept from it after a load, or a key without the scope lift, has moved
+// it. Every route becomes a transit, and judge gives the text a kept wall against each who would regain it.
+//
+// A transit is judged at once, so that the next move finds its walls. It is judged again when its request ends, and when
+// its load's temporary wall comes down, since a load grants after it has moved.
+
+// A transit is a text's way to where an object now lies.
+type transit struct {
+	// object has the text now. It had the name old before, and lay in from, which may be nil.
+	object, old string
+	from        *folder
+	// wasServed says that from gave the text its grants.
+	wasServed bool
+	// source makes the move. owner is that source if it is authoritative.
+	source, owner string
+	// question is set if the move is only suspected.
+	question provisional.Paths
+	// ignores picks the regains that something else answers for. It may be nil.
+	ignores func(holder, regain) bool
+	// withFolder says that the text has only come along with its folder, whose own transit answers for what is above.
+	withFolder bool
+	// histories has how the texts at and below the object stood when they left, by their holder now.
+	histories map[string]*history
+}
+
+// A history is the standings of a text that have exclusions, and its latest one.
+type history struct {
+	latest    standing
+	standings []standing
+}
+
+// excludedAt, and the name of an origin, say in a kept wall's pin that the wall stands for an exclusion.
+const excludedAt = "excluded at "
+
+// transitPrefix and an object, in the bucket keys.Derived, hold the folder that it has left behind a temporary wall.
+const transitPrefix = "Transit1/"
+
+// judgeMove follows a change of an object's parent.
+func (w *writer) judgeMove(before, after *slot, source string) {
+	object, to := after.fact.Name(), w.tree.folder(after.target)
+	t := &transit{object: object, old: object, from: w.tree.folder(before.target), wasServed: before.grants(), source: source}
+	switch {
+	case !w.comparesEnds() || w.err != nil || t.from == nil && !w.isIndexedIn(to, object):
+		return
+	case !w.keepsWalls(source):
+		if after.grants() {
+			w.forgetOrigins(object, w.originsOf(object)...)
+		}
+		return
+	case t.from != nil:
+		t.owner = w.ownerOfLink(before, source)
+	case w.carrying || source == keys.FolderSource: // it places a new id, whose copy is judged
+		return
+	case w.isAuthoritative(source):
+		t.owner = source
+	}
+	if t.from == nil && len(w.originsOf(object)) == 0 {
+		t.ignores = w.comesWithFirstPlace
+	}
+	w.begin(t)
+	if len(t.histories) > 0 && w.hasPrefix(keys.FactKey(object, keys.Blocked, keys.HoldPrefix)) && t.ignores == nil {
+		w.setDerived(transitPrefix, object, "", before.target)
+	}
+}
+
+// comesWithFirstPlace reports whether an end is loaded together with its object's first parent, which is then no move.
+func (w *writer) comesWithFirstPlace(h holder, r regain) bool {
+	isEnd := h.excluded.until[r.excluded] > 0
+	isNew := w.newExclusions[string(keys.FactKey(h.name, keys.ViewerEnd, r.excluded))]
+	return isEnd && (isNew || w.ownViewers(h.name).until[r.excluded] == 0 || w.isGrantedNow(h.name, r.excluded))
+}
+
+// isGrantedNow reports whether the request has a viewer's row.
+func (w *writer) isGrantedNow(object, viewer string) bool {
+	if w.granted == nil {
+		w.granted = map[[2]string]bool{}
+		for _, change := range w.req.Changes {
+			if r := change.GetAdd(); r.GetRelation() == "viewer" {
+				w.granted[[2]string{r.Object, r.Subject}] = true
+			}
+		}
+	}
+	return w.granted[[2]string{object, viewer}]
+}
+
+// judgeBehindTempWall follows the end of a temporary wall.
+func (w *writer) judgeBehindTempWall(object, source string) {
+	if !w.comparesEnds() || !w.isUsed(keys.Derived.Key(transitPrefix)) {
+		return
+	}
+	if from, ok := w.get(indexKey(transitPrefix, object, "")); ok {
+		w.delete(indexKey(transitPrefix, object, ""))
+		t := &transit{object: object, old: object, from: w.tree.folder(from), wasServed: true, source: source}
+		if w.isAuthoritative(source) {
+			t.owner = source
+		}
+		w.begin(t)
+	}
+}
+
+// judgeCopy follows a copy to a new id. isAsked says that the folders' revocations have become questions,
+// whose release must leave no wall behind.
+func (w *writer) judgeCopy(c *picketv1.CopyRestrictions, isAsked bool, source string) (changed bool) {
+	if !w.comparesEnds() || !c.Placed || w.err != nil {
+		return false
+	}
+	w.copying = c
+	defer func() { w.copying = nil }()
+	from := w.tree.folder(w.asLeft(c, w.load(parentKey(c.From))).target)
+	t := &transit{object: c.To, old: c.From, from: from, wasServed: true, source: source}
+	if c.Provisional {
+		t.question = questionOf(c)
+	}
+	if to := w.folderOf(c.To); from != nil && to != nil && from != to {
+		t.withFolder = w.isSameFolder(from.name, to.name)
+	}
+	// A root that is imported by path leaves served what was served already. So does a folder that merely takes in
+	// another's files, each of which is judged.
+	isSpared := c.Unchanged && !c.Strict || c.Guessed && !isDocument(c.To)
+	t.ignores = func(h holder, r regain) bool {
+		isFoldersRevocation := !isDocument(h.name) && h.excluded.until[r.excluded] == 0
+		return isFoldersRevocation && (isSpared || isAsked && w.readsUntil(r.principal, w.readersOf(c.To)) == 0)
+	}
+	changed = w.judge(t)
+	w.recordOrigins(t)
+	return changed
+}
+
+// judgeAsIfIn keeps the ends of a folder that an object was meant to enter, and may not.
+func (w *writer) judgeAsIfIn(object string, in *folder, question provisional.Paths, source string) (changed bool) {
+	return w.comparesEnds() && w.judge(&transit{
+		object: object, old: object, from: in, wasServed: true, source: source, question: question,
+		ignores: func(h holder, r regain) bool { return h.isOwn || h.excluded.until[r.excluded] == 0 },
+	})
+}
+
+// isSameFolder reports whether a folder is another, under that one's name or an exact later one.
+func (w *writer) isSameFolder(earlier, name string) bool {
+	return earlier == name || slices.ContainsFunc(w.reach(earlier), func(p place) bool { return p.name == name && p.isSame() })
+}
+
+func (w *writer) begin(t *transit) {
+	w.judge(t)
+	if w.recordOrigins(t); len(t.histories) > 0 {
+		w.transits = append(w.transits, t)
+	}
+}
+
+// judgeTransitsAgain ends a request.
+func (w *writer) judgeTransitsAgain() {
+	for _, t := range w.transits[:w.transitsBeforeGrant] {
+		w.judge(t)
+	}
+}
+
+// recordOrigins notes where a text has come from, unless all the exclusions that it had there are still above it.
+func (w *writer) recordOrigins(t *transit) {
+	if t.old != t.object {
+		for _, origin := range w.originsOf(t.old) {
+			w.addOrigin(t.object, origin)
+		}
+	}
+	if t.from == nil || t.withFolder || len(t.histories) == 0 {
+		return
+	}
+	above := w.grantPath(w.servedIn(t.object))
+	if len(above) == 0 || slices.ContainsFunc(w.grantPath(t.from), func(name string) bool {
+		return !slices.Contains(above, name) && (len(w.exclusionsOf(name).until)+len(w.originsOf(name)) > 0 || w.excludesOthers(name))
+	}) {
+		w.addOrigin(t.object, t.from.name)
+	}
+}
+
+// servedIn returns the folder whose grants reach an object, or would once what it has only kept is lifted.
+func (w *writer) servedIn(object string) *folder {
+	parent := w.load(parentKey(object))
+	if !parent.grants() || len(w.load(noInheritKey(object)).others(keys.Kept)) > 0 {
+		return nil
+	}
+	return w.tree.folder(parent.target)
+}
+
+// mostJudgedBelow bounds the things with exclusions that one folder's move looks at.
+const mostJudgedBelow = 5_000
+
+// judge walls off whoever would regain the text of a transit's object, or of anything in it.
+func (w *writer) judge(t *transit) (changed bool) {
+	to := w.servedIn(t.object)
+	home := slices.DeleteFunc(slices.Concat(w.originsOf(t.old), w.originsOf(t.object)), func(origin string) bool {
+		return to == nil || t.question != nil || origin == t.from.String() && t.wasServed || !w.isSameFolder(origin, to.name)
+	})
+	changed = w.judgePath(t, []string{t.object}, to, home)
+	if t.old != t.object { // each thing in a folder with a new id has a copy of its own
+		return changed
+	}
+	if len(home) == 0 && !w.mayAddReadersBelow(t, to) {
+		return changed
+	}
+	for queue, judged := [][]string{{t.object}}, 0; len(queue) > 0 && w.err == nil; queue = queue[1:] {
+		inside := w.indexedIn(queue[0][0])
+		if judged += len(inside); judged > mostJudgedBelow {
+			// There is no time to tell who would regain what, so none of the new place's viewers is let in.
+			w.keepWall(noInheritKey(t.object), excludedAt+t.from.String(), t.source)
+			w.addOrigin(t.object, t.from.String())
+			return true
+		}
+		for _, name := range inside {
+			if w.servedIn(name) != nil {
+				path := slices.Concat([]string{name}, queue[0])
+				changed, queue = w.judgePath(t, path, to, home) || changed, append(queue, path)
+			}
+		}
+	}
+	return changed
+}
+
+// mayAddReadersBelow reports whether a folder has exclusions inside, and comes under a viewer that it lacked.
+func (w *writer) mayAddReadersBelow(t *transit, to *folder) bool {
+	if isDocument(t.object) || !w.isUsed(keys.Derived.Key(belowPrefix)) || !w.hasPrefix(indexKey(belowPrefix, t.object, "")) {
+		return false
+	}
+	above := memo(&t.histories, "", func() *history {
+		h := &history{}
+		if t.wasServed {
+			w.fill(&h.latest, w.grantPath(t.from))
+		}
+		return h
+	})
+	return to != nil && w.hasOtherReaders(folderID(to.name), above.latest.readers)
+}
+
+// judgePath judges the first object of a path that leads up to the one that has moved. home is the origins that it is back in.
+func (w *writer) judgePath(t *transit, path []string, to *folder, home []string) (changed bool) {
+	object := path[0]
+	isBack := len(home) > 0 && w.dropKeptExclusions(object, home)
+	h := w.historyOf(t, path)
+	if h == nil {
+		return false
+	}
+	if isBack { // the last place's viewers were kept out only by the walls that have just gone
+		h.latest = standing{}
+	}
+	after := w.readersOf(slices.Concat(path, w.grantPath(to))...)
+	for _, s := range h.standings {
+		for _, holder := range s.holders {
+			admitted := after
+			if t.withFolder && !holder.isOwn && s.origin == t.from.name {
+				admitted = w.readersOf(object)
+			}
+			for _, r := range w.regainsAt(holder, s, h.latest, admitted) {
+				if t.ignores == nil || !t.ignores(holder, r) {
+					changed = w.keepOut(t, object, r) || changed
+				}
+			}
+		}
+	}
+	w.countComparisons(t.object)
+	return changed
+}
+
+// historyOf returns nil if no exclusion bears on the text of a path's first object.
+func (w *writer) historyOf(t *transit, path []string) *history {
+	if h := t.histories[path[0]]; h != nil {
+		return h
+	}
+	h, old := &history{}, append(slices.Clone(path[:len(path)-1]), t.old)
+	seen := map[[2]string]bool{}
+	var visit func(moving []string, in *folder)
+	visit = func(moving []string, in *folder) {
+		s, whole := w.standingIn(moving, in), slices.Concat(moving, w.grantPath(in))
+		bearing := whole
+		if len(path) > 1 && len(seen) == 0 { // those above it have been judged, and their walls hold here
+			s.holders, bearing = slices.DeleteFunc(s.holders, func(h holder) bool { return h.name != path[0] }), whole[:1]
+		}
+		if w.compared += len(whole); len(s.holders) > 0 {
+			w.fill(&s, w.asFarAsInherited(whole, len(moving)))
+			h.standings = append(h.standings, s)
+		}
+		for i, name := range bearing {
+			for _, origin := range w.originsOf(name) {
+				if key := [2]string{name, origin}; !seen[key] {
+					seen[key] = true
+					visit(whole[:i+1], w.tree.folder(folderID(origin)))
+				}
+			}
+		}
+	}
+	if visit(old, t.from); len(h.standings) == 0 {
+		return nil
+	}
+	if t.wasServed {
+		old = w.asFarAsInherited(slices.Concat(old, w.grantPath(t.from)), len(old))
+	}
+	w.fill(&h.latest, append(old, w.namesWithTheirRows(old)...))
+	return memo(&t.histories, path[0], func() *history { return h })
+}
+
+// namesWithTheirRows returns the new names of the folders in a path that have no viewer left. A feed may move its rows
+// to a folder's new name before the files follow.
+func (w *writer) namesWithTheirRows(path []string) (names []string) {
+	for _, name := range path {
+		if isDocument(name) || len(w.ownViewers(name).until) > 0 {
+			continue
+		}
+		for _, later := range w.reach(name)[1:] {
+			if later.isSame() {
+				names = append(names, later.name)
+			}
+		}
+	}
+	return names
+}
+
+// asFarAsInherited cuts a path off above what has moved, if that is private by more than a kept limit.
+func (w *writer) asFarAsInherited(path []string, moving int) []string {
+	if len(w.load(noInheritKey(path[moving-1])).others(keys.Kept)) > 0 {
+		return path[:moving]
+	}
+	return path
+}
+
+// keepOut gives an object the wall that stands for an exclusion. It is provisional if that is, or the move.
+func (w *writer) keepOut(t *transit, object string, r regain) (changed bool) {
+	key, wall := keys.FactKey(object, keys.Blocked, r.principal), restrictionOf(keys.Blocked, nil)
+	if !w.has(key) {
+		w.countWall(t.object)
+	}
+	for _, causeKey := range r.causeKeys() {
+		cause := w.load(causeKey)
+		if r.holder == w.copying.GetFrom() {
+			cause = w.asLeft(w.copying, cause)
+		}
+		for _, p := range cause.provisional {
+			paths := provisional.Paths(p.Paths).Along(t.question)
+			changed = w.restrict(key, provisional.With(wall, place{name: object, paths: paths}.pathsFrom(r.holder))) || changed
+		}
+		switch {
+		case r.excluded != "" && !cause.excludes(), w.isOwnedBy(t.owner, causeKey):
+		case t.question != nil:
+			changed = w.restrict(key, provisional.With(wall, t.question)) || changed
+		default:
+			changed = changed || !w.hasOwn(key)
+			w.keepWall(key, excludedAt+r.origin, t.source)
+			if r.origin == t.from.String() {
+				w.addOrigin(t.object, r.origin)
+			}
+		}
+	}
+	return changed
+}
+
+// keptOutOf returns the principals against which an object has walls that stand for exclusions.
+func (w *writer) keptOutOf(object string) []string {
+	if !w.walls.hasKept() {
+		return nil
+	}
+	return memo(&w.access.keptOut, object, func() []string {
+		return slices.DeleteFunc(w.suffixes(keys.PinKey(keys.FactKey(object, keys.Blocked, ""))), func(principal string) bool {
+			origins := w.load(keys.FactKey(object, keys.Blocked, principal)).pin.GetKeptFrom()
+			return !slices.ContainsFunc(origins, func(origin string) bool { return strings.HasPrefix(origin, excludedAt) })
+		})
+	})
+}
+
+// dropKeptExclusions ends what an object has kept for the exclusions of origins that it is in again.
+func (w *writer) dropKeptExclusions(object string, home []string) (dropped bool) {
+	isHome := func(origin string) bool {
+		name, ok := strings.CutPrefix(origin, excludedAt)
+		return ok && slices.Contains(home, name)
+	}
+	for _, principal := range w.keptOutOf(object) {
+		dropped = w.dropKept(keys.FactKey(object, keys.Blocked, principal), isHome) || dropped
+	}
+	return w.dropKept(noInheritKey(object), isHome) || dropped
+}
+
+// comparisonsPerWall is about how many readers can be compared in the time that it takes to keep one wall.
+const comparisonsPerWall = 25
+
+// countComparisons counts the work of a judgement towards the bound on a request.
+func (w *writer) countComparisons(leaver string) {
+	for ; w.compared >= comparisonsPerWall; w.compared -= comparisonsPerWall {
+		w.countWall(leaver)
+	}
+}
