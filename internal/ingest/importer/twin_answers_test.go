@@ -56,6 +56,11 @@ func (w *twin) mayBeCertain() map[string]restrictions {
 	}
 	for id := range w.disk {
 		may[id] = withFolder(id)
+		for _, r := range may[id].sorted() {
+			if isRevocation(r) { // it follows a file as a wall against that viewer
+				may[id][restriction{kind: byWall, subject: r.subject}] = true
+			}
+		}
 		if slices.ContainsFunc(may[id].sorted(), func(r restriction) bool { return r.kind == byRetraction || r == hidden }) {
 			may[id][hidden] = true
 		}

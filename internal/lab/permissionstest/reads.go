@@ -35,7 +35,7 @@ func (r Rules) Reads(user, doc string, at int64) bool {
 			case row.Relation == "blocked" && walled[row.Subject], row.Relation == "requires" && !granted[row.Subject]:
 				return false
 			case row.Relation == "viewer":
-				isGranted = isGranted || inherits && granted[row.Subject] && !r.hasEnded(row, at)
+				isGranted = isGranted || inherits && granted[row.Subject] && !hasEnded(row, at)
 			case row.Relation == "inherit":
 				passesOn = false
 			case row.Relation == keys.ParentWalls:
@@ -59,7 +59,7 @@ func (r Rules) groupsOf(user string, at int64) (walled, granted map[string]bool)
 			if walled[row.GetSubject()] && (row.Relation == "member" || row.Relation == keys.MemberWalls) {
 				walled[row.Object] = true
 			}
-			if granted[row.GetSubject()] && row.Relation == "member" && !r.hasEnded(row, at) {
+			if granted[row.GetSubject()] && row.Relation == "member" && !hasEnded(row, at) {
 				granted[row.Object] = true
 			}
 		}
@@ -67,13 +67,8 @@ func (r Rules) groupsOf(user string, at int64) (walled, granted map[string]bool)
 	return walled, granted
 }
 
-func (r Rules) hasEnded(grant *picketv1.Relationship, at int64) bool {
-	for _, change := range r {
-		if end := change.GetAdd(); end.GetObject() == grant.Object && end.Subject == grant.Subject && end.Relation == grant.Relation+"_until" {
-			return end.Until.AsTime().UnixMicro() <= at
-		}
-	}
-	return false
+func hasEnded(grant *picketv1.Relationship, at int64) bool {
+	return grant.Until != nil && grant.Until.AsTime().UnixMicro() <= at
 }
 
 func (r Rules) level(name string) uint32 {

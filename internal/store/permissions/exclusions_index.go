@@ -111,6 +111,9 @@ func (w *writer) indexOlderExclusions() {
 	if bucket > keys.Folders {
 		return
 	}
+	if !w.hasPrefix(keys.Seen.Key("")) && !w.hasPrefix(keys.Pinned.Key("")) { // an end marks its viewer as seen
+		bucket = keys.Folders + 1
+	}
 	for scanned := 0; bucket <= keys.Folders && scanned < indexStep; bucket++ {
 		var holders []string
 		note := func(fact keys.Fact, relation keys.Relation) {
