@@ -26,6 +26,7 @@ func (w *writer) answer(a provisional.Answer) {
 		}
 	}
 	w.answerLinks(a)
+	w.answerOrigins(a)
 	for _, key := range a.Guesses {
 		w.answerGuess(a, w.load(key))
 	}

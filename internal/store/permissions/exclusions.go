@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/store/provisional"
 )
 
 // An exclusion is a viewer's end, or a standing revocation of a viewer or of a folder's parent. Unlike a wall it closes
@@ -106,6 +107,7 @@ type regain struct {
 	overlap
 	// holder has the exclusion, and origin is the folder in which the text was under it, or "".
 	holder, origin string
+	questions      provisional.Paths
 }
 
 // causeKeys returns those of the slots that may hold the exclusion.
@@ -118,8 +120,10 @@ func (r regain) causeKeys() [][]byte {
 
 // A standing is who read a text and who was excluded from it, at one of the places where it has lain.
 type standing struct {
-	origin  string
-	readers readers
+	origin string
+	// questions is set if the text is only suspected to have lain there.
+	questions provisional.Paths
+	readers   readers
 	// keptOut has those whom an earlier move has walled off there, so that the readers say nothing about them.
 	keptOut map[string]bool
 	holders []holder
@@ -163,7 +167,11 @@ func (w *writer) allows(s standing, o overlap) bool {
 
 // regainsAt returns whom some viewers would let past one holder's exclusions. latest is where the text lay last.
 func (w *writer) regainsAt(h holder, s, latest standing, after readers) (found []regain) {
-	candidates := w.possibleOverlaps(h.excluded, slices.Concat(s.readers, latest.readers), after)
+	before := latest.readers
+	if !slices.ContainsFunc(sharedKeys(s.keptOut, h.excluded.until), isGroup) {
+		before = slices.Concat(s.readers, before)
+	}
+	candidates := w.possibleOverlaps(h.excluded, before, after)
 	for _, admitted := range after {
 		if len(s.keptOut) == 0 && slices.Contains(s.readers, admitted) {
 			continue
@@ -177,7 +185,7 @@ func (w *writer) regainsAt(h holder, s, latest standing, after readers) (found [
 	w.compared += len(candidates)
 	for _, o := range candidates {
 		if !w.allows(s, o) && !w.allows(latest, o) {
-			found = append(found, regain{o, h.name, s.origin})
+			found = append(found, regain{o, h.name, s.origin, s.questions})
 		}
 	}
 	return found

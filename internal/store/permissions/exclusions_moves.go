@@ -168,7 +168,8 @@ func (w *writer) judgeTransitsAgain() {
 func (w *writer) recordOrigins(t *transit) {
 	if t.old != t.object {
 		for _, origin := range w.originsOf(t.old) {
-			w.addOrigin(t.object, origin)
+			questions, _ := w.doubtAbout(t.old, origin)
+			w.addOrigin(t.object, origin, questions.Along(t.question))
 		}
 	}
 	if t.from == nil || t.withFolder || len(t.histories) == 0 {
@@ -178,7 +179,7 @@ func (w *writer) recordOrigins(t *transit) {
 	if len(above) == 0 || slices.ContainsFunc(w.grantPath(t.from), func(name string) bool {
 		return !slices.Contains(above, name) && (len(w.exclusionsOf(name).until)+len(w.originsOf(name)) > 0 || w.excludesOthers(name))
 	}) {
-		w.addOrigin(t.object, t.from.name)
+		w.addOrigin(t.object, t.from.name, t.question)
 	}
 }
 
@@ -204,15 +205,19 @@ func (w *writer) judge(t *transit) (changed bool) {
 	if t.old != t.object { // each thing in a folder with a new id has a copy of its own
 		return changed
 	}
-	if len(home) == 0 && !w.mayAddReadersBelow(t, to) {
+	addsReaders := w.mayAddReadersBelow(t, to)
+	if len(home) == 0 && !addsReaders {
 		return changed
 	}
 	for queue, judged := [][]string{{t.object}}, 0; len(queue) > 0 && w.err == nil; queue = queue[1:] {
 		inside := w.indexedIn(queue[0][0])
 		if judged += len(inside); judged > mostJudgedBelow {
+			if !addsReaders {
+				return changed
+			}
 			// There is no time to tell who would regain what, so none of the new place's viewers is let in.
 			w.keepWall(noInheritKey(t.object), excludedAt+t.from.String(), t.source)
-			w.addOrigin(t.object, t.from.String())
+			w.addOrigin(t.object, t.from.String(), nil)
 			return true
 		}
 		for _, name := range inside {
@@ -276,27 +281,33 @@ func (w *writer) historyOf(t *transit, path []string) *history {
 	}
 	h, old := &history{}, append(slices.Clone(path[:len(path)-1]), t.old)
 	seen := map[[2]string]bool{}
-	var visit func(moving []string, in *folder)
-	visit = func(moving []string, in *folder) {
+	var visit func(moving []string, in *folder, questions provisional.Paths)
+	visit = func(moving []string, in *folder, questions provisional.Paths) {
 		s, whole := w.standingIn(moving, in), slices.Concat(moving, w.grantPath(in))
+		s.questions = questions
 		bearing := whole
 		if len(path) > 1 && len(seen) == 0 { // those above it have been judged, and their walls hold here
 			s.holders, bearing = slices.DeleteFunc(s.holders, func(h holder) bool { return h.name != path[0] }), whole[:1]
 		}
 		if w.compared += len(whole); len(s.holders) > 0 {
-			w.fill(&s, w.asFarAsInherited(whole, len(moving)))
+			granting := w.asFarAsInherited(whole, len(moving))
+			if i := slices.Index(granting, t.object); i >= len(moving) { // the origin has come along, and had other readers until now
+				granting = slices.Concat(granting[:i+1], w.grantPath(t.from))
+			}
+			w.fill(&s, granting)
 			h.standings = append(h.standings, s)
 		}
 		for i, name := range bearing {
 			for _, origin := range w.originsOf(name) {
 				if key := [2]string{name, origin}; !seen[key] {
 					seen[key] = true
-					visit(whole[:i+1], w.tree.folder(folderID(origin)))
+					earlier, _ := w.doubtAbout(name, origin)
+					visit(whole[:i+1], w.tree.folder(folderID(origin)), earlier.Along(questions))
 				}
 			}
 		}
 	}
-	if visit(old, t.from); len(h.standings) == 0 {
+	if visit(old, t.from, nil); len(h.standings) == 0 {
 		return nil
 	}
 	if t.wasServed {
@@ -336,24 +347,27 @@ func (w *writer) keepOut(t *transit, object string, r regain) (changed bool) {
 	if !w.has(key) {
 		w.countWall(t.object)
 	}
+	questions := r.questions.Along(t.question)
+	restrict := func(paths provisional.Paths) {
+		changed = w.restrict(key, provisional.With(wall, place{name: object, paths: paths}.pathsFrom(r.holder))) || changed
+	}
 	for _, causeKey := range r.causeKeys() {
 		cause := w.load(causeKey)
 		if r.holder == w.copying.GetFrom() {
 			cause = w.asLeft(w.copying, cause)
 		}
 		for _, p := range cause.provisional {
-			paths := provisional.Paths(p.Paths).Along(t.question)
-			changed = w.restrict(key, provisional.With(wall, place{name: object, paths: paths}.pathsFrom(r.holder))) || changed
+			restrict(provisional.Paths(p.Paths).Along(questions))
 		}
 		switch {
 		case r.excluded != "" && !cause.excludes(), w.isOwnedBy(t.owner, causeKey):
-		case t.question != nil:
-			changed = w.restrict(key, provisional.With(wall, t.question)) || changed
+		case questions != nil:
+			restrict(questions)
 		default:
 			changed = changed || !w.hasOwn(key)
 			w.keepWall(key, excludedAt+r.origin, t.source)
 			if r.origin == t.from.String() {
-				w.addOrigin(t.object, r.origin)
+				w.addOrigin(t.object, r.origin, nil)
 			}
 		}
 	}

@@ -151,7 +151,7 @@ func TestMovesOfProtocol6KeepTheirMeaning(t *testing.T) {
 			fmt.Fprintf(digest, "%q %q\n", op.Key, op.Value)
 		}
 	}
-	require.Equal(t, "DIGEST", fmt.Sprintf("%x", digest.Sum(nil)[:16]))
+	require.Equal(t, "c0f8bcfeec7a08b1a6703249ec936dfe", fmt.Sprintf("%x", digest.Sum(nil)[:16]))
 }
 
 // newJob has a document in a folder on which carl's grant ends, and another folder that he views for good.
