@@ -165,7 +165,9 @@ type ListPermissionsResponse struct {
 	// the source once it sends the row as missing.
 	Pinned []*PermissionChange `protobuf:"bytes,6,rep,name=pinned,proto3" json:"pinned,omitempty"`
 	// With with_sources, only_held or only_notes, each source's source_note.
-	SourceNotes   map[string][]byte `protobuf:"bytes,7,rep,name=source_notes,json=sourceNotes,proto3" json:"source_notes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	SourceNotes map[string][]byte `protobuf:"bytes,7,rep,name=source_notes,json=sourceNotes,proto3" json:"source_notes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// With with_sources, the viewers and members that were revoked, and that no feed has opened since.
+	Revoked       []*PermissionChange `protobuf:"bytes,8,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +247,13 @@ func (x *ListPermissionsResponse) GetPinned() []*PermissionChange {
 func (x *ListPermissionsResponse) GetSourceNotes() map[string][]byte {
 	if x != nil {
 		return x.SourceNotes
+	}
+	return nil
+}
+
+func (x *ListPermissionsResponse) GetRevoked() []*PermissionChange {
+	if x != nil {
+		return x.Revoked
 	}
 	return nil
 }
@@ -864,7 +873,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\fwith_sources\x18\x02 \x01(\bR\vwithSources\x12\x1b\n" +
 	"\tonly_held\x18\x03 \x01(\bR\bonlyHeld\x12\x1d\n" +
 	"\n" +
-	"only_notes\x18\x04 \x01(\bR\tonlyNotes\"\xa8\x03\n" +
+	"only_notes\x18\x04 \x01(\bR\tonlyNotes\"\xdf\x03\n" +
 	"\x17ListPermissionsResponse\x12=\n" +
 	"\vpermissions\x18\x01 \x03(\v2\x1b.picket.v1.PermissionChangeR\vpermissions\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
@@ -872,7 +881,8 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\asources\x18\x04 \x03(\tR\asources\x12)\n" +
 	"\x04held\x18\x05 \x03(\v2\x15.picket.v1.HeldChangeR\x04held\x123\n" +
 	"\x06pinned\x18\x06 \x03(\v2\x1b.picket.v1.PermissionChangeR\x06pinned\x12V\n" +
-	"\fsource_notes\x18\a \x03(\v23.picket.v1.ListPermissionsResponse.SourceNotesEntryR\vsourceNotes\x1a>\n" +
+	"\fsource_notes\x18\a \x03(\v23.picket.v1.ListPermissionsResponse.SourceNotesEntryR\vsourceNotes\x125\n" +
+	"\arevoked\x18\b \x03(\v2\x1b.picket.v1.PermissionChangeR\arevoked\x1a>\n" +
 	"\x10SourceNotesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe1\x02\n" +
@@ -985,28 +995,29 @@ var file_picket_v1_export_proto_depIdxs = []int32{
 	13, // 1: picket.v1.ListPermissionsResponse.held:type_name -> picket.v1.HeldChange
 	12, // 2: picket.v1.ListPermissionsResponse.pinned:type_name -> picket.v1.PermissionChange
 	9,  // 3: picket.v1.ListPermissionsResponse.source_notes:type_name -> picket.v1.ListPermissionsResponse.SourceNotesEntry
-	10, // 4: picket.v1.ListDocumentsRequest.filter:type_name -> picket.v1.ListDocumentsRequest.FilterEntry
-	11, // 5: picket.v1.ListDocumentsRequest.where:type_name -> picket.v1.ListDocumentsRequest.WhereEntry
-	7,  // 6: picket.v1.ListDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	7,  // 7: picket.v1.FetchDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	14, // 8: picket.v1.StoredDocument.expires_at:type_name -> google.protobuf.Timestamp
-	15, // 9: picket.v1.StoredDocument.content:type_name -> picket.v1.Document
-	0,  // 10: picket.v1.StoredDocument.origin:type_name -> picket.v1.Origin
-	8,  // 11: picket.v1.StoredDocument.transfers:type_name -> picket.v1.Transfer
-	14, // 12: picket.v1.StoredDocument.moved_at:type_name -> google.protobuf.Timestamp
-	14, // 13: picket.v1.Transfer.lost_at:type_name -> google.protobuf.Timestamp
-	16, // 14: picket.v1.ListDocumentsRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	1,  // 15: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
-	3,  // 16: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
-	5,  // 17: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
-	2,  // 18: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
-	4,  // 19: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
-	6,  // 20: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
-	18, // [18:21] is the sub-list for method output_type
-	15, // [15:18] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 4: picket.v1.ListPermissionsResponse.revoked:type_name -> picket.v1.PermissionChange
+	10, // 5: picket.v1.ListDocumentsRequest.filter:type_name -> picket.v1.ListDocumentsRequest.FilterEntry
+	11, // 6: picket.v1.ListDocumentsRequest.where:type_name -> picket.v1.ListDocumentsRequest.WhereEntry
+	7,  // 7: picket.v1.ListDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
+	7,  // 8: picket.v1.FetchDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
+	14, // 9: picket.v1.StoredDocument.expires_at:type_name -> google.protobuf.Timestamp
+	15, // 10: picket.v1.StoredDocument.content:type_name -> picket.v1.Document
+	0,  // 11: picket.v1.StoredDocument.origin:type_name -> picket.v1.Origin
+	8,  // 12: picket.v1.StoredDocument.transfers:type_name -> picket.v1.Transfer
+	14, // 13: picket.v1.StoredDocument.moved_at:type_name -> google.protobuf.Timestamp
+	14, // 14: picket.v1.Transfer.lost_at:type_name -> google.protobuf.Timestamp
+	16, // 15: picket.v1.ListDocumentsRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	1,  // 16: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
+	3,  // 17: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
+	5,  // 18: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
+	2,  // 19: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
+	4,  // 20: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
+	6,  // 21: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_export_proto_init() }

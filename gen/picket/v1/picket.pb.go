@@ -1296,8 +1296,10 @@ type Load struct {
 	Rerunnable bool `protobuf:"varint,8,opt,name=rerunnable,proto3" json:"rerunnable,omitempty"`
 	// A token. Does only what reinstate_unknown adds, in documents with no later retraction. Known text stays retracted.
 	ReinstateUnknownThrough string `protobuf:"bytes,9,opt,name=reinstate_unknown_through,json=reinstateUnknownThrough,proto3" json:"reinstate_unknown_through,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The caller has sent CopyRestrictions for the moves that the documents declare. Otherwise the gateway does, before the put.
+	RestrictionsCopied bool `protobuf:"varint,20,opt,name=restrictions_copied,json=restrictionsCopied,proto3" json:"restrictions_copied,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -1391,6 +1393,13 @@ func (x *Load) GetReinstateUnknownThrough() string {
 		return x.ReinstateUnknownThrough
 	}
 	return ""
+}
+
+func (x *Load) GetRestrictionsCopied() bool {
+	if x != nil {
+		return x.RestrictionsCopied
+	}
+	return false
 }
 
 // What a load did with one document.
@@ -4058,7 +4067,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x19\n" +
 	"\bbased_on\x18\x03 \x01(\tR\abasedOn\x12#\n" +
-	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\xcc\x02\n" +
+	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\xfd\x02\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\bR\x05files\x12+\n" +
@@ -4070,7 +4079,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"rerunnable\x18\b \x01(\bR\n" +
 	"rerunnable\x12:\n" +
-	"\x19reinstate_unknown_through\x18\t \x01(\tR\x17reinstateUnknownThrough\"\xb9\x02\n" +
+	"\x19reinstate_unknown_through\x18\t \x01(\tR\x17reinstateUnknownThrough\x12/\n" +
+	"\x13restrictions_copied\x18\x14 \x01(\bR\x12restrictionsCopied\"\xb9\x02\n" +
 	"\vLoadOutcome\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.picket.v1.LoadOutcome.KindR\x04kind\x12\x1f\n" +
 	"\vheld_chunks\x18\x02 \x03(\rR\n" +

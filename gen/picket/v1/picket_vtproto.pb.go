@@ -1063,6 +1063,18 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestrictionsCopied {
+		i--
+		if m.RestrictionsCopied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.ReinstateUnknownThrough) > 0 {
 		i -= len(m.ReinstateUnknownThrough)
 		copy(dAtA[i:], m.ReinstateUnknownThrough)
@@ -4219,6 +4231,9 @@ func (m *Load) SizeVT() (n int) {
 	l = len(m.ReinstateUnknownThrough)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RestrictionsCopied {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7998,6 +8013,26 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReinstateUnknownThrough = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestrictionsCopied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestrictionsCopied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

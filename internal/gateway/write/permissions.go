@@ -44,7 +44,7 @@ func (svc *Service) writePermissions(
 		return nil, err
 	}
 	w.command.Bulk = isBulk(req.Changes)
-	cmd := &wire.PermissionCommand{MayLift: credential.Of(ctx).Has(credential.Lift), Raw: records}
+	cmd := &wire.PermissionCommand{MayLift: credential.Of(ctx).Has(credential.Lift), Raw: records, Confined: credential.Of(ctx).Confinement != nil}
 	cmd.KnownDocuments, cmd.DocumentsUnchecked = svc.knownDocuments(ctx, req, w.command.Stamp)
 	if cmd.Request, err = req.MarshalVT(); err != nil {
 		return nil, err

@@ -93,6 +93,9 @@ func (svc *Service) tryPut(
 	if docs, err = svc.addCopies(ctx, w, plan.Command, docs, replanned); err != nil {
 		return nil, err
 	}
+	if err := svc.carryRestrictions(ctx, w, req, plan); err != nil {
+		return nil, err
+	}
 	saved, result, err := svc.stageAndCommit(ctx, w, plan.Command, docs)
 	if err != nil {
 		return nil, err

@@ -237,6 +237,9 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 			e.doc.MovedFrom, e.doc.TextFrom = l.plannedMoves.Inherits[e.doc.GetId()], l.plannedMoves.TextFrom[e.doc.GetId()]
 			e.doc.FileIdentity = l.input.tree.FileIdentity(e.doc.GetId())
 		}
+		if !kind.files && !l.onlyExpiries && (len(e.doc.GetMovedFrom()) > 0 || e.doc.GetMovedAt() != nil) {
+			req.Load.RestrictionsCopied = true
+		}
 		if l.onlyExpiries && !kind.files { // no text moves, and the moves may be ambiguous
 			e.doc.MovedFrom, e.doc.MovedAt = nil, nil
 		}

@@ -30,7 +30,7 @@ func Export(ctx context.Context, cluster Cluster, out io.Writer) error {
 	return writeExport(out, current, slices.DeleteFunc(current.Sorted(), func(r rules.Rule) bool {
 		id, isFile := strings.CutPrefix(r.Object, "doc:")
 		return isFile && r.Relation == rules.Parent && unread[id] && !viewed[id]
-	}), unread)
+	}), current.Revocations(""), unread)
 }
 
 // ExportSource is Export for the permissions that one source has.
@@ -41,13 +41,13 @@ func ExportSource(ctx context.Context, cluster Cluster, source string, out io.Wr
 	}
 	own := current.From(source)
 	slices.SortFunc(own, rules.CompareRules)
-	return writeExport(out, current, own, nil)
+	return writeExport(out, current, own, current.Revocations(source), nil)
 }
 
 // writeExport keeps a row's source only for the files in unserved.
-func writeExport(out io.Writer, current *rules.State, sorted []rules.Rule, unserved map[string]bool) error {
+func writeExport(out io.Writer, current *rules.State, sorted, revocations []rules.Rule, unserved map[string]bool) error {
 	sorted = current.AsRows(sorted)
-	rows := slices.Concat(current.KnownRows(sorted), sorted)
+	rows := slices.Concat(current.KnownRows(sorted), revocations, sorted)
 	for i, r := range rows {
 		if id, isFile := strings.CutPrefix(r.Object, "doc:"); !isFile || !unserved[id] {
 			rows[i].Source = ""

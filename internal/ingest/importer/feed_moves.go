@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -16,16 +15,7 @@ import (
 
 // Package feedmoves has the rule for a feed's moved_from and moved_at. This file gives it the input, and what the cluster knows.
 
-// declared is the moves of an input.
-type declared struct {
-	*feedmoves.Load
-	// stored has the records of their ids, and of all that those have moved to.
-	stored map[string]*picketv1.StoredDocument
-	// lines has those of the ids that the input has.
-	lines map[string]feedmoves.Line
-}
-
-func (l *loader) readMoves(ctx context.Context) (*declared, error) {
+func (l *loader) readMoves(ctx context.Context) (*feedmoves.Declared, error) {
 	named := map[string]bool{}
 	for id := range l.input.digests {
 		named[id] = true
@@ -33,7 +23,9 @@ func (l *loader) readMoves(ctx context.Context) (*declared, error) {
 			named[from] = true
 		}
 	}
-	stored, applied, err := l.describeWithLaterIDs(ctx, named)
+	stored, applied, err := feedmoves.Describe(named, func(req *picketv1.DescribeDocumentsRequest) (*picketv1.DescribeDocumentsResponse, error) {
+		return patiently(ctx, l.cluster.DescribeDocuments, req)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -42,50 +34,13 @@ func (l *loader) readMoves(ctx context.Context) (*declared, error) {
 		return nil, err
 	}
 	maps.Copy(digests, l.input.digests)
-	d, ids := &declared{stored: stored, lines: map[string]feedmoves.Line{}}, map[string]feedmoves.ID{}
-	for id, doc := range stored {
-		ids[id] = feedmoves.ID{Version: doc.GetVersion(), MovedAt: feedmoves.TimeOf(doc.GetMovedAt()), FirstUsedThen: doc.GetFirstUsedThen()}
-	}
+	lines := map[string]feedmoves.Line{}
 	for _, id := range l.input.ids {
 		if doc := stored[id]; named[id] || doc != nil {
-			changes := (!doc.GetRetracted() || doc.GetWithdrawn()) && !bytes.Equal(doc.GetDigest(), digests[id])
-			d.lines[id] = feedmoves.Line{From: l.input.movedFrom[id], At: l.input.movedAt[id], Changes: changes}
+			lines[id] = feedmoves.Line{From: l.input.movedFrom[id], At: l.input.movedAt[id], Changes: feedmoves.Changes(doc, digests[id])}
 		}
 	}
-	d.Load = feedmoves.New(d.lines, ids, applied)
-	return d, nil
-}
-
-// describeWithLaterIDs returns the records of some documents and of all that those have moved to, and the moves from them.
-func (l *loader) describeWithLaterIDs(
-	ctx context.Context, ids map[string]bool,
-) (stored map[string]*picketv1.StoredDocument, applied []*picketv1.Move, _ error) {
-	stored = map[string]*picketv1.StoredDocument{}
-	asked, wanted := maps.Clone(ids), slices.Sorted(maps.Keys(ids))
-	ask := func(id string) {
-		if !asked[id] {
-			asked[id], wanted = true, append(wanted, id)
-		}
-	}
-	for len(wanted) > 0 {
-		req := &picketv1.DescribeDocumentsRequest{DocumentIds: wanted[:min(len(wanted), batchItems)], Moves: true}
-		wanted = wanted[len(req.DocumentIds):]
-		resp, err := patiently(ctx, l.cluster.DescribeDocuments, req)
-		if err != nil {
-			return nil, nil, err
-		}
-		for _, doc := range resp.GetDocuments() {
-			stored[doc.GetId()] = doc
-			for _, id := range possibleNextIDs(doc) {
-				ask(id)
-			}
-		}
-		for _, m := range resp.GetMoves() {
-			applied = append(applied, m)
-			ask(m.GetTo())
-		}
-	}
-	return stored, applied, nil
+	return feedmoves.Declare(lines, stored, applied), nil
 }
 
 // digestsOfOldIDs reads the input again if it repeats a move without a time, since it then matters whether the old id changes.
@@ -123,7 +78,7 @@ func (l *loader) digestsOfOldIDs(ctx context.Context, applied []*picketv1.Move) 
 
 // checkReaders refuses a repeat that may bring more of an old id's text to viewers whom that id lacks. Only a new move takes
 // them away. An old id without any viewer is left out, since its feed has gone over to the new one.
-func (l *loader) checkReaders(ctx context.Context, d *declared) (ambiguous, _ error) {
+func (l *loader) checkReaders(ctx context.Context, d *feedmoves.Declared) (ambiguous, _ error) {
 	var objects []string
 	for to := range l.input.movedFrom {
 		for _, from := range d.MayBringMore(to) {
@@ -148,10 +103,4 @@ func (l *loader) checkReaders(ctx context.Context, d *declared) (ambiguous, _ er
 			". Give each a moved_at if it does, and leave out its moved_from if it does not"}
 	}
 	return ambiguous, nil
-}
-
-// has reports whether the input has a document with an id that its moves lead to or from.
-func (d *declared) has(id string) bool {
-	_, ok := d.lines[id]
-	return ok
 }

@@ -13,6 +13,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/age"
 	"larkmoor.example/picket/internal/ingest/tree"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/validate"
 )
 
@@ -21,7 +22,7 @@ type moves struct {
 	plannedMoves *tree.Plan
 	// deletions is all that is carried out of a plan with stale files that are refused.
 	deletions  *tree.Plan
-	renumbered []renumbering
+	renumbered []feedmoves.Renumbering
 	// unnamed has, by document of a feed, the ids that it may have had and that its moved_from lacks.
 	unnamed map[string][]string
 	// successors is the files that stand where one has moved away from. They are put last: until
@@ -206,7 +207,7 @@ func (l *loader) copiesFor(placed bool) (copies []*picketv1.CopyRestrictions) {
 		}
 	}
 	for _, r := range l.renumbered {
-		copies = append(copies, r.copy(placed))
+		copies = append(copies, r.Copy(placed))
 	}
 	return copies
 }

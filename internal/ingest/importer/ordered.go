@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/validate"
 )
 
@@ -20,12 +21,12 @@ const windowBytes = 256 << 20
 type turn struct{ group, rank int }
 
 // orderOf orders the documents of the input that take from each other.
-func (l *loader) orderOf(d *declared) map[string]turn {
+func (l *loader) orderOf(d *feedmoves.Declared) map[string]turn {
 	// givers has the documents that must come before each. earlier adds those that leave an id before it is reused.
 	neighbours, givers, earlier := map[string][]string{}, map[string][]string{}, map[string][]string{}
 	for _, to := range slices.Sorted(maps.Keys(l.input.digests)) {
 		for _, from := range slices.Concat(d.UnappliedFrom(to), l.input.textFrom[to]) {
-			if from == to || !d.has(from) {
+			if from == to || !d.Has(from) {
 				continue
 			}
 			neighbours[from], neighbours[to] = append(neighbours[from], to), append(neighbours[to], from)

@@ -127,6 +127,11 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 		}
 		return nil, errors.Join(badRows, s.restrictOnly(ctx, diff, problems))
 	}
+	if !options.Complete { // this comes before the note, which forgets the reason for it
+		if err := s.apply(ctx, "revocations", diff.PinsToRestore(note)); err != nil {
+			return nil, err
+		}
+	}
 	plan, err := s.plan(ctx, diff, false)
 	if err == nil {
 		err = s.saveSyncNote(ctx, current, note.WithTails(claimed, options.Complete, now))

@@ -57,6 +57,16 @@ func parseName(cell string) (string, error) {
 
 // parseRelation is for a file, in which an end is no row of its own.
 func parseRelation(cell string) (_ Relation, value uint8, _ error) {
+	switch strings.ToLower(cell) {
+	case Viewer.String() + revokedSuffix:
+		return Viewer, revoked, nil
+	case Member.String() + revokedSuffix:
+		return Member, revoked, nil
+	case keys.ViewerUntil:
+		return ViewerEnd, 0, nil
+	case keys.MemberUntil:
+		return MemberEnd, 0, nil
+	}
 	return parseRelationAmong(relationNames[:ViewerEnd], cell)
 }
 
@@ -124,5 +134,9 @@ func parseRule(object, relation, last string) (r Rule, err error) {
 	if r.Relation == known {
 		return r, validate.CheckNames(&picketv1.CheckNamesRequest{Names: []string{r.Object}})
 	}
-	return r, validate.PermissionChange(Step{Rule: r}.Change())
+	checked := r
+	if r.isRevocation() {
+		checked.Value = 0
+	}
+	return r, validate.PermissionChange(Step{Rule: checked}.Change())
 }

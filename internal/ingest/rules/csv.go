@@ -161,8 +161,14 @@ func (r *rowReader) next() (cells []string, line int, err error) {
 
 // addRow adds a row to the set and to its file's end. counted says which of the earlier files' rows this one has had.
 func (s *Set) addRow(r Rule, at textfile.Position, end *fileEnd, counted []bool) error {
-	if r.Relation == known {
+	switch {
+	case r.Relation == known:
 		s.vouch(r)
+		return nil
+	case r.isRevocation():
+		s.revocations = append(s.revocations, r)
+		return nil
+	case r.Relation.isEnd(): // addEnd has had it
 		return nil
 	}
 	size := s.Len()

@@ -50,6 +50,7 @@ func (s Series) Compare(current *State, wanted *Set, source string, mode Mode) (
 	if d.holdName == "" {
 		d.holdName = holdNameFor(wanted)
 	}
+	d.wantRevocations()
 	mentioned := make([]bool, current.Len())
 	for r := range wanted.All() {
 		var now Rule
@@ -201,8 +202,8 @@ func splitMoves(steps []Step) (moves, rest []Step) {
 	return split(steps, func(s Step) bool { return s.Relation == Parent })
 }
 
-func split(steps []Step, isChosen func(Step) bool) (chosen, rest []Step) {
-	for _, s := range steps {
+func split[T any](all []T, isChosen func(T) bool) (chosen, rest []T) {
+	for _, s := range all {
 		if isChosen(s) {
 			chosen = push(chosen, s)
 		} else {

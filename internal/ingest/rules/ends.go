@@ -55,13 +55,16 @@ func (s *Set) until(grant Rule) int64 {
 }
 
 // AsRows returns some of the set's rules as a file has them: each grant with the Until of its end, whoever set that.
+// The ends that have no grant among them come first, where no cut takes them.
 func (s *Set) AsRows(rules []Rule) []Rule {
-	rows := slices.DeleteFunc(slices.Clone(rules), func(r Rule) bool { return r.Relation.isEnd() })
+	ends, rows := split(rules, func(r Rule) bool { return r.Relation.isEnd() })
+	written := map[slot]bool{}
 	for i, r := range rows {
-		end, _ := s.EndOf(r)
-		rows[i].Until = end.Until
+		if end, has := s.EndOf(r); has {
+			rows[i].Until, written[end.slot()] = end.Until, true
+		}
 	}
-	return rows
+	return append(slices.DeleteFunc(ends, func(end Rule) bool { return written[end.slot()] }), rows...)
 }
 
 // untilIn returns a row's until, or neverEnds, or "" if the row is silent.
@@ -83,7 +86,12 @@ func (t *table) untilIn(cells []string) string {
 func (t *table) parseEnd(grant Rule, cells []string) (*Rule, error) {
 	cell := t.untilIn(cells)
 	end, mayEnd := grant.end()
+	if grant.Relation.isEnd() { // the row is an end by itself
+		end, mayEnd = grant, true
+	}
 	switch {
+	case cell == "" && grant.Relation.isEnd():
+		return nil, fmt.Errorf("%s needs a date in the column until", grant.Relation)
 	case cell == "", cell == neverEnds && !mayEnd:
 		return nil, nil
 	case cell == neverEnds:

@@ -28,7 +28,8 @@ const (
 	known
 	Requires
 	Inherit
-	// ViewerEnd and MemberEnd say when a grant ends. A file has that in the grant's own row, in the column until.
+	// ViewerEnd and MemberEnd say when a grant ends. A file has that in the grant's own row, in the column until,
+	// unless there is no grant.
 	ViewerEnd
 	MemberEnd
 )
@@ -84,6 +85,8 @@ func (r Rule) mirrorsUnserved() bool { return r.isWallsOnly() && r.Source == Fol
 // middleColumn is the relation as files and the API spell it.
 func (r Rule) middleColumn() string {
 	switch {
+	case r.isRevocation():
+		return r.Relation.String() + revokedSuffix
 	case !r.isWallsOnly():
 		return r.Relation.String()
 	case r.Relation == Member:

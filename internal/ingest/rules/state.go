@@ -14,6 +14,8 @@ type State struct {
 	Set
 	Wishes []Wish
 	wishes map[wishKey]int
+	// revoked has the viewers and memberships with a pin.
+	revoked Set
 	// Notes has each source's encoded Note.
 	Notes map[string][]byte
 }
@@ -75,6 +77,13 @@ func (s *State) AddPage(page *picketv1.ListPermissionsResponse) error {
 			rule.Source = unique.Make(page.GetSources()[i]).Value()
 		}
 		s.Put(rule)
+	}
+	for _, change := range page.GetRevoked() {
+		rule, err := Listed(change)
+		if err != nil {
+			return err
+		}
+		s.revoked.Put(rule)
 	}
 	if s.Notes == nil {
 		s.Notes = map[string][]byte{}

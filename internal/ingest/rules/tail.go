@@ -68,7 +68,7 @@ func (d *Diff) hasLost(t Tail) bool {
 // MayBeCut reports whether the wanted files lack the end of an earlier one. Their missing rows
 // still close access, but they don't show that the source agrees with a revocation.
 func (d *Diff) MayBeCut(note Note, now time.Time) bool {
-	ends := note.latestEnds(d.wanted, now)
+	ends := note.latestEnds(d, now)
 	return d.mayLiftByCut() || now.Before(note.BlindUntil) || slices.ContainsFunc(slices.Concat(ends, note.Lost), d.hasLost) ||
 		d.omission(note, ends, now).Rows != ""
 }
@@ -76,7 +76,8 @@ func (d *Diff) MayBeCut(note Note, now time.Time) bool {
 // WithTails returns the note with the ends of a sync's files. whole is the operator's word that no end is lost.
 // An end that is lost is looked for as long as a replaced file is, in case the cut is repeated.
 func (n Note) WithTails(d *Diff, whole bool, now time.Time) Note {
-	earlier, ends := slices.Clone(n.Lost), n.latestEnds(d.wanted, now)
+	n.Dropped = n.withDropped(d, whole, now)
+	earlier, ends := slices.Clone(n.Lost), n.latestEnds(d, now)
 	for _, t := range ends {
 		t.Written = now
 		earlier = append(earlier, t)

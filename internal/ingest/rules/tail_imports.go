@@ -56,7 +56,9 @@ func (n Note) sharesOfImports(wanted *Set) []float64 {
 
 // latestEnds returns the ends that a sync should have: the last one's, and those of the imports since that it has rows of.
 // A first sync that has rows of none may have lost any of them. A file without rows is known by its name.
-func (n Note) latestEnds(wanted *Set, now time.Time) []Tail {
+// One that lacks a pinned row must have them all, since that row may be of a file that was left out.
+func (n Note) latestEnds(d *Diff, now time.Time) []Tail {
+	wanted, endsPins := d.wanted, len(d.lackedPins()) > 0
 	ends, shares := witnesses(n.Last), n.sharesOfImports(wanted)
 	isLikeNone := len(ends) == 0 && !slices.ContainsFunc(shares, func(share float64) bool { return share > 0 })
 	for i, share := range shares {
@@ -66,7 +68,7 @@ func (n Note) latestEnds(wanted *Set, now time.Time) []Tail {
 		}
 		for _, t := range e.Tails {
 			isEmptied := func(end fileEnd) bool { return len(end.tail) == 0 && t.isNamedLike(end) }
-			if share > 0 || isLikeNone || slices.ContainsFunc(wanted.ends, isEmptied) {
+			if share > 0 || isLikeNone || endsPins || slices.ContainsFunc(wanted.ends, isEmptied) {
 				ends = append(ends, t)
 			}
 		}

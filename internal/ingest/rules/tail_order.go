@@ -23,10 +23,8 @@ type Omission struct {
 // omission is zero unless the wanted files lack pinned rows, and may have lost them to a cut that doesn't show.
 func (d *Diff) omission(note Note, ends []Tail, now time.Time) Omission {
 	var rows digest
-	for _, wish := range d.current.Wishes {
-		if _, wanted := d.wanted.Get(wish.Rule); wish.Source == d.source && !wanted && d.isRevoked(wish) {
-			rows.add(wish.Rule)
-		}
+	for _, r := range d.lackedPins() {
+		rows.add(r)
 	}
 	for _, s := range d.Steps {
 		if s.Missing && d.lifts(s) {

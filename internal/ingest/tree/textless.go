@@ -37,8 +37,8 @@ type textlessMatcher struct {
 	sameFolders map[Move]bool
 	// reusedFolders has the names that a folder has taken, and that another had last.
 	reusedFolders map[string]bool
-	newFolders  map[string][]string
-	scopeOf     func(id string) (scope, bool)
+	newFolders    map[string][]string
+	scopeOf       func(id string) (scope, bool)
 }
 
 // readRegister compares the register with the disk.

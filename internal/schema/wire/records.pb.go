@@ -1039,8 +1039,10 @@ type PermissionCommand struct {
 	// Its walls-only memberships stand in for ones that granted in another cluster. They end no grant under other names.
 	StandIns bool    `protobuf:"varint,71,opt,name=stand_ins,json=standIns,proto3" json:"stand_ins,omitempty"`
 	Answer   *Answer `protobuf:"bytes,80,opt,name=answer,proto3" json:"answer,omitempty"`
-	// The gateway's clock, in microseconds since 1970. It only dates questions.
-	Time          int64 `protobuf:"varint,81,opt,name=time,proto3" json:"time,omitempty"`
+	// The gateway's clock, in microseconds since 1970. It dates questions, and tells at a move whether a group's end has passed.
+	Time int64 `protobuf:"varint,81,opt,name=time,proto3" json:"time,omitempty"`
+	// The caller's key is confined to some prefixes or folders.
+	Confined      bool `protobuf:"varint,90,opt,name=confined,proto3" json:"confined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,6 +1138,13 @@ func (x *PermissionCommand) GetTime() int64 {
 		return x.Time
 	}
 	return 0
+}
+
+func (x *PermissionCommand) GetConfined() bool {
+	if x != nil {
+		return x.Confined
+	}
+	return false
 }
 
 type PermissionResult struct {
@@ -3628,7 +3637,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bexpected\x18\x04 \x01(\fH\x00R\bexpected\x88\x01\x01\x12#\n" +
 	"\ropens_nothing\x18\x05 \x01(\bR\fopensNothing\x12%\n" +
 	"\x0ecloses_nothing\x18\x06 \x01(\bR\rclosesNothingB\v\n" +
-	"\t_expected\"\xc2\x02\n" +
+	"\t_expected\"\xde\x02\n" +
 	"\x11PermissionCommand\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12'\n" +
 	"\x0fknown_documents\x18\x02 \x03(\tR\x0eknownDocuments\x12'\n" +
@@ -3638,7 +3647,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\adry_run\x18< \x01(\bR\x06dryRun\x12\x1b\n" +
 	"\tstand_ins\x18G \x01(\bR\bstandIns\x12+\n" +
 	"\x06answer\x18P \x01(\v2\x13.picket.wire.AnswerR\x06answer\x12\x12\n" +
-	"\x04time\x18Q \x01(\x03R\x04time\"F\n" +
+	"\x04time\x18Q \x01(\x03R\x04time\x12\x1a\n" +
+	"\bconfined\x18Z \x01(\bR\bconfined\"F\n" +
 	"\x10PermissionResult\x12\x18\n" +
 	"\achanged\x18\x01 \x03(\bR\achanged\x12\x18\n" +
 	"\adetails\x18\x02 \x01(\fR\adetails\"\xc9\x03\n" +

@@ -66,7 +66,7 @@ func (w *writer) judgeMove(before, after *slot, source string) {
 		t.owner = source
 	}
 	if t.from == nil && len(w.originsOf(object)) == 0 {
-		t.ignores = w.comesWithFirstPlace
+		t.ignores = func(h holder, r regain) bool { return w.comesWithFirstPlace(h, r, source) }
 	}
 	w.begin(t)
 	if len(t.histories) > 0 && w.hasPrefix(keys.FactKey(object, keys.Blocked, keys.HoldPrefix)) && t.ignores == nil {
@@ -75,23 +75,11 @@ func (w *writer) judgeMove(before, after *slot, source string) {
 }
 
 // comesWithFirstPlace reports whether an end is loaded together with its object's first parent, which is then no move.
-func (w *writer) comesWithFirstPlace(h holder, r regain) bool {
-	isEnd := h.excluded.until[r.excluded] > 0
-	isNew := w.newExclusions[string(keys.FactKey(h.name, keys.ViewerEnd, r.excluded))]
-	return isEnd && (isNew || w.ownViewers(h.name).until[r.excluded] == 0 || w.isGrantedNow(h.name, r.excluded))
-}
-
-// isGrantedNow reports whether the request has a viewer's row.
-func (w *writer) isGrantedNow(object, viewer string) bool {
-	if w.granted == nil {
-		w.granted = map[[2]string]bool{}
-		for _, change := range w.req.Changes {
-			if r := change.GetAdd(); r.GetRelation() == "viewer" {
-				w.granted[[2]string{r.Object, r.Subject}] = true
-			}
-		}
-	}
-	return w.granted[[2]string{object, viewer}]
+// A large load writes its ends before its parents, and their grants afterwards.
+func (w *writer) comesWithFirstPlace(h holder, r regain, source string) bool {
+	end := w.load(keys.FactKey(h.name, keys.ViewerEnd, r.excluded))
+	awaitsGrant := end.has(source) && w.ownViewers(h.name).until[r.excluded] == 0
+	return h.excluded.until[r.excluded] > 0 && (awaitsGrant || w.newExclusions[string(end.key)])
 }
 
 // judgeBehindTempWall follows the end of a temporary wall.

@@ -48,7 +48,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		return replay(k, &req)
 	}
 	w := &writer{
-		records: k, req: &req, mayLift: cmd.MayLift, dryRun: cmd.DryRun,
+		records: k, req: &req, mayLift: cmd.MayLift, dryRun: cmd.DryRun, confined: cmd.Confined,
 		protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4,
 		tree: newTree(k), groups: map[string][]string{}, overtaken: overtaken, standIns: cmd.StandIns, now: cmd.Time,
 	}
@@ -74,8 +74,8 @@ func checkAllowed(tx store.Txn, cmd *wire.PermissionCommand, req *picketv1.Write
 // A writer applies one request.
 type writer struct {
 	*records
-	req             *picketv1.WritePermissionsRequest
-	mayLift, dryRun bool
+	req                       *picketv1.WritePermissionsRequest
+	mayLift, dryRun, confined bool
 	// protocol2 says that release 0.1.1 or an earlier one logged the entry. Other replicas may have applied it under
 	// that release, so the rules that came since must not apply.
 	protocol2 bool
@@ -112,9 +112,8 @@ type writer struct {
 	transitsBeforeGrant int
 	// compared counts the readers that have been compared since countComparisons.
 	compared int
-	// newExclusions has the keys of those that the request has made, and granted is isGrantedNow's.
+	// newExclusions has the keys of those that the request has made.
 	newExclusions map[string]bool
-	granted       map[[2]string]bool
 	// otherNames has, by user or group, the names whose walls reach it. It is nil until it is needed.
 	otherNames map[string][]string
 	// unknown are the names that a restriction found unseen. A grant in the request can vouch for the unproven.

@@ -135,6 +135,7 @@ func (w *writer) store(before, after *slot) (differs bool) {
 
 func (w *writer) storeFact(before, after *slot) {
 	name := after.fact.Name()
+	w.countTempWall(before, after)
 	w.revoked.forget(name, after.fact.Relation)
 	if relation := after.fact.Relation; isIndexed(relation) || relation == keys.NoInherit {
 		w.walls.update(after)

@@ -144,6 +144,9 @@ func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermission
 	if err := pin.UnmarshalVT(op.GetValue()); err != nil {
 		return err
 	}
+	if pin.Closed && !pin.Reopened && !req.GetOnlyHeld() && (fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf) {
+		page.Revoked = append(page.Revoked, fact.Change(true))
+	}
 	for _, wish := range pin.Wishes {
 		held := keys.Held(fact, wish)
 		if held.Reason == picketv1.HeldChange_REASON_GUESSED && len(wish.Displaced) > 0 && !listsFolder(&pin, wish.Displaced) {

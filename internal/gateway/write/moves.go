@@ -1,0 +1,48 @@
+package write
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/gateway/write/loading"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
+)
+
+// carryRestrictions gives the new ids of a put's moves what closed their old ones, as an import without rows does.
+// It comes before the put, which records the moves as applied, so that no later load makes up for it.
+func (svc *Service) carryRestrictions(ctx context.Context, put *write, req *picketv1.PutDocumentsRequest, plan *loading.Plan) error {
+	moves, err := svc.Loading().Renumberings(ctx, req, plan)
+	if err != nil || len(moves) == 0 {
+		return err
+	}
+	var last string // each write is based on the one before, which would otherwise make it seem late
+	send := func(changes []*picketv1.PermissionChange) error {
+		resp, err := svc.WritePermissions(ctx, &picketv1.WritePermissionsRequest{
+			Changes: changes, Source: cmp.Or(req.Load.Source, keys.DefaultSource), AllowUnknown: true, KeepPins: true, BasedOn: last,
+		})
+		if err != nil {
+			return err
+		}
+		last = resp.Token
+		// No snapshot may have the text without its restrictions, so the put's stamp must not be older than they are.
+		copied, err := (&write{Service: svc, store: put.store.Other()}).basedOn(resp.Token)
+		put.command.Stamp = copied.Wire()
+		return err
+	}
+	for _, placed := range []bool{false, true} {
+		var changes []*picketv1.PermissionChange
+		for _, move := range moves {
+			changes = append(changes, &picketv1.PermissionChange{Change: &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: move.Copy(placed)}})
+		}
+		for batch := range slices.Chunk(changes, validate.MaxItems) {
+			if err := refusal.InHalves(batch, send); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+package rules
+
+import (
+	"slices"
+
+	"larkmoor.example/picket/internal/schema/keys"
+)
+
+// A revocation stores no rule, and an end may outlast its grant. An export has a row for each all the same, or the next
+// sync of the cluster that imports it would let their subjects back in.
+
+// revoked is the Value of a viewer or membership that stands for its own revocation. It is never among a Set's rules.
+const revoked = 2
+
+// revokedSuffix ends the relation of such a row.
+const revokedSuffix = "_revoked"
+
+func (r Rule) isRevocation() bool { return r.Subject != "" && r.Value == revoked }
+
+// Revocations returns the sorted rows for the standing revocations. With a source, it has those that hold back a row of that one.
+func (s *State) Revocations(source string) (rows []Rule) {
+	for _, r := range s.revoked.Sorted() {
+		if _, isHeldBack := s.wish(r, source); s.isRevoked(r) && (source == "" || isHeldBack) {
+			r.Value = revoked
+			rows = append(rows, r)
+		}
+	}
+	return rows
+}
+
+func (s *State) isRevoked(grant Rule) bool {
+	_, isPinned := s.revoked.Get(grant)
+	return isPinned && !s.Has(grant) && !grant.IsHold()
+}
+
+// revocationOf returns the step that revokes a grant as a person does, so that it stands against every feed.
+func revocationOf(grant Rule) Step { return Step{Rule: grant.withSource(keys.ByHand), Remove: true} }
+
+// wantRevocations makes those of the files that the store lacks. They come first, and so hold back a row that contradicts them.
+func (d *Diff) wantRevocations() {
+	for _, r := range slices.Compact(slices.SortedFunc(slices.Values(d.wanted.revocations), CompareRules)) {
+		if r.Value = 0; !d.current.isRevoked(r) {
+			d.Steps = push(d.Steps, revocationOf(r))
+		}
+	}
+}
