@@ -185,3 +185,17 @@ func TestAConfinedKeyImportsItsOwnFolder(t *testing.T) {
 		require.Contains(t, out, "doc:contract")
 	})
 }
+
+func TestAConfinedKeyChangesOnlyItsOwnTemporaryWalls(t *testing.T) {
+	withConfinedKeys(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
+		load := func(s session, source string, lines ...string) error {
+			req := changes(lines...)
+			req.Source, req.AllowUnknown = source, true
+			return errorOf(s.WritePermissions(s.ctx(), req))
+		}
+		s := session{c.Client(client.Config{Key: key, RetryFor: rig.Patience}), t}
+		require.NoError(t, load(admin, "hr", "doc:contract blocked group:picket-hold-1"))
+		refused(t, load(s, "marine", "group:picket-hold-1 member user:lee"), connect.CodePermissionDenied, "another source")
+		require.NoError(t, load(s, "marine", "group:picket-hold-2 member user:lee", "folder:marine blocked group:picket-hold-2"))
+	})
+}

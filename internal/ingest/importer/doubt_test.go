@@ -250,3 +250,26 @@ func TestANameThatIsCutShortIsNotGranted(t *testing.T) {
 	require.Empty(t, sync(w, cutFile(w, rows...), true), "the operator says that the file is whole")
 	require.True(t, w.has(cut))
 }
+
+func TestASyncThatLeavesOutAnImportedFileEndsNoPin(t *testing.T) {
+	w, temps := newWorld(t), list("doc:d,viewer,user:t1", "doc:d,viewer,user:t2", "doc:d,viewer,user:t3")
+	w.sync("hr", unsortedExport()...)
+	w.load("hr", temps...)
+	w.byHand("-" + temps[0])
+	w.sync("hr", append(list("doc:d,viewer,user:joiner"), unsortedExport()...)...)
+	w.sync("hr", append(list("doc:d,viewer,user:joiner", temps[0]), unsortedExport()...)...)
+	require.False(t, w.has(temps[0]))
+}
+
+func TestAPinStandsAgainWhenAllThatACutTookComesBack(t *testing.T) {
+	w, whole := newWorld(t), unsortedExport()
+	w.sync("hr", whole...)
+	w.byHand("-" + whole[1])
+	w.sync("hr", whole[3:]...)
+	for night := range 2 {
+		w.sync("hr", slices.Concat(list(fmt.Sprint("doc:d,viewer,user:joiner", night)), whole[3:], whole[:3])...)
+		require.True(t, w.has(whole[0]))
+		require.False(t, w.has(whole[1]))
+		require.Len(t, w.held(), 1)
+	}
+}

@@ -46,3 +46,20 @@ func TestAnyExportLoads(t *testing.T) {
 		s.loadsAnywhere()
 	}
 }
+
+func TestAnExportCarriesRevocationsAndEndsWithoutAGrant(t *testing.T) {
+	const carlsRow = "group:staff,member,user:carl"
+	old, whole := newWorld(t), append(list(carlsRow, "doc:d,viewer,user:dee"), unsortedExport()...)
+	old.sync("hr", whole...)
+	old.accepts("import", old.rawFile("object,relation,subject,until\n"+carlsRow+",2020-01-01\n")...)
+	old.byHand("-"+bensRow, "-"+carlsRow, "-doc:d,viewer,user:dee")
+	old.loadsAnywhere()
+
+	w := newWorld(t)
+	w.accepts("import", w.rawFile(old.export())...)
+	w.sync("hr", whole...)
+	require.False(t, w.has(bensRow) || w.has("doc:d,viewer,user:dee"))
+	require.Equal(t, old.export(), w.export())
+	w.byHand(carlsRow)
+	require.Contains(t, w.export(), carlsRow+",2020-01-01")
+}

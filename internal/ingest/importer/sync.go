@@ -127,10 +127,8 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 		}
 		return nil, errors.Join(badRows, s.restrictOnly(ctx, diff, problems))
 	}
-	if !options.Complete { // this comes before the note, which forgets the reason for it
-		if err := s.apply(ctx, "revocations", diff.PinsToRestore(note)); err != nil {
-			return nil, err
-		}
+	if !options.Complete {
+		diff.RestorePins(note)
 	}
 	plan, err := s.plan(ctx, diff, false)
 	if err == nil {

@@ -56,18 +56,23 @@ func (n Note) withDropped(d *Diff, whole bool, now time.Time) []Tail {
 	if whole {
 		return nil
 	}
-	all := slices.DeleteFunc(slices.Clone(n.Dropped), func(t Tail) bool { return d.bringsBack(t) || now.Sub(t.Written) >= age.Memory })
+	areRestored := len(d.regranted()) == 0 // this sync may yet be cut off
+	all := slices.DeleteFunc(slices.Clone(n.Dropped), func(t Tail) bool { return areRestored && d.bringsBack(t) || now.Sub(t.Written) >= age.Memory })
 	if rows := d.dropped(); rows != nil && !d.MayBeCut(n, now) {
 		all = append(all, Tail{Written: now, Rows: rows})
 	}
 	return all[max(0, len(all)-mostDropped):]
 }
 
-// PinsToRestore returns the revocations to repeat before a sync whose files show that an earlier one's were cut short.
-func (d *Diff) PinsToRestore(note Note) (steps []Step) {
-	if !slices.ContainsFunc(note.Dropped, d.bringsBack) {
-		return nil
+// RestorePins makes the diff begin by repeating revocations, if its files show that an earlier sync's were cut short.
+func (d *Diff) RestorePins(note Note) {
+	if slices.ContainsFunc(note.Dropped, d.bringsBack) {
+		d.Steps = append(d.regranted(), d.Steps...)
 	}
+}
+
+// regranted returns the revocations of the revoked rows that the source asks for anew.
+func (d *Diff) regranted() (steps []Step) {
 	for _, s := range d.Steps {
 		if _, isHeldBack := d.current.wish(s.Rule, d.source); !s.Remove && !isHeldBack && d.current.isRevoked(s.Rule) {
 			steps = append(steps, revocationOf(s.Rule))
