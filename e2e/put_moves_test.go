@@ -13,7 +13,6 @@ import (
 )
 
 func TestAPutsMoveCarriesWallsToItsDocumentAndNoOther(t *testing.T) {
-	t.Parallel()
 	_, s := start(t, smallClusterWith(cluster.Embedding{}))
 	line := func(id, text string, day int, from ...string) *pb.Document {
 		d := doc(id, text)

@@ -148,7 +148,7 @@ func TestAnHonestExportRehiresWithoutAnOperator(t *testing.T) {
 
 func TestAnImportedFileThatIsCutToItsHeaderEndsNoPin(t *testing.T) {
 	staff, board := numbered(200, "group:staff,member,user:s%d"), numbered(6, "group:board,member,user:b%d")
-	for empty, isCut := range map[string]bool{"board1.csv": true, "board2.csv": true, "holds.csv": false} {
+	for _, empty := range list("board1.csv", "board2.csv", "holds.csv") {
 		w := newWorld(t)
 		require.NoError(t, w.run("sync", noDate, w.named("staff.csv", 0, staff[2:]...)))
 		require.NoError(t, w.run("import", noDate, w.named("board1.csv", 0, board...)))
@@ -158,7 +158,7 @@ func TestAnImportedFileThatIsCutToItsHeaderEndsNoPin(t *testing.T) {
 		require.NoError(t, w.run("sync", noDate, w.named("staff.csv", 0, staff[1:]...), header))
 		whole := w.named("board3.csv", 0, append(list("group:board,member,user:new"), board...)...)
 		require.NoError(t, w.run("sync", noDate, w.named("staff.csv", 0, staff...), whole))
-		require.Equal(t, !isCut, w.has(board[3]), empty)
+		require.False(t, w.has(board[3]), empty)
 	}
 }
 

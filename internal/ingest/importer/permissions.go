@@ -30,10 +30,10 @@ func (l *loader) planRows(
 		return plan, err
 	}
 	l.report.Warnings = append(l.report.Warnings, warnings...)
-	if wanted.Len() == 0 {
+	if wanted.Rows() == 0 {
 		return plan, nil
 	}
-	inSteps := replacing || wanted.Len() > validate.MaxItems
+	inSteps := replacing || wanted.Rows() > validate.MaxItems
 	stale, err := untilNoteHolds(func() ([]age.Stale, error) { return l.recordFiles(ctx, wanted, inSteps) })
 	if err != nil {
 		return plan, err

@@ -154,7 +154,9 @@ func (w *world) export() string {
 // rows returns the store's rules.
 func (w *world) rows() []string {
 	rows := strings.Split(strings.TrimSpace(w.export()), "\n")[1:]
-	return slices.DeleteFunc(rows, func(row string) bool { return strings.HasSuffix(row, ",known,true") })
+	return slices.DeleteFunc(rows, func(row string) bool {
+		return strings.HasSuffix(row, ",known,true") || strings.Contains(row, "_revoked,")
+	})
 }
 
 func (w *world) holds(rows ...[]string) {

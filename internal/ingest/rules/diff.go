@@ -195,7 +195,7 @@ func (s *Set) Steps() []Step {
 		steps[i].Rule = r
 	}
 	moves, rest := splitMoves(steps)
-	return append(rest, moves...)
+	return append(s.revocationSteps(), append(rest, moves...)...)
 }
 
 func splitMoves(steps []Step) (moves, rest []Step) {

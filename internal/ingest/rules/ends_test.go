@@ -75,7 +75,7 @@ func TestNoCutPostponesAStoredEnd(t *testing.T) {
 	const row = "doc:1,viewer,user:carl,2030-12-15T01:00:00+05:30\n"
 	current := &State{}
 	require.NoError(t, current.ReadCSV("f.csv", strings.NewReader(timedHeader+row), nil))
-	stored, _ := current.endOf(Rule{Object: "doc:1", Relation: Viewer, Subject: "user:carl"})
+	stored, _ := current.EndOf(Rule{Object: "doc:1", Relation: Viewer, Subject: "user:carl"})
 	for size := range len(row) {
 		set := &Set{Zone: time.UTC}
 		require.NoError(t, set.ReadExport("f.csv", strings.NewReader(timedHeader+row[:size]), nil))

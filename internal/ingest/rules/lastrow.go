@@ -74,8 +74,8 @@ func (s *Set) WithoutCutRows(current *State) (rest *Set, warnings []string) {
 
 // postponedEnd returns the set's end of a grant, if that is later than the stored one.
 func (s *Set) postponedEnd(grant Rule, current *State) (Rule, bool) {
-	until, hasEnd := s.endOf(grant)
-	stored, _ := current.endOf(grant)
+	until, hasEnd := s.EndOf(grant)
+	stored, _ := current.EndOf(grant)
 	return until, hasEnd && stored.Until != 0 && until.Until > stored.Until
 }
 

@@ -44,7 +44,7 @@ func (s *Set) Malformed() (problems []string) {
 }
 
 // IsEmpty reports whether the files have no row, not even a bad one.
-func (s *Set) IsEmpty() bool { return s.Len()+len(s.malformed)+len(s.revocations) == 0 }
+func (s *Set) IsEmpty() bool { return s.Rows()+len(s.malformed) == 0 }
 
 func (t *table) badRow(err error, cells []string) badRow {
 	bad := badRow{err: err, hasEnded: errors.As(err, new(endedError))}

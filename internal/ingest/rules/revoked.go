@@ -38,9 +38,16 @@ func revocationOf(grant Rule) Step { return Step{Rule: grant.withSource(keys.ByH
 
 // wantRevocations makes those of the files that the store lacks. They come first, and so hold back a row that contradicts them.
 func (d *Diff) wantRevocations() {
-	for _, r := range slices.Compact(slices.SortedFunc(slices.Values(d.wanted.revocations), CompareRules)) {
-		if r.Value = 0; !d.current.isRevoked(r) {
-			d.Steps = push(d.Steps, revocationOf(r))
-		}
-	}
+	d.Steps = slices.DeleteFunc(d.wanted.revocationSteps(), func(s Step) bool { return d.current.isRevoked(s.Rule) })
 }
+
+func (s *Set) revocationSteps() (steps []Step) {
+	for _, r := range s.revocations {
+		r.Value = 0
+		steps = append(steps, revocationOf(r))
+	}
+	return steps
+}
+
+// Rows counts the rules and the revocations.
+func (s *Set) Rows() int { return s.Len() + len(s.revocations) }

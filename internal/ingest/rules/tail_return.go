@@ -8,11 +8,11 @@ import (
 )
 
 // A cut can leave the very bytes of an honest file, whose sync then ends the pins of the rows that it lacks. It shows
-// only afterwards, when all that it lacked comes back together. Those pins are then put back before anything is granted.
+// only afterwards, when rows that it lacked come back together. Those pins are then put back before anything is granted.
 
 const (
 	// mostDropped and droppedSample bound a note's size.
-	mostDropped, droppedSample = 32, 4
+	mostDropped, droppedSample = 32, 8
 )
 
 // dropped returns a sample of the rows that the files lack, if one of them is pinned and it is not the only one.
@@ -44,11 +44,13 @@ func (d *Diff) lackedPins() (rows []Rule) {
 	return rows
 }
 
+// bringsBack asks for only two of the rows, since the others may be those of that night's honest leavers.
 func (d *Diff) bringsBack(dropped Tail) bool {
-	return !slices.ContainsFunc(dropped.Rows, func(r Rule) bool {
+	back, _ := split(dropped.Rows, func(r Rule) bool {
 		_, wanted := d.wanted.Get(r)
-		return !wanted
+		return wanted
 	})
+	return len(back) >= 2
 }
 
 // withDropped is WithTails for the note's Dropped.
