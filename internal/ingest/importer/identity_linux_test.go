@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/lab/permissionstest"
 )
 
 func newSiteWithBirths(t *testing.T) *site {
@@ -119,4 +122,22 @@ func TestARenamedFileThatGainsASentenceEndsNoSearch(t *testing.T) {
 	require.False(t, s.isServedToAna("share/minutes.md"))
 	require.False(t, s.isServedToAna("share/b/offer.md"))
 	require.Contains(t, s.giversOf("doc:share/b/offer.md"), "doc:share/a/offer.md")
+}
+
+func TestAPrivateFolderGetsNoViewerOfOneThatHadItsName(t *testing.T) {
+	for _, vacate := range []func(*site){func(s *site) { s.remove("hb/reports") }, func(s *site) { s.move("hb/reports", "hb/old") }} {
+		s := newSiteWithBirths(t)
+		s.write("hb/hr/quill.md", "quill")
+		s.write("hb/reports/sales.md", "sales")
+		s.load("hb")
+		s.relate("folder:hb/hr", "inherit", "false")
+		s.relate("folder:hb/reports", "viewer", "user:bob")
+		vacate(s)
+		s.load("hb")
+		s.move("hb/hr", "hb/reports")
+		s.load("hb")
+		listed, err := s.ListPermissions(t.Context(), &picketv1.ListPermissionsRequest{})
+		require.NoError(t, err)
+		require.False(t, permissionstest.Rules(listed.Permissions).Reads("user:bob", "doc:hb/reports/quill.md", 0))
+	}
 }

@@ -152,3 +152,11 @@ func TestAnImportAppliesWhatItsGoodRowsClose(t *testing.T) {
 		w.holds(before, closes, list(grant))
 	}
 }
+
+func TestABadRowSkipsNoMoveToWhereAViewerHasEnded(t *testing.T) {
+	const header, viewers = "object,relation,subject,until\n", "folder:closed,viewer,user:carl,2020-01-01\nfolder:open,viewer,user:carl,\n"
+	w := newWorld(t)
+	w.accepts("sync", w.rawFile(header+"doc:a,parent,folder:open,\n"+viewers)...)
+	require.ErrorContains(t, w.run("sync", noDate, w.rawFile(header+"doc:a,parent,folder:closed,\ndoc:b,viewr,user:ana,\n"+viewers)...), "viewr")
+	require.NotContains(t, w.export(), "doc:a,parent,folder:open")
+}

@@ -291,7 +291,7 @@ func (s *slot) agree(source string) {
 func (s *slot) close(e edit) {
 	// Whoever closes it agrees, unless the load is in doubt and the pin is older.
 	s.keepsPins = s.keepsPins && s.pin.GetClosed() && !e.protocol2
-	feeds := s.others(e.source, keys.ByHand)
+	feeds := s.others(e.source, keys.ByHand, keys.Kept)
 	if e.byHand() || len(feeds) > 0 {
 		pin := s.ensurePin()
 		pin.Closed, pin.Reopened, pin.Agreed = true, false, nil

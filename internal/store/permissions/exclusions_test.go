@@ -284,3 +284,9 @@ func TestAFolderWithTooManyEndsToJudgeMovesAsAPrivateOne(t *testing.T) {
 	f.feed("folder:job,parent,folder:live")
 	require.Empty(t, f.state().Wishes)
 }
+
+func TestACopyWhoseOriginalLeavesLaterKeepsOutTheRevoked(t *testing.T) {
+	f := newPayrollWithoutAna(t)
+	f.moveInto("general", &copying{From: "doc:0", To: "doc:1", Vacated: true, Guessed: true, Placed: true, Unchanged: true, Strict: true})
+	require.Equal(t, []string{"ben"}, f.whoReads("doc:1"))
+}

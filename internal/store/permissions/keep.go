@@ -59,15 +59,41 @@ func (w *writer) changeMembership(before, after *slot, source string) {
 		return
 	}
 	remaining := w.principals(member)
+	walled = slices.DeleteFunc(walled, func(group string) bool { return remaining[group] })
+	if w.hasTooManyWalls(walled) && !after.isTempWall() {
+		w.keepMembership(after)
+		return
+	}
 	for _, left := range walled {
-		if !remaining[left] {
-			for _, object := range w.walls.against(left) {
-				if w.countWall(member); w.err == nil && !w.isOwnedBy(owner, keys.FactKey(object, keys.Blocked, left)) {
-					w.keepGroupsWall(object, member, left, source)
-				}
+		for _, object := range w.walls.against(left) {
+			if w.countWall(member); w.err == nil && !w.isOwnedBy(owner, keys.FactKey(object, keys.Blocked, left)) {
+				w.keepGroupsWall(object, member, left, source)
 			}
 		}
 	}
+}
+
+// mostWallsCopied bounds the walls that one leaver gets copies of, since that can't be sent in parts.
+const mostWallsCopied = 10_000
+
+func (w *writer) hasTooManyWalls(groups []string) bool {
+	walls := 0
+	for _, group := range groups {
+		walls += len(w.walls.against(group))
+	}
+	return walls > mostWallsCopied && w.tx.Protocol() >= keys.ReadersProtocol
+}
+
+// keepMembership leaves a leaver behind all of a group's walls with one fact. It is listed as a person's request,
+// which no feed's silence withdraws.
+func (w *writer) keepMembership(ended *slot) {
+	s := ended.clone()
+	s.put(nil, keys.Kept)
+	s.wallsOnly = true
+	s.deferEdit(edit{source: keys.ByHand}, kept)
+	w.noteDeferred(s, keys.ByHand)
+	w.store(ended, s)
+	delete(w.groups, s.fact.Name())
 }
 
 // keepGroupsWall gives a principal the wall between a group and an object. What is provisional of it stays so.

@@ -136,3 +136,29 @@ func TestAFoldersLevelOutlastsWhatTheMovingFeedSaysOfTheDocuments(t *testing.T) 
 		require.False(t, stays, "seed %d", seed)
 	}
 }
+
+func TestALeaverWithTooManyWallsToCopyStaysBehindThem(t *testing.T) {
+	const membership = "group:walled,member,user:ben"
+	f := newFixture(t)
+	f.feed(membership, "doc:0,viewer,user:ben", "doc:own,viewer,group:walled", "doc:last,blocked,group:walled")
+	var walls []string
+	for i := range 10_000 {
+		walls = append(walls, fmt.Sprint("doc:", i, ",blocked,group:walled"))
+	}
+	f.feed(walls...)
+	for range 2 {
+		f.feed(membership)
+		require.True(t, f.reads("ben", "doc:own"))
+		require.Empty(t, f.state().Wishes)
+		f.lack(membership)
+		f.lack(membership)
+		require.Equal(t, 1, len(f.state().Wishes)) //nolint:testifylint // Len would print them all
+		require.False(t, f.reads("ben", "doc:own") || f.reads("ben", "doc:0"))
+	}
+	f.NoLift = true
+	f.write(&request{}, "-"+membership)
+	require.False(t, f.reads("ben", "doc:0"))
+	f.NoLift = false
+	f.liftListed(hand)
+	require.True(t, f.reads("ben", "doc:0"))
+}

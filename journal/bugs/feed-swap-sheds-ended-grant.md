@@ -1,0 +1,9 @@
+# Feed swap sheds ended grant
+
+Found by an independent check of who reads what after a move, run by a model. An ended viewer read a document whose id was swapped with another's.
+
+**Cause.** The comparisons of readers counted a viewer or member whose access had ended.
+
+**Fix.** `readers.go` is now the one comparison, and follows the ends of viewers, members and nested groups.
+
+**Test.** `TestAnEndedReaderIsNoReaderOfMergedOrPrivateText`.
