@@ -110,7 +110,7 @@ func TestWhatClosesAnOldIDClosesTheNewOne(t *testing.T) {
 	s.load("hb")
 	s.relate("doc:hb/a/x.md", "blocked", "user:eve")
 	s.relate("folder:hb/a", "blocked", "user:eve")
-	require.Equal(t, []string{"doc:hb/c/x.md,blocked,user:ben"}, s.restrictionsOf("doc:hb/c/x.md"))
+	require.Equal(t, []string{"doc:hb/c/x.md,viewer_revoked,user:ana", "doc:hb/c/x.md,blocked,user:ben"}, s.restrictionsOf("doc:hb/c/x.md"))
 	require.ElementsMatch(t, []string{"folder:hb/c,blocked,user:ana", "folder:hb/c,level,3"},
 		s.restrictionsOf("folder:hb/c"))
 }

@@ -36,7 +36,7 @@ func TestABadUntilIsRefused(t *testing.T) {
 		"doc:1,viewer,user:a,2030-01-01 17:00":                      "no zone",
 		"doc:1,viewer,user:a,Friday":                                "not a date",
 		"doc:1,viewer,user:a,1970-01-01":                            "not after 1970",
-		"doc:1,viewer_until,user:a,2030-01-01":                      "is none of",
+		"doc:1,viewer_until,user:a,":                                "needs a date",
 		"doc:1,inherit,true,":                                       "to inherit again, remove",
 		"doc:1,requires,user:a,":                                    `must begin with "group:"`,
 		"doc:1,viewer,user:a,never\ndoc:1,viewer,user:a,2030-01-01": "contradicts",

@@ -159,7 +159,8 @@ func (d *Diff) holdMoves(holds *Set, moves []Step, occupied map[string]bool) {
 		}
 	}
 	grantees, group := d.grantees(moving), d.holdName+"-moves"
-	if len(grantees) == 0 {
+	// The store judges a move again when its wall comes down, so one without members still serves a revocation.
+	if len(grantees) == 0 && d.current.revoked.Len() == 0 {
 		return
 	}
 	for _, object := range moving {

@@ -15,7 +15,9 @@ const revoked = 2
 // revokedSuffix ends the relation of such a row.
 const revokedSuffix = "_revoked"
 
-func (r Rule) isRevocation() bool { return r.Subject != "" && r.Value == revoked }
+func (r Rule) isRevocation() bool {
+	return (r.Relation == Viewer || r.Relation == Member) && r.Value == revoked
+}
 
 // Revocations returns the sorted rows for the standing revocations. With a source, it has those that hold back a row of that one.
 func (s *State) Revocations(source string) (rows []Rule) {

@@ -78,7 +78,7 @@ func (x *textlessMatcher) folderMoves() []Carry {
 	for pair, isSame := range pairs {
 		vacated := isVacated(pair.From)
 		if !isWithin(pair.From, pair.To) && (vacated || isSame || !isWithin(pair.To, pair.From)) {
-			isExact := isSame && !c.before[pair.To] && !x.reusedFolders[pair.To]
+			isExact := isSame && x.isUnused(pair.To, c)
 			moves = append(moves, Carry{Move: pair, Vacated: vacated, Exact: isExact, Provisional: !isSame, Empty: !c.after[pair.To]})
 		}
 	}
@@ -90,6 +90,11 @@ func (x *textlessMatcher) folderMoves() []Carry {
 		return cmp.Or(cmp.Compare(len(a.To), len(b.To)), cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From))
 	})
 	return moves
+}
+
+// isUnused reports whether a folder's new name has no viewers that were meant for another folder.
+func (x *textlessMatcher) isUnused(name string, c census) bool {
+	return !c.before[name] && !x.reusedFolders[name]
 }
 
 // isTwin reports whether the two ends of a link have the same text or bytes.

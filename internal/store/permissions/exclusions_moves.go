@@ -30,6 +30,8 @@ type transit struct {
 	ignores func(holder, regain) bool
 	// withFolder says that the text has only come along with its folder, whose own transit answers for what is above.
 	withFolder bool
+	// staysPut says that the object was only meant to be in from, and has come back to nowhere.
+	staysPut bool
 	// histories has how the texts at and below the object stood when they left, by their holder now.
 	histories map[string]*history
 }
@@ -128,8 +130,10 @@ func (w *writer) judgeCopy(c *picketv1.CopyRestrictions, isAsked bool, source st
 // judgeAsIfIn keeps the ends of a folder that an object was meant to enter, and may not.
 func (w *writer) judgeAsIfIn(object string, in *folder, question provisional.Paths, source string) (changed bool) {
 	return w.comparesEnds() && w.judge(&transit{
-		object: object, old: object, from: in, wasServed: true, source: source, question: question,
-		ignores: func(h holder, r regain) bool { return h.isOwn || h.excluded.until[r.excluded] == 0 },
+		object: object, old: object, from: in, wasServed: true, source: source, question: question, staysPut: true,
+		ignores: func(h holder, r regain) bool {
+			return h.isOwn || r.origin != in.String() || h.excluded.until[r.excluded] == 0
+		},
 	})
 }
 
@@ -187,10 +191,10 @@ const mostJudgedBelow = 5_000
 func (w *writer) judge(t *transit) (changed bool) {
 	to := w.servedIn(t.object)
 	home := slices.DeleteFunc(slices.Concat(w.originsOf(t.old), w.originsOf(t.object)), func(origin string) bool {
-		return to == nil || t.question != nil || origin == t.from.String() && t.wasServed || !w.isSameFolder(origin, to.name)
+		return to == nil || t.staysPut || t.question != nil || origin == t.from.String() && t.wasServed || !w.isSameFolder(origin, to.name)
 	})
 	changed = w.judgePath(t, []string{t.object}, to, home)
-	if t.old != t.object { // each thing in a folder with a new id has a copy of its own
+	if t.staysPut || t.old != t.object { // each thing in a folder with a new id has a copy of its own
 		return changed
 	}
 	addsReaders := w.mayAddReadersBelow(t, to)

@@ -290,3 +290,11 @@ func TestACopyWhoseOriginalLeavesLaterKeepsOutTheRevoked(t *testing.T) {
 	f.moveInto("general", &copying{From: "doc:0", To: "doc:1", Vacated: true, Guessed: true, Placed: true, Unchanged: true, Strict: true})
 	require.Equal(t, []string{"ben"}, f.whoReads("doc:1"))
 }
+
+func TestAMoveThatIsHeldBackBringsTheEndsOfItsFolder(t *testing.T) {
+	f := newJob(t, wire.Protocol)
+	f.write(&request{}, "doc:b,parent,folder:open")
+	f.feed("doc:b,parent,folder:job")
+	require.False(t, f.reads("carl", "doc:b"))
+	require.True(t, f.reads("ana", "doc:b"))
+}

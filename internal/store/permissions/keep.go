@@ -196,6 +196,7 @@ func (w *writer) move(before, after *slot, source string) {
 func (w *writer) restrictInPlace(s *slot, wanted []byte, source string) {
 	object := s.fact.Name()
 	w.keep(object, w.restrictionsLost(object, w.tree.folder(wanted), w.tree.folder(s.target)), source)
+	w.judgeAsIfIn(object, w.tree.folder(wanted), nil, source)
 }
 
 // inherited is the restrictions that folders pass down.
