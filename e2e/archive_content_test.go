@@ -59,8 +59,9 @@ func TestARestoreComparesRetractedTextThatHadNoFingerprintsYet(t *testing.T) {
 	old, s := startSmallSite(t)
 	claim := doc("claim", secret, "The informant reported a staged collision.")
 	claim.Title, claim.Metadata = "Motor claim of last March", map[string]string{"informant": secret, "desk": "north west motor desk"}
-	s.share("ana", claim)
 	mustRun(t, a.start(old)...)
+	s.share("ana", claim)
+	awaitArchive(t, old)
 	old.Kill(old.Role(cluster.Index)...)
 	mustRun(t, "retract", "--dir", old.Dir, "claim", "--version", "1", "--chunks", "0")
 	awaitArchive(t, old)
@@ -161,16 +162,22 @@ func TestTheRetentionKeepsASoundSnapshot(t *testing.T) {
 	mustRun(t, "archive", "stop", "--dir", old.Dir)
 	rig.Eventually(t, "the gateway has stopped", func() bool { return old.Status("gateway-0").GetArchive() == "" })
 	snapshots := under("snapshots")
-	for _, part := range under("parts")[2:] {
-		require.NoError(t, os.Truncate(part, 100))
+	// A snapshot's parts have the number after its own.
+	isFrom := func(snapshot int, part string) bool {
+		return strings.TrimPrefix(part, a.dir+"/parts") > strings.TrimPrefix(snapshots[snapshot], a.dir+"/snapshots")+"z"
+	}
+	for _, part := range under("parts") {
+		if isFrom(2, part) {
+			require.NoError(t, os.Truncate(part, 100))
+		}
 	}
 	old.Kill(old.All()...)
-	for _, name := range old.All() { // the retention counts whole minutes
-		old.StartWith(name, "--clock-offset", "2m")
+	for _, name := range old.All() {
+		old.StartWith(name, "--clock-offset", "20m")
 	}
-	mustRun(t, a.start(old, "--keep", "1s")...)
+	mustRun(t, a.start(old, "--keep", "10m")...)
 	rig.Eventually(t, "the first snapshot's part is deleted", func() bool {
-		return under("parts")[0] > strings.Replace(snapshots[1], "snapshots", "parts", 1)
+		return isFrom(1, under("parts")[0])
 	})
 	require.FileExists(t, snapshots[1])
 }

@@ -85,3 +85,25 @@ func TestACatchUpOntoClocksThatAreBehindRevivesNothing(t *testing.T) {
 	_, err := once(c, 0).GetDocument(s.ctx(), &pb.GetDocumentRequest{User: "ana", DocumentId: "policy"})
 	refused(t, err, connect.CodeUnavailable, "the clocks have gone back")
 }
+
+func TestARepeatedPurgeSparesTheFileThatHadANameBefore(t *testing.T) {
+	t.Parallel()
+	const secret, innocent = "Quill has been treated for a long illness since last spring.", "The canteen opens at nine on all weekdays."
+	backup, disks, shelf := filepath.Join(t.TempDir(), "backup"), t.TempDir(), filepath.Join(t.TempDir(), "shelf")
+	old, s := startSmallSite(t)
+	loadTexts(t, old, shelf, map[string]string{"report.md": innocent})
+	s.permit("folder:shelf viewer user:ana")
+	mustRun(t, "backup", "--dir", old.Dir, backup)
+	loadTexts(t, old, shelf, map[string]string{"canteen.md": innocent})
+	loadTexts(t, old, shelf, map[string]string{"canteen.md": innocent, "report.md": secret})
+	loadTexts(t, old, shelf, map[string]string{"canteen.md": innocent, "quill.md": secret})
+	require.NoError(t, errorOf(retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "shelf/quill.md"})))
+	require.ElementsMatch(t, []string{innocent}, s.texts("ana"))
+	retire(t, old, disks)
+
+	c, s := restoredFrom(t, backup)
+	serveAgain(t, c)
+	catchUpAndApply(t, c, disks, ".")
+	loadTexts(t, c, shelf, map[string]string{"canteen.md": innocent})
+	require.ElementsMatch(t, []string{innocent}, s.texts("ana"))
+}

@@ -20,6 +20,8 @@ type coveredID struct {
 	through uint64
 	// latest is its last version in the old cluster, if that has changed since the backup.
 	latest uint64
+	// isServed has the digests of the texts that the old cluster has put since, and still serves.
+	isServed map[string]bool
 	// dropped are the versions that are kept here, and no longer there.
 	dropped []uint64
 }
@@ -38,12 +40,18 @@ func (l *lister) listPurges(n *news) (reached map[string]bool) {
 			dropped[doc] = append(dropped[doc], keys.KeptNumber(d.key))
 		}
 	}
+	isServed := map[string]bool{}
+	for _, d := range n.changed {
+		if v := recordOf(entry{key: d.key, value: d.theirs.GetValue()}); serves(v, v) && isServedDocument(d.key) && len(v.TextDigest) > 0 {
+			isServed[string(v.TextDigest)] = true
+		}
+	}
 	for _, d := range n.under(hasPrefix(keys.PurgedPrefix)) {
 		if doc := string(d.key[len(keys.PurgedPrefix):]); d.theirs != nil && !reached[doc] {
 			reached[doc] = true
 			through, _ := binary.Uvarint(d.theirs.Value)
 			latest := numberIn(doc, n.changed[string(keys.VersionKey(doc))].theirs)
-			l.covered = append(l.covered, coveredID{doc: doc, through: through, latest: latest, dropped: dropped[doc]})
+			l.covered = append(l.covered, coveredID{doc: doc, through: through, latest: latest, isServed: isServed, dropped: dropped[doc]})
 		}
 	}
 	return reached
@@ -60,7 +68,7 @@ func (l *lister) addPurge(doc string) {
 }
 
 // listCovered purges a covered id by itself if the text may still be under it here, where no link would lead a purge.
-// If another document had taken the id by the backup, only the kept versions go.
+// If the id was another document's in the backup, only the kept versions go.
 func (l *lister) listCovered(ctx context.Context) error {
 	if len(l.covered) == 0 {
 		return nil
@@ -70,9 +78,12 @@ func (l *lister) listCovered(ctx context.Context) error {
 		return err
 	}
 	for i, c := range l.covered {
-		restored := numberIn(c.doc, l.edits[token.Versions].base(pair{key: keys.VersionKey(c.doc), ours: ours[i]}))
-		isPutHere := restored == 0 && l.edits[token.Versions].clients[string(keys.VersionKey(c.doc))] || restored > l.origin.VersionsUsed
-		if isPutHere || cmp.Or(restored, c.latest) <= c.through {
+		key := keys.VersionKey(c.doc)
+		base := recordOf(entry{key: key, value: l.edits[token.Versions].base(pair{key: key, ours: ours[i]}).GetValue()})
+		restored := base.GetNumber()
+		hasLeftBefore := restored < c.through && c.isServed[string(base.GetTextDigest())]
+		isPutHere := restored == 0 && l.edits[token.Versions].clients[string(key)] || restored > l.origin.VersionsUsed
+		if isPutHere || cmp.Or(restored, c.latest) <= c.through && !hasLeftBefore {
 			l.addPurge(c.doc)
 			continue
 		}

@@ -5,14 +5,17 @@ var (
 	RestoringKey = Control.Key("restoring")
 	// RestoredKey is in both stores of a restored cluster, and says which backup it was made from.
 	RestoredKey = Control.Key("restored")
-	// UnsettledKey, in the permission store, says what a person must see to before the data is served. It goes with
+	// UnsettledKey is in the permission store, and says what a person must see to before the data is served. It goes with
 	// the data into an archive, so that no cluster is released from that without it.
 	UnsettledKey = Control.Key("unsettled 1")
 )
 
 // A catch-up makes some writes through a gateway, with the admin key. Their request ids begin with CatchUpRequest, for
 // which the store's history gives them CatchUpSource. No feed can have that name, so a later run knows them from a client's.
-const CatchUpRequest, CatchUpSource = "picket-catch-up-", "picket catch-up"
+const (
+	CatchUpRequest = "picket-catch-up-"
+	CatchUpSource  = "picket catch-up"
+)
 
 // HeldHereKey is written with every hold in a restored cluster, so that its history shows even one that changes nothing.
 func HeldHereKey(doc string) []byte { return Derived.Key("held/" + doc) }
