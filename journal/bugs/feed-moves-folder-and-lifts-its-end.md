@@ -8,4 +8,4 @@ Found by an independent check of who reads what after a move, run by a model. A 
 
 **Test.** `TestWhoeverOneRestrictionKeptFromATextStaysOutWhereverItMoves` and `TestAnEndOfTheLastReleaseHoldsWhenAFolderAboveItMoves`.
 
-The first version took every end without a grant for one that was still being loaded. Two of 6,000 seeds showed that.
+The first version took every end without a grant for one that was still being loaded. Two of 6,000 seeds showed that. The store now notes an end that has outlasted its grant.

@@ -18,6 +18,8 @@ const (
 	// belowPrefix, a folder and something directly in it say that there are exclusions or origins at or below that thing.
 	// So a folder that moves finds those in it, and reads no others. What lies in no folder is under "".
 	belowPrefix = "Below1/"
+	// outlastsPrefix, an object and a viewer say that the viewer's end has outlasted a grant, and is waiting for none.
+	outlastsPrefix = "Outlasts1/"
 	// belowBuiltKey holds the first bucket of facts whose exclusions have not been indexed yet.
 	belowBuiltKey = "BelowBuilt1"
 )
@@ -130,6 +132,10 @@ func (w *writer) updateIndex(before, after *slot) {
 		w.index(after.fact.Name())
 	case before.excludes() && !after.excludes():
 		w.unindex(after.fact.Name())
+	case after.fact.Relation == keys.Viewer && before.present && !after.present:
+		if object, viewer := after.fact.Name(), string(after.fact.Target); w.has(keys.FactKey(object, keys.ViewerEnd, viewer)) {
+			w.set(indexKey(outlastsPrefix, object, viewer), nil)
+		}
 	case after.fact.Relation == keys.Parent:
 		object, from := after.fact.Name(), w.tree.folder(before.target)
 		if from != w.tree.folder(after.target) && w.isIndexedIn(from, object) {

@@ -80,7 +80,7 @@ func (w *writer) judgeMove(before, after *slot, source string) {
 // A large load writes its ends before its parents, and their grants afterwards.
 func (w *writer) comesWithFirstPlace(h holder, r regain, source string) bool {
 	end := w.load(keys.FactKey(h.name, keys.ViewerEnd, r.excluded))
-	awaitsGrant := end.has(source) && w.ownViewers(h.name).until[r.excluded] == 0
+	awaitsGrant := end.has(source) && w.ownViewers(h.name).until[r.excluded] == 0 && !w.has(indexKey(outlastsPrefix, h.name, r.excluded))
 	return h.excluded.until[r.excluded] > 0 && (awaitsGrant || w.newExclusions[string(end.key)])
 }
 

@@ -298,3 +298,10 @@ func TestAMoveThatIsHeldBackBringsTheEndsOfItsFolder(t *testing.T) {
 	require.False(t, f.reads("carl", "doc:b"))
 	require.True(t, f.reads("ana", "doc:b"))
 }
+
+func TestAnEndThatHasOutlastedItsGrantHoldsUnderAFirstParent(t *testing.T) {
+	f := newJob(t, wire.Protocol)
+	f.lack("folder:job,viewer,user:carl")
+	f.feed("folder:live,parent,folder:open")
+	require.False(t, f.reads("carl", "doc:a"))
+}
