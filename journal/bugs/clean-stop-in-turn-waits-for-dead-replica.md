@@ -3,5 +3,5 @@
 - **Found by:** An independent check of membership and repair, run by a model.
 - **How it showed:** Two of three replicas didn't serve after a clean stop, though they did after SIGKILL.
 - **Cause:** The note was given up for a proof whose holder was stopped next.
-- **Fix:** The note stays. Beside a proof, it counts with the answer of one holder, which voids the proof.
+- **Fix:** The note stays. Beside a proof, it counts if one holder vouches for it, which voids the proof.
 - **Test:** `TestAnyMajorityServesAfterACleanStopInTurn`, `TestCleanRestartsWhileAReplicaIsLost`.

@@ -79,10 +79,11 @@ func (r *Replica) noteHonoured() bool {
 	if r.inherited == nil || r.vouchers()+1 < r.majority() {
 		return false
 	}
-	// A start that missed every holder of a proof would leave them to honour an older copy of the disk later.
+	// Only the holders of a proof know whether a copy of the disk has joined by it. And a start that missed them all
+	// would leave them to honour such a copy later.
 	holders := r.inherited.ProofHolders
 	return len(holders) == 0 || slices.ContainsFunc(r.peers, func(p *peer) bool {
-		return p.answer != nil && slices.Contains(holders, uint32(raftID(p.index)))
+		return p.answer.GetVouchesFor() == r.predecessor && slices.Contains(holders, uint32(raftID(p.index)))
 	})
 }
 

@@ -37,3 +37,22 @@ func TestARunFromACopyDropsTheNoteOfTheOriginal(t *testing.T) {
 	require.False(t, s.seal.Confirmed)
 	require.Equal(t, other, unrelated.Read())
 }
+
+// A copy of the disk may have joined by the proof, which only its holder knows of.
+func TestANoteBesideAProofNeedsAHolderToVouch(t *testing.T) {
+	s := newScript(t, 3)
+	s.notepad = new(memory)
+	s.startOn(s.synced())
+	s.hearAll(0, nil)
+	s.stop()
+	s.confirm(1)
+	s.tick(noticeTicks)
+	require.Equal(t, []uint32{2}, s.log.Header().ProofHolders)
+
+	s.startOn(s.synced())
+	s.greetAs(2, 1, &wire.Greeting{VouchesFor: s.predecessor})
+	require.True(t, s.Status().Starting)
+	s.greetAs(1, 1, &wire.Greeting{VouchesFor: 9, Term: 1, Last: place(1, 1)})
+	require.False(t, s.Status().Starting)
+	require.False(t, s.votesFor(2, 2, nil), "the holder's log has what the copy helped to commit")
+}
