@@ -45,7 +45,8 @@ func (s *search) openWinners(ctx context.Context, v *verdict) (f textFaults, err
 				f.failed = append(f.failed, failure{winner: i, redated: true})
 				continue
 			}
-			awaited := titleIsStale(v.snapshot, c, &v.passages[i])
+			// A shard may propose a chunk that doesn't match at all, whatever its title, so only a wrong score calls for a wait.
+			awaited := matches && titleIsStale(v.snapshot, c, &v.passages[i])
 			if awaited {
 				s.keywords.noteStaleTitle(v.snapshot, &v.passages[i])
 			}
