@@ -82,6 +82,9 @@ func (w *writer) possibleOverlaps(excluded *viewerSet, before, after readers) (f
 	}
 	var until int64
 	for _, admitted := range after {
+		if slices.Contains(before, admitted) {
+			continue
+		}
 		w.compared += len(admitted.groups)
 		for _, group := range admitted.groups {
 			if w.gains(group, before, admitted) {
