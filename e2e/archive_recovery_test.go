@@ -142,6 +142,16 @@ func TestAHandOverWaitsForContentThatTheArchiveLacks(t *testing.T) {
 	picketFails(t, "may lack", "release", "--dir", second.Dir)
 	picketFails(t, "no fence reaches", "release", "--accept-gap", "--dir", second.Dir)
 	awaitHeld(t, second, 0)
+	c.Kill(c.All()...)
+	mustRun(t, "release", "--accept-gap", "--owner-off", "--dir", second.Dir)
+	mustRun(t, a.start(second)...)
+
+	t.Log("a hand-over can be undone without its archive, on the operator's word")
+	mustRun(t, "archive", "hand-over", "--dir", second.Dir)
+	a.unmount(t)
+	picketFails(t, "--lost", "archive", "stop", "--dir", second.Dir)
+	mustRun(t, "archive", "stop", "--lost", "--dir", second.Dir)
+	serveAgain(t, second)
 }
 
 func TestAnArchivedTrailIsSearchedPastAFileWithoutResponses(t *testing.T) {

@@ -14,11 +14,15 @@ import (
 
 func archiveCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "archive", Short: "Keep an encrypted copy of every change at another site, about a second behind"}
+	var isLost bool
 	stop := withSession(&cobra.Command{
 		Use:   "stop --dir DIR",
 		Short: "Stop adding to the archive, and leave it as it is",
 		Args:  cobra.NoArgs,
-	}, func(ctx context.Context, s *operator.Session, _ []string) error { return backup.StopArchive(ctx, s) })
+	}, func(ctx context.Context, s *operator.Session, _ []string) error {
+		return backup.StopArchive(ctx, s, isLost)
+	})
+	stop.Flags().BoolVar(&isLost, "lost", false, "after a fence or hand-over: affirm that nothing will be restored from an archive that can't be read")
 	handOver := withSession(&cobra.Command{
 		Use:   "hand-over --dir DIR",
 		Short: "Stop serving, and wait until the archive has every write, so that a standby can be released without a gap",

@@ -129,6 +129,8 @@ archive takes that over, which fences the old cluster: once that sees it, it ser
 	})
 	cmd.Flags().BoolVar(&options.AcceptGap, "accept-gap", false,
 		"serve although writes may be missing: what was revoked or retracted then, and not repeated, is served again")
+	cmd.Flags().BoolVar(&options.OwnerOff, "owner-off", false,
+		"affirm that a cluster which has taken the archive but doesn't keep it, and so can't be fenced, is off for good")
 	cmd.Flags().BoolVar(&options.NoFence, "no-fence", false,
 		"leave the archive and the old cluster as they are: for a drill, or if the archive is lost and that cluster is off")
 	return cmd

@@ -139,7 +139,7 @@ func (a *Agent) Run(ctx context.Context) {
 	var current []byte
 	stop := func() {}
 	defer func() { stop() }()
-	isInstructed := false
+	var isInstructed, wasKept bool
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
 		found, err := readFenced(ctx, a.Readers[token.Versions], keys.ArchiveKey, keys.ArchiveSourceKey)
 		if pause = shipEvery; err != nil {
@@ -155,7 +155,21 @@ func (a *Agent) Run(ctx context.Context) {
 		isKept := slices.ContainsFunc(found.Ops, func(op *wire.Op) bool { return bytes.Equal(op.Key, keys.ArchiveKey) })
 		a.lookout.noteArchive(time.Now(), isKept, isInstructed)
 		isInstructed = true
-		a.Instructed()
+		if a.Instructed(); wasKept && !isKept {
+			a.dropClearance(ctx)
+		}
+		wasKept = isKept
+	}
+}
+
+// dropClearance deletes the one that this gateway may have saved again after picket archive stop.
+func (a *Agent) dropClearance(ctx context.Context) {
+	s := operator.NewSession(a.Cluster, a.Keys, io.Discard)
+	defer s.Close()
+	w := deletion(keys.ArchiveClearedKey)
+	w.Author = a.Name
+	if _, err := s.Write(ctx, token.Permissions, w); err != nil && ctx.Err() == nil {
+		a.Log.Warn("the permission store may still say that the cluster keeps an archive", "cause", err)
 	}
 }
 

@@ -226,14 +226,14 @@ func readSettings(ctx context.Context, s *operator.Session) (*archive.Settings, 
 	return settings, err
 }
 
-// StopArchive has the gateways leave the archive as it is.
-func StopArchive(ctx context.Context, s *operator.Session) error {
+// StopArchive has the gateways leave the archive as it is. isLost is the operator's word that nothing will be restored from it.
+func StopArchive(ctx context.Context, s *operator.Session, isLost bool) error {
 	settings, err := readSettings(ctx, s)
 	if err != nil {
 		return err
 	}
-	if err := takeBackHandOver(ctx, s, settings); err != nil {
-		return err
+	if err := takeBackHandOver(ctx, s, settings); err != nil && !isLost {
+		return fmt.Errorf("the archive may still say that it has all of this cluster's writes: %w. If nothing will ever be restored from it, pass --lost", err)
 	}
 	if _, err := s.Write(ctx, token.Versions, deletion(keys.ArchiveKey)); err != nil {
 		return err

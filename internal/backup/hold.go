@@ -56,6 +56,8 @@ type ReleaseOptions struct {
 	AcceptGap bool
 	// NoFence leaves the cluster whose archive was restored as it is.
 	NoFence bool
+	// OwnerOff says that a cluster which has taken that archive, and which no fence can reach, is off for good.
+	OwnerOff bool
 }
 
 // Release lifts the hold of a finished restore or a standby, and that of a store that has lost acknowledged writes.

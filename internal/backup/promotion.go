@@ -151,7 +151,7 @@ func (p *promotion) fence(ctx context.Context) error {
 	}
 	var hasGap, isUnwatched bool
 	err = p.log.append(ctx, func(head *wire.ArchiveEntry) *wire.ArchiveEntry {
-		isUnwatched = isAnothersClaim(head, at.History)
+		isUnwatched = isAnothersClaim(head, at.History) && !p.options.OwnerOff
 		if hasGap = p.src.Final && !p.options.AcceptGap && !isFinalFor(at.History, head); hasGap || isUnwatched {
 			return nil
 		}
@@ -173,7 +173,7 @@ func (p *promotion) fence(ctx context.Context) error {
 }
 
 var errUnwatched = errors.New("another cluster has taken this archive but doesn't keep it, so no fence reaches that one. " +
-	"Run picket archive start there first. If it is off for good, pass --no-fence")
+	"Run picket archive start there first. If it is off for good, pass --owner-off")
 
 func isAnothersClaim(head *wire.ArchiveEntry, cluster uint64) bool {
 	return head.Kind == wire.ArchiveEntry_KIND_CLAIM && !token.SameOrigin(head.Cluster, cluster)

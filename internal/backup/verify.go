@@ -30,6 +30,7 @@ func verifyRecords(ctx context.Context, dir string, m *Manifest, inspect func(*p
 		path := filepath.Join(dir, fileNames[s])
 		err := readRecords(ctx, path, *m.part(s), func(e entry) (err error) {
 			switch {
+			case bytes.Equal(e.key, keys.ArchiveClearedKey): // release 0.3.0 copies it during an upgrade, and it clears no other cluster
 			case !belongs(s, e.key):
 				err = errors.New("it doesn't belong in a backup")
 			case s == token.Versions && keys.BucketOf(e.key) == keys.Roots:
