@@ -16,7 +16,6 @@ import (
 	"larkmoor.example/picket/internal/consistency/quorum"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/calls"
-	"larkmoor.example/picket/internal/gateway/confine"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/view"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -41,8 +40,8 @@ func (g *gateway) authorize(next connect.UnaryFunc) connect.UnaryFunc {
 		if err := g.confirmCaller(ctx, procedure); err != nil {
 			return nil, err
 		}
-		if err := confine.Check(ctx, who, req.Any(), g.View); err != nil {
-			return nil, err
+		if who.Confinement != nil {
+			return g.serveConfined(ctx, req, next)
 		}
 		return next(ctx, req)
 	}

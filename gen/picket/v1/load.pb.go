@@ -799,7 +799,9 @@ type ObjectAccess struct {
 	// One of its walls, or its level, has come with an open question.
 	Provisional bool `protobuf:"varint,11,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// As in HeldItem.
-	Limits        []string `protobuf:"bytes,12,rep,name=limits,proto3" json:"limits,omitempty"`
+	Limits []string `protobuf:"bytes,12,rep,name=limits,proto3" json:"limits,omitempty"`
+	// The caller's key is confined, and may not change it.
+	Outside       bool `protobuf:"varint,20,opt,name=outside,proto3" json:"outside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,6 +918,13 @@ func (x *ObjectAccess) GetLimits() []string {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *ObjectAccess) GetOutside() bool {
+	if x != nil {
+		return x.Outside
+	}
+	return false
 }
 
 // A move that a feed has declared with moved_from, and that has been applied.
@@ -1436,7 +1445,7 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x16DescribeAccessResponse\x121\n" +
 	"\aobjects\x18\x01 \x03(\v2\x17.picket.v1.ObjectAccessR\aobjects\x12-\n" +
 	"\x12permissions_hidden\x18\x02 \x01(\bR\x11permissionsHidden\x12!\n" +
-	"\fholds_hidden\x18\x03 \x01(\bR\vholdsHidden\"\xee\x02\n" +
+	"\fholds_hidden\x18\x03 \x01(\bR\vholdsHidden\"\x88\x03\n" +
 	"\fObjectAccess\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12*\n" +
@@ -1450,7 +1459,8 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\rparent_chosen\x18\n" +
 	" \x01(\bR\fparentChosen\x12 \n" +
 	"\vprovisional\x18\v \x01(\bR\vprovisional\x12\x16\n" +
-	"\x06limits\x18\f \x03(\tR\x06limits\"\xec\x01\n" +
+	"\x06limits\x18\f \x03(\tR\x06limits\x12\x18\n" +
+	"\aoutside\x18\x14 \x01(\bR\aoutside\"\xec\x01\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x0e\n" +

@@ -9,51 +9,62 @@ import (
 
 	"connectrpc.com/connect"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/view"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // Check judges a request that has not been validated yet. It passes all those of a caller who isn't confined.
-func Check(ctx context.Context, who *credential.Caller, request any, cluster *view.View) error {
+func Check(ctx context.Context, who *credential.Caller, request any, cluster *view.View) (Premises, error) {
 	to := who.Confinement
 	if to == nil {
-		return nil
+		return nil, nil
 	}
-	e, known := effectsOf(request)
+	e, known := effectsOf(request, to)
 	foreign := slices.IndexFunc(e.sources, func(source string) bool { return source != "" && source != to.Source })
 	switch {
 	case !known:
-		return deny("%s is confined, and may not make this call", who.Name)
+		return nil, deny("%s is confined, and may not make this call", who.Name)
 	case foreign >= 0:
-		return deny("%s may load only as the source %q, and not as %.80q: give --source %s", who.Name, to.Source, e.sources[foreign], to.Source)
+		return nil, deny("%s may load only as the source %q, and not as %.80q: give --source %s", who.Name, to.Source, e.sources[foreign], to.Source)
 	case len(to.Folders) > 0:
-		outside, err := firstOutside(ctx, to, e, cluster)
-		if err != nil || outside < 0 {
-			return err
+		outside, premises, err := findOutside(ctx, to, e, cluster)
+		if err != nil || len(outside) == 0 {
+			return premises, err
 		}
-		return deny("%s may change only what lies in the folders %s, and %.200q doesn't; a new document needs its parent first, "+
-			"and an id that begins with %s", who.Name, refusal.List(to.Folders), e.changed[outside], refusal.List(prefixesOfNewIDs(to)))
+		return nil, deny("%s may change only what lies in the folders %s, and %.200q doesn't; a new document needs its parent first, "+
+			"and an id that begins with %s", who.Name, refusal.List(to.Folders), outside[0], refusal.List(prefixesOfNewIDs(to)))
 	}
 	for _, object := range e.changed {
-		if !hasPrefix(object, to.Prefixes) {
-			return deny("%s may change only documents and folders whose ids begin with %s, and not %.200q",
+		if !keys.HasOwnPrefix(to, object) {
+			return nil, deny("%s may change only documents and folders whose ids begin with %s, and not %.200q",
 				who.Name, refusal.List(to.Prefixes), object)
 		}
 	}
-	return nil
+	return nil, nil
+}
+
+// MarkOutside tells a confined caller which of some objects it may not change.
+func MarkOutside(ctx context.Context, to *picketv1.Confinement, objects []*picketv1.ObjectAccess, cluster *view.View) error {
+	e, byName := effects{mayBeNew: true}, map[string]*picketv1.ObjectAccess{}
+	for _, o := range objects {
+		e.changed, byName[o.Object] = append(e.changed, o.Object), o
+		o.Outside = len(to.Folders) == 0 && !keys.HasOwnPrefix(to, o.Object)
+	}
+	if len(to.Folders) == 0 {
+		return nil
+	}
+	outside, _, err := findOutside(ctx, to, e, cluster)
+	for _, name := range outside {
+		byName[name].Outside = true
+	}
+	return err
 }
 
 func deny(format string, args ...any) error {
 	return refusal.New(connect.CodePermissionDenied, refusal.NoRight, format, args...)
-}
-
-func hasPrefix(object string, prefixes []string) bool {
-	kind, id, _ := strings.Cut(object, ":")
-	if kind == "folder" {
-		id += "/"
-	}
-	return isFileable(object) && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(id, prefix) })
 }
 
 func isFileable(object string) bool {

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"reflect"
 	"slices"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -24,7 +27,7 @@ type effects struct {
 	parents map[string]string
 }
 
-func effectsOf(request any) (e effects, known bool) {
+func effectsOf(request any, to *picketv1.Confinement) (e effects, known bool) {
 	switch req := request.(type) {
 	case *picketv1.WritePermissionsRequest:
 		e.permissions(req)
@@ -52,7 +55,7 @@ func effectsOf(request any) (e effects, known bool) {
 	case *picketv1.WithdrawFilesRequest:
 		e.withdrawals(req)
 	case *picketv1.SaveRootsRequest:
-		known = e.roots(req)
+		known = e.roots(req, to)
 		return e, known
 	case *picketv1.AskRequest:
 		e.mayBeNew = true
@@ -81,7 +84,7 @@ func (e *effects) permissions(req *picketv1.WritePermissionsRequest) {
 	if !req.Lift || len(req.SourceNote) > 0 || req.ExportId != "" {
 		e.sources = append(e.sources, req.Source)
 	}
-	for _, change := range req.Changes {
+	for i, change := range req.Changes {
 		if !req.Lift && change.GetSource() != keys.ByHand && change.GetSource() != keys.FolderSource {
 			e.sources = append(e.sources, change.GetSource())
 		}
@@ -89,14 +92,14 @@ func (e *effects) permissions(req *picketv1.WritePermissionsRequest) {
 		isParent := row.GetRelation() == "parent" || row.GetRelation() == keys.ParentWalls
 		switch {
 		case copied != nil:
-			if e.changed = append(e.changed, copied.To); copied.Vacated || copied.Refilled || !copied.Provisional && !copied.Guessed {
+			if e.changed = append(e.changed, copied.To); changesGiver(copied) {
 				e.changed = append(e.changed, copied.From)
 			}
 		case row == nil:
 			e.changed = append(e.changed, cmp.Or(change.GetSetLevel().GetObject(), change.GetSuspend(), change.GetResume()))
 		case strings.HasPrefix(row.Object, keys.HoldPrefix) && req.Source != "" && change.Source == "" && !req.Lift:
 			// The members of a load's temporary wall. A load removes only its own.
-		case isParent && change.GetAdd() != nil:
+		case isParent && change.GetAdd() != nil && !isVisit(req.Changes[i:]):
 			e.changed = append(e.changed, row.Object, row.Subject)
 			e.filed[row.Subject], e.parents[row.Object] = true, row.Subject
 		case isParent:
@@ -105,6 +108,19 @@ func (e *effects) permissions(req *picketv1.WritePermissionsRequest) {
 			e.changed = append(e.changed, row.Object)
 		}
 	}
+}
+
+// changesGiver reports whether a copy does more than give the old id's restrictions, present and later, to the new one.
+func changesGiver(c *picketv1.CopyRestrictions) bool {
+	if c.Provisional && c.FromVersion == 0 && !c.Named {
+		return false
+	}
+	return c.Vacated || c.Refilled || !c.Provisional && !c.Guessed
+}
+
+// isVisit reports whether the first two changes enter a folder and leave it, as a load does to take only its walls.
+func isVisit(changes []*picketv1.PermissionChange) bool {
+	return len(changes) > 1 && proto.Equal(changes[0].GetAdd(), changes[1].GetRemove()) && changes[0].GetSource() == changes[1].GetSource()
 }
 
 func (e *effects) withdrawals(req *picketv1.WithdrawFilesRequest) {
@@ -119,7 +135,7 @@ func (e *effects) withdrawals(req *picketv1.WithdrawFilesRequest) {
 }
 
 // roots reports whether the request's history can be read.
-func (e *effects) roots(req *picketv1.SaveRootsRequest) bool {
+func (e *effects) roots(req *picketv1.SaveRootsRequest, to *picketv1.Confinement) bool {
 	for _, change := range req.Changes {
 		if root := change.GetRoot(); root.GetIsFile() {
 			e.documents(root.GetName())
@@ -132,7 +148,7 @@ func (e *effects) roots(req *picketv1.SaveRootsRequest) bool {
 	case strings.HasPrefix(h.Source, keys.HistoryOfRoot("")):
 		e.changed = append(e.changed, "folder:"+strings.TrimPrefix(h.Source, keys.HistoryOfRoot("")))
 	case strings.HasPrefix(h.Source, keys.RegisterPrefix):
-		return len(req.Changes) == 0 && e.register(h)
+		return len(req.Changes) == 0 && e.register(h, to)
 	case h.Source == keys.CopiesSource:
 		return len(req.Changes) == 0 && e.recordedCopies(h.History)
 	default:
@@ -142,7 +158,7 @@ func (e *effects) roots(req *picketv1.SaveRootsRequest) bool {
 }
 
 // register adds the files whose entries change in a page that all imports share.
-func (e *effects) register(page *picketv1.SourceHistory) bool {
+func (e *effects) register(page *picketv1.SourceHistory, to *picketv1.Confinement) bool {
 	var entries [2]map[string]json.RawMessage
 	for i, stored := range [][]byte{page.Expected, page.History} {
 		body, ok := bytes.CutPrefix(stored, []byte(keys.RegisterFormat))
@@ -153,12 +169,26 @@ func (e *effects) register(page *picketv1.SourceHistory) bool {
 	e.mayBeNew = true
 	for i := range entries {
 		for id, entry := range entries[i] {
-			if !bytes.Equal(entry, entries[1-i][id]) {
+			if !bytes.Equal(entry, entries[1-i][id]) && !differInOwnHeirs(entry, entries[1-i][id], to) {
 				e.documents(id)
 			}
 		}
 	}
 	return true
+}
+
+// differInOwnHeirs reports whether two entries differ only in which of the key's own files are to get the file's restrictions.
+func differInOwnHeirs(a, b json.RawMessage, to *picketv1.Confinement) bool {
+	var fields [2]map[string]json.RawMessage
+	var heirs [2][]string
+	for i, entry := range []json.RawMessage{a, b} {
+		if json.Unmarshal(entry, &fields[i]) != nil || fields[i]["heirs"] != nil && json.Unmarshal(fields[i]["heirs"], &heirs[i]) != nil {
+			return false
+		}
+		delete(fields[i], "heirs")
+		heirs[i] = slices.DeleteFunc(heirs[i], func(id string) bool { return keys.HasOwnPrefix(to, "doc:"+id) })
+	}
+	return slices.Equal(heirs[0], heirs[1]) && reflect.DeepEqual(fields[0], fields[1])
 }
 
 // recordedCopies adds the copies that would be made again for a permission store that went back.

@@ -14,20 +14,20 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-// firstOutside returns the position in e.changed of something that lies in none of the key's folders, or -1.
-func firstOutside(ctx context.Context, to *picketv1.Confinement, e effects, cluster *view.View) (int, error) {
-	parents, err := readParents(ctx, e.changed, cluster)
+// findOutside returns those of e.changed that lie in none of the key's folders.
+func findOutside(ctx context.Context, to *picketv1.Confinement, e effects, cluster *view.View) ([]string, Premises, error) {
+	f, err := readFiling(ctx, to, e.changed, cluster)
 	if err != nil {
-		return 0, err
+		return nil, nil, err
 	}
+	parents := f.parents
 	var unused map[string]bool
 	if e.mayBeNew {
-		mayTake := prefixesOfNewIDs(to)
 		unfiled := slices.DeleteFunc(slices.Clone(e.changed), func(object string) bool {
-			return parents[object] != "" || !hasPrefix(object, mayTake) || isOneOf(object, to.Folders)
+			return parents[object] != "" || f.takenOut[object] || !keys.HasOwnPrefix(to, object) || isOneOf(object, to.Folders)
 		})
 		if unused, err = readUnused(ctx, unfiled, cluster); err != nil {
-			return 0, err
+			return nil, nil, err
 		}
 	}
 	for object := range unused {
@@ -38,11 +38,12 @@ func firstOutside(ctx context.Context, to *picketv1.Confinement, e effects, clus
 	isInside = func(object string) bool {
 		if _, known := inside[object]; !known {
 			inside[object] = false // the request may have a cycle
-			inside[object] = isOneOf(object, to.Folders) || isInside(parents[object])
+			inside[object] = isOneOf(object, to.Folders) || f.takenOut[object] || !f.lent[object] && isInside(parents[object])
 		}
 		return inside[object]
 	}
-	return slices.IndexFunc(e.changed, func(object string) bool { return !isInside(object) && (!unused[object] || e.filed[object]) }), nil
+	mayChange := func(object string) bool { return isInside(object) || unused[object] && !e.filed[object] }
+	return slices.DeleteFunc(slices.Clone(e.changed), mayChange), f.premises, nil
 }
 
 // prefixesOfNewIDs bounds the unused ids that a key of folders may name. If it could grant or file any, the document
@@ -60,31 +61,56 @@ func isOneOf(object string, folders []string) bool {
 	return isFolder && slices.Contains(folders, id)
 }
 
-// readParents returns the parent, or "", of each object and of every folder above it. One that brings only walls counts too.
-func readParents(ctx context.Context, objects []string, cluster *view.View) (map[string]string, error) {
-	parents := map[string]string{}
+// A filing says where some objects lie, and every folder above them.
+type filing struct {
+	// parents has "" for an object without one.
+	parents map[string]string
+	// lent has the objects whose parent only lends them its walls, on somebody else's word.
+	lent map[string]bool
+	// takenOut has the objects that the key's own load has left without a parent.
+	takenOut map[string]bool
+	premises Premises
+}
+
+func readFiling(ctx context.Context, to *picketv1.Confinement, objects []string, cluster *view.View) (*filing, error) {
+	f := &filing{parents: map[string]string{}, lent: map[string]bool{}, takenOut: map[string]bool{}}
 	for len(objects) > 0 {
-		req := &wire.GetRequest{}
+		var asked []string
+		var wanted [][]byte
 		for _, object := range objects {
-			if _, asked := parents[object]; !asked && isFileable(object) {
-				parents[object], req.Keys = "", append(req.Keys, keys.FactKey(object, keys.Parent, ""))
+			if _, known := f.parents[object]; !known && isFileable(object) {
+				key := keys.FactKey(object, keys.Parent, "")
+				f.parents[object], asked, wanted = "", append(asked, object), append(wanted, key, keys.PinKey(key))
 			}
 		}
-		found, err := cluster.GetLatest(ctx, token.Permissions, req)
+		found, err := readPremises(ctx, wanted, cluster)
 		if err != nil {
 			return nil, err
 		}
 		objects = nil
-		for _, op := range found {
-			fact, err := keys.ParseFact(op.Key, op.Value)
-			if err != nil {
+		for i, object := range asked {
+			if err := f.add(to, object, found[2*i], found[2*i+1]); err != nil {
 				return nil, err
 			}
-			parent := "folder:" + string(fact.Target)
-			parents[fact.Name()], objects = parent, append(objects, parent)
+			objects = append(objects, f.parents[object])
 		}
 	}
-	return parents, nil
+	return f, nil
+}
+
+func (f *filing) add(to *picketv1.Confinement, object string, parent, pinned *wire.RawWrite_Entry) error {
+	if f.premises = append(f.premises, parent); len(parent.Expected) == 0 {
+		var pin wire.PermissionPin
+		err := pin.UnmarshalVT(pinned.Expected)
+		if pin.UnfiledBy != "" && pin.UnfiledBy == to.Source {
+			f.takenOut[object], f.premises = true, append(f.premises, pinned)
+		}
+		return err
+	}
+	fact, err := keys.ParseFact(parent.Key, parent.Expected)
+	f.parents[object] = "folder:" + string(fact.Target)
+	f.lent[object] = fact.WallsOnly && !keys.HasOwnPrefix(to, object) && !slices.Contains(strings.Split(fact.Sources(), ","), to.Source)
+	return err
 }
 
 // readUnused returns those of some unfiled objects that have no version, nothing in them and no viewer.

@@ -15,6 +15,7 @@ import (
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/audit"
+	"larkmoor.example/picket/internal/gateway/confine"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/lanes"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -119,8 +120,11 @@ func (w *write) commit(ctx context.Context, body, result transport.Message) (_ s
 	switch cmd := body.(type) {
 	case *wire.VersionCommand:
 		cmd.Time = time.Now().UnixMicro()
+		if err := confine.PremisesOf(ctx).Confirm(ctx, w.View); err != nil {
+			return "", err
+		}
 	case *wire.PermissionCommand:
-		cmd.Time = time.Now().UnixMicro()
+		cmd.Time, cmd.Premises = time.Now().UnixMicro(), confine.PremisesOf(ctx)
 	}
 	if w.command.Body, err = body.MarshalVT(); err != nil {
 		return "", err

@@ -91,6 +91,9 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	s.cacheDir = options.CacheDir
 	defer s.closeCache()
 	in, err := s.check(ctx, paths, options)
+	if err == nil {
+		err = s.learnConfinement(ctx)
+	}
 	if err != nil {
 		return nil, s.explain(err)
 	}
@@ -104,6 +107,7 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	l.settleCache(ctx)
 	l.report.PermissionsChanged = l.changed
 	l.warnOfOldEditions()
+	l.report.Warnings = append(l.report.Warnings, l.warningsOfMisplaced()...)
 	if err := l.countQuestions(ctx); err != nil {
 		return nil, l.explain(err)
 	}
@@ -114,7 +118,7 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	if len(in.textless) > 0 {
 		err = fmt.Errorf("these files are not served, though the others are:\n%w", errors.Join(in.textless...))
 	}
-	return &l.report, errors.Join(cmp.Or(err, l.staleError()), in.deleted.unknownError())
+	return &l.report, errors.Join(cmp.Or(err, l.staleError()), in.deleted.unknownError(), l.leftOutError())
 }
 
 // load writes in the one order that shows nothing too early: what closes access,

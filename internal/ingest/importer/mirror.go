@@ -46,7 +46,7 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	plan, err := l.input.tree.Plan(ctx, circumstances)
+	plan, err := l.planMoves(ctx, circumstances)
 	if err != nil {
 		return err
 	}

@@ -45,9 +45,11 @@ func Over(c *client.Client) Cluster {
 		picketv1connect.LoadServiceClient
 		asker
 		historian
+		identifier
 	}{
 		c, client.Service(c, picketv1connect.NewExportServiceClient), client.Service(c, picketv1connect.NewLoadServiceClient),
 		client.Service(c, picketv1connect.NewReviewServiceClient), client.Service(c, picketv1connect.NewAuditServiceClient),
+		client.Service(c, picketv1connect.NewCredentialServiceClient),
 	}
 }
 
@@ -61,6 +63,7 @@ type session struct {
 	wrote atomic.Bool
 	permissionWrites
 	nameChecks
+	confinement
 	// turns has the documents that an import puts in order. See ordered.go.
 	turns map[string]turn
 	// comingRows has an import's rows by their objects, once withComingRows needs them.

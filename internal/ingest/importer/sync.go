@@ -60,13 +60,17 @@ func Sync(ctx context.Context, cluster Cluster, paths []string, options SyncOpti
 	s := newSession(cluster, options.Progress)
 	s.source, s.allowUnknown, s.asOf = options.Source, options.AllowUnknown, options.AsOf
 	s.claimsAuthority = options.Authoritative
+	if err := s.learnConfinement(ctx); err != nil {
+		return nil, s.explain(err)
+	}
 	report, err := restrictingFirst(s, func() (*SyncReport, error) {
 		return untilNoteHolds(func() (*SyncReport, error) { return s.sync(ctx, paths, options) })
 	})
 	if err != nil {
 		return nil, s.explain(err)
 	}
-	return report, nil
+	report.Warnings = append(report.Warnings, s.warningsOfMisplaced()...)
+	return report, s.leftOutError()
 }
 
 func (s *session) sync(ctx context.Context, paths []string, options SyncOptions) (*SyncReport, error) {

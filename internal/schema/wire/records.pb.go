@@ -1037,8 +1037,10 @@ type PermissionCommand struct {
 	// It is only being tried, so no bound on its size applies.
 	DryRun bool `protobuf:"varint,60,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Its walls-only memberships stand in for ones that granted in another cluster. They end no grant under other names.
-	StandIns bool    `protobuf:"varint,71,opt,name=stand_ins,json=standIns,proto3" json:"stand_ins,omitempty"`
-	Answer   *Answer `protobuf:"bytes,80,opt,name=answer,proto3" json:"answer,omitempty"`
+	StandIns bool `protobuf:"varint,71,opt,name=stand_ins,json=standIns,proto3" json:"stand_ins,omitempty"`
+	// For a key that is confined to folders: the records by which the request lies inside those. Each has only key and expected.
+	Premises []*RawWrite_Entry `protobuf:"bytes,100,rep,name=premises,proto3" json:"premises,omitempty"`
+	Answer   *Answer           `protobuf:"bytes,80,opt,name=answer,proto3" json:"answer,omitempty"`
 	// The gateway's clock, in microseconds since 1970. It dates questions, and tells at a move whether a group's end has passed.
 	Time int64 `protobuf:"varint,81,opt,name=time,proto3" json:"time,omitempty"`
 	// The caller's key is confined to some prefixes or folders.
@@ -1124,6 +1126,13 @@ func (x *PermissionCommand) GetStandIns() bool {
 		return x.StandIns
 	}
 	return false
+}
+
+func (x *PermissionCommand) GetPremises() []*RawWrite_Entry {
+	if x != nil {
+		return x.Premises
+	}
+	return nil
 }
 
 func (x *PermissionCommand) GetAnswer() *Answer {
@@ -1214,7 +1223,9 @@ type PermissionPin struct {
 	// A feed has opened or taken over the key since it was closed. It stays closed only to the sources with a wish.
 	Reopened bool `protobuf:"varint,5,opt,name=reopened,proto3" json:"reopened,omitempty"`
 	// Of the level of a document or folder: the lower ones that sources have set. One at most for each source.
-	Beneath       []*PermissionPin_Wish `protobuf:"bytes,6,rep,name=beneath,proto3" json:"beneath,omitempty"`
+	Beneath []*PermissionPin_Wish `protobuf:"bytes,6,rep,name=beneath,proto3" json:"beneath,omitempty"`
+	// Of a parent that is absent: the source whose load took it away, with a key that is confined to folders.
+	UnfiledBy     string `protobuf:"bytes,20,opt,name=unfiled_by,json=unfiledBy,proto3" json:"unfiled_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1289,6 +1300,13 @@ func (x *PermissionPin) GetBeneath() []*PermissionPin_Wish {
 		return x.Beneath
 	}
 	return nil
+}
+
+func (x *PermissionPin) GetUnfiledBy() string {
+	if x != nil {
+		return x.UnfiledBy
+	}
+	return ""
 }
 
 type VersionCommand struct {
@@ -3637,7 +3655,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bexpected\x18\x04 \x01(\fH\x00R\bexpected\x88\x01\x01\x12#\n" +
 	"\ropens_nothing\x18\x05 \x01(\bR\fopensNothing\x12%\n" +
 	"\x0ecloses_nothing\x18\x06 \x01(\bR\rclosesNothingB\v\n" +
-	"\t_expected\"\xde\x02\n" +
+	"\t_expected\"\x97\x03\n" +
 	"\x11PermissionCommand\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12'\n" +
 	"\x0fknown_documents\x18\x02 \x03(\tR\x0eknownDocuments\x12'\n" +
@@ -3645,20 +3663,23 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bmay_lift\x18\x04 \x01(\bR\amayLift\x12/\n" +
 	"\x13documents_unchecked\x18\x05 \x01(\bR\x12documentsUnchecked\x12\x17\n" +
 	"\adry_run\x18< \x01(\bR\x06dryRun\x12\x1b\n" +
-	"\tstand_ins\x18G \x01(\bR\bstandIns\x12+\n" +
+	"\tstand_ins\x18G \x01(\bR\bstandIns\x127\n" +
+	"\bpremises\x18d \x03(\v2\x1b.picket.wire.RawWrite.EntryR\bpremises\x12+\n" +
 	"\x06answer\x18P \x01(\v2\x13.picket.wire.AnswerR\x06answer\x12\x12\n" +
 	"\x04time\x18Q \x01(\x03R\x04time\x12\x1a\n" +
 	"\bconfined\x18Z \x01(\bR\bconfined\"F\n" +
 	"\x10PermissionResult\x12\x18\n" +
 	"\achanged\x18\x01 \x03(\bR\achanged\x12\x18\n" +
-	"\adetails\x18\x02 \x01(\fR\adetails\"\xc9\x03\n" +
+	"\adetails\x18\x02 \x01(\fR\adetails\"\xe8\x03\n" +
 	"\rPermissionPin\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x16\n" +
 	"\x06agreed\x18\x02 \x03(\tR\x06agreed\x127\n" +
 	"\x06wishes\x18\x03 \x03(\v2\x1f.picket.wire.PermissionPin.WishR\x06wishes\x12\x1b\n" +
 	"\tkept_from\x18\x04 \x03(\tR\bkeptFrom\x12\x1a\n" +
 	"\breopened\x18\x05 \x01(\bR\breopened\x129\n" +
-	"\abeneath\x18\x06 \x03(\v2\x1f.picket.wire.PermissionPin.WishR\abeneath\x1a\xda\x01\n" +
+	"\abeneath\x18\x06 \x03(\v2\x1f.picket.wire.PermissionPin.WishR\abeneath\x12\x1d\n" +
+	"\n" +
+	"unfiled_by\x18\x14 \x01(\tR\tunfiledBy\x1a\xda\x01\n" +
 	"\x04Wish\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12\x18\n" +
@@ -3937,39 +3958,40 @@ var file_picket_wire_records_proto_depIdxs = []int32{
 	2,  // 5: picket.wire.Debt.version:type_name -> picket.wire.Version
 	22, // 6: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
 	8,  // 7: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
-	34, // 8: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
-	23, // 9: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	23, // 10: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
-	24, // 11: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	31, // 12: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	32, // 13: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
-	8,  // 14: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	28, // 15: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	29, // 16: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	30, // 17: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	27, // 18: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	34, // 19: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
-	18, // 20: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
-	17, // 21: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	1,  // 22: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
-	33, // 23: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
-	2,  // 24: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
-	2,  // 25: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
-	2,  // 26: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	35, // 27: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	26, // 28: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	25, // 29: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
-	2,  // 30: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
-	17, // 31: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	18, // 32: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	35, // 33: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
-	2,  // 34: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	5,  // 35: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	22, // 8: picket.wire.PermissionCommand.premises:type_name -> picket.wire.RawWrite.Entry
+	34, // 9: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
+	23, // 10: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
+	23, // 11: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
+	24, // 12: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	31, // 13: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	32, // 14: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	8,  // 15: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
+	28, // 16: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	29, // 17: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	30, // 18: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	27, // 19: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	34, // 20: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
+	18, // 21: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
+	17, // 22: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
+	1,  // 23: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
+	33, // 24: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
+	2,  // 25: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
+	2,  // 26: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
+	2,  // 27: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	35, // 28: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	26, // 29: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	25, // 30: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
+	2,  // 31: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
+	17, // 32: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	18, // 33: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	35, // 34: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
+	2,  // 35: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	5,  // 36: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }

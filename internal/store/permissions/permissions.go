@@ -29,6 +29,12 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err := checkAllowed(tx, &cmd, &req); err != nil {
 		return nil, err
 	}
+	if tx.Protocol() < confinedProtocol {
+		cmd.Premises = nil
+	}
+	if err := checkPremises(tx, cmd.Premises); err != nil {
+		return nil, err
+	}
 	if tx.Protocol() >= summariesProtocol {
 		tx = groupClosingTxn{tx}
 	}
@@ -48,7 +54,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		return replay(k, &req)
 	}
 	w := &writer{
-		records: k, req: &req, mayLift: cmd.MayLift, dryRun: cmd.DryRun, confined: cmd.Confined,
+		records: k, req: &req, mayLift: cmd.MayLift, dryRun: cmd.DryRun, confined: cmd.Confined, inFolders: len(cmd.Premises) > 0,
 		protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4,
 		tree: newTree(k), groups: map[string][]string{}, overtaken: overtaken, standIns: cmd.StandIns, now: cmd.Time,
 	}
@@ -76,6 +82,8 @@ type writer struct {
 	*records
 	req                       *picketv1.WritePermissionsRequest
 	mayLift, dryRun, confined bool
+	// inFolders says that the caller's key is confined to folders.
+	inFolders bool
 	// protocol2 says that release 0.1.1 or an earlier one logged the entry. Other replicas may have applied it under
 	// that release, so the rules that came since must not apply.
 	protocol2 bool
@@ -254,6 +262,7 @@ func (w *writer) noteDeferred(s *slot, source string) {
 
 // save stores a slot and does all that follows from its change. It reports whether anything differed.
 func (w *writer) save(before, after *slot, source string) (saved bool) {
+	w.noteUnfiler(before, after, source)
 	switch relation := before.fact.Relation; {
 	case after.sameFact(before):
 		return w.store(before, after)

@@ -1,0 +1,158 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/rules"
+	"larkmoor.example/picket/internal/ingest/tree"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
+)
+
+// A gateway refuses the whole of a confined key's call if it names anything outside. So a load leaves out what somebody
+// has taken out of the key's folders, and what only the import's own guesses lead to. It loads the rest, and then says so.
+
+// An identifier is a Cluster that can say whether the key is confined.
+type identifier interface {
+	WhoAmI(context.Context, *picketv1.WhoAmIRequest) (*picketv1.WhoAmIResponse, error)
+}
+
+// confinement is the part of a session that concerns a confined key.
+type confinement struct {
+	// confinedTo is nil for any other key.
+	confinedTo *picketv1.Confinement
+	// unwritable has the documents that are not put.
+	unwritable map[string]bool
+	// leftOut has the files and rows whose changes are not loaded, and misplaced the objects that stay where somebody has put them.
+	leftOut, misplaced []string
+}
+
+func (s *session) learnConfinement(ctx context.Context) error {
+	cluster, ok := s.cluster.(identifier)
+	if !ok {
+		return nil
+	}
+	me, err := patiently(ctx, cluster.WhoAmI, &picketv1.WhoAmIRequest{})
+	s.confinedTo = me.GetConfinement()
+	return err
+}
+
+func (c *confinement) isInFolders() bool { return len(c.confinedTo.GetFolders()) > 0 }
+
+// findOutside returns those of some objects that the key may not change. One that is yet to be filed is among them if the
+// folder that parentOf gives it is.
+func (s *session) findOutside(ctx context.Context, objects []string, parentOf func(string) string) (map[string]bool, error) {
+	outside, unfiled, asked := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, object := range objects {
+		if !s.isInFolders() {
+			outside[object] = !keys.HasOwnPrefix(s.confinedTo, object)
+			continue
+		}
+		for ; !asked[object] && (strings.HasPrefix(object, "doc:") || strings.HasPrefix(object, "folder:")); object = parentOf(object) {
+			asked[object] = true
+		}
+	}
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(asked)), validate.MaxItems) {
+		told, err := patiently(ctx, s.cluster.DescribeAccess, &picketv1.DescribeAccessRequest{Objects: names})
+		if err != nil {
+			return nil, err
+		}
+		for _, o := range told.GetObjects() {
+			outside[o.GetObject()], unfiled[o.GetObject()] = o.GetOutside(), o.GetParent() == "" && !told.GetPermissionsHidden()
+		}
+	}
+	var settle func(string) bool
+	settle = func(object string) bool {
+		if unfiled[object] && !outside[object] {
+			unfiled[object] = false // the rows may have a cycle
+			outside[object] = keys.HasOwnPrefix(s.confinedTo, parentOf(object)) && settle(parentOf(object))
+		}
+		return outside[object]
+	}
+	for _, object := range objects {
+		settle(object)
+	}
+	return outside, nil
+}
+
+// withoutTakenOut drops the steps about what has left the key's folders. A row that names another's id is still refused.
+func (s *session) withoutTakenOut(ctx context.Context, steps []rules.Step) ([]rules.Step, error) {
+	objects, parents := make([]string, len(steps)), map[string]string{}
+	for i, step := range steps {
+		if objects[i] = step.Object; step.Relation == rules.Parent && !step.Remove {
+			parents[step.Object] = step.Subject
+		}
+	}
+	outside, err := s.findOutside(ctx, objects, func(object string) string { return parents[object] })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(steps), func(step rules.Step) bool {
+		switch {
+		case !outside[step.Object] || !keys.HasOwnPrefix(s.confinedTo, step.Object):
+			return false
+		case step.Relation == rules.Parent && !step.Remove:
+			s.misplaced = append(s.misplaced, step.Object)
+		case !step.IsHold():
+			s.leftOut = append(s.leftOut, step.String())
+		}
+		return true
+	}), err
+}
+
+// planMoves returns as much of the tree's plan as the key may carry out.
+func (l *loader) planMoves(ctx context.Context, c tree.Circumstances) (*tree.Plan, error) {
+	plan, err := l.input.tree.Plan(ctx, c)
+	if err != nil || l.confinedTo == nil {
+		return plan, err
+	}
+	objects := plan.Objects()
+	for _, id := range l.input.ids {
+		if keys.HasOwnPrefix(l.confinedTo, "doc:"+id) {
+			objects = append(objects, "doc:"+id)
+		}
+	}
+	outside, err := l.findOutside(ctx, objects, func(object string) string {
+		row, _ := l.input.rules.Get(rules.Rule{Object: object, Relation: rules.Parent})
+		return row.Subject
+	})
+	if err != nil {
+		return nil, err
+	}
+	plan.Confine(func(object string) bool { return outside[object] })
+	l.unwritable, l.leftOut = setOf(plan.Stranded), slices.Clone(plan.Stranded)
+	for _, id := range l.input.ids {
+		if outside["doc:"+id] {
+			if l.unwritable[id] = true; !l.input.tree.Has(id) { // only a put could tell that a feed's line is unchanged
+				l.leftOut = append(l.leftOut, id)
+			}
+		}
+	}
+	return plan, nil
+}
+
+func someOf(names []string) string {
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	return some(names, len(names))
+}
+
+func (c *confinement) warningsOfMisplaced() []string {
+	if len(c.misplaced) == 0 {
+		return nil
+	}
+	return []string{"these lie outside the key's folders, and stay where they are: " + someOf(c.misplaced)}
+}
+
+// leftOutError is nil if the key could load everything.
+func (c *confinement) leftOutError() error {
+	if len(c.leftOut) == 0 {
+		return nil
+	}
+	return fmt.Errorf("these files or rows are not loaded, and what is stored of them is still served: %s. They lie outside "+
+		"what the key is confined to, or text has moved between them and a file that does. All else is loaded. "+
+		"To finish, run this once with a key that isn't confined", someOf(c.leftOut))
+}

@@ -1,0 +1,21 @@
+package keys
+
+import (
+	"slices"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+)
+
+// HasOwnPrefix reports whether the id of a document or folder, written "type:id", begins with one of a confined key's
+// prefixes, or with one of its folders and a slash.
+func HasOwnPrefix(to *picketv1.Confinement, object string) bool {
+	kind, id, _ := strings.Cut(object, ":")
+	if kind == "folder" {
+		id += "/"
+	} else if kind != "doc" {
+		return false
+	}
+	return slices.ContainsFunc(to.GetPrefixes(), func(prefix string) bool { return strings.HasPrefix(id, prefix) }) ||
+		slices.ContainsFunc(to.GetFolders(), func(folder string) bool { return strings.HasPrefix(id, folder+"/") })
+}
