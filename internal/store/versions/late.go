@@ -59,6 +59,17 @@ func (w *writer) guardRoot(p *wire.VersionCommand_Put, latest *wire.Version) {
 	}
 }
 
+// latePurgeProtocol is the first in which a purge can be late.
+const latePurgeProtocol = 7
+
+// guardPurge refuses a purge whose sender has not seen the version that is served. It may be the copy of one that was
+// given up and made again, before a redacted version was put.
+func (w *writer) guardPurge(id string) {
+	if latest := w.load(id); w.tx.Protocol() >= latePurgeProtocol && latest.Number > 0 && !latest.Retracted {
+		w.tx.OpensAfter(latest.Written, id)
+	}
+}
+
 func (w *writer) expectNoneSince(id string, basedOn *wire.Point, written uint64) {
 	if !w.tx.Covers(basedOn, written) {
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has been written or retracted since the token in based_on: read it again", id))

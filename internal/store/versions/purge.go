@@ -25,6 +25,7 @@ func (w *writer) planPurge(cmd *wire.VersionCommand) (retracts []*wire.VersionCo
 			"the version store is still reading where files moved before an upgrade or a restore: purge again in a moment")
 	}
 	id, k := cmd.Retention.Id, w.newWalk()
+	w.guardPurge(id)
 	linked, certain := w.placesToPurge(id)
 	for _, other := range slices.Sorted(maps.Keys(certain)) {
 		w.linking.purged = append(w.linking.purged, certain[other]...)
