@@ -3,11 +3,13 @@ package scim
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"reflect"
 	"slices"
 	"time"
 
+	scimerrors "github.com/elimity-com/scim/errors"
 	"github.com/google/uuid"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -292,11 +294,24 @@ func (d directory) remove(ctx context.Context, k kind, id string) error {
 		if err == nil && hasMembers {
 			err = d.changeMembers(ctx, id, membership{onlyThose: true})
 		}
-		if err != nil {
+		if errors.Is(err, scimerrors.ScimErrorResourceNotFound(id)) {
+			return cmp.Or(d.saveWhatWasRead(ctx), err)
+		} else if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// saveWhatWasRead makes a write that changes nothing. A directory takes "not found" to mean that its deletion is done,
+// yet one replica may have applied that before a majority has. A write is acknowledged only after all before it are saved.
+func (d directory) saveWhatWasRead(ctx context.Context) error {
+	return inOneStep(ctx, d.store, func(s *step) error {
+		s.guardOnly()
+		s.closesNothing = true
+		s.delete(keys.DirectoryRecordKey("none"))
+		return nil
+	})
 }
 
 func (s *step) forget(k kind, r *record) error {

@@ -1,6 +1,7 @@
 package scim
 
 import (
+	"context"
 	"net/http"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/ingest/rules"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func TestARemovalIsNotLateForItsOwnEarlierSteps(t *testing.T) {
@@ -63,4 +65,19 @@ func TestAClosingIsNotLateForOtherChangesToItsUser(t *testing.T) {
 		}
 		require.True(t, g.isSuspended("ana") || !g.has("group:claims,member,user:ana"), closing)
 	}
+}
+
+// A minority is a store that has applied writes on one replica, and can save no more.
+type minority struct{ rig }
+
+func (minority) Write(context.Context, []*picketv1.PermissionChange, []*wire.RawWrite_Entry) error {
+	return refusal.Unavailable(refusal.NoMajority, "no majority")
+}
+
+func TestARepeatedDeletionFindsNothingOnlyOnceThatIsSaved(t *testing.T) {
+	g := newRig(t)
+	ana := g.user("ana")
+	g.call(http.StatusNoContent, "DELETE", "/Users/"+ana, "")
+	require.Equal(t, refusal.NoMajority, refusal.ReasonOf(directory{minority{g}}.remove(t.Context(), users, ana)))
+	g.call(http.StatusNotFound, "DELETE", "/Users/"+ana, "")
 }
