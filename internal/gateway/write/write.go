@@ -15,7 +15,6 @@ import (
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/audit"
-	"larkmoor.example/picket/internal/gateway/confine"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/lanes"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -120,11 +119,11 @@ func (w *write) commit(ctx context.Context, body, result transport.Message) (_ s
 	switch cmd := body.(type) {
 	case *wire.VersionCommand:
 		cmd.Time = time.Now().UnixMicro()
-		if err := confine.PremisesOf(ctx).Confirm(ctx, w.View); err != nil {
-			return "", err
-		}
 	case *wire.PermissionCommand:
-		cmd.Time, cmd.Premises = time.Now().UnixMicro(), confine.PremisesOf(ctx)
+		cmd.Time = time.Now().UnixMicro()
+	}
+	if err := w.bindToPremises(ctx, body); err != nil {
+		return "", err
 	}
 	if w.command.Body, err = body.MarshalVT(); err != nil {
 		return "", err

@@ -32,6 +32,8 @@ type Store struct {
 	Protocol uint32
 	// Basis, if set, makes the writes copies that were sent at that point.
 	Basis *wire.Point
+	// Premises, if set, makes the writes those of a key that is confined to folders.
+	Premises []*wire.RawWrite_Entry
 	// Reads counts the lookups and scans that writes have made, and the keys that those scans visited.
 	Reads int
 
@@ -80,6 +82,7 @@ func (s *Store) Answer(answer *wire.Answer) error {
 }
 
 func (s *Store) commit(cmd *wire.PermissionCommand) (*picketv1.WritePermissionsResponse, error) {
+	cmd.Premises = s.Premises
 	cmd.MayLift, cmd.Time = !s.NoLift && !s.Replaying, time.Now().UnixMicro()
 	entry := &wire.LogEntry{Command: s.encode(&wire.Command{Body: s.encode(cmd), Basis: s.Basis}), Protocol: s.Protocol}
 	if s.Replaying {

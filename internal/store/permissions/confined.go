@@ -9,8 +9,8 @@ import (
 	"larkmoor.example/picket/internal/store"
 )
 
-// confinedProtocol is the first in which the store knows the write of a key that is confined to folders.
-const confinedProtocol = 7
+// ConfinedProtocol is the first in which the store knows the write of a key that is confined to folders.
+const ConfinedProtocol = 7
 
 // ErrMovedMeanwhile refuses a write whose premises no longer hold. Its repeat is judged anew.
 func ErrMovedMeanwhile() error {

@@ -29,7 +29,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err := checkAllowed(tx, &cmd, &req); err != nil {
 		return nil, err
 	}
-	if tx.Protocol() < confinedProtocol {
+	if tx.Protocol() < ConfinedProtocol {
 		cmd.Premises = nil
 	}
 	if err := checkPremises(tx, cmd.Premises); err != nil {

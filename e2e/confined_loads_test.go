@@ -1,0 +1,172 @@
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/client"
+	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/lab/embedtest"
+	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/text/embed"
+	"larkmoor.example/picket/internal/text/embed/endpoint"
+)
+
+// A marineFeed has files, and a confined key to load them with.
+type marineFeed struct {
+	t        *testing.T
+	c        *rig.Cluster
+	key, dir string
+}
+
+func (f marineFeed) path(name string) string { return filepath.Join(f.dir, name) }
+
+func (f marineFeed) write(name string, lines ...string) {
+	require.NoError(f.t, os.MkdirAll(filepath.Dir(f.path(name)), 0o755))
+	require.NoError(f.t, os.WriteFile(f.path(name), []byte(strings.Join(lines, "\n")+"\n"), 0o644))
+}
+
+func (f marineFeed) run(succeeds bool, args string) string {
+	f.t.Helper()
+	cmd := commandWith(f.t, f.c, f.key, strings.Fields(args+" --source=marine")...)
+	cmd.Dir = f.dir
+	out, err := cmd.CombinedOutput()
+	require.Equal(f.t, succeeds, err == nil, string(out))
+	return string(out)
+}
+
+func (f marineFeed) importAsAdmin(root string) {
+	mustRun(f.t, "import", "--dir", f.c.Dir, "--cache", f.path("cache"), "--folders", f.path(root))
+}
+
+const importMarine = "import --cache=cache --folders marine"
+
+func TestOnlyFilesWhoseTextCrossesRootsWaitForAnotherKey(t *testing.T) {
+	withConfinedKeys(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
+		const master, pilots = "The master is suspected of scuttling the vessel off Spain.", "Pilots must have a licence."
+		f := marineFeed{t, c, key, t.TempDir()}
+		f.write("law/advice.md", "Counsel advises that the estate should settle without delay.")
+		f.write("law/minutes.md", "The partners met in June and resolved nothing.")
+		f.write("law/retainer.md", "The retainer is renewed each spring.")
+		f.write("law/notes.md")
+		f.write("marine/port.md", master, "", pilots)
+		f.write("marine/hull.md", "The hull is covered for two million pounds.")
+		f.importAsAdmin("law")
+		f.run(true, importMarine)
+		admin.permit("folder:marine viewer user:bo", "folder:law viewer user:bo", "doc:marine/port.md blocked user:bo",
+			"doc:law/advice.md blocked user:bo", "doc:law/notes.md blocked user:bo", "doc:law/minutes.md blocked user:bo")
+
+		require.NoError(t, os.Remove(f.path("law/minutes.md")))
+		f.importAsAdmin("law")
+		f.write("marine/notes.md", "Tides are high at the equinox in this harbour.")
+		f.write("marine/minutes.md", "The underwriters agreed on new rates for tankers.")
+		f.run(true, importMarine)
+		require.NoError(t, os.Remove(f.path("law/notes.md")))
+		f.importAsAdmin("law")
+		for _, namesake := range []string{"marine/notes.md", "marine/minutes.md"} {
+			require.NotNil(t, admin.get("ana", namesake))
+			require.Nil(t, admin.get("bo", namesake), namesake)
+		}
+
+		f.write("law/new.md", master)
+		f.importAsAdmin("law")
+		f.write("marine/port.md", pilots)
+		require.NoError(t, os.Rename(f.path("law/advice.md"), f.path("marine/moved.md")))
+		f.write("marine/hull.md", "The hull is no longer covered.")
+		for range 2 {
+			require.Contains(t, f.run(false, importMarine), `served: "marine/moved.md" "marine/port.md".`)
+			require.Equal(t, uint64(2), admin.get("ana", "marine/hull.md").GetVersion())
+			require.Nil(t, admin.get("ana", "marine/moved.md"))
+		}
+		f.importAsAdmin("marine")
+		f.run(true, importMarine)
+		require.NotNil(t, admin.get("ana", "marine/moved.md"))
+		require.Nil(t, admin.get("bo", "marine/moved.md"))
+		require.Nil(t, admin.get("bo", "law/new.md"))
+	})
+}
+
+func TestAKeyOfAFolder(t *testing.T) {
+	service := embedtest.Start(t)
+	c, admin := start(t, smallClusterWith(cluster.Embedding{
+		Space:  embed.Space{Dimensions: 1536, Model: embedtest.Model},
+		Config: endpoint.Config{URL: service.URL, KeyFile: inputFile(t, "key", embedtest.Key)},
+	}))
+	admin.permit("folder:marine viewer user:ana", "folder:legal viewer user:lee")
+	key := createKey(t, c, "--scope=documents,permissions", "--folder=marine", "marine")
+	keyed := session{c.Client(client.Config{Key: key, RetryFor: rig.Patience}), t}
+	denied := func(t *testing.T, req *pb.WritePermissionsRequest) {
+		t.Helper()
+		refused(t, errorOf(keyed.WritePermissions(keyed.ctx(), req)), connect.CodePermissionDenied, "key:marine")
+	}
+
+	t.Run("has no power over what only takes the folder's walls", func(t *testing.T) {
+		admin.in(t).permit("doc:memo parent folder:board", "folder:board parent_walls folder:marine")
+		denied(t, changes("doc:memo viewer user:ana"))
+	})
+	t.Run("gets the first answer to a repeat", func(t *testing.T) {
+		keyed.in(t).permit("doc:marine/keel parent folder:marine", "doc:marine/keel viewer user:lee")
+		req, other := changes("-doc:marine/keel parent folder:marine"), changes("doc:marine/keel viewer user:ana")
+		req.RequestId, other.RequestId = "unfile", "unfile"
+		first, err := keyed.WritePermissions(keyed.ctx(), req)
+		require.NoError(t, err)
+		second, err := keyed.WritePermissions(keyed.ctx(), req)
+		require.NoError(t, err)
+		require.Equal(t, first.Token, second.Token)
+		denied(t, other)
+	})
+	t.Run("overwrites nothing that leaves while its put is embedded", func(t *testing.T) {
+		admin := admin.in(t)
+		admin.permit("doc:marine/wreck parent folder:marine")
+		admin.put(doc("marine/wreck", "the evidence"))
+		move := sync.OnceValue(func() error {
+			return errorOf(admin.WritePermissions(admin.ctx(), changes("doc:marine/wreck parent folder:legal")))
+		})
+		service.SetFault(func(http.ResponseWriter, *http.Request, embedtest.Request) bool { return move() != nil })
+		defer service.SetFault(nil)
+		require.ErrorContains(t, errorOf(keyed.tryPut(doc("marine/wreck", "something else"))), "NO_RIGHT")
+		require.Equal(t, uint64(1), admin.get("lee", "marine/wreck").GetVersion())
+	})
+	t.Run("files again what its own sync took out, and not what a person did", func(t *testing.T) {
+		f, admin := marineFeed{t, c, key, t.TempDir()}, admin.in(t)
+		night := func(folder string, badRows ...string) {
+			f.write("acl.csv", append(badRows, "folder:marine/"+folder+",parent,folder:marine",
+				"doc:marine/a,parent,folder:marine/"+folder, "doc:marine/b,parent,folder:marine/"+folder)...)
+			f.run(len(badRows) == 0, "sync --complete acl.csv")
+		}
+		night("open")
+		keyed.in(t).put(doc("marine/a", "rust"), doc("marine/b", "paint"))
+		night("closed", "doc:marine/a,viewer,user:lee", "doc:marine/a,vewer,user:bo")
+		require.Nil(t, admin.get("ana", "marine/a"))
+		admin.permit("-doc:marine/b parent folder:marine/open")
+		night("closed")
+		require.NotNil(t, admin.get("ana", "marine/a"))
+		require.Nil(t, admin.get("ana", "marine/b"))
+		denied(t, changes("doc:marine/b viewer user:ana"))
+	})
+	t.Run("imports the rest when a person has moved some files out", func(t *testing.T) {
+		f, admin := marineFeed{t, c, key, t.TempDir()}, admin.in(t)
+		f.write("marine/hull.md", "The hull is covered for two million pounds.")
+		f.write("marine/fraud/master.md", "The master is suspected of scuttling the vessel.")
+		f.run(true, importMarine)
+		admin.permit("folder:marine/fraud parent folder:legal")
+		f.write("marine/hull.md", "The hull is no longer covered.")
+		f.run(true, importMarine)
+
+		f.write("marine/hull.md", "The hull has been sold for scrap.")
+		f.write("marine/fraud/master.md", "The master has been cleared by the court.")
+		f.write("marine/fraud/crew/mate.md", "The mate was seen ashore that night.")
+		require.Contains(t, f.run(false, importMarine), `served: "marine/fraud/crew/mate.md" "marine/fraud/master.md".`)
+		require.Equal(t, uint64(3), admin.get("ana", "marine/hull.md").GetVersion())
+		require.Equal(t, uint64(1), admin.get("lee", "marine/fraud/master.md").GetVersion())
+		require.Nil(t, admin.get("ana", "marine/fraud/master.md"))
+	})
+}
