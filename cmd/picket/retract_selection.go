@@ -18,6 +18,11 @@ import (
 	"larkmoor.example/picket/internal/schema/validate"
 )
 
+// retractionPasses bounds how often a selection is retracted while others keep adding to it.
+const retractionPasses = 5
+
+var errNoMatch = errors.New("no document matches; nothing was done")
+
 // A retractionSelection is the flags of retract that stand in for ids.
 type retractionSelection struct {
 	folders, filters, where []string
@@ -58,7 +63,7 @@ func (s *retractionSelection) list(cmd *cobra.Command, c *client.Client) (found 
 		}
 	}
 	if len(found) == 0 { // a misspelt name must not pass for a retraction
-		return nil, errors.New("no document matches; nothing was done")
+		return nil, errNoMatch
 	}
 	slices.SortFunc(found, compareIDs)
 	return found, nil
@@ -114,16 +119,45 @@ func (s *retractionSelection) retract(
 	case s.preview && asJSON:
 		return display.JSON(cmd.OutOrStdout(), &picketv1.ListDocumentsResponse{Documents: found})
 	case !asJSON:
-		for _, doc := range found {
-			fmt.Fprintln(cmd.OutOrStdout(), display.Safe(doc.Id))
-		}
+		printIDs(cmd, found)
 	}
 	if s.preview {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Documents that would be retracted: %d. Nothing was changed.\n", len(found))
 		return nil
 	}
 	unjudged := s.checkAllJudged(cmd, c) // before the retraction raises questions of its own
-	all, done := &picketv1.RetractDocumentsResponse{}, 0
+	all := &picketv1.RetractDocumentsResponse{}
+	for pass := 1; ; pass++ {
+		if err := retractAll(cmd, c, found, options, all); err != nil {
+			return err
+		}
+		if found, err = s.list(cmd, c); err != nil && !errors.Is(err, errNoMatch) {
+			return fmt.Errorf("%w\nThose are retracted, but others may have been put meanwhile: run the same command again", err)
+		}
+		found = slices.DeleteFunc(found, func(doc *picketv1.StoredDocument) bool { return doc.Retracted || doc.Withdrawn })
+		switch {
+		case len(found) == 0:
+			return errors.Join(printRetraction(cmd, all, asJSON), unjudged)
+		case pass == retractionPasses:
+			return fmt.Errorf("those are retracted, but more keep being put, such as %q: stop what puts them, and run this again", found[0].Id)
+		case !asJSON:
+			printIDs(cmd, found)
+		}
+	}
+}
+
+func printIDs(cmd *cobra.Command, docs []*picketv1.StoredDocument) {
+	for _, doc := range docs {
+		fmt.Fprintln(cmd.OutOrStdout(), display.Safe(doc.Id))
+	}
+}
+
+// retractAll adds the answers to all.
+func retractAll(
+	cmd *cobra.Command, c *client.Client, found []*picketv1.StoredDocument,
+	options *picketv1.RetractDocumentsRequest, all *picketv1.RetractDocumentsResponse,
+) error {
+	done := 0
 	for some := range slices.Chunk(found, validate.MaxItems) {
 		req := &picketv1.RetractDocumentsRequest{Also: options.Also, Spare: options.Spare}
 		for _, doc := range some {
@@ -135,7 +169,7 @@ func (s *retractionSelection) retract(
 		}
 		all.Token, all.OtherDocuments, done = saved.Token, append(all.OtherDocuments, saved.OtherDocuments...), done+len(some)
 	}
-	return errors.Join(printRetraction(cmd, all, asJSON), unjudged)
+	return nil
 }
 
 // checkAllJudged fails if a condition has passed over documents that a release would serve. Their metadata isn't stored.
