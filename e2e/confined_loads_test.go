@@ -152,6 +152,15 @@ func TestAKeyOfAFolder(t *testing.T) {
 		require.Nil(t, admin.get("ana", "marine/b"))
 		denied(t, changes("doc:marine/b viewer user:ana"))
 	})
+	t.Run("deletes the rest when a person has moved a deleted document out", func(t *testing.T) {
+		f, admin := marineFeed{t, c, key, t.TempDir()}, admin.in(t)
+		admin.permit("doc:marine/kept parent folder:legal", "doc:marine/gone parent folder:marine")
+		admin.put(doc("marine/kept", "the evidence"), doc("marine/gone", "an old rate"))
+		f.write("feed.jsonl", `{"id": "marine/kept", "deleted": true}`, `{"id": "marine/gone", "deleted": true}`)
+		require.Contains(t, f.run(false, "import --cache=cache feed.jsonl"), `served: "marine/kept".`)
+		require.Nil(t, admin.get("ana", "marine/gone"))
+		require.NotNil(t, admin.get("lee", "marine/kept"))
+	})
 	t.Run("imports the rest when a person has moved some files out", func(t *testing.T) {
 		f, admin := marineFeed{t, c, key, t.TempDir()}, admin.in(t)
 		f.write("marine/hull.md", "The hull is covered for two million pounds.")

@@ -28,8 +28,10 @@ type confinement struct {
 	confinedTo *picketv1.Confinement
 	// unwritable has the documents that are not put.
 	unwritable map[string]bool
-	// leftOut has the files and rows whose changes are not loaded, and misplaced the objects that stay where somebody has put them.
-	leftOut, misplaced []string
+	// unloaded has the documents, and leftOut the rows and deletions, whose changes are not loaded.
+	unloaded, leftOut []string
+	// misplaced has the objects that stay where somebody has put them.
+	misplaced []string
 }
 
 func (s *session) learnConfinement(ctx context.Context) error {
@@ -104,6 +106,24 @@ func (s *session) withoutTakenOut(ctx context.Context, steps []rules.Step) ([]ru
 	}), err
 }
 
+// skipDeletionsOutside drops a feed's deletions of what has left the key's folders.
+func (l *loader) skipDeletionsOutside(ctx context.Context) error {
+	var own []string
+	for id := range l.input.deleted.byID {
+		if keys.HasOwnPrefix(l.confinedTo, "doc:"+id) {
+			own = append(own, "doc:"+id)
+		}
+	}
+	outside, err := l.findOutside(ctx, own, func(string) string { return "" })
+	for id := range l.input.deleted.byID {
+		if outside["doc:"+id] {
+			l.leftOut = append(l.leftOut, id)
+			delete(l.input.deleted.byID, id)
+		}
+	}
+	return err
+}
+
 // planMoves returns as much of the tree's plan as the key may carry out.
 func (l *loader) planMoves(ctx context.Context, c tree.Circumstances) (*tree.Plan, error) {
 	plan, err := l.input.tree.Plan(ctx, c)
@@ -124,11 +144,11 @@ func (l *loader) planMoves(ctx context.Context, c tree.Circumstances) (*tree.Pla
 		return nil, err
 	}
 	plan.Confine(func(object string) bool { return outside[object] })
-	l.unwritable, l.leftOut = setOf(plan.Stranded), slices.Clone(plan.Stranded)
+	l.unwritable, l.unloaded = setOf(plan.Stranded), slices.Clone(plan.Stranded)
 	for _, id := range l.input.ids {
 		if outside["doc:"+id] {
 			if l.unwritable[id] = true; !l.input.tree.Has(id) { // only a put could tell that a feed's line is unchanged
-				l.leftOut = append(l.leftOut, id)
+				l.unloaded = append(l.unloaded, id)
 			}
 		}
 	}
@@ -149,10 +169,11 @@ func (c *confinement) warningsOfMisplaced() []string {
 
 // leftOutError is nil if the key could load everything.
 func (c *confinement) leftOutError() error {
-	if len(c.leftOut) == 0 {
+	names := slices.Concat(c.unloaded, c.leftOut)
+	if len(names) == 0 {
 		return nil
 	}
 	return fmt.Errorf("these files or rows are not loaded, and what is stored of them is still served: %s. They lie outside "+
 		"what the key is confined to, or text has moved between them and a file that does. All else is loaded. "+
-		"To finish, run this once with a key that isn't confined", someOf(c.leftOut))
+		"To finish, run this once with a key that isn't confined", someOf(names))
 }

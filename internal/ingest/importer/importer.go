@@ -124,6 +124,9 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 // load writes in the one order that shows nothing too early: what closes access,
 // then new versions of stored documents, then what opens access, then new documents.
 func (l *loader) load(ctx context.Context) error {
+	if err := l.skipDeletionsOutside(ctx); err != nil {
+		return err
+	}
 	oldIDs, err := l.retractDeleted(ctx)
 	if err != nil {
 		return err
