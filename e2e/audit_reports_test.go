@@ -106,6 +106,9 @@ func TestWhoSawFollowsAFileThroughItsRenames(t *testing.T) {
 	read("cy", "final.txt")
 	require.NoError(t, os.WriteFile(share+"/second.txt", []byte("Soup and bread are served on Mondays in winter."), 0o600))
 	read("di", "second.txt")
+	for range 100 { // a whole page of another file's showings
+		require.NotNil(t, s.get("di", "share/second.txt"))
+	}
 	for _, id := range []string{"share/draft.txt", "share/final.txt"} {
 		var users []string
 		for _, showing := range s.whoSaw(id).GetShowings() {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -76,19 +77,29 @@ func (s *Service) neighboursOf(ctx context.Context, anchors *trail.Anchors, p pl
 			continue
 		}
 		departures, err := s.readMoves(ctx, anchors, keys.LinksFromPrefix(m.other))
-		if err != nil {
+		arrivals, unread := s.readMoves(ctx, anchors, keys.LinksToPrefix(m.other))
+		if err = cmp.Or(err, unread); err != nil {
 			return nil, err
 		}
-		found = append(found, placeAround(m.other, there, departures, backward))
+		found = append(found, placeAround(m.other, there, arrivals, departures, backward))
 	}
 	return found, err
 }
 
 // placeAround returns the place of the file that arrived at an id as some version, or else left it as that.
-func placeAround(id string, version uint64, departures []move, hasLeft bool) place {
+func placeAround(id string, version uint64, arrivals, departures []move, hasLeft bool) place {
 	p := place{id, version, math.MaxUint64}
 	if hasLeft {
 		p.first = 0
+	}
+	for _, a := range arrivals {
+		switch {
+		case !a.isRename():
+		case a.First <= version:
+			p.first = max(p.first, a.First)
+		default:
+			p.last = min(p.last, a.First-1)
+		}
 	}
 	for _, d := range departures {
 		switch {
@@ -115,14 +126,26 @@ func (s *Service) readMoves(ctx context.Context, anchors *trail.Anchors, prefix 
 	return moves, err
 }
 
-// keepPlaces drops the showings of other files that have had the same ids, and says if some places were not searched.
-func keepPlaces(resp *picketv1.WhoSawResponse, places []place) {
-	if len(places) == 1 {
-		return
+// searchPlaces is searchTrails without the showings of other files that have had the request's id. It reads on past those
+// until it has a whole page, and changes the request to do so.
+func (s *Service) searchPlaces(ctx context.Context, anchors *trail.Anchors, req *picketv1.WhoSawRequest, places []place) *picketv1.WhoSawResponse {
+	all, limit := &picketv1.WhoSawResponse{More: true}, cmp.Or(int(req.Limit), defaultShowings)
+	for all.More && len(all.Showings) < limit && ctx.Err() == nil {
+		page := s.searchTrails(ctx, anchors, req)
+		if keepNewest(page, req); page.More {
+			req.PageToken, req.Limit = pageTokenAfter(page.Showings), maxShowings
+		}
+		page.Showings = slices.DeleteFunc(page.Showings, func(s *picketv1.Showing) bool {
+			return !slices.ContainsFunc(places, func(p place) bool { return p.id == req.DocumentId && p.has(s.Version) })
+		})
+		join(all, page)
+		all.More = page.More
 	}
-	resp.Showings = slices.DeleteFunc(resp.Showings, func(s *picketv1.Showing) bool {
-		return !slices.ContainsFunc(places, func(p place) bool { return p.id == s.DocumentId && p.has(s.Version) })
-	})
+	return all
+}
+
+// noteUnsearched says if some places were not searched.
+func noteUnsearched(resp *picketv1.WhoSawResponse, places []place) {
 	if len(places) > mostPlaces {
 		message := fmt.Sprintf("the document has had over %d other ids, and not all were searched: ask about %q too", mostPlaces-1, places[mostPlaces].id)
 		resp.Problems = append(resp.Problems, &picketv1.TrailProblem{Message: message})

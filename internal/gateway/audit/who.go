@@ -57,15 +57,13 @@ func (s *Service) WhoSaw(ctx context.Context, req *picketv1.WhoSawRequest) (*pic
 		if !asked[p.id] {
 			one := proto.CloneOf(req)
 			one.DocumentId, asked[p.id] = p.id, true
-			join(all, s.searchTrails(ctx, anchors, one))
+			join(all, s.searchPlaces(ctx, anchors, one, places))
 		}
 	}
 	if keepNewest(all, req); all.More {
-		last := all.Showings[len(all.Showings)-1]
-		place, _ := proto.Marshal(&picketv1.Showing{Time: last.Time, ResponseId: last.ResponseId, DocumentId: last.DocumentId})
-		all.NextPageToken = base64.RawURLEncoding.EncodeToString(place)
+		all.NextPageToken = pageTokenAfter(all.Showings)
 	}
-	keepPlaces(all, places)
+	noteUnsearched(all, places)
 	return all, ctx.Err()
 }
 
@@ -130,6 +128,12 @@ func checkWhoSaw(req *picketv1.WhoSawRequest) error {
 		return refusal.Invalid("page_token is damaged")
 	}
 	return cmp.Or(err, checkCounts(req), validate.Known(req))
+}
+
+func pageTokenAfter(page []*picketv1.Showing) string {
+	last := page[len(page)-1]
+	place, _ := proto.Marshal(&picketv1.Showing{Time: last.Time, ResponseId: last.ResponseId, DocumentId: last.DocumentId})
+	return base64.RawURLEncoding.EncodeToString(place)
 }
 
 // lastListed returns the showing that the page before ended with, or nil.
