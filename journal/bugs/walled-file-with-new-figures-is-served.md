@@ -9,3 +9,5 @@ Found by an independent check of loads, run by a model.
 **Fix.** Each new file in the same folder is a suspect, in the import in which the file vanishes.
 
 **Test.** `TestANewFileMayBeAnEditionOfOneThatVanishesFromItsFolderThatNight`.
+
+The chaos rig showed the price: innocent files that arrive beside a restricted one that vanishes wait for a release. Its feed now files each night's arrivals apart.

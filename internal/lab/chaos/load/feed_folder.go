@@ -40,7 +40,9 @@ func (l *Load) newFolder(r *rand.Rand, dir string) *folder {
 	readers := byHand()
 	for n := range casesInFeed {
 		p := &page{testCase: l.newCase("file"), stay: randomStay(r, n)}
-		p.documents = []string{root + "/open/" + p.name + ".md", root + "/filed/" + p.name + ".md"}
+		// Each night's files arrive in a folder of their own. Beside a restricted file that vanishes that night, promise 9
+		// would have them closed as its possible editions.
+		p.documents = []string{fmt.Sprintf("%s/open/%d/%s.md", root, p.from, p.name), root + "/filed/" + p.name + ".md"}
 		p.edited, p.moved = p.from+1+r.IntN(nights), p.from+1+r.IntN(nights)
 		p.paragraphs = [3]string{paragraph(r), p.text() + " " + paragraph(r), paragraph(r)}
 		p.oldPlace = &testCase{
