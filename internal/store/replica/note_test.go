@@ -56,3 +56,18 @@ func TestANoteBesideAProofNeedsAHolderToVouch(t *testing.T) {
 	require.False(t, s.Status().Starting)
 	require.False(t, s.votesFor(2, 2, nil), "the holder's log has what the copy helped to commit")
 }
+
+func TestARestartBelowTheMinimumLogIsStillBehind(t *testing.T) {
+	s := newScript(t, 3)
+	s.hearAll(0, nil)
+	s.appendFirst()
+	s.notepad = new(memory)
+	s.startOn(s.synced())
+	for from := 1; from <= 2; from++ {
+		s.greetAs(from, 1, &wire.Greeting{History: 7, Term: 1, Last: place(1, 5)})
+	}
+	s.startOn(s.synced())
+	answer := s.greetAs(2, 1, &wire.Greeting{History: 7, VouchesFor: s.predecessor})
+	require.False(t, answer.Starting)
+	require.True(t, answer.Behind)
+}

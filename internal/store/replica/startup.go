@@ -65,7 +65,7 @@ type startup struct {
 	starting bool
 	// founder says that this incarnation joined a store with no history, so its disk has lost nothing.
 	founder bool
-	// continued says that it joined with the proof of continuesRun.
+	// continued says that it joined with the proof of continuesRun, and had made up for any earlier loss of its disk.
 	continued bool
 	// hesitatesUntil is the tick from which it joins even if that brings a hearing, or 0.
 	hesitatesUntil int
@@ -279,7 +279,7 @@ func (r *Replica) join() {
 	if r.lostMajority() && !r.proofHonoured() { // a disk that was left empty has lost nothing
 		r.doubt = max(term, r.doubt) + 1
 	}
-	r.founder, r.continued = !r.used(), r.continuesRun()
+	r.founder, r.continued = !r.used(), r.continuesRun() && r.reachesMinLog(r.log.Last())
 	coldStart := r.mayHaveGoneBack()
 	if coldStart {
 		r.requireHearing(term + 1)
