@@ -52,8 +52,8 @@ var (
 	year       = regexp.MustCompile(`^2\d{3}|\b2\d{3}\b`)
 )
 
-// LongestDate is enough for a weekday, a month's name, a time and a zone. Anything longer is prose.
-const LongestDate = 64
+// longestDate is enough for a weekday, a month's name, a time and a zone. Anything longer is prose.
+const longestDate = 64
 
 // A Column is what is known of a column from its heading and the operator's flags.
 type Column struct {
@@ -84,7 +84,7 @@ func (c Column) MayEnd(cell string, now time.Time) bool {
 		return false
 	case c.NamesEnd && cell[0] >= '0' && cell[0] <= '9': // such as a number of days
 		return true
-	case len(cell) > LongestDate || !c.isDate(cell): // no heading says what a date in prose means
+	case len(cell) > longestDate || !c.isDate(cell): // no heading says what a date in prose means
 		return dateInProse.MatchString(cell)
 	}
 	return c.NamesEnd || !c.namesPast || IsToCome(cell, now.AddDate(0, 0, 1)) // another zone's day may be ahead of ours
@@ -94,11 +94,11 @@ func (c Column) isDate(cell string) bool {
 	return date.MatchString(cell) || !c.namesNumber && (numericDate.MatchString(cell) || dayCount.MatchString(cell))
 }
 
-// MayQualify reports whether a filled cell beside a grant may end or limit that. A note can say so in any words, so all may,
+// MayQualify reports whether a filled cell beside a grant or a document may end or limit that. A note can say so in any words, so all may,
 // but for an id, the date on which the row was made, and a cell that says that there is no end.
 func (c Column) MayQualify(cell string) bool {
 	isID := c.namesNumber && !strings.Contains(cell, " ") && strings.ContainsAny(cell, "0123456789")
-	isStart := c.namesPast && len(cell) <= LongestDate && c.isDate(cell) && !endsInWord.MatchString(cell)
+	isStart := c.namesPast && len(cell) <= longestDate && c.isDate(cell) && !endsInWord.MatchString(cell)
 	return !c.isVouchedFor && !isID && !isStart && (!c.NamesEnd || !IsNever(cell))
 }
 

@@ -9,7 +9,9 @@ import (
 
 // keeping reads testdata/arrow-types.parquet, with one of its odd columns as metadata.
 func keeping(column string) (map[string]string, error) {
-	others := slices.DeleteFunc([]string{"month", "count", "waits", "rate", "metadata"}, func(name string) bool { return name == column })
+	others := slices.DeleteFunc([]string{"month", "count", "waits", "rate", "metadata=no-end"}, func(name string) bool {
+		return name == column || name == column+"=no-end"
+	})
 	docs, err := readAll(Parquet("testdata/arrow-types.parquet", Options{Metadata: []string{column}, IgnoredColumns: others}))
 	if err != nil {
 		return nil, err

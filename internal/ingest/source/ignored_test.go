@@ -39,3 +39,24 @@ func TestAnIgnoredColumnTakesNoExpiryWithIt(t *testing.T) {
 		require.ErrorContains(t, read(name), "may say when this document ends", name)
 	}
 }
+
+func TestAnIgnoredColumnMayNotEndADocumentInWords(t *testing.T) {
+	read := func(heading, suffix string, value any) error {
+		node := parquet.String()
+		if _, isBool := value.(bool); isBool {
+			node = parquet.Leaf(parquet.BooleanType)
+		}
+		schema := parquet.NewSchema("row", parquet.Group{"id": parquet.String(), "text": parquet.String(), heading: node})
+		path := filepath.Join(t.TempDir(), "a.parquet")
+		require.NoError(t, parquet.WriteFile(path, []map[string]any{{"id": "a", "text": "flood", heading: value}}, schema))
+		_, err := readAll(Parquet(path, Options{IgnoredColumns: []string{heading + suffix}}))
+		return err
+	}
+	for heading, value := range map[string]any{"note": "left the company", "valid_until": "end of last year", "expired": true, "active": false} {
+		require.ErrorContains(t, read(heading, "", value), "may say when this document ends", heading)
+		require.NoError(t, read(heading, "=no-end", value), heading)
+	}
+	for heading, value := range map[string]any{"note": " ", "valid_until": "never", "expired": false, "claim_id": "C-17", "created": "2020-01-31"} {
+		require.NoError(t, read(heading, "", value), heading)
+	}
+}
