@@ -19,6 +19,7 @@ func loadTexts(t *testing.T, c *rig.Cluster, shelf string, texts map[string]stri
 	require.NoError(t, os.RemoveAll(shelf))
 	require.NoError(t, os.MkdirAll(shelf, 0o700))
 	for name, text := range texts {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(shelf, name)), 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(shelf, name), []byte(text), 0o600))
 	}
 	mustRun(t, "import", "--dir", c.Dir, "--folders", "--moved", "--as-of", "now", shelf)
@@ -35,6 +36,9 @@ func TestALateCatchUpFollowsOrNamesSplitsCopiesAndMerges(t *testing.T) {
 		for _, act := range []string{"retract", "expire", "wall", "hold", "none"} {
 			for _, here := range []string{"split", "copied", "merged", "moved"} {
 				stem, first, second := there+"-"+act+"-"+here, section(), section()
+				if act == "none" { // by promise 9, a new file beside a restricted one that vanishes is restricted too
+					stem = "open/" + stem
+				}
 				name := stem + ".md"
 				firsts[stem] = strings.TrimSpace(strings.TrimPrefix(first, "# Part"))
 				if backedUp[name] = first + second; there == "rolled" {

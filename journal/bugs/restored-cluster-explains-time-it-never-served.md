@@ -1,6 +1,6 @@
 # A restored cluster explained a time in which it never served
 
-A tester of the operator's tools, run by a model, found it. `explain --at`, `audit changes` and `audit who` denied what the old cluster had done between the restore and the release.
+An independent check of the operator's tools, run by a model, found it. `explain --at`, `audit changes` and `audit who` denied what the old cluster had done between the restore and the release.
 
 **Cause.** Its history was taken to begin at its first change.
 

@@ -1,6 +1,6 @@
 # A shorter staging epoch waited out the old one
 
-A tester of the operator's tools, run by a model, found it. Retracted text stayed on disk for the rest of a long epoch that had been set back.
+An independent check of the operator's tools, run by a model, found it. Retracted text stayed on disk for the rest of a long epoch that had been set back.
 
 **Cause.** Two loops slept for the epoch that they had read before.
 

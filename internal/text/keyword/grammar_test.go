@@ -61,7 +61,7 @@ func TestWhatIsNoOperatorIsSearchedAsWords(t *testing.T) {
 		"Ref:CLM-2026-004417": {}, "ref:CLM-2026-004417": {}, "Policy:778812": {}, "RE:flood": {Words: []string{"RE:flood"}}, "Note: see clause 4 (a) - or -5": {Words: []string{"-5"}},
 		`"water damag*"`: {Words: []string{"damag*"}}, `"water damag"*`: {Words: []string{`"…"*`}}, "(flood)-cargo": {Words: []string{"flood)-cargo"}},
 		"freezer -18°C -5mm UTC -05:00": {Words: []string{"-18°C", "-5mm", "-05:00"}},
-		"amount:>100 price:$1,200": {Words: []string{"amount:>100", "price:$1,200"}},
+		"amount:>100 price:$1,200":      {Words: []string{"amount:>100", "price:$1,200"}},
 		"third-party 09:30 https://a.example fe80::1 aa:bb:cc mailto:ana@a.example": {}, "Smith -and- Jones": {Words: []string{"-and-"}}, `"shall NOT pay"`: {},
 
 		"flood is NOT covered": {Words: []string{"NOT"}}, "GOODS NOT COVERED": {Words: []string{"NOT"}}, "NOT NEGOTIABLE": {Words: []string{"NOT"}},
