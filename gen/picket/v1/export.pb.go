@@ -167,6 +167,7 @@ type ListPermissionsResponse struct {
 	// With with_sources, only_held or only_notes, each source's source_note.
 	SourceNotes map[string][]byte `protobuf:"bytes,7,rep,name=source_notes,json=sourceNotes,proto3" json:"source_notes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// With with_sources, the viewers and members that were revoked, and that no feed has opened since.
+	// A clearance that was lowered has the level 0 here. What is left of it is among the permissions.
 	Revoked       []*PermissionChange `protobuf:"bytes,8,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

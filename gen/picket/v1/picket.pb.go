@@ -1070,7 +1070,9 @@ type Level struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Object string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
 	// Required, so that leaving it out can't declassify.
-	Level         *uint32 `protobuf:"varint,2,opt,name=level,proto3,oneof" json:"level,omitempty"`
+	Level *uint32 `protobuf:"varint,2,opt,name=level,proto3,oneof" json:"level,omitempty"`
+	// For a user, by hand: a lower clearance stays as it is. Either way it is pinned, as one that a person has lowered.
+	AtMost        bool `protobuf:"varint,3,opt,name=at_most,json=atMost,proto3" json:"at_most,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,6 +1119,13 @@ func (x *Level) GetLevel() uint32 {
 		return *x.Level
 	}
 	return 0
+}
+
+func (x *Level) GetAtMost() bool {
+	if x != nil {
+		return x.AtMost
+	}
+	return false
 }
 
 type WritePermissionsResponse struct {
@@ -4051,10 +4060,11 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x120\n" +
 	"\x05until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x1d\n" +
 	"\n" +
-	"never_ends\x18\x05 \x01(\bR\tneverEnds\"D\n" +
+	"never_ends\x18\x05 \x01(\bR\tneverEnds\"]\n" +
 	"\x05Level\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x19\n" +
-	"\x05level\x18\x02 \x01(\rH\x00R\x05level\x88\x01\x01B\b\n" +
+	"\x05level\x18\x02 \x01(\rH\x00R\x05level\x88\x01\x01\x12\x17\n" +
+	"\aat_most\x18\x03 \x01(\bR\x06atMostB\b\n" +
 	"\x06_level\"\xf4\x01\n" +
 	"\x18WritePermissionsResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +

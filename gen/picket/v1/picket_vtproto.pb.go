@@ -862,6 +862,16 @@ func (m *Level) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AtMost {
+		i--
+		if m.AtMost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Level != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Level))
 		i--
@@ -4130,6 +4140,9 @@ func (m *Level) SizeVT() (n int) {
 	if m.Level != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Level))
 	}
+	if m.AtMost {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7290,6 +7303,26 @@ func (m *Level) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Level = &v
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtMost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AtMost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,7 +44,10 @@ func (svc *Service) writePermissions(
 		return nil, err
 	}
 	w.command.Bulk = isBulk(req.Changes)
-	cmd := &wire.PermissionCommand{MayLift: credential.Of(ctx).Has(credential.Lift), Raw: records, Confined: credential.Of(ctx).Confinement != nil}
+	cmd := &wire.PermissionCommand{MayLift: credential.Of(ctx).Has(credential.Lift), Raw: records}
+	if own := credential.Of(ctx).Confinement; own != nil {
+		cmd.Confined, cmd.OwnPrefixes, cmd.OwnFolders = true, own.Prefixes, own.Folders
+	}
 	cmd.KnownDocuments, cmd.DocumentsUnchecked = svc.knownDocuments(ctx, req, w.command.Stamp)
 	if cmd.Request, err = req.MarshalVT(); err != nil {
 		return nil, err

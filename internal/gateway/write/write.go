@@ -125,6 +125,9 @@ func (w *write) commit(ctx context.Context, body, result transport.Message) (_ s
 	if err := w.bindToPremises(ctx, body); err != nil {
 		return "", err
 	}
+	if err := fitProtocol(ctx, body, w.Stores[w.store].Get); err != nil {
+		return "", err
+	}
 	if w.command.Body, err = body.MarshalVT(); err != nil {
 		return "", err
 	}

@@ -63,3 +63,24 @@ func TestAnExportCarriesRevocationsAndEndsWithoutAGrant(t *testing.T) {
 	w.byHand(carlsRow)
 	require.Contains(t, w.export(), carlsRow+",2020-01-01")
 }
+
+func TestAnExportCarriesLoweredClearances(t *testing.T) {
+	feed := append(list("user:ana,level,2", "user:ben,level,2", "user:carl,level,2"), unsortedExport()...)
+	old := newWorld(t)
+	old.sync("hr", feed...)
+	old.byHand("user:ben,level,0", "user:carl,level,1")
+	old.loadsAnywhere()
+	for _, command := range list("import", "sync") {
+		w := newWorld(t)
+		w.accepts(command, w.rawFile(old.export())...)
+		w.accepts(command, w.rawFile(old.export())...)
+		w.sync("hr", feed...)
+		require.False(t, w.has("user:ben,level,2") || w.has("user:carl,level,2"), command)
+		require.Equal(t, old.export(), w.export())
+
+		w.byHand("user:carl,level,0")
+		w.accepts("import", w.rawFile("user:carl,higher_level_revoked,1\nuser:ana,higher_level_revoked,1\n")...)
+		require.False(t, w.has("user:carl,level,1"), "the row raises nothing")
+		require.True(t, w.has("user:ana,level,1"))
+	}
+}

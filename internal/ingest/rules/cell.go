@@ -62,6 +62,8 @@ func parseRelation(cell string) (_ Relation, value uint8, _ error) {
 		return Viewer, revoked, nil
 	case Member.String() + revokedSuffix:
 		return Member, revoked, nil
+	case higherLevelRevoked:
+		return Level, 0, nil
 	case keys.ViewerUntil:
 		return ViewerEnd, 0, nil
 	case keys.MemberUntil:
@@ -133,6 +135,9 @@ func parseRule(object, relation, last string) (r Rule, err error) {
 	r.Object, r.Subject = validate.PlainName(r.Object), validate.PlainName(r.Subject)
 	if r.Relation == known {
 		return r, validate.CheckNames(&picketv1.CheckNamesRequest{Names: []string{r.Object}})
+	}
+	if r.AtMost = strings.EqualFold(relation, higherLevelRevoked); r.AtMost && r.Restricts() {
+		return r, fmt.Errorf("%s is for users, and not for %q", higherLevelRevoked, r.Object)
 	}
 	checked := r
 	if r.isRevocation() {

@@ -180,7 +180,7 @@ func (d *Diff) Abandoned() (steps []Step) {
 func (d *Diff) AtOnce() []Step {
 	moves, rest := splitMoves(d.Steps)
 	resumptions, rest := splitResumptions(rest)
-	return slices.Concat(rest, slices.Concat(d.byDepth(moves)...), d.claims, resumptions, d.stale)
+	return slices.Concat(rest, slices.Concat(d.byDepth(moves)...), d.claims, d.wanted.loweringSteps(), resumptions, d.stale)
 }
 
 // splitResumptions lets the store hear what the files say, or no longer say, about a user's other names first.
@@ -195,7 +195,7 @@ func (s *Set) Steps() []Step {
 		steps[i].Rule = r
 	}
 	moves, rest := splitMoves(steps)
-	return append(s.revocationSteps(), append(rest, moves...)...)
+	return slices.Concat(s.revocationSteps(), rest, moves, s.loweringSteps())
 }
 
 func splitMoves(steps []Step) (moves, rest []Step) {

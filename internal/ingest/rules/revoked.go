@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"maps"
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
@@ -15,8 +16,11 @@ const revoked = 2
 // revokedSuffix ends the relation of such a row.
 const revokedSuffix = "_revoked"
 
+// higherLevelRevoked is the relation of a row for a clearance that a person has lowered.
+const higherLevelRevoked = "higher_level" + revokedSuffix
+
 func (r Rule) isRevocation() bool {
-	return (r.Relation == Viewer || r.Relation == Member) && r.Value == revoked
+	return r.AtMost || (r.Relation == Viewer || r.Relation == Member) && r.Value == revoked
 }
 
 // Revocations returns the sorted rows for the standing revocations. With a source, it has those that hold back a row of that one.
@@ -27,10 +31,21 @@ func (s *State) Revocations(source string) (rows []Rule) {
 			rows = append(rows, r)
 		}
 	}
+	for _, user := range slices.Sorted(maps.Keys(s.lowered)) {
+		r := Rule{Object: user, Relation: Level, AtMost: true}
+		if _, isHeldBack := s.wish(r, source); source == "" || isHeldBack {
+			left, _ := s.Get(r)
+			r.Value = left.Value
+			rows = append(rows, r)
+		}
+	}
 	return rows
 }
 
 func (s *State) isRevoked(grant Rule) bool {
+	if now, _ := s.Get(grant); grant.AtMost { // to pin a lower one first would hold back the file's own row
+		return now.Value <= grant.Value
+	}
 	_, isPinned := s.revoked.Get(grant)
 	return isPinned && !s.Has(grant) && !grant.IsHold()
 }
@@ -40,13 +55,25 @@ func revocationOf(grant Rule) Step { return Step{Rule: grant.withSource(keys.ByH
 
 // wantRevocations makes those of the files that the store lacks. They come first, and so hold back a row that contradicts them.
 func (d *Diff) wantRevocations() {
-	d.Steps = slices.DeleteFunc(d.wanted.revocationSteps(), func(s Step) bool { return d.current.isRevoked(s.Rule) })
+	d.Steps = slices.DeleteFunc(append(d.wanted.revocationSteps(), d.wanted.loweringSteps()...), func(s Step) bool { return d.current.isRevoked(s.Rule) })
 }
 
 func (s *Set) revocationSteps() (steps []Step) {
 	for _, r := range s.revocations {
-		r.Value = 0
-		steps = append(steps, revocationOf(r))
+		if !r.AtMost {
+			r.Value = 0
+			steps = append(steps, revocationOf(r))
+		}
+	}
+	return steps
+}
+
+// loweringSteps must also come last, since the file's row for what is left of a clearance would pass for its source's agreement.
+func (s *Set) loweringSteps() (steps []Step) {
+	for _, r := range s.revocations {
+		if r.AtMost {
+			steps = append(steps, Step{Rule: r.withSource(keys.ByHand)})
+		}
 	}
 	return steps
 }

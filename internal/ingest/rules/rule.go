@@ -56,6 +56,8 @@ type Rule struct {
 	Relation Relation
 	// Value is the level, 1 for a suspended user, or wallsOnly. For the first two, a 0 is the same as no rule.
 	Value uint8
+	// AtMost makes a user's level stand for the revocation of any higher one. It is never among a Set's rules.
+	AtMost bool `json:",omitzero"`
 	// Until is the time of an end, in microseconds since 1970. A 0 is the same as no rule.
 	Until int64 `json:",omitzero"`
 	// Source, in a row, stands in for the load's source. In a stored rule it is all that have it, joined by commas.
@@ -85,6 +87,8 @@ func (r Rule) mirrorsUnserved() bool { return r.isWallsOnly() && r.Source == Fol
 // middleColumn is the relation as files and the API spell it.
 func (r Rule) middleColumn() string {
 	switch {
+	case r.AtMost:
+		return higherLevelRevoked
 	case r.isRevocation():
 		return r.Relation.String() + revokedSuffix
 	case !r.isWallsOnly():
@@ -203,7 +207,7 @@ func (s Step) Change() *picketv1.PermissionChange {
 	change := &picketv1.PermissionChange{Source: s.Source, Missing: s.Missing}
 	switch {
 	case s.Relation == Level:
-		change.Change = &picketv1.PermissionChange_SetLevel{SetLevel: &picketv1.Level{Object: s.Object, Level: &value}}
+		change.Change = &picketv1.PermissionChange_SetLevel{SetLevel: &picketv1.Level{Object: s.Object, Level: &value, AtMost: s.AtMost}}
 	case s.Relation == Suspended && value != 0:
 		change.Change = &picketv1.PermissionChange_Suspend{Suspend: s.Object}
 	case s.Relation == Suspended:

@@ -14,8 +14,9 @@ type State struct {
 	Set
 	Wishes []Wish
 	wishes map[wishKey]int
-	// revoked has the viewers and memberships with a pin.
+	// revoked has the viewers and memberships with a pin, and lowered the users whose clearance has one.
 	revoked Set
+	lowered map[string]bool
 	// Notes has each source's encoded Note.
 	Notes map[string][]byte
 }
@@ -78,12 +79,19 @@ func (s *State) AddPage(page *picketv1.ListPermissionsResponse) error {
 		}
 		s.Put(rule)
 	}
+	if s.lowered == nil {
+		s.lowered = map[string]bool{}
+	}
 	for _, change := range page.GetRevoked() {
 		rule, err := Listed(change)
 		if err != nil {
 			return err
 		}
-		s.revoked.Put(rule)
+		if rule.Relation == Level {
+			s.lowered[rule.Object] = true
+		} else {
+			s.revoked.Put(rule)
+		}
 	}
 	if s.Notes == nil {
 		s.Notes = map[string][]byte{}

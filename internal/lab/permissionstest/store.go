@@ -34,6 +34,8 @@ type Store struct {
 	Basis *wire.Point
 	// Premises, if set, makes the writes those of a key that is confined to folders.
 	Premises []*wire.RawWrite_Entry
+	// OwnPrefixes and OwnFolders, if set, make the writes those of a key that is confined to them.
+	OwnPrefixes, OwnFolders []string
 	// Reads counts the lookups and scans that writes have made, and the keys that those scans visited.
 	Reads int
 
@@ -82,7 +84,8 @@ func (s *Store) Answer(answer *wire.Answer) error {
 }
 
 func (s *Store) commit(cmd *wire.PermissionCommand) (*picketv1.WritePermissionsResponse, error) {
-	cmd.Premises = s.Premises
+	cmd.Premises, cmd.OwnPrefixes, cmd.OwnFolders = s.Premises, s.OwnPrefixes, s.OwnFolders
+	cmd.Confined = len(s.OwnPrefixes)+len(s.OwnFolders) > 0
 	cmd.MayLift, cmd.Time = !s.NoLift && !s.Replaying, time.Now().UnixMicro()
 	entry := &wire.LogEntry{Command: s.encode(&wire.Command{Body: s.encode(cmd), Basis: s.Basis}), Protocol: s.Protocol}
 	if s.Replaying {

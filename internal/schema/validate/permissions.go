@@ -58,8 +58,12 @@ func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 		return invalid(errors.New("authoritative is for loads: name a feed as the source, and don't set lift"))
 	}
 	checkInRequest := func(change *picketv1.PermissionChange) error {
-		if change.GetMissing() && cmp.Or(change.GetSource(), req.GetSource(), keys.ByHand) == keys.ByHand {
+		isByHand := cmp.Or(change.GetSource(), req.GetSource(), keys.ByHand) == keys.ByHand
+		if change.GetMissing() && isByHand {
 			return errors.New("missing is for loads: name a source")
+		}
+		if l := change.GetSetLevel(); l.GetAtMost() && (!isByHand || req.GetLift() || !strings.HasPrefix(l.GetObject(), "user:")) {
+			return errors.New("at_most lowers a user's clearance by hand: name a user and no feed, and don't set lift")
 		}
 		return checkChange(change)
 	}
@@ -196,13 +200,18 @@ func checkEnd(r *picketv1.Relationship) error {
 	return nil
 }
 
-// NeedsLimitsProtocol returns an error if a request has anything that a node from before keys.LimitsProtocol would misread.
-func NeedsLimitsProtocol(req *picketv1.WritePermissionsRequest) error {
+// UnderProtocol returns an error if a request has anything that a node which knows only that protocol would misread.
+func UnderProtocol(req *picketv1.WritePermissionsRequest, protocol uint32) error {
+	isAtMost := func(change *picketv1.PermissionChange) bool { return change.GetSetLevel().GetAtMost() }
+	if protocol < keys.ReadersProtocol && slices.ContainsFunc(req.GetChanges(), isAtMost) {
+		return refusal.New(connect.CodeFailedPrecondition, refusal.NotUpgraded,
+			"at_most and higher_level_revoked need every node to be upgraded: run picket upgrade finalize")
+	}
 	hasLimit := func(change *picketv1.PermissionChange) bool {
 		r := cmp.Or(change.GetAdd(), change.GetRemove())
 		return r.GetUntil() != nil || r.GetNeverEnds() || keys.IsLimit(r.GetRelation())
 	}
-	if !req.GetAuthoritative() && !slices.ContainsFunc(req.GetChanges(), hasLimit) {
+	if protocol >= keys.LimitsProtocol || !req.GetAuthoritative() && !slices.ContainsFunc(req.GetChanges(), hasLimit) {
 		return nil
 	}
 	return refusal.New(connect.CodeFailedPrecondition, refusal.NotUpgraded,

@@ -1044,7 +1044,10 @@ type PermissionCommand struct {
 	// The gateway's clock, in microseconds since 1970. It dates questions, and tells at a move whether a group's end has passed.
 	Time int64 `protobuf:"varint,81,opt,name=time,proto3" json:"time,omitempty"`
 	// The caller's key is confined to some prefixes or folders.
-	Confined      bool `protobuf:"varint,90,opt,name=confined,proto3" json:"confined,omitempty"`
+	Confined bool `protobuf:"varint,90,opt,name=confined,proto3" json:"confined,omitempty"`
+	// Those, as in picket.v1.Confinement.
+	OwnPrefixes   []string `protobuf:"bytes,91,rep,name=own_prefixes,json=ownPrefixes,proto3" json:"own_prefixes,omitempty"`
+	OwnFolders    []string `protobuf:"bytes,92,rep,name=own_folders,json=ownFolders,proto3" json:"own_folders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1154,6 +1157,20 @@ func (x *PermissionCommand) GetConfined() bool {
 		return x.Confined
 	}
 	return false
+}
+
+func (x *PermissionCommand) GetOwnPrefixes() []string {
+	if x != nil {
+		return x.OwnPrefixes
+	}
+	return nil
+}
+
+func (x *PermissionCommand) GetOwnFolders() []string {
+	if x != nil {
+		return x.OwnFolders
+	}
+	return nil
 }
 
 type PermissionResult struct {
@@ -3655,7 +3672,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bexpected\x18\x04 \x01(\fH\x00R\bexpected\x88\x01\x01\x12#\n" +
 	"\ropens_nothing\x18\x05 \x01(\bR\fopensNothing\x12%\n" +
 	"\x0ecloses_nothing\x18\x06 \x01(\bR\rclosesNothingB\v\n" +
-	"\t_expected\"\x97\x03\n" +
+	"\t_expected\"\xdb\x03\n" +
 	"\x11PermissionCommand\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12'\n" +
 	"\x0fknown_documents\x18\x02 \x03(\tR\x0eknownDocuments\x12'\n" +
@@ -3667,7 +3684,10 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bpremises\x18d \x03(\v2\x1b.picket.wire.RawWrite.EntryR\bpremises\x12+\n" +
 	"\x06answer\x18P \x01(\v2\x13.picket.wire.AnswerR\x06answer\x12\x12\n" +
 	"\x04time\x18Q \x01(\x03R\x04time\x12\x1a\n" +
-	"\bconfined\x18Z \x01(\bR\bconfined\"F\n" +
+	"\bconfined\x18Z \x01(\bR\bconfined\x12!\n" +
+	"\fown_prefixes\x18[ \x03(\tR\vownPrefixes\x12\x1f\n" +
+	"\vown_folders\x18\\ \x03(\tR\n" +
+	"ownFolders\"F\n" +
 	"\x10PermissionResult\x12\x18\n" +
 	"\achanged\x18\x01 \x03(\bR\achanged\x12\x18\n" +
 	"\adetails\x18\x02 \x01(\fR\adetails\"\xe8\x03\n" +

@@ -1023,6 +1023,28 @@ func (m *PermissionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if len(m.OwnFolders) > 0 {
+		for iNdEx := len(m.OwnFolders) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OwnFolders[iNdEx])
+			copy(dAtA[i:], m.OwnFolders[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OwnFolders[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
+	if len(m.OwnPrefixes) > 0 {
+		for iNdEx := len(m.OwnPrefixes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OwnPrefixes[iNdEx])
+			copy(dAtA[i:], m.OwnPrefixes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OwnPrefixes[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xda
+		}
+	}
 	if m.Confined {
 		i--
 		if m.Confined {
@@ -3772,6 +3794,18 @@ func (m *PermissionCommand) SizeVT() (n int) {
 	}
 	if m.Confined {
 		n += 3
+	}
+	if len(m.OwnPrefixes) > 0 {
+		for _, s := range m.OwnPrefixes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.OwnFolders) > 0 {
+		for _, s := range m.OwnFolders {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.Premises) > 0 {
 		for _, e := range m.Premises {
@@ -7621,6 +7655,70 @@ func (m *PermissionCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Confined = bool(v != 0)
+		case 91:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnPrefixes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnPrefixes = append(m.OwnPrefixes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 92:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnFolders", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnFolders = append(m.OwnFolders, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Premises", wireType)

@@ -5,7 +5,6 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster/protocol"
-	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
@@ -29,16 +28,12 @@ func (Machine) Rehearsable() {}
 // CheckUpgraded refuses a request with limits until no older node can be left, which would take a timed grant for a lasting
 // one. The store's protocol rises only then. A gateway that hasn't heard of that yet asks it.
 func CheckUpgraded(ctx context.Context, client *store.Client, req *picketv1.WritePermissionsRequest) error {
-	if protocol.InForce(keys.LimitsProtocol) {
-		return nil
-	}
-	refused := validate.NeedsLimitsProtocol(req)
-	if refused == nil {
+	if validate.UnderProtocol(req, protocol.Current()) == nil {
 		return nil
 	}
 	found, err := client.Get(ctx, &wire.GetRequest{})
-	if err == nil && found.GetPosition().ProtocolInForce() < keys.LimitsProtocol {
-		return refused
+	if err != nil {
+		return err
 	}
-	return err
+	return validate.UnderProtocol(req, found.GetPosition().ProtocolInForce())
 }

@@ -3,8 +3,19 @@ package permissions
 import (
 	"slices"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
 )
+
+// withoutRaising turns a level with at_most into a person's lowering, or their confirmation of a clearance that is lower already.
+func (w *writer) withoutRaising(change *picketv1.PermissionChange) *picketv1.PermissionChange {
+	most := change.GetSetLevel()
+	if !most.GetAtMost() {
+		return change
+	}
+	level := &picketv1.Level{Object: most.Object, Level: new(min(most.GetLevel(), uint32(w.ownLevel(most.Object))))}
+	return &picketv1.PermissionChange{Source: keys.ByHand, Change: &picketv1.PermissionChange_SetLevel{SetLevel: level}}
+}
 
 // decideClearance sets a user's level.
 func (s *slot) decideClearance(e edit) {

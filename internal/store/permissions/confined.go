@@ -2,6 +2,10 @@ package permissions
 
 import (
 	"bytes"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
 
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -9,7 +13,7 @@ import (
 	"larkmoor.example/picket/internal/store"
 )
 
-// ConfinedProtocol is the first in which the store knows the write of a key that is confined to folders.
+// ConfinedProtocol is the first in which the store knows the write of a confined key.
 const ConfinedProtocol = 7
 
 // ErrMovedMeanwhile refuses a write whose premises no longer hold. Its repeat is judged anew.
@@ -38,4 +42,45 @@ func (w *writer) noteUnfiler(before, after *slot, source string) {
 	case after.pin != nil && (after.present || source == keys.ByHand):
 		after.pin.UnfiledBy = ""
 	}
+}
+
+// isOthers reports whether a folder lies outside a confined caller's prefixes and folders.
+func (w *writer) isOthers(f *folder) bool {
+	for above := range w.tree.chain(f) {
+		if slices.Contains(w.own.Folders, strings.TrimPrefix(above.name, "folder:")) {
+			return false
+		}
+	}
+	return !keys.HasOwnPrefix(w.own, f.name)
+}
+
+// leavesOthersFolder reports whether a confined caller's move leaves a folder to which its scope lift doesn't reach.
+func (w *writer) leavesOthersFolder(from, to *folder) bool {
+	if !w.confined {
+		return false
+	}
+	remaining := slices.Collect(w.tree.chain(to))
+	for left := range w.tree.chain(from) {
+		if slices.Contains(remaining, left) {
+			break
+		}
+		if w.isOthers(left) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkLiftsOwn keeps a confined caller from lifting a wall or limit that was kept from such a folder.
+func (w *writer) checkLiftsOwn(before, after *slot) error {
+	if !w.confined || !before.has(keys.Kept) || after.has(keys.Kept) {
+		return nil
+	}
+	for _, origin := range before.pin.GetKeptFrom() {
+		if id, ok := strings.CutPrefix(strings.TrimPrefix(origin, excludedAt), "folder:"); ok && id != "" && w.isOthers(w.tree.folder([]byte(id))) {
+			return refusal.New(connect.CodePermissionDenied, refusal.NoRight,
+				"a confined key may not lift what %.200q has kept from %.200q", before.fact.Name(), "folder:"+id)
+		}
+	}
+	return nil
 }

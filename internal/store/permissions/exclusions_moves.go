@@ -55,7 +55,7 @@ func (w *writer) judgeMove(before, after *slot, source string) {
 	switch {
 	case !w.comparesEnds() || w.err != nil || t.from == nil && !w.isIndexedIn(to, object):
 		return
-	case !w.keepsWalls(source):
+	case !w.keepsWalls(source) && !w.leavesOthersFolder(t.from, to):
 		if after.grants() {
 			w.forgetOrigins(object, w.originsOf(object)...)
 		}

@@ -176,18 +176,18 @@ func (w *writer) move(before, after *slot, source string) {
 	misspelt := from != nil && to != nil && !w.req.AllowUnknown && !w.known(to.name)
 	w.tree.move(object, from, to)
 	w.store(before, after)
-	owner := w.ownerOfLink(before, source)
-	if !w.keepsWalls(source) || owner != "" {
+	owner, keeps := w.ownerOfLink(before, source), w.keepsWalls(source) || w.leavesOthersFolder(from, to)
+	if !keeps || owner != "" {
 		w.guardMove(from, to)
 	}
-	if from == nil || w.err != nil || !misspelt && !w.keepsWalls(source) {
+	if from == nil || w.err != nil || !misspelt && !keeps {
 		return
 	}
 	lost := w.othersRestrictionsLost(object, from, to, owner)
 	if misspelt && (len(lost.walls) > 0 || lost.level > 0) {
 		w.unproven = append(w.unproven, to.name)
 	}
-	if w.keepsWalls(source) {
+	if keeps {
 		w.keep(object, lost, source)
 	}
 }

@@ -30,7 +30,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	if tx.Protocol() < ConfinedProtocol {
-		cmd.Premises = nil
+		cmd.Premises, cmd.Confined = nil, false
 	}
 	if err := checkPremises(tx, cmd.Premises); err != nil {
 		return nil, err
@@ -55,6 +55,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	}
 	w := &writer{
 		records: k, req: &req, mayLift: cmd.MayLift, dryRun: cmd.DryRun, confined: cmd.Confined, inFolders: len(cmd.Premises) > 0,
+		own:       &picketv1.Confinement{Prefixes: cmd.OwnPrefixes, Folders: cmd.OwnFolders},
 		protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4,
 		tree: newTree(k), groups: map[string][]string{}, overtaken: overtaken, standIns: cmd.StandIns, now: cmd.Time,
 	}
@@ -68,8 +69,8 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 
 // checkAllowed comes before a load's note, so that a load which can't be made leaves none.
 func checkAllowed(tx store.Txn, cmd *wire.PermissionCommand, req *picketv1.WritePermissionsRequest) error {
-	if tx.Protocol() < keys.LimitsProtocol {
-		return validate.NeedsLimitsProtocol(req)
+	if err := validate.UnderProtocol(req, tx.Protocol()); err != nil {
+		return err
 	}
 	if req.Authoritative && !cmd.MayLift {
 		return errNoRight("an authoritative load")
@@ -82,6 +83,8 @@ type writer struct {
 	*records
 	req                       *picketv1.WritePermissionsRequest
 	mayLift, dryRun, confined bool
+	// own is what a confined caller may change.
+	own *picketv1.Confinement
 	// inFolders says that the caller's key is confined to folders.
 	inFolders bool
 	// protocol2 says that release 0.1.1 or an earlier one logged the entry. Other replicas may have applied it under
@@ -148,7 +151,7 @@ func (w *writer) write(answer *wire.Answer) ([]byte, error) {
 	result := wire.PermissionResult{Changed: make([]bool, len(w.req.Changes))}
 	arrivals := w.findArrivals()
 	for i, change := range w.req.Changes {
-		result.Changed[i] = w.applyWithEnd(change)
+		result.Changed[i] = w.applyWithEnd(w.withoutRaising(change))
 		if w.err != nil {
 			return nil, w.err
 		}
@@ -211,6 +214,10 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	}
 	if w.overtaken && mayUndoALoad(before, after) {
 		w.fail(errOvertaken(w.req.Source))
+		return false
+	}
+	if err := w.checkLiftsOwn(before, after); err != nil {
+		w.fail(err)
 		return false
 	}
 	if deferred {

@@ -144,8 +144,9 @@ func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermission
 	if err := pin.UnmarshalVT(op.GetValue()); err != nil {
 		return err
 	}
-	if pin.Closed && !pin.Reopened && !req.GetOnlyHeld() && (fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf) {
-		page.Revoked = append(page.Revoked, fact.Change(true))
+	isGrant, isClearance := fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf, fact.Relation == keys.Level && !fact.Restricts()
+	if pin.Closed && !pin.Reopened && !req.GetOnlyHeld() && (isGrant || isClearance) {
+		page.Revoked = append(page.Revoked, fact.Change(isGrant))
 	}
 	for _, wish := range pin.Wishes {
 		held := keys.Held(fact, wish)
