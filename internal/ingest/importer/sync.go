@@ -201,7 +201,7 @@ func readExport(paths []string, options SyncOptions) (*rules.Set, error) {
 			return nil, err
 		}
 	}
-	if files.Len() == 0 && options.MaxRemovals == nil {
+	if files.Rows() == 0 && options.MaxRemovals == nil {
 		return nil, cmp.Or(errMalformed(files.Malformed()),
 			errors.New("the export has no rows; to remove every grant of its source, pass --max-removals"))
 	}
@@ -240,6 +240,9 @@ func errMalformed(problems []string) error {
 func checkComplete(diff *rules.Diff, note rules.Note, wanted *rules.Set, own int, options SyncOptions) error {
 	if err := cmp.Or(diff.CutShort(note), diff.Damaged()); err != nil && !options.Complete {
 		return fmt.Errorf("%w; if it is whole, pass --complete", err)
+	}
+	if wanted.Len() == 0 && own > 0 && options.MaxRemovals == nil { // revocations come first, so a cut may leave only them
+		return errors.New("the export has only revocations; to remove every grant of its source, pass --max-removals")
 	}
 	removals, most := len(diff.Removals()), max(10, own/20)
 	if options.MaxRemovals != nil {

@@ -55,10 +55,11 @@ type permissionWrites struct {
 func (p *permissionWrites) sourceName() string { return cmp.Or(p.source, keys.DefaultSource) }
 
 // request allows unknown names, since they have been checked, and a wall goes up before what it guards arrives.
+// It keeps walls even for a step that speaks as a person does.
 func (p *permissionWrites) request(changes []*picketv1.PermissionChange, lift bool) *picketv1.WritePermissionsRequest {
 	return &picketv1.WritePermissionsRequest{
 		Changes: changes, RequestId: rand.Text(), AllowUnknown: true, Source: p.sourceName(), Lift: lift,
-		KeepPins: !p.endsPins, ExportId: p.exportID, Authoritative: p.authoritative,
+		KeepWalls: true, KeepPins: !p.endsPins, ExportId: p.exportID, Authoritative: p.authoritative,
 	}
 }
 

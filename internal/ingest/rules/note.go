@@ -23,8 +23,8 @@ type Note struct {
 	Imported []ImportedEnds `json:"imported,omitempty"`
 	// Omitted is the last sync's Omission.
 	Omitted Omission `json:"omitted,omitzero"`
-	// Dropped has some of the rows that each recent sync lacked, if it ended a pin by that.
-	Dropped []Tail `json:"dropped,omitempty"`
+	// Dropped has the rows that each recent sync lacked, if it ended a pin by that.
+	Dropped []DroppedRows `json:"dropped,omitempty"`
 	// BlindUntil is when the last end that there was no room for would have been forgotten.
 	BlindUntil time.Time `json:"blind_until,omitzero"`
 	// Syncs counts those that have begun.
