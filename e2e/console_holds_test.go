@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
@@ -90,6 +91,7 @@ func TestHoldsArePlacedAndReadInTheConsole(t *testing.T) {
 	require.Equal(t, "ReadKept", s.whoSaw("memo").Showings[0].Call)
 
 	picket(t, "hold", "--dir", c.Dir, "memo", "--release")
+	require.NoError(t, errorOf(retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "memo"})))
 	b.eval(`String(document.dispatchEvent(new Event("visibilitychange")))`) // which spares the wait for the next repeat
 	b.mentions("#kept h2", "0 holds")
 	b.shows("#kept .text")
