@@ -96,21 +96,22 @@ class Result:
 
 
 class Cluster:
-    """A cluster that is running and healthy."""
+    """A cluster that is running and healthy, unless start is false."""
 
-    def __init__(self, base_port: int, *flags: str, name: str = "c") -> None:
+    def __init__(self, base_port: int, *flags: str, name: str = "c", start: bool = True) -> None:
         self.dir = os.path.join(ROOT, name)
         made = json.loads(self.cli("init", "--base-port", str(base_port), "--json", *flags).stdout)
         self.key: str = made["admin_key"]
         self.nodes: dict[str, Json] = {node["name"]: node for node in made["nodes"]}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.start(*self.nodes)
-        self.healthy()
+        if start:
+            self.start(*self.nodes)
+            self.healthy()
 
-    def start(self, *names: str, flags: tuple[str, ...] = ()) -> None:
+    def start(self, *names: str, dir: str | None = None, flags: tuple[str, ...] = ()) -> None:
         for node in names:
             with open(os.path.join(self.dir, node + ".log"), "ab") as log:
-                command = [PICKET, "node", "--dir", self.dir, "--name", node, *flags]
+                command = [PICKET, "node", "--dir", dir or self.dir, "--name", node, *flags]
                 self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
             PROCESSES.append(self.processes[node])
 

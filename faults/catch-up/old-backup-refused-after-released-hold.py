@@ -9,7 +9,7 @@ from lib import ROOT, Cluster, doc, finish, port
 
 small = ("--shards", "1", "--replicas", "1", "--store-replicas", "1", "--gateways", "1")
 current = lib.PICKET
-lib.PICKET = os.environ["PREVIOUS"]
+lib.PICKET = os.environ["RELEASE_012"]
 a = Cluster(port(12000), *small, name="a")
 a.put(doc("policy", "The excess is 100."))
 a.cli("hold", "policy", "--reason", "matter 7")
