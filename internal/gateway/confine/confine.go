@@ -38,7 +38,7 @@ func Check(ctx context.Context, who *credential.Caller, request any, cluster *vi
 			"and an id that begins with %s", who.Name, refusal.List(to.Folders), outside[0], refusal.List(prefixesOfNewIDs(to)))
 	}
 	for _, object := range e.changed {
-		if !keys.HasOwnPrefix(to, object) {
+		if !keys.IsNamedAsOwn(to, object) {
 			return nil, deny("%s may change only documents and folders whose ids begin with %s, and not %.200q",
 				who.Name, refusal.List(to.Prefixes), object)
 		}
@@ -51,7 +51,7 @@ func MarkOutside(ctx context.Context, to *picketv1.Confinement, objects []*picke
 	e, byName := effects{mayBeNew: true}, map[string]*picketv1.ObjectAccess{}
 	for _, o := range objects {
 		e.changed, byName[o.Object] = append(e.changed, o.Object), o
-		o.Outside = len(to.Folders) == 0 && !keys.HasOwnPrefix(to, o.Object)
+		o.Outside = len(to.Folders) == 0 && !keys.IsNamedAsOwn(to, o.Object)
 	}
 	if len(to.Folders) == 0 {
 		return nil

@@ -186,7 +186,7 @@ func differInOwnHeirs(a, b json.RawMessage, to *picketv1.Confinement) bool {
 			return false
 		}
 		delete(fields[i], "heirs")
-		heirs[i] = slices.DeleteFunc(heirs[i], func(id string) bool { return keys.HasOwnPrefix(to, "doc:"+id) })
+		heirs[i] = slices.DeleteFunc(heirs[i], func(id string) bool { return keys.IsNamedAsOwn(to, "doc:"+id) })
 	}
 	return slices.Equal(heirs[0], heirs[1]) && reflect.DeepEqual(fields[0], fields[1])
 }

@@ -24,7 +24,7 @@ func findOutside(ctx context.Context, to *picketv1.Confinement, e effects, clust
 	var unused map[string]bool
 	if e.mayBeNew {
 		unfiled := slices.DeleteFunc(slices.Clone(e.changed), func(object string) bool {
-			return parents[object] != "" || f.takenOut[object] || !keys.HasOwnPrefix(to, object) || isOneOf(object, to.Folders)
+			return parents[object] != "" || f.takenOut[object] || !keys.IsNamedAsOwn(to, object) || isOneOf(object, to.Folders)
 		})
 		if unused, err = readUnused(ctx, unfiled, cluster); err != nil {
 			return nil, nil, err
@@ -109,7 +109,7 @@ func (f *filing) add(to *picketv1.Confinement, object string, parent, pinned *wi
 	}
 	fact, err := keys.ParseFact(parent.Key, parent.Expected)
 	f.parents[object] = "folder:" + string(fact.Target)
-	f.lent[object] = fact.WallsOnly && !keys.HasOwnPrefix(to, object) && !slices.Contains(strings.Split(fact.Sources(), ","), to.Source)
+	f.lent[object] = fact.WallsOnly && !keys.IsNamedAsOwn(to, object) && !slices.Contains(strings.Split(fact.Sources(), ","), to.Source)
 	return err
 }
 

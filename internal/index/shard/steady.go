@@ -70,8 +70,12 @@ func (s *Shard) searchSteadily(req *wire.ShardSearchRequest, turn Turn, search f
 		if s.searchOnce(req, turn, search) {
 			return
 		}
-		if req.Copies = copies; req.Keywords != nil {
-			req.Keywords.Reading, req.Keywords.Charged = reading, nil
+		// A request in which searches note nothing may be shared among them.
+		if req.Copies != copies {
+			req.Copies = copies
+		}
+		if k := req.Keywords; k.GetReading() != reading || k.GetCharged() != nil {
+			k.Reading, k.Charged = reading, nil
 		}
 	}
 	if s.steady.hold(turn) {

@@ -52,7 +52,7 @@ func (s *session) findOutside(ctx context.Context, objects []string, parentOf fu
 	outside, unfiled, asked := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, object := range objects {
 		if !s.isInFolders() {
-			outside[object] = !keys.HasOwnPrefix(s.confinedTo, object)
+			outside[object] = !keys.IsNamedAsOwn(s.confinedTo, object)
 			continue
 		}
 		for ; !asked[object] && (strings.HasPrefix(object, "doc:") || strings.HasPrefix(object, "folder:")); object = parentOf(object) {
@@ -72,7 +72,7 @@ func (s *session) findOutside(ctx context.Context, objects []string, parentOf fu
 	settle = func(object string) bool {
 		if unfiled[object] && !outside[object] {
 			unfiled[object] = false // the rows may have a cycle
-			outside[object] = keys.HasOwnPrefix(s.confinedTo, parentOf(object)) && settle(parentOf(object))
+			outside[object] = keys.IsNamedAsOwn(s.confinedTo, parentOf(object)) && settle(parentOf(object))
 		}
 		return outside[object]
 	}
@@ -95,7 +95,7 @@ func (s *session) withoutTakenOut(ctx context.Context, steps []rules.Step) ([]ru
 	defer s.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(steps), func(step rules.Step) bool {
 		switch {
-		case !outside[step.Object] || !keys.HasOwnPrefix(s.confinedTo, step.Object):
+		case !outside[step.Object] || !keys.IsNamedAsOwn(s.confinedTo, step.Object):
 			return false
 		case step.Relation == rules.Parent && !step.Remove:
 			s.misplaced = append(s.misplaced, step.Object)
@@ -110,7 +110,7 @@ func (s *session) withoutTakenOut(ctx context.Context, steps []rules.Step) ([]ru
 func (l *loader) skipDeletionsOutside(ctx context.Context) error {
 	var own []string
 	for id := range l.input.deleted.byID {
-		if keys.HasOwnPrefix(l.confinedTo, "doc:"+id) {
+		if keys.IsNamedAsOwn(l.confinedTo, "doc:"+id) {
 			own = append(own, "doc:"+id)
 		}
 	}
@@ -132,7 +132,7 @@ func (l *loader) planMoves(ctx context.Context, c tree.Circumstances) (*tree.Pla
 	}
 	objects := plan.Objects()
 	for _, id := range l.input.ids {
-		if keys.HasOwnPrefix(l.confinedTo, "doc:"+id) {
+		if keys.IsNamedAsOwn(l.confinedTo, "doc:"+id) {
 			objects = append(objects, "doc:"+id)
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
 
-// HasOwnPrefix reports whether the id of a document or folder, written "type:id", begins with one of a confined key's
+// IsNamedAsOwn reports whether the id of a document or folder, written "type:id", begins with one of a confined key's
 // prefixes, or with one of its folders and a slash.
-func HasOwnPrefix(to *picketv1.Confinement, object string) bool {
+func IsNamedAsOwn(to *picketv1.Confinement, object string) bool {
 	kind, id, _ := strings.Cut(object, ":")
 	if kind == "folder" {
 		id += "/"

@@ -51,7 +51,7 @@ func (w *writer) isOthers(f *folder) bool {
 			return false
 		}
 	}
-	return !keys.HasOwnPrefix(w.own, f.name)
+	return !keys.IsNamedAsOwn(w.own, f.name)
 }
 
 // leavesOthersFolder reports whether a confined caller's move leaves a folder to which its scope lift doesn't reach.
