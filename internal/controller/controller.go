@@ -47,6 +47,8 @@ type Cluster interface {
 	Unheard(ctx context.Context, gateways, replicas []cluster.Node) []cluster.Node
 	// StoresProblem is empty if both stores serve, and neither is on hold.
 	StoresProblem(ctx context.Context) string
+	// IdleShards returns those of the shards that the placement doesn't name, or none if that can't be read.
+	IdleShards(ctx context.Context, shards []int) []int
 }
 
 // A Controller repairs a cluster, a round at a time. A new one has heard no silence yet.
@@ -106,6 +108,7 @@ func (c *Controller) observe(ctx context.Context, config *cluster.Config, elapse
 		doubted := append(filter(gateways, mayLackTrail), removedGateways(config)...)
 		o.OnlyTrails = cluster.Names(c.Cluster.OnlyTrails(ctx, doubted, filter(gateways, o.answers)))
 		o.Unheard = cluster.Names(c.Cluster.Unheard(ctx, filter(gateways, o.isGone), filter(replicas, o.answers)))
+		o.IdleShards = c.Cluster.IdleShards(ctx, config.Shards())
 		o.StoresProblem = c.Cluster.StoresProblem(ctx)
 	}
 	asked := filter(config.Nodes, func(node cluster.Node) bool { return o.of(node).Answers && (mayAct || !o.isSound(node)) })

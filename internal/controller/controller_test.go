@@ -222,6 +222,17 @@ func TestAVoterKeepsItsPlaceWhileAnotherShardMayLackContent(t *testing.T) {
 	requireWhole(t, m)
 }
 
+func TestAShardThatOwnsNothingHoldsUpNoRepair(t *testing.T) {
+	m := newModel(threeZones(t, "abc"))
+	m.idle = []int{0}
+	for _, node := range append(m.config.Shard(0), m.config.Voters(1)[0]) {
+		m.of(node).down = true
+	}
+	m.settle()
+	require.NotEmpty(t, m.config.Voters(1)[0].Holder)
+	require.NoError(t, m.violation)
+}
+
 func TestRepairsLeaveNoOldMajorityThatCouldServe(t *testing.T) {
 	m := newModel(layout(t, map[cluster.Role]string{
 		cluster.Permissions: "abc", cluster.Versions: "abc", cluster.Index: "abcabc", cluster.Gateway: "c", cluster.Spare: "ddddeeee",

@@ -31,6 +31,8 @@ type Observation struct {
 	Unheard []string
 	// ReachedByOthers names the silent nodes that answer most of the version store's other replicas.
 	ReachedByOthers []string
+	// IdleShards has the shards that are known neither to own a partition nor to be taking one over.
+	IdleShards []int
 }
 
 // A Replacement gives a node's place to a spare.
@@ -140,9 +142,12 @@ func (o Observation) whyUnsafe(node cluster.Node) string {
 }
 
 // shardInNeed names another shard of which no replica is known to have all the content. While a shard is down, the
-// voters of any other may take its puts.
+// voters of any other may take its puts. An idle shard gets none.
 func (o Observation) shardInNeed(node cluster.Node) string {
 	for _, shard := range o.Config.Shards() {
+		if slices.Contains(o.IdleShards, shard) {
+			continue
+		}
 		if replicas := o.Config.Shard(shard); shard != node.Shard && !slices.ContainsFunc(replicas, o.isSound) {
 			return replicas[0].Group()
 		}

@@ -155,6 +155,22 @@ func (l *Live) StoresProblem(ctx context.Context) string {
 	return ""
 }
 
+// IdleShards implements Cluster.
+func (l *Live) IdleShards(ctx context.Context, shards []int) []int {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	found, err := l.get(ctx, token.Versions, keys.PlacementKey)
+	if err != nil || len(found) == 0 {
+		return nil
+	}
+	placement, err := keys.ParsePlacement(found[0].Value)
+	if err != nil {
+		return nil
+	}
+	placed := slices.Concat(placement.Owner, placement.Next)
+	return slices.DeleteFunc(slices.Clone(shards), func(shard int) bool { return slices.Contains(placed, uint32(shard)) })
+}
+
 // which tests all the nodes at once, and returns those that pass in time.
 func which(ctx context.Context, timeout time.Duration, nodes []cluster.Node, test func(context.Context, cluster.Node) bool) []cluster.Node {
 	ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -64,6 +64,8 @@ type model struct {
 	cutOff []string
 	// unheard has the gateways that the stores have started without.
 	unheard []string
+	// idle has the shards that own no partition.
+	idle []int
 
 	// These are in steps. A replacement is blamed for a loss only if the danger lasted from before its round began.
 	now, servedAt int
@@ -250,6 +252,8 @@ func (m *model) OnlyTrails(_ context.Context, gateways, _ []cluster.Node) []clus
 	m.step()
 	return filter(gateways, func(gateway cluster.Node) bool { return !m.hasTrailCopy(gateway) })
 }
+
+func (m *model) IdleShards(context.Context, []int) []int { return m.idle }
 
 func (m *model) StoresProblem(context.Context) string {
 	if m.step(); m.hearingDue {
