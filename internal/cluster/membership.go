@@ -78,6 +78,11 @@ func (l *Live) ShareFile() error {
 	l.mu.Lock()
 	file := l.file.Clone()
 	l.mu.Unlock()
+	if known, _ := l.Membership(); known != nil {
+		if err := file.checkRevocationsBeyond(known); err != nil {
+			return err
+		}
+	}
 	file.Shared, file.CAs = true, file.everyCA()
 	return l.learn(file)
 }

@@ -252,3 +252,33 @@ func TestAMoveDoesNotWorsenWhatARepairHasCrowded(t *testing.T) {
 	_, err = config.Moved("permissions-1", "d=west")
 	require.NoError(t, err)
 }
+
+func TestADamagedRevocationInAFileIsNotPassedOn(t *testing.T) {
+	sound := withSpares(t)
+	ca, err := sound.Authority()
+	require.NoError(t, err)
+	require.NoError(t, sound.Revoke(ca, 5, "gateway-0"))
+	sound.Revoked = append(sound.Revoked, Revocation{Name: "gateway-1", Below: 3, Signature: []byte("an earlier CA's")})
+	membership, err := sound.Encode()
+	require.NoError(t, err)
+	share := func(file *Config) (uint64, error) {
+		live := Fixed(file)
+		require.NoError(t, live.Learn(membership))
+		err := live.ShareFile()
+		known, _ := live.Membership()
+		return revokedBelow(known.Revoked, "gateway-0"), err
+	}
+
+	file := sound.Clone()
+	file.Revoked[0].Below ^= 2
+	below, err := share(file)
+	require.EqualValues(t, 5, below)
+	require.ErrorContains(t, err, "is damaged")
+
+	_, err = share(sound)
+	require.NoError(t, err, "what the cluster has already needs no signature")
+	require.NoError(t, file.Revoke(ca, 9, "gateway-0"))
+	below, err = share(file)
+	require.NoError(t, err)
+	require.EqualValues(t, 9, below)
+}

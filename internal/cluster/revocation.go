@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -71,6 +72,25 @@ func (c *Config) Revoke(ca Authority, below uint64, names ...string) (err error)
 		}
 	}
 	c.Revoked = revoked
+	return nil
+}
+
+// checkRevocationsBeyond refuses a file with a revocation that the membership lacks, unless a trusted CA has signed it.
+// People edit the file, so it has no checksum. Those that the membership has may be signed by a CA that is gone.
+func (c *Config) checkRevocationsBeyond(known *Config) error {
+	for _, r := range c.Revoked {
+		if r.Below <= revokedBelow(known.Revoked, r.Name) {
+			continue
+		}
+		trusted, err := c.Authorities()
+		if err != nil {
+			return err
+		}
+		if !signedByAny(parseCertificates(trusted), r.statement(), r.Signature) {
+			return fmt.Errorf("%s is damaged, for the CA has not signed its revocation of %q: replace it with another host's copy",
+				filepath.Join(c.Dir, configFile), r.Name)
+		}
+	}
 	return nil
 }
 
