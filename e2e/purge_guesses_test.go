@@ -108,6 +108,16 @@ func TestARetractionNamesWhatAGuessClosesAndThatCanBeLifted(t *testing.T) {
 	require.Contains(t, keptText(t, c, "share/host.md", "1"), "hostaaa")
 }
 
+func TestAnOldIdIsNotCalledUnpurged(t *testing.T) {
+	c, _, night := startNightly(t)
+	text := paragraphsOn("quill", 4)
+	night(map[string]string{"old.md": text, "other.md": paragraphsOn("other", 4)})
+	night(map[string]string{"old.md": "", "new.md": text})
+	picketFails(t, "has not been purged", "purge", "--dir", c.Dir, "share/old.md", "--receipt")
+	mustRun(t, "purge", "--dir", c.Dir, "share/new.md")
+	picketFails(t, "was purged along with another", "purge", "--dir", c.Dir, "share/old.md", "--receipt")
+}
+
 func TestAStockSentenceCostsALetterNothingUnasked(t *testing.T) {
 	c, s, night := startNightly(t)
 	const stock = "4.2 Please quote your policy number whenever you write to us about a claim.\n\n"

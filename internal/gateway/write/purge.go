@@ -88,7 +88,11 @@ func (svc *Service) receipt(ctx context.Context, id string, made *wire.PurgeReco
 		}
 	}
 	putAgain := !version.Retracted || through != 0 && through != version.Number
-	if purge = cmp.Or(made, purge); err != nil || purge.Time == 0 || putAgain && !allowPutSince {
+	if purge = cmp.Or(made, purge); err == nil && purge.Time == 0 && through != 0 && !putAgain {
+		return nil, refusal.New(connect.CodeNotFound, refusal.Unknown, "the last version of %q was purged along with another "+
+			"document, whose receipt covers it. It has no receipt of its own until it is purged by this id", id)
+	}
+	if err != nil || purge.Time == 0 || putAgain && !allowPutSince {
 		return nil, cmp.Or(err, refusal.New(connect.CodeNotFound, refusal.Unknown,
 			"%q has not been purged, or has been put again since", id))
 	}
