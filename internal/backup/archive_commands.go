@@ -126,6 +126,9 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 	if at, err = s.Write(ctx, token.Versions, operator.Write{Entries: entries}); err != nil {
 		return err
 	}
+	if err := log.unmarkStopped(ctx, at.History); err != nil {
+		return err
+	}
 	s.Say("Keep a copy of %s away from this site: without it the archive can't be restored.", keyFile)
 	if location.SessionToken != "" {
 		s.Say("These credentials are temporary. Run this command again with new ones before they expire.")
@@ -235,11 +238,16 @@ func StopArchive(ctx context.Context, s *operator.Session, isLost bool) error {
 	if err := takeBackHandOver(ctx, s, settings); err != nil && !isLost {
 		return fmt.Errorf("the archive may still say that it has all of this cluster's writes: %w. If nothing will ever be restored from it, pass --lost", err)
 	}
-	if _, err := s.Write(ctx, token.Versions, deletion(keys.ArchiveKey)); err != nil {
+	at, err := s.Write(ctx, token.Versions, deletion(keys.ArchiveKey))
+	if err != nil {
 		return err
 	}
 	if _, err := s.Write(ctx, token.Permissions, deletion(keys.ArchiveClearedKey)); err != nil {
 		return err
+	}
+	// This comes last, so that a mount that hangs can't keep the cluster from serving.
+	if err := markStopped(ctx, s, settings, at.History); err != nil {
+		s.Say("The archive can't be told of this, so a release from it would take this cluster for fenced: %v.", err)
 	}
 	s.Say("Nothing more is added to %s, or deleted from it, and it can no longer fence this cluster. "+
 		"It may have the only copy of the older audit trail.", settings.URL)

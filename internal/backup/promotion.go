@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"larkmoor.example/picket/internal/archive"
@@ -149,9 +150,13 @@ func (p *promotion) fence(ctx context.Context) error {
 	if err := p.log.TestWrites(ctx); err != nil {
 		return errNoFence(err)
 	}
+	stopped, err := p.log.List(ctx, stoppedFolder, "")
+	if err != nil {
+		return errNoFence(err)
+	}
 	var hasGap, isUnwatched bool
 	err = p.log.append(ctx, func(head *wire.ArchiveEntry) *wire.ArchiveEntry {
-		isUnwatched = isAnothersClaim(head, at.History) && !p.options.OwnerOff
+		isUnwatched = !token.SameOrigin(head.Cluster, at.History) && !isKeptByOwner(head, stopped) && !p.options.OwnerOff
 		if hasGap = p.src.Final && !p.options.AcceptGap && !isFinalFor(at.History, head); hasGap || isUnwatched {
 			return nil
 		}
@@ -172,11 +177,13 @@ func (p *promotion) fence(ctx context.Context) error {
 	return nil
 }
 
-var errUnwatched = errors.New("another cluster has taken this archive but doesn't keep it, so no fence reaches that one. " +
+var errUnwatched = errors.New("another cluster owns this archive but doesn't keep it, so no fence reaches that one. " +
 	"Run picket archive start there first. If it is off for good, pass --owner-off")
 
-func isAnothersClaim(head *wire.ArchiveEntry, cluster uint64) bool {
-	return head.Kind == wire.ArchiveEntry_KIND_CLAIM && !token.SameOrigin(head.Cluster, cluster)
+// isKeptByOwner reports whether the head's cluster looks for a fence. stopped is the names in stoppedFolder.
+func isKeptByOwner(head *wire.ArchiveEntry, stopped []string) bool {
+	return head.Kind != wire.ArchiveEntry_KIND_CLAIM &&
+		!slices.ContainsFunc(stopped, func(name string) bool { return isStopMarkOf(name, head.Cluster) })
 }
 
 // explainGap says what --accept-gap would affirm, and what a standby needs before the gap can be closed.
