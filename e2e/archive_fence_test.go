@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -85,6 +86,41 @@ func TestOnlyAClusterWhoseStoresWereDownWaitsForItsArchive(t *testing.T) {
 	mount()
 	c.WaitReady()
 	require.Equal(t, []string{"a memo"}, s.texts("bo"))
+}
+
+func TestAClusterThatStoodStillWaitsForItsArchive(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	c, s := startSmallSite(t)
+	s.share("ana", doc("d", "a memo"))
+	mustRun(t, a.start(c)...)
+	mount := a.unmount(t)
+	awaitWarning(t, c, "lags")
+	c.Pause(c.All()...)
+	time.Sleep(5 * time.Second) // long enough for a successor's release
+	c.Resume(c.All()...)
+	awaitHeld(t, c, 0)
+	c.Kill("gateway-0")
+	c.Start("gateway-0")
+	awaitHeld(t, c, 0)
+	mount()
+	c.WaitReady()
+	require.Equal(t, []string{"a memo"}, s.texts("ana"))
+}
+
+func TestAReleaseKnowsThatNoFenceReachesAClusterThatStoppedItsArchive(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	old, s := startSmallSite(t)
+	s.share("ana", doc("d", "the secret"))
+	mustRun(t, a.start(old)...)
+	mustRun(t, "archive", "stop", "--dir", old.Dir)
+	c, _ := startSmallSite(t)
+	mustRun(t, a.restore(c)...)
+	picketFails(t, "no fence reaches", "release", "--accept-gap", "--dir", c.Dir)
+	mustRun(t, a.start(old)...)
+	require.Contains(t, mustRun(t, "release", "--accept-gap", "--dir", c.Dir), "is fenced")
+	awaitHeld(t, old, 0)
 }
 
 func TestAnUnsettledListHoldsEveryClusterThatHasItsData(t *testing.T) {

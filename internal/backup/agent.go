@@ -175,8 +175,8 @@ func (a *Agent) dropClearance(ctx context.Context) {
 
 // askOtherStore lets a gateway that starts without the version store take revocations, if the cluster keeps no archive.
 func (a *Agent) askOtherStore(ctx context.Context) {
-	if stored, present, err := readClearance(ctx, a.Readers[token.Permissions]); err == nil {
-		a.lookout.noteArchive(time.Now(), token.SameOrigin(stored.History, present.History), false)
+	if found, err := readFenced(ctx, a.Readers[token.Permissions], keys.ArchiveClearedKey); err == nil {
+		a.lookout.noteArchive(time.Now(), mayKeepArchive(found), false)
 	}
 }
 

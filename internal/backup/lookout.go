@@ -27,7 +27,8 @@ const (
 //
 // A gateway is cleared by reading the archive's head and finding its own cluster's. It stays cleared, with or without
 // the archive, for as long as the permission store goes on answering. After a break it needs the archive again, unless
-// the store still has the leader under which some gateway was cleared: then only this gateway was away.
+// the store still has the leader under which some gateway was cleared, and has not stood still since: then only this
+// gateway was away.
 type lookout struct {
 	mu sync.RWMutex
 	// noArchive says that the cluster is known to keep none.
@@ -143,15 +144,35 @@ func (a *Agent) MayAnswer(ctx context.Context) error {
 type clearance struct {
 	History uint64 `json:"history"`
 	Term    uint64 `json:"term"`
+	// StoodStill is the latest standstill under that leader that a replica has told of. A later one ends the clearance.
+	StoodStill int64 `json:"stood_still,omitempty"`
 }
 
 // readClearance returns the one that is stored, if any, and one for the present leader.
 func readClearance(ctx context.Context, permissions *store.Client) (stored, present clearance, _ error) {
 	found, err := readFenced(ctx, permissions, keys.ArchiveClearedKey)
-	for _, op := range found.GetOps() {
+	if err != nil {
+		return stored, present, err
+	}
+	return clearancesIn(found)
+}
+
+func clearancesIn(found *wire.GetResponse) (stored, present clearance, err error) {
+	for _, op := range found.Ops {
 		err = json.Unmarshal(op.Value, &stored)
 	}
-	return stored, clearance{History: found.GetPosition().GetPoint().GetHistory(), Term: found.GetPosition().GetTerm()}, err
+	present = clearance{History: found.Position.GetPoint().GetHistory(), Term: found.Position.GetTerm(), StoodStill: found.StoodStill}
+	if stored.History == present.History && stored.Term == present.Term {
+		present.StoodStill = max(present.StoodStill, stored.StoodStill) // each replica tells only of its own
+	}
+	return stored, present, err
+}
+
+// mayKeepArchive takes the permission store's answer for keys.ArchiveClearedKey. Release 0.3.0 keeps an archive without
+// a clearance, so under its protocol the lack of one proves nothing.
+func mayKeepArchive(found *wire.GetResponse) bool {
+	stored, present, err := clearancesIn(found)
+	return err != nil || token.SameOrigin(stored.History, present.History) || found.Position.ProtocolInForce() == archiveProtocol
 }
 
 func (c clearance) save(ctx context.Context, s *operator.Session, author string) error {

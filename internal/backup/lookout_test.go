@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store"
 )
 
 func TestAGatewayRidesOutItsArchiveButNotItsStores(t *testing.T) {
@@ -39,4 +42,29 @@ func TestAnEntryThatCantBeReadIsAFenceUntilItCan(t *testing.T) {
 	require.ErrorIs(t, l.check(now), errMayBeFence)
 	l.noteLook(now, now, nil)
 	require.NoError(t, l.check(now))
+}
+
+func answerUnder(protocol uint32) *wire.GetResponse {
+	return &wire.GetResponse{Position: &wire.Position{Point: &wire.Point{History: 1<<64 - 1}, Term: 2, Protocol: protocol}}
+}
+
+func TestOnlyALaterStandstillEndsAClearance(t *testing.T) {
+	require.LessOrEqual(t, store.Standstill, clearFor)
+	found := answerUnder(wire.Protocol)
+	found.StoodStill = 20
+	_, given, err := clearancesIn(found)
+	require.NoError(t, err)
+	found.Ops = []*wire.Op{{Value: jsonEntry(nil, given).Value}}
+	for stoodStill, holds := range map[int64]bool{0: true, 10: true, 20: true, 21: false} {
+		found.StoodStill = stoodStill
+		stored, present, err := clearancesIn(found)
+		require.NoError(t, err)
+		require.Equal(t, holds, stored == present, stoodStill)
+	}
+}
+
+func TestAClusterOfTheLastReleaseMayKeepAnArchiveWithoutAClearance(t *testing.T) {
+	require.False(t, mayKeepArchive(answerUnder(archiveProtocol-1)))
+	require.True(t, mayKeepArchive(answerUnder(archiveProtocol)))
+	require.False(t, mayKeepArchive(answerUnder(wire.Protocol)))
 }

@@ -13,12 +13,17 @@ import (
 	"larkmoor.example/picket/internal/store/replica"
 )
 
+// Standstill is the least time without a tick that a replica tells its readers of. A store whose replicas all stand
+// still, as when their machines are paused, goes on without an election.
+const Standstill = 4 * time.Second
+
 // An incarnation runs one replica.Replica: it is its host, and its loop.
 type incarnation struct {
 	server  *server
 	replica *replica.Replica
 	status  atomic.Pointer[replica.Status]
 	ticked  atomic.Int64 // when the loop last ticked, in Unix nanoseconds
+	woke    atomic.Int64 // when its last standstill ended, likewise
 	faults  chan error
 	jobs    sync.WaitGroup
 	// idleWorker takes a job while the resident worker has none. It is nil while that worker isn't running.
@@ -120,7 +125,24 @@ func (l *incarnation) report() {
 		status.Problem = supersededProblem
 	}
 	l.status.Store(&status)
-	l.ticked.Store(time.Now().UnixNano())
+	now := time.Now()
+	if last := l.ticked.Load(); isStandstill(last, now) {
+		l.woke.Store(now.UnixNano())
+	}
+	l.ticked.Store(now.UnixNano())
+}
+
+func isStandstill(lastTick int64, now time.Time) bool {
+	return lastTick != 0 && now.Sub(time.Unix(0, lastTick)) >= Standstill
+}
+
+// stoodStill returns wire.GetResponse's StoodStill. A read may come before the loop has woken.
+func (l *incarnation) stoodStill() int64 {
+	at := l.ticked.Load()
+	if !isStandstill(at, time.Now()) {
+		at = l.woke.Load()
+	}
+	return time.Unix(0, at).UnixMicro()
 }
 
 func (l *incarnation) fault(err error) {

@@ -215,6 +215,9 @@ func (s *server) get(ctx context.Context, req *wire.GetRequest) (*wire.GetRespon
 	}
 	defer view.Close()
 	resp := &wire.GetResponse{Position: view.Position}
+	if l := s.incarnation.Load(); l != nil {
+		resp.StoodStill = l.stoodStill()
+	}
 	if req.RequestId != "" {
 		resp.RequestIdUsed, err = view.RequestIDUsed(req.Author, req.RequestId)
 	}

@@ -1636,6 +1636,9 @@ type GetResponse struct {
 	Position      *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	Ops           []*Op                  `protobuf:"bytes,2,rep,name=ops,proto3" json:"ops,omitempty"`
 	RequestIdUsed bool                   `protobuf:"varint,3,opt,name=request_id_used,json=requestIdUsed,proto3" json:"request_id_used,omitempty"`
+	// When this replica last stood still for store.Standstill or more, in microseconds since 1970, or 0. Its term may
+	// have outlasted that.
+	StoodStill    int64 `protobuf:"varint,4,opt,name=stood_still,json=stoodStill,proto3" json:"stood_still,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1689,6 +1692,13 @@ func (x *GetResponse) GetRequestIdUsed() bool {
 		return x.RequestIdUsed
 	}
 	return false
+}
+
+func (x *GetResponse) GetStoodStill() int64 {
+	if x != nil {
+		return x.StoodStill
+	}
+	return 0
 }
 
 var File_picket_wire_store_proto protoreflect.FileDescriptor
@@ -1833,11 +1843,13 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06author\x18\x05 \x01(\tR\x06author\x12\x17\n" +
-	"\adry_run\x18< \x01(\fR\x06dryRun\"\x8b\x01\n" +
+	"\adry_run\x18< \x01(\fR\x06dryRun\"\xac\x01\n" +
 	"\vGetResponse\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.picket.wire.PositionR\bposition\x12!\n" +
 	"\x03ops\x18\x02 \x03(\v2\x0f.picket.wire.OpR\x03ops\x12&\n" +
-	"\x0frequest_id_used\x18\x03 \x01(\bR\rrequestIdUsedB.Z,larkmoor.example/picket/internal/schema/wireb\x06proto3"
+	"\x0frequest_id_used\x18\x03 \x01(\bR\rrequestIdUsed\x12\x1f\n" +
+	"\vstood_still\x18\x04 \x01(\x03R\n" +
+	"stoodStillB.Z,larkmoor.example/picket/internal/schema/wireb\x06proto3"
 
 var (
 	file_picket_wire_store_proto_rawDescOnce sync.Once

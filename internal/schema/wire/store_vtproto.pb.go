@@ -1515,6 +1515,11 @@ func (m *GetResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoodStill != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoodStill))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RequestIdUsed {
 		i--
 		if m.RequestIdUsed {
@@ -2147,6 +2152,9 @@ func (m *GetResponse) SizeVT() (n int) {
 	}
 	if m.RequestIdUsed {
 		n += 2
+	}
+	if m.StoodStill != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoodStill))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6150,6 +6158,25 @@ func (m *GetResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequestIdUsed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoodStill", wireType)
+			}
+			m.StoodStill = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoodStill |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
