@@ -47,7 +47,7 @@ type Cluster interface {
 	Unheard(ctx context.Context, gateways, replicas []cluster.Node) []cluster.Node
 	// StoresProblem is empty if both stores serve, and neither is on hold.
 	StoresProblem(ctx context.Context) string
-	// IdleShards returns those of the shards that the placement doesn't name, or none if that can't be read.
+	// IdleShards returns those of the shards that own no partition, or none if the placement can't be read.
 	IdleShards(ctx context.Context, shards []int) []int
 }
 

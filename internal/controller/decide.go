@@ -31,7 +31,7 @@ type Observation struct {
 	Unheard []string
 	// ReachedByOthers names the silent nodes that answer most of the version store's other replicas.
 	ReachedByOthers []string
-	// IdleShards has the shards that are known neither to own a partition nor to be taking one over.
+	// IdleShards has the shards that are known to own no partition. One that is only taking some over is no put's home.
 	IdleShards []int
 }
 

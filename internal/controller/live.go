@@ -167,8 +167,7 @@ func (l *Live) IdleShards(ctx context.Context, shards []int) []int {
 	if err != nil {
 		return nil
 	}
-	placed := slices.Concat(placement.Owner, placement.Next)
-	return slices.DeleteFunc(slices.Clone(shards), func(shard int) bool { return slices.Contains(placed, uint32(shard)) })
+	return slices.DeleteFunc(slices.Clone(shards), func(shard int) bool { return slices.Contains(placement.Owner, uint32(shard)) })
 }
 
 // which tests all the nodes at once, and returns those that pass in time.
