@@ -88,13 +88,8 @@ func (svc *Service) receipt(ctx context.Context, id string, made *wire.PurgeReco
 		}
 	}
 	putAgain := !version.Retracted || through != 0 && through != version.Number
-	if purge = cmp.Or(made, purge); err == nil && purge.Time == 0 && through != 0 && !putAgain {
-		return nil, refusal.New(connect.CodeNotFound, refusal.Unknown, "the last version of %q was purged along with another "+
-			"document, whose receipt covers it. It has no receipt of its own until it is purged by this id", id)
-	}
-	if err != nil || purge.Time == 0 || putAgain && !allowPutSince {
-		return nil, cmp.Or(err, refusal.New(connect.CodeNotFound, refusal.Unknown,
-			"%q has not been purged, or has been put again since", id))
+	if purge = cmp.Or(made, purge); err != nil || purge.Time == 0 || putAgain && !allowPutSince {
+		return nil, cmp.Or(err, errNoReceipt(id, through, putAgain))
 	}
 	isAnothers := func(number uint64) bool { return putAgain && number > through || slices.Contains(purge.Spared, number) }
 	if kept = slices.DeleteFunc(kept, isAnothers); len(kept) > 0 {
@@ -127,6 +122,14 @@ func (svc *Service) receipt(ctx context.Context, id string, made *wire.PurgeReco
 	}
 	svc.askWhatRemains(ctx, &wire.RemainsRequest{Documents: asked, Revision: purge.Revision}, receipt)
 	return receipt, ctx.Err()
+}
+
+func errNoReceipt(id string, purgedThrough uint64, putAgain bool) error {
+	if purgedThrough != 0 && !putAgain {
+		return refusal.New(connect.CodeNotFound, refusal.Unknown, "the last version of %q was purged along with another "+
+			"document, whose receipt covers it. It has no receipt of its own until it is purged by this id", id)
+	}
+	return refusal.New(connect.CodeNotFound, refusal.Unknown, "%q has not been purged, or has been put again since", id)
 }
 
 // caveatOfArchive says when purged text will have left an archive.
