@@ -36,9 +36,8 @@ func TestALateCatchUpFollowsOrNamesSplitsCopiesAndMerges(t *testing.T) {
 		for _, act := range []string{"retract", "expire", "wall", "hold", "none"} {
 			for _, here := range []string{"split", "copied", "merged", "moved"} {
 				stem, first, second := there+"-"+act+"-"+here, section(), section()
-				if act == "none" { // by promise 9, a new file beside a restricted one that vanishes is restricted too
-					stem = "open/" + stem
-				}
+				// By promise 9, a new file beside a restricted one that vanishes is restricted too.
+				stem = map[string]string{"none": "open/"}[act] + stem
 				name := stem + ".md"
 				firsts[stem] = strings.TrimSpace(strings.TrimPrefix(first, "# Part"))
 				if backedUp[name] = first + second; there == "rolled" {
