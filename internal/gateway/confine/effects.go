@@ -85,7 +85,9 @@ func (e *effects) permissions(req *picketv1.WritePermissionsRequest) {
 		e.sources = append(e.sources, req.Source)
 	}
 	for i, change := range req.Changes {
-		if !req.Lift && change.GetSource() != keys.ByHand && change.GetSource() != keys.FolderSource {
+		isExportedEnd := change.GetSource() == keys.ExportedEnds &&
+			(change.GetAdd().GetRelation() == keys.ViewerUntil || change.GetAdd().GetRelation() == keys.MemberUntil)
+		if !req.Lift && change.GetSource() != keys.ByHand && change.GetSource() != keys.FolderSource && !isExportedEnd {
 			e.sources = append(e.sources, change.GetSource())
 		}
 		row, copied := cmp.Or(change.GetAdd(), change.GetRemove()), change.GetCopyRestrictions()

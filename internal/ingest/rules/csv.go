@@ -169,6 +169,7 @@ func (s *Set) addRow(r Rule, at textfile.Position, end *fileEnd, counted []bool)
 		s.revocations = append(s.revocations, r)
 		return nil
 	case r.Relation.isEnd(): // addEnd has had it
+		s.endRows = append(s.endRows, r)
 		return nil
 	}
 	size := s.Len()

@@ -29,6 +29,8 @@ type Diff struct {
 	final, wanted *Set
 	// claims change no rule. They tell the store what the source has, and what it no longer asks for.
 	claims []Step
+	// revoked has the slots that the files revoke. Such a row is no missing one, which would end its own pin.
+	revoked map[slot]bool
 	// stale takes away the holds that interrupted runs left behind.
 	stale []Step
 	// foreignHolds are those that stay, because their load is still to be finished.
@@ -109,7 +111,7 @@ func (d *Diff) lack(r Rule, mode Mode) {
 		d.stale = append(d.stale, Step{Rule: missing.Rule, Remove: true})
 	case hold != "":
 		d.foreignHolds = append(d.foreignHolds, r)
-	case mode == Keep:
+	case mode == Keep, d.revoked[r.slot()] && r.Relation != Level && !r.isWallsOnly():
 	case own && (r.Restricts() && wish.Missing() || d.outlastsGrant(r)): // it is listed already, or there is nothing to lift
 		d.settled = push(d.settled, missing)
 	case own && (r.Restricts() || !r.shared()):
@@ -130,7 +132,7 @@ func (d *Diff) endWishes() {
 		_, wanted := d.wanted.Get(wish.Rule)
 		now, stored := d.current.Get(wish.Rule)
 		own := stored && now.from(d.source)
-		if wish.Source == d.source && !wanted && !own && !wish.Kept() {
+		if wish.Source == d.source && !wanted && !own && !wish.Kept() && !d.revoked[wish.slot()] {
 			d.claims = push(d.claims, Step{Rule: wish.withSource(""), Remove: true, Missing: true})
 		}
 	}
@@ -180,7 +182,8 @@ func (d *Diff) Abandoned() (steps []Step) {
 func (d *Diff) AtOnce() []Step {
 	moves, rest := splitMoves(d.Steps)
 	resumptions, rest := splitResumptions(rest)
-	return slices.Concat(rest, slices.Concat(d.byDepth(moves)...), d.claims, d.wanted.loweringSteps(), resumptions, d.stale)
+	return slices.Concat(rest, slices.Concat(d.byDepth(moves)...), d.claims,
+		d.wanted.endClaims(&d.current.Set), d.wanted.loweringSteps(), resumptions, d.stale)
 }
 
 // splitResumptions lets the store hear what the files say, or no longer say, about a user's other names first.

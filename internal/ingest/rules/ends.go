@@ -55,16 +55,36 @@ func (s *Set) until(grant Rule) int64 {
 }
 
 // AsRows returns some of the set's rules as a file has them: each grant with the Until of its end, whoever set that.
-// The ends that have no grant among them come first, where no cut takes them.
+// The ends that have no grant among them come first, where no cut takes them. So do those that a person has set on a feed's grant.
 func (s *Set) AsRows(rules []Rule) []Rule {
 	ends, rows := split(rules, func(r Rule) bool { return r.Relation.isEnd() })
 	written := map[slot]bool{}
+	var imposed []Rule
 	for i, r := range rows {
 		if end, has := s.EndOf(r); has {
 			rows[i].Until, written[end.slot()] = end.Until, true
+			if end.from(keys.ExportedEnds) || end.from(keys.ByHand) && !r.from(keys.ByHand) {
+				imposed = append(imposed, end)
+			}
 		}
 	}
-	return append(slices.DeleteFunc(ends, func(end Rule) bool { return written[end.slot()] }), rows...)
+	return slices.Concat(slices.DeleteFunc(ends, func(end Rule) bool { return written[end.slot()] }), imposed, rows)
+}
+
+// HasEndRows reports whether an end has a row of its own. Steps is not enough to load that.
+func (s *Set) HasEndRows() bool { return len(s.endRows) > 0 }
+
+// endClaims gives a second source to each end that has a row of its own, so that no feed postpones it without a lift.
+// The steps must follow the parents: the store takes them to say that the end is waiting for no grant.
+func (s *Set) endClaims(current *Set) (steps []Step) {
+	for _, row := range s.endRows {
+		end, _ := s.Get(row)
+		now, _ := current.Get(row)
+		if end.Until != 0 && (end.Until < current.until(end.grant()) || end.Until == now.Until && !now.from(keys.ExportedEnds)) {
+			steps = append(steps, Step{Rule: end.withSource(keys.ExportedEnds)})
+		}
+	}
+	return steps
 }
 
 // untilIn returns a row's until, or neverEnds, or "" if the row is silent.

@@ -46,7 +46,7 @@ func holdOf(r Rule) string {
 
 // Plan orders the steps. stored lists the documents that have content, as "doc:id".
 func (d *Diff) Plan(stored []string) Plan {
-	var closing, leaving, moves, joining, opening []Step
+	var closing, leaving, moves, pins, joining, opening []Step
 	for _, s := range d.Steps {
 		switch {
 		case s.Relation == Parent:
@@ -55,6 +55,8 @@ func (d *Diff) Plan(stored []string) Plan {
 			leaving = push(leaving, s)
 		case s.Relation == Member:
 			joining = push(joining, s)
+		case d.onlyPins(s):
+			pins = push(pins, s)
 		case d.closes(s):
 			closing = push(closing, s)
 		default:
@@ -81,6 +83,7 @@ func (d *Diff) Plan(stored []string) Plan {
 	for _, sameDepth := range d.byDepth(moves) {
 		closeSteps = append(closeSteps, phases.of(sameDepth))
 	}
+	closeSteps = append(closeSteps, phases.of(append(pins, d.wanted.endClaims(&d.current.Set)...)))
 	resumptions, opening := splitResumptions(opening)
 	return Plan{
 		Close: slices.Concat(closeSteps...),

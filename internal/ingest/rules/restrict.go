@@ -59,7 +59,7 @@ func (d *Diff) Early() []Step {
 	}
 	_, early.Steps = split(d.Steps, func(s Step) bool {
 		_, place := s.entering()
-		return anyJoins && restricts[place] && (s.Relation == Parent || groupsMove)
+		return anyJoins && restricts[place] && (s.Relation == Parent || groupsMove) || d.onlyPins(s)
 	})
 	_, early.claims = split(d.claims, Step.Restricts) // those stand already
 	return early.Closings()

@@ -55,7 +55,21 @@ func revocationOf(grant Rule) Step { return Step{Rule: grant.withSource(keys.ByH
 
 // wantRevocations makes those of the files that the store lacks. They come first, and so hold back a row that contradicts them.
 func (d *Diff) wantRevocations() {
+	d.revoked = map[slot]bool{}
+	for _, r := range d.wanted.revocations {
+		d.revoked[r.slot()] = true
+	}
 	d.Steps = slices.DeleteFunc(append(d.wanted.revocationSteps(), d.wanted.loweringSteps()...), func(s Step) bool { return d.current.isRevoked(s.Rule) })
+}
+
+// onlyPins reports whether a step revokes a viewer that neither the store nor the files have. It closes nothing, so it
+// can follow the parents. Ahead of them, it would make a first parent pass for a move from under a revocation.
+func (d *Diff) onlyPins(s Step) bool {
+	if s.Relation != Viewer || !s.Remove || !d.revoked[s.slot()] {
+		return false
+	}
+	_, isWanted := d.wanted.Get(s.Rule)
+	return !isWanted && !d.current.Has(s.Rule)
 }
 
 func (s *Set) revocationSteps() (steps []Step) {

@@ -62,7 +62,7 @@ func (d *Diff) dropped(now time.Time) (rows DroppedRows, ok bool) {
 // lackedPins returns the source's pinned rows that the files lack.
 func (d *Diff) lackedPins() (rows []Rule) {
 	for _, wish := range d.current.Wishes {
-		if _, wanted := d.wanted.Get(wish.Rule); wish.Source == d.source && !wanted && d.isRevoked(wish) {
+		if _, wanted := d.wanted.Get(wish.Rule); wish.Source == d.source && !wanted && !d.revoked[wish.slot()] && d.isRevoked(wish) {
 			rows = append(rows, wish.Rule)
 		}
 	}

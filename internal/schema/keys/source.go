@@ -20,6 +20,8 @@ const (
 	FolderSource = "folders"
 	// Kept is the source of a wall or level that something kept when it left a group or folder.
 	Kept = "kept"
+	// ExportedEnds shares each end that a file has as a row of its own. It stands for whoever set that end elsewhere.
+	ExportedEnds = "exported-ends"
 )
 
 // HoldPrefix begins the names of the groups that a load puts temporary walls against.

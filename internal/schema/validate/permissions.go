@@ -82,7 +82,7 @@ func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 
 // Source checks the name of a feed.
 func Source(name string) error {
-	if name == "" || name == keys.ByHand || name == keys.FolderSource {
+	if name == "" || name == keys.ByHand || name == keys.FolderSource || name == keys.ExportedEnds {
 		return invalid(fmt.Errorf("the source %q is reserved; choose another name", name))
 	}
 	return invalid(checkSource(name))

@@ -21,7 +21,7 @@ func (w *writer) applyWithEnd(change *picketv1.PermissionChange) (changed bool) 
 		w.vouchFor(r.Subject)
 		changed = w.apply(end)
 	}
-	changed = w.apply(change) || changed
+	changed = w.applyNotingBarePin(change) || changed
 	if end := endOf(change.GetRemove()); end != nil && w.hasLimits() && w.mayLift && w.sourceOf(change) == keys.ByHand {
 		w.dropEndByHand(end)
 	}

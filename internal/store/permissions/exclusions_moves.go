@@ -68,7 +68,7 @@ func (w *writer) judgeMove(before, after *slot, source string) {
 		t.owner = source
 	}
 	if t.from == nil && len(w.originsOf(object)) == 0 {
-		t.ignores = func(h holder, r regain) bool { return w.comesWithFirstPlace(h, r, source) }
+		t.ignores = func(h holder, r regain) bool { return w.isSparedByFirstPlace(h, r, source) }
 	}
 	w.begin(t)
 	if len(t.histories) > 0 && w.hasPrefix(keys.FactKey(object, keys.Blocked, keys.HoldPrefix)) && t.ignores == nil {

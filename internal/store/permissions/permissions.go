@@ -113,6 +113,8 @@ type writer struct {
 	// heldMoves has the moves that the request has deferred, and shed the groups and folders that guardShed has seen.
 	heldMoves []heldMove
 	shed      map[string]bool
+	// barePins has the keys of the viewers that the request has revoked, though they had no grant.
+	barePins map[string]bool
 	// groups caches the groups that a group is directly a member of.
 	groups  map[string][]string
 	revoked revokedCache
