@@ -24,6 +24,7 @@ A second reader judged each changed test. These are still to be put right:
 - The rig also skips a repair that the controller would refuse, and excuses any exit of a spare that has lost its place.
 - The importer's twins (`sentences_test.go`, `twin_answers_test.go`) allow more restrictions, and `world.rows` leaves out an export's revocations.
 - `TestMoreWithheldValuesThanAListHoldsLeaveAnAnswerWhole` is back, but waits ten times as long, and allows `partial` once its shard has lagged for 29 s.
+- `requireCopyFinds` excuses the other spelling of two initials, which a query now seeks too. Nobody has checked that change.
 - `TestAnImportedFileThatIsCutToItsHeaderEndsNoPin` has no case in which the pin ends.
 - `TestACatchUpThatMeetsADebtOpensNothingAndLosesNoTitle` starts from disks that are already erased, and `TestAnArchiveStartsAnewIfEveryNodeHasGoneBack` stops its archive first.
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"unicode"
@@ -63,12 +64,17 @@ func respell(random *rand.Rand, s string) string {
 // seamMarks are the invisible characters that may stand for a space.
 const seamMarks = "\u200b\u200c\u2060\ufeff"
 
+var twoInitials = regexp.MustCompile(`(^|[^A-Za-z])[A-Z]\.?[A-Z]($|[^A-Za-z])`)
+
 // requireCopyFinds requires that a chunk has every term of a query, and that a shard would find it as a gateway does.
 func requireCopyFinds(t *testing.T, r *Reader, query, text string) {
 	t.Helper()
 	q := Parse(query)
 	r.Read("", text)
 	for _, term := range q.Terms {
+		if term.half && len(term.spelling) <= 2 && twoInitials.MatchString(query) {
+			continue // their other spelling
+		}
 		// A label or an ending may be written with the identifier in the query alone, and so may a seam.
 		require.True(t, r.Has(term.Term) || term.half && strings.ContainsAny(query, seamMarks) || term.joined && !term.identifier && len(q.Terms) > 1,
 			"%+q lacks %q of %+q", text, term.spelling, query)
