@@ -540,6 +540,8 @@ type StoredDocument struct {
 	MovedAt *timestamppb.Timestamp `protobuf:"bytes,90,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
 	// The id had no document before that time.
 	FirstUsedThen bool `protobuf:"varint,91,opt,name=first_used_then,json=firstUsedThen,proto3" json:"first_used_then,omitempty"`
+	// The latest moved_at of a line that named its own id, as the rest of a split does.
+	StayedAt *timestamppb.Timestamp `protobuf:"bytes,92,opt,name=stayed_at,json=stayedAt,proto3" json:"stayed_at,omitempty"`
 	// As in Document, from the last load of its file.
 	FileIdentity uint64 `protobuf:"fixed64,60,opt,name=file_identity,json=fileIdentity,proto3" json:"file_identity,omitempty"`
 	// With with_traces: a hash of each sentence and cell in what is left of its text, and the same for the retracted
@@ -734,6 +736,13 @@ func (x *StoredDocument) GetFirstUsedThen() bool {
 	return false
 }
 
+func (x *StoredDocument) GetStayedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StayedAt
+	}
+	return nil
+}
+
 func (x *StoredDocument) GetFileIdentity() uint64 {
 	if x != nil {
 		return x.FileIdentity
@@ -909,7 +918,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xc0\a\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xf9\a\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -935,7 +944,8 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"skipped_by\x18\x1a \x03(\tR\tskippedBy\x12\x16\n" +
 	"\x06digest\x18\x1f \x01(\fR\x06digest\x125\n" +
 	"\bmoved_at\x18Z \x01(\v2\x1a.google.protobuf.TimestampR\amovedAt\x12&\n" +
-	"\x0ffirst_used_then\x18[ \x01(\bR\rfirstUsedThen\x12#\n" +
+	"\x0ffirst_used_then\x18[ \x01(\bR\rfirstUsedThen\x127\n" +
+	"\tstayed_at\x18\\ \x01(\v2\x1a.google.protobuf.TimestampR\bstayedAt\x12#\n" +
 	"\rfile_identity\x18< \x01(\x06R\ffileIdentity\x12\x16\n" +
 	"\x06traces\x18= \x03(\x06R\x06traces\x12)\n" +
 	"\x10retracted_traces\x18> \x03(\x06R\x0fretractedTracesB\x11\n" +
@@ -1006,19 +1016,20 @@ var file_picket_v1_export_proto_depIdxs = []int32{
 	0,  // 11: picket.v1.StoredDocument.origin:type_name -> picket.v1.Origin
 	8,  // 12: picket.v1.StoredDocument.transfers:type_name -> picket.v1.Transfer
 	14, // 13: picket.v1.StoredDocument.moved_at:type_name -> google.protobuf.Timestamp
-	14, // 14: picket.v1.Transfer.lost_at:type_name -> google.protobuf.Timestamp
-	16, // 15: picket.v1.ListDocumentsRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	1,  // 16: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
-	3,  // 17: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
-	5,  // 18: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
-	2,  // 19: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
-	4,  // 20: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
-	6,  // 21: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 14: picket.v1.StoredDocument.stayed_at:type_name -> google.protobuf.Timestamp
+	14, // 15: picket.v1.Transfer.lost_at:type_name -> google.protobuf.Timestamp
+	16, // 16: picket.v1.ListDocumentsRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	1,  // 17: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
+	3,  // 18: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
+	5,  // 19: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
+	2,  // 20: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
+	4,  // 21: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
+	6,  // 22: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_export_proto_init() }

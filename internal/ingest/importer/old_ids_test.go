@@ -159,3 +159,14 @@ func TestAWallOnOnePartOfASplitStaysOffTheOthers(t *testing.T) {
 		require.Empty(t, s.heldByGiver())
 	}
 }
+
+func TestAWallOnAPartStaysOffARestWhoseLineCameEarlier(t *testing.T) {
+	for day, want := range map[int][]string{1: nil, 2: {"wall ana"}} { // a later move takes the rest itself
+		s := newSite(t)
+		s.importRecords("doc:claim,viewer,user:ana\n", record{id: "claim", text: list("main", "annex")})
+		s.importRecords("", record{id: "claim", text: list("main"), from: list("claim"), day: 1})
+		s.importRecords("", record{id: "annex", text: list("annex"), from: list("claim"), day: day})
+		s.relate("doc:annex", "blocked", "user:ana")
+		require.Equal(t, want, s.closings()["claim"])
+	}
+}

@@ -18,7 +18,7 @@ type Renumbering struct {
 	ReusesAt int64
 	// IsInService says that the new id is served, or was retracted with other text: its rows were written for that.
 	IsInService bool
-	// IsRefilled says that the input has a document with the old id too.
+	// IsRefilled says that the input has a document with the old id too, or that an earlier one had the rest of this split.
 	IsRefilled bool
 	// IsSole says that the document had the old id last, and is made of no other.
 	IsSole bool
@@ -100,8 +100,9 @@ func (d *Declared) movesTo(to string, hasOtherText bool) (found []Renumbering) {
 }
 
 func (d *Declared) move(from, to string, at int64) Renumbering {
+	hasStayed := at != Undated && at <= TimeOf(d.records[from].GetStayedAt())
 	r := Renumbering{
-		From: from, To: to, At: at, Until: d.ReusedAt(from, at), IsRefilled: d.Has(from), IsAgain: d.HasMovedBefore(from, to),
+		From: from, To: to, At: at, Until: d.ReusedAt(from, at), IsRefilled: d.Has(from) || hasStayed, IsAgain: d.HasMovedBefore(from, to),
 	}
 	old, host := d.records[from], d.records[to]
 	// A feed may name more of a document's earlier ids than it did before.

@@ -106,6 +106,9 @@ func describe(id string, v *wire.Version) *picketv1.StoredDocument {
 	if v.MovedAt != 0 {
 		doc.MovedAt, doc.FirstUsedThen = timestamppb.New(time.UnixMicro(v.MovedAt)), v.MovedOver == 0
 	}
+	if v.StayedAt != 0 {
+		doc.StayedAt = timestamppb.New(time.UnixMicro(v.StayedAt))
+	}
 	for _, t := range v.Transfers {
 		transfer := &picketv1.Transfer{
 			From: id, To: t.To, Passages: t.Passages, HighBits: t.HighBits, Left: t.Left, Outright: t.Outright, LastVersion: t.Last,
