@@ -47,6 +47,7 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 		w.mark(c.To)
 		return false
 	}
+	w.closeLateOldID(c, heard)
 	if c.Provisional {
 		changed = w.copyProvisionally(c)
 	} else {

@@ -19,6 +19,8 @@ const (
 	oldIDPrefix = "Old1/"
 	// leftPrefix and an old id say that its feed had no line for it when a document last moved from it.
 	leftPrefix = "Left1/"
+	// oldIDsBuiltKey holds the last link of an earlier release that has those keys, or everyName.
+	oldIDsBuiltKey = "OldBuilt1"
 )
 
 // noteOldID records a move that a feed has declared. An old id that has a line of its own in the same load is the rest
@@ -35,6 +37,63 @@ func (w *writer) noteOldID(c *picketv1.CopyRestrictions) {
 		w.setDerived(leftPrefix, c.From, "", nil)
 	default:
 		w.delete(indexKey(leftPrefix, c.From, ""))
+	}
+}
+
+// linksAStep is how many links of earlier releases one command gives their keys.
+const linksAStep = 10_000
+
+// noteOlderOldIDs takes one step through those links. A merged link is what the rest of a split has.
+func (w *writer) noteOlderOldIDs() {
+	if w.tx.Protocol() < wire.LoadsProtocol {
+		return
+	}
+	done, _ := w.get(keys.Derived.Key(oldIDsBuiltKey))
+	if string(done) == everyName {
+		return
+	}
+	var links []Forward
+	w.scan(keys.Derived.Key(forwardPrefix), func(key, _ []byte) {
+		if f, ok := ParseForward(key); ok && isDocument(f.From) && isDocument(f.To) && string(key) > string(done) && len(links) < linksAStep {
+			links = append(links, f)
+		}
+	})
+	reached := []byte(everyName)
+	for _, f := range links {
+		key := indexKey(forwardPrefix, f.From, f.To)
+		if len(links) == linksAStep {
+			reached = key
+		}
+		value, _ := w.get(key)
+		if to := w.parseLink(f.To, value); slices.ContainsFunc(to.paths, isFeedsMove) {
+			if w.setDerived(oldIDPrefix, f.To, f.From, nil); to.link != mergedLink {
+				w.setDerived(leftPrefix, f.From, "", nil)
+			}
+		}
+	}
+	w.set(keys.Derived.Key(oldIDsBuiltKey), reached)
+}
+
+func isFeedsMove(path *wire.Path) bool {
+	return !slices.ContainsFunc(path.Hops, func(hop *wire.Hop) bool { return hop.Kind != wire.Hop_KIND_OLD_ID })
+}
+
+// closeLateOldID lays over a renamed document's old ids the restrictions that its later ids had before the rename was
+// declared. It comes before the copy, so that none of the old id's own come back to it.
+func (w *writer) closeLateOldID(c *picketv1.CopyRestrictions, heard hearing) {
+	if w.tx.Protocol() < wire.LoadsProtocol || heard != first || !c.ProvisionalLater || w.kindOf(c) != exactLink {
+		return
+	}
+	for _, later := range w.reach(c.To) {
+		if later.link != exactLink || !isDocument(later.name) {
+			continue
+		}
+		for _, s := range w.restrictionsOf(later.name).own {
+			if s.present && s.fact.Restricts() && !s.isTempWall() && w.err == nil {
+				w.countWall(c.To)
+				w.closeOldIDs(s, s, edit{present: true, target: s.target})
+			}
+		}
 	}
 }
 
