@@ -34,6 +34,12 @@ func TestAPutsMoveCarriesWallsToItsDocumentAndNoOther(t *testing.T) {
 	require.NoError(t, load(doc("spare", "hail")))
 	require.NotNil(t, s.get("ben", "spare"), "a refused move carries nothing")
 
+	versioned := doc("c", "storm")
+	versioned.SourceVersion = new(uint64(5))
+	require.NoError(t, load(versioned))
+	refused(t, load(line("spare", "arson", 1, "a"), doc("c", "gale")), connect.CodeFailedPrecondition, "source_version")
+	require.NotNil(t, s.get("ben", "spare"), "nor does one that is refused for another line")
+
 	require.NoError(t, load(line("b", "arson", 2, "a"), line("y", "fraud", 2, "x"), line("x", "flood", 2, "y")))
 	for _, id := range []string{"b", "y"} {
 		require.NotNil(t, s.get("ana", id), id)

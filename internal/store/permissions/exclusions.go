@@ -124,6 +124,8 @@ func (r regain) causeKeys() [][]byte {
 // A standing is who read a text and who was excluded from it, at one of the places where it has lain.
 type standing struct {
 	origin string
+	// departure is nil for a place that is judged as it is now.
+	departure departure
 	// questions is set if the text is only suspected to have lain there.
 	questions provisional.Paths
 	readers   readers
@@ -141,10 +143,10 @@ type holder struct {
 }
 
 // standingIn takes the path from a document or folder up to what moves, and the folder that it lay in, which may be nil.
-func (w *writer) standingIn(moving []string, in *folder) standing {
-	s, path := standing{origin: in.String()}, slices.Concat(moving, w.grantPath(in))
+func (w *writer) standingIn(moving []string, in *folder, d departure) standing {
+	s, path := standing{origin: in.String(), departure: d}, slices.Concat(moving, w.pathOf(d, in))
 	for i, name := range path {
-		h := holder{name: name, excluded: w.exclusionsOf(name), isOwn: i < len(moving)}
+		h := holder{name: name, excluded: w.asAt(d, name, w.exclusionsOf(name)), isOwn: i < len(moving)}
 		if h.isCutOff = !h.isOwn && i == len(path)-1 && w.excludesOthers(name); h.isCutOff || len(h.excluded.until) > 0 {
 			s.holders = append(s.holders, h)
 		}
@@ -154,8 +156,11 @@ func (w *writer) standingIn(moving []string, in *folder) standing {
 
 // fill reads the viewers along a path. That is put off until an exclusion has been found.
 func (w *writer) fill(s *standing, path []string) {
-	s.readers, s.keptOut = w.readersOf(path...), map[string]bool{}
+	s.readers, s.keptOut = nil, map[string]bool{}
 	for _, name := range path {
+		if own := w.asAt(s.departure, name, w.ownViewers(name)); len(own.until) > 0 {
+			s.readers = append(s.readers, own)
+		}
 		for _, principal := range w.keptOutOf(name) {
 			s.keptOut[principal] = true
 		}

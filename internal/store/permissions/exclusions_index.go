@@ -2,6 +2,7 @@ package permissions
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
@@ -18,8 +19,9 @@ const (
 	// belowPrefix, a folder and something directly in it say that there are exclusions or origins at or below that thing.
 	// So a folder that moves finds those in it, and reads no others. What lies in no folder is under "".
 	belowPrefix = "Below1/"
-	// outlastsPrefix, an object and a viewer say that the viewer's end has outlasted a grant, and is waiting for none.
-	outlastsPrefix = "Outlasts1/"
+	// awaitsPrefix, an object and a viewer say that the viewer's end has come ahead of its grant. Any other end without
+	// a grant has outlasted it, as have those that earlier releases left.
+	awaitsPrefix = "Awaits1/"
 	// belowBuiltKey holds the first bucket of facts whose exclusions have not been indexed yet.
 	belowBuiltKey = "BelowBuilt1"
 )
@@ -60,6 +62,7 @@ func (w *writer) answerOrigins(a provisional.Answer) {
 			w.setDoubt([]byte(key), rest)
 		} else {
 			w.delete([]byte(key))
+			w.delete(append(keys.Derived.Key(originPathPrefix), key[len(keys.Derived.Key(originPrefix)):]...))
 		}
 	}
 	w.access.origins = nil
@@ -78,6 +81,7 @@ func (w *writer) addOrigin(object, origin string, questions provisional.Paths) {
 func (w *writer) forgetOrigins(object string, origins ...string) {
 	for _, origin := range origins {
 		w.delete(indexKey(originPrefix, object, origin))
+		w.delete(indexKey(originPathPrefix, object, origin))
 		delete(w.access.origins, object)
 		w.unindex(object)
 	}
@@ -125,17 +129,17 @@ func (w *writer) belongsInIndex(object string) bool {
 
 // updateIndex follows the storing of a slot.
 func (w *writer) updateIndex(before, after *slot) {
+	if !w.comparesEnds() {
+		return
+	}
+	w.noteNewcomer(before, after)
+	w.stopAwaiting(before, after)
 	switch {
-	case !w.comparesEnds():
 	case after.excludes() && !before.excludes():
-		put(&w.newExclusions, string(after.key), true)
+		memo(&w.newExclusions, string(after.key), func() keys.Fact { return after.fact })
 		w.index(after.fact.Name())
 	case before.excludes() && !after.excludes():
 		w.unindex(after.fact.Name())
-	case after.fact.Relation == keys.Viewer && before.present && !after.present:
-		if object, viewer := after.fact.Name(), string(after.fact.Target); w.has(keys.FactKey(object, keys.ViewerEnd, viewer)) {
-			w.set(indexKey(outlastsPrefix, object, viewer), nil)
-		}
 	case after.fact.Relation == keys.Parent:
 		object, from := after.fact.Name(), w.tree.folder(before.target)
 		if from != w.tree.folder(after.target) && w.isIndexedIn(from, object) {
@@ -146,8 +150,41 @@ func (w *writer) updateIndex(before, after *slot) {
 	}
 }
 
+// noteAwaitedGrants ends a request.
+func (w *writer) noteAwaitedGrants() {
+	for _, key := range slices.Sorted(maps.Keys(w.newExclusions)) {
+		fact := w.newExclusions[key]
+		object, viewer := fact.Name(), string(fact.Target)
+		if fact.Relation == keys.ViewerEnd && !w.has(keys.FactKey(object, keys.Viewer, viewer)) && w.has([]byte(key)) {
+			w.setDerived(awaitsPrefix, object, viewer, nil)
+		}
+	}
+}
+
+// stopAwaiting follows a grant that comes, or an end that goes.
+func (w *writer) stopAwaiting(before, after *slot) {
+	isOver := after.fact.Relation == keys.Viewer && after.present || after.fact.Relation == keys.ViewerEnd && !after.present
+	if isOver && before.present != after.present && w.isUsed(keys.Derived.Key(awaitsPrefix)) {
+		if key := indexKey(awaitsPrefix, after.fact.Name(), string(after.fact.Target)); w.has(key) {
+			w.delete(key)
+		}
+	}
+}
+
+// indexAtAndBelow makes the index true of an object that is about to be judged. Nothing else says what lies in a folder,
+// so the first one to be placed after an upgrade takes all the steps that are left, once in the life of a store.
+func (w *writer) indexAtAndBelow(object string) {
+	switch {
+	case w.exclusionsIndexed:
+	case !isDocument(object):
+		w.indexOlderExclusions(math.MaxInt)
+	case w.belongsInIndex(object):
+		w.index(object)
+	}
+}
+
 // indexOlderExclusions takes one step through the facts that earlier releases wrote, as openIndexes does for walls.
-func (w *writer) indexOlderExclusions() {
+func (w *writer) indexOlderExclusions(step int) {
 	if !w.comparesEnds() {
 		return
 	}
@@ -155,13 +192,13 @@ func (w *writer) indexOlderExclusions() {
 	if value, ok := w.get(keys.Derived.Key(belowBuiltKey)); ok {
 		bucket = keys.BucketOf(value)
 	}
-	if bucket > keys.Folders {
+	if w.exclusionsIndexed = bucket > keys.Folders; w.exclusionsIndexed {
 		return
 	}
 	if !w.hasPrefix(keys.Seen.Key("")) && !w.hasPrefix(keys.Pinned.Key("")) { // an end marks its viewer as seen
 		bucket = keys.Folders + 1
 	}
-	for scanned := 0; bucket <= keys.Folders && scanned < indexStep; bucket++ {
+	for scanned := 0; bucket <= keys.Folders && scanned < step; bucket++ {
 		var holders []string
 		note := func(fact keys.Fact, relation keys.Relation) {
 			if scanned++; fact.Relation == relation {
@@ -174,5 +211,6 @@ func (w *writer) indexOlderExclusions() {
 			w.index(object)
 		}
 	}
+	w.exclusionsIndexed = bucket > keys.Folders
 	w.set(keys.Derived.Key(belowBuiltKey), bucket.Key(""))
 }

@@ -52,6 +52,9 @@ const transitPrefix = "Transit1/"
 func (w *writer) judgeMove(before, after *slot, source string) {
 	object, to := after.fact.Name(), w.tree.folder(after.target)
 	t := &transit{object: object, old: object, from: w.tree.folder(before.target), wasServed: before.grants(), source: source}
+	if w.comparesEnds() && (w.keepsWalls(source) || w.confined) {
+		w.indexAtAndBelow(object)
+	}
 	switch {
 	case !w.comparesEnds() || w.err != nil || t.from == nil && !w.isIndexedIn(to, object):
 		return
@@ -80,8 +83,9 @@ func (w *writer) judgeMove(before, after *slot, source string) {
 // A large load writes its ends before its parents, and their grants afterwards.
 func (w *writer) comesWithFirstPlace(h holder, r regain, source string) bool {
 	end := w.load(keys.FactKey(h.name, keys.ViewerEnd, r.excluded))
-	awaitsGrant := end.has(source) && w.ownViewers(h.name).until[r.excluded] == 0 && !w.has(indexKey(outlastsPrefix, h.name, r.excluded))
-	return h.excluded.until[r.excluded] > 0 && (awaitsGrant || w.newExclusions[string(end.key)])
+	awaitsGrant := end.has(source) && w.ownViewers(h.name).until[r.excluded] == 0 && w.has(indexKey(awaitsPrefix, h.name, r.excluded))
+	_, isNew := w.newExclusions[string(end.key)]
+	return h.excluded.until[r.excluded] > 0 && (awaitsGrant || isNew)
 }
 
 // judgeBehindTempWall follows the end of a temporary wall.
@@ -161,6 +165,7 @@ func (w *writer) recordOrigins(t *transit) {
 	if t.old != t.object {
 		for _, origin := range w.originsOf(t.old) {
 			questions, _ := w.doubtAbout(t.old, origin)
+			w.copyDeparture(t.old, t.object, origin)
 			w.addOrigin(t.object, origin, questions.Along(t.question))
 		}
 	}
@@ -171,7 +176,7 @@ func (w *writer) recordOrigins(t *transit) {
 	if len(above) == 0 || slices.ContainsFunc(w.grantPath(t.from), func(name string) bool {
 		return !slices.Contains(above, name) && (len(w.exclusionsOf(name).until)+len(w.originsOf(name)) > 0 || w.excludesOthers(name))
 	}) {
-		w.addOrigin(t.object, t.from.name, t.question)
+		w.addOriginOf(t, t.question)
 	}
 }
 
@@ -209,7 +214,7 @@ func (w *writer) judge(t *transit) (changed bool) {
 			}
 			// There is no time to tell who would regain what, so none of the new place's viewers is let in.
 			w.keepWall(noInheritKey(t.object), excludedAt+t.from.String(), t.source)
-			w.addOrigin(t.object, t.from.String(), nil)
+			w.addOriginOf(t, nil)
 			return true
 		}
 		for _, name := range inside {
@@ -273,9 +278,9 @@ func (w *writer) historyOf(t *transit, path []string) *history {
 	}
 	h, old := &history{}, append(slices.Clone(path[:len(path)-1]), t.old)
 	seen := map[[2]string]bool{}
-	var visit func(moving []string, in *folder, questions provisional.Paths)
-	visit = func(moving []string, in *folder, questions provisional.Paths) {
-		s, whole := w.standingIn(moving, in), slices.Concat(moving, w.grantPath(in))
+	var visit func(moving []string, in *folder, d departure, questions provisional.Paths)
+	visit = func(moving []string, in *folder, d departure, questions provisional.Paths) {
+		s, whole := w.standingIn(moving, in, d), slices.Concat(moving, w.pathOf(d, in))
 		s.questions = questions
 		bearing := whole
 		if len(path) > 1 && len(seen) == 0 { // those above it have been judged, and their walls hold here
@@ -294,12 +299,12 @@ func (w *writer) historyOf(t *transit, path []string) *history {
 				if key := [2]string{name, origin}; !seen[key] {
 					seen[key] = true
 					earlier, _ := w.doubtAbout(name, origin)
-					visit(whole[:i+1], w.tree.folder(folderID(origin)), earlier.Along(questions))
+					visit(whole[:i+1], w.tree.folder(folderID(origin)), w.departureOf(name, origin), earlier.Along(questions))
 				}
 			}
 		}
 	}
-	if visit(old, t.from, nil); len(h.standings) == 0 {
+	if visit(old, t.from, nil, nil); len(h.standings) == 0 {
 		return nil
 	}
 	if t.wasServed {
@@ -359,7 +364,7 @@ func (w *writer) keepOut(t *transit, object string, r regain) (changed bool) {
 			changed = changed || !w.hasOwn(key)
 			w.keepWall(key, excludedAt+r.origin, t.source)
 			if r.origin == t.from.String() {
-				w.addOrigin(t.object, r.origin, nil)
+				w.addOriginOf(t, nil)
 			}
 		}
 	}

@@ -305,3 +305,42 @@ func TestAnEndThatHasOutlastedItsGrantHoldsUnderAFirstParent(t *testing.T) {
 	f.feed("folder:live,parent,folder:open")
 	require.False(t, f.reads("carl", "doc:a"))
 }
+
+func TestAnEndOfTheLastReleaseHoldsBeforeTheIndexHasReachedIt(t *testing.T) {
+	for _, move := range []string{"folder:live,parent,folder:open", "doc:b,parent,folder:open"} {
+		f := newJob(t, keys.LimitsProtocol)
+		f.Protocol = keys.LimitsProtocol
+		f.feed("doc:b,viewer,user:carl")
+		f.writeTimed("hr", "doc:b,viewer,user:carl,5")
+		var rows []string
+		for i := 0; len(rows) < 21_000; i++ { // more than one step's worth, and all stored before the ends
+			if doc := fmt.Sprint("doc:x", i); string(keys.FactPrefix(doc)[:2]) < string(keys.FactPrefix("doc:b")[:2]) {
+				rows = append(rows, doc+",viewer,user:ana")
+			}
+		}
+		for part := range slices.Chunk(rows, 5000) {
+			f.feed(part...)
+		}
+		f.Protocol = wire.Protocol
+		f.feed(move)
+		doc := map[bool]string{true: "doc:b", false: "doc:a"}[strings.HasPrefix(move, "doc:")]
+		require.False(t, f.reads("carl", doc), move)
+		require.True(t, f.reads("ana", doc), move)
+	}
+}
+
+func TestAnEndThatOutlastedItsGrantInTheLastReleaseHoldsUnderAFirstParent(t *testing.T) {
+	f := newJob(t, keys.LimitsProtocol)
+	f.Protocol = keys.LimitsProtocol
+	f.lack("folder:job,viewer,user:carl")
+	f.Protocol = wire.Protocol
+	f.feed("folder:live,parent,folder:open")
+	require.False(t, f.reads("carl", "doc:a"))
+}
+
+func TestAnEndThatAwaitsItsGrantComesWithAFirstPlace(t *testing.T) {
+	f := newJob(t, wire.Protocol)
+	f.write(&request{Source: "hr", AllowUnknown: true, Changes: []*picketv1.PermissionChange{timed("doc:b,viewer_until,user:carl,5")}})
+	f.feed("doc:b,parent,folder:open")
+	require.True(t, f.reads("carl", "doc:b"))
+}

@@ -125,8 +125,10 @@ type writer struct {
 	transitsBeforeGrant int
 	// compared counts the readers that have been compared since countComparisons.
 	compared int
-	// newExclusions has the keys of those that the request has made.
-	newExclusions map[string]bool
+	// newExclusions has those that the request has made, by their keys.
+	newExclusions map[string]keys.Fact
+	// exclusionsIndexed says that none of an earlier release is missing from the index.
+	exclusionsIndexed bool
 	// otherNames has, by user or group, the names whose walls reach it. It is nil until it is needed.
 	otherNames map[string][]string
 	// unknown are the names that a restriction found unseen. A grant in the request can vouch for the unproven.
@@ -139,7 +141,7 @@ func (w *writer) write(answer *wire.Answer) ([]byte, error) {
 		return nil, errNoRight("the request")
 	}
 	w.walls = openIndexes(w.records)
-	w.indexOlderExclusions()
+	w.indexOlderExclusions(indexStep)
 	w.leavers, w.closings, w.shed = map[string]bool{}, map[string][]keys.Fact{}, map[string]bool{}
 	w.prefetch(w.req.Changes)
 	w.noteOlderOldIDs()
@@ -166,6 +168,7 @@ func (w *writer) write(answer *wire.Answer) ([]byte, error) {
 	w.notePartialGuesses()
 	w.restrictHeldMoves()
 	w.judgeTransitsAgain()
+	w.noteAwaitedGrants()
 	w.wallNewNames()
 	w.tree.save()
 	if w.req.CheckEffect {

@@ -142,6 +142,7 @@ type accessCache struct {
 	exclusions map[string]*viewerSet
 	origins    map[string][]string
 	keptOut    map[string][]string
+	past       map[pastSet]*viewerSet
 	// overlaps is by a set of exclusions and a set of viewers.
 	overlaps map[[2]*viewerSet][]overlap
 }

@@ -46,5 +46,9 @@ func (s Service) Renumberings(ctx context.Context, req *picketv1.PutDocumentsReq
 			textFrom[id] = slices.DeleteFunc(slices.Clone(doc.GetTextFrom()), func(from string) bool { return slices.Contains(doc.GetMovedFrom(), from) })
 		}
 	}
-	return feedmoves.Declare(lines, stored, applied).Renumberings(textFrom, false), nil
+	found := feedmoves.Declare(lines, stored, applied).Renumberings(textFrom, false)
+	if len(found) > 0 && len(plan.conflicts) > 0 {
+		return nil, refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "%s", refusal.List(plan.conflicts))
+	}
+	return found, nil
 }

@@ -25,6 +25,8 @@ type Plan struct {
 	Command *wire.VersionCommand
 	// documents counts those puts. Copies may be added after them.
 	documents int
+	// conflicts is set only for a load that declares a move.
+	conflicts []string
 }
 
 // Response takes the token and the result of the plan's command. A repeat's result is that of the first request,
@@ -115,6 +117,9 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 	plan, err := assemble(steps, stored)
 	if err != nil {
 		return nil, err
+	}
+	if req.GetLoad() != nil && slices.ContainsFunc(docs, declaresMove) {
+		plan.conflicts = foreseenConflicts(steps, stored)
 	}
 	askAboutDoubts(steps, plan.Command)
 	return plan, retractFromTakers(ctx, steps, plan.Command)

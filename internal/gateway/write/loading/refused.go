@@ -1,6 +1,7 @@
 package loading
 
 import (
+	"fmt"
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
@@ -16,7 +17,8 @@ func keepOutUnwritten(steps []step, stored records) {
 		if s.put.Version == nil {
 			continue
 		}
-		refused, outdated := foresee(s.put, stored.of[s.put.Id])
+		why, outdated := foresee(s.put, stored.of[s.put.Id])
+		refused := why != ""
 		if (refused || outdated) && !slices.Contains(s.read, s.put.Id) {
 			steps[i].read = append(slices.Clone(s.read), s.put.Id)
 		}
@@ -29,18 +31,34 @@ func keepOutUnwritten(steps []step, stored records) {
 	}
 }
 
+// foreseenConflicts returns the reasons for which the store is going to refuse a command.
+func foreseenConflicts(steps []step, stored records) (conflicts []string) {
+	for _, s := range steps {
+		if s.put.Version == nil {
+			continue
+		}
+		if why, _ := foresee(s.put, stored.of[s.put.Id]); why != "" {
+			conflicts = append(conflicts, why)
+		}
+	}
+	return conflicts
+}
+
 // foresee has the store's conditions for a put, in the store's order. latest may be nil.
-func foresee(put *wire.VersionCommand_Put, latest *wire.Version) (refused, outdated bool) {
+func foresee(put *wire.VersionCommand_Put, latest *wire.Version) (whyRefused string, outdated bool) {
 	if put.ExpectedVersion != nil && *put.ExpectedVersion != latest.GetNumber() {
-		return true, false
+		return fmt.Sprintf("%q is at version %d, not %d", put.Id, latest.GetNumber(), *put.ExpectedVersion), false
 	}
 	if latest != nil && latest.SourceVersion != nil {
 		switch own, stored := put.Version.SourceVersion, *latest.SourceVersion; {
 		case own == nil:
-			return true, false
+			return fmt.Sprintf("%q has a source_version, so a put must bring one", put.Id), false
 		case *own < stored, *own == stored && !put.WholeRecord:
-			return false, true
+			return "", true
 		}
 	}
-	return !put.Reinstate && (put.Revives || keys.RetractedExtent(latest) > 0), false
+	if !put.Reinstate && (put.Revives || keys.RetractedExtent(latest) > 0) {
+		return fmt.Sprintf("%q is retracted, wholly or in part, or has text that may have been, so a put needs reinstate", put.Id), false
+	}
+	return "", false
 }

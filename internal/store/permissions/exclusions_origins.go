@@ -1,0 +1,140 @@
+package permissions
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/store/provisional"
+)
+
+// A folder goes on changing after a text has left it. This file keeps enough to judge an origin as it was then: the
+// folders above it, and which viewers have had their first row there since. Those newcomers never read the text there,
+// nor were they kept from it. The rows of the others are read as they are now, so a late revocation or lift still counts.
+
+// These begin keys in the bucket keys.Derived, whose values are JSON. The digit is the format's version.
+const (
+	// originPathPrefix, an object and one of its origins hold a departure.
+	originPathPrefix = "OriginPath1/"
+	// newcomersPrefix and a folder count its newcomers, from the time that it was first part of a departure.
+	newcomersPrefix = "Newcomers1/"
+	// newcomerPrefix, a folder and a viewer hold the viewer's number in that count, or 0 if it was there before.
+	newcomerPrefix = "Newcomer1/"
+)
+
+// A departure is the path of folders whose grants reached a text when it left the first of them.
+type departure []leftFolder
+
+// A leftFolder is a folder at the time when it had had so many newcomers.
+type leftFolder struct {
+	Name      string `json:"f"`
+	Newcomers int    `json:"n,omitempty"`
+}
+
+func (w *writer) getJSON(key []byte, into any) bool {
+	value, ok := w.get(key)
+	if ok {
+		w.fail(json.Unmarshal(value, into))
+	}
+	return ok
+}
+
+func (w *writer) setJSON(prefix, name, other string, from any) {
+	value, err := json.Marshal(from)
+	w.fail(err)
+	w.setDerived(prefix, name, other, value)
+}
+
+// addOriginOf makes the folder that a transit leaves an origin of its object.
+func (w *writer) addOriginOf(t *transit, questions provisional.Paths) {
+	w.addOrigin(t.object, t.from.String(), questions)
+	var d departure
+	for _, name := range w.grantPath(t.from) {
+		left := leftFolder{Name: name}
+		if !w.getJSON(indexKey(newcomersPrefix, name, ""), &left.Newcomers) {
+			w.setJSON(newcomersPrefix, name, "", 0)
+		}
+		d = append(d, left)
+	}
+	w.setJSON(originPathPrefix, t.object, t.from.String(), d)
+}
+
+// copyDeparture comes before an old id's origin is given to a new one. If that has the origin too, by another departure,
+// neither speaks for all of the text, and the origin is judged as it is now.
+func (w *writer) copyDeparture(old, object, origin string) {
+	d := w.departureOf(old, origin)
+	if !w.has(indexKey(originPrefix, object, origin)) {
+		w.setJSON(originPathPrefix, object, origin, d)
+	} else if !slices.Equal(d, w.departureOf(object, origin)) {
+		w.delete(indexKey(originPathPrefix, object, origin))
+	}
+}
+
+func (w *writer) departureOf(object, origin string) (d departure) {
+	w.getJSON(indexKey(originPathPrefix, object, origin), &d)
+	return d
+}
+
+// pathOf returns a departure's folders, or the origin's present path if there is no departure.
+func (w *writer) pathOf(d departure, origin *folder) (path []string) {
+	if d == nil {
+		return w.grantPath(origin)
+	}
+	for _, left := range d {
+		path = append(path, left.Name)
+	}
+	return path
+}
+
+// noteNewcomer follows the storing of a slot.
+func (w *writer) noteNewcomer(before, after *slot) {
+	other := keys.ViewerEnd
+	if after.fact.Relation == keys.ViewerEnd {
+		other = keys.Viewer
+	} else if after.fact.Relation != keys.Viewer {
+		return
+	}
+	hasRow := func(s *slot) bool { return s.present || s.excludes() || len(s.provisional) > 0 }
+	if after.fact.Bucket != keys.Folders || hasRow(before) == hasRow(after) || !w.isUsed(keys.Derived.Key(newcomersPrefix)) {
+		return
+	}
+	name, viewer, count := after.fact.Name(), string(after.fact.Target), 0
+	switch {
+	case !w.getJSON(indexKey(newcomersPrefix, name, ""), &count), w.has(indexKey(newcomerPrefix, name, viewer)):
+	case hasRow(before): // rows that go and come back make no newcomer
+		w.setJSON(newcomerPrefix, name, viewer, 0)
+	case !hasRow(w.load(keys.FactKey(name, other, viewer))):
+		w.setJSON(newcomersPrefix, name, "", count+1)
+		w.setJSON(newcomerPrefix, name, viewer, count+1)
+	}
+}
+
+// A pastSet names a folder's viewers or exclusions without its later newcomers.
+type pastSet struct {
+	now  *viewerSet
+	left leftFolder
+}
+
+// asAt takes the newcomers since a departure out of an object's viewers or exclusions.
+func (w *writer) asAt(d departure, object string, now *viewerSet) *viewerSet {
+	i := slices.IndexFunc(d, func(left leftFolder) bool { return left.Name == object })
+	if i < 0 || len(now.until) == 0 {
+		return now
+	}
+	return memo(&w.access.past, pastSet{now, d[i]}, func() *viewerSet {
+		prefix, until := indexKey(newcomerPrefix, object, ""), maps.Clone(now.until)
+		w.compared += len(until)
+		w.scan(prefix, func(key, value []byte) {
+			var number int
+			w.compared++
+			if w.fail(json.Unmarshal(value, &number)); number > d[i].Newcomers {
+				delete(until, string(key[len(prefix):]))
+			}
+		})
+		if len(until) == len(now.until) {
+			return now // sets are told apart by their address
+		}
+		return newViewerSet(until)
+	})
+}

@@ -1,0 +1,44 @@
+package permissions_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+func TestAChangeOfAFormerFolderLiftsNoEnd(t *testing.T) {
+	for _, row := range []string{"folder:sub,parent,folder:trash", "folder:sub,viewer,group:staff", "folder:sub,inherit,false", "-folder:job,viewer,user:carl"} {
+		f := newJob(t, wire.Protocol)
+		f.feed("group:staff,member,user:carl", "folder:sub,parent,folder:job", "doc:a,parent,folder:sub")
+		f.feed("doc:a,parent,folder:staging")
+		f.write(&request{AllowUnknown: true}, row)
+		f.feed("doc:a,parent,folder:open")
+		assert.False(t, f.reads("carl", "doc:a"), row)
+		assert.True(t, f.reads("ana", "doc:a"), row)
+	}
+}
+
+func TestANewcomersExclusionAtAFormerFolderHoldsOnlyForWhatLayThereSince(t *testing.T) {
+	for name, exclude := range map[string]func(fixture){
+		"end": func(f fixture) { f.writeTimed(keys.ByHand, "folder:job,viewer,user:ana,5") },
+		"revocation": func(f fixture) {
+			f.write(&request{}, "folder:job,viewer,user:ana")
+			f.write(&request{}, "-folder:job,viewer,user:ana")
+		},
+	} {
+		f := newJob(t, wire.Protocol)
+		f.feed("doc:stays,parent,folder:job", "doc:returns,parent,folder:job")
+		f.feed("doc:a,parent,folder:staging", "doc:returns,parent,folder:staging")
+		exclude(f)
+		f.feed("doc:returns,parent,folder:job")
+		f.feed("doc:stays,parent,folder:staging", "doc:returns,parent,folder:staging")
+		for _, doc := range []string{"doc:a", "doc:stays", "doc:returns"} {
+			f.feed(doc + ",parent,folder:open")
+			assert.Equal(t, doc == "doc:a", f.reads("ana", doc), "%s, %s", name, doc)
+			assert.False(t, f.reads("carl", doc), "%s, %s", name, doc)
+		}
+	}
+}
