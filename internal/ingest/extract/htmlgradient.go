@@ -2,6 +2,7 @@ package extract
 
 import (
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -14,10 +15,16 @@ type stop struct {
 	from, to float64
 }
 
+// webkitStop is how -webkit-gradient wraps a colour.
+var webkitStop = regexp.MustCompile(`^(from|to|color-stop)\(`)
+
 // stopsOf joins neighbours of one colour.
 func (s *style) stopsOf(gradient string) (stops []stop) {
 	for _, item := range lex(gradient)[0].inner.list() {
 		words := item.words()
+		if len(words) == 1 && webkitStop.MatchString(words[0]) {
+			words = slices.DeleteFunc(item[0].inner.words(), isLength)
+		}
 		colours := s.coloursIn(words)
 		if len(colours) == 0 {
 			continue
@@ -37,11 +44,22 @@ func (s *style) stopsOf(gradient string) (stops []stop) {
 
 func isGradient(word string) bool { return strings.Contains(word, "gradient(") }
 
+// isTiled reports whether a background's layer repeats in both directions.
+func (s *style) isTiled(layer []string) bool {
+	return !hasAny(slices.Concat(layer, s.values["background-repeat"]), "no-repeat", "repeat-x", "repeat-y")
+}
+
+// isFilledByPicture tells a ground from what may be only an icon.
+func (s *style) isFilledByPicture() bool {
+	words := s.values["background-image"]
+	return slices.ContainsFunc(words, func(word string) bool { return strings.HasPrefix(word, "url(") }) &&
+		(s.isTiled(words) || hasAny(slices.Concat(words, s.values["background-size"]), "cover"))
+}
+
 // paintGradients notes what an element's gradients put behind its text, over what those around it have.
 func (s *style) paintGradients() {
 	const mostShades = 256
-	hasPicture := slices.ContainsFunc(s.values["background-image"], func(word string) bool { return strings.HasPrefix(word, "url(") })
-	if fill := colourOf(s.value("background-color")); hasPicture || fill != nil && fill.A >= 0.5 {
+	if fill := colourOf(s.value("background-color")); s.isFilledByPicture() || fill != nil && fill.A >= 0.5 {
 		s.shades, s.isStreaked = nil, false
 	}
 	s.gradientFill = nil
@@ -107,6 +125,9 @@ func (s *style) placeOfLayer(words []string) (isLine, isAtEdge bool) {
 		return true, true
 	}
 	isLine = len(size) > 1 && isLength(size[1]) && s.besideFont(size[1]) < s.fontSize*thickestStrike
+	if isLine && s.isTiled(words) {
+		return false, false
+	}
 	if len(place) > 1 && isLength(place[1]) {
 		share := s.besideFont(place[1]) / s.fontSize
 		isBelow := share >= 1 && !strings.HasSuffix(place[1], "%") && slices.Contains(words, "no-repeat")

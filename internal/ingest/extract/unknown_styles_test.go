@@ -28,9 +28,12 @@ func TestHTMLDoubtsTextUnderAStyleThatItCannotEvaluate(t *testing.T) {
 		"background:linear-gradient(#000,#010101)", "background:radial-gradient(#111,#000) 0 0/100% 100%", "color:red;background:linear-gradient(90deg,red 50%,#fff 50%)",
 		"background:linear-gradient(transparent 45%,red 45%,red 58%,transparent 58%)", "background:linear-gradient(#fff calc(50% - 1px),red,#fff calc(50% + 1px))",
 		"background:linear-gradient(red,red) 0 50%/100% 2px no-repeat", "background:linear-gradient(red,red) no-repeat;background-size:100% 1px;background-position:center",
+		"background:linear-gradient(#000,#000);background-size:1px 1px", "background:-webkit-gradient(linear,left top,left bottom,from(#000),to(#000))",
+		"background:-webkit-gradient(linear,0 0,0 100%,color-stop(0,#000),color-stop(1,rgb(0,0,0)))",
 	} {
 		files = append(files, divWith(style, "<b>SECRET</b>"))
 	}
+	files = append(files, divWith("background:linear-gradient(#000,#000)", divWith("background:url(lock.png) no-repeat right", "SECRET")))
 	for _, cover := range []string{"height:24px;background:#fff", "height:60px;background:#666", "height:24px;background:linear-gradient(red,blue)"} {
 		files = append(files, divWith("position:relative", "<p>SECRET</p>"+divWith(box+cover, "")))
 	}
@@ -56,6 +59,8 @@ func TestHTMLKeepsOrdinaryFormulasGradientsAndGrids(t *testing.T) {
 		"color:#fff;background:linear-gradient(transparent,rgba(0,0,0,.7)),url(a.jpg)", "background:linear-gradient(transparent 60%,yellow 60%)",
 		"color:#fff;background:linear-gradient(#024 0%,#247 20%,#46a 40%,#68d 60%)",
 		"background:linear-gradient(#000,#000) 0 100%/100% 1px no-repeat", "background:linear-gradient(#eee 1px,transparent 1px);background-size:20px 20px",
+		"background:linear-gradient(#000,#000) bottom/1px 1px repeat-x", "background:-webkit-gradient(linear,left top,left bottom,from(#fff),to(#eee))",
+		"background:linear-gradient(#000,#000) bottom;background-size:100% 1px;background-repeat:no-repeat",
 	} {
 		checkReadings(t, readHTML, reading{file: divWith(style, "<b>Fire</b>"), want: "Fire"})
 	}
@@ -67,6 +72,7 @@ func TestHTMLKeepsOrdinaryFormulasGradientsAndGrids(t *testing.T) {
 		reading{file: divWith("display:grid", divWith("grid-area:1/1"+pale, "")+divWith("grid-area:1/1", "Fire")), want: "Fire"},
 		reading{file: divWith("background:linear-gradient(#fff,#eee)", divWith("color:#fff;background:linear-gradient(navy,blue)", "Fire")), want: "Fire"},
 		reading{file: divWith("background:linear-gradient(#fff,#eee)", divWith("color:#fff;background:url(a.jpg)", "Fire")), want: "Fire"},
+		reading{file: divWith("background:linear-gradient(#fff,#eee)", divWith("color:#fff;background:url(a.jpg) top/cover no-repeat", "Fire")), want: "Fire"},
 		reading{file: divWith("background:linear-gradient(#000,#123)", divWith("background:#fff", "Fire")), want: "Fire"},
 		reading{file: divWith("background:linear-gradient(#000,#123)", divWith("background:#fffe", "Fire")), want: "Fire"},
 	)

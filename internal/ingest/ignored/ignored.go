@@ -6,6 +6,7 @@
 package ignored
 
 import (
+	"cmp"
 	"regexp"
 	"strconv"
 	"strings"
@@ -41,6 +42,12 @@ var (
 	endOfTime = regexp.MustCompile(`^9999((0[1-9]|1[0-2])[0-3]\d([T ]?\d\d:?\d\d[\d:.,+Z-]*)?)?$|^(\pL+ ){1,2} ?\d\d? [\d:]+ (\pL+ )?9999$`)
 	// date has a day's parts in any usual order, perhaps after a word and before a time.
 	date = regexp.MustCompile(`^(\pL+\.?,? )?` + day)
+	// spacedDate has a space after each stop.
+	spacedDate = regexp.MustCompile(`^(\d\d?\. \d\d?\. \d{4}|\d{4}\. \d\d?\. \d\d?)\b`)
+	// timeOfDay has colons, or is a day's first or last second.
+	timeOfDay = regexp.MustCompile(`\d\d?(:\d\d)+([.,]\d+)?|23\.59\.59|0?0\.00\.00`)
+	// nearYear may begin a date that has no separators.
+	nearYear = regexp.MustCompile(`\b(19|20)\d\d`)
 	// dateInProse has them anywhere, or a year after a word.
 	dateInProse = regexp.MustCompile(`(^|[^\d./-]|\pL[./-])` + day + `|\pL\.? (19|20)\d\d\b`)
 	// dayCount is how a spreadsheet keeps a date from 1982 to 2091, perhaps with a time.
@@ -104,7 +111,15 @@ func (c Column) MayQualify(cell string) bool {
 
 // IsNever reports whether a cell says that its row has no end.
 func IsNever(cell string) bool {
-	return never.MatchString(cell) || endOfTime.MatchString(cell) || strings.Contains(date.FindString(cell), "9999")
+	if never.MatchString(cell) || endOfTime.MatchString(cell) {
+		return true
+	}
+	first := cmp.Or(date.FindString(cell), spacedDate.FindString(cell))
+	if !strings.Contains(first, "9999") {
+		return false
+	}
+	rest := timeOfDay.ReplaceAllString(cell[len(first):], ":")
+	return !dateInProse.MatchString(rest) && !nearYear.MatchString(rest) // a second date may be the real end
 }
 
 // IsToCome reports whether a cell plainly has a later day. Where the day and the month could be either way round, the year must show it.

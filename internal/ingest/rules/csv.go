@@ -319,6 +319,9 @@ func (t *table) parse(line int, cells []string) (Rule, bool, error) {
 
 // mayBeHeader keeps rows from being read in the usual order below a line that may give another, or show that they are padded.
 func mayBeHeader(cells []string) bool {
+	if slices.EqualFunc(cells, columnNames, func(cell, name string) bool { return strings.EqualFold(strings.TrimLeft(cell, "#/- "), name) }) {
+		return false // a comment that gives the usual order
+	}
 	headings := strings.FieldsFunc(strings.Join(cells, ","), func(r rune) bool { return slices.Contains(separators, r) })
 	return len(headings) >= len(columnNames) ||
 		slices.ContainsFunc(headings, func(heading string) bool { return slices.Contains(columnNames, strings.ToLower(heading)) })

@@ -16,6 +16,7 @@ func TestOnlyTheYear9999SaysNothingOfAnEnd(t *testing.T) {
 	for _, cell := range []string{
 		"9999", "9999-12-31", "31.12.9999", "99991231", "99991231235959", "9999-12-31 23:59:59.9999999", "9999-12-31T23:59:59,9999+0100",
 		"01/02/9999", "31-Dec-9999", "December 31, 9999", "Fri Dec 31 23:59:59 UTC 9999", "9999年12月31日",
+		"31. 12. 9999", "31. 12. 9999 0:00:00", "9999. 12. 31.", "31.12.9999 23.59.59", "Fri, 31 Dec 9999 23:59:59 GMT-0500",
 	} {
 		for _, row := range []string{"doc:1;viewer;user:a;", "doc:1;blocked;user:a;"} {
 			set, err := read(row + cell)
@@ -23,7 +24,10 @@ func TestOnlyTheYear9999SaysNothingOfAnEnd(t *testing.T) {
 			require.Equal(t, 1, set.Len(), cell)
 		}
 	}
-	for _, cell := range []string{"2020-01-15 23:59:59,9999", "2020-01-15 23:59:59.9999", "15.01.2020 (ticket 9999)", "1579132799.9999", "9999 hours"} {
+	for _, cell := range []string{
+		"2020-01-15 23:59:59,9999", "2020-01-15 23:59:59.9999", "15.01.2020 (ticket 9999)", "1579132799.9999", "9999 hours",
+		"9999-12-31 -> 2020-01-01", "31.12.9999 15.01.20", "31. 12. 9999 (15. 1. 2020)", "9999-12-31 00:00/20200101",
+	} {
 		set, err := read("doc:1;viewer;user:a;" + cell)
 		require.True(t, err != nil || set.Len() == 2, "%q grants for good", cell)
 	}
@@ -34,10 +38,14 @@ func TestAHeaderThatIsNearlyRightIsNoTitle(t *testing.T) {
 	for _, text := range []string{
 		"object;relation;subject,\ndoc:1;blocked;user:ben,\n", "object,relation,subject;;\ndoc:1,blocked,user:ben;;\n",
 		"user,relation,object\n" + row, "who,role,what\n" + row, "subject;role;resource\n" + row, "Subject,,Object\n" + row,
+		"# subject,relation,object\n" + row, "# object,relation,subject;;\n" + row,
 	} {
 		require.ErrorContains(t, new(Set).ReadCSV("f.csv", strings.NewReader(text), nil), "f.csv:1: this may be a header", text)
 	}
-	for _, text := range []string{"Access list, March\n,,\n" + row, "sep=,\n" + row, "Access, by group, March\nobject,relation,subject\n" + row} {
+	for _, text := range []string{
+		"Access list, March\n,,\n" + row, "sep=,\n" + row, "Access, by group, March\nobject,relation,subject\n" + row,
+		"# object,relation,subject\n" + row, "#Object, Relation, Subject\n" + row,
+	} {
 		require.Equal(t, 1, mustRead(t, text).Len(), text)
 	}
 }
