@@ -91,3 +91,29 @@ func TestANewFileMayBeAnEditionOfOneThatVanishesFromItsFolderThatNight(t *testin
 	s.load("hb")
 	require.Equal(t, map[string][]string{"doc:hb/a/first.md": {"doc:hb/a/second.md"}}, s.heldByGiver())
 }
+
+func TestARetractedFileThatHasReturnedCanVanishAgain(t *testing.T) {
+	const id = "hb/a/first.md"
+	for _, isRetractedFirst := range []bool{true, false} {
+		s := newSite(t)
+		s.write("hb/a/stays.md", "stays")
+		s.write(id, "first")
+		if s.load("hb"); isRetractedFirst {
+			s.closeSomehow(0, id)
+		}
+		for range 2 {
+			s.remove(id)
+			s.load("hb")
+			s.write(id, "first")
+			s.load("hb")
+		}
+		s.closeSomehow(0, id)
+		s.write("hb/a/second.md", "second")
+		s.remove(id)
+		s.load("hb")
+		s.write("hb/a/later.md", "later")
+		s.load("hb")
+		require.Equal(t, map[string][]string{"doc:" + id: {"doc:hb/a/second.md"}}, s.heldByGiver())
+		require.NotContains(t, s.live(), "hb/a/second.md")
+	}
+}

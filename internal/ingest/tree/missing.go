@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/traceset"
 )
@@ -75,6 +77,39 @@ func (m *matcher) isMissing(id string) bool {
 
 // vanishesNow reports whether this import is the first to miss a document that has vanished.
 func (m *matcher) vanishesNow(id string) bool { return isServed(m.stored[id]) || len(m.lost[id]) > 0 }
+
+// returnDate is that of a cut whose text has come back. It is earlier than any import, so that such a cut ends no answer.
+var returnDate = time.Unix(1, 0)
+
+// endsInLoss reports whether a document's newest cut was made in its latest version, and has not come back.
+func endsInLoss(doc *picketv1.StoredDocument) bool {
+	for _, cut := range slices.Backward(doc.GetTransfers()) {
+		if cut.GetTo() == "" {
+			return isLastCut(doc, cut) && !cut.GetLostAt().AsTime().Equal(returnDate)
+		}
+	}
+	return false
+}
+
+// recordReturns notes the retracted files that have only text which they once lost. They get no new version, so nothing
+// else would tell a later import that they have vanished anew.
+func (m *matcher) recordReturns(plan *Plan) {
+	var ids []string
+	for id, doc := range m.stored {
+		if !isServed(doc) && !isVacant(doc) && m.hasText(id) && m.movedTo[id] == "" && (endsInLoss(doc) || len(m.lost[id]) > 0) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	m.readTraces(ids)
+	for _, id := range ids {
+		if back := m.has(id).Among(m.had(id)); len(back) > 0 && len(m.has(id).Without(m.tracesOf(id).Cut)) == 0 {
+			cut := back.Transfer(id, "")
+			cut.LostAt = timestamppb.New(returnDate)
+			plan.Transfers = append(plan.Transfers, cut)
+		}
+	}
+}
 
 func (m *matcher) missingHolders(t traceset.Trace) (ids []string) {
 	for _, h := range m.whereabouts[t].holders {
