@@ -235,3 +235,17 @@ func TestRetractByFolderOrFilter(t *testing.T) {
 	}
 	require.NotContains(t, openQuestions(t, c), "doc:former")
 }
+
+func TestRetractByFolderSparesADocumentThatHasLeft(t *testing.T) {
+	c, s := start(t, smallClusterWith(cluster.Embedding{}))
+	s.put(doc("left", "text"), doc("asked", "text"))
+	s.permit("doc:left parent folder:claims", "doc:asked parent folder:claims", "doc:kept parent folder:final", "doc:edited parent folder:final")
+	require.NoError(t, errorOf(importLines(t, c, `{"id": "kept", "moved_from": ["left"], "chunks": [{"text": "text"}]}`,
+		`{"id": "left", "deleted": true}`, `{"id": "edited", "moved_from": ["asked"], "chunks": [{"text": "other"}]}`)))
+	require.NoError(t, errorOf(rig.Run(t, "retract", "edited", "--dir", c.Dir)))
+	require.NoError(t, errorOf(rig.Run(t, "retract", "--folder=claims", "--dir", c.Dir)))
+	for stored, err := range s.Documents(s.ctx(), &pb.ListDocumentsRequest{}) {
+		require.NoError(t, err)
+		require.Equal(t, stored.Id == "asked" || stored.Id == "edited", stored.Retracted, stored.Id)
+	}
+}

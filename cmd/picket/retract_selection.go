@@ -21,6 +21,9 @@ import (
 // retractionPasses bounds how often a selection is retracted while others keep adding to it.
 const retractionPasses = 5
 
+// describeBatch is small, since the gateway reads the links of each document.
+const describeBatch = 200
+
 var errNoMatch = errors.New("no document matches; nothing was done")
 
 // A retractionSelection is the flags of retract that stand in for ids.
@@ -62,6 +65,9 @@ func (s *retractionSelection) list(cmd *cobra.Command, c *client.Client) (found 
 			found = append(found, doc)
 		}
 	}
+	if found, err = withoutFormerIDs(cmd, c, found); err != nil {
+		return nil, err
+	}
 	if len(found) == 0 { // a misspelt name must not pass for a retraction
 		return nil, errNoMatch
 	}
@@ -69,17 +75,59 @@ func (s *retractionSelection) list(cmd *cobra.Command, c *client.Client) (found 
 	return found, nil
 }
 
+// withoutFormerIDs leaves out the withdrawn ids that a feed's document has left, since a retraction would follow it.
+// One that is in question may have a document of its own, which a release would serve.
+func withoutFormerIDs(cmd *cobra.Command, c *client.Client, found []*picketv1.StoredDocument) ([]*picketv1.StoredDocument, error) {
+	var withdrawn []string
+	for _, doc := range found {
+		if doc.Withdrawn {
+			withdrawn = append(withdrawn, doc.Id)
+		}
+	}
+	loads, hasMoved := client.Service(c, picketv1connect.NewLoadServiceClient), map[string]bool{}
+	for ids := range slices.Chunk(withdrawn, describeBatch) {
+		told, err := loads.DescribeDocuments(cmd.Context(), &picketv1.DescribeDocumentsRequest{DocumentIds: ids})
+		if err != nil {
+			return nil, err
+		}
+		for _, doc := range told.Documents {
+			if doc.Withdrawn && doc.MovedTo != "" {
+				hasMoved[doc.Id] = true
+			}
+		}
+	}
+	if len(hasMoved) == 0 {
+		return found, nil
+	}
+	held, err := heldInQuestion(cmd, c)
+	return slices.DeleteFunc(found, func(doc *picketv1.StoredDocument) bool {
+		_, isHeld := held["doc:"+doc.Id]
+		return hasMoved[doc.Id] && !isHeld
+	}), err
+}
+
+// heldInQuestion returns the objects that open questions hold, and whether any keeps each retracted.
+func heldInQuestion(cmd *cobra.Command, c *client.Client) (map[string]bool, error) {
+	open, err := c.ListQuestions(cmd.Context(), &picketv1.ListQuestionsRequest{})
+	isRetracted := map[string]bool{}
+	for _, question := range open.GetQuestions() {
+		for _, held := range question.Held {
+			isRetracted[held.Object] = isRetracted[held.Object] || held.Retracted
+		}
+	}
+	return isRetracted, err
+}
+
 // withOthersReached adds the documents that a retraction of some would close too, since they have the same text under other ids.
 func withOthersReached(
 	cmd *cobra.Command, c *client.Client, found []*picketv1.StoredDocument, options *picketv1.RetractDocumentsRequest,
 ) ([]*picketv1.StoredDocument, error) {
-	const batch = 200 // the gateway reads the links of each
 	loads, byID := client.Service(c, picketv1connect.NewLoadServiceClient), map[string]*picketv1.StoredDocument{}
 	for _, doc := range found {
 		byID[doc.Id] = doc
 	}
 	var others []string
-	for ids := range slices.Chunk(slices.Sorted(maps.Keys(byID)), batch) {
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(byID)), describeBatch) {
 		told, err := loads.DescribeDocuments(cmd.Context(), &picketv1.DescribeDocumentsRequest{
 			DocumentIds: ids, Retraction: &picketv1.RetractionPreview{Also: options.Also, Spare: options.Spare},
 		})
@@ -89,7 +137,7 @@ func withOthersReached(
 		others = append(others, slices.DeleteFunc(told.OtherDocuments, func(id string) bool { return byID[id] != nil })...)
 	}
 	slices.Sort(others)
-	for ids := range slices.Chunk(slices.Compact(others), batch) {
+	for ids := range slices.Chunk(slices.Compact(others), describeBatch) {
 		told, err := loads.DescribeDocuments(cmd.Context(), &picketv1.DescribeDocumentsRequest{DocumentIds: ids})
 		if err != nil {
 			return nil, err
@@ -177,16 +225,8 @@ func (s *retractionSelection) checkAllJudged(cmd *cobra.Command, c *client.Clien
 	if len(s.filters)+len(s.where) == 0 {
 		return nil
 	}
-	open, err := c.ListQuestions(cmd.Context(), &picketv1.ListQuestionsRequest{})
-	inQuestion := map[string]bool{}
-	for _, question := range open.GetQuestions() {
-		for _, held := range question.Held {
-			if held.Retracted {
-				inQuestion[held.Object] = true
-			}
-		}
-	}
-	if len(inQuestion) == 0 {
+	inQuestion, err := heldInQuestion(cmd, c)
+	if !slices.Contains(slices.Collect(maps.Values(inQuestion)), true) {
 		return err
 	}
 	var unjudged []string

@@ -71,6 +71,34 @@ func TestTheRestOfASplitStaysOrIsListedWhenAPartIsRetracted(t *testing.T) {
 	}
 }
 
+func TestAMoveThatIsDeclaredAfterARetractionWithdrawsTheOldID(t *testing.T) {
+	for day := range 2 {
+		for _, chunks := range [][]uint32{nil, {1}} {
+			s, text := newSite(t), list("main", "secret")
+			s.importRecords("", record{id: "a", text: text}, record{id: "b", text: text})
+			require.NoError(t, s.Retract("b", chunks...))
+			s.importRecords("", record{id: "b", text: text, from: list("a"), day: day})
+			require.Subset(t, list("b main"), s.paragraphs())
+			require.Equal(t, map[string][]string{"doc:b": {"doc:a"}}, s.heldByGiver())
+			s.releaseDocument("a")
+			s.importRecords("", record{id: "a", text: list("own")})
+			s.importRecords("", record{id: "b", text: text, from: list("a"), day: day})
+			require.Contains(t, s.paragraphs(), "a own")
+		}
+	}
+}
+
+// Release 0.3.0 didn't record that a part stays, so after an upgrade only an unchanged line can say so.
+func TestAnUnchangedLineSaysThatTheRestOfASplitStays(t *testing.T) {
+	s, annex := newSite(t), record{id: "annex", text: list("annex"), from: list("claim"), day: 1}
+	s.importRecords("", record{id: "claim", text: list("main", "annex")})
+	s.importRecords("", record{id: "claim", text: list("main")}, annex)
+	s.importRecords("", record{id: "claim", text: list("main"), from: list("claim"), day: 1}, annex)
+	s.closeSomehow(0, "annex")
+	require.Equal(t, list("claim main"), s.paragraphs())
+	require.Empty(t, s.heldByGiver())
+}
+
 func TestARepeatedMoveBringsNoTextThatWasRetractedFromTheNewcomer(t *testing.T) {
 	s, moved := newSite(t), record{id: "b", text: list("own"), from: list("a"), day: 1}
 	s.importRecords("", record{id: "a", text: list("own")})

@@ -42,6 +42,8 @@ type linking struct {
 	// that a document may have moved on from. See old_ids.go.
 	oldIDs  []oldID
 	putLate []string
+	// movedLate is the ids that had retracted text before the command moved a document to them.
+	movedLate []lateMove
 }
 
 // followLinks comes before a command's other work. It records the links that the command names, and extends its

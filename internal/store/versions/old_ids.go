@@ -127,18 +127,57 @@ func (w *writer) oldIDsOfLateLines(puts []*wire.VersionCommand_Put) (found []old
 	return found
 }
 
+// A lateMove is declared after a retraction under its new id.
+type lateMove struct {
+	to          string
+	retractedAt uint64
+}
+
+// noteLateMove comes before a put, after which the id's own retractions can't be told from those that it inherits.
+func (w *writer) noteLateMove(p *wire.VersionCommand_Put, latest *wire.Version) {
+	isNew := func(m *wire.VersionCommand_Move) bool { return !m.Dates && w.load(m.From).Number > 0 }
+	if !w.protocol6 && retracted(latest) && slices.ContainsFunc(p.Moves, isNew) {
+		w.linking.movedLate = append(w.linking.movedLate, lateMove{p.Id, latest.RetractedAt})
+	}
+}
+
+// oldIDsOfLateMoves counts none as sure, since the retraction may have meant an earlier document at the new id.
+func (w *writer) oldIDsOfLateMoves() (found []oldID) {
+	k := w.newWalk()
+	for _, move := range w.linking.movedLate {
+		if !retracted(w.load(move.to)) {
+			continue
+		}
+		for _, old := range k.oldIDsOf(move.to) {
+			if k.of(old.id).RetractedAt != move.retractedAt { // or else the retraction came from there
+				found = append(found, oldID{id: old.id, movedTo: old.movedTo})
+			}
+		}
+	}
+	return found
+}
+
+// noteStay is for a line that names its own id, and makes no version.
+func (w *writer) noteStay(p *wire.VersionCommand_Put, latest *wire.Version) {
+	if !w.protocol6 && latest.Number > 0 && p.StaysAt > latest.StayedAt {
+		latest.StayedAt = p.StaysAt
+		w.save(p.Id, latest)
+	}
+}
+
 // withdrawOldIDs follows a command's puts, retractions and expiries.
 func (w *writer) withdrawOldIDs(cmd *wire.VersionCommand, r *review) {
 	if w.protocol6 || w.err != nil {
 		return
 	}
-	for _, old := range slices.Concat(w.linking.oldIDs, w.oldIDsOfLateLines(cmd.Puts), w.oldIDsOfExpiring(cmd)) {
+	for _, old := range slices.Concat(w.linking.oldIDs, w.oldIDsOfLateLines(cmd.Puts), w.oldIDsOfLateMoves(), w.oldIDsOfExpiring(cmd)) {
 		v := w.load(old.id)
 		if v.Retracted {
 			continue
 		}
 		v.Retracted, v.Withdrawn, v.Written = true, true, w.tx.Revision()
 		if w.save(old.id, v); !old.sure {
+			r.holdsOldID = true
 			hop := provisional.Hop{Giver: "doc:" + old.movedTo, Taker: "doc:" + old.id, Kind: wire.Hop_KIND_NEW_ID}
 			r.actsOn(old.id).asked = append(r.actsOn(old.id).asked, provisional.Passed(waiting(), hop))
 		}

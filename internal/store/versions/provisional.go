@@ -24,6 +24,9 @@ import (
 // A review is a store.Txn that remembers what a command has written.
 type review struct {
 	store.Txn
+	// holdsOldID says that an old id is to be listed, perhaps for a move whose question the command has yet to record.
+	holdsOldID bool
+
 	// before has the records of the documents that were written, as they were.
 	before map[string][]byte
 	// pages has, by document, the names of the pages of marks that were written, and whether each is new.
@@ -231,7 +234,7 @@ func (w *writer) endReview(r *review) []uint32 {
 		w.askAboutEarlierGuesses(slices.Collect(maps.Keys(r.before)))
 	}
 	anyAsked, err := w.tx.HasPrefix(keys.AllPairsPrefix)
-	if w.err = cmp.Or(w.err, err); anyAsked {
+	if w.err = cmp.Or(w.err, err); anyAsked || r.holdsOldID {
 		w.accountForAll(r)
 	}
 	for i, s := range r.suspicions {

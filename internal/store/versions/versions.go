@@ -193,8 +193,11 @@ func textSince(p *wire.VersionCommand_Put, latest *wire.Version) uint64 {
 // put returns the new version's number, or 0 if it made none.
 func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 	latest, next := w.load(p.Id), p.Version
+	w.noteLateMove(p, latest)
 	switch {
-	case next == nil || !w.expect(p.Id, latest, p.ExpectedVersion):
+	case next == nil:
+		w.noteStay(p, latest)
+	case !w.expect(p.Id, latest, p.ExpectedVersion):
 	case latest.SourceVersion != nil && next.SourceVersion == nil:
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has a source_version, so a put must bring one", p.Id))
 	case w.isOutdated(p, latest):

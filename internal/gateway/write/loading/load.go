@@ -264,6 +264,9 @@ func (l *load) skip(kind picketv1.LoadOutcome_Kind) step {
 		}
 		return skipped
 	}
+	if kind == picketv1.LoadOutcome_KIND_UNCHANGED {
+		skipped.put.StaysAt = l.put.StaysAt
+	}
 	complete := bytes.Equal(latest.Digest, next.Digest) && latest.MovedTo == "" && latest.FileIdentity == l.fileIdentity() &&
 		(!l.GetFiles() || latest.Origin == wire.Version_ORIGIN_FILE) && len(l.put.Inherits)+len(next.Marks) == 0
 	if complete {
