@@ -124,6 +124,8 @@ func (controlled) OnlyTrails(_ context.Context, _, _ []cluster.Node) []cluster.N
 
 func (controlled) Unheard(_ context.Context, _, _ []cluster.Node) []cluster.Node { return nil }
 
+func (controlled) IdleShards(context.Context, []int) []int { return nil }
+
 // StoresProblem misses a store without a majority, so that the rule of sound voters has to protect it alone.
 func (c controlled) StoresProblem(context.Context) string {
 	for _, s := range token.Stores {

@@ -188,6 +188,10 @@ func (g *gateway) load() {
 		g.scan(token.Versions, all, func(second *wire.ScanResponse) {
 			g.w.must(m.Load(token.Versions, second.Ops))
 			m.Start([2]*wire.Position{first.Position, second.Position})
+			if errors.Is(m.Progress().Err, fence.ErrGone) && g.w.model.setback != nil {
+				g.after(time.Second, g.load) // until an operator has seen to the setback, each load would fail alike
+				return
+			}
 			g.mirror = m
 			g.checkMirror()
 		})
