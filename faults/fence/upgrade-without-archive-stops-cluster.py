@@ -8,7 +8,6 @@ binary of 0.3.0. CONTROL=1 leaves the archive mounted.
 """
 
 import os
-import shutil
 
 import lib
 from lib import PICKET, ROOT, Cluster, add, doc, finish, port

@@ -6,7 +6,6 @@ CONTROL=1 has the new release throughout. PREVIOUS is 0.3.0.
 """
 
 import os
-import shutil
 
 import lib
 from lib import PICKET, Cluster, add, doc, finish, port, write
