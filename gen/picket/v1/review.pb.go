@@ -100,7 +100,7 @@ const (
 	Suspicion_REASON_DOUBTED_TEXT Suspicion_Reason = 9
 	// A copy that was guessed, and not provisional, has closed it. Those of earlier releases all were.
 	Suspicion_REASON_EARLIER_GUESS Suspicion_Reason = 10
-	// A feed has moved the taker to the giver, and the new id has been closed since.
+	// A feed has moved the taker to the giver, and the new id is closed to some or all.
 	Suspicion_REASON_NEW_ID Suspicion_Reason = 11
 )
 

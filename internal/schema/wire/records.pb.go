@@ -235,7 +235,9 @@ type Version struct {
 	// The latest moved_at of a line that named its own id in moved_from. Moves up to then took only a part of the document.
 	StayedAt int64 `protobuf:"varint,110,opt,name=stayed_at,json=stayedAt,proto3" json:"stayed_at,omitempty"`
 	// The revision at which a person said that this old id has a document of its own, whatever has moved from it before.
-	PartedAt      uint64 `protobuf:"varint,111,opt,name=parted_at,json=partedAt,proto3" json:"parted_at,omitempty"`
+	PartedAt uint64 `protobuf:"varint,111,opt,name=parted_at,json=partedAt,proto3" json:"parted_at,omitempty"`
+	// Set if this is a feed's old id in service: where its document is now, sorted. Only those whom all of them admit may read it.
+	PresentIds    []string `protobuf:"bytes,112,rep,name=present_ids,json=presentIds,proto3" json:"present_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,6 +613,13 @@ func (x *Version) GetPartedAt() uint64 {
 		return x.PartedAt
 	}
 	return 0
+}
+
+func (x *Version) GetPresentIds() []string {
+	if x != nil {
+		return x.PresentIds
+	}
+	return nil
 }
 
 // Index nodes can't seal, so a gateway tells them the seal of what is to remain. A later erasure covers the earlier one.
@@ -2037,7 +2046,9 @@ type MoveRecord struct {
 	// Of a feed's move: the old id was first put after the new one had named it, and no load has named it since.
 	Belated bool `protobuf:"varint,30,opt,name=belated,proto3" json:"belated,omitempty"`
 	// If set, no later version of the new document has the text. Release 0.1.2 recorded no deletions, which would say so.
-	Through       uint64 `protobuf:"varint,20,opt,name=through,proto3" json:"through,omitempty"`
+	Through uint64 `protobuf:"varint,20,opt,name=through,proto3" json:"through,omitempty"`
+	// Of a feed's move: the revision at which a person said that the old id has a document of its own.
+	PartedAt      uint64 `protobuf:"varint,50,opt,name=parted_at,json=partedAt,proto3" json:"parted_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2166,6 +2177,13 @@ func (x *MoveRecord) GetBelated() bool {
 func (x *MoveRecord) GetThrough() uint64 {
 	if x != nil {
 		return x.Through
+	}
+	return 0
+}
+
+func (x *MoveRecord) GetPartedAt() uint64 {
+	if x != nil {
+		return x.PartedAt
 	}
 	return 0
 }
@@ -3567,7 +3585,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\x83\x0e\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xa4\x0e\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -3626,7 +3644,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
 	"text_since\x18d \x01(\x04R\ttextSince\x12\x1b\n" +
 	"\tstayed_at\x18n \x01(\x03R\bstayedAt\x12\x1b\n" +
-	"\tparted_at\x18o \x01(\x04R\bpartedAt\"?\n" +
+	"\tparted_at\x18o \x01(\x04R\bpartedAt\x12\x1f\n" +
+	"\vpresent_ids\x18p \x03(\tR\n" +
+	"presentIds\"?\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x0eORIGIN_UNKNOWN\x10\x00\x12\x10\n" +
 	"\fORIGIN_NAMED\x10\x01\x12\x0f\n" +
@@ -3869,7 +3889,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\boutlived\x18\t \x03(\tR\boutlived\x12)\n" +
 	"\x10spared_documents\x18\n" +
 	" \x03(\tR\x0fsparedDocumentsB\x10\n" +
-	"\x0e_first_written\"\x9f\x04\n" +
+	"\x0e_first_written\"\xbc\x04\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
@@ -3887,7 +3907,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\tinherited\x18\r \x01(\x04R\tinherited\x12\x18\n" +
 	"\askipped\x18\x0e \x01(\bR\askipped\x12\x18\n" +
 	"\abelated\x18\x1e \x01(\bR\abelated\x12\x18\n" +
-	"\athrough\x18\x14 \x01(\x04R\athrough\"}\n" +
+	"\athrough\x18\x14 \x01(\x04R\athrough\x12\x1b\n" +
+	"\tparted_at\x182 \x01(\x04R\bpartedAt\"}\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -49,6 +49,17 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PresentIds) > 0 {
+		for iNdEx := len(m.PresentIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PresentIds[iNdEx])
+			copy(dAtA[i:], m.PresentIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PresentIds[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.PartedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartedAt))
 		i--
@@ -3060,6 +3071,13 @@ func (m *MoveRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartedAt))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Displaced {
 		i--
 		if m.Displaced {
@@ -3571,6 +3589,12 @@ func (m *Version) SizeVT() (n int) {
 	}
 	if m.PartedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartedAt))
+	}
+	if len(m.PresentIds) > 0 {
+		for _, s := range m.PresentIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4656,6 +4680,9 @@ func (m *MoveRecord) SizeVT() (n int) {
 	}
 	if m.Displaced {
 		n += 3
+	}
+	if m.PartedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6079,6 +6106,38 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 112:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PresentIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PresentIds = append(m.PresentIds, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13229,6 +13288,25 @@ func (m *MoveRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Displaced = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartedAt", wireType)
+			}
+			m.PartedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
