@@ -50,3 +50,23 @@ func TestAPutsMoveCarriesWallsToItsDocumentAndNoOther(t *testing.T) {
 	s.permit("doc:a blocked user:ana")
 	require.NotNil(t, s.get("ana", "b"), "the old id is another document's now")
 }
+
+func TestAWallOnANewFolderClosesAnOldIDAndExplainSaysSo(t *testing.T) {
+	_, s := start(t, smallClusterWith(cluster.Embedding{}))
+	s.permit("folder:claims viewer user:ana", "folder:fraud viewer user:ana", "doc:a parent folder:claims", "doc:b parent folder:fraud")
+	renamed := doc("b", "arson")
+	renamed.MovedFrom = []string{"a"}
+	for _, line := range []*pb.Document{doc("a", "arson"), renamed} {
+		req := docs(line)
+		req.Load = &pb.Load{Source: "claims"}
+		require.NoError(t, errorOf(s.PutDocuments(s.ctx(), req)))
+	}
+	s.permit("doc:b parent folder:fraud")
+	require.NotNil(t, s.get("ana", "a"))
+
+	s.permit("folder:fraud blocked user:ana")
+	require.Nil(t, s.get("ana", "a"))
+	why := s.explain("ana", "a", "")
+	require.Len(t, why.Denials, 1)
+	require.Equal(t, pb.Denial_KIND_OLD_ID, why.Denials[0].Kind)
+}

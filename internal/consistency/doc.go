@@ -48,7 +48,7 @@
 //
 // A user may see a chunk if its document or a folder above grants one of the user's principals, none blocks
 // one, none has a level above the user's, and the user is not suspended. The chunk must also be of the latest
-// version, and neither retracted nor expired.
+// version, and neither retracted nor expired. If a feed has moved the document, each id that it has now must admit the user too.
 //
 //	consistency/access/access.go     the rule, a pure function
 //	consistency/access/set.go        a user's principals

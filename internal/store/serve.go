@@ -286,7 +286,8 @@ func (s *server) status(context.Context, *wire.Empty) (*wire.NodeStatus, error) 
 	if strings.HasPrefix(s.cfg.Name, "versions") {
 		status.Versions = current.Applied
 	} else {
-		status.Permissions, status.Upgrading = current.Applied, status.Ready && s.needsUpgrade()
+		status.Permissions = current.Applied
 	}
+	status.Upgrading = status.Ready && s.needsUpgrade()
 	return status, nil
 }

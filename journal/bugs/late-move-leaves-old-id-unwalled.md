@@ -6,8 +6,6 @@ Found by an independent check of loads, run by a model.
 
 **Cause.** Only a change at the new id was laid over the old ones.
 
-**Fix.** A rename also lays over them the walls, levels and limits that its later ids have already.
+**Fix.** [The rule for old ids](wall-on-new-folder-misses-old-id.md). Laying the new id's restrictions over the old ones came first, and left out revocations and folders.
 
-**Test.** `TestAWallReachesAnOldIDWhoseMoveComesLater`.
-
-**Still open.** That leaves out revocations, folders, and a new id that was in service before it named the old one.
+**Test.** `TestAClosedFolderClosesOldIDsWhoseLinesComeInAnyOrder`.

@@ -6,8 +6,6 @@ Found by an independent check of loads, run by a model.
 
 **Cause.** Only a new move wrote the link backwards.
 
-**Fix.** The first writes after the upgrade derive those from the links forwards, 10,000 each.
+**Fix.** [The rule for old ids](wall-on-new-folder-misses-old-id.md). Steps of the version store apply it to earlier moves, and `upgrade finalize` waits for them. Deriving links backwards in the permission store came first, and missed earlier walls, merges and the middle of chains.
 
-**Test.** `TestAWallReachesAnOldIDThatTheLastReleaseLinked`.
-
-**Still open.** An old link doesn't tell a merge, or the middle of a chain in one import, from the rest of a split. A wall misses those old ids, and those that no write had reached yet.
+**Test.** `TestTheLastReleasesOldIDsGetTheirPresentOnesOnceAnUpgradeIsFinal`.

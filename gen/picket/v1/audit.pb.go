@@ -1220,7 +1220,7 @@ type RecordedChange struct {
 	Author string `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
 	// Of permissions: granted, revoked, walled, unwalled, joined, left, moved, unfiled, level set, suspended, resumed,
 	// required, unrequired, inheritance stopped, inheritance resumed, end set or end cleared.
-	// Of documents: put, patched, retracted, withdrawn, expiry set, held, hold released or purged.
+	// Of documents: put, patched, renamed, retracted, withdrawn, expiry set, held, hold released or purged.
 	// Of the object "search:synonyms": rule added or rule removed, with the rule as the detail. Only a listing without a name has these.
 	Action string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
 	// As in a Relationship.

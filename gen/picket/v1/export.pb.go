@@ -542,6 +542,8 @@ type StoredDocument struct {
 	FirstUsedThen bool `protobuf:"varint,91,opt,name=first_used_then,json=firstUsedThen,proto3" json:"first_used_then,omitempty"`
 	// The latest moved_at of a line that named its own id, as the rest of a split does.
 	StayedAt *timestamppb.Timestamp `protobuf:"bytes,92,opt,name=stayed_at,json=stayedAt,proto3" json:"stayed_at,omitempty"`
+	// It is a feed's old id that was withdrawn, and has been released: its next line serves it again.
+	Released bool `protobuf:"varint,93,opt,name=released,proto3" json:"released,omitempty"`
 	// As in Document, from the last load of its file.
 	FileIdentity uint64 `protobuf:"fixed64,60,opt,name=file_identity,json=fileIdentity,proto3" json:"file_identity,omitempty"`
 	// With with_traces: a hash of each sentence and cell in what is left of its text, and the same for the retracted
@@ -743,6 +745,13 @@ func (x *StoredDocument) GetStayedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *StoredDocument) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
 func (x *StoredDocument) GetFileIdentity() uint64 {
 	if x != nil {
 		return x.FileIdentity
@@ -918,7 +927,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xf9\a\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\x95\b\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -945,7 +954,8 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x06digest\x18\x1f \x01(\fR\x06digest\x125\n" +
 	"\bmoved_at\x18Z \x01(\v2\x1a.google.protobuf.TimestampR\amovedAt\x12&\n" +
 	"\x0ffirst_used_then\x18[ \x01(\bR\rfirstUsedThen\x127\n" +
-	"\tstayed_at\x18\\ \x01(\v2\x1a.google.protobuf.TimestampR\bstayedAt\x12#\n" +
+	"\tstayed_at\x18\\ \x01(\v2\x1a.google.protobuf.TimestampR\bstayedAt\x12\x1a\n" +
+	"\breleased\x18] \x01(\bR\breleased\x12#\n" +
 	"\rfile_identity\x18< \x01(\x06R\ffileIdentity\x12\x16\n" +
 	"\x06traces\x18= \x03(\x06R\x06traces\x12)\n" +
 	"\x10retracted_traces\x18> \x03(\x06R\x0fretractedTracesB\x11\n" +

@@ -161,8 +161,26 @@ func Finalize(ctx context.Context, s *operator.Session) error {
 	if err := awaitMembership(ctx, s, next); err != nil {
 		return err
 	}
+	if err := awaitRecords(ctx, s); err != nil {
+		return err
+	}
 	s.Say("The cluster's protocol is %d, and every node uses it.", next)
 	return nil
+}
+
+// awaitRecords returns once the version store has taken the steps that the new protocol allows.
+func awaitRecords(ctx context.Context, s *operator.Session) error {
+	return s.Await(ctx, func() (string, error) {
+		brief, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		for _, n := range s.Cluster.Config().Nodes {
+			var status wire.NodeStatus
+			if n.Role == cluster.Versions && (s.Peer(n.Name).Call(brief, wire.MethodStatus, &wire.Empty{}, &status) != nil || status.Upgrading) {
+				return n.Name + " to upgrade its records of moves", nil
+			}
+		}
+		return "", nil
+	})
 }
 
 // awaitMembership returns once the version store has taken in cluster.json, and this directory knows of that.

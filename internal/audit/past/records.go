@@ -118,6 +118,18 @@ func (v Versions) At(doc string, revision uint64) *wire.Version {
 	return nil
 }
 
+// PresentIDs returns the objects that the documents have been moved to, whose rules bear on them.
+func (v Versions) PresentIDs() (objects []string) {
+	for _, records := range v {
+		for _, d := range records {
+			for _, id := range d.version.GetPresentIds() {
+				objects = append(objects, "doc:"+id)
+			}
+		}
+	}
+	return objects
+}
+
 // Versions reads the records of documents, which may be named more than once.
 func (r *Reader) Versions(ctx context.Context, docs []string, within Span) (Versions, error) {
 	versions := make(Versions, len(docs))

@@ -73,6 +73,10 @@ func (v *Verdict) denials(kind picketv1.Denial_Kind) (all []*picketv1.Denial) {
 			user,
 			v.asker.level,
 		)
+	case picketv1.Denial_KIND_OLD_ID:
+		for _, present := range v.closedIDs[:min(len(v.closedIDs), maxPaths)] {
+			say(nil, "A feed has moved %s to doc:%s, which %s may not read.", doc, present, user)
+		}
 	case picketv1.Denial_KIND_SUSPENDED:
 		say(nil, "%s is suspended.", user)
 	case picketv1.Denial_KIND_NO_DOCUMENT:

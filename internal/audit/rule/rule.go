@@ -129,30 +129,46 @@ type Verdict struct {
 	// ended has the user's viewers that have ended, and unmet the required groups that the user isn't in.
 	ended []ending
 	unmet []meeting
+	// closedIDs has those of the document's present ids that keep the user out.
+	closedIDs []string
 }
 
-// Judge applies the rule to a document, whose record is version or nil.
+// Judge applies the rule to a document, whose record is version or nil. Its present ids must be among the objects too.
 func (a *Asker) Judge(doc string, version *wire.Version) Verdict {
-	v := Verdict{asker: a, version: version, chain: make([]*past.Object, 0, 8)}
+	v := a.judgePermissions(doc)
+	v.version = version
+	for _, present := range version.GetPresentIds() {
+		if len(a.judgePermissions(present).Denials) > 0 {
+			v.closedIDs = append(v.closedIDs, present)
+		}
+	}
+	v.deny(picketv1.Denial_KIND_OLD_ID, len(v.closedIDs) > 0)
+	v.deny(picketv1.Denial_KIND_SUSPENDED, a.suspended)
+	v.deny(picketv1.Denial_KIND_NO_DOCUMENT, version == nil)
+	if version != nil {
+		v.deny(picketv1.Denial_KIND_RETRACTED, version.Retracted || len(version.RetractedChunks) >= int(version.Chunks))
+		v.deny(picketv1.Denial_KIND_EXPIRED, version.Expires != nil && a.time >= *version.Expires)
+	}
+	return v
+}
+
+func (v *Verdict) deny(kind picketv1.Denial_Kind, denied bool) {
+	if denied {
+		v.Denials = append(v.Denials, kind)
+	}
+}
+
+// judgePermissions goes only by the rules of one id and its folders.
+func (a *Asker) judgePermissions(doc string) Verdict {
+	v := Verdict{asker: a, chain: make([]*past.Object, 0, 8)}
 	for object := a.objects["doc:"+doc]; object != nil && len(v.chain) <= len(a.objects); { // the store refuses cycles
 		v.chain = append(v.chain, object)
 		object = v.climb(object)
 	}
-	deny := func(kind picketv1.Denial_Kind, denied bool) {
-		if denied {
-			v.Denials = append(v.Denials, kind)
-		}
-	}
-	deny(picketv1.Denial_KIND_NO_GRANT, len(v.grants) == 0)
-	deny(picketv1.Denial_KIND_WALL, len(v.walls) > 0)
-	deny(picketv1.Denial_KIND_REQUIRES, len(v.unmet) > 0)
-	deny(picketv1.Denial_KIND_LEVEL, a.level < v.level)
-	deny(picketv1.Denial_KIND_SUSPENDED, a.suspended)
-	deny(picketv1.Denial_KIND_NO_DOCUMENT, version == nil)
-	if version != nil {
-		deny(picketv1.Denial_KIND_RETRACTED, version.Retracted || len(version.RetractedChunks) >= int(version.Chunks))
-		deny(picketv1.Denial_KIND_EXPIRED, version.Expires != nil && a.time >= *version.Expires)
-	}
+	v.deny(picketv1.Denial_KIND_NO_GRANT, len(v.grants) == 0)
+	v.deny(picketv1.Denial_KIND_WALL, len(v.walls) > 0)
+	v.deny(picketv1.Denial_KIND_REQUIRES, len(v.unmet) > 0)
+	v.deny(picketv1.Denial_KIND_LEVEL, a.level < v.level)
 	return v
 }
 

@@ -62,10 +62,10 @@ func (v *verifier) gather(ctx context.Context, b *batch) (e evidence, err error)
 			objects = append(objects, "user:"+r.User)
 		}
 	}
-	if e.objects, err = v.stores[token.Permissions].Objects(ctx, objects, b.spans[token.Permissions]); err != nil {
+	if e.versions, err = v.stores[token.Versions].Versions(ctx, docs, b.spans[token.Versions]); err != nil {
 		return e, err
 	}
-	e.versions, err = v.stores[token.Versions].Versions(ctx, docs, b.spans[token.Versions])
+	e.objects, err = v.stores[token.Permissions].Objects(ctx, append(objects, e.versions.PresentIDs()...), b.spans[token.Permissions])
 	return e, err
 }
 

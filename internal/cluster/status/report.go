@@ -143,6 +143,8 @@ func judgeNode(answer Answer, goal Revisions) (State, string) {
 		return Behind, fmt.Sprintf("at permission revision %d of %d", status.GetPermissions(), goal.Permissions)
 	case node.Role != cluster.Permissions && status.GetVersions() < goal.Versions:
 		return Behind, fmt.Sprintf("at version revision %d of %d", status.GetVersions(), goal.Versions)
+	case status.GetUpgrading() && node.Role == cluster.Versions:
+		return Behind, "still upgrading its records of moves, so a restriction may miss a document's old ids"
 	case status.GetUpgrading():
 		return Behind, "still upgrading its permissions, so a restriction may miss a user's or group's other names"
 	case status.GetMissingContent() > 0:

@@ -210,10 +210,11 @@ func (s *state) applyVersion(d *document, op *wire.Op) error {
 	s.setRecord(name, d, record{
 		number: v.Number, textSince: v.TextSince, expires: expires, chunks: v.Chunks,
 		shard: uint16(v.Shard), retracted: v.Retracted, someRetracted: len(v.RetractedChunks) > 0 || title != Title{},
+		moved: len(v.PresentIds) > 0,
 	})
 	r := &s.retractions[s.documents.number(s.documents.hash(name))]
 	r.Relabellings.noteVersion(name, &v, r.Titles[string(name)], binary.LittleEndian.Uint64(d.content[:]) != v.Content, s.applying)
 	binary.LittleEndian.PutUint64(d.content[:], v.Content)
-	r.note(name, v.RetractedChunks, title, keys.LabelUnchecked(string(name), &v))
+	r.note(name, v.RetractedChunks, title, keys.LabelUnchecked(string(name), &v), v.PresentIds)
 	return nil
 }

@@ -54,6 +54,8 @@ type ownRules struct {
 	parent                     uint32
 	level                      uint8
 	inherits                   bool
+	// present has the rules of an old id's present ones.
+	present []ownRules
 }
 
 func (a *audience) rulesOf(o owner, r *rule, in *sets) ownRules {
@@ -72,9 +74,13 @@ func (a *audience) rulesOfFolder(folder uint32) ownRules {
 	return a.rulesOf(folderOwner(id(folder)), r, in)
 }
 
-func (a *audience) rulesOfDocument(doc id) ownRules {
+func (a *audience) rulesOfDocument(doc id, presentIDs []string) ownRules {
 	d, in := a.documents.row(doc)
-	return a.rulesOf(documentOwner(doc), &d.rule, in)
+	own := a.rulesOf(documentOwner(doc), &d.rule, in)
+	for _, present := range presentIDs {
+		own.present = append(own.present, a.rulesOfDocument(a.document(present), nil))
+	}
+	return own
 }
 
 func (r ownRules) equal(other ownRules) bool {
@@ -141,7 +147,14 @@ func (a *audience) admitted(set, scratch *bitset.BitSet, r ownRules) (level uint
 		a.addKeptOut(scratch.ClearAll(), r)
 		set.InPlaceDifference(scratch)
 	}
-	return level, above.walled || r.keepsOut()
+	walled = above.walled || r.keepsOut()
+	for _, present := range r.present {
+		there := bitset.New(a.size)
+		itsLevel, isWalled := a.admitted(there, scratch, present)
+		set.InPlaceIntersection(there)
+		level, walled = max(level, itsLevel), walled || isWalled
+	}
+	return level, walled
 }
 
 func (a *audience) clearedFor(level uint8) *bitset.BitSet {

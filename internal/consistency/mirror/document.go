@@ -23,6 +23,8 @@ type record struct {
 	retracted bool
 	// someRetracted says that retractions has chunks of it, or its title.
 	someRetracted bool
+	// moved says that retractions has its present ids.
+	moved bool
 }
 
 // A brief stands for a record that has small numbers and no expiry, as most do. Any other is spilled.
@@ -34,6 +36,7 @@ const (
 	isRetracted
 	hasRetractions
 	isSpilled
+	hasMoved
 )
 
 func flagIf(set bool, flag uint8) uint8 {
@@ -45,7 +48,8 @@ func flagIf(set bool, flag uint8) uint8 {
 
 // briefOf tries one, and keeps it only if it gives the same record back.
 func briefOf(v record) brief {
-	flags := flagIf(v.expires == access.Never, neverExpires) | flagIf(v.retracted, isRetracted) | flagIf(v.someRetracted, hasRetractions)
+	flags := flagIf(v.expires == access.Never, neverExpires) | flagIf(v.retracted, isRetracted) | flagIf(v.someRetracted, hasRetractions) |
+		flagIf(v.moved, hasMoved)
 	if b := (brief{uint8(v.number), uint8(v.chunks), uint8(v.shard), flags}); b.record() == v {
 		return b
 	}
@@ -55,7 +59,7 @@ func briefOf(v record) brief {
 func (b brief) record() record {
 	v := record{
 		number: uint64(b.number), chunks: uint32(b.chunks), shard: uint16(b.shard),
-		retracted: b.flags&isRetracted != 0, someRetracted: b.flags&hasRetractions != 0,
+		retracted: b.flags&isRetracted != 0, someRetracted: b.flags&hasRetractions != 0, moved: b.flags&hasMoved != 0,
 	}
 	if b.flags&neverExpires != 0 {
 		v.expires = access.Never
@@ -81,6 +85,14 @@ func (s *state) record(i id, d *document) record {
 	return *v
 }
 
+// presentIDs returns where a feed has moved the document of an old id. It is nil for any other id.
+func (s *state) presentIDs(i id, d *document) []string {
+	if !s.record(i, d).moved {
+		return nil
+	}
+	return s.retractions[s.documents.number(uint64(i))].PresentIDs[string(s.documents.name(i))]
+}
+
 func (s *state) recordOf(doc string) record {
 	i := s.document(doc)
 	d, _ := s.documents.row(i)
@@ -91,6 +103,8 @@ func (s *state) recordOf(doc string) record {
 type retractions struct {
 	Chunks map[string][]uint32
 	Titles map[string]Title
+	// PresentIDs has those of a feed's old ids.
+	PresentIDs map[string][]string
 	// ValuesChanged is the highest that any of the titles has had.
 	ValuesChanged uint64
 	// Unmarked is no part of any recheck: see Mirror.Unmarked.
@@ -101,14 +115,16 @@ type retractions struct {
 	shared bool
 }
 
-func (r *retractions) note(doc []byte, chunks []uint32, title Title, unmarked bool) {
-	isListed := r.Chunks[string(doc)] != nil || r.Titles[string(doc)] != Title{} || r.Unmarked[string(doc)]
-	if !isListed && len(chunks) == 0 && title == (Title{}) && !unmarked {
+func (r *retractions) note(doc []byte, chunks []uint32, title Title, unmarked bool, present []string) {
+	isListed := r.Chunks[string(doc)] != nil || r.Titles[string(doc)] != Title{} || r.Unmarked[string(doc)] || r.PresentIDs[string(doc)] != nil
+	if !isListed && len(chunks) == 0 && title == (Title{}) && !unmarked && len(present) == 0 {
 		return
 	}
 	if r.shared {
 		r.Chunks, r.Titles, r.Unmarked, r.shared = maps.Clone(r.Chunks), maps.Clone(r.Titles), maps.Clone(r.Unmarked), false
+		r.PresentIDs = maps.Clone(r.PresentIDs)
 	}
+	setOrDelete(&r.PresentIDs, doc, present, len(present) > 0)
 	setOrDelete(&r.Chunks, doc, chunks, len(chunks) > 0)
 	setOrDelete(&r.Titles, doc, title, title != Title{})
 	setOrDelete(&r.Unmarked, doc, true, unmarked)

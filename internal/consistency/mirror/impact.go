@@ -41,9 +41,12 @@ func (f *Frozen) Impact(ctx context.Context, ops []*wire.Op) (*picketv1.PreviewR
 		}
 	}
 	for _, doc := range ruled {
-		was := c.before.rulesOfDocument(doc.id)
-		if work.spend(1) && (touched[doc.id] || c.mayDiffer(was)) {
-			is := c.after.rulesOfDocument(doc.id) // a document with a version keeps its id
+		d, _ := f.state.documents.row(doc.id)
+		present := f.state.presentIDs(doc.id, d)
+		was := c.before.rulesOfDocument(doc.id, present)
+		isTouched := touched[doc.id] || slices.ContainsFunc(present, func(other string) bool { return touched[f.state.document(other)] })
+		if work.spend(1) && (isTouched || c.mayDiffer(was)) {
+			is := c.after.rulesOfDocument(doc.id, present) // a document with a version keeps its id
 			name := func() string { return "doc:" + string(f.state.documents.name(doc.id)) }
 			c.compare(name, 1, was, is)
 		}
@@ -142,7 +145,7 @@ func (c *comparison) sortDocuments(f *Frozen) (plain map[uint32]uint64, ruled []
 	f.state.documents.each(func(i id, d *document, _ *sets) {
 		switch {
 		case f.heldChunks(i, d) == 0:
-		case d.rule == rule{parent: d.parent} && !c.touched[i]:
+		case d.rule == rule{parent: d.parent} && !c.touched[i] && f.state.presentIDs(i, d) == nil:
 			plain[d.parent]++
 		default:
 			ruled = append(ruled, ruledDocument{i, d.parent})
@@ -156,7 +159,7 @@ func (c *comparison) sortDocuments(f *Frozen) (plain map[uint32]uint64, ruled []
 func (c *comparison) mayDiffer(r ownRules) bool {
 	isRegrouped := func(p access.Principal) bool { return c.regrouped[p] }
 	return slices.ContainsFunc(r.viewers, isRegrouped) || slices.ContainsFunc(r.blocked, isRegrouped) ||
-		slices.ContainsFunc(r.required, isRegrouped) || c.folderMayDiffer(r.parent)
+		slices.ContainsFunc(r.required, isRegrouped) || c.folderMayDiffer(r.parent) || slices.ContainsFunc(r.present, c.mayDiffer)
 }
 
 func (c *comparison) folderMayDiffer(folder uint32) bool {

@@ -31,7 +31,7 @@ func (f *Frozen) WhoCan(ctx context.Context, doc string) (found []string, _ erro
 	slices.Sort(users)
 	a := newAudience(work, f.state, users, f.Token.Time)
 	admitted := bitset.New(a.size)
-	a.admitted(admitted, bitset.New(a.size), a.rulesOfDocument(i))
+	a.admitted(admitted, bitset.New(a.size), a.rulesOfDocument(i, f.state.presentIDs(i, d)))
 	if work.err != nil {
 		return nil, work.err
 	}
@@ -58,7 +58,7 @@ func (f *Frozen) CanSee(user string) (found []Visible) {
 			above = snap.folderChain(id(d.parent), 1)
 			folders[d.parent] = above
 		}
-		if access.Admits(&snap.user, snap.withRule(above, documentOwner(i), &d.rule, in)) {
+		if access.Admits(&snap.user, snap.withPresentIDs(snap.withRule(above, documentOwner(i), &d.rule, in), i, d)) {
 			if chunks := f.heldChunks(i, d); chunks > 0 {
 				found = append(found, Visible{ID: f.state.documents.name(i), Version: f.state.record(i, d).number, Chunks: chunks})
 			}

@@ -80,7 +80,7 @@ func TestEveryFieldIsSavedOrDerived(t *testing.T) {
 	expect(fieldsOf[entry[rule]](), "row name", "")
 	expect(fieldsOf[sets](), "arena wide", "garbage")
 	expect(fieldsOf[access.Subjects](), "Members", "Positions")
-	expect(fieldsOf[retractions](), "Chunks Titles ValuesChanged Unmarked Relabellings", "shared")
+	expect(fieldsOf[retractions](), "Chunks Titles PresentIDs ValuesChanged Unmarked Relabellings", "shared")
 	requireExported(t, reflect.TypeFor[retractions](), "shared")
 	require.EqualValues(t, 32, unsafe.Sizeof(entry[document]{}), "docs/sizing.md counts on this")
 }

@@ -170,6 +170,11 @@ func describeVersion(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 	case keys.WhollyRetracted(&is) && !keys.WhollyRetracted(&was):
 		add("retracted", "")
 	}
+	for _, present := range is.PresentIds {
+		if _, earlier := slices.BinarySearch(was.PresentIds, present); !earlier {
+			add("renamed", "only those who may read that id may read this one").Subject = "doc:" + present
+		}
+	}
 	var chunks []string
 	for _, chunk := range is.RetractedChunks {
 		if _, earlier := slices.BinarySearch(was.RetractedChunks, chunk); !earlier {

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -50,20 +48,18 @@ func (s *Service) explainAt(
 	ctx context.Context, req *picketv1.ExplainRequest, at token.Token,
 ) (*picketv1.ExplainResponse, error) {
 	doc, p, v := req.DocumentId, at.Pair[token.Permissions].Revision, at.Pair[token.Versions].Revision
-	var objects past.Objects
-	var versions past.Versions
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.Go(func() (err error) {
-		r := s.reader(ctx, token.Permissions, at, keys.FactPrefix("doc:"+doc), keys.Folders, keys.Principals)
-		objects, err = r.Objects(ctx, []string{"user:" + req.User, "doc:" + doc}, past.Span{First: p, Last: p})
-		return err
-	})
-	reads.Go(func() (err error) {
-		versions, err = s.reader(ctx, token.Versions, at, keys.VersionKey(doc)).
-			Versions(ctx, []string{doc}, past.Span{First: v, Last: v})
-		return err
-	})
-	if err := reads.Wait(); err != nil {
+	versions, err := s.reader(ctx, token.Versions, at, [][]byte{keys.VersionKey(doc)}).Versions(ctx, []string{doc}, past.Span{First: v, Last: v})
+	if err != nil {
+		return nil, err
+	}
+	names := append(versions.PresentIDs(), "doc:"+doc)
+	var documents [][]byte
+	for _, name := range names {
+		documents = append(documents, keys.FactPrefix(name))
+	}
+	objects, err := s.reader(ctx, token.Permissions, at, documents, keys.Folders, keys.Principals).
+		Objects(ctx, append(names, "user:"+req.User), past.Span{First: p, Last: p})
+	if err != nil {
 		return nil, err
 	}
 	var asker rule.Asker
@@ -120,16 +116,20 @@ func (s *Service) keepIndexes(ctx context.Context) {
 }
 
 // reader reads one document's keys, and any in the other buckets.
-func (s *Service) reader(ctx context.Context, of token.Store, at token.Token, document []byte, others ...keys.Bucket) *past.Reader {
+func (s *Service) reader(ctx context.Context, of token.Store, at token.Token, documents [][]byte, others ...keys.Bucket) *past.Reader {
 	log := s.logOf(of, at)
+	isWanted := map[string]bool{}
+	for _, owner := range documents {
+		isWanted[string(owner)], others = true, append(others, keys.BucketOf(owner))
+	}
 	keep := func(owner []byte) bool {
-		return keys.BucketOf(owner) >= keys.Partitions || bytes.Equal(owner, document)
+		return keys.BucketOf(owner) >= keys.Partitions || isWanted[string(owner)]
 	}
 	return s.indexes[of].Reader(
 		ctx,
 		log,
 		at.Pair[of].Revision,
-		keys.NewSet(append(others, keys.BucketOf(document))...),
+		keys.NewSet(others...),
 		keep,
 	)
 }

@@ -260,11 +260,21 @@ func TestDeclaredMovesCarryJustTheTwinsRestrictions(t *testing.T) {
 			f, s := newNaiveFeed(seed), newSite(t)
 			require.NoError(t, s.tryRecords(f.all()...))
 			check := func() {
-				got := s.closings()
+				got, presentIDs, served := s.closings(), s.presentIDs(), s.live()
 				for id, own := range f.closed {
-					want := maps.Clone(own)
-					maps.Copy(want, f.fromNewIDs[id])
-					require.ElementsMatch(t, slices.Collect(maps.Keys(want)), got[id], "day %d, %s", f.day, id)
+					require.ElementsMatch(t, slices.Collect(maps.Keys(own)), got[id], "day %d, %s", f.day, id)
+					if len(f.tenant[id].next) == 0 { // nothing has left it since it was last given to a document
+						clear(f.fromNewIDs[id])
+						require.Empty(t, presentIDs[id], "day %d, %s", f.day, id)
+					}
+					if served[id] == nil {
+						continue
+					}
+					var fromPresent []string
+					for _, present := range presentIDs[id] {
+						fromPresent = append(fromPresent, got[present]...)
+					}
+					require.Subset(t, fromPresent, slices.Collect(maps.Keys(f.fromNewIDs[id])), "day %d, %s", f.day, id)
 				}
 			}
 			for range 8 {

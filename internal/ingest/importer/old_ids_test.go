@@ -153,30 +153,6 @@ func TestNoEarlierLineUndoesADeletion(t *testing.T) {
 	})
 }
 
-func TestWhoeverIsKeptFromAFeedsDocumentIsKeptFromItsOldIDs(t *testing.T) {
-	for name, keepAnaOut := range map[string]func(*site){
-		"a wall":       func(s *site) { s.relate("doc:c", "blocked", "user:ana") },
-		"a feed's row": func(s *site) { s.importRecords("doc:c,blocked,user:ana\n") },
-		"a folder":     func(s *site) { s.relate("doc:c", "parent", "folder:legal") },
-	} {
-		s := newSite(t)
-		isKeptOut := func(id string) bool {
-			return !slices.Contains(s.readersOf(id), "ana") || slices.Contains(s.rows(), "doc:"+id+",blocked,user:ana")
-		}
-		s.importRecords(folderViewers+"doc:a,parent,folder:intranet\n", record{id: "a", text: list("secret")})
-		s.importRecords("", record{id: "b", text: list("secret"), from: list("a"), day: 1}, record{id: "c", text: list("secret"), from: list("b"), day: 2})
-		require.False(t, isKeptOut("a"), name)
-		keepAnaOut(s)
-		require.True(t, isKeptOut("a") && isKeptOut("b"), name)
-		require.Empty(t, s.heldByGiver(), name)
-
-		s.importRecords("", record{id: "a", text: list("newcomer"), day: 3})
-		require.Equal(t, map[string][]string{"doc:c": {"doc:a"}}, s.heldByGiver(), name)
-		s.releaseDocument("a")
-		require.True(t, !isKeptOut("a") && isKeptOut("b") && isKeptOut("c"), name)
-	}
-}
-
 func TestAWallOnOnePartOfASplitStaysOffTheOthers(t *testing.T) {
 	for _, rest := range list("claim", "main") {
 		s := newSite(t)
@@ -184,17 +160,20 @@ func TestAWallOnOnePartOfASplitStaysOffTheOthers(t *testing.T) {
 		s.importRecords("doc:annex,blocked,user:ana\n",
 			record{id: rest, text: list("main"), from: list("claim"), day: 1}, record{id: "annex", text: list("annex"), from: list("claim"), day: 1})
 		require.Empty(t, s.closings()[rest])
+		require.Equal(t, rest == "claim", s.reads("ana", "claim"))
 		require.Empty(t, s.heldByGiver())
 	}
 }
 
 func TestAWallOnAPartStaysOffARestWhoseLineCameEarlier(t *testing.T) {
-	for day, want := range map[int][]string{1: nil, 2: {"wall ana"}} { // a later move takes the rest itself
+	for day, want := range map[int]bool{1: true, 2: false} { // a later move takes the rest itself
 		s := newSite(t)
 		s.importRecords("doc:claim,viewer,user:ana\n", record{id: "claim", text: list("main", "annex")})
 		s.importRecords("", record{id: "claim", text: list("main"), from: list("claim"), day: 1})
 		s.importRecords("", record{id: "annex", text: list("annex"), from: list("claim"), day: day})
+		s.relate("doc:annex", "viewer", "user:ana")
+		require.True(t, s.reads("ana", "claim"))
 		s.relate("doc:annex", "blocked", "user:ana")
-		require.Equal(t, want, s.closings()["claim"])
+		require.Equal(t, want, s.reads("ana", "claim"))
 	}
 }

@@ -50,7 +50,8 @@ func (b backend) Scan(_ context.Context, of token.Store, buckets keys.Set, visit
 func (b backend) Get(ctx context.Context, of token.Store, req *wire.GetRequest) ([]*wire.Op, error) {
 	if of == token.Permissions {
 		return slices.DeleteFunc(b.permissions.Keys(nil), func(op *wire.Op) bool {
-			return !slices.ContainsFunc(req.Keys, func(key []byte) bool { return bytes.Equal(key, op.Key) })
+			return !slices.ContainsFunc(req.Keys, func(key []byte) bool { return bytes.Equal(key, op.Key) }) &&
+				!slices.ContainsFunc(req.Prefixes, func(prefix []byte) bool { return bytes.HasPrefix(op.Key, prefix) })
 		}), nil
 	}
 	resp, err := b.versions.Backend.Read(ctx, req)

@@ -18,6 +18,11 @@ var (
 	AllExpectedPrefix = Retention.Key("a/")
 	// LinkedKey holds the version store's first partition whose records may name moves that have no link.
 	LinkedKey = Derived.Key("linked")
+	// PresentIDsKey holds the version store's first partition whose old ids may lack their present_ids.
+	PresentIDsKey = Derived.Key("present1")
+	// OldIDLinePrefix and a feed's old id say, in either store, that the feed has had a line for it with or since its move.
+	// The version store's value is a uvarint: the version that a person has confirmed to be the moved document's, if any.
+	OldIDLinePrefix = Questions.Key("o1")
 )
 
 // LinksFromPrefix begins the keys of the links from a document.
@@ -56,6 +61,9 @@ func ParseDeclaredKey(key []byte) (from, to string) {
 	from, rest := cutDocument(Name(key)[len("j1"):])
 	return from, string(rest)
 }
+
+// OldIDsPrefix and another id say that the document is among that one's present_ids.
+func OldIDsPrefix(doc string) []byte { return ofDocument("o1", doc) }
 
 // IsExpectedKey says that there are keys under an id's ExpectedPrefix, which saves every other put a scan.
 func IsExpectedKey(doc string) []byte { return ofDocument("w/", doc) }

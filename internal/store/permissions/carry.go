@@ -47,7 +47,6 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 		w.mark(c.To)
 		return false
 	}
-	w.closeLateOldID(c, heard)
 	if c.Provisional {
 		changed = w.copyProvisionally(c)
 	} else {

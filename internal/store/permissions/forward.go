@@ -35,7 +35,6 @@ func (w *writer) forwardChange(change *picketv1.PermissionChange, before, after 
 		changed = namesPrincipal(relation) && w.findSpelling(string(after.fact.Target)) || changed
 	}
 	w.guardOtherNames(after, e)
-	w.closeOldIDs(before, after, e)
 	switch {
 	case relation == keys.Parent:
 		return w.forwardParent(change, before, after, e)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -284,7 +285,7 @@ func (w *writer) relink(c *picketv1.CopyRestrictions) {
 	if !c.KeepsLinks && w.reuse(c.To) || c.From != c.To {
 		w.tx.Opens(linksKey(c.To), c.To)
 	}
-	w.noteOldID(c)
+	w.noteLineOfOldID(c)
 	kind := w.kindOf(c)
 	to := place{c.To, kind, questionOf(c), c.Provisional || c.Strict && kind != exactLink}
 	if kind == mergedLink && !c.Provisional && w.hearingOf(c) != repeated { // it is no longer just the file that its earlier ids had
@@ -312,6 +313,18 @@ func (w *writer) relink(c *picketv1.CopyRestrictions) {
 		if kind == exactLink {
 			w.weakenLinksInto(c.From, guessedLink)
 		}
+	}
+}
+
+// noteLineOfOldID tells the review queue of an old id that may be the rest of a split. The version store can't, since
+// an import may send that line before the move. An id that the document only passes through is none.
+func (w *writer) noteLineOfOldID(c *picketv1.CopyRestrictions) {
+	if w.tx.Protocol() < wire.LoadsProtocol || !c.ProvisionalLater || !c.Refilled {
+		return
+	}
+	w.isJoined(c.From) // which finds the new ids of all the request's moves
+	if _, isOnTheWay := w.links.joined[c.From]; !isOnTheWay {
+		w.set(keys.Under(keys.OldIDLinePrefix, strings.TrimPrefix(c.From, "doc:")), nil)
 	}
 }
 

@@ -144,7 +144,6 @@ func (w *writer) write(answer *wire.Answer) ([]byte, error) {
 	w.indexOlderExclusions(indexStep)
 	w.leavers, w.closings, w.shed = map[string]bool{}, map[string][]keys.Fact{}, map[string]bool{}
 	w.prefetch(w.req.Changes)
-	w.noteOlderOldIDs()
 	for _, change := range w.req.Changes {
 		if c := change.GetCopyRestrictions(); c.GetProvisional() {
 			c.Guessed = true

@@ -147,7 +147,7 @@ func (w *writer) restrictAll(key []byte, original *slot) (changed bool) {
 
 // passOn gives a hop's taker the provisional restrictions of one of its giver's slots.
 func (w *writer) passOn(original *slot, hop provisional.Hop) (changed bool) {
-	for _, r := range original.provisional.Without(provisional.IsFromNewID) {
+	for _, r := range original.provisional {
 		changed = w.restrict(original.keyAt(hop.Taker), provisional.Passed(r, hop)) || changed
 	}
 	return changed

@@ -70,10 +70,3 @@ func (a Answer) Split(list Restrictions) (standing, ended Restrictions) {
 	}
 	return standing, ended
 }
-
-// IsFromNewID reports whether an old id has a restriction only for a document that has left it.
-func IsFromNewID(r *wire.Restriction) bool {
-	return len(r.Paths) > 0 && !slices.ContainsFunc(r.Paths, func(path *wire.Path) bool {
-		return path.Hops[len(path.Hops)-1].Kind != wire.Hop_KIND_NEW_ID
-	})
-}

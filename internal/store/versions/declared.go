@@ -207,6 +207,7 @@ func (w *writer) receiveMove(m *wire.VersionCommand_Move, told link) {
 // endStay says that the version after one is another document's.
 func (w *writer) endStay(id string, last uint64) {
 	w.setMessage(keys.EndKey(id, last), &wire.MoveRecord{Last: last, Kind: otherFile})
+	w.linking.changed.ids = append(w.linking.changed.ids, id)
 }
 
 // declare records a put's moves. It needs the givers that are put first.

@@ -44,6 +44,10 @@ type linking struct {
 	putLate []string
 	// movedLate is the ids that had retracted text before the command moved a document to them.
 	movedLate []lateMove
+	// changed is explained in present_ids.go.
+	changed relinking
+	// hasLinked says that the command has saved a link of any kind.
+	hasLinked bool
 }
 
 // followLinks comes before a command's other work. It records the links that the command names, and extends its

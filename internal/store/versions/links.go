@@ -94,13 +94,22 @@ func (w *writer) saveLink(l link) {
 			l.Doubted = stored.Doubted
 		}
 	}
+	w.noteFirstLink()
 	for _, key := range both {
 		w.setMessage(key, l.MoveRecord)
+	}
+	w.noteRelinked(l)
+}
+
+func (w *writer) noteRelinked(l link) {
+	if l.Kind == named {
+		w.linking.changed.links = append(w.linking.changed.links, l)
 	}
 }
 
 // changeLink stores a link under the keys that it has after a change.
 func (w *writer) changeLink(l link, change func()) {
+	w.noteFirstLink()
 	for _, key := range keys.LinkKeys(l.from, l.to, l.MoveRecord) {
 		w.delete(key)
 	}

@@ -50,10 +50,15 @@ func (k *walk) oldIDsOf(id string) (found []oldID) {
 
 // hasStayed reports whether a link's old id is known to have gone on as a document of its own.
 func (w *writer) hasStayed(old *wire.Version, l link) bool {
-	if old.PartedAt > l.Inherited {
-		return true
-	}
-	if old.StayedAt == 0 || !l.Doubted {
+	return l.isParted(old) || l.Doubted && w.saysItStays(old, l)
+}
+
+// isParted reports whether a person has released a link's old id, which has the record.
+func (l link) isParted(old *wire.Version) bool { return max(old.PartedAt, l.PartedAt) > l.Inherited }
+
+// saysItStays reports whether a line of a link's old id has named that id itself, no earlier than the move.
+func (w *writer) saysItStays(old *wire.Version, l link) bool {
+	if old.StayedAt == 0 {
 		return false
 	}
 	var declared wire.DeclaredMoves

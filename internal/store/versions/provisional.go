@@ -154,6 +154,7 @@ func (w *writer) beginReview(cmd *wire.VersionCommand) *review {
 	}
 	if cmd.Answer != nil {
 		w.answer(provisional.AnswerOf(cmd.Answer), cmd.Time)
+		w.answerOldIDs(cmd.Answer)
 	}
 	r := &review{
 		Txn: w.tx, cmd: cmd, confirmed: map[string]bool{}, ownPages: map[string]bool{}, inherited: map[idPair]bool{},

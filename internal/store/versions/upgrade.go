@@ -23,8 +23,10 @@ func (Machine) NeedsUpgrade(view *state.View) (bool, error) {
 	if err != nil || len(found) > 0 && bytes.Equal(found[0].Key, keys.RestoringKey) {
 		return false, err
 	}
-	if len(found) > 0 {
-		return keys.BucketOf(found[0].Value) < keys.Partitions, nil
+	if len(found) > 0 && keys.BucketOf(found[0].Value) < keys.Partitions {
+		return true, nil
+	} else if len(found) > 0 {
+		return needsPresentIDs(view)
 	}
 	documents, _, err := view.Scan(keys.Through(keys.Partitions-1), nil, 1)
 	return len(documents) > 0, err // an empty store may yet be restored into
@@ -32,9 +34,9 @@ func (Machine) NeedsUpgrade(view *state.View) (bool, error) {
 
 // Upgrade implements state.Upgrader. It does nothing if a restore has begun since it was proposed.
 func (Machine) Upgrade(tx state.Txn) error {
-	w := writer{tx: tx}
-	if _, restoring := w.get(keys.RestoringKey); !restoring {
-		w.convertSome()
+	w := writer{tx: tx, protocol6: tx.Protocol() < wire.LoadsProtocol}
+	if _, restoring := w.get(keys.RestoringKey); !restoring && w.convertSome() && !w.protocol6 {
+		w.locateSome()
 	}
 	return w.err
 }

@@ -82,6 +82,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	w.dateConfirmations()
 	w.dropProvisional()
 	result.Verdicts = w.endReview(review)
+	w.locateOldIDs(cmd.Puts)
 	if !cmd.DryRun {
 		w.requireCopies()
 	}
@@ -194,6 +195,9 @@ func textSince(p *wire.VersionCommand_Put, latest *wire.Version) uint64 {
 func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 	latest, next := w.load(p.Id), p.Version
 	w.noteLateMove(p, latest)
+	if len(latest.PresentIds) > 0 || latest.Retracted && next != nil {
+		w.linking.changed.ids = append(w.linking.changed.ids, p.Id)
+	}
 	switch {
 	case next == nil:
 		w.noteStay(p, latest)
@@ -220,6 +224,7 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		}
 		if !w.protocol6 {
 			next.StayedAt, next.PartedAt = max(latest.StayedAt, p.StaysAt), latest.PartedAt
+			next.PresentIds = latest.PresentIds
 		}
 		if latest.Withdrawn && latest.Origin != wire.Version_ORIGIN_FILE {
 			w.linking.putLate = append(w.linking.putLate, p.Id)

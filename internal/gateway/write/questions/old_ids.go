@@ -1,10 +1,12 @@
 package questions
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
+	"maps"
 	"slices"
-	"strings"
 
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -13,44 +15,79 @@ import (
 	"larkmoor.example/picket/internal/store/provisional"
 )
 
-// leaveOutOldIDs unlists the rules that a feed's old ids have from their new ones, while they serve nothing but the
-// document that has moved. There is no doubt about that one, and so nothing to ask.
-func (s Service) leaveOutOldIDs(ctx context.Context, q *queue) error {
-	isRule := func(e entry) bool {
-		return e.Kind != wire.Restriction_KIND_WAITING && provisional.IsFromNewID(e.Restriction)
+// Reads keep from a feed's old id whoever may not read its document where that is now. That is a question only if the id may
+// have a document of its own: the feed has had a line for it with or since the move, and it has other text.
+
+// addOldIDs lists what the present ids of such an id close, and its own rules don't.
+func (s Service) addOldIDs(ctx context.Context, q *queue) error {
+	hops, err := s.doubtedOldIDs(ctx)
+	if err != nil {
+		return err
 	}
-	var ids []string
-	for _, e := range q.entries {
-		if isRule(e) {
-			ids = append(ids, strings.TrimPrefix(e.object, "doc:"))
+	var objects []string
+	for _, hop := range hops {
+		objects = append(objects, hop.Giver, hop.Taker)
+	}
+	facts, err := s.readChains(ctx, objects)
+	for _, hop := range hops {
+		for _, e := range facts.chainOf(hop.Giver).closesBeyond(facts.chainOf(hop.Taker)) {
+			e.Restriction, e.object, e.inEffect = provisional.Passed(e.Restriction, hop), hop.Taker, true
+			q.entries = append(q.entries, e)
 		}
 	}
-	served, moved := map[string]uint64{}, map[string]uint64{} // the numbers of versions, by object
+	return err
+}
+
+// doubtedOldIDs returns a hop to each from each of its present ids.
+func (s Service) doubtedOldIDs(ctx context.Context) (hops []provisional.Hop, _ error) {
+	confirmed := map[string]uint64{}
+	for _, of := range []token.Store{token.Permissions, token.Versions} {
+		found, err := s.Backend.Get(ctx, of, &wire.GetRequest{Prefixes: [][]byte{keys.OldIDLinePrefix}})
+		if err != nil {
+			return nil, err
+		}
+		for _, op := range found {
+			confirmed[string(op.Key[len(keys.OldIDLinePrefix):])], _ = binary.Uvarint(op.Value)
+		}
+	}
+	ids := slices.Sorted(maps.Keys(confirmed))
+	olds, err := s.readVersions(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	var presentIDs []string
+	for _, old := range olds {
+		presentIDs = append(presentIDs, old.PresentIds...)
+	}
+	present, err := s.readVersions(ctx, presentIDs)
+	for _, id := range ids {
+		old := olds[id]
+		for _, other := range old.GetPresentIds() {
+			hasSameText := len(old.TextDigest) > 0 && bytes.Equal(old.TextDigest, present[other].GetTextDigest())
+			if !hasSameText && old.Number != confirmed[id] {
+				hops = append(hops, provisional.Hop{Giver: "doc:" + other, Taker: "doc:" + id, Kind: wire.Hop_KIND_NEW_ID})
+			}
+		}
+	}
+	return hops, err
+}
+
+// readVersions returns the records of those documents that have one.
+func (s Service) readVersions(ctx context.Context, ids []string) (map[string]*wire.Version, error) {
+	records := map[string]*wire.Version{}
 	for batch := range slices.Chunk(distinct(ids), validate.MaxItems/10) {
 		req := &wire.GetRequest{}
 		for _, id := range batch {
-			req.Keys, req.Prefixes = append(req.Keys, keys.VersionKey(id)), append(req.Prefixes, keys.LinksFromPrefix(id))
+			req.Keys = append(req.Keys, keys.VersionKey(id))
 		}
 		found, err := s.Backend.Get(ctx, token.Versions, req)
 		for _, op := range found {
-			if keys.BucketOf(op.Key) < keys.Partitions {
-				var v wire.Version
-				if err = cmp.Or(err, v.UnmarshalVT(op.Value)); !v.Retracted {
-					served["doc:"+string(keys.Name(op.Key))] = v.Number
-				}
-				continue
-			}
-			var link wire.MoveRecord
-			from, _, _ := keys.ParseLinkKey(op.Key)
-			err = cmp.Or(err, link.UnmarshalVT(op.Value))
-			moved["doc:"+from] = max(moved["doc:"+from], link.Last)
+			v := &wire.Version{}
+			records[string(keys.Name(op.Key))], err = v, cmp.Or(err, v.UnmarshalVT(op.Value))
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	for i, e := range q.entries {
-		q.entries[i].inEffect = e.inEffect && (!isRule(e) || served[e.object] > moved[e.object])
-	}
-	return nil
+	return records, nil
 }

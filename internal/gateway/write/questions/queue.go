@@ -14,7 +14,6 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
-	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/permissions"
 	"larkmoor.example/picket/internal/store/provisional"
@@ -70,7 +69,7 @@ func (s Service) readQueue(ctx context.Context) (*queue, error) {
 	if err := s.Backend.Scan(ctx, token.Versions, keys.NewSet(keys.Provisional), q.addVersion); err != nil {
 		return nil, err
 	}
-	return q, cmp.Or(s.findMoved(ctx, q), s.leaveOutOldIDs(ctx, q))
+	return q, cmp.Or(s.findMoved(ctx, q), s.addOldIDs(ctx, q))
 }
 
 // addFact returns the pin that the fact would have without its provisional restrictions.
@@ -161,25 +160,14 @@ func (s Service) findMoved(ctx context.Context, q *queue) error {
 			awaited[e.object] = true
 		}
 	}
-	for batch := range slices.Chunk(distinct(ids), validate.MaxItems/10) {
-		req := &wire.GetRequest{}
-		for _, id := range batch {
-			req.Keys = append(req.Keys, keys.VersionKey(id))
-		}
-		found, err := s.Backend.Get(ctx, token.Versions, req)
-		for _, op := range found {
-			var v wire.Version
-			err = cmp.Or(err, v.UnmarshalVT(op.Value))
-			old := "doc:" + string(keys.Name(op.Key))
-			if q.moved[old] = v.Retracted && v.MovedTo != "" && !awaited[old]; q.moved[old] && len(v.AlsoMovedTo) == 0 {
-				q.renamedFrom["doc:"+v.MovedTo] = append(q.renamedFrom["doc:"+v.MovedTo], old)
-			}
-		}
-		if err != nil {
-			return err
+	records, err := s.readVersions(ctx, ids)
+	for _, id := range slices.Sorted(maps.Keys(records)) {
+		v, old := records[id], "doc:"+id
+		if q.moved[old] = v.Retracted && v.MovedTo != "" && !awaited[old]; q.moved[old] && len(v.AlsoMovedTo) == 0 {
+			q.renamedFrom["doc:"+v.MovedTo] = append(q.renamedFrom["doc:"+v.MovedTo], old)
 		}
 	}
-	return nil
+	return err
 }
 
 func (e entry) hops() (all []provisional.Hop) {

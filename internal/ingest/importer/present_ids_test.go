@@ -1,0 +1,254 @@
+package importer_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/mirror"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// mirrored loads both stores as a gateway does. Without moves, each id is judged by its own rules alone.
+func (s *site) mirrored(withMoves bool) *mirror.Mirror {
+	m, records := mirror.New(), s.Keys(keys.Through(keys.Partitions-1))
+	for _, op := range records {
+		var v wire.Version
+		if require.NoError(s.t, v.UnmarshalVT(op.Value)); !withMoves {
+			v.PresentIds = nil
+			op.Value, _ = v.MarshalVT()
+		}
+	}
+	require.NoError(s.t, m.Load(token.Permissions, s.permissions.Keys(keys.Through(keys.Principals))))
+	require.NoError(s.t, m.Load(token.Versions, records))
+	at := &wire.Position{Point: &wire.Point{History: 1, Revision: 1}}
+	m.Start([2]*wire.Position{at, at})
+	return m
+}
+
+func (s *site) presentIDs() map[string][]string {
+	all := map[string][]string{}
+	for _, op := range s.Keys(keys.Through(keys.Partitions - 1)) {
+		var v wire.Version
+		require.NoError(s.t, v.UnmarshalVT(op.Value))
+		all[string(keys.Name(op.Key))] = v.PresentIds
+	}
+	return all
+}
+
+// readable returns those of some ids that a user may read.
+func (s *site) readable(m *mirror.Mirror, user string, ids ...string) []string {
+	found := []string{}
+	require.NoError(s.t, m.Read(token.Token{}, user, func(snap *mirror.Snapshot) {
+		for _, id := range ids {
+			if _, ok := snap.Latest(id); ok {
+				found = append(found, id)
+			}
+		}
+	}))
+	return found
+}
+
+func (s *site) reads(user, id string) bool { return len(s.readable(s.mirrored(true), user, id)) > 0 }
+
+func (s *site) unrelate(object, relation, subject string) {
+	remove := &picketv1.PermissionChange_Remove{Remove: &picketv1.Relationship{Object: object, Relation: relation, Subject: subject}}
+	_, err := s.permissions.WritePermissions(s.t.Context(),
+		&picketv1.WritePermissionsRequest{Changes: []*picketv1.PermissionChange{{Change: remove}}, AllowUnknown: true})
+	require.NoError(s.t, err)
+}
+
+// whereabouts is a naive twin. It has, by id, the ids that now have the document which that one serves.
+type whereabouts map[string][]string
+
+// move takes simultaneous moves, by the id that each leaves.
+func (w whereabouts) move(moves map[string][]string) {
+	for id, places := range w {
+		w[id] = nil
+		for _, place := range places {
+			if next, hasMoved := moves[place]; hasMoved {
+				w[id] = append(w[id], next...)
+			} else {
+				w[id] = append(w[id], place)
+			}
+		}
+	}
+	for _, places := range moves {
+		for _, id := range places {
+			w[id] = list(id)
+		}
+	}
+}
+
+// night returns the lines of one random change to a feed's ids.
+func (w whereabouts) night(r *rand.Rand, day int) []record {
+	var present, old []string
+	for _, id := range slices.Sorted(maps.Keys(w)) {
+		if slices.Equal(w[id], list(id)) {
+			present = append(present, id)
+		} else {
+			old = append(old, id)
+		}
+	}
+	a, b, fresh, free := present[r.IntN(len(present))], present[r.IntN(len(present))], fmt.Sprint("n", day), fmt.Sprint("m", day)
+	if len(old) > 0 && r.IntN(2) == 0 {
+		free = old[r.IntN(len(old))]
+	}
+	line := func(id string, from ...string) record {
+		return record{id: id, text: list(fmt.Sprint(id, "of", day)), from: from, day: day}
+	}
+	switch kind := r.IntN(9); {
+	case kind == 0: // a split that leaves the id
+		w.move(map[string][]string{a: {fresh, free}})
+		return []record{line(fresh, a), line(free, a)}
+	case kind == 1: // one that keeps it
+		w.move(map[string][]string{a: {a, free}})
+		return []record{line(a, a), line(free, a)}
+	case kind == 2: // a newcomer
+		w[free] = list(free)
+		return []record{line(free)}
+	case kind == 3: // a rename, with a line for the old id too
+		w.move(map[string][]string{a: {fresh}})
+		return []record{{id: a, text: list("stale")}, line(fresh, a)}
+	case kind == 4 && a != b: // a merge
+		w.move(map[string][]string{a: {b}})
+		return []record{line(b, a, b)}
+	case kind == 5 && a != b: // a swap
+		w.move(map[string][]string{a: {b}, b: {a}})
+		return []record{line(a, b), line(b, a)}
+	case kind == 6 && a != b: // a shift
+		w.move(map[string][]string{a: {b}, b: {free}})
+		return []record{line(b, a), line(free, b)}
+	}
+	w.move(map[string][]string{a: {free}})
+	return []record{line(free, a)}
+}
+
+func TestAnOldIDIsReadOnlyByThoseWhoMayReadItsDocumentWhereItIsNow(t *testing.T) {
+	var closedByMoves int
+	for seed := range uint64(40) {
+		r, s, twin := rand.New(rand.NewPCG(seed, 17)), newSite(t), whereabouts{"a": {"a"}, "b": {"b"}, "c": {"c"}}
+		s.importRecords(folderViewers+"doc:a,viewer,user:ana\ndoc:b,parent,folder:intranet\ndoc:c,parent,folder:legal\n",
+			record{id: "a", text: list("a")}, record{id: "b", text: list("b")}, record{id: "c", text: list("c")})
+		pick := func(from ...string) string { return from[r.IntN(len(from))] }
+		var nights [][]record
+		for day := 1; day <= 8; day++ {
+			nights = append(nights, twin.night(r, day))
+			s.importRecords("", nights[day-1]...)
+			ids, folder := slices.Sorted(maps.Keys(twin)), fmt.Sprint("folder:f", day)
+			s.relate(folder, "viewer", "user:ana")
+			s.relate(folder, "viewer", "user:lee")
+			s.relate("doc:"+nights[day-1][len(nights[day-1])-1].id, "parent", folder)
+			switch object, user := pick("doc:"+pick(ids...), fmt.Sprint("folder:f", 1+r.IntN(day))), pick("user:ana", "user:lee"); r.IntN(8) {
+			case 0, 1:
+				s.relate(object, "blocked", user)
+			case 2, 3:
+				s.unrelate(object, "viewer", user)
+			case 4:
+				s.relate(object, "requires", "group:cleared")
+			default:
+				s.relate(object, "viewer", user)
+			}
+			m, byOwnRules := s.mirrored(true), s.mirrored(false)
+			for _, user := range list("ana", "lee") {
+				own := s.readable(byOwnRules, user, ids...)
+				want := slices.DeleteFunc(slices.Clone(own), func(id string) bool {
+					return slices.ContainsFunc(twin[id], func(present string) bool { return !slices.Contains(own, present) })
+				})
+				require.Equal(t, want, s.readable(m, user, ids...), "seed %d, %s: %v", seed, user, nights)
+				if closedByMoves += len(own) - len(want); day == 8 {
+					requireListingsAgree(t, m, user, ids, want)
+				}
+			}
+		}
+	}
+	require.Greater(t, closedByMoves, 100)
+}
+
+func requireListingsAgree(t *testing.T, m *mirror.Mirror, user string, ids, readable []string) {
+	for _, id := range ids[:3] {
+		frozen, err := m.Freeze(t.Context(), token.Token{}, id)
+		require.NoError(t, err)
+		users, err := frozen.WhoCan(t.Context(), id)
+		require.NoError(t, err)
+		require.Equal(t, slices.Contains(readable, id), slices.Contains(users, user))
+		require.Equal(t, slices.Contains(readable, id), slices.ContainsFunc(frozen.CanSee(user), func(v mirror.Visible) bool { return string(v.ID) == id }))
+	}
+}
+
+func TestAClosedFolderClosesOldIDsWhoseLinesComeInAnyOrder(t *testing.T) {
+	for seed := range uint64(30) {
+		r, s, ids := rand.New(rand.NewPCG(seed, 18)), newSite(t), list("a", "b", "c", "d")
+		s.importRecords(folderViewers + "doc:d,parent,folder:legal\n")
+		for _, i := range r.Perm(len(ids)) {
+			s.importRecords("", record{id: ids[i], text: list(fmt.Sprint("secret", r.IntN(2))), from: ids[max(i-1, 0):i], day: i * int(seed%2)})
+			if s.relate("doc:"+ids[i], "viewer", "user:lee"); i < 3 {
+				s.relate("doc:"+ids[i], "viewer", "user:ana")
+			}
+		}
+		m := s.mirrored(true)
+		require.Empty(t, s.readable(m, "ana", ids...), "seed %d", seed)
+		require.Equal(t, ids, s.readable(m, "lee", ids...), "seed %d", seed)
+	}
+}
+
+func TestADocumentThatReturnsWithoutATimeIsAtItsFirstID(t *testing.T) {
+	for _, text := range list("secret", "edited") {
+		s := newSite(t)
+		s.importRecords("doc:a,viewer,user:ana\n", record{id: "a", text: list("secret")})
+		s.importRecords("doc:b,viewer,user:ana\ndoc:b,viewer,user:lee\n", record{id: "b", text: list("secret"), from: list("a")})
+		s.importRecords("", record{id: "a", text: list(text), from: list("b")})
+		s.relate("doc:a", "viewer", "user:ben")
+		require.True(t, s.reads("ben", "a") && s.reads("ana", "b"), text)
+		require.False(t, s.reads("lee", "b"), text)
+	}
+}
+
+func TestWhoeverIsKeptFromAFeedsDocumentIsKeptFromItsOldIDs(t *testing.T) {
+	for name, keepAnaOut := range map[string]func(*site){
+		"a wall":       func(s *site) { s.relate("doc:c", "blocked", "user:ana") },
+		"a feed's row": func(s *site) { s.importRecords("doc:c,blocked,user:ana\n") },
+		"a folder":     func(s *site) { s.relate("doc:c", "parent", "folder:legal") },
+	} {
+		s := newSite(t)
+		s.importRecords(folderViewers+"doc:a,parent,folder:intranet\n", record{id: "a", text: list("secret")})
+		s.importRecords("doc:b,parent,folder:intranet\ndoc:c,parent,folder:intranet\n",
+			record{id: "b", text: list("secret"), from: list("a"), day: 1}, record{id: "c", text: list("secret"), from: list("b"), day: 2})
+		require.Equal(t, list("a", "b", "c"), s.readable(s.mirrored(true), "ana", "a", "b", "c"), name)
+		keepAnaOut(s)
+		require.Empty(t, s.readable(s.mirrored(true), "ana", "a", "b", "c"), name)
+		require.Empty(t, s.heldByGiver(), name)
+
+		s.importRecords("", record{id: "a", text: list("newcomer"), day: 3})
+		require.Equal(t, list("a"), s.readable(s.mirrored(true), "ana", "a", "b", "c"), name)
+		require.Empty(t, s.heldByGiver(), name)
+	}
+}
+
+func TestAnOldIDWithALineOfItsOwnIsClosedAndListedUntilAPersonAnswers(t *testing.T) {
+	for _, verdict := range []picketv1.Verdict{picketv1.Verdict_VERDICT_KEEP, picketv1.Verdict_VERDICT_RELEASE} {
+		s, rest := newSite(t), record{id: "claim", text: list("main")}
+		annex := record{id: "annex", text: list("annex"), from: list("claim"), day: 1}
+		s.importRecords("doc:claim,viewer,user:ana\n", record{id: "claim", text: list("main", "annex")})
+		s.importRecords("doc:annex,viewer,user:ana\n", rest, annex)
+		require.True(t, s.reads("ana", "claim"))
+		require.Empty(t, s.heldByGiver())
+
+		s.relate("doc:annex", "blocked", "user:ana")
+		require.False(t, s.reads("ana", "claim"))
+		require.Equal(t, map[string][]string{"doc:annex": {"doc:claim"}}, s.heldByGiver())
+		_, err := s.AnswerQuestion(t.Context(), &picketv1.AnswerQuestionRequest{Name: "doc:claim", Verdict: verdict})
+		require.NoError(t, err)
+		s.importRecords("", rest, annex)
+		require.Equal(t, verdict == picketv1.Verdict_VERDICT_RELEASE, s.reads("ana", "claim"))
+		require.False(t, s.reads("ana", "annex"))
+		require.Empty(t, s.heldByGiver())
+	}
+}

@@ -1,0 +1,225 @@
+package versions
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// A feed's move leaves the old id in service, and nobody may read the document there who may not read it where it is now.
+// Reads enforce that, by the present_ids in the old id's record. This file keeps those true to the links, in the command that
+// changes them. So an id gains them with its move, and loses them with the put that gives it to another document.
+
+// A relinking is what a command has changed that present ids depend on.
+type relinking struct {
+	// links has the feeds' moves that were saved or deleted, and ids the documents whose stays may differ.
+	links []link
+	ids   []string
+}
+
+// A moveName tells a link from all others.
+type moveName struct{ from, to versionName }
+
+func (l link) name() moveName {
+	return moveName{versionName{l.from, l.Last}, versionName{l.to, l.First}}
+}
+
+// A locator follows feeds' moves to their ends, each only once. It must not outlast a change to the links.
+type locator struct {
+	*walk
+	found map[moveName][]string
+	// path has the moves that are being followed, and depths the position of each there.
+	path   []link
+	depths map[moveName]int
+	// undone has the moves after which the document has come back unchanged. Only moves without a time make such a circle.
+	undone map[moveName]bool
+}
+
+func (w *writer) newLocator() *locator {
+	return &locator{walk: w.newWalk(), found: map[moveName][]string{}, depths: map[moveName]int{}, undone: map[moveName]bool{}}
+}
+
+// movesSince returns the moves that have left an id from a version on, until that was given to another document.
+func (k *locator) movesSince(id string, number uint64) (moves []link) {
+	h := k.of(id)
+	for _, l := range h.links {
+		if l.Kind == named && number <= l.Last && h.startOf(l.Last) <= number && !k.undone[l.name()] {
+			moves = append(moves, l)
+		}
+	}
+	return moves
+}
+
+// takesAll reports whether a move has left no document of its own at the old id, as far as anybody has said.
+func (k *locator) takesAll(l link) bool {
+	old := k.of(l.from).Version
+	return !l.isParted(old) && !k.saysItStays(old, l)
+}
+
+// endsOf returns the ids that a move has led to. One that has since been given to another document still counts,
+// unless this one has moved on: it keeps the restrictions that it had.
+func (k *locator) endsOf(l link) []string {
+	for !k.undone[l.name()] {
+		if ends, ok := k.tryEndsOf(l); ok {
+			return ends
+		}
+	}
+	return nil
+}
+
+// tryEndsOf reports false if it has met a circle, which it then breaks after the latest move.
+func (k *locator) tryEndsOf(l link) (ends []string, ok bool) {
+	if known, ok := k.found[l.name()]; ok {
+		return known, true
+	}
+	if depth, isOnPath := k.depths[l.name()]; isOnPath {
+		circle := k.path[depth:]
+		latest := slices.MaxFunc(circle, func(a, b link) int { return cmp.Or(cmp.Compare(a.Inherited, b.Inherited), cmp.Compare(a.to, b.to)) })
+		k.undone[circle[(slices.Index(circle, latest)+1)%len(circle)].name()] = true
+		return nil, false
+	}
+	k.depths[l.name()], k.path = len(k.path), append(k.path, l)
+	defer func() {
+		delete(k.depths, l.name())
+		k.path = k.path[:len(k.path)-1]
+	}()
+	onward := k.movesSince(l.to, l.First)
+	if !slices.ContainsFunc(onward, k.takesAll) {
+		ends = append(ends, l.to)
+	}
+	for _, next := range onward {
+		further, ok := k.tryEndsOf(next)
+		if !ok {
+			return nil, false
+		}
+		ends = append(ends, further...)
+	}
+	k.found[l.name()] = sortedSet(ends)
+	return k.found[l.name()], true
+}
+
+func sortedSet(ids []string) []string { return slices.Compact(slices.Sorted(slices.Values(ids))) }
+
+// standingMoves returns the moves of the document that an id stands for.
+func (k *locator) standingMoves(id string) []link {
+	h := k.of(id)
+	return slices.DeleteFunc(k.movesSince(id, h.startOf(h.Number)), func(l link) bool { return !k.takesAll(l) })
+}
+
+// locate brings an id's present ids up to date. One that serves nothing needs none, until its next put.
+func (k *locator) locate(id string) (isOldID bool) {
+	v := k.of(id).Version
+	var present []string
+	if v.Number > 0 && !v.Retracted {
+		for _, l := range k.standingMoves(id) {
+			present = append(present, k.endsOf(l)...)
+		}
+	}
+	present = slices.DeleteFunc(sortedSet(present), func(other string) bool { return other == id })
+	if !slices.Equal(present, v.PresentIds) {
+		for _, other := range v.PresentIds {
+			if _, stays := slices.BinarySearch(present, other); !stays {
+				k.delete(keys.Under(keys.OldIDsPrefix(other), id))
+			}
+		}
+		for _, other := range present {
+			k.set(keys.Under(keys.OldIDsPrefix(other), id), nil)
+		}
+		if len(present) >= len(v.PresentIds) { // no late copy of a release may cover a later move
+			k.tx.Closes(keys.Under(keys.OldIDLinePrefix, id))
+		}
+		v.PresentIds = present
+		k.setMessage(keys.VersionKey(id), v)
+	}
+	return len(present) > 0
+}
+
+// affectedBy returns the ids whose present ones may have changed.
+func (k *locator) affectedBy(changed relinking) []string {
+	ids, stays := changed.ids, map[versionName]bool{}
+	var ends []string
+	for _, l := range changed.links {
+		ids, ends = append(ids, l.from), append(ends, k.endsOf(l)...)
+		// Earlier ids of the same document have the ends of its other moves.
+		if stay := (versionName{l.from, k.of(l.from).startOf(l.Last)}); !stays[stay] {
+			stays[stay] = true
+			for _, other := range k.movesSince(stay.id, stay.number) {
+				ends = append(ends, k.endsOf(other)...)
+			}
+		}
+	}
+	affected := map[string]bool{}
+	for _, id := range sortedSet(ids) {
+		affected[id], ends = true, append(append(ends, id), k.of(id).PresentIds...)
+	}
+	for _, id := range sortedSet(ends) {
+		prefix := keys.OldIDsPrefix(id)
+		for _, op := range k.scan(prefix) {
+			affected[string(op.Key[len(prefix):])] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(affected))
+}
+
+// locateOldIDs comes after all of a command's other work.
+func (w *writer) locateOldIDs(puts []*wire.VersionCommand_Put) {
+	if w.protocol6 || w.verdict() != nil {
+		return
+	}
+	k, isOldID := w.newLocator(), map[string]bool{}
+	for _, id := range k.affectedBy(w.linking.changed) {
+		isOldID[id] = k.locate(id)
+	}
+	for _, p := range puts {
+		if isOldID[p.Id] && (len(p.Moves) == 0 || len(p.Onward) == 0) { // a late move only passes through it
+			w.noteLine(p.Id)
+		}
+	}
+}
+
+// noteLine has the review queue look at an old id, which may have a document of its own.
+func (w *writer) noteLine(id string) {
+	key := keys.Under(keys.OldIDLinePrefix, id)
+	if _, isNoted := w.get(key); !isNoted {
+		w.set(key, nil)
+	}
+}
+
+// answerOldIDs applies a person's word on whether some old ids have documents of their own.
+func (w *writer) answerOldIDs(a *wire.Answer) {
+	if w.protocol6 {
+		return
+	}
+	answered := map[string][]string{}
+	for _, hop := range a.Hops {
+		if old := strings.TrimPrefix(hop.Taker, "doc:"); hop.Kind == wire.Hop_KIND_NEW_ID {
+			answered[old] = append(answered[old], strings.TrimPrefix(hop.Giver, "doc:"))
+		}
+	}
+	k := w.newLocator()
+	var parted []link
+	for _, old := range slices.Sorted(maps.Keys(answered)) {
+		key, present := keys.Under(keys.OldIDLinePrefix, old), sortedSet(answered[old])
+		if !a.Release {
+			w.set(key, binary.AppendUvarint(nil, k.of(old).Number))
+			w.tx.Closes(key)
+			continue
+		}
+		w.tx.Opens(key, old)
+		isAnswered := func(id string) bool { _, ok := slices.BinarySearch(present, id); return ok }
+		for _, l := range k.standingMoves(old) {
+			if slices.ContainsFunc(k.endsOf(l), isAnswered) {
+				parted = append(parted, l)
+			}
+		}
+	}
+	for _, l := range parted {
+		l.PartedAt = w.tx.Revision()
+		w.saveLink(l)
+	}
+}
