@@ -283,7 +283,11 @@ type Greeting struct {
 	// The incarnation whose place on the sender's roster the receiver took. The sender knows of none between them.
 	VouchesFor uint64 `protobuf:"fixed64,16,opt,name=vouches_for,json=vouchesFor,proto3" json:"vouches_for,omitempty"`
 	// The seal of the disk that the sender started on.
-	Seal          *Seal `protobuf:"bytes,17,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal *Seal `protobuf:"bytes,17,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The gateways in the note that the sender started with, until it serves.
+	RecalledGateways *KnownGateways `protobuf:"bytes,18,opt,name=recalled_gateways,json=recalledGateways,proto3" json:"recalled_gateways,omitempty"`
+	// The sender's latest comparison.
+	Comparison    *Comparison `protobuf:"bytes,19,opt,name=comparison,proto3" json:"comparison,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +441,180 @@ func (x *Greeting) GetSeal() *Seal {
 	return nil
 }
 
+func (x *Greeting) GetRecalledGateways() *KnownGateways {
+	if x != nil {
+		return x.RecalledGateways
+	}
+	return nil
+}
+
+func (x *Greeting) GetComparison() *Comparison {
+	if x != nil {
+		return x.Comparison
+	}
+	return nil
+}
+
+// A Comparison asks each replica for a digest of its keys and values at one revision.
+type Comparison struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The sender's own, once it is known.
+	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Comparison) Reset() {
+	*x = Comparison{}
+	mi := &file_picket_wire_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Comparison) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Comparison) ProtoMessage() {}
+
+func (x *Comparison) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
+func (*Comparison) Descriptor() ([]byte, []int) {
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Comparison) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Comparison) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+// KnownGateways has the gateways of a store's cluster, as one replica knew them.
+type KnownGateways struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	History       uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Gateways      []*KnownGateway        `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownGateways) Reset() {
+	*x = KnownGateways{}
+	mi := &file_picket_wire_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownGateways) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownGateways) ProtoMessage() {}
+
+func (x *KnownGateways) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownGateways.ProtoReflect.Descriptor instead.
+func (*KnownGateways) Descriptor() ([]byte, []int) {
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KnownGateways) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *KnownGateways) GetGateways() []*KnownGateway {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+type KnownGateway struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The generation at which it was given its place.
+	Place         uint64 `protobuf:"varint,2,opt,name=place,proto3" json:"place,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownGateway) Reset() {
+	*x = KnownGateway{}
+	mi := &file_picket_wire_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownGateway) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownGateway) ProtoMessage() {}
+
+func (x *KnownGateway) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownGateway.ProtoReflect.Descriptor instead.
+func (*KnownGateway) Descriptor() ([]byte, []int) {
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *KnownGateway) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *KnownGateway) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
 // What a clean stop leaves on a replica's disk.
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -453,7 +631,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_picket_wire_replica_proto_msgTypes[3]
+	mi := &file_picket_wire_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +643,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[3]
+	mi := &file_picket_wire_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +656,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{3}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Seal) GetIncarnation() uint64 {
@@ -526,15 +704,17 @@ type Note struct {
 	Protocol uint32 `protobuf:"varint,9,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// After a clean stop that left a proof: the Raft ids of its holders, and the rest of the note, which counts only
 	// with the word of one of them.
-	ProofHolders  []uint32 `protobuf:"varint,10,rep,packed,name=proof_holders,json=proofHolders,proto3" json:"proof_holders,omitempty"`
-	BesideProof   *Note    `protobuf:"bytes,11,opt,name=beside_proof,json=besideProof,proto3" json:"beside_proof,omitempty"`
+	ProofHolders []uint32 `protobuf:"varint,10,rep,packed,name=proof_holders,json=proofHolders,proto3" json:"proof_holders,omitempty"`
+	BesideProof  *Note    `protobuf:"bytes,11,opt,name=beside_proof,json=besideProof,proto3" json:"beside_proof,omitempty"`
+	// These count even if the disk is older than the note, since it may then lack some.
+	Gateways      *KnownGateways `protobuf:"bytes,12,opt,name=gateways,proto3" json:"gateways,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_picket_wire_replica_proto_msgTypes[4]
+	mi := &file_picket_wire_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +726,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[4]
+	mi := &file_picket_wire_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +739,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{4}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Note) GetRoster() *Roster {
@@ -639,6 +819,13 @@ func (x *Note) GetBesideProof() *Note {
 	return nil
 }
 
+func (x *Note) GetGateways() *KnownGateways {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
 // A bulk command that the leader is about to propose, for the receiver to evaluate beforehand.
 type Rehearsal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -652,7 +839,7 @@ type Rehearsal struct {
 
 func (x *Rehearsal) Reset() {
 	*x = Rehearsal{}
-	mi := &file_picket_wire_replica_proto_msgTypes[5]
+	mi := &file_picket_wire_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +851,7 @@ func (x *Rehearsal) String() string {
 func (*Rehearsal) ProtoMessage() {}
 
 func (x *Rehearsal) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[5]
+	mi := &file_picket_wire_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +864,7 @@ func (x *Rehearsal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rehearsal.ProtoReflect.Descriptor instead.
 func (*Rehearsal) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{5}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rehearsal) GetId() uint64 {
@@ -712,7 +899,7 @@ type Revisions struct {
 
 func (x *Revisions) Reset() {
 	*x = Revisions{}
-	mi := &file_picket_wire_replica_proto_msgTypes[6]
+	mi := &file_picket_wire_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +911,7 @@ func (x *Revisions) String() string {
 func (*Revisions) ProtoMessage() {}
 
 func (x *Revisions) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[6]
+	mi := &file_picket_wire_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +924,7 @@ func (x *Revisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revisions.ProtoReflect.Descriptor instead.
 func (*Revisions) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{6}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Revisions) GetAfter() uint64 {
@@ -764,7 +951,7 @@ type Gaps struct {
 
 func (x *Gaps) Reset() {
 	*x = Gaps{}
-	mi := &file_picket_wire_replica_proto_msgTypes[7]
+	mi := &file_picket_wire_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +963,7 @@ func (x *Gaps) String() string {
 func (*Gaps) ProtoMessage() {}
 
 func (x *Gaps) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[7]
+	mi := &file_picket_wire_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +976,7 @@ func (x *Gaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gaps.ProtoReflect.Descriptor instead.
 func (*Gaps) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{7}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Gaps) GetGaps() []*Revisions {
@@ -811,7 +998,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_picket_wire_replica_proto_msgTypes[8]
+	mi := &file_picket_wire_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +1010,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[8]
+	mi := &file_picket_wire_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +1023,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{8}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryRequest) GetThrough() *Point {
@@ -867,7 +1054,7 @@ type HistoryPage struct {
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_picket_wire_replica_proto_msgTypes[9]
+	mi := &file_picket_wire_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +1066,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[9]
+	mi := &file_picket_wire_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1079,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{9}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryPage) GetThrough() *Point {
@@ -929,7 +1116,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_picket_wire_replica_proto_msgTypes[10]
+	mi := &file_picket_wire_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1128,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[10]
+	mi := &file_picket_wire_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1141,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{10}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransferRequest) GetId() uint64 {
@@ -998,7 +1185,7 @@ type TransferPage struct {
 
 func (x *TransferPage) Reset() {
 	*x = TransferPage{}
-	mi := &file_picket_wire_replica_proto_msgTypes[11]
+	mi := &file_picket_wire_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1197,7 @@ func (x *TransferPage) String() string {
 func (*TransferPage) ProtoMessage() {}
 
 func (x *TransferPage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[11]
+	mi := &file_picket_wire_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1210,7 @@ func (x *TransferPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferPage.ProtoReflect.Descriptor instead.
 func (*TransferPage) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransferPage) GetId() uint64 {
@@ -1101,7 +1288,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_picket_wire_replica_proto_msgTypes[12]
+	mi := &file_picket_wire_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1300,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[12]
+	mi := &file_picket_wire_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1313,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogEntry) GetCommand() []byte {
@@ -1208,7 +1395,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_picket_wire_replica_proto_msgTypes[13]
+	mi := &file_picket_wire_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1407,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[13]
+	mi := &file_picket_wire_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1420,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fork) GetFrom() uint64 {
@@ -1282,7 +1469,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_picket_wire_replica_proto_msgTypes[14]
+	mi := &file_picket_wire_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1481,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[14]
+	mi := &file_picket_wire_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1494,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{14}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Lineage) GetHistory() uint64 {
@@ -1374,7 +1561,7 @@ type LogHeader struct {
 
 func (x *LogHeader) Reset() {
 	*x = LogHeader{}
-	mi := &file_picket_wire_replica_proto_msgTypes[15]
+	mi := &file_picket_wire_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1573,7 @@ func (x *LogHeader) String() string {
 func (*LogHeader) ProtoMessage() {}
 
 func (x *LogHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[15]
+	mi := &file_picket_wire_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1586,7 @@ func (x *LogHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHeader.ProtoReflect.Descriptor instead.
 func (*LogHeader) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{15}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogHeader) GetFormat() uint32 {
@@ -1511,7 +1698,7 @@ type StateHeader struct {
 
 func (x *StateHeader) Reset() {
 	*x = StateHeader{}
-	mi := &file_picket_wire_replica_proto_msgTypes[16]
+	mi := &file_picket_wire_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1710,7 @@ func (x *StateHeader) String() string {
 func (*StateHeader) ProtoMessage() {}
 
 func (x *StateHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[16]
+	mi := &file_picket_wire_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1723,7 @@ func (x *StateHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHeader.ProtoReflect.Descriptor instead.
 func (*StateHeader) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{16}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StateHeader) GetPosition() *Position {
@@ -1592,7 +1779,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_picket_wire_replica_proto_msgTypes[17]
+	mi := &file_picket_wire_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1791,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[17]
+	mi := &file_picket_wire_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1804,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{17}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Receipt) GetFingerprint() []byte {
@@ -1681,7 +1868,7 @@ type StateHeader_Mark struct {
 
 func (x *StateHeader_Mark) Reset() {
 	*x = StateHeader_Mark{}
-	mi := &file_picket_wire_replica_proto_msgTypes[18]
+	mi := &file_picket_wire_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1880,7 @@ func (x *StateHeader_Mark) String() string {
 func (*StateHeader_Mark) ProtoMessage() {}
 
 func (x *StateHeader_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_replica_proto_msgTypes[18]
+	mi := &file_picket_wire_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1893,7 @@ func (x *StateHeader_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHeader_Mark.ProtoReflect.Descriptor instead.
 func (*StateHeader_Mark) Descriptor() ([]byte, []int) {
-	return file_picket_wire_replica_proto_rawDescGZIP(), []int{16, 0}
+	return file_picket_wire_replica_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *StateHeader_Mark) GetAgeMs() uint64 {
@@ -1755,7 +1942,7 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\vundelivered\x18\x10 \x01(\x04R\vundelivered\"3\n" +
 	"\aEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9f\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa1\x05\n" +
 	"\bGreeting\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\x06R\tchallenge\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x1f\n" +
@@ -1776,12 +1963,26 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\aunheard\x18\x0f \x03(\tR\aunheard\x12\x1f\n" +
 	"\vvouches_for\x18\x10 \x01(\x06R\n" +
 	"vouchesFor\x12%\n" +
-	"\x04seal\x18\x11 \x01(\v2\x11.picket.wire.SealR\x04seal\"|\n" +
+	"\x04seal\x18\x11 \x01(\v2\x11.picket.wire.SealR\x04seal\x12G\n" +
+	"\x11recalled_gateways\x18\x12 \x01(\v2\x1a.picket.wire.KnownGatewaysR\x10recalledGateways\x127\n" +
+	"\n" +
+	"comparison\x18\x13 \x01(\v2\x17.picket.wire.ComparisonR\n" +
+	"comparison\"@\n" +
+	"\n" +
+	"Comparison\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"`\n" +
+	"\rKnownGateways\x12\x18\n" +
+	"\ahistory\x18\x01 \x01(\x06R\ahistory\x125\n" +
+	"\bgateways\x18\x02 \x03(\v2\x19.picket.wire.KnownGatewayR\bgateways\"8\n" +
+	"\fKnownGateway\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05place\x18\x02 \x01(\x04R\x05place\"|\n" +
 	"\x04Seal\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\fR\x06roster\x12\x1c\n" +
 	"\twitnesses\x18\x03 \x01(\fR\twitnesses\x12\x1c\n" +
-	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\"\x8b\x03\n" +
+	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\"\xc3\x03\n" +
 	"\x04Note\x12+\n" +
 	"\x06roster\x18\x01 \x01(\v2\x13.picket.wire.RosterR\x06roster\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1794,7 +1995,8 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\bprotocol\x18\t \x01(\rR\bprotocol\x12#\n" +
 	"\rproof_holders\x18\n" +
 	" \x03(\rR\fproofHolders\x124\n" +
-	"\fbeside_proof\x18\v \x01(\v2\x11.picket.wire.NoteR\vbesideProof\"K\n" +
+	"\fbeside_proof\x18\v \x01(\v2\x11.picket.wire.NoteR\vbesideProof\x126\n" +
+	"\bgateways\x18\f \x01(\v2\x1a.picket.wire.KnownGatewaysR\bgateways\"K\n" +
 	"\tRehearsal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x14\n" +
@@ -1896,66 +2098,73 @@ func file_picket_wire_replica_proto_rawDescGZIP() []byte {
 	return file_picket_wire_replica_proto_rawDescData
 }
 
-var file_picket_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_picket_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_picket_wire_replica_proto_goTypes = []any{
 	(*Envelope)(nil),         // 0: picket.wire.Envelope
 	(*EntryID)(nil),          // 1: picket.wire.EntryID
 	(*Greeting)(nil),         // 2: picket.wire.Greeting
-	(*Seal)(nil),             // 3: picket.wire.Seal
-	(*Note)(nil),             // 4: picket.wire.Note
-	(*Rehearsal)(nil),        // 5: picket.wire.Rehearsal
-	(*Revisions)(nil),        // 6: picket.wire.Revisions
-	(*Gaps)(nil),             // 7: picket.wire.Gaps
-	(*HistoryRequest)(nil),   // 8: picket.wire.HistoryRequest
-	(*HistoryPage)(nil),      // 9: picket.wire.HistoryPage
-	(*TransferRequest)(nil),  // 10: picket.wire.TransferRequest
-	(*TransferPage)(nil),     // 11: picket.wire.TransferPage
-	(*LogEntry)(nil),         // 12: picket.wire.LogEntry
-	(*Fork)(nil),             // 13: picket.wire.Fork
-	(*Lineage)(nil),          // 14: picket.wire.Lineage
-	(*LogHeader)(nil),        // 15: picket.wire.LogHeader
-	(*StateHeader)(nil),      // 16: picket.wire.StateHeader
-	(*Receipt)(nil),          // 17: picket.wire.Receipt
-	(*StateHeader_Mark)(nil), // 18: picket.wire.StateHeader.Mark
-	(*Roster)(nil),           // 19: picket.wire.Roster
-	(*Point)(nil),            // 20: picket.wire.Point
-	(*Op)(nil),               // 21: picket.wire.Op
-	(*Position)(nil),         // 22: picket.wire.Position
+	(*Comparison)(nil),       // 3: picket.wire.Comparison
+	(*KnownGateways)(nil),    // 4: picket.wire.KnownGateways
+	(*KnownGateway)(nil),     // 5: picket.wire.KnownGateway
+	(*Seal)(nil),             // 6: picket.wire.Seal
+	(*Note)(nil),             // 7: picket.wire.Note
+	(*Rehearsal)(nil),        // 8: picket.wire.Rehearsal
+	(*Revisions)(nil),        // 9: picket.wire.Revisions
+	(*Gaps)(nil),             // 10: picket.wire.Gaps
+	(*HistoryRequest)(nil),   // 11: picket.wire.HistoryRequest
+	(*HistoryPage)(nil),      // 12: picket.wire.HistoryPage
+	(*TransferRequest)(nil),  // 13: picket.wire.TransferRequest
+	(*TransferPage)(nil),     // 14: picket.wire.TransferPage
+	(*LogEntry)(nil),         // 15: picket.wire.LogEntry
+	(*Fork)(nil),             // 16: picket.wire.Fork
+	(*Lineage)(nil),          // 17: picket.wire.Lineage
+	(*LogHeader)(nil),        // 18: picket.wire.LogHeader
+	(*StateHeader)(nil),      // 19: picket.wire.StateHeader
+	(*Receipt)(nil),          // 20: picket.wire.Receipt
+	(*StateHeader_Mark)(nil), // 21: picket.wire.StateHeader.Mark
+	(*Roster)(nil),           // 22: picket.wire.Roster
+	(*Point)(nil),            // 23: picket.wire.Point
+	(*Op)(nil),               // 24: picket.wire.Op
+	(*Position)(nil),         // 25: picket.wire.Position
 }
 var file_picket_wire_replica_proto_depIdxs = []int32{
 	2,  // 0: picket.wire.Envelope.greeting:type_name -> picket.wire.Greeting
-	10, // 1: picket.wire.Envelope.transfer_request:type_name -> picket.wire.TransferRequest
-	11, // 2: picket.wire.Envelope.transfer_page:type_name -> picket.wire.TransferPage
-	19, // 3: picket.wire.Envelope.roster:type_name -> picket.wire.Roster
-	8,  // 4: picket.wire.Envelope.history_request:type_name -> picket.wire.HistoryRequest
-	9,  // 5: picket.wire.Envelope.history_page:type_name -> picket.wire.HistoryPage
-	5,  // 6: picket.wire.Envelope.rehearsal:type_name -> picket.wire.Rehearsal
+	13, // 1: picket.wire.Envelope.transfer_request:type_name -> picket.wire.TransferRequest
+	14, // 2: picket.wire.Envelope.transfer_page:type_name -> picket.wire.TransferPage
+	22, // 3: picket.wire.Envelope.roster:type_name -> picket.wire.Roster
+	11, // 4: picket.wire.Envelope.history_request:type_name -> picket.wire.HistoryRequest
+	12, // 5: picket.wire.Envelope.history_page:type_name -> picket.wire.HistoryPage
+	8,  // 6: picket.wire.Envelope.rehearsal:type_name -> picket.wire.Rehearsal
 	1,  // 7: picket.wire.Greeting.last:type_name -> picket.wire.EntryID
 	1,  // 8: picket.wire.Greeting.rejoin:type_name -> picket.wire.EntryID
 	1,  // 9: picket.wire.Greeting.committed:type_name -> picket.wire.EntryID
-	3,  // 10: picket.wire.Greeting.seal:type_name -> picket.wire.Seal
-	19, // 11: picket.wire.Note.roster:type_name -> picket.wire.Roster
-	1,  // 12: picket.wire.Note.last:type_name -> picket.wire.EntryID
-	1,  // 13: picket.wire.Note.min_log:type_name -> picket.wire.EntryID
-	4,  // 14: picket.wire.Note.beside_proof:type_name -> picket.wire.Note
-	6,  // 15: picket.wire.Gaps.gaps:type_name -> picket.wire.Revisions
-	20, // 16: picket.wire.HistoryRequest.through:type_name -> picket.wire.Point
-	20, // 17: picket.wire.HistoryPage.through:type_name -> picket.wire.Point
-	21, // 18: picket.wire.HistoryPage.pairs:type_name -> picket.wire.Op
-	6,  // 19: picket.wire.TransferRequest.history:type_name -> picket.wire.Revisions
-	21, // 20: picket.wire.TransferPage.pairs:type_name -> picket.wire.Op
-	13, // 21: picket.wire.LogEntry.fork:type_name -> picket.wire.Fork
-	1,  // 22: picket.wire.Lineage.terms:type_name -> picket.wire.EntryID
-	1,  // 23: picket.wire.LogHeader.base:type_name -> picket.wire.EntryID
-	19, // 24: picket.wire.LogHeader.roster:type_name -> picket.wire.Roster
-	3,  // 25: picket.wire.LogHeader.seal:type_name -> picket.wire.Seal
-	22, // 26: picket.wire.StateHeader.position:type_name -> picket.wire.Position
-	18, // 27: picket.wire.StateHeader.marks:type_name -> picket.wire.StateHeader.Mark
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	6,  // 10: picket.wire.Greeting.seal:type_name -> picket.wire.Seal
+	4,  // 11: picket.wire.Greeting.recalled_gateways:type_name -> picket.wire.KnownGateways
+	3,  // 12: picket.wire.Greeting.comparison:type_name -> picket.wire.Comparison
+	5,  // 13: picket.wire.KnownGateways.gateways:type_name -> picket.wire.KnownGateway
+	22, // 14: picket.wire.Note.roster:type_name -> picket.wire.Roster
+	1,  // 15: picket.wire.Note.last:type_name -> picket.wire.EntryID
+	1,  // 16: picket.wire.Note.min_log:type_name -> picket.wire.EntryID
+	7,  // 17: picket.wire.Note.beside_proof:type_name -> picket.wire.Note
+	4,  // 18: picket.wire.Note.gateways:type_name -> picket.wire.KnownGateways
+	9,  // 19: picket.wire.Gaps.gaps:type_name -> picket.wire.Revisions
+	23, // 20: picket.wire.HistoryRequest.through:type_name -> picket.wire.Point
+	23, // 21: picket.wire.HistoryPage.through:type_name -> picket.wire.Point
+	24, // 22: picket.wire.HistoryPage.pairs:type_name -> picket.wire.Op
+	9,  // 23: picket.wire.TransferRequest.history:type_name -> picket.wire.Revisions
+	24, // 24: picket.wire.TransferPage.pairs:type_name -> picket.wire.Op
+	16, // 25: picket.wire.LogEntry.fork:type_name -> picket.wire.Fork
+	1,  // 26: picket.wire.Lineage.terms:type_name -> picket.wire.EntryID
+	1,  // 27: picket.wire.LogHeader.base:type_name -> picket.wire.EntryID
+	22, // 28: picket.wire.LogHeader.roster:type_name -> picket.wire.Roster
+	6,  // 29: picket.wire.LogHeader.seal:type_name -> picket.wire.Seal
+	25, // 30: picket.wire.StateHeader.position:type_name -> picket.wire.Position
+	21, // 31: picket.wire.StateHeader.marks:type_name -> picket.wire.StateHeader.Mark
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_replica_proto_init() }
@@ -1964,14 +2173,14 @@ func file_picket_wire_replica_proto_init() {
 		return
 	}
 	file_picket_wire_store_proto_init()
-	file_picket_wire_replica_proto_msgTypes[16].OneofWrappers = []any{}
+	file_picket_wire_replica_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_replica_proto_rawDesc), len(file_picket_wire_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
