@@ -68,6 +68,7 @@ func (l *incarnation) keepScrubbing(ctx context.Context) {
 		case err == nil:
 			s.metrics.scrubs.Inc()
 			s.damage.Store(nil) // a compaction may have dropped the damaged file
+			l.post(l.replica.Compare)
 		case disk.IsDamage(err):
 			s.noteDamage(err)
 			// Nothing needs the damaged part yet, so the replica serves until the others can do without it.

@@ -459,8 +459,11 @@ func (x *Greeting) GetComparison() *Comparison {
 type Comparison struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The sender's own, once it is known.
-	Digest        []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The sender's own, once it is known, and the term of that revision.
+	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Term   uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The sender's log still has its first entry, so it would send an empty replica the entries and not the state.
+	WholeLog      bool `protobuf:"varint,4,opt,name=whole_log,json=wholeLog,proto3" json:"whole_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +510,20 @@ func (x *Comparison) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *Comparison) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Comparison) GetWholeLog() bool {
+	if x != nil {
+		return x.WholeLog
+	}
+	return false
 }
 
 // KnownGateways has the gateways of a store's cluster, as one replica knew them.
@@ -1967,11 +1984,13 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\x11recalled_gateways\x18\x12 \x01(\v2\x1a.picket.wire.KnownGatewaysR\x10recalledGateways\x127\n" +
 	"\n" +
 	"comparison\x18\x13 \x01(\v2\x17.picket.wire.ComparisonR\n" +
-	"comparison\"@\n" +
+	"comparison\"q\n" +
 	"\n" +
 	"Comparison\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"`\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
+	"\twhole_log\x18\x04 \x01(\bR\bwholeLog\"`\n" +
 	"\rKnownGateways\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x125\n" +
 	"\bgateways\x18\x02 \x03(\v2\x19.picket.wire.KnownGatewayR\bgateways\"8\n" +

@@ -44,10 +44,11 @@ type applier struct {
 }
 
 func (r *Replica) applyNext() {
+	r.pinForComparison()
 	if r.applying || r.applied >= r.committed || r.err != nil || r.silent {
 		return
 	}
-	entries, err := r.log.Entries(r.applied+1, r.committed+1, applyBytes)
+	entries, err := r.log.Entries(r.applied+1, r.applyLimit()+1, applyBytes)
 	if r.fail(err) {
 		return
 	}
@@ -175,6 +176,11 @@ func (r *Replica) compact() {
 		return
 	}
 	r.unflushed = 0
+	r.truncate(through)
+}
+
+// truncate drops applied entries once their effects are durable. No flush may be under way.
+func (r *Replica) truncate(through uint64) {
 	r.flush(func() {
 		if !r.silent {
 			r.fail(r.log.Truncate(through))

@@ -124,6 +124,9 @@ func (r *Replica) hearWitnesses() (points []*wire.Point, enough bool) {
 			r.cfg.Witnesses.Ask(name, &wire.Summons{}, func(testimony *wire.Testimony) { h.take(name, list.Places[name], testimony) })
 		}
 	}
+	for _, gateway := range r.everyRecalledGateway() {
+		h.latest[gateway.Name] = max(h.latest[gateway.Name], gateway.Place)
+	}
 	h.forgetReplaced(list)
 	if h.ended || r.ticks < h.began+hearingTicks || len(h.missing(list)) > 0 && !r.heardMost(h, list) {
 		return nil, false
@@ -183,7 +186,7 @@ func (r *Replica) endHearing() {
 	}
 }
 
-// listWitnesses adds the gateways that only witnesses know of, since this host's configuration
+// listWitnesses adds the gateways that only witnesses or notes know of, since this host's configuration
 // may have gone back with its disk. It leaves out those that are retired.
 func (r *Replica) listWitnesses() WitnessList {
 	if r.cfg.Witnesses == nil || planted.On(planted.NoWitnesses) {
@@ -195,6 +198,9 @@ func (r *Replica) listWitnesses() WitnessList {
 		for _, testimony := range r.hearing.testimonies {
 			gateways = append(gateways, testimony.Gateways...)
 		}
+	}
+	for _, gateway := range r.everyRecalledGateway() {
+		gateways = append(gateways, gateway.Name)
 	}
 	slices.Sort(gateways)
 	list.Gateways = slices.DeleteFunc(slices.Compact(gateways), r.cfg.Witnesses.Retired)

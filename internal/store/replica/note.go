@@ -41,7 +41,7 @@ func (r *Replica) readNote() {
 	if r.cfg.Notepad == nil || note.UnmarshalVT(r.cfg.Notepad.Read()) != nil {
 		return
 	}
-	r.lastOnMachine = note.Incarnation
+	r.lastOnMachine, r.recalledGateways, r.knownGateways = note.Incarnation, note.Gateways, note.Gateways
 	if note = cmp.Or(note.BesideProof, note); note.Roster != nil && r.diskHas(note) {
 		r.inherited = note
 	}
@@ -98,7 +98,9 @@ func (r *Replica) updateNote() {
 	if r.cfg.Notepad == nil || r.starting || r.err != nil {
 		return
 	}
-	encoded, err := r.note().MarshalVT()
+	note := r.note()
+	note.Gateways = r.knownGateways
+	encoded, err := note.MarshalVT()
 	if !r.fail(err) && !bytes.Equal(encoded, r.written) {
 		r.written = encoded
 		r.fail(r.cfg.Notepad.Write(encoded))

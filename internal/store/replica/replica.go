@@ -76,12 +76,14 @@ type Replica struct {
 	incarnations
 	startup
 	notes
+	gatewayNotes
 	losses
 	admission
 	applier
 	transfers
-	rehearser rehearser
-	backfill  backfill
+	rehearser  rehearser
+	backfill   backfill
+	comparison comparison
 	// historyLost says that every peer lacks the newest gap too.
 	historyLost bool
 	// historyAway says that each lacks it or is silent. Readers share it.
@@ -291,6 +293,8 @@ func (r *Replica) Tick() {
 	r.tickOutbox()
 	r.tickConsensus()
 	r.tickTransfers()
+	r.tickComparison()
+	r.noteGateways()
 }
 
 // Settle acts on the inputs so far. All writes that are proposed together share one sync.

@@ -114,7 +114,7 @@ func (r *Replica) greeting(p *peer, echo uint64) *wire.Greeting {
 		Challenge: p.challenge, Echo: echo, Starting: r.starting, Behind: !r.serving && !r.founder && !r.continued,
 		CleanStopProof: p.honoured, Term: r.log.Header().Term, Last: r.log.Last(), Committed: r.lastCommitted(),
 		History: r.history, Copied: r.copied(), Doubt: r.pendingDoubt(), Unheard: r.unheard(),
-		VouchesFor: p.replaced, Seal: r.seal,
+		VouchesFor: p.replaced, Seal: r.seal, RecalledGateways: r.recalledGateways, Comparison: r.describeComparison(),
 	}
 	if p.barrier != nil && r.committed >= p.barrier.Index && r.log.Holds(p.barrier) && r.leading == p.barrier.Term {
 		greeting.Rejoin = p.barrier
@@ -147,6 +147,7 @@ func (r *Replica) onGreeting(p *peer, m *wire.Envelope) {
 		p.knowsUs = true
 		r.onAnswer(p, greeting)
 	}
+	r.compareAt(greeting.Comparison.GetRevision())
 	if greeting.Starting {
 		r.proposeBarrier(p)
 	}

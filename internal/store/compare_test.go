@@ -1,0 +1,60 @@
+package store_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/store"
+)
+
+// signingMachine leaves its own mark with every command, so replicas with different marks come to differ.
+type signingMachine struct{ mark string }
+
+func (m signingMachine) Apply(tx store.Txn, body []byte) ([]byte, error) {
+	if err := tx.Set(keys.VersionKey("mark"), []byte(m.mark)); err != nil {
+		return nil, err
+	}
+	return opsMachine{}.Apply(tx, body)
+}
+
+func TestAReplicaThatHasComeToDifferIsRepairedByTheOthers(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		t.Run(fmt.Sprint("busy=", busy), func(t *testing.T) {
+			t.Parallel()
+			g := newGroup(t, 3, 0)
+			for i, mark := range []string{"odd", "usual", "usual"} {
+				g.machine = signingMachine{mark}
+				g.start(i)
+			}
+			signed := g.write(set("a", string(make([]byte, 300<<10)))) // so that a digest takes two pages
+			for i := range g.names {
+				require.NotEmpty(t, g.read(i, signed, "mark"))
+			}
+			for i := range g.names {
+				require.NoError(t, g.stop(i))
+			}
+			g.machine, g.scrubPause = opsMachine{}, 200*time.Millisecond
+			g.startAll()
+
+			timesRepaired := func(i int) int {
+				aside, _ := filepath.Glob(filepath.Join(g.member(i).dir, "damaged-*"))
+				return len(aside)
+			}
+			for began := time.Now(); timesRepaired(0) == 0; time.Sleep(5 * time.Millisecond) {
+				require.Less(t, time.Since(began), 3*patience)
+				if busy {
+					g.write(set("b", time.Now().String()))
+				}
+			}
+			for i, repairs := range []int{1, 0, 0} {
+				require.Equal(t, "usual", g.read(i, signed, "mark"))
+				require.Equal(t, repairs, timesRepaired(i))
+			}
+		})
+	}
+}

@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+	"slices"
+
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/disk"
+	"larkmoor.example/picket/internal/store/state"
+)
+
+// Comparing. Raft makes the logs alike, but nothing shows that the states are: releases up to 0.3.0 could give one entry
+// different effects. So the leader names a revision now and then, and every replica that passes through it puts a digest
+// of its keys and values there in its greetings. One that is outvoted counts as damaged, and is repaired by the others.
+
+// comparedPerTick is about the rate of a scrub, in bytes.
+const comparedPerTick = 256 << 10
+
+type comparison struct {
+	// term tells this revision from one of the same number in a store that has gone back.
+	revision, term uint64
+	// view is set from when the replica reaches the revision until the digest is known.
+	view    *state.View
+	sum     hash.Hash
+	next    []byte
+	reading bool
+	digest  []byte
+}
+
+// Compare has a leader begin a comparison, unless it is still reading for the last.
+func (r *Replica) Compare() {
+	if r.leading != 0 && r.serving && len(r.peers) > 0 && r.comparison.view == nil {
+		r.compareAt(r.log.Last().Index) // no replica has applied more
+		for _, p := range r.peers {
+			r.greet(p, 0, true)
+		}
+	}
+}
+
+func (r *Replica) compareAt(revision uint64) {
+	if revision > r.comparison.revision && r.comparison.view == nil {
+		r.comparison = comparison{revision: revision}
+	}
+}
+
+// applyLimit returns the last entry that one job may apply, so that the state stops at the revision to be compared.
+func (r *Replica) applyLimit() uint64 {
+	if r.applied < r.comparison.revision {
+		return min(r.committed, r.comparison.revision)
+	}
+	return r.committed
+}
+
+func (r *Replica) pinForComparison() {
+	if c := &r.comparison; c.revision != 0 && c.revision == r.applied && c.sum == nil && !r.applying && r.err == nil {
+		view, err := r.state.Load().View()
+		if !r.fail(err) {
+			c.view, c.term, c.sum = view, view.Position.Term, sha256.New()
+		}
+	}
+}
+
+func (r *Replica) tickComparison() {
+	switch c := &r.comparison; {
+	case r.silent || c.reading:
+	case c.view != nil:
+		r.digestPage(c)
+	case c.digest != nil && slices.ContainsFunc(r.peers, c.differsFrom):
+		r.settleDifference()
+	}
+}
+
+func (r *Replica) digestPage(c *comparison) {
+	c.reading = true
+	var replaced bool
+	r.background(func() error {
+		ops, next, err := c.view.Scan(nil, c.next, comparedPerTick)
+		if replaced = errors.Is(err, state.ErrClosed); replaced {
+			return nil
+		}
+		var framed []byte
+		for _, op := range ops {
+			framed = append(binary.AppendUvarint(framed, uint64(len(op.Key))), op.Key...)
+			framed = append(binary.AppendUvarint(framed, uint64(len(op.Value))), op.Value...)
+		}
+		c.sum.Write(framed)
+		c.next = next
+		return err
+	}, func() {
+		if c.reading = false; replaced || c.next == nil {
+			c.view.Close()
+			if c.view = nil; !replaced {
+				c.digest = c.sum.Sum(nil)
+			}
+		}
+	})
+}
+
+// digestOf returns nil unless the peer has answered the same comparison.
+func (c *comparison) digestOf(p *peer) []byte {
+	if theirs := p.answer.GetComparison(); theirs.GetRevision() == c.revision && theirs.GetTerm() == c.term {
+		return theirs.GetDigest()
+	}
+	return nil
+}
+
+func (c *comparison) differsFrom(p *peer) bool {
+	return len(c.digestOf(p)) > 0 && !bytes.Equal(c.digestOf(p), c.digest)
+}
+
+// settleDifference first has the logs lose their first entries. An emptied replica must fetch the others' state, since
+// applying the same entries again may give it the same difference.
+func (r *Replica) settleDifference() {
+	wouldSendEntries := func(p *peer) bool { return r.comparison.differsFrom(p) && p.answer.Comparison.WholeLog }
+	switch {
+	case r.flushing:
+	case r.hasWholeLog():
+		r.truncate(1)
+	case r.isOutvoted() && r.countPeers(wouldSendEntries) == 0:
+		r.fail(disk.Damaged("its keys and values differ from the other replicas' at revision %d", r.comparison.revision))
+	}
+}
+
+func (r *Replica) hasWholeLog() bool { return r.log.Base().GetIndex() == 0 }
+
+// isOutvoted reports whether a majority has another digest. If all have answered and none has a majority, the leader's counts.
+func (r *Replica) isOutvoted() bool {
+	c := &r.comparison
+	peersWith := func(digest []byte) int {
+		return r.countPeers(func(p *peer) bool { return bytes.Equal(c.digestOf(p), digest) })
+	}
+	isInMinority := peersWith(nil) == 0 && peersWith(c.digest)+1 < r.majority()
+	return slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return c.differsFrom(p) && (peersWith(c.digestOf(p)) >= r.majority() || isInMinority && raftID(p.index) == r.leader)
+	})
+}
+
+func (r *Replica) describeComparison() *wire.Comparison {
+	c := &r.comparison
+	if c.revision == 0 {
+		return nil
+	}
+	return &wire.Comparison{Revision: c.revision, Digest: c.digest, Term: c.term, WholeLog: r.hasWholeLog()}
+}
