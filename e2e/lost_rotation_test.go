@@ -89,3 +89,21 @@ func TestAGatewayThatMissedASecretTakesRestrictions(t *testing.T) {
 	c.WaitReady()
 	require.Equal(t, []string{"wind"}, open(t, c, 0).texts("ana", tokens...))
 }
+
+func TestAGatewayThatNeverSawALostRotationLearnsItFromAnother(t *testing.T) {
+	c, s := start(t, onOwnHosts)
+	old := adminKeyOf(t, c.Dir)
+	rollBack(c, []string{"permissions-0", "versions-0"}, func() {
+		picket(t, "rotate", "admin-key", "--dir", c.Dir)
+		open(t, c, 0).sees("ana", "d", true, open(t, c, 0).share("ana", doc("d", "text"))...)
+		c.Kill("gateway-1")
+		c.Wipe("gateway-1")
+	})
+	c.Start("gateway-1") // its bundle has the old key
+	awaitHeld(t, c, 0)
+	patient := c.Client(client.Config{URLs: []string{c.URL(1)}, Key: old, RetryFor: rig.Patience})
+	refused(t, errorOf(patient.WritePermissions(s.ctx(), changes("doc:d viewer user:eve"))), connect.CodeUnauthenticated, "replaced")
+
+	c.Kill("gateway-0")
+	open(t, c, 1).permit("doc:d viewer user:bo")
+}

@@ -12,7 +12,7 @@ import (
 // and only the keys that they need. With admin, the command line works there
 // too. The CA's key is never in a bundle.
 func (c *Config) Bundle(dir string, nodes []Node, admin bool) error {
-	config, err := c.Encode()
+	config, err := c.encode(c.changesChecksum())
 	if err != nil {
 		return err
 	}

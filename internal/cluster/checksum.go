@@ -33,3 +33,26 @@ func verifyChecksum(file []byte) error {
 	}
 	return nil
 }
+
+// cluster.json is passed on too, but people edit its addresses and settings. Its checksum is therefore of just what
+// makes a merge prefer it to the membership: generations, holders, revocations, vacated places and their ports.
+
+var errChangesChecksum = errors.New("it is damaged, or a part that only commands may change has been edited: " +
+	"replace it with another host's copy, or with any store replica's " + membershipFile)
+
+// changesChecksum is empty for a file that earlier releases must read.
+func (c *Config) changesChecksum() string {
+	if !c.guarded || !c.Shared {
+		return ""
+	}
+	return fmt.Sprintf("%016x", xxhash.Sum64(fmt.Append(nil, c.ChangesDigest(), c.PortsUsed)))
+}
+
+// Guard gives cluster.json its checksum for good, unless a node may yet go back to a release that refuses that.
+func (c *Config) Guard(protocolInForce uint32) error {
+	if c.guarded || protocolInForce < guardedFilesFrom {
+		return nil
+	}
+	c.guarded = true
+	return c.Save()
+}

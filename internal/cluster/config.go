@@ -76,6 +76,8 @@ type Config struct {
 	// CAs has a fingerprint of every CA that the cluster has had, which tells its membership from another cluster's.
 	CAs []string
 
+	// guarded says that cluster.json has a checksum. See checksum.go.
+	guarded bool
 	// saved is the configuration as Edit found it or last saved it. It is nil outside Edit.
 	saved *Config
 	// mayBeStale says that Edit could not bring the configuration up to date.
@@ -88,6 +90,8 @@ type Config struct {
 type stored struct {
 	// Checksum is only in a node's membership.json, which may be copied here. See checksum.go.
 	Checksum string `json:"checksum,omitempty"`
+	// ChangesChecksum is only in cluster.json.
+	ChangesChecksum string `json:"changes_checksum,omitempty"`
 
 	Format     int            `json:"format"`
 	Settings   Settings       `json:"settings"`
@@ -157,9 +161,12 @@ func parse(dir string, data []byte) (*Config, error) {
 		Generation: file.Generation, Revoked: file.Revoked, PortsUsed: file.PortsUsed, Vacated: file.Vacated,
 		Zones: file.Zones, Accepted: file.Accepted, Balancers: file.Balancers,
 		Shared: file.Format > unsharedFormat, Spares: file.Spares, Spent: file.Spent, RepairAfter: time.Duration(file.RepairAfter),
-		Affirmed: file.Affirmed, Changed: file.Changed, CAs: file.CAs}
+		Affirmed: file.Affirmed, Changed: file.Changed, CAs: file.CAs, guarded: file.ChangesChecksum != ""}
 	if err := config.check(); err != nil {
 		return nil, err
+	}
+	if file.ChangesChecksum != config.changesChecksum() {
+		return nil, errChangesChecksum
 	}
 	if !config.Shared {
 		config.deriveGenerations()
@@ -228,20 +235,22 @@ func (c *Config) Save() error {
 		c.recordChanges(before)
 		c.saved = c.Clone()
 	}
-	data, err := c.Encode()
+	data, err := c.encode(c.changesChecksum())
 	if err != nil {
 		return err
 	}
 	return replaceFile(filepath.Join(c.Dir, configFile), data, 0o644)
 }
 
-// Encode returns the contents of cluster.json. It keeps data directories relative where it can, so that they hold on
-// other hosts.
-func (c *Config) Encode() ([]byte, error) {
+// Encode returns the contents of cluster.json, without a checksum.
+func (c *Config) Encode() ([]byte, error) { return c.encode("") }
+
+// encode keeps data directories relative where it can, so that they hold on other hosts.
+func (c *Config) encode(changesChecksum string) ([]byte, error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
-	file := stored{Format: unsharedFormat, Settings: c.Settings, Nodes: slices.Clone(c.Nodes),
+	file := stored{ChangesChecksum: changesChecksum, Format: unsharedFormat, Settings: c.Settings, Nodes: slices.Clone(c.Nodes),
 		Generation: c.Generation, Revoked: c.Revoked, PortsUsed: c.PortsUsed, Vacated: c.Vacated,
 		Zones: c.Zones, Accepted: c.Accepted, Balancers: c.Balancers}
 	if c.Shared {

@@ -119,7 +119,7 @@ func Init(dir string, options Options) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := &Config{Dir: dir, Settings: options.Settings.withDefaults(), Shared: true, RepairAfter: options.RepairAfter}
+	config := &Config{Dir: dir, Settings: options.Settings.withDefaults(), Shared: true, guarded: true, RepairAfter: options.RepairAfter}
 	if len(options.Zones) > 0 {
 		config.Zones = maps.Clone(options.Zones)
 	}

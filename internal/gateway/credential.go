@@ -123,6 +123,7 @@ func (r credentialRecords) RecentAdminKeys() (copies [2][]byte) {
 
 // FreshAdminKeys takes the first answer of the two stores, so that either takes writes while the other is down.
 // A store that has lost writes may have lost a rotation, so its answer counts only with the other's.
+// If both have, the other gateways are asked too.
 func (r credentialRecords) FreshAdminKeys(ctx context.Context) ([][]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -132,6 +133,7 @@ func (r credentialRecords) FreshAdminKeys(ctx context.Context) ([][]byte, error)
 		err   error
 	}
 	answers := make(chan answer, len(token.Stores))
+	var losses [2][]byte
 	for _, s := range token.Stores {
 		go func() {
 			// The hold is read first, since picket release mends the record before it lifts the hold.
@@ -140,6 +142,7 @@ func (r credentialRecords) FreshAdminKeys(ctx context.Context) ([][]byte, error)
 			if err == nil {
 				value, err = r.g.FreshControl(ctx, s, keys.AdminKeysKey)
 			}
+			losses[s] = loss
 			answers <- answer{value, loss != nil, err}
 		}()
 	}
@@ -151,5 +154,9 @@ func (r credentialRecords) FreshAdminKeys(ctx context.Context) ([][]byte, error)
 	if second.err == nil && !second.lost {
 		return [][]byte{second.value}, nil
 	}
-	return [][]byte{first.value, second.value}, cmp.Or(second.err, first.err)
+	records, err := [][]byte{first.value, second.value}, cmp.Or(second.err, first.err)
+	if err == nil {
+		records = append(records, r.g.othersAdminKeys(ctx, losses)...)
+	}
+	return records, err
 }

@@ -42,6 +42,8 @@ type gateway struct {
 	reach atomic.Pointer[reachVerdict]
 	// uncheckedLog paces a message that anyone can cause.
 	uncheckedLog rate.Sometimes
+	// recollections has the answers that othersAdminKeys has had.
+	recollections sync.Map
 }
 
 // Run serves until ctx ends, and then finishes the requests under way.

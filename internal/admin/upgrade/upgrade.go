@@ -164,6 +164,9 @@ func Finalize(ctx context.Context, s *operator.Session) error {
 	if err := awaitRecords(ctx, s); err != nil {
 		return err
 	}
+	if err := s.Edit(ctx, func(config *cluster.Config) error { return config.Guard(next) }); err != nil { // it may be read-only
+		s.Say("This directory's cluster.json could not be given its checksum: %v", err)
+	}
 	s.Say("The cluster's protocol is %d, and every node uses it.", next)
 	return nil
 }

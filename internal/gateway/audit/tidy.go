@@ -38,6 +38,12 @@ type tidier struct {
 	// allHeard is when every node last answered, or the gateway's start.
 	allHeard time.Time
 	checked  map[trail.Segment]check
+	// complete has, for each gateway, the last survey of its trail that every node answered.
+	complete map[string]*copies.Survey
+}
+
+func newTidier(s *Service) *tidier {
+	return &tidier{Service: s, allHeard: time.Now(), checked: map[trail.Segment]check{}, complete: map[string]*copies.Survey{}}
 }
 
 // A check says that a segment's copies were made to agree, and how they looked before.
@@ -60,7 +66,7 @@ type pass struct {
 }
 
 func (s *Service) keepTidy(ctx context.Context) {
-	t := &tidier{Service: s, allHeard: time.Now(), checked: map[trail.Segment]check{}}
+	t := newTidier(s)
 	for clock.Sleep(ctx, retryPause) {
 		if s.chain.Load() == nil { // until then, a new chain would look like one that a crash left open
 			continue
@@ -118,6 +124,9 @@ func (t *tidier) tidy(ctx context.Context) (wait time.Duration, err error) {
 
 func (t *tidier) newPass(ctx context.Context, anchors *trail.Anchors, gateway string) *pass {
 	survey := t.nodes.Survey(ctx, gateway)
+	if len(survey.Silent) == 0 {
+		t.complete[gateway] = survey
+	}
 	return &pass{
 		tidier:  t,
 		survey:  survey,
@@ -256,7 +265,7 @@ func (p *pass) mend(ctx context.Context, c *trail.Chain) (err error) {
 	}
 	for _, s := range slices.Backward(segments) {
 		lacking := p.survey.Lacking(s)
-		if time.Since(p.allHeard) < restartGrace && len(p.survey.Silent) > 0 {
+		if p.awaitsRestart(s) {
 			all := len(lacking)
 			lacking = slices.DeleteFunc(lacking, func(node string) bool { return node != c.Gateway })
 			p.postponed = p.postponed || len(lacking) < all
@@ -275,6 +284,14 @@ func (p *pass) mend(ctx context.Context, c *trail.Chain) (err error) {
 		p.checked[s] = check{time.Now(), p.survey.Copies(s)}
 	}
 	return err
+}
+
+// awaitsRestart reports whether a node that may have a copy of the segment may only be restarting.
+func (p *pass) awaitsRestart(s trail.Segment) bool {
+	isSilent := func(c copies.Copy) bool { return p.survey.Silent[c.Node] != nil }
+	before := p.complete[p.survey.Gateway]
+	return time.Since(p.allHeard) < restartGrace && len(p.survey.Silent) > 0 &&
+		(before == nil || slices.ContainsFunc(before.Copies(s), isSilent))
 }
 
 // needsComparing reports whether a segment's copies differ in size, or have their turn to be scrubbed.
