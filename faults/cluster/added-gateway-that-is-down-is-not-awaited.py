@@ -1,16 +1,20 @@
-"""Every node but a gateway that was added later goes back to an older disk, while that gateway is down. The others
-serve what it has revoked, until it is back.
+"""Every node but a gateway that was added later goes back to an older disk and reboots, while that gateway is down.
+The others serve what it has revoked, until it is back.
 
-Promise 10. Cause: nothing that is up has heard of that gateway. CONTROL=1 leaves it running.
+Promise 10. Cause: no disk or memory that is up has heard of that gateway. CONTROL=1 reboots no machine.
 """
 
+import atexit
 import os
 import shutil
 import subprocess
+import tempfile
 import time
 
 from lib import PICKET, PROCESSES, ROOT, Cluster, add, doc, finish, port, remove
 
+memory = os.environ["RUNTIME_DIRECTORY"] = tempfile.mkdtemp(dir="/dev/shm")
+atexit.register(shutil.rmtree, memory, True)
 c = Cluster(port(21000), "--shards", "1", "--gateways", "1", start=False)
 
 
@@ -37,7 +41,9 @@ assert adding.wait(60) == 0
 c.healthy()
 c.perms(remove("doc:claim", "viewer", "user:ana"))
 time.sleep(1)
-c.kill(*first, *["gateway-1"] * (not os.environ.get("CONTROL")))
+c.kill(*first, "gateway-1")
+if not os.environ.get("CONTROL"):
+    os.environ["RUNTIME_DIRECTORY"] = tempfile.mkdtemp(dir=memory)  # as a reboot empties it
 for n in first:
     shutil.rmtree(f"{ROOT}/data/{n}")
     shutil.copytree(f"{ROOT}/older/{n}", f"{ROOT}/data/{n}")

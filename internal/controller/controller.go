@@ -26,6 +26,8 @@ const longestRound = 5 * time.Second
 type Record struct {
 	Config *cluster.Config
 	Stored []byte
+	// Revision covers all that the version store had acknowledged before the read.
+	Revision uint64
 }
 
 // A Cluster is all that a Controller can see and do.
@@ -36,8 +38,9 @@ type Cluster interface {
 	Swap(ctx context.Context, old Record, next *cluster.Config) error
 	// Answering returns those of the nodes and spares that answer.
 	Answering(ctx context.Context, nodes []cluster.Node) []cluster.Node
-	// Sound returns those of the nodes that serve, with all of their groups' data.
-	Sound(ctx context.Context, nodes []cluster.Node) []cluster.Node
+	// Sound returns those of the nodes that serve, with all of their groups' data. An index node must have its
+	// shard's content through a revision of the version store.
+	Sound(ctx context.Context, nodes []cluster.Node, through uint64) []cluster.Node
 	// ReachedByOthers returns those of the nodes that most of the version store's other replicas reach, and
 	// the gateways that still reach a store.
 	ReachedByOthers(ctx context.Context, nodes []cluster.Node) []cluster.Node
@@ -57,6 +60,8 @@ type Controller struct {
 	// health is of the nodes in listed. One that has moved since begins again.
 	health map[string]Health
 	listed []cluster.Node
+	// silentThrough is a revision of the version store that covers every put that a silent index node may have taken.
+	silentThrough uint64
 }
 
 // Round looks at the cluster, some time after the last round began, and makes one replacement at most.
@@ -66,7 +71,7 @@ func (c *Controller) Round(ctx context.Context, elapsed time.Duration) (Plan, er
 		c.health = nil
 		return Plan{}, err
 	}
-	plan := Decide(c.observe(ctx, record.Config, min(elapsed, longestRound)))
+	plan := Decide(c.observe(ctx, record, min(elapsed, longestRound)))
 	if plan.Next == nil {
 		return plan, nil
 	}
@@ -86,13 +91,17 @@ func repairs(config *cluster.Config) bool {
 	return len(config.Spares)+len(config.Spent) > 0 && config.RepairAfter != cluster.NeverRepair
 }
 
-func (c *Controller) observe(ctx context.Context, config *cluster.Config, elapsed time.Duration) Observation {
+func (c *Controller) observe(ctx context.Context, record Record, elapsed time.Duration) Observation {
+	config := record.Config
 	o := Observation{Config: config, Health: map[string]Health{}}
 	answering := c.Cluster.Answering(ctx, config.Processes())
 	for _, node := range config.Processes() {
 		now := Health{Answers: slices.Contains(answering, node)}
 		if before, seen := c.health[node.ProcessName()]; seen && before.Answers == now.Answers && slices.Contains(c.listed, node) {
 			now.For, now.Sound = before.For+elapsed, before.Sound
+			if node.Role == cluster.Index && !now.Answers && before.For == 0 { // this is the first record since it fell silent
+				c.silentThrough = record.Revision
+			}
 		}
 		o.Health[node.ProcessName()] = now
 	}
@@ -112,7 +121,7 @@ func (c *Controller) observe(ctx context.Context, config *cluster.Config, elapse
 		o.StoresProblem = c.Cluster.StoresProblem(ctx)
 	}
 	asked := filter(config.Nodes, func(node cluster.Node) bool { return o.of(node).Answers && (mayAct || !o.isSound(node)) })
-	sound := c.Cluster.Sound(ctx, asked)
+	sound := c.Cluster.Sound(ctx, asked, c.silentThrough)
 	for _, node := range asked {
 		o.Health[node.ProcessName()] = Health{Answers: true, For: o.of(node).For, Sound: slices.Contains(sound, node)}
 	}

@@ -91,10 +91,11 @@ func (l *Live) Notes() []string {
 // Read implements Cluster. It first records whatever this node knows and the store doesn't: an operator's change, or
 // the whole cluster.json of a cluster that is new or has just been upgraded.
 func (l *Live) Read(ctx context.Context) (record Record, err error) {
-	found, err := l.get(ctx, token.Versions, MembershipKey)
+	found, revision, err := l.get(ctx, token.Versions, MembershipKey)
 	if err != nil {
 		return record, err
 	}
+	record.Revision = revision
 	if l.recorded = 0; len(found) > 0 {
 		record.Stored = found[0].Value
 		if l.recorded, err = l.Config.Recall(record.Stored); err != nil && !errors.Is(err, cluster.ErrForeign) {
@@ -110,7 +111,7 @@ func (l *Live) Read(ctx context.Context) (record Record, err error) {
 	if record.Config = config; latest.Digest == l.recorded {
 		return record, nil
 	}
-	return Record{config, latest.Encoded}, l.Swap(ctx, record, config)
+	return Record{config, latest.Encoded, revision}, l.Swap(ctx, record, config)
 }
 
 // Swap implements Cluster. No node hears of the change until it is committed.
@@ -132,20 +133,20 @@ func (l *Live) Swap(ctx context.Context, old Record, next *cluster.Config) error
 	return nil
 }
 
-// get returns those of the keys that exist, no older than a fence.
-func (l *Live) get(ctx context.Context, of token.Store, wanted ...[]byte) ([]*wire.Op, error) {
+// get returns those of the keys that exist, no older than a fence, and that fence's revision.
+func (l *Live) get(ctx context.Context, of token.Store, wanted ...[]byte) ([]*wire.Op, uint64, error) {
 	fence, err := l.Stores[of].Fence(ctx)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	found, err := l.Stores[of].Get(ctx, &wire.GetRequest{Keys: wanted, AtLeast: fence.Revision})
-	return found.GetOps(), err
+	return found.GetOps(), fence.Revision, err
 }
 
 // StoresProblem implements Cluster.
 func (l *Live) StoresProblem(ctx context.Context) string {
 	for _, of := range token.Stores {
-		switch holds, err := l.get(ctx, of, keys.LossKey, keys.UncheckedLossKey, keys.HoldKey); {
+		switch holds, _, err := l.get(ctx, of, keys.LossKey, keys.UncheckedLossKey, keys.HoldKey); {
 		case err != nil:
 			return fmt.Sprintf("the %s doesn't serve", of)
 		case len(holds) > 0:
@@ -159,7 +160,7 @@ func (l *Live) StoresProblem(ctx context.Context) string {
 func (l *Live) IdleShards(ctx context.Context, shards []int) []int {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	found, err := l.get(ctx, token.Versions, keys.PlacementKey)
+	found, _, err := l.get(ctx, token.Versions, keys.PlacementKey)
 	if err != nil || len(found) == 0 {
 		return nil
 	}
@@ -196,12 +197,18 @@ func (l *Live) Answering(ctx context.Context, nodes []cluster.Node) []cluster.No
 }
 
 // Sound implements Cluster.
-func (l *Live) Sound(ctx context.Context, nodes []cluster.Node) []cluster.Node {
+func (l *Live) Sound(ctx context.Context, nodes []cluster.Node, through uint64) []cluster.Node {
 	return which(ctx, askTimeout, nodes, func(ctx context.Context, node cluster.Node) bool {
 		status := &wire.NodeStatus{}
-		isStore := node.Role == cluster.Permissions || node.Role == cluster.Versions
-		return l.call(ctx, node, wire.MethodStatus, &wire.Empty{}, status) == nil && status.Ready && (!isStore || status.HasData && !status.Damaged)
+		return l.call(ctx, node, wire.MethodStatus, &wire.Empty{}, status) == nil && showsSound(node, status, through)
 	})
+}
+
+func showsSound(node cluster.Node, status *wire.NodeStatus, through uint64) bool {
+	if node.Role == cluster.Index { // one that hears from no store is still ready
+		return status.Ready && status.Versions >= through
+	}
+	return status.Ready && (node.Role == cluster.Gateway || status.HasData && !status.Damaged)
 }
 
 // ReachedByOthers implements Cluster. It keeps a fault of the controller's own network from using up the spares.

@@ -190,7 +190,7 @@ func (m *model) round(c *Controller) Plan {
 
 func (m *model) Read(context.Context) (Record, error) {
 	m.step()
-	return Record{m.config, fmt.Append(nil, m.version)}, nil
+	return Record{Config: m.config, Stored: fmt.Append(nil, m.version)}, nil
 }
 
 func (m *model) Swap(_ context.Context, old Record, next *cluster.Config) error {
@@ -234,7 +234,7 @@ func (m *model) Answering(_ context.Context, nodes []cluster.Node) []cluster.Nod
 	return filter(nodes, func(node cluster.Node) bool { return m.isUp(node) && !slices.Contains(m.cutOff, node.Name) })
 }
 
-func (m *model) Sound(_ context.Context, nodes []cluster.Node) []cluster.Node {
+func (m *model) Sound(_ context.Context, nodes []cluster.Node, _ uint64) []cluster.Node {
 	m.step()
 	return filter(nodes, m.isCurrent)
 }

@@ -109,7 +109,7 @@ func (c controlled) Answering(_ context.Context, nodes []cluster.Node) []cluster
 
 func (c controlled) isSound(n *node) bool { return c.reaches(n) && n.ready() }
 
-func (c controlled) Sound(_ context.Context, nodes []cluster.Node) []cluster.Node {
+func (c controlled) Sound(_ context.Context, nodes []cluster.Node, _ uint64) []cluster.Node {
 	return c.where(nodes, c.isSound)
 }
 

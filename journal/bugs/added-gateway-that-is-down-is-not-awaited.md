@@ -1,0 +1,8 @@
+# A store that went back didn't wait for a gateway that its disks lacked
+
+- **Found by** a model that mended a related bug, and listed this as what was left.
+- **It showed** as revoked text, served until that gateway was back.
+- **Cause.** Only disks named the witnesses. The first judgment, that nothing which runs could know of the gateway, overlooked the machines' memory.
+- **Fix.** A replica's note names the gateways and their places, and counts for this even if the disk is older. A hearing waits for those in any replica's note of the same store.
+- **Test.** `TestAHearingWaitsForAGatewayThatOnlyANoteKnows`, and the two beside it.
+- **Left.** After a reboot too, every bit that is up is as in an honest restart of the older cluster, which must serve. The script now shows that form.

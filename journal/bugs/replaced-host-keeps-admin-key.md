@@ -1,0 +1,4 @@
+# A replaced host keeps the admin key (open)
+
+- **Found by** the design of repair. The script now shows it.
+- **Not mended.** The controller can't rotate a key that the operator's programs use. A gateway needs only the key's hash, so new bundles could go without the key, but commands and containers read it from there, and the host would still have the secret.
