@@ -12,5 +12,5 @@ own fix. This is about the next one.
 The count is kept outside the transaction, since a rehearsal makes one call more than the writer does, and the two must agree.
 It applies from protocol 4 on. `TestACommandThatWouldNeverEndIsRejected` and `TestStatusHasAFaultWhileAnEntryIsLongInApplying` show the two parts.
 
-Entries of earlier protocols must keep their effect through all such changes. `TestLogsOfRelease012KeepTheirEffect` replays logs that I recorded
+Entries of earlier protocols must keep their effect through all such changes. `TestLogsOfEarlierReleasesKeepTheirEffect` replays logs that I recorded
 by running bf3c720's own tests, whole clusters included, with one added line that copied each entry to a file. The unchanged code then gave the digests.

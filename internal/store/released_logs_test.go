@@ -21,13 +21,20 @@ import (
 	"larkmoor.example/picket/internal/store/versions"
 )
 
-// A replica may find entries of release 0.1.2 in its log after an upgrade, which its peers applied before it.
+// A replica may find entries of an earlier release in its log after an upgrade, which its peers applied before it.
 //
-// The archive has logs that the stores of that release were given by its own tests. Each file is named
+// Each archive has logs that the stores of its release were given by its own tests. Each file is named
 // STORE-ORIGIN-DIGEST, and holds wire.LogEntry messages, each after its length. The digest is that release's.
-func TestLogsOfRelease012KeepTheirEffect(t *testing.T) {
+func TestLogsOfEarlierReleasesKeepTheirEffect(t *testing.T) {
 	t.Parallel()
-	archive, err := zip.OpenReader("testdata/logs-0.1.2.zip")
+	for _, release := range []string{"0.1.2", "0.3.0"} {
+		t.Run(release, func(t *testing.T) { testLogsOf(t, release) })
+	}
+}
+
+func testLogsOf(t *testing.T, release string) {
+	t.Parallel()
+	archive, err := zip.OpenReader("testdata/logs-" + release + ".zip")
 	require.NoError(t, err)
 	defer archive.Close()
 	require.NotEmpty(t, archive.File)
