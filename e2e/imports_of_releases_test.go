@@ -23,6 +23,8 @@ type upgradedShare struct {
 	session
 	c   *rig.Cluster
 	dir string
+	// guessed is set for a release that asked no questions, and kept neither its reasons nor what succeeded a file.
+	guessed bool
 }
 
 func TestImportsOfEveryRelease(t *testing.T) {
@@ -49,7 +51,7 @@ func upgradeShare(t *testing.T, archive string) upgradedShare {
 		require.NoError(t, os.CopyFS(filepath.Join(dir, "data"), os.DirFS(filepath.Join(old, "data"))))
 		require.NoError(t, os.Rename(filepath.Join(old, secretFile), filepath.Join(dir, secretFile)))
 	}})
-	s := upgradedShare{session: open(t, c), c: c, dir: filepath.Join(old, "share")}
+	s := upgradedShare{session: open(t, c), c: c, dir: filepath.Join(old, "share"), guessed: filepath.Base(archive) == "0.2.0.tar.gz"}
 	s.requireAsImported()
 	report := s.night("--moved")
 	require.Equal(t, [4]int{}, [4]int{report.Added, report.Replaced, report.Moved, report.Withdrawn})
@@ -136,15 +138,20 @@ func testOldRestrictionsAndLinks(s upgradedShare) {
 	s.requireReaders("share/renamed-3.md")
 	s.permit("doc:claim-1 blocked user:ana")
 	s.requireReaders("claim-2")
+	testOldLinkCarriesRetraction(s)
 }
 
 func testOldGuesses(s upgradedShare) {
 	var held []string
 	for _, item := range s.questions() {
-		require.Equal(s.t, pb.Suspicion_REASON_EARLIER_GUESS, item.GetSuspicion().GetReason())
+		require.Equal(s.t, s.guessed, item.GetSuspicion().GetReason() == pb.Suspicion_REASON_EARLIER_GUESS)
 		held = append(held, item.GetObject())
 	}
-	require.ElementsMatch(s.t, []string{"doc:share/part.md", "doc:share/open/minutes-edited.md"}, held)
+	want := []string{"doc:share/part.md", "doc:share/open/minutes-edited.md"}
+	if !s.guessed {
+		want = append(want, want[1]) // the folder that it has left asks too
+	}
+	require.ElementsMatch(s.t, want, held)
 	s.release("part.md")
 	s.release("open/minutes-edited.md")
 	s.night()
@@ -153,7 +160,13 @@ func testOldGuesses(s upgradedShare) {
 	s.requireReaders("share/open/minutes-edited.md", "ana", "ben", "cy")
 	require.Empty(s.t, s.questions())
 
-	s.t.Log("a retraction follows a guessed move, and is a question there")
+	if s.guessed { // its move stands, where a release would have parted the files
+		testOldLinkCarriesRetraction(s)
+	}
+}
+
+func testOldLinkCarriesRetraction(s upgradedShare) {
+	s.t.Log("a retraction follows a possible move, and is a question there")
 	s.retract("share/board/minutes.md")
 	s.requireReaders("share/open/minutes-edited.md")
 	require.True(s.t, s.questions()["board/minutes.md > open/minutes-edited.md"].GetRetracted())
@@ -161,9 +174,12 @@ func testOldGuesses(s upgradedShare) {
 
 func testOldLosses(s upgradedShare) {
 	const own = "This sentence is the new file's own, and no other has had it.\n\n"
+	s.save("open/deleted.md", "A new file has only the name of the one that was deleted.")
+	if !s.guessed {
+		s.night() // a name counts only while the missing file has no successor
+	}
 	s.save("host.md", s.read("host.md")+archivedSentence("Edited", 30))
 	s.save("heir.md", own+archivedSentence("Deleted", 7))
-	s.save("open/deleted.md", "A new file has only the name of the one that was deleted.")
 	s.save("quoting.md", archivedSentence("Partly", 1)+"\n# More\n\nA chunk that has nothing to do with retracted text.")
 	s.save("innocent.md", "A new file shares nothing at all with any of the others.")
 	s.night()
