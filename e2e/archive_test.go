@@ -469,6 +469,12 @@ func TestDestroyingEveryNodeLosesNoWriteThatIsTenSecondsOld(t *testing.T) {
 // The stores then use the same revisions again, in the same history.
 func TestAnArchiveStartsAnewIfEveryNodeHasGoneBack(t *testing.T) {
 	t.Parallel()
+	t.Run("unasked", func(t *testing.T) { testArchiveAfterGoingBack(t, false) })
+	t.Run("once it is mounted again", func(t *testing.T) { testArchiveAfterGoingBack(t, true) })
+}
+
+func testArchiveAfterGoingBack(t *testing.T, isAway bool) {
+	t.Parallel()
 	a := newArchive(t)
 	old, s := startSite(t, smallClusterWith(cluster.Embedding{}))
 	s.share("ana", doc("d", "first wording"), doc("memo", "a memo"))
@@ -486,15 +492,22 @@ func TestAnArchiveStartsAnewIfEveryNodeHasGoneBack(t *testing.T) {
 	for _, restore := range goBack {
 		restore()
 	}
-	require.NoError(t, os.Rename(a.dir, a.dir+".unmounted"))
-	old.Start(old.All()...)
-	mustRun(t, "archive", "stop", "--dir", old.Dir) // or else it would wait for its archive
+	if isAway {
+		require.NoError(t, os.Rename(a.dir, a.dir+".unmounted"))
+	}
+	if old.Start(old.All()...); isAway {
+		mustRun(t, "archive", "stop", "--dir", old.Dir) // or else it would wait for its archive, which may have a fence
+	}
 	s.permit("-doc:memo viewer user:ana")
 	for _, id := range each(200, "filler%d") {
 		s.share("bo", doc(id, id))
 	}
-	require.NoError(t, os.Rename(a.dir+".unmounted", a.dir))
-	mustRun(t, a.start(old)...)
+	if isAway {
+		require.NoError(t, os.Rename(a.dir+".unmounted", a.dir))
+		mustRun(t, a.start(old)...)
+	} else {
+		awaitArchive(t, old)
+	}
 	old.Kill(old.All()...)
 
 	c, s := startSite(t, smallClusterWith(cluster.Embedding{}))

@@ -11,6 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/client"
+	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
 )
@@ -36,8 +39,6 @@ func TestALateCatchUpFollowsOrNamesSplitsCopiesAndMerges(t *testing.T) {
 		for _, act := range []string{"retract", "expire", "wall", "hold", "none"} {
 			for _, here := range []string{"split", "copied", "merged", "moved"} {
 				stem, first, second := there+"-"+act+"-"+here, section(), section()
-				// By promise 9, a new file beside a restricted one that vanishes is restricted too.
-				stem = map[string]string{"none": "open/"}[act] + stem
 				name := stem + ".md"
 				firsts[stem] = strings.TrimSpace(strings.TrimPrefix(first, "# Part"))
 				if backedUp[name] = first + second; there == "rolled" {
@@ -97,6 +98,19 @@ func TestALateCatchUpFollowsOrNamesSplitsCopiesAndMerges(t *testing.T) {
 			}
 			_, left := catchUpAndApply(t, c, old, ".")
 			require.True(t, importsFirst || left == "", left)
+			loadTexts(t, c, shelf, present)
+			// By promise 9, a new file beside a restricted one that vanishes is restricted too, until a person releases it.
+			review := client.Service(s.Client, picketv1connect.NewReviewServiceClient)
+			listed, err := review.ListQuestions(s.ctx(), &pb.ListQuestionsRequest{})
+			require.NoError(t, err)
+			for _, q := range listed.GetQuestions() {
+				for _, item := range q.GetHeld() {
+					if strings.Contains(item.GetObject(), "-none-") && item.GetSuspicion().GetReason() == pb.Suspicion_REASON_MISSING_FILE {
+						release := &pb.AnswerQuestionRequest{Name: q.GetName(), Holder: item.GetObject(), Verdict: pb.Verdict_VERDICT_RELEASE}
+						require.NoError(t, errorOf(review.AnswerQuestion(s.ctx(), release)))
+					}
+				}
+			}
 			loadTexts(t, c, shelf, present)
 			held := map[string]bool{}
 			for _, hold := range holdsOf(s) {

@@ -199,11 +199,11 @@ func TestALoweredClearanceEndsWithItsFeed(t *testing.T) {
 	w.sync("hr", whole...)
 	w.byHand("user:ben,level,2")
 	w.syncOld(staff...)
-	w.holds(staff)
+	w.holds(staff, list("user:ben,higher_level_revoked,0"))
 	w.sync("hr", whole...)
-	w.holds(staff, list("user:ben,level,2"))
+	w.holds(staff, list("user:ben,level,2", "user:ben,higher_level_revoked,2"))
 	w.sync("hr", staff...)
-	w.holds(staff)
+	w.holds(staff, list("user:ben,higher_level_revoked,0"))
 }
 
 func TestAWallsOnlyRowEndsAGrantBeforeDocumentsAreReplaced(t *testing.T) {

@@ -154,9 +154,7 @@ func (w *world) export() string {
 // rows returns the store's rules.
 func (w *world) rows() []string {
 	rows := strings.Split(strings.TrimSpace(w.export()), "\n")[1:]
-	return slices.DeleteFunc(rows, func(row string) bool {
-		return strings.HasSuffix(row, ",known,true") || strings.Contains(row, "_revoked,")
-	})
+	return slices.DeleteFunc(rows, func(row string) bool { return strings.HasSuffix(row, ",known,true") })
 }
 
 func (w *world) holds(rows ...[]string) {

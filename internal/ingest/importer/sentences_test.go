@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/importer"
 	"larkmoor.example/picket/internal/ingest/tree"
 )
@@ -34,6 +35,9 @@ type share struct {
 	owed map[string]closures
 	// mayHave is, by file, the walls and expiry of all that it ever shared text with. It must have no other.
 	mayHave map[string]closures
+	// mayBeAsked also has those of files that vanished as it came into their folder. It must have these only by a question.
+	mayBeAsked map[string]closures
+	neighbours [][]string
 	// clipboard is paragraphs that an earlier import saw cut, and copied those that two files have.
 	clipboard, cutTonight []string
 	copied                map[string]string
@@ -236,8 +240,8 @@ func (*share) hasText(files map[string][]string, text []string) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(files)), func(other []string) bool { return slices.Equal(other, text) })
 }
 
-// relateFiles spreads mayHave between the files that have ever had the same paragraph, and between one that vanishes
-// and those that are new in its folder that night.
+// relateFiles spreads mayHave between the files that have ever had the same paragraph, and mayBeAsked also between one
+// that vanishes and those that are new in its folder that night.
 func (s *share) relateFiles(places map[string][]string) {
 	for id, text := range s.files {
 		if s.mayHave[id] == nil {
@@ -258,18 +262,38 @@ func (s *share) relateFiles(places map[string][]string) {
 		}
 		for id := range s.files {
 			if s.stored[id] == nil && path.Dir(id) == path.Dir(gone) && !s.hasText(s.stored, s.files[id]) {
-				places[id+" may replace "+gone] = list(gone, id)
+				s.neighbours = append(s.neighbours, list(gone, id))
 			}
 		}
 	}
-	for range s.mayHave {
-		for _, ids := range places {
+	sharers := slices.Collect(maps.Values(places))
+	spreadClosures(s.mayHave, sharers)
+	s.mayBeAsked = map[string]closures{}
+	for id, closed := range s.mayHave {
+		s.mayBeAsked[id] = maps.Clone(closed)
+	}
+	spreadClosures(s.mayBeAsked, slices.Concat(sharers, s.neighbours))
+}
+
+func spreadClosures(byFile map[string]closures, groups [][]string) {
+	for range byFile {
+		for _, ids := range groups {
 			for _, id := range ids[1:] {
-				maps.Copy(s.mayHave[id], s.mayHave[ids[0]])
-				maps.Copy(s.mayHave[ids[0]], s.mayHave[id])
+				maps.Copy(byFile[id], byFile[ids[0]])
+				maps.Copy(byFile[ids[0]], byFile[id])
 			}
 		}
 	}
+}
+
+// mayClose reports whether a file may have a restriction at a site.
+func (s *share) mayClose(site *site, id, what string) bool {
+	if s.mayHave[id][what] || !s.mayBeAsked[id][what] {
+		return s.mayHave[id][what]
+	}
+	listed, err := site.ListQuestions(s.t.Context(), &picketv1.ListQuestionsRequest{})
+	require.NoError(s.t, err)
+	return slices.ContainsFunc(listed.GetQuestions(), func(q *picketv1.Question) bool { return namesFile(q, id) })
 }
 
 func (s *share) importAll() {
@@ -304,12 +328,12 @@ func (s *share) importAll() {
 		s.checkClosed(site)
 		for id, closed := range closedAt(site) {
 			for what := range closed {
-				s.must(s.mayHave[id][what], "%s has %s of a stranger", id, what)
+				s.must(s.mayClose(site, id, what), "%s has %s of a stranger", id, what)
 			}
 		}
 		served := servedParagraphs(site)
 		for id, text := range s.files {
-			s.must(s.mayHave[id]["retracted"] || slices.Equal(served[id], text), "%s serves %v", id, served[id])
+			s.must(slices.Equal(served[id], text) || s.mayClose(site, id, "retracted"), "%s serves %v", id, served[id])
 		}
 	}
 	s.stored, s.clipboard, s.cutTonight = maps.Clone(s.files), append(s.clipboard, s.cutTonight...), nil

@@ -55,9 +55,10 @@ func (w *twin) mayBeCertain() map[string]restrictions {
 		}
 	}
 	for id := range w.disk {
+		carried := may[id].sorted()
 		may[id] = withFolder(id)
-		for _, r := range may[id].sorted() {
-			if isRevocation(r) { // it follows a file as a wall against that viewer
+		for _, r := range carried {
+			if isRevocation(r) { // it follows a file that leaves its folder, as a wall against that viewer
 				may[id][restriction{kind: byWall, subject: r.subject}] = true
 			}
 		}

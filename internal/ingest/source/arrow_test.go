@@ -40,3 +40,8 @@ func TestARepeatedColumnIsRefused(t *testing.T) {
 	_, err = readAll(Parquet("testdata/repeated.parquet", Options{IgnoredColumns: []string{"expires_at"}}))
 	require.NoError(t, err)
 }
+
+func TestAnIgnoredColumnOfOddMetadataMayHideAnEnd(t *testing.T) {
+	_, err := readAll(Parquet("testdata/arrow-types.parquet", Options{IgnoredColumns: []string{"month", "count", "waits", "rate", "metadata"}}))
+	require.ErrorContains(t, err, "metadata=no-end")
+}

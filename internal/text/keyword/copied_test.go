@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"unicode"
@@ -64,7 +65,21 @@ func respell(random *rand.Rand, s string) string {
 // seamMarks are the invisible characters that may stand for a space.
 const seamMarks = "\u200b\u200c\u2060\ufeff"
 
-var twoInitials = regexp.MustCompile(`(^|[^A-Za-z])[A-Z]\.?[A-Z]($|[^A-Za-z])`)
+var twoInitials = regexp.MustCompile(`^([A-Z])(\.?)([A-Z])($|[^A-Za-z])`)
+
+// isOtherSpelling reports whether a term is that of U.K. for a query with UK, or that of UK for one with U.K.
+func isOtherSpelling(term QueryTerm, query string) bool {
+	for at := range query {
+		if m := twoInitials.FindStringSubmatch(query[at:]); m != nil {
+			other := m[1] + map[string]string{"": "."}[m[2]] + m[3]
+			isWhole := func(its QueryTerm) bool { return its.Term == term.Term && !its.half }
+			if slices.ContainsFunc(Parse(other).Terms, isWhole) {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // requireCopyFinds requires that a chunk has every term of a query, and that a shard would find it as a gateway does.
 func requireCopyFinds(t *testing.T, r *Reader, query, text string) {
@@ -72,8 +87,8 @@ func requireCopyFinds(t *testing.T, r *Reader, query, text string) {
 	q := Parse(query)
 	r.Read("", text)
 	for _, term := range q.Terms {
-		if term.half && len(term.spelling) <= 2 && twoInitials.MatchString(query) {
-			continue // their other spelling
+		if term.half && isOtherSpelling(term, query) {
+			continue
 		}
 		// A label or an ending may be written with the identifier in the query alone, and so may a seam.
 		require.True(t, r.Has(term.Term) || term.half && strings.ContainsAny(query, seamMarks) || term.joined && !term.identifier && len(q.Terms) > 1,
