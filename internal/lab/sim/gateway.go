@@ -18,6 +18,8 @@ const (
 	callTimeout = 500 * time.Millisecond
 	idlePoll    = 250 * time.Millisecond
 	retryPause  = 30 * time.Millisecond
+	// reloadPause is what mirror.Follower leaves between one mirror and the next.
+	reloadPause = 100 * time.Millisecond
 )
 
 // A gateway is the production fencer and mirror, fed as mirror.Follower feeds them.
@@ -137,7 +139,7 @@ func (g *gateway) checkMirror() {
 			g.w.violate("%s finds that a store has another history, though it has not gone back", g.name)
 		}
 		g.mirror, err = nil, nil
-		g.resumeOrLoad()
+		g.after(reloadPause, g.resumeOrLoad)
 	}
 	g.w.must(err)
 }
@@ -188,10 +190,6 @@ func (g *gateway) load() {
 		g.scan(token.Versions, all, func(second *wire.ScanResponse) {
 			g.w.must(m.Load(token.Versions, second.Ops))
 			m.Start([2]*wire.Position{first.Position, second.Position})
-			if errors.Is(m.Progress().Err, fence.ErrGone) && g.w.model.setback != nil {
-				g.after(time.Second, g.load) // until an operator has seen to the setback, each load would fail alike
-				return
-			}
 			g.mirror = m
 			g.checkMirror()
 		})
