@@ -75,6 +75,18 @@ func TestAStoreThatWentBackWaitsForALateGateway(t *testing.T) {
 	})
 }
 
+// Replicas that all lack a history found another store. It must not pass for the one that was lost.
+func TestAStoreOnDisksWithoutAHistoryServesNothing(t *testing.T) {
+	options := rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1}}
+	forEachStore(t, options, func(t *testing.T, c *rig.Cluster, _ session, store cluster.Role) {
+		loseWithdrawal(t, c, store)
+		c.Wipe(c.Role(store)...)
+		c.Start(c.All()...)
+		awaitHeld(t, c, 1)
+		awaitHeld(t, c, 0)
+	})
+}
+
 func TestIndexNodesStandInForAGatewayWithAnEmptyDisk(t *testing.T) {
 	c, _ := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 3, StoreReplicas: 1}})
 	loseWithdrawal(t, c, cluster.Permissions, "gateway-1", "index-0-2")

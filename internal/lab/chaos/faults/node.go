@@ -59,7 +59,7 @@ func (n *node) launch() {
 
 func (n *node) supervise(process *supervise.Process) {
 	err := process.Wait()
-	if err == nil || n.Role == cluster.Spare { // a spare starts again in its place, and fails if that has gone meanwhile
+	if err == nil || n.Role == cluster.Spare && n.foundPlaceGone() {
 		time.Sleep(restartDelay) // a node may learn that it is retired before the rig does
 		if n.rig.hasRetired(n.Name) || n.Role == cluster.Spare && n.rig.hasLostPlace(n.Name) {
 			return

@@ -3,6 +3,8 @@ package faults
 import (
 	"context"
 	"fmt"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -43,6 +45,14 @@ func (r *Rig) startSpares(config *cluster.Config) error {
 func (r *Rig) hasLostPlace(spare string) bool {
 	latest, err := cluster.LoadLatest(r.ctx, r.picket.Dir)
 	return err == nil && slices.Contains(latest.FormerHolders(), spare)
+}
+
+// placeGone ends the log of a spare that starts again in its place, if that has been removed meanwhile.
+var placeGone = regexp.MustCompile(`\npicket: .*(is retired|has lost the place that it had taken|has no node ").*\n$`)
+
+func (n *node) foundPlaceGone() bool {
+	log, err := os.ReadFile(cluster.LogFile(n.dir, n.ProcessName()))
+	return err == nil && placeGone.Match(log)
 }
 
 // become makes a spare's process the node's.
@@ -88,14 +98,26 @@ func (r *Rig) LoseZoneForGood(ctx context.Context, zone int) error {
 	return Recover(ctx, r.picket.Dir, r.recorder)
 }
 
-// awaitSuccessors returns once none of the nodes is where it was before.
+// isOperatorsToMove reports whether the controller must leave a node in its place, even if every other answers.
+func isOperatorsToMove(config *cluster.Config, n *node) bool {
+	return config.OldMajorityMayReturn(n.Name, func() []string { return cluster.Names(config.Nodes) })
+}
+
+func staysPut(before, now *cluster.Config, n *node) bool {
+	was, _ := before.Node(n.Name)
+	is, listed := now.Node(n.Name)
+	return listed && is.Addr == was.Addr
+}
+
+// awaitSuccessors returns once each of the nodes has left its place, or the controller has rightly said why it stays.
 func (r *Rig) awaitSuccessors(ctx context.Context, before *cluster.Config, nodes []*node) error {
-	stays := func(n *node) bool {
-		was, _ := before.Node(n.Name)
-		now, listed := r.currentConfig().Node(n.Name)
-		return listed && now.Addr == was.Addr
+	var said []byte
+	waits := func(n *node) bool {
+		now := r.currentConfig()
+		isRefused := strings.Contains(string(said), n.Name+" is not replaced, since most of a store's replicas would then have left")
+		return staysPut(before, now, n) && (!isRefused || !isOperatorsToMove(now, n))
 	}
-	for said := []byte(nil); slices.ContainsFunc(nodes, stays); {
+	for slices.ContainsFunc(nodes, waits) {
 		if !clock.Sleep(ctx, 500*time.Millisecond) {
 			return fmt.Errorf("no spare has taken the place of one of %v: %w\n%s", names(nodes), context.Cause(ctx), said)
 		}
@@ -120,10 +142,6 @@ func (t *turn) repair(n *node) plan {
 	how, deposes := oneOf(t.r, Silent, Silent, Deaf, Mute), t.coin()
 	// It claims every node, since the spare would go to any that another fault silenced first.
 	return plan{nodes: t.all(), run: func() {
-		if config := t.currentConfig(); config.OldMajorityMayReturn(n.Name, func() []string { return cluster.Names(config.Nodes) }) {
-			t.announce([]*node{n}, "is left alone, since the controller would leave it to the operator")
-			return
-		}
 		t.announce([]*node{n}, "is %s until a spare has its place; the controller is deposed: %v", how, deposes)
 		ctx, cancel := context.WithTimeout(t.Rig.ctx, recoveryLimit)
 		defer cancel()
@@ -138,6 +156,10 @@ func (t *turn) repair(n *node) plan {
 			t.deposeController(ctx, n)
 		}
 		t.must(t.awaitSuccessors(ctx, before, []*node{n}))
+		now := t.currentConfig()
+		if isOperatorsToMove(before, n) && isOperatorsToMove(now, n) && !staysPut(before, now, n) && !now.IsRetired(n.Name) {
+			t.must(fmt.Errorf("a spare took the place of %s, though an old majority could then return", n.Name))
+		}
 		undo()
 		// A command that was repeated may have added a second spare, which would take a place during some later fault.
 		t.must(t.picket.Insist(ctx, t.r, nil, "settings", "--repair-after", "never"))

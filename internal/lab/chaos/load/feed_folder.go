@@ -1,6 +1,7 @@
 package load
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/admin/queue"
+	"larkmoor.example/picket/internal/lab/chaos/command"
 	"larkmoor.example/picket/internal/lab/chaos/history"
 )
 
@@ -40,9 +43,7 @@ func (l *Load) newFolder(r *rand.Rand, dir string) *folder {
 	readers := byHand()
 	for n := range casesInFeed {
 		p := &page{testCase: l.newCase("file"), stay: randomStay(r, n)}
-		// Each night's files arrive in a folder of their own. Beside a restricted file that vanishes that night, promise 9
-		// would have them closed as its possible editions.
-		p.documents = []string{fmt.Sprintf("%s/open/%d/%s.md", root, p.from, p.name), root + "/filed/" + p.name + ".md"}
+		p.documents = []string{root + "/open/" + p.name + ".md", root + "/filed/" + p.name + ".md"}
 		p.edited, p.moved = p.from+1+r.IntN(nights), p.from+1+r.IntN(nights)
 		p.paragraphs = [3]string{paragraph(r), p.text() + " " + paragraph(r), paragraph(r)}
 		p.oldPlace = &testCase{
@@ -104,6 +105,39 @@ func (f *folder) writePage(p *page, night int) error {
 		text = "Revised: " + text
 	}
 	return writeFile(filepath.Join(filepath.Dir(f.path), id), text+"\n")
+}
+
+// review releases the night's new files that are listed as possible editions of one that has vanished, as promise 9 has it.
+// One that is closed for another reason, or isn't listed, stays closed for the checker to find.
+func (f *folder) review(r *rand.Rand, picket command.Runner, night int) (released bool, err error) {
+	var output []byte
+	if failure := f.repeatUntil(func() bool {
+		output, err = picket.Run(f.ctx, "review", "--json")
+		return err == nil
+	}); failure != nil {
+		return false, errors.Join(failure, err)
+	}
+	var listed []queue.Question
+	if err := json.Unmarshal(output, &listed); err != nil {
+		return false, err
+	}
+	suspects := map[string]bool{}
+	for _, question := range listed {
+		for _, held := range question.Held {
+			if held.Reason == "missing_file" {
+				suspects[held.Object] = true
+			}
+		}
+	}
+	for _, p := range f.pages {
+		if object := "doc:" + p.documents[0]; p.from == night && suspects[object] {
+			if err := picket.Insist(f.ctx, r, nil, "review", "--release", object); err != nil {
+				return false, err
+			}
+			released = true
+		}
+	}
+	return released, nil
 }
 
 // meddle closes a file that is being served. It passes over one that this load

@@ -62,7 +62,7 @@ func (l *Load) runFeed(ctx context.Context, r *rand.Rand, picket command.Runner,
 }
 
 // loadNight runs one load, while somebody restricts by hand and readers try their luck.
-// An honest load has to succeed in the end, with no help. Any other may be refused.
+// An honest load has to succeed in the end, with no help but answers to its questions. Any other may be refused.
 func (l *Load) loadNight(r *rand.Rand, picket command.Runner, f feed, night int, cut, honest bool) error {
 	name, args, rows, err := f.write(r, night, cut)
 	if err != nil {
@@ -83,6 +83,12 @@ func (l *Load) loadNight(r *rand.Rand, picket command.Runner, f feed, night int,
 		err = picket.Fumble(l.ctx, r, name, args...)
 	}
 	meanwhile.Wait()
+	if files, asks := f.(*folder); asks && honest && err == nil {
+		var released bool
+		if released, err = files.review(r, picket, night); released { // text that was held back comes with the next import
+			err = picket.Insist(l.ctx, r, nil, name, args...)
+		}
+	}
 	ended := history.Outcome{Message: name}
 	if err != nil {
 		ended.Code = connect.CodeUnknown
