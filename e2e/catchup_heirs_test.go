@@ -28,6 +28,22 @@ func loadTexts(t *testing.T, c *rig.Cluster, shelf string, texts map[string]stri
 	mustRun(t, "import", "--dir", c.Dir, "--folders", "--moved", "--as-of", "now", shelf)
 }
 
+// releaseNeighbours releases the documents with a word in their ids that promise 9 has closed, since they were new
+// beside a restricted file that vanished.
+func (s session) releaseNeighbours(word string) {
+	review := client.Service(s.Client, picketv1connect.NewReviewServiceClient)
+	listed, err := review.ListQuestions(s.ctx(), &pb.ListQuestionsRequest{})
+	require.NoError(s.t, err)
+	for _, q := range listed.GetQuestions() {
+		for _, item := range q.GetHeld() {
+			if strings.Contains(item.GetObject(), word) && item.GetSuspicion().GetReason() == pb.Suspicion_REASON_MISSING_FILE {
+				release := &pb.AnswerQuestionRequest{Name: q.GetName(), Holder: item.GetObject(), Verdict: pb.Verdict_VERDICT_RELEASE}
+				require.NoError(s.t, errorOf(review.AnswerQuestion(s.ctx(), release)))
+			}
+		}
+	}
+}
+
 // Each file has one mix of a fate and a restriction in the old cluster, and a fate in the new one.
 func TestALateCatchUpFollowsOrNamesSplitsCopiesAndMerges(t *testing.T) {
 	t.Parallel()
@@ -99,18 +115,7 @@ func TestALateCatchUpFollowsOrNamesSplitsCopiesAndMerges(t *testing.T) {
 			_, left := catchUpAndApply(t, c, old, ".")
 			require.True(t, importsFirst || left == "", left)
 			loadTexts(t, c, shelf, present)
-			// By promise 9, a new file beside a restricted one that vanishes is restricted too, until a person releases it.
-			review := client.Service(s.Client, picketv1connect.NewReviewServiceClient)
-			listed, err := review.ListQuestions(s.ctx(), &pb.ListQuestionsRequest{})
-			require.NoError(t, err)
-			for _, q := range listed.GetQuestions() {
-				for _, item := range q.GetHeld() {
-					if strings.Contains(item.GetObject(), "-none-") && item.GetSuspicion().GetReason() == pb.Suspicion_REASON_MISSING_FILE {
-						release := &pb.AnswerQuestionRequest{Name: q.GetName(), Holder: item.GetObject(), Verdict: pb.Verdict_VERDICT_RELEASE}
-						require.NoError(t, errorOf(review.AnswerQuestion(s.ctx(), release)))
-					}
-				}
-			}
+			s.releaseNeighbours("-none-")
 			loadTexts(t, c, shelf, present)
 			held := map[string]bool{}
 			for _, hold := range holdsOf(s) {
