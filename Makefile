@@ -35,6 +35,8 @@ bin/seaweedfs:
 # With more tests at once, it stalls a process for longer than a store's election takes.
 race: race-packages race-shard race-cluster
 race-packages race-shard race-cluster: export CGO_ENABLED := 1
+# By default the detector maps its memory afresh for each large buffer, and the page faults stall a replica for seconds.
+race-packages race-shard race-cluster: export GORACE := clear_shadow_mmap_threshold=67108864
 
 race-packages:
 	go test -race -count 1 -parallel 4 -timeout 30m ./client $(addprefix ./internal/,$(CONCURRENT))
@@ -45,7 +47,7 @@ race-shard:
 race-cluster:
 	go build -race -o bin/picket-race ./cmd/picket
 	rm -rf bin/race && mkdir bin/race
-	GORACE=log_path=$(CURDIR)/bin/race/report bin/picket-race chaos --dir bin/race/cluster --duration 1m --documents 400 --queries 40 --writes 20 \
+	GORACE="$(GORACE) log_path=$(CURDIR)/bin/race/report" bin/picket-race chaos --dir bin/race/cluster --duration 1m --documents 400 --queries 40 --writes 20 \
 		--faults kill,restart,pause,pause-shard,partition,empty-disk,reshard,copies,load,holds
 	! cat bin/race/report.* 2>/dev/null
 

@@ -19,6 +19,9 @@ const unstampedEvery = 5
 // about 6,000 changes. A load's next write is then replicated while the last one is applied.
 const quietBulkShare = 4
 
+// mostSmallBytes is the size above which a write counts as bulk, however few its items.
+const mostSmallBytes = 1 << 20
+
 // ErrNotLeader means that a write should be tried at the leader. If the replica
 // led when the write arrived, it may yet take effect.
 var ErrNotLeader = refusal.Unavailable(refusal.NoMajority, "the replica is not the store's leader")
@@ -45,7 +48,8 @@ func NewWrite(encoded []byte, reply func(*wire.Outcome, error)) (*Write, error) 
 		return nil, refusal.Invalid("malformed or empty command")
 	}
 	request := &wire.Command{RequestId: command.RequestId, Author: command.Author, Fingerprint: command.Fingerprint}
-	return &Write{encoded: encoded, stamped: command.Stamp != nil, bulk: command.Bulk, request: request, reply: reply}, nil
+	bulk := command.Bulk || len(encoded) > mostSmallBytes
+	return &Write{encoded: encoded, stamped: command.Stamp != nil, bulk: bulk, request: request, reply: reply}, nil
 }
 
 // Bulk reports whether the write gives way to others.
@@ -62,6 +66,7 @@ type admission struct {
 	smallIndex  uint64     // of a write in the last batch of small ones
 	bulkIndex   uint64     // of the last bulk write proposed
 	forkIndex   uint64     // of the last wire.Fork proposed
+	foundIndex  uint64     // of the last entry that earlier leaders left
 	nextBatchAt int
 	quietAt     int // the tick from which small writes count as having stopped
 	minted      bool
@@ -86,7 +91,7 @@ func (r *Replica) Write(w *Write) {
 // given in the log may go to others now.
 func (r *Replica) dropWrites() {
 	dropped := slices.Concat(r.proposed, r.small, r.unstamped, r.bulk)
-	r.admission = admission{}
+	r.admission = admission{foundIndex: r.log.Last().Index}
 	for _, w := range dropped {
 		w.reply(nil, ErrNotLeader)
 	}
@@ -185,6 +190,9 @@ func (r *Replica) answerRepeat(w *Write) bool {
 
 // hasRoomFor reports whether a bulk write may join those that are in the log and not yet applied.
 func (r *Replica) hasRoomFor(next *Write) bool {
+	if r.applied < r.foundIndex {
+		return false // it may repeat one of those entries, and cost this leader its lease as it did the last
+	}
 	r.unapplied = slices.DeleteFunc(r.unapplied, func(w *Write) bool { return w.index <= r.applied })
 	if len(r.unapplied) != 1 {
 		return len(r.unapplied) == 0
