@@ -134,6 +134,7 @@ def test_the_retriever(client: picket.Client) -> None:
     found = retriever.invoke("hail")
     assert [document.page_content for document in found] == ["Hail"] * 3
     assert len(retriever.invoke("hail", k=1)) == 1
+    assert retriever.invoke("hail", k=0) == PicketRetriever(client=client, user="cy", k=0).invoke("hail") == []
     assert len(asyncio.run(retriever.ainvoke("hail", k=4))) == 4
 
     client.retract([{"document_id": found[0].metadata["document_id"]}])

@@ -50,6 +50,9 @@ func withPlainColours(property string, words []string) []string {
 		if property == "color" && word == "initial" {
 			word = "canvastext"
 		}
+		if strings.HasSuffix(property, "color") && bareHex.MatchString(word) { // as a page without a doctype may have it
+			words[i] = "#" + word
+		}
 		if plain := systemColours[word]; plain != "" {
 			words[i] = plain
 		}

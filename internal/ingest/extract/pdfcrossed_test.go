@@ -27,6 +27,7 @@ func TestPDFDoubtsWordsThatAnyKindOfLineCrosses(t *testing.T) {
 	for _, file := range []string{
 		page("/Ink/InkList[[70 503 130 504 200 502.5]]", ""), page("/Ink/BS<</W 3>>/InkList[[70 503 200 503]]", ""),
 		page("/Ink/InkList[[71 503 92 503]]", ""), page("/Line/L[70 503 200 504]", ""), page("/PolyLine/Vertices[200 503 130 504 70 503]", ""),
+		page("", "q 70 501 m 200 507 l S Q"), page("", "q 70 510 m 200 497 l S Q"),
 		page("", "q 70 502.5 130 1.4 re W n /S sh Q"),
 		page("", "q 1 0 0 RG 70 502 m 78 505 l 86 502 l 94 505 l 102 502 l 110 505 l 118 502 l S Q"),
 	} {

@@ -124,9 +124,9 @@ func (p *pdfPage) words() (words []word) {
 		letter := strings.ReplaceAll(char.Text, "\ufffe", brokenWord)
 		centre := toPixels((at.Left+at.Right)/2, (at.Top+at.Bottom)/2)
 		last = centre
-		struck := yes
+		struck, isGrazed := yes, false
 		if !slices.ContainsFunc(p.struck, pixelAt(centre).In) {
-			struck = p.isStruck(text, i, box, centre)
+			struck, isGrazed = p.isStruck(text, i, box, centre)
 		}
 		if struck != yes {
 			if startsWord {
@@ -140,7 +140,7 @@ func (p *pdfPage) words() (words []word) {
 			w.reading = append(w.reading, nameless+p.placed(text, i, box, meaning, raised(meaning, base.letter), anySize, &base))
 			w.spelling = append(w.spelling, p.placed(text, i, box, letter, raisedDigits.Replace(letter), false, &earlierBase))
 			w.letters, w.chars = append(w.letters, box), append(w.chars, i)
-			if wasCrossed = struck == maybe; wasCrossed && lastStruck == i-1 {
+			if wasCrossed = struck == maybe; wasCrossed && lastStruck == i-1 || isGrazed {
 				w.sight = doubtful // a line shows in only a part of it
 			}
 			startsWord, startsLine, followsSpace, nameless = false, false, false, ""

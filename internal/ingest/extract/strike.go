@@ -88,6 +88,12 @@ func (s *stroke) heightAt(centre point, f frame) (height float64, passes bool) {
 	return real(from) + share*real(run), isLevel && 0 <= share && share <= 1 && s.thickness <= thickestStrike*f.em()
 }
 
+// climbsThrough reports whether a stroke slants along a letter's line, so that it strikes out some of that.
+func (s *stroke) climbsThrough(f frame) bool {
+	from, to := real(f.place(s.from)), real(f.place(s.to))
+	return min(from, to) < highestStrike && max(from, to) > lowestStrike
+}
+
 // An underline is a letter, and the height of the line beneath it.
 type underline struct {
 	frame
@@ -100,12 +106,13 @@ func (u underline) crossesSubscript(s *stroke, letter frame) bool {
 }
 
 // isStruck takes a character's index and box. It says maybe of one that is crossed only by a line that doesn't show there.
-func (p *pdfPage) isStruck(text references.FPDF_TEXTPAGE, char int, box image.Rectangle, centre point) (struck truth) {
+// One is grazed by a slanting line that strikes out others of its line.
+func (p *pdfPage) isStruck(text references.FPDF_TEXTPAGE, char int, box image.Rectangle, centre point) (struck truth, isGrazed bool) {
 	struck = no
 	size := max(box.Dx(), box.Dy())
 	reach := box.Inset(-4*size - 2) // a strike passes well above a full stop
 	if !slices.ContainsFunc(p.strokes, func(s *stroke) bool { return s.bounds.Overlaps(reach) }) {
-		return no
+		return no, false
 	}
 	f := p.frameOf(text, char, size)
 	for _, s := range p.strokes {
@@ -116,14 +123,16 @@ func (p *pdfPage) isStruck(text references.FPDF_TEXTPAGE, char int, box image.Re
 		case !passes || p.underline.crossesSubscript(s, f):
 		case lowestStrike < height && height < highestStrike:
 			if p.shows(s, f.origin+f.up*complex(height, imag(f.place(centre)))) {
-				return yes
+				return yes, false
 			}
 			struck = maybe
+		case s.climbsThrough(f) && 2*lowestUnderline < height && height < 1:
+			isGrazed = true
 		case lowestUnderline < height && height < 0:
 			p.underline = underline{f, height}
 		}
 	}
-	return struck
+	return struck, isGrazed
 }
 
 // shows reports whether a stroke leaves a mark around one of its points. It may be covered, clipped or white.

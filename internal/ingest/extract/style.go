@@ -134,6 +134,12 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 			}
 			words := value.words()
 			if c.knowsAllColours {
+				if valid := validValues[d.name]; valid != nil && !valid.MatchString(strings.Join(words, " ")) {
+					continue
+				}
+				if physical := physicalNames[d.name]; physical != "" {
+					s.set(physical, words)
+				}
 				s.workOutColours(d.name, value, words)
 				if c.unresolved != unresolved && strings.HasPrefix(d.name, "text-decoration") {
 					words = append(words, "var()") // it may name a colour
@@ -168,7 +174,7 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 			s.isMasked = !hasAny(mask, "none")
 		}
 		s.isInkUnsure = s.ink == nil && s.paper != nil && !s.paper.isPale() || areDark(s.ink, s.paper) || s.isLostInGradient()
-		if s.isBlurred() || s.hasUnknownEffect() {
+		if s.isBlurred() || s.hasUnknownEffect() || s.mayBePutAway() {
 			s.boxShown = min(s.boxShown, maybe)
 		}
 	}
@@ -192,7 +198,7 @@ func (c *cascade) substitute(value tokens, s *style, depth int) (filled tokens) 
 		for owner != nil && owner.variables[key] == nil {
 			owner = owner.parent
 		}
-		if owner == nil {
+		if owner == nil || c.knowsAllColours && slices.Equal(owner.variables[key].words(), []string{"initial"}) {
 			if len(fallback) == 0 {
 				c.unresolved++
 			}
@@ -210,11 +216,24 @@ var (
 		`(margin|padding)(-left|-right|-top|-inline(-start|-end)?)?|mask(-image)?|mix-blend-mode|isolation|` +
 		`(min-|max-)?(width|height)|overflow(-[xy])?|clip(-path)?|transform|scale|translate|` +
 		`text-security|text-decoration-(color|thickness)|text-underline-offset|grid-(area|(row|column)(-start|-end)?)|` +
+		`(min-|max-)?(block|inline)-size|inset-(block|inline)-(start|end)|margin-block-start|grid-template-(rows|columns)|` +
+		`backface-visibility|rotate|contain|zoom|` +
 		`animation(-name|-fill-mode)?|mso-(hide|element|style-name))$`)
 	// A browser passes over a value that it doesn't know, which leaves an earlier "none" in force.
 	validDisplay = regexp.MustCompile(`^(|none|contents|inherit|initial|unset|revert(-layer)?|` +
 		`-webkit-(inline-)?(box|flex)|` +
 		`( ?(inline|(inline-)?(block|flex|grid|table)|flow(-root)?|list-item|(table|ruby)(-[a-z-]+)?))+)$`)
+	validValues = map[string]*regexp.Regexp{
+		"visibility": regexp.MustCompile(`^(|visible|hidden|collapse|inherit|initial|unset|revert(-layer)?)$`),
+		"opacity":    regexp.MustCompile(`^(|inherit|initial|unset|revert(-layer)?)$|[\d(]`),
+	}
+	// physicalNames is for text that runs from left to right.
+	physicalNames = map[string]string{
+		"block-size": "height", "min-block-size": "min-height", "max-block-size": "max-height",
+		"inline-size": "width", "min-inline-size": "min-width", "max-inline-size": "max-width",
+		"inset-inline-start": "left", "inset-inline-end": "right", "inset-block-start": "top", "inset-block-end": "bottom",
+		"margin-inline-start": "margin-left", "margin-block-start": "margin-top",
+	}
 	aliases = map[string]string{
 		"text-decoration-line": "text-decoration", "animation-name": "animation", "list-style-type": "list-style",
 	}

@@ -27,6 +27,23 @@ func Unsure(text string) string {
 // sentenceBreak also finds the end of a line before an item of a list, or a row of a table.
 var sentenceBreak = regexp.MustCompile(`([.!?]["'”’)]*)\s+[^\s\p{Ll}\pN]|([。！？])|(\n)[ \t]*(?:[-*+] |\||\d+\. )`)
 
+// abbreviation matches a stop that may end no sentence, as after "Mr", "Ltd" or an initial.
+var abbreviation = regexp.MustCompile(`(?:^|\PL)(?:\p{Lu}[b-df-hj-np-tv-xz]{0,3}|\pL|Co|Inc|Corp|Prof|No|Art|Sec|Rev|Hon|Messrs|vs|cf|etc)\.$`)
+
+// sureEnd returns the first place at which a sentence surely ends.
+func sureEnd(text string) int {
+	for end := 0; ; {
+		found := sentenceBreak.FindStringSubmatchIndex(text[end:])
+		if found == nil {
+			return len(text)
+		}
+		piece := text[end:][:max(found[3], found[5], found[7])]
+		if end += len(piece); !abbreviation.MatchString(piece) {
+			return end
+		}
+	}
+}
+
 // WithoutUnsure puts a gap in place of each of a paragraph's sentences that has some of what Unsure returns.
 func WithoutUnsure(paragraph string) string {
 	if !strings.Contains(paragraph, unsure) {
@@ -34,10 +51,7 @@ func WithoutUnsure(paragraph string) string {
 	}
 	var kept strings.Builder
 	for rest := paragraph; rest != ""; {
-		end := len(rest)
-		if found := sentenceBreak.FindStringSubmatchIndex(rest); found != nil {
-			end = max(found[3], found[5], found[7])
-		}
+		end := sureEnd(rest)
 		sentence := rest[:end]
 		if rest = rest[end:]; strings.Contains(sentence, unsure) {
 			words := strings.TrimSpace(sentence)

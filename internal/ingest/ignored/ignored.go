@@ -23,6 +23,10 @@ var (
 	// pastHeading is for the time at which a row was made or began.
 	pastHeading = regexp.MustCompile(`\b(creat|updat|modif|chang|edit|export|extract|import|load|ingest|index|sync|add|grant|assign|approv|` +
 		`join|hir|start|publish|issu|receiv|upload|record|fetch|crawl)(e|ed|ied|ion|ication)?(at|on|date|time)?\b|\b(sent|since|from|timestamp|[cm]time)\b`)
+	// plainWords are all that such a heading may have besides. Any other can make it the start of an end, as in inactive_since.
+	plainWords = regexp.MustCompile(`\b(at|on|of|when|date|day|time|datetime|ts|dt|utc|gmt|local|epoch|unix|ms|first|last|original|` +
+		`valid|effective|active|member|membership|access|user|account|employee|group|role|permission|policy|claim|` +
+		`row|file|doc|document|item|source|src|sys|system|etl|meta|metadata|audit|list|element)\b`)
 	numberHeading = regexp.MustCompile(`\b(id|no|nr|number|key|phone|size|count|hash)$`)
 	wordBreak     = regexp.MustCompile(`(\p{Ll})(\p{Lu})|[^\pL]+`)
 )
@@ -76,7 +80,9 @@ type Column struct {
 func Find(flags []string, heading string, path ...string) Column {
 	words := strings.Join(append([]string{heading}, path...), " ")
 	words = strings.TrimSpace(strings.ToLower(wordBreak.ReplaceAllString(words, "$1 $2")))
-	c := Column{NamesEnd: endHeading.MatchString(words), namesPast: pastHeading.MatchString(words), namesNumber: numberHeading.MatchString(words)}
+	c := Column{NamesEnd: endHeading.MatchString(words), namesNumber: numberHeading.MatchString(words)}
+	others := plainWords.ReplaceAllString(pastHeading.ReplaceAllString(words, ""), "")
+	c.namesPast = pastHeading.MatchString(words) && strings.TrimSpace(others) == ""
 	for _, flag := range flags {
 		c.isVouchedFor = c.isVouchedFor || strings.EqualFold(flag, heading+NoEnd)
 		c.IsIgnored = c.IsIgnored || c.isVouchedFor || strings.EqualFold(flag, heading)

@@ -56,3 +56,14 @@ func TestOtherValuesArePassedOver(t *testing.T) {
 	require.False(t, mayEnd("employee_id", "43861"))
 	require.False(t, mayEnd("to", "ana1@larkmoor.example"))
 }
+
+func TestAPastDatePassesOnlyIfAllOfItsHeadingIsKnown(t *testing.T) {
+	for heading, mayEnd := range map[string]bool{
+		"inactive_since": true, "no_access_from": true, "removal_approved": true, "deletionTimestamp": true, "gesperrt_since": true,
+		"member_since": false, "valid_from": false, "lastModifiedDateTime": false, "etl_loaded_at": false, "whenCreated": false,
+	} {
+		column := Find([]string{heading}, heading)
+		require.Equal(t, mayEnd, column.MayEnd("2020-03-01", now), heading)
+		require.Equal(t, mayEnd, column.MayQualify("2020-03-01"), heading)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
 
 	"larkmoor.example/picket/internal/ingest/ignored"
 )
@@ -34,6 +35,7 @@ func ignoredColumn(about ignored.Column, path []string, t parquet.Type) column {
 
 // endSpellerFor returns nil for a type that can hold neither a date nor a word.
 func endSpellerFor(t parquet.Type) func(parquet.Value) string {
+	_, isDecimal := logicalType(t).(*format.DecimalType)
 	switch read := timeReaderFor(t, time.UTC); {
 	case holdsText(t):
 		return func(v parquet.Value) string { return strings.TrimSpace(v.String()) }
@@ -42,6 +44,13 @@ func endSpellerFor(t parquet.Type) func(parquet.Value) string {
 			at, _ := read(v) // only text and other zones can fail
 			return at.UTC().Format(time.RFC3339)
 		}
+	case isDecimal && numberSpellerFor(t) != nil:
+		return func(v parquet.Value) string {
+			digits, _ := numberSpellerFor(t)(v) // a decimal never fails
+			return digits
+		}
+	case t.Kind() == parquet.Float:
+		return func(v parquet.Value) string { return strconv.FormatFloat(float64(v.Float()), 'f', -1, 32) }
 	case t.Kind() == parquet.Int32 || t.Kind() == parquet.Int64 || t.Kind() == parquet.Boolean:
 		return parquet.Value.String
 	case t.Kind() == parquet.Double:

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"encoding/binary"
 	"path/filepath"
 	"testing"
 	"time"
@@ -58,5 +59,21 @@ func TestAnIgnoredColumnMayNotEndADocumentInWords(t *testing.T) {
 	}
 	for heading, value := range map[string]any{"note": " ", "valid_until": "never", "expired": false, "claim_id": "C-17", "created": "2020-01-31"} {
 		require.NoError(t, read(heading, "", value), heading)
+	}
+}
+
+func TestAnIgnoredEndIsSeenInAnyTypeOfNumber(t *testing.T) {
+	type numbered struct {
+		ID      string  `parquet:"id"`
+		Text    string  `parquet:"text"`
+		Decimal [4]byte `parquet:"valid_to,decimal(0:8)"`
+		Days    float32 `parquet:"until"`
+	}
+	path, row := filepath.Join(t.TempDir(), "a.parquet"), numbered{ID: "a", Text: "flood", Days: 43831}
+	binary.BigEndian.PutUint32(row.Decimal[:], 20200101)
+	require.NoError(t, parquet.WriteFile(path, []numbered{row}))
+	for _, flags := range [][]string{{"valid_to", "until=no-end"}, {"valid_to=no-end", "until"}} {
+		_, err := readAll(Parquet(path, Options{IgnoredColumns: flags}))
+		require.ErrorContains(t, err, "may say when this document ends", flags)
 	}
 }

@@ -42,8 +42,10 @@ class PicketRetriever(BaseRetriever):
         options: dict[str, Any] = {"limit": self.k, "require_complete": True, "plain": True, **self.options}
         if options.get("context"):
             raise ValueError("a Document has no place for context, nor could recheck judge it: use client.search")
-        if k:
+        if k is not None:
             options["limit"] = k
+        if options["limit"] == 0:  # which the API would take for its default
+            return []
         return [_document(result) for result in self.client.search(query, user=self.user, **options)]
 
     def recheck(self, documents: Sequence[Document]) -> list[Document]:

@@ -1,0 +1,28 @@
+package extract
+
+import (
+	"regexp"
+	"slices"
+)
+
+var (
+	emptyTrack = regexp.MustCompile(`^0(fr|px)?$`)
+	halfTurn   = regexp.MustCompile(`180deg|\.5turn`)
+	pastEdge   = regexp.MustCompile(`^\d{3,}(%|[dsl]?v[wh])$`)
+	flatMatrix = regexp.MustCompile(`^matrix(3d)?\( ?0 ?, ?0 ?,`)
+)
+
+// mayBePutAway is true of the styles of a shut accordion, a drawer beside the window and the back of a card.
+// Each shows its text in some layouts.
+func (s *style) mayBePutAway() bool {
+	has := func(pattern *regexp.Regexp, of *style, names ...string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return slices.ContainsFunc(of.values[name], pattern.MatchString) })
+	}
+	const someWay = -100 // pixels
+	return s.cutsOverflow() && (has(emptyTrack, s, "grid-template-rows", "grid-template-columns") ||
+		has(emptyTrack, s.parent, "grid-template-rows", "grid-template-columns")) ||
+		hasAny(s.values["contain"], "paint", "content", "strict") && has(emptyTrack, s, "width", "height", "max-width", "max-height") ||
+		s.value("position") == "fixed" && (s.length("bottom") <= someWay || has(pastEdge, s, "left", "right", "top", "bottom")) ||
+		s.value("backface-visibility") == "hidden" && has(halfTurn, s, "transform", "rotate") ||
+		has(hidingValues["opacity"], s, "zoom") && s.value("zoom") != "0" || has(flatMatrix, s, "transform")
+}
