@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/admin/queue"
 	"larkmoor.example/picket/internal/lab/chaos/command"
 	"larkmoor.example/picket/internal/lab/chaos/history"
 )
@@ -117,7 +116,9 @@ func (f *folder) review(r *rand.Rand, picket command.Runner, night int) (release
 	}); failure != nil {
 		return false, errors.Join(failure, err)
 	}
-	var listed []queue.Question
+	var listed []struct {
+		Held []struct{ Object, Reason string }
+	}
 	if err := json.Unmarshal(output, &listed); err != nil {
 		return false, err
 	}
