@@ -16,6 +16,8 @@ const aheadTimeout = 100 * time.Millisecond
 
 // A Read chooses the snapshots of one request, on behalf of one user. One goroutine uses it at a time.
 type Read struct {
+	compared comparisons
+
 	gate *Gate
 	user string
 	// bound is the oldest snapshot that the request may be answered at. It only rises.
@@ -132,7 +134,7 @@ func (r *Read) At(ctx context.Context, judge func(*Snapshot)) error {
 		return err
 	}
 	return r.gate.source.AtSnapshot(ctx, r.bound, r.user, func(state *mirror.Snapshot) {
-		snap := &Snapshot{gate: r.gate, state: state, token: state.Token}
+		snap := &Snapshot{gate: r.gate, state: state, token: state.Token, compared: &r.compared}
 		judge(snap)
 		snap.state = nil
 	})

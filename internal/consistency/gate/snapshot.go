@@ -9,11 +9,13 @@ import (
 )
 
 // A Snapshot is a fenced state of both stores, as one user sees it. Once the function given to [Read.At] has returned,
-// only Token, CheckValues and Respond may be called.
+// only Token, CompareAll, CheckValues and Respond may be called.
 type Snapshot struct {
 	gate  *Gate
 	state *mirror.Snapshot
 	token token.Token
+	// compared is the read's.
+	compared *comparisons
 }
 
 // Token names the snapshot.

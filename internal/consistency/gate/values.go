@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"larkmoor.example/picket/internal/base/admission"
@@ -17,6 +20,9 @@ import (
 
 // valuesTimeout is how long a read waits for a document's metadata to be compared with its retracted text.
 const valuesTimeout = 2 * time.Second
+
+// comparedAtOnce bounds the documents that one call of CompareAll has in memory.
+const comparedAtOnce = 32
 
 // CheckValues narrows what is withheld from the passages whose metadata is all in doubt. It reports false if it finds
 // that one of their versions has been replaced. A caller that leaves it out shows less, never more.
@@ -31,7 +37,12 @@ func (s *Snapshot) CheckValues(ctx context.Context, passages []Passage) (current
 			continue
 		}
 		p.wasUnchecked = true
-		if _, keys := p.Size(); keys > 0 {
+		_, keys := p.Size()
+		if earlier, isKnown := (*s.compared)[comparisonKey(p.key.Doc, &p.version)]; isKnown && keys > 0 {
+			if !earlier.narrow(&p.version) {
+				replaced.Store(true)
+			}
+		} else if keys > 0 {
 			group.Go(func() {
 				if !s.gate.checkValues(ctx, p.key.Doc, &p.version) {
 					replaced.Store(true)
@@ -46,24 +57,91 @@ func (s *Snapshot) CheckValues(ctx context.Context, passages []Passage) (current
 // checkValues is for a version whose metadata is all withheld, since its retracted text has no marks yet. It has that text
 // read, and leaves withheld only what must be. If it can't, that is still all. It reports false if the version has been replaced.
 func (g *Gate) checkValues(ctx context.Context, id string, v *mirror.Version) (current bool) {
-	withheld, number := &v.WithheldValues, v.Number
-	if !withheld.All {
-		return true
+	return !v.WithheldValues.All || g.compareValues(ctx, id, v).narrow(v)
+}
+
+// A comparison has the values of a version that repeat its retracted text, or the reason why they aren't known.
+type comparison struct {
+	found fingerprint.Marks
+	err   error
+}
+
+// comparisons has those of one read's calls of CompareAll, by comparisonKey.
+type comparisons map[string]comparison
+
+// comparisonKey counts the retracted chunks, so that no read shares a check that began before its retraction.
+func comparisonKey(id string, v *mirror.Version) string {
+	return fmt.Sprint(v.Number, len(v.RetractedChunks), " ", id)
+}
+
+func (g *Gate) compareValues(ctx context.Context, id string, v *mirror.Version) (c comparison) {
+	if c.err = ctx.Err(); c.err != nil {
+		return c
 	}
-	check := func(ctx context.Context) (found fingerprint.Marks, err error) {
+	number := v.Number
+	c.found, c.err = g.checks.do(ctx, comparisonKey(id, v), valuesTimeout, func(ctx context.Context) (found fingerprint.Marks, err error) {
 		err = admission.Compute(ctx, 0, func(ctx context.Context) (err error) {
 			found, err = g.compare(ctx, id, number)
 			return err
 		})
 		return found, err
-	}
-	// The key counts the retracted chunks, so that no read shares a check that began before its retraction.
-	found, err := g.checks.do(ctx, fmt.Sprint(number, len(v.RetractedChunks), " ", id), valuesTimeout, check)
-	if err == nil {
+	})
+	return c
+}
+
+// narrow leaves withheld only what must be, if that is known. It reports false if the version has been replaced.
+func (c comparison) narrow(v *mirror.Version) (current bool) {
+	if withheld := &v.WithheldValues; c.err == nil {
 		withheld.All = false
-		withheld.Exact = string(fingerprint.Union(fingerprint.Marks(withheld.Exact), found))
+		withheld.Exact = string(fingerprint.Union(fingerprint.Marks(withheld.Exact), c.found))
 	}
-	return !errors.Is(err, ErrReplaced)
+	return !errors.Is(c.err, ErrReplaced)
+}
+
+// An Unchecked is a document whose values are yet to be compared with its retracted text.
+type Unchecked struct {
+	id      string
+	version mirror.Version
+}
+
+// Unchecked returns those that are wanted, and that the user may see.
+func (s *Snapshot) Unchecked(isWanted func(doc string) bool) (docs []Unchecked) {
+	for _, doc := range s.state.ValuesWithheldSince(math.MaxUint64) {
+		if latest, ok := s.state.Latest(doc); ok && isWanted(doc) {
+			docs = append(docs, Unchecked{doc, latest})
+		}
+	}
+	return docs
+}
+
+// CompareAll compares some documents' values, and reports whether it could in time. Each outcome, even a failure, stands for
+// the rest of the read. So CheckValues neither waits nor fails because a shard has proposed one of them.
+func (s *Snapshot) CompareAll(ctx context.Context, docs []Unchecked) (decided bool) {
+	if len(docs) == 0 {
+		return true
+	}
+	if *s.compared == nil {
+		*s.compared = comparisons{}
+	}
+	ctx, cancel := context.WithTimeout(ctx, valuesTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(comparedAtOnce)
+	made := make([]comparison, len(docs))
+	for i, d := range docs {
+		var isKnown bool
+		if made[i], isKnown = (*s.compared)[comparisonKey(d.id, &d.version)]; !isKnown {
+			group.Go(func() error {
+				made[i] = s.gate.compareValues(ctx, d.id, &d.version)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // each has kept its own error
+	for i, d := range docs {
+		(*s.compared)[comparisonKey(d.id, &d.version)] = made[i]
+	}
+	return !slices.ContainsFunc(made, func(c comparison) bool { return c.err != nil && !errors.Is(c.err, ErrReplaced) })
 }
 
 // sharedChecks lets the reads of one version share a check. It is safe for concurrent use.

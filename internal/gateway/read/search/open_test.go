@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,5 +35,31 @@ func TestAWithheldValueCausesNoRefusalForSize(t *testing.T) {
 		require.NoError(t, err)
 		require.False(t, found.Partial)
 		require.Zero(t, found.GetTotal())
+	})
+}
+
+func TestAnUncheckedValueConfirmsNoGuess(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.slowToCompare = "x"
+		s.put("x", "a", 48000, 0.9, 0.1)
+		s.put("y", "b", 7, 0.8, 0.1)
+		s.retract("x", 1)
+		s.retract("y", 1)
+		amount := func(guess string) map[string]string { return map[string]string{"amount": guess} }
+		var took []time.Duration
+		for _, guess := range []string{"47000", "48000"} {
+			began := time.Now()
+			want(s, &request{Filter: amount(guess)}, "partial")
+			took = append(took, time.Since(began))
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, took[0], took[1], "by the fake clock")
+		want(s, &request{Filter: amount("7")}, "y/0 partial")
+
+		t.Log("it concerns only those searches that could filter it")
+		want(s, &request{}, "x/0 y/0")
+		want(s, &request{Filter: amount("7"), Within: &picketv1.Within{Folders: []string{"b"}}}, "y/0")
+		s.move("x", "secret")
+		want(s, &request{Filter: amount("48000")}, "")
 	})
 }

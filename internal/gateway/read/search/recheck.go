@@ -30,6 +30,8 @@ type verdict struct {
 	isCounted bool
 	// relabelled is a revision of the version store without which some shard may have missed a document, or else 0.
 	relabelled uint64
+	// unchecked has the documents that the search may filter or sort by values which are still in doubt.
+	unchecked []gate.Unchecked
 	// tooManyTexts says that the documents can't be sorted.
 	tooManyTexts bool
 }
@@ -47,6 +49,7 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 	return v, s.read.At(ctx, func(snap *gate.Snapshot) {
 		v.snapshot, v.hints = snap, snap.Hints()
 		s.noteExempt(snap, s.found)
+		s.noteUnchecked(v)
 		v.reweigh = s.weightsAreStale(snap, v.hints)
 		for ; len(next) > 0; next = ranking.Take(s.limit - len(v.winners)) {
 			snap.Warm(len(next), func(i int) string { return next[i].Doc })

@@ -64,6 +64,8 @@ type script struct {
 	searches, fetches int
 	// withheld has the values that repeat any retracted chunk.
 	withheld fingerprint.Marks
+	// slowToCompare is a document whose values can't be compared with its retracted text in time.
+	slowToCompare string
 
 	// How shards misbehave. tamper may change a request before they read it, and a passage that they send.
 	tamper    func(*wire.ShardSearchRequest)
@@ -116,7 +118,12 @@ func newScript(t testing.TB) (s *script, stop func()) {
 	s.layout, err = index.Layout(nil)
 	require.NoError(t, err)
 	tokens := token.NewCodec(secret)
-	compareValues := func(context.Context, string, uint64) (fingerprint.Marks, error) { return s.withheld, nil }
+	compareValues := func(ctx context.Context, doc string, _ uint64) (fingerprint.Marks, error) {
+		if doc == s.slowToCompare {
+			<-ctx.Done()
+		}
+		return s.withheld, ctx.Err()
+	}
 	s.service = New(Config{
 		Host: s, Gate: gate.New(s, tokens, compareValues), Index: index, Tokens: tokens, Space: embed.DefaultSpace,
 	})

@@ -159,6 +159,7 @@ func (s *search) nextStep(ctx context.Context, v *verdict) (again bool, err erro
 	if again, err := s.mendCandidates(ctx, v, mayAsk); again || err != nil {
 		return again, err
 	}
+	s.compareUnchecked(ctx, v)
 	faults, err := s.openWinners(ctx, v)
 	switch {
 	case err != nil && s.dropFiltered(ctx, v, func(i int) { v.winners[i].DropDocument() }):

@@ -124,6 +124,7 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 			return
 		}
 		s.noteExempt(snap, s.found)
+		s.noteUnchecked(v)
 		s.noteRelabelled(v, s.found)
 		s.found.RecheckCosts(snap, s.isWithin)
 		for i := 0; i < len(all) && len(v.winners) < s.limit+s.spare; i++ {
@@ -153,6 +154,7 @@ func (s *sortedSearch) nextStep(ctx context.Context, v *verdict) (again bool, er
 		return false, refusal.Invalid("the matching documents have over %d different texts for %q, which is too many to sort: "+
 			"narrow the search, or sort by a number or a date", metadata.MaxSortedTexts, s.order.Key)
 	}
+	s.compareUnchecked(ctx, v)
 	current, err := s.openListed(ctx, l, v)
 	switch {
 	case err != nil && (s.dropFiltered(ctx, v, func(i int) { s.winners[i].Drop() }) || s.spare > 0):
