@@ -303,3 +303,17 @@ func TestAShardSortsWithoutTheValuesThatItIsToldAreWithheld(t *testing.T) {
 	q.Withheld = []*wire.WithheldLabel{{Document: "a", Content: w.versions["a"].Content, ExactValues: fingerprint.AllValues(first)}}
 	require.Equal(t, "b", w.shard.List(q.ShardSearchRequest, onlyTurn{}, nil).Names)
 }
+
+func TestAKeyWithASignReadsNoChunk(t *testing.T) {
+	w := newTwin(t, 1, finalized(defaultTuning))
+	common, rare := withTexts("a", slices.Repeat([]string{"loan"}, 100)...), withTexts("b", "loan")
+	common.Metadata = map[string]string{"grade": "A+", "outlook": "A+ stable", "balance": "-1"}
+	rare.Metadata = map[string]string{"grade": "A-", "outlook": "A- stable", "balance": "about 1"}
+	w.putWritten(common, rare)
+	for _, text := range []string{"grade:A-", "loan -grade:A+", `outlook:"A- stable"`, `loan -outlook:"A+ stable"`, "balance:1"} {
+		q, _ := w.withOperators(text, 10)
+		q.Vector = nil
+		require.Len(t, w.shard.Search(q.ShardSearchRequest), 1, text)
+		require.Zero(t, q.Keywords.Reading, text)
+	}
+}

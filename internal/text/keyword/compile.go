@@ -131,16 +131,18 @@ func (c *compiler) value(key, text string) *Condition {
 		for _, term := range valueTermsSought(key, parts) {
 			inTurn.Operands = append(inTurn.Operands, &Condition{Test: HasValueTerm, Term: term})
 		}
-		// The pairs may stand apart, even in different items, and no term has a sign. Then only the values can tell.
+		// The pairs may stand apart, even in different items, and have no signs. Unless other terms tell, only the values can.
 		if graded := partsOfValue(text, true); len(parts) > 2 || !slices.Equal(parts, graded) {
 			inTurn.Operands[0].phrase = &phrase{exact: append([]uint64{fieldOf(key)}, graded...)}
-			if slices.Equal(parts, graded) {
-				made.Operands = append(made.Operands, &Condition{Test: HasValueTerm, Term: runTerm(key, parts)})
+			if !slices.Equal(parts, graded) {
+				inTurn.Operands = append(inTurn.Operands, signsAllow(key, graded))
 			}
+			made.Operands = append(made.Operands, &Condition{Test: HasValueTerm, Term: runTerm(key, graded)})
 		} else if len(parts) == 1 && leadingDigits(text) > 0 { // a number has the term of its negative
 			negative := &Condition{Test: HasValue, Clause: new(metadata.OneOf(key, "-"+bare))}
 			elsewhere := &Condition{Test: HasValueTerm, Term: inTurn.Operands[0].Term, phrase: &phrase{exact: []uint64{fieldOf(key), parts[0]}}}
 			inTurn.Operands = append(inTurn.Operands, &Condition{Test: AnyOf, Operands: []*Condition{{Test: NoneOf, Operands: []*Condition{negative}}, elsewhere}})
+			inTurn.Operands = append(inTurn.Operands, signsAllow(key, parts))
 		}
 		if len(inTurn.Operands) > 0 {
 			made.Operands = append(made.Operands, inTurn)

@@ -143,6 +143,7 @@ func (v *Values) allFieldTerms() []Term {
 			}
 		}
 	}
+	v.fieldTerms = v.appendSignTerms(v.fieldTerms)
 	return v.fieldTerms
 }
 
@@ -199,10 +200,7 @@ func (v *Values) hasInTurn(field uint64, wanted []uint64) bool {
 		if fieldOf(key) != field {
 			continue
 		}
-		plain, graded := partsOfValue(value, false), partsOfValue(value, true)
-		if len(plain) == 1 && isNegative(value) { // elsewhere the minus may be a dash
-			plain = graded
-		}
+		plain, graded := partsThatMatch(value)
 		for start := 0; start+len(wanted) <= len(plain); start++ {
 			met := 0
 			for met < len(wanted) && (wanted[met] == plain[start+met] || wanted[met] == graded[start+met]) {
@@ -218,7 +216,7 @@ func (v *Values) hasInTurn(field uint64, wanted []uint64) bool {
 
 func fieldOf(key string) uint64 { return xxh3.HashString("\x00" + key) }
 
-// runTerm returns the field term of three or more parts in turn.
+// runTerm returns the field term of some parts in turn.
 func runTerm(key string, parts []uint64) Term {
 	hash := fieldOf(key)
 	for _, part := range parts {
