@@ -9,5 +9,3 @@ Found by a model that was mending moves.
 **Fix.** A move that leaves another's folder keeps its restrictions, and the key can't lift a wall or limit that was kept from there.
 
 **Test.** `TestAConfinedKeyShedsOnlyItsOwnFoldersWalls`.
-
-**Still open.** A kept level doesn't record its folder, so such a key can still lower that in a second step.

@@ -1251,7 +1251,9 @@ type PermissionPin struct {
 	// Of the level of a document or folder: the lower ones that sources have set. One at most for each source.
 	Beneath []*PermissionPin_Wish `protobuf:"bytes,6,rep,name=beneath,proto3" json:"beneath,omitempty"`
 	// Of a parent that is absent: the source whose load took it away, with a key that is confined to folders.
-	UnfiledBy     string `protobuf:"bytes,20,opt,name=unfiled_by,json=unfiledBy,proto3" json:"unfiled_by,omitempty"`
+	UnfiledBy string `protobuf:"bytes,20,opt,name=unfiled_by,json=unfiledBy,proto3" json:"unfiled_by,omitempty"`
+	// Of the level of a document or folder, from protocol 7: those of the folders that it has left and keeps the level of.
+	KeptLevels    []*PermissionPin_KeptLevel `protobuf:"bytes,21,rep,name=kept_levels,json=keptLevels,proto3" json:"kept_levels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1333,6 +1335,13 @@ func (x *PermissionPin) GetUnfiledBy() string {
 		return x.UnfiledBy
 	}
 	return ""
+}
+
+func (x *PermissionPin) GetKeptLevels() []*PermissionPin_KeptLevel {
+	if x != nil {
+		return x.KeptLevels
+	}
+	return nil
 }
 
 type VersionCommand struct {
@@ -2433,6 +2442,58 @@ func (x *RawWrite_Entry) GetClosesNothing() bool {
 	return false
 }
 
+type PermissionPin_KeptLevel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Folder        string                 `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Level         uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PermissionPin_KeptLevel) Reset() {
+	*x = PermissionPin_KeptLevel{}
+	mi := &file_picket_wire_records_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PermissionPin_KeptLevel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PermissionPin_KeptLevel) ProtoMessage() {}
+
+func (x *PermissionPin_KeptLevel) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PermissionPin_KeptLevel.ProtoReflect.Descriptor instead.
+func (*PermissionPin_KeptLevel) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *PermissionPin_KeptLevel) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *PermissionPin_KeptLevel) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 type PermissionPin_Wish struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
@@ -2455,7 +2516,7 @@ type PermissionPin_Wish struct {
 
 func (x *PermissionPin_Wish) Reset() {
 	*x = PermissionPin_Wish{}
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2528,7 @@ func (x *PermissionPin_Wish) String() string {
 func (*PermissionPin_Wish) ProtoMessage() {}
 
 func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2541,7 @@ func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin_Wish.ProtoReflect.Descriptor instead.
 func (*PermissionPin_Wish) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *PermissionPin_Wish) GetSource() string {
@@ -2607,7 +2668,7 @@ type VersionCommand_Put struct {
 
 func (x *VersionCommand_Put) Reset() {
 	*x = VersionCommand_Put{}
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2680,7 @@ func (x *VersionCommand_Put) String() string {
 func (*VersionCommand_Put) ProtoMessage() {}
 
 func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2929,7 @@ type VersionCommand_Move struct {
 
 func (x *VersionCommand_Move) Reset() {
 	*x = VersionCommand_Move{}
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +2941,7 @@ func (x *VersionCommand_Move) String() string {
 func (*VersionCommand_Move) ProtoMessage() {}
 
 func (x *VersionCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3007,7 @@ type VersionCommand_CopyOf struct {
 
 func (x *VersionCommand_CopyOf) Reset() {
 	*x = VersionCommand_CopyOf{}
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3019,7 @@ func (x *VersionCommand_CopyOf) String() string {
 func (*VersionCommand_CopyOf) ProtoMessage() {}
 
 func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3079,7 @@ type VersionCommand_Retention struct {
 
 func (x *VersionCommand_Retention) Reset() {
 	*x = VersionCommand_Retention{}
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3091,7 @@ func (x *VersionCommand_Retention) String() string {
 func (*VersionCommand_Retention) ProtoMessage() {}
 
 func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3167,7 @@ type VersionCommand_Seen struct {
 
 func (x *VersionCommand_Seen) Reset() {
 	*x = VersionCommand_Seen{}
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3179,7 @@ func (x *VersionCommand_Seen) String() string {
 func (*VersionCommand_Seen) ProtoMessage() {}
 
 func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3266,7 @@ type VersionCommand_Note struct {
 
 func (x *VersionCommand_Note) Reset() {
 	*x = VersionCommand_Note{}
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +3278,7 @@ func (x *VersionCommand_Note) String() string {
 func (*VersionCommand_Note) ProtoMessage() {}
 
 func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3365,7 @@ type VersionCommand_Withdraw struct {
 
 func (x *VersionCommand_Withdraw) Reset() {
 	*x = VersionCommand_Withdraw{}
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3377,7 @@ func (x *VersionCommand_Withdraw) String() string {
 func (*VersionCommand_Withdraw) ProtoMessage() {}
 
 func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3450,7 @@ type VersionCommand_Retract struct {
 
 func (x *VersionCommand_Retract) Reset() {
 	*x = VersionCommand_Retract{}
-	mi := &file_picket_wire_records_proto_msgTypes[29]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3462,7 @@ func (x *VersionCommand_Retract) String() string {
 func (*VersionCommand_Retract) ProtoMessage() {}
 
 func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[29]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3523,7 @@ type VersionCommand_Expire struct {
 
 func (x *VersionCommand_Expire) Reset() {
 	*x = VersionCommand_Expire{}
-	mi := &file_picket_wire_records_proto_msgTypes[30]
+	mi := &file_picket_wire_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3535,7 @@ func (x *VersionCommand_Expire) String() string {
 func (*VersionCommand_Expire) ProtoMessage() {}
 
 func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[30]
+	mi := &file_picket_wire_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3518,7 +3579,7 @@ type DeclaredMoves_Move struct {
 
 func (x *DeclaredMoves_Move) Reset() {
 	*x = DeclaredMoves_Move{}
-	mi := &file_picket_wire_records_proto_msgTypes[31]
+	mi := &file_picket_wire_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3591,7 @@ func (x *DeclaredMoves_Move) String() string {
 func (*DeclaredMoves_Move) ProtoMessage() {}
 
 func (x *DeclaredMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[31]
+	mi := &file_picket_wire_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3710,7 +3771,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"ownFolders\"F\n" +
 	"\x10PermissionResult\x12\x18\n" +
 	"\achanged\x18\x01 \x03(\bR\achanged\x12\x18\n" +
-	"\adetails\x18\x02 \x01(\fR\adetails\"\xe8\x03\n" +
+	"\adetails\x18\x02 \x01(\fR\adetails\"\xea\x04\n" +
 	"\rPermissionPin\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x16\n" +
 	"\x06agreed\x18\x02 \x03(\tR\x06agreed\x127\n" +
@@ -3719,7 +3780,12 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\breopened\x18\x05 \x01(\bR\breopened\x129\n" +
 	"\abeneath\x18\x06 \x03(\v2\x1f.picket.wire.PermissionPin.WishR\abeneath\x12\x1d\n" +
 	"\n" +
-	"unfiled_by\x18\x14 \x01(\tR\tunfiledBy\x1a\xda\x01\n" +
+	"unfiled_by\x18\x14 \x01(\tR\tunfiledBy\x12E\n" +
+	"\vkept_levels\x18\x15 \x03(\v2$.picket.wire.PermissionPin.KeptLevelR\n" +
+	"keptLevels\x1a9\n" +
+	"\tKeptLevel\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\x1a\xda\x01\n" +
 	"\x04Wish\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12\x18\n" +
@@ -3951,7 +4017,7 @@ func file_picket_wire_records_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_picket_wire_records_proto_goTypes = []any{
 	(Version_Origin)(0),              // 0: picket.wire.Version.Origin
 	(MoveRecord_Kind)(0),             // 1: picket.wire.MoveRecord.Kind
@@ -3976,19 +4042,20 @@ var file_picket_wire_records_proto_goTypes = []any{
 	(*DeclaredMoves)(nil),            // 20: picket.wire.DeclaredMoves
 	(*BackupRecord)(nil),             // 21: picket.wire.BackupRecord
 	(*RawWrite_Entry)(nil),           // 22: picket.wire.RawWrite.Entry
-	(*PermissionPin_Wish)(nil),       // 23: picket.wire.PermissionPin.Wish
-	(*VersionCommand_Put)(nil),       // 24: picket.wire.VersionCommand.Put
-	(*VersionCommand_Move)(nil),      // 25: picket.wire.VersionCommand.Move
-	(*VersionCommand_CopyOf)(nil),    // 26: picket.wire.VersionCommand.CopyOf
-	(*VersionCommand_Retention)(nil), // 27: picket.wire.VersionCommand.Retention
-	(*VersionCommand_Seen)(nil),      // 28: picket.wire.VersionCommand.Seen
-	(*VersionCommand_Note)(nil),      // 29: picket.wire.VersionCommand.Note
-	(*VersionCommand_Withdraw)(nil),  // 30: picket.wire.VersionCommand.Withdraw
-	(*VersionCommand_Retract)(nil),   // 31: picket.wire.VersionCommand.Retract
-	(*VersionCommand_Expire)(nil),    // 32: picket.wire.VersionCommand.Expire
-	(*DeclaredMoves_Move)(nil),       // 33: picket.wire.DeclaredMoves.Move
-	(*Answer)(nil),                   // 34: picket.wire.Answer
-	(*Point)(nil),                    // 35: picket.wire.Point
+	(*PermissionPin_KeptLevel)(nil),  // 23: picket.wire.PermissionPin.KeptLevel
+	(*PermissionPin_Wish)(nil),       // 24: picket.wire.PermissionPin.Wish
+	(*VersionCommand_Put)(nil),       // 25: picket.wire.VersionCommand.Put
+	(*VersionCommand_Move)(nil),      // 26: picket.wire.VersionCommand.Move
+	(*VersionCommand_CopyOf)(nil),    // 27: picket.wire.VersionCommand.CopyOf
+	(*VersionCommand_Retention)(nil), // 28: picket.wire.VersionCommand.Retention
+	(*VersionCommand_Seen)(nil),      // 29: picket.wire.VersionCommand.Seen
+	(*VersionCommand_Note)(nil),      // 30: picket.wire.VersionCommand.Note
+	(*VersionCommand_Withdraw)(nil),  // 31: picket.wire.VersionCommand.Withdraw
+	(*VersionCommand_Retract)(nil),   // 32: picket.wire.VersionCommand.Retract
+	(*VersionCommand_Expire)(nil),    // 33: picket.wire.VersionCommand.Expire
+	(*DeclaredMoves_Move)(nil),       // 34: picket.wire.DeclaredMoves.Move
+	(*Answer)(nil),                   // 35: picket.wire.Answer
+	(*Point)(nil),                    // 36: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
@@ -4000,39 +4067,40 @@ var file_picket_wire_records_proto_depIdxs = []int32{
 	22, // 6: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
 	8,  // 7: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
 	22, // 8: picket.wire.PermissionCommand.premises:type_name -> picket.wire.RawWrite.Entry
-	34, // 9: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
-	23, // 10: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	23, // 11: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
-	24, // 12: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	31, // 13: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	32, // 14: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
-	8,  // 15: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	28, // 16: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	29, // 17: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	30, // 18: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	27, // 19: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	34, // 20: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
-	18, // 21: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
-	17, // 22: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	1,  // 23: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
-	33, // 24: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
-	2,  // 25: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
-	2,  // 26: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
-	2,  // 27: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	35, // 28: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	26, // 29: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	25, // 30: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
-	2,  // 31: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
-	17, // 32: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	18, // 33: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	35, // 34: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
-	2,  // 35: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	5,  // 36: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	35, // 9: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
+	24, // 10: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
+	24, // 11: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
+	23, // 12: picket.wire.PermissionPin.kept_levels:type_name -> picket.wire.PermissionPin.KeptLevel
+	25, // 13: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	32, // 14: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	33, // 15: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	8,  // 16: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
+	29, // 17: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	30, // 18: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	31, // 19: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	28, // 20: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	35, // 21: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
+	18, // 22: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
+	17, // 23: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
+	1,  // 24: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
+	34, // 25: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
+	2,  // 26: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
+	2,  // 27: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
+	2,  // 28: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	36, // 29: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	27, // 30: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	26, // 31: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
+	2,  // 32: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
+	17, // 33: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	18, // 34: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	36, // 35: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
+	2,  // 36: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	5,  // 37: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }
@@ -4046,20 +4114,20 @@ func file_picket_wire_records_proto_init() {
 	file_picket_wire_records_proto_msgTypes[10].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[16].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[20].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[22].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[23].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[24].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[26].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[28].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[25].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[27].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[29].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[30].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_records_proto_rawDesc), len(file_picket_wire_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -190,6 +190,7 @@ func (w *writer) keepWallsOf(groups []string, principal, source string) (changed
 // carrySlot carries one fact or pin. A wall or level counts as made by hand, since no feed has a row for the
 // new id, and its next sync would list it as missing. One that was only kept stays so, and is listed again.
 func (w *writer) carrySlot(original, before *slot, link linkKind, source string) (changed bool) {
+	defer w.carryOrigins(original, before.key, source)
 	after, relation := before.clone(), original.fact.Relation
 	switch {
 	case original.isTempWall():

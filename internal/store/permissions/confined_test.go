@@ -1,9 +1,12 @@
 package permissions_test
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -31,16 +34,7 @@ func TestAConfinedKeySharesNothingThatHasMovedSinceItsCheck(t *testing.T) {
 func TestAConfinedKeyShedsOnlyItsOwnFoldersWalls(t *testing.T) {
 	for _, byFolder := range []bool{false, true} {
 		s := permissionstest.New(t)
-		write := func(row string) error {
-			cells := strings.Fields(strings.TrimPrefix(row, "-"))
-			r := &picketv1.Relationship{Object: cells[0], Relation: cells[1], Subject: cells[2]}
-			change := &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: r}}
-			if row[0] == '-' {
-				change.Change = &picketv1.PermissionChange_Remove{Remove: r}
-			}
-			_, err := s.WritePermissions(t.Context(), &picketv1.WritePermissionsRequest{Changes: []*picketv1.PermissionChange{change}, AllowUnknown: true})
-			return err
-		}
+		write := rowWriter(t, s)
 		for _, row := range []string{
 			"doc:marine/hull viewer user:ana", "doc:marine/hull viewer user:ben", "doc:marine/hull parent folder:marine/shut",
 			"folder:marine/shut parent folder:marine", "folder:marine parent folder:legal",
@@ -61,4 +55,79 @@ func TestAConfinedKeyShedsOnlyItsOwnFoldersWalls(t *testing.T) {
 		require.NoError(t, write("-doc:marine/hull blocked user:ben"))
 		require.True(t, s.Rules().Reads("user:ben", "doc:marine/hull", 0))
 	}
+}
+
+// rowWriter returns a function that writes a row by hand, or removes one that begins with a minus.
+func rowWriter(t *testing.T, s *permissionstest.Store) func(row string) error {
+	return func(row string) error {
+		cells := strings.Fields(strings.TrimPrefix(row, "-"))
+		r := &picketv1.Relationship{Object: cells[0], Relation: cells[1], Subject: cells[2]}
+		change := &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{Add: r}}
+		switch {
+		case row[0] == '-':
+			change.Change = &picketv1.PermissionChange_Remove{Remove: r}
+		case r.Relation == "level":
+			change.Change = &picketv1.PermissionChange_SetLevel{SetLevel: &picketv1.Level{Object: r.Object, Level: new(uint32(r.Subject[0] - '0'))}}
+		case r.Relation == "becomes":
+			change.Change = &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: &picketv1.CopyRestrictions{From: r.Object, To: r.Subject}}
+		}
+		_, err := s.WritePermissions(t.Context(), &picketv1.WritePermissionsRequest{Changes: []*picketv1.PermissionChange{change}, AllowUnknown: true})
+		return err
+	}
+}
+
+func TestNoStepsOfAConfinedKeyShedAnothersRestriction(t *testing.T) {
+	const leave = "doc:marine/hull parent folder:marine/open"
+	for restriction, lifted := range map[string]string{
+		"%s level 3": "%s level 0", "%s blocked user:ben": "-%s blocked user:ben", "%s requires group:sworn": "-%s requires group:sworn",
+	} {
+		put, lift := func(on string) string { return fmt.Sprintf(restriction, on) }, func(on string) string { return fmt.Sprintf(lifted, on) }
+		for _, steps := range [][]string{
+			{leave},
+			{leave, "doc:marine/hull level 5", "doc:marine/hull level 0"},
+			{put("doc:marine/hull"), leave},
+			{"folder:marine level 5", leave, "doc:marine/hull level 0"},
+			{put("folder:marine/open"), leave, lift("folder:marine/open")},
+			{"folder:marine parent folder:marine/out", leave},
+			{leave, "doc:marine/hull becomes doc:marine/keel"},
+			{put("doc:marine/hull"), leave, "doc:marine/hull becomes doc:marine/keel"},
+		} {
+			s := permissionstest.New(t)
+			write, doc := rowWriter(t, s), "doc:marine/hull"
+			for _, row := range []string{doc + " parent folder:marine", "folder:marine parent folder:legal", put("folder:legal")} {
+				require.NoError(t, write(row))
+			}
+			s.OwnPrefixes = []string{"marine/"}
+			if _, renamed, ok := strings.Cut(steps[len(steps)-1], " becomes "); ok {
+				doc = renamed
+			}
+			for _, row := range append(steps, lift(doc), doc+" viewer user:ben") {
+				if err := write(row); err != nil {
+					require.ErrorContains(t, err, "may not lift")
+				}
+			}
+			assert.False(t, s.Rules().Reads("user:ben", doc, 0), "%s: %q", restriction, steps)
+
+			s.OwnPrefixes = nil
+			require.NoError(t, errors.Join(write(lift(doc)), write(doc+" level 0")))
+			require.True(t, s.Rules().Reads("user:ben", doc, 0), "%s: %q", restriction, steps)
+		}
+	}
+}
+
+func TestAConfinedKeyLowersALevelAsFarAsItIsItsOwn(t *testing.T) {
+	s := permissionstest.New(t)
+	write := rowWriter(t, s)
+	for _, row := range []string{"doc:marine/hull parent folder:marine", "folder:marine parent folder:legal", "folder:legal level 3", "folder:marine level 5"} {
+		require.NoError(t, write(row))
+	}
+	s.OwnPrefixes = []string{"marine/"}
+	require.NoError(t, write("doc:marine/hull parent folder:marine/open"))
+	require.NoError(t, write("doc:marine/hull level 3"))
+	require.ErrorContains(t, write("doc:marine/hull level 2"), "folder:legal")
+
+	s.OwnPrefixes = nil
+	require.NoError(t, write("doc:marine/hull level 0"))
+	s.OwnPrefixes = []string{"marine/"}
+	require.NoError(t, errors.Join(write("doc:marine/hull level 4"), write("doc:marine/hull level 0")))
 }

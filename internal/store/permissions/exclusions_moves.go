@@ -58,7 +58,7 @@ func (w *writer) judgeMove(before, after *slot, source string) {
 	switch {
 	case !w.comparesEnds() || w.err != nil || t.from == nil && !w.isIndexedIn(to, object):
 		return
-	case !w.keepsWalls(source) && !w.leavesOthersFolder(t.from, to):
+	case !w.keepsWalls(source) && w.othersFolderLeft(object, t.from, to) == nil:
 		if after.grants() {
 			w.forgetOrigins(object, w.originsOf(object)...)
 		}

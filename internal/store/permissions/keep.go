@@ -176,7 +176,8 @@ func (w *writer) move(before, after *slot, source string) {
 	misspelt := from != nil && to != nil && !w.req.AllowUnknown && !w.known(to.name)
 	w.tree.move(object, from, to)
 	w.store(before, after)
-	owner, keeps := w.ownerOfLink(before, source), w.keepsWalls(source) || w.leavesOthersFolder(from, to)
+	others := w.othersFolderLeft(object, from, to)
+	owner, keeps := w.ownerOfLink(before, source), w.keepsWalls(source) || others != nil
 	if !keeps || owner != "" {
 		w.guardMove(from, to)
 	}
@@ -189,6 +190,8 @@ func (w *writer) move(before, after *slot, source string) {
 	}
 	if keeps {
 		w.keep(object, lost, source)
+		w.keepFromOthers(object, others, to, owner, source)
+		w.noteKeptLevels(object, from, to)
 	}
 }
 
