@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -57,6 +58,8 @@ type Listed struct {
 	list      *List
 	candidate *Candidate
 	dropped   bool
+	// listedAs is the content that the shard named, once Follow has replaced that.
+	listedAs *uint64
 }
 
 // List asks each shard for somewhat more than its share of the query's limit. The query must have a Listing.
@@ -270,7 +273,18 @@ func (d *Listed) Dropped() bool { return d.dropped }
 func (d *Listed) Drop() {
 	d.dropped = true
 	d.list.source.mistakes().addContent(d.ID)
+	if d.IsFollowed() {
+		d.list.source.mistakes().addContent(*d.listedAs)
+	}
 }
+
+// Follow puts later content of the document in the place of what was listed.
+func (d *Listed) Follow(id uint64) {
+	d.listedAs, d.ID, d.candidate = cmp.Or(d.listedAs, new(d.ID)), id, nil
+}
+
+// IsFollowed reports whether the shard's word on the document, its place and its values is about earlier content.
+func (d *Listed) IsFollowed() bool { return d.listedAs != nil }
 
 // CloseFolder is as in Candidate.
 func (d *Listed) CloseFolder(id []byte) bool { return d.list.source.mistakes().addFolder(id) }

@@ -47,6 +47,12 @@ func (s *Snapshot) AllowsSome(key content.Key) bool {
 	return ok && latest.Content == key.ID
 }
 
+// Patched returns a document's latest content, if the user may see that, a patch made it, and it is not the given one.
+func (s *Snapshot) Patched(key content.Key) (_ content.Key, ok bool) {
+	latest, ok := s.state.Latest(key.Doc)
+	return content.Key{Doc: key.Doc, ID: latest.Content}, ok && latest.TextSince != 0 && latest.Content != key.ID
+}
+
 // Hints is [mirror.Snapshot.Hints].
 func (s *Snapshot) Hints() mirror.Hints { return s.state.Hints() }
 
@@ -72,6 +78,6 @@ func (s *Snapshot) LiesIn(doc string, folders map[string]bool) bool {
 func (s *Snapshot) IsOccupied(folder string) bool { return s.state.IsOccupied(folder) }
 
 // RelabelledUntil is [mirror.Snapshot.RelabelledUntil].
-func (s *Snapshot) RelabelledUntil(oldest uint64, indexed func(keys.Bucket) uint64, isWanted func(doc string) bool) uint64 {
+func (s *Snapshot) RelabelledUntil(oldest uint64, indexed func(keys.Bucket) uint64, isWanted func(doc string, isPatch bool) bool) uint64 {
 	return s.state.RelabelledUntil(oldest, indexed, isWanted)
 }

@@ -86,11 +86,11 @@ func (l *listing) isComplete(v *verdict) bool {
 
 // admitListed rechecks a listed document. If it fails, its shard is told why: a stale one may have matched or placed it by a
 // retracted chunk or a withheld title or value, and it may match without them too.
-func (s *search) admitListed(snap *gate.Snapshot, d *fanout.Listed, text *gate.Text) (passage gate.Passage, ok bool) {
+func (s *search) admitListed(snap *gate.Snapshot, d *fanout.Listed) (passage gate.Passage, ok bool) {
 	if d.Dropped() {
 		return passage, false
 	}
-	passage, ok = snap.Admit(d.Key, d.Chunk, text)
+	passage, ok = snap.Admit(d.Key, d.Chunk, nil)
 	var withheld *wire.WithheldLabel
 	if s.keywords != nil || d.IsPlacedByValue() {
 		withheld = passage.WithheldSince(d.Reflects())
@@ -129,7 +129,7 @@ func (s *search) hasTooManyTexts(snap *gate.Snapshot, l *listing) bool {
 		allPass := true
 		for i := range list.Documents {
 			d := &list.Documents[i]
-			if _, ok := s.admitListed(snap, d, nil); ok && !d.Heeds(snap.LabelWithheld(d.Key)) {
+			if _, ok := s.admitListed(snap, d); ok && !d.Heeds(snap.LabelWithheld(d.Key)) {
 				d.MatchWithout(nil, snap.LabelWithheld(d.Key))
 			}
 			allPass = allPass && !d.Dropped()

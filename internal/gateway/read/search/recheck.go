@@ -84,6 +84,9 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 
 // drop tells a candidate's shard as much as the snapshot knows of why it failed.
 func (s *search) drop(snap *gate.Snapshot, c *fanout.Candidate) {
+	if _, isPatched := snap.Patched(c.Key); isPatched {
+		s.noteOvertaken(c.Doc)
+	}
 	if !s.refenced {
 		return // its shard may be ahead of this snapshot, not behind
 	}

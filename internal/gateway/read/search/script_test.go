@@ -37,6 +37,8 @@ type file struct {
 	scores    []float32
 	retracted []uint32
 	blob      content.Blob
+	// patched is the revision of the patch that made it, or 0.
+	patched uint64
 }
 
 func (f file) shows(chunk uint32) bool {
@@ -73,8 +75,8 @@ type script struct {
 	misses    *rand.Rand // if set, they are approximate
 	onFetch   func()
 	downShard int
-	// beforeSearch runs under mu.
-	beforeSearch func()
+	// These two run under mu.
+	beforeSearch, beforeOtherCall func()
 	// onKeywords follows a search by words, under mu. refusesSamples is for the shard of the document x.
 	onKeywords     func()
 	refusesSamples bool
@@ -255,6 +257,9 @@ func (s *script) newMirror(revision uint64) *mirror.Mirror {
 			Chunks:          uint32(len(f.scores)),
 			RetractedChunks: f.retracted,
 		}
+		if f.patched > 0 {
+			v.Number, v.Written, v.TextSince = f.patched, f.patched, 1
+		}
 		rules = append(rules, parent("doc:"+doc, f.folder))
 		versions = append(versions, &wire.Op{Key: keys.VersionKey(doc), Value: encode(v)})
 	}
@@ -304,6 +309,9 @@ func (n fakeShard) answer(m wire.Method, body []byte) ([]byte, error) {
 	if m == wire.MethodSearch && n.beforeSearch != nil {
 		n.beforeSearch()
 	}
+	if m != wire.MethodSearch && n.beforeOtherCall != nil {
+		n.beforeOtherCall()
+	}
 	progress := &wire.Progress{
 		Permissions:        n.indexed,
 		Versions:           n.indexed,
@@ -338,7 +346,7 @@ func (n fakeShard) answer(m wire.Method, body []byte) ([]byte, error) {
 		err, resp := req.UnmarshalVT(body), &wire.FetchResponse{}
 		n.fetches++
 		for _, ref := range req.Refs {
-			resp.Items = append(resp.Items, n.passageOf(ref.Document, ref.Chunk))
+			resp.Items = append(resp.Items, n.passageOf(ref.Document, ref.Content, ref.Chunk))
 		}
 		return encode(resp), err
 	}
@@ -346,8 +354,13 @@ func (n fakeShard) answer(m wire.Method, body []byte) ([]byte, error) {
 }
 
 // passageOf returns nothing for a chunk that the shard knows to be retracted, since it erases those at once.
-func (n fakeShard) passageOf(doc string, chunk uint32) []byte {
+func (n fakeShard) passageOf(doc string, id uint64, chunk uint32) []byte {
 	f := n.states[n.indexed][doc]
+	for _, later := range n.states[n.indexed:] { // content is staged before it is indexed
+		if staged := later[doc]; staged.patched > n.indexed && staged.blob.Key().ID == id {
+			f = staged
+		}
+	}
 	if slices.Contains(f.retracted, chunk) {
 		return nil
 	}
@@ -375,7 +388,7 @@ func (n fakeShard) propose(req *wire.ShardSearchRequest) (found []*wire.Candidat
 	}
 	found = found[:min(len(found), int(req.Limit))]
 	for _, c := range found[:min(len(found), int(req.Passages))] {
-		c.Passage = n.passageOf(c.Document, c.Chunk)
+		c.Passage = n.passageOf(c.Document, c.Content, c.Chunk)
 	}
 	return found
 }

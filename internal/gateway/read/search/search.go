@@ -39,6 +39,10 @@ type search struct {
 	refencedForText bool
 	// awaited is what the shards' answers reflected when that was last done.
 	awaited [2]uint64
+	// began is the revision of the version store at its first fence.
+	began uint64
+	// overtaken has the documents that shards proposed, and that it dropped since they have been patched.
+	overtaken map[string]bool
 	// labelsAreLate says that it has waited in vain for relabelled documents.
 	labelsAreLate bool
 	// lostText says that a winner or a neighbour was left out for want of its text.
@@ -82,7 +86,7 @@ func (s *search) answer(ctx context.Context, req *picketv1.SearchRequest) (*pick
 		return nil, err
 	}
 	s.watch.end(stepIndex)
-	if err := s.read.AwaitFence(ctx); err != nil {
+	if err := s.awaitFirstFence(ctx); err != nil {
 		return nil, err
 	}
 	s.watch.end(stepFence)

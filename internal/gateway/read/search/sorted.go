@@ -73,7 +73,7 @@ func (s *sortedSearch) run(ctx context.Context) (*picketv1.SearchResponse, error
 	}
 	s.ask(ctx, hints, now)
 	s.watch.end(stepIndex)
-	if err := s.read.AwaitFence(ctx); err != nil {
+	if err := s.awaitFirstFence(ctx); err != nil {
 		return nil, err
 	}
 	s.watch.end(stepFence)
@@ -125,15 +125,16 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 		}
 		s.noteExempt(snap, s.found)
 		s.noteUnchecked(v)
-		s.noteRelabelled(v, s.found)
 		s.found.RecheckCosts(snap, s.isWithin)
 		for i := 0; i < len(all) && len(v.winners) < s.limit+s.spare; i++ {
-			c := all[i].Candidate()
-			if passage, ok := s.admitListed(snap, all[i].Listed, &c.Text); ok && quota.take(c) {
+			_, ok := s.admitLatest(snap, all[i].Listed)
+			if c := all[i].Candidate(); ok && quota.take(c) {
+				passage, _ := snap.Admit(c.Key, c.Chunk, &c.Text)
 				s.winners, v.winners, v.passages = append(s.winners, all[i]), append(v.winners, c), append(v.passages, passage)
 			}
 		}
 		v.tooManyTexts = s.hasTooManyTexts(snap, &s.listing)
+		s.noteRelabelled(v, s.found)
 		s.recheckNeighbours(v)
 		s.recheckTally(v)
 		s.recheckWitnesses(snap)
@@ -191,7 +192,7 @@ func (s *sortedSearch) confirmWinners(v *verdict) (stand bool) {
 	stand = true
 	for i, d := range s.winners {
 		passage := &v.passages[i]
-		if passes, undecided := passage.Passes(s.where); !passes || !s.score(v.winners[i], passage) {
+		if passes, undecided := passage.Passes(s.where); !passes || s.dropIfUnmatched(d.Listed, passage) || !s.score(v.winners[i], passage) {
 			d.Drop()
 			s.lostText, stand = s.lostText || undecided || !passage.IsOpen(), false
 			continue

@@ -37,7 +37,9 @@ type count struct {
 	// toOpen has the doubted documents, which are not counted yet, and after them the witnesses.
 	toOpen  verdict
 	doubted int
-	// listed has the last of the doubted, which are those from the lists.
+	// followed has the first of the doubted, which have been patched since they were listed.
+	followed []*fanout.Listed
+	// listed has the last of the doubted, which are the others from the lists.
 	listed []*fanout.Listed
 	// lost says that some document or value could not be read.
 	lost bool
@@ -81,7 +83,7 @@ func (s *search) recheckTally(v *verdict) {
 	t, snap := s.tally, v.snapshot
 	if t != nil && t.Listing != nil {
 		s.noteExempt(snap, t.Search)
-		s.noteRelabelled(v, t.Search)
+		defer s.noteRelabelled(v, t.Search)
 	}
 	if t == nil || s.needsListing(v) || t.needsFence(snap) {
 		return
@@ -96,9 +98,11 @@ func (s *search) recheckTally(v *verdict) {
 			snap.Warm(len(batch), func(i int) string { return batch[i].Doc })
 			for i := range batch {
 				d := &batch[i]
-				passage, ok := s.admitListed(snap, d, nil)
+				passage, ok := s.admitLatest(snap, d)
 				switch _, withholds := passage.Withholds(); {
 				case !ok || !seen.add(d.ID):
+				case d.IsFollowed():
+					c.followed = append(c.followed, d)
 				case (withholds || d.WithoutValues()) && len(t.keys)+len(s.where) > 0:
 					doubted = append(doubted, d)
 				case c.addListed(d, len(witnesses)):
@@ -110,6 +114,7 @@ func (s *search) recheckTally(v *verdict) {
 			}
 		}
 	}
+	c.addToOpen(c.followed)
 	for i, winner := range v.winners { // a replica that is further on than the one that listed may have found it
 		if seen.add(winner.ID) {
 			c.toOpen.winners, c.toOpen.passages = append(c.toOpen.winners, winner), append(c.toOpen.passages, v.passages[i])
@@ -120,8 +125,12 @@ func (s *search) recheckTally(v *verdict) {
 		c.values[i].FacetValue = t.Values[i]
 		c.values[i].witness += c.doubted
 	}
-	for _, d := range append(doubted, witnesses...) {
-		passage, _ := snap.Admit(d.Key, d.Chunk, &d.Candidate().Text)
+	c.addToOpen(append(doubted, witnesses...))
+}
+
+func (c *count) addToOpen(admitted []*fanout.Listed) {
+	for _, d := range admitted {
+		passage, _ := c.toOpen.snapshot.Admit(d.Key, d.Chunk, &d.Candidate().Text)
 		c.toOpen.winners, c.toOpen.passages = append(c.toOpen.winners, d.Candidate()), append(c.toOpen.passages, passage)
 	}
 }
@@ -175,8 +184,11 @@ func (s *search) settleTally(ctx context.Context, v *verdict) (again bool, err e
 		return true, err
 	}
 	current, err := s.countDoubted(ctx, c)
-	if err != nil || c.isOver() {
-		return false, err
+	for i, d := range c.followed {
+		again = s.dropIfUnmatched(d, &c.toOpen.passages[i]) || again
+	}
+	if err != nil || again || c.isOver() {
+		return again, err
 	}
 	if s.relist(ctx, &t.listing) {
 		return true, s.numberValues(ctx)

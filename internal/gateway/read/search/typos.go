@@ -272,7 +272,7 @@ func (s *search) findSpelling(ctx context.Context, word string) (found []witness
 		err = s.read.At(ctx, func(snap *gate.Snapshot) {
 			for list := range l.Lists() {
 				for i := 0; i < len(list.Documents) && found == nil; i++ {
-					if passage, ok := s.admitListed(snap, &list.Documents[i], nil); ok {
+					if passage, ok := s.admitListed(snap, &list.Documents[i]); ok {
 						found = []witness{{list.Documents[i].Candidate(), passage}}
 					}
 				}

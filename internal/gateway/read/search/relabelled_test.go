@@ -1,0 +1,104 @@
+package search
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+)
+
+// patch changes a document's amount, and the mirror hears of it. It needs mu.
+func (s *script) patch(doc, amount string) {
+	next := maps.Clone(s.states[s.latest()])
+	f := next[doc]
+	d := f.blob.Document()
+	d.Id, d.Metadata = doc, map[string]string{"amount": amount}
+	f.blob, f.patched = s.sealer.Encode(s.latest(), d), s.latest()+1
+	next[doc] = f
+	s.states = append(s.states, next)
+	s.mirrored = s.latest()
+}
+
+// patchSteadily has every search of a shard lack the document's latest patch, and no other.
+func (s *script) patchSteadily(doc, amount string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.beforeOtherCall = func() { s.indexed = s.latest() }
+	s.beforeSearch = func() {
+		if s.indexed == s.latest() {
+			s.patch(doc, amount)
+		}
+	}
+}
+
+func TestPatchesBesideASearchLeaveItWhole(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.put("x", "a", 1, 0.9)
+		s.put("y", "a", 1, 0.8)
+		s.put("z", "a", 2, 0.7)
+		one := map[string]string{"amount": "1"}
+		requireListed := func(ids ...string) {
+			t.Helper()
+			found, err := s.service.Search(s.t.Context(), &picketv1.SearchRequest{User: "ana", Filter: one, Count: true, RequireComplete: true})
+			require.NoError(t, err)
+			require.EqualValues(t, len(ids), found.GetTotal())
+			require.Len(t, found.Results, len(ids))
+			for i, r := range found.Results {
+				require.Equal(t, ids[i], r.DocumentId)
+			}
+		}
+		s.patchSteadily("z", "2")
+		want(s, &request{Filter: one}, "x/0 y/0")
+		requireListed("x", "y")
+
+		s.patchSteadily("y", "1")
+		requireListed("x", "y")
+
+		t.Log("a document is judged as it is at the snapshot")
+		s.catchUp()
+		s.patchSteadily("y", "3")
+		requireListed("x")
+	})
+}
+
+func TestAShardFromBeforeASearchConfirmsNoGuessAtAPatchedValue(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.put("x", "a", 48000, 0.9)
+		s.mu.Lock()
+		s.patch("x", "1")
+		s.mu.Unlock()
+		for _, guess := range []string{"47000", "48000"} {
+			want(s, &request{Filter: map[string]string{"amount": guess}}, "partial")
+		}
+	})
+}
+
+func TestAPatchBetweenPagesRepeatsNothing(t *testing.T) {
+	for _, req := range []*request{{Vector: anyVector}, {Vector: anyVector, MaxPerDocument: 1}, {Count: true}} {
+		runScript(t, func(s *script) {
+			s.put("x", "a", 1, 0.9, 0.8)
+			s.put("y", "a", 1, 0.7)
+			s.put("z", "a", 1, 0.6)
+			var found []string
+			for req.User, req.Limit = "ana", 1; len(found) < 9 && (found == nil || req.PageToken != ""); {
+				page, err := s.service.Search(s.t.Context(), req)
+				require.NoError(s.t, err)
+				for _, r := range page.Results {
+					found = append(found, r.Text)
+					s.mu.Lock()
+					s.patch(r.DocumentId, "2")
+					s.mu.Unlock()
+				}
+				s.catchUp()
+				req.PageToken = page.NextPageToken
+			}
+			if req.Vector != nil && req.MaxPerDocument == 0 {
+				require.Equal(s.t, []string{"x/0", "x/1", "y/0", "z/0"}, found)
+			} else {
+				require.Equal(s.t, []string{"x/0", "y/0", "z/0"}, found)
+			}
+		})
+	}
+}
