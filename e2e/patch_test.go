@@ -217,6 +217,15 @@ func TestRetractByFolderOrFilter(t *testing.T) {
 	require.NoError(t, errorOf(retract("--folder=claims --where=age>1")))
 	require.Len(t, s.texts("ana"), 3)
 
+	t.Log("a document without a served chunk has no metadata, and doesn't pass for one without the key")
+	s.put(&pb.Document{Id: "emptied", Chunks: all[0].Chunks, Metadata: map[string]string{"age": "9999"}})
+	require.NoError(t, errorOf(s.RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{
+		Retractions: []*pb.Retraction{{DocumentId: "emptied", Chunks: []uint32{0}, ExpectedVersion: new(uint64(1))}},
+	})))
+	listed, err = retract("--where=age!=9999 --preview")
+	require.NoError(t, err)
+	require.Equal(t, []string{"claim-0000", "claim-0001", "withheld"}, listed)
+
 	t.Log("one document is renamed out of the folder, one is missing, and a question keeps one retracted")
 	s.put(doc("former", "text"))
 	s.permit("doc:asked parent folder:claims", "doc:renamed parent folder:elsewhere")

@@ -80,6 +80,9 @@ func (s *Service) keepMatching(ctx context.Context, page *picketv1.ListDocuments
 	}
 	page.Documents = nil
 	for _, doc := range fetched.Documents {
+		if doc.Chunks > 0 && len(doc.RetractedChunks) == int(doc.Chunks) { // its metadata has gone, as a retracted document's has
+			continue
+		}
 		if doc.Content.GetIncomplete() { // a value that is left out would pass for absent
 			return "", refusal.Unavailable(refusal.CatchingUp, "the metadata of %q has yet to be compared with its retracted text", doc.Id)
 		}
