@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/schema/content"
@@ -36,6 +38,11 @@ func (p *Passage) isFilled(s slot) bool {
 
 // IsOpen reports whether the passage has its text.
 func (p *Passage) IsOpen() bool { return p.isFilled(p.slot) }
+
+// TextID stands for the chunks of the passage's version. The versions that patches make of it have the same.
+func (p *Passage) TextID() uint64 {
+	return xxh3.HashStringSeed(p.key.Doc, xxh3.HashSeed(nil, cmp.Or(p.version.TextSince, p.version.Number)))
+}
 
 // TitleChanged returns a revision of the version store since which the title has been shown, or withheld, as it is now.
 func (p *Passage) TitleChanged() uint64 { return p.version.TitleChanged }

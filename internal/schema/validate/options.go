@@ -17,7 +17,7 @@ const (
 	MaxContextChunks = 2000
 	// MaxPaged bounds the results that the pages of one search may have before their last page.
 	MaxPaged     = 10_000
-	MaxPageToken = 160 << 10
+	MaxPageToken = 272 << 10
 )
 
 func checkWithin(within *picketv1.Within) error {

@@ -32,7 +32,9 @@ type Page struct {
 	// They have reached the limit on paging, and are not listed.
 	TooDeep bool `protobuf:"varint,3,opt,name=too_deep,json=tooDeep,proto3" json:"too_deep,omitempty"`
 	// For each typo that they corrected: what was typed and then the words, with spaces between them.
-	Corrections   []string `protobuf:"bytes,4,rep,name=corrections,proto3" json:"corrections,omitempty"`
+	Corrections []string `protobuf:"bytes,4,rep,name=corrections,proto3" json:"corrections,omitempty"`
+	// Beside each content, the id of its text, which a patch leaves as it is. Release 0.3.0 writes none.
+	Texts         []uint64 `protobuf:"fixed64,5,rep,packed,name=texts,proto3" json:"texts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,16 +97,24 @@ func (x *Page) GetCorrections() []string {
 	return nil
 }
 
+func (x *Page) GetTexts() []uint64 {
+	if x != nil {
+		return x.Texts
+	}
+	return nil
+}
+
 var File_picket_wire_page_proto protoreflect.FileDescriptor
 
 const file_picket_wire_page_proto_rawDesc = "" +
 	"\n" +
-	"\x16picket/wire/page.proto\x12\vpicket.wire\"w\n" +
+	"\x16picket/wire/page.proto\x12\vpicket.wire\"\x8d\x01\n" +
 	"\x04Page\x12\x1a\n" +
 	"\bcontents\x18\x01 \x03(\x06R\bcontents\x12\x16\n" +
 	"\x06chunks\x18\x02 \x03(\rR\x06chunks\x12\x19\n" +
 	"\btoo_deep\x18\x03 \x01(\bR\atooDeep\x12 \n" +
-	"\vcorrections\x18\x04 \x03(\tR\vcorrectionsB.Z,larkmoor.example/picket/internal/schema/wireb\x06proto3"
+	"\vcorrections\x18\x04 \x03(\tR\vcorrections\x12\x14\n" +
+	"\x05texts\x18\x05 \x03(\x06R\x05textsB.Z,larkmoor.example/picket/internal/schema/wireb\x06proto3"
 
 var (
 	file_picket_wire_page_proto_rawDescOnce sync.Once

@@ -9,6 +9,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/schema/validate"
@@ -23,18 +24,22 @@ type page struct {
 	*wire.Page
 	// subject is what all the pages of a search have in common. A token opens only with it.
 	subject []byte
-	// shown has the chunks of earlier pages, and counts says how many each content had.
+	// shown has the chunks of earlier pages, and counts says how many each text had.
 	shown  map[chunkID]bool
 	counts map[uint64]int
 }
 
-// A chunkID is a position in some content. No two documents or versions share a content id.
+// A chunkID is a position in some text. In a token of release 0.3.0 the content's id stands for the text's.
 type chunkID struct {
-	content  uint64
+	text     uint64
 	position uint32
 }
 
 func idOf(c *fanout.Candidate) chunkID { return chunkID{c.ID, c.Chunk} }
+
+func (p *page) hasShown(c *fanout.Candidate, passage *gate.Passage) bool {
+	return p.shown[idOf(c)] || p.shown[chunkID{passage.TextID(), c.Chunk}]
+}
 
 func openPage(tokens token.Codec, req *picketv1.SearchRequest) (p page, err error) {
 	p.Page = &wire.Page{}
@@ -52,9 +57,12 @@ func openPage(tokens token.Codec, req *picketv1.SearchRequest) (p page, err erro
 			validate.MaxPaged)
 	}
 	p.shown, p.counts = make(map[chunkID]bool, len(p.Contents)), map[uint64]int{}
-	for i, content := range p.Contents {
-		p.shown[chunkID{content, p.Chunks[i]}] = true
-		p.counts[content]++
+	if len(p.Texts) != len(p.Contents) {
+		p.Texts = p.Contents
+	}
+	for i, text := range p.Texts {
+		p.shown[chunkID{text, p.Chunks[i]}] = true
+		p.counts[text]++
 	}
 	return p, nil
 }
@@ -69,13 +77,13 @@ func subjectOf(req *picketv1.SearchRequest) ([]byte, error) {
 	return proto.MarshalOptions{Deterministic: true}.Marshal(common)
 }
 
-// nextToken returns the token of the page after this one, whose results are the winners.
-func (p *page) nextToken(tokens token.Codec, winners []*fanout.Candidate, corrections []*picketv1.Correction) string {
-	next := &wire.Page{TooDeep: len(p.Contents)+len(winners) >= validate.MaxPaged}
+// nextToken returns the token of the page after this one, whose results are a verdict's winners.
+func (p *page) nextToken(tokens token.Codec, v *verdict, corrections []*picketv1.Correction) string {
+	next := &wire.Page{TooDeep: len(p.Contents)+len(v.winners) >= validate.MaxPaged}
 	if !next.TooDeep {
-		next.Contents = slices.Grow(slices.Clip(p.Contents), len(winners))
-		next.Chunks = slices.Grow(slices.Clip(p.Chunks), len(winners))
-		for _, c := range winners {
+		next.Contents, next.Chunks, next.Texts = slices.Clip(p.Contents), slices.Clip(p.Chunks), slices.Clip(p.Texts)
+		for i, c := range v.winners {
+			next.Texts = append(next.Texts, v.passages[i].TextID())
 			next.Contents, next.Chunks = append(next.Contents, c.ID), append(next.Chunks, c.Chunk)
 		}
 	}

@@ -56,11 +56,11 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 			for _, c := range next {
 				passage, ok := snap.Admit(c.Key, c.Chunk, &c.Text)
 				switch {
-				case !ok || !s.isWithin(snap, c.Doc) || s.page.shown[idOf(c)]:
+				case !ok || !s.isWithin(snap, c.Doc) || s.page.hasShown(c, &passage):
 					v.dropped = true
 					s.drop(snap, c)
 				case s.keywords.dropIfTitleIsStale(c, &passage):
-				case quota.take(c):
+				case quota.take(c, &passage):
 					v.winners, v.passages = append(v.winners, c), append(v.passages, passage)
 				}
 			}

@@ -70,8 +70,8 @@ func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 		}
 		s.metrics.partial.Inc()
 	}
-	if s.shown = v.winners; len(v.winners) == s.limit || resp.Partial {
-		resp.NextPageToken = s.page.nextToken(s.Tokens, v.winners, s.corrections)
+	if s.shown = v; len(v.winners) == s.limit || resp.Partial {
+		resp.NextPageToken = s.page.nextToken(s.Tokens, v, s.corrections)
 	}
 	for i, c := range v.winners {
 		r := resp.Results[i]

@@ -49,8 +49,8 @@ type search struct {
 	lostText bool
 	// charged counts the bytes of text that have been charged to its lane.
 	charged int
-	// shown are the results of its answer, and corrections what its words were corrected to.
-	shown       []*fanout.Candidate
+	// shown is the verdict of its answer, and corrections what its words were corrected to.
+	shown       *verdict
 	corrections []*picketv1.Correction
 	// witnesses are the chunks by which its words were corrected. lostWitness says that the latest recheck failed one.
 	witnesses   []witness

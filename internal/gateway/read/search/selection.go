@@ -76,7 +76,7 @@ func (s *selection) isWithin(snap *gate.Snapshot, doc string) bool {
 // A quota counts one page's winners against maxPerDocument. The zero quota has room for any number.
 type quota struct {
 	most           int
-	earlier, taken map[uint64]int // by content id
+	earlier, taken map[uint64]int // as in chunkID, and by content id
 }
 
 func (s *selection) newQuota() quota {
@@ -87,10 +87,10 @@ func (s *selection) newQuota() quota {
 }
 
 // take reports whether a candidate's document has room for it, and if so counts it.
-func (q quota) take(c *fanout.Candidate) bool {
+func (q quota) take(c *fanout.Candidate, passage *gate.Passage) bool {
 	if q.most == 0 {
 		return true
 	}
 	q.taken[c.ID]++
-	return q.earlier[c.ID]+q.taken[c.ID] <= q.most
+	return q.earlier[c.ID]+q.earlier[passage.TextID()]+q.taken[c.ID] <= q.most
 }

@@ -127,9 +127,9 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 		s.noteUnchecked(v)
 		s.found.RecheckCosts(snap, s.isWithin)
 		for i := 0; i < len(all) && len(v.winners) < s.limit+s.spare; i++ {
-			_, ok := s.admitLatest(snap, all[i].Listed)
-			if c := all[i].Candidate(); ok && quota.take(c) {
-				passage, _ := snap.Admit(c.Key, c.Chunk, &c.Text)
+			passage, ok := s.admitLatest(snap, all[i].Listed)
+			if c := all[i].Candidate(); ok && quota.take(c, &passage) {
+				passage, _ = snap.Admit(c.Key, c.Chunk, &c.Text)
 				s.winners, v.winners, v.passages = append(s.winners, all[i]), append(v.winners, c), append(v.passages, passage)
 			}
 		}
