@@ -199,3 +199,18 @@ func TestAConfinedKeyChangesOnlyItsOwnTemporaryWalls(t *testing.T) {
 		require.NoError(t, load(s, "marine", "group:picket-hold-2 member user:lee", "folder:marine blocked group:picket-hold-2"))
 	})
 }
+
+func TestAConfinedKeyGetsNoFingerprintOfAnotherFeedsDocument(t *testing.T) {
+	withConfinedKeys(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
+		const text = "We will settle the Quillon claim for at most 240 thousand pounds."
+		admin.permit("doc:marine/own parent folder:marine")
+		admin.put(doc("offer", text), doc("marine/own", text))
+		loads := client.Service(c.Client(client.Config{Key: key, RetryFor: rig.Patience}), picketv1connect.NewLoadServiceClient)
+		for id, isOwn := range map[string]bool{"offer": false, "marine/own": true} {
+			told, err := loads.DescribeDocuments(admin.ctx(), &pb.DescribeDocumentsRequest{DocumentIds: []string{id}, WithTraces: true, WholeSketches: true})
+			require.NoError(t, err)
+			d := told.Documents[0]
+			require.Equal(t, isOwn, d.Unread || len(d.Traces)+len(d.Sketch)+len(d.Digest) > 0, id)
+		}
+	})
+}

@@ -164,6 +164,10 @@ func permissionCommand(cmd *cobra.Command, parse func(args []string) (*picketv1.
 	return cmd
 }
 
+func keepsItsEnd(added *picketv1.Relationship) bool {
+	return (added.GetRelation() == "viewer" || added.GetRelation() == "member") && added.Until == nil && !added.NeverEnds
+}
+
 // sayEffect fails if a removal found nothing to remove, while its subject has access in another way.
 func sayEffect(cmd *cobra.Command, change *picketv1.PermissionChange, saved *picketv1.WritePermissionsResponse) error {
 	var ways []string
@@ -180,6 +184,9 @@ func sayEffect(cmd *cobra.Command, change *picketv1.PermissionChange, saved *pic
 		fmt.Fprintln(cmd.OutOrStdout(), "Saved. Token:", saved.GetToken())
 	case len(ways) > 0:
 		return fmt.Errorf("there was no such relationship, and %s; revoke that or the membership, or add a wall", still)
+	case keepsItsEnd(change.GetAdd()):
+		fmt.Fprintln(cmd.OutOrStdout(), "Nothing changed: that row was there already. If it has an until, that stays, even if it has passed: "+
+			"give --until or --never-ends to renew it. Token:", saved.GetToken())
 	default:
 		fmt.Fprintln(cmd.OutOrStdout(), "Nothing changed: it was already so. Token:", saved.GetToken())
 	}

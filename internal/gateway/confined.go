@@ -27,8 +27,11 @@ func (g *gateway) serveConfined(ctx context.Context, req connect.AnyRequest, nex
 	if err != nil {
 		return nil, err
 	}
-	if access, ok := resp.Any().(*picketv1.DescribeAccessResponse); ok {
-		err = confine.MarkOutside(ctx, who.Confinement, access.Objects, g.View)
+	switch told := resp.Any().(type) {
+	case *picketv1.DescribeAccessResponse:
+		err = confine.MarkOutside(ctx, who.Confinement, told.Objects, g.View)
+	case *picketv1.DescribeDocumentsResponse:
+		err = confine.WithholdFingerprints(ctx, who.Confinement, told.Documents, g.View)
 	}
 	return resp, err
 }

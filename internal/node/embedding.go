@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -34,7 +35,9 @@ func (p *process) checkSpace() error {
 	path, space := filepath.Join(p.self.DataDir, spaceFile), p.settings.Embedding.Space
 	var stored storedSpace
 	data, err := os.ReadFile(path)
-	if err == nil && json.Unmarshal(data, &stored) == nil && stored.Format == spaceFormat {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields() // or else a damaged name would pass for a setting that is absent
+	if err == nil && decoder.Decode(&stored) == nil && stored.Format == spaceFormat {
 		if stored.Space != space {
 			return fmt.Errorf("the vectors in %s have %s, and cluster.json says %s: change it back, "+
 				"or restore a backup into a new cluster that has the new embedding", p.self.DataDir, stored.Space, space)

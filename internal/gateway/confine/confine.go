@@ -63,6 +63,28 @@ func MarkOutside(ctx context.Context, to *picketv1.Confinement, objects []*picke
 	return err
 }
 
+// WithholdFingerprints takes from the records of others' documents whatever would confirm a guess at their text. Files keep
+// theirs, without which an import could not tell that text has come from one, and would serve it with no restrictions.
+func WithholdFingerprints(ctx context.Context, to *picketv1.Confinement, docs []*picketv1.StoredDocument, cluster *view.View) error {
+	docs = slices.DeleteFunc(slices.Clone(docs), func(doc *picketv1.StoredDocument) bool {
+		return doc.Origin != picketv1.Origin_ORIGIN_NAMED || keys.IsNamedAsOwn(to, "doc:"+doc.Id)
+	})
+	if len(docs) == 0 {
+		return nil
+	}
+	objects := make([]*picketv1.ObjectAccess, len(docs))
+	for i, doc := range docs {
+		objects[i] = &picketv1.ObjectAccess{Object: "doc:" + doc.Id}
+	}
+	err := MarkOutside(ctx, to, objects, cluster)
+	for i, doc := range docs {
+		if objects[i].Outside || err != nil {
+			doc.Digest, doc.Sketch, doc.RetractedSketch, doc.Traces, doc.RetractedTraces, doc.Unread = nil, nil, nil, nil, nil, false
+		}
+	}
+	return err
+}
+
 func deny(format string, args ...any) error {
 	return refusal.New(connect.CodePermissionDenied, refusal.NoRight, format, args...)
 }

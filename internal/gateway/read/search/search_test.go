@@ -152,8 +152,9 @@ func TestPageTokensAreBoundedAndOpaque(t *testing.T) {
 		deepest, err := openPage(s.service.Tokens, req)
 		require.NoError(t, err)
 		deepest.Contents = slices.Repeat([]uint64{1 << 63}, validate.MaxPaged-1)
+		deepest.Texts = deepest.Contents
 		deepest.Chunks = slices.Repeat([]uint32{validate.MaxChunks - 1}, validate.MaxPaged-1)
-		req.PageToken = deepest.nextToken(s.service.Tokens, nil, nil)
+		req.PageToken = deepest.nextToken(s.service.Tokens, &verdict{}, nil)
 		require.LessOrEqual(t, len(req.PageToken), validate.MaxPageToken)
 		want(s, req, "x/0")
 		searches := s.searches
