@@ -225,6 +225,7 @@ func TestRetractByFolderOrFilter(t *testing.T) {
 	listed, err = retract("--where=age!=9999 --preview")
 	require.NoError(t, err)
 	require.Equal(t, []string{"claim-0000", "claim-0001", "withheld"}, listed)
+	require.NoError(t, errorOf(retract("emptied")))
 
 	t.Log("one document is renamed out of the folder, one is missing, and a question keeps one retracted")
 	s.put(doc("former", "text"))

@@ -8,6 +8,7 @@
 
 **Fix.** A search that filters or sorts compares those of every such document that its user may see. It keeps each outcome, so a right guess doesn't wait twice either.
 
-**Cost.** While fingerprints are owed, those searches can wait 2 s and be `partial`, whatever their filter.
+**Cost.** While fingerprints are owed, those searches read every such document, whatever their filter, and are `partial` if one takes over 2 s.
+One limit of 2 s for all was tried first, and failed `TestMoreWithheldValuesThanAListHoldsLeaveAnAnswerWhole`.
 
 **Test.** `TestAnUncheckedValueConfirmsNoGuess`.

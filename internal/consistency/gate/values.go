@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,7 +65,7 @@ type comparison struct {
 	err   error
 }
 
-// comparisons has those of one read's calls of CompareAll, by comparisonKey.
+// comparisons has those of one read's call of CompareAll, by comparisonKey.
 type comparisons map[string]comparison
 
 // comparisonKey counts the retracted chunks, so that no read shares a check that began before its retraction.
@@ -114,34 +113,28 @@ func (s *Snapshot) Unchecked(isWanted func(doc string) bool) (docs []Unchecked) 
 	return docs
 }
 
-// CompareAll compares some documents' values, and reports whether it could in time. Each outcome, even a failure, stands for
-// the rest of the read. So CheckValues neither waits nor fails because a shard has proposed one of them.
+// CompareAll compares some documents' values, and reports whether it could. It gives up once one has failed. Each outcome
+// stands for the rest of the read, so CheckValues neither waits nor fails because a shard has proposed one of them.
 func (s *Snapshot) CompareAll(ctx context.Context, docs []Unchecked) (decided bool) {
 	if len(docs) == 0 {
 		return true
 	}
-	if *s.compared == nil {
-		*s.compared = comparisons{}
-	}
-	ctx, cancel := context.WithTimeout(ctx, valuesTimeout)
-	defer cancel()
-	var group errgroup.Group
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(comparedAtOnce)
 	made := make([]comparison, len(docs))
 	for i, d := range docs {
-		var isKnown bool
-		if made[i], isKnown = (*s.compared)[comparisonKey(d.id, &d.version)]; !isKnown {
-			group.Go(func() error {
-				made[i] = s.gate.compareValues(ctx, d.id, &d.version)
+		group.Go(func() error {
+			if made[i] = s.gate.compareValues(ctx, d.id, &d.version); errors.Is(made[i].err, ErrReplaced) {
 				return nil
-			})
-		}
+			}
+			return made[i].err
+		})
 	}
-	_ = group.Wait() // each has kept its own error
+	decided, *s.compared = group.Wait() == nil, make(comparisons, len(docs))
 	for i, d := range docs {
 		(*s.compared)[comparisonKey(d.id, &d.version)] = made[i]
 	}
-	return !slices.ContainsFunc(made, func(c comparison) bool { return c.err != nil && !errors.Is(c.err, ErrReplaced) })
+	return decided
 }
 
 // sharedChecks lets the reads of one version share a check. It is safe for concurrent use.

@@ -43,6 +43,8 @@ type search struct {
 	began uint64
 	// overtaken has the documents that shards proposed, and that it dropped since they have been patched.
 	overtaken map[string]bool
+	// hasCompared says that compareUnchecked has run.
+	hasCompared bool
 	// labelsAreLate says that it has waited in vain for relabelled documents.
 	labelsAreLate bool
 	// lostText says that a winner or a neighbour was left out for want of its text.
