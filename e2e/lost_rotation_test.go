@@ -107,3 +107,20 @@ func TestAGatewayThatNeverSawALostRotationLearnsItFromAnother(t *testing.T) {
 	c.Kill("gateway-0")
 	open(t, c, 1).permit("doc:d viewer user:bo")
 }
+
+func TestARestoreIntoOldBundlesRevivesNoAdminKey(t *testing.T) {
+	c, s := start(t, onOwnHosts)
+	old, backup := adminKeyOf(t, c.Dir), filepath.Join(t.TempDir(), "backup")
+	picket(t, "rotate", "admin-key", "--dir", c.Dir)
+	picket(t, "backup", "--dir", c.Dir, backup)
+	c.Kill(c.All()...)
+	c.Wipe(c.All()...)
+	c.Start(c.All()...)
+	c.WaitReady()
+
+	picketFails(t, "rotate admin-key", "restore", "--dir", c.Dir, backup)
+	picket(t, "rotate", "admin-key", "--dir", c.Dir)
+	picket(t, "restore", "--dir", c.Dir, backup)
+	patient := c.Client(client.Config{Key: old, URLs: []string{c.URL(0)}, RetryFor: rig.Patience})
+	refused(t, errorOf(patient.WritePermissions(s.ctx(), changes("doc:d viewer user:eve"))), connect.CodeUnauthenticated, "replaced")
+}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"larkmoor.example/picket/internal/admin/rotate"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
@@ -188,6 +189,9 @@ func (r *restore) closeGates(ctx context.Context) error {
 		if err := operator.Retry(ctx, func() error { return r.checkEmpty(ctx, of) }); err != nil {
 			return err
 		}
+	}
+	if err := rotate.CheckAdminKeyFiles(ctx, r.Session); err != nil {
+		return err
 	}
 	if err := r.closeVersionGate(ctx); err != nil {
 		return err

@@ -77,6 +77,24 @@ func RepairAdminKeys(ctx context.Context, s *operator.Session) error {
 	})
 }
 
+// CheckAdminKeyFiles refuses a cluster that has no record of its admin keys, if its hosts' files differ. One of them
+// may then have a key that was ended before the cluster lost its disks, and nothing tells which.
+func CheckAdminKeyFiles(ctx context.Context, s *operator.Session) error {
+	_, recorded, err := readAdminKeys(ctx, s, token.Versions)
+	if err != nil || recorded != nil {
+		return err
+	}
+	files, _ := askGateways(ctx, s)
+	if key, err := s.Cluster.Config().AdminKey(); err == nil {
+		files = append(files, cluster.HashKey(key))
+	}
+	if len(slices.CompactFunc(files, bytes.Equal)) > 1 {
+		return errors.New("the gateways and this directory have different admin keys, so one that was ended may work " +
+			"again: run picket rotate admin-key first")
+	}
+	return nil
+}
+
 func addAdminKey(ctx context.Context, s *operator.Session) error {
 	return editAdminKeys(ctx, s, func(adminKeys *wire.AdminKeys) error {
 		next, err := s.Cluster.Config().NextAdminKey(func(key string) bool {
