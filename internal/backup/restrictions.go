@@ -42,6 +42,8 @@ const (
 	kindEndHold   kind = "release-hold"
 	kindDropKept  kind = "purge-version"
 	kindPurge     kind = "purge"
+	// kindVacate frees a purged id, which another file had taken in the old cluster.
+	kindVacate kind = "vacate"
 	// kindCheck is what only a person can do. It is never applied, so the line must be deleted, and until then the cluster is on hold.
 	kindCheck kind = "check"
 )
@@ -52,7 +54,7 @@ const (
 // text out of service.
 var kinds = []kind{
 	kindCredential, kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink, kindRecord,
-	kindUnknown, kindEndHold, kindDropKept, kindPurge, kindHold, kindSameFile, kindDocument, kindRetract, kindCheck,
+	kindUnknown, kindEndHold, kindDropKept, kindPurge, kindHold, kindSameFile, kindDocument, kindVacate, kindRetract, kindCheck,
 }
 
 // A restriction is one line of a list: a write of the old cluster's that this one lacks, and that opens nothing. It is
@@ -83,8 +85,9 @@ type restriction struct {
 	// Marks are pages of the fingerprints of retracted text.
 	Marks  [][]byte `json:"marks,omitempty"`
 	Reason string   `json:"reason,omitempty"`
-	// MovedTo is this cluster's id for the file.
-	MovedTo string `json:"moved_to,omitempty"`
+	// MovedTo and AlsoMovedTo are this cluster's ids for the file.
+	MovedTo     string   `json:"moved_to,omitempty"`
+	AlsoMovedTo []string `json:"also_moved_to,omitempty"`
 }
 
 // A difference is a key that the old cluster has changed since the backup. Each record may be nil.
@@ -178,7 +181,8 @@ type lister struct {
 	// theirGivers are the documents whose text the old cluster has moved to others.
 	theirGivers []string
 	// renamed has the new ids of the documents that have moved whole here, and have given no text away there.
-	renamed map[string]string
+	renamed    map[string]string
+	movedTwice []movedTwice
 	// lacksPermissions says that the old permission store may have had more than is listed.
 	lacksPermissions bool
 	// repeated are the owners of its restrictions that clients have made here too, perhaps only after something moved.
@@ -214,7 +218,7 @@ func (l *lister) add(r restriction, format string, args ...any) {
 func (l *lister) take(n *news) error {
 	l.hasNews = l.hasNews || len(n.changed)+len(n.repeated) > 0
 	if n.of == token.Permissions {
-		l.repeated = slices.Concat(l.repeated, n.repeated, n.dropRenamesOfOurNames())
+		l.repeated = slices.Concat(l.repeated, n.repeated, l.dropRenamesOfOurNames(n))
 		return errors.Join(l.listFacts(n), l.listRecords(n), l.listUnsettled(n.changed[string(keys.UnsettledKey)].theirs.GetValue()))
 	}
 	return errors.Join(l.listDocuments(n), l.listRetention(n), l.listRecords(n))
@@ -223,6 +227,9 @@ func (l *lister) take(n *news) error {
 // settle saves the list, for which the release then waits. Unless the operator is to look at it first, it applies it.
 func (l *lister) settle(ctx context.Context, apply bool) error {
 	if err := l.listCovered(ctx); err != nil {
+		return err
+	}
+	if err := l.listLostIDs(ctx); err != nil {
 		return err
 	}
 	if err := l.listChecks(ctx); err != nil {

@@ -233,6 +233,8 @@ func (a *applier) applyRetention(ctx context.Context, r restriction) (err error)
 		if err != nil && !refusal.MayPass(err) {
 			err = a.unlessPurged(ctx, r.Document, err)
 		}
+	case kindVacate:
+		err = a.vacate(ctx, r.Document, r.Version)
 	case kindDropKept:
 		err = a.dropKept(ctx, r.Document, r.Version)
 	default:
@@ -277,7 +279,7 @@ func (a *applier) applyMoves(ctx context.Context, batch []restriction) error {
 	req := &picketv1.WithdrawFilesRequest{RequestId: newRequestID()}
 	for i, r := range batch {
 		if recordOf(entry{key: r.recordKey(), value: ours[i].GetValue()}).GetRetracted() {
-			move := &picketv1.WithdrawFilesRequest_File{DocumentId: r.Document, Version: r.Version, MovedTo: r.MovedTo, Guessed: true}
+			move := &picketv1.WithdrawFilesRequest_File{DocumentId: r.Document, Version: r.Version, MovedTo: r.MovedTo, AlsoMovedTo: r.AlsoMovedTo, Guessed: true}
 			req.Files = append(req.Files, move)
 		}
 	}

@@ -60,7 +60,11 @@ func (l *lister) listChecks(ctx context.Context) error {
 			l.add(check, "both clusters have changed %q: if either renamed that user, repeat any restriction under the new name", user)
 		}
 	}
-	return l.checkLeavers(ctx, links, restricted)
+	ended, err := l.checkLeavers(ctx, links, restricted)
+	if err != nil {
+		return err
+	}
+	return l.listCarried(ctx, takers, ended)
 }
 
 // isOnlyRenamed reports whether all of a document's text is under one new id. Its retractions, expiry and holds then reach that.
@@ -100,12 +104,12 @@ func (l *lister) restrictedNames() (names, inPlace map[string]bool) {
 	return names, inPlace
 }
 
-// checkLeavers takes the keys of the backup's memberships and parents that clients have changed.
-func (l *lister) checkLeavers(ctx context.Context, links [][]byte, restricted map[string]bool) error {
+// checkLeavers takes the keys of the backup's memberships and parents that clients have changed, and returns those that it names.
+func (l *lister) checkLeavers(ctx context.Context, links [][]byte, restricted map[string]bool) (ended []keys.Fact, _ error) {
 	for batch := range slices.Chunk(links, batchRecords) {
 		ours, err := readEach(ctx, l.Session, token.Permissions, batch, bytes.Clone)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for i, key := range batch {
 			was, _ := keys.ParseFact(key, l.edits[token.Permissions].before[string(key)].Value) // the key has been parsed before
@@ -114,8 +118,9 @@ func (l *lister) checkLeavers(ctx context.Context, links [][]byte, restricted ma
 			if (ours[i] == nil || !bytes.Equal(was.Target, is.Target)) && (restricted[around] || restricted[was.Name()]) {
 				l.add(restriction{Kind: kindCheck}, "%s has ended here: give %q, under any new name, the restrictions that it would have got",
 					quoteRow(was), was.Name())
+				ended = append(ended, was)
 			}
 		}
 	}
-	return nil
+	return ended, nil
 }

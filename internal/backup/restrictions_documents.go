@@ -42,6 +42,9 @@ func (l *lister) listDocuments(n *news) error {
 		}
 	}
 	ourTakers := n.edits.takers()
+	if err := l.noteMovedTwice(n, ourTakers); err != nil {
+		return err
+	}
 	for _, d := range n.under(isServedDocument) {
 		c, err := n.documentChange(d)
 		if err != nil {
@@ -58,29 +61,6 @@ func (l *lister) listDocuments(n *news) error {
 		if d.theirs != nil {
 			l.listDocument(c)
 			l.listOurTakers(c, reachable(c.id, ourTakers)[1:])
-		}
-		if err := l.listTheirNames(n, c); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// listTheirNames makes old ids of those that only the old cluster gave a file that both have moved. A later retraction
-// under one would otherwise be acknowledged, and miss the file.
-func (l *lister) listTheirNames(n *news, c documentChange) (err error) {
-	ours, seen := c.ours.MovedTo, map[string]bool{}
-	for ours != "" && c.theirs.MovedTo != "" && !seen[c.id] {
-		d := n.changed[string(keys.VersionKey(c.theirs.MovedTo))]
-		if seen[c.id] = true; d.theirs == nil {
-			break
-		}
-		if c, err = n.documentChange(d); err != nil {
-			return err
-		}
-		if c.ours.Number == 0 && c.id != ours {
-			r := restriction{Kind: kindSameFile, Document: c.id, Version: c.theirs.Number, MovedTo: ours}
-			l.add(r, "note that the old cluster's %q is %q here", c.id, ours)
 		}
 	}
 	return nil

@@ -20,6 +20,8 @@ type coveredID struct {
 	through uint64
 	// latest is its last version in the old cluster, if that has changed since the backup.
 	latest uint64
+	// isRetracted says that this last version is, as a whole.
+	isRetracted bool
 	// isServed has the digests of the texts that the old cluster has put since, and still serves.
 	isServed map[string]bool
 	// dropped are the versions that are kept here, and no longer there.
@@ -50,8 +52,10 @@ func (l *lister) listPurges(n *news) (reached map[string]bool) {
 		if doc := string(d.key[len(keys.PurgedPrefix):]); d.theirs != nil && !reached[doc] {
 			reached[doc] = true
 			through, _ := binary.Uvarint(d.theirs.Value)
-			latest := numberIn(doc, n.changed[string(keys.VersionKey(doc))].theirs)
-			l.covered = append(l.covered, coveredID{doc: doc, through: through, latest: latest, isServed: isServed, dropped: dropped[doc]})
+			latest := recordOf(entry{key: keys.VersionKey(doc), value: n.changed[string(keys.VersionKey(doc))].theirs.GetValue()})
+			l.covered = append(l.covered, coveredID{
+				doc: doc, through: through, latest: latest.GetNumber(), isRetracted: keys.WhollyRetracted(latest), isServed: isServed, dropped: dropped[doc],
+			})
 		}
 	}
 	return reached
@@ -85,6 +89,10 @@ func (l *lister) listCovered(ctx context.Context) error {
 		isPutHere := restored == 0 && l.edits[token.Versions].clients[string(key)] || restored > l.origin.VersionsUsed
 		if isPutHere || cmp.Or(restored, c.latest) <= c.through && !hasLeftBefore {
 			l.addPurge(c.doc)
+			isUntouched := !l.edits[token.Versions].clients[string(key)] && !isPutHere && restored > 0 && !keys.WhollyRetracted(base)
+			if c.latest > c.through && !c.isRetracted && isUntouched {
+				l.add(restriction{Kind: kindVacate, Document: c.doc, Version: restored}, "let another file have the id %q, as one did", c.doc)
+			}
 			continue
 		}
 		for _, number := range c.dropped {
@@ -104,6 +112,22 @@ func (a *applier) unlessPurged(ctx context.Context, doc string, refused error) e
 		return err
 	}
 	return refused
+}
+
+// vacate makes a purged version that of a file which has gone. Its fingerprints still keep its text out.
+func (a *applier) vacate(ctx context.Context, doc string, number uint64) error {
+	key := keys.VersionKey(doc)
+	stored, err := readRecord(ctx, a.Session, token.Versions, key)
+	d := &document{key: key, version: recordOf(entry{key: key, value: []byte(stored)})}
+	if err != nil || d.version.GetNumber() != number || !keys.WhollyRetracted(d.version) {
+		return err
+	}
+	if keys.Unmarked(d.version) {
+		return fmt.Errorf("the purged text of %q has no fingerprints yet", doc)
+	}
+	d.version.Withdrawn = true
+	_, err = a.Write(ctx, token.Versions, operator.Write{Author: listAuthor, Entries: append(swap(key, stored, string(d.entry().Value)), d.listAsLacking())})
+	return err
 }
 
 func (a *applier) dropKept(ctx context.Context, doc string, number uint64) error {

@@ -57,15 +57,20 @@ func (l *lister) listRecords(n *news) error {
 	}
 	for _, d := range n.under(permissions.IsAboutNames) {
 		if f, ok := permissions.ParseForward(d.key); ok && d.ours == nil {
-			const says = "have later restrictions of %q reach %q"
-			l.add(restriction{Kind: kindRecord, Key: d.key, Value: f.WithoutGrants(d.theirs.Value), Adds: true}, says, f.From, f.To)
-			if key := f.OldNameKey(); key != nil {
-				l.add(restriction{Kind: kindRecord, Key: key, Adds: true}, says, f.From, f.To)
-			}
+			l.listForward(f, f.WithoutGrants(d.theirs.Value))
 		}
 	}
 	l.listCredentials(n)
 	return nil
+}
+
+// listForward takes the link's value, which is nil for one that only closes.
+func (l *lister) listForward(f permissions.Forward, value []byte) {
+	const says = "have later restrictions of %q reach %q"
+	l.add(restriction{Kind: kindRecord, Key: f.Key(), Value: value, Adds: true}, says, f.From, f.To)
+	if key := f.OldNameKey(); key != nil {
+		l.add(restriction{Kind: kindRecord, Key: key, Adds: true}, says, f.From, f.To)
+	}
 }
 
 func (l *lister) listCredentials(n *news) {

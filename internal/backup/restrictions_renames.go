@@ -10,8 +10,9 @@ import (
 
 // dropRenamesOfOurNames is for a user whom both clusters gave a name, and the old one then another. That rename closed
 // the name which they still have here, and restricted nobody. So that is no news, provided that their last name
-// there has no restriction, and the same groups and grants. It returns those users, whom a person must still look at.
-func (n *news) dropRenamesOfOurNames() (users []string) {
+// there has the same groups and grants, and no restriction but walls and a level, which are listed for our name.
+// It returns those users, whom a person must still look at.
+func (l *lister) dropRenamesOfOurNames(n *news) (users []string) {
 	if len(n.sameRenames) == 0 {
 		return nil
 	}
@@ -30,7 +31,8 @@ func (n *news) dropRenamesOfOurNames() (users []string) {
 		}
 	}
 	isRestricted, groups := map[string]bool{}, map[string][]string{}
-	for _, d := range n.changed {
+	denials := map[string][]restriction{}
+	for _, d := range n.under(func([]byte) bool { return true }) {
 		f, isForward := permissions.ParseForward(d.key)
 		switch fact, err := keys.ParseFact(d.key, d.theirs.GetValue()); {
 		case d.theirs == nil:
@@ -39,7 +41,9 @@ func (n *news) dropRenamesOfOurNames() (users []string) {
 		case err != nil || !keys.BucketOf(d.key).HoldsFacts():
 		case fact.Relation == keys.MemberOf && !fact.WallsOnly:
 			groups[fact.Name()] = append(groups[fact.Name()], string(fact.Target))
-		case fact.Relation != keys.Viewer:
+		case fact.Relation == keys.Blocked:
+			denials[string(fact.Target)] = append(denials[string(fact.Target)], restriction{Key: d.key, Value: d.theirs.Value})
+		case fact.Relation != keys.Viewer && fact.Relation != keys.Level:
 			isRestricted[fact.Name()], isRestricted[string(fact.Target)] = true, true
 		}
 	}
@@ -59,6 +63,11 @@ func (n *news) dropRenamesOfOurNames() (users []string) {
 			continue
 		}
 		users = append(users, user)
+		l.listDenialsFor(user, denials[last])
+		if level := n.changed[string(keys.FactKey(last, keys.Level, ""))].theirs; level != nil {
+			n.dropFact(keys.FactKey(user, keys.Level, ""))
+			l.addFact(kindRestrict, keys.FactKey(user, keys.Level, ""), level.Value)
+		}
 		delete(n.changed, string(permissions.Forward{From: user, To: next[0]}.Key()))
 		n.dropFact(keys.FactKey(user, keys.Suspended, ""))
 		for _, group := range groups[last] {
