@@ -14,6 +14,7 @@ import (
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 func startSmallSite(t *testing.T) (*rig.Cluster, session) {
@@ -120,6 +121,33 @@ func TestAReleaseKnowsThatNoFenceReachesAClusterThatStoppedItsArchive(t *testing
 	picketFails(t, "no fence reaches", "release", "--accept-gap", "--dir", c.Dir)
 	mustRun(t, a.start(old)...)
 	require.Contains(t, mustRun(t, "release", "--accept-gap", "--dir", c.Dir), "is fenced")
+	awaitHeld(t, old, 0)
+}
+
+func TestAStopThatMissedItsArchiveReachesItLater(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	old, s := startSmallSite(t)
+	s.share("ana", doc("d", "the secret"))
+	stopUnheard := func() (mount func()) {
+		mustRun(t, a.start(old)...)
+		mount = a.unmount(t)
+		require.Contains(t, mustRun(t, "archive", "stop", "--dir", old.Dir), "can't be told")
+		return mount
+	}
+	stopUnheard()()
+	rig.Eventually(t, "the archive has been told", func() bool { return len(storedRecord(t, old, keys.ArchiveUntoldKey)) == 0 })
+	c, _ := startSmallSite(t)
+	mustRun(t, a.restore(c)...)
+	picketFails(t, "no fence reaches", "release", "--accept-gap", "--dir", c.Dir)
+
+	t.Log("if a release comes first, the fence holds as it said")
+	mount := stopUnheard()
+	old.Kill(old.All()...)
+	mount()
+	require.Contains(t, mustRun(t, "release", "--accept-gap", "--dir", c.Dir), "is fenced")
+	old.Start(old.All()...)
+	rig.Eventually(t, "the fence is seen", func() bool { return strings.Contains(old.Status("gateway-0").GetProblem(), "fenced") })
 	awaitHeld(t, old, 0)
 }
 

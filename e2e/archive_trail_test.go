@@ -45,6 +45,14 @@ func TestTheTrailMovesToTheArchiveAndOutlivesItsSite(t *testing.T) {
 	old.Kill(old.All()...)
 	old.Wipe(old.All()...)
 
+	t.Log("a file that is gone is noticed")
+	verify := []string{"archive", "verify", a.url, "--key-file", a.key}
+	finished, _ := filepath.Glob(a.dir + "/trail/2*/[0-9]*")
+	require.NoError(t, os.Rename(finished[0], a.dir+".aside"))
+	picketFails(t, "is gone", verify...)
+	require.NoError(t, os.Rename(a.dir+".aside", finished[0]))
+	mustRun(t, verify...)
+
 	c, s := startSite(t, smallClusterWith(cluster.Embedding{}))
 	mustRun(t, a.restore(c)...)
 	serveAgain(t, c)

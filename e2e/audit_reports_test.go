@@ -149,6 +149,13 @@ func TestAnIdleClusterRecordsThatAnExpiryHasCome(t *testing.T) {
 	})
 	c.WaitReady()
 	refused(t, errorOf(watch.Watch(s.ctx(), &pb.WatchRequest{After: []string{ahead.GetToken()}})), connect.CodeFailedPrecondition, "reset-clock")
+	anew, err := watch.Watch(s.ctx(), &pb.WatchRequest{})
+	require.NoError(t, err)
+
+	restart("1h") // the clocks have reached the token's time
+	c.WaitReady()
+	refused(t, errorOf(watch.Watch(s.ctx(), &pb.WatchRequest{After: []string{ahead.GetToken()}})), connect.CodeFailedPrecondition, "reset-clock")
+	require.NoError(t, errorOf(watch.Watch(s.ctx(), &pb.WatchRequest{After: []string{anew.GetToken()}})))
 }
 
 func TestAGatewayRemembersARotationThatBothStoresHaveLost(t *testing.T) {

@@ -89,11 +89,10 @@ func TestAUserWhomBothClustersRenamedIsRestrictedOrNamed(t *testing.T) {
 				closedOrNamed(t, len(p.reads(name, "menu")) > 0, left, "user:"+u.name)
 			}
 		}
-		if u.there == "ab" && u.here == "a" && u.act != "none" {
+		if (u.there == "ab" && u.here == "a" || u.here == "a0") && u.act != "none" {
 			assert.Empty(t, p.reads(present[u], "menu"), u.name)
 		}
-		// To the list, a first name that only this cluster has taken up again is one that has lost its grants.
-		if isGivenUp := u.here == "a0"; u.act == "none" && !isGivenUp {
+		if u.act == "none" {
 			assert.NotEmpty(t, p.reads(present[u], "menu"), u.name)
 		}
 	}

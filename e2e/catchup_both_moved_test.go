@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -93,20 +92,22 @@ func TestALateCatchUpRepeatsDenialsForWhatHasLeftTheirPlaces(t *testing.T) {
 func TestAFileThatTookAPurgedFilesNameAfterTheBackupIsServedAgain(t *testing.T) {
 	t.Parallel()
 	const secret, innocent = "Quill has been treated for a long illness since last spring.", "The canteen opens at nine on all weekdays."
+	const other = "Marlow was dismissed in the autumn, after a long inquiry."
 	shelf := filepath.Join(t.TempDir(), "shelf")
+	last := map[string]string{"quill.md": secret, "marlow.md": other, "report.md": innocent, "note.md": "The car park is closed for the whole of August."}
 	c, s, old := afterALoss(t, func(c *rig.Cluster, s session) {
-		loadTexts(t, c, shelf, map[string]string{"report.md": secret})
+		loadTexts(t, c, shelf, map[string]string{"report.md": secret, "note.md": other})
 		s.permit("folder:shelf viewer user:ana")
 	}, func(c *rig.Cluster, s session) {
-		loadTexts(t, c, shelf, map[string]string{"quill.md": secret})
-		loadTexts(t, c, shelf, map[string]string{"quill.md": secret, "report.md": innocent})
-		require.NoError(t, errorOf(retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "shelf/quill.md"})))
+		loadTexts(t, c, shelf, map[string]string{"quill.md": secret, "marlow.md": other})
+		loadTexts(t, c, shelf, last)
+		for _, id := range []string{"shelf/quill.md", "shelf/marlow.md"} {
+			require.NoError(t, errorOf(retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: id})))
+		}
 	})
 	catchUpAndApply(t, c, old, ".")
-	require.NoError(t, os.WriteFile(filepath.Join(shelf, "report.md"), []byte(secret), 0o600))
-	_, _ = rig.Run(t, "import", "--dir", c.Dir, "--folders", "--as-of", "now", shelf) // it may be refused, or hold the text back
-	require.Empty(t, s.texts("ana"))
-	loadTexts(t, c, shelf, map[string]string{"quill.md": secret, "report.md": innocent})
+	last["note.md"] = other // purged text that returns to its first name stays out
+	loadTexts(t, c, shelf, last)
 	require.Equal(t, []string{innocent}, s.texts("ana"))
 }
 
@@ -117,6 +118,7 @@ func TestAUserWhomBothClustersRenamedKeepsTheirLevelAndWalls(t *testing.T) {
 	rename := func(c *rig.Cluster, s session, suffix string) {
 		for name, id := range ids {
 			provisioner{s, c.URL(0) + "/scim/v2", key}.patch("/Users/"+id, `{"op": "Replace", "path": "userName", "value": %q}`, name+suffix)
+			s.permit("user:" + name + suffix + " level 2") // a clearance stays with its name
 		}
 	}
 	c, s, old := afterALoss(t, func(c *rig.Cluster, s session) {
@@ -135,6 +137,7 @@ func TestAUserWhomBothClustersRenamedKeepsTheirLevelAndWalls(t *testing.T) {
 		s.permit("user:less.b level 1", "doc:later blocked user:less.b")
 	})
 	rename(c, s, ".a")
+	require.ElementsMatch(t, []string{"open", "one", "two", "later"}, s.texts("same.a"))
 	catchUpAndApply(t, c, old, ".")
 	assert.ElementsMatch(t, []string{"open", "one", "two", "later"}, s.texts("same.a"))
 	assert.ElementsMatch(t, []string{"open", "one"}, s.texts("less.a"))

@@ -29,6 +29,4 @@ while writing left a file that no retention deleted. A receipt could compare a p
 ## What stays open
 
 - Gateways don't write past a damaged last entry, since it may be their fence. `picket status` warns.
-- If both clusters have renamed a file before a catch-up, a later wall under the old cluster's id doesn't reach the file (`faults/catch-up/retraction-under-lost-id-misses-file.py`). The list says so.
-  It links the two ids if both clusters' records say that the file has moved, and a retraction then follows. One still misses if another file took the first name, or if a feed made the moves. No fix for those was tried.
 - After a store has gone back, its release doesn't take the lost restrictions from the archive, although they are there. A restore does.

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"larkmoor.example/picket/internal/admin/upgrade"
+	"larkmoor.example/picket/internal/backup"
 	"larkmoor.example/picket/internal/operator"
 )
 
@@ -21,7 +22,12 @@ func upgradeCommand() *cobra.Command {
 			Use:   "finalize --dir DIR",
 			Short: "Raise the cluster's protocol once every node speaks a newer one; no node can go back afterwards",
 			Args:  cobra.NoArgs,
-		}, func(ctx context.Context, s *operator.Session, _ []string) error { return upgrade.Finalize(ctx, s) }),
+		}, func(ctx context.Context, s *operator.Session, _ []string) error {
+			if err := upgrade.Finalize(ctx, s); err != nil {
+				return err
+			}
+			return backup.NoteEarlierRelease(ctx, s)
+		}),
 	)
 	return cmd
 }

@@ -54,6 +54,8 @@ type Agent struct {
 	Instructed func()
 
 	lookout lookout
+	// isTelling says that a stopped archive is being told so.
+	isTelling atomic.Bool
 	// state is nil unless the cluster has an archive, or is a standby.
 	state           atomic.Pointer[agentState]
 	snapshotProblem atomic.Pointer[error]
@@ -141,12 +143,16 @@ func (a *Agent) Run(ctx context.Context) {
 	defer func() { stop() }()
 	var isInstructed, wasKept bool
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
-		found, err := readFenced(ctx, a.Readers[token.Versions], keys.ArchiveKey, keys.ArchiveSourceKey)
+		found, err := readFenced(ctx, a.Readers[token.Versions], keys.ArchiveKey, keys.ArchiveSourceKey, keys.ArchiveUntoldKey)
 		if pause = shipEvery; err != nil {
 			if pause = shipEvery / 20; !isInstructed {
 				a.askOtherStore(ctx)
 			}
 			continue
+		}
+		if i := slices.IndexFunc(found.Ops, func(op *wire.Op) bool { return bytes.Equal(op.Key, keys.ArchiveUntoldKey) }); i >= 0 {
+			a.tellStoppedArchive(ctx, found.Ops[i].Value, !isInstructed)
+			found.Ops = slices.Delete(found.Ops, i, i+1)
 		}
 		if instructions, work := a.workFor(found.Ops); !bytes.Equal(instructions, current) {
 			stop()

@@ -123,6 +123,11 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 		return err
 	}
 	entries := []*wire.RawWrite_Entry{jsonEntry(keys.ArchiveKey, settings), trailArchiveEntry(log.ID, settings.Access)}
+	if untold, err := readJSON[archive.Settings](ctx, s, keys.ArchiveUntoldKey); err != nil {
+		return err
+	} else if untold != nil && untold.URL == settings.URL {
+		entries = append(entries, deletion(keys.ArchiveUntoldKey).Entries...)
+	}
 	if at, err = s.Write(ctx, token.Versions, operator.Write{Entries: entries}); err != nil {
 		return err
 	}
@@ -238,16 +243,23 @@ func StopArchive(ctx context.Context, s *operator.Session, isLost bool) error {
 	if err := takeBackHandOver(ctx, s, settings); err != nil && !isLost {
 		return fmt.Errorf("the archive may still say that it has all of this cluster's writes: %w. If nothing will ever be restored from it, pass --lost", err)
 	}
-	at, err := s.Write(ctx, token.Versions, deletion(keys.ArchiveKey))
+	hold, err := readHold(ctx, s)
 	if err != nil {
+		return err
+	}
+	stop := deletion(keys.ArchiveKey)
+	if !isShut(hold) { // otherwise the operator knows of the fence, and is undoing it
+		stop.Entries = append(stop.Entries, jsonEntry(keys.ArchiveUntoldKey, settings))
+	}
+	if _, err := s.Write(ctx, token.Versions, stop); err != nil {
 		return err
 	}
 	if _, err := s.Write(ctx, token.Permissions, deletion(keys.ArchiveClearedKey)); err != nil {
 		return err
 	}
 	// This comes last, so that a mount that hangs can't keep the cluster from serving.
-	if err := markStopped(ctx, s, settings, at.History); err != nil {
-		s.Say("The archive can't be told of this, so a release from it would take this cluster for fenced: %v.", err)
+	if err := tellOfStop(ctx, s, cluster.Admin, settings); err != nil {
+		s.Say("The archive can't be told of this, so until the gateways reach it a release would take this cluster for fenced: %v.", err)
 	}
 	s.Say("Nothing more is added to %s, or deleted from it, and it can no longer fence this cluster. "+
 		"It may have the only copy of the older audit trail.", settings.URL)

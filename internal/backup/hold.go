@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"larkmoor.example/picket/internal/admin/rotate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -91,11 +92,11 @@ func Release(ctx context.Context, s *operator.Session, options ReleaseOptions) e
 			s.Say("%s That is accepted.", g)
 		}
 		if err = lift(); err == nil {
-			noteRelease(ctx, s)
+			noteRelease(ctx, s, time.Now())
 		}
 	case len(lost) == 0:
 		s.Say("The cluster is not on hold.")
-		return nil
+		return NoteEarlierRelease(ctx, s)
 	}
 	if err == nil {
 		s.Say("Released: the cluster serves searches.")
@@ -140,6 +141,9 @@ func readFinishedRestore(ctx context.Context, s *operator.Session) (hold string,
 	o, err := readOrigin(ctx, s)
 	if err == nil {
 		err = o.requireSettled(ctx, s)
+	}
+	if err == nil {
+		err = rotate.RefuseRevivedAdminKey(ctx, s)
 	}
 	if err != nil {
 		return "", nil, err

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"larkmoor.example/picket/internal/admin/upgrade"
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -42,7 +43,12 @@ type lookout struct {
 	// lapsedAt is when the store first answered after a break, and unproven says that nothing has vouched for it since.
 	lapsedAt time.Time
 	unproven bool
+	// The store has answered without a break from heardSince to heardAt.
+	heardSince, heardAt time.Time
 }
+
+// isBefore goes by both clocks. The monotonic one stands still with a suspended machine, and the other can be set back.
+func isBefore(now, end time.Time) bool { return now.Before(end) && now.Round(0).Before(end.Round(0)) }
 
 // noteArchive takes whether the cluster keeps one. If the gateway has seen that start, a command has just read its head.
 func (l *lookout) noteArchive(now time.Time, isKept, knewBefore bool) {
@@ -83,7 +89,10 @@ func (l *lookout) noteLook(began, now time.Time, outcome error) {
 	switch _, isUnreadable := errors.AsType[unreadableHeadError](outcome); {
 	case outcome == nil:
 		l.fence = nil
-		l.clear(now)
+		// A slow answer is as good as a new one only if the site hasn't stood still since it was asked for.
+		if l.clear(began); !began.Before(l.heardSince) && isBefore(now, l.heardAt.Add(clearFor)) {
+			l.clear(now)
+		}
 	case errors.Is(outcome, errFenced):
 		l.fence = outcome
 	case isUnreadable:
@@ -98,7 +107,10 @@ func (l *lookout) noteLook(began, now time.Time, outcome error) {
 func (l *lookout) noteStore(asked, now time.Time, isVouched bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !now.Before(l.clearUntil) {
+	if !isBefore(now, l.heardAt.Add(clearFor)) {
+		l.heardSince = now
+	}
+	if l.heardAt = now; !isBefore(now, l.clearUntil) {
 		if l.lapsedAt.IsZero() {
 			l.lapsedAt = now
 		}
@@ -117,7 +129,7 @@ func (l *lookout) check(now time.Time) error {
 	switch {
 	case l.noArchive:
 		return nil
-	case l.fence != nil || now.Before(l.clearUntil):
+	case l.fence != nil || isBefore(now, l.clearUntil):
 		return l.fence
 	case l.unproven:
 		return errUnproven
@@ -181,11 +193,16 @@ func (c clearance) save(ctx context.Context, s *operator.Session, author string)
 }
 
 // watchStore tells the lookout that the permission store runs, and vouches for each new leader while the gateway is cleared.
+// Release 0.3.0 saves no clearance, so until there is one, a gateway of that release vouches by still serving.
 func (a *archiving) watchStore(ctx context.Context) {
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); pause = shipEvery / 4 {
 		asked := time.Now()
 		stored, present, err := readClearance(ctx, a.Readers[token.Permissions])
-		if err == nil && a.lookout.noteStore(asked, time.Now(), stored == present) && stored != present {
+		if err != nil {
+			continue
+		}
+		isVouched := stored == present || stored == clearance{} && a.lookout.check(asked) != nil && upgrade.GatewayServesUnder(ctx, a.Session, archiveProtocol)
+		if a.lookout.noteStore(asked, time.Now(), isVouched) && stored != present {
 			brief, cancel := context.WithTimeout(ctx, shipEvery)
 			_ = present.save(brief, a.Session, a.Name) // the next turn tries again
 			cancel()

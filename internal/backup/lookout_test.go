@@ -68,3 +68,19 @@ func TestAClusterOfTheLastReleaseMayKeepAnArchiveWithoutAClearance(t *testing.T)
 	require.True(t, mayKeepArchive(answerUnder(archiveProtocol)))
 	require.False(t, mayKeepArchive(answerUnder(wire.Protocol)))
 }
+
+func TestAnAnswerFromBeforeAPauseClearsNoGateway(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		l, began := &lookout{}, time.Now()
+		l.noteStore(began, began, false)
+		now := began
+		for range 10 {
+			if now = now.Add(time.Second); !isPaused {
+				l.noteStore(now, now, false)
+			}
+		}
+		l.noteStore(now, now, false)
+		l.noteLook(began, now, nil)
+		require.Equal(t, isPaused, l.check(now) != nil)
+	}
+}

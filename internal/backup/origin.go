@@ -26,6 +26,8 @@ type origin struct {
 	Earlier bool `json:"earlier,omitempty"`
 	// Unapplied names the list of missing restrictions that the release waits for.
 	Unapplied string `json:"unapplied,omitempty"`
+	// Relinked has the old store's revision of the kindRelink that is being applied, and the history here that has the earlier ones.
+	Relinked token.Point `json:"relinked,omitzero"`
 	// VersionsUsed is below the number of every version that was put in this cluster.
 	VersionsUsed uint64 `json:"versions_used"`
 	// CaughtUp says how far a catch-up has used each history of the old stores.

@@ -2,8 +2,6 @@ package backup
 
 import (
 	"context"
-	"crypto/rand"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,8 +18,13 @@ const pinLife = 10 * time.Minute
 
 // pin keeps all that is live from now on in the index, until unpin. A node that
 // is about to delete on an earlier revision's word has only what was dead then.
-func pin(ctx context.Context, s *operator.Session) (unpin func(), err error) {
-	key := slices.Concat(keys.PinPrefix, []byte(rand.Text()))
+// The pin is named for the backup's place, so that a second run takes over that of one which was killed.
+func pin(ctx context.Context, s *operator.Session, dir string) (unpin func(), err error) {
+	host, path, err := placeOfBackup(dir)
+	if err != nil {
+		return nil, err
+	}
+	key := keys.Under(keys.PinPrefix, host+":"+path)
 	renew := func(ctx context.Context, also ...*wire.RawWrite_Entry) error {
 		entry := &wire.RawWrite_Entry{Key: key, Value: keys.PinValue(time.Now().Add(pinLife))}
 		_, err := s.Write(ctx, token.Versions, operator.Write{Entries: append(also, entry)})

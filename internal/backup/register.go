@@ -18,8 +18,7 @@ import (
 // register tells the cluster of a backup before it is taken, so that a purge's receipt can name it. ended then notes
 // its revision, or with nil that it has failed. If that is lost, receipts name the backup too often, and never too seldom.
 func register(ctx context.Context, s *operator.Session, dir string) (ended func(*Manifest), _ error) {
-	host, hostErr := os.Hostname()
-	path, pathErr := filepath.Abs(dir)
+	host, path, err := placeOfBackup(dir)
 	record := &wire.BackupRecord{Host: host, Path: path, Time: time.Now().UnixMicro()}
 	entry := &wire.RawWrite_Entry{Key: keys.Under(keys.BackupsPrefix, rand.Text())}
 	save := func(ctx context.Context) (err error) {
@@ -35,7 +34,13 @@ func register(ctx context.Context, s *operator.Session, dir string) (ended func(
 		brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
 		defer cancel()
 		_ = save(brief)
-	}, errors.Join(hostErr, pathErr, save(ctx))
+	}, errors.Join(err, save(ctx))
+}
+
+func placeOfBackup(dir string) (host, path string, _ error) {
+	host, hostErr := os.Hostname()
+	path, pathErr := filepath.Abs(dir)
+	return host, path, errors.Join(hostErr, pathErr)
 }
 
 // registerArchive does the same for an archive, whose oldest snapshot is at a point. That is nil if it isn't known.

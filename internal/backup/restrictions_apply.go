@@ -112,8 +112,22 @@ func (o *origin) applyList(ctx context.Context, s *operator.Session, file string
 		return err
 	}
 	a := &applier{Session: s, api: api, byOperator: byOperator}
-	for _, batch := range batchesInOrder(list) {
-		if err := a.apply(ctx, batch); err != nil {
+	ours, err := s.Fence(ctx, token.Permissions)
+	if err != nil {
+		return err
+	}
+	batches := batchesInOrder(list)
+	if o.Relinked.History == ours.History {
+		batches = withoutStepsBefore(batches, o.Relinked.Revision)
+	}
+	for _, batch := range batches {
+		if batch[0].Kind == kindRelink && !slices.ContainsFunc(a.left, func(r restriction) bool { return r.Kind == kindRelink }) {
+			err = o.update(ctx, s, func() { o.Relinked = token.Point{History: ours.History, Revision: batch[0].Revision} })
+		}
+		if err == nil {
+			err = a.apply(ctx, batch)
+		}
+		if err != nil {
 			return fmt.Errorf("%s is not all applied, so run picket catch-up --apply with it again: %w", file, err)
 		}
 	}
@@ -125,7 +139,13 @@ func (o *origin) applyList(ctx context.Context, s *operator.Session, file string
 		return cmp.Or[error](writeList(file, a.left), unappliedError{fmt.Errorf("these are left in %s. See to each yourself, delete its line, "+
 			"and run picket catch-up --apply with that file:\n  %s", file, strings.Join(a.reasons, "\n  "))})
 	}
-	return o.update(ctx, s, func() { o.Unapplied, o.Diverged = "", true })
+	return o.update(ctx, s, func() { o.Unapplied, o.Diverged, o.Relinked = "", true, token.Point{} })
+}
+
+// withoutStepsBefore leaves out the moves that an interrupted run has made. A second time, they would pass through
+// folders and groups as later moves have arranged them, and keep walls that they were never behind.
+func withoutStepsBefore(batches [][]restriction, revision uint64) [][]restriction {
+	return slices.DeleteFunc(slices.Clone(batches), func(batch []restriction) bool { return batch[0].Kind == kindRelink && batch[0].Revision < revision })
 }
 
 // rank orders the lines of a list. Of one revision's links, those that end come first.

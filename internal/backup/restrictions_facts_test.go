@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -9,11 +10,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/gateway/read/export"
+	"larkmoor.example/picket/internal/lab/permissionstest"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/disk"
@@ -38,12 +42,14 @@ func (f firm) write(change *picketv1.PermissionChange, mayLift bool) error {
 	return f.apply(&wire.PermissionCommand{Request: req, MayLift: mayLift})
 }
 
-func (f firm) apply(cmd *wire.PermissionCommand) error {
+func (f firm) apply(cmd *wire.PermissionCommand) error { return f.applyBy(permissions.Machine{}, cmd) }
+
+func (f firm) applyBy(machine state.Machine, cmd interface{ MarshalVT() ([]byte, error) }) error {
 	body, _ := cmd.MarshalVT()
 	command, _ := (&wire.Command{Body: body}).MarshalVT()
 	entry, _ := (&wire.LogEntry{Command: command, Protocol: wire.Protocol}).MarshalVT()
 	at, _ := f.Applied()
-	effect, err := f.Apply(permissions.Machine{}, &wire.EntryID{Term: 1, Index: at.Index + 1}, entry)
+	effect, err := f.Apply(machine, &wire.EntryID{Term: 1, Index: at.Index + 1}, entry)
 	require.NoError(f.t, err)
 	return effect.Rejection
 }
@@ -63,46 +69,17 @@ func (f firm) recordsIn(buckets keys.Set) map[string]*wire.Op {
 	return ops
 }
 
-// visible applies the contract's rule naively, and returns each "user document" that it allows.
+// readAt is the time of every reading. Some ends come before it, and some after.
+var readAt = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// visible returns each "user document" that the contract's rule allows.
 func (f firm) visible() (allowed []string) {
-	facts := map[string][]keys.Fact{}
-	for _, op := range f.recordsIn(keys.Through(keys.Principals)) {
-		fact, err := keys.ParseFact(op.Key, op.Value)
-		require.NoError(f.t, err)
-		facts[fact.Name()] = append(facts[fact.Name()], fact)
-	}
-	above := func(name string, wallsOnlyToo bool) (names []string, all []keys.Fact) {
-		names = []string{name}
-		for i := 0; i < len(names); i++ {
-			for _, fact := range facts[names[i]] {
-				all = append(all, fact)
-				next := map[keys.Relation]string{keys.MemberOf: string(fact.Target), keys.Parent: "folder:" + string(fact.Target)}
-				if name := next[fact.Relation]; name != "" && !slices.Contains(names, name) && (wallsOnlyToo || !fact.WallsOnly) {
-					names = append(names, name)
-				}
-			}
-		}
-		return names, all
-	}
+	req, page := &picketv1.ListPermissionsRequest{}, &picketv1.ListPermissionsResponse{}
+	ops := slices.SortedFunc(maps.Values(f.recordsIn(export.PermissionBuckets(req))), func(a, b *wire.Op) int { return bytes.Compare(a.Key, b.Key) })
+	require.NoError(f.t, export.AddPermissions(page, req, ops))
 	for i := range size * size {
 		user, doc := fmt.Sprint("user:", i/size), fmt.Sprint("doc:", i%size)
-		principals, _ := above(user, true)
-		_, chain := above(doc, true)
-		grantees, _ := above(user, false)
-		granting, _ := above(doc, false)
-		granted, barred, clearance := false, false, uint8(0)
-		for _, fact := range facts[user] {
-			if barred = barred || fact.Relation == keys.Suspended; fact.Relation == keys.Level {
-				clearance = fact.Level()
-			}
-		}
-		for _, fact := range chain {
-			named := slices.Contains(principals, string(fact.Target))
-			granted = granted ||
-				fact.Relation == keys.Viewer && slices.Contains(grantees, string(fact.Target)) && slices.Contains(granting, fact.Name())
-			barred = barred || named && fact.Relation == keys.Blocked || fact.Relation == keys.Level && fact.Level() > clearance
-		}
-		if granted && !barred {
+		if permissionstest.Rules(page.Permissions).Reads(user, doc, readAt.UnixMicro()) {
 			allowed = append(allowed, user+" "+doc)
 		}
 	}

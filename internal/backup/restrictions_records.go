@@ -20,7 +20,7 @@ import (
 // carried are the prefixes of the records that close nothing themselves, but keep a later load, answer or directory from
 // opening something: pins, what each source has loaded, which restrictions an answer may lift, and SCIM's ids.
 var carried = [...][][]byte{
-	token.Permissions: {keys.Pinned.Key(""), keys.NotePrefix, keys.Provisional.Key(""), keys.Directory.Key("")},
+	token.Permissions: {keys.Pinned.Key(""), keys.NotePrefix, keys.Provisional.Key(""), keys.Directory.Key(""), keys.EndedAdminKeysPrefix},
 	token.Versions:    {keys.Sources.Key(""), keys.Provisional.Key("")},
 }
 
@@ -40,9 +40,11 @@ func (l *lister) listRecords(n *news) error {
 		case bytes.HasPrefix(d.key, registerPrefix) && hasImported:
 			l.add(restriction{Kind: kindCheck}, "the old cluster has imported files without text, such as scans, and an import has run "+
 				"here too: repeat their restrictions on any files that they have become")
-		case !changes || n.isReleased(d.key):
+		case !changes || n.isReleased(d.key) || bucket == keys.Control && d.theirs == nil:
 		case bucket == keys.Directory:
 			l.add(r, "note SCIM's record %q", keys.Name(d.key))
+		case bucket == keys.Control:
+			l.add(r, "note that an admin key was replaced")
 		case bucket == keys.Provisional:
 			l.add(r, "keep an answer in picket review from lifting what the old cluster may have closed for good")
 		case bucket == keys.Pinned:

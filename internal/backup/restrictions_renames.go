@@ -8,22 +8,21 @@ import (
 	"larkmoor.example/picket/internal/store/permissions"
 )
 
-// dropRenamesOfOurNames is for a user whom both clusters gave a name, and the old one then another. That rename closed
-// the name which they still have here, and restricted nobody. So that is no news, provided that their last name
+// dropRenamesOfOurNames is for a user whom both clusters gave a name, and the old one then another, or this one their
+// first again. The old one's rename closed the name which they still have here, and restricted nobody.
+// So that is no news, provided that their last name
 // there has the same groups and grants, and no restriction but walls and a level, which are listed for our name.
 // It returns those users, whom a person must still look at.
 func (l *lister) dropRenamesOfOurNames(n *news) (users []string) {
-	if len(n.sameRenames) == 0 {
-		return nil
-	}
 	isOurs, renamed := map[string]bool{}, map[string][]string{}
 	for f := range n.sameRenames {
 		isOurs[f.To] = strings.HasPrefix(f.To, "user:")
 	}
-	ourFacts := map[string][]keys.Fact{}
+	ourFacts, ourRenames := map[string][]keys.Fact{}, map[string][]string{}
 	for key := range n.edits.clients {
 		if f, ok := permissions.ParseForward([]byte(key)); ok {
 			delete(isOurs, f.From)
+			ourRenames[f.From] = append(ourRenames[f.From], f.To)
 		} else if fact, err := keys.ParseFact([]byte(key), nil); err == nil && keys.BucketOf([]byte(key)).HoldsFacts() {
 			for _, name := range []string{fact.Name(), string(fact.Target)} {
 				ourFacts[name] = append(ourFacts[name], fact)
@@ -51,23 +50,27 @@ func (l *lister) dropRenamesOfOurNames(n *news) (users []string) {
 		names := reachable(user, renamed)
 		last := names[len(names)-1]
 		isOnlyThere := func(group string) bool { return !n.edits.clients[string(keys.FactKey(user, keys.MemberOf, group))] }
+		// Our return has suspended the last name, which must not hide that they have too.
+		hasReturned := slices.Equal(ourRenames[user], []string{last}) && slices.Equal(ourRenames[last], []string{user}) &&
+			n.onlyHere[string(keys.FactKey(last, keys.Suspended, ""))].ours != nil
 		isOnlyHere := func(f keys.Fact) bool {
+			if f.Relation == keys.Blocked || f.Relation == keys.Level || f.Relation == keys.Suspended {
+				return false
+			}
 			key := keys.FactKey(f.Name(), f.Relation, last)
 			if f.Name() == user {
 				key = keys.FactKey(last, f.Relation, string(f.Target))
 			}
 			return n.changed[string(key)].theirs == nil
 		}
-		if !isOurs[user] || len(next) > 1 || len(renamed[last]) > 0 || isRestricted[last] ||
+		if !isOurs[user] && !hasReturned || len(next) > 1 || len(renamed[last]) > 0 || isRestricted[last] ||
 			slices.ContainsFunc(groups[last], isOnlyThere) || slices.ContainsFunc(ourFacts[user], isOnlyHere) {
 			continue
 		}
 		users = append(users, user)
 		l.listDenialsFor(user, denials[last])
-		if level := n.changed[string(keys.FactKey(last, keys.Level, ""))].theirs; level != nil {
-			n.dropFact(keys.FactKey(user, keys.Level, ""))
-			l.addFact(kindRestrict, keys.FactKey(user, keys.Level, ""), level.Value)
-		}
+		clearance := n.changed[string(keys.FactKey(last, keys.Level, ""))].theirs
+		l.addFact(kindRestrict, keys.FactKey(user, keys.Level, ""), clearance.GetValue())
 		delete(n.changed, string(permissions.Forward{From: user, To: next[0]}.Key()))
 		n.dropFact(keys.FactKey(user, keys.Suspended, ""))
 		for _, group := range groups[last] {

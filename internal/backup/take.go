@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -10,9 +11,11 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
@@ -38,24 +41,30 @@ const (
 // prevents that, unless it ran out or the shard that held the content was retired.
 var errSuperseded = errors.New("its content has been replaced or retracted, and is gone")
 
-// Take writes a backup into dir, which must be absent or empty. If it fails, it removes what it wrote.
+// Take writes a backup into dir, which must have nothing but what a killed one left. If it fails, it removes what it wrote.
 func Take(ctx context.Context, s *operator.Session, dir string) error {
-	if names, err := (withoutLostAndFound{os.DirFS(dir)}).ReadDir("."); len(names) > 0 {
-		return fmt.Errorf("%s is not empty: each backup needs a directory of its own", dir)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w", dir, err)
+	if err := requireUnused(dir); err != nil {
+		return err
 	}
 	if err := refuseIfHeld(ctx, s); err != nil {
 		return err
 	}
-	// The directory also keeps a second backup to the same place out.
-	scratch := filepath.Join(dir, "unfinished")
-	if err := errors.Join(durable.MakeDir(dir), os.Mkdir(scratch, 0o700)); err != nil {
+	scratch := filepath.Join(dir, unfinishedFolder)
+	if err := errors.Join(durable.MakeDir(dir), os.MkdirAll(scratch, 0o700)); err != nil {
 		return err
+	}
+	lock := flock.New(filepath.Join(scratch, scratchLock))
+	defer lock.Close()
+	if isFree, err := lock.TryLock(); !isFree {
+		return cmp.Or(err, fmt.Errorf("%s is not empty: another backup is being written there", dir))
+	}
+	removeScratch := func() error { return errors.Join(os.Remove(lock.Path()), lock.Close(), os.RemoveAll(scratch)) }
+	if err := requireUnused(dir); err != nil { // another may just have finished
+		return errors.Join(err, removeScratch())
 	}
 	ended, err := register(ctx, s, dir)
 	if err != nil {
-		return errors.Join(err, os.RemoveAll(scratch))
+		return errors.Join(err, removeScratch())
 	}
 	m, err := take(ctx, s, scratch)
 	for attempt := 1; errors.Is(err, errSuperseded) && attempt < attempts; attempt++ {
@@ -66,10 +75,27 @@ func Take(ctx context.Context, s *operator.Session, dir string) error {
 		err = publish(m, scratch, dir)
 	}
 	ended(m)
-	if err = errors.Join(err, os.RemoveAll(scratch)); err == nil {
+	if err = errors.Join(err, removeScratch()); err == nil {
 		s.Say("Saved %s, in %s.", m, dir)
 	}
 	return err
+}
+
+// unfinishedFolder has a backup's files until they are whole.
+const unfinishedFolder = "unfinished"
+
+func requireUnused(dir string) error {
+	entries, err := (withoutLostAndFound{os.DirFS(dir)}).ReadDir(".")
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w", dir, err)
+	}
+	_, lockErr := os.Stat(filepath.Join(dir, unfinishedFolder, scratchLock))
+	for _, e := range entries {
+		if lockErr != nil || e.Name() != unfinishedFolder && !slices.Contains(fileNames[:], e.Name()) {
+			return fmt.Errorf("%s is not empty: each backup needs a directory of its own", dir)
+		}
+	}
+	return nil
 }
 
 func refuseIfHeld(ctx context.Context, s *operator.Session) error {
@@ -100,7 +126,7 @@ func take(ctx context.Context, s *operator.Session, dir string) (*Manifest, erro
 	if err != nil {
 		return nil, err
 	}
-	unpin, err := pin(ctx, s)
+	unpin, err := pin(ctx, s, dir)
 	if err != nil {
 		return nil, err
 	}

@@ -63,7 +63,12 @@ func (s *Session) ResetTimeFloor(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
-		if _, err := s.Write(ctx, of, Write{resetsTimeFloor: true}); err != nil {
+		reset := Write{resetsTimeFloor: true}
+		if of == token.Versions {
+			before, _ := found.MarshalVT() // numbers always encode
+			reset.Entries = []*wire.RawWrite_Entry{{Key: keys.ClockResetKey, Value: before}}
+		}
+		if _, err := s.Write(ctx, of, reset); err != nil {
 			return err
 		}
 		if floor := at.Position.TimeFloor; floor != 0 {

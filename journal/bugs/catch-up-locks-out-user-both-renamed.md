@@ -6,4 +6,4 @@
 - **Fix.** It isn't, if their last name there has no restriction, and the same groups and grants. A `check` line still names them.
 - **Test.** `TestAUserWhomBothClustersRenamedIsRestrictedOrNamed`.
 - **Wrong at first.** Comparing only their side's groups let in users whom they had removed from one.
-- **Left.** A user with a level or a wall, or who took their first name again here, is still locked out.
+- **Also.** The walls and clearance of their last name there are listed for the name here, and a return to the first name counts too. `TestAUserWhomBothClustersRenamedKeepsTheirLevelAndWalls`.

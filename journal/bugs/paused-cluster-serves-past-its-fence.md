@@ -5,4 +5,5 @@
 - **Cause.** An unchanged term counted as proof that the permission store had run on. Replicas that all stand still hold no election.
 - **Fix.** A replica tells its readers when its loop last stood still for 4 s. That ends the clearance, and only a gateway that is still cleared renews it. Distrusting every gateway that had lapsed would have stopped a lone one after its own pause, and missed one that restarts.
 - **Test.** `TestAClusterThatStoodStillWaitsForItsArchive`, `TestOnlyALaterStandstillEndsAClearance`.
-- **Left,** by reading: a pause that the clocks don't show, and one that begins after the archive has answered a look but before the gateway has taken the answer.
+- **Also.** An answer from before a pause clears no gateway (`TestAnAnswerFromBeforeAPauseClearsNoGateway`). A clearance ends by either clock, since the monotonic one stops with a suspended machine; that has no test.
+- **Left.** A pause that no clock shows can't be told from running on without the archive, which must serve.

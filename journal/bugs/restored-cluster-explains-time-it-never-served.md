@@ -7,3 +7,5 @@ An independent check of the operator's tools, run by a model, found it. `explain
 **Fix.** It begins at [the release](released-standby-denies-earlier-readings.md).
 
 **Test.** `TestARestoredClusterVouchesForNothingThatItCannotKnow`.
+
+Release 0.3.0 recorded no release, so `upgrade finalize` takes it from the permission store's history (`TestAnUpgradeDatesTheReleaseOfAnEarlierRestore`).

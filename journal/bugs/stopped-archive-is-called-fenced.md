@@ -5,4 +5,5 @@
 - **Cause.** `archive stop` left no word in the archive.
 - **Fix.** It leaves an object under `stopped/`, which `archive start` deletes. `release` then needs `--owner-off`.
 - **Test.** `TestAReleaseKnowsThatNoFenceReachesAClusterThatStoppedItsArchive`.
-- **Left.** No word is left by 0.3.0, by a stop that is killed before its last step, or by one that can't reach the archive, which says so. The word comes last, since a stop must work while the archive hangs.
+- **Also.** The stop leaves a record, by which the gateways deliver the word later, and obey a fence that came first. `TestAStopThatMissedItsArchiveReachesItLater`.
+- **Left.** No word is left by 0.3.0, or by a site that never reaches the archive again. Nothing in the archive tells that from a dead one.

@@ -8,4 +8,4 @@ An independent check of the operator's reports, run by a model, found it. It gav
 
 **Test.** `TestAnIdleClusterRecordsThatAnExpiryHasCome`.
 
-A client that doesn't poll at all until the clocks have reached its token's time is not refused.
+That missed a client that didn't poll until the clocks had reached its token's time. So the reset also records its revision, and any earlier token is refused.

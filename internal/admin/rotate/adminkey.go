@@ -165,7 +165,7 @@ func editAdminKeys(ctx context.Context, s *operator.Session, edit func(*wire.Adm
 		value, _ := adminKeys.MarshalVT() // bytes always encode
 		_, err = s.Write(ctx, token.Versions, operator.Swap(keys.AdminKeysKey, stored, value))
 		if err == nil {
-			return copyAdminKeys(ctx, s, adminKeys.Generation, value)
+			return copyAdminKeys(ctx, s, adminKeys, value)
 		}
 		if !operator.Changed(err) {
 			return err
@@ -173,13 +173,17 @@ func editAdminKeys(ctx context.Context, s *operator.Session, edit func(*wire.Adm
 	}
 }
 
-func copyAdminKeys(ctx context.Context, s *operator.Session, generation int64, value []byte) error {
+func copyAdminKeys(ctx context.Context, s *operator.Session, latest *wire.AdminKeys, value []byte) error {
 	for {
 		stored, adminKeys, err := readAdminKeys(ctx, s, token.Permissions)
-		if err != nil || adminKeys.GetGeneration() >= generation {
+		if err != nil || adminKeys.GetGeneration() >= latest.Generation {
 			return err
 		}
-		_, err = s.Write(ctx, token.Permissions, operator.Swap(keys.AdminKeysKey, stored, value))
+		w := operator.Swap(keys.AdminKeysKey, stored, value)
+		for _, hash := range latest.Ended {
+			w.Entries = append(w.Entries, &wire.RawWrite_Entry{Key: endedKey(hash), Value: []byte{1}})
+		}
+		_, err = s.Write(ctx, token.Permissions, w)
 		if !operator.Changed(err) {
 			return err
 		}

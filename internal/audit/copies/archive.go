@@ -22,6 +22,7 @@ import (
 //
 //	trail/DAY/END_CLUSTER_GATEWAY_SEGMENT       a finished segment, none of whose entries began after END
 //	trail/open/OFFSET_CLUSTER_GATEWAY_SEGMENT   a piece of one that is still being written
+//	trail-list/DAY/…                            an empty object for each finished segment, by which its loss shows
 //
 // Names sort by END, so a question about recent responses lists only those.
 const (

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"larkmoor.example/picket/internal/archive"
@@ -111,8 +112,17 @@ func (a *archiver) list(ctx context.Context, record []byte, anchors *trail.Ancho
 	if err != nil {
 		return err
 	}
-	for _, old := range agedIn(all, anchors) {
-		if err := a.in.Delete(ctx, old.Name()); err != nil {
+	expected, err := copies.ListExpected(ctx, a.in)
+	if err != nil {
+		return err
+	}
+	for _, object := range all { // release 0.3.0 listed none, and a gateway may have stopped in between
+		if object.End != 0 && object.Gateway == a.Node.Name && !expected[object] {
+			_ = object.Enlist(ctx) // a full archive must still have old files deleted, and the next listing tries again
+		}
+	}
+	for _, old := range agedIn(slices.AppendSeq(slices.Clip(all), maps.Keys(expected)), anchors) {
+		if err := old.Retire(ctx); err != nil {
 			return err
 		}
 	}
@@ -164,6 +174,9 @@ func (a *archiver) sendWhole(ctx context.Context, object copies.Archived, data [
 	if errors.Is(err, archive.ErrDamaged) {
 		return errors.Join(err, a.in.Delete(ctx, object.Name()))
 	} else if err != nil {
+		return err
+	}
+	if err := object.Enlist(ctx); err != nil {
 		return err
 	}
 	for _, piece := range a.has[object.Segment] {

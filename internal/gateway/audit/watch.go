@@ -96,8 +96,24 @@ func (w *Watcher) await(ctx context.Context, wanted func(mirror.Progress) bool) 
 var errUnwatchable = refusal.New(connect.CodeFailedPrecondition, refusal.HistoryGone, "the changes since that token are no longer known: "+
 	"it is older than history_keep, or from before a restore or a loss of writes; drop what you have cached, and begin again without it")
 
-var errWatchedAhead = refusal.New(connect.CodeFailedPrecondition, refusal.HistoryGone, "that token's time has not come yet, as after "+
+var errWatchedAhead = refusal.New(connect.CodeFailedPrecondition, refusal.HistoryGone, "that token's time may have been ahead, as before "+
 	"picket reset-clock, so expiries and ends would be missed; drop what you have cached, and begin again without it")
+
+// refuseIfReset refuses a token from before the clocks were set back, also once they have reached its time again.
+func (w *Watcher) refuseIfReset(ctx context.Context, after, now token.Token) error {
+	m, err := w.await(ctx, func(p mirror.Progress) bool { return p.Closed.Covers(now.Pair) })
+	if err != nil {
+		return err
+	}
+	var before wire.Point
+	if err := before.UnmarshalVT(m.Control(token.Versions, keys.ClockResetKey)); err != nil {
+		return err
+	}
+	if seen := after.Pair[token.Versions]; seen.History == before.History && seen.Revision <= before.Revision {
+		return errWatchedAhead
+	}
+	return nil
+}
 
 func (w *Watcher) startOf(tokens []string) (start token.Token, _ error) {
 	if len(tokens) > validate.MaxTokens {
@@ -127,6 +143,9 @@ func (w *Watcher) read(ctx context.Context, after, now token.Token) (*picketv1.W
 		return nil, past.ErrGone
 	} else if !now.Pair.Covers(after.Pair) {
 		return nil, refusal.Unavailable(refusal.CatchingUp, "this gateway has not caught up with that token")
+	}
+	if err := w.refuseIfReset(ctx, after, now); err != nil {
+		return nil, err
 	}
 	if err := w.reading.Acquire(ctx, 1); err != nil {
 		return nil, err

@@ -4,6 +4,8 @@ package keys
 var (
 	// DueTimeKey has a time by which the store is known to have recorded every expiry and end that had come.
 	DueTimeKey = Control.Key("due-time 1")
+	// ClockResetKey has the version store's last wire.Point before picket reset-clock.
+	ClockResetKey = Control.Key("clock-reset 1")
 	// ReleasedKey has when a restored cluster began to serve. Until then, the cluster before it may have.
 	ReleasedKey = Control.Key("released 1")
 )

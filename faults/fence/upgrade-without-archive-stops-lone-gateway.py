@@ -1,10 +1,10 @@
-"""A cluster of 0.3.0 is upgraded node by node while its archive is unreachable. Both stores keep their majorities.
-Each upgraded gateway refuses every read and write, and says that the stores have been down.
+"""A cluster of 0.3.0 with one gateway is upgraded node by node while its archive is unreachable. The gateway then
+refuses every read and write.
 
 Promise (backup.md): a running cluster that can't reach its archive serves on, "through restarts of its gateways".
 
-Cause: internal/backup/lookout.go, noteStore needs keys.ArchiveClearedKey, which 0.3.0 never wrote. PREVIOUS names a
-binary of 0.3.0. CONTROL=1 leaves the archive mounted.
+Cause: in internal/backup/lookout.go, only another gateway can vouch for a cluster of 0.3.0. PREVIOUS names a binary of
+that release. CONTROL=1 leaves the archive mounted.
 """
 
 import os
@@ -15,7 +15,7 @@ from lib import PICKET, ROOT, Cluster, add, doc, finish, port
 NEW, lib.PICKET = PICKET, os.environ["PREVIOUS"]
 os.mkdir(ROOT + "/archive")
 archive = ("file://" + ROOT + "/archive", "--key-file", ROOT + "/key")
-c = Cluster(port(7400), "--shards", "1", "--replicas", "1", "--gateways", "2")
+c = Cluster(port(7400), "--shards", "1", "--replicas", "1", "--gateways", "1")
 c.put(doc("d", "text"))
 c.perms(add("doc:d", "viewer", "user:ana"))
 c.cli("archive", "start", *archive)
@@ -29,6 +29,5 @@ for n in (*c.names("permissions"), *c.names("versions"), *c.names("index")):
 c.stop("gateway-0")
 c.start("gateway-0")
 c.cli("status", "--wait", "15s", check=False)
-assert c.sees("ana", "d", gw=1)
 got = c.get("ana", "d")
 finish("document" not in got, f"the upgraded gateway answers {got.get('document') or got['message']}")

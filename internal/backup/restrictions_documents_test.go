@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/versions"
+)
+
+const storyChunks = 3
+
+func randomDocumentWrite(r *rand.Rand) *wire.VersionCommand {
+	id := fmt.Sprint(r.IntN(size))
+	switch n := r.IntN(10); {
+	case n < 5:
+		put := &wire.VersionCommand_Put{Id: id, Version: &wire.Version{Content: r.Uint64(), Chunks: storyChunks}, Reinstate: true}
+		return &wire.VersionCommand{Puts: []*wire.VersionCommand_Put{put}}
+	case n < 6:
+		return &wire.VersionCommand{Retracts: []*wire.VersionCommand_Retract{{Id: id}}}
+	case n < 8:
+		return &wire.VersionCommand{Retracts: []*wire.VersionCommand_Retract{{Id: id, Chunks: []uint32{r.Uint32N(storyChunks)}}}}
+	}
+	at := readAt.Add(time.Duration(2*r.IntN(2)-1) * time.Hour).UnixMicro()
+	return &wire.VersionCommand{Expire: &wire.VersionCommand_Expire{Ids: []string{id}, Expires: &at}}
+}
+
+// A servedChunk is named by its content, so that it is the same in every cluster.
+type servedChunk struct {
+	doc     string
+	content uint64
+	chunk   uint32
+}
+
+func (f firm) served() (chunks []servedChunk) {
+	records := f.recordsIn(nil)
+	for i := range uint32(size * storyChunks) {
+		doc, chunk := fmt.Sprint(i/storyChunks), i%storyChunks
+		v := recordOf(entry{key: keys.VersionKey(doc), value: records[string(keys.VersionKey(doc))].GetValue()})
+		if serves(v, v) && !slices.Contains(v.RetractedChunks, chunk) && (v.Expires == nil || *v.Expires > readAt.UnixMicro()) {
+			chunks = append(chunks, servedChunk{doc, v.Content, chunk})
+		}
+	}
+	return chunks
+}
+
+func (f firm) applyToDocuments(list []restriction) {
+	for _, r := range list {
+		cmd := &wire.VersionCommand{Retracts: []*wire.VersionCommand_Retract{{Id: r.Document, Chunks: r.Chunks}}}
+		if r.Kind != kindRetract {
+			at, _ := f.Applied()
+			entries, err := r.documentEntries(f.recordsIn(nil)[string(r.recordKey())], at.Index+1)
+			require.NoError(f.t, err)
+			cmd = &wire.VersionCommand{Raw: &wire.RawWrite{Entries: entries}}
+		}
+		require.NoError(f.t, f.applyBy(versions.Machine{}, cmd), r.Says)
+	}
+}
+
+// A later version may repeat any text of an earlier one, so what closes any of it must close all of that.
+func TestARestoreToAnyRevisionServesExactlyTheChunksThatNoLaterWriteClosed(t *testing.T) {
+	t.Parallel()
+	kept, closed := 0, 0
+	for seed := range uint64(200) {
+		r, old, restored := rand.New(rand.NewPCG(seed, 9)), newFirm(t), newFirm(t)
+		for range 4 + r.IntN(12) {
+			cmd := randomDocumentWrite(r)
+			require.Equal(t, old.applyBy(versions.Machine{}, cmd) == nil, restored.applyBy(versions.Machine{}, cmd) == nil)
+		}
+		at, _ := old.Applied()
+		since, want, part := token.Pair{token.Versions: {Revision: at.Index}}, old.served(), &wire.ArchivePart{}
+		closed += len(want)
+		var later []*wire.VersionCommand
+		for range r.IntN(10) {
+			part.Versions = append(part.Versions, old.changeBy(func() {
+				if cmd := randomDocumentWrite(r); old.applyBy(versions.Machine{}, cmd) == nil {
+					later = append(later, cmd)
+				}
+			}))
+		}
+		want = slices.DeleteFunc(want, func(c servedChunk) bool {
+			isReplaced := slices.ContainsFunc(later, func(cmd *wire.VersionCommand) bool { return len(cmd.Puts) > 0 && cmd.Puts[0].Id == c.doc })
+			key := keys.VersionKey(c.doc)
+			owes := len(recordOf(entry{key: key, value: old.recordsIn(nil)[string(key)].Value}).Debts) > 0 // nothing dates that retraction
+			return isReplaced && owes || slices.ContainsFunc(later, func(cmd *wire.VersionCommand) bool { return closes(cmd, c, isReplaced) })
+		})
+		list := slices.Concat(batchesInOrder(restored.listAfter(part, since))...)
+		restored.applyToDocuments(slices.Concat(list[:r.IntN(len(list)+1)], list)) // the first run is interrupted
+		require.ElementsMatch(t, want, restored.served(), "seed %d", seed)
+		kept, closed = kept+len(want), closed-len(want)
+		require.NoError(t, old.Close())
+		require.NoError(t, restored.Close())
+	}
+	require.Greater(t, min(kept, closed), 100)
+}
+
+func closes(cmd *wire.VersionCommand, c servedChunk, isReplaced bool) bool {
+	for _, r := range cmd.Retracts {
+		if r.Id == c.doc && (len(r.Chunks) == 0 || isReplaced || r.Chunks[0] == c.chunk) {
+			return true
+		}
+	}
+	return slices.Contains(cmd.Expire.GetIds(), c.doc) && cmd.Expire.GetExpires() <= readAt.UnixMicro()
+}
