@@ -14,21 +14,8 @@ import (
 // there has the same groups and grants, and no restriction but walls and a level, which are listed for our name.
 // It returns those users, whom a person must still look at.
 func (l *lister) dropRenamesOfOurNames(n *news) (users []string) {
-	isOurs, renamed := map[string]bool{}, map[string][]string{}
-	for f := range n.sameRenames {
-		isOurs[f.To] = strings.HasPrefix(f.To, "user:")
-	}
-	ourFacts, ourRenames := map[string][]keys.Fact{}, map[string][]string{}
-	for key := range n.edits.clients {
-		if f, ok := permissions.ParseForward([]byte(key)); ok {
-			delete(isOurs, f.From)
-			ourRenames[f.From] = append(ourRenames[f.From], f.To)
-		} else if fact, err := keys.ParseFact([]byte(key), nil); err == nil && keys.BucketOf([]byte(key)).HoldsFacts() {
-			for _, name := range []string{fact.Name(), string(fact.Target)} {
-				ourFacts[name] = append(ourFacts[name], fact)
-			}
-		}
-	}
+	isOurs, ourFacts, ourRenames := n.ourNames()
+	renamed := map[string][]string{}
 	isRestricted, groups := map[string]bool{}, map[string][]string{}
 	denials := map[string][]restriction{}
 	for _, d := range n.under(func([]byte) bool { return true }) {
@@ -78,6 +65,26 @@ func (l *lister) dropRenamesOfOurNames(n *news) (users []string) {
 		}
 	}
 	return users
+}
+
+// ourNames returns the names that both clusters gave and that are still in use here, and what clients have done to each name.
+func (n *news) ourNames() (map[string]bool, map[string][]keys.Fact, map[string][]string) {
+	isOurs := map[string]bool{}
+	for f := range n.sameRenames {
+		isOurs[f.To] = strings.HasPrefix(f.To, "user:")
+	}
+	ourFacts, ourRenames := map[string][]keys.Fact{}, map[string][]string{}
+	for key := range n.edits.clients {
+		if f, ok := permissions.ParseForward([]byte(key)); ok {
+			delete(isOurs, f.From)
+			ourRenames[f.From] = append(ourRenames[f.From], f.To)
+		} else if fact, err := keys.ParseFact([]byte(key), nil); err == nil && keys.BucketOf([]byte(key)).HoldsFacts() {
+			for _, name := range []string{fact.Name(), string(fact.Target)} {
+				ourFacts[name] = append(ourFacts[name], fact)
+			}
+		}
+	}
+	return isOurs, ourFacts, ourRenames
 }
 
 func (n *news) dropFact(key []byte) {
