@@ -41,7 +41,7 @@ func (l *lister) dropRenamesOfOurNames(n *news) (users []string) {
 		hasReturned := slices.Equal(ourRenames[user], []string{last}) && slices.Equal(ourRenames[last], []string{user}) &&
 			n.onlyHere[string(keys.FactKey(last, keys.Suspended, ""))].ours != nil
 		isOnlyHere := func(f keys.Fact) bool {
-			if f.Relation == keys.Blocked || f.Relation == keys.Level || f.Relation == keys.Suspended {
+			if slices.Contains([]keys.Relation{keys.Blocked, keys.Level, keys.Suspended}, f.Relation) {
 				return false
 			}
 			key := keys.FactKey(f.Name(), f.Relation, last)
