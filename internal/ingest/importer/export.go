@@ -47,7 +47,7 @@ func ExportSource(ctx context.Context, cluster Cluster, source string, out io.Wr
 // writeExport keeps a row's source only for the files in unserved.
 func writeExport(out io.Writer, current *rules.State, sorted, revocations []rules.Rule, unserved map[string]bool) error {
 	sorted = current.AsRows(sorted)
-	rows := slices.Concat(current.KnownRows(sorted), revocations, sorted)
+	rows := slices.Concat(current.KnownRows(sorted, revocations), revocations, sorted)
 	for i, r := range rows {
 		if id, isFile := strings.CutPrefix(r.Object, "doc:"); !isFile || !unserved[id] {
 			rows[i].Source = ""

@@ -166,7 +166,10 @@ func (s *Set) addRow(r Rule, at textfile.Position, end *fileEnd, counted []bool)
 		s.vouch(r)
 		return nil
 	case r.isRevocation():
-		s.revocations = append(s.revocations, r)
+		if s.revokedAt == nil {
+			s.revokedAt = map[slot]textfile.Position{}
+		}
+		s.revocations, s.revokedAt[r.slot()] = append(s.revocations, r), at
 		return nil
 	case r.Relation.isEnd(): // addEnd has had it
 		s.endRows = append(s.endRows, r)

@@ -142,6 +142,9 @@ func (d *Diff) endWishes() {
 // It counts what an authoritative load lifts too, since a file that lacks rows by accident would do that.
 func (d *Diff) Removals() (removals []Step) {
 	for _, s := range d.Steps {
+		if s.Remove && d.revoked[s.slot()] && !d.current.Has(s.Rule) { // it only pins a grant that isn't there
+			continue
+		}
 		if !s.Restricts() && (s.Remove || s.Relation == Level && d.closes(s)) || d.lifts(s) {
 			removals = append(removals, s)
 		}

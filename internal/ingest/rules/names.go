@@ -5,13 +5,16 @@ import (
 	"fmt"
 	"slices"
 
+	"larkmoor.example/picket/internal/ingest/textfile"
 	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // restricted returns the names that must be spelt right for the rule to protect anything.
 func (r Rule) restricted() []string {
 	switch {
-	case r.Relation == Blocked, r.Relation == Requires, r.Until != 0, r.isWallsOnly() && !r.mirrorsUnserved():
+	case r.AtMost:
+		return []string{r.Object}
+	case r.Relation == Blocked, r.Relation == Requires, r.isRevocation(), r.Until != 0, r.isWallsOnly() && !r.mirrorsUnserved():
 		return []string{r.Object, r.Subject}
 	case r.Relation == Level && !r.Restricts(), r.Restricts() && !r.isDefault():
 		return []string{r.Object}
@@ -58,9 +61,11 @@ func (s *Set) Doubts(current *State, documents []string, mode Mode) *Doubts {
 			d.folded[keys.Folded(place)] = true
 		}
 	}
-	for _, r := range s.rules {
-		for _, name := range d.atStake(r) {
-			d.mentioned[name] = false
+	for _, rows := range [][]Rule{s.rules, s.revocations} {
+		for _, r := range rows {
+			for _, name := range d.atStake(r) {
+				d.mentioned[name] = false
+			}
 		}
 	}
 	if len(d.mentioned) == 0 {
@@ -93,6 +98,9 @@ func (r Rule) introduces() bool {
 
 // atStake returns the names that must be spelt right for a new row to protect anything.
 func (d *Doubts) atStake(r Rule) []string {
+	if r.isRevocation() {
+		return r.restricted()
+	}
 	if d.current.Has(r) {
 		return nil
 	}
@@ -128,25 +136,34 @@ func (d *Doubts) Resolve(unknown map[string]string) (problems []string, rest *Se
 	if len(wrongNames) == 0 {
 		return nil, d.set
 	}
-	isWrong := func(name string) bool { return wrongNames[name] }
-	wrongRows := map[int]bool{}
-	for i, r := range d.set.rules {
+	isWrong := func(r Rule, at textfile.Position) bool {
 		names := r.restricted()
 		if names == nil {
 			names = d.atStake(r)
 		}
-		if wrong := slices.IndexFunc(names, isWrong); wrong >= 0 {
-			problem := fmt.Sprintf("%s: %q would protect nothing, since %q is unknown", d.set.from[i], r, names[wrong])
+		wrong := slices.IndexFunc(names, func(name string) bool { return wrongNames[name] })
+		if wrong >= 0 {
+			problem := fmt.Sprintf("%s: %q would protect nothing, since %q is unknown", at, r, names[wrong])
 			if similar := unknown[names[wrong]]; similar != "" {
 				problem += "; " + keys.Suggestion(names[wrong], similar)
 			}
-			problems, wrongRows[i] = append(problems, problem), true
+			problems = append(problems, problem)
+		}
+		return wrong >= 0
+	}
+	wrongRows := map[int]bool{}
+	for i, r := range d.set.rules {
+		if isWrong(r, d.set.from[i]) {
+			wrongRows[i] = true
 		}
 	}
+	revocations := slices.DeleteFunc(slices.Clone(d.set.revocations), func(r Rule) bool { return isWrong(r, d.set.revokedAt[r.slot()]) })
 	if len(problems) == 0 {
 		return nil, d.set
 	}
-	return problems, d.set.without(func(place int) bool { return wrongRows[place] })
+	rest = d.set.without(func(place int) bool { return wrongRows[place] })
+	rest.revocations = revocations
+	return problems, rest
 }
 
 // wrongNames returns those that are probably misspelt, and adds to unknown what was probably meant.
@@ -180,15 +197,17 @@ func (s *Set) vouch(r Rule) {
 	}
 }
 
-// KnownRows returns a row for each name in some of the set's rules that an empty cluster would take
+// KnownRows returns a row for each name in some of the set's rules, or in some revocations, that an empty cluster would take
 // for misspelt, such as a leaver of whom only a wall is left. With those, an export can be loaded anywhere.
-func (s *Set) KnownRows(rules []Rule) (rows []Rule) {
-	d, unknown := s.Doubts(&State{}, nil, Keep), map[string]string{}
+func (s *Set) KnownRows(rules, revocations []Rule) (rows []Rule) {
+	exported := *s
+	exported.revocations = revocations
+	d, unknown := exported.Doubts(&State{}, nil, Keep), map[string]string{}
 	for name := range d.mentioned {
 		unknown[name] = ""
 	}
 	wrong := d.wrongNames(unknown)
-	for _, r := range rules {
+	for _, r := range slices.Concat(rules, revocations) {
 		for _, name := range [...]string{r.Object, r.Subject} {
 			if wrong[name] {
 				delete(wrong, name)

@@ -37,6 +37,8 @@ type Set struct {
 	vouched map[string]bool
 	// revocations has the rows that stand for those.
 	revocations []Rule
+	// revokedAt says where each of them is.
+	revokedAt map[slot]textfile.Position
 	// endRows has the ends that had rows of their own.
 	endRows []Rule
 	// weakened has the rows that are left out or walls-only, because a file may be cut short. They still introduce their names.
@@ -120,7 +122,7 @@ func (s *Set) Get(r Rule) (Rule, bool) {
 // without returns a set that was read from files, less some of its rows.
 func (s *Set) without(drop func(place int) bool) *Set {
 	rest := &Set{ends: s.ends, shared: s.shared, digest: s.digest, vouched: s.vouched, weakened: s.weakened, malformed: s.malformed}
-	rest.revocations, rest.endRows = s.revocations, s.endRows
+	rest.revocations, rest.revokedAt, rest.endRows = s.revocations, s.revokedAt, s.endRows
 	for place, r := range s.rules {
 		if !drop(place) {
 			rest.Put(r)
