@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -257,5 +259,50 @@ func TestRetractByFolderSparesADocumentThatHasLeft(t *testing.T) {
 	for stored, err := range s.Documents(s.ctx(), &pb.ListDocumentsRequest{}) {
 		require.NoError(t, err)
 		require.Equal(t, stored.Id == "asked" || stored.Id == "edited", stored.Retracted, stored.Id)
+	}
+}
+
+func TestARetractionBySelectionCoversOrNamesWhatAnImportWouldServeAgain(t *testing.T) {
+	c, s := start(t, smallClusterWith(cluster.Embedding{}))
+	run := func(args string) error { return errorOf(rig.Run(t, append(strings.Fields(args), "--dir", c.Dir)...)) }
+	s.put(doc("rest", "text"), doc("missing", "text"), doc("first", "text"))
+	s.permit("doc:rest parent folder:split", "doc:part parent folder:final",
+		"doc:missing parent folder:claims", "doc:first parent folder:claims", "doc:second parent folder:claims")
+	require.NoError(t, s.withdrawFiles(&pb.WithdrawFilesRequest_File{DocumentId: "missing", Version: 1}))
+	assert.ErrorContains(t, run("retract --folder=claims --where=status!=open"), `"missing"`)
+	s.put(doc("second", "text"))
+	require.NoError(t, run("retract --folder=claims --where=status!=open --spare=missing"))
+
+	require.NoError(t, errorOf(importLines(t, c, `{"id": "part", "moved_from": ["rest"], "chunks": [{"text": "other"}]}`)))
+	require.NoError(t, run("retract part"))
+	require.NoError(t, run("review --release doc:rest"))
+	require.NoError(t, run("retract --folder=split"))
+	for stored, err := range s.Documents(s.ctx(), &pb.ListDocumentsRequest{}) {
+		require.NoError(t, err)
+		require.Equal(t, stored.Id != "missing", stored.Retracted, stored.Id)
+	}
+}
+
+func TestARetractionByConditionSparesWhatHasCeasedToMatchSinceItWasListed(t *testing.T) {
+	c, s := start(t, smallClusterWith(cluster.Embedding{}))
+	claim := func(id, status string) *pb.Document {
+		return &pb.Document{Id: id, Chunks: doc(id, "text").Chunks, Metadata: map[string]string{"status": status}}
+	}
+	var all []*pb.Document
+	for _, id := range each(1000, strings.Repeat("c", 200)+"%04d") { // more than a pipe holds, so the command waits as it prints them
+		all = append(all, claim(id, "closed"))
+	}
+	s.put(all...)
+	retract := commandWith(t, c, createKey(t, c, "--scope=admin", "officer"), "retract", "--where=status=closed")
+	listed, err := retract.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, retract.Start())
+	require.NoError(t, errorOf(listed.Read(make([]byte, 1))))
+	s.put(claim(all[0].Id, "open"), claim(all[1].Id, "closed"))
+	require.NoError(t, errorOf(io.Copy(io.Discard, listed)))
+	require.NoError(t, retract.Wait())
+	for stored, err := range s.Documents(s.ctx(), &pb.ListDocumentsRequest{}) {
+		require.NoError(t, err)
+		require.Equal(t, stored.Id != all[0].Id, stored.Retracted, stored.Id)
 	}
 }

@@ -1,14 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -45,7 +46,9 @@ func addRetractionSelection(cmd *cobra.Command) *retractionSelection {
 	return s
 }
 
-func (s *retractionSelection) isSet() bool { return len(s.folders)+len(s.filters)+len(s.where) > 0 }
+func (s *retractionSelection) isSet() bool { return len(s.folders) > 0 || s.hasConditions() }
+
+func (s *retractionSelection) hasConditions() bool { return len(s.filters)+len(s.where) > 0 }
 
 // list returns the selected documents, by id. Those that are out of service are among them: a file that is missing may
 // return, and a retraction may be one that a release ends.
@@ -76,7 +79,7 @@ func (s *retractionSelection) list(cmd *cobra.Command, c *client.Client) (found 
 }
 
 // withoutFormerIDs leaves out the withdrawn ids that a feed's document has left, since a retraction would follow it.
-// One that is in question may have a document of its own, which a release would serve.
+// One that is in question may have a document of its own, which a release would serve. One that has been released has.
 func withoutFormerIDs(cmd *cobra.Command, c *client.Client, found []*picketv1.StoredDocument) ([]*picketv1.StoredDocument, error) {
 	var withdrawn []string
 	for _, doc := range found {
@@ -91,7 +94,7 @@ func withoutFormerIDs(cmd *cobra.Command, c *client.Client, found []*picketv1.St
 			return nil, err
 		}
 		for _, doc := range told.Documents {
-			if doc.Withdrawn && doc.MovedTo != "" {
+			if doc.Withdrawn && doc.MovedTo != "" && !doc.Released {
 				hasMoved[doc.Id] = true
 			}
 		}
@@ -162,6 +165,8 @@ func (s *retractionSelection) retract(
 		found, err = withOthersReached(cmd, c, found, options)
 	}
 	switch {
+	case errors.Is(err, errNoMatch):
+		return errors.Join(err, s.checkAllJudged(cmd, c, options.Spare))
 	case err != nil:
 		return err
 	case s.preview && asJSON:
@@ -169,14 +174,14 @@ func (s *retractionSelection) retract(
 	case !asJSON:
 		printIDs(cmd, found)
 	}
+	unjudged := s.checkAllJudged(cmd, c, options.Spare) // before the retraction raises questions of its own
 	if s.preview {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Documents that would be retracted: %d. Nothing was changed.\n", len(found))
-		return nil
+		return unjudged
 	}
-	unjudged := s.checkAllJudged(cmd, c) // before the retraction raises questions of its own
 	all := &picketv1.RetractDocumentsResponse{}
 	for pass := 1; ; pass++ {
-		if err := retractAll(cmd, c, found, options, all); err != nil {
+		if err := s.retractAll(cmd, c, found, options, all); err != nil {
 			return err
 		}
 		if found, err = s.list(cmd, c); err != nil && !errors.Is(err, errNoMatch) {
@@ -184,6 +189,8 @@ func (s *retractionSelection) retract(
 		}
 		found = slices.DeleteFunc(found, func(doc *picketv1.StoredDocument) bool { return doc.Retracted || doc.Withdrawn })
 		switch {
+		case len(found) == 0 && all.Token == "":
+			return errors.Join(errNoMatch, unjudged)
 		case len(found) == 0:
 			return errors.Join(printRetraction(cmd, all, asJSON), unjudged)
 		case pass == retractionPasses:
@@ -201,46 +208,99 @@ func printIDs(cmd *cobra.Command, docs []*picketv1.StoredDocument) {
 }
 
 // retractAll adds the answers to all.
-func retractAll(
+func (s *retractionSelection) retractAll(
 	cmd *cobra.Command, c *client.Client, found []*picketv1.StoredDocument,
 	options *picketv1.RetractDocumentsRequest, all *picketv1.RetractDocumentsResponse,
 ) error {
 	done := 0
 	for some := range slices.Chunk(found, validate.MaxItems) {
-		req := &picketv1.RetractDocumentsRequest{Also: options.Also, Spare: options.Spare}
-		for _, doc := range some {
-			req.Retractions = append(req.Retractions, &picketv1.Retraction{DocumentId: doc.Id})
-		}
-		saved, err := c.RetractDocuments(cmd.Context(), req)
+		saved, err := s.retractUnchanged(cmd, c, some, options)
 		if err != nil {
 			return fmt.Errorf("%w\nThe first %d of %d are retracted: run the same command again for the rest", err, done, len(found))
 		}
-		all.Token, all.OtherDocuments, done = saved.Token, append(all.OtherDocuments, saved.OtherDocuments...), done+len(some)
+		all.Token, all.OtherDocuments = cmp.Or(saved.GetToken(), all.Token), append(all.OtherDocuments, saved.GetOtherDocuments()...)
+		done += len(some)
 	}
 	return nil
 }
 
-// checkAllJudged fails if a condition has passed over documents that a release would serve. Their metadata isn't stored.
-func (s *retractionSelection) checkAllJudged(cmd *cobra.Command, c *client.Client) error {
-	if len(s.filters)+len(s.where) == 0 {
+// retractUnchanged retracts only the versions that a condition has matched. It leaves a document that has been written
+// since to the next listing, and returns nil if all have.
+func (s *retractionSelection) retractUnchanged(
+	cmd *cobra.Command, c *client.Client, docs []*picketv1.StoredDocument, options *picketv1.RetractDocumentsRequest,
+) (*picketv1.RetractDocumentsResponse, error) {
+	req := &picketv1.RetractDocumentsRequest{Also: options.Also, Spare: options.Spare}
+	for _, doc := range docs {
+		r := &picketv1.Retraction{DocumentId: doc.Id}
+		if req.Retractions = append(req.Retractions, r); s.hasConditions() {
+			r.ExpectedVersion = &doc.Version
+		}
+	}
+	for len(req.Retractions) > 0 {
+		saved, refused := c.RetractDocuments(cmd.Context(), proto.CloneOf(req))
+		if refusal.ReasonOf(refused) != refusal.Conflict || !s.hasConditions() {
+			return saved, refused
+		}
+		unchanged, err := withoutChanged(cmd, c, req.Retractions)
+		if err != nil || len(unchanged) == len(req.Retractions) {
+			return nil, cmp.Or(err, refused)
+		}
+		req.Retractions = unchanged
+	}
+	return nil, nil
+}
+
+func withoutChanged(cmd *cobra.Command, c *client.Client, all []*picketv1.Retraction) (unchanged []*picketv1.Retraction, _ error) {
+	loads := client.Service(c, picketv1connect.NewLoadServiceClient)
+	for some := range slices.Chunk(all, describeBatch) {
+		req, versions := &picketv1.DescribeDocumentsRequest{}, map[string]uint64{}
+		for _, r := range some {
+			req.DocumentIds = append(req.DocumentIds, r.DocumentId)
+		}
+		told, err := loads.DescribeDocuments(cmd.Context(), req)
+		if err != nil {
+			return nil, err
+		}
+		for _, doc := range told.Documents {
+			versions[doc.Id] = doc.Version
+		}
+		for _, r := range some {
+			if versions[r.DocumentId] == r.GetExpectedVersion() {
+				unchanged = append(unchanged, r)
+			} else {
+				fmt.Fprintf(cmd.ErrOrStderr(), "%q has changed since it was listed, and is retracted only if it still matches.\n", r.DocumentId)
+			}
+		}
+	}
+	return unchanged, nil
+}
+
+// checkAllJudged fails if a condition has passed over documents that an import or a release would serve again. Their metadata
+// isn't stored. Those that are spared have been judged by the caller.
+func (s *retractionSelection) checkAllJudged(cmd *cobra.Command, c *client.Client, spared []string) error {
+	if !s.hasConditions() {
 		return nil
 	}
 	inQuestion, err := heldInQuestion(cmd, c)
-	if !slices.Contains(slices.Collect(maps.Values(inQuestion)), true) {
+	if err != nil {
 		return err
 	}
-	var unjudged []string
+	var unjudged []*picketv1.StoredDocument
 	for doc, err := range c.Documents(cmd.Context(), &picketv1.ListDocumentsRequest{Folders: s.folders}) {
 		if err != nil {
 			return err
 		}
-		if inQuestion["doc:"+doc.Id] {
-			unjudged = append(unjudged, strconv.Quote(doc.Id))
+		if (inQuestion["doc:"+doc.Id] || doc.Withdrawn && doc.MovedTo == "") && !slices.Contains(spared, doc.Id) {
+			unjudged = append(unjudged, doc)
 		}
 	}
-	if len(unjudged) == 0 {
-		return nil
+	if unjudged, err = withoutFormerIDs(cmd, c, unjudged); err != nil || len(unjudged) == 0 {
+		return err
 	}
-	return fmt.Errorf("the others are retracted, but nothing tells whether %s match, since only a question keeps them retracted: "+
-		"retract them by id, or answer it with picket review, import, and run this again", refusal.List(unjudged))
+	var ids strings.Builder
+	for _, doc := range slices.SortedFunc(slices.Values(unjudged), compareIDs) {
+		fmt.Fprintf(&ids, "\n  %q", doc.Id)
+	}
+	return fmt.Errorf("nothing tells whether these match, since their files are missing, or only a question keeps them retracted. "+
+		"They may be served again: retract them by id, or pass over them with --spare%s", ids.String())
 }

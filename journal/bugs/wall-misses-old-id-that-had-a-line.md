@@ -6,6 +6,6 @@ Found by a model, from reading the code.
 
 **Cause.** Such an id was taken for the rest of a split.
 
-**Fix.** [The rule for old ids](wall-on-new-folder-misses-old-id.md) spares only an id whose line names it. Any other is closed, and listed if it has other text.
+**Fix.** [The rule for old ids](wall-on-new-folder-misses-old-id.md) spares only an id whose line names it. Any other is closed, and listed.
 
 **Test.** `TestAnOldIDWithALineOfItsOwnIsClosedAndListedUntilAPersonAnswers`.

@@ -1292,7 +1292,7 @@ func (x *SaveRootsRequest_Change) GetExpected() *Root {
 type WithdrawFilesRequest_File struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	DocumentId string                 `protobuf:"bytes,1,opt,name=document_id,json=documentId,proto3" json:"document_id,omitempty"`
-	// The document is passed over if this is no longer its latest version.
+	// The document is passed over if it has been put since this version. A patch doesn't count.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The id of the file's new place, if it has moved.
 	MovedTo string `protobuf:"bytes,3,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`

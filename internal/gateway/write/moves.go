@@ -3,20 +3,18 @@ package write
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/gateway/write/loading"
 	"larkmoor.example/picket/internal/schema/keys"
-	"larkmoor.example/picket/internal/schema/validate"
 )
 
 // carryRestrictions gives the new ids of a put's moves what closed their old ones, as an import without rows does.
 // It comes before the put, which records the moves as applied, so that no later load makes up for it.
 func (svc *Service) carryRestrictions(ctx context.Context, put *write, req *picketv1.PutDocumentsRequest, plan *loading.Plan) error {
-	moves, err := svc.Loading().Renumberings(ctx, req, plan)
-	if err != nil || len(moves) == 0 {
+	writes, err := svc.Loading().Copies(ctx, req, plan)
+	if err != nil {
 		return err
 	}
 	var last string // each write is based on the one before, which would otherwise make it seem late
@@ -33,15 +31,9 @@ func (svc *Service) carryRestrictions(ctx context.Context, put *write, req *pick
 		put.command.Stamp = copied.Wire()
 		return err
 	}
-	for _, placed := range []bool{false, true} {
-		var changes []*picketv1.PermissionChange
-		for _, move := range moves {
-			changes = append(changes, &picketv1.PermissionChange{Change: &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: move.Copy(placed)}})
-		}
-		for batch := range slices.Chunk(changes, validate.MaxItems) {
-			if err := refusal.InHalves(batch, send); err != nil {
-				return err
-			}
+	for _, changes := range writes {
+		if err := refusal.InHalves(changes, send); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -117,3 +117,17 @@ func TestARetractedFileThatHasReturnedCanVanishAgain(t *testing.T) {
 		require.NotContains(t, s.live(), "hb/a/second.md")
 	}
 }
+
+func TestWhatARetractedFileGainsIsHeldBackWhereItMoves(t *testing.T) {
+	s := newSite(t)
+	s.write("hb/a.md", "own")
+	s.write("hb/b.md", "other")
+	s.load("hb")
+	s.closeSomehow(0, "hb/a.md")
+	s.write("hb/a.md", "own", "secret")
+	s.load("hb")
+	s.write("hb/a.md", "own")
+	s.write("hb/b.md", "other", "secret", "innocent")
+	s.load("hb")
+	require.Equal(t, list("hb/b.md innocent", "hb/b.md other"), s.paragraphs())
+}

@@ -117,6 +117,33 @@ func TestARepeatedMoveBringsNoTextThatWasRetractedFromTheNewcomer(t *testing.T) 
 	require.Contains(t, s.paragraphs(), "b secret")
 }
 
+func TestARepeatedMoveThatGainsTheNewcomersTextGetsItsRestrictions(t *testing.T) {
+	for name, keepAnaOut := range map[string]func(*site){
+		"a wall":    func(s *site) { s.relate("doc:a", "blocked", "user:ana") },
+		"a folder":  func(s *site) { s.relate("doc:a", "parent", "folder:legal") },
+		"an expiry": func(s *site) { require.NoError(t, s.SetExpiry("a", new(int64(1e15)))) },
+	} {
+		s, moved := newSite(t), record{id: "b", text: list("own"), from: list("a"), day: 1}
+		s.Carry = s.permissions.WritePermissions
+		isOpen := func() bool { return s.reads("ana", "b") && slices.Contains(s.paragraphs(), "b own") }
+		s.importRecords(folderViewers+"doc:a,parent,folder:intranet\n", record{id: "a", text: list("own")})
+		s.importRecords("doc:b,parent,folder:intranet\n", moved, record{id: "a", text: list("other", "secret"), day: 1})
+		keepAnaOut(s)
+		moved.text = list("own", "footer")
+		s.importRecords("", record{id: "a", text: list("other", "secret", "footer"), day: 1}, moved)
+		require.True(t, isOpen(), name)
+		require.Empty(t, s.heldByGiver(), name)
+
+		moved.text = list("own", "secret", "footer")
+		s.importRecords("", record{id: "a", text: list("other", "footer"), day: 1}, moved)
+		require.False(t, isOpen(), name)
+		require.Equal(t, map[string][]string{"doc:a": {"doc:b"}}, s.heldByGiver(), name)
+		s.releaseDocument("b")
+		s.importRecords("", moved)
+		require.True(t, isOpen(), name)
+	}
+}
+
 func versioned(sourceVersion int, line string) string {
 	return fmt.Sprintf(`{"source_version": %d, %s`, sourceVersion, line[1:])
 }

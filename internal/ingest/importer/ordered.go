@@ -25,7 +25,7 @@ func (l *loader) orderOf(d *feedmoves.Declared) map[string]turn {
 	// givers has the documents that must come before each. earlier adds those that leave an id before it is reused.
 	neighbours, givers, earlier := map[string][]string{}, map[string][]string{}, map[string][]string{}
 	for _, to := range slices.Sorted(maps.Keys(l.input.digests)) {
-		for _, from := range slices.Concat(d.UnappliedFrom(to), l.input.textFrom[to]) {
+		for _, from := range slices.Concat(d.UnappliedFrom(to), d.Newcomers(to), l.input.textFrom[to]) {
 			if from == to || !d.Has(from) {
 				continue
 			}

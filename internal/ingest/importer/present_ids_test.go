@@ -233,8 +233,8 @@ func TestWhoeverIsKeptFromAFeedsDocumentIsKeptFromItsOldIDs(t *testing.T) {
 }
 
 func TestAnOldIDWithALineOfItsOwnIsClosedAndListedUntilAPersonAnswers(t *testing.T) {
-	for _, verdict := range []picketv1.Verdict{picketv1.Verdict_VERDICT_KEEP, picketv1.Verdict_VERDICT_RELEASE} {
-		s, rest := newSite(t), record{id: "claim", text: list("main")}
+	for text, verdict := range map[string]picketv1.Verdict{"annex": picketv1.Verdict_VERDICT_KEEP, "main": picketv1.Verdict_VERDICT_RELEASE} {
+		s, rest := newSite(t), record{id: "claim", text: list(text)}
 		annex := record{id: "annex", text: list("annex"), from: list("claim"), day: 1}
 		s.importRecords("doc:claim,viewer,user:ana\n", record{id: "claim", text: list("main", "annex")})
 		s.importRecords("doc:annex,viewer,user:ana\n", rest, annex)

@@ -48,6 +48,8 @@ type Store struct {
 	Permissions interface {
 		Read(*wire.GetRequest) *wire.GetResponse
 	}
+	// Carry, if set, makes the writes of permissions that come before a put.
+	Carry func(context.Context, *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error)
 	// Lacks, if set, reports whether the caller lacks a scope.
 	Lacks func(scope string) bool
 
@@ -121,6 +123,9 @@ func (s *Store) PutDocuments(
 		if err != nil {
 			return nil, err
 		}
+		if err := s.carry(ctx, req, plan); err != nil {
+			return nil, err
+		}
 		s.stage(plan.Command, req.GetDocuments())
 		if s.BeforeCommit != nil {
 			if err := s.BeforeCommit(); err != nil {
@@ -135,6 +140,17 @@ func (s *Store) PutDocuments(
 			return nil, err
 		}
 	}
+}
+
+func (s *Store) carry(ctx context.Context, req *picketv1.PutDocumentsRequest, plan *loading.Plan) error {
+	if s.Carry == nil {
+		return nil
+	}
+	writes, err := s.Copies(ctx, req, plan)
+	for i := 0; i < len(writes) && err == nil; i++ {
+		_, err = s.Carry(ctx, &picketv1.WritePermissionsRequest{Changes: writes[i], Source: keys.DefaultSource, AllowUnknown: true, KeepPins: true})
+	}
+	return err
 }
 
 func (s *Store) stage(cmd *wire.VersionCommand, docs []*picketv1.Document) {

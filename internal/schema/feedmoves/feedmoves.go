@@ -104,6 +104,11 @@ func (l *Load) UnappliedFrom(to string) []string {
 	return slices.DeleteFunc(l.OldIDs(to), func(from string) bool { return l.StatusOf(from, to) != Unapplied })
 }
 
+// Newcomers returns those of them that other documents have by now, if the line changes its own. It may have their text.
+func (l *Load) Newcomers(to string) []string {
+	return slices.DeleteFunc(l.OldIDs(to), func(from string) bool { return !l.lines[to].Changes || l.Follows(from, to) })
+}
+
 // A Status says whether one of a load's moves has been applied before.
 type Status int
 

@@ -134,6 +134,16 @@ func (w *writer) learn(v, learned *wire.Version) {
 	noteErasure(v, learned.LabelErasure)
 }
 
+// followPatches has each withdrawal name the latest version, if only patches have come since the one that its caller saw.
+// Those leave the text as it was, and say nothing of where its file is.
+func (w *writer) followPatches(files []*wire.VersionCommand_Withdraw) {
+	for _, file := range files {
+		if v := w.load(file.Id); !w.protocol6 && v.TextSince != 0 && v.TextSince <= file.Number && file.Number < v.Number {
+			file.Number = v.Number
+		}
+	}
+}
+
 // withdrawAll has every file leave before any arrives, so that one which takes another's id passes nothing to that one.
 func (w *writer) withdrawAll(files []*wire.VersionCommand_Withdraw) {
 	var moved []*wire.VersionCommand_Withdraw

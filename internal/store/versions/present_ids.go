@@ -176,7 +176,7 @@ func (w *writer) locateOldIDs(puts []*wire.VersionCommand_Put) {
 		isOldID[id] = k.locate(id)
 	}
 	for _, p := range puts {
-		if isOldID[p.Id] && (len(p.Moves) == 0 || len(p.Onward) == 0) { // a late move only passes through it
+		if isOldID[p.Id] && len(p.Moves) == 0 { // with a move, the document only passes through it
 			w.noteLine(p.Id)
 		}
 	}

@@ -42,6 +42,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 			w.checkConfirmed(seen)
 		}
 	}
+	w.followPatches(cmd.Withdrawals)
 	review := w.beginReview(&cmd)
 	w.followLinks(&cmd)
 	result.OtherDocuments = w.linking.others

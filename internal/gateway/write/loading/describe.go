@@ -106,6 +106,7 @@ func describe(id string, v *wire.Version) *picketv1.StoredDocument {
 	if v.MovedAt != 0 {
 		doc.MovedAt, doc.FirstUsedThen = timestamppb.New(time.UnixMicro(v.MovedAt)), v.MovedOver == 0
 	}
+	doc.Released = isReleased(v)
 	if v.StayedAt != 0 {
 		doc.StayedAt = timestamppb.New(time.UnixMicro(v.StayedAt))
 	}

@@ -55,12 +55,12 @@ func (l *load) plan(ctx context.Context) (step, error) {
 	if err := l.findSkipped(ctx); err != nil {
 		return step{}, err
 	}
+	if err := l.takeFromNewcomers(ctx); err != nil {
+		return step{}, err
+	}
 	l.outcome.ExpiryKept = l.inheritExpiry()
 	if l.GetOnlyExpiries() {
 		return l.shorten(), nil
-	}
-	if err := l.takeFromNewcomers(ctx); err != nil {
-		return step{}, err
 	}
 	if err := l.inheritRetractions(ctx); err != nil {
 		return step{}, err
@@ -165,6 +165,7 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 		err = l.holdBack(ctx)
 	default:
 		l.learnParts()
+		err = l.markEdit(ctx)
 	}
 	if err != nil {
 		return err

@@ -9,9 +9,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
-	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/store/provisional"
 	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
@@ -139,13 +137,16 @@ func (l *load) planMoves() (givers []string) {
 // revivesDeletedID reports whether the id was deleted, or its document retracted, after that moved on, and nothing shows
 // this line to be later. Such an id is only withdrawn, since a retraction would follow the move.
 func (l *load) revivesDeletedID(ctx context.Context) (bool, error) {
-	isLater := l.reinstates || l.isNewer() || l.put.ReusesAt != 0 || len(l.put.Moves) > 0 || l.latest.GetPartedAt() > l.latest.GetWritten()
+	isLater := l.reinstates || l.isNewer() || l.put.ReusesAt != 0 || len(l.put.Moves) > 0 || isReleased(l.latest)
 	if isLater || l.GetFiles() || !l.latest.GetWithdrawn() || l.latest.GetOrigin() == wire.Version_ORIGIN_FILE {
 		return false, nil
 	}
 	moves, err := l.describeMoves(ctx, []string{l.doc.GetId()})
 	return slices.ContainsFunc(moves, func(m *picketv1.Move) bool { return m.GetUntil() == 0 && m.GetTo() != m.GetFrom() }), err
 }
+
+// isReleased reports whether a person has said, since an old id was withdrawn, that it has a document of its own.
+func isReleased(v *wire.Version) bool { return v.GetPartedAt() > v.GetWritten() }
 
 // retractedSince returns the old ids of repeated moves that still stand for the document, and have had chunks retracted
 // since it last took their marks. That reaches only a later id that has the same chunks, and an edit may bring the text.
@@ -169,56 +170,6 @@ func (l *load) isRetractedSinceTaken(from string) bool {
 		inherited = max(inherited, link.Inherited)
 	}
 	return l.stored.of[from].GetRetractedAt() > inherited
-}
-
-// takeFromNewcomers finds the old ids of repeated moves that have been given to another document, and whose retracted
-// text this one now has. The line names those ids, so the text may have moved again under the old time. That is a question.
-func (l *load) takeFromNewcomers(ctx context.Context) error {
-	id := l.doc.GetId()
-	if bytes.Equal(l.next.Digest, l.latest.GetDigest()) || keys.WhollyRetracted(l.latest) {
-		return nil
-	}
-	for _, from := range l.stored.moves.OldIDs(id) {
-		if slices.Contains(l.ids, from) || l.stored.moves.StandsFor(from, id) || !l.isRetractedSinceTaken(from) {
-			continue
-		}
-		if gains, err := l.gainsRetractedTextOf(ctx, from); err != nil {
-			return err
-		} else if !gains {
-			continue
-		}
-		suspicion := &picketv1.Suspicion{
-			Giver: "doc:" + from, Taker: "doc:" + id, Reason: picketv1.Suspicion_REASON_COPIED_TEXT,
-			Traces: []*picketv1.SharedTrace{{Hash: l.stored.of[from].GetRetractedAt()}}, // an answer covers no later retraction
-		}
-		answered, err := l.readAnswers(ctx, suspicion.Giver, suspicion.Taker)
-		if err != nil {
-			return err
-		}
-		if provisional.VerdictOn(answered, suspicion) != picketv1.Verdict_VERDICT_RELEASE {
-			l.put.Inherits, l.ids, l.asked = append(l.put.Inherits, from), append(l.ids, from), append(l.asked, suspicion)
-		}
-	}
-	return nil
-}
-
-// distinctLength is that of a text which two documents don't have by chance, as they may "It has 12 days left to run".
-const distinctLength = 30
-
-// gainsRetractedTextOf leaves out what the document serves already, such as the sentences of a form that both have.
-func (l *load) gainsRetractedTextOf(ctx context.Context, id string) (bool, error) {
-	theirs := l.recall(ctx, l.stored, []string{id})
-	marks := fingerprint.Marks(markset.Of(slices.DeleteFunc(markset.List(theirs.marks), func(m markset.Mark) bool {
-		return m.Length() < distinctLength
-	})))
-	if found, _ := marks.Find(l.doc.GetChunks()); len(found) == 0 || theirs.unknown {
-		return theirs.unknown, nil
-	}
-	own := &past{debtors: []*debtor{l.newDebtor(l.doc.GetId(), l.latest)}}
-	served, err := own.served(ctx, l.doc, l.next.Digest, nil)
-	_, unserved := marks.Find(served)
-	found, _ := unserved.Find(l.doc.GetChunks())
-	return len(found) > 0, err
 }
 
 // suspicions makes a question of whatever later reaches the document from an old id, which may be another's by then.

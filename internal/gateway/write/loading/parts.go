@@ -1,11 +1,14 @@
 package loading
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/provisional"
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
@@ -64,6 +67,23 @@ func (l *load) learnParts() {
 	if l.past.marks.LackParts() {
 		l.next.Marks = l.past.marks.Missing(slices.Concat(l.doc.GetChunks(), earlierChunks(l.doc)), l.past.space)
 	}
+}
+
+// markEdit marks what a file has gained while it stays retracted as a whole. That text is never stored, so only this load can.
+// If only a question keeps it retracted it gets no marks, since those could outlast a release.
+func (l *load) markEdit(ctx context.Context) error {
+	if !l.GetFiles() || !keys.WhollyRetracted(l.latest) || bytes.Equal(l.next.Digest, l.latest.Digest) {
+		return nil
+	}
+	found, err := l.getter(ctx)([][]byte{keys.ProvisionalVersionKey(l.doc.GetId())}, nil)
+	var account wire.ProvisionalVersion
+	if err == nil && len(found) > 0 {
+		err = account.UnmarshalVT(found[0].Value)
+	}
+	if r := provisional.Restrictions(account.Restrictions).Find(&wire.Restriction{Kind: wire.Restriction_KIND_RETRACTED}); r == nil || provisional.IsPermanent(r) {
+		l.next.Marks = fingerprint.Union(l.next.Marks, fingerprint.Mark(l.doc.GetChunks(), nil).Without(l.past.marks))
+	}
+	return err
 }
 
 // mayHaveUnmarkedParts is the same doubt for a plain put.

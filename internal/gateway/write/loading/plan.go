@@ -27,6 +27,8 @@ type Plan struct {
 	documents int
 	// conflicts is set only for a load that declares a move.
 	conflicts []string
+	// fromNewcomers is explained in newcomers.go.
+	fromNewcomers []*picketv1.CopyRestrictions
 }
 
 // Response takes the token and the result of the plan's command. A repeat's result is that of the first request,
@@ -119,7 +121,7 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 		return nil, err
 	}
 	if req.GetLoad() != nil && slices.ContainsFunc(docs, declaresMove) {
-		plan.conflicts = foreseenConflicts(steps, stored)
+		plan.conflicts, plan.fromNewcomers = foreseenConflicts(steps, stored), copiesFromNewcomers(steps)
 	}
 	askAboutDoubts(steps, plan.Command)
 	return plan, retractFromTakers(ctx, steps, plan.Command)

@@ -1,7 +1,6 @@
 package questions
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -16,7 +15,7 @@ import (
 )
 
 // Reads keep from a feed's old id whoever may not read its document where that is now. That is a question only if the id may
-// have a document of its own: the feed has had a line for it with or since the move, and it has other text.
+// have a document of its own: the feed has had a line for it with or since the move.
 
 // addOldIDs lists what the present ids of such an id close, and its own rules don't.
 func (s Service) addOldIDs(ctx context.Context, q *queue) error {
@@ -52,20 +51,10 @@ func (s Service) doubtedOldIDs(ctx context.Context) (hops []provisional.Hop, _ e
 	}
 	ids := slices.Sorted(maps.Keys(confirmed))
 	olds, err := s.readVersions(ctx, ids)
-	if err != nil {
-		return nil, err
-	}
-	var presentIDs []string
-	for _, old := range olds {
-		presentIDs = append(presentIDs, old.PresentIds...)
-	}
-	present, err := s.readVersions(ctx, presentIDs)
 	for _, id := range ids {
-		old := olds[id]
-		for _, other := range old.GetPresentIds() {
-			hasSameText := len(old.TextDigest) > 0 && bytes.Equal(old.TextDigest, present[other].GetTextDigest())
-			if !hasSameText && old.Number != confirmed[id] {
-				hops = append(hops, provisional.Hop{Giver: "doc:" + other, Taker: "doc:" + id, Kind: wire.Hop_KIND_NEW_ID})
+		for _, present := range olds[id].GetPresentIds() {
+			if olds[id].Number != confirmed[id] {
+				hops = append(hops, provisional.Hop{Giver: "doc:" + present, Taker: "doc:" + id, Kind: wire.Hop_KIND_NEW_ID})
 			}
 		}
 	}
