@@ -1,0 +1,10 @@
+# A withheld name crowds out another
+
+Open. No fix was built.
+
+**Found by** [the journal](../words-in-metadata.md).
+
+**Cause.** A stale shard has no postings of a name that the withheld one had pushed past the limit, so it never proposes that document.
+
+**What a fix needs.** Every search by words must name such documents to the shards, which must add their rows to its ranking, its listing and its samples. So far they only take rows out.
+To wait for the shard instead would make every answer of a stale one `partial` after any retraction.
