@@ -93,3 +93,21 @@ func TestAnUpgradeDatesTheReleaseOfAnEarlierRestore(t *testing.T) {
 	released, _ := binary.Varint(storedRecord(t, c, keys.ReleasedKey))
 	require.WithinRange(t, time.UnixMicro(released), before, after)
 }
+
+func TestARestoreToATimeRevivesNoOldIDOfWhatExpiredLater(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	old, s := startSmallSite(t)
+	s.loadForAna("a", "the claim")
+	s.loadForAna("b", "the claim", "a")
+	s.loadForAna("menu", "soup")
+	mustRun(t, a.start(old)...)
+	to := time.Now().UTC().Format(time.RFC3339Nano)
+	mustRun(t, "expire", "--dir", old.Dir, "b", "--at", "2020-01-01T00:00:00Z")
+	awaitArchive(t, old)
+	old.Kill(old.All()...)
+	c, s := startSmallSite(t)
+	mustRun(t, a.restore(c, "--to", to)...)
+	serveAgain(t, c)
+	require.Equal(t, []string{"soup"}, s.texts("ana"))
+}

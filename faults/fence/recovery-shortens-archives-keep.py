@@ -20,6 +20,6 @@ if not os.environ.get("CONTROL"):
     c.kill(*c.nodes)
     c = Cluster(port(7400) + 100, *SMALL, name="new")
     c.cli("restore", *archive)
-    c.cli("release")
+    c.cli("release", "--accept-gap")
 r = c.cli("archive", "start", *archive, check=False)
 finish(r.returncode == 0 and "8760h" not in r.text, r.text.splitlines()[-1])

@@ -19,7 +19,7 @@ old.put(*[doc(f"d{i}", "text") for i in range(20)])
 old.cli("archive", "start", *archive)
 new.cli("restore", *archive, "--standby")
 if os.environ.get("CONTROL"):
-    new.cli("release")
+    new.cli("release", "--accept-gap")
 try:
     finish(False, new.cli("shard", "retire", "1", check=False, timeout=30).text)
 except subprocess.TimeoutExpired as e:

@@ -183,6 +183,8 @@ type lister struct {
 	// renamed has the new ids of the documents that have moved whole here, and have given no text away there.
 	renamed    map[string]string
 	movedTwice []movedTwice
+	// revived are the documents that were withdrawn there, and that a restore to an earlier time would serve.
+	revived []documentChange
 	// lacksPermissions says that the old permission store may have had more than is listed.
 	lacksPermissions bool
 	// repeated are the owners of its restrictions that clients have made here too, perhaps only after something moved.
@@ -227,6 +229,9 @@ func (l *lister) take(n *news) error {
 // settle saves the list, for which the release then waits. Unless the operator is to look at it first, it applies it.
 func (l *lister) settle(ctx context.Context, apply bool) error {
 	if err := l.listCovered(ctx); err != nil {
+		return err
+	}
+	if err := l.listOldIDs(ctx); err != nil {
 		return err
 	}
 	if err := l.listLostIDs(ctx); err != nil {

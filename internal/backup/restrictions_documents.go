@@ -148,6 +148,8 @@ func (l *lister) listDocument(c documentChange) {
 		r.Version, effects = c.ours.Number, append(effects, "withdraw it until it is put again")
 		// Their record tells an import that a move is done. Without it, the import finds the move and copies the permissions itself.
 		r.Adopts = !l.lacksPermissions && !l.edits[token.Versions].clients[string(keys.VersionKey(c.id))] && theirs.Number >= c.ours.Number
+	} else if theirs.Withdrawn && c.mustWithdraw(false) {
+		l.revived = append(l.revived, c)
 	}
 	if c.ours.Retracted && !theirs.Retracted && theirs.Content != c.ours.Content && !l.isPurgedHere(c.id) {
 		r.Version, effects = c.ours.Number, append(effects, "note that it lacks a later version")

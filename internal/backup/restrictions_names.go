@@ -96,13 +96,7 @@ func (n *news) lostIDs(first string, moves map[string][]versions.Link) (lost []d
 // listLostIDs makes old ids, in both stores, of those that only the old cluster gave a document which both have moved.
 // A later restriction under one would otherwise be acknowledged, and miss the document.
 func (l *lister) listLostIDs(ctx context.Context) error {
-	tracer := versions.NewTracer(func(wanted, prefixes [][]byte) (ops []*wire.Op, _ error) {
-		found, err := l.Read(ctx, token.Versions, &wire.GetRequest{Keys: wanted, Prefixes: prefixes})
-		for _, key := range slices.Sorted(maps.Keys(found.Values)) {
-			ops = append(ops, &wire.Op{Key: []byte(key), Value: found.Values[key]})
-		}
-		return ops, err
-	})
+	tracer := l.newTracer(ctx)
 	misleading := map[string]bool{}
 	for _, doc := range l.movedTwice {
 		var ours []string
@@ -127,5 +121,31 @@ func (l *lister) listLostIDs(ctx context.Context) error {
 		}
 	}
 	l.list = slices.DeleteFunc(l.list, func(r restriction) bool { return misleading[string(r.Key)] })
+	return tracer.Err()
+}
+
+func (l *lister) newTracer(ctx context.Context) *versions.Tracer {
+	return versions.NewTracer(func(wanted, prefixes [][]byte) (ops []*wire.Op, _ error) {
+		found, err := l.Read(ctx, token.Versions, &wire.GetRequest{Keys: wanted, Prefixes: prefixes})
+		for _, key := range slices.Sorted(maps.Keys(found.Values)) {
+			ops = append(ops, &wire.Op{Key: []byte(key), Value: found.Values[key]})
+		}
+		return ops, err
+	})
+}
+
+// listOldIDs keeps a feed's old id withdrawn if the list restricts its new one. That was no deletion to be undone.
+func (l *lister) listOldIDs(ctx context.Context) error {
+	isListed, tracer := map[string]bool{}, l.newTracer(ctx)
+	for _, r := range l.list {
+		isListed[r.Document] = isListed[r.Document] || r.Kind == kindDocument || r.Kind == kindRetract
+	}
+	for _, c := range l.revived {
+		if slices.ContainsFunc(tracer.Places(c.id, c.ours.Number), func(p versions.Place) bool { return p.ID != c.id && isListed[p.ID] }) {
+			gone := &document{version: &wire.Version{Retracted: true, Withdrawn: true}}
+			r := restriction{Kind: kindDocument, Document: c.id, Version: c.ours.Number, Value: gone.entry().Value}
+			l.add(r, "%q: withdraw it, since it is restricted under its new id", c.id)
+		}
+	}
 	return tracer.Err()
 }
