@@ -77,7 +77,7 @@ func (m *Mirror) Save(to io.Writer, program uint64, seen func(token.Store) *wire
 		all.Tables = append(all.Tables, t.write(w))
 	}
 	for i, r := range c.retractions {
-		if len(r.Chunks)+len(r.Titles)+len(r.Unmarked)+len(r.Relabellings.Latest) > 0 {
+		if len(r.Chunks)+len(r.Titles)+len(r.PresentIDs)+len(r.Unmarked)+len(r.Relabellings.Latest) > 0 {
 			all.Retractions[i] = w.encode(r)
 		}
 	}

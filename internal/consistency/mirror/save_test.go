@@ -380,3 +380,14 @@ func TestAFileHasNoControlRecordsAndNoNamesThatAreGone(t *testing.T) {
 	require.Equal(t, []string{string(keys.HoldKey)}, slices.Collect(maps.Keys(m.control[token.Permissions])))
 	require.ErrorContains(t, m.Read(token.Token{}, "ana", func(*Snapshot) {}), "a restore")
 }
+
+func TestAResumedMirrorKnowsAnOldIDsPresentOnes(t *testing.T) {
+	h := newHistory(t, 1)
+	record, _ := (&wire.Version{Number: 1, Chunks: 1, PresentIds: []string{"new"}}).MarshalVT()
+	h.write(token.Versions, &wire.Op{Key: keys.VersionKey("old"), Value: record})
+	resumed, err := h.resume(h.save(func() {}), h.positions())
+	require.NoError(t, err)
+	i := resumed.state.document("old")
+	d, _ := resumed.state.documents.row(i)
+	require.Equal(t, []string{"new"}, resumed.state.presentIDs(i, d))
+}
