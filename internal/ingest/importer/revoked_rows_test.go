@@ -35,3 +35,16 @@ func TestAnEmptyClusterTakesTheSyncOfAnExportWithManyRevocations(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, old.rows(), empty.rows())
 }
+
+func TestAClearanceThatALaterExportRaisesIsListed(t *testing.T) {
+	old, w := newWorld(t), newWorld(t)
+	old.accepts("sync", old.file("doc:d,viewer,user:cy", "user:cy,level,4")...)
+	for _, row := range list("user:cy,level,1", "user:cy,level,3") {
+		old.byHand(row)
+		w.accepts("sync", w.rawFile(old.export())...)
+	}
+	require.True(t, w.has("user:cy,level,1"))
+	require.NotEmpty(t, w.held())
+	w.lift(w.held())
+	require.True(t, w.has("user:cy,level,3"))
+}

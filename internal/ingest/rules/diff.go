@@ -186,7 +186,7 @@ func (d *Diff) AtOnce() []Step {
 	moves, rest := splitMoves(d.Steps)
 	resumptions, rest := splitResumptions(rest)
 	return slices.Concat(rest, slices.Concat(d.byDepth(moves)...), d.claims,
-		d.wanted.endClaims(&d.current.Set), d.wanted.loweringSteps(), resumptions, d.stale)
+		d.wanted.endClaims(&d.current.Set), d.lastLowerings(), resumptions, d.stale)
 }
 
 // splitResumptions lets the store hear what the files say, or no longer say, about a user's other names first.

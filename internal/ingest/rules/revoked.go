@@ -92,5 +92,13 @@ func (s *Set) loweringSteps() (steps []Step) {
 	return steps
 }
 
+// lastLowerings leaves out those of clearances that are pinned lower still. They would take the file's row off the list of what is held back.
+func (d *Diff) lastLowerings() []Step {
+	return slices.DeleteFunc(d.wanted.loweringSteps(), func(s Step) bool {
+		now, _ := d.current.Get(s.Rule)
+		return d.current.lowered[s.Object] && now.Value < s.Value
+	})
+}
+
 // Rows counts the rules and the revocations.
 func (s *Set) Rows() int { return s.Len() + len(s.revocations) }

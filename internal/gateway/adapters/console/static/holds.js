@@ -73,6 +73,7 @@ async function showKept(documentId, version) {
     const kept = version && versions.includes(version) ? await call("RetentionService/ReadKept", { documentId, version }) : undefined;
     const doubt = versions.length + holds.length > 0 ? "" : await doubtName(documentId);
     return () => {
+      showHolds();
       if (holds.length === 0 && placed === documentId) fill("hold-outcome");
       fill("kept", !!doubt && el("p.notice.warn", doubt),
         el("h2", name(documentId), ` has ${plural(holds.length, "hold")} and ${plural(versions.length, "kept version")}`),
