@@ -94,6 +94,20 @@ func TestOnlyFilesWhoseTextCrossesRootsWaitForAnotherKey(t *testing.T) {
 	})
 }
 
+func TestWhatClosesAppliesBesideARowThatAKeyMayNotWrite(t *testing.T) {
+	c, admin := start(t, smallClusterWith(cluster.Embedding{}))
+	f := marineFeed{t, c, createKey(t, c, "--scope=documents,permissions", "--folder=marine", "marine"), t.TempDir()}
+	rows := []string{"doc:marine/hull,parent,folder:marine", "folder:marine,viewer,user:ben", "folder:marine,viewer,user:ana"}
+	f.write("acl.csv", append(rows, "folder:marine,viewer,user:leaver")...)
+	f.run(true, "sync acl.csv")
+	admin.put(doc("marine/hull", "rust"))
+	f.write("acl.csv", append(rows, "doc:marine/hull,blocked,user:ben", "folder:marine,viewer,user:cy", "folder:marnie,viewer,user:cy")...)
+	require.Contains(t, f.run(false, "sync --complete acl.csv"), "marnie")
+	for user, reads := range map[string]bool{"ana": true, "leaver": false, "ben": false, "cy": false} {
+		require.Equal(t, reads, admin.get(user, "marine/hull") != nil, user)
+	}
+}
+
 func TestAKeyOfAFolder(t *testing.T) {
 	service := embedtest.Start(t)
 	c, admin := start(t, smallClusterWith(cluster.Embedding{

@@ -106,6 +106,21 @@ func (s *session) withoutTakenOut(ctx context.Context, steps []rules.Step) ([]ru
 	}), err
 }
 
+// closeOwn follows the refusal of some steps. It applies those that are the key's own and surely close access.
+func (s *session) closeOwn(ctx context.Context, steps []rules.Step, refusal error) error {
+	closing := slices.DeleteFunc(slices.Clone(steps), func(step rules.Step) bool {
+		closes := step.Relation == rules.Viewer && step.Remove || step.Relation == rules.Blocked && !step.Remove && !step.IsHold()
+		return !closes || !keys.IsNamedAsOwn(s.confinedTo, step.Object)
+	})
+	if len(closing) == 0 {
+		return refusal
+	}
+	if _, err := s.send(ctx, changesOf(closing), false); err != nil {
+		return refusal
+	}
+	return fmt.Errorf("%w; of that write, only new walls and removals of viewers were applied", refusal)
+}
+
 // skipDeletionsOutside drops a feed's deletions of what has left the key's folders.
 func (l *loader) skipDeletionsOutside(ctx context.Context) error {
 	var own []string

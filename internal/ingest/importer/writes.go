@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -99,6 +100,9 @@ func (s *session) write(ctx context.Context, steps []rules.Step, lift bool) (err
 		}
 	}
 	resp, err := s.send(ctx, changesOf(steps), lift)
+	if s.confinedTo != nil && connect.CodeOf(err) == connect.CodePermissionDenied {
+		return s.closeOwn(ctx, steps, err)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, changed := range resp.GetChanged() {

@@ -1,0 +1,9 @@
+# One row about another's folder kept a confined key's leavers reading
+
+**Found** by an independent check of clients and connectors, run by a model. A misspelt folder made the sync write nothing.
+
+**Cause.** A gateway refuses the whole of such a write.
+
+**Fix.** The load then sends that write's new walls and removals of viewers alone, and fails as before. Other restrictions, and later writes of a large load, still wait for the row to be mended.
+
+**Test.** `TestWhatClosesAppliesBesideARowThatAKeyMayNotWrite`.
