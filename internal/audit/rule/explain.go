@@ -75,7 +75,11 @@ func (v *Verdict) denials(kind picketv1.Denial_Kind) (all []*picketv1.Denial) {
 		)
 	case picketv1.Denial_KIND_OLD_ID:
 		for _, present := range v.closedIDs[:min(len(v.closedIDs), maxPaths)] {
-			say(nil, "A feed has moved %s to doc:%s, which %s may not read.", doc, present, user)
+			if present == keys.ManyIDs {
+				say(nil, "A feed has moved %s, and split it into too many parts to check, so nobody may read it.", doc)
+			} else {
+				say(nil, "A feed has moved %s to doc:%s, which %s may not read.", doc, present, user)
+			}
 		}
 	case picketv1.Denial_KIND_SUSPENDED:
 		say(nil, "%s is suspended.", user)

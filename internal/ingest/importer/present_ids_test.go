@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,9 +83,21 @@ func (w whereabouts) move(moves map[string][]string) {
 	}
 	for _, places := range moves {
 		for _, id := range places {
-			w[id] = list(id)
+			if !strings.HasSuffix(id, mayBeRest) {
+				w.give(id)
+			}
 		}
 	}
+}
+
+// mayBeRest follows an old id that has had a line of its own, and so may have kept some of the document.
+const mayBeRest = "?"
+
+func (w whereabouts) give(id string) {
+	for other := range w {
+		w[other] = slices.DeleteFunc(w[other], func(place string) bool { return place == id+mayBeRest })
+	}
+	w[id] = list(id)
 }
 
 // night returns the lines of one random change to a feed's ids.
@@ -112,10 +125,10 @@ func (w whereabouts) night(r *rand.Rand, day int) []record {
 		w.move(map[string][]string{a: {a, free}})
 		return []record{line(a, a), line(free, a)}
 	case kind == 2: // a newcomer
-		w[free] = list(free)
+		w.give(free)
 		return []record{line(free)}
 	case kind == 3: // a rename, with a line for the old id too
-		w.move(map[string][]string{a: {fresh}})
+		w.move(map[string][]string{a: {fresh, a + mayBeRest}})
 		return []record{{id: a, text: list("stale")}, line(fresh, a)}
 	case kind == 4 && a != b: // a merge
 		w.move(map[string][]string{a: {b}})
@@ -160,7 +173,7 @@ func TestAnOldIDIsReadOnlyByThoseWhoMayReadItsDocumentWhereItIsNow(t *testing.T)
 			for _, user := range list("ana", "lee") {
 				own := s.readable(byOwnRules, user, ids...)
 				want := slices.DeleteFunc(slices.Clone(own), func(id string) bool {
-					return slices.ContainsFunc(twin[id], func(present string) bool { return !slices.Contains(own, present) })
+					return slices.ContainsFunc(twin[id], func(present string) bool { return !slices.Contains(own, strings.TrimSuffix(present, mayBeRest)) })
 				})
 				require.Equal(t, want, s.readable(m, user, ids...), "seed %d, %s: %v", seed, user, nights)
 				if closedByMoves += len(own) - len(want); day == 8 {

@@ -62,6 +62,9 @@ func ParseDeclaredKey(key []byte) (from, to string) {
 	return from, string(rest)
 }
 
+// ManyIDs stands, among an old id's present ones, for too many to list. No document has it, so it admits nobody.
+const ManyIDs = ""
+
 // OldIDsPrefix and another id say that the document is among that one's present_ids.
 func OldIDsPrefix(doc string) []byte { return ofDocument("o1", doc) }
 

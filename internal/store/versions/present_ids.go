@@ -32,7 +32,9 @@ func (l link) name() moveName {
 // A locator follows feeds' moves to their ends, each only once. It must not outlast a change to the links.
 type locator struct {
 	*walk
-	found map[moveName][]string
+	isUpgrade bool
+	// found has the ends of the moves that have brought about each version.
+	found map[versionName][]string
 	// path has the moves that are being followed, and depths the position of each there.
 	path   []link
 	depths map[moveName]int
@@ -41,7 +43,7 @@ type locator struct {
 }
 
 func (w *writer) newLocator() *locator {
-	return &locator{walk: w.newWalk(), found: map[moveName][]string{}, depths: map[moveName]int{}, undone: map[moveName]bool{}}
+	return &locator{walk: w.newWalk(), found: map[versionName][]string{}, depths: map[moveName]int{}, undone: map[moveName]bool{}}
 }
 
 // movesSince returns the moves that have left an id from a version on, until that was given to another document.
@@ -74,7 +76,8 @@ func (k *locator) endsOf(l link) []string {
 
 // tryEndsOf reports false if it has met a circle, which it then breaks after the latest move.
 func (k *locator) tryEndsOf(l link) (ends []string, ok bool) {
-	if known, ok := k.found[l.name()]; ok {
+	arrival := l.name().to
+	if known, ok := k.found[arrival]; ok {
 		return known, true
 	}
 	if depth, isOnPath := k.depths[l.name()]; isOnPath {
@@ -89,7 +92,7 @@ func (k *locator) tryEndsOf(l link) (ends []string, ok bool) {
 		k.path = k.path[:len(k.path)-1]
 	}()
 	onward := k.movesSince(l.to, l.First)
-	if !slices.ContainsFunc(onward, k.takesAll) {
+	if !slices.ContainsFunc(onward, k.takesAll) || k.mayBeRest(l.to) && k.of(l.to).startOf(k.of(l.to).Number) <= l.First {
 		ends = append(ends, l.to)
 	}
 	for _, next := range onward {
@@ -99,8 +102,25 @@ func (k *locator) tryEndsOf(l link) (ends []string, ok bool) {
 		}
 		ends = append(ends, further...)
 	}
-	k.found[l.name()] = sortedSet(ends)
-	return k.found[l.name()], true
+	k.found[arrival] = bounded(ends)
+	return k.found[arrival], true
+}
+
+// mostEnds bounds the ids that one move leads to, or a merge and then a split would cost the product of their sizes.
+const mostEnds = 16
+
+func bounded(ends []string) []string {
+	if ends = sortedSet(ends); len(ends) > mostEnds {
+		return []string{keys.ManyIDs}
+	}
+	return ends
+}
+
+// mayBeRest reports whether an old id may have kept some of its document, since it has had a line with or since the move.
+// An earlier release recorded no lines, so there any id with other text than has moved may be.
+func (k *locator) mayBeRest(id string) bool {
+	_, hasLine := k.get(keys.Under(keys.OldIDLinePrefix, id))
+	return hasLine || k.isUpgrade && slices.ContainsFunc(k.standingMoves(id), func(l link) bool { return l.Doubted || l.Last < k.of(id).Number })
 }
 
 func sortedSet(ids []string) []string { return slices.Compact(slices.Sorted(slices.Values(ids))) }
@@ -171,14 +191,23 @@ func (w *writer) locateOldIDs(puts []*wire.VersionCommand_Put) {
 	if w.protocol6 || w.verdict() != nil {
 		return
 	}
-	k, isOldID := w.newLocator(), map[string]bool{}
-	for _, id := range k.affectedBy(w.linking.changed) {
-		isOldID[id] = k.locate(id)
+	k, hasLine := w.newLocator(), map[string]bool{}
+	affected := k.affectedBy(w.linking.changed)
+	if len(affected) == 0 {
+		return
 	}
 	for _, p := range puts {
-		if isOldID[p.Id] && len(p.Moves) == 0 { // with a move, the document only passes through it
-			w.noteLine(p.Id)
+		hasLine[p.Id] = len(p.Moves) == 0 // with a move, the document only passes through it
+	}
+	for _, id := range affected {
+		if len(k.standingMoves(id)) == 0 {
+			w.delete(keys.Under(keys.OldIDLinePrefix, id))
+		} else if hasLine[id] {
+			w.noteLine(id)
 		}
+	}
+	for _, id := range affected {
+		k.locate(id)
 	}
 }
 

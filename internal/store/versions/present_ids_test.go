@@ -76,3 +76,17 @@ func TestARenameReadsEachOldIDInServiceOnce(t *testing.T) {
 		require.Less(t, counter.scans, 3*renames)
 	})
 }
+
+func TestAMergeAndThenASplitWriteNoKeyForEachPairOfIDs(t *testing.T) {
+	const many = 100
+	a, split := newArchive(t), &wire.VersionCommand{}
+	var letters []string
+	for i := range many {
+		letters, split.Puts = append(letters, fmt.Sprint("letter", i)), append(split.Puts, feedsLine(fmt.Sprint("part", i), "all").Puts...)
+		a.apply(feedsLine(letters[i]))
+	}
+	a.apply(feedsLine("all", letters...))
+	a.apply(split)
+	require.Len(t, a.presentIDs("all"), many)
+	require.Equal(t, []string{""}, a.presentIDs("letter0"))
+}

@@ -3,7 +3,6 @@ package versions
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -44,17 +43,14 @@ func (w *writer) hasPrefix(prefix []byte) bool {
 // locateSome takes one step.
 func (w *writer) locateSome() {
 	next, k := keys.Bucket(0), w.newLocator()
+	k.isUpgrade = true
 	if value, ok := w.get(keys.PresentIDsKey); ok {
 		next = keys.BucketOf(value)
 	}
 	for read := 0; next < keys.Partitions && read < recordsAStep && w.err == nil; next++ {
 		for _, op := range w.scan(next.Key("")) {
 			id := string(keys.Name(op.Key))
-			if read++; !w.hasPrefix(keys.LinksFromPrefix(id)) || !k.locate(id) {
-				continue
-			}
-			// Nothing says which lines the feed has had, so any id with other text than has moved may be the rest of a split.
-			if slices.ContainsFunc(k.standingMoves(id), func(l link) bool { return l.Doubted || l.Last < k.of(id).Number }) {
+			if read++; w.hasPrefix(keys.LinksFromPrefix(id)) && k.locate(id) && k.mayBeRest(id) {
 				w.noteLine(id)
 			}
 		}
