@@ -117,9 +117,18 @@ func (c documentChange) expiresSooner() bool {
 	return isNew && addExpiry(proto.CloneOf(c.ours), c.theirs)
 }
 
+// hasMovedOnlyThere reports whether a feed has moved what we serve to an id of whose rules no read here would know.
+func (c documentChange) hasMovedOnlyThere() bool {
+	return !c.ours.Retracted && !c.theirs.Retracted && c.ours.Content == c.base.Content && slices.ContainsFunc(c.theirs.PresentIds, func(id string) bool {
+		return !slices.Contains(c.ours.PresentIds, id) && !slices.Contains(c.base.PresentIds, id)
+	})
+}
+
 // mustWithdraw reports whether our text may not stay in service. wantsEarlier says that the operator asked for old versions.
 func (c documentChange) mustWithdraw(wantsEarlier bool) bool {
 	switch {
+	case c.hasMovedOnlyThere():
+		return true
 	case c.ours.Retracted || serves(c.theirs, c.ours) || keys.WhollyRetracted(c.theirs):
 		return false
 	case c.isRetractedSince():

@@ -144,6 +144,14 @@ func describeFact(op *wire.Op) ([]*picketv1.RecordedChange, error) {
 	return []*picketv1.RecordedChange{c}, nil
 }
 
+// gained returns what a sorted list has that it lacked before.
+func gained[T cmp.Ordered](before, after []T) []T {
+	return slices.DeleteFunc(slices.Clone(after), func(one T) bool {
+		_, earlier := slices.BinarySearch(before, one)
+		return earlier
+	})
+}
+
 func describeVersion(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 	var was, is wire.Version
 	if err := errors.Join(was.UnmarshalVT(op.Old), is.UnmarshalVT(op.Value)); err != nil || keys.IsCopy(string(keys.Name(op.Key))) {
@@ -170,16 +178,12 @@ func describeVersion(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 	case keys.WhollyRetracted(&is) && !keys.WhollyRetracted(&was):
 		add("retracted", "")
 	}
-	for _, present := range is.PresentIds {
-		if _, earlier := slices.BinarySearch(was.PresentIds, present); !earlier {
-			add("renamed", "only those who may read that id may read this one").Subject = "doc:" + present
-		}
+	for _, present := range gained(was.PresentIds, is.PresentIds) {
+		add("renamed", "only those who may read that id may read this one").Subject = "doc:" + present
 	}
 	var chunks []string
-	for _, chunk := range is.RetractedChunks {
-		if _, earlier := slices.BinarySearch(was.RetractedChunks, chunk); !earlier {
-			chunks = append(chunks, strconv.Itoa(int(chunk)))
-		}
+	for _, chunk := range gained(was.RetractedChunks, is.RetractedChunks) {
+		chunks = append(chunks, strconv.Itoa(int(chunk)))
 	}
 	if len(chunks) > 0 {
 		add("retracted", "chunks "+strings.Join(chunks, " "))
