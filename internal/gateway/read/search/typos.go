@@ -57,9 +57,7 @@ func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchReques
 		}
 	}
 	if earlier := s.page.corrections(); err == nil && s.keywords != nil && len(earlier) > 0 {
-		// All pages are of one query, even if some document has gained the typo since the first.
-		resp, _, err := s.answerWith(ctx, req, earlier, nil)
-		return resp, err
+		return s.answerLaterPage(ctx, req, earlier)
 	}
 	if err != nil || req.Plain || s.keywords == nil || asTyped.Partial {
 		return asTyped, err
@@ -98,6 +96,49 @@ func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchReques
 	}
 	s.metrics.partial.Inc()
 	return s.asPartial(asTyped), ctx.Err()
+}
+
+// answerLaterPage keeps the first page's corrections, even if some document has gained the typo since, so that all
+// pages are of one query. It leaves out the words that the user may no longer see, which would match nothing.
+func (s *search) answerLaterPage(
+	ctx context.Context, req *picketv1.SearchRequest, earlier []*picketv1.Correction,
+) (*picketv1.SearchResponse, error) {
+	for range maxCorrectionAttempts {
+		corrections, witnesses, err := s.stillVisible(ctx, earlier)
+		if errors.Is(err, errUnsurveyed) {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		if resp, lostWitness, err := s.answerWith(ctx, req, corrections, witnesses); !lostWitness {
+			return resp, err
+		}
+	}
+	// The pages must go on though the words can't be confirmed. They came with the request, so they tell nothing.
+	resp, _, err := s.answerWith(ctx, req, earlier, nil)
+	return resp, err
+}
+
+// stillVisible keeps the words of some corrections that the user may see, and returns the chunks that show it.
+func (s *search) stillVisible(ctx context.Context, earlier []*picketv1.Correction) (kept []*picketv1.Correction, witnesses []witness, _ error) {
+	for _, c := range earlier {
+		spellings := slices.DeleteFunc(keyword.Neighbours(c.Typed), func(n keyword.Spelling) bool { return !slices.Contains(c.Words, n.Word) })
+		of, err := s.survey(ctx, spellings)
+		if err != nil {
+			return nil, nil, err
+		}
+		words := slices.Clone(c.Words)
+		for _, n := range spellings {
+			if witnesses = append(witnesses, of.chunks[n.Term]...); of.chunks[n.Term] == nil {
+				words = slices.DeleteFunc(words, func(word string) bool { return word == n.Word })
+			}
+		}
+		if len(words) > 0 {
+			kept = append(kept, &picketv1.Correction{Typed: c.Typed, Words: words})
+		}
+	}
+	return kept, witnesses, nil
 }
 
 // asPartial marks the search's answer, which then has a next page however short it is.

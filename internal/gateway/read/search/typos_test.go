@@ -70,3 +70,29 @@ func TestLaterPagesKeepTheCorrectionsOfTheFirst(t *testing.T) {
 		require.ElementsMatch(s.t, []string{"flood one", "flood two"}, []string{first.Results[0].DocumentId, second.Results[0].DocumentId})
 	})
 }
+
+func TestALaterPageNamesNoCorrectionThatIsHiddenByNow(t *testing.T) {
+	for _, stays := range [][]string{nil, {"flodd"}} {
+		runScript(t, func(s *script) {
+			for _, id := range append(stays, "flood one", "flood two") {
+				s.put(id, "a", 1, 0)
+			}
+			req := &request{User: "ana", Text: "flodo", Limit: 1, Mode: picketv1.SearchMode_SEARCH_MODE_KEYWORD}
+			first, err := s.service.Search(s.t.Context(), req)
+			require.NoError(s.t, err)
+			require.Contains(s.t, first.Interpreted, "flood")
+			s.retract("flood one", 0)
+			s.retract("flood two", 0)
+			req.PageToken = first.NextPageToken
+			second, err := s.service.Search(s.t.Context(), req)
+			require.NoError(s.t, err)
+			require.False(s.t, second.Partial)
+			require.NotContains(s.t, second.Interpreted, "flood")
+			var named []string
+			for _, c := range second.Corrections {
+				named = append(named, c.Words...)
+			}
+			require.Equal(s.t, stays, named)
+		})
+	}
+}
