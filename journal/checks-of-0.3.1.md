@@ -15,20 +15,36 @@ Models ran all of these, on real processes, and none checked code that it had wr
 
 Fixes caused about half of what was found in them. What was mended in answer to those five checks has had no check of its own.
 
-## Tests that are less strict than they were
+## Tests that fixes had loosened
 
-A second reader judged each changed test. These are still to be put right:
+A model that wrote none of these changes judged each, and put it right.
 
-- The chaos rig files each night's arrivals in a folder of their own, and `TestALateCatchUpFollowsOrNamesSplitsCopiesAndMerges` keeps its innocent files apart.
-  Both avoid promise 9's stricter rule, where they should see the files listed and released. Nobody has checked the second change.
-- The rig also skips a repair that the controller would refuse, and excuses any exit of a spare that has lost its place.
-- The importer's twins (`sentences_test.go`, `twin_answers_test.go`) allow more restrictions, and `world.rows` leaves out an export's revocations.
-- `TestMoreWithheldValuesThanAListHoldsLeaveAnAnswerWhole` is back, but waits ten times as long, and allows `partial` once its shard has lagged for 29 s.
-- `requireCopyFinds` excuses the other spelling of two initials, which a query now seeks too. Nobody has checked that change.
-- `TestAnImportedFileThatIsCutToItsHeaderEndsNoPin` has no case in which the pin ends.
-- `TestACatchUpThatMeetsADebtOpensNothingAndLosesNoTitle` starts from disks that are already erased, and `TestAnArchiveStartsAnewIfEveryNodeHasGoneBack` stops its archive first.
+| test | now |
+| --- | --- |
+| The chaos rig's folder, and `TestALateCatchUpFollowsOrNamesSplitsCopiesAndMerges` | Innocent files arrive beside restricted ones again. One that is closed must be listed as `missing_file`, and be served after its release |
+| The rig's repairs | A repair that the controller must refuse is run, and `status` must give the reason. A spare's exit is excused only if its log ends by saying that its place has gone |
+| `sentences_test.go` | A vanished neighbour's restriction is allowed only while a question lists the file |
+| `twin_answers_test.go` | A revocation may be a wall only on a file that it was carried to. That keeping a folder's question confirms its walls was right |
+| `world.rows` | It has an export's revocations. They show that a lowered clearance is exported at its present value, which is 0 while no feed gives one |
+| `requireCopyFinds` | It excuses only the very term of the initials' other spelling |
+| `TestAnImportedFileThatIsCutToItsHeaderEndsNoPin` | In each case, a whole file then ends the pin |
+| `TestACatchUpThatMeetsADebtOpensNothingAndLosesNoTitle` | Erased disks are right for it. `TestACatchUpSettlesADebtWhoseTextTheOldDisksHave` has the disks that it had |
+| `TestAnArchiveStartsAnewIfEveryNodeHasGoneBack` | It also runs with an archive that stays mounted, and needs no command |
+| `arrow_test.go` | Its helper rightly says `metadata=no-end`. A new case requires the refusal without that |
+
+`TestMoreWithheldValuesThanAListHoldsLeaveAnAnswerWhole` is unchanged. It allows `partial` once its shard has lagged for 29 s, since promise 7 demands that at 30,
+so on a slow machine it checks only the results. It still waits ten times as long, since its search opens 40,100 documents, 256 at a time.
 
 `TestTheSearchBoxWaitsForAnUpgradeToBeFinal` went with the gates that it tested, which 0.3.0 needed. The gates for patches, confined keys and limits remain, as does protocol 5.
+
+## Long runs
+
+These ran on a3e30d04, at load averages of up to 140. See also [the tests that had failed, or were quieted](bugs/tests-that-failed-or-were-quieted.md).
+
+| run | result |
+| --- | --- |
+| The simulation, seeds 7,000,001 to 7,020,000 | All passed |
+| `picket chaos --duration 30m --seed 4001`, upgrading from 0.3.0 | Passed: 346,814 searches and 178,333 writes under 685 faults and commands, with 6 repairs. Repair was off between those |
 
 ## Not explained
 
@@ -39,5 +55,5 @@ A second reader judged each changed test. These are still to be put right:
 
 - Some fixes have only a script, or a test that was not seen to fail. Their files in `bugs` mostly say so.
 - The simulation has stories for old memberships, replaced replicas and clean stops, but no such random faults. The seeded test of restores has no documents or limits.
-- Power cuts, 20,000 new seeds, and half an hour of chaos were not run on this code. Nor were the console's fixes, or those to PDF, Word and Parquet, tried by anybody else.
+- Power cuts were not run on this code. Nor were the console's fixes, or those to PDF, Word and Parquet, tried by anybody else.
 - Most of what the journal admits, and most leads on restores and resharding, are untried.
