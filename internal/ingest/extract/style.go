@@ -125,30 +125,6 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 			properties = append(properties, m.declaration)
 		}
 	}
-	apply := func(declarations []declaration) {
-		for _, d := range declarations {
-			unresolved := c.unresolved
-			value := c.substitute(d.value, &s, 0)
-			if c.knowsAllColours {
-				value = s.withNumbers(d.name, value, c.unresolved == unresolved)
-			}
-			words := value.words()
-			if c.knowsAllColours {
-				if valid := validValues[d.name]; valid != nil && !valid.MatchString(strings.Join(words, " ")) {
-					continue
-				}
-				if physical := physicalNames[d.name]; physical != "" {
-					s.set(physical, words)
-				}
-				s.workOutColours(d.name, value, words)
-				if c.unresolved != unresolved && strings.HasPrefix(d.name, "text-decoration") {
-					words = append(words, "var()") // it may name a colour
-				}
-				words = withShadowsColour(d, withPlainColours(d.name, words), c.unresolved == unresolved)
-			}
-			s.set(d.name, words)
-		}
-	}
 	if parent.parent == nil {
 		s.pickScheme(c.scheme)
 	}
@@ -157,11 +133,11 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 			s.pickScheme(c.substitute(d.value, &s, 0).words())
 		}
 	}
-	apply(properties)
+	c.apply(properties, &s)
 	animation := s.values["animation"]
 	if hasAny(slices.Concat(animation, s.values["animation-fill-mode"]), "forwards", "both") {
 		for _, name := range animation {
-			apply(c.lastFrames[name])
+			c.apply(c.lastFrames[name], &s)
 		}
 	}
 	s.inherit()
@@ -179,6 +155,31 @@ func (c *cascade) compute(matches []match, unsure *rule, parent *style) *style {
 		}
 	}
 	return &s
+}
+
+func (c *cascade) apply(declarations []declaration, s *style) {
+	for _, d := range declarations {
+		unresolved := c.unresolved
+		value := c.substitute(d.value, s, 0)
+		if c.knowsAllColours {
+			value = s.withNumbers(d.name, value, c.unresolved == unresolved)
+		}
+		words := value.words()
+		if c.knowsAllColours {
+			if valid := validValues[d.name]; valid != nil && !valid.MatchString(strings.Join(words, " ")) {
+				continue
+			}
+			if physical := physicalNames[d.name]; physical != "" {
+				s.set(physical, words)
+			}
+			s.workOutColours(d.name, value, words)
+			if c.unresolved != unresolved && strings.HasPrefix(d.name, "text-decoration") {
+				words = append(words, "var()") // it may name a colour
+			}
+			words = withShadowsColour(d, withPlainColours(d.name, words), c.unresolved == unresolved)
+		}
+		s.set(d.name, words)
+	}
 }
 
 // substitute fills in variables.
