@@ -111,3 +111,15 @@ func TestARestoreToATimeRevivesNoOldIDOfWhatExpiredLater(t *testing.T) {
 	serveAgain(t, c)
 	require.Equal(t, []string{"soup"}, s.texts("ana"))
 }
+
+func TestAnArchiveRemembersHowLongItIsKept(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	old, _ := startSmallSite(t)
+	mustRun(t, a.start(old, "--keep", "8760h")...)
+	old.Kill(old.All()...)
+	c, _ := startSmallSite(t)
+	mustRun(t, a.restore(c)...)
+	serveAgain(t, c)
+	require.Contains(t, mustRun(t, a.start(c)...), "for 8760h")
+}

@@ -106,14 +106,14 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 	if settings = cmp.Or(settings, &archive.Settings{URL: location.URL}); err != nil || settings.URL != location.URL {
 		return cmp.Or(err, fmt.Errorf("the cluster has an archive at %s: run picket archive stop first", settings.URL))
 	}
-	settings.Keep = cmp.Or(periods.Keep, settings.Keep, archive.DefaultKeep)
-	settings.SnapshotEvery = cmp.Or(periods.SnapshotEvery, settings.SnapshotEvery, archive.DefaultSnapshotEvery)
-	settings.LocalTrail = cmp.Or(periods.LocalTrail, settings.LocalTrail, archive.DefaultLocalTrail)
 	log, err := openOrCreate(ctx, s, location, keyFile)
 	if err != nil {
 		return err
 	}
 	if err := log.clearCluster(ctx, s, at.History); err != nil {
+		return err
+	}
+	if settings.Periods, err = log.settlePeriods(ctx, periods, settings.Periods); err != nil {
 		return err
 	}
 	if settings.Access, err = log.seal(ctx, s); err != nil {
