@@ -39,7 +39,7 @@ type Cluster interface {
 	// Answering returns those of the nodes and spares that answer.
 	Answering(ctx context.Context, nodes []cluster.Node) []cluster.Node
 	// Sound returns those of the nodes that serve, with all of their groups' data. An index node must have its
-	// shard's content through a revision of the version store.
+	// shard's content through a revision of the version store. A spare needs only a disk that works and has room.
 	Sound(ctx context.Context, nodes []cluster.Node, through uint64) []cluster.Node
 	// ReachedByOthers returns those of the nodes that most of the version store's other replicas reach, and
 	// the gateways that still reach a store.
@@ -117,6 +117,9 @@ func (c *Controller) observe(ctx context.Context, record Record, elapsed time.Du
 		doubted := append(filter(gateways, mayLackTrail), removedGateways(config)...)
 		o.OnlyTrails = cluster.Names(c.Cluster.OnlyTrails(ctx, doubted, filter(gateways, o.answers)))
 		o.Unheard = cluster.Names(c.Cluster.Unheard(ctx, filter(gateways, o.isGone), filter(replicas, o.answers)))
+		spares := filter(config.Spares, o.answers)
+		fit := c.Cluster.Sound(ctx, spares, 0)
+		o.UnfitSpares = cluster.Names(filter(spares, func(spare cluster.Node) bool { return !slices.Contains(fit, spare) }))
 		o.IdleShards = c.Cluster.IdleShards(ctx, config.Shards())
 		o.StoresProblem = c.Cluster.StoresProblem(ctx)
 	}

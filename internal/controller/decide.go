@@ -31,6 +31,8 @@ type Observation struct {
 	Unheard []string
 	// ReachedByOthers names the silent nodes that answer most of the version store's other replicas.
 	ReachedByOthers []string
+	// UnfitSpares names the spares that answer, and are not known to have a disk that works and has room.
+	UnfitSpares []string
 	// IdleShards has the shards that are known to own no partition. One that is only taking some over is no put's home.
 	IdleShards []int
 }

@@ -205,6 +205,9 @@ func (l *Live) Sound(ctx context.Context, nodes []cluster.Node, through uint64) 
 }
 
 func showsSound(node cluster.Node, status *wire.NodeStatus, through uint64) bool {
+	if node.Role == cluster.Spare {
+		return !status.DiskUnfit
+	}
 	if node.Role == cluster.Index { // one that hears from no store is still ready
 		return status.Ready && status.Versions >= through
 	}

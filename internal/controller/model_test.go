@@ -236,7 +236,7 @@ func (m *model) Answering(_ context.Context, nodes []cluster.Node) []cluster.Nod
 
 func (m *model) Sound(_ context.Context, nodes []cluster.Node, _ uint64) []cluster.Node {
 	m.step()
-	return filter(nodes, m.isCurrent)
+	return filter(nodes, func(node cluster.Node) bool { return node.Role == cluster.Spare || m.isCurrent(node) })
 }
 
 func (m *model) ReachedByOthers(_ context.Context, nodes []cluster.Node) []cluster.Node {

@@ -1,13 +1,20 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"larkmoor.example/picket/internal/audit/copies"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/base/durable"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -36,10 +43,32 @@ func (p *process) diskUsage() vfs.DiskUsage {
 // usableBytes leaves out what the file system reserves for root.
 func usableBytes(usage vfs.DiskUsage) uint64 { return usage.UsedBytes + usage.AvailBytes }
 
-// appendDisk adds any warning about space to an encoded wire.NodeStatus.
+// probeDiskEvery is how often a node whose work has no watchdog tries its disk.
+const probeDiskEvery = 5 * time.Second
+
+// watchDisk notices a hang wherever an erasure may be stuck in it. Errors are left to the work that meets them.
+func (p *process) watchDisk(ctx context.Context, probe func() error) {
+	for clock.Sleep(ctx, probeDiskEvery) {
+		_ = p.diskWatchdog.Do(probe)
+	}
+}
+
+func (p *process) touchDisk() error {
+	return errors.Join(os.Chtimes(p.self.DataDir, time.Now(), time.Time{}), durable.SyncDir(p.self.DataDir))
+}
+
+// appendDisk adds what is wrong with the disk to an encoded wire.NodeStatus.
 func (p *process) appendDisk(status []byte) []byte {
-	warnings, _ := (&wire.NodeStatus{Warnings: spaceWarnings(p.self.Role, p.diskUsage())}).MarshalVT()
-	return slices.Concat(status, warnings)
+	usage := p.diskUsage()
+	more := &wire.NodeStatus{Warnings: spaceWarnings(p.self.Role, usage), DiskUnfit: copies.IsNearlyFull(usage)}
+	select {
+	case <-p.diskWatchdog.Hung():
+		more.DiskUnfit = true
+		more.Faults = []string{fmt.Sprintf("its disk hangs (%v), so it can neither store nor erase text: mend or replace it", durable.ErrHung)}
+	default:
+	}
+	encoded, _ := more.MarshalVT() // it has no errors to give
+	return slices.Concat(status, encoded)
 }
 
 func spaceWarnings(role cluster.Role, usage vfs.DiskUsage) []string {

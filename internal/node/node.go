@@ -57,6 +57,8 @@ type process struct {
 	controller atomic.Pointer[controller.Live]
 	// archiver is set on gateways.
 	archiver atomic.Pointer[backup.Agent]
+
+	diskWatchdog durable.Watchdog
 }
 
 // Listen has the addresses that a node listens on, where they differ from those that others reach it by.
@@ -166,6 +168,9 @@ func runAs(ctx context.Context, dir, data, name string, listen Listen, join []st
 	chooseThreads(config, self)
 	if self.Role == cluster.Index {
 		relaxTimers()
+	}
+	if self.Role == cluster.Index || self.Role == cluster.Spare {
+		go p.watchDisk(ctx, p.touchDisk)
 	}
 	if self.Role == cluster.Index || self.Role == cluster.Gateway {
 		go keepHeapInHugePages(ctx)

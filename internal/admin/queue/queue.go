@@ -70,6 +70,16 @@ func (h Hash) String() string { return hashPrefix + traceset.Trace(h).String() }
 // MarshalText implements encoding.TextMarshaler.
 func (h Hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
 
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error {
+	hash, isHash, err := ParseHash(string(text))
+	if !isHash {
+		return fmt.Errorf("%q is not a trace", text)
+	}
+	*h = Hash(hash)
+	return err
+}
+
 // ParseHash undoes String. It reports false for a name of any other kind.
 func ParseHash(name string) (_ uint64, isHash bool, _ error) {
 	digits, isHash := strings.CutPrefix(name, hashPrefix)

@@ -223,3 +223,28 @@ func TestAChainWithAHoleIsNotTakenForWhole(t *testing.T) {
 		s.copies[c.Segments[1]] = []Copy{{"versions-0", 500}}
 	}), "the end of a segment")
 }
+
+type full struct{ *Keeper }
+
+func (full) Write(context.Context, *wire.WriteTrailRequest) (*wire.WriteTrailResponse, error) {
+	return nil, errors.New("its disk is nearly full")
+}
+
+func TestAFullNodeHoldsUpNoSecondCopy(t *testing.T) {
+	w := newWorld(t)
+	w.append(3)
+	require.NoError(t, w.writer.Close())
+	w.To = func(name string) Node {
+		if name == "index-0-1" || name == "gateway-1" {
+			return full{w.keepers[name]}
+		}
+		return w.keepers[name]
+	}
+	extent, _ := w.writer.Extent(0)
+	survey := w.Survey(t.Context(), gateway)
+	require.NoError(t, survey.MendOnAny(t.Context(), extent.Segment, func() []string { return survey.Lacking(extent.Segment) }))
+	require.EqualValues(t, 3, w.reach("versions-0"))
+	require.NoError(t, w.Survey(t.Context(), gateway).Spare(t.Context(), []string{"versions-0"}))
+	require.EqualValues(t, 3, w.reach("index-0-0"))
+	require.ErrorContains(t, w.Survey(t.Context(), gateway).Spare(t.Context(), []string{"versions-0", "index-0-0"}), "full")
+}

@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/base/refusal"
@@ -148,7 +149,7 @@ func (k *Keeper) Write(_ context.Context, req *wire.WriteTrailRequest) (*wire.Wr
 	}
 	// A disk that can't tell its usage is left to refuse for itself.
 	usage, err := k.Data.FS.GetDiskUsage(k.Data.Path)
-	if err == nil && req.Gateway != k.Name && usage.AvailBytes < min(spareBytes, usage.TotalBytes/20) {
+	if err == nil && req.Gateway != k.Name && IsNearlyFull(usage) {
 		return nil, fmt.Errorf("the disk of %s is nearly full", k.Name)
 	}
 	err = k.Dir(req.Gateway).WriteAt(s, req.Offset, req.Data)
@@ -156,6 +157,11 @@ func (k *Keeper) Write(_ context.Context, req *wire.WriteTrailRequest) (*wire.Wr
 		return &wire.WriteTrailResponse{Short: true}, nil
 	}
 	return &wire.WriteTrailResponse{}, err
+}
+
+// IsNearlyFull reports whether a disk should be given nothing new.
+func IsNearlyFull(usage vfs.DiskUsage) bool {
+	return usage.AvailBytes < min(spareBytes, usage.TotalBytes/20)
 }
 
 // Prune implements Node.

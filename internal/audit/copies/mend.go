@@ -82,6 +82,20 @@ func (s *Survey) Mend(ctx context.Context, of trail.Segment, further []string) (
 	return failure
 }
 
+// MendOnAny is Mend, and chooses the further nodes again each time that another has failed, as a full one does.
+func (s *Survey) MendOnAny(ctx context.Context, of trail.Segment, choose func() []string) error {
+	for further := choose(); ; {
+		silent := len(s.Silent)
+		err := s.Mend(ctx, of, further)
+		if err == nil || len(s.Silent) == silent {
+			return err
+		}
+		if further = choose(); len(further) == 0 {
+			return err
+		}
+	}
+}
+
 // update writes what a node's copy lacks, up to the last sound frame.
 func (s *Survey) update(ctx context.Context, node string, of trail.Segment, has, merged []byte) error {
 	if bytes.HasPrefix(has, merged) {

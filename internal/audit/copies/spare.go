@@ -37,13 +37,15 @@ func (s *Survey) Spare(ctx context.Context, leaving []string) error {
 }
 
 func (s *Survey) copyOff(ctx context.Context, of trail.Segment, from string, leaving []string) error {
-	others := s.rank(from)
-	at := slices.IndexFunc(others, func(n cluster.Node) bool {
-		// The trail's own gateway must find for itself that its disk has lost something.
-		return s.Silent[n.Name] == nil && n.Name != s.Gateway && !slices.Contains(leaving, n.Name)
-	})
-	if at < 0 {
+	best := func() []string {
+		others := slices.DeleteFunc(cluster.Names(s.rank(from)), func(name string) bool {
+			// The trail's own gateway must find for itself that its disk has lost something.
+			return s.Silent[name] != nil || name == s.Gateway || slices.Contains(leaving, name)
+		})
+		return others[:min(1, len(others))]
+	}
+	if len(best()) == 0 {
 		return fmt.Errorf("no node that stays can take it from %s", from)
 	}
-	return s.Mend(ctx, of, []string{others[at].Name})
+	return s.MendOnAny(ctx, of, best)
 }

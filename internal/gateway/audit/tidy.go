@@ -264,26 +264,31 @@ func (p *pass) mend(ctx context.Context, c *trail.Chain) (err error) {
 		segments = segments[:len(segments)-1]
 	}
 	for _, s := range slices.Backward(segments) {
-		lacking := p.survey.Lacking(s)
-		if p.awaitsRestart(s) {
-			all := len(lacking)
-			lacking = slices.DeleteFunc(lacking, func(node string) bool { return node != c.Gateway })
-			p.postponed = p.postponed || len(lacking) < all
-		}
-		if len(lacking) == 0 && !p.needsComparing(c, s) {
+		lacking := func() []string { return p.lackingNow(s) }
+		if len(lacking()) == 0 && !p.needsComparing(c, s) {
 			continue
 		}
 		if time.Since(p.began) > mendFor {
 			p.unfinished = true
 			break
 		}
-		if failed := p.survey.Mend(ctx, s, lacking); failed != nil {
+		if failed := p.survey.MendOnAny(ctx, s, lacking); failed != nil {
 			err = failed
 			continue
 		}
 		p.checked[s] = check{time.Now(), p.survey.Copies(s)}
 	}
 	return err
+}
+
+// lackingNow leaves out the nodes whose copies are put off.
+func (p *pass) lackingNow(s trail.Segment) []string {
+	lacking := p.survey.Lacking(s)
+	if all := len(lacking); p.awaitsRestart(s) {
+		lacking = slices.DeleteFunc(lacking, func(node string) bool { return node != p.survey.Gateway })
+		p.postponed = p.postponed || len(lacking) < all
+	}
+	return lacking
 }
 
 // awaitsRestart reports whether a node that may have a copy of the segment may only be restarting.

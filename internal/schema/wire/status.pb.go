@@ -143,6 +143,8 @@ type NodeStatus struct {
 	Config uint64 `protobuf:"fixed64,42,opt,name=config,proto3" json:"config,omitempty"`
 	// What that file asks for.
 	Retention *Retention `protobuf:"bytes,110,opt,name=retention,proto3" json:"retention,omitempty"`
+	// Its disk is nearly full, or hangs.
+	DiskUnfit bool `protobuf:"varint,145,opt,name=disk_unfit,json=diskUnfit,proto3" json:"disk_unfit,omitempty"`
 	// Connections that have been asked to redial, and are still open.
 	OldConnections uint32 `protobuf:"varint,43,opt,name=old_connections,json=oldConnections,proto3" json:"old_connections,omitempty"`
 	// Stores.
@@ -290,6 +292,13 @@ func (x *NodeStatus) GetRetention() *Retention {
 		return x.Retention
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetDiskUnfit() bool {
+	if x != nil {
+		return x.DiskUnfit
+	}
+	return false
 }
 
 func (x *NodeStatus) GetOldConnections() uint32 {
@@ -547,7 +556,7 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\tRetention\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12&\n" +
 	"\x0fhistory_keep_ms\x18\x02 \x01(\x04R\rhistoryKeepMs\x12,\n" +
-	"\x12keep_superseded_ms\x18\x03 \x01(\x04R\x10keepSupersededMs\"\x8f\t\n" +
+	"\x12keep_superseded_ms\x18\x03 \x01(\x04R\x10keepSupersededMs\"\xaf\t\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x18\n" +
@@ -560,7 +569,9 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\x06faults\x18( \x03(\tR\x06faults\x12\x1a\n" +
 	"\bwarnings\x18) \x03(\tR\bwarnings\x12\x16\n" +
 	"\x06config\x18* \x01(\x06R\x06config\x124\n" +
-	"\tretention\x18n \x01(\v2\x16.picket.wire.RetentionR\tretention\x12'\n" +
+	"\tretention\x18n \x01(\v2\x16.picket.wire.RetentionR\tretention\x12\x1e\n" +
+	"\n" +
+	"disk_unfit\x18\x91\x01 \x01(\bR\tdiskUnfit\x12'\n" +
 	"\x0fold_connections\x18+ \x01(\rR\x0eoldConnections\x12\x19\n" +
 	"\bhas_data\x18, \x01(\bR\ahasData\x12\x18\n" +
 	"\adamaged\x18- \x01(\bR\adamaged\x12#\n" +

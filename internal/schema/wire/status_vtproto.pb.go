@@ -130,6 +130,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskUnfit {
+		i--
+		if m.DiskUnfit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.ArchiveLagMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveLagMicros))
 		i--
@@ -659,6 +671,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.ArchiveLagMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveLagMicros))
+	}
+	if m.DiskUnfit {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1709,6 +1724,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 145:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskUnfit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskUnfit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
