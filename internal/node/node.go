@@ -168,8 +168,6 @@ func runAs(ctx context.Context, dir, data, name string, listen Listen, join []st
 	chooseThreads(config, self)
 	if self.Role == cluster.Index {
 		relaxTimers()
-	}
-	if self.Role == cluster.Index || self.Role == cluster.Spare {
 		go p.watchDisk(ctx, p.touchDisk)
 	}
 	if self.Role == cluster.Index || self.Role == cluster.Gateway {

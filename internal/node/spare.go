@@ -26,6 +26,7 @@ func (p *process) waitAsSpare(ctx context.Context) {
 	// A spare may be asked under a node's name before it knows of that itself, so its status is never ready.
 	p.reportProblem("a spare, which has yet to hear of a place")
 	p.probes.setCheck(func(context.Context) bool { return true })
+	go p.watchDisk(ctx, p.touchDisk)
 	<-ctx.Done()
 }
 
