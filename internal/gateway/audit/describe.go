@@ -152,6 +152,13 @@ func gained[T cmp.Ordered](before, after []T) []T {
 	})
 }
 
+func expiryOf(v *wire.Version) string {
+	if v.Expires == nil {
+		return "never"
+	}
+	return time.UnixMicro(*v.Expires).UTC().Format(time.RFC3339)
+}
+
 func describeVersion(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 	var was, is wire.Version
 	if err := errors.Join(was.UnmarshalVT(op.Old), is.UnmarshalVT(op.Value)); err != nil || keys.IsCopy(string(keys.Name(op.Key))) {
@@ -189,11 +196,7 @@ func describeVersion(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 		add("retracted", "chunks "+strings.Join(chunks, " "))
 	}
 	if (is.Expires == nil) != (was.Expires == nil) || is.GetExpires() != was.GetExpires() {
-		when := "never"
-		if is.Expires != nil {
-			when = time.UnixMicro(*is.Expires).UTC().Format(time.RFC3339)
-		}
-		if c := add("expiry set", when); is.ExpirySource != "" {
+		if c := add("expiry set", expiryOf(&is)); is.ExpirySource != "" {
 			c.Sources = []string{is.ExpirySource}
 		}
 	}
