@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"runtime"
 	"unsafe"
 
@@ -77,7 +78,7 @@ func (m *Mirror) Save(to io.Writer, program uint64, seen func(token.Store) *wire
 		all.Tables = append(all.Tables, t.write(w))
 	}
 	for i, r := range c.retractions {
-		if len(r.Chunks)+len(r.Titles)+len(r.PresentIDs)+len(r.Unmarked)+len(r.Relabellings.Latest) > 0 {
+		if r.shared = false; !reflect.ValueOf(r).IsZero() {
 			all.Retractions[i] = w.encode(r)
 		}
 	}

@@ -391,3 +391,41 @@ func TestAResumedMirrorKnowsAnOldIDsPresentOnes(t *testing.T) {
 	d, _ := resumed.state.documents.row(i)
 	require.Equal(t, []string{"new"}, resumed.state.presentIDs(i, d))
 }
+
+func TestEachFieldOfAPartitionIsSavedThoughItIsTheOnlyOne(t *testing.T) {
+	for field := range reflect.TypeFor[retractions]().Fields() {
+		if !field.IsExported() {
+			continue
+		}
+		h := newHistory(t, 1)
+		h.live.state.retractions[0] = retractions{}
+		saved := reflect.ValueOf(&h.live.state.retractions[0]).Elem().FieldByIndex(field.Index)
+		fillIn(saved)
+		resumed, err := h.resume(h.save(func() {}), h.positions())
+		require.NoError(t, err)
+		require.Equal(t, saved.Interface(), reflect.ValueOf(resumed.state.retractions[0]).FieldByIndex(field.Index).Interface(), field.Name)
+	}
+}
+
+// fillIn leaves no part of a value zero.
+func fillIn(v reflect.Value) reflect.Value {
+	one := func(of reflect.Type) reflect.Value { return fillIn(reflect.New(of).Elem()) }
+	switch v.Kind() {
+	case reflect.Struct:
+		for i := range v.NumField() {
+			fillIn(v.Field(i))
+		}
+	case reflect.Map:
+		v.Set(reflect.MakeMap(v.Type()))
+		v.SetMapIndex(one(v.Type().Key()), one(v.Type().Elem()))
+	case reflect.Slice:
+		v.Set(reflect.Append(v, one(v.Type().Elem())))
+	case reflect.String:
+		v.SetString("x")
+	case reflect.Bool:
+		v.SetBool(true)
+	default:
+		v.Set(reflect.ValueOf(1).Convert(v.Type()))
+	}
+	return v
+}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -264,4 +265,38 @@ func TestAnOldIDWithALineOfItsOwnIsClosedAndListedUntilAPersonAnswers(t *testing
 		require.False(t, s.reads("ana", "annex"))
 		require.Empty(t, s.heldByGiver())
 	}
+}
+
+func TestMovesChainByTheirTimes(t *testing.T) {
+	line := func(id string, day int, from ...string) record {
+		return record{id: id, text: list("text"), from: from, day: day}
+	}
+	for name, c := range map[string]struct {
+		lines        []record
+		old          string
+		judge, spare string
+	}{
+		"a late return":      {[]record{line("a", 0), line("b", 1, "a"), line("c", 3, "a"), line("a", 2, "b")}, "b", "c", "b"},
+		"a late newcomer":    {[]record{line("a", 0), line("b", 0), line("m", 1, "a"), line("n", 3, "a"), line("a", 2, "b")}, "b", "n", "m"},
+		"a newcomer's split": {[]record{line("a", 0), line("b", 1, "a"), line("c", 2, "b"), line("b", 3), line("b", 4, "b"), line("e", 5, "c")}, "a", "e", "b"},
+	} {
+		s := newSite(t)
+		for _, line := range c.lines {
+			s.importRecords("", line)
+		}
+		assert.Contains(t, s.presentIDs()[c.old], c.judge, name)
+		assert.NotContains(t, s.presentIDs()[c.old], c.spare, name)
+	}
+}
+
+func TestTheReleaseOfANewIDOpensNoOldOneThatServesWhatMoved(t *testing.T) {
+	s := newSite(t)
+	s.importRecords("doc:a,viewer,user:ana\n", record{id: "a", text: list("secret")})
+	s.importRecords("doc:b,viewer,user:ben\n", record{id: "b", text: list("secret"), from: list("a"), day: 1})
+	s.relate("doc:a", "blocked", "user:ben")
+	s.releaseDocument("b")
+	require.True(t, s.reads("ben", "b"))
+	require.False(t, s.reads("ana", "a"))
+	s.importRecords("", record{id: "a", text: list("another")})
+	require.True(t, s.reads("ana", "a"))
 }

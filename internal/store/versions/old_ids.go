@@ -61,11 +61,17 @@ func (w *writer) saysItStays(old *wire.Version, l link) bool {
 	if old.StayedAt == 0 {
 		return false
 	}
+	moves := w.declaredOver(l)
+	mayBeLater := func(m *wire.DeclaredMoves_Move) bool { return m.At == 0 || m.At > old.StayedAt }
+	return len(moves) > 0 && !slices.ContainsFunc(moves, mayBeLater)
+}
+
+// declaredOver returns all the moves that feeds have declared between a link's ids.
+func (w *writer) declaredOver(l link) []*wire.DeclaredMoves_Move {
 	var declared wire.DeclaredMoves
 	value, _ := w.get(keys.DeclaredKey(l.from, l.to))
 	w.err = cmp.Or(w.err, declared.UnmarshalVT(value))
-	mayBeLater := func(m *wire.DeclaredMoves_Move) bool { return m.At == 0 || m.At > old.StayedAt }
-	return len(declared.Moves) > 0 && !slices.ContainsFunc(declared.Moves, mayBeLater)
+	return declared.Moves
 }
 
 // oldIDsOfRetracted leaves out the documents that the retractions name, and those that are spared and not sure.

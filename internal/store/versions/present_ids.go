@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -29,12 +30,19 @@ func (l link) name() moveName {
 	return moveName{versionName{l.from, l.Last}, versionName{l.to, l.First}}
 }
 
+// A landing is the version that a move has brought about, and the earliest time that the move may have.
+type landing struct {
+	versionName
+	since int64
+}
+
 // A locator follows feeds' moves to their ends, each only once. It must not outlast a change to the links.
 type locator struct {
 	*walk
 	isUpgrade bool
-	// found has the ends of the moves that have brought about each version.
-	found map[versionName][]string
+	// found has the ends that each landing leads to, and released is that of releasedMoves.
+	found    map[landing][]string
+	released map[string][]link
 	// path has the moves that are being followed, and depths the position of each there.
 	path   []link
 	depths map[moveName]int
@@ -43,13 +51,15 @@ type locator struct {
 }
 
 func (w *writer) newLocator() *locator {
-	return &locator{walk: w.newWalk(), found: map[versionName][]string{}, depths: map[moveName]int{}, undone: map[moveName]bool{}}
+	return &locator{
+		walk: w.newWalk(), found: map[landing][]string{}, released: map[string][]link{}, depths: map[moveName]int{}, undone: map[moveName]bool{},
+	}
 }
 
 // movesSince returns the moves that have left an id from a version on, until that was given to another document.
 func (k *locator) movesSince(id string, number uint64) (moves []link) {
 	h := k.of(id)
-	for _, l := range h.links {
+	for _, l := range slices.Concat(h.links, k.releasedMoves(id)) {
 		if l.Kind == named && number <= l.Last && h.startOf(l.Last) <= number && !k.undone[l.name()] {
 			moves = append(moves, l)
 		}
@@ -57,10 +67,44 @@ func (k *locator) movesSince(id string, number uint64) (moves []link) {
 	return moves
 }
 
+// noteReleased follows the deletion of a link. A person's word that the old id was another document's can't be true of the
+// very version that has moved, so that one stays closed as far as its new id is.
+func (w *writer) noteReleased(l link) {
+	if w.noteRelinked(l); !w.protocol6 && l.Kind == named && !l.Doubted {
+		w.setMessage(keys.Under(keys.ReleasedMovesPrefix(l.from), l.to), l.MoveRecord)
+	}
+}
+
+// releasedMoves returns those of them whose text the id still has.
+func (k *locator) releasedMoves(id string) []link {
+	prefix := keys.ReleasedMovesPrefix(id)
+	if _, isKnown := k.released[id]; !isKnown && k.hasPrefix(prefix) {
+		v := k.of(id)
+		k.released[id] = nil
+		for _, op := range k.scan(prefix) {
+			if l := (link{id, string(op.Key[len(prefix):]), k.parseMove(op.Value)}); l.Last >= cmp.Or(v.TextSince, v.Number) {
+				k.released[id] = append(k.released[id], l)
+			}
+		}
+	}
+	return k.released[id]
+}
+
+// timesOf returns the earliest and the latest time that a move may have.
+func (k *locator) timesOf(l link) (earliest, latest int64) {
+	moves := k.declaredOver(l)
+	if len(moves) == 0 || slices.ContainsFunc(moves, func(m *wire.DeclaredMoves_Move) bool { return m.At == 0 }) {
+		return 0, math.MaxInt64
+	}
+	byTime := func(a, b *wire.DeclaredMoves_Move) int { return cmp.Compare(a.At, b.At) }
+	return slices.MinFunc(moves, byTime).At, slices.MaxFunc(moves, byTime).At
+}
+
 // takesAll reports whether a move has left no document of its own at the old id, as far as anybody has said.
+// What is said of an id once another document has it doesn't count.
 func (k *locator) takesAll(l link) bool {
-	old := k.of(l.from).Version
-	return !l.isParted(old) && !k.saysItStays(old, l)
+	old := k.of(l.from)
+	return l.Last < old.startOf(old.Number) || !l.isParted(old.Version) && !k.saysItStays(old.Version, l)
 }
 
 // endsOf returns the ids that a move has led to. One that has since been given to another document still counts,
@@ -76,7 +120,8 @@ func (k *locator) endsOf(l link) []string {
 
 // tryEndsOf reports false if it has met a circle, which it then breaks after the latest move.
 func (k *locator) tryEndsOf(l link) (ends []string, ok bool) {
-	arrival := l.name().to
+	since, _ := k.timesOf(l)
+	arrival := landing{l.name().to, since}
 	if known, ok := k.found[arrival]; ok {
 		return known, true
 	}
@@ -91,7 +136,11 @@ func (k *locator) tryEndsOf(l link) (ends []string, ok bool) {
 		delete(k.depths, l.name())
 		k.path = k.path[:len(k.path)-1]
 	}()
-	onward := k.movesSince(l.to, l.First)
+	// A move that is loaded late arrives in a version which an earlier document may have left too.
+	onward := slices.DeleteFunc(k.movesSince(l.to, l.First), func(next link) bool {
+		_, latest := k.timesOf(next)
+		return latest < since
+	})
 	if !slices.ContainsFunc(onward, k.takesAll) || k.mayBeRest(l.to) && k.of(l.to).startOf(k.of(l.to).Number) <= l.First {
 		ends = append(ends, l.to)
 	}
@@ -248,7 +297,10 @@ func (w *writer) answerOldIDs(a *wire.Answer) {
 		}
 	}
 	for _, l := range parted {
-		l.PartedAt = w.tx.Revision()
-		w.saveLink(l)
+		if l.PartedAt = w.tx.Revision(); slices.Contains(k.releasedMoves(l.from), l) {
+			w.noteReleased(l)
+		} else {
+			w.saveLink(l)
+		}
 	}
 }

@@ -192,7 +192,7 @@ func (w *writer) unlink(p pair, from, to string, left map[string]map[string]bool
 			for _, key := range keys.LinkKeys(from, to, l.MoveRecord) {
 				w.delete(key)
 			}
-			w.noteRelinked(l)
+			w.noteReleased(l)
 		}
 	}
 	if len(links) > 0 && !p.isAbout(links[len(links)-1]) {
