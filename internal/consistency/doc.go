@@ -384,6 +384,7 @@
 //	consistency/mirror/scratch.go           lends memory while changes are applied
 //	consistency/mirror/similar.go           suggests the name that was meant
 //	consistency/mirror/unmarked.go          lists retractions that still need fingerprints
+//	consistency/mirror/old_ids.go           lists the old ids that shards should skip
 //	consistency/mirror/due.go               lists the expiries and ends whose time has come
 //	consistency/mirror/relabelled.go        lists the documents that a shard may have yet to index again
 //	consistency/mirror/visible_planted.go   skips the recheck, in builds that test the checkers

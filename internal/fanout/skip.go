@@ -37,6 +37,8 @@ type skip struct {
 	order              map[mistake]int
 	told, toldWithheld int
 	since              time.Time
+	// oldIDs counts the candidates that were dropped under a feed's old ids.
+	oldIDs int
 }
 
 // A mistake is one entry of a skip.
@@ -126,6 +128,20 @@ func (s *skip) addFolder(id []byte) (isNew bool) {
 		s.folders = append(s.folders, id)
 	}
 	return isNew
+}
+
+// manyOldIDs is how many of a shard's candidates must fail under old ids before it is worth listing them all.
+const manyOldIDs = 100
+
+// NoteOldID is for a candidate that was dropped under a feed's old id. No shard ever learns who may read those, so
+// one that proposes many is told at once of all that are closed, and not round by round.
+func (c *Candidate) NoteOldID(closed func() []uint64) {
+	s := c.source.mistakes()
+	if s.oldIDs++; s.oldIDs == manyOldIDs {
+		for _, id := range closed() {
+			s.addContent(id)
+		}
+	}
 }
 
 // askAgain sets a candidate aside, and has TopUp go back to its shard if the chunk could win with any lower score.

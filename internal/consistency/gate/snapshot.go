@@ -14,6 +14,8 @@ type Snapshot struct {
 	gate  *Gate
 	state *mirror.Snapshot
 	token token.Token
+
+	closedOldIDs *[]uint64
 	// compared is the read's.
 	compared *comparisons
 }
@@ -67,6 +69,17 @@ func (s *Snapshot) IsBelow(doc string, folders map[string]bool) bool {
 // ClosedFolders is [mirror.Snapshot.ClosedFolders].
 func (s *Snapshot) ClosedFolders(doc string, yield func(folder []byte) bool) {
 	s.state.ClosedFolders(doc, yield)
+}
+
+// IsOldID is [mirror.Snapshot.IsOldID].
+func (s *Snapshot) IsOldID(doc string) bool { return s.state.IsOldID(doc) }
+
+// ClosedOldIDs is [mirror.Snapshot.ClosedOldIDs], worked out once.
+func (s *Snapshot) ClosedOldIDs() []uint64 {
+	if s.closedOldIDs == nil {
+		s.closedOldIDs = new(s.state.ClosedOldIDs())
+	}
+	return *s.closedOldIDs
 }
 
 // LiesIn is [mirror.Snapshot.LiesIn].

@@ -177,6 +177,7 @@ func TestAnOldIDIsReadOnlyByThoseWhoMayReadItsDocumentWhereItIsNow(t *testing.T)
 					return slices.ContainsFunc(twin[id], func(present string) bool { return !slices.Contains(own, strings.TrimSuffix(present, mayBeRest)) })
 				})
 				require.Equal(t, want, s.readable(m, user, ids...), "seed %d, %s: %v", seed, user, nights)
+				require.NoError(t, m.Read(token.Token{}, user, func(snap *mirror.Snapshot) { require.Len(t, snap.ClosedOldIDs(), len(own)-len(want)) }))
 				if closedByMoves += len(own) - len(want); day == 8 {
 					requireListingsAgree(t, m, user, ids, want)
 				}

@@ -102,6 +102,9 @@ func (s *search) drop(snap *gate.Snapshot, c *fanout.Candidate) {
 func dropDocument(snap *gate.Snapshot, c *fanout.Candidate) {
 	c.DropDocument()
 	snap.ClosedFolders(c.Doc, c.CloseFolder)
+	if snap.IsOldID(c.Doc) {
+		c.NoteOldID(snap.ClosedOldIDs)
+	}
 }
 
 // dropChunk sets a candidate aside, though the other chunks of its document may yet win.
