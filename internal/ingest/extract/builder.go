@@ -1,6 +1,7 @@
 package extract
 
 import (
+	"bytes"
 	"fmt"
 	"image"
 	"slices"
@@ -35,6 +36,8 @@ type builder struct {
 	cited       *citations
 	// asPrevious makes it read as release 0.1.2 did. See previous.go.
 	asPrevious bool
+	// asRecent makes it word text as release 0.3.0 did, and isReworded says that it has been worded otherwise.
+	asRecent, isReworded bool
 	// outside counts the paragraphs before those that are being captured.
 	outside int
 	doubted []string
@@ -58,7 +61,7 @@ type draft struct {
 	endsTerm bool
 	// endsNumber says the same of a digit alone.
 	endsNumber bool
-	// endsInPicture says that a small picture has followed the text. If more text comes, it may stand for a sign.
+	// endsInPicture says that a picture has followed the text. If more text comes, it may stand for a sign or a word.
 	endsInPicture bool
 }
 
@@ -101,6 +104,12 @@ func (b *builder) writeIf(shown truth, text string) {
 func (b *builder) lastLetter() rune {
 	last, _ := utf8.DecodeLastRune(b.text)
 	return last
+}
+
+// isWithinSentence reports whether the open line has words after its last full stop.
+func (b *builder) isWithinSentence() bool {
+	last, _ := utf8.DecodeLastRune(bytes.TrimRight(b.text, " \u00a0"))
+	return b.hasWords && !strings.ContainsRune("\n.!?。！？", last)
 }
 
 // doubt says that something is left out, once for each kind.

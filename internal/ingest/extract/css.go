@@ -36,6 +36,8 @@ type cascade struct {
 	rules []rule
 	// generators match the elements to which ::before or ::after adds text.
 	generators []func(*html.Node) bool
+	// insertions are the rules by which it adds something to a sentence.
+	insertions []insertion
 	// icons match those to which it adds a character of an icon font.
 	icons []func(*html.Node) bool
 	// generated has the positions of the rules for ::before and ::after.
@@ -192,6 +194,7 @@ func (c *cascade) add(declarations []declaration, in scope) {
 		}
 		if s.host != nil {
 			c.generated = append(c.generated, len(c.rules))
+			c.addInsertion(s, declarations)
 		}
 		s.unsure = unsure
 		c.byClass[s.class] = append(c.byClass[s.class], len(c.rules))

@@ -24,6 +24,8 @@ type drawnPage struct {
 	struckLetters []image.Rectangle
 	// images are the areas of the page that photographs and scans take.
 	images []image.Rectangle
+	// rounds are those of the paths that may be circles.
+	rounds []image.Rectangle
 	fields []formField
 	// filledIn is the page with its fields drawn.
 	filledIn *drawnPage

@@ -33,6 +33,8 @@ type Text struct {
 	Earlier *Text
 	// Previous is the same for release 0.1.2. See previous.go.
 	Previous *Text
+	// Recent has its paragraphs as release 0.3.0 worded them, unless that is today's wording.
+	Recent []Paragraph
 }
 
 // A Paragraph begins on one page, and leaves it only to finish a sentence.
@@ -45,9 +47,9 @@ type Paragraph struct {
 	Page int
 	// Earlier has the positions of the earlier reading's paragraphs that come from the same part of the file.
 	Earlier []int
-	// Previous is the same for the previous reading.
-	Previous []int
-	// pieces has the numbers of the pieces of the file that it cites, until the two above are set.
+	// Previous and Recent are the same for those readings.
+	Previous, Recent []int
+	// pieces has the numbers of the pieces of the file that it cites, until those above are set.
 	pieces []int
 	// continues says that only the end of a page or column, or a deleted mark, parts it from the paragraph before.
 	continues bool

@@ -230,7 +230,7 @@ func TestWordNumbersItsClauses(t *testing.T) {
 	checkReadings(t, func(body string) (Text, error) { return Word(withNumbering(t, wordFileOf(t, body), numbering)) },
 		reading{file: top + inner + inner + top + inner, want: "7. x ¶ 7(i) x ¶ 7(ii) x ¶ 8. x ¶ 8(i) x"},
 		reading{file: top + clause(2, 0, "") + clause(2, 0, "") + clause(0, 0, ""), want: "7. x ¶ 1. x ¶ 2. x ¶ x"},
-		reading{file: top + clause(1, 0, "<del/>") + top, want: "7. x ¶ x ¶ 8. x"},
+		reading{file: top + clause(1, 0, "<del/>") + top, want: "7. x ¶ 8. x x"},
 		reading{file: clause(1, 2, ""), want: "x", doubt: "number of a clause"},
 	)
 }
@@ -374,9 +374,9 @@ func TestPDFNamesScansAndAttachments(t *testing.T) {
 func TestTextThatAStyleSheetAddsIsNamed(t *testing.T) {
 	page := func(rule string) string { return "<style>" + rule + "</style><p class=x>covered<p hidden class=y>old" }
 	checkReadings(t, readHTML,
-		reading{file: page(`.x::before{content:"Not "}`), want: "covered", doubt: "style sheet adds"},
+		reading{file: page(`.x::before{content:"Not "}`), want: "[…]covered", doubt: "style sheet adds"},
 		reading{file: page(`body > p:after{content:counter(clause)}`), want: "covered", doubt: "style sheet adds"},
-		reading{file: page(`p{&::before{content:"\2717"}}`), want: "covered", doubt: "style sheet adds"},
+		reading{file: page(`p{&::before{content:"\2717"}}`), want: "[…]covered", doubt: "style sheet adds"},
 		reading{file: page(`.x::before{content:"\f101"} .x::after{content:""; display:none}`), want: "covered"},
 		reading{file: page(`.y::before, .z::before{content:"Not "}`), want: "covered"},
 	)

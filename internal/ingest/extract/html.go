@@ -67,7 +67,11 @@ func readPage(data []byte, styleSheet func(href string) []byte, isXML bool) (Tex
 	if err := cmp.Or(parsed.cascade.err(), p.cascade.err()); err != nil {
 		return Text{}, err
 	}
-	text, err := p.finishAfter(earlier, &previous.builder)
+	text, err := p.finishAfter(earlier, &previous.builder, func() *builder {
+		recent := &page{builder: builder{cited: cited, asRecent: true}, parsedPage: restyled(root, styleSheet), legacy: legacy, twins: p.twins}
+		recent.readAll()
+		return &recent.builder
+	})
 	if unread := p.cascade.unread; len(unread) > 0 {
 		text.Doubts = append(text.Doubts, "it is read without the style sheet "+unread[0]+", so what that hides is served")
 	}
@@ -100,6 +104,11 @@ func (p *page) readAll() {
 func (p *page) read(parent *html.Node, s *style) {
 	covered, wasCovered := p.coveredIn(parent, s), p.isCovered
 	defer func() { p.isCovered = wasCovered }()
+	p.omitGenerated(parent, s, false)
+	defer p.omitGenerated(parent, s, true)
+	if root := shadowRootOf(parent); root != nil && p.rewords() && p.readShadowRoot(root, s) {
+		return
+	}
 	for n := range parent.ChildNodes() {
 		if p.isCovered = wasCovered || covered[n]; n.Type == html.TextNode {
 			p.cite(cmp.Or(p.twins[n], n))
@@ -121,7 +130,7 @@ func (p *page) shownStyle(n *html.Node, parent *style) *style {
 	}
 	if s := p.styleOf(n, parent); s.boxShown != no {
 		if p.cascade.addsTextTo(n) {
-			p.doubt("text that a style sheet adds")
+			p.doubt(generatedText)
 		}
 		return s
 	}
@@ -306,7 +315,7 @@ func (p *page) readPicture(n *html.Node) {
 	if p.pictures++; n.Parent.Data == "a" {
 		p.buttons++
 	} else if isDecor := hasAttribute(n, "align") || attribute(n, "aria-hidden") == "true"; !isDecor {
-		p.endsInPicture = numberIn(n, "width", 0) <= signWidth
+		p.endsInPicture = numberIn(n, "width", 0) <= signWidth || p.isWithinSentence() && p.rewords()
 	}
 	if numberIn(n, "width", 0) >= pageWidth && numberIn(n, "height", 0) >= pageHeight {
 		p.doubt(largePicture)

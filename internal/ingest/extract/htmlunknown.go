@@ -11,7 +11,9 @@ func (s *style) hasUnknownEffect() bool {
 	for name, words := range s.values {
 		var isUnknown bool
 		switch first := s.value(name); name {
-		case "mask", "mask-image", "font-size", "scale", "translate", "text-indent", "margin-left", "margin-top":
+		case "mask-image":
+			isUnknown = slices.ContainsFunc(words, isFunction) && !s.hasOpaqueMask()
+		case "mask", "font-size", "scale", "translate", "text-indent", "margin-left", "margin-top":
 			isUnknown = slices.ContainsFunc(words, isFunction)
 		case "opacity":
 			isUnknown = isFunction(first) || strings.HasPrefix(first, "-")
@@ -32,6 +34,18 @@ func (s *style) hasUnknownEffect() bool {
 		}
 	}
 	return false
+}
+
+// hasOpaqueMask is true of a gradient that is nowhere clear, with which pages make Safari round a box's corners.
+func (s *style) hasOpaqueMask() bool {
+	mask := s.values["mask-image"]
+	if len(mask) != 1 || !isGradient(mask[0]) || s.value("mask-mode")+s.value("mask-size")+s.value("mask-position") != "" {
+		return false
+	}
+	return !slices.ContainsFunc(lex(mask[0])[0].inner.list(), func(stop tokens) bool {
+		colours := s.coloursIn(stop.words())
+		return len(colours) != 1 || colours[0].A < 1
+	})
 }
 
 // onlyTrimsEdges is true of the shapes with which pages round a box's corners, or slant its sides.

@@ -91,6 +91,7 @@ func readPDF(reader pdfium.Pdfium, document references.FPDF_DOCUMENT, pages int,
 	earlier := newEarlierBuilder()
 	b := builder{cited: newCitations(&earlier)}
 	previous := builder{cited: b.cited, asPrevious: true}
+	recent := builder{cited: b.cited, asRecent: true}
 	var textless []int // pages that aren't blank
 	var hasStamps, hasText bool
 	for b.page = 1; b.page <= pages && b.size <= maxText; b.page++ {
@@ -99,10 +100,11 @@ func readPDF(reader pdfium.Pdfium, document references.FPDF_DOCUMENT, pages int,
 		if err != nil {
 			return Text{}, fmt.Errorf("page %d can't be read: %w", b.page, err)
 		}
-		earlier.page, previous.page = b.page, b.page
+		earlier.page, previous.page, recent.page = b.page, b.page, b.page
 		clear(b.cited.numbers)
 		older.writeEarlier(&earlier)
 		older.writeTo(&previous)
+		drawn.writeTo(&recent)
 		before := b.size
 		switch isStampedScan := drawn.writeTo(&b); {
 		case isStampedScan:
@@ -123,7 +125,10 @@ func readPDF(reader pdfium.Pdfium, document references.FPDF_DOCUMENT, pages int,
 	}
 	b.Doubts, b.pictures = append(b.Doubts, unreadParts(reader, document)...), len(textless)
 	b.Paragraphs, previous.Paragraphs = joinPages(b.Paragraphs), joinPages(previous.Paragraphs)
-	return b.finishAfter(&earlier, &previous)
+	return b.finishAfter(&earlier, &previous, func() *builder {
+		recent.Paragraphs = joinPages(recent.Paragraphs)
+		return &recent
+	})
 }
 
 // unreadParts returns a doubt for what a file has besides its pages.
@@ -164,7 +169,7 @@ func (p *pdfPage) view() (_ view, hasFields bool) {
 	p.toPixels = p.transform(drawn.picture.Rect.Size())
 	hasFields = p.readAnnotations(drawn)
 	p.findStrokes()
-	drawn.strokes, drawn.images = p.strokes, p.images
+	drawn.strokes, drawn.images, drawn.rounds = p.strokes, p.images, p.rounds
 	return view{p, drawn}, hasFields
 }
 

@@ -1,6 +1,8 @@
 package extract
 
 import (
+	"image"
+	"image/color"
 	"slices"
 
 	"github.com/klippa-app/go-pdfium/references"
@@ -47,6 +49,30 @@ func (p *pdfPage) doubtCrossed(words []word) {
 	}
 }
 
+// thinnestMarker is in pixels, and is nearly 3 points.
+const thinnestMarker = 4
+
+// isHighlightedAt reports whether a point lies in a broad band of a bright colour, with nothing darker near it.
+// The older readings have no ground, and took a marker for a strike.
+func (p colourPicture) isHighlightedAt(at image.Point) bool {
+	const darkest = 200 // of 255, which is paler than a translucent red
+	if p.RGBA == nil {
+		return false
+	}
+	own, rows := p.RGBAAt(at.X, at.Y), 0
+	for y := at.Y - thinnestMarker; y <= at.Y+thinnestMarker; y++ {
+		for x := at.X - thinnestMarker; x <= at.X+thinnestMarker; x++ {
+			if grey, _, _, _ := color.GrayModel.Convert(p.RGBAAt(x, y)).RGBA(); grey>>8 < darkest {
+				return false
+			}
+		}
+		if c := p.RGBAAt(at.X, y); !differ(c.R, own.R) && !differ(c.G, own.G) && !differ(c.B, own.B) {
+			rows++
+		}
+	}
+	return rows >= thinnestMarker-1 && differ(max(own.R, own.G, own.B), min(own.R, own.G, own.B)) // its edges are blurred
+}
+
 // isCrossedAt looks in part of a column of pixels for one that is unlike those above and below it, which are alike.
 // A scan's own letters are such marks, so there only a line in colour counts.
 func (p *pdfPage) isCrossedAt(x, top, bottom int, isScanned bool) bool {
@@ -60,7 +86,8 @@ func (p *pdfPage) isCrossedAt(x, top, bottom int, isScanned bool) bool {
 	for y := max(top, reach); y < min(bottom, p.ground.Rect.Max.Y-reach); y++ {
 		c := p.ground.RGBAAt(x, y)
 		isInColour := max(c.R, c.G, c.B)-min(c.R, c.G, c.B) >= faintestLine
-		if (isInColour || !isScanned) && areUnlike(y, y-reach) && areUnlike(y, y+reach) && !areUnlike(y-reach, y+reach) {
+		if (isInColour || !isScanned) && areUnlike(y, y-reach) && areUnlike(y, y+reach) && !areUnlike(y-reach, y+reach) &&
+			!p.ground.isHighlightedAt(image.Pt(x, y)) {
 			return true
 		}
 	}

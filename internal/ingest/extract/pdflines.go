@@ -72,7 +72,7 @@ func (p *drawnPage) writeTo(b *builder) (isStampedScan bool) {
 			segments = l.topDown(segments)
 		}
 		l.usual = leadingIn(segments)
-		l.writeSegments(segments)
+		l.writePage(segments)
 		l.endLines()
 	}
 	return isStampedScan
@@ -161,7 +161,7 @@ func (l *layout) segments(words []word) (all []segment) {
 			end++
 		}
 		for _, part := range l.splitLine(words[:end]) {
-			s := segment{words: l.withNumbersApart(part), box: l.withStruck(extent(part)), order: len(all)}
+			s := segment{words: l.inReadingOrder(l.withNumbersApart(part)), box: l.withStruck(extent(part)), order: len(all)}
 			// A dash or a blank to fill in has next to no height of its own.
 			s.box.Min.Y = min(s.box.Min.Y, s.box.Max.Y-l.height*2/3)
 			all = append(all, s)

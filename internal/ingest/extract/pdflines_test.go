@@ -41,7 +41,7 @@ func TestAnyLayoutKeepsEachWordOnceOrSaysSo(t *testing.T) {
 			})
 		}
 		page.writeTo(b)
-		text, err := b.finishAfter(&earlier, &builder{})
+		text, err := b.finishAfter(&earlier, &builder{}, func() *builder { return &builder{} })
 		require.NoError(t, err, seed)
 		seen := map[string]bool{}
 		for _, p := range text.Paragraphs {

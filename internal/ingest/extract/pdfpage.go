@@ -26,11 +26,11 @@ type pdfPage struct {
 	size     int
 	toPixels transform
 	// texts has its text objects, and ground is its picture without them. The older readings have no ground.
-	texts        map[textKey][]references.FPDF_PAGEOBJECT
-	textsInOrder []references.FPDF_PAGEOBJECT
-	ground       colourPicture
-	strokes      []*stroke
-	images       []image.Rectangle
+	texts          map[textKey][]references.FPDF_PAGEOBJECT
+	textsInOrder   []references.FPDF_PAGEOBJECT
+	ground         colourPicture
+	strokes        []*stroke
+	images, rounds []image.Rectangle
 	// spaces has what takes each text object's bounds to pixels, which differs for one that is nested in a form XObject.
 	spaces        map[textKey][]transform
 	hasNestedText bool

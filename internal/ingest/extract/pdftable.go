@@ -27,7 +27,8 @@ func (l *layout) bandsOf(segments []segment) (bands []group) {
 		y := middleOf(s.box).Y
 		isInTheWay := func(other segment) bool { return space(other.box, s.box) < 0 && middleOf(other.box).Y >= y }
 		first := len(bands)
-		for first > 0 && bands[first-1].box.Max.Y > s.box.Min.Y+s.box.Dy()/5 && !slices.ContainsFunc(bands[first-1].segments, isInTheWay) {
+		for first > 0 && bands[first-1].box.Max.Y > s.box.Min.Y+s.box.Dy()/5 && !slices.ContainsFunc(bands[first-1].segments, isInTheWay) &&
+			!l.isRowAbove(bands[first-1], s) {
 			first--
 		}
 		if first < len(bands) && bands[first].box.Min.Y > s.box.Max.Y+4*l.height { // such as a footer that is drawn first
@@ -289,8 +290,17 @@ func (l *layout) writeGrid(g grid) {
 	}
 }
 
+// mostInCell is in lines. More are a column of the page.
+const mostInCell = 15
+
+func (l *layout) cellOf(stack group) cell {
+	return l.captureCell(func() {
+		l.addLines(stack.segments)
+		l.endLines()
+	})
+}
+
 func (l *layout) writeRow(r row, g grid, isOnlyRow bool) {
-	const mostInCell = 15 // lines
 	stacks, prose := r.filled(), l.isProse(r, g)
 	isTall := slices.ContainsFunc(stacks, func(stack group) bool { return len(stack.segments) > mostInCell })
 	l.endLines()
@@ -307,10 +317,7 @@ func (l *layout) writeRow(r row, g grid, isOnlyRow bool) {
 	default:
 		cells := make([]cell, len(r))
 		for i, stack := range r {
-			cells[i] = l.captureCell(func() {
-				l.addLines(stack.segments)
-				l.endLines()
-			})
+			cells[i] = l.cellOf(stack)
 		}
 		l.addRow(cells, false)
 	}

@@ -5,6 +5,8 @@ import "slices"
 // Clusters also hold digests of what release 0.1.2 made of a file. Its readers were today's, but for what they took to
 // be shown, so each file is read once more with builder.asPrevious set. What that gives is a stored format too: a change
 // to the wording of any text must leave it as it is. It is never served.
+//
+// The same goes for the wording of release 0.3.0, and builder.asRecent. That reading takes today's view of what is shown.
 
 // citations numbers the pieces of a file, such as a PDF's words, which is how its readings are matched.
 type citations struct {
@@ -31,35 +33,57 @@ func (c *citations) numberOf(piece any) int {
 	return number
 }
 
-// finishAfter is finish for a file that has also been read in the two older ways.
-func (b *builder) finishAfter(earlier *earlierBuilder, previous *builder) (Text, error) {
+// rewords is asked wherever text is about to be worded otherwise than release 0.3.0 had it, which older readings refuse.
+func (b *builder) rewords() bool {
+	b.isReworded = !b.asPrevious && !b.asRecent
+	return b.isReworded
+}
+
+// finishAfter is finish for a file that has also been read in the older ways. It calls recent only if it has reworded text.
+func (b *builder) finishAfter(earlier *earlierBuilder, previous *builder, recent func() *builder) (Text, error) {
 	text, err := b.finish()
 	if err != nil {
 		return text, err
 	}
 	old, _ := previous.finish() // nothing was served of a file that it refuses
+	if b.isReworded {
+		last, _ := recent().finish()
+		text.Recent = last.Paragraphs
+	}
+	inPrevious, inRecent := originsIn(old.Paragraphs), originsIn(text.Recent)
+	for i := range text.Paragraphs {
+		p := &text.Paragraphs[i]
+		p.Previous, p.Recent = inPrevious(p), inRecent(p)
+		for _, piece := range p.pieces {
+			if b.cited.earlier[piece] >= 0 {
+				p.Earlier = append(p.Earlier, b.cited.earlier[piece])
+			}
+		}
+		p.Earlier, p.pieces = distinct(p.Earlier), nil
+	}
+	text.Earlier, text.Previous = &earlier.Text, &old
+	return text, nil
+}
+
+// originsIn returns what finds those of an older reading's paragraphs that one of today's comes from.
+func originsIn(old []Paragraph) func(*Paragraph) []int {
 	byPiece, byText := map[int][]int{}, map[string][]int{}
-	for i, p := range old.Paragraphs {
+	for i, p := range old {
 		for _, piece := range p.pieces {
 			byPiece[piece] = append(byPiece[piece], i)
 		}
 		if len(p.pieces) == 0 { // such as an answer in a form
 			byText[p.Text] = append(byText[p.Text], i)
 		}
-		old.Paragraphs[i].pieces = nil
+		old[i].pieces = nil
 	}
-	for i := range text.Paragraphs {
-		p := &text.Paragraphs[i]
-		p.Previous = slices.Clone(byText[p.Text])
+	return func(p *Paragraph) []int {
+		origins := slices.Clone(byText[p.Text])
 		for _, piece := range p.pieces {
-			if p.Previous = append(p.Previous, byPiece[piece]...); b.cited.earlier[piece] >= 0 {
-				p.Earlier = append(p.Earlier, b.cited.earlier[piece])
-			}
+			origins = append(origins, byPiece[piece]...)
 		}
-		p.Earlier, p.Previous, p.pieces = distinct(p.Earlier), distinct(p.Previous), nil
+		return distinct(origins)
 	}
-	text.Earlier, text.Previous = &earlier.Text, &old
-	return text, nil
 }
 
 func distinct(positions []int) []int {

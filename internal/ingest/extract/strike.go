@@ -119,10 +119,12 @@ func (p *pdfPage) isStruck(text references.FPDF_TEXTPAGE, char int, box image.Re
 		if !s.bounds.Overlaps(reach) {
 			continue
 		}
-		switch height, passes := s.heightAt(centre, f); {
+		height, passes := s.heightAt(centre, f)
+		switch at := f.origin + f.up*complex(height, imag(f.place(centre))); {
 		case !passes || p.underline.crossesSubscript(s, f):
+		case s.thickness >= thinnestMarker && p.ground.isHighlightedAt(pixelAt(at)):
 		case lowestStrike < height && height < highestStrike:
-			if p.shows(s, f.origin+f.up*complex(height, imag(f.place(centre)))) {
+			if p.shows(s, at) {
 				return yes, false
 			}
 			struck = maybe
@@ -197,6 +199,9 @@ func (p *pdfPage) addPath(path references.FPDF_PAGEOBJECT, t transform) (isFreeh
 		}
 		start := corners[0]
 		isFreehand = isFreehand || mode.Stroke && len(corners) > cornersOfBox && start != corners[len(corners)-1]
+		if len(corners) >= cornersOfBox && len(parts) == 1 {
+			p.addRound(corners)
+		}
 		isDot := !slices.ContainsFunc(corners, func(c point) bool { return cmplx.Abs(c-start) > widestDot })
 		if isDot || len(parts) >= leastDashes {
 			if cmplx.Abs(start-p.lastDash) <= widestDash {

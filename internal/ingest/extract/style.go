@@ -169,6 +169,9 @@ func (c *cascade) apply(declarations []declaration, s *style) {
 			if valid := validValues[d.name]; valid != nil && !valid.MatchString(strings.Join(words, " ")) {
 				continue
 			}
+			if slices.ContainsFunc(words, retiredFunction.MatchString) {
+				continue
+			}
 			if physical := physicalNames[d.name]; physical != "" {
 				s.set(physical, words)
 			}
@@ -214,7 +217,7 @@ func (c *cascade) substitute(value tokens, s *style, depth int) (filled tokens) 
 var (
 	bearsOnSight = regexp.MustCompile(`^(--.*|content|display|(content-)?visibility|opacity|filter|color|text-fill-color|` +
 		`float|font(-size|-family)?|background(-color|-image|-size|-position|-repeat)?|box-shadow|color-scheme|text-decoration(-line)?|text-indent|vertical-align|list-style(-type)?|position|inset|left|right|top|bottom|z-index|` +
-		`(margin|padding)(-left|-right|-top|-inline(-start|-end)?)?|mask(-image)?|mix-blend-mode|isolation|` +
+		`(margin|padding)(-left|-right|-top|-inline(-start|-end)?)?|mask(-image|-mode|-size|-position)?|mix-blend-mode|isolation|` +
 		`(min-|max-)?(width|height)|overflow(-[xy])?|clip(-path)?|transform|scale|translate|` +
 		`text-security|text-decoration-(color|thickness)|text-underline-offset|grid-(area|(row|column)(-start|-end)?)|` +
 		`(min-|max-)?(block|inline)-size|inset-(block|inline)-(start|end)|margin-block-start|grid-template-(rows|columns)|` +
@@ -228,6 +231,8 @@ var (
 		"visibility": regexp.MustCompile(`^(|visible|hidden|collapse|inherit|initial|unset|revert(-layer)?)$`),
 		"opacity":    regexp.MustCompile(`^(|inherit|initial|unset|revert(-layer)?)$|[\d(]`),
 	}
+	// No browser knows a retiredFunction any more.
+	retiredFunction = regexp.MustCompile(`^-(moz|o|ms)-calc\(`)
 	// physicalNames is for text that runs from left to right.
 	physicalNames = map[string]string{
 		"block-size": "height", "min-block-size": "min-height", "max-block-size": "max-height",

@@ -55,7 +55,10 @@ func Word(data []byte) (Text, error) {
 	cited := newCitations(earlier)
 	previous := read(builder{page: 1, cited: cited, asPrevious: true}, nil, nil)
 	styles.knowsEffects = true
-	return read(builder{page: 1, cited: cited}, coveredParagraphs(body, sheet.child("docDefaults"), styles.styles[styles.defaultStyle]), f.stores(top)).finishAfter(earlier, previous)
+	covered, stores := coveredParagraphs(body, sheet.child("docDefaults"), styles.styles[styles.defaultStyle]), f.stores(top)
+	return read(builder{page: 1, cited: cited}, covered, stores).finishAfter(earlier, previous, func() *builder {
+		return read(builder{page: 1, cited: cited, asRecent: true}, covered, stores)
+	})
 }
 
 func openWordFile(data []byte) (*wordFile, error) {

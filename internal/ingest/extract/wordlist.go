@@ -127,5 +127,15 @@ func (w *wordReader) numberParagraph(p *element, at place) {
 		w.doubt(listNumber)
 	}
 	w.size += len(label)
-	w.label, w.isContinuation = w.tidy(label), false
+	label = w.tidy(label)
+	first := len(w.Paragraphs) - 1
+	if !w.isContinuation || first < 0 || w.Paragraphs[first].Row || !w.rewords() {
+		w.label, w.isContinuation = label, false
+		return
+	}
+	// Deleted marks have joined it to the paragraphs before, and its number stands before them all.
+	for first > 0 && w.Paragraphs[first].continues {
+		first--
+	}
+	w.Paragraphs[first].Text = strings.TrimSpace(label + " " + w.Paragraphs[first].Text)
 }

@@ -8,7 +8,7 @@ import (
 	"larkmoor.example/picket/internal/ingest/extract"
 )
 
-// earlierReading returns the chunks that releases 0.1.1 and 0.1.2 made of a file, each with the positions of those that
+// earlierReading returns the chunks that releases 0.1.1, 0.1.2 and 0.3.0 made of a file, each with the positions of those that
 // have taken its place. It returns nil if nothing has changed.
 func earlierReading(text extract.Text, chunks []chunk) *picketv1.EarlierReading {
 	earlier, previous := pagedChunks(text.Earlier.Paragraphs), pagedChunks(text.Previous.Paragraphs)
@@ -16,13 +16,19 @@ func earlierReading(text extract.Text, chunks []chunk) *picketv1.EarlierReading 
 	if reading.Title == titleOf(text) && len(previous) > 0 {
 		reading.Title = titleOf(*text.Previous)
 	}
-	if reading.Title == titleOf(text) && isSameText(earlier, chunks) && isSameText(previous, chunks) {
+	recent := pagedChunks(text.Recent)
+	hasOwnWording := len(recent) > 0 && !isSameWords(recent, chunks) && !isSameText(recent, previous)
+	if reading.Title == titleOf(text) && isSameText(earlier, chunks) && isSameText(previous, chunks) && !hasOwnWording {
 		return nil
 	}
 	reading.Passages = passagesOf(earlier, chunks, func(i int) []int { return text.Paragraphs[i].Earlier })
 	if !isSameWords(previous, chunks) && !isSameText(previous, earlier) {
 		later := passagesOf(previous, chunks, func(i int) []int { return text.Paragraphs[i].Previous })
 		reading.Passages = append(reading.Passages, later...)
+	}
+	if hasOwnWording {
+		latest := passagesOf(recent, chunks, func(i int) []int { return text.Paragraphs[i].Recent })
+		reading.Passages = append(reading.Passages, latest...)
 	}
 	return reading
 }

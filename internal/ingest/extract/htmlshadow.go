@@ -1,0 +1,42 @@
+package extract
+
+import (
+	"slices"
+	"strings"
+
+	"golang.org/x/net/html"
+)
+
+// A saved page has a component's shadow root as a template, which browsers show in place of the element's other children.
+
+// shadowHosts may have one, as may any custom element.
+var shadowHosts = strings.Fields("article aside blockquote body div footer h1 h2 h3 h4 h5 h6 header main nav p section span")
+
+// shadowRootOf returns nil for an element that has none.
+func shadowRootOf(host *html.Node) *html.Node {
+	for n := range host.ChildNodes() {
+		if mode := attribute(n, "shadowrootmode"); n.Data == "template" && (mode == "open" || mode == "closed") &&
+			(strings.Contains(host.Data, "-") || slices.Contains(shadowHosts, host.Data)) {
+			return n
+		}
+	}
+	return nil
+}
+
+// readShadowRoot reads one that is plain, and reports whether that is all that its host shows. The cascade knows no
+// scopes, so one that has a style sheet, a part for the page to style, or a slot is left out.
+func (p *page) readShadowRoot(root *html.Node, s *style) (isAll bool) {
+	isStyled, hasSlot := false, false
+	for n := range root.Descendants() {
+		if n.Type == html.ElementNode {
+			isStyled = isStyled || n.Data == "style" || n.Data == "link" || hasAttribute(n, "part")
+			hasSlot = hasSlot || n.Data == "slot"
+		}
+	}
+	if isStyled || hasSlot {
+		p.omit(embeddedPart)
+	} else {
+		p.read(root, s)
+	}
+	return !hasSlot
+}
