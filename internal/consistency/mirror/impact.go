@@ -74,7 +74,7 @@ func (s *state) with(ops []*wire.Op) (after *state, touched map[id]bool, _ error
 		if ours, theirs := &after.documents.shards[number], &s.documents.shards[number]; written[number] {
 			ours.copyFrom(theirs)
 		} else {
-			ours.entries, ours.names, ours.sets = theirs.entries, theirs.names, theirs.sets
+			ours.entries, ours.slots, ours.names, ours.sets = theirs.entries, theirs.slots, theirs.names, theirs.sets
 		}
 	}
 	// Nothing that the documents name before may lose its id, or the two states would mean different things by it.

@@ -301,3 +301,23 @@ func TestTheReleaseOfANewIDOpensNoOldOneThatServesWhatMoved(t *testing.T) {
 	s.importRecords("", record{id: "a", text: list("another")})
 	require.True(t, s.reads("ana", "a"))
 }
+
+func TestAPreviewCountsOldIDsAsReadsDo(t *testing.T) {
+	s := newSite(t)
+	s.importRecords(folderViewers+"doc:a,parent,folder:intranet\n", record{id: "a", text: list("secret")})
+	s.importRecords("", record{id: "b", text: list("secret"), from: list("a"), day: 1})
+	s.relate("doc:b", "parent", "folder:legal")
+	frozen, err := s.mirrored(true).Freeze(t.Context(), token.Token{})
+	require.NoError(t, err)
+	for key, gainedAndLost := range map[string][2]uint64{
+		string(keys.FactKey("folder:legal", keys.Viewer, "user:ana")):    {2, 0},
+		string(keys.FactKey("folder:legal", keys.Blocked, "user:lee")):   {0, 2},
+		string(keys.FactKey("doc:b", keys.Viewer, "user:ana")):           {2, 0},
+		string(keys.FactKey("doc:a", keys.Blocked, "user:lee")):          {0, 1},
+		string(keys.FactKey("folder:intranet", keys.Viewer, "user:ben")): {0, 0},
+	} {
+		impact, err := frozen.Impact(t.Context(), []*wire.Op{{Key: []byte(key)}})
+		require.NoError(t, err)
+		assert.Equal(t, gainedAndLost, [2]uint64{impact.DocumentsGained, impact.DocumentsLost}, "%q", key)
+	}
+}
