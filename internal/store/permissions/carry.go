@@ -163,7 +163,10 @@ func (w *writer) carry(r restrictions, to, source string) (changed bool) {
 	}
 	if r.folder != nil { // the name is treated as if it had left that folder for its own
 		lost := w.restrictionsLost(to, r.folder, w.folderOf(to))
+		w.noteUnknownLevel(to)
 		w.keep(to, lost, source)
+		w.keepFromOthers(to, w.othersFolderLeft(to, r.folder, w.folderOf(to)), w.folderOf(to), "", source)
+		w.noteKeptLevels(to, r.folder, w.folderOf(to))
 		changed = changed || len(lost.walls) > 0 || lost.level > 0
 	}
 	if len(r.groups) > 0 {

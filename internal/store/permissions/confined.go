@@ -84,7 +84,7 @@ func (w *writer) wallsAndLimits(f *folder) []folderFact {
 }
 
 // keepFromOthers keeps another's restrictions as that other's, where they would pass for those of a confined caller's own
-// folders: one that the object leaves has kept them, or one that it enters has the same.
+// folders: one that the object leaves has kept them, or one that it enters or stays in has the same.
 func (w *writer) keepFromOthers(object string, others, to *folder, owner, source string) {
 	if others == nil {
 		return
@@ -96,16 +96,16 @@ func (w *writer) keepFromOthers(object string, others, to *folder, owner, source
 			}
 		}
 	}
-	var beyondReach *folder
-	entered := w.chainLeft(to, others)
+	var beyondReach *folder // the lowest with none of the caller's own at or above it
 	for f := range w.tree.chain(to) {
-		if w.isOthers(f) || !slices.Contains(entered, f) {
+		if !w.isOthers(f) {
+			beyondReach = nil
+		} else if beyondReach == nil {
 			beyondReach = f
-			break
 		}
 	}
 	if beyondReach != to {
-		w.keep(object, w.othersRestrictionsLost(object, others, beyondReach, owner), source)
+		w.keep(object, w.restrictionsUncovered(object, others, to, beyondReach, owner), source)
 	}
 }
 

@@ -17,6 +17,18 @@ const (
 	unknownFolder  = "an earlier folder"
 )
 
+// noteUnknownLevel precedes a move. It lists a level that was kept from no named folder, or those now left would pass for its origin.
+func (w *writer) noteUnknownLevel(object string) {
+	if w.tx.Protocol() < ConfinedProtocol || w.ownLevel(object) == 0 {
+		return
+	}
+	s := w.load(keys.FactKey(object, keys.Level, ""))
+	level := uint32(s.keptLevel())
+	if level > 0 && !slices.ContainsFunc(s.pin.GetKeptLevels(), func(one *wire.PermissionPin_KeptLevel) bool { return one.Level >= level }) {
+		w.addKeptLevels(s.key, []*wire.PermissionPin_KeptLevel{{Folder: unknownFolder, Level: level}})
+	}
+}
+
 // noteKeptLevels follows a move that has kept the restrictions of the folders that it left.
 func (w *writer) noteKeptLevels(object string, from, to *folder) {
 	if w.tx.Protocol() < ConfinedProtocol {

@@ -68,8 +68,10 @@ func rowWriter(t *testing.T, s *permissionstest.Store) func(row string) error {
 			change.Change = &picketv1.PermissionChange_Remove{Remove: r}
 		case r.Relation == "level":
 			change.Change = &picketv1.PermissionChange_SetLevel{SetLevel: &picketv1.Level{Object: r.Object, Level: new(uint32(r.Subject[0] - '0'))}}
-		case r.Relation == "becomes":
-			change.Change = &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: &picketv1.CopyRestrictions{From: r.Object, To: r.Subject}}
+		case r.Relation == "becomes" || r.Relation == "placed-as":
+			change.Change = &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: &picketv1.CopyRestrictions{
+				From: r.Object, To: r.Subject, Placed: r.Relation == "placed-as",
+			}}
 		}
 		_, err := s.WritePermissions(t.Context(), &picketv1.WritePermissionsRequest{Changes: []*picketv1.PermissionChange{change}, AllowUnknown: true})
 		return err
@@ -78,6 +80,7 @@ func rowWriter(t *testing.T, s *permissionstest.Store) func(row string) error {
 
 func TestNoStepsOfAConfinedKeyShedAnothersRestriction(t *testing.T) {
 	const leave = "doc:marine/hull parent folder:marine/open"
+	const top, rise = "folder:marine/top", "doc:marine/hull parent folder:marine/top"
 	for restriction, lifted := range map[string]string{
 		"%s level 3": "%s level 0", "%s blocked user:ben": "-%s blocked user:ben", "%s requires group:sworn": "-%s requires group:sworn",
 	} {
@@ -89,6 +92,8 @@ func TestNoStepsOfAConfinedKeyShedAnothersRestriction(t *testing.T) {
 			{"folder:marine level 5", leave, "doc:marine/hull level 0"},
 			{put("folder:marine/open"), leave, lift("folder:marine/open")},
 			{"folder:marine parent folder:marine/out", leave},
+			{"folder:marine parent " + top, put(top), rise, lift(top)},
+			{"folder:legal parent " + top, put(top), rise, lift(top)},
 			{leave, "doc:marine/hull becomes doc:marine/keel"},
 			{put("doc:marine/hull"), leave, "doc:marine/hull becomes doc:marine/keel"},
 		} {
@@ -130,4 +135,41 @@ func TestAConfinedKeyLowersALevelAsFarAsItIsItsOwn(t *testing.T) {
 	require.NoError(t, write("doc:marine/hull level 0"))
 	s.OwnPrefixes = []string{"marine/"}
 	require.NoError(t, errors.Join(write("doc:marine/hull level 4"), write("doc:marine/hull level 0")))
+}
+
+func TestAConfinedKeyLowersOnlyItsOwnFoldersLevelAtANewID(t *testing.T) {
+	for folder, isOwn := range map[string]bool{"folder:marine/shut": true, "folder:legal": false} {
+		s := permissionstest.New(t)
+		write := rowWriter(t, s)
+		for _, row := range []string{"doc:marine/hull parent folder:marine/shut", "folder:marine/shut parent folder:legal", folder + " level 3"} {
+			require.NoError(t, write(row))
+		}
+		s.OwnPrefixes = []string{"marine/"}
+		require.NoError(t, write("doc:marine/keel parent folder:marine/open"))
+		if !isOwn {
+			require.NoError(t, write("folder:marine/open level 3")) // which the key could lower afterwards
+		}
+		require.NoError(t, write("doc:marine/hull placed-as doc:marine/keel"))
+		if err := write("doc:marine/keel level 0"); isOwn {
+			assert.NoError(t, err)
+		} else {
+			assert.ErrorContains(t, err, folder)
+		}
+	}
+}
+
+func TestAConfinedKeysFolderDoesNotExplainALevelKeptByAnEarlierProtocol(t *testing.T) {
+	for doc, step := range map[string]string{"doc:marine/hull": "parent folder:marine/open", "doc:marine/keel": "placed-as doc:marine/keel"} {
+		s := permissionstest.New(t)
+		write := rowWriter(t, s)
+		s.Protocol = 6
+		for _, row := range []string{
+			"doc:draft parent folder:legal", "folder:legal level 3", "doc:marine/hull parent folder:marine/shut", "doc:draft placed-as doc:marine/hull",
+		} {
+			require.NoError(t, write(row))
+		}
+		s.Protocol, s.OwnPrefixes = wire.Protocol, []string{"marine/"}
+		require.NoError(t, errors.Join(write("folder:marine/shut level 3"), write("doc:marine/keel parent folder:marine/open"), write("doc:marine/hull "+step)))
+		assert.ErrorContains(t, write(doc+" level 0"), "an earlier folder", step)
+	}
 }

@@ -3,6 +3,7 @@ package permissions
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -189,6 +190,7 @@ func (w *writer) move(before, after *slot, source string) {
 		w.unproven = append(w.unproven, to.name)
 	}
 	if keeps {
+		w.noteUnknownLevel(object)
 		w.keep(object, lost, source)
 		w.keepFromOthers(object, others, to, owner, source)
 		w.noteKeptLevels(object, from, to)
@@ -198,7 +200,9 @@ func (w *writer) move(before, after *slot, source string) {
 // restrictInPlace follows a move that was held back. Only the grants of the folder wait: its walls and level don't.
 func (w *writer) restrictInPlace(s *slot, wanted []byte, source string) {
 	object := s.fact.Name()
+	w.noteUnknownLevel(object)
 	w.keep(object, w.restrictionsLost(object, w.tree.folder(wanted), w.tree.folder(s.target)), source)
+	w.noteKeptLevels(object, w.tree.folder(wanted), w.tree.folder(s.target))
 	w.judgeAsIfIn(object, w.tree.folder(wanted), nil, source)
 }
 
@@ -236,10 +240,18 @@ func (w *writer) restrictionsLost(object string, from, to *folder) inherited {
 }
 
 // othersRestrictionsLost leaves out those that an authoritative source, if one is given, has alone.
-func (w *writer) othersRestrictionsLost(object string, from, to *folder, owner string) (lost inherited) {
+func (w *writer) othersRestrictionsLost(object string, from, to *folder, owner string) inherited {
+	return w.restrictionsUncovered(object, from, to, to, owner)
+}
+
+// restrictionsUncovered returns those of the folders left that cover doesn't pass down too. That is to, one above it, or nil.
+func (w *writer) restrictionsUncovered(object string, from, to, cover *folder, owner string) (lost inherited) {
 	remaining, level := map[*folder]bool{}, uint8(0)
 	for f := range w.tree.chain(to) {
-		remaining[f], level = true, max(level, w.ownLevel(f.name))
+		remaining[f] = true
+	}
+	for f := range w.tree.chain(cover) {
+		level = max(level, w.ownLevel(f.name))
 	}
 	for left := range w.tree.chain(from) {
 		if remaining[left] {
@@ -248,16 +260,18 @@ func (w *writer) othersRestrictionsLost(object string, from, to *folder, owner s
 		if had := w.ownLevel(left.name); had > level && !w.isOwnedBy(owner, keys.FactKey(left.name, keys.Level, "")) {
 			lost.level, level = had, had
 		}
-		lost.provisional = append(lost.provisional, w.provisionalLost(left, to)...)
+		lost.provisional = append(lost.provisional, w.provisionalLost(left, cover)...)
 		for _, principal := range w.walledOff(left.name) {
-			if w.countWall(object); w.err == nil && w.hasOwnWall(left.name, principal) && !w.isWalled(to, principal) {
+			if w.countWall(object); w.err == nil && w.hasOwnWall(left.name, principal) && !w.isWalled(cover, principal) {
 				lost.walls = append(lost.walls, folderFact{left.name, keys.Blocked, principal})
 			}
 		}
 	}
-	for _, limit := range w.limitsLost(from, to) {
-		w.countWall(object)
-		lost.walls = append(lost.walls, limit)
+	for _, limit := range w.limitsLost(from, cover) {
+		if cover == to || !remaining[w.tree.folder([]byte(strings.TrimPrefix(limit.folder, "folder:")))] {
+			w.countWall(object)
+			lost.walls = append(lost.walls, limit)
+		}
 	}
 	lost.walls = slices.DeleteFunc(lost.walls, func(f folderFact) bool { return w.isOwnedBy(owner, f.keyAt(f.folder)) })
 	if lost.level <= w.ownLevel(object) {
