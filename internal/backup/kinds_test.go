@@ -77,6 +77,7 @@ var keyKinds = []struct {
 	{"LossKey", token.Versions, keys.LossKey, fate{false, "none: reach reports it"}},
 	{"RestoringKey", token.Permissions, keys.RestoringKey, clustersOwn},
 	{"ArchiveKey ArchiveUntoldKey ArchiveSourceKey TrailArchivesPrefix ReplayerKey", token.Versions, keys.ArchiveKey, clustersOwn},
+	{"DifferedKey", token.Permissions, keys.DifferedKey, clustersOwn},
 	{"SlowSearchKey", token.Versions, keys.SlowSearchKey, clustersOwn},
 	{"LoggedTextKey", token.Versions, keys.LoggedTextKey, clustersOwn},
 	{"DueTimeKey", token.Versions, keys.DueTimeKey, clustersOwn},

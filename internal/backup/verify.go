@@ -63,7 +63,10 @@ func belongs(s token.Store, key []byte) bool {
 		return !hasAnyPrefix(key, keys.Control.Key(""), unkeptPrefix,
 			keys.HeldHereKey(""), keys.ConfirmedHerePrefix, keys.ImportedPrefix, keys.Sources.Key(keys.CopiesSource))
 	}
-	own := [][]byte{keys.HoldKey, keys.AdminKeysKey, keys.RetentionKey, keys.RestoredKey, keys.RestoringKey, keys.RetractionTraceKey, keys.ArchiveClearedKey}
+	own := [][]byte{
+		keys.HoldKey, keys.AdminKeysKey, keys.RetentionKey, keys.RestoredKey, keys.RestoringKey, keys.RetractionTraceKey, keys.ArchiveClearedKey,
+		keys.DifferedKey,
+	}
 	return !hasAnyPrefix(key, keys.ClosedHerePrefix) && !slices.ContainsFunc(own, func(other []byte) bool { return bytes.Equal(key, other) })
 }
 

@@ -132,6 +132,7 @@
 //	consistency/mirror/save.go         writing and reading it
 //	consistency/mirror/resume.go       checking it, and bringing it forward
 //	consistency/mirror/file.go         when it is saved, and which program this is
+//	consistency/mirror/differed.go     giving it up, and a running mirror too, once a store's replicas have differed
 //
 // # A read: seals
 //

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
 )
 
@@ -20,6 +21,10 @@ func (m signingMachine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	return opsMachine{}.Apply(tx, body)
+}
+
+func (opsMachine) EncodeRaw(write *wire.RawWrite) ([]byte, error) {
+	return command(&wire.Op{Key: write.Entries[0].Key, Value: write.Entries[0].Value}).Body, nil
 }
 
 func TestAReplicaThatHasComeToDifferIsRepairedByTheOthers(t *testing.T) {
@@ -55,6 +60,11 @@ func TestAReplicaThatHasComeToDifferIsRepairedByTheOthers(t *testing.T) {
 				require.Equal(t, "usual", g.read(i, signed, "mark"))
 				require.Equal(t, repairs, timesRepaired(i))
 			}
+			req := &wire.GetRequest{Keys: [][]byte{keys.DifferedKey}, AtLeast: g.write(set("c", "")).Revision}
+			require.Eventually(t, func() bool {
+				found, err := g.client.Get(t.Context(), req)
+				return err == nil && len(found.Ops) == 1
+			}, patience, 10*time.Millisecond, "the mirrors must be told")
 		})
 	}
 }

@@ -6,4 +6,4 @@
 - **Fix.** After each of the leader's scrubs, all digest their keys and values at one revision. One that is outvoted sets its files aside, as for damage.
 - **Test.** `TestAReplicaThatHasComeToDifferIsRepairedByTheOthers`.
 - **Wrong guess.** That an emptied replica gets the leader's state. While the log is short it gets the entries, and may differ again. So replicas that see a difference first drop their first entry.
-- **Left.** The majority's state need not be the one that was acknowledged, and a gateway's mirror may have come from the other. The changelog has the step.
+- **Left.** The majority's state need not be the one that was acknowledged. The changelog has the step. Gateways' mirrors [were mended later](repaired-replica-lives-on-in-gateway.md).

@@ -101,6 +101,9 @@ func (m *Mirror) Offer(s token.Store, batch *wire.Batch) {
 	m.advance(func() error {
 		fresh, err := m.pairing.Offer(s, batch)
 		for _, c := range fresh {
+			if err := checkNoneDiffered(s, c.Ops); err != nil {
+				return err
+			}
 			m.noteControl(s, c.Ops)
 		}
 		if revision, ok := m.pairing.Unstamped(s); ok && len(fresh) > 0 && revision >= fresh[0].Revision {

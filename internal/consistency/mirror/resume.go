@@ -70,6 +70,9 @@ func (r *Replay) Apply(s token.Store, batch *wire.Batch) error {
 			ops = append(ops, c.Ops...)
 		}
 	}
+	if err := checkNoneDiffered(s, ops); err != nil {
+		return err
+	}
 	return r.mirror.Load(s, ops)
 }
 

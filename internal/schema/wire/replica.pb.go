@@ -1298,7 +1298,9 @@ type LogEntry struct {
 	// The leader has heard the witnesses, and the store has all that they have seen.
 	Heard bool `protobuf:"varint,8,opt,name=heard,proto3" json:"heard,omitempty"`
 	// Becomes the store's protocol, if mint becomes its history id, or if the entry ends a hearing.
-	MintProtocol  uint32 `protobuf:"varint,9,opt,name=mint_protocol,json=mintProtocol,proto3" json:"mint_protocol,omitempty"`
+	MintProtocol uint32 `protobuf:"varint,9,opt,name=mint_protocol,json=mintProtocol,proto3" json:"mint_protocol,omitempty"`
+	// The digest that counts, where replicas differ. One with another is repaired before it applies the entry.
+	Verdict       *Comparison `protobuf:"bytes,10,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1394,6 +1396,13 @@ func (x *LogEntry) GetMintProtocol() uint32 {
 		return x.MintProtocol
 	}
 	return 0
+}
+
+func (x *LogEntry) GetVerdict() *Comparison {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
 }
 
 // Gives a store that has gone back a new history id, and puts it on hold.
@@ -2043,7 +2052,7 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04lost\x18\x06 \x01(\bR\x04lost\x12!\n" +
-	"\fwith_history\x18\a \x01(\bR\vwithHistory\"\x91\x02\n" +
+	"\fwith_history\x18\a \x01(\bR\vwithHistory\"\xc4\x02\n" +
 	"\bLogEntry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1d\n" +
@@ -2054,7 +2063,9 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\bprotocol\x18\x06 \x01(\rR\bprotocol\x12%\n" +
 	"\x04fork\x18\a \x01(\v2\x11.picket.wire.ForkR\x04fork\x12\x14\n" +
 	"\x05heard\x18\b \x01(\bR\x05heard\x12#\n" +
-	"\rmint_protocol\x18\t \x01(\rR\fmintProtocol\"Z\n" +
+	"\rmint_protocol\x18\t \x01(\rR\fmintProtocol\x121\n" +
+	"\averdict\x18\n" +
+	" \x01(\v2\x17.picket.wire.ComparisonR\averdict\"Z\n" +
 	"\x04Fork\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -2173,17 +2184,18 @@ var file_picket_wire_replica_proto_depIdxs = []int32{
 	9,  // 23: picket.wire.TransferRequest.history:type_name -> picket.wire.Revisions
 	24, // 24: picket.wire.TransferPage.pairs:type_name -> picket.wire.Op
 	16, // 25: picket.wire.LogEntry.fork:type_name -> picket.wire.Fork
-	1,  // 26: picket.wire.Lineage.terms:type_name -> picket.wire.EntryID
-	1,  // 27: picket.wire.LogHeader.base:type_name -> picket.wire.EntryID
-	22, // 28: picket.wire.LogHeader.roster:type_name -> picket.wire.Roster
-	6,  // 29: picket.wire.LogHeader.seal:type_name -> picket.wire.Seal
-	25, // 30: picket.wire.StateHeader.position:type_name -> picket.wire.Position
-	21, // 31: picket.wire.StateHeader.marks:type_name -> picket.wire.StateHeader.Mark
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	3,  // 26: picket.wire.LogEntry.verdict:type_name -> picket.wire.Comparison
+	1,  // 27: picket.wire.Lineage.terms:type_name -> picket.wire.EntryID
+	1,  // 28: picket.wire.LogHeader.base:type_name -> picket.wire.EntryID
+	22, // 29: picket.wire.LogHeader.roster:type_name -> picket.wire.Roster
+	6,  // 30: picket.wire.LogHeader.seal:type_name -> picket.wire.Seal
+	25, // 31: picket.wire.StateHeader.position:type_name -> picket.wire.Position
+	21, // 32: picket.wire.StateHeader.marks:type_name -> picket.wire.StateHeader.Mark
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_replica_proto_init() }

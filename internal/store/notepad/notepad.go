@@ -24,6 +24,15 @@ const (
 	linkSuffix                   = ".dir"
 )
 
+// A directory is missing for a while when its disk is put back, which is just when its note is needed. So an empty file
+// beside the note marks when the directory was first missed, and the note stays for this long after.
+const (
+	missedSuffix         = ".missed"
+	keptWithoutDirectory = 24 * time.Hour
+	// Beyond mostNotes, as on a machine that runs tests, it stays a minute, so that running replicas have room for theirs.
+	mostNotes = 1000
+)
+
 // mostClockStep is how far the wall clock may be stepped between a note and its use. A machine that was restored, cloned
 // or suspended has missed some time, so setting its clock moves the time at which it seems to have booted.
 const mostClockStep = time.Second
@@ -69,7 +78,7 @@ func open(dir, dataDir string, thisBoot boot) (*Pad, error) {
 	if err != nil {
 		return nil, err
 	}
-	sweep(dir)
+	sweep(dir, time.Now())
 	path := filepath.Join(dir, fmt.Sprintf("note-%.16x", sha256.Sum256([]byte(dataDir))))
 	if err := os.Symlink(dataDir, path+linkSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
@@ -81,13 +90,17 @@ func open(dir, dataDir string, thisBoot boot) (*Pad, error) {
 	return &Pad{boot: thisBoot, file: file}, nil
 }
 
-// sweep frees the memory of notes whose replicas' directories are gone. What it can't remove does no harm.
-func sweep(dir string) {
+// sweep frees the memory of notes whose replicas' directories are long gone. What it can't remove does no harm.
+func sweep(dir string, now time.Time) {
 	links, _ := filepath.Glob(filepath.Join(dir, "note-*"+linkSuffix))
 	for _, link := range links {
-		if _, err := os.Stat(link); errors.Is(err, fs.ErrNotExist) {
-			_ = os.Remove(link[:len(link)-len(linkSuffix)])
-			_ = os.Remove(link)
+		note := strings.TrimSuffix(link, linkSuffix)
+		if _, err := os.Stat(link); !errors.Is(err, fs.ErrNotExist) {
+			_ = os.Remove(note + missedSuffix)
+		} else if missed, err := os.Stat(note + missedSuffix); err != nil {
+			_ = os.WriteFile(note+missedSuffix, nil, 0o600)
+		} else if away := now.Sub(missed.ModTime()); away > keptWithoutDirectory || len(links) > mostNotes && away > time.Minute {
+			_ = errors.Join(os.Remove(note), os.Remove(note+missedSuffix), os.Remove(link))
 		}
 	}
 }

@@ -2,6 +2,7 @@ package notepad
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -62,6 +63,22 @@ func TestTheNotesOfRemovedReplicasAreFreed(t *testing.T) {
 	dir, data := t.TempDir(), t.TempDir()
 	gone := mustOpen(t, dir, data, bootAt(1, 0))
 	require.NoError(t, os.Remove(data))
+	require.NoError(t, os.Chtimes(gone.file.Name(), time.Time{}, time.Now().Add(-2*keptWithoutDirectory)))
 	mustOpen(t, dir, t.TempDir(), bootAt(1, 0))
-	require.NoFileExists(t, gone.file.Name())
+	require.FileExists(t, gone.file.Name(), "its disk may be on its way back, however old the note is")
+	sweep(dir, time.Now().Add(2*keptWithoutDirectory))
+	left, err := filepath.Glob(gone.file.Name() + "*")
+	require.NoError(t, err)
+	require.Empty(t, left)
+}
+
+func TestANoteOutlastsEachShortAbsenceOfItsDirectory(t *testing.T) {
+	dir, data := t.TempDir(), t.TempDir()
+	require.NoError(t, mustOpen(t, dir, data, bootAt(1, 0)).Write([]byte("note")))
+	for _, later := range []time.Duration{0, 2 * keptWithoutDirectory} {
+		require.NoError(t, os.Remove(data))
+		sweep(dir, time.Now().Add(later))
+		require.NoError(t, os.Mkdir(data, 0o700))
+		require.Equal(t, []byte("note"), mustOpen(t, dir, data, bootAt(1, 0)).Read())
+	}
 }

@@ -293,3 +293,8 @@ func (w *writer) save(before, after *slot, source string) (saved bool) {
 	}
 	return true
 }
+
+// EncodeRaw implements state.RawWriter.
+func (Machine) EncodeRaw(write *wire.RawWrite) ([]byte, error) {
+	return (&wire.PermissionCommand{Raw: write}).MarshalVT()
+}

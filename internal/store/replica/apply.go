@@ -55,6 +55,9 @@ func (r *Replica) applyNext() {
 	through := entries[len(entries)-1].GetIndex()
 	size := 0
 	for _, entry := range entries {
+		if r.fail(r.comparison.heedVerdict(entry.Data)) {
+			return
+		}
 		size += len(entry.Data)
 		r.dropLateRehearsal(entry)
 	}

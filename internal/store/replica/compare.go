@@ -8,6 +8,7 @@ import (
 	"hash"
 	"slices"
 
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/disk"
 	"larkmoor.example/picket/internal/store/state"
@@ -15,7 +16,12 @@ import (
 
 // Comparing. Raft makes the logs alike, but nothing shows that the states are: releases up to 0.3.0 could give one entry
 // different effects. So the leader names a revision now and then, and every replica that passes through it puts a digest
-// of its keys and values there in its greetings. One that is outvoted counts as damaged, and is repaired by the others.
+// of its keys and values there in its greetings. If they differ, the leader logs a verdict. A replica that is outvoted
+// counts as damaged when it comes to that entry, and is repaired by the others. The same entry has every mirror load
+// again, since one may have that replica's rows. It loads a later revision, which that replica never reaches.
+
+// mostVerdictBytes exceeds the size of an entry with a verdict, and saves decoding large entries twice.
+const mostVerdictBytes = 256
 
 // comparedPerTick is about the rate of a scrub, in bytes.
 const comparedPerTick = 256 << 10
@@ -29,6 +35,8 @@ type comparison struct {
 	next    []byte
 	reading bool
 	digest  []byte
+	// judged says that a verdict has been proposed.
+	judged bool
 }
 
 // Compare has a leader begin a comparison, unless it is still reading for the last.
@@ -115,28 +123,69 @@ func (c *comparison) differsFrom(p *peer) bool {
 // settleDifference first has the logs lose their first entries. An emptied replica must fetch the others' state, since
 // applying the same entries again may give it the same difference.
 func (r *Replica) settleDifference() {
-	wouldSendEntries := func(p *peer) bool { return r.comparison.differsFrom(p) && p.answer.Comparison.WholeLog }
+	c, digest := &r.comparison, r.prevailingDigest()
+	wouldSendEntries := func(p *peer) bool { return bytes.Equal(c.digestOf(p), digest) && p.answer.Comparison.WholeLog }
 	switch {
 	case r.flushing:
 	case r.hasWholeLog():
 		r.truncate(1)
-	case r.isOutvoted() && r.countPeers(wouldSendEntries) == 0:
-		r.fail(disk.Damaged("its keys and values differ from the other replicas' at revision %d", r.comparison.revision))
+	case r.leading != 0 && r.serving && !r.hearingDue() && !c.judged && digest != nil && r.countPeers(wouldSendEntries) == 0:
+		r.proposeVerdict(digest)
 	}
 }
 
 func (r *Replica) hasWholeLog() bool { return r.log.Base().GetIndex() == 0 }
 
-// isOutvoted reports whether a majority has another digest. If all have answered and none has a majority, the leader's counts.
-func (r *Replica) isOutvoted() bool {
+// prevailingDigest returns a majority's, or nil. If all have answered and none has a majority, the leader's own counts.
+func (r *Replica) prevailingDigest() []byte {
 	c := &r.comparison
 	peersWith := func(digest []byte) int {
 		return r.countPeers(func(p *peer) bool { return bytes.Equal(c.digestOf(p), digest) })
 	}
-	isInMinority := peersWith(nil) == 0 && peersWith(c.digest)+1 < r.majority()
-	return slices.ContainsFunc(r.peers, func(p *peer) bool {
-		return c.differsFrom(p) && (peersWith(c.digestOf(p)) >= r.majority() || isInMinority && raftID(p.index) == r.leader)
-	})
+	for _, p := range r.peers {
+		if c.differsFrom(p) && peersWith(c.digestOf(p)) >= r.majority() {
+			return c.digestOf(p)
+		}
+	}
+	if peersWith(nil) == 0 || peersWith(c.digest)+1 >= r.majority() {
+		return c.digest
+	}
+	return nil
+}
+
+// proposeVerdict tells readers by an ordinary command, so the entry has the same effect in every protocol.
+func (r *Replica) proposeVerdict(digest []byte) {
+	c := &r.comparison
+	entry := &wire.LogEntry{Verdict: &wire.Comparison{Revision: c.revision, Term: c.term, Digest: digest}}
+	if machine, ok := r.cfg.Machine.(state.RawWriter); ok {
+		record := &wire.RawWrite_Entry{
+			Key: keys.DifferedKey, Value: binary.AppendUvarint(nil, c.revision), OpensNothing: true, ClosesNothing: true,
+		}
+		body, err := machine.EncodeRaw(&wire.RawWrite{Entries: []*wire.RawWrite_Entry{record}})
+		if err == nil {
+			entry.Command, err = (&wire.Command{Stamp: &wire.Point{}, Body: body}).MarshalVT()
+		}
+		if r.fail(err) {
+			return
+		}
+	}
+	c.judged = r.propose(entry)
+	r.drain()
+}
+
+// heedVerdict fails if an entry that is about to be applied finds against this replica.
+func (c *comparison) heedVerdict(data []byte) error {
+	var entry wire.LogEntry
+	if c.digest == nil || len(data) > mostVerdictBytes || entry.UnmarshalVT(data) != nil {
+		return nil //nolint:nilerr // applying a malformed entry reports it
+	}
+	if entry.Verdict.GetRevision() != c.revision || entry.Verdict.GetTerm() != c.term {
+		return nil
+	}
+	if c.judged = true; bytes.Equal(entry.Verdict.Digest, c.digest) {
+		return nil
+	}
+	return disk.Damaged("its keys and values differ from the other replicas' at revision %d", c.revision)
 }
 
 func (r *Replica) describeComparison() *wire.Comparison {

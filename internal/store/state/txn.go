@@ -331,3 +331,9 @@ func (t *txn) close() error {
 	}
 	return err
 }
+
+// A RawWriter is a Machine through which a store can write a record of its own.
+type RawWriter interface {
+	// EncodeRaw returns the body of a command.
+	EncodeRaw(write *wire.RawWrite) ([]byte, error)
+}

@@ -331,3 +331,8 @@ func (w *writer) existing(id string) *wire.Version {
 	}
 	return v
 }
+
+// EncodeRaw implements state.RawWriter.
+func (Machine) EncodeRaw(write *wire.RawWrite) ([]byte, error) {
+	return (&wire.VersionCommand{Raw: write}).MarshalVT()
+}
