@@ -106,6 +106,13 @@ func TestWhatClosesAppliesBesideARowThatAKeyMayNotWrite(t *testing.T) {
 	for user, reads := range map[string]bool{"ana": true, "leaver": false, "ben": false, "cy": false} {
 		require.Equal(t, reads, admin.get(user, "marine/hull") != nil, user)
 	}
+
+	admin.permit("-folder:marine viewer user:ana")
+	f.write("acl.csv", rows[0], rows[1], "folder:marnie,viewer,user:ana")
+	f.run(false, "sync --complete acl.csv")
+	f.write("acl.csv", append(rows, "folder:marine,viewer,user:joiner")...)
+	f.run(true, "sync --complete acl.csv")
+	require.Nil(t, admin.get("ana", "marine/hull"), "a refused sync ends no pin")
 }
 
 func TestAKeyOfAFolder(t *testing.T) {

@@ -7,3 +7,5 @@
 **Fix.** The load then sends that write's new walls and removals of viewers alone, and fails as before. Other restrictions, and later writes of a large load, still wait for the row to be mended.
 
 **Test.** `TestWhatClosesAppliesBesideARowThatAKeyMayNotWrite`.
+
+The first form of the fix let those removals end pins, so a revoked user whose row was misspelt for a night came back. A check of the fix found that.

@@ -9,3 +9,4 @@
 **Test.** `TestHTMLLeavesOutWhatIsPutAway`.
 
 This is still a list. A property that Picket doesn't read hides nothing, since to doubt each such property would leave out most real pages.
+At first any empty track of a grid was doubted, which dropped the main column beside a shut sidebar. A check of the fix found that.

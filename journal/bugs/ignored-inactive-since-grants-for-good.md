@@ -7,3 +7,5 @@
 **Fix.** A past date passes only if every word of its heading is known.
 
 **Test.** `TestAPastDatePassesOnlyIfAllOfItsHeadingIsKnown`.
+
+A check of the fix found that `last_valid_timestamp` still passed. `last` now counts only before a word like `modified`.

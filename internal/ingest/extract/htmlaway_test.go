@@ -20,6 +20,7 @@ func TestHTMLLeavesOutWhatIsPutAway(t *testing.T) {
 		checkReadings(t, readHTML, reading{file: page(css, "SECRET"), want: "Fire", doubt: "may not see"})
 	}
 	for _, css := range []string{
+		"div{display:grid;grid-template-columns:0 1fr} p{overflow:auto}",
 		"div{display:grid;grid-template-rows:1fr} p{overflow:hidden}", "div{position:fixed;bottom:0;left:50%}", "div{backface-visibility:hidden}",
 		"div{contain:paint;zoom:1;max-inline-size:60ch;overflow:hidden}", "div{--state:initial;--ink:#fff;color:var(--state,var(--ink));background:#212529}",
 	} {

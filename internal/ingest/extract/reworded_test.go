@@ -98,3 +98,15 @@ func TestPDFOrdersRightToLeftTextByWhereItStands(t *testing.T) {
 		require.Equal(t, want, segment{words: (&layout{builder: &builder{}}).inReadingOrder(words)}.text())
 	}
 }
+
+func TestAPagesRulesCutNoWordOutOfAShadowRoot(t *testing.T) {
+	text, err := readHTML("<style>i{display:none}</style><p>Fire</p><div><template shadowrootmode=open>Rot is <i>not</i> covered.</template></div>")
+	require.NoError(t, err)
+	require.NotContains(t, joined(&text), "covered")
+	require.NotEmpty(t, text.Doubts)
+}
+
+func TestAPaleLineThroughLargeTypeIsAStrike(t *testing.T) {
+	struck := "q 1 1 .6 RG 4 w 70 512 m 300 512 l S Q q 4 0 0 4 0 0 cm " + put(18, 125, "Rot.") + " Q\n"
+	checkReadings(t, readPages, reading{file: put(72, 600, "Fire.") + struck, want: "Fire."})
+}

@@ -20,6 +20,8 @@ const (
 	// A band that is thicker than thickestStrike is a background.
 	thickestStrike = 0.5
 	steepestStrike = 0.2
+	// A pale line that is narrower than narrowestMarker is a strike.
+	narrowestMarker = 0.2
 	// A subscript or superscript is smallerType than the text that it follows.
 	smallerType = 0.9
 	// A path of more than mostSegments is a drawing.
@@ -122,7 +124,7 @@ func (p *pdfPage) isStruck(text references.FPDF_TEXTPAGE, char int, box image.Re
 		height, passes := s.heightAt(centre, f)
 		switch at := f.origin + f.up*complex(height, imag(f.place(centre))); {
 		case !passes || p.underline.crossesSubscript(s, f):
-		case s.thickness >= thinnestMarker && p.ground.isHighlightedAt(pixelAt(at)):
+		case s.thickness >= max(thinnestMarker, narrowestMarker*f.em()) && p.ground.isHighlightedAt(pixelAt(at)):
 		case lowestStrike < height && height < highestStrike:
 			if p.shows(s, at) {
 				return yes, false

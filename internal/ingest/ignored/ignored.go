@@ -21,12 +21,12 @@ var (
 	endHeading = regexp.MustCompile(`expir|terminat|revok|lapse|\b(un)?till?\b|\b(end|ends|ended|ending|ttl|duration|thru|through)\b|` +
 		`^to$|\bto ?date\b|\b(valid|effective|active|date) ?(to|until|thru|through)\b|\bend ?(date|time)|\bnot ?after\b`)
 	// pastHeading is for the time at which a row was made or began.
-	pastHeading = regexp.MustCompile(`\b(creat|updat|modif|chang|edit|export|extract|import|load|ingest|index|sync|add|grant|assign|approv|` +
+	pastHeading = regexp.MustCompile(`\b(last )?(creat|updat|modif|chang|edit|export|extract|import|load|ingest|index|sync|add|grant|assign|approv|` +
 		`join|hir|start|publish|issu|receiv|upload|record|fetch|crawl)(e|ed|ied|ion|ication)?(at|on|date|time)?\b|\b(sent|since|from|timestamp|[cm]time)\b`)
 	// plainWords are all that such a heading may have besides. Any other can make it the start of an end, as in inactive_since.
-	plainWords = regexp.MustCompile(`\b(at|on|of|when|date|day|time|datetime|ts|dt|utc|gmt|local|epoch|unix|ms|first|last|original|` +
+	plainWords = regexp.MustCompile(`\b(at|on|of|when|date|day|time|datetime|ts|dt|utc|gmt|local|epoch|unix|ms|first|original|` +
 		`valid|effective|active|member|membership|access|user|account|employee|group|role|permission|policy|claim|` +
-		`row|file|doc|document|item|source|src|sys|system|etl|meta|metadata|audit|list|element)\b`)
+		`row|file|doc|document|item|source|src|sys|system|etl|fivetran|airbyte|meta|metadata|audit|list|element)\b`)
 	numberHeading = regexp.MustCompile(`\b(id|no|nr|number|key|phone|size|count|hash)$`)
 	wordBreak     = regexp.MustCompile(`(\p{Ll})(\p{Lu})|[^\pL]+`)
 )

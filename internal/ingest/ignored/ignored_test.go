@@ -60,6 +60,7 @@ func TestOtherValuesArePassedOver(t *testing.T) {
 func TestAPastDatePassesOnlyIfAllOfItsHeadingIsKnown(t *testing.T) {
 	for heading, mayEnd := range map[string]bool{
 		"inactive_since": true, "no_access_from": true, "removal_approved": true, "deletionTimestamp": true, "gesperrt_since": true,
+		"last_valid_timestamp": true, "last_day_timestamp": true, "_fivetran_synced": false,
 		"member_since": false, "valid_from": false, "lastModifiedDateTime": false, "etl_loaded_at": false, "whenCreated": false,
 	} {
 		column := Find([]string{heading}, heading)

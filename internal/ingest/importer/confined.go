@@ -115,7 +115,9 @@ func (s *session) closeOwn(ctx context.Context, steps []rules.Step, refusal erro
 	if len(closing) == 0 {
 		return refusal
 	}
-	if _, err := s.send(ctx, changesOf(closing), false); err != nil {
+	req := s.request(changesOf(closing), false)
+	req.KeepPins = true // the refused row may be a pinned one, misspelt
+	if _, err := patiently(ctx, s.cluster.WritePermissions, req); err != nil {
 		return refusal
 	}
 	return fmt.Errorf("%w; of that write, only new walls and removals of viewers were applied", refusal)
