@@ -34,6 +34,8 @@ const browserSheet = `@layer -browser {
 // A cascade is a page's style rules, in the order that they were read.
 type cascade struct {
 	rules []rule
+	// browsersRules counts the first ones, which aren't the page's.
+	browsersRules int
 	// generators match the elements to which ::before or ::after adds text.
 	generators []func(*html.Node) bool
 	// insertions are the rules by which it adds something to a sentence.
@@ -107,6 +109,7 @@ func readCascade(root *html.Node, linked func(href string) []byte) *cascade {
 		c.ignoresCase = c.ignoresCase && n.Type != html.DoctypeNode
 	}
 	c.read(lex(browserSheet), scope{met: yes})
+	c.browsersRules = len(c.rules)
 	for n := range root.Descendants() {
 		for i, a := range n.Attr {
 			if c.ignoresCase && (a.Key == "class" || a.Key == "id") {

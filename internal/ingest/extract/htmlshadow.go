@@ -26,7 +26,7 @@ func shadowRootOf(host *html.Node) *html.Node {
 // readShadowRoot reads one that is plain, and reports whether that is all that its host shows. The cascade knows no
 // scopes, so one is left out if it or its page has a style sheet, or it has a slot.
 func (p *page) readShadowRoot(root *html.Node, s *style) (isAll bool) {
-	isStyled, hasSlot := len(p.cascade.rules) > 0, false
+	isStyled, hasSlot := len(p.cascade.rules) > p.cascade.browsersRules, false
 	for n := range root.Descendants() {
 		if n.Type == html.ElementNode {
 			isStyled = isStyled || n.Data == "style" || n.Data == "link" || hasAttribute(n, "part")
