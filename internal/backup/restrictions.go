@@ -183,6 +183,8 @@ type lister struct {
 	// renamed has the new ids of the documents that have moved whole here, and have given no text away there.
 	renamed    map[string]string
 	movedTwice []movedTwice
+	movedAway  []movedAway
+	theirFacts map[string][]pair
 	// revived are the documents that were withdrawn there, and that a restore to an earlier time would serve.
 	revived []documentChange
 	// lacksPermissions says that the old permission store may have had more than is listed.
@@ -220,15 +222,19 @@ func (l *lister) add(r restriction, format string, args ...any) {
 func (l *lister) take(n *news) error {
 	l.hasNews = l.hasNews || len(n.changed)+len(n.repeated) > 0
 	if n.of == token.Permissions {
+		l.noteTheirFacts(n)
 		l.repeated = slices.Concat(l.repeated, n.repeated, l.dropRenamesOfOurNames(n))
 		return errors.Join(l.listFacts(n), l.listRecords(n), l.listUnsettled(n.changed[string(keys.UnsettledKey)].theirs.GetValue()))
 	}
-	return errors.Join(l.listDocuments(n), l.listRetention(n), l.listRecords(n))
+	return errors.Join(l.listDocuments(n), l.noteMovedAway(n), l.listRetention(n), l.listRecords(n))
 }
 
 // settle saves the list, for which the release then waits. Unless the operator is to look at it first, it applies it.
 func (l *lister) settle(ctx context.Context, apply bool) error {
 	if err := l.listCovered(ctx); err != nil {
+		return err
+	}
+	if err := l.listMovedAway(ctx); err != nil {
 		return err
 	}
 	if err := l.listOldIDs(ctx); err != nil {

@@ -139,14 +139,20 @@ func (c documentChange) mustWithdraw(wantsEarlier bool) bool {
 	return !wantsEarlier || c.hasGiven
 }
 
+func (l *lister) listUnknown(c documentChange) {
+	theirs := proto.CloneOf(c.theirs)
+	forgetRevisions(theirs)
+	r := restriction{Kind: kindUnknown, Document: c.id, Marks: c.marks, Value: (&document{version: theirs}).entry().Value}
+	l.add(r, "remember %q, which was put later, with any retractions and expiry, and without its text", c.id)
+}
+
 func (l *lister) listDocument(c documentChange) {
 	theirs := proto.CloneOf(c.theirs)
 	forgetRevisions(theirs)
 	r := restriction{Kind: kindDocument, Document: c.id, Marks: c.marks}
 	if c.ours.Number == 0 {
 		if !l.origin.Earlier || c.isRetractedSince() || theirs.Expires != nil || theirs.Held {
-			r.Kind, r.Value = kindUnknown, (&document{version: theirs}).entry().Value
-			l.add(r, "remember %q, which was put later, with any retractions and expiry, and without its text", c.id)
+			l.listUnknown(c)
 		}
 		return
 	}

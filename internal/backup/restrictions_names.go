@@ -63,17 +63,19 @@ func isRefilled(moves []versions.Link, latest uint64) bool {
 	return len(moves) > 0 && moves[0].Last < latest && moves[0].Kind != wire.MoveRecord_KIND_NAMED
 }
 
+// movesOfVersion returns those of an id's moves that took the file of a version.
+func movesOfVersion(moves []versions.Link, number uint64) []versions.Link {
+	later := slices.DeleteFunc(slices.Clone(moves), func(l versions.Link) bool { return l.Last < number })
+	if i := slices.IndexFunc(later, func(l versions.Link) bool { return l.Last > later[0].Last }); i >= 0 {
+		return later[:i] // the others moved the id's later files
+	}
+	return later
+}
+
 // lostIDs follows the backup's version of a document through the old cluster's moves.
 func (n *news) lostIDs(first string, moves map[string][]versions.Link) (lost []documentChange, _ error) {
-	onward := func(id string, number uint64) []versions.Link {
-		later := slices.DeleteFunc(slices.Clone(moves[id]), func(l versions.Link) bool { return l.Last < number })
-		if i := slices.IndexFunc(later, func(l versions.Link) bool { return l.Last > later[0].Last }); i >= 0 {
-			return later[:i] // the others moved the id's later files
-		}
-		return later
-	}
 	seen := map[*wire.MoveRecord]bool{}
-	for rest := onward(first, 0); len(rest) > 0; rest = rest[1:] {
+	for rest := movesOfVersion(moves[first], 0); len(rest) > 0; rest = rest[1:] {
 		link := rest[0]
 		d := n.changed[string(keys.VersionKey(link.To))]
 		if seen[link.MoveRecord] || d.theirs == nil {
@@ -84,7 +86,7 @@ func (n *news) lostIDs(first string, moves map[string][]versions.Link) (lost []d
 		if err != nil {
 			return nil, err
 		}
-		next := onward(link.To, link.First)
+		next := movesOfVersion(moves[link.To], link.First)
 		isAnothers := isRefilled(next, place.theirs.Number)
 		if rest = append(rest, next...); !isAnothers && !n.edits.clients[string(d.key)] && place.base.Number == 0 {
 			lost = append(lost, place)

@@ -68,7 +68,8 @@ const ManyIDs = ""
 // OldIDsPrefix and another id say that the document is among that one's present_ids.
 func OldIDsPrefix(doc string) []byte { return ofDocument("o1", doc) }
 
-// ReleasedMovesPrefix and a new id hold the wire.MoveRecord of a link that a release has ended, and that still gives present ids.
+// ReleasedMovesPrefix and a new id hold the wire.MoveRecord of a link that a release has ended or a restore has lost,
+// and that still gives present ids.
 func ReleasedMovesPrefix(from string) []byte { return ofDocument("u1", from) }
 
 // IsExpectedKey says that there are keys under an id's ExpectedPrefix, which saves every other put a scan.

@@ -2057,7 +2057,9 @@ type MoveRecord struct {
 	// If set, no later version of the new document has the text. Release 0.1.2 recorded no deletions, which would say so.
 	Through uint64 `protobuf:"varint,20,opt,name=through,proto3" json:"through,omitempty"`
 	// Of a feed's move: the revision at which a person said that the old id has a document of its own.
-	PartedAt      uint64 `protobuf:"varint,50,opt,name=parted_at,json=partedAt,proto3" json:"parted_at,omitempty"`
+	PartedAt uint64 `protobuf:"varint,50,opt,name=parted_at,json=partedAt,proto3" json:"parted_at,omitempty"`
+	// Of a feed's move: only the cluster that this one was restored from has made it. It gives present ids, and does nothing else.
+	Lost          bool `protobuf:"varint,51,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2195,6 +2197,13 @@ func (x *MoveRecord) GetPartedAt() uint64 {
 		return x.PartedAt
 	}
 	return 0
+}
+
+func (x *MoveRecord) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
 }
 
 // The moves that feeds have declared from one id to another. They outlast their links, which a person may release.
@@ -3955,7 +3964,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\boutlived\x18\t \x03(\tR\boutlived\x12)\n" +
 	"\x10spared_documents\x18\n" +
 	" \x03(\tR\x0fsparedDocumentsB\x10\n" +
-	"\x0e_first_written\"\xbc\x04\n" +
+	"\x0e_first_written\"\xd0\x04\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
@@ -3974,7 +3983,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\askipped\x18\x0e \x01(\bR\askipped\x12\x18\n" +
 	"\abelated\x18\x1e \x01(\bR\abelated\x12\x18\n" +
 	"\athrough\x18\x14 \x01(\x04R\athrough\x12\x1b\n" +
-	"\tparted_at\x182 \x01(\x04R\bpartedAt\"}\n" +
+	"\tparted_at\x182 \x01(\x04R\bpartedAt\x12\x12\n" +
+	"\x04lost\x183 \x01(\bR\x04lost\"}\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -3130,6 +3130,18 @@ func (m *MoveRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lost {
+		i--
+		if m.Lost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.PartedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartedAt))
 		i--
@@ -4765,6 +4777,9 @@ func (m *MoveRecord) SizeVT() (n int) {
 	}
 	if m.PartedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartedAt))
+	}
+	if m.Lost {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13525,6 +13540,26 @@ func (m *MoveRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

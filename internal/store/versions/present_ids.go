@@ -75,19 +75,26 @@ func (w *writer) noteReleased(l link) {
 	}
 }
 
-// releasedMoves returns those of them whose text the id still has.
+// releasedMoves returns those of them whose text the id still has, and the moves that a restore has lost and no feed has repeated.
 func (k *locator) releasedMoves(id string) []link {
 	prefix := keys.ReleasedMovesPrefix(id)
 	if _, isKnown := k.released[id]; !isKnown && k.hasPrefix(prefix) {
 		v := k.of(id)
 		k.released[id] = nil
 		for _, op := range k.scan(prefix) {
-			if l := (link{id, string(op.Key[len(prefix):]), k.parseMove(op.Value)}); l.Last >= cmp.Or(v.TextSince, v.Number) {
+			if l := (link{id, string(op.Key[len(prefix):]), k.parseMove(op.Value)}); k.stillCounts(l, v) {
 				k.released[id] = append(k.released[id], l)
 			}
 		}
 	}
 	return k.released[id]
+}
+
+func (k *locator) stillCounts(l link, old *history) bool {
+	if l.Lost {
+		return !slices.ContainsFunc(k.declaredOver(l), func(m *wire.DeclaredMoves_Move) bool { return m.Last >= l.Last })
+	}
+	return l.Last >= cmp.Or(old.TextSince, old.Number)
 }
 
 // timesOf returns the earliest and the latest time that a move may have.

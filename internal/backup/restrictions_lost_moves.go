@@ -1,0 +1,179 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/versions"
+)
+
+// A list repeats none of a feed's moves, so no read here would judge an old id by its new ones. The old id therefore gets
+// their denials and expiries. Where copies can't say it all, reads judge it by them after all, until a person releases it.
+
+// A movedAway is an id whose document a feed has moved in the old cluster.
+type movedAway struct {
+	documentChange
+	// way has the moves, the first of which leaves the id.
+	way []versions.Link
+	// ends are the ids that they lead to.
+	ends []documentChange
+}
+
+// isOver reports whether the old cluster no longer takes an id for the document that a move took from it.
+// If the operator wants earlier versions, that is the id's document here, whichever has come since.
+func (c documentChange) isOver(move versions.Link, wantsEarlier bool) bool {
+	if c.theirs.MovedAt != 0 && c.theirs.MovedOver >= move.Last {
+		return !wantsEarlier || c.ours.Number == 0 || c.ours.MovedOver >= move.Last
+	}
+	hasStayed := c.theirs.StayedAt != 0 && !c.theirs.Retracted && len(c.theirs.PresentIds) == 0
+	return hasStayed || max(c.theirs.PartedAt, move.PartedAt) > move.Inherited
+}
+
+func (l *lister) noteMovedAway(n *news) error {
+	moves, err := n.theirMoves()
+	for id := range moves {
+		moves[id] = slices.DeleteFunc(moves[id], func(m versions.Link) bool { return m.Kind != wire.MoveRecord_KIND_NAMED })
+	}
+	changeOf := func(id string) documentChange {
+		d := n.changed[string(keys.VersionKey(id))]
+		d.key = keys.VersionKey(id)
+		c, malformed := n.documentChange(d)
+		err = cmp.Or(err, malformed)
+		return c
+	}
+	for _, id := range slices.Sorted(maps.Keys(moves)) {
+		doc, seen := movedAway{documentChange: changeOf(id)}, map[*wire.MoveRecord]bool{}
+		rest := slices.DeleteFunc(slices.Clone(moves[id]), func(m versions.Link) bool { return doc.isOver(m, l.origin.Earlier) })
+		for ; len(rest) > 0; rest = rest[1:] {
+			move := rest[0]
+			if seen[move.MoveRecord] {
+				continue
+			}
+			seen[move.MoveRecord], doc.way = true, append(doc.way, move)
+			next := movesOfVersion(moves[move.To], move.First)
+			if rest = append(rest, next...); move.To != id && (len(next) == 0 || slices.Contains(doc.theirs.PresentIds, move.To)) {
+				doc.ends = append(doc.ends, changeOf(move.To))
+			}
+		}
+		if len(doc.ends) > 0 {
+			l.movedAway = append(l.movedAway, doc)
+		}
+	}
+	return err
+}
+
+// noteTheirFacts keeps the old cluster's changes to facts, by their owners.
+func (l *lister) noteTheirFacts(n *news) {
+	if l.theirFacts == nil {
+		l.theirFacts = map[string][]pair{}
+	}
+	for _, d := range n.under(func(key []byte) bool { return keys.BucketOf(key).HoldsFacts() }) {
+		if fact, err := keys.ParseFact(d.key, nil); err == nil { // listFacts reports a malformed one
+			l.theirFacts[fact.Name()] = append(l.theirFacts[fact.Name()], d.pair)
+		}
+	}
+}
+
+func (l *lister) listMovedAway(ctx context.Context) error {
+	tracer := l.newTracer(ctx)
+	for _, doc := range l.movedAway {
+		key, ours := keys.VersionKey(doc.id), tracer.Record(doc.id)
+		restored, isPutHere := ours, l.edits[token.Versions].clients[string(key)]
+		if before := l.edits[token.Versions].before[string(key)]; before != nil {
+			restored = recordOf(entry{key: key, value: before.Value})
+		}
+		places := tracer.Places(doc.id, restored.GetNumber())
+		lacked := slices.DeleteFunc(slices.Clone(doc.ends), func(end documentChange) bool {
+			return slices.ContainsFunc(places, func(p versions.Place) bool { return p.ID == end.id })
+		})
+		isReusedHere := isPutHere && ours.MovedAt != restored.GetMovedAt()
+		if len(lacked) == 0 || isReusedHere {
+			continue
+		}
+		// Up to release 0.3.0, a move left the old id's record as it was.
+		if doc.theirs.Number == 0 && ours.Number > 0 && !ours.Retracted && !isPutHere {
+			l.add(restriction{Kind: kindDocument, Document: doc.id, Version: ours.Number}, "%q: withdraw it until it is put again", doc.id)
+		}
+		needsLinks, expires := l.lacksPermissions, false
+		for _, end := range lacked {
+			denials, areAll, err := l.denialsLacked(ctx, "doc:"+doc.id, "doc:"+end.id)
+			if err != nil {
+				return err
+			}
+			if len(doc.ends) == 1 {
+				l.listDenialsFor("doc:"+doc.id, denials)
+			}
+			// Copies would pass on to the other parts of a split, once that is loaded again.
+			needsLinks = needsLinks || !areAll || len(doc.ends) > 1 && len(denials) > 0
+			if keys.Postpones(end.theirs.Expires, ours.Expires) {
+				l.add(end.expiryFor(doc.id), "%q: expire it with %q", doc.id, end.id)
+				expires = true
+			}
+		}
+		if (needsLinks || expires) && ours.Number == 0 && doc.theirs.Number > 0 {
+			l.listUnknown(doc.documentChange)
+		}
+		if needsLinks {
+			l.listLostMoves(tracer, doc.way)
+		}
+	}
+	return tracer.Err()
+}
+
+// denialsLacked returns those that a new id has in the old cluster, and its old id lacks here.
+// areAll says that the new id's rules keep nobody else from it.
+func (l *lister) denialsLacked(ctx context.Context, from, to string) (denials []restriction, areAll bool, _ error) {
+	found, err := l.Read(ctx, token.Permissions, &wire.GetRequest{Prefixes: [][]byte{keys.FactPrefix(from), keys.FactPrefix(to)}})
+	if err != nil {
+		return nil, false, err
+	}
+	values := map[string][]byte{}
+	maps.Copy(values, found.Values)
+	for _, p := range l.theirFacts[to] {
+		if values[string(p.key)] = p.theirs.GetValue(); p.theirs == nil {
+			delete(values, string(p.key))
+		}
+	}
+	areAll = true
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		fact, err := keys.ParseFact([]byte(key), values[key])
+		if err != nil {
+			return nil, false, err
+		}
+		other := from
+		if fact.Name() == from {
+			other = to
+		}
+		twinKey := append(keys.FactPrefix(other), key[len(keys.FactPrefix(fact.Name())):]...)
+		value, hasTwin := values[string(twinKey)]
+		twin, _ := keys.ParseFact(twinKey, value) // its key differs only in the owner
+		switch {
+		case other == to:
+			isGranted := hasTwin && !twin.WallsOnly && bytes.Equal(twin.Target, fact.Target)
+			areAll = areAll && (isGranted || fact.Restricts())
+		case fact.Relation == keys.Parent:
+			areAll = areAll && hasTwin
+		case !fact.Restricts() || hasTwin && twin.Strength() >= fact.Strength():
+		case isDenial(fact):
+			denials = append(denials, restriction{Key: []byte(key), Value: values[key]})
+		default:
+			areAll = false
+		}
+	}
+	return denials, areAll, nil
+}
+
+func (l *lister) listLostMoves(tracer *versions.Tracer, way []versions.Link) {
+	for _, move := range way {
+		record := &wire.MoveRecord{Kind: move.Kind, Lost: true, Last: cmp.Or(tracer.Record(move.From).Number, move.Last)}
+		value, _ := record.MarshalVT() // numbers always encode
+		r := restriction{Kind: kindRecord, Store: token.Versions, Key: keys.Under(keys.ReleasedMovesPrefix(move.From), move.To), Value: value, Adds: true}
+		l.add(r, "keep from %q whoever may not read %q, until picket review releases it", move.From, move.To)
+	}
+}
