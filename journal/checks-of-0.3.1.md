@@ -12,8 +12,16 @@ Models ran all of these, on real processes, and none checked code that it had wr
 | Fixes to the stores and repair, with a recorder | the fixes | 6, of which 4 caused by them | 97,967 reads and 44,823 writes under 181 faults, with repairs and an upgrade: no leak, and no lost write but the known abandoned put |
 | Fixes to loads | the fixes | 9, of which 3 caused by them | The README's commands on the sample data; about 60 histories of feeds and folders |
 | Fixes to moves and exports | the fixes | 12 | Large loads; a folder key's attempts on outside documents |
+| The core, with a recorder, and full, slow and hung disks | a3e30d04 | 8 | 49,906 reads and 21,212 writes under 188 faults; power cuts; clean stops in odd orders |
+| File formats, exports, the console, sign-in and MCP | a3e30d04 | 24 | The console in Chromium, with a mock provider; about 1,000 exports and imports |
+| S3, catch-ups, and repair during an upgrade | a3e30d04 | 3 | One run each; backups of 0.2.0 and 0.3.0; 0.3.0 refuses finalized data |
+| The rule for old ids | the fix | 10, of which 8 caused by it | 160 families of moves that were loaded in order. With nights out of order, 7 to 40% were wrong, mostly hidden, and only one pattern was traced |
+| Comparing replicas, with a recorder | the fixes | 2 | About 72,000 reads and 53,500 writes under 219 faults. No sound replica was judged to differ |
+| Fixes to searches and confined keys | the fixes | 7, of which 3 caused by them | 1,188 queries with signs; a retraction in 9,000 documents |
+| Further fixes to restores | the fixes | 6, of which 1 caused by them | 49 killed backups; 18 cases of old ids |
+| Further fixes to old ids and file formats | the fixes | 15, of which 7 caused by them | Imports beside a stream of patches |
 
-Fixes caused about half of what was found in them. What was mended in answer to those five checks has had no check of its own.
+Fixes caused about half of what was found in them. What was mended in answer to the last four checks has had no check of its own.
 
 ## Tests that fixes had loosened
 
@@ -37,6 +45,12 @@ so on a slow machine it checks only the results. It still waits ten times as lon
 
 `TestTheSearchBoxWaitsForAnUpgradeToBeFinal` went with the gates that it tested, which 0.3.0 needed. The gates for patches, confined keys and limits remain, as does protocol 5.
 
+Another second reader found these later changes less strict:
+
+- `feed_twin_test.go` lets an old id be closed to more users than its twin. `present_ids_test.go` is exact, and covers most of that.
+- The assertion that the rest of a split of 0.3.0 stays readable went with the regression `upgrade-takes-rest-of-split-for-old-id`.
+- The controller's model calls a spare sound even while it is down.
+
 ## Long runs
 
 These ran on a3e30d04, at load averages of up to 140. See also [the tests that had failed, or were quieted](bugs/tests-that-failed-or-were-quieted.md).
@@ -48,12 +62,12 @@ These ran on a3e30d04, at load averages of up to 140. See also [the tests that h
 
 ## Not explained
 
-- One recorded run lost 537 entries of a trail, after their keeper was removed and their gateway's disk emptied. Six small tries didn't repeat it.
+- One recorded run lost 537 entries of a trail, after their keeper was removed and their gateway's disk emptied. A loss of the same kind has since been reproduced and mended, and was probably its cause.
 - One retraction storm, at a load average near 150, had a revocation take 32 s. Three runs on a quiet machine didn't.
 
 ## Not done
 
 - Some fixes have only a script, or a test that was not seen to fail. Their files in `bugs` mostly say so.
-- The simulation has stories for old memberships, replaced replicas and clean stops, but no such random faults. The seeded test of restores has no documents or limits.
-- Power cuts were not run on this code. Nor were the console's fixes, or those to PDF, Word and Parquet, tried by anybody else.
+- The simulation has stories for old memberships, replaced replicas and clean stops, but no such random faults. The seeded test of restored documents has no moves, holds or purges.
+- Power cuts, the recorder and the long runs were not repeated after the last fixes. No file was saved by Word itself.
 - Most of what the journal admits, and most leads on restores and resharding, are untried.
