@@ -23,6 +23,12 @@ func startSmallSite(t *testing.T) (*rig.Cluster, session) {
 	return startSite(t, shape)
 }
 
+func (a testArchive) untoldKey() []byte { return keys.Under(keys.ArchiveUntoldPrefix, "file://"+a.dir) }
+
+func (a testArchive) awaitTold(t *testing.T, c *rig.Cluster) {
+	rig.Eventually(t, "the archive has been told", func() bool { return len(storedRecord(t, c, a.untoldKey())) == 0 })
+}
+
 // unmount takes the archive away until mount is called.
 func (a testArchive) unmount(t *testing.T) (mount func()) {
 	require.NoError(t, os.Rename(a.dir, a.dir+".unmounted"))
@@ -133,10 +139,11 @@ func TestAStopThatMissedItsArchiveReachesItLater(t *testing.T) {
 		mustRun(t, a.start(old)...)
 		mount = a.unmount(t)
 		require.Contains(t, mustRun(t, "archive", "stop", "--dir", old.Dir), "can't be told")
+		require.NotEmpty(t, storedRecord(t, old, a.untoldKey()))
 		return mount
 	}
 	stopUnheard()()
-	rig.Eventually(t, "the archive has been told", func() bool { return len(storedRecord(t, old, keys.ArchiveUntoldKey)) == 0 })
+	a.awaitTold(t, old)
 	c, _ := startSmallSite(t)
 	mustRun(t, a.restore(c)...)
 	picketFails(t, "no fence reaches", "release", "--accept-gap", "--dir", c.Dir)

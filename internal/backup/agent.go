@@ -54,8 +54,8 @@ type Agent struct {
 	Instructed func()
 
 	lookout lookout
-	// isTelling says that a stopped archive is being told so.
-	isTelling atomic.Bool
+	// beingTold has the URLs of the stopped archives that are being told so.
+	beingTold sync.Map
 	// state is nil unless the cluster has an archive, or is a standby.
 	state           atomic.Pointer[agentState]
 	snapshotProblem atomic.Pointer[error]
@@ -143,17 +143,16 @@ func (a *Agent) Run(ctx context.Context) {
 	defer func() { stop() }()
 	var isInstructed, wasKept bool
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
-		found, err := readFenced(ctx, a.Readers[token.Versions], keys.ArchiveKey, keys.ArchiveSourceKey, keys.ArchiveUntoldKey)
+		found, err := getFenced(ctx, a.Readers[token.Versions], &wire.GetRequest{
+			Keys: [][]byte{keys.ArchiveKey, keys.ArchiveSourceKey}, Prefixes: [][]byte{keys.ArchiveUntoldPrefix},
+		})
 		if pause = shipEvery; err != nil {
 			if pause = shipEvery / 20; !isInstructed {
 				a.askOtherStore(ctx)
 			}
 			continue
 		}
-		if i := slices.IndexFunc(found.Ops, func(op *wire.Op) bool { return bytes.Equal(op.Key, keys.ArchiveUntoldKey) }); i >= 0 {
-			a.tellStoppedArchive(ctx, found.Ops[i].Value, !isInstructed)
-			found.Ops = slices.Delete(found.Ops, i, i+1)
-		}
+		found.Ops = a.tellStoppedArchives(ctx, found.Ops, !isInstructed)
 		if instructions, work := a.workFor(found.Ops); !bytes.Equal(instructions, current) {
 			stop()
 			current, stop = instructions, a.start(ctx, work)
@@ -186,13 +185,18 @@ func (a *Agent) askOtherStore(ctx context.Context) {
 	}
 }
 
-// readFenced takes a fence, since a replica that has just started may not have applied the records again yet.
 func readFenced(ctx context.Context, from *store.Client, wanted ...[]byte) (*wire.GetResponse, error) {
+	return getFenced(ctx, from, &wire.GetRequest{Keys: wanted})
+}
+
+// getFenced takes a fence, since a replica that has just started may not have applied the records again yet.
+func getFenced(ctx context.Context, from *store.Client, req *wire.GetRequest) (*wire.GetResponse, error) {
 	at, err := from.Fence(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return from.Get(ctx, &wire.GetRequest{Keys: wanted, AtLeast: at.Revision})
+	req.AtLeast = at.Revision
+	return from.Get(ctx, req)
 }
 
 func (a *Agent) workFor(records []*wire.Op) (instructions []byte, work func(context.Context, *operator.Session)) {

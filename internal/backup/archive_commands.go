@@ -123,11 +123,7 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 		return err
 	}
 	entries := []*wire.RawWrite_Entry{jsonEntry(keys.ArchiveKey, settings), trailArchiveEntry(log.ID, settings.Access)}
-	if untold, err := readJSON[archive.Settings](ctx, s, keys.ArchiveUntoldKey); err != nil {
-		return err
-	} else if untold != nil && untold.URL == settings.URL {
-		entries = append(entries, deletion(keys.ArchiveUntoldKey).Entries...)
-	}
+	entries = append(entries, deletion(untoldKey(settings)).Entries...)
 	if at, err = s.Write(ctx, token.Versions, operator.Write{Entries: entries}); err != nil {
 		return err
 	}
@@ -249,7 +245,7 @@ func StopArchive(ctx context.Context, s *operator.Session, isLost bool) error {
 	}
 	stop := deletion(keys.ArchiveKey)
 	if !isShut(hold) { // otherwise the operator knows of the fence, and is undoing it
-		stop.Entries = append(stop.Entries, jsonEntry(keys.ArchiveUntoldKey, settings))
+		stop.Entries = append(stop.Entries, jsonEntry(untoldKey(settings), settings))
 	}
 	if _, err := s.Write(ctx, token.Versions, stop); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"larkmoor.example/picket/internal/archive"
@@ -11,6 +12,18 @@ import (
 
 // periodsFolder has each setting of an archive's periods, in order, so that they outlast a stop and the cluster.
 const periodsFolder = "periods-1"
+
+// ensurePeriods gives the cluster's periods to an archive that has none, since release 0.3.0 started it.
+func (l archiveLog) ensurePeriods(ctx context.Context, own archive.Periods) error {
+	numbers, err := l.numbers(ctx, periodsFolder, 0)
+	if err != nil || len(numbers) > 0 {
+		return err
+	}
+	if err = l.Put(ctx, objectName(periodsFolder, 1), jsonEntry(nil, own).Value); errors.Is(err, archive.ErrExists) {
+		return nil
+	}
+	return err
+}
 
 // settlePeriods fills in those that the operator didn't give from the cluster's or else the archive's, and saves any change.
 func (l archiveLog) settlePeriods(ctx context.Context, given, own archive.Periods) (archive.Periods, error) {

@@ -46,7 +46,7 @@ func (a *archiving) tendSnapshots(ctx context.Context) {
 			return
 		}
 		began := time.Now()
-		err := a.tend(ctx)
+		err := cmp.Or(a.tend(ctx), a.log.ensurePeriods(ctx, a.settings.Periods))
 		a.tendAt = time.Now().Add(min(tendEvery, a.settings.SnapshotEvery/4))
 		if a.snapshotProblem.Store(&err); err != nil && ctx.Err() == nil {
 			a.Log.Warn("the archive's snapshot will be tried again", "cause", err)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A cluster that has stopped keeping its archive looks for no fence there. It says so by an empty object in
@@ -19,6 +21,10 @@ const (
 	stoppedFolder = "stopped"
 	stoppedName   = stoppedFolder + "/%016x"
 )
+
+func untoldKey(settings *archive.Settings) []byte {
+	return keys.Under(keys.ArchiveUntoldPrefix, settings.URL)
+}
 
 // tellOfStop leaves the mark. A cluster that was released before it was there has taken this one for fenced, so then
 // this one is. It is brief, since a cluster whose archive is lost must be able to stop it.
@@ -45,7 +51,7 @@ func tellOfStop(ctx context.Context, s *operator.Session, author string, setting
 	if err != nil {
 		return err
 	}
-	untold, err := readRecord(ctx, s, token.Versions, keys.ArchiveUntoldKey)
+	untold, err := readRecord(ctx, s, token.Versions, untoldKey(settings))
 	if err != nil || untold != string(jsonEntry(nil, settings).Value) {
 		return err
 	}
@@ -54,28 +60,46 @@ func tellOfStop(ctx context.Context, s *operator.Session, author string, setting
 			return err
 		}
 	}
-	_, err = s.Write(ctx, token.Versions, operator.Write{Author: author, Entries: swap(keys.ArchiveUntoldKey, untold, "")})
+	if err := log.ensurePeriods(ctx, settings.Periods); err != nil {
+		return err
+	}
+	_, err = s.Write(ctx, token.Versions, operator.Write{Author: author, Entries: swap(untoldKey(settings), untold, "")})
 	return err
 }
 
-// tellStoppedArchive finishes what picket archive stop could not, whenever that archive can be reached again.
-// A gateway that is starting gives it a moment, in case there is a fence.
-func (a *Agent) tellStoppedArchive(ctx context.Context, record []byte, isStarting bool) {
-	settings := new(archive.Settings)
-	if json.Unmarshal(record, settings) != nil || !a.isTelling.CompareAndSwap(false, true) {
-		return
+// tellStoppedArchives finishes what picket archive stop could not, whenever each archive can be reached again.
+// A gateway that is starting gives them a moment, in case there is a fence. It returns the records of other kinds.
+func (a *Agent) tellStoppedArchives(ctx context.Context, records []*wire.Op, isStarting bool) (others []*wire.Op) {
+	var attempts []<-chan struct{}
+	for _, record := range records {
+		if !bytes.HasPrefix(record.Key, keys.ArchiveUntoldPrefix) {
+			others = append(others, record)
+		} else if settings := new(archive.Settings); json.Unmarshal(record.Value, settings) == nil {
+			attempts = append(attempts, a.startTelling(ctx, settings))
+		}
 	}
+	if isStarting {
+		for _, ended := range attempts {
+			<-ended
+		}
+	}
+	return others
+}
+
+// startTelling returns a channel that is closed once the attempt is no longer worth waiting for.
+func (a *Agent) startTelling(ctx context.Context, settings *archive.Settings) <-chan struct{} {
 	telling, done := context.WithTimeout(ctx, lookPatience)
 	go func() { // a lost mount may hang
 		defer done()
-		defer a.isTelling.Store(false)
+		if _, isBusy := a.beingTold.LoadOrStore(settings.URL, true); isBusy {
+			return
+		}
+		defer a.beingTold.Delete(settings.URL)
 		s := operator.NewSession(a.Cluster, a.Keys, io.Discard)
 		defer s.Close()
 		_ = tellOfStop(ctx, s, a.Name, settings) // the record stays, so it is tried again
 	}()
-	if isStarting {
-		<-telling.Done()
-	}
+	return telling.Done()
 }
 
 // isStopMarkOf holds for any history of the cluster.

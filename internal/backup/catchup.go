@@ -94,6 +94,7 @@ func CatchUp(ctx context.Context, s *operator.Session, paths []string, allowUnre
 	if err != nil {
 		return fmt.Errorf("the catch-up is unfinished, so run it again: %w", err)
 	}
+	c.problems = append(c.problems, holdIfAdminKeyEnded(ctx, s, o.Backup))
 	if problems := errors.Join(c.problems...); problems != nil {
 		return fmt.Errorf("all that could be read is applied or listed, but: %w", problems)
 	}

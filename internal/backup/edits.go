@@ -25,6 +25,8 @@ type edits struct {
 	before map[string]*wire.Op
 	// clients has the keys that clients have changed.
 	clients map[string]bool
+	// formerLinks has the values that each membership and parent has had before a write, one for each place.
+	formerLinks map[string]map[string][]byte
 }
 
 func (o *origin) readEdits(ctx context.Context, s *operator.Session, of token.Store) (*edits, error) {
@@ -67,6 +69,7 @@ func (e *edits) add(ops []*wire.Op, byClient bool) {
 		if byClient {
 			e.clients[string(op.Key)] = true
 		}
+		e.noteFormerLink(op)
 		if _, known := e.before[string(op.Key)]; known {
 			continue
 		}
@@ -75,6 +78,20 @@ func (e *edits) add(ops []*wire.Op, byClient bool) {
 			e.before[string(op.Key)] = &wire.Op{Value: bytes.Clone(op.Old)}
 		}
 	}
+}
+
+func (e *edits) noteFormerLink(op *wire.Op) {
+	was, err := keys.ParseFact(op.Key, op.Old)
+	if !op.Existed || err != nil || !isLink(was) {
+		return
+	}
+	if e.formerLinks == nil {
+		e.formerLinks = map[string]map[string][]byte{}
+	}
+	if e.formerLinks[string(op.Key)] == nil {
+		e.formerLinks[string(op.Key)] = map[string][]byte{}
+	}
+	e.formerLinks[string(op.Key)][string(was.Target)] = bytes.Clone(op.Old)
 }
 
 // base returns a key's record as it was replayed. If the history doesn't tell, that is ours, and so more seems missing.

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -40,15 +41,28 @@ func readHold(ctx context.Context, s *operator.Session) (string, error) {
 
 // holdAgain stops a released cluster from serving, when a catch-up can't tell what a restriction must reach.
 // Nothing less would do: the text may be in any copy, and the user may have any name.
-func holdAgain(ctx context.Context, s *operator.Session, m *Manifest) error {
+func holdAgain(ctx context.Context, s *operator.Session, m *Manifest, remedy string) error {
 	if hold, err := readHold(ctx, s); err != nil || hold != "" {
 		return err
 	}
 	if _, err := write(ctx, s, token.Permissions, operator.Write{Entries: swap(keys.HoldKey, "", restoredHold(m))}); err != nil {
 		return fmt.Errorf("the cluster may serve what the old one restricted, and couldn't be put on hold: %w", err)
 	}
-	s.Say("The cluster is on hold again, since it could serve what the old one restricted. Settle the list, and then run picket release.")
+	s.Say("The cluster is on hold again, since it could serve what the old one restricted. %s, and then run picket release.", remedy)
 	return nil
+}
+
+// holdIfAdminKeyEnded stops a released cluster that learns only now that its admin key had been replaced.
+// One that is on hold is left to its release, which asks the same.
+func holdIfAdminKeyEnded(ctx context.Context, s *operator.Session, m *Manifest) error {
+	if hold, err := readHold(ctx, s); err != nil || hold != "" {
+		return err
+	}
+	err := rotate.RefuseRevivedAdminKey(ctx, s)
+	if errors.Is(err, rotate.ErrRevivedAdminKey) {
+		return errors.Join(err, holdAgain(ctx, s, m, "Rotate the admin key"))
+	}
+	return err
 }
 
 // ReleaseOptions are what the operator affirms.

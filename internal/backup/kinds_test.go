@@ -76,7 +76,7 @@ var keyKinds = []struct {
 	{"VersionsUsedKey", token.Versions, keys.VersionsUsedKey, fate{false, "none: the restore has jumped past it"}},
 	{"LossKey", token.Versions, keys.LossKey, fate{false, "none: reach reports it"}},
 	{"RestoringKey", token.Permissions, keys.RestoringKey, clustersOwn},
-	{"ArchiveKey ArchiveUntoldKey ArchiveSourceKey TrailArchivesPrefix ReplayerKey", token.Versions, keys.ArchiveKey, clustersOwn},
+	{"ArchiveKey ArchiveUntoldPrefix ArchiveSourceKey TrailArchivesPrefix ReplayerKey", token.Versions, keys.ArchiveKey, clustersOwn},
 	{"DifferedKey", token.Permissions, keys.DifferedKey, clustersOwn},
 	{"SlowSearchKey", token.Versions, keys.SlowSearchKey, clustersOwn},
 	{"LoggedTextKey", token.Versions, keys.LoggedTextKey, clustersOwn},

@@ -94,7 +94,7 @@ func ApplyList(ctx context.Context, s *operator.Session, file string) error {
 	if err != nil || o == nil {
 		return cmp.Or(err, errNotRestored)
 	}
-	return o.applyList(ctx, s, file, true)
+	return errors.Join(o.applyList(ctx, s, file, true), holdIfAdminKeyEnded(ctx, s, o.Backup))
 }
 
 func (o *origin) applyList(ctx context.Context, s *operator.Session, file string, byOperator bool) error {
@@ -103,7 +103,7 @@ func (o *origin) applyList(ctx context.Context, s *operator.Session, file string
 		return err
 	}
 	if hasCheck(list) {
-		if err := cmp.Or(holdAgain(ctx, s, o.Backup), noteUnsettled(ctx, s, list)); err != nil {
+		if err := cmp.Or(holdAgain(ctx, s, o.Backup, "Settle the list"), noteUnsettled(ctx, s, list)); err != nil {
 			return err
 		}
 	}

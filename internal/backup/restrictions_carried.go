@@ -26,7 +26,7 @@ func container(link keys.Fact) string {
 }
 
 // listCarried repeats the listed denials for whatever has left their places here, as its move would have if they had
-// been known. ended are the backup's memberships and parents that clients have ended.
+// been known. ended are the memberships and parents that clients have ended.
 func (l *lister) listCarried(ctx context.Context, takers map[string][]string, ended []keys.Fact) error {
 	// around leads from a name to those whose denials reached it in the backup or in the old cluster.
 	denials, around, left := map[string][]restriction{}, map[string][]string{}, map[string][]string{}

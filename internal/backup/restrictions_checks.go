@@ -44,7 +44,7 @@ func (l *lister) listChecks(ctx context.Context) error {
 			changedHere[forward.From] = true
 		} else if fact, err := keys.ParseFact([]byte(key), nil); err == nil {
 			changedHere[fact.Name()], changedHere[string(fact.Target)] = true, true
-			if isLink(fact) && facts.before[key] != nil {
+			if facts.formerLinks[key] != nil {
 				links = append(links, []byte(key))
 			}
 		}
@@ -104,7 +104,7 @@ func (l *lister) restrictedNames() (names, inPlace map[string]bool) {
 	return names, inPlace
 }
 
-// checkLeavers takes the keys of the backup's memberships and parents that clients have changed, and returns those that it names.
+// checkLeavers takes the keys of the memberships and parents that clients have changed, and returns those that it names.
 func (l *lister) checkLeavers(ctx context.Context, links [][]byte, restricted map[string]bool) (ended []keys.Fact, _ error) {
 	for batch := range slices.Chunk(links, batchRecords) {
 		ours, err := readEach(ctx, l.Session, token.Permissions, batch, bytes.Clone)
@@ -112,13 +112,15 @@ func (l *lister) checkLeavers(ctx context.Context, links [][]byte, restricted ma
 			return nil, err
 		}
 		for i, key := range batch {
-			was, _ := keys.ParseFact(key, l.edits[token.Permissions].before[string(key)].Value) // the key has been parsed before
-			is, _ := keys.ParseFact(key, ours[i].GetValue())
-			around := map[keys.Relation]string{keys.Parent: anyFolder, keys.MemberOf: anyGroup}[was.Relation]
-			if (ours[i] == nil || !bytes.Equal(was.Target, is.Target)) && (restricted[around] || restricted[was.Name()]) {
-				l.add(restriction{Kind: kindCheck}, "%s has ended here: give %q, under any new name, the restrictions that it would have got",
-					quoteRow(was), was.Name())
-				ended = append(ended, was)
+			for _, value := range slices.SortedFunc(maps.Values(l.edits[token.Permissions].formerLinks[string(key)]), bytes.Compare) {
+				was, _ := keys.ParseFact(key, value) // the key has been parsed before
+				is, _ := keys.ParseFact(key, ours[i].GetValue())
+				around := map[keys.Relation]string{keys.Parent: anyFolder, keys.MemberOf: anyGroup}[was.Relation]
+				if (ours[i] == nil || !bytes.Equal(was.Target, is.Target)) && (restricted[around] || restricted[was.Name()]) {
+					l.add(restriction{Kind: kindCheck}, "%s has ended here: give %q, under any new name, the restrictions that it would have got",
+						quoteRow(was), was.Name())
+					ended = append(ended, was)
+				}
 			}
 		}
 	}

@@ -181,6 +181,12 @@ func TestARestoreToAnyRevisionHidesAllThatALaterStateHid(t *testing.T) {
 			}
 			require.True(t, interrupted.applyBatches(slices.Concat(done, withoutStepsBefore(batches, noted))), "seed %d, revision %d", seed, revision)
 			require.Equal(t, got, interrupted.visible(), "seed %d, revision %d", seed, revision)
+			if seed < 20 { // these also bear a second run of every step
+				replayed := s.restoreTo(t, revision)
+				require.True(t, replayed.applyBatches(slices.Concat(done, batches)), "seed %d, revision %d", seed, revision)
+				require.Equal(t, got, replayed.visible(), "seed %d, revision %d", seed, revision)
+				require.NoError(t, replayed.Close())
+			}
 			require.NoError(t, errors.Join(whole.Close(), interrupted.Close()))
 		}
 	}

@@ -12,6 +12,9 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
+// ErrRevivedAdminKey is the refusal of RefuseRevivedAdminKey.
+var ErrRevivedAdminKey = errors.New("this cluster has an admin key that the old one had replaced: run picket rotate admin-key first")
+
 func endedKey(hash []byte) []byte {
 	return keys.Under(keys.EndedAdminKeysPrefix, hex.EncodeToString(hash))
 }
@@ -35,7 +38,7 @@ func RefuseRevivedAdminKey(ctx context.Context, s *operator.Session) error {
 	}
 	ended, err := s.Read(ctx, token.Permissions, req)
 	if err == nil && len(ended.Values) > 0 {
-		return errors.New("this cluster has an admin key that the old one had replaced: run picket rotate admin-key first")
+		return ErrRevivedAdminKey
 	}
 	return err
 }

@@ -4,8 +4,8 @@ package keys
 var (
 	// ArchiveKey says which archive the cluster writes to.
 	ArchiveKey = Control.Key("archive 1")
-	// ArchiveUntoldKey has the settings of an archive that the cluster has stopped keeping, until that has been told so.
-	ArchiveUntoldKey = Control.Key("archive-untold 1")
+	// ArchiveUntoldPrefix and a URL hold the settings of an archive that the cluster has stopped keeping, until that has been told so.
+	ArchiveUntoldPrefix = Control.Key("archive-untold 1/")
 	// ArchiveSourceKey says which archive the cluster is restored from, and how far. It exists until the release.
 	ArchiveSourceKey = Control.Key("archive-source 1")
 	// TrailArchivesPrefix and an archive's id hold the sealed access to one that may have some of the audit trail.

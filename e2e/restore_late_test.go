@@ -1,0 +1,93 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/lab/rig"
+)
+
+func TestALateCatchUpHoldsAClusterWhoseAdminKeyHadEnded(t *testing.T) {
+	t.Parallel()
+	c, _ := startSmallSite(t)
+	backup, disks, ended := t.TempDir(), t.TempDir(), adminKeyOf(t, c.Dir)
+	mustRun(t, "backup", "--dir", c.Dir, backup)
+	mustRun(t, "rotate", "admin-key", "--dir", c.Dir)
+	retire(t, c, disks)
+	c.Wipe(c.All()...)
+	require.NoError(t, os.WriteFile(cluster.AdminKeyFile(c.Dir), []byte(ended+"\n"), 0o600)) // as in its first bundles
+	c.Start(c.All()...)
+	c.WaitReady()
+	mustRun(t, "restore", "--dir", c.Dir, backup)
+	serveAgain(t, c)
+
+	picketFails(t, "rotate admin-key", "catch-up", "--dir", c.Dir, disks)
+	awaitHeld(t, c, 0)
+	mustRun(t, "rotate", "admin-key", "--dir", c.Dir)
+	serveAgain(t, c)
+	mustRun(t, "catch-up", "--dir", c.Dir, disks)
+}
+
+func TestALateCatchUpWallsOffWhatCameAndLeft(t *testing.T) {
+	t.Parallel()
+	backup, disks := t.TempDir(), t.TempDir()
+	old, s := startSmallSite(t)
+	s.share("ana", doc("d", "the secret"), doc("menu", "soup"))
+	s.permit("folder:deal viewer user:bo", "folder:done viewer user:bo")
+	mustRun(t, "backup", "--dir", old.Dir, backup)
+	s.permit("folder:deal blocked user:ana")
+	retire(t, old, disks)
+	c, s := restoredFrom(t, backup)
+	serveAgain(t, c)
+	s.permit("doc:d parent folder:deal", "doc:menu parent folder:done")
+	s.permit("doc:d parent folder:done")
+
+	picketFails(t, "doc:d parent folder:deal", "catch-up", "--dir", c.Dir, disks)
+	mustRun(t, "catch-up", "--dir", c.Dir, "--apply", inputFile(t, "settled.jsonl", `{"picket_restrictions":1}`))
+	serveAgain(t, c)
+	require.Equal(t, []string{"soup"}, s.texts("ana"))
+}
+
+func TestAnArchiveWithoutPeriodsIsGivenTheClusters(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	c, _ := startSmallSite(t)
+	mustRun(t, a.start(c, "--keep", "8760h")...)
+	periods := filepath.Join(a.dir, "periods-1") // release 0.3.0 wrote none
+	c.Kill("gateway-0")
+	require.NoError(t, os.RemoveAll(periods))
+	c.Start("gateway-0")
+	c.WaitReady()
+	rig.Eventually(t, "the gateway has saved the periods", func() bool {
+		saved, _ := filepath.Glob(periods + "/[0-9]*") // the pattern is well formed
+		return len(saved) > 0
+	})
+
+	require.NoError(t, os.RemoveAll(periods))
+	mustRun(t, "archive", "stop", "--dir", c.Dir)
+	a.awaitTold(t, c)
+	require.Contains(t, mustRun(t, a.start(c)...), "for 8760h")
+}
+
+func TestASecondStopKeepsWhatTheFirstArchiveIsOwed(t *testing.T) {
+	t.Parallel()
+	first, stopgap := newArchive(t), newArchive(t)
+	old, _ := startSmallSite(t)
+	mustRun(t, first.start(old)...)
+	mount := first.unmount(t)
+	mustRun(t, "archive", "stop", "--dir", old.Dir)
+	mustRun(t, stopgap.start(old)...)
+	mustRun(t, "archive", "stop", "--dir", old.Dir)
+	old.Kill(old.All()...)
+	mount()
+	c, _ := startSmallSite(t)
+	mustRun(t, first.restore(c)...)
+	require.Contains(t, mustRun(t, "release", "--accept-gap", "--dir", c.Dir), "is fenced")
+	old.Start(old.All()...)
+	rig.Eventually(t, "the fence is seen", func() bool { return strings.Contains(old.Status("gateway-0").GetProblem(), "fenced") })
+}
