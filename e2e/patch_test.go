@@ -262,6 +262,25 @@ func TestRetractByFolderSparesADocumentThatHasLeft(t *testing.T) {
 	}
 }
 
+func TestARetractionByConditionDoesNotGoByAnOldIDsMetadata(t *testing.T) {
+	c, s := start(t, smallClusterWith(cluster.Embedding{}))
+	load := func(status, fields string) {
+		line := `{` + fields + `, "metadata": {"status": "` + status + `"}, "chunks": [{"text": "text"}]}`
+		require.NoError(t, errorOf(importLines(t, c, line)))
+	}
+	load("closed", `"id": "paid"`)
+	load("closed", `"id": "filed", "moved_from": ["paid"]`)
+	load("closed", `"id": "first"`)
+	load("closed", `"id": "second", "moved_from": ["first"]`)
+	load("open", `"id": "third", "moved_from": ["second"]`)
+	require.ErrorContains(t, errorOf(rig.Run(t, "retract", "--where=status=closed", "--preview", "--dir", c.Dir)), `["first" "second"]`)
+	require.NoError(t, errorOf(rig.Run(t, "retract", "--where=status=closed", "--spare=first", "--spare=second", "--dir", c.Dir)))
+	for stored, err := range s.Documents(s.ctx(), &pb.ListDocumentsRequest{}) {
+		require.NoError(t, err)
+		require.Equal(t, stored.Id == "paid" || stored.Id == "filed", stored.Retracted, stored.Id)
+	}
+}
+
 func TestARetractionBySelectionCoversOrNamesWhatAnImportWouldServeAgain(t *testing.T) {
 	c, s := start(t, smallClusterWith(cluster.Embedding{}))
 	run := func(args string) error { return errorOf(rig.Run(t, append(strings.Fields(args), "--dir", c.Dir)...)) }

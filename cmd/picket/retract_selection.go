@@ -31,6 +31,8 @@ var errNoMatch = errors.New("no document matches; nothing was done")
 type retractionSelection struct {
 	folders, filters, where []string
 	preview                 bool
+	// left has the old ids in service that the latest listing passed over.
+	left []string
 }
 
 func addRetractionSelection(cmd *cobra.Command) *retractionSelection {
@@ -68,7 +70,7 @@ func (s *retractionSelection) list(cmd *cobra.Command, c *client.Client) (found 
 			found = append(found, doc)
 		}
 	}
-	if found, err = withoutFormerIDs(cmd, c, found); err != nil {
+	if found, s.left, err = s.withoutFormerIDs(cmd, c, found); err != nil {
 		return nil, err
 	}
 	if len(found) == 0 { // a misspelt name must not pass for a retraction
@@ -78,35 +80,76 @@ func (s *retractionSelection) list(cmd *cobra.Command, c *client.Client) (found 
 	return found, nil
 }
 
-// withoutFormerIDs leaves out the withdrawn ids that a feed's document has left, since a retraction would follow it.
-// One that is in question may have a document of its own, which a release would serve. One that has been released has.
-func withoutFormerIDs(cmd *cobra.Command, c *client.Client, found []*picketv1.StoredDocument) ([]*picketv1.StoredDocument, error) {
-	var withdrawn []string
+// withoutFormerIDs leaves out the ids that a feed's document has left, since a retraction would follow it. left has those
+// that are in service, which a folder alone covers, but whose metadata is too stale for a condition.
+// A withdrawn one that is in question may have a document of its own, which a release would serve. One that has been released has.
+func (s *retractionSelection) withoutFormerIDs(
+	cmd *cobra.Command, c *client.Client, found []*picketv1.StoredDocument,
+) (_ []*picketv1.StoredDocument, left []string, _ error) {
+	var unretracted []string
+	isSelected := map[string]bool{}
 	for _, doc := range found {
-		if doc.Withdrawn {
-			withdrawn = append(withdrawn, doc.Id)
+		if isSelected[doc.Id] = true; doc.Withdrawn || !doc.Retracted && s.hasConditions() {
+			unretracted = append(unretracted, doc.Id)
 		}
 	}
-	loads, hasMoved := client.Service(c, picketv1connect.NewLoadServiceClient), map[string]bool{}
-	for ids := range slices.Chunk(withdrawn, describeBatch) {
+	var withdrawn []string
+	loads, oldIDs := client.Service(c, picketv1connect.NewLoadServiceClient), map[string][]string{}
+	for ids := range slices.Chunk(unretracted, describeBatch) {
 		told, err := loads.DescribeDocuments(cmd.Context(), &picketv1.DescribeDocumentsRequest{DocumentIds: ids})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, doc := range told.Documents {
-			if doc.Withdrawn && doc.MovedTo != "" && !doc.Released {
-				hasMoved[doc.Id] = true
+			switch {
+			case doc.MovedTo == "" || doc.Released:
+			case doc.Withdrawn:
+				withdrawn = append(withdrawn, doc.Id)
+			case !doc.Retracted:
+				for _, to := range append(doc.AlsoMovedTo, doc.MovedTo) {
+					oldIDs[to] = append(oldIDs[to], doc.Id)
+				}
 			}
 		}
 	}
-	if len(hasMoved) == 0 {
-		return found, nil
+	if len(withdrawn) > 0 {
+		held, err := heldInQuestion(cmd, c)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, id := range withdrawn {
+			if _, isHeld := held["doc:"+id]; !isHeld {
+				delete(isSelected, id)
+			}
+		}
 	}
-	held, err := heldInQuestion(cmd, c)
-	return slices.DeleteFunc(found, func(doc *picketv1.StoredDocument) bool {
-		_, isHeld := held["doc:"+doc.Id]
-		return hasMoved[doc.Id] && !isHeld
-	}), err
+	left = deselectOldIDs(isSelected, oldIDs)
+	return slices.DeleteFunc(found, func(doc *picketv1.StoredDocument) bool { return !isSelected[doc.Id] }), left, nil
+}
+
+// deselectOldIDs removes and returns the ids from which moves lead out of a selection. oldIDs is by new id.
+func deselectOldIDs(isSelected map[string]bool, oldIDs map[string][]string) (left []string) {
+	outside := slices.DeleteFunc(slices.Collect(maps.Keys(oldIDs)), func(id string) bool { return isSelected[id] })
+	for ; len(outside) > 0; outside = outside[1:] {
+		for _, old := range oldIDs[outside[0]] {
+			if isSelected[old] {
+				delete(isSelected, old)
+				left, outside = append(left, old), append(outside, old)
+			}
+		}
+	}
+	slices.Sort(left)
+	return left
+}
+
+// checkNoneLeft fails if old ids that match are still served, unless the caller has spared them.
+func (s *retractionSelection) checkNoneLeft(spared []string) error {
+	left := slices.DeleteFunc(slices.Clone(s.left), func(id string) bool { return slices.Contains(spared, id) })
+	if len(left) == 0 {
+		return nil
+	}
+	return fmt.Errorf("these old ids match, but their documents have moved to ids that don't, so they are still served. "+
+		"Have the feed delete them, pass over them with --spare, or retract them by id, which retracts the new ids too: %q", left)
 }
 
 // heldInQuestion returns the objects that open questions hold, and whether any keeps each retracted.
@@ -160,6 +203,11 @@ func (s *retractionSelection) retract(
 	if err != nil {
 		return err
 	}
+	err = s.retractMatches(cmd, c, options, asJSON)
+	return errors.Join(err, s.checkNoneLeft(options.Spare))
+}
+
+func (s *retractionSelection) retractMatches(cmd *cobra.Command, c *client.Client, options *picketv1.RetractDocumentsRequest, asJSON bool) error {
 	found, err := s.list(cmd, c)
 	if err == nil && s.preview {
 		found, err = withOthersReached(cmd, c, found, options)
@@ -294,7 +342,7 @@ func (s *retractionSelection) checkAllJudged(cmd *cobra.Command, c *client.Clien
 			unjudged = append(unjudged, doc)
 		}
 	}
-	if unjudged, err = withoutFormerIDs(cmd, c, unjudged); err != nil || len(unjudged) == 0 {
+	if unjudged, _, err = s.withoutFormerIDs(cmd, c, unjudged); err != nil || len(unjudged) == 0 {
 		return err
 	}
 	var ids strings.Builder

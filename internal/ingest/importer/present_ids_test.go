@@ -290,16 +290,36 @@ func TestMovesChainByTheirTimes(t *testing.T) {
 	}
 }
 
-func TestTheReleaseOfANewIDOpensNoOldOneThatServesWhatMoved(t *testing.T) {
+func TestTheReleaseOfANewIDOpensNoOldOne(t *testing.T) {
+	for _, text := range list("secret", "edited") {
+		s := newSite(t)
+		s.importRecords("doc:a,viewer,user:ana\n", record{id: "a", text: list("secret")})
+		s.importRecords("doc:b,viewer,user:ben\n", record{id: "b", text: list(text), from: list("a"), day: 1})
+		s.relate("doc:a", "blocked", "user:ben")
+		s.relate("doc:b", "blocked", "user:ana")
+		s.releaseDocument("b")
+		require.True(t, s.reads("ben", "b"), text)
+		require.False(t, s.reads("ana", "a"), text)
+		if text == "secret" {
+			require.Empty(t, s.heldByGiver())
+			s.importRecords("", record{id: "a", text: list("another")})
+			require.False(t, s.reads("ana", "a"))
+		}
+		require.Equal(t, map[string][]string{"doc:b": {"doc:a"}}, s.heldByGiver(), text)
+		s.releaseDocument("a")
+		require.True(t, s.reads("ana", "a"), text)
+	}
+}
+
+func TestAnEarlierIDLeadsThroughAReleasedMoveWhoseOldIDIsReused(t *testing.T) {
 	s := newSite(t)
 	s.importRecords("doc:a,viewer,user:ana\n", record{id: "a", text: list("secret")})
-	s.importRecords("doc:b,viewer,user:ben\n", record{id: "b", text: list("secret"), from: list("a"), day: 1})
-	s.relate("doc:a", "blocked", "user:ben")
-	s.releaseDocument("b")
-	require.True(t, s.reads("ben", "b"))
-	require.False(t, s.reads("ana", "a"))
-	s.importRecords("", record{id: "a", text: list("another")})
-	require.True(t, s.reads("ana", "a"))
+	s.importRecords("doc:b,viewer,user:ana\n", record{id: "b", text: list("secret"), from: list("a"), day: 1})
+	s.importRecords("doc:c,viewer,user:ben\n", record{id: "c", text: list("secret"), from: list("b"), day: 2})
+	s.relate("doc:b", "blocked", "user:ben")
+	s.releaseDocument("c")
+	s.importRecords("", record{id: "b", text: list("newcomer"), day: 3})
+	require.Equal(t, list("b"), s.readable(s.mirrored(true), "ana", "a", "b", "c"))
 }
 
 func TestAPreviewCountsOldIDsAsReadsDo(t *testing.T) {

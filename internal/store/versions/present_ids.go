@@ -67,22 +67,24 @@ func (k *locator) movesSince(id string, number uint64) (moves []link) {
 	return moves
 }
 
-// noteReleased follows the deletion of a link. A person's word that the old id was another document's can't be true of the
-// very version that has moved, so that one stays closed as far as its new id is.
+// noteReleased follows the deletion of a link. The release was about the new id, so the move still gives present ids.
+// If the old id had other text than arrived, it may be another document's, which is a question of its own.
 func (w *writer) noteReleased(l link) {
-	if w.noteRelinked(l); !w.protocol6 && l.Kind == named && !l.Doubted {
-		w.setMessage(keys.Under(keys.ReleasedMovesPrefix(l.from), l.to), l.MoveRecord)
+	if w.noteRelinked(l); w.protocol6 || l.Kind != named {
+		return
+	}
+	w.setMessage(keys.Under(keys.ReleasedMovesPrefix(l.from), l.to), l.MoveRecord)
+	if l.Doubted {
+		w.noteLine(l.from)
 	}
 }
 
-// releasedMoves returns those of them whose text the id still has, and the moves that a restore has lost and no feed has repeated.
+// releasedMoves returns the moves whose links a release has deleted, and those that a restore has lost and no feed has repeated.
 func (k *locator) releasedMoves(id string) []link {
 	prefix := keys.ReleasedMovesPrefix(id)
 	if _, isKnown := k.released[id]; !isKnown && k.hasPrefix(prefix) {
-		v := k.of(id)
-		k.released[id] = nil
 		for _, op := range k.scan(prefix) {
-			if l := (link{id, string(op.Key[len(prefix):]), k.parseMove(op.Value)}); k.stillCounts(l, v) {
+			if l := (link{id, string(op.Key[len(prefix):]), k.parseMove(op.Value)}); !l.Lost || !k.isDeclaredAgain(l) {
 				k.released[id] = append(k.released[id], l)
 			}
 		}
@@ -90,11 +92,8 @@ func (k *locator) releasedMoves(id string) []link {
 	return k.released[id]
 }
 
-func (k *locator) stillCounts(l link, old *history) bool {
-	if l.Lost {
-		return !slices.ContainsFunc(k.declaredOver(l), func(m *wire.DeclaredMoves_Move) bool { return m.Last >= l.Last })
-	}
-	return l.Last >= cmp.Or(old.TextSince, old.Number)
+func (k *locator) isDeclaredAgain(l link) bool {
+	return slices.ContainsFunc(k.declaredOver(l), func(m *wire.DeclaredMoves_Move) bool { return m.Last >= l.Last })
 }
 
 // timesOf returns the earliest and the latest time that a move may have.
