@@ -8,7 +8,6 @@ import (
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/mirror"
-	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -64,8 +63,7 @@ func (s *search) relist(ctx context.Context, l *listing) bool {
 
 // isAheadOf reports whether some shard may have withdrawn a document that the snapshot still allows.
 func (l *listing) isAheadOf(snap *gate.Snapshot) bool {
-	reflects, at := l.Reflects(), snap.Token().Pair
-	return reflects[token.Permissions] > at[token.Permissions].Revision || reflects[token.Versions] > at[token.Versions].Revision
+	return isAhead(l.Reflects(), snap)
 }
 
 // needsFence reports whether the lists should be rechecked at a newer snapshot than this. The mirror is waited for

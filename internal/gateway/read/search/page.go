@@ -102,3 +102,8 @@ func (p *page) corrections() (made []*picketv1.Correction) {
 	}
 	return made
 }
+
+// shownOf counts a document's results on earlier pages, given its content id and any of its passages.
+func (p *page) shownOf(id uint64, passage *gate.Passage) int {
+	return p.counts[id] + p.counts[passage.TextID()]
+}

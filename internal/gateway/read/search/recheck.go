@@ -6,6 +6,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/mirror"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
 )
 
@@ -56,6 +57,8 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 			for _, c := range next {
 				passage, ok := snap.Admit(c.Key, c.Chunk, &c.Text)
 				switch {
+				case ok && quota.wasFilled(c, &passage): // shards know earlier results only by content, which a patch replaces
+					c.DropDocument()
 				case !ok || !s.isWithin(snap, c.Doc) || s.page.hasShown(c, &passage):
 					v.dropped = true
 					s.drop(snap, c)
@@ -66,15 +69,15 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 			}
 		}
 		if s.found.IsTooCostly() {
-			if v.dropped = true; s.refenced { // as in drop
+			if v.dropped = true; s.mayDrop(snap) { // as in drop
 				s.found.RecheckCosts(snap, s.isWithin)
 			}
 		}
+		s.recheckNeighbours(v)
+		s.recheckTally(v)
 		if !s.isFullByVectors(v) {
 			s.noteRelabelled(v, s.found)
 		}
-		s.recheckNeighbours(v)
-		s.recheckTally(v)
 		s.recheckWitnesses(snap)
 		if len(v.winners) == s.limit {
 			v.minScore = v.winners[s.limit-1].Score
@@ -82,13 +85,26 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 	})
 }
 
+// mayDrop reports whether what fails at the snapshot may be set aside for good. It may not while a shard may be ahead, as
+// each new reply can be, since a later snapshot could allow it.
+func (s *search) mayDrop(snap *gate.Snapshot) bool {
+	reflects := s.found.Reflects()
+	return s.refenced && (s.awaited == reflects || !isAhead(reflects, snap))
+}
+
+// isAhead reports whether replies that reflect some revisions know of changes that the snapshot lacks.
+func isAhead(reflects [2]uint64, snap *gate.Snapshot) bool {
+	at := snap.Token().Pair
+	return reflects[token.Permissions] > at[token.Permissions].Revision || reflects[token.Versions] > at[token.Versions].Revision
+}
+
 // drop tells a candidate's shard as much as the snapshot knows of why it failed.
 func (s *search) drop(snap *gate.Snapshot, c *fanout.Candidate) {
 	if _, isPatched := snap.Patched(c.Key); isPatched {
 		s.noteOvertaken(c.Doc)
 	}
-	if !s.refenced {
-		return // its shard may be ahead of this snapshot, not behind
+	if !s.mayDrop(snap) {
+		return
 	}
 	s.metrics.dropped.Inc()
 	if snap.AllowsSome(c.Key) && s.isWithin(snap, c.Doc) {

@@ -102,3 +102,45 @@ func TestAPatchBetweenPagesRepeatsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAShardThatIsAheadAgainLosesNoDocument(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.put("x", "a", 1, 0.9)
+		s.put("y", "a", 1, 0.8)
+		s.mu.Lock()
+		// The first replies are ahead of the mirror. The fence for them finds y patched, so the shards are asked again.
+		s.beforeSearch = func() {
+			if mirrored := s.mirrored; s.searches < 2*scriptShards && s.searches%scriptShards == 0 {
+				s.patch("x", "1")
+				if s.indexed = s.latest(); s.searches == 0 {
+					s.patch("y", "1")
+				}
+				s.mirrored = mirrored
+			}
+		}
+		s.beforeOtherCall = func() { s.indexed = s.latest() }
+		s.mu.Unlock()
+		want(s, &request{}, "x/0 y/0")
+	})
+}
+
+func TestALastPageHasEveryDocumentThatIsCounted(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.put("x", "a", 1, 0.9)
+		s.put("y", "a", 2, 0.8)
+		s.mu.Lock()
+		s.beforeSearch = func() {
+			if s.searches == scriptShards { // between the results' lists and the tally's
+				s.patch("y", "1")
+				s.indexed = s.latest()
+			}
+		}
+		s.mu.Unlock()
+		found, err := s.service.Search(s.t.Context(), &request{
+			User: "ana", Filter: map[string]string{"amount": "1"}, Count: true, RequireComplete: true,
+		})
+		require.NoError(s.t, err)
+		require.EqualValues(s.t, 2, found.GetTotal())
+		require.Len(s.t, found.Results, 2)
+	})
+}

@@ -7,7 +7,6 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/mirror"
-	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
 )
 
@@ -41,7 +40,7 @@ type search struct {
 	awaited [2]uint64
 	// began is the revision of the version store at its first fence.
 	began uint64
-	// overtaken has the documents that shards proposed, and that it dropped since they have been patched.
+	// overtaken has the documents that shards proposed or listed, and that a patch may have kept out of its results.
 	overtaken map[string]bool
 	// hasCompared says that compareUnchecked has run.
 	hasCompared bool
@@ -217,7 +216,7 @@ func (s *search) mendCandidates(ctx context.Context, v *verdict, mayAsk bool) (b
 
 // needsFence reports whether a newer snapshot might explain what the verdict lacks.
 func (s *search) needsFence(v *verdict) bool {
-	return !s.refenced && (v.dropped || len(v.winners) < s.limit)
+	return v.dropped && !s.mayDrop(v.snapshot) || !s.refenced && len(v.winners) < s.limit
 }
 
 // fetchBesideFence begins a fence, and gets the verdict's text while that is on its way. The next snapshot nearly always has
@@ -233,8 +232,7 @@ func (s *search) mayLackChunks(v *verdict) bool {
 	if s.isFullByVectors(v) {
 		return false
 	}
-	reflects, at := s.found.Reflects(), v.snapshot.Token().Pair
-	return reflects[token.Permissions] > at[token.Permissions].Revision || reflects[token.Versions] > at[token.Versions].Revision
+	return isAhead(s.found.Reflects(), v.snapshot)
 }
 
 // isFullByVectors reports whether the verdict is a full answer by vectors alone, which promises no particular chunk.

@@ -75,15 +75,16 @@ func (s *selection) isWithin(snap *gate.Snapshot, doc string) bool {
 
 // A quota counts one page's winners against maxPerDocument. The zero quota has room for any number.
 type quota struct {
-	most           int
-	earlier, taken map[uint64]int // as in chunkID, and by content id
+	most  int
+	page  *page
+	taken map[uint64]int // by content id
 }
 
 func (s *selection) newQuota() quota {
 	if s.maxPerDocument == 0 {
 		return quota{}
 	}
-	return quota{most: s.maxPerDocument, earlier: s.page.counts, taken: map[uint64]int{}}
+	return quota{most: s.maxPerDocument, page: &s.page, taken: map[uint64]int{}}
 }
 
 // take reports whether a candidate's document has room for it, and if so counts it.
@@ -92,5 +93,10 @@ func (q quota) take(c *fanout.Candidate, passage *gate.Passage) bool {
 		return true
 	}
 	q.taken[c.ID]++
-	return q.earlier[c.ID]+q.earlier[passage.TextID()]+q.taken[c.ID] <= q.most
+	return q.page.shownOf(c.ID, passage)+q.taken[c.ID] <= q.most
+}
+
+// wasFilled reports whether earlier pages have left a candidate's document no room.
+func (q quota) wasFilled(c *fanout.Candidate, passage *gate.Passage) bool {
+	return q.most > 0 && q.page.shownOf(c.ID, passage) >= q.most
 }

@@ -134,9 +134,9 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 			}
 		}
 		v.tooManyTexts = s.hasTooManyTexts(snap, &s.listing)
-		s.noteRelabelled(v, s.found)
 		s.recheckNeighbours(v)
 		s.recheckTally(v)
+		s.noteRelabelled(v, s.found)
 		s.recheckWitnesses(snap)
 	})
 }

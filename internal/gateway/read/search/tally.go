@@ -92,13 +92,16 @@ func (s *search) recheckTally(v *verdict) {
 	c := &count{values: make([]countedValue, len(t.Values)), toOpen: verdict{snapshot: snap}, lost: s.hasNewExempt(t.Search) || s.lacksValues()}
 	v.count, c.tooManyValues = c, s.hasTooManyTexts(snap, &t.listing)
 	var doubted, witnesses []*fanout.Listed
-	seen := make(contentSet, t.Size())
+	seen, won, isLast := make(contentSet, t.Size()), contentsOf(v.winners), len(v.winners) < s.limit
 	for list := range t.Lists() {
 		for batch := range slices.Chunk(list.Documents, warmedAtOnce) {
 			snap.Warm(len(batch), func(i int) string { return batch[i].Doc })
 			for i := range batch {
 				d := &batch[i]
 				passage, ok := s.admitLatest(snap, d)
+				if ok && isLast && !won.has(d.ID) && s.page.shownOf(d.ID, &passage) == 0 {
+					s.noteOvertaken(d.Doc) // a patch may have made it match since the results were found
+				}
 				switch _, withholds := passage.Withholds(); {
 				case !ok || !seen.add(d.ID):
 				case d.IsFollowed():
@@ -137,6 +140,19 @@ func (c *count) addToOpen(admitted []*fanout.Listed) {
 
 // A contentSet is needed because two shards hold a partition while it moves.
 type contentSet map[uint64]struct{}
+
+func contentsOf(candidates []*fanout.Candidate) contentSet {
+	set := make(contentSet, len(candidates))
+	for _, c := range candidates {
+		set.add(c.ID)
+	}
+	return set
+}
+
+func (s contentSet) has(id uint64) bool {
+	_, ok := s[id]
+	return ok
+}
 
 func (s contentSet) add(id uint64) (isNew bool) {
 	before := len(s)
