@@ -2,11 +2,13 @@ package search
 
 import (
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // patch changes a document's amount, and the mirror hears of it. It needs mu.
@@ -142,5 +144,22 @@ func TestALastPageHasEveryDocumentThatIsCounted(t *testing.T) {
 		require.NoError(s.t, err)
 		require.EqualValues(s.t, 2, found.GetTotal())
 		require.Len(s.t, found.Results, 2)
+	})
+}
+
+func TestAShardIsToldOfAPatchedDocumentThatEarlierPagesFilled(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.put("x", "a", 1, slices.Repeat([]float32{0.9}, 200)...)
+		req := &request{Limit: 100, MaxPerDocument: 100}
+		require.Len(s.t, s.find(req), 100)
+		s.mu.Lock()
+		s.patch("x", "2")
+		patched, wasTold := s.states[s.latest()]["x"].blob.Key().ID, false
+		s.tamper = func(req *wire.ShardSearchRequest) { wasTold = wasTold || slices.Contains(req.Skip, patched) }
+		s.mu.Unlock()
+		s.catchUp()
+		req.Limit = 1
+		require.Empty(s.t, s.find(req))
+		require.True(s.t, wasTold)
 	})
 }
