@@ -12,7 +12,6 @@ import (
 	"larkmoor.example/picket/internal/audit/copies"
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/base/clock"
-	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -175,7 +174,7 @@ func (p *pass) report(open *chain, err error) *tidyReport {
 	report := &tidyReport{chain: open, starts: p.survey.Starts}
 	switch {
 	case err != nil:
-		report.problem, _, _ = strings.Cut(refusal.Message(err), "\n")
+		report.problem, _, _ = strings.Cut(err.Error(), "\n")
 	case p.unfinished:
 		report.problem = "it is being copied"
 	case p.postponed:
