@@ -9,7 +9,7 @@ import fcntl
 import os
 import subprocess
 
-from lib import PICKET, PROCS, Cluster, add, doc, finish, port
+from lib import PICKET, PROCESSES, Cluster, add, doc, finish, port
 
 c = Cluster(port(7400), "--shards", "1", "--replicas", "1", "--store-replicas", "1", "--gateways", "1")
 CONTROL = os.environ.get("CONTROL")
@@ -26,11 +26,11 @@ def reopen():
 reopened = CONTROL and reopen()
 out, into = os.pipe()
 fcntl.fcntl(into, fcntl.F_SETPIPE_SZ, 4096)
-PROCS.append(subprocess.Popen([PICKET, "retract", "--dir", c.dir, "--folder", "closed"], stdout=into))
+PROCESSES.append(subprocess.Popen([PICKET, "retract", "--dir", c.dir, "--folder", "closed"], stdout=into))
 os.close(into)
 os.read(out, 1)
 reopened = reopened or reopen()
 while os.read(out, 4096):
     pass
-code = PROCS[-1].wait()
+code = PROCESSES[-1].wait()
 finish(reopened and not c.sees("ana", ids[0]), f"exit {code}; a version that never lay in the folder is retracted")
