@@ -8,6 +8,7 @@ By promise 7, corrections depend only on what the user may see at the snapshot. 
 **Cause.** [The page token keeps the corrections](pages-of-corrected-search-end-early.md), and nothing checked them again.
 
 **Fix.** A later page surveys those words, and leaves out any that no visible chunk has. That costs one round to the shards for each typo.
-If a shard can't be surveyed, or the chunks change three times running, the page keeps the token's words, so that its results don't end early.
+At first the page kept the token's words if a shard couldn't be surveyed, or the chunks changed three times running, so that its results didn't end early. That named hidden words again.
+Now it uses only the words that the other shards confirm, and is `partial`. Its token keeps all of the first page's, so the next page looks again.
 
-**Test.** `TestALaterPageNamesNoCorrectionThatIsHiddenByNow`.
+**Test.** `TestALaterPageNamesNoCorrectionThatIsHiddenByNow` and `TestALaterPageNamesNoCorrectionThatItCannotConfirm`.

@@ -5,6 +5,9 @@ import "bytes"
 // PostingsProtocol is the first in which index nodes write postings 9.
 const PostingsProtocol = 7
 
+// LongPagesProtocol is the first in which every gateway takes a page token of over 160 KiB.
+const LongPagesProtocol = 7
+
 // WithheldLabels has labels by their content ids.
 type WithheldLabels map[uint64]*WithheldLabel
 

@@ -46,6 +46,9 @@ func TestOperatorsAreParsed(t *testing.T) {
 		"SHALL NOT BE LIABLE -cargo":       "(SHALL OR not OR BE OR LIABLE) AND NOT cargo",
 		"cover -third-party 洪水 OR 保险公司":    `cover AND NOT "third-party" AND (洪水 OR "保险公司")`,
 		"-cargo": "NOT cargo",
+
+		"flood -grade:A- -grade:B+": "flood AND NOT grade:A- AND NOT grade:B+",
+		"flood -Rating:BBB- roof":   "(flood OR roof) AND NOT Rating:BBB-",
 	} {
 		e, unread, err := ParseOperators(text)
 		require.NoError(t, err)
@@ -65,6 +68,8 @@ func TestWhatIsNoOperatorIsSearchedAsWords(t *testing.T) {
 		"third-party 09:30 https://a.example fe80::1 aa:bb:cc mailto:ana@a.example": {}, "Smith -and- Jones": {Words: []string{"-and-"}}, `"shall NOT pay"`: {},
 
 		"flood is NOT covered": {Words: []string{"NOT"}}, "GOODS NOT COVERED": {Words: []string{"NOT"}}, "NOT NEGOTIABLE": {Words: []string{"NOT"}},
+		"-Note:- flood": {Words: []string{"-Note:-"}},
+
 		"ab* CLM-2026-* flood~": {Words: []string{"ab*", "CLM-2026-*", "flood~"}},
 
 		"(flood OR storm": {Cause: errUnpaired}, "flood OR storm)": {Cause: errUnpaired}, "flood AND": {Cause: errDangling},

@@ -118,7 +118,7 @@ func closesEarly(text string) bool {
 func cutOperator(text string, touchesPhrase, isExcluded bool) (first token, rest string, ok bool) {
 	isEnclosed := func(operand string) bool { return operand == "" && touchesPhrase || strings.HasPrefix(operand, "(") }
 	if rest, found := strings.CutPrefix(text, "-"); found { // but not -5, or a caption's -and-
-		return token{kind: minusToken}, rest, isEnclosed(rest) || (startsName(rest) || unsigned.MatchString(rest)) && !strings.HasSuffix(rest, "-")
+		return token{kind: minusToken}, rest, isEnclosed(rest) || (startsName(rest) || unsigned.MatchString(rest)) && !endsAsCaption(rest)
 	}
 	rest = strings.TrimLeftFunc(text, func(r rune) bool { return unicode.In(r, unicode.L, unicode.N) || strings.ContainsRune("_-.", r) })
 	name := text[:len(text)-len(rest)]
@@ -134,6 +134,15 @@ func cutOperator(text string, touchesPhrase, isExcluded bool) (first token, rest
 	}
 	isValue := unicode.In(firstRune(rest), unicode.L, unicode.N) || isNegative(rest)
 	return token{kind: fieldToken, text: name}, rest, isEnclosed(rest) || isValue && !isLabelOf(name, rest, isExcluded)
+}
+
+// endsAsCaption reports whether a minus ends the text, and is not the grade of a key's value, as it is in grade:A-.
+func endsAsCaption(text string) bool {
+	if !strings.HasSuffix(text, "-") {
+		return false
+	}
+	first, _, ok := cutOperator(text, false, true)
+	return !ok || first.kind != fieldToken
 }
 
 func startsName(text string) bool { return unicode.IsLetter(firstRune(strings.TrimPrefix(text, "_"))) }

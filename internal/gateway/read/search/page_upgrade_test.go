@@ -1,11 +1,16 @@
 package search
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/cluster/protocol"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func TestAPlainSearchSharesItsPagesWithAGatewayThatIgnoresPlain(t *testing.T) {
@@ -14,4 +19,32 @@ func TestAPlainSearchSharesItsPagesWithAGatewayThatIgnoresPlain(t *testing.T) {
 	theirs, err := subjectOf(&picketv1.SearchRequest{User: "ana", Text: "flood"})
 	require.NoError(t, err)
 	require.Equal(t, theirs, ours)
+}
+
+func TestAPageTokenFitsEveryGatewayOfTheCluster(t *testing.T) {
+	tokens, req := token.NewCodec([]byte("a secret for tests")), &request{User: "ana", Text: "flood"}
+	own := protocol.Own
+	t.Cleanup(func() { protocol.Own = own })
+	for inForce, limit := range map[uint32]int{6: 160 << 10, 7: validate.MaxPageToken} {
+		protocol.Own.Oldest = inForce
+		for _, results := range []int{6_000, 7_000, 8_000, validate.MaxPaged - 1} {
+			req.PageToken = ""
+			p, err := openPage(tokens, req)
+			require.NoError(t, err)
+			p.Page = &wire.Page{
+				Contents: slices.Repeat([]uint64{1}, results), Texts: slices.Repeat([]uint64{2}, results),
+				Chunks: slices.Repeat([]uint32{20_000}, results),
+			}
+			req.PageToken = p.nextToken(tokens, &verdict{}, []*picketv1.Correction{{Typed: "flodo", Words: []string{"flood"}}})
+			require.LessOrEqual(t, len(req.PageToken), limit)
+
+			next, err := openPage(tokens, req)
+			require.NoError(t, err)
+			require.Equal(t, results, next.counts[1]+next.counts[2], "each result is known by its content or its text")
+			require.NotZero(t, next.counts[2])
+			if inForce == 7 || results == 6_000 {
+				require.Equal(t, results, next.counts[2])
+			}
+		}
+	}
 }

@@ -60,7 +60,7 @@ func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 	resp.Mode, resp.Interpreted = s.mode, s.interpreted()
 	resp.PreferredRecent = s.recency != nil
 	s.tally.addTo(resp, v)
-	resp.Partial = lost || v.relabelled > 0 || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints) || s.hasNewExempt(s.found)
+	resp.Partial = lost || s.corrected.mayLackWords || v.relabelled > 0 || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints) || s.hasNewExempt(s.found)
 	if resp.Partial {
 		if err := cmp.Or(s.found.Overloaded(), s.tally.overloaded()); err != nil {
 			return nil, err
@@ -71,7 +71,7 @@ func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 		s.metrics.partial.Inc()
 	}
 	if s.shown = v; len(v.winners) == s.limit || resp.Partial {
-		resp.NextPageToken = s.page.nextToken(s.Tokens, v, s.corrections)
+		resp.NextPageToken = s.page.nextToken(s.Tokens, v, s.corrected.corrections)
 	}
 	for i, c := range v.winners {
 		r := resp.Results[i]

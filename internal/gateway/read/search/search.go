@@ -50,11 +50,10 @@ type search struct {
 	lostText bool
 	// charged counts the bytes of text that have been charged to its lane.
 	charged int
-	// shown is the verdict of its answer, and corrections what its words were corrected to.
-	shown       *verdict
-	corrections []*picketv1.Correction
-	// witnesses are the chunks by which its words were corrected. lostWitness says that the latest recheck failed one.
-	witnesses   []witness
+	// shown is the verdict of its answer.
+	shown *verdict
+	// corrected has what its words were corrected to. lostWitness says that the latest recheck failed one of their witnesses.
+	corrected   visibleWords
 	lostWitness bool
 }
 

@@ -56,15 +56,15 @@ func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchReques
 			asTyped, err = s.answer(ctx, req)
 		}
 	}
-	if earlier := s.page.corrections(); err == nil && s.keywords != nil && len(earlier) > 0 {
-		return s.answerLaterPage(ctx, req, earlier)
+	if err == nil && s.keywords != nil && len(s.page.Corrections) > 0 {
+		return s.answerLaterPage(ctx, req, asTyped)
 	}
 	if err != nil || req.Plain || s.keywords == nil || asTyped.Partial {
 		return asTyped, err
 	}
 	suspects := s.keywords.suspects(s.keywords.text.words, asTyped.Results)
 	for attempt := 0; len(suspects) > 0 && attempt < maxCorrectionAttempts; attempt++ {
-		corrections, witnesses, err := s.findCorrections(ctx, suspects)
+		visible, err := s.findCorrections(ctx, suspects)
 		s.watch.end(stepTypos)
 		if errors.Is(err, errUnsurveyed) {
 			break
@@ -72,10 +72,10 @@ func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchReques
 		if err != nil {
 			return nil, err
 		}
-		if len(corrections) == 0 {
+		if len(visible.corrections) == 0 {
 			return asTyped, nil
 		}
-		resp, lostWitness, err := s.answerWith(ctx, req, corrections, witnesses)
+		resp, lostWitness, err := s.answerWith(ctx, req, visible)
 		if err != nil {
 			return nil, err
 		}
@@ -91,54 +91,63 @@ func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchReques
 	if len(suspects) == 0 {
 		return asTyped, nil
 	}
+	return s.uncorrected(ctx, asTyped)
+}
+
+// answerLaterPage keeps the first page's corrections, even if some document has gained the typo since, so that all
+// pages are of one query. It uses only the words for which it finds a visible chunk. If that may have left out one that
+// the user can see, the page is partial, and the next one looks again.
+func (s *search) answerLaterPage(
+	ctx context.Context, req *picketv1.SearchRequest, asTyped *picketv1.SearchResponse,
+) (*picketv1.SearchResponse, error) {
+	for range maxCorrectionAttempts {
+		visible, err := s.stillVisible(ctx, s.page.corrections())
+		if err != nil {
+			return nil, err
+		}
+		if resp, lostWitness, err := s.answerWith(ctx, req, visible); !lostWitness {
+			return resp, err
+		}
+	}
+	return s.uncorrected(ctx, asTyped)
+}
+
+// visibleWords has what the user may see of some corrections, and the chunks that show it.
+type visibleWords struct {
+	corrections []*picketv1.Correction
+	witnesses   []witness
+	// mayLackWords says that a word was left out although some shard could not be asked for it.
+	mayLackWords bool
+}
+
+func (s *search) stillVisible(ctx context.Context, earlier []*picketv1.Correction) (visible visibleWords, _ error) {
+	for _, c := range earlier {
+		spellings := slices.DeleteFunc(keyword.Neighbours(c.Typed), func(n keyword.Spelling) bool { return !slices.Contains(c.Words, n.Word) })
+		of, err := s.survey(ctx, spellings)
+		if err != nil && !errors.Is(err, errUnsurveyed) {
+			return visible, err
+		}
+		words := slices.Clone(c.Words)
+		for _, n := range spellings {
+			if visible.witnesses = append(visible.witnesses, of.chunks[n.Term]...); of.chunks[n.Term] == nil {
+				words = slices.DeleteFunc(words, func(word string) bool { return word == n.Word })
+				visible.mayLackWords = visible.mayLackWords || err != nil
+			}
+		}
+		if len(words) > 0 {
+			visible.corrections = append(visible.corrections, &picketv1.Correction{Typed: c.Typed, Words: words})
+		}
+	}
+	return visible, nil
+}
+
+// uncorrected is the answer of a search whose typos could not be settled.
+func (s *search) uncorrected(ctx context.Context, asTyped *picketv1.SearchResponse) (*picketv1.SearchResponse, error) {
 	if s.requireComplete {
 		return nil, errIncomplete()
 	}
 	s.metrics.partial.Inc()
 	return s.asPartial(asTyped), ctx.Err()
-}
-
-// answerLaterPage keeps the first page's corrections, even if some document has gained the typo since, so that all
-// pages are of one query. It leaves out the words that the user may no longer see, which would match nothing.
-func (s *search) answerLaterPage(
-	ctx context.Context, req *picketv1.SearchRequest, earlier []*picketv1.Correction,
-) (*picketv1.SearchResponse, error) {
-	for range maxCorrectionAttempts {
-		corrections, witnesses, err := s.stillVisible(ctx, earlier)
-		if errors.Is(err, errUnsurveyed) {
-			break
-		}
-		if err != nil {
-			return nil, err
-		}
-		if resp, lostWitness, err := s.answerWith(ctx, req, corrections, witnesses); !lostWitness {
-			return resp, err
-		}
-	}
-	// The pages must go on though the words can't be confirmed. They came with the request, so they tell nothing.
-	resp, _, err := s.answerWith(ctx, req, earlier, nil)
-	return resp, err
-}
-
-// stillVisible keeps the words of some corrections that the user may see, and returns the chunks that show it.
-func (s *search) stillVisible(ctx context.Context, earlier []*picketv1.Correction) (kept []*picketv1.Correction, witnesses []witness, _ error) {
-	for _, c := range earlier {
-		spellings := slices.DeleteFunc(keyword.Neighbours(c.Typed), func(n keyword.Spelling) bool { return !slices.Contains(c.Words, n.Word) })
-		of, err := s.survey(ctx, spellings)
-		if err != nil {
-			return nil, nil, err
-		}
-		words := slices.Clone(c.Words)
-		for _, n := range spellings {
-			if witnesses = append(witnesses, of.chunks[n.Term]...); of.chunks[n.Term] == nil {
-				words = slices.DeleteFunc(words, func(word string) bool { return word == n.Word })
-			}
-		}
-		if len(words) > 0 {
-			kept = append(kept, &picketv1.Correction{Typed: c.Typed, Words: words})
-		}
-	}
-	return kept, witnesses, nil
 }
 
 // asPartial marks the search's answer, which then has a next page however short it is.
@@ -169,35 +178,33 @@ func (k *keywords) absentFrom(results []*picketv1.Result, suspects []keyword.Spe
 	return suspects
 }
 
-// findCorrections also returns the chunks that its corrections depend on. The first suspect is nearly always a typo, so its
-// neighbours are surveyed in the round that tells.
-func (s *search) findCorrections(ctx context.Context, suspects []keyword.Spelling) (found []*picketv1.Correction, _ []witness, err error) {
+// findCorrections surveys the first suspect's neighbours in the round that tells whether it is a typo, as it nearly always is.
+func (s *search) findCorrections(ctx context.Context, suspects []keyword.Spelling) (found visibleWords, err error) {
 	neighbours := keyword.Neighbours(suspects[0].Word)
 	of, err := s.survey(ctx, slices.Concat(suspects, neighbours))
 	if err != nil {
-		return nil, nil, err
+		return found, err
 	}
 	typos := slices.DeleteFunc(slices.Clone(suspects), func(s keyword.Spelling) bool { return of.chunks[s.Term] != nil })
-	var witnesses []witness
 	for _, typo := range typos[:min(len(typos), keyword.MaxTypos)] {
 		if typo != suspects[0] {
 			neighbours = keyword.Neighbours(typo.Word)
 			if of, err = s.survey(ctx, neighbours); err != nil {
-				return nil, nil, err
+				return found, err
 			}
 		}
 		words, err := s.likeliest(ctx, of, neighbours)
 		if err != nil {
-			return nil, nil, err
+			return found, err
 		}
 		if len(words) > 0 {
-			found = append(found, &picketv1.Correction{Typed: typo.Word, Words: words})
+			found.corrections = append(found.corrections, &picketv1.Correction{Typed: typo.Word, Words: words})
 		}
 		for _, chunks := range of.chunks {
-			witnesses = append(witnesses, chunks...)
+			found.witnesses = append(found.witnesses, chunks...)
 		}
 	}
-	return found, witnesses, nil
+	return found, nil
 }
 
 // unfiltered returns a request without the search's filters, so that a word isn't changed for being outside them.
@@ -205,6 +212,7 @@ func (s *search) unfiltered() *wire.ShardSearchRequest {
 	return &wire.ShardSearchRequest{Principals: s.hints.Principals, Level: uint32(s.hints.Level), Time: s.read.Bound().Time}
 }
 
+// survey returns errUnsurveyed together with what the other shards have.
 func (s *search) survey(ctx context.Context, words []keyword.Spelling) (*survey, error) {
 	req := s.unfiltered()
 	for _, w := range words {
@@ -225,7 +233,7 @@ func (s *search) survey(ctx context.Context, words []keyword.Spelling) (*survey,
 		case of.snapshot != nil && of.Complete():
 			return of, nil
 		case of.snapshot != nil:
-			return nil, cmp.Or(of.Overloaded(), errUnsurveyed)
+			return of, cmp.Or(of.Overloaded(), errUnsurveyed)
 		}
 		s.metrics.topUps.Inc()
 		of.TopUp(ctx)
@@ -364,9 +372,9 @@ func (of *survey) firstSpelt(term keyword.Term, spellings []string) (word string
 
 // answerWith answers the query with some corrections, and reports whether any of their witnesses is hidden by now.
 func (s *search) answerWith(
-	ctx context.Context, req *picketv1.SearchRequest, corrections []*picketv1.Correction, witnesses []witness,
+	ctx context.Context, req *picketv1.SearchRequest, visible visibleWords,
 ) (_ *picketv1.SearchResponse, lostWitness bool, _ error) {
-	words := map[string][]string{}
+	corrections, words := visible.corrections, map[string][]string{}
 	for _, c := range corrections {
 		words[c.Typed] = c.Words
 	}
@@ -374,7 +382,7 @@ func (s *search) answerWith(
 	if err != nil {
 		return nil, false, err
 	}
-	next.corrections, next.witnesses = corrections, witnesses
+	next.corrected = visible
 	resp, err := next.answer(ctx, req)
 	if err != nil {
 		return nil, false, err
@@ -401,7 +409,7 @@ func (s *search) reworded(text typedText) (*search, error) {
 
 // recheckWitnesses notes whether the snapshot hides anything that the search's corrections rest on.
 func (s *search) recheckWitnesses(snap *gate.Snapshot) {
-	s.lostWitness = slices.ContainsFunc(s.witnesses, func(w witness) bool {
+	s.lostWitness = slices.ContainsFunc(s.corrected.witnesses, func(w witness) bool {
 		passage, ok := snap.Admit(w.Key, w.Chunk, nil)
 		return !ok || passage.TitleChanged() != w.passage.TitleChanged() || !passage.WithheldSince(0).Equal(w.passage.WithheldSince(0))
 	})

@@ -2,6 +2,7 @@ package search
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -93,6 +94,44 @@ func TestALaterPageNamesNoCorrectionThatIsHiddenByNow(t *testing.T) {
 				named = append(named, c.Words...)
 			}
 			require.Equal(s.t, stays, named)
+		})
+	}
+}
+
+// Each shard in turn is down for the second page, before which the only visible chunks with one of the words are retracted.
+func TestALaterPageNamesNoCorrectionThatItCannotConfirm(t *testing.T) {
+	for down := range scriptShards {
+		runScript(t, func(s *script) {
+			staying := []string{"flodd one", "flodd two", "flodd three", "flodd four"}
+			for _, id := range append(staying, "flood") {
+				s.put(id, "a", 1, 0)
+			}
+			req := &request{User: "ana", Text: "flodo", Limit: 1, Mode: picketv1.SearchMode_SEARCH_MODE_KEYWORD}
+			var found []string
+			turn := func() *picketv1.SearchResponse {
+				page, err := s.service.Search(s.t.Context(), req)
+				require.NoError(s.t, err)
+				for _, r := range page.Results {
+					found = append(found, r.DocumentId)
+				}
+				req.PageToken, req.Limit = page.NextPageToken, 10
+				return page
+			}
+			require.Contains(s.t, turn().Interpreted, "flood")
+			s.retract("flood", 0)
+			s.put("flodo", "a", 1, 0)
+			s.setDownShard(down)
+			second := turn()
+			require.True(s.t, second.Partial)
+			require.NotContains(s.t, second.Interpreted, "flood")
+			for _, c := range second.Corrections {
+				require.NotContains(s.t, c.Words, "flood")
+			}
+
+			s.setDownShard(-1)
+			time.Sleep(time.Second)
+			require.False(s.t, turn().Partial)
+			require.Subset(s.t, found, staying, "the pages are still those of the corrected query")
 		})
 	}
 }
