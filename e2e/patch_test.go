@@ -237,13 +237,14 @@ func TestRetractByFolderOrFilter(t *testing.T) {
 	require.NoError(t, errorOf(retract("former")))
 	require.ErrorContains(t, errorOf(retract("--folder=claims --where=age!=0 --where=age!=1")), `"asked"`)
 	require.NoError(t, s.withdrawFiles(&pb.WithdrawFilesRequest_File{DocumentId: "claim-0001", Version: 1}))
-	listed, err = retract("--folder=claims --preview")
+	require.ErrorContains(t, errorOf(retract("--folder=claims --preview")), `["claim-0000"]`)
+	listed, err = retract("--folder=claims --spare=claim-0000 --preview")
 	require.NoError(t, err)
-	require.Equal(t, slices.Concat([]string{"asked"}, each(many, "claim-%04d"), []string{"renamed", "withheld"}), listed)
-	require.NoError(t, errorOf(retract("--folder=claims")))
+	require.Equal(t, slices.Concat([]string{"asked"}, each(many, "claim-%04d")[1:], []string{"withheld"}), listed)
+	require.ErrorContains(t, errorOf(retract("--folder=claims")), `["claim-0000"]`)
 	for stored, err := range s.Documents(s.ctx(), &pb.ListDocumentsRequest{}) {
 		require.NoError(t, err)
-		require.Equal(t, stored.Id != "other", stored.Retracted, stored.Id)
+		require.Equal(t, !slices.Contains([]string{"other", "claim-0000", "renamed"}, stored.Id), stored.Retracted, stored.Id)
 	}
 	require.NotContains(t, openQuestions(t, c), "doc:former")
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/client"
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -31,12 +30,14 @@ var errNoMatch = errors.New("no document matches; nothing was done")
 type retractionSelection struct {
 	folders, filters, where []string
 	preview                 bool
-	// left has the old ids in service that the latest listing passed over.
+	// left has the old ids that the latest listing passed over, since their retraction would reach beyond it.
 	left []string
+	// changed has the documents that changed or moved between a listing and their turn, and so are still to be judged.
+	changed map[string]bool
 }
 
 func addRetractionSelection(cmd *cobra.Command) *retractionSelection {
-	s, f := &retractionSelection{}, cmd.Flags()
+	s, f := &retractionSelection{changed: map[string]bool{}}, cmd.Flags()
 	f.StringArrayVar(&s.folders, "folder", nil, "withdraw the documents below the folder with this `ID`; repeat for several")
 	f.StringArrayVar(&s.filters, "filter", nil, "only those whose metadata has this `KEY=VALUE`; needs the scope admin")
 	f.StringArrayVar(&s.where, "where", nil, "only those that meet this `CONDITION`, as in picket search; needs the scope admin")
@@ -52,9 +53,32 @@ func (s *retractionSelection) isSet() bool { return len(s.folders) > 0 || s.hasC
 
 func (s *retractionSelection) hasConditions() bool { return len(s.filters)+len(s.where) > 0 }
 
+// A listing has documents by id.
+type listing map[string]*picketv1.StoredDocument
+
+func (l listing) sorted() []*picketv1.StoredDocument {
+	return slices.SortedFunc(maps.Values(l), compareIDs)
+}
+
+// listPresent leaves out the files that have moved, which are judged in their new places.
+func listPresent(cmd *cobra.Command, c *client.Client, req *picketv1.ListDocumentsRequest) (listing, error) {
+	found := listing{}
+	for doc, err := range c.Documents(cmd.Context(), req) {
+		if err != nil {
+			return nil, err
+		}
+		if doc.MovedTo == "" {
+			found[doc.Id] = doc
+		}
+	}
+	return found, nil
+}
+
 // list returns the selected documents, by id. Those that are out of service are among them: a file that is missing may
 // return, and a retraction may be one that a release ends.
-func (s *retractionSelection) list(cmd *cobra.Command, c *client.Client) (found []*picketv1.StoredDocument, err error) {
+func (s *retractionSelection) list(
+	cmd *cobra.Command, c *client.Client, options *picketv1.RetractDocumentsRequest,
+) (found []*picketv1.StoredDocument, err error) {
 	req := &picketv1.ListDocumentsRequest{Folders: s.folders}
 	if req.Filter, err = parseFilters(s.filters); err != nil {
 		return nil, err
@@ -62,93 +86,106 @@ func (s *retractionSelection) list(cmd *cobra.Command, c *client.Client) (found 
 	if req.Where, err = parseWhere(s.where); err != nil {
 		return nil, err
 	}
-	for doc, err := range c.Documents(cmd.Context(), req) {
-		if err != nil {
-			return nil, err
-		}
-		if doc.MovedTo == "" { // a file that has moved is judged in its new place
-			found = append(found, doc)
-		}
+	selected, err := listPresent(cmd, c, req)
+	if err != nil {
+		return nil, err
 	}
-	if found, s.left, err = s.withoutFormerIDs(cmd, c, found); err != nil {
+	if found, err = withoutDeletedOldIDs(cmd, c, selected.sorted()); err != nil {
+		return nil, err
+	}
+	if found, s.left, err = withoutLeadingOut(cmd, c, found, selected, options); err != nil {
 		return nil, err
 	}
 	if len(found) == 0 { // a misspelt name must not pass for a retraction
 		return nil, errNoMatch
 	}
-	slices.SortFunc(found, compareIDs)
 	return found, nil
 }
 
-// withoutFormerIDs leaves out the ids that a feed's document has left, since a retraction would follow it. left has those
-// that are in service, which a folder alone covers, but whose metadata is too stale for a condition.
-// A withdrawn one that is in question may have a document of its own, which a release would serve. One that has been released has.
-func (s *retractionSelection) withoutFormerIDs(
-	cmd *cobra.Command, c *client.Client, found []*picketv1.StoredDocument,
-) (_ []*picketv1.StoredDocument, left []string, _ error) {
-	var unretracted []string
-	isSelected := map[string]bool{}
-	for _, doc := range found {
-		if isSelected[doc.Id] = true; doc.Withdrawn || !doc.Retracted && s.hasConditions() {
-			unretracted = append(unretracted, doc.Id)
-		}
+// withoutDeletedOldIDs leaves out the withdrawn ids that a feed's document has left.
+// One that is in question may have a document of its own, which a release would serve. One that has been released has.
+func withoutDeletedOldIDs(cmd *cobra.Command, c *client.Client, found []*picketv1.StoredDocument) ([]*picketv1.StoredDocument, error) {
+	told, err := describeAll(cmd, c, idsOf(found, (*picketv1.StoredDocument).GetWithdrawn))
+	if err != nil || len(told) == 0 {
+		return found, err
 	}
-	var withdrawn []string
-	loads, oldIDs := client.Service(c, picketv1connect.NewLoadServiceClient), map[string][]string{}
-	for ids := range slices.Chunk(unretracted, describeBatch) {
-		told, err := loads.DescribeDocuments(cmd.Context(), &picketv1.DescribeDocumentsRequest{DocumentIds: ids})
-		if err != nil {
-			return nil, nil, err
-		}
-		for _, doc := range told.Documents {
-			switch {
-			case doc.MovedTo == "" || doc.Released:
-			case doc.Withdrawn:
-				withdrawn = append(withdrawn, doc.Id)
-			case !doc.Retracted:
-				for _, to := range append(doc.AlsoMovedTo, doc.MovedTo) {
-					oldIDs[to] = append(oldIDs[to], doc.Id)
-				}
-			}
-		}
-	}
-	if len(withdrawn) > 0 {
-		held, err := heldInQuestion(cmd, c)
-		if err != nil {
-			return nil, nil, err
-		}
-		for _, id := range withdrawn {
-			if _, isHeld := held["doc:"+id]; !isHeld {
-				delete(isSelected, id)
-			}
-		}
-	}
-	left = deselectOldIDs(isSelected, oldIDs)
-	return slices.DeleteFunc(found, func(doc *picketv1.StoredDocument) bool { return !isSelected[doc.Id] }), left, nil
+	held, err := heldInQuestion(cmd, c)
+	return slices.DeleteFunc(found, func(doc *picketv1.StoredDocument) bool {
+		_, isHeld := held["doc:"+doc.Id]
+		return told[doc.Id].GetMovedTo() != "" && !told[doc.Id].Released && !isHeld
+	}), err
 }
 
-// deselectOldIDs removes and returns the ids from which moves lead out of a selection. oldIDs is by new id.
-func deselectOldIDs(isSelected map[string]bool, oldIDs map[string][]string) (left []string) {
-	outside := slices.DeleteFunc(slices.Collect(maps.Keys(oldIDs)), func(id string) bool { return isSelected[id] })
-	for ; len(outside) > 0; outside = outside[1:] {
-		for _, old := range oldIDs[outside[0]] {
-			if isSelected[old] {
-				delete(isSelected, old)
-				left, outside = append(left, old), append(outside, old)
-			}
+// withoutLeadingOut leaves out, and names, the ids whose retraction would follow a feed's move to a document that isn't selected.
+func withoutLeadingOut(
+	cmd *cobra.Command, c *client.Client, docs []*picketv1.StoredDocument, selected listing, options *picketv1.RetractDocumentsRequest,
+) (_ []*picketv1.StoredDocument, left []string, _ error) {
+	var find func(ids []string) error
+	find = func(ids []string) error {
+		others, err := othersReached(cmd, c, ids, selected, options)
+		maps.DeleteFunc(others, func(_ string, doc *picketv1.StoredDocument) bool {
+			return doc.MovedTo != "" || doc.Origin == picketv1.Origin_ORIGIN_FILE // another old id, or a file with some of the text
+		})
+		switch {
+		case err != nil || len(others) == 0:
+			return err
+		case len(ids) == 1:
+			left = append(left, ids[0])
+			return nil
+		}
+		return errors.Join(find(ids[:len(ids)/2]), find(ids[len(ids)/2:]))
+	}
+	loads := client.Service(c, picketv1connect.NewLoadServiceClient)
+	for ids := range slices.Chunk(idsOf(docs, nil), describeBatch) {
+		told, err := loads.DescribeDocuments(cmd.Context(), &picketv1.DescribeDocumentsRequest{DocumentIds: ids, Moves: true})
+		if err != nil {
+			return nil, nil, err
+		}
+		old := idsOf(told.Documents, func(doc *picketv1.StoredDocument) bool {
+			return doc.MovedTo != "" || slices.ContainsFunc(told.Moves, func(m *picketv1.Move) bool { return m.From == doc.Id })
+		})
+		if err := find(old); err != nil {
+			return nil, nil, err
 		}
 	}
 	slices.Sort(left)
-	return left
+	return slices.DeleteFunc(slices.Clone(docs), func(doc *picketv1.StoredDocument) bool {
+		_, isLeft := slices.BinarySearch(left, doc.Id)
+		return isLeft
+	}), left, nil
 }
 
-// checkNoneLeft fails if old ids that match are still served, unless the caller has spared them.
+// idsOf returns the ids of the documents that pass a test, or of all if that is nil.
+func idsOf(docs []*picketv1.StoredDocument, isWanted func(*picketv1.StoredDocument) bool) (ids []string) {
+	for _, doc := range docs {
+		if isWanted == nil || isWanted(doc) {
+			ids = append(ids, doc.Id)
+		}
+	}
+	return ids
+}
+
+func describeAll(cmd *cobra.Command, c *client.Client, all []string) (listing, error) {
+	loads, found := client.Service(c, picketv1connect.NewLoadServiceClient), listing{}
+	for ids := range slices.Chunk(all, describeBatch) {
+		told, err := loads.DescribeDocuments(cmd.Context(), &picketv1.DescribeDocumentsRequest{DocumentIds: ids})
+		if err != nil {
+			return nil, err
+		}
+		for _, doc := range told.Documents {
+			found[doc.Id] = doc
+		}
+	}
+	return found, nil
+}
+
+// checkNoneLeft fails if old ids that match have been passed over, unless the caller has spared them.
 func (s *retractionSelection) checkNoneLeft(spared []string) error {
 	left := slices.DeleteFunc(slices.Clone(s.left), func(id string) bool { return slices.Contains(spared, id) })
 	if len(left) == 0 {
 		return nil
 	}
-	return fmt.Errorf("these old ids match, but their documents have moved to ids that don't, so they are still served. "+
+	return fmt.Errorf("these old ids match, but their documents have moved to ids that don't, so they are not retracted. "+
 		"Have the feed delete them, pass over them with --spare, or retract them by id, which retracts the new ids too: %q", left)
 }
 
@@ -164,34 +201,31 @@ func heldInQuestion(cmd *cobra.Command, c *client.Client) (map[string]bool, erro
 	return isRetracted, err
 }
 
-// withOthersReached adds the documents that a retraction of some would close too, since they have the same text under other ids.
-func withOthersReached(
-	cmd *cobra.Command, c *client.Client, found []*picketv1.StoredDocument, options *picketv1.RetractDocumentsRequest,
-) ([]*picketv1.StoredDocument, error) {
-	loads, byID := client.Service(c, picketv1connect.NewLoadServiceClient), map[string]*picketv1.StoredDocument{}
-	for _, doc := range found {
-		byID[doc.Id] = doc
-	}
+// othersReached returns the documents that aren't selected, and that a retraction of some would close too, since they have the same text.
+func othersReached(
+	cmd *cobra.Command, c *client.Client, all []string, selected listing, options *picketv1.RetractDocumentsRequest,
+) (listing, error) {
+	loads := client.Service(c, picketv1connect.NewLoadServiceClient)
 	var others []string
-	for ids := range slices.Chunk(slices.Sorted(maps.Keys(byID)), describeBatch) {
+	for ids := range slices.Chunk(all, describeBatch) {
 		told, err := loads.DescribeDocuments(cmd.Context(), &picketv1.DescribeDocumentsRequest{
 			DocumentIds: ids, Retraction: &picketv1.RetractionPreview{Also: options.Also, Spare: options.Spare},
 		})
 		if err != nil {
 			return nil, err
 		}
-		others = append(others, slices.DeleteFunc(told.OtherDocuments, func(id string) bool { return byID[id] != nil })...)
+		others = append(others, slices.DeleteFunc(told.OtherDocuments, func(id string) bool { return selected[id] != nil })...)
 	}
 	slices.Sort(others)
-	for ids := range slices.Chunk(slices.Compact(others), describeBatch) {
-		told, err := loads.DescribeDocuments(cmd.Context(), &picketv1.DescribeDocumentsRequest{DocumentIds: ids})
-		if err != nil {
-			return nil, err
-		}
-		found = append(found, told.Documents...)
+	return describeAll(cmd, c, slices.Compact(others))
+}
+
+func listingOf(docs []*picketv1.StoredDocument) listing {
+	byID := listing{}
+	for _, doc := range docs {
+		byID[doc.Id] = doc
 	}
-	slices.SortFunc(found, compareIDs)
-	return found, nil
+	return byID
 }
 
 func compareIDs(a, b *picketv1.StoredDocument) int { return strings.Compare(a.Id, b.Id) }
@@ -208,9 +242,11 @@ func (s *retractionSelection) retract(
 }
 
 func (s *retractionSelection) retractMatches(cmd *cobra.Command, c *client.Client, options *picketv1.RetractDocumentsRequest, asJSON bool) error {
-	found, err := s.list(cmd, c)
+	found, err := s.list(cmd, c, options)
 	if err == nil && s.preview {
-		found, err = withOthersReached(cmd, c, found, options)
+		var others listing
+		others, err = othersReached(cmd, c, idsOf(found, nil), listingOf(found), options)
+		found = slices.SortedFunc(slices.Values(append(found, others.sorted()...)), compareIDs)
 	}
 	switch {
 	case errors.Is(err, errNoMatch):
@@ -232,10 +268,10 @@ func (s *retractionSelection) retractMatches(cmd *cobra.Command, c *client.Clien
 		if err := s.retractAll(cmd, c, found, options, all); err != nil {
 			return err
 		}
-		if found, err = s.list(cmd, c); err != nil && !errors.Is(err, errNoMatch) {
+		if found, err = s.list(cmd, c, options); err != nil && !errors.Is(err, errNoMatch) {
 			return fmt.Errorf("%w\nThose are retracted, but others may have been put meanwhile: run the same command again", err)
 		}
-		found = slices.DeleteFunc(found, func(doc *picketv1.StoredDocument) bool { return doc.Retracted || doc.Withdrawn })
+		found = slices.DeleteFunc(found, func(doc *picketv1.StoredDocument) bool { return (doc.Retracted || doc.Withdrawn) && !s.changed[doc.Id] })
 		switch {
 		case len(found) == 0 && all.Token == "":
 			return errors.Join(errNoMatch, unjudged)
@@ -255,72 +291,77 @@ func printIDs(cmd *cobra.Command, docs []*picketv1.StoredDocument) {
 	}
 }
 
-// retractAll adds the answers to all.
+// retractAll adds the answers to all. Just before each write, it looks again at what lies in the folders.
 func (s *retractionSelection) retractAll(
 	cmd *cobra.Command, c *client.Client, found []*picketv1.StoredDocument,
 	options *picketv1.RetractDocumentsRequest, all *picketv1.RetractDocumentsResponse,
 ) error {
-	done := 0
+	clear(s.changed)
+	batch, done := retractionBatch{cmd, c, listingOf(found), s.changed, options, all}, 0
 	for some := range slices.Chunk(found, validate.MaxItems) {
-		saved, err := s.retractUnchanged(cmd, c, some, options)
+		now, err := listPresent(cmd, c, &picketv1.ListDocumentsRequest{Folders: s.folders})
+		if err == nil {
+			batch.dropChanged(found[done:], now)
+			err = batch.retract(some)
+		}
 		if err != nil {
 			return fmt.Errorf("%w\nThe first %d of %d are retracted: run the same command again for the rest", err, done, len(found))
 		}
-		all.Token, all.OtherDocuments = cmp.Or(saved.GetToken(), all.Token), append(all.OtherDocuments, saved.GetOtherDocuments()...)
 		done += len(some)
 	}
 	return nil
 }
 
-// retractUnchanged retracts only the versions that a condition has matched. It leaves a document that has been written
-// since to the next listing, and returns nil if all have.
-func (s *retractionSelection) retractUnchanged(
-	cmd *cobra.Command, c *client.Client, docs []*picketv1.StoredDocument, options *picketv1.RetractDocumentsRequest,
-) (*picketv1.RetractDocumentsResponse, error) {
-	req := &picketv1.RetractDocumentsRequest{Also: options.Also, Spare: options.Spare}
-	for _, doc := range docs {
-		r := &picketv1.Retraction{DocumentId: doc.Id}
-		if req.Retractions = append(req.Retractions, r); s.hasConditions() {
-			r.ExpectedVersion = &doc.Version
-		}
-	}
-	for len(req.Retractions) > 0 {
-		saved, refused := c.RetractDocuments(cmd.Context(), proto.CloneOf(req))
-		if refusal.ReasonOf(refused) != refusal.Conflict || !s.hasConditions() {
-			return saved, refused
-		}
-		unchanged, err := withoutChanged(cmd, c, req.Retractions)
-		if err != nil || len(unchanged) == len(req.Retractions) {
-			return nil, cmp.Or(err, refused)
-		}
-		req.Retractions = unchanged
-	}
-	return nil, nil
+// A retractionBatch retracts only the versions that were listed. It leaves what has changed since to the next listing.
+type retractionBatch struct {
+	cmd       *cobra.Command
+	client    *client.Client
+	unchanged listing
+	changed   map[string]bool
+	options   *picketv1.RetractDocumentsRequest
+	answers   *picketv1.RetractDocumentsResponse
 }
 
-func withoutChanged(cmd *cobra.Command, c *client.Client, all []*picketv1.Retraction) (unchanged []*picketv1.Retraction, _ error) {
-	loads := client.Service(c, picketv1connect.NewLoadServiceClient)
-	for some := range slices.Chunk(all, describeBatch) {
-		req, versions := &picketv1.DescribeDocumentsRequest{}, map[string]uint64{}
-		for _, r := range some {
-			req.DocumentIds = append(req.DocumentIds, r.DocumentId)
-		}
-		told, err := loads.DescribeDocuments(cmd.Context(), req)
-		if err != nil {
-			return nil, err
-		}
-		for _, doc := range told.Documents {
-			versions[doc.Id] = doc.Version
-		}
-		for _, r := range some {
-			if versions[r.DocumentId] == r.GetExpectedVersion() {
-				unchanged = append(unchanged, r)
-			} else {
-				fmt.Fprintf(cmd.ErrOrStderr(), "%q has changed since it was listed, and is retracted only if it still matches.\n", r.DocumentId)
-			}
+// dropChanged reports whether any of some documents is gone from a later listing, or has another version there.
+func (b retractionBatch) dropChanged(docs []*picketv1.StoredDocument, now listing) (dropped bool) {
+	for _, doc := range docs {
+		if !b.changed[doc.Id] && now[doc.Id].GetVersion() != doc.Version {
+			fmt.Fprintf(b.cmd.ErrOrStderr(), "%q has changed since it was listed, and is retracted only if it still matches.\n", doc.Id)
+			delete(b.unchanged, doc.Id)
+			b.changed[doc.Id], dropped = true, true
 		}
 	}
-	return unchanged, nil
+	return dropped
+}
+
+func (b retractionBatch) retract(docs []*picketv1.StoredDocument) error {
+	docs = slices.DeleteFunc(slices.Clone(docs), func(doc *picketv1.StoredDocument) bool { return b.changed[doc.Id] })
+	docs, left, err := withoutLeadingOut(b.cmd, b.client, docs, b.unchanged, b.options)
+	for _, id := range left {
+		b.changed[id] = true
+	}
+	if err != nil || len(docs) == 0 {
+		return err
+	}
+	req := &picketv1.RetractDocumentsRequest{Also: b.options.Also, Spare: b.options.Spare}
+	for _, doc := range docs {
+		req.Retractions = append(req.Retractions, &picketv1.Retraction{DocumentId: doc.Id, ExpectedVersion: &doc.Version})
+	}
+	saved, refused := b.client.RetractDocuments(b.cmd.Context(), req)
+	if refused == nil {
+		b.answers.Token, b.answers.OtherDocuments = saved.Token, append(b.answers.OtherDocuments, saved.OtherDocuments...)
+	}
+	if refusal.ReasonOf(refused) != refusal.Conflict {
+		return refused
+	}
+	now, err := describeAll(b.cmd, b.client, idsOf(docs, nil))
+	if err != nil || !b.dropChanged(docs, now) {
+		return cmp.Or(err, refused)
+	}
+	if err := b.retract(docs[:len(docs)/2]); err != nil { // in halves, or a steady writer would hold up all of them
+		return err
+	}
+	return b.retract(docs[len(docs)/2:])
 }
 
 // checkAllJudged fails if a condition has passed over documents that an import or a release would serve again. Their metadata
@@ -342,7 +383,7 @@ func (s *retractionSelection) checkAllJudged(cmd *cobra.Command, c *client.Clien
 			unjudged = append(unjudged, doc)
 		}
 	}
-	if unjudged, _, err = s.withoutFormerIDs(cmd, c, unjudged); err != nil || len(unjudged) == 0 {
+	if unjudged, err = withoutDeletedOldIDs(cmd, c, unjudged); err != nil || len(unjudged) == 0 {
 		return err
 	}
 	var ids strings.Builder
