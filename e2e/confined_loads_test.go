@@ -4,11 +4,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/client"
@@ -113,6 +115,62 @@ func TestWhatClosesAppliesBesideARowThatAKeyMayNotWrite(t *testing.T) {
 	f.write("acl.csv", append(rows, "folder:marine,viewer,user:joiner")...)
 	f.run(true, "sync --complete acl.csv")
 	require.Nil(t, admin.get("ana", "marine/hull"), "a refused sync ends no pin")
+}
+
+func TestEveryKindOfRestrictionAppliesBesideARowThatAKeyMayNotWrite(t *testing.T) {
+	closings := map[string][]string{
+		"level":    {"doc:marine/level,level,2,"},
+		"until":    {"doc:marine/until,viewer,user:ben,2020-01-01T00:00:00Z"},
+		"inherit":  {"doc:marine/inherit,inherit,false,"},
+		"requires": {"doc:marine/requires,requires,group:cleared,"},
+		"walled":   {"doc:marine/walled,parent,folder:marine/board,", "folder:marine/board,blocked,user:ben,"},
+		"moved":    {"doc:marine/moved,parent,folder:marine/new,", "folder:marine/new,parent,folder:marine,"},
+	}
+	for name, foreign := range map[string][]string{
+		"sync":   {"folder:marnie,viewer,user:cy,", "doc:marine/stray,parent,folder:marnie,"},
+		"import": {"folder:marnie,blocked,user:cy,", "group:cleared,member,user:ben,"},
+		"beside": {"folder:marnie,blocked,user:cy,", "folder:marine,veiwer,user:cy,"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withConfinedKeys(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
+				f := marineFeed{t, c, key, t.TempDir()}
+				rows := []string{"object,relation,subject,until", "folder:marine/open,parent,folder:marine,", "folder:marine/open,viewer,user:ben,",
+					"folder:marine/board,parent,folder:marine/open,", "doc:marine/hull,parent,folder:marine/open,"}
+				before, after := slices.Clone(rows), slices.Concat(rows, []string{"folder:marine/open,viewer,user:cy,"}, foreign)
+				for id, closing := range closings {
+					row := "doc:marine/" + id + ",parent,folder:marine/open,"
+					if id == "until" {
+						row = "doc:marine/until,viewer,user:ben,"
+						before, after = append(before, "doc:marine/until,parent,folder:marine,"), append(after, "doc:marine/until,parent,folder:marine,")
+					} else if !strings.Contains(closing[0], ",parent,") {
+						after = append(after, row)
+					}
+					before, after = append(before, row), append(after, closing...)
+				}
+				f.write("acl.csv", before...)
+				f.run(true, "sync acl.csv")
+				for id := range closings {
+					admin.put(doc("marine/"+id, "rust"))
+					require.NotNil(t, admin.get("ben", "marine/"+id), id)
+				}
+				admin.put(doc("marine/hull", "rust"))
+				f.write("acl.csv", after...)
+				require.Contains(t, f.run(false, strings.Replace(name, "beside", "sync", 1)+" --allow-unknown acl.csv"), "only what closes")
+				for id := range closings {
+					assert.Nil(t, admin.get("ben", "marine/"+id), id)
+				}
+				require.NotNil(t, admin.get("ben", "marine/hull"))
+				require.Nil(t, admin.get("cy", "marine/hull"), "nothing is granted")
+
+				f.write("acl.csv", append(slices.DeleteFunc(after, func(row string) bool { return slices.Contains(foreign, row) }),
+					"folder:marine/new,viewer,user:cy,")...)
+				f.run(true, "sync --allow-unknown --complete acl.csv")
+				for _, id := range []string{"hull", "walled", "moved"} {
+					assert.NotNil(t, admin.get("cy", "marine/"+id), "the mended file puts back what was taken out: "+id)
+				}
+			})
+		})
+	}
 }
 
 func TestAKeyOfAFolder(t *testing.T) {

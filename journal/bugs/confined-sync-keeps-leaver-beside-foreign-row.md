@@ -4,7 +4,7 @@
 
 **Cause.** A gateway refuses the whole of such a write.
 
-**Fix.** The load then sends that write's new walls and removals of viewers alone, and fails as before. Other restrictions, and later writes of a large load, still wait for the row to be mended.
+**Fix.** The load then sends that write's new walls and removals of viewers alone, and fails as before. [A later fix](confined-sync-skips-level-beside-foreign-row.md) covers the other restrictions.
 
 **Test.** `TestWhatClosesAppliesBesideARowThatAKeyMayNotWrite`.
 

@@ -2,12 +2,16 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/ingest/rules"
 	"larkmoor.example/picket/internal/ingest/tree"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -55,7 +59,7 @@ func (s *session) findOutside(ctx context.Context, objects []string, parentOf fu
 			outside[object] = !keys.IsNamedAsOwn(s.confinedTo, object)
 			continue
 		}
-		for ; !asked[object] && (strings.HasPrefix(object, "doc:") || strings.HasPrefix(object, "folder:")); object = parentOf(object) {
+		for ; !asked[object] && isFileable(object); object = parentOf(object) {
 			asked[object] = true
 		}
 	}
@@ -106,21 +110,67 @@ func (s *session) withoutTakenOut(ctx context.Context, steps []rules.Step) ([]ru
 	}), err
 }
 
-// closeOwn follows the refusal of some steps. It applies those that are the key's own and surely close access.
-func (s *session) closeOwn(ctx context.Context, steps []rules.Step, refusal error) error {
-	closing := slices.DeleteFunc(slices.Clone(steps), func(step rules.Step) bool {
-		closes := step.Relation == rules.Viewer && step.Remove || step.Relation == rules.Blocked && !step.Remove && !step.IsHold()
-		return !closes || !keys.IsNamedAsOwn(s.confinedTo, step.Object)
+// isBeyondKey reports whether a write was refused for naming something that a confined key may not change.
+func (c *confinement) isBeyondKey(err error) bool {
+	return c.confinedTo != nil && connect.CodeOf(err) == connect.CodePermissionDenied
+}
+
+// closePlanned follows the refusal of a part of the plan. A row that the key may not write is a bad row, so the load only restricts.
+func (s *session) closePlanned(ctx context.Context, denial error) error {
+	current, err := s.readPermissions(ctx, withSources) // earlier writes of the plan may have been applied
+	if err != nil {
+		return errors.Join(denial, err)
+	}
+	diff, err := s.planned.Against(current)
+	if err != nil {
+		return errors.Join(denial, err)
+	}
+	return s.closeOwn(ctx, diff, slices.Concat(diff.Restrictions(), slices.Concat(diff.FolderVisits()...)), denial)
+}
+
+// closeOwn applies as many of a diff's closing steps as the key may, and returns the denial.
+func (s *session) closeOwn(ctx context.Context, diff *rules.Diff, closings []rules.Step, denial error) error {
+	s.endsPins, s.authoritative = false, false // the refused row may be a pinned one, misspelt
+	objects := make([]string, len(closings))
+	for i, step := range closings {
+		objects[i] = step.Object
+	}
+	outside, err := s.findOutside(ctx, objects, func(string) string { return "" })
+	if err != nil {
+		return errors.Join(denial, err)
+	}
+	own := slices.DeleteFunc(rules.Units(closings), func(unit []rules.Step) bool {
+		return outside[unit[0].Object] || !isFileable(unit[0].Object)
 	})
-	if len(closing) == 0 {
-		return refusal
+	for units := range slices.Chunk(own, validate.MaxItems/2) {
+		if err := s.writeAllowed(ctx, diff, units); err != nil {
+			return errors.Join(denial, err)
+		}
 	}
-	req := s.request(changesOf(closing), false)
-	req.KeepPins = true // the refused row may be a pinned one, misspelt
-	if _, err := patiently(ctx, s.cluster.WritePermissions, req); err != nil {
-		return refusal
+	return fmt.Errorf("%w; of the rest, only what closes access was applied", denial)
+}
+
+// writeAllowed halves a write until it has found the units that are denied, such as a move into somebody else's folder.
+func (s *session) writeAllowed(ctx context.Context, diff *rules.Diff, units [][]rules.Step) error {
+	err := s.write(ctx, slices.Concat(units...), false)
+	switch {
+	case len(units) > 1 && (s.isBeyondKey(err) || refusal.ReasonOf(err) == refusal.TooManyWalls):
+		if err := s.writeAllowed(ctx, diff, units[:len(units)/2]); err != nil {
+			return err
+		}
+		return s.writeAllowed(ctx, diff, units[len(units)/2:])
+	case !s.isBeyondKey(err):
+		return err
 	}
-	return fmt.Errorf("%w; of that write, only new walls and removals of viewers were applied", refusal)
+	// Nothing can enter a new folder of the key's own before that is filed, but it can leave its old one.
+	if leave, isMove := diff.Leaving(units[0][0]); isMove && keys.IsNamedAsOwn(s.confinedTo, units[0][0].Subject) {
+		return s.writeAllowed(ctx, diff, [][]rules.Step{{leave}})
+	}
+	return nil
+}
+
+func isFileable(object string) bool {
+	return strings.HasPrefix(object, "doc:") || strings.HasPrefix(object, "folder:")
 }
 
 // skipDeletionsOutside drops a feed's deletions of what has left the key's folders.

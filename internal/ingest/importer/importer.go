@@ -156,7 +156,7 @@ func (l *loader) load(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	if err := l.apply(ctx, "restrictions", plan.Close); err != nil {
+	if err := l.applyPlanned(ctx, "restrictions", plan.Close); err != nil {
 		return err
 	}
 	if err := l.closeHostsOfRefiled(ctx, plan.Close); err != nil {
@@ -170,7 +170,7 @@ func (l *loader) load(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := l.apply(ctx, "grants", plan.Open); err != nil {
+	if err := l.applyPlanned(ctx, "grants", plan.Open); err != nil {
 		return err
 	}
 	l.exportID = "" // what follows only restricts

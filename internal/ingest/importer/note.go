@@ -71,7 +71,7 @@ func withoutRepeats(stale []age.Stale, diff *rules.Diff, mayRepeat func(age.Stal
 // closeOnly applies what stale files close, and then fails. They replace no file in the source's note.
 func (s *session) closeOnly(ctx context.Context, files *rules.Set, diff *rules.Diff, stale []age.Stale) error {
 	s.endsPins = false
-	if err := s.applyClosings(ctx, files, diff.Closings()); err != nil {
+	if err := s.applyClosings(ctx, files, diff, diff.Closings()); err != nil {
 		return err
 	}
 	return &age.Error{Stale: stale, Outcome: fmt.Sprintf(
@@ -79,13 +79,13 @@ func (s *session) closeOnly(ctx context.Context, files *rules.Set, diff *rules.D
 }
 
 // applyClosings is for files that aren't loaded in full, or not yet.
-func (s *session) applyClosings(ctx context.Context, files *rules.Set, closings []rules.Step) error {
+func (s *session) applyClosings(ctx context.Context, files *rules.Set, diff *rules.Diff, closings []rules.Step) error {
 	if len(closings) > 0 {
 		if _, err := untilNoteHolds(func() (struct{}, error) { return struct{}{}, s.notePartial(ctx, files) }); err != nil {
 			return err
 		}
 	}
-	return s.apply(ctx, "restrictions", closings)
+	return s.restrict(ctx, diff, closings)
 }
 
 // notePartial records the date of such files, so that an older file can't open what they are about to close.

@@ -39,13 +39,13 @@ func (l *loader) planRows(
 		return plan, err
 	}
 	if len(stale)+len(l.refused) == 0 && !inSteps && !l.series.InSteps && !l.isInFolders() && !wanted.HasEndRows() {
-		// No need to read the store, unless a name is in doubt or the rows pass through a folder cycle.
+		// No need to read the store, unless a name is in doubt, the rows pass through a folder cycle, or one is denied.
 		problems, _, err := l.checkNames(ctx, wanted, nil, documents, rules.Keep)
 		if err != nil {
 			return plan, err
 		}
 		if len(problems) == 0 {
-			if err := l.write(ctx, wanted.Steps(), false); !isConflict(err) && (err != nil || !l.heldFolder) {
+			if err := l.write(ctx, wanted.Steps(), false); !isConflict(err) && !l.isBeyondKey(err) && (err != nil || !l.heldFolder) {
 				return plan, err
 			}
 		}
@@ -184,9 +184,9 @@ func firstRows(problems []string) []string {
 // restrictOnly applies what closes access, since that is urgent, and then fails.
 func (s *session) restrictOnly(ctx context.Context, diff *rules.Diff, problems []string) error {
 	if s.hasPostponed { // the load runs again
-		return cmp.Or[error](s.applyEarly(ctx, diff.Early()), &MisspeltError{Problems: problems})
+		return cmp.Or[error](s.applyEarly(ctx, diff), &MisspeltError{Problems: problems})
 	}
-	if err := s.apply(ctx, "restrictions", diff.Restrictions()); err != nil {
+	if err := s.restrict(ctx, diff, diff.Restrictions()); err != nil {
 		return err
 	}
 	applied := s.changed
@@ -201,6 +201,7 @@ func (s *session) restrictOnly(ctx context.Context, diff *rules.Diff, problems [
 
 // plan needs no order and no holds if one write can do it all, and nothing must happen halfway.
 func (s *session) plan(ctx context.Context, diff *rules.Diff, replacing bool) (rules.Plan, error) {
+	s.planned = diff
 	if len(diff.Steps) <= validate.MaxItems {
 		if steps := diff.AtOnce(); len(diff.Steps) == 0 || !replacing && len(steps) <= validate.MaxItems {
 			s.atOnce = diff

@@ -92,7 +92,7 @@ func (l *loader) placeNewOldIDs(ctx context.Context, steps []rules.Step) (rest [
 			rest = append(rest, step)
 		}
 	}
-	if err := l.apply(ctx, "grants", early); err != nil {
+	if err := l.applyPlanned(ctx, "grants", early); err != nil {
 		return nil, err
 	}
 	return rest, l.closeWaitingHosts(ctx)

@@ -141,7 +141,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.apply(ctx, "permissions", plan.Steps()); err != nil {
+	if err := s.applyPlanned(ctx, "permissions", plan.Steps()); err != nil {
 		return nil, err
 	}
 	report := &SyncReport{Changed: s.changed - s.removed, Removed: s.removed, Shared: diff.Shared, Warnings: warnings}

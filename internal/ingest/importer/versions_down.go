@@ -59,7 +59,7 @@ func (s *session) restrictAheadOfDocuments(ctx context.Context, files *rules.Set
 	steps := slices.DeleteFunc(diff.Early(), func(step rules.Step) bool {
 		return step.Remove || step.Relation == rules.Parent || step.Relation == rules.Member
 	})
-	if err := s.applyClosings(ctx, files, steps); err != nil {
+	if err := s.applyClosings(ctx, files, diff, steps); err != nil {
 		return err
 	}
 	s.progress.begin("restrictions are saved; waiting for the version store", -1)
@@ -97,16 +97,17 @@ func (s *session) isVersionStoreSilent(ctx context.Context) bool {
 }
 
 // applyEarly leaves the last steps out of the counts: they join a group and leave it again, and the next pass joins it for good.
-func (s *session) applyEarly(ctx context.Context, steps []rules.Step) error {
+func (s *session) applyEarly(ctx context.Context, diff *rules.Diff) error {
+	steps := diff.Early()
 	lasting := len(steps)
 	for lasting >= 2 && steps[lasting-2].Rule == steps[lasting-1].Rule && steps[lasting-2].Remove != steps[lasting-1].Remove {
 		lasting -= 2
 	}
-	if err := s.apply(ctx, "restrictions", steps[:lasting]); err != nil {
+	if err := s.restrict(ctx, diff, steps[:lasting]); err != nil {
 		return err
 	}
 	defer func(changed, removed int) { s.changed, s.removed = changed, removed }(s.changed, s.removed)
-	return s.apply(ctx, "restrictions", steps[lasting:])
+	return s.restrict(ctx, diff, steps[lasting:])
 }
 
 // forNextPass records that the files were taken for whole, since the removals that made them so are about to be gone.

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -38,8 +37,8 @@ type permissionWrites struct {
 	series rules.Series
 	// confirmed says that a sync has saved its note, and reads the store again.
 	confirmed bool
-	// atOnce is set if the plan is one write.
-	atOnce *rules.Diff
+	// planned is the diff that the plan was made of. atOnce is the same, if the plan is one write.
+	planned, atOnce *rules.Diff
 
 	// mu guards the rest while writes are under way side by side.
 	mu sync.Mutex
@@ -100,9 +99,6 @@ func (s *session) write(ctx context.Context, steps []rules.Step, lift bool) (err
 		}
 	}
 	resp, err := s.send(ctx, changesOf(steps), lift)
-	if s.confinedTo != nil && connect.CodeOf(err) == connect.CodePermissionDenied {
-		return s.closeOwn(ctx, steps, err)
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, changed := range resp.GetChanged() {
@@ -112,6 +108,24 @@ func (s *session) write(ctx context.Context, steps []rules.Step, lift bool) (err
 				s.removed++
 			}
 		}
+	}
+	return err
+}
+
+// applyPlanned applies some of the plan.
+func (s *session) applyPlanned(ctx context.Context, stage string, steps []rules.Step) error {
+	err := s.apply(ctx, stage, steps)
+	if s.isBeyondKey(err) && s.planned != nil {
+		return s.closePlanned(ctx, err)
+	}
+	return err
+}
+
+// restrict applies some steps of a diff that only close access.
+func (s *session) restrict(ctx context.Context, diff *rules.Diff, closings []rules.Step) error {
+	err := s.apply(ctx, "restrictions", closings)
+	if s.isBeyondKey(err) {
+		return s.closeOwn(ctx, diff, closings, err)
 	}
 	return err
 }

@@ -25,6 +25,7 @@ type Diff struct {
 
 	current *State
 	source  string
+	mode    Mode
 	// final holds the parents that stay, to lay the wanted ones over.
 	final, wanted *Set
 	// claims change no rule. They tell the store what the source has, and what it no longer asks for.
@@ -48,7 +49,7 @@ func Compare(current *State, wanted *Set, source string, mode Mode) (*Diff, erro
 
 // Compare is the function of that name, for an edition of the series.
 func (s Series) Compare(current *State, wanted *Set, source string, mode Mode) (*Diff, error) {
-	d := &Diff{current: current, source: source, wanted: wanted, final: &current.Set, holdName: s.Holds}
+	d := &Diff{current: current, source: source, mode: mode, wanted: wanted, final: &current.Set, holdName: s.Holds}
 	if d.holdName == "" {
 		d.holdName = holdNameFor(wanted)
 	}
@@ -85,6 +86,11 @@ func (s Series) Compare(current *State, wanted *Set, source string, mode Mode) (
 	}
 	d.final = own
 	return d, wanted.CheckFolders(own)
+}
+
+// Against compares the same rows with a later state.
+func (d *Diff) Against(current *State) (*Diff, error) {
+	return Series{Holds: d.holdName}.Compare(current, d.wanted, d.source, d.mode)
 }
 
 // want deals with a row of the files, given the rule that is now in its slot, if one is stored.

@@ -136,6 +136,24 @@ func (d *Diff) FolderVisits() (visits [][]Step) {
 
 func visit(entry Step) []Step { return []Step{entry, {Rule: entry.Rule, Remove: true, Missing: true}} }
 
+// Units groups closing steps so that each group can be written without the others: a visit's two steps stay together.
+func Units(steps []Step) (units [][]Step) {
+	for len(steps) > 0 {
+		size := 1
+		if len(steps) > 1 && slices.Equal(steps[:2], visit(steps[0])) && !steps[0].Remove {
+			size = 2
+		}
+		units, steps = append(units, steps[:size]), steps[size:]
+	}
+	return units
+}
+
+// Leaving returns the half of a move that takes the object out of its present folder. It reports false for any other step.
+func (d *Diff) Leaving(move Step) (Step, bool) {
+	now, placed := d.current.Get(move.Rule)
+	return Step{Rule: now.withSource(move.Source), Remove: true, Missing: true}, placed && move.Relation == Parent && !move.Remove
+}
+
 // lasting returns the stored rules of folders that grant, and that no step ends. A row that is yet to be stored
 // counts for nothing, since only the store knows whether it would be held back. Each viewer has the time up to which it reads.
 func (d *Diff) lasting() (viewers map[string]map[string]int64, parents map[string]string) {
