@@ -94,6 +94,7 @@ func TestHoldsArePlacedAndReadInTheConsole(t *testing.T) {
 	require.NoError(t, errorOf(retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "memo"})))
 	b.eval(`String(document.dispatchEvent(new Event("visibilitychange")))`) // which spares the wait for the next repeat
 	b.mentions("#kept h2", "0 holds")
+	b.shows("#holds h2", "0 holds")
 	b.shows("#kept .text")
 }
 
@@ -113,4 +114,26 @@ func TestTheConsoleShowsAnEndAndGrantsItBack(t *testing.T) {
 	b.click("#change-log .undo")
 	b.click("#confirm-yes")
 	b.mentions("#explanation .until", "2200-01-02")
+}
+
+func TestTheConsoleGrantsBackOnlyWhatGranted(t *testing.T) {
+	browser := findBrowser(t)
+	c, s := start(t, oneOfEach)
+	s.put(doc("a", "One"))
+	s.permit("doc:a viewer group:claims", "doc:b viewer user:ana", "group:claims member_walls user:ana", "group:claims member user:bo")
+	b := signInWith(t, browser, c, "admin")
+	for _, user := range []string{"user:bo", "user:ana"} {
+		b.enter("#subject", user)
+		b.enter("#relation", "member")
+		b.enter("#object", "group:claims")
+		b.click("#revoke")
+		b.click("#confirm-yes")
+		b.mentions("#change-log li", "Revoked "+user)
+	}
+	b.shows("#change-log .undo", "Grant back")
+	b.click("#change-log .undo")
+	b.click("#confirm-yes")
+	b.mentions("#change-log li", "Granted user:bo")
+	s.sees("bo", "a", true)
+	s.sees("ana", "a", false)
 }

@@ -1139,9 +1139,11 @@ type WritePermissionsResponse struct {
 	// subject what it was meant to take away.
 	StillAllowed []*Relationship `protobuf:"bytes,4,rep,name=still_allowed,json=stillAllowed,proto3" json:"still_allowed,omitempty"`
 	// With check_effect, after a removal: the until that went with the grant, if one did.
-	RemovedUntil  *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=removed_until,json=removedUntil,proto3" json:"removed_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovedUntil *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=removed_until,json=removedUntil,proto3" json:"removed_until,omitempty"`
+	// With check_effect, after a removal: the membership or parent was walls-only, and granted nothing.
+	RemovedWallsOnly bool `protobuf:"varint,6,opt,name=removed_walls_only,json=removedWallsOnly,proto3" json:"removed_walls_only,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WritePermissionsResponse) Reset() {
@@ -1207,6 +1209,13 @@ func (x *WritePermissionsResponse) GetRemovedUntil() *timestamppb.Timestamp {
 		return x.RemovedUntil
 	}
 	return nil
+}
+
+func (x *WritePermissionsResponse) GetRemovedWallsOnly() bool {
+	if x != nil {
+		return x.RemovedWallsOnly
+	}
+	return false
 }
 
 type PutDocumentsRequest struct {
@@ -4065,13 +4074,14 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x19\n" +
 	"\x05level\x18\x02 \x01(\rH\x00R\x05level\x88\x01\x01\x12\x17\n" +
 	"\aat_most\x18\x03 \x01(\bR\x06atMostB\b\n" +
-	"\x06_level\"\xf4\x01\n" +
+	"\x06_level\"\xa2\x02\n" +
 	"\x18WritePermissionsResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\achanged\x18\x02 \x03(\bR\achanged\x12)\n" +
 	"\x04held\x18\x03 \x03(\v2\x15.picket.v1.HeldChangeR\x04held\x12<\n" +
 	"\rstill_allowed\x18\x04 \x03(\v2\x17.picket.v1.RelationshipR\fstillAllowed\x12?\n" +
-	"\rremoved_until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\fremovedUntil\"\xa7\x01\n" +
+	"\rremoved_until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\fremovedUntil\x12,\n" +
+	"\x12removed_walls_only\x18\x06 \x01(\bR\x10removedWallsOnly\"\xa7\x01\n" +
 	"\x13PutDocumentsRequest\x121\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x13.picket.v1.DocumentR\tdocuments\x12\x1d\n" +
 	"\n" +

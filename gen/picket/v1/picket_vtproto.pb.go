@@ -917,6 +917,16 @@ func (m *WritePermissionsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemovedWallsOnly {
+		i--
+		if m.RemovedWallsOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RemovedUntil != nil {
 		size, err := (*timestamppb.Timestamp)(m.RemovedUntil).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4175,6 +4185,9 @@ func (m *WritePermissionsResponse) SizeVT() (n int) {
 	if m.RemovedUntil != nil {
 		l = (*timestamppb.Timestamp)(m.RemovedUntil).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RemovedWallsOnly {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7580,6 +7593,26 @@ func (m *WritePermissionsResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedWallsOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemovedWallsOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,7 +37,7 @@ type cascade struct {
 	// browsersRules counts the first ones, which aren't the page's.
 	browsersRules int
 	// generators match the elements to which ::before or ::after adds text.
-	generators []func(*html.Node) bool
+	generators []selector
 	// insertions are the rules by which it adds something to a sentence.
 	insertions []insertion
 	// icons match those to which it adds a character of an icon font.
@@ -190,7 +190,7 @@ func (c *cascade) add(declarations []declaration, in scope) {
 	unsure := in.met == maybe || anyOf(in.selectors).unsure
 	for _, s := range in.selectors {
 		if s.host != nil && slices.ContainsFunc(declarations, addsText) {
-			c.generators = append(c.generators, s.host)
+			c.generators = append(c.generators, s)
 		}
 		if s.host != nil && slices.ContainsFunc(declarations, addsIcon) {
 			c.icons = append(c.icons, s.host)
@@ -242,7 +242,7 @@ func (c *cascade) addsIconTo(n *html.Node) bool {
 }
 
 func (c *cascade) addsTextTo(n *html.Node) bool {
-	return slices.ContainsFunc(c.generators, func(matches func(*html.Node) bool) bool { return c.step() && matches(n) })
+	return slices.ContainsFunc(c.generators, func(s selector) bool { return c.step() && s.host(n) && !c.cancels(n, s.isAfter) })
 }
 
 var importTarget = regexp.MustCompile(`^(?i:url\()?\s*["']?(.*?)["']?\s*\)?$`)

@@ -106,10 +106,14 @@ func (p *page) read(parent *html.Node, s *style) {
 	defer func() { p.isCovered = wasCovered }()
 	p.omitGenerated(parent, s, false)
 	defer p.omitGenerated(parent, s, true)
-	if root := shadowRootOf(parent); root != nil && p.rewords() && p.readShadowRoot(root, s) {
-		return
+	var slots map[string]bool
+	if root := shadowRootOf(parent); root != nil && p.rewords() {
+		slots = p.readShadowRoot(root, s)
 	}
 	for n := range parent.ChildNodes() {
+		if slots != nil && !slots[attribute(n, "slot")] {
+			continue
+		}
 		if p.isCovered = wasCovered || covered[n]; n.Type == html.TextNode {
 			p.cite(cmp.Or(p.twins[n], n))
 			p.readText(n.Data, s)
@@ -283,7 +287,7 @@ func (p *page) readElement(n *html.Node, s *style) {
 	case name == "br":
 		p.write("\n")
 	case name == "img", name == "svg":
-		p.readPicture(n)
+		p.readPicture(n, s)
 	case slices.Contains(embeddedElements, name):
 		p.omit(embeddedPart)
 	case name == "input", name == "select", name == "textarea", name == "meter", name == "progress":
@@ -310,11 +314,12 @@ func numberIn(n *html.Node, name string, otherwise int) int {
 	return otherwise
 }
 
-func (p *page) readPicture(n *html.Node) {
+func (p *page) readPicture(n *html.Node, s *style) {
 	const signWidth, pageWidth, pageHeight = 100, 500, 700 // pixels
+	isDecor := hasAttribute(n, "align") || attribute(n, "aria-hidden") == "true" || hasAny(s.values["float"], "left", "right") && p.rewords()
 	if p.pictures++; n.Parent.Data == "a" {
 		p.buttons++
-	} else if isDecor := hasAttribute(n, "align") || attribute(n, "aria-hidden") == "true"; !isDecor {
+	} else if !isDecor {
 		p.endsInPicture = numberIn(n, "width", 0) <= signWidth || p.isWithinSentence() && p.rewords()
 	}
 	if numberIn(n, "width", 0) >= pageWidth && numberIn(n, "height", 0) >= pageHeight {

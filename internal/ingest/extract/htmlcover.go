@@ -203,20 +203,11 @@ func onlyChild(parent *html.Node) (only *html.Node) {
 
 // generatedCover returns an element's ::before or ::after, if that may cover what it holds.
 func (p *page) generatedCover(n *html.Node, s *style, isAfter bool) *style {
-	c := p.cascade
-	var matches []match
-	for _, i := range c.generated {
-		if r := &c.rules[i]; r.isAfter == isAfter && n.Type == html.ElementNode && c.step() && r.host(n) {
-			for _, d := range r.declarations {
-				matches = append(matches, match{d, r})
-			}
-		}
-	}
+	matches := p.cascade.generatedMatches(n, isAfter)
 	if !slices.ContainsFunc(matches, func(m match) bool { return m.name == "content" }) {
 		return nil
 	}
-	slices.SortStableFunc(matches, precedence)
-	own := c.compute(matches, nil, s)
+	own := p.cascade.compute(matches, nil, s)
 	if own.value("content") != "none" && own.value("position") == "absolute" && (own.isDarkCover() || p.isBarOver(own, n, !isAfter)) {
 		return own
 	}

@@ -51,9 +51,34 @@ func (p *page) omitGenerated(n *html.Node, s *style, isAfter bool) {
 	}
 	if slices.ContainsFunc(p.cascade.insertions, func(i insertion) bool {
 		return i.isAfter == isAfter && p.cascade.step() && i.host(n) && (!i.isSign || beginsWithAmount(n))
-	}) && p.rewords() {
+	}) && !p.cascade.cancels(n, isAfter) && p.rewords() {
 		p.omit(generatedText)
 	}
+}
+
+// generatedMatches returns what is declared of an element's ::before or ::after, with the strongest last.
+func (c *cascade) generatedMatches(n *html.Node, isAfter bool) (matches []match) {
+	for _, i := range c.generated {
+		if r := &c.rules[i]; r.isAfter == isAfter && n.Type == html.ElementNode && c.step() && r.host(n) {
+			for _, d := range r.declarations {
+				matches = append(matches, match{d, r})
+			}
+		}
+	}
+	slices.SortStableFunc(matches, precedence)
+	return matches
+}
+
+// cancels reports whether an element surely has no ::before or ::after, whatever weaker rules say.
+func (c *cascade) cancels(n *html.Node, isAfter bool) bool {
+	isNone := map[string]bool{}
+	for _, m := range c.generatedMatches(n, isAfter) {
+		isNone[m.name] = !m.unsure && slices.Contains([]string{"none", "normal", `""`, "''"}, m.value.trimmed().String())
+		if m.name == "display" {
+			isNone[m.name] = !m.unsure && slices.Equal(m.value.words(), []string{"none"})
+		}
+	}
+	return isNone["content"] || isNone["display"]
 }
 
 func beginsWithAmount(n *html.Node) bool {

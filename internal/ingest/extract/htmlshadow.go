@@ -23,14 +23,19 @@ func shadowRootOf(host *html.Node) *html.Node {
 	return nil
 }
 
-// readShadowRoot reads one that is plain, and reports whether that is all that its host shows. The cascade knows no
-// scopes, so one is left out if it or its page has a style sheet, or it has a slot.
-func (p *page) readShadowRoot(root *html.Node, s *style) (isAll bool) {
+// readShadowRoot reads one that is plain, and returns its slots' names: its host shows only the children that fit one.
+// The cascade knows no scopes, so a root is left out if it or its page has a style sheet, or it has a slot.
+func (p *page) readShadowRoot(root *html.Node, s *style) (slots map[string]bool) {
 	isStyled, hasSlot := len(p.cascade.rules) > p.cascade.browsersRules, false
+	slots = map[string]bool{}
 	for n := range root.Descendants() {
-		if n.Type == html.ElementNode {
-			isStyled = isStyled || n.Data == "style" || n.Data == "link" || hasAttribute(n, "part")
-			hasSlot = hasSlot || n.Data == "slot"
+		if n.Type != html.ElementNode {
+			continue
+		}
+		isStyled = isStyled || n.Data == "style" || n.Data == "link" || hasAttribute(n, "part")
+		if n.Data == "slot" {
+			name := attribute(n, "name")
+			hasSlot, slots[name] = true, slots[name] || isShownIn(root, n)
 		}
 	}
 	if isStyled || hasSlot {
@@ -38,5 +43,14 @@ func (p *page) readShadowRoot(root *html.Node, s *style) (isAll bool) {
 	} else {
 		p.read(root, s)
 	}
-	return !hasSlot
+	return slots
+}
+
+func isShownIn(root, slot *html.Node) bool {
+	for n := slot; n != root; n = n.Parent {
+		if hasAttribute(n, "hidden") || slices.Contains(unshownElements, n.Data) {
+			return false
+		}
+	}
+	return true
 }

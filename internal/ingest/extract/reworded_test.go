@@ -45,6 +45,51 @@ func TestHTMLReadsAShadowRootOrSaysSo(t *testing.T) {
 	)
 }
 
+func TestHTMLReadsOnlyTheChildrenThatFitASlot(t *testing.T) {
+	for root, want := range map[string]string{
+		"<slot name=a></slot>":                      "Fire ¶ Hail",
+		"<slot></slot>":                             "Fire ¶ Rot ¶ Mould",
+		"<slot name=a></slot><p><slot name=b>":      "Fire ¶ Hail ¶ Frost",
+		"<slot name=A></slot>":                      "Fire",
+		"<p hidden><slot name=a></slot>":            "Fire",
+		"<template><slot name=a></slot></template>": "Fire",
+	} {
+		text, err := readHTML("<p>Fire</p><div><template shadowrootmode=open>" + root + "</template><p slot=a>Hail</p>Rot<p slot=b>Frost<p>Mould</div>")
+		require.NoError(t, err)
+		require.Equal(t, want, strings.ReplaceAll(wordingOf(text.Paragraphs), gap, ""), root)
+	}
+}
+
+func TestHTMLLeavesNoGapForWhatStandsInNoSentence(t *testing.T) {
+	const link = "<p>Rot is <a href=x>not</a> covered."
+	checkReadings(t, readHTML,
+		reading{file: "Rot is not <img width=300 style=float:right>covered.", want: "Rot is not covered."},
+		reading{file: "<style>img{float:left}</style>Rot is not <img>covered.", want: "Rot is not covered."},
+		reading{file: `<style>a:after{content:"link"} p a:after{content:none}</style>` + link, want: "Rot is not covered."},
+		reading{file: `<style>a:after{content:"link"} a:after{display:none}</style>` + link, want: "Rot is not covered."},
+		reading{file: `<style>p a:after{content:"link"} a:after{content:none}</style>` + link, want: "Rot is not[…] covered.", doubt: generatedText},
+		reading{file: `<style>a:after{content:"link"} a:before{content:none}</style>` + link, want: "Rot is not[…] covered.", doubt: generatedText},
+		reading{file: `<style>a:after{content:"link"} a:after{content:nonsense}</style>` + link, want: "Rot is not[…] covered.", doubt: generatedText},
+	)
+}
+
+func TestHTMLReadsBesideASidebarThatAGradientDraws(t *testing.T) {
+	beside := func(gradient, more string) string {
+		return "Fire" + divWith("background:linear-gradient("+gradient+");"+more, "Hail")
+	}
+	const sidebar = "to right,#222 200px,#fff 200px"
+	for _, file := range []string{beside(sidebar, "padding-left:220px"), beside("90deg,#222 0 200px,#fff 200px", "padding:0 0 0 200px")} {
+		checkReadings(t, readHTML, reading{file: file, want: "Fire ¶ Hail"})
+	}
+	for _, file := range []string{
+		beside(sidebar, "padding-left:20px"), beside(sidebar, "margin-left:220px"), beside(sidebar, "padding-left:220px;background-size:300px"),
+		beside(sidebar, "padding-left:220px;background-position:300px 0"), beside("to right,#222 50%,#fff 50%", "padding-left:220px"),
+		beside("to left,#222 200px,#fff 200px", "padding-left:220px"), beside("#222 200px,#fff 200px", "padding-left:220px"),
+	} {
+		checkReadings(t, readHTML, reading{file: file, want: "Fire", doubt: maybeHidden})
+	}
+}
+
 func TestHTMLReadsThroughStylesThatHaveNoEffect(t *testing.T) {
 	const mask = "-webkit-mask-image:-webkit-radial-gradient(white,black)"
 	for _, style := range []string{mask, "overflow:hidden;width:calc(100% - 8px);width:-moz-calc(100% - 8px)"} {

@@ -74,3 +74,11 @@ func (w *writer) barred(subject string, principals, chain []string) bool {
 	}
 	return w.has(keys.FactKey(subject, keys.Suspended, ""))
 }
+
+func (w *writer) isWallsOnly(r *picketv1.Relationship) bool {
+	if r == nil {
+		return false
+	}
+	key, _ := relationshipKey(r)
+	return w.load(key).wallsOnly
+}

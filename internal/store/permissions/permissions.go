@@ -153,6 +153,9 @@ func (w *writer) write(answer *wire.Answer) ([]byte, error) {
 		w.answer(provisional.AnswerOf(answer))
 	}
 	result := wire.PermissionResult{Changed: make([]bool, len(w.req.Changes))}
+	if w.req.CheckEffect {
+		w.details.RemovedWallsOnly = w.isWallsOnly(w.req.Changes[0].GetRemove())
+	}
 	arrivals := w.findArrivals()
 	for i, change := range w.req.Changes {
 		result.Changed[i] = w.applyWithEnd(w.withoutRaising(change))

@@ -41,7 +41,7 @@ type Preview = Listing & {
   }[];
 };
 type Write = { changes: ({ add: Relationship } | { remove: Relationship })[]; keepWalls: boolean; checkEffect?: boolean; requestId?: string };
-type Saved = { token: string; changed: boolean[]; held?: object[]; stillAllowed?: Relationship[]; removedUntil?: string };
+type Saved = { token: string; changed: boolean[]; held?: object[]; stillAllowed?: Relationship[]; removedUntil?: string; removedWallsOnly?: boolean };
 type Login = { clientId: string; authUrl: string; tokenUrl: string };
 type Decoded = { permissionRevision?: string; versionRevision?: string; time?: string };
 type AccessPath = { principals: string[]; objects: string[]; until?: string };

@@ -4,7 +4,7 @@ import { call, gatewayTime, may, misspelt, Unanswered } from "./api.js";
 import { button, byId, el, failure, field, fill, name, onSubmit, plural, reveal, utc, waiting } from "./dom.js";
 
 /** @typedef {"add" | "remove"} Verb */
-/** @typedef {{changed?: boolean, isHeld?: boolean, stillAllowed?: Relationship[], unanswered?: Write}} Outcome changed is unset if no answer came */
+/** @typedef {{changed?: boolean, isHeld?: boolean, wasWallsOnly?: boolean, stillAllowed?: Relationship[], unanswered?: Write}} Outcome changed is unset if no answer came */
 /** @typedef {{verb: Verb, relationship: Relationship, time: string} & Outcome} Change */
 
 const logItem = "picket.changes";
@@ -103,13 +103,16 @@ async function change(verb, relationship, undone) {
   };
   let grant, write;
   try {
-    // Only a revocation's answer tells whether the grant had an end, and its repeat gets that answer.
-    if (undone) relationship = { ...relationship, until: (await send(undone, attempts)).removedUntil };
+    if (undone) { // Only a revocation's answer tells what it removed, and its repeat gets that answer.
+      const { changed, removedWallsOnly, removedUntil } = await send(undone, attempts);
+      if (!changed[0] || removedWallsOnly) throw new Error("The revocation ended no grant, so there is none to give back.");
+      relationship = { ...relationship, until: removedUntil };
+    }
     const requestId = crypto.getRandomValues(new Uint32Array(4)).join("-");
     write = { ...writeOf(verb, relationship), checkEffect: verb === "remove", requestId };
     const saved = await send(write, attempts);
     if (verb === "remove") relationship = { ...relationship, until: saved.removedUntil }; // so that it is granted back as it was
-    log({ changed: saved.changed[0], isHeld: Boolean(saved.held), stillAllowed: saved.stillAllowed });
+    log({ changed: saved.changed[0], isHeld: Boolean(saved.held), wasWallsOnly: saved.removedWallsOnly, stillAllowed: saved.stillAllowed });
     fill("change-error");
     if (verb === "add") grant = saved.token;
   } catch (error) {
@@ -149,12 +152,13 @@ function remainingAccess({ relationship: { subject, relation, object }, stillAll
 function showLog() {
   const superseded = new Set();
   fill("change-log", ...readLog().map((change, i) => {
-    const { verb, relationship, changed, isHeld, time } = change;
+    const { verb, relationship, changed, isHeld, wasWallsOnly, time } = change;
     const key = JSON.stringify([relationship.subject, relationship.relation, relationship.object]);
-    const undoable = changed !== false && !superseded.has(key);
+    const undoable = changed !== false && !wasWallsOnly && !superseded.has(key);
     if (changed !== false) superseded.add(key);
     return el("li",
       el("div", el("b", heading(change)), inWords(relationship), el("span.faint", ` ${time} UTC`),
+        wasWallsOnly && el("p.faint", "It was walls-only, so there is no grant to give back."),
         isHeld && el("p.faint", changed ? "The walls and level that came with it stay, until picket lift ends them." : "picket lift lists it, with the reason.")),
       undoable && changed === undefined && button("undo.again", "Send again", () => confirmChange(verb, relationship)),
       undoable && (verb === "add" ? button("undo", "Revoke", () => confirmChange("remove", relationship))
