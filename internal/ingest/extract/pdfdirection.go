@@ -1,6 +1,7 @@
 package extract
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"unicode"
@@ -51,7 +52,43 @@ func (l *layout) inReadingOrder(words []word) []word {
 			}
 		})
 	}
+	placeBrackets(words)
 	return words
+}
+
+// placeBrackets gives a bracket between two right-to-left words to the nearer. Files differ in whether they name the
+// shape that is drawn or the sign that was typed, so its side of the word says which it is.
+func placeBrackets(words []word) {
+	isBracket := func(letter string) bool { return len(letter) == 1 && strings.Contains("()[]{}", letter) }
+	for i := 0; i+1 < len(words); i++ {
+		a, b := &words[i], &words[i+1]
+		last := len(a.reading) - 1
+		switch {
+		case !hasLeftwardLetter(a.text()) || !hasLeftwardLetter(b.text()):
+		case isBracket(a.reading[last]) && space(a.letters[last], b.box()) < space(a.letters[last], a.letters[last-1]):
+			b.reading, b.letters = slices.Concat(a.reading[last:], b.reading), slices.Concat(a.letters[last:], b.letters)
+			a.reading, a.letters = a.reading[:last], a.letters[:last]
+		case isBracket(b.reading[0]) && space(b.letters[0], a.box()) < space(b.letters[0], b.letters[1]):
+			a.reading, a.letters = slices.Concat(a.reading, b.reading[:1]), slices.Concat(a.letters, b.letters[:1])
+			b.reading, b.letters = b.reading[1:], b.letters[1:]
+		}
+	}
+	for _, w := range words {
+		if hasLeftwardLetter(w.text()) {
+			turnBrackets(slices.All(w.reading), w.reading, strings.NewReplacer(")", "(", "]", "[", "}", "{"))
+			turnBrackets(slices.Backward(w.reading), w.reading, strings.NewReplacer("(", ")", "[", "]", "{", "}"))
+		}
+	}
+}
+
+// turnBrackets turns those in the punctuation at one end of a word.
+func turnBrackets(fromEnd iter.Seq2[int, string], reading []string, turn *strings.Replacer) {
+	for i, letter := range fromEnd {
+		if !unicode.IsPunct(firstLetter(letter)) {
+			return
+		}
+		reading[i] = turn.Replace(letter)
+	}
 }
 
 func (w *word) turnLetters() {

@@ -155,18 +155,22 @@ func (s segment) text() string {
 var listMarker = regexp.MustCompile(`^([^\pL\pN]|\(?(\d{1,3}|\pL|[ivxIVX]{1,5})[.)]|\pL?\d{0,3}(\.\d{1,3})+\.?|\d{1,2}|o|\[\w+\])$`)
 
 func (l *layout) segments(words []word) (all []segment) {
+	var lines [][]word
 	for len(words) > 0 {
 		end := 1
 		for end < len(words) && l.goesOn(words[end-1], words[end]) {
 			end++
 		}
-		for _, part := range l.splitLine(words[:end]) {
+		lines, words = append(lines, words[:end]), words[end:]
+	}
+	edges := l.cellEdgesIn(lines)
+	for _, line := range lines {
+		for _, part := range l.splitLine(line, edges) {
 			s := segment{words: l.inReadingOrder(l.withNumbersApart(part)), box: l.withStruck(extent(part)), order: len(all)}
 			// A dash or a blank to fill in has next to no height of its own.
 			s.box.Min.Y = min(s.box.Min.Y, s.box.Max.Y-l.height*2/3)
 			all = append(all, s)
 		}
-		words = words[end:]
 	}
 	return all
 }
@@ -197,7 +201,8 @@ func spacesIn(line []word) []int {
 }
 
 // splitLine cuts at rules, and at spaces that are wide, also beside the line's others: justified text has all wide.
-func (l *layout) splitLine(line []word) (parts [][]word) {
+// A space that is only wider than a word's counts if a cell begins there.
+func (l *layout) splitLine(line []word, edges cellEdges) (parts [][]word) {
 	_, height := measure(line)
 	height = max(height, l.height)
 	spaces := spacesIn(line)
@@ -206,6 +211,8 @@ func (l *layout) splitLine(line []word) (parts [][]word) {
 	for i := range spaces {
 		width := l.freeSpace(line[i].box(), line[i+1].box())
 		isWide := width >= height && (width > 2*usual || width > 2*height || len(spaces) <= 2)
+		isWide = isWide || 5*width >= 3*height && (2*width > 3*usual || len(spaces) == 1) &&
+			l.beginsCell(edges, line[i+1].box()) && l.rewords()
 		hasRule := l.isRuledBetween(line[i].box(), line[i+1].box())
 		isIndent := i == start && width < 4*height && listMarker.MatchString(line[i].text()) &&
 			unicode.IsLetter(firstLetter(strings.TrimLeft(line[i+1].text(), `"“‘(`)))

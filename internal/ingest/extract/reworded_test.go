@@ -127,6 +127,10 @@ func TestPDFTellsAMarkerFromAStrike(t *testing.T) {
 		reading{file: text, want: "Fire. ¶ Rot is not covered.", doubt: "on top of a page"})
 }
 
+func (w word) before(other word) word {
+	return word{reading: append(w.reading, other.reading...), letters: append(w.letters, other.letters...)}
+}
+
 func TestPDFOrdersRightToLeftTextByWhereItStands(t *testing.T) {
 	drawn := func(text string, x, step int) (w word) {
 		for _, letter := range text {
@@ -138,6 +142,8 @@ func TestPDFOrdersRightToLeftTextByWhereItStands(t *testing.T) {
 	for want, words := range map[string][]word{
 		"لا تغطي 15":    {drawn("ال", 200, 8), drawn("تغطي", 180, -8), drawn("15", 120, 8)},
 		"Say שלום עולם": {drawn("Say", 0, 8), drawn("עולם", 60, -8), drawn("שלום", 100, -8)},
+		"זה (לא) כן":    {drawn("זה", 200, -8).before(drawn(")", 176, 0)), drawn("לא(", 168, -8), drawn("כן", 136, -8)},
+		"זה [לא]. כן":   {drawn("זה", 200, -8), drawn("[לא].", 176, -8), drawn("כן", 128, -8)},
 		"לא Big Flood":  {drawn("לא", 200, -8), drawn("Flood", 140, 8), drawn("Big", 100, 8)},
 	} {
 		require.Equal(t, want, segment{words: (&layout{builder: &builder{}}).inReadingOrder(words)}.text())
