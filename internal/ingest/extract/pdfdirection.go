@@ -59,7 +59,7 @@ func (l *layout) inReadingOrder(words []word) []word {
 // placeBrackets gives a bracket between two right-to-left words to the nearer. Files differ in whether they name the
 // shape that is drawn or the sign that was typed, so its side of the word says which it is.
 func placeBrackets(words []word) {
-	isBracket := func(letter string) bool { return len(letter) == 1 && strings.Contains("()[]{}", letter) }
+	isBracket := func(letter string) bool { return len(letter) == 1 && strings.ContainsAny(letter, "()[]{}") }
 	for i := 0; i+1 < len(words); i++ {
 		a, b := &words[i], &words[i+1]
 		last := len(a.reading) - 1
