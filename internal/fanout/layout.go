@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/keyword"
@@ -97,12 +98,12 @@ func (l *Layout) owns(s *shard) bool { return slices.Contains(l.Placement.Owner,
 // Home returns the shard that searches a document.
 func (l *Layout) Home(doc string) int { return int(l.Placement.Owner[keys.Partition(doc)]) }
 
-// Reachable reports whether the replicas that last answered search every partition between them.
-func (l *Layout) Reachable() bool {
+// Reachable reports whether the replicas that last answered, and had need, search every partition between them.
+func (l *Layout) Reachable(need token.Pair) bool {
 	var all coverage
 	for _, s := range l.shards {
 		for _, r := range s.replicas {
-			if p := r.progress.Load(); r.up() && p != nil {
+			if p := r.progress.Load(); r.up() && p != nil && pairOf(p).Covers(need) {
 				all.add(p.Covers)
 			}
 		}

@@ -15,15 +15,15 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-// indexGrace is how long a new gateway waits for the whole index before it
-// calls itself ready to answer from a part.
-const indexGrace = 15 * time.Second
-
 // watchHealth finds out, again and again, whether a query would be served.
 func (g *gateway) watchHealth(ctx context.Context) {
-	graceEnds := time.Now().Add(indexGrace)
+	wait := indexWait{until: time.Now().Add(indexGrace)}
+	indexHas := func(need token.Pair) bool {
+		layout, _ := g.CurrentLayout(ctx)
+		return layout != nil && layout.Reachable(need)
+	}
 	clock.Every(ctx, 100*time.Millisecond, func() {
-		probe := g.Gate.BeginProbe()
+		began, probe := time.Now(), g.Gate.BeginProbe()
 		err := probe.AwaitFence(ctx)
 		if err == nil {
 			err = g.secrets.Check(ctx)
@@ -37,12 +37,10 @@ func (g *gateway) watchHealth(ctx context.Context) {
 		if err == nil {
 			err = g.audit.Ready()
 		}
-		if err == nil && time.Now().Before(graceEnds) {
-			if layout, _ := g.CurrentLayout(ctx); layout != nil && layout.Reachable() {
-				graceEnds = time.Time{}
-			} else {
-				err = refusal.Unavailable(refusal.CatchingUp, "waiting for the index nodes")
-			}
+		if err != nil {
+			wait.noteFailure(began)
+		} else if !wait.isOver(time.Now(), probe.Bound().Pair, indexHas) {
+			err = refusal.Unavailable(refusal.CatchingUp, "waiting for the index nodes")
 		}
 		if err == nil {
 			err = g.checkShardReach()
