@@ -1,4 +1,4 @@
-"""20,000 old ids that only their present ones close make each search of the old folder's users many times slower.
+"""60,000 old ids that only their present ones close make each search of the old folder's users many times slower.
 
 Promise B11. Cause: shards don't know present ids, so each search has to list the closed ones for them.
 CONTROL=1 has the old ids in the closed folder too.
@@ -23,7 +23,7 @@ def moved(day, *origins):
 
 
 c = Cluster(port(7400), *SMALL)
-N = int(os.environ.get("N", 20000))
+N = int(os.environ.get("N", 60000))
 
 
 def put_in(folder, ids):

@@ -37,8 +37,9 @@ type skip struct {
 	order              map[mistake]int
 	told, toldWithheld int
 	since              time.Time
-	// oldIDs counts the candidates that were dropped under a feed's old ids.
-	oldIDs int
+	// oldIDs counts the candidates that were dropped under a feed's old ids, and hasOldIDs says that it has all that are closed.
+	oldIDs    int
+	hasOldIDs bool
 }
 
 // A mistake is one entry of a skip.
@@ -134,10 +135,12 @@ func (s *skip) addFolder(id []byte) (isNew bool) {
 const manyOldIDs = 100
 
 // NoteOldID is for a candidate that was dropped under a feed's old id. No shard ever learns who may read those, so
-// one that proposes many is told at once of all that are closed, and not round by round.
-func (c *Candidate) NoteOldID(closed func() []uint64) {
+// one that proposes many is told at once of all that are closed, and not round by round. If they have been listed
+// already, for another shard or another step of the search, one is enough.
+func (c *Candidate) NoteOldID(isListed bool, closed func() []uint64) {
 	s := c.source.mistakes()
-	if s.oldIDs++; s.oldIDs == manyOldIDs {
+	if s.oldIDs++; !s.hasOldIDs && (isListed || s.oldIDs == manyOldIDs) {
+		s.hasOldIDs = true
 		for _, id := range closed() {
 			s.addContent(id)
 		}

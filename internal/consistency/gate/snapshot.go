@@ -15,9 +15,9 @@ type Snapshot struct {
 	state *mirror.Snapshot
 	token token.Token
 
-	closedOldIDs *[]uint64
-	// compared is the read's.
-	compared *comparisons
+	// These are the read's.
+	compared     *comparisons
+	closedOldIDs *closedOldIDs
 }
 
 // Token names the snapshot.
@@ -74,13 +74,23 @@ func (s *Snapshot) ClosedFolders(doc string, yield func(folder []byte) bool) {
 // IsOldID is [mirror.Snapshot.IsOldID].
 func (s *Snapshot) IsOldID(doc string) bool { return s.state.IsOldID(doc) }
 
-// ClosedOldIDs is [mirror.Snapshot.ClosedOldIDs], worked out once.
-func (s *Snapshot) ClosedOldIDs() []uint64 {
-	if s.closedOldIDs == nil {
-		s.closedOldIDs = new(s.state.ClosedOldIDs())
-	}
-	return *s.closedOldIDs
+// closedOldIDs is empty until a read has listed them.
+type closedOldIDs struct {
+	isListed bool
+	contents []uint64
 }
+
+// ClosedOldIDs is [mirror.Snapshot.ClosedOldIDs] at the first of the read's snapshots that was asked. So each was closed at some
+// time during the read, as is any other document that it sets aside.
+func (s *Snapshot) ClosedOldIDs() []uint64 {
+	if !s.closedOldIDs.isListed {
+		*s.closedOldIDs = closedOldIDs{isListed: true, contents: s.state.ClosedOldIDs()}
+	}
+	return s.closedOldIDs.contents
+}
+
+// HasListedOldIDs reports whether ClosedOldIDs has its answer already.
+func (s *Snapshot) HasListedOldIDs() bool { return s.closedOldIDs.isListed }
 
 // LiesIn is [mirror.Snapshot.LiesIn].
 func (s *Snapshot) LiesIn(doc string, folders map[string]bool) bool {

@@ -10,6 +10,9 @@ const (
 	// someRuns on if the gaps between them have fewer than gapRows on average.
 	manyRuns, someRuns = 1024, 64
 	gapRows            = 64
+	// A plan leaves out the documents that a request skips if there are manySkipped, and finding them costs less than refusing
+	// them would. slotsPerRefusal is about how many slots are looked through in the time of a refusal.
+	manySkipped, slotsPerRefusal = 100, 64
 )
 
 // plan returns runs that hold every row of the part that the search may
@@ -33,7 +36,21 @@ func (q *searcher) selected(runs []sets.Run) []sets.Run {
 	if len(q.full) > 0 {
 		runs = q.dropFull(runs)
 	}
+	if len(q.req.Skip) > int(q.part.Size())/slotsPerRefusal && len(q.req.Skip) >= manySkipped {
+		runs = q.dropSkipped(runs)
+	}
 	return q.applyWhere(runs)
+}
+
+// dropSkipped takes the documents that the request skips out of some runs, to spare scoring and refusing each row.
+func (q *searcher) dropSkipped(runs []sets.Run) []sets.Run {
+	q.other.Runs = q.other.Runs[:0]
+	for slot := range q.part.Size() {
+		if !q.skipped.Has(q.part.ID(slot)) {
+			q.other.Runs = sets.AppendRun(q.other.Runs, q.part.RowsOf(slot))
+		}
+	}
+	return q.keep(runs, q.other.Runs)
 }
 
 // reachable returns runs that hold every row with the user as a viewer, other

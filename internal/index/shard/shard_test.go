@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -263,4 +264,23 @@ func TestSearchesDuringChanges(t *testing.T) {
 	}
 	close(done)
 	searchers.Wait()
+}
+
+func TestAPlanLeavesOutManySkippedDocuments(t *testing.T) {
+	w := newTwin(t, 1, defaultTuning)
+	w.grant("folder:all", "user:ana")
+	w.fill("d", 1000, in("all"))
+	w.awaitMerges()
+	query, kept := w.query(1000, "user:ana"), 0
+	for _, h := range w.visible(query) {
+		if strings.HasSuffix(h.Key.Doc, "7") {
+			kept++
+		} else if h.Chunk == 0 {
+			query.Skip = append(query.Skip, h.Key.ID)
+		}
+	}
+	_, rows := w.planned(query)
+	require.Equal(t, kept, rows)
+	hits, _ := w.check(query)
+	require.Len(t, hits, kept)
 }

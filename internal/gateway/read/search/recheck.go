@@ -119,7 +119,7 @@ func dropDocument(snap *gate.Snapshot, c *fanout.Candidate) {
 	c.DropDocument()
 	snap.ClosedFolders(c.Doc, c.CloseFolder)
 	if snap.IsOldID(c.Doc) {
-		c.NoteOldID(snap.ClosedOldIDs)
+		c.NoteOldID(snap.HasListedOldIDs(), snap.ClosedOldIDs)
 	}
 }
 
