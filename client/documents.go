@@ -11,6 +11,7 @@ import (
 )
 
 // Documents yields the records of all documents, or of those in the request's folders that meet its filters. An error ends it.
+// Before retracting them, leave out those with a MovedTo, and those whose LeadsTo has an id that isn't among them.
 func (c *Client) Documents(ctx context.Context, req *picketv1.ListDocumentsRequest) iter.Seq2[*picketv1.StoredDocument, error] {
 	service := Service(c, picketv1connect.NewExportServiceClient)
 	return func(yield func(*picketv1.StoredDocument, error) bool) {

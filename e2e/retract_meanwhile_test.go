@@ -96,6 +96,12 @@ func TestAFoldersRetractionFollowsNoOldIDOutOfIt(t *testing.T) {
 		}
 	}
 	s.put(doc("b1", "a line since the move"), doc("d1", "a line since the move"))
+	leads := map[string][]string{}
+	for stored, err := range s.Documents(s.ctx(), &pb.ListDocumentsRequest{Folders: []string{"closed"}}) {
+		require.NoError(t, err)
+		leads[stored.Id] = stored.LeadsTo
+	}
+	require.Equal(t, map[string][]string{"a1": {"a2", "a3"}, "a2": {"a3"}, "b1": {"b2"}, "c3": nil, "d2": {"d3"}, "d3": nil}, leads)
 	out, err := commandWith(t, c, createKey(t, c, "--scope=documents", "officer"), "retract", "--folder=closed").CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(out), `["a1" "a2" "b1"]`)

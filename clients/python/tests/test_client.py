@@ -1,4 +1,5 @@
 import asyncio
+import json
 import multiprocessing
 import os
 import subprocess
@@ -211,3 +212,28 @@ def test_a_patch_is_watched_and_keeps_citations(client: picket.Client) -> None:
     assert client.document_ids(filter={"stage": "paid"}) == ["patched"]
     with pytest.raises(ValueError, match="empty"):
         client.document_ids(folders=[])
+
+
+def test_a_folders_ids_lead_nowhere_else(cluster: Cluster, client: picket.Client, tmp_path: Path) -> None:
+    places = {name: "intake" for name in ("in-kept", "in-deleted", "in-plain", "in-retracted", "in-old", "in-new")}
+    places |= {"out-1": "open", "out-2": "open"}
+    client.write_permissions(
+        [
+            {"add": {"object": f"doc:{name}", "relation": "parent", "subject": f"folder:{at}"}}
+            for name, at in places.items()
+        ]
+    )
+    moves = {"out-1": "in-kept", "out-2": "in-deleted", "in-new": "in-old"}
+    client.put([{"id": name, "chunks": [{"text": name}]} for name in places if name not in moves])
+    lines = [{"id": new, "moved_from": [old], "chunks": [{"text": old}]} for new, old in moves.items()]
+    feed = tmp_path / "feed.jsonl"
+    feed.write_text("".join(json.dumps(line) + "\n" for line in [*lines, {"id": "in-deleted", "deleted": True}]))
+    command = [os.environ["PICKET"], "import", "--url", cluster.urls[0], str(feed)]
+    subprocess.check_call(command, env={**os.environ, "PICKET_KEY": cluster.key, "XDG_CACHE_HOME": str(tmp_path)})
+    client.retract([{"document_id": "in-retracted"}])
+
+    assert client.document_ids(folders=["intake"]) == ["in-new", "in-old", "in-plain"]
+    everything = client.document_ids(folders=["intake"], out_of_service=True)
+    assert everything == ["in-new", "in-old", "in-plain", "in-retracted"]
+    client.retract([{"document_id": name} for name in everything])
+    assert client.document_ids(folders=["intake", "open"]) == ["in-kept", "out-1", "out-2"]

@@ -516,6 +516,9 @@ type StoredDocument struct {
 	Withdrawn bool `protobuf:"varint,9,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// The id of its file's new place.
 	MovedTo string `protobuf:"bytes,10,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
+	// From a ListDocuments with folders or conditions, if this is a feed's old id: the served ids that its document has
+	// moved on to, sorted. A retraction of this id retracts those too, wherever they lie.
+	LeadsTo []string `protobuf:"bytes,94,rep,name=leads_to,json=leadsTo,proto3" json:"leads_to,omitempty"`
 	// The rest is set only by DescribeDocuments.
 	Origin Origin `protobuf:"varint,11,opt,name=origin,proto3,enum=picket.v1.Origin" json:"origin,omitempty"`
 	// Tells how like another file's its text is, and nothing of what it says.
@@ -652,6 +655,13 @@ func (x *StoredDocument) GetMovedTo() string {
 		return x.MovedTo
 	}
 	return ""
+}
+
+func (x *StoredDocument) GetLeadsTo() []string {
+	if x != nil {
+		return x.LeadsTo
+	}
+	return nil
 }
 
 func (x *StoredDocument) GetOrigin() Origin {
@@ -927,7 +937,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\x95\b\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\xb0\b\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -940,7 +950,8 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\acontent\x18\b \x01(\v2\x13.picket.v1.DocumentR\acontent\x12\x1c\n" +
 	"\twithdrawn\x18\t \x01(\bR\twithdrawn\x12\x19\n" +
 	"\bmoved_to\x18\n" +
-	" \x01(\tR\amovedTo\x12)\n" +
+	" \x01(\tR\amovedTo\x12\x19\n" +
+	"\bleads_to\x18^ \x03(\tR\aleadsTo\x12)\n" +
 	"\x06origin\x18\v \x01(\x0e2\x11.picket.v1.OriginR\x06origin\x12\x16\n" +
 	"\x06sketch\x18\f \x01(\fR\x06sketch\x12'\n" +
 	"\x0fhas_retractions\x18\r \x01(\bR\x0ehasRetractions\x12)\n" +

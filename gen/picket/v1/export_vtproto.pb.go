@@ -497,6 +497,17 @@ func (m *StoredDocument) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LeadsTo) > 0 {
+		for iNdEx := len(m.LeadsTo) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LeadsTo[iNdEx])
+			copy(dAtA[i:], m.LeadsTo[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LeadsTo[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.Released {
 		i--
 		if m.Released {
@@ -1153,6 +1164,12 @@ func (m *StoredDocument) SizeVT() (n int) {
 	}
 	if m.Released {
 		n += 3
+	}
+	if len(m.LeadsTo) > 0 {
+		for _, s := range m.LeadsTo {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3345,6 +3362,38 @@ func (m *StoredDocument) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Released = bool(v != 0)
+		case 94:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadsTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeadsTo = append(m.LeadsTo, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

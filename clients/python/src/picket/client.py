@@ -104,20 +104,23 @@ class AsyncClient:
         """Changes documents' metadata, as one step. Citations of their text stay valid."""
         return await self._write("DocumentService/PatchDocuments", {"patches": patches, "request_id": request_id})
 
-    async def document_ids(self, **selection: Unpack[Selection]) -> list[str]:
-        """Returns the documents that are in some folders and meet some filters, whoever may see them.
+    async def document_ids(self, *, out_of_service: bool = False, **selection: Unpack[Selection]) -> list[str]:
+        """Returns the documents in service that are in some folders and meet some filters, whoever may see them.
 
-        A folder's include those that are out of service, since they may return unless they are retracted.
+        To retract a folder, set out_of_service: a missing file, or one that a question keeps retracted, may return.
+        A feed's old id is left out if its document has moved to an unlisted id, since a retraction would follow it.
         """
         if not selection or not all(selection.values()):
             raise ValueError("give folders, filter or where, and leave none of them empty")
-        ids: list[str] = []
+        leads: dict[str, list[str]] = {}
         request: Json = {**selection}
         while True:
             page = await self._call("ExportService/ListDocuments", request, self._writes)
-            ids += [d["id"] for d in page.get("documents", []) if not d.get("movedTo")]
+            for d in page.get("documents", []):
+                if not d.get("movedTo") and (out_of_service or not (d.get("retracted") or d.get("withdrawn"))):
+                    leads[d["id"]] = d.get("leadsTo", [])
             if not page.get("nextPageToken"):
-                return sorted(ids)
+                return sorted(name for name, later in leads.items() if all(other in leads for other in later))
             request["page_token"] = page["nextPageToken"]
 
     async def watch(self, *after: str) -> Changes:
@@ -244,8 +247,8 @@ class Client:
     def patch(self, patches: Sequence[Patch], *, request_id: str = "") -> Written:
         return self._wait(self._calls.patch(patches, request_id=request_id))
 
-    def document_ids(self, **selection: Unpack[Selection]) -> list[str]:
-        return self._wait(self._calls.document_ids(**selection))
+    def document_ids(self, *, out_of_service: bool = False, **selection: Unpack[Selection]) -> list[str]:
+        return self._wait(self._calls.document_ids(out_of_service=out_of_service, **selection))
 
     def watch(self, *after: str) -> Changes:
         return self._wait(self._calls.watch(*after))

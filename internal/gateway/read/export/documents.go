@@ -52,6 +52,9 @@ func (s *Service) ListDocuments(ctx context.Context, req *picketv1.ListDocuments
 		p.rest.start = keys.VersionKey(unread)
 		resp.NextPageToken = p.rest.encode()
 	}
+	if len(req.GetFolders())+len(where) > 0 {
+		return resp, s.addLeads(ctx, resp.Documents)
+	}
 	return resp, nil
 }
 

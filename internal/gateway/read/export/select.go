@@ -11,8 +11,11 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/gate"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/schema/validate"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/text/metadata"
 )
 
@@ -94,4 +97,30 @@ func (s *Service) keepMatching(ctx context.Context, page *picketv1.ListDocuments
 		return all[len(fetched.Documents)].Id, nil
 	}
 	return "", nil
+}
+
+// addLeads says of a feed's old ids where their retraction would go, since that may be outside the selection.
+func (s *Service) addLeads(ctx context.Context, docs []*picketv1.StoredDocument) error {
+	fence, err := s.stores[token.Versions].Fence(ctx)
+	if err != nil {
+		return err
+	}
+	get := func(keys, prefixes [][]byte) ([]*wire.Op, error) {
+		found, err := s.stores[token.Versions].Get(ctx, &wire.GetRequest{Keys: keys, Prefixes: prefixes, AtLeast: fence.GetRevision()})
+		return found.GetOps(), err
+	}
+	for some := range slices.Chunk(docs, judgedAtOnce) {
+		ids := make([]string, len(some))
+		for i, doc := range some {
+			ids[i] = doc.Id
+		}
+		leads, err := versions.ReadLeads(get, ids)
+		if err != nil {
+			return err
+		}
+		for _, doc := range some {
+			doc.LeadsTo = leads[doc.Id]
+		}
+	}
+	return nil
 }
