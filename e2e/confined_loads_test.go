@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -173,6 +174,34 @@ func TestEveryKindOfRestrictionAppliesBesideARowThatAKeyMayNotWrite(t *testing.T
 	}
 }
 
+func TestAConfinedFeedsExpiriesAndDeletionsApplyBesideWhatItMayNotWrite(t *testing.T) {
+	withConfinedKeys(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
+		const text = `"chunks": [{"text": "rust"}]`
+		admin.permit("folder:marine viewer user:ana", "doc:policy viewer user:ana")
+		admin.put(doc("policy", "paint"))
+		for i, bad := range []struct{ line, row string }{
+			{line: `{"id": "marnie/hull", ` + text + `}`},
+			{line: `{"id": "policy", "deleted": true}`},
+			{line: `{"id": "policy", "moved_from": ["marine/other"], ` + text + `}`},
+			{line: `{"id": "marine/taken", "moved_from": ["policy"], ` + text + `}`},
+			{row: "folder:marnie,viewer,user:cy"},
+		} {
+			f := marineFeed{t, c, key, t.TempDir()}
+			ended, deleted := fmt.Sprint("marine/ended", i), fmt.Sprint("marine/deleted", i)
+			f.write("acl.csv", "doc:"+ended+",parent,folder:marine", "doc:"+deleted+",parent,folder:marine", "doc:marine/other,parent,folder:marine")
+			f.write("feed.jsonl", `{"id": "`+ended+`", `+text+`}`, `{"id": "`+deleted+`", `+text+`}`, `{"id": "marine/other", `+text+`}`)
+			f.run(true, "import --cache=cache feed.jsonl acl.csv")
+			require.NotNil(t, admin.get("ana", ended))
+			f.write("more.csv", "folder:marine,viewer,user:ana", bad.row)
+			f.write("feed.jsonl", `{"id": "`+ended+`", "expires_at": "2020-01-01", `+text+`}`, `{"id": "`+deleted+`", "deleted": true}`, bad.line)
+			f.run(false, "import --cache=cache feed.jsonl more.csv")
+			assert.Nil(t, admin.get("ana", ended), bad)
+			assert.Nil(t, admin.get("ana", deleted), bad)
+			assert.Contains(t, admin.get("ana", "policy").String(), "paint", bad)
+		}
+	})
+}
+
 func TestAKeyOfAFolder(t *testing.T) {
 	service := embedtest.Start(t)
 	c, admin := start(t, smallClusterWith(cluster.Embedding{
@@ -239,6 +268,17 @@ func TestAKeyOfAFolder(t *testing.T) {
 		require.Contains(t, f.run(false, "import --cache=cache feed.jsonl"), `served: "marine/kept".`)
 		require.Nil(t, admin.get("ana", "marine/gone"))
 		require.NotNil(t, admin.get("lee", "marine/kept"))
+	})
+	t.Run("fails for a line of what a person has moved out only while that brings something new", func(t *testing.T) {
+		f, admin := marineFeed{t, c, key, t.TempDir()}, admin.in(t)
+		admin.permit("doc:marine/deck parent folder:marine")
+		for i, fields := range []string{`"title": "Deck"`, `"title": "Decks"`, `"title": "Decks", "expires_at": "2099-01-01"`} {
+			f.write("feed.jsonl", `{"id": "marine/deck", `+fields+`, "chunks": [{"text": "teak"}]}`)
+			f.run(i == 0, "import --cache=cache feed.jsonl")
+			admin.permit("doc:marine/deck parent folder:legal")
+			mustRun(t, "import", "--dir", c.Dir, "--source=marine", f.path("feed.jsonl"))
+			f.run(true, "import --cache=cache feed.jsonl")
+		}
 	})
 	t.Run("imports the rest when a person has moved some files out", func(t *testing.T) {
 		f, admin := marineFeed{t, c, key, t.TempDir()}, admin.in(t)

@@ -9,11 +9,13 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/ingest/rules"
 	"larkmoor.example/picket/internal/ingest/tree"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 )
@@ -34,6 +36,8 @@ type confinement struct {
 	unwritable map[string]bool
 	// unloaded has the documents, and leftOut the rows and deletions, whose changes are not loaded.
 	unloaded, leftOut []string
+	// foreign has the ids of a feed's lines that the key could never have written. They may be misspelt.
+	foreign []string
 	// misplaced has the objects that stay where somebody has put them.
 	misplaced []string
 }
@@ -173,19 +177,23 @@ func isFileable(object string) bool {
 	return strings.HasPrefix(object, "doc:") || strings.HasPrefix(object, "folder:")
 }
 
-// skipDeletionsOutside drops a feed's deletions of what has left the key's folders.
+// skipDeletionsOutside drops a feed's deletions of what the key may not change.
 func (l *loader) skipDeletionsOutside(ctx context.Context) error {
-	var own []string
-	for id := range l.input.deleted.byID {
-		if keys.IsNamedAsOwn(l.confinedTo, "doc:"+id) {
-			own = append(own, "doc:"+id)
-		}
+	if l.confinedTo == nil {
+		return nil
 	}
-	outside, err := l.findOutside(ctx, own, func(string) string { return "" })
+	var objects []string
+	for id := range l.input.deleted.byID {
+		objects = append(objects, "doc:"+id)
+	}
+	outside, err := l.findOutside(ctx, objects, func(string) string { return "" })
 	for id := range l.input.deleted.byID {
 		if outside["doc:"+id] {
-			l.leftOut = append(l.leftOut, id)
-			delete(l.input.deleted.byID, id)
+			if delete(l.input.deleted.byID, id); keys.IsNamedAsOwn(l.confinedTo, "doc:"+id) {
+				l.leftOut = append(l.leftOut, id)
+			} else {
+				l.foreign = append(l.foreign, "doc:"+id)
+			}
 		}
 	}
 	return err
@@ -199,7 +207,7 @@ func (l *loader) planMoves(ctx context.Context, c tree.Circumstances) (*tree.Pla
 	}
 	objects := plan.Objects()
 	for _, id := range l.input.ids {
-		if keys.IsNamedAsOwn(l.confinedTo, "doc:"+id) {
+		if id != "" && (keys.IsNamedAsOwn(l.confinedTo, "doc:"+id) || !l.input.tree.Has(id)) {
 			objects = append(objects, "doc:"+id)
 		}
 	}
@@ -212,14 +220,42 @@ func (l *loader) planMoves(ctx context.Context, c tree.Circumstances) (*tree.Pla
 	}
 	plan.Confine(func(object string) bool { return outside[object] })
 	l.unwritable, l.unloaded = setOf(plan.Stranded), slices.Clone(plan.Stranded)
+	lines := map[string]bool{}
 	for _, id := range l.input.ids {
-		if outside["doc:"+id] {
-			if l.unwritable[id] = true; !l.input.tree.Has(id) { // only a put could tell that a feed's line is unchanged
-				l.unloaded = append(l.unloaded, id)
-			}
+		if !outside["doc:"+id] {
+			continue
+		}
+		switch l.unwritable[id] = true; {
+		case l.input.tree.Has(id):
+		case keys.IsNamedAsOwn(l.confinedTo, "doc:"+id):
+			lines[id] = true
+		default:
+			l.foreign = append(l.foreign, "doc:"+id)
 		}
 	}
-	return plan, nil
+	changed, err := l.findChangedLines(ctx, lines)
+	l.unloaded = append(l.unloaded, changed...)
+	return plan, err
+}
+
+// findChangedLines returns those of some ids whose lines may bring anything new.
+func (l *loader) findChangedLines(ctx context.Context, ids map[string]bool) (changed []string, _ error) {
+	docs, err := catalog{l.session}.Describe(ctx, slices.Collect(maps.Keys(ids)), false)
+	if err != nil {
+		return nil, err
+	}
+	stored := map[string]*picketv1.StoredDocument{}
+	for _, doc := range docs {
+		stored[doc.GetId()] = doc
+	}
+	err = l.rereadLines(ctx, ids, func(line *picketv1.Document, digest []byte) {
+		record := stored[line.GetId()]
+		isRedated := line.GetExpiresAt() != nil && !proto.Equal(line.GetExpiresAt(), record.GetExpiresAt())
+		if feedmoves.Changes(record, digest) || isRedated || l.input.digests[line.GetId()] != nil { // the last is a line with a move
+			changed = append(changed, line.GetId())
+		}
+	})
+	return changed, err
 }
 
 func someOf(names []string) string {
@@ -235,12 +271,16 @@ func (c *confinement) warningsOfMisplaced() []string {
 }
 
 // leftOutError is nil if the key could load everything.
-func (c *confinement) leftOutError() error {
+func (c *confinement) leftOutError() (err error) {
+	if len(c.foreign) > 0 {
+		err = fmt.Errorf("the key is confined, and may not change these documents, so their lines are not loaded: %s. "+
+			"The other lines are. Correct the ids, or leave those lines out", someOf(c.foreign))
+	}
 	names := slices.Concat(c.unloaded, c.leftOut)
 	if len(names) == 0 {
-		return nil
+		return err
 	}
-	return fmt.Errorf("these files or rows are not loaded, and what is stored of them is still served: %s. They lie outside "+
+	return errors.Join(err, fmt.Errorf("these files or rows are not loaded, and what is stored of them is still served: %s. They lie outside "+
 		"what the key is confined to, or text has moved between them and a file that does. All else is loaded. "+
-		"To finish, run this once with a key that isn't confined", someOf(names))
+		"To finish, run this once with a key that isn't confined", someOf(names)))
 }

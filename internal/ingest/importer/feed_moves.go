@@ -51,11 +51,16 @@ func (l *loader) digestsOfOldIDs(ctx context.Context, applied []*picketv1.Move) 
 			wanted[m.GetFrom()] = true
 		}
 	}
+	return digests, l.rereadLines(ctx, wanted, func(doc *picketv1.Document, digest []byte) { digests[doc.GetId()] = digest })
+}
+
+// rereadLines gives the input's documents with some ids to a function, one at a time.
+func (l *loader) rereadLines(ctx context.Context, wanted map[string]bool, take func(doc *picketv1.Document, digest []byte)) error {
 	if !slices.ContainsFunc(l.input.ids, func(id string) bool { return wanted[id] }) {
-		return digests, nil
+		return nil
 	}
 	var mu sync.Mutex
-	return digests, eachBatch(ctx, l.input.sources, parallelPuts, func(b batch) error {
+	return eachBatch(ctx, l.input.sources, parallelPuts, func(b batch) error {
 		for i, item := range b.items {
 			if b.first+i >= len(l.input.ids) {
 				return item.At.Wrap(errFileChanged)
@@ -69,7 +74,7 @@ func (l *loader) digestsOfOldIDs(ctx context.Context, applied []*picketv1.Move) 
 			}
 			digest := fingerprint.Digest(doc)
 			mu.Lock()
-			digests[doc.GetId()] = digest
+			take(doc, digest)
 			mu.Unlock()
 		}
 		return nil

@@ -102,6 +102,9 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	l.staleFiles = staleFiles{stale: map[string]age.Stale{}, heldAsStale: map[string]bool{}}
 	l.report = Report{Permissions: in.rules.Len(), Warnings: in.warnings}
 	if err := l.load(ctx); err != nil {
+		if l.isBeyondKey(err) && l.plannedMoves != nil {
+			err = errors.Join(err, l.shortenExpiries(ctx))
+		}
 		return nil, l.explain(err)
 	}
 	l.settleCache(ctx)
