@@ -3,8 +3,10 @@ package e2e
 import (
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -87,6 +89,72 @@ func TestALateCatchUpRepeatsDenialsForWhatHasLeftTheirPlaces(t *testing.T) {
 	assert.Equal(t, []string{"the text of none"}, s.texts("ana"))
 	assert.Empty(t, s.texts("bo"))
 	assert.Equal(t, []string{"the text of wall"}, s.texts("cy"))
+}
+
+func TestALateCatchUpKeepsOutWhomAnEarlierOneWouldHave(t *testing.T) {
+	t.Parallel()
+	ended := time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
+	// Each document lies in the folder in-NAME, and that in NAME. Bo views only "done", and ana views that and some others.
+	names := []string{"revoked", "group", "ended", "private", "cut", "own", "inside", "staged", "repeated", "again", "entered", "none", "dropped", "other"}
+	move := func(s session, object, folder string) {
+		req := changes(object + " parent folder:" + folder)
+		req.Source = "feed"
+		require.NoError(t, errorOf(s.WritePermissions(s.ctx(), req)))
+	}
+	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
+		for _, name := range names {
+			s.put(doc(name, name))
+			move(s, "doc:"+name, "in-"+name)
+			move(s, "folder:in-"+name, name)
+		}
+		for _, name := range []string{"revoked", "ended", "private", "cut", "staged", "repeated", "again", "entered", "none", "other"} {
+			s.permit("folder:" + name + " viewer user:ana")
+		}
+		s.permit("folder:done viewer user:ana", "folder:done viewer user:bo", "doc:own viewer user:ana", "doc:inside viewer user:ana",
+			"group:desk member user:ana", "folder:group viewer group:desk", "folder:in-other viewer group:desk",
+			"folder:vault viewer user:cy", "folder:vault blocked user:ana")
+		req := changes("folder:dropped viewer user:ana")
+		req.Source = "hr"
+		require.NoError(t, errorOf(s.WritePermissions(s.ctx(), req)))
+	}, func(_ *rig.Cluster, s session) {
+		s.permit("-folder:revoked viewer user:ana", "-folder:group viewer group:desk", "folder:in-private inherit false", "-folder:in-cut parent folder:cut",
+			"-doc:own viewer user:ana", "-doc:inside viewer user:ana", "-folder:staged viewer user:ana", "folder:repeated blocked user:ana",
+			"-folder:again viewer user:ana", "folder:entered parent folder:vault", "-folder:other viewer user:ana")
+		s.permitUntil("folder:ended viewer user:ana", ended)
+		req := changes("-folder:dropped viewer user:ana")
+		req.Source = "hr"
+		require.NoError(t, errorOf(s.WritePermissions(s.ctx(), req)))
+	})
+	for _, name := range names {
+		switch name {
+		case "inside":
+			move(s, "folder:in-inside", "done")
+		case "staged":
+			move(s, "doc:staged", "staging")
+		default:
+			move(s, "doc:"+name, "done")
+		}
+	}
+	s.permit("folder:repeated blocked user:ana", "-folder:again viewer user:ana")
+	catchUpAndApply(t, c, old, ".")
+	move(s, "doc:staged", "done")
+	assert.ElementsMatch(t, []string{"none", "dropped", "other"}, s.texts("ana"))
+	assert.ElementsMatch(t, slices.DeleteFunc(names, func(name string) bool { return name == "private" || name == "cut" }), s.texts("bo"))
+}
+
+func TestALateCatchUpKeepsARevokedViewerFromAFileThatWasMovedAway(t *testing.T) {
+	t.Parallel()
+	const plan, menu = "The reserve for the flood is nine hundred thousand.", "The canteen opens at nine on all weekdays."
+	const note = "The car park is closed for the whole of August."
+	shelf := filepath.Join(t.TempDir(), "shelf")
+	c, s, old := afterALoss(t, func(c *rig.Cluster, s session) {
+		loadTexts(t, c, shelf, map[string]string{"deal/plan.md": plan, "deal/note.md": note, "done/menu.md": menu})
+		s.permit("folder:shelf/deal viewer user:ana", "folder:shelf/done viewer user:ana", "folder:shelf/done viewer user:bo")
+	}, func(_ *rig.Cluster, s session) { s.permit("-folder:shelf/deal viewer user:ana") })
+	loadTexts(t, c, shelf, map[string]string{"done/plan.md": plan, "deal/note.md": note, "done/menu.md": menu})
+	catchUpAndApply(t, c, old, ".")
+	assert.Equal(t, []string{menu}, s.texts("ana"))
+	assert.ElementsMatch(t, []string{menu, plan}, s.texts("bo"))
 }
 
 func TestAFileThatTookAPurgedFilesNameAfterTheBackupIsServedAgain(t *testing.T) {

@@ -34,14 +34,16 @@ const (
 	kindLeave     kind = "revoke-again"
 	kindOwnLink   kind = "own-walls-only"
 	kindRecord    kind = "record"
-	kindUnknown   kind = "remember-document"
-	kindSameFile  kind = "same-file"
-	kindHold      kind = "hold"
-	kindDocument  kind = "restrict-document"
-	kindRetract   kind = "retract"
-	kindEndHold   kind = "release-hold"
-	kindDropKept  kind = "purge-version"
-	kindPurge     kind = "purge"
+	// kindKeepOut has the store judge a move that was made here, by an exclusion that only the old cluster knew then.
+	kindKeepOut  kind = "keep-out"
+	kindUnknown  kind = "remember-document"
+	kindSameFile kind = "same-file"
+	kindHold     kind = "hold"
+	kindDocument kind = "restrict-document"
+	kindRetract  kind = "retract"
+	kindEndHold  kind = "release-hold"
+	kindDropKept kind = "purge-version"
+	kindPurge    kind = "purge"
 	// kindVacate frees a purged id, which another file had taken in the old cluster.
 	kindVacate kind = "vacate"
 	// kindCheck is what only a person can do. It is never applied, so the line must be deleted, and until then the cluster is on hold.
@@ -53,7 +55,7 @@ const (
 // whole chain there. A hold that the old cluster still has came after any purge, and comes before all else that takes
 // text out of service.
 var kinds = []kind{
-	kindCredential, kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink, kindRecord,
+	kindCredential, kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink, kindRecord, kindKeepOut,
 	kindUnknown, kindEndHold, kindDropKept, kindPurge, kindHold, kindSameFile, kindDocument, kindVacate, kindRetract, kindCheck,
 }
 
@@ -75,6 +77,10 @@ type restriction struct {
 	Adds bool `json:"adds,omitempty"`
 	// Revision is the old store's, for the lines that are applied in its order.
 	Revision uint64 `json:"revision,omitempty"`
+	// Leaver, From and Path are as in a wire.LateExclusion.
+	Leaver string   `json:"leaver,omitempty"`
+	From   string   `json:"from,omitempty"`
+	Path   []string `json:"path,omitempty"`
 
 	Document string `json:"document,omitempty"`
 	// Version is that of ours which is withdrawn, or which loses Chunks.
@@ -102,7 +108,9 @@ type news struct {
 	changed map[string]difference
 	// onlyHere has the facts that this cluster has changed, and that are as in the backup there.
 	onlyHere map[string]pair
-	edits    *edits
+	// matched has the facts and pins that both clusters have changed in the same way.
+	matched []difference
+	edits   *edits
 	// repeated is as in a lister.
 	repeated []string
 	// sameRenames are those that both clusters have made.
@@ -132,6 +140,9 @@ func (n *news) add(p pair) {
 		}
 		if fact, err := keys.ParseFact(p.key, nil); err == nil && n.of == token.Permissions && n.edits.clients[string(p.key)] {
 			n.repeated = append(n.repeated, fact.Name())
+		}
+		if n.of == token.Permissions && isFactOrPin(p.key) {
+			n.matched = append(n.matched, difference{p.clone(), d.base})
 		}
 		return
 	}
@@ -164,6 +175,10 @@ func (n *news) under(wanted func(key []byte) bool) (found []difference) {
 	return found
 }
 
+func isFactOrPin(key []byte) bool {
+	return keys.BucketOf(key).HoldsFacts() || keys.BucketOf(key) == keys.Pinned
+}
+
 func hasPrefix(prefixes ...[]byte) func([]byte) bool {
 	return func(key []byte) bool { return hasAnyPrefix(key, prefixes...) }
 }
@@ -185,6 +200,8 @@ type lister struct {
 	movedTwice []movedTwice
 	movedAway  []movedAway
 	theirFacts map[string][]pair
+	// theirChanges has, by key, the facts and pins that the old cluster has changed, even if this one has too.
+	theirChanges map[string]difference
 	// revived are the documents that were withdrawn there, and that a restore to an earlier time would serve.
 	revived []documentChange
 	// lacksPermissions says that the old permission store may have had more than is listed.
@@ -197,7 +214,7 @@ type lister struct {
 }
 
 func newLister(ctx context.Context, s *operator.Session, o *origin) (l *lister, err error) {
-	l = &lister{Session: s, origin: o, renamed: map[string]string{}}
+	l = &lister{Session: s, origin: o, renamed: map[string]string{}, theirChanges: map[string]difference{}}
 	for _, of := range token.Stores {
 		if l.edits[of], err = o.readEdits(ctx, s, of); err != nil {
 			break
@@ -223,6 +240,9 @@ func (l *lister) take(n *news) error {
 	l.hasNews = l.hasNews || len(n.changed)+len(n.repeated) > 0
 	if n.of == token.Permissions {
 		l.noteTheirFacts(n)
+		for _, d := range slices.Concat(n.matched, n.under(isFactOrPin)) {
+			l.theirChanges[string(d.key)] = d
+		}
 		l.repeated = slices.Concat(l.repeated, n.repeated, l.dropRenamesOfOurNames(n))
 		return errors.Join(l.listFacts(n), l.listRecords(n), l.listUnsettled(n.changed[string(keys.UnsettledKey)].theirs.GetValue()))
 	}

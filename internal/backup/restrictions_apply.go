@@ -22,6 +22,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const (
@@ -82,7 +83,7 @@ func (r restriction) isWellFormed() bool {
 	switch order := slices.Index(kinds, r.Kind); {
 	case order < 0 || !slices.Contains(token.Stores[:], r.Store):
 		return false
-	case order <= slices.Index(kinds, kindRecord):
+	case order <= slices.Index(kinds, kindKeepOut):
 		return len(r.Key) > 2
 	}
 	return r.Document != "" || r.Kind == kindCheck
@@ -159,7 +160,9 @@ func (r restriction) rank() []uint64 {
 // batchesInOrder returns batches of one rank each. None has a record twice, since each write expects the record as it was read.
 func batchesInOrder(list []restriction) (batches [][]restriction) {
 	list = slices.SortedStableFunc(slices.Values(list), func(a, b restriction) int { return slices.Compare(a.rank(), b.rank()) })
-	out := batcher[restriction]{size: func(r restriction) int { return len(r.Value) + len(slices.Concat(r.Marks...)) }}
+	out := batcher[restriction]{size: func(r restriction) int {
+		return len(r.Value) + len(slices.Concat(r.Marks...)) + len(strings.Join(r.Path, ""))
+	}}
 	seen := map[string]bool{}
 	out.send = func(batch []restriction) error {
 		batches = append(batches, batch)
@@ -167,7 +170,7 @@ func batchesInOrder(list []restriction) (batches [][]restriction) {
 		return nil
 	}
 	for i, r := range list { // sending can't fail
-		if seen[string(r.recordKey())] || i > 0 && !slices.Equal(r.rank(), list[i-1].rank()) {
+		if seen[string(r.recordKey())] && r.Kind != kindKeepOut || i > 0 && !slices.Equal(r.rank(), list[i-1].rank()) {
 			_ = out.flush()
 		}
 		seen[string(r.recordKey())] = true
@@ -218,6 +221,8 @@ func (a *applier) applyAtOnce(ctx context.Context, batch []restriction) error {
 	switch batch[0].Kind {
 	case kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink:
 		return a.applyFacts(ctx, batch)
+	case kindKeepOut:
+		return a.applyLateExclusions(ctx, batch)
 	case kindCredential, kindRecord:
 		return a.applyRecords(ctx, batch)
 	case kindUnknown, kindDocument:
@@ -272,6 +277,15 @@ func (a *applier) applyFacts(ctx context.Context, batch []restriction) error {
 	if err == nil {
 		_, err = a.Send(ctx, token.Permissions, operator.Write{Author: listAuthor}, command)
 	}
+	return err
+}
+
+func (a *applier) applyLateExclusions(ctx context.Context, batch []restriction) error {
+	command := &wire.PermissionCommand{}
+	for _, r := range batch {
+		command.LateExclusions = append(command.LateExclusions, &wire.LateExclusion{Key: r.Key, Leaver: r.Leaver, From: r.From, Path: r.Path})
+	}
+	_, err := a.Send(ctx, token.Permissions, operator.Write{Author: listAuthor}, command)
 	return err
 }
 

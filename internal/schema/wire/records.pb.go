@@ -138,7 +138,7 @@ func (x MoveRecord_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveRecord_Kind.Descriptor instead.
 func (MoveRecord_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{17, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // The latest version of one document.
@@ -1055,10 +1055,11 @@ type PermissionCommand struct {
 	// The caller's key is confined to some prefixes or folders.
 	Confined bool `protobuf:"varint,90,opt,name=confined,proto3" json:"confined,omitempty"`
 	// Those, as in picket.v1.Confinement.
-	OwnPrefixes   []string `protobuf:"bytes,91,rep,name=own_prefixes,json=ownPrefixes,proto3" json:"own_prefixes,omitempty"`
-	OwnFolders    []string `protobuf:"bytes,92,rep,name=own_folders,json=ownFolders,proto3" json:"own_folders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OwnPrefixes    []string         `protobuf:"bytes,91,rep,name=own_prefixes,json=ownPrefixes,proto3" json:"own_prefixes,omitempty"`
+	OwnFolders     []string         `protobuf:"bytes,92,rep,name=own_folders,json=ownFolders,proto3" json:"own_folders,omitempty"`
+	LateExclusions []*LateExclusion `protobuf:"bytes,110,rep,name=late_exclusions,json=lateExclusions,proto3" json:"late_exclusions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PermissionCommand) Reset() {
@@ -1182,6 +1183,86 @@ func (x *PermissionCommand) GetOwnFolders() []string {
 	return nil
 }
 
+func (x *PermissionCommand) GetLateExclusions() []*LateExclusion {
+	if x != nil {
+		return x.LateExclusions
+	}
+	return nil
+}
+
+// An end, a revocation or "inherit false" that a catch-up has brought after something moved from under it.
+type LateExclusion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key of the viewer, the end, the parent or the limit.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The document or folder that has the text now, as "type:id".
+	Leaver string `protobuf:"bytes,2,opt,name=leaver,proto3" json:"leaver,omitempty"`
+	// The folder that it has left, if any.
+	From string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	// The text's id in the old cluster, and the folders that it lay in there, from the inside out.
+	Path          []string `protobuf:"bytes,4,rep,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateExclusion) Reset() {
+	*x = LateExclusion{}
+	mi := &file_picket_wire_records_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateExclusion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateExclusion) ProtoMessage() {}
+
+func (x *LateExclusion) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateExclusion.ProtoReflect.Descriptor instead.
+func (*LateExclusion) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LateExclusion) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *LateExclusion) GetLeaver() string {
+	if x != nil {
+		return x.Leaver
+	}
+	return ""
+}
+
+func (x *LateExclusion) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *LateExclusion) GetPath() []string {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 type PermissionResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changed []bool                 `protobuf:"varint,1,rep,packed,name=changed,proto3" json:"changed,omitempty"`
@@ -1193,7 +1274,7 @@ type PermissionResult struct {
 
 func (x *PermissionResult) Reset() {
 	*x = PermissionResult{}
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1286,7 @@ func (x *PermissionResult) String() string {
 func (*PermissionResult) ProtoMessage() {}
 
 func (x *PermissionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1299,7 @@ func (x *PermissionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionResult.ProtoReflect.Descriptor instead.
 func (*PermissionResult) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{8}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PermissionResult) GetChanged() []bool {
@@ -1260,7 +1341,7 @@ type PermissionPin struct {
 
 func (x *PermissionPin) Reset() {
 	*x = PermissionPin{}
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1353,7 @@ func (x *PermissionPin) String() string {
 func (*PermissionPin) ProtoMessage() {}
 
 func (x *PermissionPin) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1366,7 @@ func (x *PermissionPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin.ProtoReflect.Descriptor instead.
 func (*PermissionPin) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PermissionPin) GetClosed() bool {
@@ -1376,7 +1457,7 @@ type VersionCommand struct {
 
 func (x *VersionCommand) Reset() {
 	*x = VersionCommand{}
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1469,7 @@ func (x *VersionCommand) String() string {
 func (*VersionCommand) ProtoMessage() {}
 
 func (x *VersionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1482,7 @@ func (x *VersionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand.ProtoReflect.Descriptor instead.
 func (*VersionCommand) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VersionCommand) GetPuts() []*VersionCommand_Put {
@@ -1551,7 +1632,7 @@ type VersionResult struct {
 
 func (x *VersionResult) Reset() {
 	*x = VersionResult{}
-	mi := &file_picket_wire_records_proto_msgTypes[11]
+	mi := &file_picket_wire_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1644,7 @@ func (x *VersionResult) String() string {
 func (*VersionResult) ProtoMessage() {}
 
 func (x *VersionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[11]
+	mi := &file_picket_wire_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1657,7 @@ func (x *VersionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionResult.ProtoReflect.Descriptor instead.
 func (*VersionResult) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VersionResult) GetVersions() []uint64 {
@@ -1670,7 +1751,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[12]
+	mi := &file_picket_wire_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1763,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[12]
+	mi := &file_picket_wire_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1776,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyRecord) GetHash() []byte {
@@ -1766,7 +1847,7 @@ type KeptVersion struct {
 
 func (x *KeptVersion) Reset() {
 	*x = KeptVersion{}
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1859,7 @@ func (x *KeptVersion) String() string {
 func (*KeptVersion) ProtoMessage() {}
 
 func (x *KeptVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1872,7 @@ func (x *KeptVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptVersion.ProtoReflect.Descriptor instead.
 func (*KeptVersion) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeptVersion) GetCopy() string {
@@ -1818,7 +1899,7 @@ type HoldRecords struct {
 
 func (x *HoldRecords) Reset() {
 	*x = HoldRecords{}
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1911,7 @@ func (x *HoldRecords) String() string {
 func (*HoldRecords) ProtoMessage() {}
 
 func (x *HoldRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1924,7 @@ func (x *HoldRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecords.ProtoReflect.Descriptor instead.
 func (*HoldRecords) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{14}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HoldRecords) GetHolds() []*HoldRecord {
@@ -1865,7 +1946,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1958,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1971,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{15}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HoldRecord) GetReason() string {
@@ -1937,7 +2018,7 @@ type PurgeRecord struct {
 
 func (x *PurgeRecord) Reset() {
 	*x = PurgeRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2030,7 @@ func (x *PurgeRecord) String() string {
 func (*PurgeRecord) ProtoMessage() {}
 
 func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2043,7 @@ func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRecord.ProtoReflect.Descriptor instead.
 func (*PurgeRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{16}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PurgeRecord) GetAuthor() string {
@@ -2066,7 +2147,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2159,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2172,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{17}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MoveRecord) GetLast() uint64 {
@@ -2222,7 +2303,7 @@ type DeclaredMoves struct {
 
 func (x *DeclaredMoves) Reset() {
 	*x = DeclaredMoves{}
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2315,7 @@ func (x *DeclaredMoves) String() string {
 func (*DeclaredMoves) ProtoMessage() {}
 
 func (x *DeclaredMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2328,7 @@ func (x *DeclaredMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclaredMoves.ProtoReflect.Descriptor instead.
 func (*DeclaredMoves) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{18}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeclaredMoves) GetMoves() []*DeclaredMoves_Move {
@@ -2294,7 +2375,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2387,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2400,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{19}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BackupRecord) GetHost() string {
@@ -2381,7 +2462,7 @@ type RawWrite_Entry struct {
 
 func (x *RawWrite_Entry) Reset() {
 	*x = RawWrite_Entry{}
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2474,7 @@ func (x *RawWrite_Entry) String() string {
 func (*RawWrite_Entry) ProtoMessage() {}
 
 func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2542,7 @@ type PermissionPin_KeptLevel struct {
 
 func (x *PermissionPin_KeptLevel) Reset() {
 	*x = PermissionPin_KeptLevel{}
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2554,7 @@ func (x *PermissionPin_KeptLevel) String() string {
 func (*PermissionPin_KeptLevel) ProtoMessage() {}
 
 func (x *PermissionPin_KeptLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2567,7 @@ func (x *PermissionPin_KeptLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin_KeptLevel.ProtoReflect.Descriptor instead.
 func (*PermissionPin_KeptLevel) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *PermissionPin_KeptLevel) GetFolder() string {
@@ -2525,7 +2606,7 @@ type PermissionPin_Wish struct {
 
 func (x *PermissionPin_Wish) Reset() {
 	*x = PermissionPin_Wish{}
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2618,7 @@ func (x *PermissionPin_Wish) String() string {
 func (*PermissionPin_Wish) ProtoMessage() {}
 
 func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2631,7 @@ func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin_Wish.ProtoReflect.Descriptor instead.
 func (*PermissionPin_Wish) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9, 1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *PermissionPin_Wish) GetSource() string {
@@ -2677,7 +2758,7 @@ type VersionCommand_Put struct {
 
 func (x *VersionCommand_Put) Reset() {
 	*x = VersionCommand_Put{}
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2770,7 @@ func (x *VersionCommand_Put) String() string {
 func (*VersionCommand_Put) ProtoMessage() {}
 
 func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2783,7 @@ func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Put.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Put) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *VersionCommand_Put) GetId() string {
@@ -2938,7 +3019,7 @@ type VersionCommand_Move struct {
 
 func (x *VersionCommand_Move) Reset() {
 	*x = VersionCommand_Move{}
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3031,7 @@ func (x *VersionCommand_Move) String() string {
 func (*VersionCommand_Move) ProtoMessage() {}
 
 func (x *VersionCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3044,7 @@ func (x *VersionCommand_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Move.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Move) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *VersionCommand_Move) GetFrom() string {
@@ -3016,7 +3097,7 @@ type VersionCommand_CopyOf struct {
 
 func (x *VersionCommand_CopyOf) Reset() {
 	*x = VersionCommand_CopyOf{}
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3109,7 @@ func (x *VersionCommand_CopyOf) String() string {
 func (*VersionCommand_CopyOf) ProtoMessage() {}
 
 func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3122,7 @@ func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_CopyOf.ProtoReflect.Descriptor instead.
 func (*VersionCommand_CopyOf) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 2}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 2}
 }
 
 func (x *VersionCommand_CopyOf) GetId() string {
@@ -3088,7 +3169,7 @@ type VersionCommand_Retention struct {
 
 func (x *VersionCommand_Retention) Reset() {
 	*x = VersionCommand_Retention{}
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3100,7 +3181,7 @@ func (x *VersionCommand_Retention) String() string {
 func (*VersionCommand_Retention) ProtoMessage() {}
 
 func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3194,7 @@ func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retention.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retention) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 3}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 3}
 }
 
 func (x *VersionCommand_Retention) GetId() string {
@@ -3176,7 +3257,7 @@ type VersionCommand_Seen struct {
 
 func (x *VersionCommand_Seen) Reset() {
 	*x = VersionCommand_Seen{}
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3269,7 @@ func (x *VersionCommand_Seen) String() string {
 func (*VersionCommand_Seen) ProtoMessage() {}
 
 func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3282,7 @@ func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Seen.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Seen) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 4}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 4}
 }
 
 func (x *VersionCommand_Seen) GetId() string {
@@ -3275,7 +3356,7 @@ type VersionCommand_Note struct {
 
 func (x *VersionCommand_Note) Reset() {
 	*x = VersionCommand_Note{}
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3368,7 @@ func (x *VersionCommand_Note) String() string {
 func (*VersionCommand_Note) ProtoMessage() {}
 
 func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3381,7 @@ func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Note.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Note) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 5}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 5}
 }
 
 func (x *VersionCommand_Note) GetId() string {
@@ -3374,7 +3455,7 @@ type VersionCommand_Withdraw struct {
 
 func (x *VersionCommand_Withdraw) Reset() {
 	*x = VersionCommand_Withdraw{}
-	mi := &file_picket_wire_records_proto_msgTypes[29]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3467,7 @@ func (x *VersionCommand_Withdraw) String() string {
 func (*VersionCommand_Withdraw) ProtoMessage() {}
 
 func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[29]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3480,7 @@ func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Withdraw.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Withdraw) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 6}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 6}
 }
 
 func (x *VersionCommand_Withdraw) GetId() string {
@@ -3459,7 +3540,7 @@ type VersionCommand_Retract struct {
 
 func (x *VersionCommand_Retract) Reset() {
 	*x = VersionCommand_Retract{}
-	mi := &file_picket_wire_records_proto_msgTypes[30]
+	mi := &file_picket_wire_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3471,7 +3552,7 @@ func (x *VersionCommand_Retract) String() string {
 func (*VersionCommand_Retract) ProtoMessage() {}
 
 func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[30]
+	mi := &file_picket_wire_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3484,7 +3565,7 @@ func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retract.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retract) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 7}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 7}
 }
 
 func (x *VersionCommand_Retract) GetId() string {
@@ -3532,7 +3613,7 @@ type VersionCommand_Expire struct {
 
 func (x *VersionCommand_Expire) Reset() {
 	*x = VersionCommand_Expire{}
-	mi := &file_picket_wire_records_proto_msgTypes[31]
+	mi := &file_picket_wire_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3544,7 +3625,7 @@ func (x *VersionCommand_Expire) String() string {
 func (*VersionCommand_Expire) ProtoMessage() {}
 
 func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[31]
+	mi := &file_picket_wire_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3638,7 @@ func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Expire.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Expire) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 8}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 8}
 }
 
 func (x *VersionCommand_Expire) GetIds() []string {
@@ -3588,7 +3669,7 @@ type DeclaredMoves_Move struct {
 
 func (x *DeclaredMoves_Move) Reset() {
 	*x = DeclaredMoves_Move{}
-	mi := &file_picket_wire_records_proto_msgTypes[32]
+	mi := &file_picket_wire_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3681,7 @@ func (x *DeclaredMoves_Move) String() string {
 func (*DeclaredMoves_Move) ProtoMessage() {}
 
 func (x *DeclaredMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[32]
+	mi := &file_picket_wire_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3694,7 @@ func (x *DeclaredMoves_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclaredMoves_Move.ProtoReflect.Descriptor instead.
 func (*DeclaredMoves_Move) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{18, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *DeclaredMoves_Move) GetAt() int64 {
@@ -3762,7 +3843,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bexpected\x18\x04 \x01(\fH\x00R\bexpected\x88\x01\x01\x12#\n" +
 	"\ropens_nothing\x18\x05 \x01(\bR\fopensNothing\x12%\n" +
 	"\x0ecloses_nothing\x18\x06 \x01(\bR\rclosesNothingB\v\n" +
-	"\t_expected\"\xdb\x03\n" +
+	"\t_expected\"\xa0\x04\n" +
 	"\x11PermissionCommand\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12'\n" +
 	"\x0fknown_documents\x18\x02 \x03(\tR\x0eknownDocuments\x12'\n" +
@@ -3777,7 +3858,13 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bconfined\x18Z \x01(\bR\bconfined\x12!\n" +
 	"\fown_prefixes\x18[ \x03(\tR\vownPrefixes\x12\x1f\n" +
 	"\vown_folders\x18\\ \x03(\tR\n" +
-	"ownFolders\"F\n" +
+	"ownFolders\x12C\n" +
+	"\x0flate_exclusions\x18n \x03(\v2\x1a.picket.wire.LateExclusionR\x0elateExclusions\"a\n" +
+	"\rLateExclusion\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06leaver\x18\x02 \x01(\tR\x06leaver\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\x12\x12\n" +
+	"\x04path\x18\x04 \x03(\tR\x04path\"F\n" +
 	"\x10PermissionResult\x12\x18\n" +
 	"\achanged\x18\x01 \x03(\bR\achanged\x12\x18\n" +
 	"\adetails\x18\x02 \x01(\fR\adetails\"\xea\x04\n" +
@@ -4027,7 +4114,7 @@ func file_picket_wire_records_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_picket_wire_records_proto_goTypes = []any{
 	(Version_Origin)(0),              // 0: picket.wire.Version.Origin
 	(MoveRecord_Kind)(0),             // 1: picket.wire.MoveRecord.Kind
@@ -4039,33 +4126,34 @@ var file_picket_wire_records_proto_goTypes = []any{
 	(*Placement)(nil),                // 7: picket.wire.Placement
 	(*RawWrite)(nil),                 // 8: picket.wire.RawWrite
 	(*PermissionCommand)(nil),        // 9: picket.wire.PermissionCommand
-	(*PermissionResult)(nil),         // 10: picket.wire.PermissionResult
-	(*PermissionPin)(nil),            // 11: picket.wire.PermissionPin
-	(*VersionCommand)(nil),           // 12: picket.wire.VersionCommand
-	(*VersionResult)(nil),            // 13: picket.wire.VersionResult
-	(*KeyRecord)(nil),                // 14: picket.wire.KeyRecord
-	(*KeptVersion)(nil),              // 15: picket.wire.KeptVersion
-	(*HoldRecords)(nil),              // 16: picket.wire.HoldRecords
-	(*HoldRecord)(nil),               // 17: picket.wire.HoldRecord
-	(*PurgeRecord)(nil),              // 18: picket.wire.PurgeRecord
-	(*MoveRecord)(nil),               // 19: picket.wire.MoveRecord
-	(*DeclaredMoves)(nil),            // 20: picket.wire.DeclaredMoves
-	(*BackupRecord)(nil),             // 21: picket.wire.BackupRecord
-	(*RawWrite_Entry)(nil),           // 22: picket.wire.RawWrite.Entry
-	(*PermissionPin_KeptLevel)(nil),  // 23: picket.wire.PermissionPin.KeptLevel
-	(*PermissionPin_Wish)(nil),       // 24: picket.wire.PermissionPin.Wish
-	(*VersionCommand_Put)(nil),       // 25: picket.wire.VersionCommand.Put
-	(*VersionCommand_Move)(nil),      // 26: picket.wire.VersionCommand.Move
-	(*VersionCommand_CopyOf)(nil),    // 27: picket.wire.VersionCommand.CopyOf
-	(*VersionCommand_Retention)(nil), // 28: picket.wire.VersionCommand.Retention
-	(*VersionCommand_Seen)(nil),      // 29: picket.wire.VersionCommand.Seen
-	(*VersionCommand_Note)(nil),      // 30: picket.wire.VersionCommand.Note
-	(*VersionCommand_Withdraw)(nil),  // 31: picket.wire.VersionCommand.Withdraw
-	(*VersionCommand_Retract)(nil),   // 32: picket.wire.VersionCommand.Retract
-	(*VersionCommand_Expire)(nil),    // 33: picket.wire.VersionCommand.Expire
-	(*DeclaredMoves_Move)(nil),       // 34: picket.wire.DeclaredMoves.Move
-	(*Answer)(nil),                   // 35: picket.wire.Answer
-	(*Point)(nil),                    // 36: picket.wire.Point
+	(*LateExclusion)(nil),            // 10: picket.wire.LateExclusion
+	(*PermissionResult)(nil),         // 11: picket.wire.PermissionResult
+	(*PermissionPin)(nil),            // 12: picket.wire.PermissionPin
+	(*VersionCommand)(nil),           // 13: picket.wire.VersionCommand
+	(*VersionResult)(nil),            // 14: picket.wire.VersionResult
+	(*KeyRecord)(nil),                // 15: picket.wire.KeyRecord
+	(*KeptVersion)(nil),              // 16: picket.wire.KeptVersion
+	(*HoldRecords)(nil),              // 17: picket.wire.HoldRecords
+	(*HoldRecord)(nil),               // 18: picket.wire.HoldRecord
+	(*PurgeRecord)(nil),              // 19: picket.wire.PurgeRecord
+	(*MoveRecord)(nil),               // 20: picket.wire.MoveRecord
+	(*DeclaredMoves)(nil),            // 21: picket.wire.DeclaredMoves
+	(*BackupRecord)(nil),             // 22: picket.wire.BackupRecord
+	(*RawWrite_Entry)(nil),           // 23: picket.wire.RawWrite.Entry
+	(*PermissionPin_KeptLevel)(nil),  // 24: picket.wire.PermissionPin.KeptLevel
+	(*PermissionPin_Wish)(nil),       // 25: picket.wire.PermissionPin.Wish
+	(*VersionCommand_Put)(nil),       // 26: picket.wire.VersionCommand.Put
+	(*VersionCommand_Move)(nil),      // 27: picket.wire.VersionCommand.Move
+	(*VersionCommand_CopyOf)(nil),    // 28: picket.wire.VersionCommand.CopyOf
+	(*VersionCommand_Retention)(nil), // 29: picket.wire.VersionCommand.Retention
+	(*VersionCommand_Seen)(nil),      // 30: picket.wire.VersionCommand.Seen
+	(*VersionCommand_Note)(nil),      // 31: picket.wire.VersionCommand.Note
+	(*VersionCommand_Withdraw)(nil),  // 32: picket.wire.VersionCommand.Withdraw
+	(*VersionCommand_Retract)(nil),   // 33: picket.wire.VersionCommand.Retract
+	(*VersionCommand_Expire)(nil),    // 34: picket.wire.VersionCommand.Expire
+	(*DeclaredMoves_Move)(nil),       // 35: picket.wire.DeclaredMoves.Move
+	(*Answer)(nil),                   // 36: picket.wire.Answer
+	(*Point)(nil),                    // 37: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
@@ -4074,43 +4162,44 @@ var file_picket_wire_records_proto_depIdxs = []int32{
 	6,  // 3: picket.wire.Version.title_check:type_name -> picket.wire.TitleCheck
 	3,  // 4: picket.wire.Version.label_erasure:type_name -> picket.wire.LabelErasure
 	2,  // 5: picket.wire.Debt.version:type_name -> picket.wire.Version
-	22, // 6: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
+	23, // 6: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
 	8,  // 7: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
-	22, // 8: picket.wire.PermissionCommand.premises:type_name -> picket.wire.RawWrite.Entry
-	35, // 9: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
-	24, // 10: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	24, // 11: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
-	23, // 12: picket.wire.PermissionPin.kept_levels:type_name -> picket.wire.PermissionPin.KeptLevel
-	25, // 13: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	32, // 14: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	33, // 15: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
-	8,  // 16: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	29, // 17: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	30, // 18: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	31, // 19: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	28, // 20: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	35, // 21: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
-	18, // 22: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
-	17, // 23: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	1,  // 24: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
-	34, // 25: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
-	2,  // 26: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
-	2,  // 27: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
-	2,  // 28: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	36, // 29: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	27, // 30: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	26, // 31: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
-	2,  // 32: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
-	17, // 33: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	18, // 34: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	36, // 35: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
-	2,  // 36: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	5,  // 37: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	23, // 8: picket.wire.PermissionCommand.premises:type_name -> picket.wire.RawWrite.Entry
+	36, // 9: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
+	10, // 10: picket.wire.PermissionCommand.late_exclusions:type_name -> picket.wire.LateExclusion
+	25, // 11: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
+	25, // 12: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
+	24, // 13: picket.wire.PermissionPin.kept_levels:type_name -> picket.wire.PermissionPin.KeptLevel
+	26, // 14: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	33, // 15: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	34, // 16: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	8,  // 17: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
+	30, // 18: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	31, // 19: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	32, // 20: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	29, // 21: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	36, // 22: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
+	19, // 23: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
+	18, // 24: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
+	1,  // 25: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
+	35, // 26: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
+	2,  // 27: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
+	2,  // 28: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
+	2,  // 29: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	37, // 30: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	28, // 31: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	27, // 32: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
+	2,  // 33: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
+	18, // 34: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	19, // 35: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	37, // 36: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
+	2,  // 37: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	5,  // 38: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }
@@ -4121,23 +4210,23 @@ func file_picket_wire_records_proto_init() {
 	file_picket_wire_review_proto_init()
 	file_picket_wire_store_proto_init()
 	file_picket_wire_records_proto_msgTypes[0].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[10].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[16].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[20].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[23].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[11].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[17].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[21].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[24].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[25].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[27].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[29].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[26].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[28].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[30].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[31].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_records_proto_rawDesc), len(file_picket_wire_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

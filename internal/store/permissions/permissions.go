@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -46,7 +48,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err == nil && req.ExportId != "" {
 		overtaken, err = followExport(tx, &req)
 	}
-	if err != nil || len(req.Changes) == 0 && cmd.Answer == nil {
+	if err != nil || len(req.Changes)+len(cmd.LateExclusions) == 0 && cmd.Answer == nil {
 		return nil, err
 	}
 	k := newRecords(tx, cmd.KnownDocuments)
@@ -59,7 +61,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4,
 		tree: newTree(k), groups: map[string][]string{}, overtaken: overtaken, standIns: cmd.StandIns, now: cmd.Time,
 	}
-	result, err := w.write(cmd.Answer)
+	result, err := w.write(&cmd)
 	if cmd.DocumentsUnchecked && refusal.ReasonOf(err) == refusal.Unknown && slices.ContainsFunc(w.unknown, isDocument) {
 		err = refusal.Unavailable(refusal.NamesUnchecked, "the version store can't say whether these documents exist, "+
 			"and no permission names them: %s; try again, or set allow_unknown", refusal.List(w.unknown))
@@ -71,6 +73,9 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 func checkAllowed(tx store.Txn, cmd *wire.PermissionCommand, req *picketv1.WritePermissionsRequest) error {
 	if err := validate.UnderProtocol(req, tx.Protocol()); err != nil {
 		return err
+	}
+	if len(cmd.LateExclusions) > 0 && tx.Protocol() < keys.ReadersProtocol {
+		return refusal.New(connect.CodeFailedPrecondition, refusal.NotUpgraded, "this needs every node to be upgraded: run picket upgrade finalize")
 	}
 	if req.Authoritative && !cmd.MayLift {
 		return errNoRight("an authoritative load")
@@ -136,7 +141,7 @@ type writer struct {
 	details           picketv1.WritePermissionsResponse
 }
 
-func (w *writer) write(answer *wire.Answer) ([]byte, error) {
+func (w *writer) write(cmd *wire.PermissionCommand) ([]byte, error) {
 	if w.req.Lift && !w.mayLift {
 		return nil, errNoRight("the request")
 	}
@@ -149,8 +154,11 @@ func (w *writer) write(answer *wire.Answer) ([]byte, error) {
 			c.Guessed = true
 		}
 	}
-	if answer != nil {
-		w.answer(provisional.AnswerOf(answer))
+	if cmd.Answer != nil {
+		w.answer(provisional.AnswerOf(cmd.Answer))
+	}
+	for _, late := range cmd.LateExclusions {
+		w.judgeLate(late)
 	}
 	result := wire.PermissionResult{Changed: make([]bool, len(w.req.Changes))}
 	if w.req.CheckEffect {
