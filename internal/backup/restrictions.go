@@ -214,7 +214,7 @@ type lister struct {
 }
 
 func newLister(ctx context.Context, s *operator.Session, o *origin) (l *lister, err error) {
-	l = &lister{Session: s, origin: o, renamed: map[string]string{}, theirChanges: map[string]difference{}}
+	l = &lister{Session: s, origin: o, renamed: map[string]string{}}
 	for _, of := range token.Stores {
 		if l.edits[of], err = o.readEdits(ctx, s, of); err != nil {
 			break
@@ -240,9 +240,6 @@ func (l *lister) take(n *news) error {
 	l.hasNews = l.hasNews || len(n.changed)+len(n.repeated) > 0
 	if n.of == token.Permissions {
 		l.noteTheirFacts(n)
-		for _, d := range slices.Concat(n.matched, n.under(isFactOrPin)) {
-			l.theirChanges[string(d.key)] = d
-		}
 		l.repeated = slices.Concat(l.repeated, n.repeated, l.dropRenamesOfOurNames(n))
 		return errors.Join(l.listFacts(n), l.listRecords(n), l.listUnsettled(n.changed[string(keys.UnsettledKey)].theirs.GetValue()))
 	}

@@ -68,10 +68,13 @@ func (l *lister) noteMovedAway(n *news) error {
 	return err
 }
 
-// noteTheirFacts keeps the old cluster's changes to facts, by their owners.
+// noteTheirFacts keeps the old cluster's changes to facts and pins.
 func (l *lister) noteTheirFacts(n *news) {
 	if l.theirFacts == nil {
-		l.theirFacts = map[string][]pair{}
+		l.theirFacts, l.theirChanges = map[string][]pair{}, map[string]difference{}
+	}
+	for _, d := range slices.Concat(n.matched, n.under(isFactOrPin)) {
+		l.theirChanges[string(d.key)] = d
 	}
 	for _, d := range n.under(func(key []byte) bool { return keys.BucketOf(key).HoldsFacts() }) {
 		if fact, err := keys.ParseFact(d.key, nil); err == nil { // listFacts reports a malformed one
