@@ -223,6 +223,7 @@ linters:
             - larkmoor.example/picket/internal/audit
             - larkmoor.example/picket/internal/gateway/credential
             - larkmoor.example/picket/internal/ingest
+            - larkmoor.example/picket/internal/migrate
             - larkmoor.example/picket/internal/admin
         backup:
           list-mode: lax

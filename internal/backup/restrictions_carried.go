@@ -10,6 +10,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/permissions"
 )
 
 // isDenial reports whether a fact keeps people from an object whatever grants it, so that a copy of it does too.
@@ -90,7 +91,8 @@ func (c *carrier) readList() {
 		switch factKey := keys.Name(d.key); {
 		case d.theirs == nil:
 		case keys.BucketOf(d.key) == keys.Pinned:
-			if !isRevocation(d.base.GetValue()) && (listed[key] || listed[string(factKey)] || edits.isClosedByHand(factKey)) {
+			_, wasRevoked := permissions.ExclusionOf(d.key, d.base.GetValue())
+			if !wasRevoked && (listed[key] || listed[string(factKey)] || edits.isClosedByHand(factKey)) {
 				c.note(d.key, d.theirs.Value)
 			}
 		case edits.clients[key] && !listed[key] && isStricter(pair{key: d.key, ours: d.base, theirs: d.theirs}):
@@ -100,7 +102,7 @@ func (c *carrier) readList() {
 }
 
 func (c *carrier) note(key, value []byte) {
-	if fact, ok := exclusionOf(key, value); ok {
+	if fact, ok := permissions.ExclusionOf(key, value); ok {
 		c.exclusions[fact.Name()] = append(c.exclusions[fact.Name()], fact)
 	} else if fact, err := keys.ParseFact(key, value); err == nil && isDenial(fact) {
 		r := restriction{Key: key, Value: value}
@@ -146,7 +148,7 @@ func (c *carrier) listFor(ctx context.Context, leaver, place string) error {
 		return err
 	}
 	for _, r := range older {
-		if fact, ok := exclusionOf(r.Key, r.Value); ok {
+		if fact, ok := permissions.ExclusionOf(r.Key, r.Value); ok {
 			exclusions = append(exclusions, fact)
 		} else if fact, err := keys.ParseFact(r.Key, r.Value); err == nil && isDenial(fact) {
 			c.listDenialsFor(leaver, []restriction{r})

@@ -16,21 +16,6 @@ import (
 // An end, a revocation or "inherit false" closes only one route, so a copy of it protects nothing at a new place.
 // The list names each such exclusion with what has moved from under it, and the store finds whom that has let in.
 
-// exclusionOf takes the record of a fact or of a pin.
-func exclusionOf(key, value []byte) (_ keys.Fact, ok bool) {
-	if keys.BucketOf(key) == keys.Pinned {
-		fact, err := keys.ParseFact(keys.Name(key), nil)
-		return fact, err == nil && isRevocation(value) && (fact.Relation == keys.Viewer || fact.Relation == keys.Parent)
-	}
-	fact, err := keys.ParseFact(key, value)
-	return fact, err == nil && (fact.Relation == keys.ViewerEnd || fact.Relation == keys.NoInherit)
-}
-
-func isRevocation(pinValue []byte) bool {
-	var pin wire.PermissionPin
-	return pin.UnmarshalVT(pinValue) == nil && pin.Closed && !pin.Reopened
-}
-
 // listOwnExclusions lists those that have moved along with their holders.
 func (c *carrier) listOwnExclusions(ctx context.Context) error {
 	edits := c.edits[token.Permissions]

@@ -1,4 +1,4 @@
-// Package migrate brings what earlier releases stored up to date, where a gateway has to do that. Each migration runs
+// Package migrate brings what earlier releases stored up to date, where a gateway or finalize has to do that. Each migration runs
 // once for a cluster, and only closes or reports: none opens anything.
 //
 // Two other kinds of code know an earlier release, and each stays beside the private state that it works on.

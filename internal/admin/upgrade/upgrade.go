@@ -13,6 +13,7 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/migrate"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -164,11 +165,24 @@ func Finalize(ctx context.Context, s *operator.Session) error {
 	if err := awaitRecords(ctx, s); err != nil {
 		return err
 	}
+	if err := recoverOrigins(ctx, s); err != nil {
+		return fmt.Errorf("the protocol is raised, but earlier moves are not all noted, so run this again: %w", err)
+	}
 	if err := s.Edit(ctx, func(config *cluster.Config) error { return config.Guard(next) }); err != nil { // it may be read-only
 		s.Say("This directory's cluster.json could not be given its checksum: %v", err)
 	}
 	s.Say("The cluster's protocol is %d, and every node uses it.", next)
 	return nil
+}
+
+func recoverOrigins(ctx context.Context, s *operator.Session) error {
+	return migrate.Permissions{
+		Client: s.Stores[token.Permissions], Retry: operator.Retry,
+		Write: func(ctx context.Context, cmd *wire.PermissionCommand) error {
+			_, err := s.Send(ctx, token.Permissions, operator.Write{}, cmd)
+			return err
+		},
+	}.RecoverOrigins(ctx)
 }
 
 // awaitRecords returns once the version store has taken the steps that the new protocol allows.

@@ -138,7 +138,7 @@ func (x MoveRecord_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveRecord_Kind.Descriptor instead.
 func (MoveRecord_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{18, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // The latest version of one document.
@@ -1058,6 +1058,7 @@ type PermissionCommand struct {
 	OwnPrefixes    []string         `protobuf:"bytes,91,rep,name=own_prefixes,json=ownPrefixes,proto3" json:"own_prefixes,omitempty"`
 	OwnFolders     []string         `protobuf:"bytes,92,rep,name=own_folders,json=ownFolders,proto3" json:"own_folders,omitempty"`
 	LateExclusions []*LateExclusion `protobuf:"bytes,110,rep,name=late_exclusions,json=lateExclusions,proto3" json:"late_exclusions,omitempty"`
+	EarlierOrigins []*EarlierOrigin `protobuf:"bytes,111,rep,name=earlier_origins,json=earlierOrigins,proto3" json:"earlier_origins,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1190,6 +1191,66 @@ func (x *PermissionCommand) GetLateExclusions() []*LateExclusion {
 	return nil
 }
 
+func (x *PermissionCommand) GetEarlierOrigins() []*EarlierOrigin {
+	if x != nil {
+		return x.EarlierOrigins
+	}
+	return nil
+}
+
+// A folder that an object's text left under release 0.3.0 or before, and whose ends or revocations it shed. Both are "type:id".
+type EarlierOrigin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Object        string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	Folder        string                 `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierOrigin) Reset() {
+	*x = EarlierOrigin{}
+	mi := &file_picket_wire_records_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierOrigin) ProtoMessage() {}
+
+func (x *EarlierOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierOrigin.ProtoReflect.Descriptor instead.
+func (*EarlierOrigin) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *EarlierOrigin) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
+func (x *EarlierOrigin) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
 // An end, a revocation or "inherit false" that a catch-up has brought after something moved from under it.
 type LateExclusion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1207,7 +1268,7 @@ type LateExclusion struct {
 
 func (x *LateExclusion) Reset() {
 	*x = LateExclusion{}
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1280,7 @@ func (x *LateExclusion) String() string {
 func (*LateExclusion) ProtoMessage() {}
 
 func (x *LateExclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1293,7 @@ func (x *LateExclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateExclusion.ProtoReflect.Descriptor instead.
 func (*LateExclusion) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{8}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LateExclusion) GetKey() []byte {
@@ -1274,7 +1335,7 @@ type PermissionResult struct {
 
 func (x *PermissionResult) Reset() {
 	*x = PermissionResult{}
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1347,7 @@ func (x *PermissionResult) String() string {
 func (*PermissionResult) ProtoMessage() {}
 
 func (x *PermissionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1360,7 @@ func (x *PermissionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionResult.ProtoReflect.Descriptor instead.
 func (*PermissionResult) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PermissionResult) GetChanged() []bool {
@@ -1341,7 +1402,7 @@ type PermissionPin struct {
 
 func (x *PermissionPin) Reset() {
 	*x = PermissionPin{}
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1414,7 @@ func (x *PermissionPin) String() string {
 func (*PermissionPin) ProtoMessage() {}
 
 func (x *PermissionPin) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1427,7 @@ func (x *PermissionPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin.ProtoReflect.Descriptor instead.
 func (*PermissionPin) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PermissionPin) GetClosed() bool {
@@ -1457,7 +1518,7 @@ type VersionCommand struct {
 
 func (x *VersionCommand) Reset() {
 	*x = VersionCommand{}
-	mi := &file_picket_wire_records_proto_msgTypes[11]
+	mi := &file_picket_wire_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1530,7 @@ func (x *VersionCommand) String() string {
 func (*VersionCommand) ProtoMessage() {}
 
 func (x *VersionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[11]
+	mi := &file_picket_wire_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1543,7 @@ func (x *VersionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand.ProtoReflect.Descriptor instead.
 func (*VersionCommand) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VersionCommand) GetPuts() []*VersionCommand_Put {
@@ -1632,7 +1693,7 @@ type VersionResult struct {
 
 func (x *VersionResult) Reset() {
 	*x = VersionResult{}
-	mi := &file_picket_wire_records_proto_msgTypes[12]
+	mi := &file_picket_wire_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1705,7 @@ func (x *VersionResult) String() string {
 func (*VersionResult) ProtoMessage() {}
 
 func (x *VersionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[12]
+	mi := &file_picket_wire_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1718,7 @@ func (x *VersionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionResult.ProtoReflect.Descriptor instead.
 func (*VersionResult) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VersionResult) GetVersions() []uint64 {
@@ -1751,7 +1812,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1824,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1837,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeyRecord) GetHash() []byte {
@@ -1847,7 +1908,7 @@ type KeptVersion struct {
 
 func (x *KeptVersion) Reset() {
 	*x = KeptVersion{}
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1920,7 @@ func (x *KeptVersion) String() string {
 func (*KeptVersion) ProtoMessage() {}
 
 func (x *KeptVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1933,7 @@ func (x *KeptVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptVersion.ProtoReflect.Descriptor instead.
 func (*KeptVersion) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{14}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeptVersion) GetCopy() string {
@@ -1899,7 +1960,7 @@ type HoldRecords struct {
 
 func (x *HoldRecords) Reset() {
 	*x = HoldRecords{}
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1972,7 @@ func (x *HoldRecords) String() string {
 func (*HoldRecords) ProtoMessage() {}
 
 func (x *HoldRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +1985,7 @@ func (x *HoldRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecords.ProtoReflect.Descriptor instead.
 func (*HoldRecords) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{15}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HoldRecords) GetHolds() []*HoldRecord {
@@ -1946,7 +2007,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2019,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2032,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{16}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HoldRecord) GetReason() string {
@@ -2018,7 +2079,7 @@ type PurgeRecord struct {
 
 func (x *PurgeRecord) Reset() {
 	*x = PurgeRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2091,7 @@ func (x *PurgeRecord) String() string {
 func (*PurgeRecord) ProtoMessage() {}
 
 func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2104,7 @@ func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRecord.ProtoReflect.Descriptor instead.
 func (*PurgeRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{17}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PurgeRecord) GetAuthor() string {
@@ -2147,7 +2208,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2220,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2233,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{18}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MoveRecord) GetLast() uint64 {
@@ -2303,7 +2364,7 @@ type DeclaredMoves struct {
 
 func (x *DeclaredMoves) Reset() {
 	*x = DeclaredMoves{}
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2376,7 @@ func (x *DeclaredMoves) String() string {
 func (*DeclaredMoves) ProtoMessage() {}
 
 func (x *DeclaredMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2389,7 @@ func (x *DeclaredMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclaredMoves.ProtoReflect.Descriptor instead.
 func (*DeclaredMoves) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{19}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeclaredMoves) GetMoves() []*DeclaredMoves_Move {
@@ -2375,7 +2436,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2448,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2461,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{20}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackupRecord) GetHost() string {
@@ -2462,7 +2523,7 @@ type RawWrite_Entry struct {
 
 func (x *RawWrite_Entry) Reset() {
 	*x = RawWrite_Entry{}
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2535,7 @@ func (x *RawWrite_Entry) String() string {
 func (*RawWrite_Entry) ProtoMessage() {}
 
 func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2603,7 @@ type PermissionPin_KeptLevel struct {
 
 func (x *PermissionPin_KeptLevel) Reset() {
 	*x = PermissionPin_KeptLevel{}
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2615,7 @@ func (x *PermissionPin_KeptLevel) String() string {
 func (*PermissionPin_KeptLevel) ProtoMessage() {}
 
 func (x *PermissionPin_KeptLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2628,7 @@ func (x *PermissionPin_KeptLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin_KeptLevel.ProtoReflect.Descriptor instead.
 func (*PermissionPin_KeptLevel) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *PermissionPin_KeptLevel) GetFolder() string {
@@ -2606,7 +2667,7 @@ type PermissionPin_Wish struct {
 
 func (x *PermissionPin_Wish) Reset() {
 	*x = PermissionPin_Wish{}
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2679,7 @@ func (x *PermissionPin_Wish) String() string {
 func (*PermissionPin_Wish) ProtoMessage() {}
 
 func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2692,7 @@ func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin_Wish.ProtoReflect.Descriptor instead.
 func (*PermissionPin_Wish) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10, 1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *PermissionPin_Wish) GetSource() string {
@@ -2758,7 +2819,7 @@ type VersionCommand_Put struct {
 
 func (x *VersionCommand_Put) Reset() {
 	*x = VersionCommand_Put{}
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2831,7 @@ func (x *VersionCommand_Put) String() string {
 func (*VersionCommand_Put) ProtoMessage() {}
 
 func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2844,7 @@ func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Put.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Put) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *VersionCommand_Put) GetId() string {
@@ -3019,7 +3080,7 @@ type VersionCommand_Move struct {
 
 func (x *VersionCommand_Move) Reset() {
 	*x = VersionCommand_Move{}
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3092,7 @@ func (x *VersionCommand_Move) String() string {
 func (*VersionCommand_Move) ProtoMessage() {}
 
 func (x *VersionCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3105,7 @@ func (x *VersionCommand_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Move.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Move) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *VersionCommand_Move) GetFrom() string {
@@ -3097,7 +3158,7 @@ type VersionCommand_CopyOf struct {
 
 func (x *VersionCommand_CopyOf) Reset() {
 	*x = VersionCommand_CopyOf{}
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3170,7 @@ func (x *VersionCommand_CopyOf) String() string {
 func (*VersionCommand_CopyOf) ProtoMessage() {}
 
 func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3183,7 @@ func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_CopyOf.ProtoReflect.Descriptor instead.
 func (*VersionCommand_CopyOf) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 2}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 2}
 }
 
 func (x *VersionCommand_CopyOf) GetId() string {
@@ -3169,7 +3230,7 @@ type VersionCommand_Retention struct {
 
 func (x *VersionCommand_Retention) Reset() {
 	*x = VersionCommand_Retention{}
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3242,7 @@ func (x *VersionCommand_Retention) String() string {
 func (*VersionCommand_Retention) ProtoMessage() {}
 
 func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3255,7 @@ func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retention.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retention) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 3}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 3}
 }
 
 func (x *VersionCommand_Retention) GetId() string {
@@ -3257,7 +3318,7 @@ type VersionCommand_Seen struct {
 
 func (x *VersionCommand_Seen) Reset() {
 	*x = VersionCommand_Seen{}
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3330,7 @@ func (x *VersionCommand_Seen) String() string {
 func (*VersionCommand_Seen) ProtoMessage() {}
 
 func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3343,7 @@ func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Seen.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Seen) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 4}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 4}
 }
 
 func (x *VersionCommand_Seen) GetId() string {
@@ -3356,7 +3417,7 @@ type VersionCommand_Note struct {
 
 func (x *VersionCommand_Note) Reset() {
 	*x = VersionCommand_Note{}
-	mi := &file_picket_wire_records_proto_msgTypes[29]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3429,7 @@ func (x *VersionCommand_Note) String() string {
 func (*VersionCommand_Note) ProtoMessage() {}
 
 func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[29]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3442,7 @@ func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Note.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Note) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 5}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 5}
 }
 
 func (x *VersionCommand_Note) GetId() string {
@@ -3455,7 +3516,7 @@ type VersionCommand_Withdraw struct {
 
 func (x *VersionCommand_Withdraw) Reset() {
 	*x = VersionCommand_Withdraw{}
-	mi := &file_picket_wire_records_proto_msgTypes[30]
+	mi := &file_picket_wire_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3528,7 @@ func (x *VersionCommand_Withdraw) String() string {
 func (*VersionCommand_Withdraw) ProtoMessage() {}
 
 func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[30]
+	mi := &file_picket_wire_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3541,7 @@ func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Withdraw.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Withdraw) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 6}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 6}
 }
 
 func (x *VersionCommand_Withdraw) GetId() string {
@@ -3540,7 +3601,7 @@ type VersionCommand_Retract struct {
 
 func (x *VersionCommand_Retract) Reset() {
 	*x = VersionCommand_Retract{}
-	mi := &file_picket_wire_records_proto_msgTypes[31]
+	mi := &file_picket_wire_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3613,7 @@ func (x *VersionCommand_Retract) String() string {
 func (*VersionCommand_Retract) ProtoMessage() {}
 
 func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[31]
+	mi := &file_picket_wire_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3626,7 @@ func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retract.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retract) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 7}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 7}
 }
 
 func (x *VersionCommand_Retract) GetId() string {
@@ -3613,7 +3674,7 @@ type VersionCommand_Expire struct {
 
 func (x *VersionCommand_Expire) Reset() {
 	*x = VersionCommand_Expire{}
-	mi := &file_picket_wire_records_proto_msgTypes[32]
+	mi := &file_picket_wire_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3686,7 @@ func (x *VersionCommand_Expire) String() string {
 func (*VersionCommand_Expire) ProtoMessage() {}
 
 func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[32]
+	mi := &file_picket_wire_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3699,7 @@ func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Expire.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Expire) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 8}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 8}
 }
 
 func (x *VersionCommand_Expire) GetIds() []string {
@@ -3669,7 +3730,7 @@ type DeclaredMoves_Move struct {
 
 func (x *DeclaredMoves_Move) Reset() {
 	*x = DeclaredMoves_Move{}
-	mi := &file_picket_wire_records_proto_msgTypes[33]
+	mi := &file_picket_wire_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3681,7 +3742,7 @@ func (x *DeclaredMoves_Move) String() string {
 func (*DeclaredMoves_Move) ProtoMessage() {}
 
 func (x *DeclaredMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[33]
+	mi := &file_picket_wire_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3694,7 +3755,7 @@ func (x *DeclaredMoves_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclaredMoves_Move.ProtoReflect.Descriptor instead.
 func (*DeclaredMoves_Move) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{19, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *DeclaredMoves_Move) GetAt() int64 {
@@ -3843,7 +3904,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bexpected\x18\x04 \x01(\fH\x00R\bexpected\x88\x01\x01\x12#\n" +
 	"\ropens_nothing\x18\x05 \x01(\bR\fopensNothing\x12%\n" +
 	"\x0ecloses_nothing\x18\x06 \x01(\bR\rclosesNothingB\v\n" +
-	"\t_expected\"\xa0\x04\n" +
+	"\t_expected\"\xe5\x04\n" +
 	"\x11PermissionCommand\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12'\n" +
 	"\x0fknown_documents\x18\x02 \x03(\tR\x0eknownDocuments\x12'\n" +
@@ -3859,7 +3920,11 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\fown_prefixes\x18[ \x03(\tR\vownPrefixes\x12\x1f\n" +
 	"\vown_folders\x18\\ \x03(\tR\n" +
 	"ownFolders\x12C\n" +
-	"\x0flate_exclusions\x18n \x03(\v2\x1a.picket.wire.LateExclusionR\x0elateExclusions\"a\n" +
+	"\x0flate_exclusions\x18n \x03(\v2\x1a.picket.wire.LateExclusionR\x0elateExclusions\x12C\n" +
+	"\x0fearlier_origins\x18o \x03(\v2\x1a.picket.wire.EarlierOriginR\x0eearlierOrigins\"?\n" +
+	"\rEarlierOrigin\x12\x16\n" +
+	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\"a\n" +
 	"\rLateExclusion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06leaver\x18\x02 \x01(\tR\x06leaver\x12\x12\n" +
@@ -4114,7 +4179,7 @@ func file_picket_wire_records_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_picket_wire_records_proto_goTypes = []any{
 	(Version_Origin)(0),              // 0: picket.wire.Version.Origin
 	(MoveRecord_Kind)(0),             // 1: picket.wire.MoveRecord.Kind
@@ -4126,34 +4191,35 @@ var file_picket_wire_records_proto_goTypes = []any{
 	(*Placement)(nil),                // 7: picket.wire.Placement
 	(*RawWrite)(nil),                 // 8: picket.wire.RawWrite
 	(*PermissionCommand)(nil),        // 9: picket.wire.PermissionCommand
-	(*LateExclusion)(nil),            // 10: picket.wire.LateExclusion
-	(*PermissionResult)(nil),         // 11: picket.wire.PermissionResult
-	(*PermissionPin)(nil),            // 12: picket.wire.PermissionPin
-	(*VersionCommand)(nil),           // 13: picket.wire.VersionCommand
-	(*VersionResult)(nil),            // 14: picket.wire.VersionResult
-	(*KeyRecord)(nil),                // 15: picket.wire.KeyRecord
-	(*KeptVersion)(nil),              // 16: picket.wire.KeptVersion
-	(*HoldRecords)(nil),              // 17: picket.wire.HoldRecords
-	(*HoldRecord)(nil),               // 18: picket.wire.HoldRecord
-	(*PurgeRecord)(nil),              // 19: picket.wire.PurgeRecord
-	(*MoveRecord)(nil),               // 20: picket.wire.MoveRecord
-	(*DeclaredMoves)(nil),            // 21: picket.wire.DeclaredMoves
-	(*BackupRecord)(nil),             // 22: picket.wire.BackupRecord
-	(*RawWrite_Entry)(nil),           // 23: picket.wire.RawWrite.Entry
-	(*PermissionPin_KeptLevel)(nil),  // 24: picket.wire.PermissionPin.KeptLevel
-	(*PermissionPin_Wish)(nil),       // 25: picket.wire.PermissionPin.Wish
-	(*VersionCommand_Put)(nil),       // 26: picket.wire.VersionCommand.Put
-	(*VersionCommand_Move)(nil),      // 27: picket.wire.VersionCommand.Move
-	(*VersionCommand_CopyOf)(nil),    // 28: picket.wire.VersionCommand.CopyOf
-	(*VersionCommand_Retention)(nil), // 29: picket.wire.VersionCommand.Retention
-	(*VersionCommand_Seen)(nil),      // 30: picket.wire.VersionCommand.Seen
-	(*VersionCommand_Note)(nil),      // 31: picket.wire.VersionCommand.Note
-	(*VersionCommand_Withdraw)(nil),  // 32: picket.wire.VersionCommand.Withdraw
-	(*VersionCommand_Retract)(nil),   // 33: picket.wire.VersionCommand.Retract
-	(*VersionCommand_Expire)(nil),    // 34: picket.wire.VersionCommand.Expire
-	(*DeclaredMoves_Move)(nil),       // 35: picket.wire.DeclaredMoves.Move
-	(*Answer)(nil),                   // 36: picket.wire.Answer
-	(*Point)(nil),                    // 37: picket.wire.Point
+	(*EarlierOrigin)(nil),            // 10: picket.wire.EarlierOrigin
+	(*LateExclusion)(nil),            // 11: picket.wire.LateExclusion
+	(*PermissionResult)(nil),         // 12: picket.wire.PermissionResult
+	(*PermissionPin)(nil),            // 13: picket.wire.PermissionPin
+	(*VersionCommand)(nil),           // 14: picket.wire.VersionCommand
+	(*VersionResult)(nil),            // 15: picket.wire.VersionResult
+	(*KeyRecord)(nil),                // 16: picket.wire.KeyRecord
+	(*KeptVersion)(nil),              // 17: picket.wire.KeptVersion
+	(*HoldRecords)(nil),              // 18: picket.wire.HoldRecords
+	(*HoldRecord)(nil),               // 19: picket.wire.HoldRecord
+	(*PurgeRecord)(nil),              // 20: picket.wire.PurgeRecord
+	(*MoveRecord)(nil),               // 21: picket.wire.MoveRecord
+	(*DeclaredMoves)(nil),            // 22: picket.wire.DeclaredMoves
+	(*BackupRecord)(nil),             // 23: picket.wire.BackupRecord
+	(*RawWrite_Entry)(nil),           // 24: picket.wire.RawWrite.Entry
+	(*PermissionPin_KeptLevel)(nil),  // 25: picket.wire.PermissionPin.KeptLevel
+	(*PermissionPin_Wish)(nil),       // 26: picket.wire.PermissionPin.Wish
+	(*VersionCommand_Put)(nil),       // 27: picket.wire.VersionCommand.Put
+	(*VersionCommand_Move)(nil),      // 28: picket.wire.VersionCommand.Move
+	(*VersionCommand_CopyOf)(nil),    // 29: picket.wire.VersionCommand.CopyOf
+	(*VersionCommand_Retention)(nil), // 30: picket.wire.VersionCommand.Retention
+	(*VersionCommand_Seen)(nil),      // 31: picket.wire.VersionCommand.Seen
+	(*VersionCommand_Note)(nil),      // 32: picket.wire.VersionCommand.Note
+	(*VersionCommand_Withdraw)(nil),  // 33: picket.wire.VersionCommand.Withdraw
+	(*VersionCommand_Retract)(nil),   // 34: picket.wire.VersionCommand.Retract
+	(*VersionCommand_Expire)(nil),    // 35: picket.wire.VersionCommand.Expire
+	(*DeclaredMoves_Move)(nil),       // 36: picket.wire.DeclaredMoves.Move
+	(*Answer)(nil),                   // 37: picket.wire.Answer
+	(*Point)(nil),                    // 38: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
@@ -4162,44 +4228,45 @@ var file_picket_wire_records_proto_depIdxs = []int32{
 	6,  // 3: picket.wire.Version.title_check:type_name -> picket.wire.TitleCheck
 	3,  // 4: picket.wire.Version.label_erasure:type_name -> picket.wire.LabelErasure
 	2,  // 5: picket.wire.Debt.version:type_name -> picket.wire.Version
-	23, // 6: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
+	24, // 6: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
 	8,  // 7: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
-	23, // 8: picket.wire.PermissionCommand.premises:type_name -> picket.wire.RawWrite.Entry
-	36, // 9: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
-	10, // 10: picket.wire.PermissionCommand.late_exclusions:type_name -> picket.wire.LateExclusion
-	25, // 11: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	25, // 12: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
-	24, // 13: picket.wire.PermissionPin.kept_levels:type_name -> picket.wire.PermissionPin.KeptLevel
-	26, // 14: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	33, // 15: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	34, // 16: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
-	8,  // 17: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	30, // 18: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	31, // 19: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	32, // 20: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	29, // 21: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	36, // 22: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
-	19, // 23: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
-	18, // 24: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	1,  // 25: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
-	35, // 26: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
-	2,  // 27: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
-	2,  // 28: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
-	2,  // 29: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	37, // 30: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	28, // 31: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	27, // 32: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
-	2,  // 33: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
-	18, // 34: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	19, // 35: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	37, // 36: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
-	2,  // 37: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	5,  // 38: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	24, // 8: picket.wire.PermissionCommand.premises:type_name -> picket.wire.RawWrite.Entry
+	37, // 9: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
+	11, // 10: picket.wire.PermissionCommand.late_exclusions:type_name -> picket.wire.LateExclusion
+	10, // 11: picket.wire.PermissionCommand.earlier_origins:type_name -> picket.wire.EarlierOrigin
+	26, // 12: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
+	26, // 13: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
+	25, // 14: picket.wire.PermissionPin.kept_levels:type_name -> picket.wire.PermissionPin.KeptLevel
+	27, // 15: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	34, // 16: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	35, // 17: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	8,  // 18: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
+	31, // 19: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	32, // 20: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	33, // 21: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	30, // 22: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	37, // 23: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
+	20, // 24: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
+	19, // 25: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
+	1,  // 26: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
+	36, // 27: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
+	2,  // 28: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
+	2,  // 29: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
+	2,  // 30: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	38, // 31: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	29, // 32: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	28, // 33: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
+	2,  // 34: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
+	19, // 35: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	20, // 36: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	38, // 37: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
+	2,  // 38: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	5,  // 39: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }
@@ -4210,23 +4277,23 @@ func file_picket_wire_records_proto_init() {
 	file_picket_wire_review_proto_init()
 	file_picket_wire_store_proto_init()
 	file_picket_wire_records_proto_msgTypes[0].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[11].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[17].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[21].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[24].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[12].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[18].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[22].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[25].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[26].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[28].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[30].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[27].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[29].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[31].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[32].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_records_proto_rawDesc), len(file_picket_wire_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,44 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
+// Some moves were made before this store could judge them: a catch-up brought their exclusions later, or release 0.3.0 made them.
+
+// FirstJudgedKey is created by the first write whose moves are judged.
+var FirstJudgedKey = keys.Derived.Key(belowBuiltKey)
+
+// ExclusionOf reports whether the record of a fact or of a pin is an end, a standing revocation or "inherit false".
+func ExclusionOf(key, value []byte) (_ keys.Fact, ok bool) {
+	if keys.BucketOf(key) != keys.Pinned {
+		fact, err := keys.ParseFact(key, value)
+		return fact, err == nil && (fact.Relation == keys.ViewerEnd || fact.Relation == keys.NoInherit)
+	}
+	var pin wire.PermissionPin
+	fact, err := keys.ParseFact(keys.Name(key), nil)
+	isRevoked := err == nil && pin.UnmarshalVT(value) == nil && pin.Closed && !pin.Reopened
+	return fact, isRevoked && (fact.Relation == keys.Viewer || fact.Relation == keys.Parent)
+}
+
+func hasLateMoves(cmd *wire.PermissionCommand) bool {
+	return len(cmd.LateExclusions)+len(cmd.EarlierOrigins) > 0
+}
+
+func (w *writer) applyLateMoves(cmd *wire.PermissionCommand) {
+	for _, origin := range cmd.EarlierOrigins {
+		w.addEarlierOrigin(origin)
+	}
+	for _, late := range cmd.LateExclusions {
+		w.judgeLate(late)
+	}
+}
+
+// addEarlierOrigin walls nobody off. It has the object's next moves judged by a folder that it left under an earlier release.
+func (w *writer) addEarlierOrigin(o *wire.EarlierOrigin) {
+	from := w.tree.folder(folderID(o.Folder))
+	if _, has := w.doubtAbout(o.Object, o.Folder); !has && from != nil && o.Object != "" {
+		w.addOriginOf(&transit{object: o.Object, from: from}, nil)
+	}
+}
+
 // judgeLate keeps from a text whomever its move would have walled off, had an exclusion been known by then. The move's
 // other exclusions were judged when it was made, and a person may have lifted their walls since.
 func (w *writer) judgeLate(late *wire.LateExclusion) {

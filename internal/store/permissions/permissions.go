@@ -48,7 +48,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err == nil && req.ExportId != "" {
 		overtaken, err = followExport(tx, &req)
 	}
-	if err != nil || len(req.Changes)+len(cmd.LateExclusions) == 0 && cmd.Answer == nil {
+	if err != nil || len(req.Changes) == 0 && cmd.Answer == nil && !hasLateMoves(&cmd) {
 		return nil, err
 	}
 	k := newRecords(tx, cmd.KnownDocuments)
@@ -74,7 +74,7 @@ func checkAllowed(tx store.Txn, cmd *wire.PermissionCommand, req *picketv1.Write
 	if err := validate.UnderProtocol(req, tx.Protocol()); err != nil {
 		return err
 	}
-	if len(cmd.LateExclusions) > 0 && tx.Protocol() < keys.ReadersProtocol {
+	if hasLateMoves(cmd) && tx.Protocol() < keys.ReadersProtocol {
 		return refusal.New(connect.CodeFailedPrecondition, refusal.NotUpgraded, "this needs every node to be upgraded: run picket upgrade finalize")
 	}
 	if req.Authoritative && !cmd.MayLift {
@@ -157,9 +157,7 @@ func (w *writer) write(cmd *wire.PermissionCommand) ([]byte, error) {
 	if cmd.Answer != nil {
 		w.answer(provisional.AnswerOf(cmd.Answer))
 	}
-	for _, late := range cmd.LateExclusions {
-		w.judgeLate(late)
-	}
+	w.applyLateMoves(cmd)
 	result := wire.PermissionResult{Changed: make([]bool, len(w.req.Changes))}
 	if w.req.CheckEffect {
 		w.details.RemovedWallsOnly = w.isWallsOnly(w.req.Changes[0].GetRemove())
