@@ -12,4 +12,10 @@ write scans the facts that are left. The key now marks the end that awaits a gra
 
 **Test.** `TestAnEndOfTheLastReleaseHoldsBeforeTheIndexHasReachedIt`, `TestAnEndThatOutlastedItsGrantInTheLastReleaseHoldsUnderAFirstParent`.
 
-**What is left.** Release 0.3.0 kept no origin for what it moved to a staging folder, so the end that it shed there stays shed.
+**What had been staged.** Release 0.3.0 kept no origin for what it moved to a staging folder, so its next move shed the end. That was first
+taken to be beyond repair, but the store's history has every former parent. `picket upgrade finalize` now reads it, and gives each thing
+the folders that it left while an end or a revocation stood there. It walls nobody off: only later moves are judged by those.
+The history doesn't say whether a person's move was meant to lift anything, so those count too. The test is
+`TestWhatWasStagedBeforeAnUpgradeKeepsItsEndsAndRevocations`.
+
+**What is left.** Nothing records a move that is older than `history_keep`, or than a restore. A move that is made before `finalize` has returned is judged without the origins.
