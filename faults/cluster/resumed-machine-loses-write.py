@@ -1,8 +1,8 @@
-"""One replica's machine goes back to a snapshot that has its memory, while the other replica that has a write is down.
-The store loses that write, and goes on hold.
+"""One replica's machine goes back to a snapshot that has its memory, while every other node that has seen a write is
+down. The store loses that write, and goes on hold.
 
-Promise 6. Cause: its disk and its note agree, and the third replica missed the write. To those two, it is a plain
-crash beside a dead peer, after which they must serve (store/replica/note.go). CONTROL=1 restores only the disk.
+Promise 6. Cause: its disk and its note agree, the third replica missed the write, and no witness answers. To those
+two, it is a plain crash beside a dead peer (store/replica/note_check.go). CONTROL=1 leaves the witnesses running.
 """
 
 import atexit
@@ -31,19 +31,20 @@ c.put(doc("claim", "The claim file."))
 c.perms(add("doc:claim", "viewer", "user:ana"))
 resumed, other, behind = c.names("permissions")
 c.kill(behind)
-parts = [c.data(resumed)] + [f"{memory}/{resumed}"] * (not os.environ.get("CONTROL"))
+parts = [c.data(resumed), f"{memory}/{resumed}"]
 c.pause(resumed)
 for i, part in enumerate(parts):
     shutil.copytree(part, f"{ROOT}/image-{i}", symlinks=True)
 c.resume(resumed)
 c.perms(remove("doc:claim", "viewer", "user:ana"))
-c.kill(resumed, other)
+witnesses = [] if os.environ.get("CONTROL") else [n for n in c.nodes if not n.startswith("permissions")]
+c.kill(resumed, other, *witnesses)
 for i, part in enumerate(parts):
     shutil.rmtree(part)
     shutil.copytree(f"{ROOT}/image-{i}", part, symlinks=True)
 start(resumed, behind)
 time.sleep(10)
-start(other)
+start(other, *witnesses)
 c.cli("status", "--wait", "15s", check=False)
 reply = c.get("ana", "claim")
 finish(reply.get("code") != "not_found", f"the revoked user gets {reply.get('message', 'the document')[:100]!r}")

@@ -84,7 +84,7 @@ func (r *Replica) tickConsensus() {
 		return
 	}
 	r.standAt = r.ticks + electionSpread/2 + r.cfg.Rand.IntN(electionSpread)
-	if r.reachesMinLog(r.log.Last()) {
+	if r.backs(r.log.Last()) {
 		r.fail(r.node.Campaign())
 	} else {
 		r.fail(r.node.ForgetLeader())
@@ -98,11 +98,11 @@ func (r *Replica) onRaft(from *peer, encoded []byte) {
 	}
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if !r.reachesMinLog(&wire.EntryID{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+		if !r.backs(&wire.EntryID{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:
-		if !r.reachesMinLog(r.log.Last()) || r.stopAsked {
+		if !r.backs(r.log.Last()) || r.stopAsked {
 			return
 		}
 	case raftpb.MsgAppResp:

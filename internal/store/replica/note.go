@@ -14,7 +14,7 @@ import (
 // other incarnation has joined meanwhile on another machine. Enough peers to make a majority with it vouch for that.
 // It then makes an ordinary Raft restart. That brings a hearing unless those peers have run on: see continuesRun.
 //
-// This assumes that a machine's memory is never restored or cloned unnoticed: see journal/starting-with-a-majority.md.
+// Only a witness can tell that the machine's memory was restored with its disk: see note_check.go.
 
 // A Notepad keeps one note. It may lose the note at any time, but never gives an earlier one than the last written.
 type Notepad interface {
@@ -33,6 +33,7 @@ type notes struct {
 	lastOnMachine uint64
 	// written is this incarnation's latest note.
 	written []byte
+	noteCheck
 }
 
 // readNote must run before anything is written to the log.
@@ -43,7 +44,7 @@ func (r *Replica) readNote() {
 	}
 	r.lastOnMachine, r.recalledGateways, r.knownGateways = note.Incarnation, note.Gateways, note.Gateways
 	if note = cmp.Or(note.BesideProof, note); note.Roster != nil && r.diskHas(note) {
-		r.inherited = note
+		r.inherited, r.noteCheck = note, noteCheck{map[string]*wire.Testimony{}, firstWordTicks}
 	}
 }
 

@@ -290,6 +290,7 @@ func (r *Replica) Tick() {
 	r.feed.Tick()
 	r.feed.SetWhyNotServing(r.whyNotServing())
 	r.greetAll()
+	r.askAboutNote()
 	r.tickOutbox()
 	r.tickConsensus()
 	r.tickTransfers()

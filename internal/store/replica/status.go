@@ -113,6 +113,10 @@ func (r *Replica) startupProblem() string {
 
 func (r *Replica) electionProblem() string {
 	if missing := r.names(func(p *peer) bool { return !r.alive(p) }); missing != "" {
+		if r.lacksWitnessed(r.log.Last()) {
+			return fmt.Sprintf("no leader, and its log lacks writes that another node has seen: waiting to hear from %s "+
+				"(an empty data directory will do if its own is lost)", missing)
+		}
 		return fmt.Sprintf("no leader, and no word from %s: start or reconnect each", missing)
 	}
 	if starting := r.names(func(p *peer) bool { return p.answer.GetStarting() }); starting != "" {
