@@ -29,7 +29,7 @@ func (d *Store) EraseLabels(ctx context.Context, erasures map[Slot]*wire.LabelEr
 
 // rewrite replaces each of some blobs that edit changes, given the blob's argument.
 func rewrite[T any](ctx context.Context, d *Store, arguments map[Slot]T, edit func(content.Blob, T) content.Blob) error {
-	m := mover{writer: &d.writer}
+	m := mover{writer: &d.writer, limit: moveSize}
 	for slot, argument := range arguments {
 		e, _ := d.lookup(slot)
 		blob, err := d.Read(slot)
@@ -121,6 +121,22 @@ func (d *Store) zeroGaps(f *file, all []gap) error {
 	}
 	f.zeroed, f.erased = gaps, erased
 	return nil
+}
+
+// freeZeroed gives the file system the blocks that have been durably zeroed, if it can take them. They read as before.
+func (f *file) freeZeroed() {
+	if len(f.zeroed) == 0 {
+		return
+	}
+	handle, err := os.OpenFile(f.Name(), os.O_RDWR, 0)
+	if err != nil {
+		return
+	}
+	defer func() { _ = handle.Close() }()
+	for g := range f.zeroed {
+		punchHole(handle, g)
+	}
+	_ = handle.Sync() // a file system may keep freed blocks from use until then
 }
 
 // gapsBetween needs the items in their order on disk.

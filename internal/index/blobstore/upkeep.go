@@ -3,7 +3,9 @@ package blobstore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"larkmoor.example/picket/internal/base/planted"
@@ -18,6 +20,8 @@ const (
 	smallFiles = 8
 	// moveSize is how much compaction puts ahead of a waiting Put.
 	moveSize = 4 << 20
+	// smallMoveSize takes its place on a full disk.
+	smallMoveSize = 64 << 10
 )
 
 // Compact rewrites the files that hold enough garbage, and those that have been deleted. It must not run twice at once.
@@ -28,7 +32,11 @@ func (d *Store) Compact(ctx context.Context) error {
 	}
 	items := d.itemsOf(files...)
 	for _, f := range files {
-		if err := d.compact(ctx, f, items[f.number]); err != nil {
+		err := d.compact(ctx, f, items[f.number], moveSize)
+		if errors.Is(err, ErrFull) {
+			err = d.compactWhenFull(ctx, f)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -57,8 +65,32 @@ func (d *Store) worthCompacting() []*file {
 	return chosen
 }
 
-func (d *Store) compact(ctx context.Context, f *file, live []item) error {
-	m := mover{writer: &d.writer}
+// compactWhenFull gives the garbage's blocks back first, and then those of what has moved each time that the disk is full
+// again. So it needs room for one small move, and not for all that is live in the file.
+func (d *Store) compactWhenFull(ctx context.Context, f *file) error {
+	for _, other := range d.allFiles() { // a listing needs room too
+		other.freeZeroed()
+	}
+	err := ErrFull
+	for before := math.MaxInt; errors.Is(err, ErrFull); {
+		live := d.itemsOf(f)[f.number]
+		if len(live) == 0 {
+			return d.removeIfUnused(f)
+		}
+		if len(live) == before {
+			break
+		}
+		if err := d.erase(f, live); err != nil {
+			return err
+		}
+		f.freeZeroed()
+		before, err = len(live), d.compact(ctx, f, live, smallMoveSize)
+	}
+	return err
+}
+
+func (d *Store) compact(ctx context.Context, f *file, live []item, moveSize int) error {
+	m := mover{writer: &d.writer, limit: moveSize}
 	for _, it := range live {
 		// Damage moves as it is. What can't be read keeps the file until it is replaced.
 		switch raw, at, err := d.readRaw(nil, it.Slot); {
@@ -82,11 +114,12 @@ type mover struct {
 	writer *writer
 	moves  []addition
 	size   int
+	limit  int
 }
 
 func (m *mover) move(ctx context.Context, it item, blob []byte) error {
 	m.moves, m.size = append(m.moves, addition{it, blob}), m.size+len(blob)
-	if m.size < moveSize {
+	if m.size < m.limit {
 		return nil
 	}
 	return m.flush(ctx)

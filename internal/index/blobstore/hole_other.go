@@ -1,0 +1,7 @@
+//go:build !linux
+
+package blobstore
+
+import "os"
+
+func punchHole(*os.File, gap) {}
