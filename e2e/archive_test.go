@@ -176,6 +176,9 @@ func TestAStandbyKeepsRestoringAndServesNothingUntilItIsReleased(t *testing.T) {
 	mustRun(t, a.restore(c, "--standby")...)
 	awaitHeld(t, c, 0)
 	refused(t, errorOf(once(c, 0).RetractDocuments(s.ctx(), retractions("d"))), connect.CodeUnavailable, "standby")
+	for _, command := range [][]string{{"shard", "retire", "0"}, {"shard", "add"}, {"shard", "balance"}} {
+		picketFails(t, "after picket release", append(command, "--dir", c.Dir)...)
+	}
 	picketFails(t, "may lack", "release", "--dir", c.Dir)
 
 	t.Log("either gateway ships, and either replays")

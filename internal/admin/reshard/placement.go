@@ -22,14 +22,31 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-var errRaced = errors.New("another command has changed the placement meanwhile: see picket shard list")
+var (
+	errRaced = errors.New("another command has changed the placement meanwhile: see picket shard list")
+	errHeld  = errors.New("no partition can move while the cluster is on hold or is a standby: run this again after picket release")
+)
 
 func owners(p *wire.Placement) []int { return slices.Sorted(maps.Keys(Count(p.Owner))) }
+
+// readToMove returns the placement, unless the cluster is on hold. A move waits for the gateways, so it could not end then.
+func readToMove(ctx context.Context, s *operator.Session) (operator.Placed, error) {
+	for _, of := range token.Stores {
+		found, err := s.Read(ctx, of, &wire.GetRequest{Keys: [][]byte{keys.HoldKey, keys.LossKey}})
+		if err != nil {
+			return operator.Placed{}, err
+		}
+		if len(found.Values) > 0 {
+			return operator.Placed{}, errHeld
+		}
+	}
+	return s.ReadPlacement(ctx)
+}
 
 // Add makes a shard with a replica on each host, and gives it its share. If
 // cluster.json has a shard without partitions, it finishes adding that one instead.
 func Add(ctx context.Context, s *operator.Session, hosts []string, acceptRisk bool) error {
-	placed, err := s.ReadPlacement(ctx)
+	placed, err := readToMove(ctx, s)
 	if err != nil {
 		return err
 	}
@@ -142,7 +159,7 @@ func errNoShard(config *cluster.Config, shard int) error {
 }
 
 func retire(ctx context.Context, s *operator.Session, shards []int) error {
-	placed, err := s.ReadPlacement(ctx)
+	placed, err := readToMove(ctx, s)
 	if err != nil {
 		return err
 	}
@@ -195,7 +212,7 @@ func remove(
 
 // Balance shares the partitions among all the shards in cluster.json. It undoes an unfinished Retire.
 func Balance(ctx context.Context, s *operator.Session) error {
-	placed, err := s.ReadPlacement(ctx)
+	placed, err := readToMove(ctx, s)
 	if err == nil {
 		err = checkListed(s.Cluster.Config(), owners(placed.Placement))
 	}

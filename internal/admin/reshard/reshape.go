@@ -29,6 +29,9 @@ func Reshape(ctx context.Context, s *operator.Session, goal Goal) error {
 	if _, err := s.Cluster.Config().Authority(); err != nil {
 		return err
 	}
+	if _, err := readToMove(ctx, s); err != nil {
+		return err
+	}
 	begin := func(config *cluster.Config) error { return beginReshape(ctx, s, config, goal) }
 	if err := s.Edit(ctx, begin); err != nil {
 		return err
