@@ -126,7 +126,7 @@ func TestAReleaseKnowsThatNoFenceReachesAClusterThatStoppedItsArchive(t *testing
 	mustRun(t, a.restore(c)...)
 	picketFails(t, "no fence reaches", "release", "--accept-gap", "--dir", c.Dir)
 	mustRun(t, a.start(old)...)
-	require.Contains(t, mustRun(t, "release", "--accept-gap", "--dir", c.Dir), "is fenced")
+	require.Contains(t, mustRun(t, "release", "--accept-gap", "--dir", c.Dir), "The fence is in")
 	awaitHeld(t, old, 0)
 }
 
@@ -152,7 +152,7 @@ func TestAStopThatMissedItsArchiveReachesItLater(t *testing.T) {
 	mount := stopUnheard()
 	old.Kill(old.All()...)
 	mount()
-	require.Contains(t, mustRun(t, "release", "--accept-gap", "--dir", c.Dir), "is fenced")
+	require.Contains(t, mustRun(t, "release", "--accept-gap", "--dir", c.Dir), "The fence is in")
 	old.Start(old.All()...)
 	rig.Eventually(t, "the fence is seen", func() bool { return strings.Contains(old.Status("gateway-0").GetProblem(), "fenced") })
 	awaitHeld(t, old, 0)

@@ -132,7 +132,7 @@ func TestAHandOverWaitsForContentThatTheArchiveLacks(t *testing.T) {
 
 	c, s := startSite(t, smallClusterWith(cluster.Embedding{}))
 	mustRun(t, a.restore(c)...)
-	require.Contains(t, mustRun(t, "release", "--dir", c.Dir), "is fenced")
+	require.Contains(t, mustRun(t, "release", "--dir", c.Dir), "The fence is in")
 	c.WaitReady()
 	require.Equal(t, []string{"only the index has this"}, s.texts("ana"))
 

@@ -87,7 +87,7 @@ func TestASecondStopKeepsWhatTheFirstArchiveIsOwed(t *testing.T) {
 	mount()
 	c, _ := startSmallSite(t)
 	mustRun(t, first.restore(c)...)
-	require.Contains(t, mustRun(t, "release", "--accept-gap", "--dir", c.Dir), "is fenced")
+	require.Contains(t, mustRun(t, "release", "--accept-gap", "--dir", c.Dir), "The fence is in")
 	old.Start(old.All()...)
 	rig.Eventually(t, "the fence is seen", func() bool { return strings.Contains(old.Status("gateway-0").GetProblem(), "fenced") })
 }

@@ -173,7 +173,12 @@ func (p *promotion) fence(ctx context.Context) error {
 	case hasGap:
 		return errors.New("another cluster has just taken the archive: run picket release again")
 	}
-	p.Say("The old cluster is fenced: it serves nothing once it has read %s, or has been restarted.", p.log.URL)
+	if p.src.Final {
+		p.Say("The fence is in %s, which the old cluster had handed over.", p.log.URL)
+	} else {
+		p.Say("The fence is in %s. The old cluster stops serving once it reads that. Nothing here shows that it has: "+
+			"if it can't reach the archive, it may serve until you turn it off.", p.log.URL)
+	}
 	return nil
 }
 

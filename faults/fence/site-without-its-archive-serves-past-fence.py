@@ -1,5 +1,5 @@
-"""A cluster stops its archive while it can't reach it, and never reaches it again. A release from that archive says
-that the cluster is fenced, and it serves on.
+"""A cluster stops its archive while it can't reach it, and never reaches it again. Another is released from that
+archive, and the first serves on.
 
 Promise Y6. Cause: nothing in the archive tells this site from a dead one. CONTROL=1 lets it reach the archive again.
 """
@@ -19,9 +19,9 @@ old.cli("archive", "start", "file://" + ROOT + "/archive", *key)
 os.rename(ROOT + "/archive", ROOT + "/elsewhere")
 old.cli("archive", "stop")
 new.cli("restore", "file://" + ROOT + "/elsewhere", *key)
-said = new.cli("release", "--accept-gap").text
+new.cli("release", "--accept-gap")
 if os.environ.get("CONTROL"):
     os.rename(ROOT + "/elsewhere", ROOT + "/archive")
 time.sleep(8)
 serves = "document" in old.get("ana", "d")
-finish("is fenced" in said and serves, f"release called it fenced: {'is fenced' in said}; it serves: {serves}")
+finish(serves, f"the old cluster serves: {serves}")
