@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -106,6 +107,32 @@ func TestAGatewayThatNeverSawALostRotationLearnsItFromAnother(t *testing.T) {
 
 	c.Kill("gateway-0")
 	open(t, c, 1).permit("doc:d viewer user:bo")
+}
+
+func TestNoAdminKeyWorksWhileOnlyADeadGatewayMayKnowOfItsEnd(t *testing.T) {
+	c, s := start(t, onOwnHosts)
+	old := adminKeyOf(t, c.Dir)
+	rollBack(c, []string{"permissions-0", "versions-0"}, func() {
+		picket(t, "rotate", "admin-key", "--dir", c.Dir)
+		open(t, c, 0).sees("ana", "d", true, open(t, c, 0).share("ana", doc("d", "text"))...)
+		c.Kill("gateway-0", "gateway-1")
+		c.Wipe("gateway-1")
+	})
+	c.Start("gateway-1") // its bundle has the old key
+	awaitHeld(t, c, 1)
+	grant := func() error {
+		return errorOf(onceWith(c, 1, old).WritePermissions(s.ctx(), changes("doc:d viewer user:eve")))
+	}
+	rig.Eventually(t, "the gateway names the one that it waits for", func() bool {
+		err := grant()
+		refused(t, err, connect.CodeUnavailable)
+		return strings.Contains(err.Error(), "only gateway-0 may know")
+	})
+
+	t.Log("a rotation lets the operator repeat revocations without it")
+	picket(t, "rotate", "admin-key", "--dir", c.Dir)
+	open(t, c, 1).permit("-doc:d viewer user:ana")
+	refused(t, grant(), connect.CodeUnauthenticated, "replaced")
 }
 
 func TestARestoreIntoOldBundlesRevivesNoAdminKey(t *testing.T) {

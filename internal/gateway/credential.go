@@ -123,7 +123,7 @@ func (r credentialRecords) RecentAdminKeys() (copies [2][]byte) {
 
 // FreshAdminKeys takes the first answer of the two stores, so that either takes writes while the other is down.
 // A store that has lost writes may have lost a rotation, so its answer counts only with the other's.
-// If both have, the other gateways are asked too.
+// If both have, every other gateway must answer too, until the key is rotated again.
 func (r credentialRecords) FreshAdminKeys(ctx context.Context) ([][]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -155,8 +155,9 @@ func (r credentialRecords) FreshAdminKeys(ctx context.Context) ([][]byte, error)
 		return [][]byte{second.value}, nil
 	}
 	records, err := [][]byte{first.value, second.value}, cmp.Or(second.err, first.err)
-	if err == nil {
-		records = append(records, r.g.othersAdminKeys(ctx, losses)...)
+	if err != nil || isRotatedSince(first.value, losses) || isRotatedSince(second.value, losses) {
+		return records, err
 	}
-	return records, err
+	others, err := r.g.othersAdminKeys(ctx, losses)
+	return append(records, others...), err
 }

@@ -107,10 +107,16 @@ func addAdminKey(ctx context.Context, s *operator.Session) error {
 	})
 }
 
+const mayStillWork = "the old key may still work, so run the command again: %w"
+
 func endOthers(ctx context.Context, s *operator.Session) error {
 	key, err := s.Cluster.Config().AdminKey()
 	if err != nil {
 		return err
+	}
+	losses, err := readLosses(ctx, s)
+	if err != nil {
+		return fmt.Errorf(mayStillWork, err)
 	}
 	own := cluster.HashKey(key)
 	err = editAdminKeys(ctx, s, func(adminKeys *wire.AdminKeys) error {
@@ -119,16 +125,29 @@ func endOthers(ctx context.Context, s *operator.Session) error {
 		}
 		others := slices.DeleteFunc(adminKeys.Valid, func(hash []byte) bool { return bytes.Equal(hash, own) })
 		adminKeys.Valid, adminKeys.Ended = [][]byte{own}, append(adminKeys.Ended, others...)
+		adminKeys.AfterLosses = losses
 		return nil
 	})
 	if errors.Is(err, errOvertaken) {
 		return err
 	}
 	if err != nil {
-		return fmt.Errorf("the old key may still work, so run the command again: %w", err)
+		return fmt.Errorf(mayStillWork, err)
 	}
 	s.Say("No other admin key works now. Named keys that were made with one still do: see picket key list.")
 	return nil
+}
+
+// readLosses returns each store's keys.LossKey.
+func readLosses(ctx context.Context, s *operator.Session) (losses [][]byte, _ error) {
+	for _, of := range token.Stores {
+		found, err := s.Read(ctx, of, &wire.GetRequest{Keys: [][]byte{keys.LossKey}})
+		if err != nil {
+			return nil, err
+		}
+		losses = append(losses, found.Values[string(keys.LossKey)])
+	}
+	return losses, nil
 }
 
 // editAdminKeys changes the record in the version store, which orders the changes, and then copies it to the other.

@@ -30,8 +30,10 @@ type AdminKeys struct {
 	// Rises with each change, so that the newer of the two copies can be told.
 	Generation int64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// SHA-256 of the keys that work, and of those that never will again.
-	Valid         [][]byte `protobuf:"bytes,3,rep,name=valid,proto3" json:"valid,omitempty"`
-	Ended         [][]byte `protobuf:"bytes,4,rep,name=ended,proto3" json:"ended,omitempty"`
+	Valid [][]byte `protobuf:"bytes,3,rep,name=valid,proto3" json:"valid,omitempty"`
+	Ended [][]byte `protobuf:"bytes,4,rep,name=ended,proto3" json:"ended,omitempty"`
+	// Each store's record of its lost writes, if any, when all keys but one were last ended. No rotation that went with those matters.
+	AfterLosses   [][]byte `protobuf:"bytes,5,rep,name=after_losses,json=afterLosses,proto3" json:"after_losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *AdminKeys) GetValid() [][]byte {
 func (x *AdminKeys) GetEnded() [][]byte {
 	if x != nil {
 		return x.Ended
+	}
+	return nil
+}
+
+func (x *AdminKeys) GetAfterLosses() [][]byte {
+	if x != nil {
+		return x.AfterLosses
 	}
 	return nil
 }
@@ -197,14 +206,15 @@ var File_picket_wire_keys_proto protoreflect.FileDescriptor
 
 const file_picket_wire_keys_proto_rawDesc = "" +
 	"\n" +
-	"\x16picket/wire/keys.proto\x12\vpicket.wire\"o\n" +
+	"\x16picket/wire/keys.proto\x12\vpicket.wire\"\x92\x01\n" +
 	"\tAdminKeys\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x03R\n" +
 	"generation\x12\x14\n" +
 	"\x05valid\x18\x03 \x03(\fR\x05valid\x12\x14\n" +
-	"\x05ended\x18\x04 \x03(\fR\x05ended\"H\n" +
+	"\x05ended\x18\x04 \x03(\fR\x05ended\x12!\n" +
+	"\fafter_losses\x18\x05 \x03(\fR\vafterLosses\"H\n" +
 	"\n" +
 	"SecretList\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\"\n" +

@@ -48,6 +48,15 @@ func (m *AdminKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AfterLosses) > 0 {
+		for iNdEx := len(m.AfterLosses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AfterLosses[iNdEx])
+			copy(dAtA[i:], m.AfterLosses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AfterLosses[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.Ended) > 0 {
 		for iNdEx := len(m.Ended) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Ended[iNdEx])
@@ -188,6 +197,12 @@ func (m *AdminKeys) SizeVT() (n int) {
 	}
 	if len(m.Ended) > 0 {
 		for _, b := range m.Ended {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.AfterLosses) > 0 {
+		for _, b := range m.AfterLosses {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -361,6 +376,38 @@ func (m *AdminKeys) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Ended = append(m.Ended, make([]byte, postIndex-iNdEx))
 			copy(m.Ended[len(m.Ended)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterLosses", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AfterLosses = append(m.AfterLosses, make([]byte, postIndex-iNdEx))
+			copy(m.AfterLosses[len(m.AfterLosses)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
