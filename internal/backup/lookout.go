@@ -187,13 +187,19 @@ func mayKeepArchive(found *wire.GetResponse) bool {
 	return err != nil || token.SameOrigin(stored.History, present.History) || found.Position.ProtocolInForce() == archiveProtocol
 }
 
+// isUnbrokenSince reports whether the leader is the one that showed a point, and has never stood still.
+func (c clearance) isUnbrokenSince(seen *wire.Point) bool {
+	return seen != nil && c == clearance{History: seen.History, Term: seen.Term}
+}
+
 func (c clearance) save(ctx context.Context, s *operator.Session, author string) error {
 	_, err := s.Write(ctx, token.Permissions, operator.Write{Author: author, Entries: []*wire.RawWrite_Entry{jsonEntry(keys.ArchiveClearedKey, c)}})
 	return err
 }
 
 // watchStore tells the lookout that the permission store runs, and vouches for each new leader while the gateway is cleared.
-// Release 0.3.0 saves no clearance, so until there is one, a gateway of that release vouches by still serving.
+// Release 0.3.0 saves no clearance, so until there is one, a gateway of that release vouches by still serving,
+// or by having run under the present leader in this one's place.
 func (a *archiving) watchStore(ctx context.Context) {
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); pause = shipEvery / 4 {
 		asked := time.Now()
@@ -201,7 +207,8 @@ func (a *archiving) watchStore(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		isVouched := stored == present || stored == clearance{} && a.lookout.check(asked) != nil && upgrade.GatewayServesUnder(ctx, a.Session, archiveProtocol)
+		isVouched := stored == present || stored == clearance{} && a.lookout.check(asked) != nil &&
+			(present.isUnbrokenSince(a.Inherited) || upgrade.GatewayServesUnder(ctx, a.Session, archiveProtocol))
 		if a.lookout.noteStore(asked, time.Now(), isVouched) && stored != present {
 			brief, cancel := context.WithTimeout(ctx, shipEvery)
 			_ = present.save(brief, a.Session, a.Name) // the next turn tries again

@@ -40,7 +40,7 @@ func crowds(config *cluster.Config, node, spare cluster.Node) bool {
 // whyUnfit is empty if the spare may have the node's place.
 func (o Observation) whyUnfit(config *cluster.Config, node, spare cluster.Node) string {
 	if slices.Contains(o.UnfitSpares, spare.Name) {
-		return "its disk would be nearly full, or hang"
+		return "its disk would be nearly full, refuse writes, or hang"
 	}
 	if mixesSealsAndIndex(config, node.Role, spare) && !planted.On(planted.SealsOnIndexHost) {
 		return "an index node's host would have the gateways' secret"

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,10 +47,12 @@ func usableBytes(usage vfs.DiskUsage) uint64 { return usage.UsedBytes + usage.Av
 // probeDiskEvery is how often a node whose work has no watchdog tries its disk.
 const probeDiskEvery = 5 * time.Second
 
-// watchDisk notices a hang wherever an erasure may be stuck in it. Errors are left to the work that meets them.
+// watchDisk notices a hang wherever an erasure may be stuck in it. Errors are left to the work that meets them,
+// but a spare has none, and must not be given a place on a disk that refuses writes.
 func (p *process) watchDisk(ctx context.Context, probe func() error) {
 	for clock.Sleep(ctx, probeDiskEvery) {
-		_ = p.diskWatchdog.Do(probe)
+		err := p.diskWatchdog.Do(probe)
+		p.diskRefuses.Store(errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EIO))
 	}
 }
 
@@ -61,6 +64,10 @@ func (p *process) touchDisk() error {
 func (p *process) appendDisk(status []byte) []byte {
 	usage := p.diskUsage()
 	more := &wire.NodeStatus{Warnings: spaceWarnings(p.self.Role, usage), DiskUnfit: copies.IsNearlyFull(usage)}
+	if p.diskRefuses.Load() {
+		more.DiskUnfit = true
+		more.Warnings = append(more.Warnings, "its disk is read-only or failing: mend or replace it")
+	}
 	select {
 	case <-p.diskWatchdog.Hung():
 		more.DiskUnfit = true

@@ -59,6 +59,7 @@ type process struct {
 	archiver atomic.Pointer[backup.Agent]
 
 	diskWatchdog durable.Watchdog
+	diskRefuses  atomic.Bool
 }
 
 // Listen has the addresses that a node listens on, where they differ from those that others reach it by.
@@ -233,7 +234,10 @@ func (p *process) watchSelf(ctx context.Context, lock cluster.DataLock) error {
 }
 
 func (p *process) run(ctx context.Context) error {
-	if p.self.Role != cluster.Gateway { // a gateway's keeper also has its own trail, and is its audit's
+	var inherited *wire.Point
+	if p.self.Role == cluster.Gateway {
+		inherited = backup.Inherit(p.self.DataDir)
+	} else { // a gateway's keeper also has its own trail, and is its audit's
 		keeper := &copies.Keeper{Name: p.self.Name, Data: trail.OnDisk(p.self.DataDir)}
 		keeper.Serve(p.server, p.live)
 	}
@@ -263,7 +267,7 @@ func (p *process) run(ctx context.Context) error {
 			return err
 		}
 		p.serveTrailSearch(stores[1])
-		instructed, stopArchiving := p.startArchiving(ctx, stores)
+		instructed, stopArchiving := p.startArchiving(ctx, stores, inherited)
 		defer stopArchiving()
 		return gateway.Run(ctx, view.Config{
 			Node: p.self, Cluster: p.live, Server: p.server, Dial: p.dial, Log: p.log, Metrics: p.metrics, Clock: p.clock,
