@@ -111,21 +111,21 @@ func TestAGatewayThatNeverSawALostRotationLearnsItFromAnother(t *testing.T) {
 
 func TestNoAdminKeyWorksWhileOnlyADeadGatewayMayKnowOfItsEnd(t *testing.T) {
 	c, s := start(t, onOwnHosts)
+	s.share("ana", doc("d", "text"))
 	old := adminKeyOf(t, c.Dir)
 	rollBack(c, []string{"permissions-0", "versions-0"}, func() {
 		picket(t, "rotate", "admin-key", "--dir", c.Dir)
-		open(t, c, 0).sees("ana", "d", true, open(t, c, 0).share("ana", doc("d", "text"))...)
+		open(t, c, 0).sees("ana", "d", true, open(t, c, 0).share("ana", doc("d", "newer"))...)
 		c.Kill("gateway-0", "gateway-1")
 		c.Wipe("gateway-1")
 	})
 	c.Start("gateway-1") // its bundle has the old key
-	awaitHeld(t, c, 1)
 	grant := func() error {
 		return errorOf(onceWith(c, 1, old).WritePermissions(s.ctx(), changes("doc:d viewer user:eve")))
 	}
 	rig.Eventually(t, "the gateway names the one that it waits for", func() bool {
 		err := grant()
-		refused(t, err, connect.CodeUnavailable)
+		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), "%v", err)
 		return strings.Contains(err.Error(), "only gateway-0 may know")
 	})
 
