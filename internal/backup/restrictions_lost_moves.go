@@ -176,7 +176,9 @@ func (l *lister) listLostMoves(tracer *versions.Tracer, way []versions.Link) {
 	for _, move := range way {
 		record := &wire.MoveRecord{Kind: move.Kind, Lost: true, Last: cmp.Or(tracer.Record(move.From).Number, move.Last)}
 		value, _ := record.MarshalVT() // numbers always encode
-		r := restriction{Kind: kindRecord, Store: token.Versions, Key: keys.Under(keys.ReleasedMovesPrefix(move.From), move.To), Value: value, Adds: true}
-		l.add(r, "keep from %q whoever may not read %q, until picket review releases it", move.From, move.To)
+		for _, key := range keys.ReleasedMoveKeys(move.From, move.To, record) {
+			r := restriction{Kind: kindRecord, Store: token.Versions, Key: key, Value: value, Adds: true}
+			l.add(r, "keep from %q whoever may not read %q, until picket review releases it", move.From, move.To)
+		}
 	}
 }

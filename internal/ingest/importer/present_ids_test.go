@@ -75,17 +75,34 @@ func (w whereabouts) move(moves map[string][]string) {
 	for id, places := range w {
 		w[id] = nil
 		for _, place := range places {
-			if next, hasMoved := moves[place]; hasMoved {
-				w[id] = append(w[id], next...)
-			} else {
+			at, isEdited := strings.CutSuffix(place, edited)
+			next, hasMoved := moves[at]
+			if !hasMoved {
 				w[id] = append(w[id], place)
+			} else if w[id] = append(w[id], next...); isEdited {
+				w[id] = append(w[id], at+mayBeRest)
 			}
 		}
 	}
 	for _, places := range moves {
 		for _, id := range places {
-			if !strings.HasSuffix(id, mayBeRest) {
+			if slices.Contains(moves[id], id) {
+				w[id] = list(id)
+			} else if !strings.HasSuffix(id, mayBeRest) {
 				w.give(id)
+			}
+		}
+	}
+}
+
+// edited follows an id that has had a line since the document came, which may be that of a coming split's rest.
+const edited = "!"
+
+func (w whereabouts) edit(id string) {
+	for other, places := range w {
+		for i, place := range places {
+			if place == id && other != id {
+				places[i] += edited
 			}
 		}
 	}
@@ -124,6 +141,7 @@ func (w whereabouts) night(r *rand.Rand, day int) []record {
 		return []record{line(fresh, a), line(free, a)}
 	case kind == 1: // one that keeps it
 		w.move(map[string][]string{a: {a, free}})
+		w.edit(a)
 		return []record{line(a, a), line(free, a)}
 	case kind == 2: // a newcomer
 		w.give(free)
@@ -132,6 +150,7 @@ func (w whereabouts) night(r *rand.Rand, day int) []record {
 		w.move(map[string][]string{a: {fresh, a + mayBeRest}})
 		return []record{{id: a, text: list("stale")}, line(fresh, a)}
 	case kind == 4 && a != b: // a merge
+		w.edit(b)
 		w.move(map[string][]string{a: {b}})
 		return []record{line(b, a, b)}
 	case kind == 5 && a != b: // a swap
@@ -174,7 +193,7 @@ func TestAnOldIDIsReadOnlyByThoseWhoMayReadItsDocumentWhereItIsNow(t *testing.T)
 			for _, user := range list("ana", "lee") {
 				own := s.readable(byOwnRules, user, ids...)
 				want := slices.DeleteFunc(slices.Clone(own), func(id string) bool {
-					return slices.ContainsFunc(twin[id], func(present string) bool { return !slices.Contains(own, strings.TrimSuffix(present, mayBeRest)) })
+					return slices.ContainsFunc(twin[id], func(present string) bool { return !slices.Contains(own, strings.TrimRight(present, mayBeRest+edited)) })
 				})
 				require.Equal(t, want, s.readable(m, user, ids...), "seed %d, %s: %v", seed, user, nights)
 				require.NoError(t, m.Read(token.Token{}, user, func(snap *mirror.Snapshot) { require.Len(t, snap.ClosedOldIDs(), len(own)-len(want)) }))
@@ -339,5 +358,18 @@ func TestAPreviewCountsOldIDsAsReadsDo(t *testing.T) {
 		impact, err := frozen.Impact(t.Context(), []*wire.Op{{Key: []byte(key)}})
 		require.NoError(t, err)
 		assert.Equal(t, gainedAndLost, [2]uint64{impact.DocumentsGained, impact.DocumentsLost}, "%q", key)
+	}
+}
+
+func TestAnEarlierIDIsJudgedByARestWhoseLineCameBeforeTheSplit(t *testing.T) {
+	for moved, want := range map[string][]string{"annex": {"b", "c"}, "main": {"c"}} { // the second is a plain rename
+		s := newSite(t)
+		s.importRecords("", record{id: "a", text: list("main", "annex")})
+		s.importRecords("", record{id: "b", text: list("main", "annex"), from: list("a"), day: 1})
+		s.importRecords("", record{id: "b", text: list("main")})
+		s.importRecords("", record{id: "c", text: list(moved), from: list("b"), day: 2})
+		require.Equal(t, want, s.presentIDs()["a"])
+		s.importRecords("", record{id: "b", text: list("newcomer"), day: 3})
+		require.Equal(t, list("c"), s.presentIDs()["a"])
 	}
 }

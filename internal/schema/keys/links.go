@@ -36,11 +36,12 @@ func LinksBetweenPrefix(from, to string) []byte { return withDocument(LinksToPre
 
 // LinkKeys returns both keys of a link.
 func LinkKeys(from, to string, link *wire.MoveRecord) [2][]byte {
-	versions := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, link.Last), link.First)
-	return [2][]byte{
-		append(withDocument(LinksFromPrefix(from), to), versions...),
-		append(LinksBetweenPrefix(from, to), versions...),
-	}
+	return withVersions(withDocument(LinksFromPrefix(from), to), LinksBetweenPrefix(from, to), link)
+}
+
+func withVersions(forward, backward []byte, link *wire.MoveRecord) [2][]byte {
+	versions := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, link.GetLast()), link.GetFirst())
+	return [2][]byte{append(forward, versions...), append(backward, versions...)}
 }
 
 // ParseLinkKey returns the ids in either key, in the order that it has them, and the number that it ends with.
@@ -68,9 +69,20 @@ const ManyIDs = ""
 // OldIDsPrefix and another id say that the document is among that one's present_ids.
 func OldIDsPrefix(doc string) []byte { return ofDocument("o1", doc) }
 
-// ReleasedMovesPrefix and a new id hold the wire.MoveRecord of a link that a release has ended or a restore has lost,
-// and that still gives present ids.
-func ReleasedMovesPrefix(from string) []byte { return ofDocument("u1", from) }
+// ReleasedMovesPrefix begins the ReleasedMoveKeys under an old id.
+func ReleasedMovesPrefix(from string) []byte { return ofDocument("u2", from) }
+
+// ReleasedMovesToPrefix begins those under a new id.
+func ReleasedMovesToPrefix(to string) []byte { return ofDocument("v2", to) }
+
+// ReleasedMoveKeys hold the record of a link that a release has ended or a restore has lost, and that still closes its old id.
+// ParseLinkKey reads them. Two ids have at most one lost move.
+func ReleasedMoveKeys(from, to string, link *wire.MoveRecord) [2][]byte {
+	if link.Lost {
+		link = nil
+	}
+	return withVersions(withDocument(ReleasedMovesPrefix(from), to), withDocument(ReleasedMovesToPrefix(to), from), link)
+}
 
 // IsExpectedKey says that there are keys under an id's ExpectedPrefix, which saves every other put a scan.
 func IsExpectedKey(doc string) []byte { return ofDocument("w/", doc) }

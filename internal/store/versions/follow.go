@@ -76,8 +76,11 @@ func (w *writer) followLinks(cmd *wire.VersionCommand) {
 func (w *writer) followRetractions(cmd *wire.VersionCommand) []*wire.VersionCommand_Retract {
 	implied := w.laterRetractions(cmd.Retracts, cmd.Spare)
 	others := w.othersClosed(cmd.Retracts, implied)
-	if !w.protocol6 && cmd.Retention.GetPurge() == nil { // a purge has asked about each
+	if !w.protocol6 {
 		w.linking.oldIDs = w.oldIDsOfRetracted(cmd.Retracts, cmd.Spare)
+	}
+	if cmd.Retention.GetPurge() != nil {
+		w.linking.oldIDs = w.withoutLinked(w.linking.oldIDs, cmd.Retention.Id)
 	}
 	for _, old := range w.linking.oldIDs {
 		others = append(others, old.id)

@@ -29,7 +29,8 @@ func (k *walk) oldIDsOf(id string) (found []oldID) {
 	own := k.load(id)
 	k.add(step{id: id, number: own.Number, sure: true})
 	for s, ok := k.next(); ok; s, ok = k.next() {
-		for _, l := range k.linksTo(s.id) {
+		links := k.linksTo(s.id)
+		for i, l := range slices.Concat(links, k.releasedMovesTo(s.id)) {
 			if l.Kind != named || l.First > s.number || l.First < k.of(s.id).startOf(s.number) {
 				continue
 			}
@@ -38,7 +39,8 @@ func (k *walk) oldIDsOf(id string) (found []oldID) {
 			if !isReused && k.hasStayed(old.Version, l) {
 				continue
 			}
-			sure := s.sure && !l.Doubted && (l.First > replaced || s.number <= replaced)
+			isReleased := i >= len(links)
+			sure := s.sure && !l.Doubted && !isReleased && (l.First > replaced || s.number <= replaced)
 			k.add(step{id: l.from, number: l.Last, sure: sure})
 			if l.from != id && !isReused && old.Number > 0 && !old.Retracted {
 				found = append(found, oldID{l.from, id, sure && l.Last == old.Number || isSameDigest(old.Version, own)})
@@ -85,6 +87,17 @@ func (w *writer) oldIDsOfRetracted(retracts []*wire.VersionCommand_Retract, spar
 	return slices.DeleteFunc(found, func(old oldID) bool { return isNamed[old.id] || !old.sure && slices.Contains(spared, old.id) })
 }
 
+// withoutLinked leaves the old ids that only a released move leads to. A purge has asked about the others.
+func (w *writer) withoutLinked(all []oldID, purged string) []oldID {
+	if len(all) == 0 {
+		return nil
+	}
+	linked, _ := w.placesToPurge(purged)
+	return slices.DeleteFunc(all, func(old oldID) bool {
+		return slices.ContainsFunc(linked, func(p place) bool { return p.id == old.id })
+	})
+}
+
 // oldIDsOfExpiring returns those that would outlast a date which the command has set.
 func (w *writer) oldIDsOfExpiring(cmd *wire.VersionCommand) (found []oldID) {
 	k, ids := w.newWalk(), slices.Clone(cmd.Expire.GetIds())
@@ -120,7 +133,7 @@ func (w *writer) oldIDsOfLateLines(puts []*wire.VersionCommand_Put) (found []old
 			late = append(late, p.Id)
 		}
 	}
-	forward, back := w.newWalk(), w.newWalk()
+	forward, back := w.newWalkWithReleased(), w.newWalk()
 	for _, id := range late {
 		for _, p := range presentAmong(forward.later(id)) {
 			if p.latest.Expires == nil && p.latest.RetractedAt == 0 {

@@ -54,6 +54,8 @@ type walk struct {
 	parts bool
 	// undoubted leaves out those of them that may be from another file.
 	undoubted bool
+	// released is nil unless it also follows released moves, and then has those that it has read, by their old ids.
+	released  map[string][]link
 	histories map[string]*history
 	taken     map[step]bool
 	queue     []step
@@ -94,7 +96,7 @@ func (k *walk) isSure(l link) bool {
 // later returns the places that the file of a document has had since, but for those that this walk has returned before.
 func (k *walk) later(id string) []place {
 	h := k.of(id)
-	for _, l := range h.links {
+	for _, l := range k.waysFrom(id) {
 		switch {
 		case l.Last == h.Number:
 			k.follow(l, true)
@@ -132,7 +134,7 @@ func (k *walk) onward() (places []place) {
 		}
 		p.sure = s.sure && (!s.isFile || p.last <= p.first)
 		places = append(places, p)
-		for _, l := range h.links {
+		for _, l := range k.waysFrom(s.id) {
 			if p.first <= l.Last && l.Last <= p.last {
 				k.follow(l, p.sure)
 			}

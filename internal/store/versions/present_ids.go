@@ -40,9 +40,8 @@ type landing struct {
 type locator struct {
 	*walk
 	isUpgrade bool
-	// found has the ends that each landing leads to, and released is that of releasedMoves.
-	found    map[landing][]string
-	released map[string][]link
+	// found has the ends that each landing leads to.
+	found map[landing][]string
 	// path has the moves that are being followed, and depths the position of each there.
 	path   []link
 	depths map[moveName]int
@@ -51,49 +50,18 @@ type locator struct {
 }
 
 func (w *writer) newLocator() *locator {
-	return &locator{
-		walk: w.newWalk(), found: map[landing][]string{}, released: map[string][]link{}, depths: map[moveName]int{}, undone: map[moveName]bool{},
-	}
+	return &locator{walk: w.newWalkWithReleased(), found: map[landing][]string{}, depths: map[moveName]int{}, undone: map[moveName]bool{}}
 }
 
 // movesSince returns the moves that have left an id from a version on, until that was given to another document.
 func (k *locator) movesSince(id string, number uint64) (moves []link) {
 	h := k.of(id)
-	for _, l := range slices.Concat(h.links, k.releasedMoves(id)) {
+	for _, l := range k.waysFrom(id) {
 		if l.Kind == named && number <= l.Last && h.startOf(l.Last) <= number && !k.undone[l.name()] {
 			moves = append(moves, l)
 		}
 	}
 	return moves
-}
-
-// noteReleased follows the deletion of a link. The release was about the new id, so the move still gives present ids.
-// If the old id had other text than arrived, it may be another document's, which is a question of its own.
-func (w *writer) noteReleased(l link) {
-	if w.noteRelinked(l); w.protocol6 || l.Kind != named {
-		return
-	}
-	w.setMessage(keys.Under(keys.ReleasedMovesPrefix(l.from), l.to), l.MoveRecord)
-	if l.Doubted {
-		w.noteLine(l.from)
-	}
-}
-
-// releasedMoves returns the moves whose links a release has deleted, and those that a restore has lost and no feed has repeated.
-func (k *locator) releasedMoves(id string) []link {
-	prefix := keys.ReleasedMovesPrefix(id)
-	if _, isKnown := k.released[id]; !isKnown && k.hasPrefix(prefix) {
-		for _, op := range k.scan(prefix) {
-			if l := (link{id, string(op.Key[len(prefix):]), k.parseMove(op.Value)}); !l.Lost || !k.isDeclaredAgain(l) {
-				k.released[id] = append(k.released[id], l)
-			}
-		}
-	}
-	return k.released[id]
-}
-
-func (k *locator) isDeclaredAgain(l link) bool {
-	return slices.ContainsFunc(k.declaredOver(l), func(m *wire.DeclaredMoves_Move) bool { return m.Last >= l.Last })
 }
 
 // timesOf returns the earliest and the latest time that a move may have.
@@ -147,7 +115,10 @@ func (k *locator) tryEndsOf(l link) (ends []string, ok bool) {
 		_, latest := k.timesOf(next)
 		return latest < since
 	})
-	if !slices.ContainsFunc(onward, k.takesAll) || k.mayBeRest(l.to) && k.of(l.to).startOf(k.of(l.to).Number) <= l.First {
+	// The line of a split's rest may also come before the move. It then looks like an edit, and the move like another.
+	mayFollowCut := func(next link) bool { return next.Doubted && next.Last > l.First }
+	isInPlace := k.of(l.to).startOf(k.of(l.to).Number) <= l.First
+	if !slices.ContainsFunc(onward, k.takesAll) || isInPlace && (k.mayBeRest(l.to) || slices.ContainsFunc(onward, mayFollowCut)) {
 		ends = append(ends, l.to)
 	}
 	for _, next := range onward {
