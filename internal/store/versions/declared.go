@@ -231,6 +231,9 @@ func (w *writer) declare(p *wire.VersionCommand_Put) {
 			isRepeated := func(earlier *wire.DeclaredMoves_Move) bool { return earlier.Awaited && earlier.At == m.At }
 			record.Moves = append(slices.DeleteFunc(record.Moves, isRepeated), move)
 			record.From = &wire.Version{Number: left.Number, Digest: left.Digest}
+			if giver := w.loadGiver(m.From); !w.protocol6 && giver.Number == left.Number+1 {
+				record.From.ReplacedDigest = giver.ReplacedDigest // all that is known of it, since the newcomer came first
+			}
 			record.To = &wire.Version{Number: arrived.Number, Digest: arrived.Digest}
 			record.Whole = isSameDigest(left, arrived)
 		}

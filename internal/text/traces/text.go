@@ -32,6 +32,16 @@ func OfText(chunks []*picketv1.Chunk) (text Text) {
 	return Text{All: text.All.Tidy(), Short: text.Short.Tidy()}
 }
 
+// OfLongSentences returns the traces of the sentences and cells that have at least some letters.
+func OfLongSentences(chunks []*picketv1.Chunk, letters int) (found traceset.Set) {
+	for s := range fingerprint.Sentences(chunks) {
+		if len(s.Folded) >= letters {
+			found = append(found, ofSentence(s))
+		}
+	}
+	return found.Tidy()
+}
+
 func ofSentence(s fingerprint.Sentence) traceset.Trace { return traceset.Exact(xxh3.Hash(s.Folded)) }
 
 // A Kind says what a trace stands for.

@@ -26,6 +26,8 @@ type load struct {
 
 	// latest is the document's record, or nil. next is the record that the load would give it.
 	latest, next *wire.Version
+	// own reads the latest version's content for servedChunks, once.
+	own *debtor
 	// movedFrom is the documents that it has been, and takes every restriction from.
 	movedFrom []string
 	// skipped is the givers of text whose expiry it takes.
@@ -38,7 +40,7 @@ type load struct {
 	reinstates bool
 	// doubt is the encoded question that holdInDoubt has raised, if any.
 	doubt []byte
-	// asked is the questions that takeFromNewcomers has raised.
+	// asked is the questions that takeInDoubt has raised.
 	asked []*picketv1.Suspicion
 	// writes says that the plan makes a version.
 	writes bool
@@ -55,6 +57,9 @@ func (l *load) plan(ctx context.Context) (step, error) {
 	if err := l.findSkipped(ctx); err != nil {
 		return step{}, err
 	}
+	if err := l.checkReplay(ctx); err != nil {
+		return step{}, err
+	}
 	if err := l.takeFromNewcomers(ctx); err != nil {
 		return step{}, err
 	}
@@ -66,6 +71,9 @@ func (l *load) plan(ctx context.Context) (step, error) {
 		return step{}, err
 	}
 	planned, err := l.decide(ctx)
+	if err == nil {
+		err = l.noteCut(ctx, &planned)
+	}
 	if err == nil {
 		err = l.findLaterPlaces(ctx, &planned)
 	}

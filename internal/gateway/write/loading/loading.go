@@ -21,6 +21,7 @@ import (
 	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
@@ -77,6 +78,8 @@ type records struct {
 	links links
 	// moves has those of a feed's request.
 	moves *feedmoves.Load
+	// departures has what readDepartures found.
+	departures map[string]versions.Departures
 }
 
 // keysOf returns the keys in their own order, in which a store reads them fastest.
@@ -143,7 +146,7 @@ func (s Service) readMarks(ctx context.Context, stored records, wanted func(stri
 
 func unreadable(id string) error {
 	return refusal.Unavailable(refusal.Unreachable,
-		"%q has retracted text that isn't marked, and no index node gave the version to compare the new one with", id)
+		"%q has retracted text that isn't marked, or text that may move, and no index node gave the version to compare the new one with", id)
 }
 
 func (r records) hasRetractions(id string) bool { return keys.HasRetractions(r.of[id]) }

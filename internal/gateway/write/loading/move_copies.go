@@ -24,7 +24,7 @@ func (s Service) Copies(ctx context.Context, req *picketv1.PutDocumentsRequest, 
 	for _, move := range moves {
 		unplaced, placed = append(unplaced, move.Copy(false)), append(placed, move.Copy(true))
 	}
-	for _, copies := range [][]*picketv1.CopyRestrictions{plan.fromNewcomers, unplaced, placed} {
+	for _, copies := range [][]*picketv1.CopyRestrictions{plan.inDoubt, unplaced, placed} {
 		var changes []*picketv1.PermissionChange
 		for _, c := range copies {
 			changes = append(changes, &picketv1.PermissionChange{Change: &picketv1.PermissionChange_CopyRestrictions{CopyRestrictions: c}})

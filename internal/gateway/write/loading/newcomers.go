@@ -9,89 +9,167 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/markset"
+	"larkmoor.example/picket/internal/schema/traceset"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/provisional"
 	"larkmoor.example/picket/internal/text/fingerprint"
+	"larkmoor.example/picket/internal/text/traces"
 )
 
 // A line may repeat a move whose old id has since been given to another document, the newcomer. If it gains some of that
 // one's text, the text may have moved under the old time. That is a question.
 
+// mayGainText reports whether the line may serve text that the stored version lacks.
+func (l *load) mayGainText() bool {
+	isChanged := !bytes.Equal(l.next.Digest, l.latest.GetDigest())
+	return isChanged && !l.GetOnlyExpiries() && !l.hasMovedOn && !l.isOutdated() && !keys.WhollyRetracted(l.latest)
+}
+
 // takeFromNewcomers has the document inherit from each newcomer whose text it gains.
 func (l *load) takeFromNewcomers(ctx context.Context) error {
 	id := l.doc.GetId()
-	if l.GetOnlyExpiries() || l.isOutdated() || bytes.Equal(l.next.Digest, l.latest.GetDigest()) || keys.WhollyRetracted(l.latest) {
+	if !l.mayGainText() {
 		return nil
 	}
 	for _, from := range l.stored.moves.OldIDs(id) {
-		if l.stored.of[from] == nil || l.hasMovedOn || slices.Contains(l.ids, from) || l.stored.moves.StandsFor(from, id) {
+		if l.stored.of[from] == nil || slices.Contains(l.ids, from) || l.stored.moves.StandsFor(from, id) {
 			continue
 		}
-		traces, err := l.gainsFrom(ctx, from)
+		gained, err := l.gainsFrom(ctx, from)
+		if err == nil && len(gained.traces) > 0 {
+			err = l.takeInDoubt(ctx, from, gained.traces)
+		}
 		if err != nil {
 			return err
-		} else if len(traces) == 0 {
-			continue
-		}
-		suspicion := &picketv1.Suspicion{Giver: "doc:" + from, Taker: "doc:" + id, Reason: picketv1.Suspicion_REASON_COPIED_TEXT, Traces: traces}
-		answered, err := l.readAnswers(ctx, suspicion.Giver, suspicion.Taker)
-		if err != nil {
-			return err
-		}
-		if provisional.VerdictOn(answered, suspicion) != picketv1.Verdict_VERDICT_RELEASE {
-			l.put.Inherits, l.ids, l.asked = append(l.put.Inherits, from), append(l.ids, from), append(l.asked, suspicion)
-			l.skipped = append(l.skipped, from)
 		}
 	}
 	return nil
 }
 
+// takeInDoubt has the document inherit from another as a question, unless a person has released that.
+func (l *load) takeInDoubt(ctx context.Context, from string, shared []*picketv1.SharedTrace) error {
+	suspicion := &picketv1.Suspicion{
+		Giver: "doc:" + from, Taker: "doc:" + l.doc.GetId(), Reason: picketv1.Suspicion_REASON_COPIED_TEXT, Traces: shared,
+	}
+	answered, err := l.readAnswers(ctx, suspicion.Giver, suspicion.Taker)
+	if err == nil && provisional.VerdictOn(answered, suspicion) != picketv1.Verdict_VERDICT_RELEASE {
+		l.put.Inherits, l.ids, l.asked = append(l.put.Inherits, from), append(l.ids, from), append(l.asked, suspicion)
+		l.skipped = append(l.skipped, from)
+	}
+	return err
+}
+
 // distinctLength is that of a text which two documents don't have by chance, as they may "It has 12 days left to run".
 const distinctLength = 30
 
-// gainsFrom returns no trace unless the document gains retracted or served text of a newcomer. The traces stand for the
-// newcomer's last retraction and its content, so that an answer covers no later ones.
-func (l *load) gainsFrom(ctx context.Context, id string) (traces []*picketv1.SharedTrace, _ error) {
-	newcomer := l.stored.of[id]
-	if l.isRetractedSinceTaken(id) {
-		theirs := l.recall(ctx, l.stored, []string{id})
-		if gains, err := l.gainsAny(ctx, theirs.marks); err != nil {
-			return nil, err
-		} else if gains || theirs.unknown {
-			traces = append(traces, &picketv1.SharedTrace{Hash: newcomer.RetractedAt})
-		}
-	}
-	if newcomer.Retracted {
-		return traces, nil
-	}
-	content, err := l.newDebtor(id, newcomer).content(ctx)
-	if err != nil && !errors.Is(err, ErrErased) {
-		return nil, unreadable(id)
-	}
-	_, served := partition(newcomer, content.GetChunks())
-	gains, err := l.gainsAny(ctx, fingerprint.Mark(served, nil))
-	if gains {
-		traces = append(traces, &picketv1.SharedTrace{Hash: newcomer.Content})
-	}
-	return traces, err
+// A gain is what a line has of another document's text, and its stored version lacks.
+type gain struct {
+	// traces is empty if there is none. They stand for the other's last retraction, its content and the sentences that
+	// it has lost, so that an answer covers no later ones.
+	traces []*picketv1.SharedTrace
+	// theirs marks the other's retracted and served text, and count is how many of those marks the line gains.
+	theirs fingerprint.Marks
+	count  int
 }
 
-// gainsAny leaves out what the document serves already, such as the sentences of a form that both have.
-func (l *load) gainsAny(ctx context.Context, theirs fingerprint.Marks) (bool, error) {
+func (l *load) gainsFrom(ctx context.Context, id string) (gained gain, _ error) {
+	other := l.stored.of[id]
+	add := func(theirs fingerprint.Marks, isUnknown bool, hash uint64) error {
+		count, err := l.countGained(ctx, theirs)
+		if gained.theirs, gained.count = fingerprint.Union(gained.theirs, theirs), gained.count+count; count > 0 || isUnknown {
+			gained.traces = append(gained.traces, &picketv1.SharedTrace{Hash: hash})
+		}
+		return err
+	}
+	var err error
+	if gained.traces, err = l.gainedOfCuts(ctx, other); err != nil {
+		return gained, err
+	}
+	if l.isRetractedSinceTaken(id) {
+		theirs := l.recall(ctx, l.stored, []string{id})
+		if err := add(theirs.marks, theirs.unknown, other.RetractedAt); err != nil {
+			return gained, err
+		}
+	}
+	if other.Retracted {
+		return gained, nil
+	}
+	content, err := l.newDebtor(id, other).content(ctx)
+	if err != nil && !errors.Is(err, ErrErased) {
+		return gained, unreadable(id)
+	}
+	_, served := partition(other, content.GetChunks())
+	err = add(fingerprint.Mark(served, nil), false, other.Content)
+	return gained, err
+}
+
+// countGained leaves out what the document serves already, such as the sentences of a form that both have.
+func (l *load) countGained(ctx context.Context, theirs fingerprint.Marks) (int, error) {
 	marks := fingerprint.Marks(markset.Of(slices.DeleteFunc(markset.List(theirs), func(m markset.Mark) bool {
 		return m.Length() < distinctLength
 	})))
-	if found, _ := marks.Find(l.doc.GetChunks()); len(found) == 0 {
-		return false, nil
+	if countFound(marks, l.doc.GetChunks()) == 0 {
+		return 0, nil
 	}
-	own := &past{debtors: []*debtor{l.newDebtor(l.doc.GetId(), l.latest)}}
-	served, err := own.served(ctx, l.doc, l.next.Digest, nil)
+	served, err := l.servedChunks(ctx)
 	_, unserved := marks.Find(served)
-	found, _ := unserved.Find(l.doc.GetChunks())
-	return len(found) > 0, err
+	return countFound(unserved, l.doc.GetChunks()), err
 }
 
-// copiesFromNewcomers returns what the permission store must learn of those questions.
-func copiesFromNewcomers(steps []step) (copies []*picketv1.CopyRestrictions) {
+func countFound(marks fingerprint.Marks, chunks []*picketv1.Chunk) int {
+	found, absent := marks.Find(chunks)
+	return max(len(markset.List(marks.Without(absent))), min(len(found), 1))
+}
+
+// servedChunks returns those of the stored version.
+func (l *load) servedChunks(ctx context.Context) ([]*picketv1.Chunk, error) {
+	if l.own == nil {
+		l.own = l.newDebtor(l.doc.GetId(), l.latest)
+	}
+	return (&past{debtors: []*debtor{l.own}}).served(ctx, l.doc, l.next.Digest, nil)
+}
+
+// noteCut records the sentences that a new version takes from a newcomer. Its old text isn't kept, and a later line may gain them.
+func (l *load) noteCut(ctx context.Context, planned *step) error {
+	if !l.writes || l.GetFiles() || l.latest.GetMovedOver() == 0 || l.put.ReusesAt != 0 {
+		return nil
+	}
+	served, err := l.servedChunks(ctx)
+	if lost := distinctSentences(served).Without(distinctSentences(l.doc.GetChunks())); len(lost) > 0 {
+		cut := &wire.Transfer{}
+		cut.Passages, cut.HighBits = lost.Split()
+		planned.notes = append(slices.Clip(planned.notes), &wire.VersionCommand_Note{Id: l.doc.GetId(), Transfer: cut})
+	}
+	return err
+}
+
+// gainedOfCuts returns the sentences that the line gains, and that the document now at another id has lost.
+func (l *load) gainedOfCuts(ctx context.Context, other *wire.Version) (shared []*picketv1.SharedTrace, _ error) {
+	var lost traceset.Set
+	for _, cut := range other.Transfers {
+		if cut.To == "" && cut.Last > other.MovedOver {
+			lost = append(lost, traceset.OfTransfer(cut)...)
+		}
+	}
+	if len(lost) > 0 {
+		lost = distinctSentences(l.doc.GetChunks()).Among(lost.Tidy())
+	}
+	if len(lost) == 0 {
+		return nil, nil
+	}
+	served, err := l.servedChunks(ctx)
+	for _, hash := range lost.Without(distinctSentences(served)).Numbers() {
+		shared = append(shared, &picketv1.SharedTrace{Hash: hash})
+	}
+	return shared, err
+}
+
+func distinctSentences(chunks []*picketv1.Chunk) traceset.Set {
+	return traces.OfLongSentences(chunks, distinctLength)
+}
+
+// copiesInDoubt returns what the permission store must learn of those questions.
+func copiesInDoubt(steps []step) (copies []*picketv1.CopyRestrictions) {
 	for _, s := range steps {
 		if s.load == nil || !s.load.writes {
 			continue

@@ -27,8 +27,8 @@ type Plan struct {
 	documents int
 	// conflicts is set only for a load that declares a move.
 	conflicts []string
-	// fromNewcomers is explained in newcomers.go.
-	fromNewcomers []*picketv1.CopyRestrictions
+	// inDoubt is explained in newcomers.go and replays.go.
+	inDoubt []*picketv1.CopyRestrictions
 }
 
 // Response takes the token and the result of the plan's command. A repeat's result is that of the first request,
@@ -101,6 +101,9 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 		}
 		return plan, err
 	}
+	if stored.departures, err = s.readDepartures(ctx, req, stored); err != nil {
+		return nil, err
+	}
 	overtaken, err := s.isOvertaken(ctx, req)
 	if err != nil {
 		return nil, err
@@ -120,8 +123,8 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 	if err != nil {
 		return nil, err
 	}
-	if req.GetLoad() != nil && slices.ContainsFunc(docs, declaresMove) {
-		plan.conflicts, plan.fromNewcomers = foreseenConflicts(steps, stored), copiesFromNewcomers(steps)
+	if plan.inDoubt = copiesInDoubt(steps); req.GetLoad() != nil && slices.ContainsFunc(docs, declaresMove) {
+		plan.conflicts = foreseenConflicts(steps, stored)
 	}
 	askAboutDoubts(steps, plan.Command)
 	return plan, retractFromTakers(ctx, steps, plan.Command)
@@ -241,7 +244,9 @@ func assemble(steps []step, stored records) (_ *Plan, err error) {
 		if step.outcome != nil {
 			answer.Outcomes = append(answer.Outcomes, step.outcome)
 		}
+		read := stored
 		if step.load != nil {
+			read = step.load.stored // it may have more
 			suspicions, err := step.load.suspicions()
 			if err != nil {
 				return nil, err
@@ -255,7 +260,7 @@ func assemble(steps []step, stored records) (_ *Plan, err error) {
 			if id == step.confirmed.GetId() {
 				cmd.Seen = append(cmd.Seen, step.confirmed)
 			} else {
-				cmd.Seen = append(cmd.Seen, stored.seen(id))
+				cmd.Seen = append(cmd.Seen, read.seen(id))
 			}
 		}
 	}
