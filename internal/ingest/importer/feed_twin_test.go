@@ -20,9 +20,53 @@ import (
 type tenancy struct {
 	id   string
 	next map[int][]*tenancy
+	// texts has, by day, the text that a line has given it. splitOn is the last day on which it kept its line beside a move.
+	texts   map[int][]string
+	splitOn int
+	// stayedOn is the last day on which its line named its own id. What has left by then no longer judges it.
+	stayedOn int
 }
 
-func newTenancy(id string) *tenancy { return &tenancy{id, map[int][]*tenancy{}} }
+func newTenancy(id string) *tenancy {
+	return &tenancy{id: id, next: map[int][]*tenancy{}, texts: map[int][]string{}}
+}
+
+// textOn returns what a tenancy had at the end of a day.
+func (t *tenancy) textOn(day int) []string {
+	for day > 0 && t.texts[day] == nil {
+		day--
+	}
+	return t.texts[day]
+}
+
+// ends returns the ids that judge an old id for what has left a tenancy since some day. Those are the last on each way,
+// and any on the way that may have kept some of it.
+func (f *naiveFeed) ends(t *tenancy, since int) (ids []string) {
+	for day, later := range t.next {
+		for _, next := range later {
+			if day <= since {
+				continue
+			}
+			further := f.ends(next, day)
+			if ids = append(ids, further...); len(further) == 0 || f.tenant[next.id] == next && next.mayBeRest(day) {
+				ids = append(ids, next.id)
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(ids)))
+}
+
+// mayBeRest reports whether a tenancy has been split after some day, or was changed and then moved with other text.
+func (t *tenancy) mayBeRest(since int) bool {
+	for day, later := range t.next {
+		left := t.textOn(day - 1)
+		isOther := func(next *tenancy) bool { return !slices.Equal(next.textOn(day), left) }
+		if day > since && !slices.Equal(left, t.textOn(since)) && slices.ContainsFunc(later, isOther) {
+			return true
+		}
+	}
+	return t.splitOn > since
+}
 
 // leadsTo reports whether what a tenancy has had since some day has moved to another.
 func (t *tenancy) leadsTo(other *tenancy, since int) bool {
@@ -109,7 +153,7 @@ func (f *naiveFeed) nextDay() (lines []record) {
 		f.drop(ids[0])
 	case kind == 3: // a split, whose old id stays
 		move(ids[0], f.newID())
-		f.hasSplit = true
+		f.hasSplit, f.tenant[ids[0]].splitOn = true, f.day
 	case kind == 4 && len(f.former) > 0: // an id is used again
 		newcomer(f.former[0])
 		f.former = f.former[1:]
@@ -144,7 +188,9 @@ func (f *naiveFeed) apply(lines []record) {
 			f.tenant[line.id] = newTenancy(line.id)
 		}
 		for _, from := range line.from {
-			if from != line.id {
+			if from == line.id {
+				left[from].stayedOn = f.day
+			} else {
 				left[from].next[f.day] = append(left[from].next[f.day], f.tenant[line.id])
 				maps.Copy(f.closed[line.id], before[from])
 			}
@@ -260,6 +306,9 @@ func TestDeclaredMovesCarryJustTheTwinsRestrictions(t *testing.T) {
 			f, s := newNaiveFeed(seed), newSite(t)
 			require.NoError(t, s.tryRecords(f.all()...))
 			check := func() {
+				for id, line := range f.lines {
+					f.tenant[id].texts[f.day] = line.text
+				}
 				got, presentIDs, served := s.closings(), s.presentIDs(), s.live()
 				for id, own := range f.closed {
 					require.ElementsMatch(t, slices.Collect(maps.Keys(own)), got[id], "day %d, %s", f.day, id)
@@ -275,6 +324,8 @@ func TestDeclaredMovesCarryJustTheTwinsRestrictions(t *testing.T) {
 						fromPresent = append(fromPresent, got[present]...)
 					}
 					require.Subset(t, fromPresent, slices.Collect(maps.Keys(f.fromNewIDs[id])), "day %d, %s", f.day, id)
+					ends := slices.DeleteFunc(f.ends(f.tenant[id], f.tenant[id].stayedOn), func(end string) bool { return end == id })
+					require.ElementsMatch(t, ends, presentIDs[id], "day %d, %s", f.day, id)
 				}
 			}
 			for range 8 {

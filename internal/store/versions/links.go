@@ -196,9 +196,12 @@ func (w *writer) settle(l link, first uint64, arrived *wire.Version) {
 func (w *writer) receiveNamed(from, to string, others []string, number uint64, arrived *wire.Version) {
 	giver := w.loadGiver(from)
 	l := link{from, to, &wire.MoveRecord{Kind: named, Last: giver.Number, First: number, Inherited: w.tx.Revision()}}
+	m := w.linking.moves[idPair{from, to}]
+	// The version before is that of a document which had lost the id by the time of the move, however alike the texts are.
+	followsReuse := !w.protocol6 && giver.MovedOver+1 == giver.Number && 0 < giver.MovedAt && giver.MovedAt < m.GetAt()
 	switch {
 	case isSameDigest(giver, arrived):
-	case len(giver.ReplacedDigest) > 0 && bytes.HasPrefix(arrived.Digest, giver.ReplacedDigest):
+	case !followsReuse && len(giver.ReplacedDigest) > 0 && bytes.HasPrefix(arrived.Digest, giver.ReplacedDigest):
 		l.Last-- // the id's next document came in an earlier batch
 	default:
 		l.Doubted = true
@@ -212,7 +215,7 @@ func (w *writer) receiveNamed(from, to string, others []string, number uint64, a
 	if w.protocol4 {
 		l.addTextOf(arrived)
 	}
-	if m := w.linking.moves[idPair{from, to}]; m != nil && (m.At != 0 || len(w.linking.onward[to]) > 0) {
+	if m != nil && (m.At != 0 || len(w.linking.onward[to]) > 0) {
 		w.receiveMove(m, l)
 	} else {
 		w.receive(l, arrived)
