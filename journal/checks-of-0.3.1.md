@@ -47,7 +47,7 @@ so on a slow machine it checks only the results. It still waits ten times as lon
 
 Another second reader found these later changes less strict:
 
-- `feed_twin_test.go` lets an old id be closed to more users than its twin. `present_ids_test.go` is exact, and covers most of that.
+- `feed_twin_test.go` let an old id be closed to more users than its twin. It now requires exactly the twin's present ids, which [found a bug](bugs/late-merge-into-retracted-host-links-wrong-version.md).
 - The assertion that the rest of a split of 0.3.0 stays readable went with the regression `upgrade-takes-rest-of-split-for-old-id`.
 - The controller's model calls a spare sound even while it is down.
 

@@ -10,4 +10,4 @@ Found by an independent check of [the rule for old ids](wall-on-new-folder-misse
 
 **Test.** `TestAnOldIDIsReadOnlyByThoseWhoMayReadItsDocumentWhereItIsNow`.
 
-The version store knows of such a line only if it comes in the request of the move, or later.
+A line that comes before the move [was mended later](old-id-ignores-rest-whose-line-came-first.md).

@@ -10,4 +10,4 @@ Found by a model, from reading the code.
 
 **Test.** `TestARepeatedMoveThatGainsTheNewcomersTextGetsItsRestrictions`.
 
-**Still open.** Text that the newcomer lost in an earlier load is no longer stored, and so is not found.
+Text that the newcomer lost in an earlier load [was mended later](repeated-move-misses-text-cut-earlier.md).
