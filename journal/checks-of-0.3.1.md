@@ -48,7 +48,7 @@ so on a slow machine it checks only the results. It still waits ten times as lon
 Another second reader found these later changes less strict:
 
 - `feed_twin_test.go` let an old id be closed to more users than its twin. It now requires exactly the twin's present ids, which [found a bug](bugs/late-merge-into-retracted-host-links-wrong-version.md).
-- The assertion that the rest of a split of 0.3.0 stays readable went with the regression `upgrade-takes-rest-of-split-for-old-id`.
+- The assertion that the rest of a split of 0.3.0 stays readable went with [a regression that is still open](bugs/upgrade-takes-rest-of-split-for-old-id.md). A test now requires that it is listed, and that its line opens it.
 - The controller's model calls a spare sound even while it is down.
 
 ## Long runs

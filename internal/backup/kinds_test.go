@@ -45,7 +45,7 @@ var keyKinds = []struct {
 	{"AllMovesPrefix MovesPrefix", token.Versions, keys.MovesPrefix("d"), onlyReplayed},
 	{"AllExpectedPrefix ExpectedPrefix ExpectedByPrefix ExpectedKey", token.Versions, keys.ExpectedKey("d", "e", 1), onlyReplayed},
 	{"DeclaredFromPrefix DeclaredKey", token.Versions, keys.DeclaredKey("d", "e"), onlyReplayed},
-	{"OldIDsPrefix ReleasedMovesPrefix ReleasedMovesToPrefix", token.Versions, keys.OldIDsPrefix("d"), onlyReplayed},
+	{"OldIDsPrefix ReleasedMovesPrefix ReleasedMovesToPrefix ReleasedMoveKeys", token.Versions, keys.OldIDsPrefix("d"), onlyReplayed},
 	{"OldIDLinePrefix", token.Versions, keys.OldIDLinePrefix, onlyReplayed},
 	{"PresentIDsKey", token.Versions, keys.PresentIDsKey, fate{true, "none: it is an upgrade's progress"}},
 	{"IsExpectedKey", token.Versions, keys.IsExpectedKey("d"), onlyReplayed},

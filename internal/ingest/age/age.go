@@ -123,6 +123,8 @@ type History struct {
 	Newest time.Time `json:"newest"`
 	// Since is when a folder was first imported, as far as is known.
 	Since time.Time `json:"since,omitzero"`
+	// ReturnsSince is when imports of a folder began to record that a retracted file has come back. Release 0.3.0 drops it.
+	ReturnsSince time.Time `json:"returns_since,omitzero"`
 	// Current has the digests of the last load, and Whole those of the last whole one.
 	Current []Digest `json:"current,omitempty"`
 	Whole   []Digest `json:"whole,omitempty"`
@@ -280,6 +282,7 @@ func (h History) AfterPartial(load Load, now time.Time) (next History, changed b
 // and it reports that.
 func (h History) AfterChanges(loaded []File, replaced []Digest, now time.Time) (next History, forgot bool) {
 	next = History{Newest: h.After(Load{Files: loaded}, now).Newest, Since: cmp.Or(h.Began(), now.UTC().Truncate(time.Second))}
+	next.ReturnsSince = cmp.Or(h.ReturnsSince, now.UTC().Truncate(time.Microsecond)) // as a cut's date is
 	next.remember(now, h, History{Current: replaced})
 	forgot, next.Forgotten = next.Forgotten != 0, 0
 	return next, forgot
@@ -319,7 +322,7 @@ func Merge(a, b History, now time.Time) History {
 	if b.Newest.After(a.Newest) {
 		a, b = b, a
 	}
-	merged := History{Newest: a.Newest, Since: cmp.Or(a.Since, b.Since), Current: a.Current, Whole: a.Whole}
+	merged := History{Newest: a.Newest, Since: cmp.Or(a.Since, b.Since), ReturnsSince: a.ReturnsSince, Current: a.Current, Whole: a.Whole}
 	merged.remember(now, a, b)
 	return merged
 }

@@ -1,12 +1,14 @@
 package importer_test
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/gateway/write/questions"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 func TestAReleaseLapsesOnceItsGiverHasChanged(t *testing.T) {
@@ -130,4 +132,70 @@ func TestWhatARetractedFileGainsIsHeldBackWhereItMoves(t *testing.T) {
 	s.write("hb/b.md", "other", "secret", "innocent")
 	s.load("hb")
 	require.Equal(t, list("hb/b.md innocent", "hb/b.md other"), s.paragraphs())
+}
+
+// forgetReturns leaves a root as release 0.3.0 did, which recorded no retracted file's return.
+func (s *site) forgetReturns(root string) {
+	name := keys.HistoryOfRoot(root)
+	stored, err := s.ListRoots(s.t.Context(), &picketv1.ListRootsRequest{Source: name})
+	require.NoError(s.t, err)
+	var fields map[string]json.RawMessage
+	require.NoError(s.t, json.Unmarshal(stored.GetHistory(), &fields))
+	delete(fields, "returns_since")
+	history, err := json.Marshal(fields)
+	require.NoError(s.t, err)
+	_, err = s.SaveRoots(s.t.Context(), &picketv1.SaveRootsRequest{
+		History: &picketv1.SourceHistory{Source: name, History: history, Expected: stored.GetHistory()},
+	})
+	require.NoError(s.t, err)
+}
+
+func TestARetractedFileThatTheLastReleaseMissedMayHaveReturned(t *testing.T) {
+	const id = "hb/a/first.md"
+	for _, firstImports := range list("hb", "hb/b") {
+		s := newSite(t)
+		s.write("hb/a/stays.md", "stays")
+		s.write("hb/b/other.md", "other")
+		s.write(id, "first")
+		s.load("hb")
+		s.closeSomehow(0, id)
+		s.remove(id)
+		s.load("hb")
+		s.forgetReturns("hb")
+
+		s.write("hb/a/second.md", "second")
+		s.write("hb/b/elsewhere.md", "elsewhere")
+		s.load(firstImports)
+		s.load("hb")
+		s.write("hb/a/later.md", "later")
+		s.load("hb")
+		require.Equal(t, map[string][]string{"doc:" + id: {"doc:hb/a/second.md"}}, s.heldByGiver())
+		s.releaseDocument("hb/a/second.md")
+		s.load("hb")
+		require.Len(t, s.live(), 5)
+	}
+}
+
+func TestWhatARetractedFileGainsAsItIsRenamedIsHeldBackUntilARelease(t *testing.T) {
+	for _, isReleasedFirst := range []bool{false, true} {
+		s := newSite(t)
+		s.write("hb/a.md", "own")
+		s.write("hb/b.md", "other")
+		s.load("hb")
+		s.closeSomehow(0, "hb/a.md")
+		s.remove("hb/a.md")
+		s.write("hb/c.md", "own", "secret")
+		if s.load("hb"); isReleasedFirst {
+			s.releaseDocument("hb/c.md")
+		}
+		s.write("hb/c.md", "own", "edit")
+		s.write("hb/b.md", "other", "secret", "innocent")
+		if s.load("hb"); !isReleasedFirst {
+			require.Equal(t, list("hb/b.md innocent", "hb/b.md other"), s.paragraphs())
+			s.releaseDocument("hb/c.md")
+			s.load("hb")
+		}
+		require.Equal(t, list("hb/b.md innocent", "hb/b.md other", "hb/b.md secret", "hb/c.md edit", "hb/c.md own"), s.paragraphs())
+		require.Empty(t, s.heldByGiver())
+	}
 }

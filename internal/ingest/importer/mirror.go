@@ -57,7 +57,7 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 	if err := l.dateFeeds(ctx); err != nil {
 		return err
 	}
-	if l.refused, err = l.dateTexts(ctx, plan); err != nil || len(l.refused) > 0 {
+	if l.refused, err = l.dateTexts(ctx, plan, circumstances.Now); err != nil || len(l.refused) > 0 {
 		l.plannedMoves, l.deletions = &tree.Plan{}, plan.Deletions()
 		return err
 	}

@@ -15,8 +15,8 @@ import (
 // its own that was replaced within 30 days. It is loaded like any other, unless that could lift a restriction.
 
 // dateTexts finds the stale text files. It returns those that must not be loaded, and then it records nothing.
-func (l *loader) dateTexts(ctx context.Context, plan *tree.Plan) (refused []age.Stale, err error) {
-	files, now := l.input.tree, time.Now()
+func (l *loader) dateTexts(ctx context.Context, plan *tree.Plan, now time.Time) (refused []age.Stale, err error) {
+	files := l.input.tree
 	changes, why := files.Changes(plan), map[string]string{}
 	for root, c := range changes {
 		history, _, err := l.readHistory(ctx, keys.HistoryOfRoot(root))

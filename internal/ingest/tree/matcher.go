@@ -164,7 +164,7 @@ func (m *matcher) findLost() {
 }
 
 func (m *matcher) unseenLoss(id string, lost traceset.Set) traceset.Set {
-	if isServed(m.stored[id]) || m.hasText(id) || !endsInLoss(m.stored[id]) {
+	if isServed(m.stored[id]) || m.hasText(id) || !endsInLoss(m.stored[id]) || m.mayHaveReturned(id) {
 		return lost
 	}
 	return lost.Without(m.tracesOf(id).Cut)

@@ -62,17 +62,28 @@ func (m *matcher) hasOwnTrace(l *link) bool {
 
 // isMissing reports whether a document has vanished, and nobody has answered for it since.
 func (m *matcher) isMissing(id string) bool {
-	if !m.hasVanished(id) {
-		return false
-	}
 	doc := m.stored[id]
-	var vanished time.Time
+	return m.hasVanished(id) && (m.vanishesNow(id) || !m.isAnswered(id, doc.GetVersion(), lastCutAt(doc)))
+}
+
+func lastCutAt(doc *picketv1.StoredDocument) (at time.Time) {
 	for _, cut := range doc.GetTransfers() {
 		if cut.GetTo() == "" && cut.GetLostAt() != nil {
-			vanished = cut.GetLostAt().AsTime()
+			at = cut.GetLostAt().AsTime()
 		}
 	}
-	return m.vanishesNow(id) || !m.isAnswered(id, doc.GetVersion(), vanished)
+	return at
+}
+
+// mayHaveReturned reports whether a retracted file that is gone was last cut by a release that recorded no returns. Nothing
+// says that it has been away ever since, so it vanishes once more, unless a person has answered for it.
+func (m *matcher) mayHaveReturned(id string) bool {
+	doc := m.stored[id]
+	if !m.gone[id] || m.isAnswered(id, doc.GetVersion(), lastCutAt(doc)) {
+		return false
+	}
+	since := m.historyOf(id).ReturnsSince
+	return since.IsZero() || lastCutAt(doc).Before(since)
 }
 
 // vanishesNow reports whether this import is the first to miss a document that has vanished.

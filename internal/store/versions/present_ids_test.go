@@ -90,3 +90,30 @@ func TestAMergeAndThenASplitWriteNoKeyForEachPairOfIDs(t *testing.T) {
 	require.Len(t, a.presentIDs("all"), many)
 	require.Equal(t, []string{""}, a.presentIDs("letter0"))
 }
+
+// Release 0.3.0 stored the rest of a split as it did any other line of an old id.
+func TestTheLastReleasesRestOfASplitIsListedUntilItsLineComesAgain(t *testing.T) {
+	a, part := newArchive(t), feedsLine("annex", "claim")
+	a.protocol = wire.LoadsProtocol - 1
+	part.Puts[0].Version.Digest, part.Puts[0].Moves[0].At = []byte("annex"), 1
+	for _, line := range []*wire.VersionCommand{feedsLine("claim"), part, feedsLine("claim")} {
+		a.apply(line)
+	}
+	require.NoError(t, a.log(&wire.Command{RaiseProtocol: wire.LoadsProtocol}))
+	a.protocol = wire.LoadsProtocol
+	a.upgrade()
+	isListed := func() (found bool) {
+		a.view(func(view *state.View) {
+			ops, err := view.Get([][]byte{keys.Under(keys.OldIDLinePrefix, "claim")}, nil)
+			require.NoError(t, err)
+			found = len(ops) > 0
+		})
+		return found
+	}
+	require.Equal(t, []string{"annex"}, a.presentIDs("claim"))
+	require.True(t, isListed())
+
+	a.apply(&wire.VersionCommand{Puts: []*wire.VersionCommand_Put{{Id: "claim", StaysAt: 1}}})
+	require.Empty(t, a.presentIDs("claim"))
+	require.False(t, isListed())
+}
