@@ -12,4 +12,4 @@ Found by a model, from reading the code.
 
 The first try marked every file that is born or stays retracted. The twin of releases showed that those marks outlast a release.
 
-**Still open.** An edit while only a question keeps the file retracted is not marked. One that comes with a rename [was mended later](sentence-added-with-rename-is-served.md).
+An edit that comes with a rename, or while only a question keeps the file retracted, [was mended later](sentence-added-with-rename-is-served.md).

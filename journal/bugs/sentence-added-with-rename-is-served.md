@@ -6,8 +6,11 @@ Found by a model, while mending [an edit of a retracted file](sentence-added-to-
 
 **Cause.** A load marked only the edits of an id that was retracted before.
 
-**Fix.** It also marks the text of a file that is retracted from its first version. If a question brought the retraction, the marks end with its release, wherever they have passed.
+**Fix.** A load marks all new text of a file that is retracted as a whole, from its first version on. If only a question keeps it retracted,
+the store gives those marks the paths of that retraction, so they end with its release, wherever they have passed. That covers a later edit under a question too.
 
 **Test.** `TestWhatARetractedFileGainsAsItIsRenamedIsHeldBackUntilARelease`.
 
-**Still open.** Nothing is marked if the file has retracted text from elsewhere too, since the marks would then outlast a release. Nor is a later edit, while only a question keeps the file retracted.
+Two tries had the gateway leave out the marks that might outlast a release. The twin of releases failed both: the first held back too much, and the second too little.
+
+**Cost.** A retracted file that is renamed stores one more page of marks.

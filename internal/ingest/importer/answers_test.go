@@ -177,13 +177,17 @@ func TestARetractedFileThatTheLastReleaseMissedMayHaveReturned(t *testing.T) {
 }
 
 func TestWhatARetractedFileGainsAsItIsRenamedIsHeldBackUntilARelease(t *testing.T) {
-	for _, isReleasedFirst := range []bool{false, true} {
-		s := newSite(t)
+	for i := range 4 {
+		s, isReleasedFirst, gainsLater := newSite(t), i%2 == 1, i >= 2
 		s.write("hb/a.md", "own")
 		s.write("hb/b.md", "other")
 		s.load("hb")
 		s.closeSomehow(0, "hb/a.md")
 		s.remove("hb/a.md")
+		if gainsLater {
+			s.write("hb/c.md", "own", "draft")
+			s.load("hb")
+		}
 		s.write("hb/c.md", "own", "secret")
 		if s.load("hb"); isReleasedFirst {
 			s.releaseDocument("hb/c.md")

@@ -14,6 +14,7 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
 	"larkmoor.example/picket/internal/store/provisional"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // Expiry and retractions pass between documents in many ways, some of which a gateway has worked out. None of those
@@ -77,6 +78,8 @@ type acts struct {
 	put        *wire.VersionCommand_Put
 	// givers has those that the command names for it, and whether each gives more than its retracted text.
 	givers map[string]bool
+	// loaded has the marks that a load makes of its text. If it is retracted as a whole, they last as long as that.
+	loaded fingerprint.Marks
 	// asked is what its own questions add.
 	asked provisional.Restrictions
 }
@@ -213,16 +216,38 @@ func (r *review) noteActs(cmd *wire.VersionCommand) {
 		if p.NamedExpiry != nil {
 			r.actsOn(p.Id).put = p
 		}
+		r.noteLoaded(p.Id, p.Version)
 		name(p.Id, p.Inherits, false)
 		name(p.Id, slices.Concat(p.MovedFrom, p.MadeFrom), true)
 	}
 	for _, n := range cmd.Notes {
+		r.noteLoaded(n.Id, n.Learned)
 		name(n.Id, n.Inherits, false)
 		name(n.Id, slices.Concat(n.MovedFrom, n.MadeFrom), true)
 		if n.Transfer.GetLeft() && n.Transfer.To != "" {
 			name(n.Transfer.To, []string{n.Id}, true)
 		}
 	}
+}
+
+// noteLoaded takes a put's version, or what a note has learned. Only a load gives either a digest.
+func (r *review) noteLoaded(id string, v *wire.Version) {
+	if r.Protocol() >= wire.LoadsProtocol && len(v.GetDigest()) > 0 && len(v.GetMarks()) > 0 {
+		r.actsOn(id).loaded = v.Marks
+	}
+}
+
+// withLoadedPage gives the page of those marks the paths of the whole document's retraction.
+func (r *review) withLoadedPage(id string, list provisional.Restrictions) provisional.Restrictions {
+	whole := list.Find(retraction())
+	if r.acts[id] == nil || len(r.acts[id].loaded) == 0 || whole == nil || provisional.IsPermanent(whole) {
+		return list
+	}
+	key, _ := keys.MarksPage(id, r.acts[id].loaded)
+	if name := key[len(keys.MarksPrefix(id)):]; r.pages[id][string(name)] {
+		return list.Add(provisional.With(pageOfMarks(name), whole.Paths), r.now)
+	}
+	return list
 }
 
 // endReview comes after all of a command's other work, and returns the verdicts on its suspicions.
@@ -359,7 +384,7 @@ func (w *writer) account(r *review, id string) provisional.Restrictions {
 	r.open[id] = true
 	list := w.withArrivals(r, id, v, had)
 	delete(r.open, id)
-	list = a.addOwn(list, before, record, r.isPurge)
+	list = r.withLoadedPage(id, a.addOwn(list, before, record, r.isPurge))
 	if a.setsExpiry && v.Expires != nil {
 		list = list.Add(expiryAt(*v.Expires), 0)
 	}

@@ -173,7 +173,7 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 		err = l.holdBack(ctx)
 	default:
 		l.learnParts()
-		err = l.markEdit(ctx)
+		l.markEdit()
 	}
 	if err != nil {
 		return err

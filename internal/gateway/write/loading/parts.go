@@ -8,7 +8,6 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/store/provisional"
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
@@ -69,33 +68,17 @@ func (l *load) learnParts() {
 	}
 }
 
-// markEdit marks what a file has gained while it is retracted as a whole. That text is never stored, so only this load can.
-func (l *load) markEdit(ctx context.Context) error {
-	if !l.GetFiles() || bytes.Equal(l.next.Digest, l.latest.GetDigest()) {
-		return nil
+// markEdit marks the text that a file has while it is retracted as a whole. That is never stored, so only this load can.
+// If only a question keeps the file retracted, the store ends these marks with its release.
+func (l *load) markEdit() {
+	if !l.GetFiles() || bytes.Equal(l.next.Digest, l.latest.GetDigest()) && keys.WhollyRetracted(l.latest) {
+		return
 	}
-	mayOutlast, err := l.marksMayOutlastRetraction(ctx)
-	if !mayOutlast {
-		l.next.Marks = fingerprint.Union(l.next.Marks, fingerprint.Mark(l.doc.GetChunks(), nil).Without(l.past.marks))
+	marks := fingerprint.Mark(l.doc.GetChunks(), nil)
+	if keys.WhollyRetracted(l.latest) { // a first version keeps even the marks that it inherits, which a release may end
+		marks = marks.Without(l.past.marks)
 	}
-	return err
-}
-
-// marksMayOutlastRetraction reports whether a release could serve a file again and leave it its marks. Those end only
-// with all of its retracted text, of which some may have come by another way than the retraction of the whole.
-func (l *load) marksMayOutlastRetraction(ctx context.Context) (bool, error) {
-	if !keys.WhollyRetracted(l.latest) {
-		return slices.ContainsFunc(l.ids, func(id string) bool {
-			return l.stored.hasRetractions(id) && (!keys.WhollyRetracted(l.stored.of[id]) || !slices.Contains(l.movedFrom, id))
-		}), nil
-	}
-	found, err := l.getter(ctx)([][]byte{keys.ProvisionalVersionKey(l.doc.GetId())}, nil)
-	var account wire.ProvisionalVersion
-	if err == nil && len(found) > 0 {
-		err = account.UnmarshalVT(found[0].Value)
-	}
-	whole := provisional.Restrictions(account.Restrictions).Find(&wire.Restriction{Kind: wire.Restriction_KIND_RETRACTED})
-	return whole != nil && !provisional.IsPermanent(whole), err
+	l.next.Marks = fingerprint.Union(l.next.Marks, marks)
 }
 
 // mayHaveUnmarkedParts is the same doubt for a plain put.
