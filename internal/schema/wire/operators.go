@@ -8,6 +8,9 @@ const PostingsProtocol = 7
 // LongPagesProtocol is the first in which every gateway takes a page token of over 160 KiB.
 const LongPagesProtocol = 7
 
+// FormsProtocol is the first in which shards score the forms of a long query's words.
+const FormsProtocol = 7
+
 // WithheldLabels has labels by their content ids.
 type WithheldLabels map[uint64]*WithheldLabel
 

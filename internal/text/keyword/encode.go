@@ -17,7 +17,8 @@ import (
 //	phrase = words:4 size of its wording:4 whether it is the one before, read apart:1 exact:8... wording
 //
 // A follower is a place among the terms, counted from 1, or else 0. From protocol 6, its top bit marks a stand-in,
-// and the next one a synonym, which has the term that it stands for in a follower's place.
+// and the next one a synonym, which has the term that it stands for in a follower's place. From protocol 7, the third
+// says that forms count even if the query is long.
 const encodedHead, encodedTerm, encodedPhraseHead = 3, 18, 9
 
 const (
@@ -31,7 +32,7 @@ const (
 	flagHalf
 )
 
-const followerStandIn, followerSynonym = 1 << 15, 1 << 14
+const followerStandIn, followerSynonym, followerForms = 1 << 15, 1 << 14, 1 << 13
 
 var le = binary.LittleEndian
 
@@ -52,6 +53,9 @@ func (q *Query) Encode(weights Weights) []byte {
 		}
 		if t.standIn {
 			follower |= followerStandIn
+		}
+		if !q.IgnoresFormsIfLong {
+			follower |= followerForms
 		}
 		b = le.AppendUint16(le.AppendUint64(b, uint64(t.Term)), follower)
 		b = append(b, keptWeights[i], flags, t.lastStem, t.nextStem)
@@ -129,7 +133,7 @@ func decode(b []byte) (*Query, Weights) {
 	q, weights := &Query{Terms: make([]QueryTerm, count)}, append(make(Weights, 0, 1+count), b[0])
 	for i := range q.Terms {
 		own := rest[i*encodedTerm:]
-		follower, flags := int(le.Uint16(own[8:])&^(followerStandIn|followerSynonym)), own[11]
+		follower, flags := int(le.Uint16(own[8:])&^(followerStandIn|followerSynonym|followerForms)), own[11]
 		q.Terms[i] = QueryTerm{
 			Term: Term(le.Uint64(own)), lastStem: own[12], nextStem: own[13],
 			Required: flags&flagRequired != 0, loose: flags&flagLoose != 0,
@@ -143,7 +147,7 @@ func decode(b []byte) (*Query, Weights) {
 		if t := &q.Terms[i]; le.Uint16(own[8:])&followerSynonym != 0 {
 			t.standsFor, t.follower = t.follower, 0
 		}
-		weights = append(weights, own[10])
+		weights, q.IgnoresFormsIfLong = append(weights, own[10]), le.Uint16(own[8:])&followerForms == 0
 	}
 	if !q.decodeEnd(rest[count*encodedTerm:]) {
 		return nil, nil

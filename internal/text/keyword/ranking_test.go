@@ -31,7 +31,28 @@ func TestASentenceOfNineWordsIsALongQuery(t *testing.T) {
 	} {
 		typed, other := scoreOf(query, "insurer"), scoreOf(query, "insurance")
 		require.Positive(t, other, query)
-		require.Equal(t, isLong, typed == other, "only in a short query does the form count: %s", query)
+		require.Greater(t, typed, other, query)
+		require.Equal(t, isLong, other > typed-typed/16, "only in a short query does the form count for much: %s", query)
+	}
+}
+
+func TestALongQueryIgnoresFormsOnlyForAnEarlierRelease(t *testing.T) {
+	r := NewReader()
+	defer r.Close()
+	for _, ignores := range []bool{false, true} {
+		q := Parse("insurer flood roof cellar garage")
+		q.IgnoresFormsIfLong = ignores
+		weights := q.Weigh(nil)
+		weights[len(weights)-1], q.Terms[0].inSentence = 0, true
+		piloted := DecodeUnweighed(q.EncodeUnweighed())
+		for _, s := range []*Scorer{q.Scorer(weights), DecodeScorer(q.Encode(weights)), piloted.Scorer(weights)} {
+			r.Read("", "insurer")
+			typed, _ := s.Score(r)
+			r.Read("", "insurance")
+			other, _ := s.Score(r)
+			require.Equal(t, ignores, typed == other)
+		}
+		require.Equal(t, ignores, le.Uint16(q.Encode(weights)[encodedHead+8:]) == 2, "an earlier release reads only a follower there")
 	}
 }
 

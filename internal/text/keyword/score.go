@@ -21,9 +21,10 @@ const (
 	// wholeShare is what an identifier earns besides by being whole. One that is only a part of another earns less than that.
 	wholeShare = float32(0.5)
 	// otherFormLoss is the share of its points that a term loses where a chunk lacks it as it was typed, divided among the
-	// terms of a short query. A long one is a question, whose answer is as likely to have another form. A lone term keeps
-	// only loneOtherForm, so that other forms come after the word itself however often they stand.
-	otherFormLoss, loneOtherForm = float32(0.5), float32(0.2)
+	// terms of a short query. A lone term keeps only loneOtherForm, so that other forms come after the word itself however often
+	// they stand. A long query is a question, whose answer is as likely to have another form. So there a term keeps
+	// longOtherForm, which only orders chunks that are otherwise alike.
+	otherFormLoss, loneOtherForm, longOtherForm = float32(0.5), float32(0.2), float32(255.0 / 256)
 	// apartShare is the most that a word of a name keeps in a chunk that lacks the stop word beside it, as "Wei Lin" does.
 	apartShare = loneOtherForm
 	// adjacentShare is what two terms earn by standing together as they do in the query, as a share of the lesser.
@@ -123,7 +124,8 @@ func (q *Query) cut(weights Weights) (kept *Query, keptWeights []byte) {
 	if count == len(q.Terms) {
 		return q, weights[1:]
 	}
-	kept, keptWeights = &Query{Terms: make([]QueryTerm, 0, count), phrases: q.phrases, Condition: q.Condition}, make([]byte, 0, count)
+	kept = new(*q)
+	kept.Terms, keptWeights = make([]QueryTerm, 0, count), make([]byte, 0, count)
 	for i, t := range q.Terms {
 		if weights[1+i] > 0 {
 			kept.Terms, keptWeights = append(kept.Terms, t), append(keptWeights, weights[1+i])
@@ -180,10 +182,7 @@ func (s *Scorer) shareOut(weights []float32) {
 	if s.mixed = s.isMixed(); s.mixed {
 		unit = (fullPoints - typedPoints) / total
 	}
-	s.worth, s.keptByOtherForm = make([]worth, len(s.Terms)), 1-otherFormLoss/float32(max(1, telling))
-	if telling == 1 {
-		s.keptByOtherForm = loneOtherForm
-	}
+	s.worth, s.keptByOtherForm = make([]worth, len(s.Terms)), keptByOtherForm(telling, s.short)
 	for i, t := range s.Terms {
 		w := &s.worth[i]
 		w.text = unit * weights[i]
@@ -192,7 +191,7 @@ func (s *Scorer) shareOut(weights []float32) {
 		if s.short && !t.code {
 			w.titleAlone = titleAloneShare * float32(max(1, telling)) * w.text
 		}
-		if t.typed != (typedForm{}) && s.short && i < KeptTerms {
+		if t.typed != (typedForm{}) && (s.short || !s.IgnoresFormsIfLong) && i < KeptTerms {
 			s.typed |= 1 << i
 		}
 		if s.mixed && !t.standIn {
@@ -209,6 +208,16 @@ func (s *Scorer) shareOut(weights []float32) {
 			s.worth[next].adjacent += half
 		}
 	}
+}
+
+func keptByOtherForm(terms int, isShort bool) float32 {
+	switch {
+	case !isShort:
+		return longOtherForm
+	case terms == 1:
+		return loneOtherForm
+	}
+	return 1 - otherFormLoss/float32(max(1, terms))
 }
 
 func (s *Scorer) earned(term int, p Posting, length Length) Points {
@@ -317,6 +326,9 @@ func (s *Scorer) lostToOtherForms(term int, p Posting, length Length, w Wording)
 	}
 	earned := s.earned(term, p, length)
 	kept, share, typed := earned, s.keptByOtherForm, s.Terms[term].typed
+	if !s.short {
+		typed = typedForm{word: typed.word}
+	}
 	if typed.named {
 		share = min(share, apartShare)
 	}

@@ -71,10 +71,10 @@ func (w Wording) MarkForms(marks *[Forms]uint64, bits uint64) {
 	}
 }
 
-// TypedForm returns the form without which a term loses points, or NoForm.
+// TypedForm returns the form without which a term loses points enough to lower its bounds, or NoForm.
 func (s *Scorer) TypedForm(term int) Form {
 	word := s.Terms[term].typed.word
-	if s.typed>>term&1 == 0 || word.stem < firstHashByte || word.form < firstHashByte {
+	if !s.short || s.typed>>term&1 == 0 || word.stem < firstHashByte || word.form < firstHashByte {
 		return NoForm
 	}
 	return Form(formOf(word.stem, word.form))
