@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/internal/archive"
 	"larkmoor.example/picket/internal/audit/trail"
@@ -119,10 +120,16 @@ func lastNumber(from uint64, page func(after string) ([]string, error)) (last ui
 func (l archiveLog) read(ctx context.Context, folder string, number uint64) (*wire.ArchiveEntry, error) {
 	e := &wire.ArchiveEntry{}
 	data, err := l.Get(ctx, objectName(folder, number))
-	return e, cmp.Or(err, e.UnmarshalVT(data))
+	err = cmp.Or(err, e.UnmarshalVT(data))
+	e.Parts = slices.DeleteFunc(e.Parts, func(name string) bool { return name == laterRelease })
+	return e, err
 }
 
 func (l archiveLog) write(ctx context.Context, folder string, e *wire.ArchiveEntry) error {
+	if e.Format > unfinalizedFormat {
+		e = proto.CloneOf(e)
+		e.Parts = slices.Insert(e.Parts, 0, laterRelease)
+	}
 	data, err := e.MarshalVT()
 	if err != nil {
 		return err

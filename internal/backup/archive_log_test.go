@@ -79,3 +79,20 @@ func TestAdviceOnAGapNamesNoLaterTimeThanWasAskedFor(t *testing.T) {
 		require.ErrorContains(t, adviseOnGap(gapError{errBreak, asked.Add(after).UnixMicro()}, asked), want)
 	}
 }
+
+func TestAReaderThatKnowsNoFormatsReadsALaterEntryButNotItsChanges(t *testing.T) {
+	ctx, log := t.Context(), newTestLog(t)
+	for _, written := range []uint32{unfinalizedFormat, format} {
+		require.NoError(t, log.write(ctx, logFolder, &wire.ArchiveEntry{Number: uint64(written), Cluster: 7, Format: written}))
+		e, err := log.read(ctx, logFolder, uint64(written))
+		require.NoError(t, err)
+		require.NoError(t, log.checkParts(ctx, e))
+
+		data, err := log.Get(ctx, objectName(logFolder, e.Number))
+		require.NoError(t, err)
+		var plain wire.ArchiveEntry
+		require.NoError(t, plain.UnmarshalVT(data))
+		require.EqualValues(t, 7, plain.Cluster)
+		require.Equal(t, written == format, isLost(log.checkParts(ctx, &plain)))
+	}
+}

@@ -119,7 +119,7 @@ func RestoreArchive(ctx context.Context, s *operator.Session, url, keyFile strin
 		return err
 	}
 	r := &restore{Session: s, manifest: src.Manifest, gate: unfinished(src.Manifest)}
-	if err := r.checkKept(ctx); err != nil {
+	if err := r.checkCluster(ctx); err != nil {
 		return err
 	}
 	loaded, err := r.begin(ctx)
@@ -316,6 +316,9 @@ func (src *source) replayThrough(ctx context.Context, p *replay, log archiveLog,
 				return err
 			}
 		}
+		if src.Manifest.Format < format {
+			gathered.upgradeAgain()
+		}
 		if err := gathered.writeTo(ctx, p, true); err != nil {
 			return err
 		}
@@ -335,6 +338,12 @@ func (src *source) replayThrough(ctx context.Context, p *replay, log archiveLog,
 		return conclude()
 	}
 	err = log.walk(ctx, applied, head.Number, func(e *wire.ArchiveEntry) error {
+		if int(e.Format) > reached.Format {
+			if err := admitFormat(ctx, p.Session, int(e.Format)); err != nil {
+				return err
+			}
+			reached.Format = int(e.Format)
+		}
 		end, err := log.pairAt(ctx, e, src.To)
 		if err != nil {
 			return err

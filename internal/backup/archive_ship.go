@@ -31,6 +31,8 @@ type shipper struct {
 	index *index
 	// pairing has released the pair of the log's head. It is nil if the stores can't be followed from there.
 	pairing *fence.Pairing
+	// format is that of the last entry that this one has made.
+	format int
 }
 
 // ship adds entries until another writer has added one, or something fails.
@@ -158,8 +160,13 @@ func (s *shipper) addEntry(ctx context.Context) (caughtUp bool, _ error) {
 	if err != nil {
 		return false, err
 	}
+	if s.format < format {
+		if s.format, err = formatSoFar(ctx, s.Session); err != nil {
+			return false, err
+		}
+	}
 	pair, _ := s.pairing.Pair()
-	e.Pair, e.CompleteUntil = pointsOf(pair), t.time
+	e.Pair, e.CompleteUntil, e.Format = pointsOf(pair), t.time, uint32(s.format)
 	for _, of := range token.Stores {
 		if n := len(changes[of]); n > 0 {
 			e.LastChanges[of] = &wire.Change{Revision: changes[of][n-1].Revision, Time: changes[of][n-1].Time}

@@ -142,9 +142,12 @@ func (a *archiving) takeSnapshot(ctx context.Context, atOnce int) error {
 	if err != nil {
 		return err
 	}
+	if m.Format, err = formatSoFar(ctx, a.Session); err != nil {
+		return err
+	}
 	e := &wire.ArchiveEntry{
 		Kind: wire.ArchiveEntry_KIND_SNAPSHOT, Number: head.Number, Start: head.Start, Cluster: head.Cluster, Writer: a.Name,
-		Pair: head.Pair, CompleteUntil: head.CompleteUntil,
+		Pair: head.Pair, CompleteUntil: head.CompleteUntil, Format: uint32(m.Format),
 	}
 	if err := withIndex(ctx, a.Session, 0, func(x *index) error { return a.packSnapshot(ctx, x, snap, e, m, atOnce) }); err != nil {
 		a.log.discardParts(ctx, e)

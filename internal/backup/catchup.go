@@ -148,6 +148,11 @@ func (c *catchUp) apply(ctx context.Context) (err error) {
 	if o.Replaying && slices.Contains(whole[:], nil) {
 		return errEarlierRun
 	}
+	for _, old := range slices.Concat(c.best[:]...) {
+		if err := admitFormat(ctx, c.Session, formatUnder(old.Position.ProtocolInForce())); err != nil {
+			return err
+		}
+	}
 	if err := c.begin(ctx); err != nil {
 		return err
 	}

@@ -166,6 +166,9 @@ func readFinishedRestore(ctx context.Context, s *operator.Session) (hold string,
 }
 
 func releaseRestore(ctx context.Context, s *operator.Session, hold string) (err error) {
+	if err := s.AwaitUpgradedRecords(ctx); err != nil { // until then, a wall may not reach its document's old ids
+		return err
+	}
 	// The stamp keeps any snapshot without the hold from lacking an earlier version.
 	w := operator.Write{Entries: slices.Concat(swap(keys.RestoringKey, "", ""), swap(keys.HoldKey, hold, ""))}
 	if w.After, err = s.Fence(ctx, token.Versions); err != nil {

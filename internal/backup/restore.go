@@ -87,7 +87,7 @@ func Restore(ctx context.Context, s *operator.Session, dir string, allowMissingV
 
 // check reads the whole backup before anything is written.
 func (r *restore) check(ctx context.Context, reembedder *reembedder) error {
-	if err := r.checkKept(ctx); err != nil {
+	if err := r.checkCluster(ctx); err != nil {
 		return err
 	}
 	if reembedder == nil {
@@ -97,6 +97,13 @@ func (r *restore) check(ctx context.Context, reembedder *reembedder) error {
 		return err
 	}
 	return reembedder.announce(r.manifest.Embedding.WithDefaults())
+}
+
+func (r *restore) checkCluster(ctx context.Context) error {
+	if err := admitFormat(ctx, r.Session, r.manifest.Format); err != nil {
+		return err
+	}
+	return r.checkKept(ctx)
 }
 
 // checkKept refuses a cluster that would drop replaced versions sooner than the backup's did.

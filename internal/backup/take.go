@@ -107,9 +107,9 @@ func refuseIfHeld(ctx context.Context, s *operator.Session) error {
 	return refuseIfLost(ctx, s)
 }
 
-// describeCluster returns a manifest with no parts yet.
+// describeCluster returns a manifest with no parts or format yet.
 func describeCluster(ctx context.Context, s *operator.Session) (*Manifest, error) {
-	m := &Manifest{Format: format, Taken: time.Now().UTC().Truncate(time.Second)}
+	m := &Manifest{Taken: time.Now().UTC().Truncate(time.Second)}
 	m.Embedding = s.Cluster.Config().Settings.Embedding.Space
 	retention, err := s.Retention(ctx)
 	if err != nil {
@@ -152,7 +152,8 @@ func take(ctx context.Context, s *operator.Session, dir string) (*Manifest, erro
 		part.History, part.Revision = snap.pair[of].History, snap.pair[of].Revision
 		*m.part(of) = part
 	}
-	return m, nil
+	m.Format, err = formatSoFar(ctx, s)
+	return m, err
 }
 
 // snapshotBetweenCatchUps refuses half of a catch-up, whose later writes would pass for older than the backup.

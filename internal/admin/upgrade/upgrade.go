@@ -64,21 +64,8 @@ func inForce(ctx context.Context, s *operator.Session, nodes []node) (uint32, er
 			return 0, protocol.Own.Check(n.InForce)
 		}
 	}
-	var reached [len(token.Stores)]uint32
-	for i, of := range token.Stores {
-		fence, err := s.Fence(ctx, of)
-		if err != nil {
-			return 0, err
-		}
-		if err := operator.Retry(ctx, func() error {
-			resp, err := s.Stores[of].Get(ctx, &wire.GetRequest{AtLeast: fence.Revision})
-			reached[i] = resp.GetPosition().ProtocolInForce()
-			return err
-		}); err != nil {
-			return 0, err
-		}
-	}
-	return min(reached[0], reached[1]), nil
+	earliest, _, err := s.Protocols(ctx)
+	return earliest, err
 }
 
 // goal returns the newest protocol that any node speaks, and an error unless all do.
@@ -162,7 +149,7 @@ func Finalize(ctx context.Context, s *operator.Session) error {
 	if err := awaitMembership(ctx, s, next); err != nil {
 		return err
 	}
-	if err := awaitRecords(ctx, s); err != nil {
+	if err := s.AwaitUpgradedRecords(ctx); err != nil {
 		return err
 	}
 	if err := recoverOrigins(ctx, s); err != nil {
@@ -183,21 +170,6 @@ func recoverOrigins(ctx context.Context, s *operator.Session) error {
 			return err
 		},
 	}.RecoverOrigins(ctx)
-}
-
-// awaitRecords returns once the version store has taken the steps that the new protocol allows.
-func awaitRecords(ctx context.Context, s *operator.Session) error {
-	return s.Await(ctx, func() (string, error) {
-		brief, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		for _, n := range s.Cluster.Config().Nodes {
-			var status wire.NodeStatus
-			if n.Role == cluster.Versions && (s.Peer(n.Name).Call(brief, wire.MethodStatus, &wire.Empty{}, &status) != nil || status.Upgrading) {
-				return n.Name + " to upgrade its records of moves", nil
-			}
-		}
-		return "", nil
-	})
 }
 
 // awaitMembership returns once the version store has taken in cluster.json, and this directory knows of that.

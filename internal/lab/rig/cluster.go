@@ -58,6 +58,8 @@ type Options struct {
 	Links bool
 	// Prepare, if set, may change the cluster's directory before any node starts.
 	Prepare func(dir string)
+	// Founder, if set, is a binary that runs the cluster first, and so decides its protocol.
+	Founder string
 }
 
 // Cluster is a running cluster that ends with its test. Its methods fail that
@@ -100,6 +102,13 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	c.Reload()
 	t.Cleanup(c.close)
+	if options.Founder != "" {
+		for _, name := range c.All() {
+			c.StartBinary(options.Founder, name)
+		}
+		c.WaitReady()
+		c.Stop(c.All()...)
+	}
 	c.Start(c.All()...)
 	c.WaitReady()
 	return c

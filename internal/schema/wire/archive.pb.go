@@ -112,8 +112,10 @@ type ArchiveEntry struct {
 	OwedParts []string `protobuf:"bytes,16,rep,name=owed_parts,json=owedParts,proto3" json:"owed_parts,omitempty"`
 	// How long the cluster keeps replaced versions.
 	KeepSupersededMs uint64 `protobuf:"varint,17,opt,name=keep_superseded_ms,json=keepSupersededMs,proto3" json:"keep_superseded_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The format of its records, as in a backup's manifest.json. Release 0.3.0 has 5, and doesn't say so.
+	Format        uint32 `protobuf:"varint,18,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveEntry) Reset() {
@@ -265,6 +267,13 @@ func (x *ArchiveEntry) GetKeepSupersededMs() uint64 {
 	return 0
 }
 
+func (x *ArchiveEntry) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 // A large change may be split over several parts.
 type ArchivePart struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -331,7 +340,7 @@ var File_picket_wire_archive_proto protoreflect.FileDescriptor
 
 const file_picket_wire_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/archive.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xa2\x05\n" +
+	"\x19picket/wire/archive.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xba\x05\n" +
 	"\fArchiveEntry\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.picket.wire.ArchiveEntry.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -351,7 +360,8 @@ const file_picket_wire_archive_proto_rawDesc = "" +
 	"\x05start\x18\x0f \x01(\x04R\x05start\x12\x1d\n" +
 	"\n" +
 	"owed_parts\x18\x10 \x03(\tR\towedParts\x12,\n" +
-	"\x12keep_superseded_ms\x18\x11 \x01(\x04R\x10keepSupersededMs\"K\n" +
+	"\x12keep_superseded_ms\x18\x11 \x01(\x04R\x10keepSupersededMs\x12\x16\n" +
+	"\x06format\x18\x12 \x01(\rR\x06format\"K\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_CHANGES\x10\x00\x12\x0e\n" +
 	"\n" +

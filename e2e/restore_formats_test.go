@@ -1,0 +1,64 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/lab/rig"
+)
+
+// loadRename gives ana the documents old-N and new-N, of which a feed has renamed the first to the second.
+func loadRename(t *testing.T, c *rig.Cluster, s session, n int) {
+	s.permit("folder:claims viewer user:ana", fmt.Sprintf("doc:old-%d parent folder:claims", n), fmt.Sprintf("doc:new-%d parent folder:claims", n))
+	for _, line := range []string{`"id":"old-%d"`, `"id":"new-%d","moved_from":["old-%[1]d"],"moved_at":"2026-01-01T02:00:00Z"`} {
+		feed := filepath.Join(t.TempDir(), "feed.jsonl")
+		require.NoError(t, os.WriteFile(feed, fmt.Appendf(nil, "{"+line+`,"chunks":[{"text":"Claim %[1]d"}]}`+"\n", n), 0o600))
+		mustRun(t, "import", "--dir", c.Dir, feed)
+	}
+}
+
+func TestRecordsAreRestoredOnlyUnderAProtocolThatKnowsThem(t *testing.T) {
+	t.Parallel()
+	const advice = "run picket upgrade finalize here first"
+	a, unfinalized := newArchive(t), rig.Options{Options: releaseShape, Founder: rig.BinaryBehind(t)}
+	old, s := startSite(t, unfinalized)
+	mustRun(t, a.start(old)...)
+	loadRename(t, old, s, 1)
+	awaitArchive(t, old)
+	standby, _ := startSite(t, unfinalized)
+	mustRun(t, a.restore(standby, "--standby")...)
+
+	t.Log("a rename comes into a finalized cluster after that has upgraded its records")
+	restored, there := startSite(t, rig.Options{Options: releaseShape})
+	mustRun(t, a.restore(restored)...)
+	mustRun(t, "upgrade", "finalize", "--dir", restored.Dir) // which waits for that
+	loadRename(t, old, s, 2)
+	s.permit("doc:new-2 blocked user:ana")
+	awaitArchive(t, old)
+	serveUnfenced(t, restored)
+	there.sees("ana", "old-1", true)
+	there.sees("ana", "old-2", false)
+
+	t.Log("what a finalized cluster has written comes into no other")
+	mustRun(t, "upgrade", "finalize", "--dir", old.Dir)
+	loadRename(t, old, s, 3)
+	s.permit("doc:new-3 blocked user:ana")
+	backup := filepath.Join(t.TempDir(), "backup")
+	mustRun(t, "backup", "--dir", old.Dir, backup)
+	other, _ := startSite(t, unfinalized)
+	_, err := rig.Run(t, "restore", "--dir", other.Dir, backup)
+	require.ErrorContains(t, err, advice)
+	mustRun(t, "archive", "hand-over", "--dir", old.Dir)
+	awaitWarning(t, standby, advice)
+	_, err = rig.Run(t, "release", "--dir", standby.Dir)
+	require.ErrorContains(t, err, advice)
+
+	mustRun(t, "upgrade", "finalize", "--dir", standby.Dir)
+	mustRun(t, "release", "--dir", standby.Dir)
+	standby.WaitReady()
+	require.ElementsMatch(t, []string{"Claim 1", "Claim 1"}, open(t, standby).texts("ana"))
+}

@@ -1,0 +1,55 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// Records mean what they do only under the protocol that they were written in, or a later one. So they say their format,
+// no cluster with an earlier protocol takes them, and one with a later protocol upgrades them before it serves.
+
+const (
+	// unfinalizedFormat is that of a cluster which still has the protocol of release 0.3.0.
+	unfinalizedFormat = 5
+	// laterRelease stands first among the parts of an archive's entry in a later format. Release 0.3.0 reads no format
+	// there, and stops at this part, which is missing. It can still read the entry itself, which may be its fence.
+	laterRelease = partFolder + "/needs-picket-0.3.1-or-later"
+)
+
+func formatUnder(protocol uint32) int {
+	if protocol < wire.LoadsProtocol {
+		return unfinalizedFormat
+	}
+	return format
+}
+
+// formatSoFar returns that of all records that have been read before the call.
+func formatSoFar(ctx context.Context, s *operator.Session) (int, error) {
+	_, latest, err := s.Protocols(ctx)
+	return formatUnder(latest), err
+}
+
+// admitFormat returns an error unless a cluster may be given records of a format.
+func admitFormat(ctx context.Context, s *operator.Session, theirs int) error {
+	if theirs > format {
+		return fmt.Errorf("the other cluster's records have format %d, and this picket reads formats 1 to %d", theirs, format)
+	}
+	earliest, _, err := s.Protocols(ctx)
+	if err == nil && theirs > formatUnder(earliest) {
+		return errors.New("the other cluster has finalized its upgrade, and this one hasn't: run picket upgrade finalize here first")
+	}
+	return err
+}
+
+// upgradeAgain takes back the mark that all records have been upgraded, with an overlay that may have some that are not.
+func (o *overlay) upgradeAgain() {
+	if ops := o.ops[token.Versions]; len(ops) > 0 && ops[string(keys.PresentIDsKey)] == nil {
+		ops[string(keys.PresentIDsKey)] = &wire.Op{Key: keys.PresentIDsKey, Deleted: true}
+	}
+}
