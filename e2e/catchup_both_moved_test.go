@@ -13,6 +13,7 @@ import (
 
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 func TestARestrictionUnderALostIDReachesWhatBothClustersMoved(t *testing.T) {
@@ -155,6 +156,46 @@ func TestALateCatchUpKeepsARevokedViewerFromAFileThatWasMovedAway(t *testing.T) 
 	catchUpAndApply(t, c, old, ".")
 	assert.Equal(t, []string{menu}, s.texts("ana"))
 	assert.ElementsMatch(t, []string{menu, plan}, s.texts("bo"))
+}
+
+func TestATemporaryWallIsNoMoveToALateCatchUp(t *testing.T) {
+	t.Parallel()
+	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
+		s.share("ana", doc("x", "x"), doc("y", "y"))
+		s.permit("group:temps member user:dan", "doc:x viewer user:dan", "doc:y viewer user:dan")
+	}, func(_ *rig.Cluster, s session) { s.permit("doc:y blocked group:temps", "doc:x blocked user:dan") })
+	passTemporaryWall(t, s, "doc:x", "user:dan")
+	said, left := catchUpAndApply(t, c, old, ".")
+	assert.Empty(t, left)
+	assert.NotContains(t, said, "on hold")
+	assert.Empty(t, s.texts("dan"))
+}
+
+func TestARestoreToATimeRepeatsNoTemporaryWall(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	old, s := startSmallSite(t)
+	s.share("ana", doc("x", "x"))
+	mustRun(t, a.start(old)...)
+	to := time.Now().UTC().Format(time.RFC3339Nano)
+	passTemporaryWall(t, s, "doc:x", "user:ana")
+	awaitArchive(t, old)
+	old.Kill(old.All()...)
+	c, s := startSmallSite(t)
+	mustRun(t, a.restore(c, "--to", to)...)
+	serveAgain(t, c)
+	assert.NotContains(t, mustRun(t, "export", "--dir", c.Dir), keys.HoldPrefix)
+	assert.Equal(t, []string{"x"}, s.texts("ana"))
+}
+
+// passTemporaryWall puts one up and takes it down, as a large load does.
+func passTemporaryWall(t *testing.T, s session, object, member string) {
+	const group = keys.HoldPrefix + "1-members"
+	for _, sign := range []string{"", "-"} {
+		req := changes(sign+group+" member "+member, sign+object+" blocked "+group)
+		req.Source, req.AllowUnknown = "feed", true
+		require.NoError(t, errorOf(s.WritePermissions(s.ctx(), req)))
+	}
 }
 
 func TestAFileThatTookAPurgedFilesNameAfterTheBackupIsServedAgain(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/permissions"
 )
 
 // edits are the writes to a restored store that were not replayed from the old cluster.
@@ -66,7 +67,7 @@ func isClients(change *wire.Change, nodes []string) bool {
 func (e *edits) add(ops []*wire.Op, byClient bool) {
 	e.byClients = e.byClients || byClient
 	for _, op := range ops {
-		if byClient {
+		if byClient && !isTempWall(op) {
 			e.clients[string(op.Key)] = true
 		}
 		e.noteFormerLink(op)
@@ -80,9 +81,18 @@ func (e *edits) add(ops []*wire.Op, byClient bool) {
 	}
 }
 
+// isTempWall reports whether an op puts up or takes down part of a load's temporary wall. That moves and restricts nothing for good.
+func isTempWall(op *wire.Op) bool {
+	if !keys.BucketOf(op.Key).HoldsFacts() {
+		return false
+	}
+	fact, err := keys.ParseFact(op.Key, op.Value)
+	return err == nil && permissions.IsTempWall(fact)
+}
+
 func (e *edits) noteFormerLink(op *wire.Op) {
 	was, err := keys.ParseFact(op.Key, op.Old)
-	if !op.Existed || err != nil || !isLink(was) {
+	if !op.Existed || err != nil || !isLink(was) || isTempWall(op) {
 		return
 	}
 	if e.formerLinks == nil {

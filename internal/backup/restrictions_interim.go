@@ -40,7 +40,7 @@ func (in interim) add(part *wire.ArchivePart, wanted func(token.Store, *wire.Cha
 }
 
 func (in interim) addPermission(v interimValue) {
-	if bucket := keys.BucketOf(v.op.Key); !bucket.HoldsFacts() && bucket != keys.Control {
+	if bucket := keys.BucketOf(v.op.Key); !bucket.HoldsFacts() && bucket != keys.Control || isTempWall(v.op) {
 		return
 	}
 	values := in[token.Permissions][string(v.op.Key)]

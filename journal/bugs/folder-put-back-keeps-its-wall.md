@@ -1,6 +1,4 @@
-# A folder that is put back by way of staging keeps its wall
-
-This is still open.
+# A folder that is put back by way of staging kept its wall
 
 **Found by** an independent check of moves, run by a model.
 
@@ -10,3 +8,8 @@ This is still open.
 
 **What was tried.** Making an origin of each place that such a thing leaves mends this case. It was dropped: by the code, walls
 on what lies inside the thing, or leaves it, would be tied to those places too, and would outlast a plain move back.
+
+**Fix.** A wall says whether it stands for its object's own exclusion. Such a wall goes at any move after which the folders let nobody past
+that exclusion, since the next move is judged by it again. It stays while a load's temporary wall is up, as the new place may have yet to get its viewers.
+
+**Test.** `TestTheWallForAThingsOwnEndGoesWhereThatEndIsEnough`.

@@ -140,7 +140,7 @@ func (w *writer) checkLiftsOwn(before, after *slot) error {
 // othersOrigin returns another's folder from which a wall or limit was kept, or "".
 func (w *writer) othersOrigin(s *slot) string {
 	for _, origin := range s.pin.GetKeptFrom() {
-		if origin = strings.TrimPrefix(origin, excludedAt); s.has(keys.Kept) && w.namesOthers(origin) {
+		if origin, _ = cutExcludedAt(origin); s.has(keys.Kept) && w.namesOthers(origin) {
 			return origin
 		}
 	}

@@ -128,7 +128,16 @@ func (s *slot) isTempWall() bool {
 	if s.has(keys.Kept) && !s.protocol3 {
 		return false
 	}
-	return (s.fact.Relation == keys.Blocked || s.fact.Relation == keys.MemberOf) && isTempWallGroup(string(s.fact.Target))
+	return namesTempWall(s.fact)
+}
+
+// IsTempWall is isTempWall for a stored fact.
+func IsTempWall(f keys.Fact) bool {
+	return namesTempWall(f) && !slices.Contains(strings.Split(f.Sources(), ","), keys.Kept)
+}
+
+func namesTempWall(f keys.Fact) bool {
+	return (f.Relation == keys.Blocked || f.Relation == keys.MemberOf) && isTempWallGroup(string(f.Target))
 }
 
 func isTempWallGroup(group string) bool { return strings.HasPrefix(group, keys.HoldPrefix) }

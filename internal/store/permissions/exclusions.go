@@ -20,6 +20,11 @@ func (s *slot) excludes() bool {
 	return s.fact.Relation == keys.ViewerEnd && s.present || s.fact.Relation == keys.Viewer && s.isRevoked()
 }
 
+// isSuspectedRevoked reports whether a viewer's slot has a provisional revocation. That shows only if there is a grant to end.
+func (s *slot) isSuspectedRevoked() bool {
+	return s.fact.Relation == keys.Viewer && len(s.provisional) > 0
+}
+
 // exclusionsOf returns the viewers that have an end or are revoked at a document or folder, provisionally or not.
 // The time of a revoked one is 0.
 func (w *writer) exclusionsOf(object string) *viewerSet {
@@ -32,6 +37,11 @@ func (w *writer) exclusionsOf(object string) *viewerSet {
 		for _, viewer := range w.suffixes(keys.PinKey(keys.FactKey(object, keys.Viewer, ""))) {
 			if w.load(keys.FactKey(object, keys.Viewer, viewer)).shown().isRevoked() {
 				until[viewer] = 0
+			}
+		}
+		for _, s := range w.provisionalSlots(object) {
+			if s.isSuspectedRevoked() {
+				until[string(s.fact.Target)] = 0
 			}
 		}
 		return newViewerSet(until)
@@ -74,13 +84,11 @@ func (w *writer) overlaps(excluded, admitted *viewerSet) []overlap {
 	})
 }
 
-// possibleOverlaps returns the excluded groups whose members may be in another group that gains. The store can't list
-// a group's members, so it presumes that they are. It spares a group that the new place still means to let in.
-func (w *writer) possibleOverlaps(excluded *viewerSet, before, after readers) (found []overlap) {
-	if len(excluded.groups) == 0 {
-		return nil
-	}
+// possibleOverlaps returns the members of excluded groups who are in another group that gains, or those whole groups.
+// It spares a group that the new place still means to let in.
+func (w *writer) possibleOverlaps(excluded *viewerSet, before, after readers, isAllowed func(overlap) bool) (found []overlap) {
 	var until int64
+	var gainers []string
 	for _, admitted := range after {
 		if slices.Contains(before, admitted) {
 			continue
@@ -88,7 +96,7 @@ func (w *writer) possibleOverlaps(excluded *viewerSet, before, after readers) (f
 		w.compared += len(admitted.groups)
 		for _, group := range admitted.groups {
 			if w.gains(group, before, admitted) {
-				until = max(until, admitted.until[group])
+				until, gainers = max(until, admitted.until[group]), append(gainers, group)
 			}
 		}
 	}
@@ -98,8 +106,9 @@ func (w *writer) possibleOverlaps(excluded *viewerSet, before, after readers) (f
 	w.compared += len(excluded.groups)
 	for _, group := range excluded.groups {
 		// The time is the log entry's, so replicas agree on it.
-		if end := excluded.until[group]; end < until && min(end, w.readsUntil(group, after)) <= w.now {
-			found = append(found, overlap{group, group, until})
+		presumed := overlap{group, group, until}
+		if end := excluded.until[group]; end < until && min(end, w.readsUntil(group, after)) <= w.now && !isAllowed(presumed) {
+			found = append(found, w.narrow(presumed, end, gainers, after, isAllowed)...)
 		}
 	}
 	return found
@@ -179,7 +188,12 @@ func (w *writer) regainsAt(h holder, s, latest standing, after readers) (found [
 	if !slices.ContainsFunc(sharedKeys(s.keptOut, h.excluded.until), isGroup) {
 		before = slices.Concat(s.readers, before)
 	}
-	candidates := w.possibleOverlaps(h.excluded, before, after)
+	isAllowed := func(o overlap) bool { return w.allows(s, o) || w.allows(latest, o) }
+	var candidates []overlap
+	if len(h.excluded.groups) > 0 {
+		find := func() []overlap { return w.possibleOverlaps(h.excluded, before, after, isAllowed) }
+		candidates = slices.Clone(memo(&w.access.possible, w.wayOf(h.excluded, after, s, latest), find))
+	}
 	for _, admitted := range after {
 		if len(s.keptOut) == 0 && slices.Contains(s.readers, admitted) {
 			continue
@@ -192,7 +206,7 @@ func (w *writer) regainsAt(h holder, s, latest standing, after readers) (found [
 	}
 	w.compared += len(candidates)
 	for _, o := range candidates {
-		if !w.allows(s, o) && !w.allows(latest, o) {
+		if !isAllowed(o) {
 			found = append(found, regain{o, h.name, s.origin, s.questions})
 		}
 	}

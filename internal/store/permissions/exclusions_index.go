@@ -124,6 +124,7 @@ func (w *writer) belongsInIndex(object string) bool {
 	return slices.ContainsFunc([][]byte{
 		indexKey(belowPrefix, object, ""), indexKey(originPrefix, object, ""),
 		keys.FactKey(object, keys.ViewerEnd, ""), keys.PinKey(keys.FactKey(object, keys.Viewer, "")),
+		keys.ProvisionalFactKey(keys.FactKey(object, keys.Viewer, "")),
 	}, w.hasPrefix)
 }
 
@@ -147,6 +148,17 @@ func (w *writer) updateIndex(before, after *slot) {
 			w.index(object)
 			w.unindex(from.String())
 		}
+	}
+}
+
+// indexSuspected follows the storing of a slot's provisional restrictions.
+func (w *writer) indexSuspected(before, after *slot) {
+	switch {
+	case !w.comparesEnds():
+	case after.isSuspectedRevoked():
+		w.index(after.fact.Name())
+	case before.isSuspectedRevoked():
+		w.unindex(after.fact.Name())
 	}
 }
 
@@ -207,6 +219,7 @@ func (w *writer) indexOlderExclusions(step int) {
 		}
 		w.scan(bucket.Key(""), func(key, value []byte) { note(w.parse(key, value), keys.ViewerEnd) })
 		w.scan(keys.PinKey(bucket.Key("")), func(key, _ []byte) { note(w.parse(keys.Name(key), nil), keys.Viewer) })
+		w.scan(keys.ProvisionalFactKey(bucket.Key("")), func(key, _ []byte) { note(w.parse(key[len(keys.InReviewPrefix):], nil), keys.Viewer) })
 		for _, object := range slices.Compact(holders) {
 			w.index(object)
 		}

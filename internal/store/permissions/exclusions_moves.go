@@ -43,7 +43,16 @@ type history struct {
 }
 
 // excludedAt, and the name of an origin, say in a kept wall's pin that the wall stands for an exclusion.
-const excludedAt = "excluded at "
+// ownExclusionAt is instead of it if the exclusion is the walled object's own.
+const excludedAt, ownExclusionAt = "excluded at ", "excluded by itself at "
+
+// cutExcludedAt takes an entry of a kept wall's pin.
+func cutExcludedAt(keptFrom string) (origin string, ok bool) {
+	if origin, ok = strings.CutPrefix(keptFrom, ownExclusionAt); ok {
+		return origin, true
+	}
+	return strings.CutPrefix(keptFrom, excludedAt)
+}
 
 // transitPrefix and an object, in the bucket keys.Derived, hold the folder that it has left behind a temporary wall.
 const transitPrefix = "Transit1/"
@@ -73,10 +82,34 @@ func (w *writer) judgeMove(before, after *slot, source string) {
 	if t.from == nil && len(w.originsOf(object)) == 0 {
 		t.ignores = func(h holder, r regain) bool { return w.isSparedByFirstPlace(h, r, source) }
 	}
+	w.addOriginsAbovePrivate(t)
 	w.begin(t)
-	if len(t.histories) > 0 && w.hasPrefix(keys.FactKey(object, keys.Blocked, keys.HoldPrefix)) && t.ignores == nil {
+	if len(t.histories) > 0 && w.isBehindTempWall(object) && t.ignores == nil {
 		w.setDerived(transitPrefix, object, "", before.target)
 	}
+}
+
+func (w *writer) isBehindTempWall(object string) bool {
+	return w.hasPrefix(keys.FactKey(object, keys.Blocked, keys.HoldPrefix))
+}
+
+// addOriginsAbovePrivate is for an authoritative source, whose own "inherit false" stays behind. That no longer stands
+// in for the exclusions above its folder, so the text is judged as if it had lain there too.
+func (w *writer) addOriginsAbovePrivate(t *transit) {
+	if t.owner == "" {
+		return
+	}
+	for _, left := range w.chainLeft(t.from, w.folderOf(t.object)) {
+		above := w.folderOf(left.name)
+		if w.isOwnedBy(t.owner, noInheritKey(left.name)) && slices.ContainsFunc(w.grantPath(above), w.hasExclusions) {
+			w.addOriginOf(&transit{object: t.object, from: above}, nil)
+		}
+	}
+}
+
+// hasExclusions reports whether any bear on what leaves a folder, apart from those above it.
+func (w *writer) hasExclusions(name string) bool {
+	return len(w.exclusionsOf(name).until)+len(w.originsOf(name)) > 0 || w.excludesOthers(name)
 }
 
 // comesWithFirstPlace reports whether an end is loaded together with its object's first parent, which is then no move.
@@ -174,7 +207,7 @@ func (w *writer) recordOrigins(t *transit) {
 	}
 	above := w.grantPath(w.servedIn(t.object))
 	if len(above) == 0 || slices.ContainsFunc(w.grantPath(t.from), func(name string) bool {
-		return !slices.Contains(above, name) && (len(w.exclusionsOf(name).until)+len(w.originsOf(name)) > 0 || w.excludesOthers(name))
+		return !slices.Contains(above, name) && w.hasExclusions(name)
 	}) {
 		w.addOriginOf(t, t.question)
 	}
@@ -203,7 +236,7 @@ func (w *writer) judge(t *transit) (changed bool) {
 		return changed
 	}
 	addsReaders := w.mayAddReadersBelow(t, to)
-	if len(home) == 0 && !addsReaders {
+	if len(home) == 0 && !addsReaders && len(w.originsOf(t.object)) == 0 { // with no origin, no move has walled anything inside
 		return changed
 	}
 	for queue, judged := [][]string{{t.object}}, 0; len(queue) > 0 && w.err == nil; queue = queue[1:] {
@@ -254,6 +287,9 @@ func (w *writer) judgePath(t *transit, path []string, to *folder, home []string)
 		h.latest = standing{}
 	}
 	after := w.readersOf(slices.Concat(path, w.grantPath(to))...)
+	if !t.staysPut && !w.isBehindTempWall(t.object) { // the new place may have yet to get its viewers
+		changed = w.dropNeedlessWalls(object, after)
+	}
 	for _, s := range h.standings {
 		for _, holder := range s.holders {
 			admitted := after
@@ -362,7 +398,11 @@ func (w *writer) keepOut(t *transit, object string, r regain) (changed bool) {
 			restrict(questions)
 		default:
 			changed = changed || !w.hasOwn(key)
-			w.keepWall(key, excludedAt+r.origin, t.source)
+			keptFrom := excludedAt + r.origin
+			if r.holder == object {
+				keptFrom = ownExclusionAt + r.origin
+			}
+			w.keepWall(key, keptFrom, t.source)
 			if r.origin == t.from.String() {
 				w.addOriginOf(t, nil)
 			}
@@ -379,7 +419,10 @@ func (w *writer) keptOutOf(object string) []string {
 	return memo(&w.access.keptOut, object, func() []string {
 		return slices.DeleteFunc(w.suffixes(keys.PinKey(keys.FactKey(object, keys.Blocked, ""))), func(principal string) bool {
 			origins := w.load(keys.FactKey(object, keys.Blocked, principal)).pin.GetKeptFrom()
-			return !slices.ContainsFunc(origins, func(origin string) bool { return strings.HasPrefix(origin, excludedAt) })
+			return !slices.ContainsFunc(origins, func(origin string) bool {
+				_, ok := cutExcludedAt(origin)
+				return ok
+			})
 		})
 	})
 }
@@ -387,13 +430,28 @@ func (w *writer) keptOutOf(object string) []string {
 // dropKeptExclusions ends what an object has kept for the exclusions of origins that it is in again.
 func (w *writer) dropKeptExclusions(object string, home []string) (dropped bool) {
 	isHome := func(origin string) bool {
-		name, ok := strings.CutPrefix(origin, excludedAt)
+		name, ok := cutExcludedAt(origin)
 		return ok && slices.Contains(home, name)
 	}
 	for _, principal := range w.keptOutOf(object) {
 		dropped = w.dropKept(keys.FactKey(object, keys.Blocked, principal), isHome) || dropped
 	}
 	return w.dropKept(noInheritKey(object), isHome) || dropped
+}
+
+// dropNeedlessWalls ends the walls for an object's own exclusions if its folders now let nobody past those.
+func (w *writer) dropNeedlessWalls(object string, after readers) (dropped bool) {
+	own, alone := holder{name: object, excluded: w.exclusionsOf(object)}, standing{readers: w.readersOf(object)}
+	if len(w.keptOutOf(object)) == 0 || len(w.regainsAt(own, alone, alone, after)) > 0 {
+		return false
+	}
+	for _, principal := range w.keptOutOf(object) {
+		if len(sharedKeys(own.excluded.until, w.principals(principal))) > 0 {
+			isOwn := func(origin string) bool { return strings.HasPrefix(origin, ownExclusionAt) }
+			dropped = w.dropKept(keys.FactKey(object, keys.Blocked, principal), isOwn) || dropped
+		}
+	}
+	return dropped
 }
 
 // comparisonsPerWall is about how many readers can be compared in the time that it takes to keep one wall.

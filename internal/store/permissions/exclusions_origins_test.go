@@ -42,3 +42,21 @@ func TestANewcomersExclusionAtAFormerFolderHoldsOnlyForWhatLayThereSince(t *test
 		}
 	}
 }
+
+func TestARevocationHoldsForWhatAnAuthoritativeSourceTakesOutOfItsPrivateFolder(t *testing.T) {
+	for _, route := range [][]string{{"other"}, {"staging", "other"}} {
+		f := newFixture(t)
+		own := func(rows ...string) {
+			f.write(&request{Source: "share", Authoritative: true, AllowUnknown: true}, rows...)
+		}
+		own("folder:claims,viewer,group:temps", "folder:claims,viewer,user:ben", "folder:fire,parent,folder:claims", "doc:a,parent,folder:fire",
+			"group:temps,member,user:ana", "group:temps,member,user:ben", "folder:other,viewer,user:ana", "folder:other,viewer,user:ben")
+		f.write(&request{}, "-folder:claims,viewer,group:temps")
+		own("folder:fire,inherit,false")
+		for _, folder := range route {
+			own("doc:a,parent,folder:" + folder)
+		}
+		assert.False(t, f.reads("ana", "doc:a"), route)
+		assert.True(t, f.reads("ben", "doc:a"), "the revocation never kept him out: %v", route)
+	}
+}

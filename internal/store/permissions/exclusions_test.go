@@ -344,3 +344,100 @@ func TestAnEndThatAwaitsItsGrantComesWithAFirstPlace(t *testing.T) {
 	f.feed("doc:b,parent,folder:open")
 	require.True(t, f.reads("carl", "doc:b"))
 }
+
+func TestASuspectedRevocationHoldsWhenItsFileMovesOn(t *testing.T) {
+	for name, moveOn := range map[string]func(fixture) string{
+		"by a row":  func(f fixture) string { f.feed("doc:1,parent,folder:general"); return "doc:1" },
+		"by folder": func(f fixture) string { f.feed("folder:pay,parent,folder:general"); return "doc:1" },
+		"by a new id": func(f fixture) string {
+			f.moveInto("general", &copying{From: "doc:1", To: "doc:2", Vacated: true, Strict: true})
+			return "doc:2"
+		},
+	} {
+		f := newShare(t, "folder:general,viewer,user:ana", "folder:general,viewer,user:ben", "doc:0,viewer,user:ana")
+		f.write(&request{}, "-doc:0,viewer,user:ana")
+		f.moveInto("pay", &copying{From: "doc:0", To: "doc:1", Vacated: true, Provisional: true})
+		require.Equal(t, []string{"ben"}, f.whoReads(moveOn(f)), name)
+	}
+}
+
+func TestTheWallForAThingsOwnEndGoesWhereThatEndIsEnough(t *testing.T) {
+	for _, holder := range []string{"folder:job", "doc:a"} {
+		f := newFixture(t)
+		f.feed("doc:a,parent,folder:job", "folder:job,parent,folder:live", "folder:open,viewer,user:carl", "folder:next,viewer,user:carl")
+		f.writeTimed("hr", holder+",viewer,user:carl,99")
+		before := f.rows()
+		for _, folder := range []string{"staging", "open", "next"} {
+			f.feed("folder:job,parent,folder:" + folder)
+			require.False(t, f.Rules().Reads("user:carl", "doc:a", 100), "%s in %s", holder, folder)
+		}
+		f.feed("folder:job,parent,folder:live")
+		require.Equal(t, before, f.rows(), holder)
+		require.Empty(t, f.state().Wishes, holder)
+
+		f.feed("folder:job,parent,folder:open")
+		wall := "folder:job,blocked," + keys.HoldPrefix + "1-moves"
+		for _, row := range []string{wall, "folder:job,parent,folder:new", "folder:new,viewer,user:carl", "-" + wall} {
+			f.feed(row)
+		}
+		require.False(t, f.Rules().Reads("user:carl", "doc:a", 100), holder)
+	}
+}
+
+// newClaims has a document in one of two folders, above which a broad group was revoked. Seniors view only the other.
+func newClaims(t *testing.T, seniors int) fixture {
+	f := newFixture(t)
+	f.feed("doc:d,parent,folder:new", "folder:new,parent,folder:claims", "folder:settled,parent,folder:claims",
+		"folder:claims,viewer,group:claims", "folder:claims,viewer,group:everyone", "folder:settled,viewer,group:seniors",
+		"group:everyone,member,group:claims", "group:claims,member,user:ana", "group:seniors,member,user:ana", "group:seniors,member,group:partners")
+	for i := range seniors {
+		f.feed(fmt.Sprint("group:partners,member,user:p", i), fmt.Sprint("group:everyone,member,user:p", i))
+	}
+	f.write(&request{}, "-folder:claims,viewer,group:everyone")
+	return f
+}
+
+func TestARevokedGroupsWallIsAgainstThoseOfItsMembersWhoWouldGain(t *testing.T) {
+	f := newClaims(t, 0)
+	listed := f.state().Wishes
+	f.feed("doc:d,parent,folder:settled")
+	require.True(t, f.reads("ana", "doc:d"))
+	require.Equal(t, listed, f.state().Wishes)
+
+	f = newClaims(t, 1)
+	f.feed("doc:d,parent,folder:settled", "group:seniors,member,user:ben", "group:everyone,member,user:ben", "group:seniors,member,user:cy")
+	for user, reads := range map[string]bool{"ana": true, "p0": false, "ben": false, "cy": true} {
+		require.Equal(t, reads, f.reads(user, "doc:d"), user)
+	}
+}
+
+func TestFilesThatGoTheSameWayShareTheComparisonOfMembers(t *testing.T) {
+	f := newClaims(t, 0)
+	var rows, moves []string
+	for i := range 2000 {
+		rows = append(rows, fmt.Sprint("group:claims,member,user:u", i), fmt.Sprint("group:seniors,member,user:u", i), fmt.Sprint("doc:", i, ",parent,folder:new"))
+		moves = append(moves, fmt.Sprint("doc:", i, ",parent,folder:settled"))
+	}
+	f.feed(rows...)
+	f.feed(moves...)
+	require.True(t, f.reads("ana", "doc:1999"))
+}
+
+func TestARevokedGroupIsWalledOffWholeIfManyWouldGainOrTheyCannotBeListed(t *testing.T) {
+	many, large := newClaims(t, 51), newClaims(t, 1)
+	for part := range 20 {
+		var rows []string
+		for i := range 10_000 {
+			rows = append(rows, fmt.Sprint("group:g", part, ",member,user:u", i))
+		}
+		large.feed(rows...)
+	}
+	for _, f := range []fixture{many, large} {
+		f.feed("doc:d,parent,folder:settled")
+		require.False(t, f.reads("p0", "doc:d"))
+	}
+	large.feed("doc:e,parent,folder:new")
+	large.Reads = 0
+	large.feed("doc:e,parent,folder:settled")
+	require.Less(t, large.Reads, 1000)
+}

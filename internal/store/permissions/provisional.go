@@ -50,6 +50,7 @@ func (v values) digest() uint64 { return keys.HashBytes(v.fact)*31 + keys.HashBy
 func (w *writer) storeProvisional(before, after *slot) (differs bool) {
 	differs = w.store(before.shown(), after.shown())
 	key := keys.ProvisionalFactKey(after.key)
+	defer w.indexSuspected(before, after)
 	if len(after.provisional) == 0 {
 		w.delete(key)
 		return true
