@@ -32,6 +32,8 @@ type transit struct {
 	withFolder bool
 	// staysPut says that the object was only meant to be in from, and has come back to nowhere.
 	staysPut bool
+	// isBack says that the object has lain in its new folder before, with exclusions of its own or inside it.
+	isBack bool
 	// histories has how the texts at and below the object stood when they left, by their holder now.
 	histories map[string]*history
 }
@@ -181,6 +183,7 @@ func (w *writer) isSameFolder(earlier, name string) bool {
 
 func (w *writer) begin(t *transit) {
 	w.judge(t)
+	w.noteFormerPlace(t)
 	if w.recordOrigins(t); len(t.histories) > 0 {
 		w.transits = append(w.transits, t)
 	}
@@ -228,15 +231,14 @@ const mostJudgedBelow = 5_000
 // judge walls off whoever would regain the text of a transit's object, or of anything in it.
 func (w *writer) judge(t *transit) (changed bool) {
 	to := w.servedIn(t.object)
-	home := slices.DeleteFunc(slices.Concat(w.originsOf(t.old), w.originsOf(t.object)), func(origin string) bool {
-		return to == nil || t.staysPut || t.question != nil || origin == t.from.String() && t.wasServed || !w.isSameFolder(origin, to.name)
-	})
+	home := slices.DeleteFunc(slices.Concat(w.originsOf(t.old), w.originsOf(t.object)), func(origin string) bool { return !w.returnsTo(t, origin, to) })
+	t.isBack = t.old == t.object && !t.staysPut && to != nil && w.hasLainIn(t.object, to)
 	changed = w.judgePath(t, []string{t.object}, to, home)
 	if t.staysPut || t.old != t.object { // each thing in a folder with a new id has a copy of its own
 		return changed
 	}
 	addsReaders := w.mayAddReadersBelow(t, to)
-	if len(home) == 0 && !addsReaders && len(w.originsOf(t.object)) == 0 { // with no origin, no move has walled anything inside
+	if len(home) == 0 && !addsReaders && !t.isBack {
 		return changed
 	}
 	for queue, judged := [][]string{{t.object}}, 0; len(queue) > 0 && w.err == nil; queue = queue[1:] {
@@ -258,6 +260,19 @@ func (w *writer) judge(t *transit) (changed bool) {
 		}
 	}
 	return changed
+}
+
+// returnsTo reports whether a transit brings its text back to an origin. A folder that has come along with the text
+// is that only once it lies where it lay.
+func (w *writer) returnsTo(t *transit, origin string, to *folder) bool {
+	switch {
+	case to == nil || t.staysPut || t.question != nil || origin == t.from.String() && t.wasServed || !w.isSameFolder(origin, to.name):
+		return false
+	case t.withFolder:
+		isSame := func(left leftFolder, name string) bool { return w.isSameFolder(left.Name, name) }
+		return slices.EqualFunc(w.departureOf(t.old, origin), w.grantPath(to), isSame)
+	}
+	return true
 }
 
 // mayAddReadersBelow reports whether a folder has exclusions inside, and comes under a viewer that it lacked.
@@ -287,7 +302,7 @@ func (w *writer) judgePath(t *transit, path []string, to *folder, home []string)
 		h.latest = standing{}
 	}
 	after := w.readersOf(slices.Concat(path, w.grantPath(to))...)
-	if !t.staysPut && !w.isBehindTempWall(t.object) { // the new place may have yet to get its viewers
+	if t.isBack && !w.isBehindTempWall(t.object) { // the place may have yet to get its viewers
 		changed = w.dropNeedlessWalls(object, after)
 	}
 	for _, s := range h.standings {
@@ -323,7 +338,7 @@ func (w *writer) historyOf(t *transit, path []string) *history {
 			s.holders, bearing = slices.DeleteFunc(s.holders, func(h holder) bool { return h.name != path[0] }), whole[:1]
 		}
 		if w.compared += len(whole); len(s.holders) > 0 {
-			granting := w.asFarAsInherited(whole, len(moving))
+			granting := w.asFarAsInherited(t, whole, len(moving))
 			if i := slices.Index(granting, t.object); i >= len(moving) { // the origin has come along, and had other readers until now
 				granting = slices.Concat(granting[:i+1], w.grantPath(t.from))
 			}
@@ -344,7 +359,7 @@ func (w *writer) historyOf(t *transit, path []string) *history {
 		return nil
 	}
 	if t.wasServed {
-		old = w.asFarAsInherited(slices.Concat(old, w.grantPath(t.from)), len(old))
+		old = w.asFarAsInherited(t, slices.Concat(old, w.grantPath(t.from)), len(old))
 	}
 	w.fill(&h.latest, append(old, w.namesWithTheirRows(old)...))
 	return memo(&t.histories, path[0], func() *history { return h })
@@ -366,10 +381,20 @@ func (w *writer) namesWithTheirRows(path []string) (names []string) {
 	return names
 }
 
-// asFarAsInherited cuts a path off above what has moved, if that is private by more than a kept limit.
-func (w *writer) asFarAsInherited(path []string, moving int) []string {
+// asFarAsInherited cuts a path off above what has moved, if that is private by more than a kept limit,
+// or else above a folder that a question withholds.
+func (w *writer) asFarAsInherited(t *transit, path []string, moving int) []string {
 	if len(w.load(noInheritKey(path[moving-1])).others(keys.Kept)) > 0 {
 		return path[:moving]
+	}
+	isWithheld := func(name string) bool {
+		parent := w.load(parentKey(name))
+		return len(parent.provisional) > 0 && !parent.shown().grants()
+	}
+	if w.anyProvisional() && !t.withFolder {
+		if i := slices.IndexFunc(path[moving:], isWithheld); i >= 0 {
+			return path[:moving+i+1]
+		}
 	}
 	return path
 }
@@ -439,7 +464,7 @@ func (w *writer) dropKeptExclusions(object string, home []string) (dropped bool)
 	return w.dropKept(noInheritKey(object), isHome) || dropped
 }
 
-// dropNeedlessWalls ends the walls for an object's own exclusions if its folders now let nobody past those.
+// dropNeedlessWalls ends the walls for an object's own exclusions, if the folders that it is back in let nobody past those.
 func (w *writer) dropNeedlessWalls(object string, after readers) (dropped bool) {
 	own, alone := holder{name: object, excluded: w.exclusionsOf(object)}, standing{readers: w.readersOf(object)}
 	if len(w.keptOutOf(object)) == 0 || len(w.regainsAt(own, alone, alone, after)) > 0 {

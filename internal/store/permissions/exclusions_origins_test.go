@@ -60,3 +60,41 @@ func TestARevocationHoldsForWhatAnAuthoritativeSourceTakesOutOfItsPrivateFolder(
 		assert.True(t, f.reads("ben", "doc:a"), "the revocation never kept him out: %v", route)
 	}
 }
+
+func TestARenameAboveAFileLiftsNoWallThatItKept(t *testing.T) {
+	for _, withFolder := range []bool{true, false} {
+		f := newShare(t, "folder:general,viewer,user:ana", "doc:0,viewer,user:ana")
+		f.write(&request{}, "-doc:0,viewer,user:ana")
+		rename := func(from, to, in string) { f.moveInto(in, &copying{From: from, To: to, Vacated: true, Strict: true}) }
+		first, second := "general", "renamed"
+		if withFolder {
+			rename("folder:pay", "folder:pay1", first)
+			first = "pay1"
+		}
+		rename("doc:0", "doc:1", first)
+		rename("folder:general", "folder:renamed", "share")
+		if withFolder {
+			rename("folder:pay1", "folder:pay2", second)
+			second = "pay2"
+		}
+		rename("doc:1", "doc:2", second)
+		f.feed("folder:renamed,viewer,user:ana", "folder:renamed,viewer,user:ben")
+		assert.Equal(t, []string{"ben"}, f.whoReads("doc:2"), withFolder)
+
+		if withFolder {
+			rename("folder:pay2", "folder:pay", "hr")
+		}
+		rename("doc:2", "doc:0", "pay")
+		assert.NotContains(t, f.rows(), "doc:0,blocked,user:ana", withFolder)
+	}
+}
+
+func TestTheViewersAboveAWithheldFolderAreNoReadersOfWhatMovesInsideIt(t *testing.T) {
+	f := newPayrollWithoutAna(t)
+	f.moveInto("general", &copying{From: "folder:pay", To: "folder:moved", Vacated: true, Strict: true})
+	f.moveInto("moved", &copying{From: "doc:0", To: "doc:1", Vacated: true, Strict: true})
+	f.feed("folder:shared,parent,folder:moved", "folder:shared,viewer,user:ana", "folder:shared,viewer,user:cy")
+	assert.Empty(t, f.whoReads("doc:1"))
+	f.moveInto("shared", &copying{From: "doc:1", To: "doc:2", Vacated: true, Strict: true})
+	assert.Equal(t, []string{"cy"}, f.whoReads("doc:2"))
+}

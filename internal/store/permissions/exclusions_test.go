@@ -377,10 +377,13 @@ func TestTheWallForAThingsOwnEndGoesWhereThatEndIsEnough(t *testing.T) {
 
 		f.feed("folder:job,parent,folder:open")
 		wall := "folder:job,blocked," + keys.HoldPrefix + "1-moves"
-		for _, row := range []string{wall, "folder:job,parent,folder:new", "folder:new,viewer,user:carl", "-" + wall} {
+		for _, row := range []string{
+			"folder:job,parent,folder:renamed", "folder:renamed,viewer,user:carl",
+			wall, "folder:job,parent,folder:staging", "folder:staging,viewer,user:carl", "-" + wall,
+		} {
 			f.feed(row)
+			require.False(t, f.Rules().Reads("user:carl", "doc:a", 100), "%s after %s", holder, row)
 		}
-		require.False(t, f.Rules().Reads("user:carl", "doc:a", 100), holder)
 	}
 }
 
