@@ -230,7 +230,7 @@ func TestWordNumbersItsClauses(t *testing.T) {
 	checkReadings(t, func(body string) (Text, error) { return Word(withNumbering(t, wordFileOf(t, body), numbering)) },
 		reading{file: top + inner + inner + top + inner, want: "7. x ¶ 7(i) x ¶ 7(ii) x ¶ 8. x ¶ 8(i) x"},
 		reading{file: top + clause(2, 0, "") + clause(2, 0, "") + clause(0, 0, ""), want: "7. x ¶ 1. x ¶ 2. x ¶ x"},
-		reading{file: top + clause(1, 0, "<del/>") + top, want: "7. x ¶ 8. x x"},
+		reading{file: top + clause(1, 0, "<del/>") + top, want: "7. x ¶ 8. xx"},
 		reading{file: clause(1, 2, ""), want: "x", doubt: "number of a clause"},
 	)
 }

@@ -126,22 +126,39 @@ func isUnshown(name string) bool {
 }
 
 func (w *wordReader) read(parent *element, at place) {
+	var runOn []*element
 	for _, e := range parent.children() {
-		w.readElement(e, at)
+		switch {
+		case e.name() == "p" && isMarkGone(e) && w.rewords():
+			runOn = append(runOn, e)
+		case e.name() == "p":
+			w.readParagraph(append(runOn, e), at)
+			runOn = nil
+		case !isUnshown(e.name()):
+			w.readParagraph(runOn, at)
+			runOn = nil
+			w.readElement(e, at)
+		}
 	}
+	w.readParagraph(runOn, at)
+}
+
+// isMarkGone reports whether a tracked change has taken a paragraph's end away.
+func isMarkGone(p *element) bool {
+	return cmp.Or(p.child("pPr", "rPr", "del"), p.child("pPr", "rPr", "moveFrom")) != nil
 }
 
 // readElement leaves out, with a doubt, whatever it doesn't know.
 func (w *wordReader) readElement(e *element, at place) {
 	switch name := e.name(); {
 	case isUnshown(name):
+	case name == "p":
+		w.readParagraph([]*element{e}, at)
 	case slices.Contains(wrapperParts, name):
 		at.isUnsure = at.isUnsure || name == "sdt" && w.isStale(e)
 		w.read(e, at)
 	case name == "AlternateContent":
 		w.read(alternative(e), at)
-	case name == "p":
-		w.readParagraph(e, w.inParagraph(e, at))
 	case name == "r":
 		w.readRun(e, at)
 	case name == "tbl":
@@ -167,13 +184,24 @@ func alternative(e *element) *element {
 	return choice
 }
 
-func (w *wordReader) readParagraph(p *element, at place) {
+// readParagraph takes one that may be in several parts, of which only the last has kept its end, and so its style.
+func (w *wordReader) readParagraph(parts []*element, around place) {
+	if len(parts) == 0 {
+		return
+	}
+	p := parts[len(parts)-1]
+	at := w.inParagraph(p, around)
 	if w.endParagraph(); !at.inCell && w.paragraphProperty(p, at, "pageBreakBefore").isOn() {
 		w.breakPage(false)
 	}
 	w.heading, at.isUnsure = w.isHeading(at), at.isUnsure || w.covered[p]
 	w.numberParagraph(p, at)
-	if w.read(p, at); w.label != "" && !w.hasWords && at.inCell { // a cell may hold nothing but its row's number
+	for _, part := range parts {
+		inside := w.inParagraph(part, around)
+		inside.isUnsure = inside.isUnsure || w.covered[part]
+		w.read(part, inside)
+	}
+	if w.label != "" && !w.hasWords && at.inCell { // a cell may hold nothing but its row's number
 		w.write(w.label)
 		w.label = ""
 	}
@@ -220,12 +248,20 @@ func (w *wordReader) partsOf(parent *element, name string) (parts []*element) {
 func (w *wordReader) readTable(table *element, at place) {
 	w.endParagraph()
 	at = at.within(table)
-	rows := slices.DeleteFunc(w.partsOf(table, "tr"), isRowHidden)
+	rows := w.partsOf(table, "tr")
+	shown := len(slices.DeleteFunc(slices.Clone(rows), isRowHidden))
+	hasMerges := shown < len(rows) && table.find("vMerge") != nil
 	var above []cell
 	for _, at.row = range rows {
+		if isRowHidden(at.row) {
+			if hasMerges && w.rewords() { // it may end a merged cell
+				above = w.readCells(above, at)
+			}
+			continue
+		}
 		w.rowBroke = w.rowBroke && at.inCell
 		above = w.readCells(above, at)
-		if w.addRow(above, len(rows) == 1); !at.inCell {
+		if w.addRow(above, shown == 1); !at.inCell {
 			w.addAsides()
 		}
 	}
@@ -239,12 +275,14 @@ func (w *wordReader) readCells(above []cell, at place) []cell {
 	for _, e := range parts {
 		inside, merge := at, e.child("tcPr", "vMerge")
 		inside.inCell, inside.paper = true, w.cellShade(e, at).over(at.paper)
-		inside.isUnsure = at.isUnsure || w.stale[at.row] || w.stale[e] || !w.asPrevious && isRowFlat(at.row)
+		inside.isUnsure = at.isUnsure || w.stale[at.row] || w.stale[e] || !w.asPrevious && isRowFlat(at.row) || w.mayStyleHide(e, at)
 		switch column := len(cells); {
 		case e.child("tcPr", "cellDel") != nil:
 			cells = append(cells, cell{})
 		case merge != nil && merge.value() != "restart" && column < len(above):
 			cells = append(cells, above[column].repeated())
+		case isRowHidden(at.row):
+			cells = append(cells, cell{})
 		default:
 			cells = append(cells, w.captureCell(func() { w.read(e, inside) }))
 		}

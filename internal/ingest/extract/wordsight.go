@@ -105,9 +105,11 @@ func (w *wordStyles) runProperty(run *element, at place, name string) *element {
 	return cmp.Or(run.child("rPr", name), cmp.Or(w.inherited(run, at, name)...))
 }
 
+var hidingProperties = []string{"vanish", "strike", "dstrike"}
+
 // isRunShown goes by whether text is marked hidden or struck through, and then by its size and colour.
 func (w *wordStyles) isRunShown(run *element, at place) truth {
-	for _, name := range []string{"vanish", "strike", "dstrike"} {
+	for _, name := range hidingProperties {
 		// Only the run itself can turn these off. One style can't undo another's.
 		own := run.child("rPr", name)
 		if own.isOn() || own == nil && slices.ContainsFunc(w.inherited(run, at, name), (*element).isOn) {
@@ -150,8 +152,10 @@ func (w *wordStyles) highlighter(name string) *colour {
 
 // isHollow reports whether a run's letters have neither a fill nor an outline. Programs other than Word may show them.
 func (w *wordStyles) isHollow(run *element, at place) bool {
-	outline := w.runProperty(run, at, "textOutline")
-	return w.runProperty(run, at, "textFill").child("noFill") != nil && cmp.Or(outline.child("solidFill"), outline.child("gradFill")) == nil
+	const nearlyClear = 85_000 // of 100,000: Word's alpha is the transparency
+	fill, outline := w.runProperty(run, at, "textFill"), w.runProperty(run, at, "textOutline")
+	isClear := fill.child("noFill") != nil || fill.child("solidFill").find("alpha").number(0) >= nearlyClear
+	return isClear && cmp.Or(outline.child("solidFill"), outline.child("gradFill")) == nil
 }
 
 // hexColour returns nil for "auto".
@@ -185,24 +189,39 @@ func (w *wordStyles) cellShade(cell *element, at place) *colour {
 	style := at.tableStyle()
 	byStyle := cmp.Or(w.inStyle(style, "tcPr", "shd"), w.inStyle(style, "tblPr", "shd"))
 	for _, part := range w.styles[style].children() {
-		kind := part.attribute("type")
-		var applies bool
-		switch kind {
-		case "firstRow":
-			applies = at.row == at.table.child("tr")
-		case "lastRow":
-			applies = at.row == at.table.lastChild("tr")
-		case "firstCol":
-			kind, applies = "firstColumn", cell == at.row.child("tc")
-		case "lastCol":
-			kind, applies = "lastColumn", cell == at.row.lastChild("tc")
-		}
-		look := at.tableProperties.child("tblLook").attribute(kind)
-		if applies && (isTrue(look) || look == "" && strings.HasPrefix(kind, "first")) {
+		if at.takes(part, cell) == yes {
 			byStyle = cmp.Or(part.child("tcPr", "shd"), byStyle)
 		}
 	}
 	return w.shade(cmp.Or(cell.child("tcPr", "shd"), at.tableProperties.child("shd"), byStyle))
+}
+
+// mayStyleHide reports whether a part of a table's style may hide a cell's text, or strike it out.
+func (w *wordStyles) mayStyleHide(cell *element, at place) bool {
+	return w.knowsEffects && slices.ContainsFunc(w.styles[at.tableStyle()].children(), func(part *element) bool {
+		hides := func(name string) bool { return part.child("rPr", name).isOn() }
+		return slices.ContainsFunc(hidingProperties, hides) && at.takes(part, cell) != no
+	})
+}
+
+// takes says whether a part of a table's style applies to a cell. Bands and corners are not worked out.
+func (at place) takes(part, cell *element) truth {
+	kind := part.attribute("type")
+	var applies bool
+	switch kind {
+	case "firstRow":
+		applies = at.row == at.table.child("tr")
+	case "lastRow":
+		applies = at.row == at.table.lastChild("tr")
+	case "firstCol":
+		kind, applies = "firstColumn", cell == at.row.child("tc")
+	case "lastCol":
+		kind, applies = "lastColumn", cell == at.row.lastChild("tc")
+	default:
+		return maybe
+	}
+	look := at.tableProperties.child("tblLook").attribute(kind)
+	return truthOf(applies && (isTrue(look) || look == "" && strings.HasPrefix(kind, "first")))
 }
 
 // shapeShade returns the colour inside an element that may be a shape. That of a theme isn't known, unless it is white.
