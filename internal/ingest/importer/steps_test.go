@@ -62,6 +62,31 @@ func TestAPastedClauseBringsItsWallHoweverItsFilesAreRenamedAtTheCut(t *testing.
 	}
 }
 
+// The twin is the history in which the two parts are joined in another order, and so make no earlier file's text.
+func TestAPartThatIsPastedBackBringsItsWall(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, random := newSite(t), rand.New(rand.NewPCG(seed, 8))
+			body := paragraphs("body", 2+random.IntN(6))
+			cut, part := 1+random.IntN(len(body)-1), []string{"hb/part.md", "hb/legal/part.md"}[random.IntN(2)]
+			s.write("hb/claims/whole.md", body...)
+			s.load("hb")
+			s.remove("hb/claims/whole.md")
+			s.write(part, body[:cut]...)
+			s.write("hb/claims/rest.md", body[cut:]...)
+			s.load("hb")
+			s.relate("doc:"+part, "blocked", "user:ben")
+			if s.remove(part); seed%4 == 0 {
+				body = slices.Concat(body[cut:], body[:cut])
+			}
+			s.write("hb/claims/rest.md", body...)
+			s.load("hb")
+			s.requireWalled("hb/claims/rest.md")
+		})
+	}
+}
+
 func TestAShortSentenceBringsItsWallAcrossImports(t *testing.T) {
 	const common = "Thank you for all of your help."
 	for _, line := range []string{

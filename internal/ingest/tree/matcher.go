@@ -204,6 +204,10 @@ func (t *Tree) hadNoFile(id string) bool {
 	return isVacant(doc) && (!hasTransfer || hasCut)
 }
 
+func hasLastCut(doc *picketv1.StoredDocument) bool {
+	return slices.ContainsFunc(doc.GetTransfers(), func(transfer *picketv1.Transfer) bool { return isLastCut(doc, transfer) })
+}
+
 func isLastCut(doc *picketv1.StoredDocument, transfer *picketv1.Transfer) bool {
 	return transfer.GetTo() == "" && transfer.GetLastVersion() == doc.GetVersion()
 }

@@ -64,8 +64,7 @@ func (m *matcher) resumeMoves() {
 // left a cut. A catch-up does that to a place which the file had only in the lost history.
 func (m *matcher) isLooseEnd(id string) bool {
 	doc := m.stored[id]
-	return doc.GetWithdrawn() && doc.GetMovedTo() == "" && doc.GetFirstId() != "" &&
-		!slices.ContainsFunc(doc.GetTransfers(), func(transfer *picketv1.Transfer) bool { return isLastCut(doc, transfer) })
+	return doc.GetWithdrawn() && doc.GetMovedTo() == "" && doc.GetFirstId() != "" && !hasLastCut(doc)
 }
 
 // tieLooseEnds links each loose end to the other places of its file that have all of its text.
@@ -90,7 +89,8 @@ func (m *matcher) isAwaited(doc *picketv1.StoredDocument, to string) bool {
 	}
 	// It may have gone over another file, whose document is then still there.
 	isStored := there.GetFileIdentity() == doc.GetFileIdentity()
-	return !m.isUnchanged(to) && (m.hasTextOf(to, doc) || !isStored && m.hasIdentityOf(to, doc))
+	// If the move changed the text, only a later edit can have made that the same again.
+	return !m.isUnchanged(to) && (m.hasTextOf(to, doc) && !hasLastCut(doc) || !isStored && m.hasIdentityOf(to, doc))
 }
 
 func (m *matcher) hasIdentityOf(id string, doc *picketv1.StoredDocument) bool {
