@@ -6,6 +6,6 @@
 
 **Cause.** The export wrote a plain `until`, which became the importing source's alone.
 
-**Fix.** Such an end also gets a row of its own, which loads with the second source `exported-ends`. The source `hand` would not do, since an old export could then postpone an end. A person's end on a grant that no feed has is still a plain `until`.
+**Fix.** Such an end also gets a row of its own, which loads with the second source `exported-ends`. The source `hand` would not do, since an old export could then postpone an end.
 
 **Test.** `TestAFeedPostponesNoExportedEndThatAPersonSet`, in internal/ingest/importer.

@@ -77,9 +77,16 @@ func TestAnImportedEndWithoutAGrantHoldsUnderALaterFirstParent(t *testing.T) {
 }
 
 func TestAFeedPostponesNoExportedEndThatAPersonSet(t *testing.T) {
+	t.Run("on a feed's grant", func(t *testing.T) { checkExportedEnd(t, true) })
+	t.Run("on their own", func(t *testing.T) { checkExportedEnd(t, false) })
+}
+
+func checkExportedEnd(t *testing.T, isFed bool) {
 	const fed, ended = "doc:d,viewer,user:carl,2099-01-01", "doc:d,viewer,user:carl,2020-01-01"
 	old := newWorld(t)
-	old.accepts("sync", old.fileWithUntil(fed)...)
+	if isFed {
+		old.accepts("sync", old.fileWithUntil(fed)...)
+	}
 	_, err := old.WritePermissions(t.Context(), &picketv1.WritePermissionsRequest{Changes: []*picketv1.PermissionChange{{
 		Change: &picketv1.PermissionChange_Add{Add: &picketv1.Relationship{
 			Object: "doc:d", Relation: "viewer", Subject: "user:carl", Until: timestamppb.New(time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)),

@@ -55,7 +55,7 @@ func (s *Set) until(grant Rule) int64 {
 }
 
 // AsRows returns some of the set's rules as a file has them: each grant with the Until of its end, whoever set that.
-// The ends that have no grant among them come first, where no cut takes them. So do those that a person has set on a feed's grant.
+// The ends that have no grant among them come first, where no cut takes them. So do those that a person has set.
 func (s *Set) AsRows(rules []Rule) []Rule {
 	ends, rows := split(rules, func(r Rule) bool { return r.Relation.isEnd() })
 	written := map[slot]bool{}
@@ -63,16 +63,13 @@ func (s *Set) AsRows(rules []Rule) []Rule {
 	for i, r := range rows {
 		if end, has := s.EndOf(r); has {
 			rows[i].Until, written[end.slot()] = end.Until, true
-			if end.from(keys.ExportedEnds) || end.from(keys.ByHand) && !r.from(keys.ByHand) {
+			if end.from(keys.ExportedEnds) || end.from(keys.ByHand) {
 				imposed = append(imposed, end)
 			}
 		}
 	}
 	return slices.Concat(slices.DeleteFunc(ends, func(end Rule) bool { return written[end.slot()] }), imposed, rows)
 }
-
-// HasEndRows reports whether an end has a row of its own. Steps is not enough to load that.
-func (s *Set) HasEndRows() bool { return len(s.endRows) > 0 }
 
 // endClaims gives a second source to each end that has a row of its own, so that no feed postpones it without a lift.
 // The steps must follow the parents: the store takes them to say that the end is waiting for no grant.
