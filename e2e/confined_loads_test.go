@@ -280,6 +280,17 @@ func TestAKeyOfAFolder(t *testing.T) {
 			f.run(true, "import --cache=cache feed.jsonl")
 		}
 	})
+	t.Run("files a new id that only its own source has granted", func(t *testing.T) {
+		f, admin := marineFeed{t, c, key, t.TempDir()}, admin.in(t)
+		f.write("acl.csv", "doc:marine/early,viewer,user:ben", "folder:marine/later,viewer,user:cy", "doc:marine/shared,viewer,user:ben")
+		f.run(true, "import --cache=cache acl.csv")
+		admin.permit("doc:marine/shared viewer user:lee")
+		denied(t, changes("doc:marine/shared parent folder:marine"))
+		f.write("places.csv", "folder:marine/later,parent,folder:marine", "doc:marine/early,parent,folder:marine/later")
+		f.write("feed.jsonl", `{"id": "marine/early", "chunks": [{"text": "teak"}]}`)
+		f.run(true, "import --cache=cache places.csv feed.jsonl")
+		require.NotNil(t, admin.get("cy", "marine/early"))
+	})
 	t.Run("imports the rest when a person has moved some files out", func(t *testing.T) {
 		f, admin := marineFeed{t, c, key, t.TempDir()}, admin.in(t)
 		f.write("marine/hull.md", "The hull is covered for two million pounds.")

@@ -26,7 +26,7 @@ func findOutside(ctx context.Context, to *picketv1.Confinement, e effects, clust
 		unfiled := slices.DeleteFunc(slices.Clone(e.changed), func(object string) bool {
 			return parents[object] != "" || f.takenOut[object] || !keys.IsNamedAsOwn(to, object) || isOneOf(object, to.Folders)
 		})
-		if unused, err = readUnused(ctx, unfiled, cluster); err != nil {
+		if unused, err = readUnused(ctx, unfiled, to.Source, cluster); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -113,9 +113,9 @@ func (f *filing) add(to *picketv1.Confinement, object string, parent, pinned *wi
 	return err
 }
 
-// readUnused returns those of some unfiled objects that have no version, nothing in them and no viewer.
-// Restrictions don't count, since a load writes those of a new document or folder before it files that.
-func readUnused(ctx context.Context, objects []string, cluster *view.View) (map[string]bool, error) {
+// readUnused returns those of some unfiled objects that have no version, nothing in them and no viewer but the source's own.
+// Restrictions don't count either, since a source may write the rows of a new document or folder before it files that.
+func readUnused(ctx context.Context, objects []string, source string, cluster *view.View) (map[string]bool, error) {
 	unused, rules, versions := map[string]bool{}, &wire.GetRequest{}, &wire.GetRequest{}
 	var folders []string
 	for _, object := range slices.Compact(slices.Sorted(slices.Values(objects))) {
@@ -136,7 +136,9 @@ func readUnused(ctx context.Context, objects []string, cluster *view.View) (map[
 		if err != nil {
 			return nil, err
 		}
-		delete(unused, fact.Name())
+		if fact.Sources() != source {
+			delete(unused, fact.Name())
+		}
 	}
 	found, err = cluster.GetLatest(ctx, token.Versions, versions)
 	for _, op := range found {
