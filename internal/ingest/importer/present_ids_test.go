@@ -373,3 +373,83 @@ func TestAnEarlierIDIsJudgedByARestWhoseLineCameBeforeTheSplit(t *testing.T) {
 		require.Equal(t, list("c"), s.presentIDs()["a"])
 	}
 }
+
+// mergeTwo returns the line of a new id that two present ones are merged into, if there are two.
+func (w whereabouts) mergeTwo(r *rand.Rand, day int) []record {
+	present := slices.DeleteFunc(slices.Sorted(maps.Keys(w)), func(id string) bool { return !slices.Equal(w[id], list(id)) })
+	if len(present) < 2 {
+		return w.night(r, day)
+	}
+	order, fresh := r.Perm(len(present)), fmt.Sprint("n", day)
+	a, b := present[order[0]], present[order[1]]
+	w.move(map[string][]string{a: {fresh}, b: {fresh}})
+	return []record{{id: fresh, text: list(fresh), from: list(a, b), day: day}}
+}
+
+func TestARetractionWithdrawsJustTheOldIDsWhoseDocumentHasComeToItsID(t *testing.T) {
+	var withdrawn int
+	for seed := range uint64(150) {
+		r, s, twin := rand.New(rand.NewPCG(seed, 19)), newSite(t), whereabouts{"a": {"a"}, "b": {"b"}, "c": {"c"}}
+		s.importRecords("", record{id: "a", text: list("a")}, record{id: "b", text: list("b")}, record{id: "c", text: list("c")})
+		var nights [][]record
+		for day := 1; day <= 2+int(seed%4); day++ {
+			if r.IntN(3) == 0 {
+				nights = append(nights, twin.mergeTwo(r, day))
+			} else {
+				nights = append(nights, twin.night(r, day))
+			}
+			s.importRecords("", nights[day-1]...)
+		}
+		last := nights[len(nights)-1]
+		id := last[len(last)-1].id
+		s.closeSomehow(0, id)
+		live := s.live()
+		for other, places := range twin {
+			hasCome := slices.Contains(places, id) || slices.Contains(places, id+edited)
+			if hasCome && other != id {
+				withdrawn++
+			}
+			if hasCome || slices.Equal(places, list(other)) && !slices.Contains(last[len(last)-1].from, other) {
+				require.Equal(t, hasCome, live[other] == nil, "seed %d, %s: %v", seed, other, nights)
+			}
+		}
+	}
+	require.Greater(t, withdrawn, 150)
+}
+
+func TestAMergeTakesTheDocumentThatAReusedIDHasThen(t *testing.T) {
+	for _, day := range []int{0, 2} {
+		for _, closed := range list("a", "c") {
+			s := newSite(t)
+			s.importRecords("", record{id: "a", text: list("other")})
+			s.importRecords("", record{id: "b", text: list("other"), from: list("a"), day: 1}, record{id: "a", text: list("secret"), day: 1})
+			s.importRecords("", record{id: "c", text: list("secret", "other"), from: list("a", "b"), day: day})
+			require.Equal(t, list("c"), s.presentIDs()["a"])
+			s.closeSomehow(0, closed)
+			require.Subset(t, list("b other"), s.paragraphs())
+		}
+	}
+}
+
+func TestAPartThatIsSplitOffAgainClosesItsEarlierID(t *testing.T) {
+	for _, day := range []int{0, 3} {
+		s := newSite(t)
+		s.importRecords("", record{id: "a", text: list("secret", "other")})
+		s.importRecords("", record{id: "a", text: list("other"), from: list("a"), day: 1}, record{id: "b", text: list("secret"), from: list("a"), day: 1})
+		s.importRecords("", record{id: "a", text: list("secret", "other"), from: list("a", "b"), day: 2})
+		s.importRecords("", record{id: "c", text: list("secret"), from: list("a"), day: day}, record{id: "d", text: list("other"), from: list("a"), day: day})
+		s.closeSomehow(0, "c")
+		require.Equal(t, list("d other"), s.paragraphs())
+	}
+}
+
+func TestARetractedPartIsWithdrawnUnderAnIDFromBeforeTheSplit(t *testing.T) {
+	for _, way := range []int{0, 1} {
+		s := newSite(t)
+		s.importRecords("", record{id: "a", text: list("secret", "other")})
+		s.importRecords("", record{id: "b", text: list("secret", "other"), from: list("a"), day: 1})
+		s.importRecords("", record{id: "b", text: list("other"), from: list("b"), day: 2}, record{id: "c", text: list("secret"), from: list("b"), day: 2})
+		s.closeSomehow(way, "c")
+		require.Equal(t, list("b other"), s.paragraphs())
+	}
+}

@@ -207,7 +207,7 @@ func (w *writer) receiveNamed(from, to string, others []string, number uint64, a
 		l.Doubted = true
 		for _, earlier := range w.linksFrom(from) {
 			isOnTheWay := earlier.to != to && (slices.Contains(others, earlier.to) || isSameDigest(w.load(earlier.to), arrived))
-			if earlier.Kind == named && isOnTheWay {
+			if earlier.Kind == named && isOnTheWay && w.mayMeanEarlier(m, earlier, giver) {
 				l.Last, l.Doubted, l.TextDigests, l.Wordings = earlier.Last, earlier.Doubted, earlier.TextDigests, earlier.Wordings
 			}
 		}
@@ -220,6 +220,16 @@ func (w *writer) receiveNamed(from, to string, others []string, number uint64, a
 	} else {
 		w.receive(l, arrived)
 	}
+}
+
+// mayMeanEarlier reports whether a move may be of the version that left its old id by an earlier link. A time says which
+// document it takes. So does a moved_at that has given the id to another, and a return of the one that left.
+func (w *writer) mayMeanEarlier(m *wire.VersionCommand_Move, earlier link, giver *wire.Version) bool {
+	if w.protocol6 {
+		return true
+	}
+	hasReturned := func(back link) bool { return back.Kind == named && back.First > earlier.Last }
+	return m.GetAt() == 0 && earlier.Last > giver.MovedOver && !slices.ContainsFunc(w.linksBetween(earlier.to, earlier.from), hasReturned)
 }
 
 // receiveText is receive for the kinds of link that leave the giver in its place.

@@ -36,13 +36,11 @@ func (k *walk) oldIDsOf(id string) (found []oldID) {
 			}
 			old, replaced := k.of(l.from), k.of(s.id).MovedOver
 			isReused := l.Last < old.startOf(old.Number)
-			if !isReused && k.hasStayed(old.Version, l) {
-				continue
-			}
+			hasStayed := !isReused && k.hasStayed(old.Version, l) // its own earlier ids still have what has left it
 			isReleased := i >= len(links)
-			sure := s.sure && !l.Doubted && !isReleased && (l.First > replaced || s.number <= replaced)
+			sure := s.sure && !l.Doubted && !isReleased && !hasStayed && (l.First > replaced || s.number <= replaced)
 			k.add(step{id: l.from, number: l.Last, sure: sure})
-			if l.from != id && !isReused && old.Number > 0 && !old.Retracted {
+			if l.from != id && !isReused && !hasStayed && old.Number > 0 && !old.Retracted {
 				found = append(found, oldID{l.from, id, sure && l.Last == old.Number || isSameDigest(old.Version, own)})
 			}
 		}
