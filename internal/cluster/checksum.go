@@ -56,3 +56,14 @@ func (c *Config) Guard(protocolInForce uint32) error {
 	c.guarded = true
 	return c.Save()
 }
+
+// encodeAsMembership gives membership.json both checksums, since it may be copied to cluster.json.
+func (c *Config) encodeAsMembership(protocolInForce uint32) ([]byte, error) {
+	if protocolInForce < guardedFilesFrom {
+		return c.Encode()
+	}
+	guarded := *c
+	guarded.guarded = true
+	encoded, err := c.encode(guarded.changesChecksum())
+	return withChecksum(encoded), err
+}

@@ -37,6 +37,35 @@ func TestNoFlippedBitInAnOperatorsFileChangesTheMembership(t *testing.T) {
 	require.NoError(t, err, "an address may be edited by hand")
 }
 
+func TestNoFlippedBitInAHostsFileChangesTheMembership(t *testing.T) {
+	sound := withSpares(t)
+	sound = sound.Replaced(sound.Nodes[0], sound.Spares[0])
+	sound.CAs = sound.everyCA()
+	membership, err := sound.Encode()
+	require.NoError(t, err)
+	copied, err := sound.encodeAsMembership(guardedFilesFrom)
+	require.NoError(t, err)
+	require.Contains(t, string(copied), "changes_checksum")
+	for _, file := range [][]byte{membership, copied} { // a bundle of 0.3.0 has no checksum
+		for at := range file {
+			flipped := bytes.Clone(file)
+			flipped[at] ^= 1 << (at % 3)
+			damaged, err := parse(sound.Dir, flipped)
+			if err != nil {
+				continue
+			}
+			host := Fixed(damaged)
+			if host.Learn(membership) == nil && host.ShareHostsFile(guardedFilesFrom) == nil {
+				known, _ := host.Membership()
+				known = known.Clone()
+				known.CAs = sound.CAs // a fingerprint of no CA does no harm
+				shared, _ := known.Encode()
+				require.Equal(t, string(membership), string(shared))
+			}
+		}
+	}
+}
+
 func TestAFileGetsItsChecksumOnlyOnceNoNodeCanGoBack(t *testing.T) {
 	config := mustInit(t, Options{})
 	earlier, err := config.Encode()

@@ -90,7 +90,7 @@ type Config struct {
 type stored struct {
 	// Checksum is only in a node's membership.json, which may be copied here. See checksum.go.
 	Checksum string `json:"checksum,omitempty"`
-	// ChangesChecksum is only in cluster.json.
+	// ChangesChecksum is in both, and not in what nodes send.
 	ChangesChecksum string `json:"changes_checksum,omitempty"`
 
 	Format     int            `json:"format"`

@@ -87,6 +87,21 @@ func (l *Live) ShareFile() error {
 	return l.learn(file)
 }
 
+// ShareHostsFile is ShareFile for a node. Once the cluster has a membership, a file without a checksum adds nothing
+// to it but the CAs that the host trusts: no command there has changed it, so any other difference is damage.
+func (l *Live) ShareHostsFile(protocolInForce uint32) error {
+	l.mu.Lock()
+	file := l.file
+	l.mu.Unlock()
+	known, _ := l.Membership()
+	if file.guarded || known == nil || protocolInForce < guardedFilesFrom {
+		return l.ShareFile()
+	}
+	known = known.Clone()
+	known.CAs = union(known.CAs, file.everyCA())
+	return l.learn(known)
+}
+
 // everyCA adds the CAs that are trusted now to those that the cluster has had.
 func (c *Config) everyCA() []string {
 	trusted, _ := c.Authorities() // a process that can't read them reaches nobody
@@ -111,7 +126,7 @@ func (l *Live) learn(heard *Config) error {
 	if err = errors.Join(err, l.Config().checkSuccessor(l.Config().Merge(heard))); err != nil {
 		return fmt.Errorf("the cluster's membership doesn't fit %s: %w", filepath.Join(heard.Dir, configFile), err)
 	}
-	l.save(encoded)
+	l.save(heard)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.learnt.Store(&membership{heard, &wire.Membership{Digest: heard.ChangesDigest(), Encoded: encoded}})
@@ -119,14 +134,15 @@ func (l *Live) learn(heard *Config) error {
 }
 
 // save needs l.learning.
-func (l *Live) save(encoded []byte) {
+func (l *Live) save(known *Config) {
 	if l.saveTo == "" {
 		return
 	}
-	if protocol.InForce(guardedFilesFrom) {
-		encoded = withChecksum(encoded)
+	encoded, err := known.encodeAsMembership(protocol.Current())
+	if err == nil {
+		err = replaceFile(l.saveTo, encoded, 0o600)
 	}
-	if err := replaceFile(l.saveTo, encoded, 0o600); err != nil { // a node must run on a full disk too
+	if err != nil { // a node must run on a full disk too
 		slog.Warn("the membership can't be saved, and will be learned again after a restart", "error", err)
 	}
 }
@@ -135,8 +151,8 @@ func (l *Live) save(encoded []byte) {
 func (l *Live) SaveAgain() {
 	l.learning.Lock()
 	defer l.learning.Unlock()
-	if _, known := l.Membership(); known != nil {
-		l.save(known.Encoded)
+	if known, _ := l.Membership(); known != nil {
+		l.save(known)
 	}
 }
 

@@ -102,7 +102,7 @@ func (l *Live) Read(ctx context.Context) (record Record, err error) {
 			return record, err
 		}
 	}
-	if err := l.Config.ShareFile(); err != nil {
+	if err := l.Config.ShareHostsFile(protocol.Current()); err != nil {
 		return record, err
 	}
 	config, latest := l.Config.Membership()
