@@ -163,6 +163,7 @@ func (sh *sharing) finish() {
 func widen(p, other *wire.Progress) {
 	p.PermissionsBegun = max(p.PermissionsBegun, p.Permissions, other.PermissionsBegun, other.Permissions)
 	p.VersionsBegun = max(p.VersionsBegun, p.Versions, other.VersionsBegun, other.Versions)
+	p.VersionsLacked = max(p.VersionsLacked, other.VersionsLacked)
 	p.Permissions, p.Versions = min(p.Permissions, other.Permissions), min(p.Versions, other.Versions)
 }
 

@@ -30,6 +30,14 @@ func (s *Search) VersionsOf(partition keys.Bucket) uint64 {
 	return cmp.Or(newest, math.MaxUint64)
 }
 
+// MayLack reports whether a partition was searched by a replica that had dropped the versions which a revision replaced, and was
+// still fetching the new ones.
+func (s *Search) MayLack(partition keys.Bucket, revision uint64) bool {
+	return s.anyReply(func(r *reply) bool {
+		return r.progress.GetVersionsLacked() >= revision && keys.Set(r.progress.GetCovers()).Has(partition)
+	})
+}
+
 // Exempt counts the documents that the shards were told not to exclude, by a filter or by operators.
 func (s *Search) Exempt() int {
 	return len(s.query.GetSelection().GetExempt()) + len(s.query.GetSelection().GetWithheld())

@@ -11,6 +11,21 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
+func TestAReplySaysThatADocumentWasDroppedForWantOfItsContent(t *testing.T) {
+	w := newWorld(t)
+	w.put("claim", shard0...)
+	w.requireFinds(shard0, "claim")
+	revision := w.commit(w.stage("claim"), 0, false) // no node has the content
+	var progress *wire.Progress
+	w.eventually(func() bool {
+		docs, p, err := w.search(shard0[0])
+		progress = p
+		return err == nil && len(docs) == 0
+	})
+	isCovered := keys.Set(progress.Covers).Has(keys.Partition("claim"))
+	require.True(t, !isCovered || progress.VersionsLacked == revision, "%v", progress)
+}
+
 func TestAReplyNamesARevisionThatWasBeingAppliedDuringItsSearch(t *testing.T) {
 	w := &worker{node: &node{}}
 	r := &replica{node: w.node}

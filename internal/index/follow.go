@@ -214,6 +214,7 @@ func (r *replica) flush() {
 		if w.update.Version != nil && !r.blobs.Has(w.slot) {
 			updates[i].Version = nil // the old version goes at once
 			missing = append(missing, w)
+			r.lacked.Store(r.versions.begun.Load())
 		}
 	}
 	unreadable := map[blobstore.Slot]bool{}
@@ -223,6 +224,7 @@ func (r *replica) flush() {
 	for _, w := range noted {
 		if unreadable[w.slot] {
 			missing = append(missing, w)
+			r.lacked.Store(r.versions.begun.Load())
 		}
 	}
 	r.startFetching(missing)

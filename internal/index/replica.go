@@ -34,6 +34,8 @@ type replica struct {
 	// usualVoter counts, for a serving copy, the voters that have failed it. That picks the one that it asks first.
 	usualVoter atomic.Uint32
 	unnamed    unnamedContent
+	// lacked is the last change of the version store by which the shard may have lost a document whose new content was missing.
+	lacked atomic.Uint64
 
 	// mu orders all changes to the shard. Searches never take it: they read the view.
 	mu                    sync.Mutex

@@ -128,7 +128,7 @@ func (w *worker) encode(f *findings) ([]byte, error) {
 		resp.SameCovers, resp.Progress = true, &wire.Progress{
 			Permissions: p.Permissions, PermissionsHistory: p.PermissionsHistory,
 			Versions: p.Versions, VersionsHistory: p.VersionsHistory,
-			PermissionsBegun: p.PermissionsBegun, VersionsBegun: p.VersionsBegun,
+			PermissionsBegun: p.PermissionsBegun, VersionsBegun: p.VersionsBegun, VersionsLacked: p.VersionsLacked,
 		}
 	}
 	resp.Copies, resp.Ceiling, resp.ReadsDisk = f.copies, f.ceiling, w.cache.missed.Load()
@@ -160,6 +160,9 @@ func (r *replica) withBegun(p *wire.Progress) *wire.Progress {
 	if permissions, versions := r.permissions.begun.Load(), r.versions.begun.Load(); permissions > p.Permissions || versions > p.Versions {
 		p = proto.CloneOf(p)
 		p.PermissionsBegun, p.VersionsBegun = permissions, versions
+		if lacked := r.lacked.Load(); lacked > p.Versions {
+			p.VersionsLacked = lacked
+		}
 	}
 	return p
 }

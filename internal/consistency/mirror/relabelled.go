@@ -72,7 +72,7 @@ func (r *relabellings) add(next relabelling, applying uint64) {
 // RelabelledUntil returns the revision of the version store that the index needs if it is to find every wanted document
 // whose text it has already, or 0 if it needs no more. indexed gives the revision at which a partition was searched, and
 // oldest the lowest of those. Only documents that the user may see count, unless the index is so far behind that their names are forgotten.
-func (s *Snapshot) RelabelledUntil(oldest uint64, indexed func(keys.Bucket) uint64, isWanted func(doc string, isPatch bool) bool) (needed uint64) {
+func (s *Snapshot) RelabelledUntil(oldest uint64, indexed func(keys.Bucket) uint64, isWanted func(doc string, revision uint64, isPatch bool) bool) (needed uint64) {
 	now := s.Token.Pair[token.Versions].Revision
 	for partition := 0; partition < keys.Partitions && oldest < now; partition++ {
 		r := &s.state.retractions[partition].Relabellings
@@ -82,7 +82,7 @@ func (s *Snapshot) RelabelledUntil(oldest uint64, indexed func(keys.Bucket) uint
 		at := indexed(keys.Partition(r.Latest[0].Doc))
 		isLacked := func(one relabelling) bool { return one.From <= at && max(at, needed) < one.Until && one.Until <= now }
 		for _, one := range slices.Backward(r.Latest) {
-			if isLacked(one) && s.isFindable(one) && isWanted(one.Doc, one.From == 0) {
+			if isLacked(one) && s.isFindable(one) && isWanted(one.Doc, one.Until, one.From == 0) {
 				needed = one.Until
 			}
 		}

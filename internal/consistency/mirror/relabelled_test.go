@@ -17,7 +17,7 @@ import (
 func neededAt(s *state, user string, last uint64) (needed []uint64) {
 	snap := s.snapshot(token.Token{Pair: token.Pair{token.Versions: {Revision: last}}}, user)
 	for at := uint64(1); at <= last; at++ {
-		needed = append(needed, snap.RelabelledUntil(at, func(keys.Bucket) uint64 { return at }, func(string, bool) bool { return true }))
+		needed = append(needed, snap.RelabelledUntil(at, func(keys.Bucket) uint64 { return at }, func(string, uint64, bool) bool { return true }))
 	}
 	return needed
 }

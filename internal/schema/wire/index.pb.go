@@ -1093,8 +1093,11 @@ type Progress struct {
 	// search ended, if any. The search may lack what they withdraw.
 	PermissionsBegun uint64 `protobuf:"varint,6,opt,name=permissions_begun,json=permissionsBegun,proto3" json:"permissions_begun,omitempty"`
 	VersionsBegun    uint64 `protobuf:"varint,7,opt,name=versions_begun,json=versionsBegun,proto3" json:"versions_begun,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a search's reply: up to this later revision, the replica has dropped some documents'
+	// earlier versions while it lacked their new content. The search may have seen neither.
+	VersionsLacked uint64 `protobuf:"varint,8,opt,name=versions_lacked,json=versionsLacked,proto3" json:"versions_lacked,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1172,6 +1175,13 @@ func (x *Progress) GetPermissionsBegun() uint64 {
 func (x *Progress) GetVersionsBegun() uint64 {
 	if x != nil {
 		return x.VersionsBegun
+	}
+	return 0
+}
+
+func (x *Progress) GetVersionsLacked() uint64 {
+	if x != nil {
+		return x.VersionsLacked
 	}
 	return 0
 }
@@ -2331,7 +2341,7 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x04like\x18\x06 \x01(\rR\x04like\x12\x1e\n" +
 	"\n" +
 	"similarity\x18\x14 \x01(\x02R\n" +
-	"similarity\"\x90\x02\n" +
+	"similarity\"\xb9\x02\n" +
 	"\bProgress\x12 \n" +
 	"\vpermissions\x18\x01 \x01(\x04R\vpermissions\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\x04R\bversions\x12\x16\n" +
@@ -2339,7 +2349,8 @@ const file_picket_wire_index_proto_rawDesc = "" +
 	"\x13permissions_history\x18\x04 \x01(\x06R\x12permissionsHistory\x12)\n" +
 	"\x10versions_history\x18\x05 \x01(\x06R\x0fversionsHistory\x12+\n" +
 	"\x11permissions_begun\x18\x06 \x01(\x04R\x10permissionsBegun\x12%\n" +
-	"\x0eversions_begun\x18\a \x01(\x04R\rversionsBegun\"\xf5\x03\n" +
+	"\x0eversions_begun\x18\a \x01(\x04R\rversionsBegun\x12'\n" +
+	"\x0fversions_lacked\x18\b \x01(\x04R\x0eversionsLacked\"\xf5\x03\n" +
 	"\x13ShardSearchResponse\x126\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x16.picket.wire.CandidateR\n" +

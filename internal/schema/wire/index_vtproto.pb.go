@@ -1106,6 +1106,11 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VersionsLacked != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionsLacked))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.VersionsBegun != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionsBegun))
 		i--
@@ -2615,6 +2620,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.VersionsBegun != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersionsBegun))
+	}
+	if m.VersionsLacked != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersionsLacked))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6117,6 +6125,25 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.VersionsBegun |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionsLacked", wireType)
+			}
+			m.VersionsLacked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersionsLacked |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -16,12 +16,14 @@ import (
 //
 // Under a steady feed there is always a newer patch, so it can't wait for all. Nor need it, once a shard has all that came before
 // the search began. What that shard left out didn't belong in the answer at some time during the search, and what it matched
-// was no secret then. So only the documents that it proposed, for the results or for their count, still matter.
+// was no secret then. So only the documents that it proposed, for the results or for their count, still matter,
+// unless it says that it had neither version of some.
 
 // noteRelabelled raises the verdict's relabelled to what some shards' answers lack. It follows their recheck.
 func (s *search) noteRelabelled(v *verdict, found *fanout.Search) {
-	isWanted := func(doc string, isPatch bool) bool {
-		isPassedOver := isPatch && !s.overtaken[doc] && found.VersionsOf(keys.Partition(doc)) >= s.began
+	isWanted := func(doc string, revision uint64, isPatch bool) bool {
+		partition := keys.Partition(doc)
+		isPassedOver := isPatch && !s.overtaken[doc] && found.VersionsOf(partition) >= s.began && !found.MayLack(partition, revision)
 		return !isPassedOver && s.isWithin(v.snapshot, doc)
 	}
 	v.relabelled = max(v.relabelled, v.snapshot.RelabelledUntil(found.OldestVersions(), found.VersionsOf, isWanted))

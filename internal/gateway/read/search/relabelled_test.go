@@ -65,6 +65,32 @@ func TestPatchesBesideASearchLeaveItWhole(t *testing.T) {
 	})
 }
 
+func TestAShardThatIsFetchingAPatchLosesNoDocument(t *testing.T) {
+	for _, req := range []*request{{Vector: anyVector}, {Count: true}} {
+		for calls := range 2 * scriptShards {
+			runScript(t, func(s *script) {
+				s.put("x", "a", 1, 0.9)
+				s.put("y", "a", 1, 0.8)
+				s.mu.Lock()
+				s.fetchesPatches = true
+				s.beforeOtherCall = func() { s.indexed = s.latest() }
+				s.beforeSearch = func() {
+					if s.searches == calls {
+						s.patch("x", "2")
+						s.patch("y", "2")
+					}
+				}
+				s.mu.Unlock()
+				req.User, req.RequireComplete = "ana", true
+				found, err := s.service.Search(s.t.Context(), req)
+				require.NoError(s.t, err)
+				require.Len(s.t, found.Results, 2, "after %d calls", calls)
+				require.True(s.t, !req.Count || found.GetTotal() == 2, "after %d calls", calls)
+			})
+		}
+	}
+}
+
 func TestAShardFromBeforeASearchConfirmsNoGuessAtAPatchedValue(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.put("x", "a", 48000, 0.9)

@@ -82,6 +82,8 @@ type script struct {
 	refusesSamples bool
 
 	listsFromOutdatedPostings bool
+	// fetchesPatches has the shards drop a patched document until they catch up.
+	fetchesPatches bool
 }
 
 // setDownShard takes the lock, since probes of the shards go on between searches.
@@ -319,6 +321,9 @@ func (n fakeShard) answer(m wire.Method, body []byte) ([]byte, error) {
 		VersionsHistory:    2,
 		Covers:             make([]byte, keys.Partitions/8),
 	}
+	if n.fetchesPatches && n.indexed < n.latest() {
+		progress.VersionsBegun, progress.VersionsLacked = n.latest(), n.latest()
+	}
 	for partition, owner := range n.layout.Placement.Owner {
 		if int(owner) == n.number {
 			keys.Set(progress.Covers).Add(keys.Bucket(partition))
@@ -353,6 +358,10 @@ func (n fakeShard) answer(m wire.Method, body []byte) ([]byte, error) {
 	return encode(progress), nil
 }
 
+func (n fakeShard) has(doc string) bool {
+	return n.layout.Home(doc) == n.number && (!n.fetchesPatches || n.states[n.latest()][doc].patched <= n.indexed)
+}
+
 // passageOf returns nothing for a chunk that the shard knows to be retracted, since it erases those at once.
 func (n fakeShard) passageOf(doc string, id uint64, chunk uint32) []byte {
 	f := n.states[n.indexed][doc]
@@ -376,7 +385,7 @@ func (n fakeShard) propose(req *wire.ShardSearchRequest) (found []*wire.Candidat
 		n.tamper(req)
 	}
 	for _, doc := range slices.Sorted(maps.Keys(n.states[n.indexed])) {
-		if f := n.states[n.indexed][doc]; n.layout.Home(doc) == n.number && wantsDocument(req, doc, f) {
+		if f := n.states[n.indexed][doc]; n.has(doc) && wantsDocument(req, doc, f) {
 			found = append(found, wantedChunks(req, doc, f)...)
 		}
 	}
@@ -397,7 +406,7 @@ func (n fakeShard) propose(req *wire.ShardSearchRequest) (found []*wire.Candidat
 func (n fakeShard) listAll(req *wire.ShardSearchRequest) *wire.Listing {
 	l := &wire.Listing{}
 	for _, doc := range slices.Sorted(maps.Keys(n.states[n.indexed])) {
-		if f := n.states[n.indexed][doc]; n.layout.Home(doc) == n.number && wantsDocument(req, doc, f) {
+		if f := n.states[n.indexed][doc]; n.has(doc) && wantsDocument(req, doc, f) {
 			l.Names += doc
 			l.NameEnds, l.Contents = append(l.NameEnds, uint32(len(l.Names))), append(l.Contents, f.blob.Key().ID)
 			l.Chunks, l.Flags, l.SortKeys = append(l.Chunks, 0), append(l.Flags, 0), append(l.SortKeys, nil)
