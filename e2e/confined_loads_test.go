@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
@@ -94,6 +95,35 @@ func TestOnlyFilesWhoseTextCrossesRootsWaitForAnotherKey(t *testing.T) {
 		require.NotNil(t, admin.get("ana", "marine/moved.md"))
 		require.Nil(t, admin.get("bo", "marine/moved.md"))
 		require.Nil(t, admin.get("bo", "law/new.md"))
+	})
+}
+
+func TestAConfinedKeysNamesakeOfARetractedFileIsAQuestion(t *testing.T) {
+	withConfinedKeys(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
+		f := marineFeed{t, c, key, t.TempDir()}
+		f.write("law/index.md", "Counsel thinks that the claim against the broker will fail.")
+		f.write("law/other.md", "Another matter altogether is noted here.")
+		f.importAsAdmin("law")
+		mustRun(t, "retract", "--dir", c.Dir, "law/index.md")
+		require.NoError(t, os.Remove(f.path("law/index.md")))
+		f.importAsAdmin("law")
+		admin.permit("folder:marine viewer user:ana", "folder:law viewer user:ana")
+		f.write("marine/index.md", "Cargo on deck is not covered.")
+		for range 2 {
+			f.run(true, importMarine)
+			require.Nil(t, admin.get("ana", "marine/index.md"))
+		}
+		mustRun(t, "review", "--dir", c.Dir, "--release", "doc:marine/index.md")
+		f.run(true, importMarine)
+		require.NotNil(t, admin.get("ana", "marine/index.md"))
+		f.importAsAdmin("law")
+		require.Nil(t, admin.get("ana", "law/index.md"))
+
+		keyed, moved := c.Client(client.Config{Key: key, RetryFor: rig.Patience}), docs(doc("marine/index.md", "rust"))
+		for giver, isFiles := range map[string]bool{"law/other.md": true, "law/index.md": false} {
+			moved.Load, moved.Documents[0].MovedFrom = &pb.Load{Source: "marine", Files: isFiles}, []string{giver}
+			refused(t, errorOf(keyed.PutDocuments(admin.ctx(), proto.CloneOf(moved))), connect.CodePermissionDenied, giver)
+		}
 	})
 }
 

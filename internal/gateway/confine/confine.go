@@ -11,9 +11,12 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/gate"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/view"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Check judges a request that has not been validated yet. It passes all those of a caller who isn't confined.
@@ -23,6 +26,9 @@ func Check(ctx context.Context, who *credential.Caller, request any, cluster *vi
 		return nil, nil
 	}
 	e, known := effectsOf(request, to)
+	if err := e.addGivers(ctx, cluster); err != nil {
+		return nil, err
+	}
 	foreign := slices.IndexFunc(e.sources, func(source string) bool { return source != "" && source != to.Source })
 	switch {
 	case !known:
@@ -44,6 +50,27 @@ func Check(ctx context.Context, who *credential.Caller, request any, cluster *vi
 		}
 	}
 	return nil, nil
+}
+
+// addGivers adds to e.changed the givers that aren't retracted files.
+func (e *effects) addGivers(ctx context.Context, cluster *view.View) error {
+	req, isRetractedFile := &wire.GetRequest{}, map[string]bool{}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(e.givers))) {
+		req.Keys = append(req.Keys, keys.VersionKey(id))
+	}
+	found, err := cluster.GetLatest(ctx, token.Versions, req)
+	if err != nil {
+		return err
+	}
+	for _, op := range found {
+		id, v, err := gate.ParseRecord(op)
+		if err != nil {
+			return err
+		}
+		isRetractedFile[id] = keys.WhollyRetracted(v) && v.GetOrigin() == wire.Version_ORIGIN_FILE
+	}
+	e.documents(slices.DeleteFunc(e.givers, func(id string) bool { return isRetractedFile[id] })...)
+	return nil
 }
 
 // MarkOutside tells a confined caller which of some objects it may not change.

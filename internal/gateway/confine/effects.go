@@ -18,6 +18,8 @@ import (
 type effects struct {
 	// changed has objects, written "type:id".
 	changed []string
+	// givers has the ids in the moved_from of files. They count as changed, but for retracted files, which only pass that on.
+	givers []string
 	// sources has those that the request speaks for.
 	sources []string
 	// mayBeNew says that the request stores no document and no retraction, so it may name ids that are about to be filed.
@@ -37,7 +39,11 @@ func effectsOf(request any, to *picketv1.Confinement) (e effects, known bool) {
 		}
 		for _, doc := range req.Documents {
 			e.documents(doc.GetId())
-			e.documents(doc.GetMovedFrom()...)
+			if req.Load.GetFiles() {
+				e.givers = append(e.givers, doc.GetMovedFrom()...)
+			} else {
+				e.documents(doc.GetMovedFrom()...)
+			}
 		}
 	case *picketv1.PatchDocumentsRequest:
 		for _, patch := range req.Patches {

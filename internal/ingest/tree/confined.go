@@ -51,9 +51,11 @@ func (p *Plan) Confine(isOutside func(object string) bool) {
 	for _, ids := range []*[]string{&p.Removed, &p.Reused, &p.Replaced, &p.Unrelated} {
 		*ids = slices.DeleteFunc(*ids, stays)
 	}
-	for id, givers := range p.Inherits { // text_from brings all that a giver which strands nothing has
-		p.TextFrom[id] = append(p.TextFrom[id], slices.DeleteFunc(slices.Clone(givers), func(from string) bool { return !outside(from) })...)
-		p.Inherits[id] = slices.DeleteFunc(givers, outside)
+	// text_from brings all that a giver which strands nothing has, but for a retraction of the whole.
+	givesText := func(from string) bool { return outside(from) && !p.matcher.isRetractedFile(from) }
+	for id, givers := range p.Inherits {
+		p.TextFrom[id] = append(p.TextFrom[id], slices.DeleteFunc(slices.Clone(givers), func(from string) bool { return !givesText(from) })...)
+		p.Inherits[id] = slices.DeleteFunc(givers, givesText)
 	}
 	p.confineRegister(outside, stranded)
 }
@@ -96,13 +98,18 @@ func (p *Plan) findStranded(isOutside func(string) bool) map[string]bool {
 	return stranded
 }
 
-// onlyLends reports whether a link is whole without any change to its giver, and without naming that in moved_from.
+// onlyLends reports whether a link is whole without any change to its giver, and without naming in moved_from one that the key may not.
 func (m *matcher) onlyLends(l *link) bool {
 	if l.isSure || l.is(succeeds) {
 		return false
 	}
 	giver := m.stored[l.From]
-	return l.bond&(left|derives) == 0 || giver == nil || !giver.GetRetracted() && m.transferOf(l) == nil
+	return l.bond&(left|derives) == 0 || giver == nil || (!giver.GetRetracted() || m.isRetractedFile(l.From)) && m.transferOf(l) == nil
+}
+
+// isRetractedFile reports whether a confined key may name a document in moved_from wherever that lies.
+func (m *matcher) isRetractedFile(id string) bool {
+	return m.stored[id].GetRetracted() && m.stored[id].GetOrigin() == picketv1.Origin_ORIGIN_FILE
 }
 
 // confineRegister leaves the entries of files outside as they are, but for their heirs inside.
