@@ -23,6 +23,15 @@ func startSmallSite(t *testing.T) (*rig.Cluster, session) {
 	return startSite(t, shape)
 }
 
+// startArchivedSite has one document, d, which ana may read.
+func startArchivedSite(t *testing.T, text string) (testArchive, *rig.Cluster, session) {
+	a := newArchive(t)
+	c, s := startSmallSite(t)
+	s.share("ana", doc("d", text))
+	mustRun(t, a.start(c)...)
+	return a, c, s
+}
+
 func (a testArchive) untoldKey() []byte { return keys.Under(keys.ArchiveUntoldPrefix, "file://"+a.dir) }
 
 func (a testArchive) awaitTold(t *testing.T, c *rig.Cluster) {
@@ -37,10 +46,7 @@ func (a testArchive) unmount(t *testing.T) (mount func()) {
 
 func TestAFencedClusterAnswersNothingFromItsStart(t *testing.T) {
 	t.Parallel()
-	a := newArchive(t)
-	old, s := startSmallSite(t)
-	s.share("ana", doc("d", "the secret"))
-	mustRun(t, a.start(old)...)
+	a, old, s := startArchivedSite(t, "the secret")
 	old.Kill(old.All()...)
 	c, _ := startSmallSite(t)
 	mustRun(t, a.restore(c)...)
@@ -78,10 +84,7 @@ func TestAFencedClusterAnswersNothingFromItsStart(t *testing.T) {
 
 func TestOnlyAClusterWhoseStoresWereDownWaitsForItsArchive(t *testing.T) {
 	t.Parallel()
-	a := newArchive(t)
-	c, s := startSmallSite(t)
-	s.share("ana", doc("d", "a memo"))
-	mustRun(t, a.start(c)...)
+	a, c, s := startArchivedSite(t, "a memo")
 	mount := a.unmount(t)
 	c.Kill("gateway-0")
 	c.Start("gateway-0")
@@ -97,10 +100,7 @@ func TestOnlyAClusterWhoseStoresWereDownWaitsForItsArchive(t *testing.T) {
 
 func TestAClusterThatStoodStillWaitsForItsArchive(t *testing.T) {
 	t.Parallel()
-	a := newArchive(t)
-	c, s := startSmallSite(t)
-	s.share("ana", doc("d", "a memo"))
-	mustRun(t, a.start(c)...)
+	a, c, s := startArchivedSite(t, "a memo")
 	mount := a.unmount(t)
 	awaitWarning(t, c, "lags")
 	c.Pause(c.All()...)
@@ -117,10 +117,7 @@ func TestAClusterThatStoodStillWaitsForItsArchive(t *testing.T) {
 
 func TestAReleaseKnowsThatNoFenceReachesAClusterThatStoppedItsArchive(t *testing.T) {
 	t.Parallel()
-	a := newArchive(t)
-	old, s := startSmallSite(t)
-	s.share("ana", doc("d", "the secret"))
-	mustRun(t, a.start(old)...)
+	a, old, _ := startArchivedSite(t, "the secret")
 	mustRun(t, "archive", "stop", "--dir", old.Dir)
 	c, _ := startSmallSite(t)
 	mustRun(t, a.restore(c)...)
@@ -195,10 +192,7 @@ func TestAnUnsettledListHoldsEveryClusterThatHasItsData(t *testing.T) {
 
 func TestACatchUpClosesNoGapOnceTheOldClusterHasRunOn(t *testing.T) {
 	t.Parallel()
-	a := newArchive(t)
-	old, s := startSmallSite(t)
-	s.share("ana", doc("d", "the secret"))
-	mustRun(t, a.start(old)...)
+	a, old, s := startArchivedSite(t, "the secret")
 	c, _ := startSmallSite(t)
 	mustRun(t, a.restore(c, "--standby")...)
 	old.Kill(old.All()...)
