@@ -82,6 +82,25 @@ func TestAFeedPlacesAMergedDocumentOnlyIfItPlacedEveryPart(t *testing.T) {
 	}
 }
 
+func TestAFeedPlacesAMergesHostOnlyIfItHadPlacedThatToo(t *testing.T) {
+	for placer, want := range map[string]string{hand: "", "dms": "", "hr": "open"} {
+		for _, isRenamed := range []bool{false, true} {
+			for _, isNamed := range []bool{false, true} {
+				f, id := newFixture(t, "folder:legal,viewer,user:lee", "folder:open,viewer,user:ana"), "doc:a"
+				f.place(placer, id, "legal")
+				f.place("hr", "doc:b", "open")
+				f.move(&copying{From: "doc:b", To: id, Vacated: true, Guessed: true, Placed: true, Named: isNamed})
+				if isRenamed {
+					id = "doc:c"
+					f.move(&copying{From: "doc:a", To: id, Vacated: true, Named: isNamed})
+				}
+				f.place("hr", id, "open")
+				require.Equal(t, want, f.parentOf(id), "%s, renamed %t, named %t", placer, isRenamed, isNamed)
+			}
+		}
+	}
+}
+
 func TestAParentThatRelease012CarriedGivesWayToNoDefault(t *testing.T) {
 	f := newFixture(t)
 	f.Protocol = 3

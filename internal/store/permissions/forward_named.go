@@ -88,7 +88,7 @@ func (w *writer) closeArrival(a arrival) (changed bool) {
 	}
 	after := before.clone()
 	if len(a.folder) > 0 && w.copying.Named { // a stale file is still itself, and belongs in no other folder
-		w.withhold(after, a.folder, a.placers)
+		w.withhold(after, a.folder, w.alsoPlaceHost(before, a.placers))
 	} else {
 		w.withhold(after, before.target, nil)
 	}

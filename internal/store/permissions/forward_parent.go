@@ -170,7 +170,7 @@ func (w *writer) carryPlacement(original, s *slot, r restrictions) {
 	case len(placers) == 0:
 	case r.link == mergedLink:
 		if !w.isPlacedSince(s, placers, r.hearing) && w.exposes(s, original.fact.Name(), original.target) {
-			w.withhold(s, original.target, placers)
+			w.withhold(s, original.target, w.alsoPlaceHost(s, placers))
 		} else if s.guess() != nil && r.hearing != repeated {
 			w.withhold(s, s.guess().Target, w.entitled(s, original, placers))
 		}
@@ -218,6 +218,16 @@ func (w *writer) entitled(s, original *slot, placers []string) []string {
 		return slices.Clone(s.pin.Agreed)
 	}
 	return slices.DeleteFunc(slices.Clone(placers), func(placer string) bool { return !slices.Contains(s.pin.Agreed, placer) })
+}
+
+// alsoPlaceHost returns those of an old id's placers that have also placed the document which takes in its text.
+// Any other would undo the choice that was made for that document's own text.
+func (w *writer) alsoPlaceHost(host *slot, placers []string) []string {
+	own := w.placers(host)
+	if !w.comparesEnds() || len(own) == 0 || w.links.reused[host.fact.Name()] {
+		return placers
+	}
+	return slices.DeleteFunc(slices.Clone(placers), func(placer string) bool { return !slices.Contains(own, placer) || host.closedTo(placer) })
 }
 
 // carryWaiting is for an old id that lay in no folder, and that only some sources may place.
@@ -449,7 +459,11 @@ func (w *writer) closeAsIfIn(to place, e edit, old *slot, moved bool) (changed b
 	after := before.clone()
 	follows := w.followsOldID(before, old.target, e.source) && (e.wallsOnly || !bytes.Equal(before.target, e.target))
 	if moved && follows && (to.link != mergedLink || w.exposes(before, old.fact.Name(), e.target)) {
-		w.withhold(after, e.target, []string{e.source})
+		placers := []string{e.source}
+		if to.link == mergedLink {
+			placers = w.alsoPlaceHost(before, placers)
+		}
+		w.withhold(after, e.target, placers)
 	}
 	w.heldMoves = append(w.heldMoves, heldMove{key: after.key, wanted: e.target, source: e.source})
 	return w.saveCarried(before, after, e.source)
