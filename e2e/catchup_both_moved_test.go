@@ -97,16 +97,11 @@ func TestALateCatchUpKeepsOutWhomAnEarlierOneWouldHave(t *testing.T) {
 	ended := time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
 	// Each document lies in the folder in-NAME, and that in NAME. Bo views only "done", and ana views that and some others.
 	names := []string{"revoked", "group", "ended", "private", "cut", "own", "inside", "staged", "repeated", "again", "entered", "none", "dropped", "other"}
-	move := func(s session, object, folder string) {
-		req := changes(object + " parent folder:" + folder)
-		req.Source = "feed"
-		require.NoError(t, errorOf(s.WritePermissions(s.ctx(), req)))
-	}
 	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
 		for _, name := range names {
 			s.put(doc(name, name))
-			move(s, "doc:"+name, "in-"+name)
-			move(s, "folder:in-"+name, name)
+			moveByFeed(t, s, "doc:"+name, "in-"+name)
+			moveByFeed(t, s, "folder:in-"+name, name)
 		}
 		for _, name := range []string{"revoked", "ended", "private", "cut", "staged", "repeated", "again", "entered", "none", "other"} {
 			s.permit("folder:" + name + " viewer user:ana")
@@ -129,16 +124,16 @@ func TestALateCatchUpKeepsOutWhomAnEarlierOneWouldHave(t *testing.T) {
 	for _, name := range names {
 		switch name {
 		case "inside":
-			move(s, "folder:in-inside", "done")
+			moveByFeed(t, s, "folder:in-inside", "done")
 		case "staged":
-			move(s, "doc:staged", "staging")
+			moveByFeed(t, s, "doc:staged", "staging")
 		default:
-			move(s, "doc:"+name, "done")
+			moveByFeed(t, s, "doc:"+name, "done")
 		}
 	}
 	s.permit("folder:repeated blocked user:ana", "-folder:again viewer user:ana")
 	catchUpAndApply(t, c, old, ".")
-	move(s, "doc:staged", "done")
+	moveByFeed(t, s, "doc:staged", "done")
 	assert.ElementsMatch(t, []string{"none", "dropped", "other"}, s.texts("ana"))
 	assert.ElementsMatch(t, slices.DeleteFunc(names, func(name string) bool { return name == "private" || name == "cut" }), s.texts("bo"))
 }
@@ -156,6 +151,30 @@ func TestALateCatchUpKeepsARevokedViewerFromAFileThatWasMovedAway(t *testing.T) 
 	catchUpAndApply(t, c, old, ".")
 	assert.Equal(t, []string{menu}, s.texts("ana"))
 	assert.ElementsMatch(t, []string{menu, plan}, s.texts("bo"))
+}
+
+func TestWhatTheOldClusterHadStagedKeepsItsRevocationAfterALateCatchUp(t *testing.T) {
+	t.Parallel()
+	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
+		s.put(doc("d", "d"))
+		moveByFeed(t, s, "doc:d", "deal")
+		s.permit("folder:deal viewer user:ana", "folder:done viewer user:ana", "folder:done viewer user:bo")
+	}, func(_ *rig.Cluster, s session) {
+		s.permit("-folder:deal viewer user:ana")
+		moveByFeed(t, s, "doc:d", "staging")
+	})
+	catchUpAndApply(t, c, old, ".")
+	s.permit("doc:d parent folder:staging") // the catch-up has left it walls-only
+	moveByFeed(t, s, "doc:d", "staging")
+	moveByFeed(t, s, "doc:d", "done")
+	assert.Nil(t, s.get("ana", "d"))
+	assert.NotNil(t, s.get("bo", "d"))
+}
+
+func moveByFeed(t *testing.T, s session, object, folder string) {
+	req := changes(object + " parent folder:" + folder)
+	req.Source = "feed"
+	require.NoError(t, errorOf(s.WritePermissions(s.ctx(), req)))
 }
 
 func TestATemporaryWallIsNoMoveToALateCatchUp(t *testing.T) {

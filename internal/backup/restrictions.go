@@ -35,7 +35,9 @@ const (
 	kindOwnLink   kind = "own-walls-only"
 	kindRecord    kind = "record"
 	// kindKeepOut has the store judge a move that was made here, by an exclusion that only the old cluster knew then.
-	kindKeepOut  kind = "keep-out"
+	kindKeepOut kind = "keep-out"
+	// kindOrigin has later moves judged by the exclusions of a folder that something left in the old cluster.
+	kindOrigin   kind = "origin"
 	kindUnknown  kind = "remember-document"
 	kindSameFile kind = "same-file"
 	kindHold     kind = "hold"
@@ -55,7 +57,7 @@ const (
 // whole chain there. A hold that the old cluster still has came after any purge, and comes before all else that takes
 // text out of service.
 var kinds = []kind{
-	kindCredential, kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink, kindRecord, kindKeepOut,
+	kindCredential, kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink, kindRecord, kindOrigin, kindKeepOut,
 	kindUnknown, kindEndHold, kindDropKept, kindPurge, kindHold, kindSameFile, kindDocument, kindVacate, kindRetract, kindCheck,
 }
 
@@ -240,6 +242,7 @@ func (l *lister) take(n *news) error {
 	l.hasNews = l.hasNews || len(n.changed)+len(n.repeated) > 0
 	if n.of == token.Permissions {
 		l.noteTheirFacts(n)
+		l.listOrigins(n)
 		l.repeated = slices.Concat(l.repeated, n.repeated, l.dropRenamesOfOurNames(n))
 		return errors.Join(l.listFacts(n), l.listRecords(n), l.listUnsettled(n.changed[string(keys.UnsettledKey)].theirs.GetValue()))
 	}

@@ -22,7 +22,6 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
-	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const (
@@ -219,10 +218,8 @@ func (a *applier) applyAtOnce(ctx context.Context, batch []restriction) error {
 		return errors.New("it would undo a write here: keep the line to have it applied")
 	}
 	switch batch[0].Kind {
-	case kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink:
+	case kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink, kindOrigin, kindKeepOut:
 		return a.applyFacts(ctx, batch)
-	case kindKeepOut:
-		return a.applyLateExclusions(ctx, batch)
 	case kindCredential, kindRecord:
 		return a.applyRecords(ctx, batch)
 	case kindUnknown, kindDocument:
@@ -277,15 +274,6 @@ func (a *applier) applyFacts(ctx context.Context, batch []restriction) error {
 	if err == nil {
 		_, err = a.Send(ctx, token.Permissions, operator.Write{Author: listAuthor}, command)
 	}
-	return err
-}
-
-func (a *applier) applyLateExclusions(ctx context.Context, batch []restriction) error {
-	command := &wire.PermissionCommand{}
-	for _, r := range batch {
-		command.LateExclusions = append(command.LateExclusions, &wire.LateExclusion{Key: r.Key, Leaver: r.Leaver, From: r.From, Path: r.Path})
-	}
-	_, err := a.Send(ctx, token.Permissions, operator.Write{Author: listAuthor}, command)
 	return err
 }
 

@@ -11,10 +11,20 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/permissions"
 )
 
 // An end, a revocation or "inherit false" closes only one route, so a copy of it protects nothing at a new place.
 // The list names each such exclusion with what has moved from under it, and the store finds whom that has let in.
+
+// listOrigins lists the folders with exclusions that something has left in the old cluster. Its next move may undo those.
+func (l *lister) listOrigins(n *news) {
+	for _, d := range n.under(hasPrefix(keys.Derived.Key(""))) {
+		if origin, ok := permissions.ParseOrigin(d.key); ok && d.theirs != nil && d.ours == nil {
+			l.add(restriction{Kind: kindOrigin, Key: d.key}, "note that %q has left %q, whose ends and revocations hold when it moves again", origin.Object, origin.Folder)
+		}
+	}
+}
 
 // listOwnExclusions lists those that have moved along with their holders.
 func (c *carrier) listOwnExclusions(ctx context.Context) error {
@@ -79,6 +89,18 @@ func (c *carrier) addExclusion(r restriction, fact keys.Fact) {
 	default:
 	}
 	c.add(r, "keep from %q, which has moved here, whoever %s keeps from its text", r.Leaver, what)
+}
+
+func lateMovesCommand(list []restriction) *wire.PermissionCommand {
+	command := &wire.PermissionCommand{}
+	for _, r := range list {
+		if origin, ok := permissions.ParseOrigin(r.Key); ok {
+			command.EarlierOrigins = append(command.EarlierOrigins, origin)
+		} else {
+			command.LateExclusions = append(command.LateExclusions, &wire.LateExclusion{Key: r.Key, Leaver: r.Leaver, From: r.From, Path: r.Path})
+		}
+	}
+	return command
 }
 
 func parentKey(object string) []byte { return keys.FactKey(object, keys.Parent, "") }

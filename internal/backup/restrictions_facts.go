@@ -169,6 +169,9 @@ func isByHand(f keys.Fact) bool { return slices.Contains(sourcesOf(f), keys.ByHa
 // factCommand returns the command that applies restrictions of one kind, given our records of their keys. It is that of
 // a person without the right to lift any, so that later loads respect them.
 func factCommand(list []restriction, ours []*wire.Op) (*wire.PermissionCommand, error) {
+	if list[0].Kind == kindOrigin || list[0].Kind == kindKeepOut {
+		return lateMovesCommand(list), nil
+	}
 	req := &picketv1.WritePermissionsRequest{AllowUnknown: true, KeepWalls: true}
 	// A walls-only membership in place of one that grants there must end no grant under the user's other names.
 	command := &wire.PermissionCommand{Raw: &wire.RawWrite{}, StandIns: list[0].Kind == kindWallsOnly || list[0].Adds}

@@ -9,4 +9,6 @@ Open.
   document, and 97% of those of 32. Programs that follow the manual rely on those taking turns.
 - **Why no fix keeps both.** Take one history in which the caller has gone, and one in which it waits. Every node gets the same bytes at the same times in both.
   The put must fail in the first and succeed in the second. Acknowledging it as an earlier version would serve both, but version numbers have no room between them.
+- **Also weighed.** Answering the overtaken put with version 0, as if skipped, breaks the contract's "a new version of each document", and keeps its text from a hold.
+  Refusing it only if the later put came to the same gateway would pass the script, and leave the same history open across two gateways.
 - **Ways round it.** Our clients, `based_on`, `expected_version` and `source_version` each rule it out. Such a put never lifts a retraction or an expiry.

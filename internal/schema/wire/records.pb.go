@@ -1198,7 +1198,7 @@ func (x *PermissionCommand) GetEarlierOrigins() []*EarlierOrigin {
 	return nil
 }
 
-// A folder that an object's text left under release 0.3.0 or before, and whose ends or revocations it shed. Both are "type:id".
+// A folder that an object's text left under release 0.3.0 or before, or in another cluster. Both are "type:id".
 type EarlierOrigin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Object        string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`

@@ -25,6 +25,12 @@ func ExclusionOf(key, value []byte) (_ keys.Fact, ok bool) {
 	return fact, isRevoked && (fact.Relation == keys.Viewer || fact.Relation == keys.Parent)
 }
 
+// ParseOrigin reports false unless a key says that an object's text has left a folder.
+func ParseOrigin(key []byte) (_ *wire.EarlierOrigin, ok bool) {
+	object, folder, ok := parseIndexKey(originPrefix, key)
+	return &wire.EarlierOrigin{Object: object, Folder: folder}, ok && folder != ""
+}
+
 func hasLateMoves(cmd *wire.PermissionCommand) bool {
 	return len(cmd.LateExclusions)+len(cmd.EarlierOrigins) > 0
 }
@@ -38,7 +44,8 @@ func (w *writer) applyLateMoves(cmd *wire.PermissionCommand) {
 	}
 }
 
-// addEarlierOrigin walls nobody off. It has the object's next moves judged by a folder that it left under an earlier release.
+// addEarlierOrigin walls nobody off. It has the object's next moves judged by a folder that it left under an earlier release,
+// or in another cluster.
 func (w *writer) addEarlierOrigin(o *wire.EarlierOrigin) {
 	from := w.tree.folder(folderID(o.Folder))
 	if _, has := w.doubtAbout(o.Object, o.Folder); !has && from != nil && o.Object != "" {

@@ -70,7 +70,7 @@ func (w *writer) judgeMove(before, after *slot, source string) {
 	case !w.comparesEnds() || w.err != nil || t.from == nil && !w.isIndexedIn(to, object):
 		return
 	case !w.keepsWalls(source) && w.othersFolderLeft(object, t.from, to) == nil:
-		if after.grants() {
+		if after.grants() && to != t.from { // to grant a walls-only parent moves nothing
 			w.forgetOrigins(object, w.originsOf(object)...)
 		}
 		return

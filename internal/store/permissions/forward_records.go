@@ -15,10 +15,16 @@ func (f Forward) Key() []byte { return indexKey(forwardPrefix, f.From, f.To) }
 
 // ParseForward reports false unless the key is that of a Forward.
 func ParseForward(key []byte) (Forward, bool) {
-	rest, ok := bytes.CutPrefix(key, keys.Derived.Key(forwardPrefix))
+	from, to, ok := parseIndexKey(forwardPrefix, key)
+	return Forward{From: from, To: to}, ok
+}
+
+// parseIndexKey undoes indexKey.
+func parseIndexKey(prefix string, key []byte) (first, second string, ok bool) {
+	rest, ok := bytes.CutPrefix(key, keys.Derived.Key(prefix))
 	size, n := binary.Uvarint(rest)
 	if !ok || n <= 0 || size > uint64(len(rest)-n) {
-		return Forward{}, false
+		return "", "", false
 	}
-	return Forward{From: string(rest[n:][:size]), To: string(rest[n:][size:])}, true
+	return string(rest[n:][:size]), string(rest[n:][size:]), true
 }
