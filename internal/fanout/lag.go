@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ const (
 	lagStep = 250 * time.Millisecond
 	// readingLife is how long searches go by one reading. It outlasts two steps in which neither store answers.
 	readingLife = 6 * lagStep
+	// firstSightGrace is how long replicas get to take in what the stores had when this gateway first heard them.
+	firstSightGrace = 2 * time.Second
 )
 
 // A Store says how far it had got. It is a store.Client.
@@ -31,8 +34,8 @@ type Store interface {
 // A dueReading is what the stores had MaxLag before some moment.
 type dueReading struct {
 	pair token.Pair
-	// at is zero until both stores have been heard.
-	at time.Time
+	// at is zero until both stores have been heard, and firstAt is the first that was not.
+	at, firstAt time.Time
 	// outdated is closed by the next reading.
 	outdated chan struct{}
 }
@@ -43,9 +46,10 @@ func (x *Index) WatchLag(ctx context.Context, stores [2]Store) {
 	defer func() { close(x.due.Load().outdated) }()
 	var timelines [2]timeline
 	clock.Every(ctx, lagStep, func() {
-		next := &dueReading{outdated: make(chan struct{})}
+		next := &dueReading{firstAt: x.due.Load().firstAt, outdated: make(chan struct{})}
 		if stores[0].Newest() != nil && stores[1].Newest() != nil {
 			next.at = time.Now()
+			next.firstAt = cmp.Or(next.firstAt, next.at)
 		}
 		for _, s := range token.Stores {
 			next.pair[s] = timelines[s].step(ctx, stores[s], time.Now())
@@ -69,6 +73,17 @@ func (x *Index) overdue(ctx context.Context) token.Pair {
 		due = x.due.Load()
 	}
 	return due.pair
+}
+
+// AwaitDue waits only in a gateway that has just started. If a store has restarted too, nobody can tell how old its last
+// writes are, so they are all due, although they may be on their way to the shards.
+func (x *Index) AwaitDue(ctx context.Context, l *Layout) {
+	pair := x.overdue(ctx)
+	if due := x.due.Load(); due != nil && time.Since(due.firstAt) < firstSightGrace {
+		ctx, cancel := context.WithDeadline(ctx, due.firstAt.Add(firstSightGrace))
+		defer cancel()
+		_ = x.Await(ctx, l, pair, pair) // a shard that is still behind makes the answer partial
+	}
 }
 
 // A timeline has when one store was seen at which points, oldest first. They are all of one history.

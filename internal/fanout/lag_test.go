@@ -163,3 +163,30 @@ func TestAWriteOfUnknownAgeIsDue(t *testing.T) {
 		require.True(s.t, isCompleteAt(2), "the gateway has seen for itself that the last write is young")
 	})
 }
+
+func TestANewGatewayGivesReplicasAMomentForWritesOfUnknownAge(t *testing.T) {
+	for _, lag := range []time.Duration{2 * lagStep, 2 * firstSightGrace} {
+		runScript(t, 1, 1, func(s *script) {
+			ctx, stop := context.WithCancel(s.t.Context())
+			var running sync.WaitGroup
+			defer running.Wait()
+			defer stop()
+			store, began := restartedStore{&fakeStore{history: 1, applied: make([]time.Time, 9)}}, time.Now()
+			change(s.nodes[0], func(n *fakeNode) { n.revision = 8 })
+			running.Go(func() { s.WatchLag(ctx, [2]Store{store, store}) })
+			running.Go(func() {
+				time.Sleep(lag)
+				change(s.nodes[0], func(n *fakeNode) { n.revision = 9 })
+			})
+			synctest.Wait()
+			s.AwaitDue(ctx, s.layout)
+			found, _ := s.search(Caller{}, 10)
+			require.Equal(s.t, lag < firstSightGrace, found.Complete(NoMinScore))
+			require.Less(s.t, time.Since(began), min(lag, firstSightGrace)+2*lagStep)
+
+			began = time.Now()
+			s.AwaitDue(ctx, s.layout)
+			require.Zero(s.t, time.Since(began), "no later search waits")
+		})
+	}
+}

@@ -123,8 +123,11 @@ func (s *search) prepare(ctx context.Context, req *picketv1.SearchRequest) (err 
 	if s.read, err = s.Gate.Begin(s.user, req.AtLeast); err != nil {
 		return err
 	}
-	if s.layout, err = s.Host.Layout(ctx); err != nil || !req.WaitForIndex {
+	if s.layout, err = s.Host.Layout(ctx); err != nil {
 		return err
+	}
+	if s.Index.AwaitDue(ctx, s.layout); !req.WaitForIndex {
+		return nil
 	}
 	s.indexed = s.read.Bound().Pair
 	// The fence refuses a token of another history, which would be waited for in vain.
