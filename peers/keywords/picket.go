@@ -85,6 +85,13 @@ func openPicket(c *corpus, dir string) (system, error) {
 	}}, nil
 }
 
+// onlyTurn is the shard.Turn of a search that shares its core with no other.
+type onlyTurn struct{}
+
+func (onlyTurn) Yield() bool                     { return true }
+func (onlyTurn) Wait(read func())                { read() }
+func (onlyTurn) Borrow(func() bool, func()) bool { return false }
+
 func weigh(s *shard.Shard, query *keyword.Query, principals [][]byte) keyword.Weights {
 	req := &wire.ShardSearchRequest{Principals: principals}
 	for _, term := range query.Sampled() {
@@ -92,7 +99,7 @@ func weigh(s *shard.Shard, query *keyword.Query, principals [][]byte) keyword.We
 	}
 	samples := keyword.NewSamples(len(req.SampleTerms))
 	req.Limit = uint32(keyword.SampleSizeFor(len(samples)))
-	lists := s.Sample(req)
+	lists := s.Sample(req, onlyTurn{})
 	for i := range samples {
 		for _, at := range lists.Of(i) {
 			samples[i].Add(keyword.LotOf(lists.Document(at), lists.Chunks[at]), keyword.Length(lists.Lengths[at]))
