@@ -216,10 +216,10 @@ func (w *writer) recordOrigins(t *transit) {
 	}
 }
 
-// servedIn returns the folder whose grants reach an object, or would once what it has only kept is lifted.
+// servedIn returns the folder whose grants reach an object, or would once it has text, and what it has only kept is lifted.
 func (w *writer) servedIn(object string) *folder {
 	parent := w.load(parentKey(object))
-	if !parent.grants() || len(w.load(noInheritKey(object)).others(keys.Kept)) > 0 {
+	if !parent.grants() && !parent.mirrorMayGrant() || len(w.load(noInheritKey(object)).others(keys.Kept)) > 0 {
 		return nil
 	}
 	return w.tree.folder(parent.target)

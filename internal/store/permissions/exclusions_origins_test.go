@@ -98,3 +98,15 @@ func TestTheViewersAboveAWithheldFolderAreNoReadersOfWhatMovesInsideIt(t *testin
 	f.moveInto("shared", &copying{From: "doc:1", To: "doc:2", Vacated: true, Strict: true})
 	assert.Equal(t, []string{"cy"}, f.whoReads("doc:2"))
 }
+
+func TestAFileWithoutTextKeepsItsRevocationWhenItMovesWithItsFolder(t *testing.T) {
+	f := newShare(t, "folder:general,viewer,user:ana", "folder:general,viewer,user:ben", "doc:locked,viewer,user:ana")
+	mirror := func(row string) { f.write(&request{Source: keys.FolderSource, AllowUnknown: true}, row) }
+	mirror("doc:locked,parent_walls,folder:pay")
+	f.write(&request{}, "-doc:locked,viewer,user:ana")
+	f.moveInto("general", &copying{From: "folder:pay", To: "folder:moved", Vacated: true, Strict: true})
+	mirror("doc:1,parent_walls,folder:moved")
+	f.move(&copying{From: "doc:locked", To: "doc:1", Vacated: true, Strict: true})
+	mirror("doc:1,parent,folder:moved")
+	assert.Equal(t, []string{"ben"}, f.whoReads("doc:1"))
+}
