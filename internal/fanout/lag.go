@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -27,6 +26,8 @@ const (
 type Store interface {
 	// Newest returns the newest point that it has shown, or nil.
 	Newest() *wire.Point
+	// Silence returns how long ago it last showed one.
+	Silence() time.Duration
 	// LastChangeAt returns the last change that it had applied by a recent time, or nil if it doesn't remember.
 	LastChangeAt(ctx context.Context, at time.Time) (*wire.Point, error)
 }
@@ -34,7 +35,7 @@ type Store interface {
 // A dueReading is what the stores had MaxLag before some moment.
 type dueReading struct {
 	pair token.Pair
-	// at is zero until both stores have been heard, and firstAt is the first that was not.
+	// at is when both stores had last been heard, or zero. firstAt is when that was first so, or again after about MaxLag.
 	at, firstAt time.Time
 	// outdated is closed by the next reading.
 	outdated chan struct{}
@@ -46,10 +47,13 @@ func (x *Index) WatchLag(ctx context.Context, stores [2]Store) {
 	defer func() { close(x.due.Load().outdated) }()
 	var timelines [2]timeline
 	clock.Every(ctx, lagStep, func() {
-		next := &dueReading{firstAt: x.due.Load().firstAt, outdated: make(chan struct{})}
+		last := x.due.Load()
+		next := &dueReading{firstAt: last.firstAt, outdated: make(chan struct{})}
 		if stores[0].Newest() != nil && stores[1].Newest() != nil {
-			next.at = time.Now()
-			next.firstAt = cmp.Or(next.firstAt, next.at)
+			next.at = time.Now().Add(-max(stores[0].Silence(), stores[1].Silence()))
+		}
+		if next.at.Sub(last.at) > MaxLag-firstSightGrace {
+			next.firstAt = next.at
 		}
 		for _, s := range token.Stores {
 			next.pair[s] = timelines[s].step(ctx, stores[s], time.Now())
@@ -75,7 +79,7 @@ func (x *Index) overdue(ctx context.Context) token.Pair {
 	return due.pair
 }
 
-// AwaitDue waits only in a gateway that has just started. If a store has restarted too, nobody can tell how old its last
+// AwaitDue waits only in a gateway that has just started, or been away. If a store has restarted too, nobody can tell how old its last
 // writes are, so they are all due, although they may be on their way to the shards.
 func (x *Index) AwaitDue(ctx context.Context, l *Layout) {
 	pair := x.overdue(ctx)
@@ -96,13 +100,18 @@ type sighting struct {
 
 // step notes where the store is now, and returns a point that it had, or may have, reached by MaxLag before the next step.
 func (t *timeline) step(ctx context.Context, store Store, now time.Time) token.Point {
-	newest, then := token.PointOf(store.Newest()), now.Add(lagStep-MaxLag)
+	heard, newest, then := now.Add(-store.Silence()), token.PointOf(store.Newest()), now.Add(lagStep-MaxLag)
 	if len(*t) > 0 && (*t)[0].point.History != newest.History {
 		*t = nil // the store has gone back, or is heard for the first time
 	}
-	*t = append(*t, sighting{now, newest})
-	var due token.Point
+	*t = append(*t, sighting{heard, newest})
 	later := slices.IndexFunc(*t, func(s sighting) bool { return s.at.After(then) })
+	if later < 0 { // no search succeeds until the store is heard again
+		*t = (*t)[len(*t)-1:]
+		return newest
+	}
+	due, unseen := token.Point{}, (*t)[later].point
+	isWatched := later > 0 && then.Sub((*t)[later-1].at) <= readingLife
 	if later > 0 {
 		*t = (*t)[later-1:]
 		due = (*t)[0].point
@@ -112,8 +121,8 @@ func (t *timeline) step(ctx context.Context, store Store, now time.Time) token.P
 	ctx, cancel := context.WithTimeout(ctx, lagStep)
 	defer cancel()
 	switch point, _ := store.LastChangeAt(ctx, then); {
-	case point == nil && later == 0: // nobody can tell how old the writes are that the store had when it was first seen
-		return (*t)[0].point
+	case point == nil && !isWatched: // nobody can tell how old the writes are that the store had when it was next seen
+		return unseen
 	case point.GetRevision() > due.Revision && point.History == newest.History:
 		return token.PointOf(point)
 	}

@@ -32,6 +32,8 @@ func (f *fakeStore) Newest() *wire.Point {
 	return point
 }
 
+func (*fakeStore) Silence() time.Duration { return 0 }
+
 func (f *fakeStore) LastChangeAt(_ context.Context, at time.Time) (*wire.Point, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -162,6 +164,47 @@ func TestAWriteOfUnknownAgeIsDue(t *testing.T) {
 		store.write()
 		require.True(s.t, isCompleteAt(2), "the gateway has seen for itself that the last write is young")
 	})
+}
+
+// A distantStore is a restartedStore as a gateway last heard it.
+type distantStore struct {
+	restartedStore
+	silence time.Duration
+}
+
+func (d distantStore) Silence() time.Duration { return d.silence }
+
+// The twin knows the true age of each write.
+func TestNoOldWriteIsMissedByAGatewayThatWasAway(t *testing.T) {
+	for seed := range uint64(40) {
+		var line timeline
+		var written []time.Time
+		random, now := rand.New(rand.NewPCG(seed, 3)), time.Now()
+		var shown int
+		heard, backAt, isPaused := now, now, false
+		for range 2000 {
+			if now = now.Add(lagStep); random.IntN(20) == 0 {
+				written = append(written, now)
+			}
+			if now.After(backAt) && random.IntN(200) == 0 {
+				backAt, isPaused = now.Add(time.Duration(random.Int64N(int64(2*MaxLag)))), random.IntN(2) == 0
+			}
+			isAway := now.Before(backAt)
+			if !isAway {
+				shown, heard = len(written), now
+			} else if isPaused {
+				continue
+			}
+			store := distantStore{restartedStore{&fakeStore{history: 1, applied: make([]time.Time, shown)}}, now.Sub(heard)}
+			due := int(line.step(t.Context(), store, now).Revision)
+			if !isAway && due < len(written) {
+				require.LessOrEqual(t, now.Sub(written[due]), MaxLag+readingLife, seed)
+			}
+			if now.Sub(backAt) > MaxLag && due > 0 {
+				require.GreaterOrEqual(t, now.Sub(written[due-1]), MaxLag-lagStep, seed)
+			}
+		}
+	}
 }
 
 func TestANewGatewayGivesReplicasAMomentForWritesOfUnknownAge(t *testing.T) {

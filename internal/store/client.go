@@ -36,6 +36,7 @@ type Client struct {
 	mu sync.Mutex
 	// What polls have shown: the newest point, and who leads the newest term.
 	newest  *wire.Point
+	heard   time.Time
 	leader  int
 	term    uint64
 	moved   chan struct{} // closed and replaced when a new term's leader is learned of
@@ -119,7 +120,7 @@ func (c *Client) learn(resp *wire.PollResponse) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if resp.Point.GetHistory() != c.newest.GetHistory() {
+	if c.heard = time.Now(); resp.Point.GetHistory() != c.newest.GetHistory() {
 		c.newest, c.term = resp.Point, 0
 	} else if resp.Point.GetRevision() > c.newest.GetRevision() {
 		c.newest = resp.Point

@@ -22,6 +22,13 @@ func (c *Client) Newest() *wire.Point {
 	return c.newest
 }
 
+// Silence returns how long ago a poll was last answered.
+func (c *Client) Silence() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.heard)
+}
+
 // PointAt returns a point that the store can show it had applied by a recent time, or nil. It asks the leader, and then
 // the others until one is beyond a revision: a new leader may have applied that later than the replicas which acknowledged it.
 func (c *Client) PointAt(ctx context.Context, at time.Time, beyond uint64) (*wire.Point, error) {

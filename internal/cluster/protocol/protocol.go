@@ -57,5 +57,8 @@ func Require(protocol uint32, features string) error {
 	if InForce(protocol) {
 		return nil
 	}
+	if current.Load() == 0 {
+		return refusal.Unavailable(refusal.CatchingUp, "this node has yet to learn the cluster's protocol, on which %s depend", features)
+	}
 	return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "%s need every node to be upgraded: run picket upgrade finalize", features)
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 )
 
@@ -57,4 +58,11 @@ func TestAProtocolThatCanNotBeRecordedIsNotUsed(t *testing.T) {
 func TestAProcessThatKnowsNoClusterUsesItsOldest(t *testing.T) {
 	require.True(t, InForce(Own.Oldest))
 	require.False(t, InForce(Own.Oldest+1))
+}
+
+func TestAFeatureIsRefusedForGoodOnlyUnderAKnownProtocol(t *testing.T) {
+	defer current.Store(0)
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(Require(Own.Newest, "patches")))
+	current.Store(Own.Oldest)
+	require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(Require(Own.Newest, "patches")))
 }

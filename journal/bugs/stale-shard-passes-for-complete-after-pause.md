@@ -1,0 +1,9 @@
+# A shard that was far behind passed for complete at a gateway that had been away
+
+**Found** by an independent check of the core, run by a model. The gateway was paused or cut off while the stores restarted.
+
+**Cause.** If a store can't say what it had 30 s ago, the gateway goes by what it saw itself then. [The fix for a new gateway](stale-shard-passes-for-complete-after-restart.md) assumed the worst only if it had seen nothing. One that was away took its last sighting, however old, and one that was cut off went on noting that as new.
+
+**Fix.** A sighting has the time at which the store really answered. If none is from about 30 s ago, the next one is due. Shards get two seconds for that, as at a new gateway.
+
+**Test.** `TestNoOldWriteIsMissedByAGatewayThatWasAway`, against a twin that knows each write's age, seen to fail; and the finder's script in both forms.
