@@ -2,7 +2,7 @@
 so one is open at every revision. The answer has neither, and is not partial.
 
 Cause: gateway/read/search/relabelled.go passes over a document that is patched after its shard has answered, unless
-the shard had proposed it. CONTROL=1 patches before the search.
+the shard had proposed it or the search has no query. CONTROL=1 patches before the search.
 """
 
 import os
@@ -28,8 +28,8 @@ def patch(**statuses: str) -> str:
 
 
 def search() -> Json:
-    query = {"user": "ana", "where": {"status": {"eq": "open"}}, "require_complete": True}
-    return c.call("SearchService/Search", query)
+    query = {"user": "ana", "text": "flood", "sort": "status:asc", "where": {"status": {"eq": "open"}}}
+    return c.call("SearchService/Search", {**query, "require_complete": True})
 
 
 c.search("ana", "flood", patch(**{first: "open"}), wait=True)

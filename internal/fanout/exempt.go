@@ -3,7 +3,9 @@ package fanout
 import (
 	"cmp"
 	"math"
+	"slices"
 
+	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
 )
 
@@ -28,6 +30,14 @@ func (s *Search) VersionsOf(partition keys.Bucket) uint64 {
 		}
 	}
 	return cmp.Or(newest, math.MaxUint64)
+}
+
+// Propose makes a candidate of a chunk that no shard proposed. Some reply must cover its partition, and that shard is asked for its text.
+func (s *Search) Propose(key content.Key, chunk uint32) *Candidate {
+	at := slices.IndexFunc(s.sources, func(from source) bool {
+		return from.progress != nil && keys.Set(from.progress.Covers).Has(keys.Partition(key.Doc))
+	})
+	return &Candidate{document: &document{Key: key, source: &s.sources[at]}, Chunk: chunk}
 }
 
 // MayLack reports whether a partition was searched by a replica that had dropped the versions which a revision replaced, and was

@@ -55,6 +55,12 @@ func (s *Snapshot) Patched(key content.Key) (_ content.Key, ok bool) {
 	return content.Key{Doc: key.Doc, ID: latest.Content}, ok && latest.TextSince != 0 && latest.Content != key.ID
 }
 
+// FirstChunk returns the latest content of a document that the user may see, and its first chunk that is not retracted.
+func (s *Snapshot) FirstChunk(doc string) (content.Key, uint32) {
+	latest, _ := s.state.Latest(doc)
+	return content.Key{Doc: doc, ID: latest.Content}, latest.FirstUnretracted().Position
+}
+
 // Hints is [mirror.Snapshot.Hints].
 func (s *Snapshot) Hints() mirror.Hints { return s.state.Hints() }
 

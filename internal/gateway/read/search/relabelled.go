@@ -17,7 +17,7 @@ import (
 // Under a steady feed there is always a newer patch, so it can't wait for all. Nor need it, once a shard has all that came before
 // the search began. What that shard left out didn't belong in the answer at some time during the search, and what it matched
 // was no secret then. So only the documents that it proposed, for the results or for their count, still matter,
-// unless it says that it had neither version of some.
+// unless it says that it had neither version of some. A search without a query judges the others too, in patched.go.
 
 // noteRelabelled raises the verdict's relabelled to what some shards' answers lack. It follows their recheck.
 func (s *search) noteRelabelled(v *verdict, found *fanout.Search) {

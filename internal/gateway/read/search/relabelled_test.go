@@ -2,12 +2,16 @@ package search
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -188,4 +192,39 @@ func TestAShardIsToldOfAPatchedDocumentThatEarlierPagesFilled(t *testing.T) {
 		require.Empty(s.t, s.find(req))
 		require.True(s.t, wasTold)
 	})
+}
+
+// Each call to a shard is followed by patches that it lacks. The naive twin filters and sorts the state that the answer names.
+func TestASearchWithoutAQueryIsWholeAtItsSnapshotBesidePatches(t *testing.T) {
+	for seed := range uint64(200) {
+		runScript(t, func(s *script) {
+			random, docs := rand.New(rand.NewPCG(seed, 1)), strings.Fields("a b c d e f g h")
+			for i, doc := range docs {
+				s.put(doc, []string{"a", "a", "a", "secret"}[i%4], random.IntN(2), 0.9)
+			}
+			s.mu.Lock()
+			s.beforeSearch = func() {
+				s.indexed = s.latest()
+				s.patch(docs[random.IntN(len(docs))], strconv.Itoa(random.IntN(2)))
+			}
+			s.mu.Unlock()
+			req := &request{User: "ana", Filter: map[string]string{"amount": "1"}, Limit: 1 + random.Uint32N(5), Count: seed%2 == 0}
+			found, err := s.service.Search(s.t.Context(), req)
+			require.NoError(s.t, err)
+			require.False(s.t, found.Partial, "seed %d", seed)
+			at, err := s.service.Tokens.Decode(found.Snapshot)
+			require.NoError(s.t, err)
+			var wanted, got []string
+			for _, doc := range docs {
+				if f := s.states[at.Pair[token.Versions].Revision][doc]; f.shows(0) && f.blob.Metadata()["amount"] == "1" {
+					wanted = append(wanted, doc)
+				}
+			}
+			for _, r := range found.Results {
+				got = append(got, r.DocumentId)
+			}
+			require.Equal(s.t, wanted[:min(len(wanted), int(req.Limit))], got, "seed %d", seed)
+			require.True(s.t, !req.Count || int(found.GetTotal()) == len(wanted), "seed %d", seed)
+		})
+	}
 }

@@ -28,6 +28,8 @@ type sortedSearch struct {
 	corrected map[uint64]metadata.SortKey
 	// winners has the documents of the latest verdict's.
 	winners []placed
+	// patched has the other documents that may belong among them, because of a patch that their shards lacked.
+	patched *verdict
 	// spare is how many more documents than the limit are confirmed at once. It doubles while some keep failing, so that
 	// many withheld values take few rounds.
 	spare int
@@ -90,7 +92,7 @@ func (s *sortedSearch) run(ctx context.Context) (*picketv1.SearchResponse, error
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		if !again {
+		if !again && !s.mergePatched(ctx, v) {
 			return s.respond(v)
 		}
 	}
@@ -118,7 +120,7 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 	}
 	slices.SortFunc(all, s.compare)
 	v, quota := &verdict{minScore: fanout.NoMinScore}, s.newQuota()
-	s.winners = s.winners[:0]
+	s.winners, s.patched = s.winners[:0], &verdict{}
 	return v, s.read.At(ctx, func(snap *gate.Snapshot) {
 		if v.snapshot, v.hints = snap, snap.Hints(); s.listing.needsFence(snap) {
 			return
@@ -135,6 +137,7 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 		}
 		v.tooManyTexts = s.hasTooManyTexts(snap, &s.listing)
 		s.recheckNeighbours(v)
+		s.recheckPatched(v)
 		s.recheckTally(v)
 		s.noteRelabelled(v, s.found)
 		s.recheckWitnesses(snap)
@@ -197,16 +200,21 @@ func (s *sortedSearch) confirmWinners(v *verdict) (stand bool) {
 			s.lostText, stand = s.lostText || undecided || !passage.IsOpen(), false
 			continue
 		}
-		var key metadata.SortKey
-		if s.order.Key != "" {
-			values, undecided := passage.Values(s.order.Key)
-			key, s.lostText = s.order.KeyOf(values), s.lostText || undecided
-		}
-		if !bytes.Equal(key, d.key) {
+		if key := s.keyOf(passage); !bytes.Equal(key, d.key) {
 			s.corrected[d.ID], stand = key, false
 		}
 	}
 	return stand
+}
+
+// keyOf returns the place of an open passage's document, by what the gate shows of its label.
+func (s *sortedSearch) keyOf(passage *gate.Passage) metadata.SortKey {
+	if s.order.Key == "" {
+		return nil
+	}
+	values, undecided := passage.Values(s.order.Key)
+	s.lostText = s.lostText || undecided
+	return s.order.KeyOf(values)
 }
 
 // score gives a winner the score of its sealed text, and reports whether that matches.

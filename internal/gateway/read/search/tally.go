@@ -92,14 +92,15 @@ func (s *search) recheckTally(v *verdict) {
 	c := &count{values: make([]countedValue, len(t.Values)), toOpen: verdict{snapshot: snap}, lost: s.hasNewExempt(t.Search) || s.lacksValues()}
 	v.count, c.tooManyValues = c, s.hasTooManyTexts(snap, &t.listing)
 	var doubted, witnesses []*fanout.Listed
-	seen, won, isLast := make(contentSet, t.Size()), contentsOf(v.winners), len(v.winners) < s.limit
+	seen, won := make(contentSet, t.Size()), contentsOf(v.winners)
+	mustHaveWon := len(v.winners) < s.limit && s.hasQuery() // without one, mergePatched adds what the results lack
 	for list := range t.Lists() {
 		for batch := range slices.Chunk(list.Documents, warmedAtOnce) {
 			snap.Warm(len(batch), func(i int) string { return batch[i].Doc })
 			for i := range batch {
 				d := &batch[i]
 				passage, ok := s.admitLatest(snap, d)
-				if ok && isLast && !won.has(d.ID) && s.page.shownOf(d.ID, &passage) == 0 {
+				if ok && mustHaveWon && !won.has(d.ID) && s.page.shownOf(d.ID, &passage) == 0 {
 					s.noteOvertaken(d.Doc) // a patch may have made it match since the results were found
 				}
 				switch _, withholds := passage.Withholds(); {
@@ -118,10 +119,9 @@ func (s *search) recheckTally(v *verdict) {
 		}
 	}
 	c.addToOpen(c.followed)
-	for i, winner := range v.winners { // a replica that is further on than the one that listed may have found it
-		if seen.add(winner.ID) {
-			c.toOpen.winners, c.toOpen.passages = append(c.toOpen.winners, winner), append(c.toOpen.passages, v.passages[i])
-		}
+	c.addUnseen(v, seen) // a replica that is further on than the one that listed may have found a winner
+	if len(s.where) > 0 {
+		c.addUnseen(s.admitPatched(snap, t.Search), seen)
 	}
 	c.doubted, c.listed = len(c.toOpen.winners)+len(doubted), doubted
 	for i := range c.values {
@@ -131,10 +131,18 @@ func (s *search) recheckTally(v *verdict) {
 	c.addToOpen(append(doubted, witnesses...))
 }
 
+func (c *count) addUnseen(v *verdict, seen contentSet) {
+	for i, winner := range v.winners {
+		if seen.add(winner.ID) {
+			c.toOpen.add(winner, v.passages[i])
+		}
+	}
+}
+
 func (c *count) addToOpen(admitted []*fanout.Listed) {
 	for _, d := range admitted {
 		passage, _ := c.toOpen.snapshot.Admit(d.Key, d.Chunk, &d.Candidate().Text)
-		c.toOpen.winners, c.toOpen.passages = append(c.toOpen.winners, d.Candidate()), append(c.toOpen.passages, passage)
+		c.toOpen.add(d.Candidate(), passage)
 	}
 }
 
