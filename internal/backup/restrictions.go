@@ -204,8 +204,8 @@ type lister struct {
 	theirFacts map[string][]pair
 	// theirChanges has, by key, the facts and pins that the old cluster has changed, even if this one has too.
 	theirChanges map[string]difference
-	// revived are the documents that were withdrawn there, and that a restore to an earlier time would serve.
-	revived []documentChange
+	// outdated are the documents that have lost text there, to a retraction or to another id, in a way that the list can't repeat.
+	outdated []string
 	// lacksPermissions says that the old permission store may have had more than is listed.
 	lacksPermissions bool
 	// repeated are the owners of its restrictions that clients have made here too, perhaps only after something moved.

@@ -139,6 +139,14 @@ func (c documentChange) mustWithdraw(wantsEarlier bool) bool {
 	return !wantsEarlier || c.hasGiven
 }
 
+// outdatesOldIDs reports whether its old ids here may have text that has been closed there, and that no listed retraction reaches.
+func (c documentChange) outdatesOldIDs(wantsEarlier bool) bool {
+	if c.ours.Retracted {
+		return c.isRetractedSince() && !keys.WhollyRetracted(c.theirs)
+	}
+	return c.mustWithdraw(wantsEarlier) && (c.isRetractedSince() || c.hasGiven)
+}
+
 func (l *lister) listUnknown(c documentChange) {
 	theirs := proto.CloneOf(c.theirs)
 	forgetRevisions(theirs)
@@ -163,8 +171,9 @@ func (l *lister) listDocument(c documentChange) {
 		r.Version, effects = c.ours.Number, append(effects, "withdraw it until it is put again")
 		// Their record tells an import that a move is done. Without it, the import finds the move and copies the permissions itself.
 		r.Adopts = !l.lacksPermissions && !l.edits[token.Versions].clients[string(keys.VersionKey(c.id))] && theirs.Number >= c.ours.Number
-	} else if theirs.Withdrawn && c.mustWithdraw(false) {
-		l.revived = append(l.revived, c)
+	}
+	if c.outdatesOldIDs(l.origin.Earlier) {
+		l.outdated = append(l.outdated, c.id)
 	}
 	if c.ours.Retracted && !theirs.Retracted && theirs.Content != c.ours.Content && !l.isPurgedHere(c.id) {
 		r.Version, effects = c.ours.Number, append(effects, "note that it lacks a later version")

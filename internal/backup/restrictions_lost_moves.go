@@ -84,11 +84,12 @@ func (l *lister) noteTheirFacts(n *news) {
 }
 
 func (l *lister) listMovedAway(ctx context.Context) error {
-	tracer := l.newTracer(ctx)
+	tracer, isOutOfService := l.newTracer(ctx), outOfService(l.list)
 	for _, doc := range l.movedAway {
 		key, ours := keys.VersionKey(doc.id), tracer.Record(doc.id)
 		restored, isPutHere := ours, l.edits[token.Versions].clients[string(key)]
-		if before := l.edits[token.Versions].before[string(key)]; before != nil {
+		before, isEdited := l.edits[token.Versions].before[string(key)]
+		if before != nil {
 			restored = recordOf(entry{key: key, value: before.Value})
 		}
 		places := tracer.Places(doc.id, restored.GetNumber())
@@ -99,8 +100,9 @@ func (l *lister) listMovedAway(ctx context.Context) error {
 		if len(lacked) == 0 || isReusedHere {
 			continue
 		}
-		// Up to release 0.3.0, a move left the old id's record as it was.
-		if doc.theirs.Number == 0 && ours.Number > 0 && !ours.Retracted && !isPutHere {
+		l.outdated = append(l.outdated, doc.id)
+		// Up to release 0.3.0, a move left no trace in the old id's record.
+		if isNewHere := isEdited && before == nil; serves(ours, restored) && !isNewHere && !isOutOfService[doc.id] {
 			l.add(restriction{Kind: kindDocument, Document: doc.id, Version: ours.Number}, "%q: withdraw it until it is put again", doc.id)
 		}
 		needsLinks, expires := l.lacksPermissions, false

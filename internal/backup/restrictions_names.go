@@ -135,19 +135,3 @@ func (l *lister) newTracer(ctx context.Context) *versions.Tracer {
 		return ops, err
 	})
 }
-
-// listOldIDs keeps a feed's old id withdrawn if the list restricts its new one. That was no deletion to be undone.
-func (l *lister) listOldIDs(ctx context.Context) error {
-	isListed, tracer := map[string]bool{}, l.newTracer(ctx)
-	for _, r := range l.list {
-		isListed[r.Document] = isListed[r.Document] || r.Kind == kindDocument || r.Kind == kindRetract
-	}
-	for _, c := range l.revived {
-		if slices.ContainsFunc(tracer.Places(c.id, c.ours.Number), func(p versions.Place) bool { return p.ID != c.id && isListed[p.ID] }) {
-			gone := &document{version: &wire.Version{Retracted: true, Withdrawn: true}}
-			r := restriction{Kind: kindDocument, Document: c.id, Version: c.ours.Number, Value: gone.entry().Value}
-			l.add(r, "%q: withdraw it, since it is restricted under its new id", c.id)
-		}
-	}
-	return tracer.Err()
-}

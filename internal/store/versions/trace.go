@@ -66,6 +66,22 @@ func (t *Tracer) Places(id string, number uint64) []Place {
 	return k.present(k.onward())
 }
 
+// An OldID is a document in service that a feed has moved to another id.
+type OldID struct {
+	ID     string
+	Record *wire.Version
+	// Sure says that it has no document of its own.
+	Sure bool
+}
+
+// OldIDs returns those that a retraction of a document would withdraw.
+func (t *Tracer) OldIDs(id string) (found []OldID) {
+	for _, old := range t.w.newWalk().oldIDsOf(id) {
+		found = append(found, OldID{ID: old.id, Record: t.Record(old.id), Sure: old.sure})
+	}
+	return found
+}
+
 // Beyond is Places for the far end of a link.
 func (t *Tracer) Beyond(l Link) []Place {
 	k := t.w.newWalk()
