@@ -85,6 +85,13 @@ func requireFenced(t *testing.T, c *rig.Cluster) {
 	refused(t, errorOf(once(c, 0).WritePermissions(ctx, changes("doc:d viewer user:bo"))), connect.CodeUnavailable, "archive")
 	require.Equal(t, refusal.Held, refusal.ReasonOf(errorOf(once(c, 0).RetractDocuments(ctx, retractions("unknown")))))
 	refused(t, errorOf(once(c, 0).PutDocuments(ctx, docs(doc("d", "too late")))), connect.CodeUnavailable)
+	requireNoListing(t, c)
+}
+
+func requireNoListing(t *testing.T, c *rig.Cluster) {
+	ctx, exports := within(t, rig.Patience), client.Service(once(c, 0), picketv1connect.NewExportServiceClient)
+	require.Equal(t, refusal.Held, refusal.ReasonOf(errorOf(exports.ListPermissions(ctx, &pb.ListPermissionsRequest{}))))
+	require.Equal(t, refusal.Held, refusal.ReasonOf(errorOf(exports.ListDocuments(ctx, &pb.ListDocumentsRequest{}))))
 }
 
 func TestAnArchiveRestoresAllThatWasAcknowledged(t *testing.T) {
@@ -180,6 +187,9 @@ func TestAStandbyKeepsRestoringAndServesNothingUntilItIsReleased(t *testing.T) {
 		picketFails(t, "after picket release", append(command, "--dir", c.Dir)...)
 	}
 	picketFails(t, "may lack", "release", "--dir", c.Dir)
+	requireNoListing(t, c)
+	require.Contains(t, s.texts("ana"), "a memo")
+	picketFails(t, "incomplete", "audit", "who", "--dir", c.Dir, "--doc", "memo")
 
 	t.Log("either gateway ships, and either replays")
 	for i, gateway := range old.Role(cluster.Gateway) {

@@ -57,6 +57,7 @@ func ReadAnchors(ctx context.Context, versions *store.Client) (*Anchors, error) 
 	found, err := versions.Get(ctx, &wire.GetRequest{
 		Keys: [][]byte{
 			keys.RestoredKey,
+			keys.ArchiveSourceKey,
 			keys.ReleasedKey,
 		},
 		Prefixes: [][]byte{keys.Control.Key(anchorPrefix)},
@@ -71,7 +72,7 @@ func ReadAnchors(ctx context.Context, versions *store.Client) (*Anchors, error) 
 			a.Released, _ = binary.Varint(op.Value)
 			continue
 		}
-		if bytes.Equal(op.Key, keys.RestoredKey) {
+		if bytes.Equal(op.Key, keys.RestoredKey) || bytes.Equal(op.Key, keys.ArchiveSourceKey) { // a standby has only the second
 			a.Restored = true
 			continue
 		}

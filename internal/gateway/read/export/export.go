@@ -4,6 +4,7 @@
 //
 // It also answers while the cluster is on hold, because that is when the stores
 // must be brought back in step. But then it gives no text, whose retraction may be lost.
+// A standby and a fenced cluster, which nobody can bring in step, list nothing.
 package export
 
 import (

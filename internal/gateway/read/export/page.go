@@ -68,6 +68,9 @@ func (s *Service) readPage(ctx context.Context, which token.Store, buckets keys.
 			return page{}, err
 		}
 		req.AtLeast = fence.GetRevision()
+		if err := s.refuseIfClosed(ctx, which, req.AtLeast); err != nil {
+			return page{}, err
+		}
 	} else {
 		mark, err := parseBookmark(pageToken, which)
 		if err != nil {
@@ -88,4 +91,14 @@ func (s *Service) readPage(ctx context.Context, which token.Store, buckets keys.
 		p.next = p.rest.encode()
 	}
 	return p, nil
+}
+
+// refuseIfClosed is for a store that takes no writes, since it is a standby's, is being restored, or has been fenced.
+// The present state is then another cluster's.
+func (s *Service) refuseIfClosed(ctx context.Context, which token.Store, revision uint64) error {
+	found, err := s.stores[which].Get(ctx, &wire.GetRequest{Keys: [][]byte{keys.RestoringKey}, AtLeast: revision})
+	if err != nil || len(found.Ops) == 0 {
+		return err
+	}
+	return refusal.Unavailable(refusal.Held, "nothing is listed, since %s", found.Ops[0].Value)
 }
