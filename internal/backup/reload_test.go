@@ -136,3 +136,31 @@ func TestLaterWallsReachWhatCatchUpLeftOut(t *testing.T) {
 	}
 	require.Greater(t, stillSeen, 100, "hiding everything is no answer")
 }
+
+func TestAFolderThatOnlyAFeedHadLeftGivesItsWallsWhenTheFeedReturns(t *testing.T) {
+	row := func(source string, isAdded bool, key, value []byte) *picketv1.PermissionChange {
+		fact, err := keys.ParseFact(key, value)
+		require.NoError(t, err)
+		change := fact.Change(isAdded)
+		change.Source = source
+		return change
+	}
+	filed := func(source string, isAdded bool) *picketv1.PermissionChange {
+		return row(source, isAdded, keys.FactKey("doc:0", keys.Parent, ""), []byte("legal"))
+	}
+	for remover, want := range map[string][]string{"hr": nil, "": {"user:0 doc:0"}} {
+		ours, theirs := newFirm(t), newFirm(t)
+		both := func(changes ...*picketv1.PermissionChange) {
+			for _, change := range changes {
+				require.NoError(t, errors.Join(ours.write(change, true), theirs.write(change, true)))
+			}
+		}
+		both(filed("hr", true), row("hr", true, keys.FactKey("doc:0", keys.Viewer, "user:0"), nil))
+		require.NoError(t, theirs.write(filed(remover, false), true))
+		ours.restrictLike(theirs)
+		both(row("hr", true, keys.FactKey("folder:legal", keys.Blocked, "user:0"), nil), filed("hr", true))
+		require.Equal(t, want, theirs.visible(), "removed by %q", remover)
+		require.Equal(t, want, ours.visible(), "removed by %q", remover)
+		require.NoError(t, errors.Join(ours.Close(), theirs.Close()))
+	}
+}

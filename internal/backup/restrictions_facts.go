@@ -118,7 +118,41 @@ func (l *lister) listLink(n *news, d difference, ours, theirs keys.Fact) {
 	}
 	if oursIsLater {
 		l.addFact(kindOwnLink, d.key, byHand)
+	} else if d.theirs == nil && ours.Relation == keys.Parent {
+		l.listLeftByFeeds(n, d.key, ours)
 	}
+}
+
+// listLeftByFeeds follows the removal of a parent, which is applied as a person's. A feed that names the folder again is
+// then held back, but must still bring its walls, unless it had gone on naming it there against a person's word.
+func (l *lister) listLeftByFeeds(n *news, key []byte, parent keys.Fact) {
+	pinKey := keys.PinKey(key)
+	_, pin, _ := parsePair[wire.PermissionPin](n.changed[string(pinKey)].pair) // listPinned reports a malformed one
+	isOverruled := slices.ContainsFunc(pin.GetWishes(), func(wish *wire.PermissionPin_Wish) bool {
+		return isFeedsWish(wish, parent.Target) && !wish.Restricts
+	})
+	if !isOverruled && slices.ContainsFunc(sourcesOf(parent), isFeed) {
+		r := restriction{Kind: kindRecord, Key: pinKey, Folder: string(parent.Target)}
+		l.add(r, "apply the folder's walls if a feed repeats %s", quoteRow(parent))
+	}
+}
+
+func isFeed(source string) bool { return source != keys.ByHand && source != keys.FolderSource }
+
+func isFeedsWish(wish *wire.PermissionPin_Wish, folder []byte) bool {
+	return wish.Present && isFeed(wish.Source) && bytes.Equal(wish.Target, folder)
+}
+
+// withWallsOf returns a parent's pin in which each feed's request for a folder brings that folder's walls and level.
+func withWallsOf(folder string, value []byte) ([]byte, error) {
+	var pin wire.PermissionPin
+	if err := pin.UnmarshalVT(value); err != nil {
+		return nil, err
+	}
+	for _, wish := range pin.Wishes {
+		wish.Restricts = wish.Restricts || isFeedsWish(wish, []byte(folder))
+	}
+	return pin.MarshalVT()
 }
 
 func (l *lister) addFact(k kind, key, value []byte) {
