@@ -56,6 +56,8 @@ func (l *lister) listOldIDs(ctx context.Context) error {
 		}
 	}
 	// A withdrawn version has no chunks to retract. Their fingerprints are in the line for its record.
-	l.list = slices.DeleteFunc(l.list, func(r restriction) bool { return r.Kind == kindRetract && len(r.Chunks) > 0 && isOutOfService[r.Document] })
+	l.list = slices.DeleteFunc(l.list, func(r restriction) bool {
+		return r.Kind == kindRetract && len(r.Chunks) > 0 && isOutOfService[r.Document]
+	})
 	return tracer.Err()
 }
