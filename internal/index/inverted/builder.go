@@ -75,9 +75,6 @@ func (b *Builder) reset() {
 
 // Add appends the reader's chunk as the next row. It stands at a position of a document.
 func (b *Builder) Add(r *keyword.Reader, doc string, position uint32) {
-	if b.Outdated { // a gateway of the last release would get other scores
-		r.WithoutOtherInitials()
-	}
 	first, lot := len(b.records), keyword.LotOf(doc, position)
 	for term, one := range r.Terms {
 		b.record(term, one, first)

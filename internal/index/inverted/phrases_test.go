@@ -48,17 +48,3 @@ func TestAScreenedAnswerFromADamagedFileIsTheTwinsOrRefused(t *testing.T) {
 	phrase := searchFor(`"the flood insurance claim"`, []Run{{End: 400}}) // so that most of the file is not read
 	checkUnderDamage(t, random, build(chunks, pieceRecords), x, path, []question{phrase})
 }
-
-func TestOutdatedPostingsHaveNoOtherInitials(t *testing.T) {
-	terms := []uint64{uint64(keyword.Parse("USA").Terms[0].Term), uint64(keyword.Parse("U.S.").Terms[1].Term)}
-	for outdated, want := range map[bool][]int{false: {2, 2}, true: {0, 0}} {
-		b, r := NewBuilder(), keyword.NewReader()
-		b.Outdated = outdated
-		for position := range uint32(2) {
-			r.Read("The US", "made in the U.S.A.")
-			b.Add(r, "doc", position)
-		}
-		r.Close()
-		require.Equal(t, want, b.Finish().Counts(terms))
-	}
-}

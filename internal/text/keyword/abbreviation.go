@@ -59,3 +59,19 @@ func endsSpeltAmpersand(text string, ws []word, i int) bool {
 func speltAmpersand(ws []word, i int) occurrence {
 	return occurrence{term: Term(joined(ws[i-2].exact, '&', ws[i].exact)), first: int32(i - 2), last: int32(i)}
 }
+
+// otherInitials returns the term that two initials have when they are spelt the other way: U.K. for UK, and UK for U.K.
+// It has none for U.S., which would find every "us", nor for a stop word among other capitals.
+func (s spelling) otherInitials(first, last int) (term Term, spelt string, ok bool) {
+	written := s.text[s.words[first].start:s.words[last].end]
+	if len(written) < 2 || len(written) > 3 || written[0]-'A' >= 26 || written[len(written)-1]-'A' >= 26 {
+		return 0, "", false
+	}
+	a, b := fold(written[:1]), fold(written[len(written)-1:])
+	if len(written) == 2 {
+		return Term(joined(xxh3.HashString(a), '.', xxh3.HashString(b))), a, !s.words[first].stop || !s.shouted || len(s.words) == 1
+	}
+	isWhole := s.words[first].abbreviated == 0 && (last+1 == len(s.words) || s.words[last+1].abbreviated == 0)
+	m := meaningOf(a+b, false)
+	return m.term, a + b, written[1] == '.' && isWhole && !m.stop
+}

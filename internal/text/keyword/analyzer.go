@@ -49,8 +49,6 @@ type meaning struct {
 	amount, rejoined bool
 	// fraction says that it is another spelling of an amount's fraction, which is no term by itself.
 	fraction bool
-	// initials says that it was written with a stop after each letter.
-	initials bool
 }
 
 // An occurrence is a term at one place in a text. It covers the words from first to last.
@@ -109,9 +107,6 @@ func (r *reading) findOccurrences(text string) {
 		o.term, o.first, o.last, o.partial = w.term, int32(i), int32(i), false
 		if w.letters == 1 && endsSpeltAmpersand(text, ws, i) {
 			occurrences = append(occurrences, speltAmpersand(ws, i))
-		}
-		if w.stop && text[w.end-1] < 'a' && mayBeInitials(text, ws, i) {
-			occurrences = append(occurrences, occurrence{term: inCapitals(&w.meaning), first: int32(i), last: int32(i)})
 		}
 		if w.digits|w.joiner|w.abbreviated == 0 {
 			continue
@@ -181,7 +176,7 @@ func (a *analyzer) settleLast(text string, ws []word) (settled []word, end int) 
 	if last > 0 {
 		w.join(text, &ws[last-1])
 		a.ambiguous = a.ambiguous || text[w.start-1] <= ' ' && isBroken(text, &ws[last-1], w) ||
-			w.joiner != 0 && gluedLabel(text, &ws[last-1]) > 0 || w.abbreviated == '.' && ws[last-1].abbreviated == '.'
+			w.joiner != 0 && gluedLabel(text, &ws[last-1]) > 0
 	}
 	if w.joiner == '@' {
 		joinMailbox(text, ws[:last])

@@ -67,18 +67,8 @@ const seamMarks = "\u200b\u200c\u2060\ufeff"
 
 var twoInitials = regexp.MustCompile(`^([A-Z])(\.?)([A-Z])($|[^A-Za-z])`)
 
-var initialsWithStops = regexp.MustCompile(`[A-Z](\. ?[A-Z]\b)+`)
-
-// isOtherSpelling reports whether a term is that of U.K. for a query with UK, or that of USA for one with U.S.A.
+// isOtherSpelling reports whether a term is that of U.K. for a query with UK, or that of UK for one with U.K.
 func isOtherSpelling(term QueryTerm, query string) bool {
-	var normal normalText
-	normal.normalize(query)
-	for _, initials := range initialsWithStops.FindAllString(normal.text, -1) {
-		m := meaningOf(fold(strings.NewReplacer(".", "", " ", "").Replace(initials)), false)
-		if m.stop && term.Term == inCapitals(&m) || !m.stop && term.Term == m.term {
-			return true
-		}
-	}
 	for at := range query {
 		if m := twoInitials.FindStringSubmatch(query[at:]); m != nil {
 			other := m[1] + map[string]string{"": "."}[m[2]] + m[3]

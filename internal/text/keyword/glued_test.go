@@ -68,20 +68,6 @@ func TestASumInGroupsIsFoundWhateverTheCaseOfItsCode(t *testing.T) {
 	}
 }
 
-// The texts on the right have the terms that those on the left had in postings 8.
-func TestAChunkCanBeScoredAsPostingsWithoutOtherInitialsHaveIt(t *testing.T) {
-	for text, before := range map[string]string{"the U.S. or the US": "the U.S. or the us", "cargo of the U.S.A. or the USA": "cargo of the u.s.a. or the USA"} {
-		for _, query := range []string{"U.S.", "USA cargo", "U.S.A."} {
-			q, r := Parse(query), NewReader()
-			r.Read("", text)
-			r.WithoutOtherInitials()
-			points, _ := q.Scorer(q.Weigh(nil)).Score(r)
-			r.Close()
-			require.Equal(t, scoreOf(query, before), points, "%s in %s", query, text)
-		}
-	}
-}
-
 func TestWordsThatRunTogetherAreFoundApart(t *testing.T) {
 	r := NewReader()
 	defer r.Close()
@@ -89,10 +75,6 @@ func TestWordsThatRunTogetherAreFoundApart(t *testing.T) {
 		{"RefCLM-2026-031177", "CLM-2026-031177"}: true, {"Policy55443322", "55443322"}: true, {"InvoiceHP/778812", "HP/778812"}: true,
 		{"Email.ines@harbour.example", "ines@harbour.example"}: true, {"U.S.", "US"}: true, {"UK", "U.K."}: true, {"E.U.", "EU rules"}: true,
 		{"ReefCLM-2026-031177", "CLM-2026-031177"}: false, {"jo.ines@harbour.example", "ines@harbour.example"}: false, {"us", "U.S."}: false,
-		{"US", "U.S."}: true, {"US GAAP", "U.S."}: true, {"IT", "I.T."}: true, {"CALL US NOW", "U.S."}: false, {"Us", "U.S."}: false,
-		{"U.S.A.", "USA"}: true, {"U. S. A.", "usa"}: true, {"USA", "U.S.A."}: true, {"N.A.T.O", "NATO"}: true, {"NATO", "N.A.T.O."}: true,
-		{"U.S.A.F.", "USA"}: false, {"U.S.A.F.", "SAF"}: false, {"U.S. or S.A.", "USA"}: false, {"a.b.c", "ABC"}: false, {"who", "W.H.O."}: false,
-		{"U.S.A.", "U.S."}: true, {"the U.S.A. Inc", `"the USA Inc"`}: true, {"WHO", "W.H.O."}: true, {"W.H.O.", "WHO"}: true,
 	} {
 		r.Read("", "See "+pair[0]+" for the cargo.")
 		q := Parse(pair[1])

@@ -11,7 +11,7 @@ import (
 // a footnote's mark or a power. The first reading takes the words apart and leaves superscripts out: "third party",
 // "subsidence". The second puts them together: "insurance", "m2". A query is read in the second way.
 // In a chunk, the second reading also spells a sum's fraction the other way, and reads an amount that runs on from a code.
-// It takes apart a word that has seams, a number that may be a list, and the words of glued.go, and it joins initials. A chunk matches by either
+// It takes apart a word that has seams, a number that may be a list, and the words of glued.go. A chunk matches by either
 // reading, and a phrase may change between them at any word.
 
 // A reading is a text's words, and the terms in them.
@@ -41,7 +41,7 @@ func (a *analyzer) readAgain(t *analyzed, ofChunk bool) {
 			onlyAsQuery = differsInQuery(text, t.words[i:chainEnd(t.words, i)+1])
 		}
 		count, broken := len(ws), i+1 < len(t.words) && isBroken(text, &w, &t.words[i+1])
-		switch power, seams, initials := powerOf(text, &w), t.seamsIn(&w), initialsAt(text, t.words, i); {
+		switch power, seams := powerOf(text, &w), t.seamsIn(&w); {
 		case isGlued(text, &w) && (ofChunk || startsGroupedSum(text, &w)):
 			ws = appendUnglued(ws, text, &w)
 		case broken:
@@ -52,10 +52,6 @@ func (a *analyzer) readAgain(t *analyzed, ofChunk bool) {
 			w.meaning = meaningOf(raise(fold(text[w.start:w.end]), fold(power)), false)
 			w.end, w.rejoined = w.end+int32(len(power)), true
 		case onlyAsQuery: // the readings below are a chunk's alone, and never displace one that a query has
-		case len(initials) > 2:
-			i += len(initials) - 1
-			w.meaning = meaningOf(fold(initials), false)
-			w.end, w.rejoined, w.initials = t.words[i].end, true, true
 		case isList(text, &w):
 			ws = a.appendParts(ws, text, &w, commasIn(text, &w))
 		case len(seams) > 0:

@@ -283,11 +283,8 @@ func (s *search) confirmWords(c *fanout.Candidate, passage *gate.Passage) (confi
 func (s *search) scoreInFull(c *fanout.Candidate, passage *gate.Passage, r *keyword.Reader) (confirmed, matches bool) {
 	readPassage(r, passage)
 	if confirmed, matches = s.scoreAgain(c, passage, r); matches && !confirmed {
-		r.WithoutOtherInitials() // as postings of the last format are
-		if confirmed, _ = s.scoreAgain(c, passage, r); !confirmed {
-			r.WithValues(nil) // and those before them have none
-			confirmed, _ = s.scoreAgain(c, passage, r)
-		}
+		r.WithValues(nil) // postings of the last format have none
+		confirmed, _ = s.scoreAgain(c, passage, r)
 	}
 	// A wording that has misled a shard about a prefix changes the score of a chunk that matches by other words.
 	misled := s.keywords.terms.Condition.Has(keyword.HasPrefix) && !s.keywords.request.ReadText
