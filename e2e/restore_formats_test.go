@@ -62,3 +62,35 @@ func TestRecordsAreRestoredOnlyUnderAProtocolThatKnowsThem(t *testing.T) {
 	standby.WaitReady()
 	require.ElementsMatch(t, []string{"Claim 1", "Claim 1"}, open(t, standby).texts("ana"))
 }
+
+func TestAClusterThatFinalizesBeforeItsReleaseMissesNothing(t *testing.T) {
+	t.Parallel()
+	a, unfinalized := newArchive(t), rig.Options{Options: releaseShape, Founder: rig.BinaryBehind(t)}
+	place := func(c *rig.Cluster, folder string) {
+		rows := filepath.Join(t.TempDir(), "rows.csv")
+		require.NoError(t, os.WriteFile(rows, []byte("object,relation,subject,until\nfolder:job,viewer,user:carl,2020-01-01\n"+
+			"folder:job,viewer,user:ben,\nfolder:shelf,viewer,user:ben,\nfolder:open,viewer,user:carl,\nfolder:open,viewer,user:ben,\n"+
+			"doc:a,parent,folder:sub,\nfolder:sub,parent,folder:"+folder+",\n"), 0o600))
+		mustRun(t, "sync", "--dir", c.Dir, rows)
+	}
+	old, s := startSite(t, unfinalized)
+	s.put(doc("a", "The reserve"))
+	place(old, "job")
+	mustRun(t, a.start(old)...)
+	var successors []*rig.Cluster
+	for _, flags := range [][]string{{"--standby"}, nil} {
+		c, _ := startSite(t, unfinalized)
+		mustRun(t, a.restore(c, flags...)...)
+		mustRun(t, "upgrade", "finalize", "--dir", c.Dir)
+		successors = append(successors, c)
+	}
+	place(old, "shelf")
+	s.share("ben", doc("b", "A later put"))
+	awaitArchive(t, old)
+	for _, c := range successors {
+		serveUnfenced(t, c)
+		place(c, "open")
+		require.ElementsMatch(t, []string{"The reserve", "A later put"}, open(t, c).texts("ben"))
+		require.Empty(t, open(t, c).texts("carl"))
+	}
+}

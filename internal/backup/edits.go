@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"larkmoor.example/picket/internal/admin/upgrade"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/fence"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -61,7 +62,7 @@ func (o *origin) readEdits(ctx context.Context, s *operator.Session, of token.St
 func isClients(change *wire.Change, nodes []string) bool {
 	isAnnouncement := change.Author == "" && len(change.Ops) == 0
 	isListed := change.Author == listAuthor || change.Source == keys.CatchUpSource
-	return !isAnnouncement && !isListed && !slices.Contains(nodes, change.Author)
+	return !isAnnouncement && !isListed && change.Author != upgrade.Author && !slices.Contains(nodes, change.Author)
 }
 
 func (e *edits) add(ops []*wire.Op, byClient bool) {

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 
+	"larkmoor.example/picket/internal/admin/upgrade"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/permissions"
 )
 
 // Records mean what they do only under the protocol that they were written in, or a later one. So they say their format,
@@ -47,9 +49,23 @@ func admitFormat(ctx context.Context, s *operator.Session, theirs int) error {
 	return err
 }
 
-// upgradeAgain takes back the mark that all records have been upgraded, with an overlay that may have some that are not.
+// upgradeAgain takes back the marks that all records have been upgraded, with an overlay that may have some that are not.
 func (o *overlay) upgradeAgain() {
-	if ops := o.ops[token.Versions]; len(ops) > 0 && ops[string(keys.PresentIDsKey)] == nil {
-		ops[string(keys.PresentIDsKey)] = &wire.Op{Key: keys.PresentIDsKey, Deleted: true}
+	for of, mark := range [...][]byte{token.Permissions: permissions.FirstJudgedKey, token.Versions: keys.PresentIDsKey} {
+		if ops := o.ops[of]; len(ops) > 0 && ops[string(mark)] == nil {
+			ops[string(mark)] = &wire.Op{Key: mark, Deleted: true}
+		}
 	}
+}
+
+// upgradeRestored comes before a release. Until then a wall may not reach its document's old ids, nor an end outlast a move.
+func upgradeRestored(ctx context.Context, s *operator.Session) error {
+	o, err := readOrigin(ctx, s)
+	if err == nil && o != nil && o.Backup.Format < format {
+		err = upgrade.NoteEarlierMoves(ctx, s)
+	}
+	if err != nil {
+		return err
+	}
+	return s.AwaitUpgradedRecords(ctx)
 }

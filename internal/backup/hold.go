@@ -166,7 +166,7 @@ func readFinishedRestore(ctx context.Context, s *operator.Session) (hold string,
 }
 
 func releaseRestore(ctx context.Context, s *operator.Session, hold string) (err error) {
-	if err := s.AwaitUpgradedRecords(ctx); err != nil { // until then, a wall may not reach its document's old ids
+	if err := upgradeRestored(ctx, s); err != nil {
 		return err
 	}
 	// The stamp keeps any snapshot without the hold from lacking an earlier version.

@@ -7,3 +7,5 @@
 **Fix.** A floated picture is decoration. `cancels` asks the cascade for the strongest `content` and `display`. It counts only a sure rule with a value that is known to be empty, since a browser drops one that it can't read.
 
 **Test.** `TestHTMLLeavesNoGapForWhatStandsInNoSentence`, seen to fail.
+
+An independent check of the fix, run by a model, found two gaps that it had lost: `all` undoes a `display: none`, and nothing floats in a flex line. Both are cases of that test now.

@@ -7,3 +7,6 @@
 **Fix.** Paragraphs whose end is gone are read as one with the next. A row that is gone still ends a merge.
 
 **Test.** `TestWordJoinsParagraphsAsAnAcceptedDeletionDoes` and `TestWordMergesNoCellAcrossARowThatIsGone`, seen to fail. `TestWordNumbersItsClauses` had pinned the space, and now expects none.
+
+An independent check of the fix, run by a model, joined a heading to a sentence as "shipTern". That sentence then had no fingerprint of its own, and a later version served it
+past its retraction. A part that begins with a capital keeps the space, as before.

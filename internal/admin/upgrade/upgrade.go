@@ -13,7 +13,6 @@ import (
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/migrate"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -152,7 +151,7 @@ func Finalize(ctx context.Context, s *operator.Session) error {
 	if err := s.AwaitUpgradedRecords(ctx); err != nil {
 		return err
 	}
-	if err := recoverOrigins(ctx, s); err != nil {
+	if err := noteMovesUnlessHeld(ctx, s); err != nil {
 		return fmt.Errorf("the protocol is raised, but earlier moves are not all noted, so run this again: %w", err)
 	}
 	if err := s.Edit(ctx, func(config *cluster.Config) error { return config.Guard(next) }); err != nil { // it may be read-only
@@ -160,16 +159,6 @@ func Finalize(ctx context.Context, s *operator.Session) error {
 	}
 	s.Say("The cluster's protocol is %d, and every node uses it.", next)
 	return nil
-}
-
-func recoverOrigins(ctx context.Context, s *operator.Session) error {
-	return migrate.Permissions{
-		Client: s.Stores[token.Permissions], Retry: operator.Retry,
-		Write: func(ctx context.Context, cmd *wire.PermissionCommand) error {
-			_, err := s.Send(ctx, token.Permissions, operator.Write{}, cmd)
-			return err
-		},
-	}.RecoverOrigins(ctx)
 }
 
 // awaitMembership returns once the version store has taken in cluster.json, and this directory knows of that.
@@ -195,7 +184,9 @@ func raise(ctx context.Context, s *operator.Session, to uint32) error {
 		return errors.Join(refused...)
 	}
 	for _, of := range token.Stores {
-		if _, err := s.Write(ctx, of, operator.RaiseProtocol(to)); err != nil {
+		w := operator.RaiseProtocol(to)
+		w.Author = Author
+		if _, err := s.Write(ctx, of, w); err != nil {
 			return err
 		}
 	}

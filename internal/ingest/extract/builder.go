@@ -61,6 +61,8 @@ type draft struct {
 	endsTerm bool
 	// endsNumber says the same of a digit alone.
 	endsNumber bool
+	// endsPart says that a capital would begin a sentence, which needs a fingerprint of its own.
+	endsPart bool
 	// endsInPicture says that a picture has followed the text. If more text comes, it may stand for a sign or a word.
 	endsInPicture bool
 }
@@ -75,10 +77,11 @@ func (b *builder) write(text string) {
 			b.hasWords, b.firstPage = true, b.page
 		}
 	}
-	if b.endsTerm && isAlphanumeric(firstLetter(text)) || b.endsNumber && unicode.IsDigit(firstLetter(text)) {
+	if b.endsTerm && isAlphanumeric(firstLetter(text)) || b.endsNumber && unicode.IsDigit(firstLetter(text)) ||
+		b.endsPart && unicode.IsUpper(firstLetter(text)) {
 		text = " " + text
 	}
-	b.endsTerm, b.endsNumber = b.endsTerm && text == "", b.endsNumber && text == ""
+	b.endsTerm, b.endsNumber, b.endsPart = b.endsTerm && text == "", b.endsNumber && text == "", b.endsPart && text == ""
 	if b.size += len(text); b.size <= maxText {
 		b.text = append(b.text, text...)
 	}

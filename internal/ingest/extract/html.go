@@ -316,7 +316,8 @@ func numberIn(n *html.Node, name string, otherwise int) int {
 
 func (p *page) readPicture(n *html.Node, s *style) {
 	const signWidth, pageWidth, pageHeight = 100, 500, 700 // pixels
-	isDecor := hasAttribute(n, "align") || attribute(n, "aria-hidden") == "true" || hasAny(s.values["float"], "left", "right") && p.rewords()
+	floats := hasAny(s.values["float"], "left", "right") && !slices.Contains(boxingDisplays, s.parent.value("display"))
+	isDecor := hasAttribute(n, "align") || attribute(n, "aria-hidden") == "true" || floats && p.rewords()
 	if p.pictures++; n.Parent.Data == "a" {
 		p.buttons++
 	} else if !isDecor {

@@ -74,8 +74,11 @@ func (c *cascade) cancels(n *html.Node, isAfter bool) bool {
 	isNone := map[string]bool{}
 	for _, m := range c.generatedMatches(n, isAfter) {
 		isNone[m.name] = !m.unsure && slices.Contains([]string{"none", "normal", `""`, "''"}, m.value.trimmed().String())
-		if m.name == "display" {
+		switch m.name {
+		case "display":
 			isNone[m.name] = !m.unsure && slices.Equal(m.value.words(), []string{"none"})
+		case "all":
+			clear(isNone)
 		}
 	}
 	return isNone["content"] || isNone["display"]

@@ -80,7 +80,7 @@ func (s *style) paintGradients() {
 		stops := s.stopsOf(words[i])
 		s.shades = slices.Clip(s.shades)
 		for j, at := range stops {
-			if !at.isClear() && len(s.shades) < mostShades && !s.isBorder(stops, j) && !s.isSidebar(words, stops, j) {
+			if !at.isClear() && len(s.shades) < mostShades && !s.isBorder(stops, j) {
 				s.shades = append(s.shades, at.colour)
 			}
 		}
@@ -104,15 +104,6 @@ func (s *style) isBorder(stops []stop, i int) bool {
 	}
 	start := stops[i-1].to / s.fontSize
 	return 1-lineEdge < start && start <= 1
-}
-
-var rightward = regexp.MustCompile(`^linear-gradient\(\s*(to right|90deg)\s*,[^%]*$`)
-
-// isSidebar reports whether a colour ends within the element's left padding, in a layer that is neither sized nor moved.
-func (s *style) isSidebar(layer []string, stops []stop, i int) bool {
-	padding, _ := s.sides("padding")
-	return len(layer) == 1 && rightward.MatchString(layer[0]) && s.values["background-size"] == nil && s.values["background-position"] == nil &&
-		i+1 < len(stops) && max(stops[i].to, stops[i+1].from) <= padding
 }
 
 // placeOfLayer tells an underline or a border from a line through the text, and both from a ground.

@@ -2,26 +2,10 @@ package extract
 
 import (
 	"image"
-	"regexp"
 	"slices"
-	"unicode"
 )
 
 // Cells that neither a rule nor a wide space parts are told by what stands around them.
-
-var bareAmount = regexp.MustCompile(`^[(−–-]?\p{Sc}? ?\d[\d,.]*( ?[%\p{Sc}])?\)?$`)
-
-// isPairOfRows reports whether a band is two lines that run across, and no cells that wrap: an amount doesn't wrap, and
-// a column has one on each line.
-func (l *layout) isPairOfRows(band group) bool {
-	lines, g := linesOf(band), grid{columns: columnsOf(nil, band.segments)}
-	goesOn := func(s segment) bool { return unicode.IsLower(firstLetter(s.text())) }
-	hasAmounts := func(stack group) bool {
-		return len(stack.segments) == 2 && bareAmount.MatchString(stack.segments[0].text()) && bareAmount.MatchString(stack.last().text())
-	}
-	return len(lines) == 2 && len(lines[0].segments) > 1 && len(lines[1].segments) > 1 &&
-		!slices.ContainsFunc(lines[1].segments, goesOn) && slices.ContainsFunc(g.rowOf(band), hasAmounts) && l.rewords()
-}
 
 // cellEdges has the parts of lines that follow a rule or a wide space, by where they begin.
 type cellEdges map[int][]image.Rectangle

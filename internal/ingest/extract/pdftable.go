@@ -42,7 +42,7 @@ func (l *layout) bandsOf(segments []segment) (bands []group) {
 	}
 	var rows []group
 	for _, band := range bands {
-		if isListOfRows(band) || l.isPairOfRows(band) {
+		if isListOfRows(band) {
 			rows = append(rows, linesOf(band)...)
 		} else {
 			rows = append(rows, band)
@@ -342,7 +342,7 @@ func (l *layout) rowsOf(g grid) (rows []row) {
 			continue
 		}
 		for i, band := range bands[:end] {
-			if r, last := g.rowOf(band), len(rows)-1; i > 0 && l.continues(rows[last], r, g) && !l.isPairOfRows(bands[i-1].with(band)) {
+			if r, last := g.rowOf(band), len(rows)-1; i > 0 && l.continues(rows[last], r, g) {
 				rows[last] = rows[last].with(r)
 			} else {
 				rows = append(rows, r)

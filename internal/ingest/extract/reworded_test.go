@@ -67,27 +67,12 @@ func TestHTMLLeavesNoGapForWhatStandsInNoSentence(t *testing.T) {
 		reading{file: "<style>img{float:left}</style>Rot is not <img>covered.", want: "Rot is not covered."},
 		reading{file: `<style>a:after{content:"link"} p a:after{content:none}</style>` + link, want: "Rot is not covered."},
 		reading{file: `<style>a:after{content:"link"} a:after{display:none}</style>` + link, want: "Rot is not covered."},
+		reading{file: `<style>a:after{display:none} p a:after{all:unset;content:"link"}</style>` + link, want: "Rot is not[…] covered.", doubt: generatedText},
+		reading{file: "<p style=display:flex>Rot is <img style=float:left> covered.", want: "Rot is […] covered.", doubt: "within a sentence"},
 		reading{file: `<style>p a:after{content:"link"} a:after{content:none}</style>` + link, want: "Rot is not[…] covered.", doubt: generatedText},
 		reading{file: `<style>a:after{content:"link"} a:before{content:none}</style>` + link, want: "Rot is not[…] covered.", doubt: generatedText},
 		reading{file: `<style>a:after{content:"link"} a:after{content:nonsense}</style>` + link, want: "Rot is not[…] covered.", doubt: generatedText},
 	)
-}
-
-func TestHTMLReadsBesideASidebarThatAGradientDraws(t *testing.T) {
-	beside := func(gradient, more string) string {
-		return "Fire" + divWith("background:linear-gradient("+gradient+");"+more, "Hail")
-	}
-	const sidebar = "to right,#222 200px,#fff 200px"
-	for _, file := range []string{beside(sidebar, "padding-left:220px"), beside("90deg,#222 0 200px,#fff 200px", "padding:0 0 0 200px")} {
-		checkReadings(t, readHTML, reading{file: file, want: "Fire ¶ Hail"})
-	}
-	for _, file := range []string{
-		beside(sidebar, "padding-left:20px"), beside(sidebar, "margin-left:220px"), beside(sidebar, "padding-left:220px;background-size:300px"),
-		beside(sidebar, "padding-left:220px;background-position:300px 0"), beside("to right,#222 50%,#fff 50%", "padding-left:220px"),
-		beside("to left,#222 200px,#fff 200px", "padding-left:220px"), beside("#222 200px,#fff 200px", "padding-left:220px"),
-	} {
-		checkReadings(t, readHTML, reading{file: file, want: "Fire", doubt: maybeHidden})
-	}
 }
 
 func TestHTMLReadsThroughStylesThatHaveNoEffect(t *testing.T) {

@@ -215,7 +215,7 @@ func (c *cascade) substitute(value tokens, s *style, depth int) (filled tokens) 
 }
 
 var (
-	bearsOnSight = regexp.MustCompile(`^(--.*|content|display|(content-)?visibility|opacity|filter|color|text-fill-color|` +
+	bearsOnSight = regexp.MustCompile(`^(--.*|all|content|display|(content-)?visibility|opacity|filter|color|text-fill-color|` +
 		`float|font(-size|-family)?|background(-color|-image|-size|-position|-repeat)?|box-shadow|color-scheme|text-decoration(-line)?|text-indent|vertical-align|list-style(-type)?|position|inset|left|right|top|bottom|z-index|` +
 		`(margin|padding)(-left|-right|-top|-inline(-start|-end)?)?|mask(-image|-mode|-size|-position)?|mix-blend-mode|isolation|` +
 		`(min-|max-)?(width|height)|overflow(-[xy])?|clip(-path)?|transform|scale|translate|` +

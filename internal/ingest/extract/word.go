@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 	"unicode/utf16"
 )
 
@@ -196,12 +197,13 @@ func (w *wordReader) readParagraph(parts []*element, around place) {
 	}
 	w.heading, at.isUnsure = w.isHeading(at), at.isUnsure || w.covered[p]
 	w.numberParagraph(p, at)
-	for _, part := range parts {
+	for i, part := range parts {
+		w.endsPart = i > 0 && w.hasWords && !unicode.IsSpace(w.lastLetter())
 		inside := w.inParagraph(part, around)
 		inside.isUnsure = inside.isUnsure || w.covered[part]
 		w.read(part, inside)
 	}
-	if w.label != "" && !w.hasWords && at.inCell { // a cell may hold nothing but its row's number
+	if w.endsPart = false; w.label != "" && !w.hasWords && at.inCell { // a cell may hold nothing but its row's number
 		w.write(w.label)
 		w.label = ""
 	}

@@ -9,6 +9,7 @@ func TestWordJoinsParagraphsAsAnAcceptedDeletionDoes(t *testing.T) {
 	checkReadings(t, wordReaderOf(t),
 		reading{file: runsOn("del", "It is un") + para("insured."), want: "It is uninsured."},
 		reading{file: runsOn("moveFrom", "Up to 5") + "<w:bookmarkEnd/>" + runsOn("del", "0,") + para("000.") + para("Hail"), want: "Up to 50,000. ¶ Hail"},
+		reading{file: runsOn("del", "Findings") + para("It sank."), want: "Findings It sank."},
 		reading{file: para("Fire") + runsOn("del", "") + para("Hail"), want: "Fire ¶ Hail"},
 		reading{file: para("Fire") + runsOn("del", "Hail"), want: "Fire ¶ Hail"},
 	)

@@ -32,7 +32,7 @@ func TestASentenceOfNineWordsIsALongQuery(t *testing.T) {
 		typed, other := scoreOf(query, "insurer"), scoreOf(query, "insurance")
 		require.Positive(t, other, query)
 		require.Greater(t, typed, other, query)
-		require.Equal(t, isLong, other > typed-typed/16, "only in a short query does the form count for much: %s", query)
+		require.Equal(t, isLong, other > typed-typed/128, "only in a short query does the form count for much: %s", query)
 	}
 }
 

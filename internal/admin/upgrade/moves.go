@@ -1,0 +1,41 @@
+package upgrade
+
+import (
+	"context"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/migrate"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// Author is that of an upgrade's writes in the stores' history. They are no client's, so a restore may overwrite them.
+const Author = "upgrade"
+
+// noteMovesUnlessHeld leaves a restored cluster to its release, since earlier moves may still be replayed until then.
+func noteMovesUnlessHeld(ctx context.Context, s *operator.Session) error {
+	found, err := s.Read(ctx, token.Permissions, &wire.GetRequest{Keys: [][]byte{keys.HoldKey}})
+	if err != nil {
+		return err
+	}
+	if len(found.Values) > 0 {
+		s.Say("Earlier moves are not noted while the cluster is on hold. The release of a restore or a standby notes them. After a fence, run this again.")
+		return nil
+	}
+	return NoteEarlierMoves(ctx, s)
+}
+
+// NoteEarlierMoves gives the permission store the folders that things have left under earlier protocols, if it keeps those by now.
+func NoteEarlierMoves(ctx context.Context, s *operator.Session) error {
+	if earliest, _, err := s.Protocols(ctx); err != nil || earliest < keys.ReadersProtocol {
+		return err
+	}
+	return migrate.Permissions{
+		Client: s.Stores[token.Permissions], Retry: operator.Retry,
+		Write: func(ctx context.Context, cmd *wire.PermissionCommand) error {
+			_, err := s.Send(ctx, token.Permissions, operator.Write{Author: Author}, cmd)
+			return err
+		},
+	}.RecoverOrigins(ctx)
+}
