@@ -23,4 +23,7 @@ Four feeds swapped open and closed claims without pause, so that 20 were open at
 
 **With a query,** only a shard can tell which chunk has the words or is nearest. To ask again for every such patch [made searches partial](steady-patches-make-searches-partial.md).
 
+A second attempt, for sorted searches by words, asked again only if the patched label passed the filter. Beside the feeds above it gave 321 right answers of 321.
+But a label doesn't tell what the patch changed. Beside eight feeds that patched another key of open claims which lacked the word, 120 of 157 answers were `partial`, against none of 802, and they took five times as long. It was dropped.
+
 **What a fix needs.** The gateway names the patched documents to their shards, which score them from the content that is staged there, before they have indexed it.
