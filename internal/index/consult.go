@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"larkmoor.example/picket/internal/index/blobstore"
@@ -23,11 +24,21 @@ type reading struct {
 	versions map[string]*wire.Version // by the document's id
 }
 
-// consult reads the records of some documents, at a revision no older than the replica's.
-func (r *replica) consult(docs []string) (*reading, error) {
+// committedBy returns a revision that has the commit of each blob that was staged after its commit. Such a blob has the
+// epoch 0, which is closed at any revision, so a record that is older than its commit would condemn it.
+func (r *replica) committedBy(blobs []blobstore.Held) (uint64, error) {
+	if !slices.ContainsFunc(blobs, func(held blobstore.Held) bool { return held.Tag.Epoch == 0 }) {
+		return 0, nil
+	}
+	fence, err := r.Versions.Fence(r.ctx)
+	return fence.GetRevision(), err
+}
+
+// consult reads the records of some documents, at a revision no older than the replica's, nor than atLeast.
+func (r *replica) consult(docs []string, atLeast uint64) (*reading, error) {
 	req := &wire.GetRequest{
 		Keys: [][]byte{keys.EpochKey, keys.LossKey, keys.UncheckedLossKey}, Prefixes: [][]byte{keys.PinPrefix},
-		AtLeast: r.view.Load().applied.GetRevision(),
+		AtLeast: max(atLeast, r.view.Load().applied.GetRevision()),
 	}
 	for _, doc := range docs {
 		req.Keys = append(req.Keys, keys.VersionKey(doc))

@@ -127,6 +127,27 @@ func TestAStoreThatWentBackCondemnsNothingUntilItIsReleased(t *testing.T) {
 	w.awaitErased(shard0, "text of lost")
 }
 
+func TestAFollowerThatLacksACommitCondemnsNoCopyThatIsStagedAgain(t *testing.T) {
+	w := newWorld(t)
+	w.advanceEpoch(5)
+	w.caughtUp(everyone...)
+	w.versions.edit(func() { w.versions.lagsAt = w.versions.point().Revision })
+	w.epoch = 0 // as for committed content
+	for _, doc := range []string{"committed", "stray"} {
+		blob := sealer.Encode(w.random.Uint64(), &picketv1.Document{Id: doc, Chunks: []*picketv1.Chunk{{Text: "text of " + doc, Vector: w.vector()}}})
+		if doc == "committed" {
+			w.commit(blob.Key(), 0, false)
+		}
+		w.send(blob, shard0...)
+	}
+	w.awaitErased(shard0, "text of stray")
+	for _, name := range shard0 {
+		require.True(t, w.onDisk(name, "text of committed"))
+	}
+	w.versions.edit(func() { w.versions.lagsAt = 0 })
+	w.requireFinds(shard0, "committed")
+}
+
 func TestSupersededTextIsErasedThoughItsHeadIsDamaged(t *testing.T) {
 	w := newWorld(t)
 	name := shard0[0]

@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -23,6 +24,8 @@ type fakeStore struct {
 	log     []*wire.Change
 	state   map[string][]byte
 	cutOff  bool
+	// lagsAt, unless 0, is the last revision of a follower that gives the feed, and answers each read that it can.
+	lagsAt uint64
 	// duringScan runs after a scan has chosen its revision.
 	duringScan func()
 }
@@ -58,6 +61,19 @@ func (s *fakeStore) point() *wire.Point {
 	return &wire.Point{History: s.history, Revision: uint64(len(s.log))}
 }
 
+func (s *fakeStore) follower() *fakeStore {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lagsAt == 0 {
+		return nil
+	}
+	follower := newFakeStore(s.history)
+	for _, change := range s.log[:s.lagsAt] {
+		follower.write(change.Ops...)
+	}
+	return follower
+}
+
 func (s *fakeStore) read(wanted func(key []byte) bool) (*wire.GetResponse, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -78,7 +94,10 @@ func (s *fakeStore) Fence(context.Context) (*wire.Point, error) {
 	return resp.GetPosition().GetPoint(), err
 }
 
-func (s *fakeStore) Get(_ context.Context, req *wire.GetRequest) (*wire.GetResponse, error) {
+func (s *fakeStore) Get(ctx context.Context, req *wire.GetRequest) (*wire.GetResponse, error) {
+	if f := s.follower(); f != nil && f.point().Revision >= req.AtLeast {
+		return f.Get(ctx, req)
+	}
 	return s.read(func(key []byte) bool {
 		return slices.ContainsFunc(req.Keys, func(k []byte) bool { return bytes.Equal(key, k) }) ||
 			slices.ContainsFunc(req.Prefixes, func(p []byte) bool { return bytes.HasPrefix(key, p) })
@@ -112,11 +131,11 @@ func (s *fakeStore) since(req *wire.FollowRequest) (*wire.Batch, error) {
 	if s.cutOff {
 		return nil, errCutOff
 	}
-	batch := &wire.Batch{History: s.history, After: req.After.Revision, Through: uint64(len(s.log)), Gone: req.After.History != s.history}
+	batch := &wire.Batch{History: s.history, After: req.After.Revision, Through: cmp.Or(s.lagsAt, uint64(len(s.log))), Gone: req.After.History != s.history}
 	if batch.Gone {
 		return batch, nil
 	}
-	for _, change := range s.log[batch.After:] {
+	for _, change := range s.log[batch.After:batch.Through] {
 		ops := slices.DeleteFunc(slices.Clone(change.Ops), func(op *wire.Op) bool { return !keys.Set(req.Buckets).Has(keys.BucketOf(op.Key)) })
 		batch.Changes = append(batch.Changes, &wire.Change{Revision: change.Revision, Ops: ops})
 	}

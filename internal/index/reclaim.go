@@ -67,7 +67,11 @@ func (c *reclaimer) sweep() {
 	var handOvers []blobstore.Held
 	for batch := range slices.Chunk(c.suspects(), consultSize) {
 		docs, batch := c.identify(batch)
-		read, unread := c.consult(docs)
+		committed, unfenced := c.committedBy(batch)
+		if unfenced != nil {
+			break
+		}
+		read, unread := c.consult(docs, committed)
 		if unread != nil || read.wentBack {
 			break // the node's status tells of a silent store
 		}

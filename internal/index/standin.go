@@ -106,7 +106,7 @@ func (r *replica) committed(peer string, slots []*wire.Slot) (live []*wire.Slot,
 		return nil, now, err
 	}
 	docs := holds.Documents[:min(len(holds.Documents), len(slots))]
-	read, err := r.consult(docs)
+	read, err := r.consult(docs, 0)
 	if err != nil {
 		return nil, now, err
 	}

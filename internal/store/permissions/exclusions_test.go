@@ -235,6 +235,22 @@ func TestALateMoveUndoesNoRevocationOfItsFolder(t *testing.T) {
 	require.Equal(t, refusal.StaleBasis, refusal.ReasonOf(err))
 }
 
+func TestALateMoveUndoesNoRevocationOfAFoldersParent(t *testing.T) {
+	for _, cut := range []string{"folder:minutes,parent,folder:board", "folder:board,parent,folder:top"} {
+		f := newFixture(t, "doc:a,parent,folder:minutes", "folder:minutes,parent,folder:board", "folder:board,parent,folder:top",
+			"folder:top,viewer,user:ben", "folder:open,viewer,user:ben")
+		sent := f.Point()
+		f.write(&request{}, "-"+cut)
+		f.Basis = sent
+		_, err := f.try(&request{}, "doc:a,parent,folder:open")
+		require.Equal(t, refusal.StaleBasis, refusal.ReasonOf(err), cut)
+
+		f.Basis = f.Point()
+		f.write(&request{}, "doc:a,parent,folder:open")
+		require.True(t, f.reads("ben", "doc:a"), cut)
+	}
+}
+
 func (f fixture) endMany(format string, n int) {
 	req := &request{Source: "hr"}
 	for i := range n {

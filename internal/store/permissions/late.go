@@ -166,7 +166,7 @@ func (w *writer) shedFolder(name string) (restricts bool) {
 	return w.shedRevocations(name) || len(shed) > 0
 }
 
-// shedRevocations makes a move late if a viewer has since been revoked from a folder that it leaves.
+// shedRevocations makes a move late if a viewer or the parent has since been revoked from a folder that it leaves.
 func (w *writer) shedRevocations(name string) (hasAny bool) {
 	if !w.comparesEnds() {
 		return false
@@ -175,7 +175,11 @@ func (w *writer) shedRevocations(name string) (hasAny bool) {
 	for _, viewer := range slices.Sorted(maps.Keys(excluded)) {
 		w.tx.Opens(keys.FactKey(name, keys.Viewer, viewer), name)
 	}
-	return len(excluded) > 0
+	isCutOff := w.excludesOthers(name)
+	if isCutOff {
+		w.tx.Opens(parentKey(name), name)
+	}
+	return isCutOff || len(excluded) > 0
 }
 
 // direction says which way a change can move access. A membership or a move can do
