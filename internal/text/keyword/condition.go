@@ -72,6 +72,16 @@ func (c *Condition) Has(tests ...Test) bool {
 	return false
 }
 
+// NamesTitle reports whether any part of a condition, which may be nil, is about the title alone.
+func (c *Condition) NamesTitle() bool {
+	for part := range c.All() {
+		if part.InTitle {
+			return true
+		}
+	}
+	return false
+}
+
 // needsTerm reports whether every chunk that meets the condition has a term that is sought.
 func (c *Condition) needsTerm() bool {
 	switch c.Test {

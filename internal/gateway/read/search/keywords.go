@@ -48,7 +48,7 @@ type keywords struct {
 	titlesAreLate bool
 	// withVector says that the search is by a vector too.
 	withVector bool
-	// lacksValues says that a field could not be matched with some document's values, which are yet to be checked.
+	// lacksValues says that a field could not be matched with some document's values or title, which are yet to be checked.
 	lacksValues bool
 }
 

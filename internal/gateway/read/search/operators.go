@@ -105,17 +105,22 @@ func readPassage(r *keyword.Reader, passage *gate.Passage) {
 
 // noteWithheld adds the documents of which something was withheld after some shard's answer.
 func (s *search) noteWithheld(snap *gate.Snapshot, found *fanout.Search) {
-	if s.keywords == nil || !s.keywords.terms.Condition.Has(keyword.NoneOf, keyword.HasValue) {
+	if s.keywords == nil {
 		return
 	}
-	hasField := s.keywords.terms.Condition.Has(keyword.HasValue)
+	condition := s.keywords.terms.Condition
+	hasField, namesTitle := condition.Has(keyword.HasValue), condition.NamesTitle()
+	mustTell := hasField || condition.Has(keyword.NoneOf)
+	if !mustTell && !namesTitle {
+		return
+	}
 	known := wire.WithheldLabels(nil).With(s.withheld...)
-	s.keywords.lacksValues = false
 	for _, label := range snap.LabelsWithheldSince(found.OldestVersions()) {
-		if !known[label.Content].Equal(label) {
+		if mustTell && !known[label.Content].Equal(label) {
 			s.withheld = append(s.withheld, label)
 		}
-		s.keywords.lacksValues = s.keywords.lacksValues || hasField && label.AllValues
+		// It stays so if the comparison ends meanwhile, since a shard may have been told to leave them out.
+		s.keywords.lacksValues = s.keywords.lacksValues || label.AllValues && (hasField || namesTitle && label.Title)
 	}
 }
 

@@ -22,3 +22,46 @@ func TestAPrefixThatIsCountedInOutdatedPostingsIsPartial(t *testing.T) {
 		require.Contains(s.t, resp.Interpreted, "still being upgraded")
 	})
 }
+
+func TestASearchOfTitlesIsPartialWhileOneIsYetToBeCompared(t *testing.T) {
+	runScript(t, func(s *script) {
+		isPartial := func(text string) bool {
+			resp, err := s.service.Search(s.t.Context(), &request{User: "ana", Text: text, Mode: picketv1.SearchMode_SEARCH_MODE_KEYWORD})
+			require.NoError(t, err)
+			return resp.Partial
+		}
+		s.put("x", "a", 7, 0.9, 0.1)
+		require.False(t, isPartial("title:motor"))
+		s.retract("x", 1)
+		s.catchUp()
+		for _, text := range []string{"title:motor", "title:mot*", `title:"motor wording"`} {
+			require.True(t, isPartial(text), text)
+		}
+		require.False(t, isPartial("motor AND wording"))
+		s.move("x", "secret")
+		s.catchUp()
+		require.False(t, isPartial("title:motor"))
+	})
+}
+
+func TestASearchThatLeftOutUncomparedValuesIsPartialThoughTheyAreClearedMeanwhile(t *testing.T) {
+	runScript(t, func(s *script) {
+		isPartial := func() bool {
+			resp, err := s.service.Search(s.t.Context(), &request{User: "ana", Text: "amount:7", Mode: picketv1.SearchMode_SEARCH_MODE_KEYWORD})
+			require.NoError(t, err)
+			return resp.Partial
+		}
+		s.put("x", "a", 7, 0.9, 0.1)
+		s.retract("x", 1)
+		s.catchUp()
+		s.tamper = func(req *wire.ShardSearchRequest) {
+			if f := s.states[s.latest()]["x"]; len(req.GetSelection().GetWithheld()) > 0 && !f.isCleared {
+				f.isCleared = true
+				s.states = append(s.states, state{"x": f})
+			}
+		}
+		require.True(t, isPartial())
+		s.catchUp()
+		require.False(t, isPartial())
+	})
+}

@@ -39,6 +39,8 @@ type file struct {
 	blob      content.Blob
 	// patched is the revision of the patch that made it, or 0.
 	patched uint64
+	// isCleared says that its title and values have been compared with its retracted chunks, and repeat none.
+	isCleared bool
 }
 
 func (f file) shows(chunk uint32) bool {
@@ -258,6 +260,9 @@ func (s *script) newMirror(revision uint64) *mirror.Mirror {
 			Content:         f.blob.Key().ID,
 			Chunks:          uint32(len(f.scores)),
 			RetractedChunks: f.retracted,
+		}
+		if f.isCleared {
+			v.Marked, v.TitleCheck = keys.RetractedExtent(v), &wire.TitleCheck{RetractedChunks: uint32(len(f.retracted))}
 		}
 		if f.patched > 0 {
 			v.Number, v.Written, v.TextSince = f.patched, f.patched, 1
