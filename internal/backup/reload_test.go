@@ -164,3 +164,25 @@ func TestAFolderThatOnlyAFeedHadLeftGivesItsWallsWhenTheFeedReturns(t *testing.T
 		require.NoError(t, errors.Join(ours.Close(), theirs.Close()))
 	}
 }
+
+func TestAFolderThatAFeedHadMovedFromGivesItsWallsWhenTheFeedReturns(t *testing.T) {
+	added := func(source, object, relation, subject string) *picketv1.PermissionChange {
+		row := &picketv1.Relationship{Object: object, Relation: relation, Subject: subject}
+		return &picketv1.PermissionChange{Source: source, Change: &picketv1.PermissionChange_Add{Add: row}}
+	}
+	for mover, want := range map[string][]string{"hr": nil, "": {"user:0 doc:0"}} {
+		ours, theirs := newFirm(t), newFirm(t)
+		both := func(changes ...*picketv1.PermissionChange) {
+			for _, change := range changes {
+				require.NoError(t, errors.Join(ours.write(change, true), theirs.write(change, true)))
+			}
+		}
+		both(added("hr", "doc:0", "parent", "folder:legal"), added("hr", "doc:0", "viewer", "user:0"))
+		require.NoError(t, theirs.write(added(mover, "doc:0", "parent", "folder:open"), true))
+		ours.restrictLike(theirs)
+		both(added("hr", "folder:legal", "blocked", "user:0"), added("hr", "doc:0", "parent", "folder:legal"))
+		require.Equal(t, want, theirs.visible(), "moved by %q", mover)
+		require.Equal(t, want, ours.visible(), "moved by %q", mover)
+		require.NoError(t, errors.Join(ours.Close(), theirs.Close()))
+	}
+}

@@ -118,12 +118,12 @@ func (l *lister) listLink(n *news, d difference, ours, theirs keys.Fact) {
 	}
 	if oursIsLater {
 		l.addFact(kindOwnLink, d.key, byHand)
-	} else if d.theirs == nil && ours.Relation == keys.Parent {
+	} else if d.ours != nil && ours.Relation == keys.Parent {
 		l.listLeftByFeeds(n, d.key, ours)
 	}
 }
 
-// listLeftByFeeds follows the removal of a parent, which is applied as a person's. A feed that names the folder again is
+// listLeftByFeeds follows the removal or change of a parent, which is applied as a person's. A feed that names the folder again is
 // then held back, but must still bring its walls, unless it had gone on naming it there against a person's word.
 func (l *lister) listLeftByFeeds(n *news, key []byte, parent keys.Fact) {
 	pinKey := keys.PinKey(key)

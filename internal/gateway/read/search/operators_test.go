@@ -54,11 +54,10 @@ func TestASearchThatLeftOutUncomparedValuesIsPartialThoughTheyAreClearedMeanwhil
 		s.put("x", "a", 7, 0.9, 0.1)
 		s.retract("x", 1)
 		s.catchUp()
-		s.tamper = func(req *wire.ShardSearchRequest) {
-			if f := s.states[s.latest()]["x"]; len(req.GetSelection().GetWithheld()) > 0 && !f.isCleared {
-				f.isCleared = true
-				s.states = append(s.states, state{"x": f})
-			}
+		s.onKeywords = func() { // before the fence that a short answer takes again
+			f := s.states[s.latest()]["x"]
+			f.isCleared = true
+			s.states, s.onKeywords = append(s.states, state{"x": f}), nil
 		}
 		require.True(t, isPartial())
 		s.catchUp()
