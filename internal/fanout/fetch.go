@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
@@ -191,6 +192,28 @@ func blankExactly(chunks []uint32) func(content.Blob) bool {
 func (x *Index) FetchRemains(ctx context.Context, l *Layout, key content.Key, named int) (content.Blob, error) {
 	found, err := x.fetch(ctx, l, key, named, nil, func(content.Blob) bool { return true })
 	return found.blob, err
+}
+
+// fullerTimeout bounds the search for a copy with more chunks, which a silent node would otherwise hold up.
+const fullerTimeout = time.Second
+
+// FetchFullest is FetchRemains, but prefers the copy with the fewest erased chunks. Replicas erase at different times,
+// and a repaired one never had what was retracted.
+func (x *Index) FetchFullest(ctx context.Context, l *Layout, key content.Key, named int) (content.Blob, error) {
+	blob, err := x.FetchRemains(ctx, l, key, named)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, fullerTimeout)
+	defer cancel()
+	for erased := len(blob.Blanks()); erased > 0; erased = len(blob.Blanks()) {
+		fuller, _ := x.fetch(ctx, l, key, named, nil, func(b content.Blob) bool { return len(b.Blanks()) < erased })
+		if fuller.blob == nil {
+			break
+		}
+		blob = fuller.blob
+	}
+	return blob, nil
 }
 
 // ErrAbsent ends a fetch that every index node has answered. A host whose cluster.json

@@ -87,3 +87,20 @@ func TestContentIsAbsentOnlyIfEveryNodeThatCouldHaveItSaysSo(t *testing.T) {
 		require.NotErrorIs(s.t, fetch(s.layout), ErrAbsent)
 	})
 }
+
+func TestTheFullestCopyIsFoundWhicheverReplicaHasIt(t *testing.T) {
+	for whole := range 3 {
+		runScript(t, 1, 3, func(s *script) {
+			blob := s.blobAt(0, "text")
+			erased := func() []uint32 {
+				found, err := s.FetchFullest(s.t.Context(), s.layout, blob.Key(), 0)
+				require.NoError(s.t, err)
+				return found.Blanks()
+			}
+			change(s.nodes[0], func(n *fakeNode) { n.blob = blob.Blank([]uint32{0}) })
+			require.Len(s.t, erased(), 1)
+			change(s.nodes[0][whole:whole+1], func(n *fakeNode) { n.blob = blob })
+			require.Empty(s.t, erased())
+		})
+	}
+}

@@ -93,13 +93,14 @@ func (c *copier) read(ctx context.Context, v storedVersion) (content.Blob, error
 		return nil, err
 	}
 	reading := fanout.WithCaller(ctx, fanout.Caller{Reserve: func(bytes int) error { return c.hold(ctx, bytes) }})
+	fetch := c.Index.FetchRemains
 	if v.of.Put == nil {
 		brief, cancel := context.WithTimeout(reading, erasedTimeout)
 		defer cancel()
-		reading = brief
+		reading, fetch = brief, c.Index.FetchFullest
 	}
 	key := content.Key{Doc: v.of.Id, ID: v.Content}
-	blob, err := c.Index.FetchRemains(reading, layout, key, int(v.Shard))
+	blob, err := fetch(reading, layout, key, int(v.Shard))
 	switch {
 	case err == nil, v.replacedBy != nil && errors.Is(err, fanout.ErrAbsent), v.Retracted && c.isErased(ctx, key):
 		return blob, nil

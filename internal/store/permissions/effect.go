@@ -11,8 +11,28 @@ import (
 // mostStillAllowed bounds the relationships that an answer names.
 const mostStillAllowed = 10
 
-// stillAllowed returns the relationships that still give a subject what a removal was meant to take away.
-func (w *writer) stillAllowed(removed *picketv1.Relationship) (found []*picketv1.Relationship) {
+// stillAllowed returns the relationships that still give a subject what a removal was meant to take away,
+// also under the later ids of a file or folder.
+func (w *writer) stillAllowed(removed *picketv1.Relationship) []*picketv1.Relationship {
+	found := w.stillAllowedAt(removed)
+	if removed.GetRelation() != "viewer" || !w.comparesEnds() {
+		return found
+	}
+	for _, later := range w.reach(removed.Object)[1:] {
+		if !later.isSame() {
+			continue
+		}
+		for _, way := range w.stillAllowedAt(&picketv1.Relationship{Object: later.name, Relation: "viewer", Subject: removed.Subject}) {
+			isSame := func(r *picketv1.Relationship) bool { return r.Object == way.Object && r.Subject == way.Subject }
+			if len(found) < mostStillAllowed && !slices.ContainsFunc(found, isSame) {
+				found = append(found, way)
+			}
+		}
+	}
+	return found
+}
+
+func (w *writer) stillAllowedAt(removed *picketv1.Relationship) (found []*picketv1.Relationship) {
 	var objects []string
 	switch removed.GetRelation() {
 	case "member":

@@ -138,6 +138,16 @@ func TestARemovalSaysWhatStillAllowsItsSubject(t *testing.T) {
 	require.Equal(t, "[]", still("-doc:a,viewer,user:ben"))
 }
 
+func TestARemovalUnderAnOldIDSaysWhatStillAllowsTheNewOne(t *testing.T) {
+	f := newFixture(t, "doc:old,viewer,user:ben", "folder:open,viewer,user:ben")
+	f.move(&copying{From: "doc:old", To: "doc:new", Vacated: true})
+	f.feed("doc:new,parent,folder:open")
+	still := f.write(&request{CheckEffect: true}, "-doc:old,viewer,user:ben").StillAllowed
+	require.True(t, f.reads("ben", "doc:new"))
+	require.Len(t, still, 1)
+	require.Equal(t, "folder:open", still[0].Object)
+}
+
 func TestANewIDGetsWhatClosedTheOldOne(t *testing.T) {
 	f := newFixture(t, "doc:old,blocked,user:ben", "doc:old,level,2", "doc:old,parent,folder:quarantine",
 		"-doc:old,viewer,user:ana", "doc:old,viewer,user:eve")
