@@ -22,7 +22,7 @@ The same end on the new id left them reading too, and so did a revocation. Only 
 ## A feed after a catch-up
 
 Of 8,100 seeded histories, seven differed from the old cluster once a feed went on. Four were a feed's return to a folder, and now agree.
-In the other three the restored cluster had left out a later grant on the folder that the feed then moved to, as the manual says that it does. So that move let nobody in, and kept no wall.
+In the other three, `restore --to` differs too. The old cluster's feed made a move that would have let an excluded user in, and so it kept a wall. The restored one's move let nobody in:
 
-- In two, the user had a grant on the document throughout, and read it in both clusters until the old one's wall, which stood for an exclusion on a folder.
-- In one, the feed moved the document and then repeated the grant. A grant after a move counts as meant.
+- In two, the user had a grant on the document itself throughout, and had never lost access. The move was held back, or its folder lacked a later grant, which a catch-up leaves out.
+- In one, that grant was left out too, and the feed repeated it after the move. A grant after a move counts as meant.
