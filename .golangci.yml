@@ -258,7 +258,7 @@ linters:
           msg: its condition can outlive the test; use watch.Never
         - pattern: ^content\.(Sealer\.Open.*|Blob\.(Document|Title|Metadata|Text|AppendPassage|AppendTerms))$
           msg: only consistency/gate decodes content for a read
-        - pattern: ^fanout\.Index\.(Fetch|FetchRemains)$
+        - pattern: ^fanout\.Index\.(Fetch|FetchRemains|FetchFullest)$
           msg: only consistency/gate decodes content for a read; use FetchSealed
         - pattern: ^(mirror\.(Snapshot|Mirror\.Read)|gate\.Source\.AtSnapshot)$
           msg: only consistency/gate chooses a read's snapshot; use gate.Read.At

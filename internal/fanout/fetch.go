@@ -200,10 +200,11 @@ const fullerTimeout = time.Second
 // FetchFullest is FetchRemains, but prefers the copy with the fewest erased chunks. Replicas erase at different times,
 // and a repaired one never had what was retracted.
 func (x *Index) FetchFullest(ctx context.Context, l *Layout, key content.Key, named int) (content.Blob, error) {
-	blob, err := x.FetchRemains(ctx, l, key, named)
+	first, err := x.fetch(ctx, l, key, named, nil, func(content.Blob) bool { return true })
 	if err != nil {
 		return nil, err
 	}
+	blob := first.blob
 	ctx, cancel := context.WithTimeout(ctx, fullerTimeout)
 	defer cancel()
 	for erased := len(blob.Blanks()); erased > 0; erased = len(blob.Blanks()) {
