@@ -138,6 +138,22 @@ func TestALateCatchUpKeepsOutWhomAnEarlierOneWouldHave(t *testing.T) {
 	assert.ElementsMatch(t, slices.DeleteFunc(names, func(name string) bool { return name == "private" || name == "cut" }), s.texts("bo"))
 }
 
+func TestALateCatchUpKeepsOutAGroupWhoseEndHasPassed(t *testing.T) {
+	t.Parallel()
+	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
+		s.put(doc("plan", "plan"))
+		moveByFeed(t, s, "doc:plan", "job")
+		s.permit("folder:job viewer group:temps", "folder:open viewer group:staff",
+			"group:temps member user:ana", "group:staff member user:ana", "group:staff member user:bo")
+	}, func(_ *rig.Cluster, s session) {
+		s.permitUntil("folder:job viewer group:temps", time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))
+	})
+	moveByFeed(t, s, "folder:job", "open")
+	catchUpAndApply(t, c, old, ".")
+	assert.Empty(t, s.texts("ana"))
+	assert.Equal(t, []string{"plan"}, s.texts("bo"))
+}
+
 func TestALateCatchUpKeepsARevokedViewerFromAFileThatWasMovedAway(t *testing.T) {
 	t.Parallel()
 	const plan, menu = "The reserve for the flood is nine hundred thousand.", "The canteen opens at nine on all weekdays."

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"time"
 
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
@@ -53,6 +54,9 @@ func (s *Session) Write(ctx context.Context, to token.Store, w Write) (*wire.Poi
 
 // Send is Write for any command of the store's state machine. It ignores w's entries, Epoch and IfEmpty.
 func (s *Session) Send(ctx context.Context, to token.Store, w Write, body transport.Message) (*wire.Point, error) {
+	if cmd, ok := body.(*wire.PermissionCommand); ok {
+		cmd.Time = time.Now().UnixMicro() // the store judges moves by which ends have passed
+	}
 	encoded, err := body.MarshalVT()
 	if err != nil {
 		return nil, err

@@ -1050,7 +1050,7 @@ type PermissionCommand struct {
 	// For a key that is confined to folders: the records by which the request lies inside those. Each has only key and expected.
 	Premises []*RawWrite_Entry `protobuf:"bytes,100,rep,name=premises,proto3" json:"premises,omitempty"`
 	Answer   *Answer           `protobuf:"bytes,80,opt,name=answer,proto3" json:"answer,omitempty"`
-	// The gateway's clock, in microseconds since 1970. It dates questions, and tells at a move whether a group's end has passed.
+	// The sender's clock, in microseconds since 1970. It dates questions, and tells at a move whether a group's end has passed.
 	Time int64 `protobuf:"varint,81,opt,name=time,proto3" json:"time,omitempty"`
 	// The caller's key is confined to some prefixes or folders.
 	Confined bool `protobuf:"varint,90,opt,name=confined,proto3" json:"confined,omitempty"`

@@ -1,6 +1,7 @@
 package permissions
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -59,6 +60,13 @@ func cutExcludedAt(keptFrom string) (origin string, ok bool) {
 // transitPrefix and an object, in the bucket keys.Derived, hold the folder that it has left behind a temporary wall.
 const transitPrefix = "Transit1/"
 
+// firstPlacePrefix and an object hold the earlierExclusions that it had when it got its first parent behind a temporary wall.
+const firstPlacePrefix = "FirstPlace1/"
+
+// earlierExclusions has the excluded viewers, by their holder, from under whose exclusions a first parent is a move.
+// A holder is listed too if it has origins. The value is stored as JSON.
+type earlierExclusions map[string][]string
+
 // judgeMove follows a change of an object's parent.
 func (w *writer) judgeMove(before, after *slot, source string) {
 	object, to := after.fact.Name(), w.tree.folder(after.target)
@@ -86,9 +94,37 @@ func (w *writer) judgeMove(before, after *slot, source string) {
 	}
 	w.addOriginsAbovePrivate(t)
 	w.begin(t)
-	if len(t.histories) > 0 && w.isBehindTempWall(object) && t.ignores == nil {
-		w.setDerived(transitPrefix, object, "", before.target)
+	w.noteBehindTempWall(t, before.target)
+}
+
+// noteBehindTempWall keeps what it takes to judge a transit again once its load has granted.
+func (w *writer) noteBehindTempWall(t *transit, from []byte) {
+	switch {
+	case len(t.histories) == 0 || !w.isBehindTempWall(t.object):
+	case t.ignores == nil:
+		w.setDerived(transitPrefix, t.object, "", from)
+	default: // by then, the exclusions that came with the load will look like any others
+		if earlier := w.earlierExclusionsOf(t); len(earlier) > 0 {
+			w.setJSON(firstPlacePrefix, t.object, "", earlier)
+		}
 	}
+}
+
+// earlierExclusionsOf takes the transit to a first parent. It stops at more holders than judge would look at.
+func (w *writer) earlierExclusionsOf(t *transit) earlierExclusions {
+	earlier := earlierExclusions{}
+	for queue := []string{t.object}; len(queue) > 0 && len(earlier) <= mostJudgedBelow+1 && w.err == nil; queue = queue[1:] {
+		h := holder{name: queue[0], excluded: w.exclusionsOf(queue[0])}
+		if w.servedIn(h.name) == nil && h.name != t.object {
+			continue
+		}
+		isSpared := func(viewer string) bool { return t.ignores(h, regain{overlap: overlap{excluded: viewer}}) }
+		if viewers := slices.DeleteFunc(slices.Sorted(maps.Keys(h.excluded.until)), isSpared); len(viewers)+len(w.originsOf(h.name)) > 0 {
+			earlier[h.name] = viewers
+		}
+		queue = append(queue, w.indexedIn(h.name)...)
+	}
+	return earlier
 }
 
 func (w *writer) isBehindTempWall(object string) bool {
@@ -125,16 +161,30 @@ func (w *writer) comesWithFirstPlace(h holder, r regain, source string) bool {
 
 // judgeBehindTempWall follows the end of a temporary wall.
 func (w *writer) judgeBehindTempWall(object, source string) {
-	if !w.comparesEnds() || !w.isUsed(keys.Derived.Key(transitPrefix)) {
+	if !w.comparesEnds() {
 		return
 	}
-	if from, ok := w.get(indexKey(transitPrefix, object, "")); ok {
-		w.delete(indexKey(transitPrefix, object, ""))
-		t := &transit{object: object, old: object, from: w.tree.folder(from), wasServed: true, source: source}
+	judge := func(from *folder, ignores func(holder, regain) bool) {
+		t := &transit{object: object, old: object, from: from, wasServed: true, source: source, ignores: ignores}
 		if w.isAuthoritative(source) {
 			t.owner = source
 		}
 		w.begin(t)
+	}
+	var earlier earlierExclusions
+	if key := indexKey(firstPlacePrefix, object, ""); w.isUsed(keys.Derived.Key(firstPlacePrefix)) && w.getJSON(key, &earlier) {
+		w.delete(key)
+		judge(nil, func(h holder, r regain) bool {
+			_, isEarlier := slices.BinarySearch(earlier[h.name], r.excluded)
+			return h.isOwn && !isEarlier
+		})
+	}
+	if !w.isUsed(keys.Derived.Key(transitPrefix)) {
+		return
+	}
+	if from, ok := w.get(indexKey(transitPrefix, object, "")); ok {
+		w.delete(indexKey(transitPrefix, object, ""))
+		judge(w.tree.folder(from), nil)
 	}
 }
 

@@ -460,3 +460,38 @@ func TestARevokedGroupIsWalledOffWholeIfManyWouldGainOrTheyCannotBeListed(t *tes
 	large.feed("doc:e,parent,folder:settled")
 	require.Less(t, large.Reads, 1000)
 }
+
+func TestAFirstParentInALoadOfSeveralWritesIsJudgedAsInOne(t *testing.T) {
+	for object, home := range map[string]string{"doc:d": "", "folder:job": "doc:d,parent,folder:job"} {
+		f := newFixture(t)
+		f.feed("doc:d,viewer,group:temps", "group:temps,member,user:carl", "folder:open,viewer,group:staff", "doc:d,viewer,user:ben")
+		if home != "" {
+			f.feed(home)
+		}
+		f.write(&request{}, "-doc:d,viewer,group:temps")
+		f.writeTimed("hr", "doc:d,viewer,user:ben,5")
+
+		// Cy's end and Di's revocation come with the load, as an export's do, so the parent is no move from under them.
+		wall := object + ",blocked," + keys.HoldPrefix + "1-moves"
+		f.write(&request{Source: "hr", AllowUnknown: true, Changes: []*picketv1.PermissionChange{timed("doc:d,viewer_until,user:cy,5")}})
+		f.feed(wall)
+		f.feed(object + ",parent,folder:open")
+		f.write(&request{AllowUnknown: true}, "-doc:d,viewer,user:di")
+		f.writeTimed("hr", "doc:d,viewer,user:cy,5")
+		for _, user := range []string{"ana", "ben", "carl", "cy", "di"} {
+			f.feed("group:staff,member,user:" + user)
+		}
+		f.feed("-" + wall)
+		for user, reads := range map[string]bool{"ana": true, "ben": false, "carl": false, "cy": true, "di": true} {
+			require.Equal(t, reads, f.Rules().Reads("user:"+user, "doc:d", 100), "%s, with a parent for %s", user, object)
+		}
+	}
+}
+
+func TestAMoveIsJudgedByTheMembershipsThatItsWriteEndsWith(t *testing.T) {
+	f := newJob(t, wire.Protocol)
+	f.feed("folder:new,viewer,group:staff", "group:staff,member,user:ana")
+	f.feed("doc:a,parent,folder:new", "group:staff,member,user:carl")
+	require.False(t, f.reads("carl", "doc:a"))
+	require.True(t, f.reads("ana", "doc:a"))
+}

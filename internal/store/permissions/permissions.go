@@ -101,7 +101,7 @@ type writer struct {
 	overtaken bool
 	// standIns says that the request's walls-only memberships are a catch-up's stand-ins for ones that granted.
 	standIns bool
-	// now is the gateway's clock, which dates provisional restrictions.
+	// now is the sender's clock, which dates provisional restrictions and tells whether a group's end has passed.
 	now int64
 	// carrying is set while a carried slot is saved. That lifts nothing, whoever the caller is.
 	carrying bool

@@ -16,8 +16,6 @@ func (k *records) comparesEnds() bool { return k.tx.Protocol() >= keys.ReadersPr
 // A viewerSet is some users and groups, each with the time up to which it reads. It is never changed once it is made.
 type viewerSet struct {
 	until map[string]int64
-	// within has them under their own names, and under each group above them. It is nil until it is needed.
-	within map[string][]string
 	// groups has those of them that are groups, sorted.
 	groups []string
 }
@@ -26,11 +24,9 @@ func newViewerSet(until map[string]int64) *viewerSet {
 	return &viewerSet{until: until, groups: slices.DeleteFunc(slices.Sorted(maps.Keys(until)), isUser)}
 }
 
+// within returns a set's users and groups under their own names, and under each group that is above them now.
 func (w *writer) within(s *viewerSet) map[string][]string {
-	if s.within == nil {
-		s.within = w.newAudience(slices.Sorted(maps.Keys(s.until))...).within
-	}
-	return s.within
+	return memo(&w.access.within, s, func() map[string][]string { return w.newAudience(slices.Sorted(maps.Keys(s.until))...).within })
 }
 
 // readers is the viewers that reach a place, by the document or folder that has them.
@@ -143,6 +139,7 @@ type accessCache struct {
 	origins    map[string][]string
 	keptOut    map[string][]string
 	users      map[string]map[string]bool
+	within     map[*viewerSet]map[string][]string
 	past       map[pastSet]*viewerSet
 	// overlaps is by a set of exclusions and a set of viewers.
 	overlaps map[[2]*viewerSet][]overlap
