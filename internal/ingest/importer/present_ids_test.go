@@ -311,22 +311,26 @@ func TestMovesChainByTheirTimes(t *testing.T) {
 
 func TestTheReleaseOfANewIDOpensNoOldOne(t *testing.T) {
 	for _, text := range list("secret", "edited") {
-		s := newSite(t)
-		s.importRecords("doc:a,viewer,user:ana\n", record{id: "a", text: list("secret")})
-		s.importRecords("doc:b,viewer,user:ben\n", record{id: "b", text: list(text), from: list("a"), day: 1})
-		s.relate("doc:a", "blocked", "user:ben")
-		s.relate("doc:b", "blocked", "user:ana")
-		s.releaseDocument("b")
-		require.True(t, s.reads("ben", "b"), text)
-		require.False(t, s.reads("ana", "a"), text)
-		if text == "secret" {
-			require.Empty(t, s.heldByGiver())
-			s.importRecords("", record{id: "a", text: list("another")})
-			require.False(t, s.reads("ana", "a"))
+		for _, isWalled := range []bool{false, true} { // without a wall, ana merely has no grant on b
+			s := newSite(t)
+			s.importRecords("doc:a,viewer,user:ana\n", record{id: "a", text: list("secret")})
+			s.importRecords("doc:b,viewer,user:ben\n", record{id: "b", text: list(text), from: list("a"), day: 1})
+			s.relate("doc:a", "blocked", "user:ben")
+			if isWalled {
+				s.relate("doc:b", "blocked", "user:ana")
+			}
+			s.releaseDocument("b")
+			require.True(t, s.reads("ben", "b"), text)
+			require.False(t, s.reads("ana", "a"), text)
+			if text == "secret" {
+				require.Empty(t, s.heldByGiver())
+				s.importRecords("", record{id: "a", text: list("another")})
+				require.False(t, s.reads("ana", "a"))
+			}
+			require.Equal(t, map[string][]string{"doc:b": {"doc:a"}}, s.heldByGiver(), text)
+			s.releaseDocument("a")
+			require.True(t, s.reads("ana", "a"), text)
 		}
-		require.Equal(t, map[string][]string{"doc:b": {"doc:a"}}, s.heldByGiver(), text)
-		s.releaseDocument("a")
-		require.True(t, s.reads("ana", "a"), text)
 	}
 }
 
