@@ -89,13 +89,26 @@ func (d *Store) erase(f *file, live []item) error {
 // keepOnly zeroes all but some items in a file of that size.
 func (d *Store) keepOnly(f *file, live []item, size int64) error {
 	// The listing goes first, or a restart could take zeros for a blob that it has.
-	if err := f.writeListing(live); err != nil {
-		return err
-	}
-	if err := d.syncPath(f.listingPath(), planted.On(planted.UnsyncedListing)); err != nil {
+	if err := d.relist(f, live); err != nil {
 		return err
 	}
 	return d.zeroGaps(f, gapsBetween(live, size))
+}
+
+// relist durably replaces a file's listing. A full disk gets room only by erasing, so there it removes the listing.
+// Without one, a restart checks each record.
+func (d *Store) relist(f *file, live []item) error {
+	err := f.writeListing(live)
+	if err == nil {
+		err = d.syncPath(f.listingPath(), planted.On(planted.UnsyncedListing))
+	}
+	if !durable.IsFull(err) {
+		return err
+	}
+	if err := os.Remove(f.listingPath()); err != nil && !os.IsNotExist(err) {
+		return err
+	}
+	return d.syncPath(d.dir, false)
 }
 
 func (d *Store) zeroGaps(f *file, all []gap) error {
@@ -156,19 +169,8 @@ func (d *Store) zeroWhole(f *file) error {
 	if err != nil || info.Size() == 0 || f.unlinked() {
 		return err
 	}
-	err = d.keepOnly(f, nil, info.Size())
-	if !durable.IsFull(err) {
+	if err := d.keepOnly(f, nil, info.Size()); !durable.IsFull(err) {
 		return err
 	}
-	// Removing files is how a full disk gets room. Without a listing, a restart checks each record.
-	if err := os.Remove(f.listingPath()); err != nil && !os.IsNotExist(err) {
-		return err
-	}
-	if err := d.syncPath(d.dir, false); err != nil {
-		return err
-	}
-	if err := d.zeroGaps(f, gapsBetween(nil, info.Size())); !durable.IsFull(err) {
-		return err
-	}
-	return nil
+	return nil // removing files is how a full disk gets room
 }

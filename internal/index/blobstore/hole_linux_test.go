@@ -58,3 +58,45 @@ func TestAFullDiskIsCompactedWithLessRoomThanAFileHasLive(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskWithoutRoomForAListingIsErasedAndCompacted(t *testing.T) {
+	const blobs, room = 6000, 200 << 10
+	dir := t.TempDir()
+	var quota atomic.Int64
+	quota.Store(math.MaxInt64)
+	store, err := Open(dir, Options{FileSize: 2 << 20, Log: slog.New(slog.DiscardHandler), Sync: func(f *os.File) error {
+		switch limit := quota.Load(); filepath.Ext(f.Name()) {
+		case listingSuffix:
+			if limit < math.MaxInt64 {
+				return unix.ENOSPC
+			}
+		case blobsSuffix:
+			if bytesAllocated(dir) > limit {
+				return unix.ENOSPC
+			}
+		}
+		return nil
+	}})
+	require.NoError(t, err)
+	t.Cleanup(store.Close)
+	d := &fixture{Store: store, t: t}
+	d.put(0, blobs)
+	before := bytesAllocated(dir)
+	quota.Store(before + room)
+	for n := 0; n < blobs; n += 2 {
+		d.Drop(slot(n), tag)
+	}
+	requireOnlyTheLiveAfterARestart := func() {
+		after := d.crash(nil)
+		require.Len(t, after.held(), blobs/2)
+		for n := 1; n < blobs; n += 2 {
+			after.requireSound(n, n+1)
+		}
+	}
+
+	require.NoError(t, d.Erase(t.Context()))
+	requireOnlyTheLiveAfterARestart()
+	require.NoError(t, d.Compact(t.Context()))
+	require.Less(t, bytesAllocated(dir), before*6/10)
+	requireOnlyTheLiveAfterARestart()
+}
