@@ -5,9 +5,6 @@ import "bytes"
 // PostingsProtocol is the first in which index nodes write postings 9.
 const PostingsProtocol = 7
 
-// LongPagesProtocol is the first in which every gateway takes a page token of over 160 KiB.
-const LongPagesProtocol = 7
-
 // FormsProtocol is the first in which shards score the forms of a long query's words.
 const FormsProtocol = 7
 

@@ -9,7 +9,6 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
@@ -30,11 +29,7 @@ type page struct {
 	counts map[uint64]int
 }
 
-// A gateway of release 0.3.0 refuses a token of over 160 KiB, which is base64 of earlierPageBytes and a seal. Until every
-// gateway takes more, a token leaves out the ids of texts that don't fit, since only a patch makes those matter.
-const earlierPageBytes, textIDBytes = 160<<10*3/4 - 64, 8
-
-// A chunkID is a position in some text. Where a token lacks the text's id, the content's stands for it.
+// A chunkID is a position in some text. In a token of release 0.3.0 the content's id stands for the text's.
 type chunkID struct {
 	text     uint64
 	position uint32
@@ -52,7 +47,7 @@ func openPage(tokens token.Codec, req *picketv1.SearchRequest) (p page, err erro
 		return p, err
 	}
 	message, ok := tokens.Open(req.PageToken, p.subject)
-	if !ok || p.UnmarshalVT(message) != nil || len(p.Contents) != len(p.Chunks) || len(p.Texts) > len(p.Contents) {
+	if !ok || p.UnmarshalVT(message) != nil || len(p.Contents) != len(p.Chunks) {
 		return p, refusal.New(connect.CodeInvalidArgument, refusal.BadToken,
 			"page_token is damaged or belongs to another search: "+
 				"send the user, the query, its mode, the filters and max_per_document as for the first page")
@@ -62,7 +57,9 @@ func openPage(tokens token.Codec, req *picketv1.SearchRequest) (p page, err erro
 			validate.MaxPaged)
 	}
 	p.shown, p.counts = make(map[chunkID]bool, len(p.Contents)), map[uint64]int{}
-	p.Texts = append(p.Texts, p.Contents[len(p.Texts):]...)
+	if len(p.Texts) != len(p.Contents) {
+		p.Texts = p.Contents
+	}
 	for i, text := range p.Texts {
 		p.shown[chunkID{text, p.Chunks[i]}] = true
 		p.counts[text]++
@@ -95,9 +92,6 @@ func (p *page) nextToken(tokens token.Codec, v *verdict, corrections []*picketv1
 		for _, c := range corrections {
 			next.Corrections = append(next.Corrections, c.Typed+" "+strings.Join(c.Words, " "))
 		}
-	}
-	if excess := next.SizeVT() - earlierPageBytes; excess > 0 && !protocol.InForce(wire.LongPagesProtocol) {
-		next.Texts = next.Texts[:max(0, len(next.Texts)-excess/textIDBytes-1)]
 	}
 	message, _ := next.MarshalVT() // encoding fails only on a short buffer
 	return tokens.Seal(message, p.subject)

@@ -21,30 +21,24 @@ func TestAPlainSearchSharesItsPagesWithAGatewayThatIgnoresPlain(t *testing.T) {
 	require.Equal(t, theirs, ours)
 }
 
-func TestAPageTokenFitsEveryGatewayOfTheCluster(t *testing.T) {
+func TestAPageTokenKnowsEveryTextDuringAnUpgrade(t *testing.T) {
+	const results = validate.MaxPaged - 1
 	tokens, req := token.NewCodec([]byte("a secret for tests")), &request{User: "ana", Text: "flood"}
 	own := protocol.Own
 	t.Cleanup(func() { protocol.Own = own })
-	for inForce, limit := range map[uint32]int{6: 160 << 10, 7: validate.MaxPageToken} {
-		protocol.Own.Oldest = inForce
-		for _, results := range []int{6_000, 7_000, 8_000, validate.MaxPaged - 1} {
-			req.PageToken = ""
-			p, err := openPage(tokens, req)
-			require.NoError(t, err)
-			p.Page = &wire.Page{
-				Contents: slices.Repeat([]uint64{1}, results), Texts: slices.Repeat([]uint64{2}, results),
-				Chunks: slices.Repeat([]uint32{20_000}, results),
-			}
-			req.PageToken = p.nextToken(tokens, &verdict{}, []*picketv1.Correction{{Typed: "flodo", Words: []string{"flood"}}})
-			require.LessOrEqual(t, len(req.PageToken), limit)
-
-			next, err := openPage(tokens, req)
-			require.NoError(t, err)
-			require.Equal(t, results, next.counts[1]+next.counts[2], "each result is known by its content or its text")
-			require.NotZero(t, next.counts[2])
-			if inForce == 7 || results == 6_000 {
-				require.Equal(t, results, next.counts[2])
-			}
+	for _, inForce := range []uint32{6, 7} {
+		protocol.Own.Oldest, req.PageToken = inForce, ""
+		p, err := openPage(tokens, req)
+		require.NoError(t, err)
+		p.Page = &wire.Page{
+			Contents: slices.Repeat([]uint64{1}, results), Texts: slices.Repeat([]uint64{2}, results),
+			Chunks: slices.Repeat([]uint32{20_000}, results),
 		}
+		req.PageToken = p.nextToken(tokens, &verdict{}, []*picketv1.Correction{{Typed: "flodo", Words: []string{"flood"}}})
+		require.LessOrEqual(t, len(req.PageToken), validate.MaxPageToken)
+
+		next, err := openPage(tokens, req)
+		require.NoError(t, err)
+		require.Equal(t, results, next.counts[2])
 	}
 }
