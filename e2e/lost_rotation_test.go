@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,8 @@ import (
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // rollBack puts some only replicas on copies of their disks from before some writes.
@@ -129,10 +132,34 @@ func TestNoAdminKeyWorksWhileOnlyADeadGatewayMayKnowOfItsEnd(t *testing.T) {
 		return strings.Contains(err.Error(), "only gateway-0 may know")
 	})
 
+	t.Log("no command keeps a key, since it may be the one that was ended")
+	for _, option := range []string{"--keep-old", "--end-old"} {
+		picketFails(t, "both stores have lost writes", "rotate", "admin-key", option, "--dir", c.Dir)
+	}
+
 	t.Log("a rotation lets the operator repeat revocations without it")
 	picket(t, "rotate", "admin-key", "--dir", c.Dir)
 	open(t, c, 1).permit("-doc:d viewer user:ana")
 	refused(t, grant(), connect.CodeUnauthenticated, "replaced")
+}
+
+func TestADrainedGatewayTellsOfALostRotation(t *testing.T) {
+	c, s := start(t, onOwnHosts)
+	old := adminKeyOf(t, c.Dir)
+	rollBack(c, []string{"permissions-0", "versions-0"}, func() {
+		picket(t, "rotate", "admin-key", "--dir", c.Dir)
+		open(t, c, 0).sees("ana", "d", true, open(t, c, 0).share("ana", doc("d", "text"))...)
+		c.Kill("gateway-1")
+		c.Wipe("gateway-1")
+	})
+	awaitHeld(t, c, 0)
+	session, err := operator.Open(t.Context(), c.Dir, io.Discard)
+	require.NoError(t, err)
+	defer session.Close()
+	require.NoError(t, session.Peer("gateway-0").Call(t.Context(), wire.MethodDrain, &wire.Empty{}, &wire.Empty{}))
+	c.Start("gateway-1") // its bundle has the old key
+	patient := c.Client(client.Config{URLs: []string{c.URL(1)}, Key: old, RetryFor: rig.Patience})
+	refused(t, errorOf(patient.WritePermissions(s.ctx(), changes("doc:d viewer user:eve"))), connect.CodeUnauthenticated, "replaced")
 }
 
 func TestARestoreIntoOldBundlesRevivesNoAdminKey(t *testing.T) {

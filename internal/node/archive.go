@@ -6,18 +6,15 @@ import (
 	"sync"
 
 	"larkmoor.example/picket/internal/backup"
-	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
 )
 
 // startArchiving runs a gateway's part in the archive. instructed is closed once the gateway knows whether there is one.
-func (p *process) startArchiving(
-	ctx context.Context, stores [2]*store.Client, inherited *wire.Point,
-) (instructed <-chan struct{}, stop func()) {
+func (p *process) startArchiving(ctx context.Context, stores [2]*store.Client) (instructed <-chan struct{}, stop func()) {
 	done := make(chan struct{})
 	agent := &backup.Agent{
 		Name: p.self.Name, DataDir: p.self.DataDir, Cluster: p.live, Keys: p.keys, Readers: stores, Clock: p.clock, Log: p.log,
-		Instructed: sync.OnceFunc(func() { close(done) }), Inherited: inherited,
+		Instructed: sync.OnceFunc(func() { close(done) }), Inherited: p.inherited,
 	}
 	agent.Register(p.metrics)
 	p.archiver.Store(agent)

@@ -37,9 +37,7 @@ func (p *process) runUntilDrained(ctx context.Context) error {
 		return err
 	}
 	p.log.Info(drainedProblem)
-	p.server.Handle(wire.MethodStatus, transport.Handler(func(context.Context, *wire.Empty) (*wire.NodeStatus, error) {
-		return &wire.NodeStatus{Problem: drainedProblem}, nil
-	}))
+	p.reportProblem(drainedProblem)
 	close(stopped)
 	<-ctx.Done()
 	return nil

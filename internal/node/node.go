@@ -57,6 +57,8 @@ type process struct {
 	controller atomic.Pointer[controller.Live]
 	// archiver is set on gateways.
 	archiver atomic.Pointer[backup.Agent]
+	// inherited is what backup.Inherit returned at a gateway's start.
+	inherited *wire.Point
 
 	diskWatchdog durable.Watchdog
 	diskRefuses  atomic.Bool
@@ -234,10 +236,7 @@ func (p *process) watchSelf(ctx context.Context, lock cluster.DataLock) error {
 }
 
 func (p *process) run(ctx context.Context) error {
-	var inherited *wire.Point
-	if p.self.Role == cluster.Gateway {
-		inherited = backup.Inherit(p.self.DataDir)
-	} else { // a gateway's keeper also has its own trail, and is its audit's
+	if p.self.Role != cluster.Gateway { // a gateway's keeper also has its own trail, and is its audit's
 		keeper := &copies.Keeper{Name: p.self.Name, Data: trail.OnDisk(p.self.DataDir)}
 		keeper.Serve(p.server, p.live)
 	}
@@ -267,7 +266,7 @@ func (p *process) run(ctx context.Context) error {
 			return err
 		}
 		p.serveTrailSearch(stores[1])
-		instructed, stopArchiving := p.startArchiving(ctx, stores, inherited)
+		instructed, stopArchiving := p.startArchiving(ctx, stores)
 		defer stopArchiving()
 		return gateway.Run(ctx, view.Config{
 			Node: p.self, Cluster: p.live, Server: p.server, Dial: p.dial, Log: p.log, Metrics: p.metrics, Clock: p.clock,

@@ -7,11 +7,13 @@ import (
 	"path/filepath"
 	"time"
 
+	"larkmoor.example/picket/internal/backup"
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport"
+	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
 )
@@ -30,14 +32,17 @@ func (p *process) waitAsSpare(ctx context.Context) {
 	<-ctx.Done()
 }
 
+// reportProblem is the status of a process that doesn't serve. It may be the only one to know of a rotation of the admin key.
 func (p *process) reportProblem(problem string) {
+	adminKeys := credential.RememberedAdminKeys(p.self.DataDir)
 	p.server.Handle(wire.MethodStatus, transport.Handler(func(context.Context, *wire.Empty) (*wire.NodeStatus, error) {
-		return &wire.NodeStatus{Problem: problem}, nil
+		return &wire.NodeStatus{Problem: problem, AdminKeyRecord: adminKeys}, nil
 	}))
 }
 
 // becomeGateway does what a spare must before it runs as a gateway. Any gateway then helps the next spare.
 func (p *process) becomeGateway(ctx context.Context) error {
+	p.inherited = backup.Inherit(p.self.DataDir) // before the takeover writes the witness's file
 	for p.self.Holder != "" {
 		err := errors.Join(p.succeedWitness(ctx), p.fetchGatewayKeys(ctx))
 		if err == nil {

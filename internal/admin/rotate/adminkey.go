@@ -31,6 +31,11 @@ func AdminKey(ctx context.Context, s *operator.Session, keepOld bool) error {
 		return err
 	}
 	defer unlock()
+	if keepOld {
+		if err := checkMayKeep(ctx, s); err != nil {
+			return err
+		}
+	}
 	if err := addAdminKey(ctx, s); err != nil {
 		return err
 	}
@@ -52,7 +57,21 @@ func EndOldAdminKeys(ctx context.Context, s *operator.Session) error {
 		return err
 	}
 	defer unlock()
+	if err := checkMayKeep(ctx, s); err != nil {
+		return err
+	}
 	return endOthers(ctx, s)
+}
+
+// checkMayKeep refuses to keep any present key while both stores have lost writes. The rotation that ended it may be among
+// those, and a newer record would override every gateway that knows of that.
+func checkMayKeep(ctx context.Context, s *operator.Session) error {
+	losses, err := readLosses(ctx, s)
+	if err != nil || slices.ContainsFunc(losses, func(loss []byte) bool { return loss == nil }) {
+		return err
+	}
+	return errors.New("both stores have lost writes, so the key that this would keep may have been ended: " +
+		"run picket rotate admin-key without --keep-old or --end-old")
 }
 
 // RepairAdminKeys gives both stores the newest record that they or the gateways have, after either has lost writes. If none

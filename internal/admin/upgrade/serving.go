@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -28,4 +29,23 @@ func GatewayServesUnder(ctx context.Context, s *operator.Session, protocol uint3
 	}
 	asking.Wait()
 	return serves.Load()
+}
+
+// SpokenBy returns the protocols that each node of a role speaks. One that is silent speaks none.
+func SpokenBy(ctx context.Context, s *operator.Session, role cluster.Role) []protocol.Range {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	members := s.Cluster.Config().ByRole(role)
+	spoken := make([]protocol.Range, len(members))
+	var asking sync.WaitGroup
+	for i, member := range members {
+		asking.Go(func() {
+			n := node{Protocols: &wire.Protocols{}}
+			if s.Peer(member.Name).Call(ctx, wire.MethodProtocols, &wire.Protocols{}, n.Protocols) == nil {
+				spoken[i] = n.speaks()
+			}
+		})
+	}
+	asking.Wait()
+	return spoken
 }

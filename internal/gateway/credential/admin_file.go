@@ -15,13 +15,20 @@ import (
 // has seen, and then that record. Without it, a restart would bring back an old key if both stores had lost its rotation.
 const AdminKeysFile = "admin-keys"
 
-// RememberAdminKeysIn must precede the first request. A file that is damaged counts as lost, like its whole disk.
+// RememberAdminKeysIn must precede the first request.
 func (d *Authenticator) RememberAdminKeysIn(dir string) {
-	path := filepath.Join(dir, AdminKeysFile)
-	if data, err := os.ReadFile(path); err == nil && len(data) > sha256.Size && bytes.Equal(data, withSum(data[sha256.Size:])) {
-		_ = d.admin.learn(data[sha256.Size:]) // the stores' copies are refused too if it is of a later format
+	_ = d.admin.learn(RememberedAdminKeys(dir)) // the stores' copies are refused too if it is of a later format
+	d.admin.path = filepath.Join(dir, AdminKeysFile)
+}
+
+// RememberedAdminKeys returns the record in a gateway's data directory, or nil. A file that is damaged counts as lost,
+// like its whole disk.
+func RememberedAdminKeys(dir string) []byte {
+	data, err := os.ReadFile(filepath.Join(dir, AdminKeysFile))
+	if err != nil || len(data) <= sha256.Size || !bytes.Equal(data, withSum(data[sha256.Size:])) {
+		return nil
 	}
-	d.admin.path = path
+	return data[sha256.Size:]
 }
 
 func withSum(record []byte) []byte {
