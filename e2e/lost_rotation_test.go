@@ -143,6 +143,27 @@ func TestNoAdminKeyWorksWhileOnlyADeadGatewayMayKnowOfItsEnd(t *testing.T) {
 	refused(t, grant(), connect.CodeUnauthenticated, "replaced")
 }
 
+func TestAReleaseEndsAnOldAdminKeyWhoseEndMayBeLost(t *testing.T) {
+	c, s := start(t, onOwnHosts)
+	old := adminKeyOf(t, c.Dir)
+	picket(t, "rotate", "admin-key", "--keep-old", "--dir", c.Dir)
+	gateways := []string{"gateway-0", "gateway-1"}
+	rollBack(c, []string{"permissions-0", "versions-0"}, func() {
+		picket(t, "rotate", "admin-key", "--end-old", "--dir", c.Dir)
+		open(t, c, 0).sees("ana", "d", true, open(t, c, 0).share("ana", doc("d", "text"))...)
+		c.Stop(gateways...)
+		for _, name := range gateways {
+			require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, "data", name, credential.AdminKeysFile)))
+			require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, "data", name, "mirror")))
+		}
+	})
+	c.Start(gateways...)
+	awaitHeld(t, c, 0)
+	picket(t, "release", "--accept-gap", "--dir", c.Dir)
+	open(t, c, 0).permit("doc:d viewer user:bo")
+	refused(t, errorOf(onceWith(c, 0, old).WritePermissions(s.ctx(), changes("doc:d viewer user:eve"))), connect.CodeUnauthenticated, "replaced")
+}
+
 func TestADrainedGatewayTellsOfALostRotation(t *testing.T) {
 	c, s := start(t, onOwnHosts)
 	old := adminKeyOf(t, c.Dir)

@@ -66,8 +66,7 @@ func EndOldAdminKeys(ctx context.Context, s *operator.Session) error {
 // checkMayKeep refuses to keep any present key while both stores have lost writes. The rotation that ended it may be among
 // those, and a newer record would override every gateway that knows of that.
 func checkMayKeep(ctx context.Context, s *operator.Session) error {
-	losses, err := readLosses(ctx, s)
-	if err != nil || slices.ContainsFunc(losses, func(loss []byte) bool { return loss == nil }) {
+	if bothLost, err := haveBothLost(ctx, s); !bothLost {
 		return err
 	}
 	return errors.New("both stores have lost writes, so the key that this would keep may have been ended: " +
@@ -76,6 +75,7 @@ func checkMayKeep(ctx context.Context, s *operator.Session) error {
 
 // RepairAdminKeys gives both stores the newest record that they or the gateways have, after either has lost writes. If none
 // knows the directory's key, then all have lost the rotation that made it, which is done again.
+// If both stores have lost writes, the end of the older keys may be among them, so that is done again too.
 func RepairAdminKeys(ctx context.Context, s *operator.Session) error {
 	config := s.Cluster.Config()
 	unlock, err := config.LockAdminKey(ctx)
@@ -83,6 +83,10 @@ func RepairAdminKeys(ctx context.Context, s *operator.Session) error {
 		return err
 	}
 	defer unlock()
+	bothLost, err := haveBothLost(ctx, s)
+	if err != nil {
+		return err
+	}
 	key, unreadable := config.AdminKey()
 	own := cluster.HashKey(key)
 	return editAdminKeys(ctx, s, func(adminKeys *wire.AdminKeys) error {
@@ -91,6 +95,13 @@ func RepairAdminKeys(ctx context.Context, s *operator.Session) error {
 		}
 		if len(adminKeys.Valid) == 0 {
 			return fmt.Errorf("no gateway answers, and this directory has no admin key: %w", unreadable)
+		}
+		if newest := len(adminKeys.Valid) - 1; bothLost && newest > 0 {
+			if !bytes.Equal(adminKeys.Valid[newest], own) {
+				return errors.New("several admin keys work, and both stores may have lost the end of one: run picket rotate admin-key first")
+			}
+			adminKeys.Valid, adminKeys.Ended = [][]byte{own}, append(adminKeys.Ended, adminKeys.Valid[:newest]...)
+			s.Say("Only this directory's admin key works now, since both stores may have lost the end of the older ones.")
 		}
 		return nil
 	})
@@ -155,6 +166,11 @@ func endOthers(ctx context.Context, s *operator.Session) error {
 	}
 	s.Say("No other admin key works now. Named keys that were made with one still do: see picket key list.")
 	return nil
+}
+
+func haveBothLost(ctx context.Context, s *operator.Session) (bool, error) {
+	losses, err := readLosses(ctx, s)
+	return err == nil && !slices.ContainsFunc(losses, func(loss []byte) bool { return loss == nil }), err
 }
 
 // readLosses returns each store's keys.LossKey.
