@@ -140,6 +140,6 @@ func TestPermissionLoadsAndLifting(t *testing.T) {
 
 		run(t, "grant", "--allow-unknown", "doc:tree/board/pay.md", "parent", "folder:quarantine")
 		require.Contains(t, run(t, slices.Concat([]string{"import"}, args)...), "picket lift --all --source folders")
-		require.Contains(t, exportedRows(t, c), "doc:tree/board/pay.md,parent_pinned,folder:quarantine")
+		require.Contains(t, exportedRows(t, c), "doc:tree/board/pay.md,parent,folder:quarantine")
 	})
 }

@@ -6,10 +6,10 @@
 
 **Cause.** The export had a plain `parent`, which became the importing source's, and no row for a revoked parent.
 
-**Fix.** It has `parent_pinned` and `parent_revoked`. The load makes a pinned move under its own name, and then hands the row to the source `exported-ends`.
-From protocol 7 the store treats that source's parents as a person's: a feed takes one over by naming the same folder.
+**Still open.** Importing the export under a source that no feed has avoids it for a move, since a feed doesn't move what another source has placed.
+
+**Tried, and undone.** The export had the rows `parent_pinned` and `parent_revoked`, and the load handed such a parent to the source `exported-ends`, which the store treated as a person.
+That broke a cluster that [syncs one export after another](later-export-leaves-pinned-parent.md).
 
 **Not chosen.** Loading the move as a person's would let an old export undo a later move. Marking every parent that a person has set would change each row for a program that
-files by the API, so a parent that holds back no source's row is still plain. In the new cluster the importing source may move that one.
-
-**Test.** `TestAFeedPlacesADocumentAlikeInTheClusterOfAnExport` runs the same nights in both clusters. `TestEachExportRepeatsAPersonsLatestPlacement` and `TestAnOldExportUndoesNoLaterPlacement` cover repeated exports.
+files by the API.

@@ -91,7 +91,9 @@ func (e *effects) permissions(req *picketv1.WritePermissionsRequest) {
 		e.sources = append(e.sources, req.Source)
 	}
 	for i, change := range req.Changes {
-		if !req.Lift && change.GetSource() != keys.ByHand && change.GetSource() != keys.FolderSource && !isExported(change) {
+		isExportedEnd := change.GetSource() == keys.ExportedEnds &&
+			(change.GetAdd().GetRelation() == keys.ViewerUntil || change.GetAdd().GetRelation() == keys.MemberUntil)
+		if !req.Lift && change.GetSource() != keys.ByHand && change.GetSource() != keys.FolderSource && !isExportedEnd {
 			e.sources = append(e.sources, change.GetSource())
 		}
 		row, copied := cmp.Or(change.GetAdd(), change.GetRemove()), change.GetCopyRestrictions()
@@ -114,13 +116,6 @@ func (e *effects) permissions(req *picketv1.WritePermissionsRequest) {
 			e.changed = append(e.changed, row.Object)
 		}
 	}
-}
-
-// isExported reports whether a change repeats an end or a parent that a person has set in the cluster of an export.
-func isExported(change *picketv1.PermissionChange) bool {
-	added := change.GetAdd().GetRelation()
-	return change.GetSource() == keys.ExportedEnds &&
-		(added == keys.ViewerUntil || added == keys.MemberUntil || cmp.Or(added, change.GetRemove().GetRelation()) == "parent")
 }
 
 // changesGiver reports whether a copy does more than give the old id's restrictions, present and later, to the new one.

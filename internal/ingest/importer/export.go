@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"larkmoor.example/picket/internal/ingest/rules"
-	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // Export writes the permissions of one revision, sorted, as Import and Sync read them. It leaves out the walls-only
@@ -45,15 +44,12 @@ func ExportSource(ctx context.Context, cluster Cluster, source string, out io.Wr
 	return writeExport(out, current, own, current.Revocations(source), nil)
 }
 
-// writeExport keeps a row's source only for the files in unserved, and marks the pinned parents.
+// writeExport keeps a row's source only for the files in unserved.
 func writeExport(out io.Writer, current *rules.State, sorted, revocations []rules.Rule, unserved map[string]bool) error {
 	sorted = current.AsRows(sorted)
 	rows := slices.Concat(current.KnownRows(sorted, revocations), revocations, sorted)
-	pinned := current.PinnedParents()
 	for i, r := range rows {
-		if id, isFile := strings.CutPrefix(r.Object, "doc:"); r.Relation == rules.Parent && pinned[r.Object] {
-			rows[i].Source = keys.ExportedEnds
-		} else if !isFile || !unserved[id] {
+		if id, isFile := strings.CutPrefix(r.Object, "doc:"); !isFile || !unserved[id] {
 			rows[i].Source = ""
 		}
 	}

@@ -194,7 +194,7 @@ func TestAMovedFileKeepsItsRestrictions(t *testing.T) {
 				require.Len(t, held, 1)
 				require.Equal(t, picketv1.HeldChange_REASON_GUESSED, held[0].Reason)
 			} else {
-				require.Contains(t, s.rows(), "doc:"+c.to+",parent_pinned,folder:quarantine")
+				require.Contains(t, s.rows(), placed)
 			}
 			live := s.live()
 			require.EqualValues(t, 7e15, live[c.to].GetExpiresAt().AsTime().UnixMicro())

@@ -153,10 +153,8 @@ func (w *world) export() string {
 
 // rows returns the store's rules.
 func (w *world) rows() []string {
-	rows := strings.Split(strings.TrimSpace(strings.ReplaceAll(w.export(), ",parent_pinned,", ",parent,")), "\n")[1:]
-	return slices.DeleteFunc(rows, func(row string) bool {
-		return strings.HasSuffix(row, ",known,true") || strings.Contains(row, ",parent_revoked,")
-	})
+	rows := strings.Split(strings.TrimSpace(w.export()), "\n")[1:]
+	return slices.DeleteFunc(rows, func(row string) bool { return strings.HasSuffix(row, ",known,true") })
 }
 
 func (w *world) holds(rows ...[]string) {

@@ -62,10 +62,6 @@ func parseRelation(cell string) (_ Relation, value uint8, _ error) {
 		return Viewer, revoked, nil
 	case Member.String() + revokedSuffix:
 		return Member, revoked, nil
-	case Parent.String() + revokedSuffix:
-		return Parent, revoked, nil
-	case parentPinned:
-		return Parent, 0, nil
 	case higherLevelRevoked:
 		return Level, 0, nil
 	case keys.ViewerUntil:
@@ -117,8 +113,6 @@ func parseRule(object, relation, last string) (r Rule, err error) {
 	}
 	if strings.EqualFold(relation, parentUnserved) {
 		r.Source = FolderSource
-	} else if strings.EqualFold(relation, parentPinned) {
-		r.Source = keys.ExportedEnds
 	}
 	var objectErr error
 	r.Object, objectErr = parseName(object)

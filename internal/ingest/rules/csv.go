@@ -39,8 +39,6 @@ func WriteCSV(w io.Writer, rules []Rule) error {
 		relation := r.middleColumn()
 		if r.mirrorsUnserved() {
 			relation = parentUnserved
-		} else if r.isPinnedParent() {
-			relation = parentPinned
 		}
 		row := []string{escape(r.Object), relation, escape(r.lastColumn()), ""}
 		if r.Until != 0 {

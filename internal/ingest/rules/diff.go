@@ -30,8 +30,6 @@ type Diff struct {
 	final, wanted *Set
 	// claims change no rule. They tell the store what the source has, and what it no longer asks for.
 	claims []Step
-	// pins follow the moves, and make them stand against other files. See pinned.go.
-	pins []Step
 	// revoked has the slots that the files revoke. Such a row is no missing one, which would end its own pin.
 	revoked map[slot]bool
 	// stale takes away the holds that interrupted runs left behind.
@@ -63,11 +61,7 @@ func (s Series) Compare(current *State, wanted *Set, source string, mode Mode) (
 		if stored {
 			now, mentioned[place] = current.rules[place], true
 		}
-		if r.isPinnedParent() {
-			d.wantPinned(r, now, stored)
-		} else {
-			d.want(r, now, stored)
-		}
+		d.want(r, now, stored)
 	}
 	if mode == Drop {
 		d.final = &Set{}
@@ -197,7 +191,7 @@ func (d *Diff) Abandoned() (steps []Step) {
 func (d *Diff) AtOnce() []Step {
 	moves, rest := splitMoves(d.Steps)
 	resumptions, rest := splitResumptions(rest)
-	return slices.Concat(rest, slices.Concat(d.byDepth(moves)...), d.claims, d.pins,
+	return slices.Concat(rest, slices.Concat(d.byDepth(moves)...), d.claims,
 		d.wanted.endClaims(&d.current.Set), d.lastLowerings(), resumptions, d.stale)
 }
 

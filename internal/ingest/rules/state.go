@@ -17,8 +17,6 @@ type State struct {
 	// revoked has the viewers and memberships with a pin, and lowered the users whose clearance has one.
 	revoked Set
 	lowered map[string]bool
-	// unfiled has the parents with a pin.
-	unfiled Set
 	// Notes has each source's encoded Note.
 	Notes map[string][]byte
 }
@@ -89,12 +87,9 @@ func (s *State) AddPage(page *picketv1.ListPermissionsResponse) error {
 		if err != nil {
 			return err
 		}
-		switch rule.Relation {
-		case Level:
+		if rule.Relation == Level {
 			s.lowered[rule.Object] = true
-		case Parent:
-			s.unfiled.Put(rule)
-		default:
+		} else {
 			s.revoked.Put(rule)
 		}
 	}

@@ -21,7 +21,6 @@ const (
 	// Kept is the source of a wall or level that something kept when it left a group or folder.
 	Kept = "kept"
 	// ExportedEnds shares each end that a file has as a row of its own. It stands for whoever set that end elsewhere.
-	// It also holds each parent that a person has set elsewhere, as ByHand would.
 	ExportedEnds = "exported-ends"
 )
 

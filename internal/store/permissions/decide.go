@@ -42,8 +42,6 @@ type edit struct {
 	authoritative bool
 	// mayUndoLostMove makes a person's placement count as a move, even to where the object is.
 	mayUndoLostMove bool
-	// knowsExports says that keys.ExportedEnds holds a parent as a person does. In earlier entries it is any feed's name.
-	knowsExports bool
 	// spansNames says that it would end the suspension of a user who has other names, or is in the directory.
 	spansNames bool
 	// protocol2 and overtaken are the writer's.

@@ -38,14 +38,3 @@ func (w *writer) isSparedByFirstPlace(h holder, r regain, source string) bool {
 	}
 	return w.comesWithFirstPlace(h, r, source)
 }
-
-// exportedParentsProtocol is the first in which an export can hand a parent over.
-const exportedParentsProtocol = 7
-
-// holdForExport takes a parent from the load that has just set it, to stand for a person of the export's cluster until a
-// feed names the same folder. It does nothing if that load was held back, or others have placed the object too.
-func (s *slot) holdForExport(isThere bool) {
-	if isThere && s.grants() && !s.has(keys.ByHand) && len(s.others(keys.FolderSource)) == 1 {
-		s.sources = []string{keys.ExportedEnds}
-	}
-}

@@ -269,7 +269,7 @@ func (w *writer) editOf(change *picketv1.PermissionChange, before *slot) edit {
 	e := edit{
 		source: source, present: present, target: target, wallsOnly: keys.IsWallsOnly(change.GetAdd().GetRelation()),
 		missing: change.Missing, mayLift: w.mayLift, protocol2: w.protocol2, mayUndoLostMove: w.mayUndoLostMove(before, source),
-		spansNames: !present && w.spansNames(before), overtaken: w.overtaken, knowsExports: w.tx.Protocol() >= exportedParentsProtocol,
+		spansNames: !present && w.spansNames(before), overtaken: w.overtaken,
 		authoritative: w.isAuthoritative(source) && before.fact.Relation != keys.Suspended,
 	}
 	e.lift = w.req.Lift && !before.isClosedBy(e)

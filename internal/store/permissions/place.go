@@ -13,8 +13,6 @@ func (s *slot) decideParent(e edit) {
 	isThere := s.present && bytes.Equal(s.target, e.target)
 	placedByOthers := !isThere && (len(s.others(e.source, keys.FolderSource)) > 0 || s.isReservedAgainst(e))
 	switch {
-	case e.knowsExports && e.source == keys.ExportedEnds && !s.has(e.source) && s.requestOf(e.source) == nil:
-		s.holdForExport(isThere)
 	case isThere && s.grants() && s.protocol3:
 		s.adopt(e.source)
 	case isThere && s.grants() && !s.insists(e):
@@ -53,7 +51,7 @@ func (s *slot) confirmParent(e edit) {
 		return
 	case e.source == keys.FolderSource:
 		s.dropRequest(e.source)
-	case (s.has(keys.ByHand) || e.knowsExports && s.has(keys.ExportedEnds) && e.source != keys.ExportedEnds) && len(s.pin.GetWishes()) > 0:
+	case s.has(keys.ByHand) && len(s.pin.GetWishes()) > 0:
 		// The feed takes over the grant. The person's word against the other folders stands, as a pin.
 		s.pin.Closed, s.pin.Reopened = true, true
 		fallthrough
@@ -61,9 +59,6 @@ func (s *slot) confirmParent(e edit) {
 		s.agree(e.source)
 	}
 	s.adopt(e.source)
-	if e.knowsExports && e.source != keys.ExportedEnds && e.source != keys.FolderSource {
-		s.sources = s.others(keys.ExportedEnds)
-	}
 }
 
 // mayUndoLostMove reports whether a person's placement may be meant to undo a feed's move that this store has never
