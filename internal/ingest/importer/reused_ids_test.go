@@ -123,3 +123,27 @@ func TestARepeatedMoveThatGainsWhatTheNewcomerLostEarlierGetsItsRestrictions(t *
 	s.importRecords("", moved)
 	require.True(t, s.reads("ana", "b"))
 }
+
+func TestADocumentThatIsBackAtItsIDIsNoNewcomer(t *testing.T) {
+	for _, away := range [][]string{list("good"), list("good", "mistake")} {
+		s, good := newSite(t), record{id: "a", text: list("good")}
+		s.importRecords("", good)
+		s.importRecords("", record{id: "b", text: away, from: list("a"), day: 1})
+		s.importRecords("", record{id: "a", text: good.text, from: list("b"), day: 2})
+		for _, text := range [][]string{list("good", "mistake"), list("good"), list("other"), list("good", "mistake")} {
+			s.importRecords("", record{id: "a", text: text})
+			require.Len(t, s.paragraphs(), len(text)+len(away))
+			require.Contains(t, s.paragraphs(), "a "+text[len(text)-1])
+			require.Empty(t, s.heldByGiver())
+		}
+	}
+}
+
+func TestAWholeDoesNotReplaceThePartThatIsBackAtItsID(t *testing.T) {
+	s, whole := newSite(t), record{id: "a", text: list("open", "secret")}
+	s.importRecords("", whole)
+	s.importRecords("", record{id: "b", text: whole.text, from: list("a"), day: 1})
+	s.importRecords("", record{id: "a", text: list("open"), from: list("b"), day: 2}, record{id: "c", text: list("secret"), from: list("b"), day: 2})
+	s.importRecords("", whole)
+	require.NotContains(t, s.paragraphs(), "a secret")
+}

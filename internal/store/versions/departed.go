@@ -8,19 +8,19 @@ import (
 
 // Departures are the moves from an id whose documents it no longer stands for, since a feed has given it to another.
 type Departures struct {
-	// digests has those of the versions that left, and of those that they became. Only the first bytes may be known, or none.
-	digests [][]byte
-	// latestFirst has the versions in which they arrived.
+	from        string
 	latestFirst []departure
 }
 
 type departure struct {
+	// versionName is that in which the document arrived.
 	versionName
 	until int64
+	// digests has those of the version that left, and of the one that it became. Only the first bytes may be known, or none.
+	digests [][]byte
 }
 
-// Took reports whether a version with a digest is known to be one that has left.
-func (d Departures) Took(digest []byte) bool {
+func (d departure) took(digest []byte) bool {
 	return slices.ContainsFunc(d.digests, func(known []byte) bool { return len(known) > 0 && bytes.HasPrefix(digest, known) })
 }
 
@@ -34,9 +34,11 @@ func ReadDepartures(get Getter, ids []string) (map[string]Departures, error) {
 			if m.Until == 0 {
 				continue
 			}
-			if d.latestFirst = append(d.latestFirst, departure{versionName{p.to, m.First}, m.Until}); i == len(record.Moves)-1 {
-				d.digests = append(d.digests, record.From.GetDigest(), record.From.GetReplacedDigest(), record.To.GetDigest())
+			one := departure{versionName: versionName{p.to, m.First}, until: m.Until}
+			if i == len(record.Moves)-1 {
+				one.digests = [][]byte{record.From.GetDigest(), record.From.GetReplacedDigest(), record.To.GetDigest()}
 			}
+			d.from, d.latestFirst = p.from, append(d.latestFirst, one)
 		}
 		if len(d.latestFirst) > 0 {
 			found[p.from] = d
@@ -48,14 +50,32 @@ func ReadDepartures(get Getter, ids []string) (map[string]Departures, error) {
 	return found, err
 }
 
+// HasTaken reports whether a version with a digest is known to be one that has left, with a document that is still away.
+func (t *Tracer) HasTaken(d Departures, digest []byte) bool {
+	k := t.w.newWalk()
+	return slices.ContainsFunc(d.latestFirst, func(one departure) bool { return one.took(digest) && !k.isBack(one, d.from) })
+}
+
 // PlacesOf returns where the documents of the latest few departures are now. It leaves out the ids that they have only passed.
 func (t *Tracer) PlacesOf(d Departures, most int) []Place {
 	k := t.w.newWalk()
-	for _, arrival := range d.latestFirst[:min(len(d.latestFirst), most)] {
-		k.add(step{id: arrival.id, number: arrival.number})
-	}
-	places := slices.DeleteFunc(k.present(k.onward()), Place.IsPending)
-	return slices.DeleteFunc(places, func(p Place) bool {
+	latest := slices.Clone(d.latestFirst[:min(len(d.latestFirst), most)])
+	away := slices.DeleteFunc(latest, func(one departure) bool { return k.isBack(one, d.from) })
+	return slices.DeleteFunc(k.placesAfter(away...), func(p Place) bool {
 		return slices.ContainsFunc(k.of(p.ID).movesAt(p.Record.Number), k.isSure)
 	})
+}
+
+func (k *walk) placesAfter(departures ...departure) []Place {
+	clear(k.taken)
+	for _, arrival := range departures {
+		k.add(step{id: arrival.id, number: arrival.number})
+	}
+	return slices.DeleteFunc(k.present(k.onward()), Place.IsPending)
+}
+
+// isBack reports whether a document has returned to the id that it left, and no part of it has stayed elsewhere.
+func (k *walk) isBack(d departure, id string) bool {
+	ends := slices.DeleteFunc(k.placesAfter(d), func(p Place) bool { return p.ID != id && len(k.of(p.ID).movesAt(p.Record.Number)) > 0 })
+	return len(ends) == 1 && ends[0].ID == id
 }

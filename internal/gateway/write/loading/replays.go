@@ -45,11 +45,11 @@ func (l *load) checkReplay(ctx context.Context) error {
 	if !isReused || len(l.put.Moves) > 0 || !l.mayGainText() {
 		return nil
 	}
-	if !l.isNewer() && left.Took(l.next.Digest) {
-		l.hasMovedOn = true
-		return nil
-	}
 	tracer := l.tracer(ctx)
+	if !l.isNewer() && tracer.HasTaken(left, l.next.Digest) {
+		l.hasMovedOn = true
+		return tracer.Err()
+	}
 	places := slices.DeleteFunc(tracer.PlacesOf(left, mostDepartures), func(p versions.Place) bool { return slices.Contains(l.ids, p.ID) })
 	if err := tracer.Err(); err != nil || len(places) == 0 {
 		return err
