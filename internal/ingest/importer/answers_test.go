@@ -2,12 +2,14 @@ package importer_test
 
 import (
 	"encoding/json"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/gateway/write/questions"
+	"larkmoor.example/picket/internal/ingest/importer"
 	"larkmoor.example/picket/internal/schema/keys"
 )
 
@@ -201,5 +203,37 @@ func TestWhatARetractedFileGainsAsItIsRenamedIsHeldBackUntilARelease(t *testing.
 		}
 		require.Equal(t, list("hb/b.md innocent", "hb/b.md other", "hb/b.md secret", "hb/c.md edit", "hb/c.md own"), s.paragraphs())
 		require.Empty(t, s.heldByGiver())
+	}
+}
+
+func TestWhatReplacesARetractedFileIsHeldWhereverItsImportStops(t *testing.T) {
+	const id = "hb/first.md"
+	for writes, isStopped := 0, true; isStopped; writes++ {
+		s := newSite(t)
+		s.write("hb/stays.md", "stays")
+		s.write(id, "first")
+		s.load("hb")
+		s.closeSomehow(0, id)
+		s.remove(id)
+		s.write("hb/second.md", "second")
+		left := writes
+		s.around = func(write func() error) error {
+			if left--; left < 0 {
+				return errors.New("killed")
+			}
+			return write()
+		}
+		_, err := s.try(importer.Options{}, "hb")
+		s.around, isStopped = nil, err != nil
+		if isStopped {
+			s.load("hb")
+		}
+		s.write("hb/later.md", "later")
+		s.load("hb")
+		require.Equal(t, list("hb/later.md later", "hb/stays.md stays"), s.paragraphs(), "after %d writes", writes)
+		require.Equal(t, map[string][]string{"doc:" + id: {"doc:hb/second.md"}}, s.heldByGiver())
+		s.releaseDocument("hb/second.md")
+		s.load("hb")
+		require.Contains(t, s.paragraphs(), "hb/second.md second")
 	}
 }

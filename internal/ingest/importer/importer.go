@@ -192,7 +192,7 @@ func (l *loader) load(ctx context.Context) error {
 	if err := l.finishMoves(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(l.withdraw(ctx, oldIDs), l.awaitIndex(ctx), l.unmovable)
+	return cmp.Or(l.withdraw(ctx, &tree.Plan{Transfers: l.lateCuts}), l.withdraw(ctx, oldIDs), l.awaitIndex(ctx), l.unmovable)
 }
 
 // planPermissions writes the rows at once where it can, and otherwise returns their plan.

@@ -23,6 +23,8 @@ type moves struct {
 	// deletions is all that is carried out of a plan with stale files that are refused.
 	deletions  *tree.Plan
 	renumbered []feedmoves.Renumbering
+	// lateCuts are recorded after the puts.
+	lateCuts []*picketv1.Transfer
 	// unnamed has, by document of a feed, the ids that it may have had and that its moved_from lacks.
 	unnamed map[string][]string
 	// successors is the files that stand where one has moved away from. They are put last: until
@@ -111,6 +113,7 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 		}
 	}
 	l.warnOfRenumbered()
+	l.lateCuts = plan.TakeLateCuts()
 	return l.withdraw(ctx, plan)
 }
 

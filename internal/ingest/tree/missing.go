@@ -89,6 +89,25 @@ func (m *matcher) mayHaveReturned(id string) bool {
 // vanishesNow reports whether this import is the first to miss a document that has vanished.
 func (m *matcher) vanishesNow(id string) bool { return isServed(m.stored[id]) || len(m.lost[id]) > 0 }
 
+// TakeLateCuts takes out of Transfers the cuts that must follow the puts: those of retracted files whose suspects share
+// only a folder with them. The retraction passes with a put, and once the cut is recorded no import suspects such a file.
+func (p *Plan) TakeLateCuts() (late []*picketv1.Transfer) {
+	p.Transfers = slices.DeleteFunc(p.Transfers, func(t *picketv1.Transfer) bool {
+		isLate := t.GetTo() == "" && !isServed(p.matcher.stored[t.GetFrom()]) && p.matcher.hasOnlyNeighbours(t.GetFrom())
+		if isLate {
+			late = append(late, t)
+		}
+		return isLate
+	})
+	return late
+}
+
+// hasOnlyNeighbours reports whether a missing file has links, and each goes by its folder alone.
+// If text of it has gone elsewhere, the store needs the cut first, to tell that from a copy.
+func (m *matcher) hasOnlyNeighbours(id string) bool {
+	return len(m.linksFrom[id]) > 0 && !slices.ContainsFunc(m.linksFrom[id], func(l *link) bool { return l.folder == "" || len(l.traces) > 0 })
+}
+
 // returnDate is that of a cut whose text has come back. It is earlier than any import, so that such a cut ends no answer.
 var returnDate = time.Unix(1, 0)
 
