@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"bytes"
+	"crypto/rand"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -16,24 +18,16 @@ import (
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/lab/rig"
 )
 
-func TestAFoldersRetractionCoversWhatIsPutMeanwhile(t *testing.T) {
-	c, s := start(t, smallClusterWith(cluster.Embedding{}))
-	s.permit("folder:claims viewer user:ana", "doc:early parent folder:claims", "doc:late parent folder:claims",
-		"folder:open viewer user:ana", "doc:left parent folder:claims")
-	s.put(doc("early", "rust"), doc("left", "tar"))
+func retractFolderThrough(
+	t *testing.T, c *rig.Cluster, folder string, serve func(http.ResponseWriter, *http.Request, *httputil.ReverseProxy),
+) ([]byte, error) {
 	gateway, err := url.Parse(c.URL(0))
 	require.NoError(t, err)
-	put := sync.OnceFunc(func() {
-		assert.NoError(t, errorOf(s.WritePermissions(s.ctx(), changes("doc:left parent folder:open"))))
-		assert.NoError(t, errorOf(s.tryPut(doc("late", "paint"), doc("left", "news"))))
-	})
 	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == picketv1connect.DocumentServiceRetractDocumentsProcedure {
-			put()
-		}
-		httputil.NewSingleHostReverseProxy(gateway).ServeHTTP(w, r)
+		serve(w, r, httputil.NewSingleHostReverseProxy(gateway))
 	}))
 	proxy.Config.Protocols = &http.Protocols{}
 	proxy.Config.Protocols.SetHTTP1(true)
@@ -43,9 +37,53 @@ func TestAFoldersRetractionCoversWhatIsPutMeanwhile(t *testing.T) {
 
 	key, err := c.AdminKey()
 	require.NoError(t, err)
-	cmd := commandWith(t, c, key, "retract", "--folder", "claims")
+	cmd := commandWith(t, c, key, "retract", "--folder", folder)
 	cmd.Args[len(cmd.Args)-1] = proxy.URL
-	out, err := cmd.CombinedOutput()
+	return cmd.CombinedOutput()
+}
+
+func TestAFoldersRetractionCatchesWhatIsRewrittenDuringEachListing(t *testing.T) {
+	c, s := start(t, smallClusterWith(cluster.Embedding{}))
+	s.permit("folder:claims viewer user:ana", "doc:busy parent folder:claims", "doc:leaving parent folder:claims", "folder:open viewer user:ana")
+	s.put(doc("busy", "rust"), doc("leaving", "tar"))
+	leave := sync.OnceFunc(func() { assert.NoError(t, errorOf(s.WritePermissions(s.ctx(), changes("doc:leaving parent folder:open")))) })
+	out, err := retractFolderThrough(t, c, "claims", func(w http.ResponseWriter, r *http.Request, gateway *httputil.ReverseProxy) {
+		body, err := io.ReadAll(r.Body)
+		assert.NoError(t, err)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		switch {
+		case r.URL.Path != picketv1connect.ExportServiceListDocumentsProcedure:
+		case bytes.Contains(body, []byte("leaving")):
+			leave()
+		default:
+			gateway.ModifyResponse = func(*http.Response) error {
+				for _, id := range unretracted(s) {
+					assert.NoError(t, errorOf(s.tryPut(doc(id, "draft "+rand.Text()))))
+				}
+				return nil
+			}
+		}
+		gateway.ServeHTTP(w, r)
+	})
+	require.NoError(t, err, string(out))
+	require.Equal(t, []string{"leaving"}, unretracted(s))
+}
+
+func TestAFoldersRetractionCoversWhatIsPutMeanwhile(t *testing.T) {
+	c, s := start(t, smallClusterWith(cluster.Embedding{}))
+	s.permit("folder:claims viewer user:ana", "doc:early parent folder:claims", "doc:late parent folder:claims",
+		"folder:open viewer user:ana", "doc:left parent folder:claims")
+	s.put(doc("early", "rust"), doc("left", "tar"))
+	put := sync.OnceFunc(func() {
+		assert.NoError(t, errorOf(s.WritePermissions(s.ctx(), changes("doc:left parent folder:open"))))
+		assert.NoError(t, errorOf(s.tryPut(doc("late", "paint"), doc("left", "news"))))
+	})
+	out, err := retractFolderThrough(t, c, "claims", func(w http.ResponseWriter, r *http.Request, gateway *httputil.ReverseProxy) {
+		if r.URL.Path == picketv1connect.DocumentServiceRetractDocumentsProcedure {
+			put()
+		}
+		gateway.ServeHTTP(w, r)
+	})
 	require.NoError(t, err, string(out))
 	require.Nil(t, s.get("ana", "late"))
 	require.Nil(t, s.get("ana", "early"))

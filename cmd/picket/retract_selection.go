@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"larkmoor.example/picket/client"
@@ -296,8 +297,14 @@ func (s *retractionSelection) retractAll(
 	cmd *cobra.Command, c *client.Client, found []*picketv1.StoredDocument,
 	options *picketv1.RetractDocumentsRequest, all *picketv1.RetractDocumentsResponse,
 ) error {
+	busy := idsOf(found, func(doc *picketv1.StoredDocument) bool { return s.changed[doc.Id] && !s.hasConditions() })
 	clear(s.changed)
 	batch, done := retractionBatch{cmd, c, listingOf(found), s.changed, options, all}, 0
+	tried, err := batch.retractBusy(s.folders, busy)
+	if err != nil {
+		return fmt.Errorf("%w\nSome may be retracted: run the same command again for the rest", err)
+	}
+	found = slices.DeleteFunc(slices.Clone(found), func(doc *picketv1.StoredDocument) bool { return tried[doc.Id] != nil })
 	for some := range slices.Chunk(found, validate.MaxItems) {
 		now, err := listPresent(cmd, c, &picketv1.ListDocumentsRequest{Folders: s.folders})
 		if err == nil {
@@ -320,6 +327,30 @@ type retractionBatch struct {
 	changed   map[string]bool
 	options   *picketv1.RetractDocumentsRequest
 	answers   *picketv1.RetractDocumentsResponse
+}
+
+// retractBusy is for documents that may be rewritten more often than the folders can be listed. It lists only a few at a
+// time, and retracts at once the versions that lie in the folders. It returns those that it has tried.
+func (b retractionBatch) retractBusy(folders, all []string) (listing, error) {
+	tried := listing{}
+	for ids := range slices.Chunk(all, describeBatch) {
+		now, err := listPresent(b.cmd, b.client, &picketv1.ListDocumentsRequest{Folders: folders, DocumentIds: ids})
+		if connect.CodeOf(err) == connect.CodeInvalidArgument { // a gateway of 0.3.0 can list only all
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		for _, id := range ids {
+			if now[id] == nil {
+				delete(b.unchanged, id)
+			}
+		}
+		if err := b.retract(now.sorted()); err != nil {
+			return nil, err
+		}
+		maps.Copy(tried, now)
+	}
+	return tried, nil
 }
 
 // dropChanged reports whether any of some documents is gone from a later listing, or has another version there.

@@ -9,6 +9,6 @@
 **Fix.** Every retraction by selection names the version that was listed, so the store retracts none that was never in the folder. Before each write the
 command also lists the folders again, and asks again where old ids lead. A move in the moment between that and the write counts as coming after the retraction.
 
-**Cost.** One more listing, without content, for each 10,000 documents. A document that is rewritten during each of five rounds fails the command.
+**Cost.** One more listing, without content, for each 10,000 documents. A document that is rewritten between the last look and the write, in each of five rounds, fails the command.
 
 **Test.** `TestAFoldersRetractionSparesWhatHasLeftSinceItWasListed` and `TestAFoldersRetractionCoversWhatIsPutMeanwhile`.

@@ -268,8 +268,10 @@ type ListDocumentsRequest struct {
 	// A folder with nothing in it is not_found.
 	Folders []string `protobuf:"bytes,2,rep,name=folders,proto3" json:"folders,omitempty"`
 	// As in SearchRequest. They read each document's content, need the scope admin, and keep no retracted document.
-	Filter        map[string]string     `protobuf:"bytes,3,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Where         map[string]*Condition `protobuf:"bytes,4,rep,name=where,proto3" json:"where,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Filter map[string]string     `protobuf:"bytes,3,rep,name=filter,proto3" json:"filter,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Where  map[string]*Condition `protobuf:"bytes,4,rep,name=where,proto3" json:"where,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Keeps only these, up to 10,000, in one page. Their versions are read before their folders. It takes no page_token, filter or where.
+	DocumentIds   []string `protobuf:"bytes,5,rep,name=document_ids,json=documentIds,proto3" json:"document_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *ListDocumentsRequest) GetFilter() map[string]string {
 func (x *ListDocumentsRequest) GetWhere() map[string]*Condition {
 	if x != nil {
 		return x.Where
+	}
+	return nil
+}
+
+func (x *ListDocumentsRequest) GetDocumentIds() []string {
+	if x != nil {
+		return x.DocumentIds
 	}
 	return nil
 }
@@ -914,13 +923,14 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\arevoked\x18\b \x03(\v2\x1b.picket.v1.PermissionChangeR\arevoked\x1a>\n" +
 	"\x10SourceNotesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe1\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x84\x03\n" +
 	"\x14ListDocumentsRequest\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x01 \x01(\tR\tpageToken\x12\x18\n" +
 	"\afolders\x18\x02 \x03(\tR\afolders\x12C\n" +
 	"\x06filter\x18\x03 \x03(\v2+.picket.v1.ListDocumentsRequest.FilterEntryR\x06filter\x12@\n" +
-	"\x05where\x18\x04 \x03(\v2*.picket.v1.ListDocumentsRequest.WhereEntryR\x05where\x1a9\n" +
+	"\x05where\x18\x04 \x03(\v2*.picket.v1.ListDocumentsRequest.WhereEntryR\x05where\x12!\n" +
+	"\fdocument_ids\x18\x05 \x03(\tR\vdocumentIds\x1a9\n" +
 	"\vFilterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aN\n" +

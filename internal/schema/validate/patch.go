@@ -56,5 +56,16 @@ func ListDocuments(req *picketv1.ListDocumentsRequest) error {
 	if len(req.GetFolders()) > 0 {
 		within = &picketv1.Within{Folders: req.GetFolders()}
 	}
-	return invalid(checkKnown(req), checkWithin(within), checkCount("filter", len(req.GetFilter()), MaxFilterPairs), checkPairs("filter", req.GetFilter()))
+	return invalid(checkKnown(req), checkWithin(within), checkListedIDs(req),
+		checkCount("filter", len(req.GetFilter()), MaxFilterPairs), checkPairs("filter", req.GetFilter()))
+}
+
+func checkListedIDs(req *picketv1.ListDocumentsRequest) error {
+	switch {
+	case len(req.GetDocumentIds()) == 0:
+		return nil
+	case req.GetPageToken() != "" || len(req.GetFilter())+len(req.GetWhere()) > 0:
+		return errors.New("document_ids takes no page_token, filter or where")
+	}
+	return checkDocumentIDs(req.GetDocumentIds())
 }

@@ -29,7 +29,7 @@ func (s *Service) ListDocuments(ctx context.Context, req *picketv1.ListDocuments
 	if err != nil {
 		return nil, err
 	}
-	p, err := s.readPage(ctx, token.Versions, keys.Through(keys.Partitions-1), req.GetPageToken())
+	p, err := s.readRecords(ctx, req)
 	if err != nil {
 		return nil, err
 	}
@@ -56,6 +56,33 @@ func (s *Service) ListDocuments(ctx context.Context, req *picketv1.ListDocuments
 		return resp, s.addLeads(ctx, resp.Documents)
 	}
 	return resp, nil
+}
+
+// readRecords returns a page of all records, or those that a request names.
+func (s *Service) readRecords(ctx context.Context, req *picketv1.ListDocumentsRequest) (page, error) {
+	if len(req.GetDocumentIds()) == 0 {
+		return s.readPage(ctx, token.Versions, keys.Through(keys.Partitions-1), req.GetPageToken())
+	}
+	if err := s.calls.Acquire(ctx, 1); err != nil {
+		return page{}, err
+	}
+	defer s.calls.Release(1)
+	fence, err := s.stores[token.Versions].Fence(ctx)
+	if err == nil {
+		err = s.refuseIfClosed(ctx, token.Versions, fence.GetRevision())
+	}
+	if err != nil {
+		return page{}, err
+	}
+	get := &wire.GetRequest{AtLeast: fence.GetRevision()}
+	for _, id := range req.GetDocumentIds() {
+		get.Keys = append(get.Keys, keys.VersionKey(id))
+	}
+	found, err := s.stores[token.Versions].Get(ctx, get)
+	if err != nil {
+		return page{}, err
+	}
+	return page{ops: found.GetOps(), token: s.tokenOf(token.Versions, found.GetPosition())}, nil
 }
 
 // FetchDocuments returns the latest versions at one fenced revision.
