@@ -8,10 +8,10 @@ import (
 
 func TestEachExportRepeatsTheLatestPlacement(t *testing.T) {
 	const inOpen, inLegal, inBoard = "doc:d,parent,folder:open", "doc:d,parent,folder:legal", "doc:d,parent,folder:board"
-	const grant = "folder:open,viewer,user:ben"
+	const grant, joiner = "folder:open,viewer,user:ben", "folder:open,viewer,user:joiner"
 	for name, since := range map[string]func(*world){
-		"a person unfiles it": func(old *world) { old.sync("", grant); old.byHand("-" + inLegal) },
-		"a person moves it":   func(old *world) { old.sync("", grant); old.byHand(inBoard) },
+		"a person unfiles it": func(old *world) { old.sync("", grant, joiner); old.byHand("-" + inLegal) },
+		"a person moves it":   func(old *world) { old.sync("", grant, joiner); old.byHand(inBoard) },
 		"the feed moves it":   func(old *world) { old.sync("", grant, inLegal); old.sync("", grant, inBoard) },
 	} {
 		t.Run(name, func(t *testing.T) {
