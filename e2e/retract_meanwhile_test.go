@@ -46,7 +46,9 @@ func TestAFoldersRetractionCatchesWhatIsRewrittenDuringEachListing(t *testing.T)
 	c, s := start(t, smallClusterWith(cluster.Embedding{}))
 	s.permit("folder:claims viewer user:ana", "doc:busy parent folder:claims", "doc:leaving parent folder:claims", "folder:open viewer user:ana")
 	s.put(doc("busy", "rust"), doc("leaving", "tar"))
-	leave := sync.OnceFunc(func() { assert.NoError(t, errorOf(s.WritePermissions(s.ctx(), changes("doc:leaving parent folder:open")))) })
+	leave := sync.OnceFunc(func() {
+		assert.NoError(t, errorOf(s.WritePermissions(s.ctx(), changes("doc:leaving parent folder:open"))))
+	})
 	out, err := retractFolderThrough(t, c, "claims", func(w http.ResponseWriter, r *http.Request, gateway *httputil.ReverseProxy) {
 		body, err := io.ReadAll(r.Body)
 		assert.NoError(t, err)
