@@ -2,8 +2,8 @@
 
 ana reads both subfolders, by the top folder's grant to her team, and loses the document (V1).
 
-Cause: the store has too many memberships to list a group's (store/permissions/exclusions_members.go), and so walls off
-the whole group. CONTROL=1 has few.
+Cause: store/permissions/exclusions.go possibleOverlaps walls off the whole group. CONTROL=1 never had the broad
+grant.
 """
 
 import os
@@ -36,11 +36,9 @@ group:everyone,member,user:ana
 
 c.put(doc("d", "The hull is covered."))
 move("new")
-for verb in "grant", "revoke":
-    c.cli(verb, "folder:claims", "viewer", "group:everyone")
 if not os.environ.get("CONTROL"):
-    rows = "".join(f"group:g{i % 50},member,user:u{i // 50}\n" for i in range(200_000))
-    c.cli("sync", "--source", "directory", write("members.csv", "object,relation,subject\n" + rows))
+    for verb in "grant", "revoke":
+        c.cli(verb, "folder:claims", "viewer", "group:everyone")
 assert c.sees("ana", "d")
 move("settled")
 finish(not c.sees("ana", "d"), f"ana, who views both places, reads: {c.sees('ana', 'd')}")

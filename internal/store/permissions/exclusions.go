@@ -84,11 +84,13 @@ func (w *writer) overlaps(excluded, admitted *viewerSet) []overlap {
 	})
 }
 
-// possibleOverlaps returns the members of excluded groups who are in another group that gains, or those whole groups.
-// It spares a group that the new place still means to let in.
-func (w *writer) possibleOverlaps(excluded *viewerSet, before, after readers, isAllowed func(overlap) bool) (found []overlap) {
+// possibleOverlaps returns the excluded groups whose members may be in another group that gains. The store can't list
+// a group's members, so it presumes that they are. It spares a group that the new place still means to let in.
+func (w *writer) possibleOverlaps(excluded *viewerSet, before, after readers) (found []overlap) {
+	if len(excluded.groups) == 0 {
+		return nil
+	}
 	var until int64
-	var gainers []string
 	for _, admitted := range after {
 		if slices.Contains(before, admitted) {
 			continue
@@ -96,7 +98,7 @@ func (w *writer) possibleOverlaps(excluded *viewerSet, before, after readers, is
 		w.compared += len(admitted.groups)
 		for _, group := range admitted.groups {
 			if w.gains(group, before, admitted) {
-				until, gainers = max(until, admitted.until[group]), append(gainers, group)
+				until = max(until, admitted.until[group])
 			}
 		}
 	}
@@ -106,9 +108,8 @@ func (w *writer) possibleOverlaps(excluded *viewerSet, before, after readers, is
 	w.compared += len(excluded.groups)
 	for _, group := range excluded.groups {
 		// The time is the log entry's, so replicas agree on it.
-		presumed := overlap{group, group, until}
-		if end := excluded.until[group]; end < until && min(end, w.readsUntil(group, after)) <= w.now && !isAllowed(presumed) {
-			found = append(found, w.narrow(presumed, end, gainers, after, isAllowed)...)
+		if end := excluded.until[group]; end < until && min(end, w.readsUntil(group, after)) <= w.now {
+			found = append(found, overlap{group, group, until})
 		}
 	}
 	return found
@@ -188,12 +189,7 @@ func (w *writer) regainsAt(h holder, s, latest standing, after readers) (found [
 	if !slices.ContainsFunc(sharedKeys(s.keptOut, h.excluded.until), isGroup) {
 		before = slices.Concat(s.readers, before)
 	}
-	isAllowed := func(o overlap) bool { return w.allows(s, o) || w.allows(latest, o) }
-	var candidates []overlap
-	if len(h.excluded.groups) > 0 {
-		find := func() []overlap { return w.possibleOverlaps(h.excluded, before, after, isAllowed) }
-		candidates = slices.Clone(memo(&w.access.possible, w.wayOf(h.excluded, after, s, latest), find))
-	}
+	candidates := w.possibleOverlaps(h.excluded, before, after)
 	for _, admitted := range after {
 		if len(s.keptOut) == 0 && slices.Contains(s.readers, admitted) {
 			continue
@@ -206,7 +202,7 @@ func (w *writer) regainsAt(h holder, s, latest standing, after readers) (found [
 	}
 	w.compared += len(candidates)
 	for _, o := range candidates {
-		if !isAllowed(o) {
+		if !w.allows(s, o) && !w.allows(latest, o) {
 			found = append(found, regain{o, h.name, s.origin, s.questions})
 		}
 	}

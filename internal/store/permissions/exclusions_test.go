@@ -403,64 +403,6 @@ func TestTheWallForAThingsOwnEndGoesWhereThatEndIsEnough(t *testing.T) {
 	}
 }
 
-// newClaims has a document in one of two folders, above which a broad group was revoked. Seniors view only the other.
-func newClaims(t *testing.T, seniors int) fixture {
-	f := newFixture(t)
-	f.feed("doc:d,parent,folder:new", "folder:new,parent,folder:claims", "folder:settled,parent,folder:claims",
-		"folder:claims,viewer,group:claims", "folder:claims,viewer,group:everyone", "folder:settled,viewer,group:seniors",
-		"group:everyone,member,group:claims", "group:claims,member,user:ana", "group:seniors,member,user:ana", "group:seniors,member,group:partners")
-	for i := range seniors {
-		f.feed(fmt.Sprint("group:partners,member,user:p", i), fmt.Sprint("group:everyone,member,user:p", i))
-	}
-	f.write(&request{}, "-folder:claims,viewer,group:everyone")
-	return f
-}
-
-func TestARevokedGroupsWallIsAgainstThoseOfItsMembersWhoWouldGain(t *testing.T) {
-	f := newClaims(t, 0)
-	listed := f.state().Wishes
-	f.feed("doc:d,parent,folder:settled")
-	require.True(t, f.reads("ana", "doc:d"))
-	require.Equal(t, listed, f.state().Wishes)
-
-	f = newClaims(t, 1)
-	f.feed("doc:d,parent,folder:settled", "group:seniors,member,user:ben", "group:everyone,member,user:ben", "group:seniors,member,user:cy")
-	for user, reads := range map[string]bool{"ana": true, "p0": false, "ben": false, "cy": true} {
-		require.Equal(t, reads, f.reads(user, "doc:d"), user)
-	}
-}
-
-func TestFilesThatGoTheSameWayShareTheComparisonOfMembers(t *testing.T) {
-	f := newClaims(t, 0)
-	var rows, moves []string
-	for i := range 2000 {
-		rows = append(rows, fmt.Sprint("group:claims,member,user:u", i), fmt.Sprint("group:seniors,member,user:u", i), fmt.Sprint("doc:", i, ",parent,folder:new"))
-		moves = append(moves, fmt.Sprint("doc:", i, ",parent,folder:settled"))
-	}
-	f.feed(rows...)
-	f.feed(moves...)
-	require.True(t, f.reads("ana", "doc:1999"))
-}
-
-func TestARevokedGroupIsWalledOffWholeIfManyWouldGainOrTheyCannotBeListed(t *testing.T) {
-	many, large := newClaims(t, 51), newClaims(t, 1)
-	for part := range 20 {
-		var rows []string
-		for i := range 10_000 {
-			rows = append(rows, fmt.Sprint("group:g", part, ",member,user:u", i))
-		}
-		large.feed(rows...)
-	}
-	for _, f := range []fixture{many, large} {
-		f.feed("doc:d,parent,folder:settled")
-		require.False(t, f.reads("p0", "doc:d"))
-	}
-	large.feed("doc:e,parent,folder:new")
-	large.Reads = 0
-	large.feed("doc:e,parent,folder:settled")
-	require.Less(t, large.Reads, 1000)
-}
-
 func TestAFirstParentInALoadOfSeveralWritesIsJudgedAsInOne(t *testing.T) {
 	for object, home := range map[string]string{"doc:d": "", "folder:job": "doc:d,parent,folder:job"} {
 		f := newFixture(t)

@@ -121,12 +121,9 @@ type writer struct {
 	// barePins has the keys of the viewers that the request has revoked, though they had no grant.
 	barePins map[string]bool
 	// groups caches the groups that a group is directly a member of.
-	groups map[string][]string
-	// members has each group's direct ones, and perhaps some that have just left. It is nil until it is needed.
-	members         map[string][]string
-	membersCompared int
-	revoked         revokedCache
-	access          accessCache
+	groups  map[string][]string
+	revoked revokedCache
+	access  accessCache
 	// transits has the request's moves on which an exclusion bears. The first transitsBeforeGrant of them were followed
 	// by a change that may have given their new places more readers.
 	transits            []*transit

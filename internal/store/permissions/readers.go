@@ -138,14 +138,10 @@ type accessCache struct {
 	exclusions map[string]*viewerSet
 	origins    map[string][]string
 	keptOut    map[string][]string
-	users      map[string]map[string]bool
 	within     map[*viewerSet]map[string][]string
 	past       map[pastSet]*viewerSet
 	// overlaps is by a set of exclusions and a set of viewers.
 	overlaps map[[2]*viewerSet][]overlap
-	// possible is by wayOf, which numbers the sets.
-	possible map[string][]overlap
-	numbers  map[*viewerSet]int
 }
 
 // forget follows a change of a slot.

@@ -111,7 +111,6 @@ func (w *writer) store(before, after *slot) (differs bool) {
 		return w.storeProvisional(before, after)
 	}
 	w.access.forget(after.fact)
-	w.noteMember(after)
 	defer w.updateIndex(before, after)
 	if !after.sameFact(before) || !slices.Equal(before.sources, after.sources) {
 		differs = true
