@@ -20,13 +20,14 @@ const (
 	readingLife = 6 * lagStep
 	// firstSightGrace is how long replicas get to take in what the stores had when this gateway first heard them.
 	firstSightGrace = 2 * time.Second
+	longAbsence     = MaxLag - firstSightGrace
 )
 
 // A Store says how far it had got. It is a store.Client.
 type Store interface {
 	// Newest returns the newest point that it has shown, or nil.
 	Newest() *wire.Point
-	// Silence returns how long ago it last showed one.
+	// Silence returns how long ago a replica that had a leader last showed one.
 	Silence() time.Duration
 	// LastChangeAt returns the last change that it had applied by a recent time, or nil if it doesn't remember.
 	LastChangeAt(ctx context.Context, at time.Time) (*wire.Point, error)
@@ -35,10 +36,18 @@ type Store interface {
 // A dueReading is what the stores had MaxLag before some moment.
 type dueReading struct {
 	pair token.Pair
-	// at is when both stores had last been heard, or zero. firstAt is when that was first so, or again after about MaxLag.
+	// at is zero until both stores have been heard. firstAt is the first that was not, or the first after a long absence.
 	at, firstAt time.Time
+	// silent has the stores that had not been heard for about MaxLag. Of those, pair says nothing once they are.
+	silent []Store
 	// outdated is closed by the next reading.
 	outdated chan struct{}
+}
+
+func isHeard(s Store) bool { return s.Silence() <= longAbsence }
+
+func (d *dueReading) isOutdated() bool {
+	return time.Since(d.at) > readingLife || slices.ContainsFunc(d.silent, isHeard)
 }
 
 // WatchLag keeps track of what the stores had MaxLag ago, until ctx ends. Without it, no replica counts as behind.
@@ -50,9 +59,10 @@ func (x *Index) WatchLag(ctx context.Context, stores [2]Store) {
 		last := x.due.Load()
 		next := &dueReading{firstAt: last.firstAt, outdated: make(chan struct{})}
 		if stores[0].Newest() != nil && stores[1].Newest() != nil {
-			next.at = time.Now().Add(-max(stores[0].Silence(), stores[1].Silence()))
+			next.at = time.Now()
 		}
-		if next.at.Sub(last.at) > MaxLag-firstSightGrace {
+		next.silent = slices.DeleteFunc(slices.Clone(stores[:]), isHeard)
+		if next.at.Sub(last.at) > longAbsence || len(next.silent) < len(last.silent) {
 			next.firstAt = next.at
 		}
 		for _, s := range token.Stores {
@@ -63,13 +73,13 @@ func (x *Index) WatchLag(ctx context.Context, stores [2]Store) {
 }
 
 // overdue returns what a replica must have, unless it is to count as behind. In a gateway that has just started or
-// been paused, it waits for a new reading. That may be the second, since the pause may have come in the middle of one.
+// been away, it waits for a new reading. That may be the second, since the pause may have come in the middle of one.
 func (x *Index) overdue(ctx context.Context) token.Pair {
 	due := x.due.Load()
 	if due == nil {
 		return token.Pair{}
 	}
-	for waits := 0; waits < 2 && time.Since(due.at) > readingLife; waits++ {
+	for waits := 0; waits < 2 && due.isOutdated(); waits++ {
 		select {
 		case <-due.outdated:
 		case <-ctx.Done():

@@ -1,9 +1,11 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -205,6 +207,35 @@ func TestNoOldWriteIsMissedByAGatewayThatWasAway(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A cutStore has been silent for as long as it has been cut off.
+type cutStore struct {
+	restartedStore
+	cutAt *atomic.Pointer[time.Time]
+}
+
+func (c cutStore) Silence() time.Duration {
+	return time.Since(*cmp.Or(c.cutAt.Load(), new(time.Now())))
+}
+
+func TestOnlyTheFirstSearchesAfterALongSilenceWaitForAReading(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var x Index
+		store := cutStore{restartedStore{&fakeStore{history: 1}}, new(atomic.Pointer[time.Time])}
+		go x.WatchLag(t.Context(), [2]Store{store, store})
+		time.Sleep(time.Second + lagStep/2)
+		store.cutAt.Store(new(time.Now()))
+		for range 10 {
+			time.Sleep(MaxLag / 5)
+			began := time.Now()
+			x.overdue(t.Context())
+			require.Zero(t, time.Since(began))
+		}
+		store.write()
+		store.cutAt.Store(nil)
+		require.EqualValues(t, 1, x.overdue(t.Context())[0].Revision)
+	})
 }
 
 func TestANewGatewayGivesReplicasAMomentForWritesOfUnknownAge(t *testing.T) {

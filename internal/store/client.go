@@ -120,7 +120,7 @@ func (c *Client) learn(resp *wire.PollResponse) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.heard = time.Now(); resp.Point.GetHistory() != c.newest.GetHistory() {
+	if resp.Point.GetHistory() != c.newest.GetHistory() {
 		c.newest, c.term = resp.Point, 0
 	} else if resp.Point.GetRevision() > c.newest.GetRevision() {
 		c.newest = resp.Point
@@ -128,6 +128,7 @@ func (c *Client) learn(resp *wire.PollResponse) {
 	if resp.Leader == 0 || int(resp.Leader) > len(c.quick) {
 		return
 	}
+	c.heard = time.Now()
 	doubted := c.doubted
 	if c.doubted = false; resp.Term > c.term || doubted && resp.Term < c.term {
 		c.leader, c.term = int(resp.Leader)-1, resp.Term

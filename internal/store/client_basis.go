@@ -22,7 +22,7 @@ func (c *Client) Newest() *wire.Point {
 	return c.newest
 }
 
-// Silence returns how long ago a poll was last answered.
+// Silence returns how long ago a poll was last answered by a replica that had a leader. One without may be cut off.
 func (c *Client) Silence() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()

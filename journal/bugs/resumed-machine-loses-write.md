@@ -6,3 +6,5 @@
 - **Test.** `TestAResumedMachineBacksNoLogThatLacksAWitnessedWrite`, and the two beside it for the other side.
 - **Wrong guesses.** That asking would tie each restart to every gateway: a silent one need only be waited for briefly. A full second was too long for `TestOneMoreCrashAfterAZonesLoss`, so the wait ends 200 ms after the first gateway's answer.
 - **Left.** No witness that saw the write may answer in time, which is the script's present form. The two replicas then see a plain crash beside a lost zone, after which they must elect a leader. Where both have restarted, a hearing follows, so they could wait for its witnesses before the election; that isn't built. A process that resumes while running makes no start, and so asks nobody.
+
+The check also covers for the planted bug `unchecked-note`, which no story or seed caught any more. A new story has every witness silent.

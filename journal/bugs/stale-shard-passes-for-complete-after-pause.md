@@ -7,3 +7,7 @@
 **Fix.** A sighting has the time at which the store really answered. If none is from about 30 s ago, the next one is due. Shards get two seconds for that, as at a new gateway.
 
 **Test.** `TestNoOldWriteIsMissedByAGatewayThatWasAway`, against a twin that knows each write's age, seen to fail; and the finder's script in both forms.
+
+An independent check of the fix, run by a model, made two finds. A follower that was cut off along with the gateway still answered, and passed for the store: now only a replica that has a leader does,
+which only the finder's script shows. And while a store was down, each search waited a second for its refusal, since I had made a reading as old as the silence. Now only the first searches after a long one
+wait, as `TestOnlyTheFirstSearchesAfterALongSilenceWaitForAReading` requires.

@@ -149,6 +149,7 @@ func TestCleanRestartsWhileAReplicaIsLost(t *testing.T) {
 // traps are stories in which a proof must not pass. Only the model judges them, and a planted bug springs each.
 var traps = map[string]func() error{
 	"an older disk under a note":        func() error { return tell(inZones(3), olderDiskUnderANote) },
+	"so it is, and no witness answers":  func() error { return tell(inZones(3), olderDiskWithoutWitnesses) },
 	"a sealed disk returns":             func() error { return tell(inZones(3), sealedDiskReturns) },
 	"a sealed disk returns among five":  func() error { return tell(inZones(5), sealedDiskReturns) },
 	"a start misses a proof's holder":   func() error { return tell(inZones(3), startMissesTheHolder) },
@@ -176,6 +177,21 @@ func olderDiskUnderANote(w *world, a *node, followers []*node) {
 	b.killOnto(b.backup)
 	b.start()
 	w.answers()
+}
+
+// A witness would stop the election too, so here only the note can.
+func olderDiskWithoutWitnesses(w *world, a *node, followers []*node) {
+	b, c := followers[0], followers[1]
+	pair := []*process{&b.process, &c.process}
+	others := slices.DeleteFunc(w.processes(), func(p *process) bool { return slices.Contains(pair, p) })
+	b.copyDisk()
+	w.cut(others, []*process{&c.process}, time.Minute)
+	w.commit(grant(true))
+	a.kill()
+	b.killOnto(b.backup)
+	w.cut(others, pair, time.Minute)
+	b.start()
+	w.runFor(10 * time.Second)
 }
 
 // The replica comes back on its sealed disk a second time, and meets only peers that slept through the first.
