@@ -32,6 +32,9 @@ func (s *Search) VersionsOf(partition keys.Bucket) uint64 {
 	return cmp.Or(newest, math.MaxUint64)
 }
 
+// Covers reports whether some reply covers a partition.
+func (s *Search) Covers(partition keys.Bucket) bool { return s.VersionsOf(partition) != math.MaxUint64 }
+
 // Propose makes a candidate of a chunk that no shard proposed. Some reply must cover its partition, and that shard is asked for its text.
 func (s *Search) Propose(key content.Key, chunk uint32) *Candidate {
 	at := slices.IndexFunc(s.sources, func(from source) bool {

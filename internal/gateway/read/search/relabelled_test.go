@@ -16,11 +16,13 @@ import (
 )
 
 // patch changes a document's amount, and the mirror hears of it. It needs mu.
-func (s *script) patch(doc, amount string) {
+func (s *script) patch(doc, amount string) { s.patchTo(doc, map[string]string{"amount": amount}) }
+
+func (s *script) patchTo(doc string, values map[string]string) {
 	next := maps.Clone(s.states[s.latest()])
 	f := next[doc]
 	d := f.blob.Document()
-	d.Id, d.Metadata = doc, map[string]string{"amount": amount}
+	d.Id, d.Metadata = doc, values
 	f.blob, f.patched = s.sealer.Encode(s.latest(), d), s.latest()+1
 	next[doc] = f
 	s.states = append(s.states, next)

@@ -39,6 +39,8 @@ type count struct {
 	doubted int
 	// followed has the first of the doubted, which have been patched since they were listed.
 	followed []*fanout.Listed
+	// patched has those of the doubted that no list has, and that a patch may have made match.
+	patched []*fanout.Candidate
 	// listed has the last of the doubted, which are the others from the lists.
 	listed []*fanout.Listed
 	// lost says that some document or value could not be read.
@@ -120,9 +122,7 @@ func (s *search) recheckTally(v *verdict) {
 	}
 	c.addToOpen(c.followed)
 	c.addUnseen(v, seen) // a replica that is further on than the one that listed may have found a winner
-	if len(s.where) > 0 {
-		c.addUnseen(s.admitPatched(snap, t.Search), seen)
-	}
+	s.countPatched(v, seen)
 	c.doubted, c.listed = len(c.toOpen.winners)+len(doubted), doubted
 	for i := range c.values {
 		c.values[i].FacetValue = t.Values[i]
@@ -208,6 +208,10 @@ func (s *search) settleTally(ctx context.Context, v *verdict) (again bool, err e
 		return true, err
 	}
 	current, err := s.countDoubted(ctx, c)
+	if err != nil && len(c.patched) > 0 {
+		s.leaveToShards(c.patched)
+		return true, nil
+	}
 	for i, d := range c.followed {
 		again = s.dropIfUnmatched(d, &c.toOpen.passages[i]) || again
 	}
