@@ -1,14 +1,18 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
+	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/lab/rig"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -81,5 +85,79 @@ func TestALateCatchUpWithdrawsAHeldIDThatAnEarlierReleaseMoved(t *testing.T) {
 		writeAsEarlierRelease(t, o, &wire.RawWrite_Entry{Key: key, Value: held.Values[string(key)]})
 	})
 	mustRun(t, "catch-up", "--dir", c.Dir, "--allow-unrecovered", old)
+	require.Equal(t, []string{"soup"}, s.texts("ana"))
+}
+
+// loadAt loads one line of a feed, with a moved_at on a day of 2026, or none for day 0.
+func (s session) loadAt(day int, id, text string, movedFrom ...string) {
+	s.t.Helper()
+	req := docs(doc(id, text))
+	req.Load, req.Documents[0].MovedFrom = &pb.Load{}, movedFrom
+	if day > 0 {
+		req.Documents[0].MovedAt = timestamppb.New(time.Date(2026, 1, day, 0, 0, 0, 0, time.UTC))
+	}
+	_, err := s.PutDocuments(s.ctx(), req)
+	require.NoError(s.t, err)
+}
+
+func TestALateCatchUpKeepsTheRestOfASplitUnlessItsOtherPartWasClosed(t *testing.T) {
+	t.Parallel()
+	names := []string{"renamed", "walled", "retracted", "private"}
+	split := func(s session) {
+		for _, name := range names {
+			s.loadAt(0, name+"-a", "the rest of "+name)
+			s.loadAt(1, name+"-b", "a part of "+name, name+"-a")
+		}
+	}
+	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
+		s.permit("folder:claims viewer user:ana")
+		for _, name := range names {
+			s.permit("doc:"+name+"-a parent folder:claims", "doc:"+name+"-b parent folder:claims", "doc:"+name+"-c parent folder:claims")
+			s.loadAt(0, name+"-a", "the whole of "+name)
+		}
+	}, func(_ *rig.Cluster, s session) {
+		split(s)
+		for _, name := range names {
+			s.loadAt(2, name+"-c", "a part of "+name, name+"-b")
+		}
+		s.permit("doc:walled-c blocked user:ana", "doc:private-c inherit false")
+		s.retract("retracted-c")
+	})
+	split(s)
+	catchUpWithoutChecks(t, c, old)
+	require.Equal(t, []string{"the rest of renamed"}, s.texts("ana"))
+}
+
+// catchUpWithoutChecks applies a late catch-up's list, less any lines that ask the operator to check something.
+func catchUpWithoutChecks(t *testing.T, c *rig.Cluster, old string) {
+	t.Helper()
+	if _, err := rig.Run(t, "catch-up", "--dir", c.Dir, "--allow-unrecovered", old); err == nil {
+		return
+	}
+	file := filepath.Join(c.Dir, "missing-restrictions.jsonl")
+	list, err := os.ReadFile(file)
+	require.NoError(t, err)
+	isCheck := func(line []byte) bool { return bytes.Contains(line, []byte(`"kind":"check"`)) }
+	require.NoError(t, os.WriteFile(file, bytes.Join(slices.DeleteFunc(bytes.SplitAfter(list, []byte("\n")), isCheck), nil), 0o600))
+	mustRun(t, "catch-up", "--dir", c.Dir, "--apply", file)
+	serveAgain(t, c)
+}
+
+func TestANewcomerToAnOldIDIsPutAgainAfterALateCatchUp(t *testing.T) {
+	t.Parallel()
+	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
+		s.permit("doc:a viewer user:ana", "doc:b viewer user:ana")
+		s.loadAt(0, "a", "the claim")
+		s.loadAt(1, "b", "the claim", "a")
+	}, func(_ *rig.Cluster, s session) {
+		s.loadAt(2, "a", "soup")
+		s.retract("b")
+	})
+	mustRun(t, "catch-up", "--dir", c.Dir, "--allow-unrecovered", old)
+	s.loadAt(0, "a", "the claim")
+	require.Empty(t, s.texts("ana"))
+	s.loadAt(2, "a", "soup")
+	require.Equal(t, []string{"soup"}, s.texts("ana"))
+	s.loadAt(0, "a", "the claim")
 	require.Equal(t, []string{"soup"}, s.texts("ana"))
 }

@@ -208,6 +208,10 @@ type lister struct {
 	theirChanges map[string]difference
 	// outdated are the documents that have lost text there, to a retraction or to another id, in a way that the list can't repeat.
 	outdated []string
+	// onlyMoved are the ids whose documents have moved on there, have lost no text, and have no rule that the list doesn't give those ids.
+	onlyMoved map[string]bool
+	// retractedThere are the documents that may have lost text to a retraction there, under their own id or a taker's.
+	retractedThere []string
 	// lacksPermissions says that the old permission store may have had more than is listed.
 	lacksPermissions bool
 	// repeated are the owners of its restrictions that clients have made here too, perhaps only after something moved.

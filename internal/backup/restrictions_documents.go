@@ -171,6 +171,9 @@ func (l *lister) listDocument(c documentChange) {
 		r.Version, effects = c.ours.Number, append(effects, "withdraw it until it is put again")
 		// Their record tells an import that a move is done. Without it, the import finds the move and copies the permissions itself.
 		r.Adopts = !l.lacksPermissions && !l.edits[token.Versions].clients[string(keys.VersionKey(c.id))] && theirs.Number >= c.ours.Number
+		if c.ours.MovedTo != "" || len(c.ours.PresentIds) > 0 { // only a newcomer's line that is news ends this cluster's moves from the id
+			theirs.MovedAt, theirs.MovedOver = c.ours.MovedAt, c.ours.MovedOver
+		}
 	}
 	if c.outdatesOldIDs(l.origin.Earlier) {
 		l.outdated = append(l.outdated, c.id)
@@ -179,6 +182,7 @@ func (l *lister) listDocument(c documentChange) {
 		r.Version, effects = c.ours.Number, append(effects, "note that it lacks a later version")
 	}
 	if c.isRetractedSince() {
+		l.retractedThere = append(l.retractedThere, c.id)
 		effects = append(effects, "keep its retracted text out of later versions")
 	}
 	if c.expiresSooner() {

@@ -25,6 +25,11 @@ type movedAway struct {
 	ends []documentChange
 }
 
+// isClosed reports whether the document may have been retracted or deleted, wholly or in part, under any of its ids.
+func (m movedAway) isClosed() bool {
+	return m.isRetractedSince() || slices.ContainsFunc(m.ends, func(end documentChange) bool { return end.theirs.Retracted || end.isRetractedSince() })
+}
+
 // isOver reports whether the old cluster no longer takes an id for the document that a move took from it.
 // If the operator wants earlier versions, that is the id's document here, whichever has come since.
 func (c documentChange) isOver(move versions.Link, wantsEarlier bool) bool {
@@ -85,6 +90,7 @@ func (l *lister) noteTheirFacts(n *news) {
 
 func (l *lister) listMovedAway(ctx context.Context) error {
 	tracer, isOutOfService := l.newTracer(ctx), outOfService(l.list)
+	l.onlyMoved = map[string]bool{}
 	for _, doc := range l.movedAway {
 		key, ours := keys.VersionKey(doc.id), tracer.Record(doc.id)
 		restored, isPutHere := ours, l.edits[token.Versions].clients[string(key)]
@@ -124,6 +130,7 @@ func (l *lister) listMovedAway(ctx context.Context) error {
 		if (needsLinks || expires) && ours.Number == 0 && doc.theirs.Number > 0 {
 			l.listUnknown(doc.documentChange)
 		}
+		l.onlyMoved[doc.id] = !needsLinks && !doc.isClosed()
 		if needsLinks {
 			l.listLostMoves(tracer, doc.way)
 		}

@@ -36,9 +36,15 @@ func (l *lister) listOldIDs(ctx context.Context) error {
 		r := restriction{Kind: kindDocument, Document: old.ID, Version: old.Record.Number, Value: theirs.entry().Value}
 		l.add(r, "%q: withdraw it, since it is an old id of %q", old.ID, doc)
 	}
+	for _, doc := range l.retractedThere {
+		delete(l.onlyMoved, doc)
+	}
 	for _, doc := range l.outdated {
 		for _, old := range tracer.OldIDs(doc) {
-			withdraw(old, doc)
+			// What may be the rest of a split needs no more than that reads go on judging it by the id that has moved.
+			if old.Sure || !l.onlyMoved[doc] || !slices.Contains(old.Record.PresentIds, doc) {
+				withdraw(old, doc)
+			}
 		}
 	}
 	for _, r := range slices.Clone(l.list) {
