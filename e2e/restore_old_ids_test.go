@@ -125,7 +125,7 @@ func TestALateCatchUpKeepsTheRestOfASplitUnlessItsOtherPartWasClosed(t *testing.
 	})
 	split(s)
 	catchUpWithoutChecks(t, c, old)
-	require.Equal(t, []string{"the rest of renamed"}, s.texts("ana"))
+	require.Equal(t, []string{"a part of renamed", "the rest of renamed"}, s.texts("ana"))
 }
 
 // catchUpWithoutChecks applies a late catch-up's list, less any lines that ask the operator to check something.
