@@ -66,17 +66,25 @@ func TestRecordsAreRestoredOnlyUnderAProtocolThatKnowsThem(t *testing.T) {
 func TestAClusterThatFinalizesBeforeItsReleaseMissesNothing(t *testing.T) {
 	t.Parallel()
 	a, unfinalized := newArchive(t), rig.Options{Options: releaseShape, Founder: rig.BinaryBehind(t)}
-	place := func(c *rig.Cluster, folder string) {
+	place := func(c *rig.Cluster, a, b string) {
 		rows := filepath.Join(t.TempDir(), "rows.csv")
 		require.NoError(t, os.WriteFile(rows, []byte("object,relation,subject,until\nfolder:job,viewer,user:carl,2020-01-01\n"+
 			"folder:job,viewer,user:ben,\nfolder:shelf,viewer,user:ben,\nfolder:open,viewer,user:carl,\nfolder:open,viewer,user:ben,\n"+
-			"doc:a,parent,folder:sub,\nfolder:sub,parent,folder:"+folder+",\n"), 0o600))
+			"doc:a,parent,folder:a,\ndoc:b,parent,folder:b,\nfolder:a,parent,folder:"+a+",\nfolder:b,parent,folder:"+b+",\n"), 0o600))
 		mustRun(t, "sync", "--dir", c.Dir, rows)
 	}
 	old, s := startSite(t, unfinalized)
 	s.put(doc("a", "The reserve"))
-	place(old, "job")
+	place(old, "job", "job")
 	mustRun(t, a.start(old)...)
+	place(old, "shelf", "job")
+	awaitArchive(t, old)
+	held, there := startSite(t, rig.Options{Options: releaseShape})
+	mustRun(t, a.restore(held)...)
+	place(held, "open", "job")
+	serveUnfenced(t, held)
+	require.Empty(t, there.texts("carl"), "a sync came before the release")
+
 	var successors []*rig.Cluster
 	for _, flags := range [][]string{{"--standby"}, nil} {
 		c, _ := startSite(t, unfinalized)
@@ -84,12 +92,12 @@ func TestAClusterThatFinalizesBeforeItsReleaseMissesNothing(t *testing.T) {
 		mustRun(t, "upgrade", "finalize", "--dir", c.Dir)
 		successors = append(successors, c)
 	}
-	place(old, "shelf")
-	s.share("ben", doc("b", "A later put"))
+	s.put(doc("b", "A later put"))
+	place(old, "shelf", "shelf")
 	awaitArchive(t, old)
 	for _, c := range successors {
 		serveUnfenced(t, c)
-		place(c, "open")
+		place(c, "open", "open")
 		require.ElementsMatch(t, []string{"The reserve", "A later put"}, open(t, c).texts("ben"))
 		require.Empty(t, open(t, c).texts("carl"))
 	}

@@ -58,11 +58,19 @@ func (o *overlay) upgradeAgain() {
 	}
 }
 
+// noteEarlierMoves follows a replay, since loads may move things again from then on.
+func (o *origin) noteEarlierMoves(ctx context.Context, s *operator.Session) error {
+	if o.Backup.Format >= format {
+		return nil
+	}
+	return upgrade.NoteEarlierMoves(ctx, s)
+}
+
 // upgradeRestored comes before a release. Until then a wall may not reach its document's old ids, nor an end outlast a move.
 func upgradeRestored(ctx context.Context, s *operator.Session) error {
 	o, err := readOrigin(ctx, s)
-	if err == nil && o != nil && o.Backup.Format < format {
-		err = upgrade.NoteEarlierMoves(ctx, s)
+	if err == nil && o != nil {
+		err = o.noteEarlierMoves(ctx, s) // the replay may have been interrupted just before it did
 	}
 	if err != nil {
 		return err

@@ -165,5 +165,8 @@ func (p *replay) finish(ctx context.Context, o *origin) error {
 	entries := append(swap(keys.HoldKey, p.hold, restoredHold(o.Backup)), p.gate.open(),
 		(&origin{Backup: o.Backup}).entry()) // a later catch-up knows a survivor of this store by it
 	// New machines whose clocks are before the backup would serve what had expired by then.
-	return p.gate.write(ctx, p.Session, token.Permissions, operator.Write{Entries: entries, PastTime: o.Backup.Taken.UnixMicro()})
+	if err := p.gate.write(ctx, p.Session, token.Permissions, operator.Write{Entries: entries, PastTime: o.Backup.Taken.UnixMicro()}); err != nil {
+		return err
+	}
+	return o.noteEarlierMoves(ctx, p.Session)
 }

@@ -126,23 +126,27 @@ func (s Permissions) readMoves(ctx context.Context) (*earlierMoves, error) {
 	for _, bucket := range []keys.Bucket{keys.Folders, keys.Pinned, keys.Derived} {
 		buckets.Add(bucket)
 	}
-	isFirstJudged := func(op *wire.Op) bool { return !op.Existed && bytes.Equal(op.Key, permissions.FirstJudgedKey) }
-	m, at := newEarlierMoves(), now.Position
+	// Moves are judged while that key exists. A replay of earlier records deletes it again.
+	m, at, isJudged, isMarkSeen := newEarlierMoves(), now.Position, false, false
+	isMark := func(op *wire.Op) bool { return bytes.Equal(op.Key, permissions.FirstJudgedKey) }
 	log := past.Log{Client: s.Client, History: at.Point.History, Retry: s.Retry}
 	err = log.FromOldest(ctx, at, func(after uint64) (err error) {
 		for after < at.Point.Revision && err == nil {
 			var changes []*wire.Change
 			changes, after, err = log.Page(ctx, after, buckets, true)
 			for _, change := range changes {
-				if slices.ContainsFunc(change.Ops, isFirstJudged) {
-					return nil
+				if i := slices.IndexFunc(change.Ops, isMark); i >= 0 {
+					if change.Ops[i].Existed && !isMarkSeen { // all that is kept until here came after the upgrade
+						m = newEarlierMoves()
+					}
+					isJudged, isMarkSeen = !change.Ops[i].Deleted, true
 				}
-				for _, op := range change.Ops {
-					m.note(op, change.Revision)
+				for i := 0; i < len(change.Ops) && !isJudged; i++ {
+					m.note(change.Ops[i], change.Revision)
 				}
 			}
 		}
-		if len(now.Ops) > 0 { // all that is kept came after the upgrade
+		if len(now.Ops) > 0 && !isMarkSeen { // all that is kept came after the upgrade
 			m = newEarlierMoves()
 		}
 		return err

@@ -4,6 +4,6 @@
 
 **Cause.** Two fixes of the same hour didn't know of each other. `upgrade finalize` had come to note earlier moves, and so set `BelowBuilt1` behind a standby's gate. I had left that mark out of those that a replay takes back, having reasoned that only a client could set it. And nothing noted the moves that were replayed afterwards.
 
-**Fix.** A replay of format 5 takes both marks back. A cluster that is on hold notes earlier moves at its release, and not at `upgrade finalize`.
+**Fix.** A replay of format 5 takes both marks back. Earlier moves are noted at the end of each replay, and at `upgrade finalize` only if the gates are open. My first form left that to the release, and a further check, run by a model, shed an end with a sync before it.
 
 **Test.** `TestAClusterThatFinalizesBeforeItsReleaseMissesNothing`, seen to fail, and both of the finder's scripts.

@@ -13,14 +13,14 @@ import (
 // Author is that of an upgrade's writes in the stores' history. They are no client's, so a restore may overwrite them.
 const Author = "upgrade"
 
-// noteMovesUnlessHeld leaves a restored cluster to its release, since earlier moves may still be replayed until then.
-func noteMovesUnlessHeld(ctx context.Context, s *operator.Session) error {
-	found, err := s.Read(ctx, token.Permissions, &wire.GetRequest{Keys: [][]byte{keys.HoldKey}})
+// noteMovesUnlessClosed leaves a cluster that takes no writes to the end of its replay.
+func noteMovesUnlessClosed(ctx context.Context, s *operator.Session) error {
+	found, err := s.Read(ctx, token.Permissions, &wire.GetRequest{Keys: [][]byte{keys.RestoringKey}})
 	if err != nil {
 		return err
 	}
 	if len(found.Values) > 0 {
-		s.Say("Earlier moves are not noted while the cluster is on hold. The release of a restore or a standby notes them. After a fence, run this again.")
+		s.Say("Earlier moves are not noted while the cluster takes no writes. The end of a restore, or a standby's release, notes them. After a fence, run this again.")
 		return nil
 	}
 	return NoteEarlierMoves(ctx, s)

@@ -151,7 +151,7 @@ func Finalize(ctx context.Context, s *operator.Session) error {
 	if err := s.AwaitUpgradedRecords(ctx); err != nil {
 		return err
 	}
-	if err := noteMovesUnlessHeld(ctx, s); err != nil {
+	if err := noteMovesUnlessClosed(ctx, s); err != nil {
 		return fmt.Errorf("the protocol is raised, but earlier moves are not all noted, so run this again: %w", err)
 	}
 	if err := s.Edit(ctx, func(config *cluster.Config) error { return config.Guard(next) }); err != nil { // it may be read-only
