@@ -304,6 +304,27 @@ func TestAShardSortsWithoutTheValuesThatItIsToldAreWithheld(t *testing.T) {
 	require.Equal(t, "b", w.shard.List(q.ShardSearchRequest, onlyTurn{}, nil).Names)
 }
 
+func TestADocumentThatIsIndexedAgainSortsByItsOwnValues(t *testing.T) {
+	for _, isDescending := range []bool{false, true} {
+		for first := range 5 {
+			w := newTwin(t, 1, finalized(defaultTuning))
+			var claims []*picketv1.Document
+			for i := range 5 {
+				claims = append(claims, withTexts(fmt.Sprint(i), "an informant", "storm"))
+				claims[i].Title, claims[i].Metadata = "an informant", map[string]string{"amount": fmt.Sprint(10 + i)}
+			}
+			w.putWritten(claims...)
+			doc := claims[first].Id
+			w.update(Update{doc, &wire.Version{Content: w.versions[doc].Content, Chunks: 2, RetractedChunks: []uint32{0}}})
+			q, _ := w.withOperators("storm", 5)
+			q.Vector, q.Listing = nil, &wire.ListingRequest{Order: &wire.Order{Key: "amount", Descending: isDescending}}
+			want := w.shard.List(q.ShardSearchRequest, onlyTurn{}, nil)
+			q.Withheld = []*wire.WithheldLabel{{Document: doc, Content: w.versions[doc].Content, Title: true}}
+			require.Equal(t, want.Names, w.shard.List(q.ShardSearchRequest, onlyTurn{}, nil).Names)
+		}
+	}
+}
+
 func TestAKeyWithASignReadsNoChunk(t *testing.T) {
 	w := newTwin(t, 1, finalized(defaultTuning))
 	common, rare := withTexts("a", slices.Repeat([]string{"loan"}, 100)...), withTexts("b", "loan")

@@ -37,8 +37,8 @@ type sorter struct {
 	// texts is nil while only numbers and dates are wanted. readFor has the document that each was read for.
 	texts   map[metadata.Value]metadata.SortKey
 	readFor []listed
-	// termsLeft has what termsOf has had to read for, by content id.
-	termsLeft map[uint64][]uint32
+	// termsLeft has what termsOf has had to read for, by slot of the current part.
+	termsLeft map[uint32][]uint32
 
 	scratch        metadata.SortKey
 	staged, shared sets.RunSet
@@ -46,7 +46,7 @@ type sorter struct {
 
 func newSorter(l *lister, limit int, read ReadValues) *sorter {
 	order := metadata.Order{Key: l.req.Listing.Order.Key, Descending: l.req.Listing.Order.Descending}
-	return &sorter{lister: l, order: order, limit: limit, read: read, places: map[uint64]int{}, termsLeft: map[uint64][]uint32{}}
+	return &sorter{lister: l, order: order, limit: limit, read: read, places: map[uint64]int{}, termsLeft: map[uint32][]uint32{}}
 }
 
 // first returns the documents of the list, and describes their order.
@@ -70,6 +70,7 @@ func (s *sorter) eachPart(search func()) {
 	for i := 0; i < len(s.view.parts) && !s.done; i++ {
 		s.part = &s.view.parts[i]
 		s.numbers = numbersOfKey(s.part, s.order.Key)
+		clear(s.termsLeft)
 		search()
 		s.trim()
 	}
@@ -201,7 +202,7 @@ func (s *sorter) termsOf(slot uint32) []uint32 {
 	if told == nil || told.AllValues {
 		return terms
 	}
-	if known, ok := s.termsLeft[told.Content]; ok {
+	if known, ok := s.termsLeft[slot]; ok {
 		return known
 	}
 	s.effort.Spend(readingEffort)
@@ -211,7 +212,7 @@ func (s *sorter) termsOf(slot uint32) []uint32 {
 			return v != metadata.Unchecked && !slices.Contains(left, v)
 		})
 	}
-	s.termsLeft[told.Content] = terms
+	s.termsLeft[slot] = terms
 	return terms
 }
 
