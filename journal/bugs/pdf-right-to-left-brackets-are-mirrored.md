@@ -7,3 +7,5 @@
 **Fix.** A bracket goes to the nearer word, and its side of that word says whether it opens or closes.
 
 **Test.** Two cases of `TestPDFOrdersRightToLeftTextByWhereItStands`, and the finder's script on a page that Chromium printed.
+
+**Still open** around digits and Latin words, as an independent check of the fix found. That needs the whole line put in order by the bidirectional algorithm.

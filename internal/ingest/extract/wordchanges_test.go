@@ -52,3 +52,15 @@ func TestWordLeavesOutWhatATablesStyleStrikesOut(t *testing.T) {
 	)
 	checkReadings(t, striking("band1Horz"), reading{file: table(""), want: "Rot", doubt: maybeHidden})
 }
+
+func TestWordLeavesOutSqueezedLetters(t *testing.T) {
+	file := func(line, look string) string {
+		return para("Fire") + "<w:p><w:pPr>" + line + "</w:pPr>" + run(look, "Hail") + "</w:p>"
+	}
+	checkReadings(t, wordReaderOf(t),
+		reading{file: file("", `<w:w w:val="1"/>`), want: "Fire", doubt: maybeHidden},
+		reading{file: file(`<w:spacing w:line="1" w:lineRule="exact"/>`, ""), want: "Fire", doubt: maybeHidden},
+		reading{file: file(`<w:spacing w:line="200" w:lineRule="exact"/>`, `<w:w w:val="50"/>`), want: "Fire ¶ Hail"},
+		reading{file: file(`<w:spacing w:line="1" w:lineRule="atLeast"/>`, `<w:w w:val="0"/>`), want: "Fire ¶ Hail"},
+	)
+}

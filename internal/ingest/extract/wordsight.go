@@ -53,6 +53,7 @@ func (w *wordStyles) inParagraph(p *element, at place) place {
 		at.paragraphStyle = cmp.Or(w.defaultStyle, at.paragraphStyle)
 	}
 	at.paper = w.shade(w.paragraphProperty(p, at, "shd")).over(at.paper)
+	at.isUnsure = at.isUnsure || w.hasFlatLines(p, at)
 	return at
 }
 
@@ -120,7 +121,7 @@ func (w *wordStyles) isRunShown(run *element, at place) truth {
 	if err == nil && halfPoints/2*units["pt"] < leastFontSize {
 		return maybe
 	}
-	if w.knowsEffects && w.isHollow(run, at) {
+	if w.knowsEffects && (w.isHollow(run, at) || w.isSqueezed(run, at)) {
 		return maybe
 	}
 	ink := hexColour(w.runProperty(run, at, "color").value())
@@ -156,6 +157,21 @@ func (w *wordStyles) isHollow(run *element, at place) bool {
 	fill, outline := w.runProperty(run, at, "textFill"), w.runProperty(run, at, "textOutline")
 	isClear := fill.child("noFill") != nil || fill.child("solidFill").find("alpha").number(0) >= nearlyClear
 	return isClear && cmp.Or(outline.child("solidFill"), outline.child("gradFill")) == nil
+}
+
+// isSqueezed is false of a scale of 0, which Word takes for none.
+func (w *wordStyles) isSqueezed(run *element, at place) bool {
+	const narrowest = 20 // percent
+	scale := w.runProperty(run, at, "w").number(0)
+	return 0 < scale && scale < narrowest
+}
+
+// hasFlatLines reports whether a paragraph's lines cut off its letters.
+func (w *wordStyles) hasFlatLines(p *element, at place) bool {
+	const lowest = 60 // twentieths of a point
+	spacing := w.paragraphProperty(p, at, "spacing")
+	height, err := strconv.Atoi(spacing.attribute("line"))
+	return w.knowsEffects && spacing.attribute("lineRule") == "exact" && err == nil && 0 < height && height < lowest
 }
 
 // hexColour returns nil for "auto".
