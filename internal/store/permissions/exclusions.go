@@ -120,7 +120,9 @@ type regain struct {
 	overlap
 	// holder has the exclusion, and origin is the folder in which the text was under it, or "".
 	holder, origin string
-	questions      provisional.Paths
+	// under is the folders above the text there.
+	under     []string
+	questions provisional.Paths
 }
 
 // causeKeys returns those of the slots that may hold the exclusion.
@@ -134,6 +136,8 @@ func (r regain) causeKeys() [][]byte {
 // A standing is who read a text and who was excluded from it, at one of the places where it has lain.
 type standing struct {
 	origin string
+	// under is the folders above the text there.
+	under []string
 	// departure is nil for a place that is judged as it is now.
 	departure departure
 	// questions is set if the text is only suspected to have lain there.
@@ -154,7 +158,8 @@ type holder struct {
 
 // standingIn takes the path from a document or folder up to what moves, and the folder that it lay in, which may be nil.
 func (w *writer) standingIn(moving []string, in *folder, d departure) standing {
-	s, path := standing{origin: in.String(), departure: d}, slices.Concat(moving, w.pathOf(d, in))
+	path := slices.Concat(moving, w.pathOf(d, in))
+	s := standing{origin: in.String(), under: path[1:], departure: d}
 	for i, name := range path {
 		h := holder{name: name, excluded: w.asAt(d, name, w.exclusionsOf(name)), isOwn: i < len(moving)}
 		if h.isCutOff = !h.isOwn && i == len(path)-1 && w.excludesOthers(name); h.isCutOff || len(h.excluded.until) > 0 {
@@ -203,7 +208,7 @@ func (w *writer) regainsAt(h holder, s, latest standing, after readers) (found [
 	w.compared += len(candidates)
 	for _, o := range candidates {
 		if !w.allows(s, o) && !w.allows(latest, o) {
-			found = append(found, regain{o, h.name, s.origin, s.questions})
+			found = append(found, regain{o, h.name, s.origin, s.under, s.questions})
 		}
 	}
 	return found

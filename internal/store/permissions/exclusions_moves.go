@@ -46,12 +46,16 @@ type history struct {
 }
 
 // excludedAt, and the name of an origin, say in a kept wall's pin that the wall stands for an exclusion.
-// ownExclusionAt is instead of it if the exclusion is the walled object's own.
+// ownExclusionAt is instead of it if the exclusion is the walled object's own. The origin is then followed by the folders
+// whose grants reached the object there, each after a folderSeparator.
 const excludedAt, ownExclusionAt = "excluded at ", "excluded by itself at "
+
+const folderSeparator = "\x00"
 
 // cutExcludedAt takes an entry of a kept wall's pin.
 func cutExcludedAt(keptFrom string) (origin string, ok bool) {
 	if origin, ok = strings.CutPrefix(keptFrom, ownExclusionAt); ok {
+		origin, _, _ = strings.Cut(origin, folderSeparator)
 		return origin, true
 	}
 	return strings.CutPrefix(keptFrom, excludedAt)
@@ -343,7 +347,8 @@ func (w *writer) mayAddReadersBelow(t *transit, to *folder) bool {
 // judgePath judges the first object of a path that leads up to the one that has moved. home is the origins that it is back in.
 func (w *writer) judgePath(t *transit, path []string, to *folder, home []string) (changed bool) {
 	object := path[0]
-	isBack := len(home) > 0 && w.dropKeptExclusions(object, home)
+	whole := slices.Concat(path, w.grantPath(to))
+	isBack := len(home) > 0 && w.dropKeptExclusions(object, home, whole[1:])
 	h := w.historyOf(t, path)
 	if h == nil {
 		return false
@@ -351,7 +356,7 @@ func (w *writer) judgePath(t *transit, path []string, to *folder, home []string)
 	if isBack { // the last place's viewers were kept out only by the walls that have just gone
 		h.latest = standing{}
 	}
-	after := w.readersOf(slices.Concat(path, w.grantPath(to))...)
+	after := w.readersOf(whole...)
 	if t.isBack && !w.isBehindTempWall(t.object) { // the place may have yet to get its viewers
 		changed = w.dropNeedlessWalls(object, after)
 	}
@@ -475,7 +480,7 @@ func (w *writer) keepOut(t *transit, object string, r regain) (changed bool) {
 			changed = changed || !w.hasOwn(key)
 			keptFrom := excludedAt + r.origin
 			if r.holder == object {
-				keptFrom = ownExclusionAt + r.origin
+				keptFrom = ownExclusionAt + strings.Join(slices.Concat([]string{r.origin}, r.under), folderSeparator)
 			}
 			w.keepWall(key, keptFrom, t.source)
 			if r.origin == t.from.String() {
@@ -502,10 +507,14 @@ func (w *writer) keptOutOf(object string) []string {
 	})
 }
 
-// dropKeptExclusions ends what an object has kept for the exclusions of origins that it is in again.
-func (w *writer) dropKeptExclusions(object string, home []string) (dropped bool) {
+// dropKeptExclusions ends what an object has kept for the exclusions of origins that it is in again. under is the folders
+// above it now. Its own exclusions hold only against those that it lay under then, and no other's wall stands in for them.
+func (w *writer) dropKeptExclusions(object string, home, under []string) (dropped bool) {
 	isHome := func(origin string) bool {
 		name, ok := cutExcludedAt(origin)
+		if strings.HasPrefix(origin, ownExclusionAt) && !slices.EqualFunc(strings.Split(origin, folderSeparator)[1:], under, w.isSameFolder) {
+			return false
+		}
 		return ok && slices.Contains(home, name)
 	}
 	for _, principal := range w.keptOutOf(object) {

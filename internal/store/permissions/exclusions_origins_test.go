@@ -110,3 +110,43 @@ func TestAFileWithoutTextKeepsItsRevocationWhenItMovesWithItsFolder(t *testing.T
 	mirror("doc:1,parent,folder:moved")
 	assert.Equal(t, []string{"ben"}, f.whoReads("doc:1"))
 }
+
+func TestTheWallForAThingsOwnRevocationOutlastsAReturnThatPutsItUnderOtherFolders(t *testing.T) {
+	for name, nights := range map[string][][]string{
+		"its folder has joined one that is put back": {
+			{"folder:job,parent,folder:team"}, {"folder:team,parent,folder:open"}, {"folder:team,parent,folder:top"},
+		},
+		"its folder has moved meanwhile": {
+			{"doc:d,parent,folder:open", "folder:job,parent,folder:open"}, {"doc:d,parent,folder:job"},
+			{"doc:d,parent,folder:open"}, {"doc:d,parent,folder:job"},
+		},
+	} {
+		for _, viewer := range []string{"user:carl", "group:temps"} {
+			f := newFixture(t)
+			f.feed("doc:d,parent,folder:job", "folder:job,parent,folder:top", "folder:team,parent,folder:top", "doc:d,viewer,"+viewer,
+				"group:temps,member,user:carl", "group:staff,member,user:carl", "folder:team,viewer,group:staff", "folder:open,viewer,group:staff",
+				"group:seniors,member,user:ana", "folder:top,viewer,group:seniors")
+			f.write(&request{}, "-doc:d,viewer,"+viewer)
+			for _, rows := range nights {
+				f.feed(append(rows, "folder:open,viewer,user:ben")...)
+				assert.False(t, f.reads("carl", "doc:d"), "%s, for %s, after %v", name, viewer, rows)
+			}
+			f.feed("folder:job,parent,folder:top")
+			assert.False(t, f.reads("carl", "doc:d"), "%s, for %s", name, viewer)
+			assert.True(t, f.reads("ana", "doc:d"), "%s, for %s", name, viewer)
+		}
+	}
+}
+
+func TestAPlainReturnEndsTheWallAgainstAThingsOwnRevokedGroup(t *testing.T) {
+	for object, home := range map[string]string{"doc:d": "folder:job", "folder:job": "folder:top"} {
+		f := newFixture(t)
+		f.feed("doc:d,parent,folder:job", "folder:job,parent,folder:top", "doc:d,viewer,group:temps", "group:temps,member,user:ana",
+			"group:seniors,member,user:ana", "folder:top,viewer,group:seniors", "folder:open,viewer,group:seniors", "folder:open,viewer,group:staff")
+		f.write(&request{}, "-doc:d,viewer,group:temps")
+		f.feed(object + ",parent,folder:open")
+		assert.Contains(t, f.rows(), "doc:d,blocked,group:temps", object)
+		f.feed(object + ",parent," + home)
+		assert.True(t, f.reads("ana", "doc:d"), object)
+	}
+}
