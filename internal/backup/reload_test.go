@@ -186,3 +186,29 @@ func TestAFolderThatAFeedHadMovedFromGivesItsWallsWhenTheFeedReturns(t *testing.
 		require.NoError(t, errors.Join(ours.Close(), theirs.Close()))
 	}
 }
+
+func TestAGroupThatOnlyAFeedHadLeftGivesItsWallsWhenTheFeedReturns(t *testing.T) {
+	added := func(object, relation, subject string) *picketv1.PermissionChange {
+		row := &picketv1.Relationship{Object: object, Relation: relation, Subject: subject}
+		return &picketv1.PermissionChange{Source: "hr", Change: &picketv1.PermissionChange_Add{Add: row}}
+	}
+	joined := added("group:traders", "member", "user:0")
+	for remover, want := range map[string][]string{"hr": nil, "": {"user:0 doc:0"}} {
+		ours, theirs := newFirm(t), newFirm(t)
+		both := func(changes ...*picketv1.PermissionChange) {
+			for _, change := range changes {
+				require.NoError(t, errors.Join(ours.write(change, true), theirs.write(change, true)))
+			}
+		}
+		both(joined, added("doc:0", "viewer", "user:0"))
+		left := &picketv1.PermissionChange{Source: remover, Change: &picketv1.PermissionChange_Remove{Remove: joined.GetAdd()}}
+		require.NoError(t, theirs.write(left, true))
+		ours.restrictLike(theirs)
+		both(joined, added("doc:0", "blocked", "group:traders"))
+		require.Equal(t, want, theirs.visible(), "removed by %q", remover)
+		require.Equal(t, want, ours.visible(), "removed by %q", remover)
+		both(added("doc:1", "viewer", "group:traders"), joined)
+		require.Equal(t, want, ours.visible(), "the group's grants stay held back")
+		require.NoError(t, errors.Join(ours.Close(), theirs.Close()))
+	}
+}

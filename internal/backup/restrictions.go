@@ -79,8 +79,9 @@ type restriction struct {
 	Adds bool `json:"adds,omitempty"`
 	// Revision is the old store's, for the lines that are applied in its order.
 	Revision uint64 `json:"revision,omitempty"`
-	// Folder is the one that only feeds had taken a pin's object out of.
+	// Folder or Group is the one that only feeds had taken a pin's object or member out of.
 	Folder string `json:"folder,omitempty"`
+	Group  string `json:"group,omitempty"`
 	// Leaver, From and Path are as in a wire.LateExclusion.
 	Leaver string   `json:"leaver,omitempty"`
 	From   string   `json:"from,omitempty"`

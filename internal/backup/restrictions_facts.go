@@ -118,22 +118,25 @@ func (l *lister) listLink(n *news, d difference, ours, theirs keys.Fact) {
 	}
 	if oursIsLater {
 		l.addFact(kindOwnLink, d.key, byHand)
-	} else if d.ours != nil && ours.Relation == keys.Parent {
+	} else if d.ours != nil {
 		l.listLeftByFeeds(n, d.key, ours)
 	}
 }
 
-// listLeftByFeeds follows the removal or change of a parent, which is applied as a person's. A feed that names the folder again is
-// then held back, but must still bring its walls, unless it had gone on naming it there against a person's word.
-func (l *lister) listLeftByFeeds(n *news, key []byte, parent keys.Fact) {
-	pinKey := keys.PinKey(key)
-	_, pin, _ := parsePair[wire.PermissionPin](n.changed[string(pinKey)].pair) // listPinned reports a malformed one
+// listLeftByFeeds follows the removal or change of a link, which is applied as a person's. A feed that names the folder or group
+// again is then held back, but must still bring its walls, unless it had gone on naming it there against a person's word.
+func (l *lister) listLeftByFeeds(n *news, key []byte, link keys.Fact) {
+	r := restriction{Kind: kindRecord, Key: keys.PinKey(key), Folder: string(link.Target)}
+	place := "folder"
+	if link.Relation == keys.MemberOf {
+		r.Folder, r.Group, place = "", string(link.Target), "group"
+	}
+	_, pin, _ := parsePair[wire.PermissionPin](n.changed[string(r.Key)].pair) // listPinned reports a malformed one
 	isOverruled := slices.ContainsFunc(pin.GetWishes(), func(wish *wire.PermissionPin_Wish) bool {
-		return isFeedsWish(wish, parent.Target) && !wish.Restricts
+		return isFeedsWish(wish, []byte(r.Folder)) && !wish.Restricts
 	})
-	if !isOverruled && slices.ContainsFunc(sourcesOf(parent), isFeed) {
-		r := restriction{Kind: kindRecord, Key: pinKey, Folder: string(parent.Target)}
-		l.add(r, "apply the folder's walls if a feed repeats %s", quoteRow(parent))
+	if !isOverruled && slices.ContainsFunc(sourcesOf(link), isFeed) {
+		l.add(r, "apply the %s's walls if a feed repeats %s", place, quoteRow(link))
 	}
 }
 
@@ -144,6 +147,7 @@ func isFeedsWish(wish *wire.PermissionPin_Wish, folder []byte) bool {
 }
 
 // withWallsOf returns a parent's pin in which each feed's request for a folder brings that folder's walls and level.
+// The requests in a membership's pin name no folder.
 func withWallsOf(folder string, value []byte) ([]byte, error) {
 	var pin wire.PermissionPin
 	if err := pin.UnmarshalVT(value); err != nil {

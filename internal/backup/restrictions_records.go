@@ -138,7 +138,7 @@ func (r restriction) join(p pair) ([]byte, error) {
 		return ours, nil
 	case r.Kind == kindCredential:
 		return credential.Narrow(r.Key, ours, r.Value)
-	case r.Folder != "":
+	case r.Folder != "" || r.Group != "":
 		return withWallsOf(r.Folder, ours)
 	case bucket == keys.Pinned:
 		if stricter, _ := theirPinIsStricter(p); stricter {

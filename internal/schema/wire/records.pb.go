@@ -2656,6 +2656,7 @@ type PermissionPin_Wish struct {
 	// Of a parent: the source lacked the row in a load that may be stale or cut short. No other puts the object elsewhere.
 	Reserves bool `protobuf:"varint,5,opt,name=reserves,proto3" json:"reserves,omitempty"`
 	// Of a parent: the object gets the folder's walls and level whenever the source asks again.
+	// Of a membership, from protocol 7: it is made walls-only then.
 	Restricts bool `protobuf:"varint,6,opt,name=restricts,proto3" json:"restricts,omitempty"`
 	// Of a guessed parent: the folder that the guess took the object out of. A lift may choose either.
 	Displaced []byte `protobuf:"bytes,7,opt,name=displaced,proto3" json:"displaced,omitempty"`

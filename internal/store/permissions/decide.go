@@ -42,6 +42,8 @@ type edit struct {
 	authoritative bool
 	// mayUndoLostMove makes a person's placement count as a move, even to where the object is.
 	mayUndoLostMove bool
+	// mayRejoinForWalls lets a membership that is held back be walls-only meanwhile, if a catch-up has marked its request.
+	mayRejoinForWalls bool
 	// spansNames says that it would end the suspension of a user who has other names, or is in the directory.
 	spansNames bool
 	// protocol2 and overtaken are the writer's.
@@ -368,6 +370,10 @@ func (s *slot) decideGrant(e edit) {
 		s.adopt(e.source)
 	case s.closedTo(e.source):
 		s.deferEdit(e, pinned)
+		if e.mayRejoinForWalls && !s.present && s.requestOf(e.source).Restricts {
+			s.put(nil, e.source)
+			s.wallsOnly = true
+		}
 	case s.grants() && !e.byHand():
 		s.adopt(e.source)
 	default:

@@ -269,6 +269,7 @@ func (w *writer) editOf(change *picketv1.PermissionChange, before *slot) edit {
 		spansNames: !present && w.spansNames(before), overtaken: w.overtaken,
 		authoritative: w.isAuthoritative(source) && before.fact.Relation != keys.Suspended,
 	}
+	e.mayRejoinForWalls = before.fact.Relation == keys.MemberOf && w.tx.Protocol() >= wire.LoadsProtocol
 	e.lift = w.req.Lift && !before.isClosedBy(e)
 	return e
 }
