@@ -92,6 +92,17 @@ func requireNoListing(t *testing.T, c *rig.Cluster) {
 	ctx, exports := within(t, rig.Patience), client.Service(once(c, 0), picketv1connect.NewExportServiceClient)
 	require.Equal(t, refusal.Held, refusal.ReasonOf(errorOf(exports.ListPermissions(ctx, &pb.ListPermissionsRequest{}))))
 	require.Equal(t, refusal.Held, refusal.ReasonOf(errorOf(exports.ListDocuments(ctx, &pb.ListDocumentsRequest{}))))
+	loads := client.Service(once(c, 0), picketv1connect.NewLoadServiceClient)
+	reviews := client.Service(once(c, 0), picketv1connect.NewReviewServiceClient)
+	for name, err := range map[string]error{
+		"access":    errorOf(loads.DescribeAccess(ctx, &pb.DescribeAccessRequest{Objects: []string{"doc:d"}})),
+		"documents": errorOf(loads.DescribeDocuments(ctx, &pb.DescribeDocumentsRequest{DocumentIds: []string{"d"}})),
+		"roots":     errorOf(loads.ListRoots(ctx, &pb.ListRootsRequest{})),
+		"questions": errorOf(reviews.ListQuestions(ctx, &pb.ListQuestionsRequest{})),
+		"answers":   errorOf(reviews.ListAnswers(ctx, &pb.ListAnswersRequest{})),
+	} {
+		require.Equal(t, refusal.Held, refusal.ReasonOf(err), name)
+	}
 }
 
 func TestAnArchiveRestoresAllThatWasAcknowledged(t *testing.T) {

@@ -5,7 +5,10 @@ import (
 
 	"connectrpc.com/connect"
 
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/calls"
+	"larkmoor.example/picket/internal/gateway/credential"
+	"larkmoor.example/picket/internal/gateway/read/export"
 )
 
 // unlessFenced lets no answer out while the cluster's archive may have fenced it. It asks once the answer is
@@ -20,5 +23,27 @@ func (g *gateway) unlessFenced(next connect.UnaryFunc) connect.UnaryFunc {
 			return nil, fenced
 		}
 		return resp, err
+	}
+}
+
+// unlessClosed describes nothing on a standby or a fenced cluster. Both of their stores are closed, so it asks the one
+// that the caller loads: a key for permissions alone must not come to need the version store.
+func (g *gateway) unlessClosed(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		if !calls.Of(req.Spec().Procedure).Is(calls.Describes) {
+			return next(ctx, req)
+		}
+		which := token.Permissions
+		if credential.Of(ctx).Has(credential.Documents) {
+			which = token.Versions
+		}
+		fence, err := g.Follower.Fence(ctx, which)
+		if err == nil {
+			err = export.RefuseIfClosed(ctx, g.Stores[which], fence.Revision)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return next(ctx, req)
 	}
 }

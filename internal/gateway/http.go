@@ -94,7 +94,7 @@ func (g *gateway) routes() http.Handler {
 			connect.UnaryInterceptorFunc(g.reads.TimeSearches),
 			connect.UnaryInterceptorFunc(g.audit.Record), connect.UnaryInterceptorFunc(g.authorize), connect.UnaryInterceptorFunc(g.unlessFenced),
 			connect.UnaryInterceptorFunc(g.Lanes.TakeTurns), connect.UnaryInterceptorFunc(g.secrets.Intercept),
-			connect.UnaryInterceptorFunc(g.withCurrentNodes)),
+			connect.UnaryInterceptorFunc(g.unlessClosed), connect.UnaryInterceptorFunc(g.withCurrentNodes)),
 	)
 	mux := http.NewServeMux()
 	var services []string

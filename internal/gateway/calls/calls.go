@@ -50,6 +50,8 @@ const (
 	WritesVersions
 	// NoIDToken takes only tokens that were issued for Picket, and not those of an application's own sign-in.
 	NoIDToken
+	// Describes tells a loader what the stores hold, which a standby and a fenced cluster refuse to.
+	Describes
 )
 
 var (
@@ -88,16 +90,16 @@ var table = map[string]Call{
 	api.ExportServiceListDocumentsProcedure:   {documentsOrAudit, Reports, 0},
 	api.ExportServiceFetchDocumentsProcedure:  {admin, Reports, GivesText | Recorded},
 
-	api.LoadServiceListRootsProcedure:         {documents, Reports, 0},
+	api.LoadServiceListRootsProcedure:         {documents, Reports, Describes},
 	api.LoadServiceSaveRootsProcedure:         {documents, Reports, 0},
-	api.LoadServiceDescribeDocumentsProcedure: {documents, Reports, 0},
-	api.LoadServiceDescribeAccessProcedure:    {documentsPermissionsOrAudit, Reports, 0},
+	api.LoadServiceDescribeDocumentsProcedure: {documents, Reports, Describes},
+	api.LoadServiceDescribeAccessProcedure:    {documentsPermissionsOrAudit, Reports, Describes},
 	api.LoadServiceWithdrawFilesProcedure:     {documents, Puts, Restricts},
 	api.LoadServiceAwaitIndexProcedure:        {documentsOrPermissions, Queries, 0},
 
 	api.ReviewServiceAskProcedure:            {documents, Puts, Restricts},
-	api.ReviewServiceListQuestionsProcedure:  {loadersOrAudit, Reports, 0},
-	api.ReviewServiceListAnswersProcedure:    {loadersOrAudit, Reports, 0},
+	api.ReviewServiceListQuestionsProcedure:  {loadersOrAudit, Reports, Describes},
+	api.ReviewServiceListAnswersProcedure:    {loadersOrAudit, Reports, Describes},
 	api.ReviewServiceQuoteTracesProcedure:    {admin, Reports, GivesText | Recorded},
 	api.ReviewServiceAnswerQuestionProcedure: {permissions, Reports, 0},
 

@@ -69,7 +69,7 @@ func (s *Service) readRecords(ctx context.Context, req *picketv1.ListDocumentsRe
 	defer s.calls.Release(1)
 	fence, err := s.stores[token.Versions].Fence(ctx)
 	if err == nil {
-		err = s.refuseIfClosed(ctx, token.Versions, fence.GetRevision())
+		err = RefuseIfClosed(ctx, s.stores[token.Versions], fence.GetRevision())
 	}
 	if err != nil {
 		return page{}, err

@@ -68,7 +68,7 @@ func (s *Service) readPage(ctx context.Context, which token.Store, buckets keys.
 			return page{}, err
 		}
 		req.AtLeast = fence.GetRevision()
-		if err := s.refuseIfClosed(ctx, which, req.AtLeast); err != nil {
+		if err := RefuseIfClosed(ctx, s.stores[which], req.AtLeast); err != nil {
 			return page{}, err
 		}
 	} else {
@@ -93,10 +93,10 @@ func (s *Service) readPage(ctx context.Context, which token.Store, buckets keys.
 	return p, nil
 }
 
-// refuseIfClosed is for a store that takes no writes, since it is a standby's, is being restored, or has been fenced.
+// RefuseIfClosed is for a store that takes no writes, since it is a standby's, is being restored, or has been fenced.
 // The present state is then another cluster's.
-func (s *Service) refuseIfClosed(ctx context.Context, which token.Store, revision uint64) error {
-	found, err := s.stores[which].Get(ctx, &wire.GetRequest{Keys: [][]byte{keys.RestoringKey}, AtLeast: revision})
+func RefuseIfClosed(ctx context.Context, of *store.Client, revision uint64) error {
+	found, err := of.Get(ctx, &wire.GetRequest{Keys: [][]byte{keys.RestoringKey}, AtLeast: revision})
 	if err != nil || len(found.Ops) == 0 {
 		return err
 	}
