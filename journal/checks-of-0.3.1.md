@@ -20,8 +20,18 @@ Models ran all of these, on real processes, and none checked code that it had wr
 | Fixes to searches and confined keys | the fixes | 7, of which 3 caused by them | 1,188 queries with signs; a retraction in 9,000 documents |
 | Further fixes to restores | the fixes | 6, of which 1 caused by them | 49 killed backups; 18 cases of old ids |
 | Further fixes to old ids and file formats | the fixes | 15, of which 7 caused by them | Imports beside a stream of patches |
+| The core, with a recorder and repair on | b4497daf | 5 | Lost zones, clean stops among kills, and writes of up to 4 MiB repeated across elections: no leak, and no lost write |
+| Clients, folders and confined keys | b4497daf | 12 | Both clients under kills; 0.3.0's Python tests and importer; over 10,000 histories of folders, and 4,800 of feeds |
+| Upgrades, restores and standbys across releases | b4497daf | 13 | The data and backups of four releases; a rolling upgrade with spares under load; 4,500 histories restored |
+| Fixes to the stores' start, keys and formats | the fixes | 7, of which 4 caused by them | Resumed machines; compaction under kills; bundles of 0.3.0 |
+| Fixes to old ids and file formats | the fixes | 6, of which 4 caused by them | 3,400 histories of feeds, which leaked 7 times, and 128 before |
+| Fixes to moves, exports and keys | the fixes | 8, of which 4 caused by them | A finalize over 180,000 moves |
+| Fixes to searches | the fixes | 4, all caused by them | Twin clusters with and without closed old ids |
+| Fixes to patches and lag, with a recorder | the fixes | 5, of which 3 caused by them | Zones, patches and rolling restarts, on two seeds |
+| Fixes to catch-ups | the fixes | 7, of which 2 caused by them | The upgrade's rig |
 
-Fixes caused about half of what was found in them. What was mended in answer to the last four checks has had no check of its own.
+Fixes caused about half of what was found in them. Seven were undone, since the bug that each mended was no worse than what it brought: initials, long page tokens,
+a person's moves in an export, a PDF's framed rows, a gradient's sidebar, and two ways of keeping fewer walls. Their files have the attempts.
 
 ## Tests that fixes had loosened
 
