@@ -30,8 +30,8 @@ Models ran all of these, on real processes, and none checked code that it had wr
 | Fixes to patches and lag, with a recorder | the fixes | 5, of which 3 caused by them | Zones, patches and rolling restarts, on two seeds |
 | Fixes to catch-ups | the fixes | 7, of which 2 caused by them | The upgrade's rig |
 
-Fixes caused about half of what was found in them. Seven were undone, since the bug that each mended was no worse than what it brought: initials, long page tokens,
-a person's moves in an export, a PDF's framed rows, a gradient's sidebar, and two ways of keeping fewer walls. Their files have the attempts.
+Fixes caused about half of what was found in them. Six were undone, since the bug that each mended was no worse than what it brought: initials, long page tokens,
+a person's moves in an export, a PDF's framed rows, a gradient's sidebar, and walls against single members of a revoked group. Their files have the attempts.
 
 ## Tests that fixes had loosened
 
