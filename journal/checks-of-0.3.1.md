@@ -29,6 +29,8 @@ Models ran all of these, on real processes, and none checked code that it had wr
 | Fixes to searches | the fixes | 4, all caused by them | Twin clusters with and without closed old ids |
 | Fixes to patches and lag, with a recorder | the fixes | 5, of which 3 caused by them | Zones, patches and rolling restarts, on two seeds |
 | Fixes to catch-ups | the fixes | 7, of which 2 caused by them | The upgrade's rig |
+| The last fixes to moves, catch-ups and loads | the fixes | 4, of which 2 caused by them | 1,600 round trips of moves; imports on a held cluster; `retract --folder` through a gateway of 0.3.0 |
+| The last fixes to searches, holds, keys and Word files | the fixes | 4, of which 2 caused by them | 2,196 searches without a query beside patches and faults; erasure on a full disk under kills |
 
 Fixes caused about half of what was found in them. Six were undone, since the bug that each mended was no worse than what it brought: initials, long page tokens,
 a person's moves in an export, a PDF's framed rows, a gradient's sidebar, and walls against single members of a revoked group. Their files have the attempts.

@@ -9,4 +9,5 @@
 **Test.** `TestWordJoinsParagraphsAsAnAcceptedDeletionDoes` and `TestWordMergesNoCellAcrossARowThatIsGone`, seen to fail. `TestWordNumbersItsClauses` had pinned the space, and now expects none.
 
 An independent check of the fix, run by a model, joined a heading to a sentence as "shipTern". That sentence then had no fingerprint of its own, and a later version served it
-past its retraction. A part that begins with a capital keeps the space, as before.
+past its retraction. I kept the space before a capital, and a further check did the same with a quotation mark, and split "CLM-2026-AB12".
+Now the space stays, as before, unless a word or a number has surely been cut.

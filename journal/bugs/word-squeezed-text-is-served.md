@@ -7,3 +7,5 @@
 **Fix.** Text under a fifth of its width, or in a line under 3 points, is left out with a warning. The same check once saw text served from a box far off the page, and from a cell that `hMerge` continues. Nobody has tried those in Word.
 
 **Test.** `TestWordLeavesOutSqueezedLetters`, seen to fail.
+
+An independent check of the fix found that a paragraph's own space hid its style's lines, and that a scale may have a percent sign. Both are cases of that test now.

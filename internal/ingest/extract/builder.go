@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"image"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -61,7 +62,7 @@ type draft struct {
 	endsTerm bool
 	// endsNumber says the same of a digit alone.
 	endsNumber bool
-	// endsPart says that a capital would begin a sentence, which needs a fingerprint of its own.
+	// endsPart says that a sentence may begin here, which needs a fingerprint of its own.
 	endsPart bool
 	// endsInPicture says that a picture has followed the text. If more text comes, it may stand for a sign or a word.
 	endsInPicture bool
@@ -78,13 +79,20 @@ func (b *builder) write(text string) {
 		}
 	}
 	if b.endsTerm && isAlphanumeric(firstLetter(text)) || b.endsNumber && unicode.IsDigit(firstLetter(text)) ||
-		b.endsPart && unicode.IsUpper(firstLetter(text)) {
+		b.endsPart && !runsOn(b.text, text) {
 		text = " " + text
 	}
 	b.endsTerm, b.endsNumber, b.endsPart = b.endsTerm && text == "", b.endsNumber && text == "", b.endsPart && text == ""
 	if b.size += len(text); b.size <= maxText {
 		b.text = append(b.text, text...)
 	}
+}
+
+// cutTerm matches two texts, with a NUL between them, of which the second surely begins no sentence.
+var cutTerm = regexp.MustCompile(`\pL\x00\p{Ll}|\d[.,]?\x00\d|-\x00|\x00([\s.,;:!?)]|$)`)
+
+func runsOn(before []byte, text string) bool {
+	return cutTerm.MatchString(string(before[max(0, len(before)-utf8.UTFMax):]) + "\x00" + text)
 }
 
 // cite notes that the open paragraph has the text of a piece of the file, which the earlier reader may have read too.

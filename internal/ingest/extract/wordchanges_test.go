@@ -10,6 +10,9 @@ func TestWordJoinsParagraphsAsAnAcceptedDeletionDoes(t *testing.T) {
 		reading{file: runsOn("del", "It is un") + para("insured."), want: "It is uninsured."},
 		reading{file: runsOn("moveFrom", "Up to 5") + "<w:bookmarkEnd/>" + runsOn("del", "0,") + para("000.") + para("Hail"), want: "Up to 50,000. ¶ Hail"},
 		reading{file: runsOn("del", "Findings") + para("It sank."), want: "Findings It sank."},
+		reading{file: runsOn("del", "Findings") + para("“It sank.”"), want: "Findings “It sank.”"},
+		reading{file: runsOn("del", "It sank.") + para("3 died."), want: "It sank. 3 died."},
+		reading{file: runsOn("del", "CLM-2026-") + runsOn("del", "AB12") + para("."), want: "CLM-2026-AB12."},
 		reading{file: para("Fire") + runsOn("del", "") + para("Hail"), want: "Fire ¶ Hail"},
 		reading{file: para("Fire") + runsOn("del", "Hail"), want: "Fire ¶ Hail"},
 	)
@@ -60,7 +63,13 @@ func TestWordLeavesOutSqueezedLetters(t *testing.T) {
 	checkReadings(t, wordReaderOf(t),
 		reading{file: file("", `<w:w w:val="1"/>`), want: "Fire", doubt: maybeHidden},
 		reading{file: file(`<w:spacing w:line="1" w:lineRule="exact"/>`, ""), want: "Fire", doubt: maybeHidden},
+		reading{file: file("", `<w:w w:val="1%"/>`), want: "Fire", doubt: maybeHidden},
 		reading{file: file(`<w:spacing w:line="200" w:lineRule="exact"/>`, `<w:w w:val="50"/>`), want: "Fire ¶ Hail"},
 		reading{file: file(`<w:spacing w:line="1" w:lineRule="atLeast"/>`, `<w:w w:val="0"/>`), want: "Fire ¶ Hail"},
+	)
+	const flat = `<w:style w:styleId="Flat"><w:pPr><w:spacing w:line="1" w:lineRule="exact"/></w:pPr></w:style>`
+	checkReadings(t, func(body string) (Text, error) { return Word(wordFileOf(t, body, flat)) },
+		reading{file: file(`<w:pStyle w:val="Flat"/><w:spacing w:after="0"/>`, ""), want: "Fire", doubt: maybeHidden},
+		reading{file: file(`<w:pStyle w:val="Flat"/><w:spacing w:line="240"/>`, ""), want: "Fire ¶ Hail"},
 	)
 }

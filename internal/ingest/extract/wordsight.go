@@ -161,17 +161,19 @@ func (w *wordStyles) isHollow(run *element, at place) bool {
 
 // isSqueezed is false of a scale of 0, which Word takes for none.
 func (w *wordStyles) isSqueezed(run *element, at place) bool {
-	const narrowest = 20 // percent
-	scale := w.runProperty(run, at, "w").number(0)
+	const narrowest = 20                                                                   // percent
+	scale, _ := strconv.Atoi(strings.TrimSuffix(w.runProperty(run, at, "w").value(), "%")) // a malformed one is none
 	return 0 < scale && scale < narrowest
 }
 
 // hasFlatLines reports whether a paragraph's lines cut off its letters.
 func (w *wordStyles) hasFlatLines(p *element, at place) bool {
 	const lowest = 60 // twentieths of a point
-	spacing := w.paragraphProperty(p, at, "spacing")
-	height, err := strconv.Atoi(spacing.attribute("line"))
-	return w.knowsEffects && spacing.attribute("lineRule") == "exact" && err == nil && 0 < height && height < lowest
+	spacing := func(name string) string {
+		return cmp.Or(p.child("pPr", "spacing").attribute(name), w.inStyle(at.paragraphStyle, "pPr", "spacing").attribute(name))
+	}
+	height, err := strconv.Atoi(spacing("line"))
+	return w.knowsEffects && spacing("lineRule") == "exact" && err == nil && 0 < height && height < lowest
 }
 
 // hexColour returns nil for "auto".

@@ -3,10 +3,12 @@ package versions
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 )
 
-// Departures are the moves from an id whose documents it no longer stands for, since a feed has given it to another.
+// Departures are the moves from an id whose documents it no longer stands for, since a feed has given it to another,
+// or has left it only the rest of a split.
 type Departures struct {
 	from        string
 	latestFirst []departure
@@ -24,18 +26,18 @@ func (d departure) took(digest []byte) bool {
 	return slices.ContainsFunc(d.digests, func(known []byte) bool { return len(known) > 0 && bytes.HasPrefix(digest, known) })
 }
 
-// ReadDepartures returns those of some ids.
-func ReadDepartures(get Getter, ids []string) (map[string]Departures, error) {
-	declared, err := readDeclared(get, ids)
+// ReadDepartures takes some ids, each with the time at which it was last the rest of a split, or 0.
+func ReadDepartures(get Getter, stayedAt map[string]int64) (map[string]Departures, error) {
+	declared, err := readDeclared(get, slices.Sorted(maps.Keys(stayedAt)))
 	found := map[string]Departures{}
 	for _, p := range declared.sortedPairs() {
 		record, d := declared[p], found[p.from]
 		for i, m := range record.Moves {
-			if m.Until == 0 {
+			if isPart := m.At != 0 && m.At <= stayedAt[p.from] && p.to != p.from; m.Until == 0 && !isPart {
 				continue
 			}
-			one := departure{versionName: versionName{p.to, m.First}, until: m.Until}
-			if i == len(record.Moves)-1 {
+			one := departure{versionName: versionName{p.to, m.First}, until: cmp.Or(m.Until, m.At)}
+			if i == len(record.Moves)-1 && m.Until != 0 {
 				one.digests = [][]byte{record.From.GetDigest(), record.From.GetReplacedDigest(), record.To.GetDigest()}
 			}
 			d.from, d.latestFirst = p.from, append(d.latestFirst, one)

@@ -16,27 +16,28 @@ import (
 // Once a feed has given an id to a newcomer, a line that lacks the newcomer's moved_at may be its edit, or a replay from
 // before the id's last document left. Only its text can say. If that is the very version which left, the line is outdated.
 // If it is more like the document that left than like the newcomer, it gets that one's restrictions, as a question.
+// The rest of a split gets those of any other part whose text such a line brings back.
 
 // mostDepartures bounds the earlier documents of an id that a line is compared with.
 const mostDepartures = 8
 
 // mayBeReplay reports whether a line changes a document that a later time than its own has brought to its id.
 func mayBeReplay(doc *picketv1.Document, v *wire.Version) bool {
-	return feedmoves.TimeOf(doc.GetMovedAt()) < v.GetMovedAt() && !bytes.Equal(fingerprint.Digest(doc), v.GetDigest())
+	return feedmoves.TimeOf(doc.GetMovedAt()) < max(v.GetMovedAt(), v.GetStayedAt()) && !bytes.Equal(fingerprint.Digest(doc), v.GetDigest())
 }
 
 // readDepartures returns those from the ids whose lines may be replays.
 func (s Service) readDepartures(ctx context.Context, req *picketv1.PutDocumentsRequest, stored records) (map[string]versions.Departures, error) {
-	var ids []string
+	stayedAt := map[string]int64{}
 	for _, doc := range req.GetDocuments() {
 		if isFeed(req.GetLoad()) && !req.GetLoad().GetOnlyExpiries() && mayBeReplay(doc, stored.of[doc.GetId()]) {
-			ids = append(ids, doc.GetId())
+			stayedAt[doc.GetId()] = stored.of[doc.GetId()].GetStayedAt()
 		}
 	}
-	if len(ids) == 0 {
+	if len(stayedAt) == 0 {
 		return nil, nil
 	}
-	return versions.ReadDepartures(s.getter(ctx), ids)
+	return versions.ReadDepartures(s.getter(ctx), stayedAt)
 }
 
 // checkReplay comes after findGivers. A line with a new move has said where its text is from.
@@ -65,7 +66,7 @@ func (l *load) checkReplay(ctx context.Context) error {
 			continue
 		}
 		kept, err := l.keptBeyond(ctx, gained.theirs)
-		if err == nil && (kept == 0 || kept < gained.count) {
+		if err == nil && (kept == 0 || kept < gained.count || l.latest.GetStayedAt() > l.latest.GetMovedAt()) {
 			err = l.takeInDoubt(ctx, p.ID, gained.traces)
 		}
 		if err != nil {
