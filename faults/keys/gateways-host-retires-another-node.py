@@ -1,8 +1,8 @@
-"""A revocation that the CA never signed is added to one gateway's membership.json, and its checksum is taken out. That
+"""A revocation that the CA never signed is added to one gateway's membership.json, and its checksums are taken out. That
 gateway restarts and passes it on, and another gateway exits for good.
 
 Promise: only the CA revokes a certificate. Cause: nodes believe the membership of any store replica or gateway
-(cluster/membership.go Learn), since repair must work without the CA. CONTROL=1 leaves the checksum in.
+(cluster/membership.go Learn), since repair must work without the CA. CONTROL=1 leaves the checksums in.
 """
 
 import json
@@ -21,6 +21,7 @@ membership["revoked"] = [{"name": "gateway-0", "below": 2**53 - 1, "signature": 
 membership["nodes"] = [node for node in membership["nodes"] if node["name"] != "gateway-0"]
 if not os.environ.get("CONTROL"):
     membership.pop("checksum", None)
+    membership.pop("changes_checksum", None)
 with open(path, "w") as file:
     json.dump(membership, file, indent=2)
 c.start("gateway-1")
