@@ -31,6 +31,7 @@ Models ran all of these, on real processes, and none checked code that it had wr
 | Fixes to catch-ups | the fixes | 7, of which 2 caused by them | The upgrade's rig |
 | The last fixes to moves, catch-ups and loads | the fixes | 4, of which 2 caused by them | 1,600 round trips of moves; imports on a held cluster; `retract --folder` through a gateway of 0.3.0 |
 | The last fixes to searches, holds, keys and Word files | the fixes | 4, of which 2 caused by them | 2,196 searches without a query beside patches and faults; erasure on a full disk under kills |
+| The fix for a line from before a split | the fix | 3, all caused by it or its neighbour | 128 cases of splits, also after an upgrade |
 
 Fixes caused about half of what was found in them. Six were undone, since the bug that each mended was no worse than what it brought: initials, long page tokens,
 a person's moves in an export, a PDF's framed rows, a gradient's sidebar, and walls against single members of a revoked group. Their files have the attempts.
@@ -81,5 +82,7 @@ These ran on a3e30d04, at load averages of up to 140. See also [the tests that h
 
 - Some fixes have only a script, or a test that was not seen to fail. Their files in `bugs` mostly say so.
 - The simulation has stories for old memberships, replaced replicas and clean stops, but no such random faults. The seeded test of restored documents has no moves, holds or purges.
-- Power cuts, the recorder and the long runs were not repeated after the last fixes. No file was saved by Word itself.
-- Most of what the journal admits, and most leads on restores and resharding, are untried.
+- No file was saved by Word itself. `make test` was not run on 2 cores. The last changes to the fix for a line from before a split, and to joined paragraphs, had no check of their own.
+- Most of what the journal admits, and the leads on resharding, are untried. [Some others were traced](leads-of-0.3.1.md).
+- The checks' fuzzers show innocent documents hidden after late catch-ups, 41 of 250 histories in one run, and a few leaks there that were not reduced to scripts.
+  Beside puts, a total exceeded its results in about 7% of answers.

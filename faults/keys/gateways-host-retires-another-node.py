@@ -1,5 +1,5 @@
-"""A revocation that the CA never signed is added to one gateway's membership.json, and its checksums are taken out. That
-gateway restarts and passes it on, and another gateway exits for good.
+"""A revocation that the CA never signed is added to one gateway's membership.json, and its checksums are taken out.
+That gateway restarts and passes it on, and another gateway exits for good.
 
 Promise: only the CA revokes a certificate. Cause: nodes believe the membership of any store replica or gateway
 (cluster/membership.go Learn), since repair must work without the CA. CONTROL=1 leaves the checksums in.

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -70,20 +71,31 @@ func TestFullDisks(t *testing.T) {
 	}
 }
 
-// damage overwrites a few bytes in the middle of each file whose path matches.
+// damage overwrites a few bytes in the middle of each file whose path matches. It opens them all first, since a
+// running replica sets its directory aside as soon as it finds the first.
 func damage(t *testing.T, dir, pattern string) {
-	hit := 0
-	require.NoError(t, filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
-		if matches, _ := filepath.Match(filepath.Join(dir, pattern), path); err != nil || !matches || info.Size() == 0 {
-			return err
+	paths, err := filepath.Glob(filepath.Join(dir, pattern))
+	require.NoError(t, err)
+	sizes := map[*os.File]int64{}
+	for _, path := range paths {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if errors.Is(err, fs.ErrNotExist) { // a compaction has dropped it
+			continue
 		}
-		data, err := os.ReadFile(path)
 		require.NoError(t, err)
-		copy(data[len(data)/2:], "\n[damage")
-		hit++
-		return os.WriteFile(path, data, 0o600)
-	}))
-	require.Positive(t, hit, "no file matches %s", pattern)
+		t.Cleanup(func() { require.NoError(t, file.Close()) })
+		info, err := file.Stat()
+		require.NoError(t, err)
+		if info.Size() > 0 {
+			sizes[file] = info.Size()
+		}
+	}
+	require.NotEmpty(t, sizes, "no file matches %s", pattern)
+	for file, size := range sizes {
+		const garbage = "\n[damage"
+		_, err := file.WriteAt([]byte(garbage[:min(int64(len(garbage)), size-size/2)]), size/2)
+		require.NoError(t, err)
+	}
 }
 
 // fill writes enough that the middle of a table is data, and returns the last point.

@@ -10,4 +10,4 @@
 
 An independent check of the fix, run by a model, joined a heading to a sentence as "shipTern". That sentence then had no fingerprint of its own, and a later version served it
 past its retraction. I kept the space before a capital, and a further check did the same with a quotation mark, and split "CLM-2026-AB12".
-Now the space stays, as before, unless a word or a number has surely been cut.
+Now the space stays, as before, unless a word or a number has surely been cut. A third check showed that a dash after a space cuts none.

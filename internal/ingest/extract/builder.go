@@ -89,10 +89,10 @@ func (b *builder) write(text string) {
 }
 
 // cutTerm matches two texts, with a NUL between them, of which the second surely begins no sentence.
-var cutTerm = regexp.MustCompile(`\pL\x00\p{Ll}|\d[.,]?\x00\d|-\x00|\x00([\s.,;:!?)]|$)`)
+var cutTerm = regexp.MustCompile(`\pL\x00\p{Ll}|\d[.,]?\x00\d|[\pL\pN]-\x00|[\p{Han}\p{Hiragana}\p{Katakana}]\x00\p{Lo}|\x00([\s.,;:!?)]|$)`)
 
 func runsOn(before []byte, text string) bool {
-	return cutTerm.MatchString(string(before[max(0, len(before)-utf8.UTFMax):]) + "\x00" + text)
+	return cutTerm.MatchString(string(before[max(0, len(before)-2*utf8.UTFMax):]) + "\x00" + text)
 }
 
 // cite notes that the open paragraph has the text of a piece of the file, which the earlier reader may have read too.

@@ -11,6 +11,8 @@ func TestWordJoinsParagraphsAsAnAcceptedDeletionDoes(t *testing.T) {
 		reading{file: runsOn("moveFrom", "Up to 5") + "<w:bookmarkEnd/>" + runsOn("del", "0,") + para("000.") + para("Hail"), want: "Up to 50,000. ¶ Hail"},
 		reading{file: runsOn("del", "Findings") + para("It sank."), want: "Findings It sank."},
 		reading{file: runsOn("del", "Findings") + para("“It sank.”"), want: "Findings “It sank.”"},
+		reading{file: runsOn("del", "Findings -") + para("It sank."), want: "Findings - It sank."},
+		reading{file: runsOn("del", "保険") + para("金"), want: "保険金"},
 		reading{file: runsOn("del", "It sank.") + para("3 died."), want: "It sank. 3 died."},
 		reading{file: runsOn("del", "CLM-2026-") + runsOn("del", "AB12") + para("."), want: "CLM-2026-AB12."},
 		reading{file: para("Fire") + runsOn("del", "") + para("Hail"), want: "Fire ¶ Hail"},

@@ -58,20 +58,20 @@ func TestTheVersionThatLeftAnIDDoesNotReplaceItsNewcomer(t *testing.T) {
 }
 
 func TestALineFromBeforeASplitBringsBackNoPartWithoutItsRestrictions(t *testing.T) {
-	whole := record{id: "a", text: list("secret", "rest", "more")}
+	whole := record{id: "a", text: list("secret", "annex", "footer", "rest", "more")}
 	for _, closing := range []string{"retraction", "wall", "none"} {
 		s := newSite(t)
 		s.Carry = s.permissions.WritePermissions
 		s.importRecords(folderViewers+"doc:a,parent,folder:intranet\ndoc:b,parent,folder:intranet\n", whole)
-		s.importRecords("", record{id: "a", text: list("rest", "more"), from: list("a"), day: 1}, record{id: "b", text: list("secret"), from: list("a"), day: 1})
+		s.importRecords("", record{id: "a", text: list("rest", "more"), from: list("a"), day: 1}, record{id: "b", text: list("secret", "annex", "footer"), from: list("a"), day: 1})
 		switch closing {
 		case "retraction":
 			require.NoError(t, s.Retract("b"))
 		case "wall":
 			s.relate("doc:b", "blocked", "user:b")
 		}
-		s.importRecords("", record{id: "a", text: list("rest", "edited")})
-		require.Contains(t, s.paragraphs(), "a edited", closing)
+		s.importRecords("", record{id: "a", text: list("rest", "footer")})
+		require.Contains(t, s.paragraphs(), "a footer", closing)
 		require.Empty(t, s.closings()["a"], "an honest edit of the rest takes nothing")
 		s.importRecords("", whole)
 		require.Equal(t, closing != "retraction", slices.Contains(s.paragraphs(), "a secret"), closing)
