@@ -73,6 +73,16 @@ These ran on a3e30d04, at load averages of up to 140. See also [the tests that h
 | The simulation, seeds 7,000,001 to 7,020,000 | All passed |
 | `picket chaos --duration 30m --seed 4001`, upgrading from 0.3.0 | Passed: 346,814 searches and 178,333 writes under 685 faults and commands, with 6 repairs. Repair was off between those |
 
+These ran on a8c7c476, at load averages of up to 200. Only the fix for a line from before a split, and Word's joins and flat lines, have changed since.
+
+| run | result |
+| --- | --- |
+| The same run of chaos | Passed, under 915 faults. Repair was off between the rig's own repairs |
+| The recorder, in eight profiles, of which two have repair on throughout | No leak, and no lost write but the known abandoned put |
+| Twelve power cuts | Nothing that was acknowledged was lost |
+| An upgrade from 0.3.0 with spares under load, and the data and backups of each release | Passed |
+| The 379 scripts of earlier checks, twice, on commits just before and after | 377 passed, and then 376. `confined-key-confirms-guess-at-other-files` is open. `gateway-keeps-memory-of-dead-names` stops at an export's revocations; a copy that skips them passes, and a second reader found it as strict. `large-retraction-never-marked` ran out of time on the busy machine |
+
 ## Not explained
 
 - One recorded run lost 537 entries of a trail, after their keeper was removed and their gateway's disk emptied. A loss of the same kind has since been reproduced and mended, and was probably its cause.
