@@ -33,10 +33,24 @@ func (s *Snapshot) Admit(key content.Key, chunk uint32, text *Text) (Passage, bo
 	return Passage{snap: s, key: key, version: version, slot: slot{chunk, text}}, true
 }
 
+// Chunks returns how many positions the passage's content has, retracted ones included.
+func (p *Passage) Chunks() uint32 { return p.version.Chunks }
+
+// Sibling is Admit for another chunk of the same content, at the passage's snapshot. Permissions are the same for all of a
+// document's chunks, so it needs only the version, and may be called after [Read.At] has returned.
+func (p *Passage) Sibling(chunk uint32, text *Text) (Passage, bool) {
+	if !p.version.Holds(access.Chunk{Content: p.key.ID, Position: chunk}, p.snap.token.Time) {
+		return Passage{}, false
+	}
+	sibling := *p
+	sibling.slot, sibling.context = slot{chunk, text}, nil
+	return sibling, true
+}
+
 // AdmitContext adds another chunk of the same content to a passage's context, if that passes the recheck too.
 // Only then does it call text.
 func (p *Passage) AdmitContext(chunk uint32, text func() *Text) {
-	if _, ok := p.snap.Admit(p.key, chunk, nil); ok {
+	if _, ok := p.Sibling(chunk, nil); ok {
 		p.context = append(p.context, slot{chunk, text()})
 	}
 }

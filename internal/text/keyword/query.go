@@ -223,6 +223,12 @@ func (q *Query) find(term Term) int {
 	return -1
 }
 
+// HasAnyTerm reports whether the reader's chunk, its title or its metadata has any of the query's terms or phrases.
+func (q *Query) HasAnyTerm(r *Reader) bool {
+	return slices.ContainsFunc(q.Terms, func(t QueryTerm) bool { return r.tally(t.Term) != 0 }) ||
+		slices.ContainsFunc(q.phrases, func(p phrase) bool { return p.isIn(r) })
+}
+
 // HasPhrases reports whether postings alone can't tell a match.
 func (q *Query) HasPhrases() bool { return len(q.phrases) > 0 }
 

@@ -25,7 +25,7 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 		for _, doc := range slices.Sorted(maps.Keys(n.states[n.indexed])) {
 			f := n.states[n.indexed][doc]
 			for chunk := uint32(0); int(chunk) < len(f.scores) && n.layout.Home(doc) == n.number; chunk++ {
-				r.Read("", chunkName(doc, chunk))
+				f.read(r, chunk)
 				do(doc, f.blob.Key().ID, chunk)
 			}
 		}
@@ -42,17 +42,47 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 	}
 	if k := req.Keywords; k != nil {
 		eachChunk(func(doc string, content uint64, chunk uint32) {
-			if points, ok := keyword.DecodeScorer(k.Query).Score(r); ok {
+			if points, ok := keyword.DecodeScorer(k.Query).Score(r); ok && n.wantsChunk(req, doc, chunk) {
 				c := &wire.Candidate{Document: doc, Content: content, Chunk: chunk, Score: points.Score()}
 				resp.Candidates = append(resp.Candidates, c)
 			}
 		})
 	}
 	slices.SortStableFunc(resp.Candidates, func(a, b *wire.Candidate) int { return cmp.Compare(b.Score, a.Score) })
+	if req.Listing != nil {
+		resp.Listing, resp.Candidates = n.listBest(req, resp.Candidates), nil
+	}
 	if req.Keywords != nil && n.onKeywords != nil {
 		n.onKeywords()
 	}
 	return encode(resp), nil
+}
+
+func (f file) read(r *keyword.Reader, chunk uint32) {
+	r.Read("", f.blob.Document().Chunks[chunk].Text)
+	r.WithValues(r.ReadValues(f.blob.Metadata(), nil))
+}
+
+// wantsChunk obeys only a request's filter, and what it says of earlier pages.
+func (n fakeShard) wantsChunk(req *wire.ShardSearchRequest, doc string, chunk uint32) bool {
+	f, s := n.states[n.indexed][doc], req.Selection
+	for i, content := range s.GetShownContents() {
+		if content == f.blob.Key().ID && s.ShownChunks[i] == chunk {
+			return false
+		}
+	}
+	return wantsDocument(&wire.ShardSearchRequest{Selection: s}, doc, f)
+}
+
+// listBest lists each document by the first of its candidates that is not retracted.
+func (n fakeShard) listBest(req *wire.ShardSearchRequest, candidates []*wire.Candidate) *wire.Listing {
+	l := &wire.Listing{}
+	for _, c := range candidates {
+		if !slices.Contains(slices.Concat(l.Contents, req.Skip), c.Content) && n.states[n.indexed][c.Document].shows(c.Chunk) {
+			addListed(l, c.Document, c.Content, c.Chunk)
+		}
+	}
+	return l
 }
 
 // byWords searches for two words, of which the rarer is in the document x.

@@ -108,9 +108,9 @@ func (s *search) admitListed(snap *gate.Snapshot, d *fanout.Listed) (passage gat
 
 // openListed gets the text of a verdict's winners and their context. It reports false if a newer snapshot may explain
 // what it could not get.
-func (s *search) openListed(ctx context.Context, l *listing, v *verdict) (current bool, err error) {
+func (s *search) openListed(ctx context.Context, from *fanout.Search, v *verdict) (current bool, err error) {
 	wanted := slices.Concat(v.winners, v.neighbours)
-	missing, err := l.Open(ctx, wanted, func() error { return s.chargeBytes(ctx, v) })
+	missing, err := from.Open(ctx, wanted, func() error { return s.chargeBytes(ctx, v) })
 	if err != nil {
 		return false, err
 	}

@@ -21,6 +21,8 @@ type verdict struct {
 	passages []gate.Passage
 	// neighbours lists the chunks of the winners' context that are not winners themselves.
 	neighbours []*fanout.Candidate
+	// patched has a chunk of each other document that a patch may have brought in since its shard answered.
+	patched *verdict
 	// minScore is the score to beat, and dropped says that some candidate above it failed.
 	minScore float32
 	dropped  bool
@@ -29,6 +31,8 @@ type verdict struct {
 	facets []*picketv1.Facet
 	// isCounted says that its winners are opened only to be counted, or to name a facet's values.
 	isCounted bool
+	// undecided says that one of its winners, which are late documents, has values that could not be held to the filter.
+	undecided bool
 	// relabelled is a revision of the version store without which some shard may have missed a document, or else 0.
 	relabelled uint64
 	// unchecked has the documents that the search may filter or sort by values which are still in doubt.
@@ -74,6 +78,7 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 			}
 		}
 		s.recheckNeighbours(v)
+		s.recheckPatched(v)
 		s.recheckTally(v)
 		if !s.isFullByVectors(v) {
 			s.noteRelabelled(v, s.found)

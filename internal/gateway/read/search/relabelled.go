@@ -17,7 +17,7 @@ import (
 // Under a steady feed there is always a newer patch, so it can't wait for all. Nor need it, once a shard has all that came before
 // the search began. What that shard left out didn't belong in the answer at some time during the search, and what it matched
 // was no secret then. So only the documents that it proposed, for the results or for their count, still matter,
-// unless it says that it had neither version of some. A search without a query judges the others too, in patched.go.
+// unless it says that it had neither version of some. The gateway judges the others itself, in late.go.
 
 // noteRelabelled raises the verdict's relabelled to what some shards' answers lack. It follows their recheck.
 func (s *search) noteRelabelled(v *verdict, found *fanout.Search) {
@@ -26,7 +26,7 @@ func (s *search) noteRelabelled(v *verdict, found *fanout.Search) {
 		isPassedOver := isPatch && !s.overtaken[doc] && found.VersionsOf(partition) >= s.began && !found.MayLack(partition, revision)
 		return !isPassedOver && s.isWithin(v.snapshot, doc)
 	}
-	v.relabelled = max(v.relabelled, v.snapshot.RelabelledUntil(found.OldestVersions(), found.VersionsOf, isWanted))
+	v.relabelled = max(v.relabelled, s.leftToShards, v.snapshot.RelabelledUntil(found.OldestVersions(), found.VersionsOf, isWanted))
 }
 
 // awaitFirstFence sets began.
@@ -84,7 +84,7 @@ func (s *search) awaitRelabelled(ctx context.Context, v *verdict) bool {
 	// They are asked once more even if some are late, since those may not be the ones that matter.
 	history := v.snapshot.Token().Pair[token.Versions].History
 	s.labelsAreLate = !s.awaitVersions(ctx, token.Point{History: history, Revision: max(v.relabelled, s.began)})
-	if s.overtaken = nil; s.tally != nil {
+	if s.overtaken, s.leftToShards = nil, 0; s.tally != nil {
 		s.tally.Listing = nil
 	}
 	return true

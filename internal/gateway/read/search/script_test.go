@@ -412,12 +412,16 @@ func (n fakeShard) listAll(req *wire.ShardSearchRequest) *wire.Listing {
 	l := &wire.Listing{}
 	for _, doc := range slices.Sorted(maps.Keys(n.states[n.indexed])) {
 		if f := n.states[n.indexed][doc]; n.has(doc) && wantsDocument(req, doc, f) {
-			l.Names += doc
-			l.NameEnds, l.Contents = append(l.NameEnds, uint32(len(l.Names))), append(l.Contents, f.blob.Key().ID)
-			l.Chunks, l.Flags, l.SortKeys = append(l.Chunks, 0), append(l.Flags, 0), append(l.SortKeys, nil)
+			addListed(l, doc, f.blob.Key().ID, 0)
 		}
 	}
 	return l
+}
+
+func addListed(l *wire.Listing, doc string, content uint64, chunk uint32) {
+	l.Names += doc
+	l.NameEnds, l.Contents = append(l.NameEnds, uint32(len(l.Names))), append(l.Contents, content)
+	l.Chunks, l.Flags, l.SortKeys = append(l.Chunks, chunk), append(l.Flags, 0), append(l.SortKeys, nil)
 }
 
 func wantsDocument(req *wire.ShardSearchRequest, doc string, f file) bool {

@@ -42,6 +42,8 @@ type search struct {
 	began uint64
 	// overtaken has the documents that shards proposed or listed, and that a patch may have kept out of its results.
 	overtaken map[string]bool
+	// leftToShards is a revision of the version store whose late documents it could not read, or 0.
+	leftToShards uint64
 	// hasCompared says that compareUnchecked has run.
 	hasCompared bool
 	// labelsAreLate says that it has waited in vain for relabelled documents.
@@ -105,6 +107,9 @@ func (s *search) answer(ctx context.Context, req *picketv1.SearchRequest) (*pick
 		again, err := s.nextStep(ctx, v)
 		if s.watch.end(stepText); !again && err == nil {
 			again, err = s.settleTally(ctx, v)
+		}
+		if !again && err == nil {
+			again, err = s.mergeLate(ctx, v)
 		}
 		if err != nil {
 			return nil, err

@@ -28,8 +28,6 @@ type sortedSearch struct {
 	corrected map[uint64]metadata.SortKey
 	// winners has the documents of the latest verdict's.
 	winners []placed
-	// patched has the other documents that may belong among them, because of a patch that their shards lacked.
-	patched *verdict
 	// spare is how many more documents than the limit are confirmed at once. It doubles while some keep failing, so that
 	// many withheld values take few rounds.
 	spare int
@@ -89,10 +87,13 @@ func (s *sortedSearch) run(ctx context.Context) (*picketv1.SearchResponse, error
 		if s.watch.end(stepText); !again && err == nil {
 			again, err = s.settleTally(ctx, v)
 		}
+		if !again && err == nil {
+			again, err = s.mergeLate(ctx, v)
+		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		if !again && !s.mergePatched(ctx, v) {
+		if !again {
 			return s.respond(v)
 		}
 	}
@@ -120,7 +121,7 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 	}
 	slices.SortFunc(all, s.compare)
 	v, quota := &verdict{minScore: fanout.NoMinScore}, s.newQuota()
-	s.winners, s.patched = s.winners[:0], &verdict{}
+	s.winners = s.winners[:0]
 	return v, s.read.At(ctx, func(snap *gate.Snapshot) {
 		if v.snapshot, v.hints = snap, snap.Hints(); s.listing.needsFence(snap) {
 			return
@@ -159,7 +160,7 @@ func (s *sortedSearch) nextStep(ctx context.Context, v *verdict) (again bool, er
 			"narrow the search, or sort by a number or a date", metadata.MaxSortedTexts, s.order.Key)
 	}
 	s.compareUnchecked(ctx, v)
-	current, err := s.openListed(ctx, l, v)
+	current, err := s.openListed(ctx, l.Search, v)
 	switch {
 	case err != nil && (s.dropFiltered(ctx, v, func(i int) { s.winners[i].Drop() }) || s.spare > 0):
 		s.spare = 0
@@ -208,8 +209,8 @@ func (s *sortedSearch) confirmWinners(v *verdict) (stand bool) {
 }
 
 // keyOf returns the place of an open passage's document, by what the gate shows of its label.
-func (s *sortedSearch) keyOf(passage *gate.Passage) metadata.SortKey {
-	if s.order.Key == "" {
+func (s *search) keyOf(passage *gate.Passage) metadata.SortKey {
+	if s.order == nil || s.order.Key == "" {
 		return nil
 	}
 	values, undecided := passage.Values(s.order.Key)
@@ -218,7 +219,7 @@ func (s *sortedSearch) keyOf(passage *gate.Passage) metadata.SortKey {
 }
 
 // score gives a winner the score of its sealed text, and reports whether that matches.
-func (s *sortedSearch) score(c *fanout.Candidate, passage *gate.Passage) bool {
+func (s *search) score(c *fanout.Candidate, passage *gate.Passage) bool {
 	if s.keywords == nil {
 		return true
 	}
@@ -227,7 +228,9 @@ func (s *sortedSearch) score(c *fanout.Candidate, passage *gate.Passage) bool {
 	title, _ := passage.Words()
 	readPassage(r, passage)
 	points, matches := s.keywords.scorer.Score(r)
-	inTitle, inText := s.keywords.scorer.Matches(r)
-	c.Score, s.keywords.confirmed[c] = points.Score(), places{title, inTitle, inText}
+	if matches {
+		inTitle, inText := s.keywords.scorer.Matches(r)
+		c.Score, s.keywords.confirmed[c] = s.aged(points, passage).Score(), places{title, inTitle, inText}
+	}
 	return matches
 }

@@ -34,13 +34,17 @@ type count struct {
 	total int
 	// values has an entry for each of the listing's, and then those that only doubted documents have.
 	values []countedValue
-	// toOpen has the doubted documents, which are not counted yet, and after them the witnesses.
+	// toOpen has the doubted documents, which are not counted yet, then the witnesses, and at last the patched ones that match.
 	toOpen  verdict
 	doubted int
 	// followed has the first of the doubted, which have been patched since they were listed.
 	followed []*fanout.Listed
-	// patched has those of the doubted that no list has, and that a patch may have made match.
-	patched []*fanout.Candidate
+	// patched has the documents that no list has, and that a patch may have made match.
+	patched verdict
+	// unshown has documents from the lists that neither a last page nor an earlier one has.
+	unshown verdict
+	// sureToShow counts those of them whose labels need no second look.
+	sureToShow int
 	// listed has the last of the doubted, which are the others from the lists.
 	listed []*fanout.Listed
 	// lost says that some document or value could not be read.
@@ -95,15 +99,14 @@ func (s *search) recheckTally(v *verdict) {
 	v.count, c.tooManyValues = c, s.hasTooManyTexts(snap, &t.listing)
 	var doubted, witnesses []*fanout.Listed
 	seen, won := make(contentSet, t.Size()), contentsOf(v.winners)
-	mustHaveWon := len(v.winners) < s.limit && s.hasQuery() // without one, mergePatched adds what the results lack
 	for list := range t.Lists() {
 		for batch := range slices.Chunk(list.Documents, warmedAtOnce) {
 			snap.Warm(len(batch), func(i int) string { return batch[i].Doc })
 			for i := range batch {
 				d := &batch[i]
 				passage, ok := s.admitLatest(snap, d)
-				if ok && mustHaveWon && !won.has(d.ID) && s.page.shownOf(d.ID, &passage) == 0 {
-					s.noteOvertaken(d.Doc) // a patch may have made it match since the results were found
+				if ok && !won.has(d.ID) && !seen.has(d.ID) {
+					s.noteUnshown(v, d, &passage)
 				}
 				switch _, withholds := passage.Withholds(); {
 				case !ok || !seen.add(d.ID):
@@ -122,7 +125,7 @@ func (s *search) recheckTally(v *verdict) {
 	}
 	c.addToOpen(c.followed)
 	c.addUnseen(v, seen) // a replica that is further on than the one that listed may have found a winner
-	s.countPatched(v, seen)
+	s.recheckPatchedForCount(v, seen)
 	c.doubted, c.listed = len(c.toOpen.winners)+len(doubted), doubted
 	for i := range c.values {
 		c.values[i].FacetValue = t.Values[i]
@@ -208,10 +211,6 @@ func (s *search) settleTally(ctx context.Context, v *verdict) (again bool, err e
 		return true, err
 	}
 	current, err := s.countDoubted(ctx, c)
-	if err != nil && len(c.patched) > 0 {
-		s.leaveToShards(c.patched)
-		return true, nil
-	}
 	for i, d := range c.followed {
 		again = s.dropIfUnmatched(d, &c.toOpen.passages[i]) || again
 	}
@@ -220,6 +219,13 @@ func (s *search) settleTally(ctx context.Context, v *verdict) (again bool, err e
 	}
 	if s.relist(ctx, &t.listing) {
 		return true, s.numberValues(ctx)
+	}
+	if !s.countPatched(ctx, c) {
+		s.leaveToShards(v)
+		return true, nil
+	}
+	if c.isOver() {
+		return false, nil
 	}
 	if c.tooManyValues {
 		return false, refusal.Invalid("the matching documents have over %d different values for these facets, which is too many to count: "+
@@ -256,7 +262,7 @@ func (s *search) filterDoubted(ctx context.Context, c *count) (dropped bool, err
 	doubted := &verdict{
 		snapshot: c.toOpen.snapshot, winners: c.toOpen.winners[first:c.doubted], passages: c.toOpen.passages[first:c.doubted], isCounted: true,
 	}
-	_, err = s.openListed(ctx, &s.tally.listing, doubted)
+	_, err = s.openListed(ctx, s.tally.Search, doubted)
 	if s.dropFiltered(ctx, doubted, func(i int) { c.listed[i].Drop() }) {
 		return true, ctx.Err()
 	}
@@ -271,15 +277,21 @@ func (s *search) countDoubted(ctx context.Context, c *count) (current bool, err 
 	doubted := &verdict{
 		snapshot: c.toOpen.snapshot, winners: c.toOpen.winners[:c.doubted], passages: c.toOpen.passages[:c.doubted], isCounted: true,
 	}
-	if current, err = s.openListed(ctx, &s.tally.listing, doubted); err != nil {
+	if current, err = s.openListed(ctx, s.tally.Search, doubted); err != nil {
 		return false, err
 	}
+	s.countByLabels(c, 0, c.doubted)
+	return current, nil
+}
+
+// countByLabels filters and counts a range of the count's toOpen, which must be open.
+func (s *search) countByLabels(c *count, from, to int) {
 	numbers := make(map[fanout.FacetValue]int, len(c.values))
 	for i := range c.values {
 		numbers[c.values[i].FacetValue] = i
 	}
-	for i := range doubted.passages {
-		passage := &doubted.passages[i]
+	for i := from; i < to; i++ {
+		passage := &c.toOpen.passages[i]
 		if passes, undecided := passage.Passes(s.where); !passes {
 			c.lost = c.lost || undecided || !passage.IsOpen()
 			continue
@@ -298,7 +310,6 @@ func (s *search) countDoubted(ctx context.Context, c *count) (current bool, err 
 			}
 		}
 	}
-	return current, nil
 }
 
 // nameFacets sets the verdict's facets to the commonest values, whose text it reads from their witnesses.
@@ -322,7 +333,7 @@ func (s *search) nameFacets(ctx context.Context, v *verdict) (current bool, err 
 			witnesses.passages = append(witnesses.passages, c.toOpen.passages[value.witness])
 		}
 	}
-	if current, err = s.openListed(ctx, &s.tally.listing, witnesses); err != nil {
+	if current, err = s.openListed(ctx, s.tally.Search, witnesses); err != nil {
 		return false, err
 	}
 	for _, value := range kept {

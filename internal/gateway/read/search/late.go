@@ -1,0 +1,259 @@
+package search
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"larkmoor.example/picket/internal/consistency/gate"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/text/keyword"
+	"larkmoor.example/picket/internal/text/metadata"
+)
+
+// A late document may belong in an answer although its shard did not propose it. Either it was patched after the shard had
+// answered, or it was indexed in time for the count and not for the results. To ask the shards or to recheck again would only
+// bring newer writes. So the gateway reads such documents, and judges them at the same snapshot as the rest.
+
+// judgesPatched reports whether a patch can bring a document into the answer, and the gateway can tell.
+func (q *query) judgesPatched() bool {
+	return q.vector == nil && (q.keywords != nil || q.goesByValues())
+}
+
+// goesByValues reports whether metadata decides on a document or its place, other than by having the query's words.
+func (q *query) goesByValues() bool {
+	return len(q.where) > 0 || q.order != nil && q.order.Key != "" || q.recency != nil || q.keywords != nil && q.keywords.terms.Condition != nil
+}
+
+// admitPatched adds to patched the unseen documents that the user may see and that were patched during the search, unknown to the
+// shards that answered found. They are to be opened through opener.
+func (s *search) admitPatched(patched *verdict, found, opener *fanout.Search, seen contentSet) {
+	snap := patched.snapshot
+	snap.RelabelledUntil(found.OldestVersions(), found.VersionsOf, func(doc string, _ uint64, isPatch bool) bool {
+		partition := keys.Partition(doc)
+		if !isPatch || found.VersionsOf(partition) < s.began || !opener.Covers(partition) || !s.isWithin(snap, doc) {
+			return false
+		}
+		if key, chunk := snap.FirstChunk(doc); seen.add(key.ID) {
+			c := opener.Propose(key, chunk)
+			if passage, ok := snap.Admit(key, chunk, &c.Text); ok {
+				patched.add(c, passage)
+			}
+		}
+		return false
+	})
+}
+
+func (v *verdict) add(c *fanout.Candidate, passage gate.Passage) {
+	v.winners, v.passages = append(v.winners, c), append(v.passages, passage)
+}
+
+// recheckPatched sets aside for mergeLate the patched documents that are not among the winners.
+func (s *search) recheckPatched(v *verdict) {
+	v.patched = &verdict{snapshot: v.snapshot}
+	if s.judgesPatched() && s.found.OldestVersions() < v.versions() {
+		s.admitPatched(v.patched, s.found, s.found, contentsOf(v.winners))
+	}
+}
+
+func (v *verdict) versions() uint64 { return v.snapshot.Token().Pair[token.Versions].Revision }
+
+// recheckPatchedForCount sets aside for countPatched the patched documents that a count's lists or the results' lack, unless the
+// verdict already waits for the shards.
+func (s *search) recheckPatchedForCount(v *verdict, seen contentSet) {
+	if !s.judgesPatched() {
+		return
+	}
+	c := v.count
+	for _, found := range s.openers() {
+		if s.noteRelabelled(v, found); v.relabelled > 0 {
+			return
+		}
+	}
+	c.patched.snapshot = v.snapshot
+	for _, found := range s.openers() {
+		s.admitPatched(&c.patched, found, s.tally.Search, seen)
+	}
+}
+
+// noteUnshown sets aside for mergeLate a document that a count has admitted and the results lack, if this page has room
+// for it. Those that are sure to pass the filter can fill the page, and then no more are needed.
+func (s *search) noteUnshown(v *verdict, d *fanout.Listed, passage *gate.Passage) {
+	c := v.count
+	if len(v.winners)+c.sureToShow >= s.limit || s.page.shownOf(d.ID, passage) > 0 {
+		return
+	}
+	if _, withholds := passage.Withholds(); !withholds && !d.IsFollowed() && !d.WithoutValues() {
+		c.sureToShow++
+	}
+	opened, _ := v.snapshot.Admit(d.Key, d.Chunk, &d.Candidate().Text)
+	c.unshown.snapshot = v.snapshot
+	c.unshown.add(d.Candidate(), opened)
+}
+
+// leaveToShards has the next recheck wait for the shards to index the verdict's late documents, which could not be read. They
+// may not match, so their size must refuse no search.
+func (s *search) leaveToShards(v *verdict) { s.leftToShards = v.versions() }
+
+// countPatched counts the patched documents that match, and reports whether it could read them.
+func (s *search) countPatched(ctx context.Context, c *count) (ok bool) {
+	matches, ok := s.readLate(ctx, s.tally.Search, &c.patched, s.mayHaveRisen)
+	c.lost = c.lost || c.patched.undecided
+	first, counted := len(c.toOpen.winners), contentSet{}
+	for _, m := range matches {
+		if counted.add(m.ID) {
+			c.toOpen.add(m.Candidate, m.passage)
+		}
+	}
+	if len(counted) > 0 {
+		s.countByLabels(c, first, len(c.toOpen.winners))
+	}
+	return ok
+}
+
+// mayHaveRisen reports whether a patch that gave a document an open passage's label may have brought it into the answer. A
+// patch changes no text. So if the search goes by words alone and the values have none, the shard's word on it stands.
+func (s *search) mayHaveRisen(passage *gate.Passage) bool {
+	if s.goesByValues() {
+		return true
+	}
+	r := keyword.NewReader()
+	defer r.Close()
+	r.Read("", "")
+	r.WithValues(r.ReadValues(passage.SearchedValues()))
+	return s.keywords.scorer.HasAnyTerm(r)
+}
+
+// A match is an open chunk, with its place in the answer.
+type match struct {
+	*fanout.Candidate
+	passage gate.Passage
+	key     metadata.SortKey
+	// opener is nil for a chunk that was among the winners already.
+	opener *fanout.Search
+}
+
+func (s *search) compareMatches(a, b match) int {
+	byName, byScore := cmp.Compare(a.Doc, b.Doc), cmp.Compare(b.Score, a.Score)
+	if s.order != nil {
+		return cmp.Or(s.order.Compare(a.key, b.key), byName, byScore, cmp.Compare(a.Chunk, b.Chunk))
+	}
+	return cmp.Or(byScore, byName, cmp.Compare(a.Chunk, b.Chunk))
+}
+
+// readLate returns the chunks that match, of those late documents whose labels pass the filter and are wanted. It is given
+// one chunk of each. It reports false if it can't read them all.
+func (s *search) readLate(
+	ctx context.Context, opener *fanout.Search, late *verdict, isWanted func(*gate.Passage) bool,
+) (matches []match, ok bool) {
+	if len(late.winners) == 0 {
+		return nil, true
+	}
+	if current, err := s.openListed(ctx, opener, late); err != nil || !current {
+		return nil, false
+	}
+	chunks := &verdict{snapshot: late.snapshot}
+	for i, c := range late.winners {
+		passage := &late.passages[i]
+		passes, undecided := passage.Passes(s.where)
+		if late.undecided = late.undecided || undecided; passes && isWanted(passage) {
+			chunks.add(c, *passage)
+			s.admitSiblings(chunks, opener, c, passage)
+		}
+	}
+	if missing, err := opener.Open(ctx, chunks.winners, func() error { return s.chargeBytes(ctx, chunks) }); err != nil || len(missing) > 0 {
+		return nil, false
+	}
+	for i, c := range chunks.winners {
+		if passage := &chunks.passages[i]; s.score(c, passage) {
+			matches = append(matches, match{c, *passage, s.keyOf(passage), opener})
+		}
+	}
+	return matches, true
+}
+
+// admitSiblings adds the other chunks of a passage's document, if the search has words to look for in them.
+func (s *search) admitSiblings(to *verdict, opener *fanout.Search, c *fanout.Candidate, passage *gate.Passage) {
+	for chunk := uint32(0); s.keywords != nil && chunk < passage.Chunks(); chunk++ {
+		if chunk == c.Chunk {
+			continue
+		}
+		other := opener.Neighbour(c, chunk)
+		if sibling, ok := passage.Sibling(chunk, &other.Text); ok {
+			to.add(other, sibling)
+		}
+	}
+}
+
+// mergeLate gives the late documents' chunks their places among the confirmed winners. If it can't read them all, it has the
+// shards asked again, and reports so.
+func (s *search) mergeLate(ctx context.Context, v *verdict) (again bool, err error) {
+	if v.relabelled > 0 {
+		return false, nil
+	}
+	late, ok := s.readLate(ctx, s.found, v.patched, s.mayHaveRisen)
+	s.lostText = s.lostText || v.patched.undecided
+	if ok && v.count != nil && !s.lostText {
+		var unshown []match
+		unshown, ok = s.readLate(ctx, s.tally.Search, &v.count.unshown, func(*gate.Passage) bool { return true })
+		late = append(late, unshown...)
+	}
+	if ok && len(late) == 0 {
+		return false, nil
+	}
+	if !ok || !s.place(ctx, v, late) {
+		s.leaveToShards(v)
+		return true, nil
+	}
+	return false, s.chargeBytes(ctx, v)
+}
+
+// place makes the verdict's winners the first of its own and some late chunks. It reports whether it could get their context.
+func (s *search) place(ctx context.Context, v *verdict, all []match) (ok bool) {
+	for i, c := range v.winners {
+		all = append(all, match{Candidate: c, passage: v.passages[i], key: s.keyOf(&v.passages[i])})
+	}
+	slices.SortStableFunc(all, s.compareMatches)
+	all = slices.CompactFunc(all, func(a, b match) bool { return idOf(a.Candidate) == idOf(b.Candidate) })
+	quota := s.newQuota()
+	all = slices.DeleteFunc(all, func(m match) bool { return s.page.hasShown(m.Candidate, &m.passage) || !quota.take(m.Candidate, &m.passage) })
+	all = all[:min(len(all), s.limit)]
+	for _, opener := range s.openers() {
+		if !s.openContext(ctx, v.snapshot, opener, all) {
+			return false
+		}
+	}
+	v.winners, v.passages = nil, nil
+	for _, m := range all {
+		v.add(m.Candidate, m.passage)
+	}
+	return true
+}
+
+// openers returns the searches through which late documents are read.
+func (s *search) openers() []*fanout.Search {
+	if s.tally == nil {
+		return []*fanout.Search{s.found}
+	}
+	return []*fanout.Search{s.found, s.tally.Search}
+}
+
+// openContext gives their context to the matches that came through an opener, and reports whether it could.
+func (s *search) openContext(ctx context.Context, snap *gate.Snapshot, opener *fanout.Search, matches []match) (ok bool) {
+	v := &verdict{snapshot: snap}
+	var places []int
+	for i, m := range matches {
+		if m.opener == opener {
+			v.add(m.Candidate, m.passage)
+			places = append(places, i)
+		}
+	}
+	s.recheckNeighbours(v)
+	missing, err := opener.Open(ctx, v.neighbours, func() error { return s.chargeBytes(ctx, v) })
+	for i, place := range places {
+		matches[place].passage = v.passages[i]
+	}
+	return err == nil && len(missing) == 0
+}
