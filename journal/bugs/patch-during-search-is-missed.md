@@ -1,7 +1,5 @@
 # A search misses what a patch makes match while it runs
 
-Mended for searches without a query, and open for the others.
-
 **Found by** the fix for [totals beside patches](total-disagrees-with-results-beside-patches.md), as what that left.
 
 **How it shows.** One patch opens a claim and closes another, while a search for open claims waits for a slow shard. The answer has neither, and is complete.
@@ -21,9 +19,24 @@ Four feeds swapped open and closed claims without pause, so that 20 were open at
 
 **Test.** `TestASearchWithoutAQueryIsWholeAtItsSnapshotBesidePatches`. It showed that a count's rule of [asking again](total-disagrees-with-results-beside-patches.md) must now apply only with a query, or a steady feed uses up the tries.
 
-**With a query,** only a shard can tell which chunk has the words or is nearest. To ask again for every such patch [made searches partial](steady-patches-make-searches-partial.md).
+**Attempts with a query.** It seemed that only a shard could tell which chunk has the words or is nearest. To ask again for every such patch [made searches partial](steady-patches-make-searches-partial.md).
 
 A second attempt, for sorted searches by words, asked again only if the patched label passed the filter. Beside the feeds above it gave 321 right answers of 321.
 But a label doesn't tell what the patch changed. Beside eight feeds that patched another key of open claims which lacked the word, 120 of 157 answers were `partial`, against none of 802, and they took five times as long. It was dropped.
 
-**What a fix needs.** The gateway names the patched documents to their shards, which score them from the content that is staged there, before they have indexed it.
+**Fix, with a query.** The gateway can tell after all, since it scores every winner from its sealed text. It reads all the chunks of a patched document whose label passes the filter, scores them,
+and merges them into the results and the count at the same snapshot (`late.go`). With a vector it also reads the whole content, for the cosines. A search that goes by no value stops at the label, unless that has one of its words.
+Past 64 MiB, or if something can't be read, it waits for the shards and asks again. A full answer by vectors alone promises no particular chunk, and is left as it was.
+
+| beside the four feeds | before | after |
+| --- | --- | --- |
+| by words, sorted | 53 of 203 wrong | 0 of 206 |
+| by words, ranked | 2 of 203 wrong | 0 of 206 |
+| by words, with a count and a facet | 1 wrong and 2 `partial` of 203 | 0 and 1 of 206 |
+| by a vector, short of its limit | 4 of 80 wrong | 0 of 83 |
+| hybrid | 3 of 80 wrong | 0 of 83 |
+
+**Cost.** Beside the eight feeds that undid the second attempt, none of 143 answers was `partial`, and they took 140 ms in place of 104. Beside patches of 1,000 documents of 20 chunks, none of 1,007 was `partial`.
+The slowest filtered search there took 2.0 s in place of 1.2, and the slowest hybrid one 4.0 s in place of 1.2. A search beside no patch does no more than before.
+
+**Tests.** `TestASearchByWordsIsWholeAtItsSnapshotBesideAPatch` compares each answer with that of shards at rest. `TestASearchWithAVectorFindsWhatAPatchMakesMatch` and `TestAPatchedDocumentShowsNoRetractedChunk` cover the rest.

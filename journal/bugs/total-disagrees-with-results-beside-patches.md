@@ -4,8 +4,7 @@
 
 **Cause.** The fix for [steady patches](steady-patches-make-searches-partial.md) passed over a patch that made a document match after the results were found, but before they were counted.
 
-**Fix.** A last page asks again if the count has a newly patched document that no page has.
-
-**What is left.** A patch that makes a document match during the search, after both lists were made, can be in the snapshot and in neither list.
+**Fix.** A last page asked again if the count had a newly patched document that no page had. It now [reads that document](total-exceeds-results-beside-puts.md).
+A patch that comes after both lists were made was [mended later](patch-during-search-is-missed.md).
 
 **Test.** `TestALastPageHasEveryDocumentThatIsCounted`.

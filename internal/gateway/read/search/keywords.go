@@ -293,14 +293,20 @@ func (s *search) scoreInFull(c *fanout.Candidate, passage *gate.Passage, r *keyw
 
 // scoreAgain is confirmWords for the reader's chunk.
 func (s *search) scoreAgain(c *fanout.Candidate, passage *gate.Passage, r *keyword.Reader) (confirmed, matches bool) {
+	score, matches := s.scoreOf(c, passage, r)
+	return matches && score == c.Score, matches
+}
+
+// scoreOf returns the score of the reader's chunk, and whether it matches.
+func (s *search) scoreOf(c *fanout.Candidate, passage *gate.Passage, r *keyword.Reader) (score float32, matches bool) {
 	k := s.keywords
 	points, matches := k.scorer.Score(r)
-	score := s.aged(points, passage).Score()
+	score = s.aged(points, passage).Score()
 	if len(s.vector) > 0 {
 		score = k.scorer.Fuse(points, c.Similarity)
 		matches = matches || c.Similarity >= k.request.MinSimilarity && k.terms.MatchesIfSimilar(r)
 	}
-	return matches && score == c.Score, matches
+	return score, matches
 }
 
 // startReadingText has the shards confirm phrases and prefixes from text, and reports whether that is new. Their wordings are

@@ -3,12 +3,17 @@ package search
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/text/embed"
 	"larkmoor.example/picket/internal/text/keyword"
 	"larkmoor.example/picket/internal/text/metadata"
 )
@@ -17,10 +22,8 @@ import (
 // answered, or it was indexed in time for the count and not for the results. To ask the shards or to recheck again would only
 // bring newer writes. So the gateway reads such documents, and judges them at the same snapshot as the rest.
 
-// judgesPatched reports whether a patch can bring a document into the answer, and the gateway can tell.
-func (q *query) judgesPatched() bool {
-	return q.vector == nil && (q.keywords != nil || q.goesByValues())
-}
+// judgesPatched reports whether a patch can bring a document into the answer.
+func (q *query) judgesPatched() bool { return q.keywords != nil || q.goesByValues() }
 
 // goesByValues reports whether metadata decides on a document or its place, other than by having the query's words.
 func (q *query) goesByValues() bool {
@@ -53,7 +56,7 @@ func (v *verdict) add(c *fanout.Candidate, passage gate.Passage) {
 // recheckPatched sets aside for mergeLate the patched documents that are not among the winners.
 func (s *search) recheckPatched(v *verdict) {
 	v.patched = &verdict{snapshot: v.snapshot}
-	if s.judgesPatched() && s.found.OldestVersions() < v.versions() {
+	if s.judgesPatched() && !s.isFullByVectors(v) && s.found.OldestVersions() < v.versions() {
 		s.admitPatched(v.patched, s.found, s.found, contentsOf(v.winners))
 	}
 }
@@ -114,7 +117,7 @@ func (s *search) countPatched(ctx context.Context, c *count) (ok bool) {
 }
 
 // mayHaveRisen reports whether a patch that gave a document an open passage's label may have brought it into the answer. A
-// patch changes no text. So if the search goes by words alone and the values have none, the shard's word on it stands.
+// patch changes no text and no vector. So unless the search goes by values, or they have one of its words, the shard's word stands.
 func (s *search) mayHaveRisen(passage *gate.Passage) bool {
 	if s.goesByValues() {
 		return true
@@ -166,6 +169,9 @@ func (s *search) readLate(
 	if missing, err := opener.Open(ctx, chunks.winners, func() error { return s.chargeBytes(ctx, chunks) }); err != nil || len(missing) > 0 {
 		return nil, false
 	}
+	if s.vector != nil && s.measure(ctx, chunks) != nil {
+		return nil, false
+	}
 	for i, c := range chunks.winners {
 		if passage := &chunks.passages[i]; s.score(c, passage) {
 			matches = append(matches, match{c, *passage, s.keyOf(passage), opener})
@@ -174,9 +180,64 @@ func (s *search) readLate(
 	return matches, true
 }
 
-// admitSiblings adds the other chunks of a passage's document, if the search has words to look for in them.
+// measuredAtOnce bounds the documents that one call of measure has in memory.
+const measuredAtOnce = 8
+
+// noVector is the similarity of a chunk that has no vector.
+const noVector = fanout.NoMinScore
+
+var errUnmeasured = errors.New("the vectors of the late documents are too many to read, or have been erased")
+
+// measure gives a verdict's winners their similarity to the query. A passage has no vector, so it reads their whole content.
+func (s *search) measure(ctx context.Context, v *verdict) error {
+	size := 4 * len(s.vector) * len(v.winners)
+	if size > maxAnswer {
+		return errUnmeasured
+	}
+	if err := s.Host.Charge(ctx, size); err != nil {
+		return err
+	}
+	byContent := map[content.Key][]*fanout.Candidate{}
+	for _, c := range v.winners {
+		byContent[c.Key] = append(byContent[c.Key], c)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(measuredAtOnce)
+	for key, chunks := range byContent {
+		group.Go(func() error {
+			blob, err := s.Index.FetchRemains(ctx, s.layout, key, s.layout.Home(key.Doc))
+			if err != nil {
+				return err
+			}
+			for _, c := range chunks {
+				if blob.IsBlank(int(c.Chunk)) {
+					return errUnmeasured
+				}
+				c.Similarity = s.similarityOf(blob, int(c.Chunk))
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (s *search) similarityOf(blob content.Blob, chunk int) (cosine float32) {
+	read, vector := content.Blob.StoredVector, make([]float32, len(s.vector))
+	if s.Space.IsHashed() {
+		read = embed.ChunkVector
+	}
+	if !read(blob, chunk, vector) {
+		return noVector
+	}
+	for i, x := range vector {
+		cosine += x * s.vector[i]
+	}
+	return cosine
+}
+
+// admitSiblings adds the other chunks of a passage's document, if the search has words or a vector to hold them to.
 func (s *search) admitSiblings(to *verdict, opener *fanout.Search, c *fanout.Candidate, passage *gate.Passage) {
-	for chunk := uint32(0); s.keywords != nil && chunk < passage.Chunks(); chunk++ {
+	for chunk := uint32(0); (s.keywords != nil || s.vector != nil) && chunk < passage.Chunks(); chunk++ {
 		if chunk == c.Chunk {
 			continue
 		}

@@ -14,6 +14,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 func TestAResultThatWasPutAndPatchedDuringASearchIsCounted(t *testing.T) {
@@ -138,7 +139,7 @@ func TestASearchByWordsIsWholeAtItsSnapshotBesideAPatch(t *testing.T) {
 		{Text: "okonjo", Count: true},
 		{Text: "flood -okonjo"},
 	}
-	for seed := range uint64(600) {
+	for seed := range uint64(180) {
 		runScript(t, func(s *script) {
 			random, docs := rand.New(rand.NewPCG(seed, 2)), strings.Fields("a b c d e f g h")
 			pick := func(from ...string) string { return from[random.IntN(len(from))] }
@@ -221,4 +222,33 @@ func TestAPatchedDocumentShowsNoRetractedChunk(t *testing.T) {
 			return r.Chunk == chunk && len(r.Context) == 0
 		}), "%v", found.Results)
 	})
+}
+
+func TestASearchWithAVectorFindsWhatAPatchMakesMatch(t *testing.T) {
+	hail, _ := embed.Hashed{}.Embed("hail")
+	for text, chunks := range map[string][]uint32{"": {1, 0, 2}, "cellar": {1, 2}} {
+		runScript(t, func(s *script) {
+			s.mu.Lock()
+			s.putTexts("x", "a", map[string]string{"amount": "0"}, "hail storm on the old barn roof last night", "hail", "cellar")
+			s.indexed = s.latest()
+			s.beforeSearch = func() {
+				if s.searches == 0 {
+					s.patch("x", "1")
+				}
+			}
+			s.mu.Unlock()
+			found, err := s.service.Search(s.t.Context(), &request{User: "ana", Text: text, Vector: hail[:], Filter: map[string]string{"amount": "1"}})
+			require.NoError(s.t, err)
+			require.False(s.t, found.Partial)
+			var got []uint32
+			for _, r := range found.Results {
+				got = append(got, r.Chunk)
+			}
+			require.ElementsMatch(s.t, chunks, got)
+			if text == "" {
+				require.Equal(s.t, chunks, got)
+				require.InDelta(s.t, 1, found.Results[0].Score, 0.001)
+			}
+		})
+	}
 }

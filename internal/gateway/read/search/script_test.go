@@ -356,7 +356,11 @@ func (n fakeShard) answer(m wire.Method, body []byte) ([]byte, error) {
 		err, resp := req.UnmarshalVT(body), &wire.FetchResponse{}
 		n.fetches++
 		for _, ref := range req.Refs {
-			resp.Items = append(resp.Items, n.passageOf(ref.Document, ref.Content, ref.Chunk))
+			if req.Whole {
+				resp.Items = append(resp.Items, n.fileOf(ref.Document, ref.Content).blob)
+			} else {
+				resp.Items = append(resp.Items, n.passageOf(ref.Document, ref.Content, ref.Chunk))
+			}
 		}
 		return encode(resp), err
 	}
@@ -367,14 +371,19 @@ func (n fakeShard) has(doc string) bool {
 	return n.layout.Home(doc) == n.number && (!n.fetchesPatches || n.states[n.latest()][doc].patched <= n.indexed)
 }
 
-// passageOf returns nothing for a chunk that the shard knows to be retracted, since it erases those at once.
-func (n fakeShard) passageOf(doc string, id uint64, chunk uint32) []byte {
+func (n fakeShard) fileOf(doc string, id uint64) file {
 	f := n.states[n.indexed][doc]
 	for _, later := range n.states[n.indexed:] { // content is staged before it is indexed
 		if staged := later[doc]; staged.patched > n.indexed && staged.blob.Key().ID == id {
 			f = staged
 		}
 	}
+	return f
+}
+
+// passageOf returns nothing for a chunk that the shard knows to be retracted, since it erases those at once.
+func (n fakeShard) passageOf(doc string, id uint64, chunk uint32) []byte {
+	f := n.fileOf(doc, id)
 	if slices.Contains(f.retracted, chunk) {
 		return nil
 	}

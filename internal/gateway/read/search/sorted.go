@@ -218,19 +218,20 @@ func (s *search) keyOf(passage *gate.Passage) metadata.SortKey {
 	return s.order.KeyOf(values)
 }
 
-// score gives a winner the score of its sealed text, and reports whether that matches.
+// score gives an open chunk the score of its sealed text and its similarity, and reports whether that matches.
 func (s *search) score(c *fanout.Candidate, passage *gate.Passage) bool {
 	if s.keywords == nil {
-		return true
+		c.Score = c.Similarity
+		return c.Similarity != noVector
 	}
 	r := keyword.NewReader()
 	defer r.Close()
 	title, _ := passage.Words()
 	readPassage(r, passage)
-	points, matches := s.keywords.scorer.Score(r)
+	score, matches := s.scoreOf(c, passage, r)
 	if matches {
 		inTitle, inText := s.keywords.scorer.Matches(r)
-		c.Score, s.keywords.confirmed[c] = s.aged(points, passage).Score(), places{title, inTitle, inText}
+		c.Score, s.keywords.confirmed[c] = score, places{title, inTitle, inText}
 	}
 	return matches
 }
