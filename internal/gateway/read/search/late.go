@@ -13,7 +13,6 @@ import (
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
-	"larkmoor.example/picket/internal/text/embed"
 	"larkmoor.example/picket/internal/text/keyword"
 	"larkmoor.example/picket/internal/text/metadata"
 )
@@ -186,34 +185,34 @@ const measuredAtOnce = 8
 // noVector is the similarity of a chunk that has no vector.
 const noVector = fanout.NoMinScore
 
-var errUnmeasured = errors.New("the vectors of the late documents are too many to read, or have been erased")
+var errTooManyVectors = errors.New("the vectors of the late documents are too many to read")
 
 // measure gives a verdict's winners their similarity to the query. A passage has no vector, so it reads their whole content.
 func (s *search) measure(ctx context.Context, v *verdict) error {
 	size := 4 * len(s.vector) * len(v.winners)
 	if size > maxAnswer {
-		return errUnmeasured
+		return errTooManyVectors
 	}
 	if err := s.Host.Charge(ctx, size); err != nil {
 		return err
 	}
-	byContent := map[content.Key][]*fanout.Candidate{}
-	for _, c := range v.winners {
-		byContent[c.Key] = append(byContent[c.Key], c)
+	places := map[uint64][]int{} // by content id
+	for i, c := range v.winners {
+		places[c.ID] = append(places[c.ID], i)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(measuredAtOnce)
-	for key, chunks := range byContent {
+	for _, chunks := range places {
 		group.Go(func() error {
-			blob, err := s.Index.FetchRemains(ctx, s.layout, key, s.layout.Home(key.Doc))
+			whole, err := v.passages[chunks[0]].FetchContent(ctx, s.fetchSealed)
 			if err != nil {
 				return err
 			}
-			for _, c := range chunks {
-				if blob.IsBlank(int(c.Chunk)) {
-					return errUnmeasured
+			for _, i := range chunks {
+				v.winners[i].Similarity = noVector
+				if cosine, ok := v.passages[i].Similarity(whole, s.Space, s.vector); ok {
+					v.winners[i].Similarity = cosine
 				}
-				c.Similarity = s.similarityOf(blob, int(c.Chunk))
 			}
 			return nil
 		})
@@ -221,18 +220,8 @@ func (s *search) measure(ctx context.Context, v *verdict) error {
 	return group.Wait()
 }
 
-func (s *search) similarityOf(blob content.Blob, chunk int) (cosine float32) {
-	read, vector := content.Blob.StoredVector, make([]float32, len(s.vector))
-	if s.Space.IsHashed() {
-		read = embed.ChunkVector
-	}
-	if !read(blob, chunk, vector) {
-		return noVector
-	}
-	for i, x := range vector {
-		cosine += x * s.vector[i]
-	}
-	return cosine
+func (s *search) fetchSealed(ctx context.Context, key content.Key, shard int, retracted []uint32) (gate.Content, error) {
+	return s.Index.FetchSealed(ctx, s.layout, key, shard, retracted)
 }
 
 // admitSiblings adds the other chunks of a passage's document, if the search has words or a vector to hold them to.
@@ -279,7 +268,9 @@ func (s *search) place(ctx context.Context, v *verdict, all []match) (ok bool) {
 	slices.SortStableFunc(all, s.compareMatches)
 	all = slices.CompactFunc(all, func(a, b match) bool { return idOf(a.Candidate) == idOf(b.Candidate) })
 	quota := s.newQuota()
-	all = slices.DeleteFunc(all, func(m match) bool { return s.page.hasShown(m.Candidate, &m.passage) || !quota.take(m.Candidate, &m.passage) })
+	all = slices.DeleteFunc(all, func(m match) bool {
+		return s.page.hasShown(m.Candidate, &m.passage) || !quota.take(m.Candidate, &m.passage)
+	})
 	all = all[:min(len(all), s.limit)]
 	for _, opener := range s.openers() {
 		if !s.openContext(ctx, v.snapshot, opener, all) {
