@@ -137,3 +137,36 @@ func TestTheConsoleGrantsBackOnlyWhatGranted(t *testing.T) {
 	s.sees("bo", "a", true)
 	s.sees("ana", "a", false)
 }
+
+func TestAGrantThatTheConsoleHasGivenUpUndoesNoLaterRevocation(t *testing.T) {
+	browser := findBrowser(t)
+	c, s := start(t, oneOfEach)
+	s.put(doc("a", "One"))
+	s.permit("doc:a viewer group:claims", "group:staff member user:ana")
+	b := signInWith(t, browser, c, "permissions")
+	grant := func(outcome string) {
+		b.enter("#subject", "user:ana")
+		b.enter("#relation", "member")
+		b.enter("#object", "group:claims")
+		b.click("#grant")
+		b.click("#confirm-yes")
+		b.shows("#change-log li:first-child b", outcome)
+	}
+	// The network keeps the write, and the page hears nothing.
+	b.eval(`window.fetch = ((real) => (url, init) => {
+		if (!url.endsWith("WritePermissions") || window.isMended) return real(url, init);
+		window.deliver = () => real(url, {...init, signal: null});
+		return Promise.reject(new TypeError());
+	})(fetch)`)
+	grant("Perhaps granted ")
+	s.permit("-group:claims member user:ana")
+	b.eval(`(await deliver()).status`)
+	s.sees("ana", "a", false)
+
+	// A grant that is made afterwards holds, though the page knew nothing of the revocation.
+	b.eval(`window.isMended = true`)
+	b.eval(`window.fetch = ((real, stale) => (url, init) =>
+		real(url, url.endsWith("WritePermissions") && stale-- > 0 ? {...init, headers: {...init.headers, "Picket-Basis": "none"}} : init))(fetch, 3)`)
+	grant("Granted ")
+	s.sees("ana", "a", true)
+}

@@ -10,6 +10,10 @@ const [probeEveryMs, probeTimeoutMs, longestCallMs] = [5000, 10_000, 300_000];
 
 let isLeaving = false;
 let lastAnswered = "";
+/** What the latest answer knew. With it, a write that arrives after the page has given up undoes no later one. */
+let basis = "none";
+/** A write that others have overtaken is sent with a newer basis this often. */
+const mostRebased = 10;
 
 /** A write that ends this way may have been applied. */
 export class Unanswered extends Error {}
@@ -112,6 +116,22 @@ function watchGateway(pending) {
 }
 
 /**
+ * @param {string} procedure
+ * @param {string} body
+ * @param {AbortSignal} signal
+ */
+async function post(procedure, body, signal) {
+  // Only ASCII may stand in a header, and every credential is.
+  const Authorization = `Bearer ${(sessionStorage.getItem(keyItem) ?? "").replace(/[^ -~]/g, "?")}`;
+  for (let rebased = 0; ; rebased++) {
+    const headers = { "Content-Type": "application/json", Authorization, "Picket-Basis": basis };
+    const response = await fetch(`../picket.v1.${procedure}`, { method: "POST", headers, body, signal });
+    basis = response.headers.get("Picket-Basis") ?? basis;
+    if (response.headers.get("Picket-Reason") !== "STALE_BASIS" || rebased === mostRebased) return response;
+  }
+}
+
+/**
  * @template {keyof Procedures} P
  * @param {P} procedure
  * @param {Procedures[P][0]} request
@@ -121,16 +141,10 @@ function watchGateway(pending) {
 export async function call(procedure, request, unwanted) {
   const never = new Promise(() => {});
   if (isLeaving) return never;
-  const key = sessionStorage.getItem(keyItem) ?? "";
   const pending = new AbortController();
   const stopWatching = watchGateway(pending);
-  const response = await fetch(`../picket.v1.${procedure}`, {
-    method: "POST",
-    // Only ASCII may stand in a header, and every credential is.
-    headers: { "Content-Type": "application/json", Authorization: `Bearer ${key.replace(/[^ -~]/g, "?")}` },
-    body: JSON.stringify(request),
-    signal: unwanted ? AbortSignal.any([pending.signal, unwanted]) : pending.signal,
-  }).catch(() => undefined);
+  const signal = unwanted ? AbortSignal.any([pending.signal, unwanted]) : pending.signal;
+  const response = await post(procedure, JSON.stringify(request), signal).catch(() => undefined);
   const body = await response?.json().catch(() => undefined);
   stopWatching();
   if (isLeaving) return never;
