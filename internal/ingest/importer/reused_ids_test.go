@@ -60,22 +60,25 @@ func TestTheVersionThatLeftAnIDDoesNotReplaceItsNewcomer(t *testing.T) {
 func TestALineFromBeforeASplitBringsBackNoPartWithoutItsRestrictions(t *testing.T) {
 	whole := record{id: "a", text: list("secret", "annex", "footer", "rest", "more")}
 	for _, closing := range []string{"retraction", "wall", "none"} {
-		s := newSite(t)
-		s.Carry = s.permissions.WritePermissions
-		s.importRecords(folderViewers+"doc:a,parent,folder:intranet\ndoc:b,parent,folder:intranet\n", whole)
-		s.importRecords("", record{id: "a", text: list("rest", "more"), from: list("a"), day: 1}, record{id: "b", text: list("secret", "annex", "footer"), from: list("a"), day: 1})
-		switch closing {
-		case "retraction":
-			require.NoError(t, s.Retract("b"))
-		case "wall":
-			s.relate("doc:b", "blocked", "user:b")
+		for _, later := range [][]string{whole.text[:3], list("secret", "annex", "footer", "one", "two", "three", "four"), list("secret", "one", "two")} {
+			s := newSite(t)
+			s.Carry = s.permissions.WritePermissions
+			s.importRecords(folderViewers+"doc:a,parent,folder:intranet\ndoc:b,parent,folder:intranet\n", whole)
+			s.importRecords("", record{id: "a", text: list("rest", "more"), from: list("a"), day: 1}, record{id: "b", text: whole.text[:3], from: list("a"), day: 1})
+			s.importRecords("", record{id: "b", text: later, from: list("a"), day: 1})
+			switch closing {
+			case "retraction":
+				require.NoError(t, s.Retract("b"))
+			case "wall":
+				s.relate("doc:b", "blocked", "user:b")
+			}
+			s.importRecords("", record{id: "a", text: list("rest", "fresh")})
+			require.Contains(t, s.paragraphs(), "a fresh", "%s %s", closing, later)
+			require.Empty(t, s.closings()["a"], "an edit with no text of the part takes nothing")
+			s.importRecords("", whole)
+			require.Equal(t, closing != "retraction", slices.Contains(s.paragraphs(), "a secret"), "%s %s", closing, later)
+			require.Equal(t, closing == "wall", slices.Contains(s.closings()["a"], "wall b"), "%s %s", closing, later)
 		}
-		s.importRecords("", record{id: "a", text: list("rest", "footer")})
-		require.Contains(t, s.paragraphs(), "a footer", closing)
-		require.Empty(t, s.closings()["a"], "an honest edit of the rest takes nothing")
-		s.importRecords("", whole)
-		require.Equal(t, closing != "retraction", slices.Contains(s.paragraphs(), "a secret"), closing)
-		require.Equal(t, closing == "wall", slices.Contains(s.closings()["a"], "wall b"), closing)
 	}
 }
 

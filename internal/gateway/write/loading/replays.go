@@ -8,7 +8,6 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/feedmoves"
-	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/text/fingerprint"
@@ -17,7 +16,7 @@ import (
 // Once a feed has given an id to a newcomer, a line that lacks the newcomer's moved_at may be its edit, or a replay from
 // before the id's last document left. Only its text can say. If that is the very version which left, the line is outdated.
 // If it is more like the document that left than like the newcomer, it gets that one's restrictions, as a question.
-// The rest of a split gets those of any other part of which such a line brings back most.
+// The rest of a split gets those of any other part whose text such a line brings back.
 
 // mostDepartures bounds the earlier documents of an id that a line is compared with.
 const mostDepartures = 8
@@ -66,8 +65,8 @@ func (l *load) checkReplay(ctx context.Context) error {
 		} else if len(gained.traces) == 0 {
 			continue
 		}
-		isTheirs, err := l.bringsBack(ctx, gained)
-		if isTheirs && err == nil {
+		kept, err := l.keptBeyond(ctx, gained.theirs)
+		if err == nil && (kept == 0 || kept < gained.count || l.latest.GetStayedAt() > l.latest.GetMovedAt()) {
 			err = l.takeInDoubt(ctx, p.ID, gained.traces)
 		}
 		if err != nil {
@@ -75,15 +74,6 @@ func (l *load) checkReplay(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// bringsBack tells another document's text from a sentence that the two share, such as a footer.
-func (l *load) bringsBack(ctx context.Context, gained gain) (bool, error) {
-	if l.latest.GetStayedAt() > l.latest.GetMovedAt() {
-		return len(gained.theirs) == 0 || 2*countFound(gained.theirs, l.doc.GetChunks()) > len(markset.List(gained.theirs)), nil
-	}
-	kept, err := l.keptBeyond(ctx, gained.theirs)
-	return kept == 0 || kept < gained.count, err
 }
 
 // addRecords gives the load records of its own, which are those of the request and of some places.
