@@ -294,6 +294,7 @@ func VerifyArchive(ctx context.Context, url, keyFile string) (string, error) {
 	if err := verifyTrails(ctx, log.Archive); err != nil {
 		return "", err
 	}
+	since = (since + 999) / 1000 * 1000 // it is printed in milliseconds, and must not be cut to a time before the snapshot
 	return fmt.Sprintf("%s is sound, and can be restored to any time from %s to %s.",
 		log.URL, trail.FormatTime(since), trail.FormatTime(max(since, head.CompleteUntil))), nil
 }

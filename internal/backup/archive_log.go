@@ -160,7 +160,7 @@ func (l archiveLog) head(ctx context.Context, known *wire.ArchiveEntry) (*wire.A
 	case last == 0 && from == 0:
 		return nil, errNoEntries
 	case last == 0:
-		return nil, fmt.Errorf("%s/%s: %w, and so is every later entry", l.URL, objectName(logFolder, from), archive.ErrMissing)
+		return nil, lostEndError{fmt.Errorf("%s/%s: %w, and so is every later entry", l.URL, objectName(logFolder, from), archive.ErrMissing), from}
 	case last == known.GetNumber():
 		return known, nil
 	}
@@ -188,6 +188,24 @@ func (l archiveLog) end(ctx context.Context, known *wire.ArchiveEntry) (*wire.Ar
 	head, err := l.head(ctx, known)
 	if damaged, ok := errors.AsType[unreadableHeadError](err); ok && errors.Is(damaged.error, archive.ErrDamaged) {
 		return &wire.ArchiveEntry{Number: damaged.number}, nil
+	}
+	return head, err
+}
+
+// A lostEndError says that the log lacks an entry that it had, and all later ones.
+type lostEndError struct {
+	error
+	number uint64
+}
+
+func (e lostEndError) Unwrap() error { return e.error }
+
+// endToRestore is end, but takes a log that ends before its newest snapshot to have lost entries after that one too.
+// So every snapshot can be loaded, and a walk from any meets a gap.
+func (l archiveLog) endToRestore(ctx context.Context) (*wire.ArchiveEntry, error) {
+	head, err := l.end(ctx, nil)
+	if lost, ok := errors.AsType[lostEndError](err); ok {
+		return &wire.ArchiveEntry{Number: lost.number + 1}, nil
 	}
 	return head, err
 }

@@ -163,6 +163,10 @@ func (src *source) repeat(ctx context.Context, s *operator.Session, log archiveL
 	if err := src.renew(ctx, s, log); err != nil {
 		return err
 	}
+	closed, err := readRecord(ctx, s, token.Versions, keys.RestoringKey)
+	if err != nil || closed != "" && !src.DropLaterRestrictions { // update takes over an interrupted run's gates, and saves
+		return err
+	}
 	return src.save(ctx, s, "")
 }
 
@@ -243,7 +247,7 @@ func (src *source) restore(ctx context.Context, p *replay, log archiveLog, optio
 			return err
 		}
 	}
-	head, err := log.end(ctx, nil)
+	head, err := log.endToRestore(ctx)
 	if err != nil {
 		return err
 	}
@@ -261,7 +265,7 @@ func (src *source) loadSnapshot(ctx context.Context, p *replay, log archiveLog) 
 	if err != nil {
 		return err
 	}
-	head, err := log.end(ctx, nil)
+	head, err := log.endToRestore(ctx)
 	if err != nil {
 		return err
 	}
@@ -436,7 +440,7 @@ func (src *source) finish(ctx context.Context, p *replay, o *origin) error {
 // update brings in what the archive has gained: by a replay if that overwrites nobody's work, and otherwise
 // only its restrictions. It ends a standby if it is told to.
 func (src *source) update(ctx context.Context, s *operator.Session, log archiveLog, endStandby bool) error {
-	head, err := log.end(ctx, nil)
+	head, err := log.endToRestore(ctx)
 	if err != nil || src.DropLaterRestrictions {
 		return err
 	}

@@ -168,6 +168,10 @@ func readRecords(ctx context.Context, path string, part Part, take func(entry) e
 		return err
 	}
 	defer file.Close()
+	return parseRecords(ctx, file, path, part, take)
+}
+
+func parseRecords(ctx context.Context, file io.Reader, path string, part Part, take func(entry) error) error {
 	sum := sha256.New()
 	in := bufio.NewReaderSize(io.TeeReader(file, sum), bufferSize)
 	for i := range part.Records {

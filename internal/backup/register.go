@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -49,10 +50,23 @@ func registerArchive(ctx context.Context, s *operator.Session, author string, lo
 		Host: "archive", Path: log.URL, Time: time.Now().UnixMicro(), History: oldest.GetHistory(), Revision: oldest.GetRevision(),
 		LapseMs: uint64((settings.Keep + settings.SnapshotEvery).Milliseconds()),
 	}
+	key, err := keyOfArchive(ctx, s, log)
+	if err != nil {
+		return err
+	}
 	value, err := record.MarshalVT()
 	if err == nil {
-		entry := &wire.RawWrite_Entry{Key: keys.Under(keys.BackupsPrefix, log.ID), Value: value}
-		_, err = s.Write(ctx, token.Versions, operator.Write{Author: author, Entries: []*wire.RawWrite_Entry{entry}})
+		_, err = s.Write(ctx, token.Versions, operator.Write{Author: author, Entries: []*wire.RawWrite_Entry{{Key: key, Value: value}}})
 	}
 	return err
+}
+
+// keyOfArchive gives each place of an archive a record, since its copies share its id. The first has the id alone.
+func keyOfArchive(ctx context.Context, s *operator.Session, log archiveLog) ([]byte, error) {
+	key, first := keys.Under(keys.BackupsPrefix, log.ID), &wire.BackupRecord{}
+	stored, err := readRecord(ctx, s, token.Versions, key)
+	if err = cmp.Or(err, first.UnmarshalVT([]byte(stored))); stored != "" && first.Path != log.URL {
+		key = keys.Under(keys.BackupsPrefix, log.ID+" "+log.URL)
+	}
+	return key, err
 }

@@ -255,7 +255,7 @@ func (r *restore) load(ctx context.Context, p *replay) (err error) {
 	}
 	for _, of := range token.Stores {
 		err := p.load(ctx, of, func(ctx context.Context, take func(entry) error) error {
-			return readRecords(ctx, filepath.Join(r.dir, fileNames[of]), *r.manifest.part(of), take)
+			return readVouchedRecords(ctx, filepath.Join(r.dir, fileNames[of]), *r.manifest.part(of), take)
 		})
 		if err != nil {
 			return err
