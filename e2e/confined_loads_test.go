@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"os"
@@ -230,6 +231,48 @@ func TestAConfinedFeedsExpiriesAndDeletionsApplyBesideWhatItMayNotWrite(t *testi
 			assert.Contains(t, admin.get("ana", "policy").String(), "paint", bad)
 		}
 	})
+}
+
+func TestAFolderKeysLoadRestrictsWhileTheVersionStoreIsDown(t *testing.T) {
+	t.Parallel()
+	for _, load := range []string{"sync --allow-unknown", "sync", "import --cache=cache", "import --cache=cache feed.jsonl"} {
+		t.Run(load, func(t *testing.T) {
+			c, admin := start(t, smallClusterWith(cluster.Embedding{}))
+			f := marineFeed{t, c, createKey(t, c, "--scope=documents,permissions", "--folder=marine", "marine"), t.TempDir()}
+			admin.permit("folder:marine viewer user:ben", "folder:marine viewer user:ana")
+			rows := []string{"doc:marine/hull,parent,folder:marine", "doc:marine/early,viewer,user:ben"}
+			f.write("acl.csv", rows...)
+			f.run(true, "sync acl.csv")
+			admin.put(doc("marine/hull", "rust"))
+			f.write("feed.jsonl", `{"id": "marine/hull", "chunks": [{"text": "paint"}]}`)
+
+			// Only the version store can say that the key may name the ids that are in no folder.
+			const wall = "doc:marine/hull,blocked,user:ben"
+			later := []string{"doc:marine/early,blocked,user:ana", "folder:marine/new,parent,folder:marine", "folder:marine/new,blocked,user:ben"}
+			f.write("acl.csv", slices.Concat(rows, later, []string{wall})...)
+			c.Kill(c.Role(cluster.Versions)...)
+			cmd := commandWith(t, c, f.key, strings.Fields(load+" acl.csv --source=marine")...)
+			var output bytes.Buffer
+			cmd.Dir, cmd.Stdout, cmd.Stderr = f.dir, &output, &output
+			require.NoError(t, cmd.Start())
+			rig.Eventually(t, "the wall is saved", func() bool { return strings.Contains(mustRun(t, "export", "--dir", c.Dir), wall) })
+
+			c.Start(c.Role(cluster.Versions)...)
+			if cmd.Wait() != nil { // on a slow machine, the store's start may outlast the client's patience
+				require.Contains(t, output.String(), "unavailable")
+				c.WaitReady()
+				f.run(true, load+" acl.csv")
+			}
+			c.WaitReady()
+			require.NotContains(t, output.String(), "outside")
+			exported := mustRun(t, "export", "--dir", c.Dir)
+			for _, row := range later {
+				require.Contains(t, exported, row)
+			}
+			require.Nil(t, admin.get("ben", "marine/hull"))
+			require.NotNil(t, admin.get("ana", "marine/hull"))
+		})
+	}
 }
 
 func TestAKeyOfAFolder(t *testing.T) {

@@ -29,7 +29,7 @@ func (g *gateway) serveConfined(ctx context.Context, req connect.AnyRequest, nex
 	}
 	switch told := resp.Any().(type) {
 	case *picketv1.DescribeAccessResponse:
-		err = confine.MarkOutside(ctx, who.Confinement, told.Objects, g.View)
+		err = confine.MarkOutside(ctx, who.Confinement, told.Objects, !isPermissionsOnly(req), g.View)
 	case *picketv1.DescribeDocumentsResponse:
 		err = confine.WithholdFingerprints(ctx, who.Confinement, told.Documents, g.View)
 	}

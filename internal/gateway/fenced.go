@@ -5,6 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/calls"
 	"larkmoor.example/picket/internal/gateway/credential"
@@ -26,6 +27,12 @@ func (g *gateway) unlessFenced(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
+// isPermissionsOnly reports whether a request asks to be answered without the version store.
+func isPermissionsOnly(req connect.AnyRequest) bool {
+	describe, _ := req.Any().(*picketv1.DescribeAccessRequest)
+	return describe.GetPermissionsOnly()
+}
+
 // unlessClosed describes nothing on a standby or a fenced cluster. Both of their stores are closed, so it asks the one
 // that the caller loads: a key for permissions alone must not come to need the version store.
 func (g *gateway) unlessClosed(next connect.UnaryFunc) connect.UnaryFunc {
@@ -34,7 +41,7 @@ func (g *gateway) unlessClosed(next connect.UnaryFunc) connect.UnaryFunc {
 			return next(ctx, req)
 		}
 		which := token.Permissions
-		if credential.Of(ctx).Has(credential.Documents) {
+		if credential.Of(ctx).Has(credential.Documents) && !isPermissionsOnly(req) {
 			which = token.Versions
 		}
 		fence, err := g.Follower.Fence(ctx, which)

@@ -671,9 +671,11 @@ func (x *DescribeDocumentsResponse) GetOtherDocuments() []string {
 type DescribeAccessRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 10,000 of "doc:ID" and "folder:ID". They need not exist.
-	Objects       []string `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Objects []string `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
+	// Leaves the version store unread. Holds are then hidden, and an unused id counts as outside a key's folders.
+	PermissionsOnly bool `protobuf:"varint,2,opt,name=permissions_only,json=permissionsOnly,proto3" json:"permissions_only,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DescribeAccessRequest) Reset() {
@@ -713,13 +715,20 @@ func (x *DescribeAccessRequest) GetObjects() []string {
 	return nil
 }
 
+func (x *DescribeAccessRequest) GetPermissionsOnly() bool {
+	if x != nil {
+		return x.PermissionsOnly
+	}
+	return false
+}
+
 type DescribeAccessResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each of the objects, and every folder above them, once.
 	Objects []*ObjectAccess `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
 	// The caller has neither of the scopes permissions and audit, so only on_hold is set.
 	PermissionsHidden bool `protobuf:"varint,2,opt,name=permissions_hidden,json=permissionsHidden,proto3" json:"permissions_hidden,omitempty"`
-	// The caller has neither of the scopes documents and audit, so on_hold is never set.
+	// The caller has neither of the scopes documents and audit, or gave permissions_only, so on_hold is never set.
 	HoldsHidden   bool `protobuf:"varint,3,opt,name=holds_hidden,json=holdsHidden,proto3" json:"holds_hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1439,9 +1448,10 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"start_over\x18  \x01(\bR\tstartOver\x12\x1f\n" +
 	"\vremoved_ids\x18! \x03(\tR\n" +
 	"removedIds\x12'\n" +
-	"\x0fother_documents\x18d \x03(\tR\x0eotherDocumentsJ\x04\b\x03\x10\x04J\x04\b\x14\x10\x15\"1\n" +
+	"\x0fother_documents\x18d \x03(\tR\x0eotherDocumentsJ\x04\b\x03\x10\x04J\x04\b\x14\x10\x15\"\\\n" +
 	"\x15DescribeAccessRequest\x12\x18\n" +
-	"\aobjects\x18\x01 \x03(\tR\aobjects\"\x9d\x01\n" +
+	"\aobjects\x18\x01 \x03(\tR\aobjects\x12)\n" +
+	"\x10permissions_only\x18\x02 \x01(\bR\x0fpermissionsOnly\"\x9d\x01\n" +
 	"\x16DescribeAccessResponse\x121\n" +
 	"\aobjects\x18\x01 \x03(\v2\x17.picket.v1.ObjectAccessR\aobjects\x12-\n" +
 	"\x12permissions_hidden\x18\x02 \x01(\bR\x11permissionsHidden\x12!\n" +

@@ -73,9 +73,10 @@ func (e *effects) addGivers(ctx context.Context, cluster *view.View) error {
 	return nil
 }
 
-// MarkOutside tells a confined caller which of some objects it may not change.
-func MarkOutside(ctx context.Context, to *picketv1.Confinement, objects []*picketv1.ObjectAccess, cluster *view.View) error {
-	e, byName := effects{mayBeNew: true}, map[string]*picketv1.ObjectAccess{}
+// MarkOutside tells a confined caller which of some objects it may not change. Only the version store can tell that an id
+// is unused, so without mayBeNew those count as outside too.
+func MarkOutside(ctx context.Context, to *picketv1.Confinement, objects []*picketv1.ObjectAccess, mayBeNew bool, cluster *view.View) error {
+	e, byName := effects{mayBeNew: mayBeNew}, map[string]*picketv1.ObjectAccess{}
 	for _, o := range objects {
 		e.changed, byName[o.Object] = append(e.changed, o.Object), o
 		o.Outside = len(to.Folders) == 0 && !keys.IsNamedAsOwn(to, o.Object)
@@ -103,7 +104,7 @@ func WithholdFingerprints(ctx context.Context, to *picketv1.Confinement, docs []
 	for i, doc := range docs {
 		objects[i] = &picketv1.ObjectAccess{Object: "doc:" + doc.Id}
 	}
-	err := MarkOutside(ctx, to, objects, cluster)
+	err := MarkOutside(ctx, to, objects, true, cluster)
 	for i, doc := range docs {
 		if objects[i].Outside || err != nil {
 			doc.Digest, doc.Sketch, doc.RetractedSketch, doc.Traces, doc.RetractedTraces, doc.Unread = nil, nil, nil, nil, nil, false

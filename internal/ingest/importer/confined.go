@@ -68,7 +68,10 @@ func (s *session) findOutside(ctx context.Context, objects []string, parentOf fu
 		}
 	}
 	for names := range slices.Chunk(slices.Sorted(maps.Keys(asked)), validate.MaxItems) {
-		told, err := patiently(ctx, s.cluster.DescribeAccess, &picketv1.DescribeAccessRequest{Objects: names})
+		told, err := patiently(ctx, s.cluster.DescribeAccess, &picketv1.DescribeAccessRequest{Objects: names, PermissionsOnly: s.onlyFiled})
+		if s.onlyFiled && connect.CodeOf(err) == connect.CodeInvalidArgument { // release 0.3.0 lacks the field, and calls nothing outside
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -105,6 +108,7 @@ func (s *session) withoutTakenOut(ctx context.Context, steps []rules.Step) ([]ru
 		switch {
 		case !outside[step.Object] || !keys.IsNamedAsOwn(s.confinedTo, step.Object):
 			return false
+		case s.onlyFiled: // it may be new, which a later pass will find out
 		case step.Relation == rules.Parent && !step.Remove:
 			s.misplaced = append(s.misplaced, step.Object)
 		case !step.IsHold():

@@ -142,8 +142,9 @@ func (l *loader) recordFiles(ctx context.Context, wanted *rules.Set, inSteps boo
 func (s *session) checkNames(
 	ctx context.Context, wanted *rules.Set, current *rules.State, documents []string, mode rules.Mode,
 ) (problems []string, rest *rules.Set, err error) {
+	postponed := s.postponeUnfiled(ctx)
 	if s.allowUnknown {
-		return nil, wanted, nil
+		return postponed, wanted, nil
 	}
 	doubts, unknown := wanted.Doubts(current, documents, mode), map[string]string{}
 	for names := range slices.Chunk(s.checkable(ctx, doubts.Names(), current, unknown), validate.MaxItems) {
@@ -156,7 +157,7 @@ func (s *session) checkNames(
 		}
 	}
 	problems, rest = doubts.Resolve(unknown)
-	return problems, rest, nil
+	return append(problems, postponed...), rest, nil
 }
 
 // A MisspeltError ends a load that has restrictions on unknown names. With no problems, it follows a list of malformed rows.

@@ -75,6 +75,7 @@ func Sync(ctx context.Context, cluster Cluster, paths []string, options SyncOpti
 
 func (s *session) sync(ctx context.Context, paths []string, options SyncOptions) (*SyncReport, error) {
 	s.exportID, s.atOnce = "", nil // an earlier attempt's
+	s.filedFirst = s.filedFirst && !options.DryRun
 	files, current, err := s.readBoth(ctx, paths, options)
 	if err != nil {
 		return nil, err

@@ -26,7 +26,7 @@ func (s Service) DescribeAccess(ctx context.Context, req *picketv1.DescribeAcces
 	isAuditor := s.Backend.HasScope(ctx, credential.Audit)
 	resp := &picketv1.DescribeAccessResponse{
 		PermissionsHidden: !isAuditor && !s.Backend.HasScope(ctx, credential.Permissions),
-		HoldsHidden:       !isAuditor && !s.Backend.HasScope(ctx, credential.Documents),
+		HoldsHidden:       req.GetPermissionsOnly() || !isAuditor && !s.Backend.HasScope(ctx, credential.Documents),
 	}
 	objects := map[string]*picketv1.ObjectAccess{}
 	for unread := req.GetObjects(); len(unread) > 0; {
