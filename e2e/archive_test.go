@@ -88,6 +88,35 @@ func requireFenced(t *testing.T, c *rig.Cluster) {
 	requireNoListing(t, c)
 }
 
+func TestAFencedClusterTakesNoChangeFromAnOperator(t *testing.T) {
+	c, _ := start(t, smallClusterWith(cluster.Embedding{}))
+	mustRun(t, newArchive(t).start(c)...)
+	settings := mustRun(t, "settings", "--dir", c.Dir)
+	key, err := c.AdminKey()
+	require.NoError(t, err)
+	mustRun(t, "archive", "hand-over", "--dir", c.Dir)
+	changes := []string{
+		"settings --slow-search 2s", "settings --slow-search-text", "settings --history-keep 100000h",
+		"settings --keep-superseded 100000h --log-keep 5000", "rotate secret", "rotate admin-key", "rotate admin-key --end-old",
+	}
+	for _, change := range changes {
+		picketFails(t, "handed its archive over", append(strings.Fields(change), "--dir", c.Dir)...)
+	}
+	require.Equal(t, settings, mustRun(t, "settings", "--dir", c.Dir))
+	unchanged, err := c.AdminKey()
+	require.NoError(t, err)
+	require.Equal(t, key, unchanged)
+	picketFails(t, "failed_precondition", "export", "--dir", c.Dir) // which no client repeats
+	mustRun(t, "settings", "--dir", c.Dir, "--repair-after", "never")
+
+	t.Log("a leaked admin key can be ended before the cluster serves again")
+	mustRun(t, "archive", "stop", "--dir", c.Dir)
+	picketFails(t, "fenced", "settings", "--dir", c.Dir, "--slow-search", "2s")
+	mustRun(t, "rotate", "admin-key", "--dir", c.Dir)
+	mustRun(t, "release", "--accept-gap", "--dir", c.Dir)
+	require.Contains(t, mustRun(t, "settings", "--dir", c.Dir, "--slow-search", "2s"), "2s")
+}
+
 func requireNoListing(t *testing.T, c *rig.Cluster) {
 	ctx, exports := within(t, rig.Patience), client.Service(once(c, 0), picketv1connect.NewExportServiceClient)
 	require.Equal(t, refusal.Held, refusal.ReasonOf(errorOf(exports.ListPermissions(ctx, &pb.ListPermissionsRequest{}))))

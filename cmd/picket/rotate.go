@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"larkmoor.example/picket/internal/admin/rotate"
+	"larkmoor.example/picket/internal/backup"
 	"larkmoor.example/picket/internal/operator"
 )
 
@@ -24,6 +25,9 @@ func rotateAdminKeyCommand() *cobra.Command {
 	endOld := cmd.Flags().Bool("end-old", false, "make no new key, and end every key but the one in DIR")
 	cmd.MarkFlagsMutuallyExclusive("keep-old", "end-old")
 	return withSession(cmd, func(ctx context.Context, s *operator.Session, _ []string) error {
+		if err := backup.RefuseIfStillFenced(ctx, s); err != nil {
+			return err
+		}
 		if *endOld {
 			return rotate.EndOldAdminKeys(ctx, s)
 		}
@@ -36,6 +40,9 @@ func rotateSecretCommand() *cobra.Command {
 		Use: "secret --dir DIR", Short: "Give the gateways a new secret for tokens and content", Args: cobra.NoArgs,
 	}
 	return withSession(cmd, func(ctx context.Context, s *operator.Session, _ []string) error {
+		if err := backup.RefuseIfFenced(ctx, s); err != nil {
+			return err
+		}
 		return rotate.Secret(ctx, s)
 	})
 }

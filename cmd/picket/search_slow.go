@@ -34,6 +34,10 @@ func addSlowSearchFlags(flags *pflag.FlagSet) *slowSearchFlags {
 	return f
 }
 
+func (f *slowSearchFlags) areGiven() bool {
+	return f.flags.Changed("slow-search") || f.flags.Changed("slow-search-text")
+}
+
 // apply stores what the flags change, and says what is then in force.
 func (f *slowSearchFlags) apply(ctx context.Context, s *operator.Session) error {
 	found, err := s.Read(ctx, token.Versions, &wire.GetRequest{Keys: [][]byte{keys.SlowSearchKey}})

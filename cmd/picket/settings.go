@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"larkmoor.example/picket/internal/backup"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
@@ -41,6 +42,12 @@ func settingsCommand() *cobra.Command {
 		}
 		if flags.Changed("staging-epoch") && stagingEpoch <= 0 {
 			return errors.New("--staging-epoch must be positive")
+		}
+		// The other settings only say how this cluster's nodes run, and must be saved even while its stores are down.
+		if setsHistory || setsKept || slowSearch.areGiven() {
+			if err := backup.RefuseIfFenced(ctx, s); err != nil {
+				return err
+			}
 		}
 		if setsHistory || setsKept {
 			err := setRetention(ctx, s, shorten, func(r *cluster.Retention) {

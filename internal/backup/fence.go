@@ -23,6 +23,25 @@ const fenceDelay = 3 * shipEvery
 
 func isShut(hold string) bool { return hold == fenced || hold == handedOver }
 
+// RefuseIfFenced is for an operator's change of what the stores hold, which would not reach the cluster that serves.
+// It asks only the version store, which each such change needs anyway.
+func RefuseIfFenced(ctx context.Context, s *operator.Session) error {
+	closed, err := readRecord(ctx, s, token.Versions, keys.RestoringKey)
+	if err != nil || !isShut(closed) {
+		return err
+	}
+	return fmt.Errorf("nothing is changed, since %s. Run this on the cluster that serves", closed)
+}
+
+// RefuseIfStillFenced is RefuseIfFenced until picket archive stop has begun to undo the fence.
+// The release that ends it may demand a new admin key.
+func RefuseIfStillFenced(ctx context.Context, s *operator.Session) error {
+	if settings, err := readJSON[archive.Settings](ctx, s, keys.ArchiveKey); settings == nil {
+		return err
+	}
+	return RefuseIfFenced(ctx, s)
+}
+
 // shut stops the cluster from serving. The hold comes first, so that it always says why a gate is closed.
 func shut(ctx context.Context, s *operator.Session, why string) error {
 	records := [2][][]byte{token.Permissions: {keys.RestoringKey, keys.HoldKey}, token.Versions: {keys.RestoringKey}}

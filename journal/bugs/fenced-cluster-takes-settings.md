@@ -1,11 +1,16 @@
-# A fenced cluster takes an operator's settings
+# A fenced cluster took an operator's settings
 
-**Open.** Found by an independent check of upgrades and restores, run by a model.
+**Found by** an independent check of upgrades and restores, run by a model.
 
-**How it shows.** `settings` and `rotate admin-key` exit with 0 on a cluster that has handed over. The manual says that it refuses writes.
+**How it showed.** `settings` and `rotate admin-key` exited with 0 on a cluster that had handed over. And `export` took 30 s to refuse there.
 
-**Cause.** A closed store refuses only clients' writes, since a restore and a release have to write to it.
+**Cause.** A closed store refuses only clients' writes, since a restore and a release have to write to it. The listings' refusal was `unavailable`, which clients repeat.
 
-**Not tried.** A fix has to tell a fenced cluster from one that is being restored, where `release` can wait for `rotate admin-key`. An operator may also want to end a leaked key on a fenced cluster.
+**Fix.** The commands that change what the stores hold first ask whether the gate's value is a fence's, which a restore's is not. That includes `rotate secret`. The listings' refusal is `failed_precondition`.
 
-**Script.** `faults/fence/fenced-cluster-takes-settings.py`.
+**Left as it was, on purpose.** `rotate admin-key` works again after `archive stop`: a release can demand it, and a leaked key should end before the cluster serves.
+`--repair-after`, `--staging-epoch` and `--log-keep` are only in `cluster.json`, and asking a store first would keep them from being saved during an outage.
+
+**Not built.** Having the client repeat no `HELD`. A gateway that has yet to read its archive gives that reason too, and it passes.
+
+**Test.** `TestAFencedClusterTakesNoChangeFromAnOperator`, seen to fail, and the finder's script.

@@ -94,11 +94,11 @@ func (s *Service) readPage(ctx context.Context, which token.Store, buckets keys.
 }
 
 // RefuseIfClosed is for a store that takes no writes, since it is a standby's, is being restored, or has been fenced.
-// The present state is then another cluster's.
+// The present state is then another cluster's. Only an operator can end that, so the code is one that no client repeats.
 func RefuseIfClosed(ctx context.Context, of *store.Client, revision uint64) error {
 	found, err := of.Get(ctx, &wire.GetRequest{Keys: [][]byte{keys.RestoringKey}, AtLeast: revision})
 	if err != nil || len(found.Ops) == 0 {
 		return err
 	}
-	return refusal.Unavailable(refusal.Held, "nothing is listed, since %s", found.Ops[0].Value)
+	return refusal.New(connect.CodeFailedPrecondition, refusal.Held, "nothing is listed, since %s", found.Ops[0].Value)
 }
