@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -98,6 +99,23 @@ func TestANodeThatMissedWritesIsReadyOnlyOnceItHasThem(t *testing.T) {
 	c.Heal()
 	awaitReadiness(t, c, http.StatusOK, "index-0-2")
 	require.EqualValues(t, 402, c.Status("index-0-2").GetDocuments())
+}
+
+// No slowness can fail this test: it only requires that the gateway doesn't call itself ready too early.
+func TestAGatewayIsNotReadyAfterAnOutageWhileItWaitsForTheIndex(t *testing.T) {
+	const longOutage, grace = 5 * time.Second, 5 * time.Second
+	c, s := start(t, smallClusterWith(cluster.Embedding{}))
+	awaitReadiness(t, c, http.StatusOK, "gateway-0")
+	c.Kill(c.Replicas(0)...)
+	s.permit("doc:d viewer user:ana")
+	c.Pause(c.Role(cluster.Permissions)...)
+	awaitReadiness(t, c, http.StatusServiceUnavailable, "gateway-0")
+	time.Sleep(longOutage + time.Second)
+
+	returned := time.Now()
+	c.Resume(c.Role(cluster.Permissions)...)
+	awaitReadiness(t, c, http.StatusOK, "gateway-0")
+	require.GreaterOrEqual(t, time.Since(returned), grace)
 }
 
 func TestARollingRestartThatWaitsForReadinessIsNotNoticed(t *testing.T) {

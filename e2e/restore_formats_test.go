@@ -2,13 +2,18 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // loadRename gives ana the documents old-N and new-N, of which a feed has renamed the first to the second.
@@ -61,6 +66,41 @@ func TestRecordsAreRestoredOnlyUnderAProtocolThatKnowsThem(t *testing.T) {
 	mustRun(t, "release", "--dir", standby.Dir)
 	standby.WaitReady()
 	require.ElementsMatch(t, []string{"Claim 1", "Claim 1"}, open(t, standby).texts("ana"))
+}
+
+func TestAStandbysReleaseWaitsUntilItsRecordsAreUpgraded(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	old, s := startSite(t, rig.Options{Options: releaseShape, Founder: rig.BinaryBehind(t)})
+	mustRun(t, a.start(old)...)
+	loadRename(t, old, s, 1)
+	s.permit("doc:new-1 blocked user:ana")
+	standby, there := startSite(t, rig.Options{Options: releaseShape})
+	mustRun(t, a.restore(standby, "--standby")...)
+	mustRun(t, "archive", "hand-over", "--dir", old.Dir)
+
+	t.Log("a standby takes no step of the upgrade, and moves as 0.1.2 recorded them leave it several")
+	o, err := operator.Open(t.Context(), standby.Dir, io.Discard)
+	require.NoError(t, err)
+	defer o.Close()
+	move, err := (&wire.MoveRecord{Last: 1}).MarshalVT()
+	require.NoError(t, err)
+	for batch := range 4 {
+		w := operator.Write{Bulk: true}
+		for i := range 10_000 {
+			key := keys.Under(keys.MovesPrefix(fmt.Sprint("to-", batch, "-", i)), fmt.Sprint("from-", batch, "-", i))
+			w.Entries = append(w.Entries, &wire.RawWrite_Entry{Key: key, Value: move})
+		}
+		_, err := o.Write(t.Context(), token.Versions, w)
+		require.NoError(t, err)
+	}
+
+	mustRun(t, "release", "--dir", standby.Dir)
+	marks, err := o.Read(t.Context(), token.Versions, &wire.GetRequest{Keys: [][]byte{keys.PresentIDsKey}})
+	require.NoError(t, err)
+	require.Equal(t, keys.Bucket(keys.Partitions).Key(""), marks.Values[string(keys.PresentIDsKey)], "the upgrade's last step")
+	standby.WaitReady()
+	require.Empty(t, there.texts("ana"))
 }
 
 func TestAClusterThatFinalizesBeforeItsReleaseMissesNothing(t *testing.T) {

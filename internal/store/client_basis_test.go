@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func TestAnAcknowledgedWriteIsShownToBePastWithoutItsLeader(t *testing.T) {
@@ -38,4 +40,33 @@ func TestTheLastChangeOfAnEarlierTimeIsBeforeLaterWritesThatChangedNothing(t *te
 	changed, err := g.client.LastChangeAt(t.Context(), then)
 	require.NoError(t, err)
 	require.Equal(t, saved.Point.Revision, changed.GetRevision())
+}
+
+// A follower that is cut off along with a gateway still answers it, and knows nothing of the store's later writes.
+func TestOnlyAReplicaThatHasALeaderEndsAStoresSilence(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 3, 0)
+	g.write(set("a", "1"))
+	follower, client := (g.leader()+1)%3, g.gatewayClient()
+	// pollUntil returns when the poll began that had the wanted answer.
+	pollUntil := func(hasLeader bool) time.Time {
+		for first := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+			began, isWanted := time.Now(), make(chan bool, 1)
+			require.Less(t, began.Sub(first), patience)
+			client.Poll(follower, &wire.PollRequest{}, patience, func(resp *wire.PollResponse, err error) {
+				isWanted <- err == nil && (resp.Leader != 0) == hasLeader
+			})
+			if <-isWanted {
+				return began
+			}
+		}
+	}
+	began := pollUntil(true)
+	silence := client.Silence()
+	require.LessOrEqual(t, silence, time.Since(began))
+
+	require.NoError(t, g.stop((follower+1)%3))
+	require.NoError(t, g.stop((follower+2)%3))
+	since := time.Since(pollUntil(false))
+	require.GreaterOrEqual(t, client.Silence(), since)
 }

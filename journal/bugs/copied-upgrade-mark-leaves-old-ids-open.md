@@ -6,4 +6,4 @@
 
 **Fix.** No cluster takes records in a format that is later than its protocol. Replaying earlier ones takes the mark back. Reading the code showed a third hole: `release` didn't wait for the upgrade's steps, so old ids were open for a while after any restore of 0.3.0. It waits now.
 
-**Test.** `TestRecordsAreRestoredOnlyUnderAProtocolThatKnowsThem`, seen to fail, and both of the finder's scripts. The wait has no test of its own: with few records the steps end first.
+**Test.** `TestRecordsAreRestoredOnlyUnderAProtocolThatKnowsThem`, seen to fail, and both of the finder's scripts. With few records the steps end before the wait, so `TestAStandbysReleaseWaitsUntilItsRecordsAreUpgraded` gives a standby 40,000. It too was seen to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** While a shard is down or behind, such a gateway calls itself ready up to 5 s later. It serves whoever asks meanwhile.
 
-**Test.** `TestAGatewayThatReturnsWaitsBrieflyForTheIndex`.
+**Test.** `TestAGatewayThatReturnsWaitsBrieflyForTheIndex`, and with real nodes `TestAGatewayIsNotReadyAfterAnOutageWhileItWaitsForTheIndex`. Both were seen to fail.

@@ -9,5 +9,5 @@
 **Test.** `TestNoOldWriteIsMissedByAGatewayThatWasAway`, against a twin that knows each write's age, seen to fail; and the finder's script in both forms.
 
 An independent check of the fix, run by a model, made two finds. A follower that was cut off along with the gateway still answered, and passed for the store: now only a replica that has a leader does,
-which only the finder's script shows. And while a store was down, each search waited a second for its refusal, since I had made a reading as old as the silence. Now only the first searches after a long one
+as `TestOnlyAReplicaThatHasALeaderEndsAStoresSilence` requires, which was seen to fail. And while a store was down, each search waited a second for its refusal, since I had made a reading as old as the silence. Now only the first searches after a long one
 wait, as `TestOnlyTheFirstSearchesAfterALongSilenceWaitForAReading` requires.
