@@ -64,6 +64,7 @@ func Sync(ctx context.Context, cluster Cluster, paths []string, options SyncOpti
 		return nil, s.explain(err)
 	}
 	report, err := restrictingFirst(s, func() (*SyncReport, error) {
+		s.filedFirst = s.filedFirst && !options.DryRun
 		return untilNoteHolds(func() (*SyncReport, error) { return s.sync(ctx, paths, options) })
 	})
 	if err != nil {
@@ -75,7 +76,6 @@ func Sync(ctx context.Context, cluster Cluster, paths []string, options SyncOpti
 
 func (s *session) sync(ctx context.Context, paths []string, options SyncOptions) (*SyncReport, error) {
 	s.exportID, s.atOnce = "", nil // an earlier attempt's
-	s.filedFirst = s.filedFirst && !options.DryRun
 	files, current, err := s.readBoth(ctx, paths, options)
 	if err != nil {
 		return nil, err
