@@ -36,6 +36,11 @@ Past 64 MiB, or if something can't be read, it waits for the shards and asks aga
 | by a vector, short of its limit | 4 of 80 wrong | 0 of 83 |
 | hybrid | 3 of 80 wrong | 0 of 83 |
 
+A second check held up a shard, patched one document, and compared thirteen kinds of search with the same at rest, on vectors of 64 and of 256 dimensions. Of 2,340 answers, 195 had other results or counts before, and one after.
+When it was run again, the three that differed were those of the state before the patch. The gateway's cosines gave scores within 0.0003 of a shard's.
+
+**What is left.** A patched document is missing from the samples of a running search. So a query of several words may weigh them a little differently than it does a moment later.
+
 **Cost.** Beside the eight feeds that undid the second attempt, none of 143 answers was `partial`, and they took 140 ms in place of 104. Beside patches of 1,000 documents of 20 chunks, none of 1,007 was `partial`.
 The slowest filtered search there took 2.0 s in place of 1.2, and the slowest hybrid one 4.0 s in place of 1.2. A search beside no patch does no more than before.
 

@@ -15,3 +15,6 @@ And if every search by words named such documents, it would begin again after ea
 
 **The attempt** removed the limit, and the script passed. With 240 words of names on 30,000 short chunks, loading took two to three times as long, and the index node's peak memory went from 181 to 284 MiB.
 The 64 KiB that metadata may have hold some 30 times as many words. A shard with the old postings also missed the later names in an answer that was not `partial`, so every shard would have to remake its postings.
+
+**A third look** considered having the gateway read these documents, as it now does [patched ones](patch-during-search-is-missed.md). That would mend the results and the counts, but not the samples:
+the crowded-out name would still weigh differently, and could still be taken for a typo. It would also have every search by words read all such labels from a stale shard. It was not built.
