@@ -32,17 +32,18 @@
 // serves reads from decoding content, or reading the mirror, by itself. So the rounds of a search, its filters and pages,
 // and all of fanout can only choose among passages. They are no part of the argument.
 //
-//	consistency/gate/gate.go       the gate
-//	consistency/gate/read.go       choosing a request's snapshot
-//	consistency/gate/source.go     waiting for the fence, and then for the mirror
-//	consistency/gate/snapshot.go   the recheck, which makes a passage
-//	consistency/gate/passage.go    what a search shows of one, and what its filter may see
-//	consistency/gate/words.go      the title and values that its words may match
-//	consistency/gate/document.go   GetDocument
-//	consistency/gate/check.go      Check
-//	consistency/gate/export.go     FetchDocuments and ReadKept, which act for no user
-//	consistency/token/token.go     revisions and snapshots, and the signed tokens that name them
-//	consistency/token/history.go   history ids, without which revisions can't be compared
+//	consistency/gate/gate.go         the gate
+//	consistency/gate/read.go         choosing a request's snapshot
+//	consistency/gate/source.go       waiting for the fence, and then for the mirror
+//	consistency/gate/snapshot.go     the recheck, which makes a passage
+//	consistency/gate/passage.go      what a search shows of one, and what its filter may see
+//	consistency/gate/words.go        the title and values that its words may match
+//	consistency/gate/similarity.go   how near its vector is to the query
+//	consistency/gate/document.go     GetDocument
+//	consistency/gate/check.go        Check
+//	consistency/gate/export.go       FetchDocuments and ReadKept, which act for no user
+//	consistency/token/token.go       revisions and snapshots, and the signed tokens that name them
+//	consistency/token/history.go     history ids, without which revisions can't be compared
 //
 // # A read: the rule
 //
