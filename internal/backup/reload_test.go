@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -184,6 +185,35 @@ func TestAFolderThatAFeedHadMovedFromGivesItsWallsWhenTheFeedReturns(t *testing.
 		require.Equal(t, want, theirs.visible(), "moved by %q", mover)
 		require.Equal(t, want, ours.visible(), "moved by %q", mover)
 		require.NoError(t, errors.Join(ours.Close(), theirs.Close()))
+	}
+}
+
+func TestAHeldReturnToAFolderKeepsTheWallsOfTheSyncThatEndsIt(t *testing.T) {
+	added := func(object, relation, subject string) *picketv1.PermissionChange {
+		row := &picketv1.Relationship{Object: object, Relation: relation, Subject: subject}
+		return &picketv1.PermissionChange{Source: "hr", Change: &picketv1.PermissionChange_Add{Add: row}}
+	}
+	filed := added("doc:0", "parent", "folder:legal")
+	removed := &picketv1.PermissionChange{Source: "hr", Change: &picketv1.PermissionChange_Remove{Remove: filed.GetAdd()}}
+	lacked := &picketv1.PermissionChange{Source: "hr", Change: removed.Change, Missing: true}
+	for name, end := range map[string]*picketv1.PermissionChange{"lacked": lacked, "removed": removed, "moved": added("doc:0", "parent", "folder:open")} {
+		for returns, want := range map[bool][]string{true: nil, false: {"user:0 doc:0"}} {
+			ours, theirs := newFirm(t), newFirm(t)
+			both := func(changes ...*picketv1.PermissionChange) {
+				for _, change := range changes {
+					require.NoError(t, errors.Join(ours.write(change, true), theirs.write(change, true)))
+				}
+			}
+			both(filed, added("doc:0", "viewer", "user:0"))
+			require.NoError(t, theirs.write(lacked, true))
+			if ours.restrictLike(theirs); returns {
+				both(filed)
+			}
+			both(added("folder:legal", "blocked", "user:0"), end)
+			require.Equal(t, want, theirs.visible(), "%s, returned: %v", name, returns)
+			assert.Equal(t, want, ours.visible(), "%s, returned: %v", name, returns)
+			require.NoError(t, errors.Join(ours.Close(), theirs.Close()))
+		}
 	}
 }
 

@@ -1,11 +1,12 @@
-# After a late catch-up, a held return to a folder misses the wall of the sync that ends it
+# After a late catch-up, a held return to a folder missed the wall of the sync that ended it
 
-**Open.** Found by an independent check of the fixes, run by a model, which compared a late catch-up with an exact one on random feeds.
+**Found by** an independent check of the fixes, run by a model, which compared a late catch-up with an exact one on random feeds.
 
-**How it shows.** A feed unfiled a document after the backup. After a late catch-up it files it again, which is held back. Its next sync both unfiles it and walls the folder. After an exact catch-up the document keeps that wall. Here it doesn't.
+**How it showed.** A feed unfiled a document after the backup. After a late catch-up it filed it again, which was held back. Its next sync both unfiled it and walled the folder. After an exact catch-up the document keeps that wall. Here it didn't.
 
-**Cause.** A held move gets its folder's walls only when the feed [repeats the row](catch-up-takes-feeds-removal-for-a-persons.md), and that sync lacks it.
+**Cause.** A held move got its folder's walls only when the feed [repeated the row](catch-up-takes-feeds-removal-for-a-persons.md), and that sync lacks it.
 
-**Not tried.** The store could apply the folder's walls once more when a feed withdraws a request that it had repeated. That would change every held move, and not only those of a catch-up.
+**Fix.** From protocol 7, a held move gets them once more in the write that ends it, whether that lacks the row, removes it or names another folder. This holds for every held move, and not only for those of a catch-up.
+A request that the feed hasn't sent since it was closed brings nothing, as before.
 
-**Script.** `faults/catch-up/held-return-misses-wall-as-it-leaves.py`.
+**Test.** `TestAHeldReturnToAFolderKeepsTheWallsOfTheSyncThatEndsIt`, which also checks a feed that never returns.

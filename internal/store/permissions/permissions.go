@@ -243,6 +243,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	w.guardChange(change, saved)
 	w.guardSources(before, after)
 	w.noteClosedAgain(before, after, e)
+	w.noteEndedMove(key, before, after, source)
 	if isHeldMove || placesWallsOnly && !bytes.Equal(after.target, target) {
 		w.heldMoves = append(w.heldMoves, heldMove{key: key, wanted: target, source: source})
 		if w.protocol3 {

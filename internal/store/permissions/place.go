@@ -143,6 +143,18 @@ func (s *slot) followsFolder(before *slot, e edit) bool {
 	return isNew || request.Restricts
 }
 
+// noteEndedMove follows a feed's change that may have ended its held move. A move that had been made would now keep its
+// folder's walls and level, which may be newer than the feed's last request for it.
+func (w *writer) noteEndedMove(key []byte, before, after *slot, source string) {
+	held := before.requestOf(source)
+	if w.tx.Protocol() < wire.LoadsProtocol || before.fact.Relation != keys.Parent || !held.GetRestricts() || reason(held.Reason) != pinned {
+		return
+	}
+	if !bytes.Equal(held.Target, after.requestOf(source).GetTarget()) && !bytes.Equal(held.Target, after.target) {
+		w.heldMoves = append(w.heldMoves, heldMove{key: key, wanted: held.Target, source: source})
+	}
+}
+
 // restrictHeldMoves runs at the end of a write, when the folders are where it puts them and have its walls.
 func (w *writer) restrictHeldMoves() {
 	for _, move := range w.heldMoves {
