@@ -46,6 +46,7 @@ var keyKinds = []struct {
 	{"AllExpectedPrefix ExpectedPrefix ExpectedByPrefix ExpectedKey", token.Versions, keys.ExpectedKey("d", "e", 1), onlyReplayed},
 	{"DeclaredFromPrefix DeclaredKey", token.Versions, keys.DeclaredKey("d", "e"), onlyReplayed},
 	{"OldIDsPrefix ReleasedMovesPrefix ReleasedMovesToPrefix ReleasedMoveKeys", token.Versions, keys.OldIDsPrefix("d"), onlyReplayed},
+	{"LostDeparturesPrefix LostDepartureKey", token.Versions, keys.LostDeparturesPrefix("d"), onlyReplayed},
 	{"OldIDLinePrefix", token.Versions, keys.OldIDLinePrefix, onlyReplayed},
 	{"PresentIDsKey", token.Versions, keys.PresentIDsKey, fate{true, "none: it is an upgrade's progress"}},
 	{"IsExpectedKey", token.Versions, keys.IsExpectedKey("d"), onlyReplayed},

@@ -53,16 +53,19 @@ func (l *lister) noteMovedAway(n *news) error {
 		return c
 	}
 	for _, id := range slices.Sorted(maps.Keys(moves)) {
-		doc, seen := movedAway{documentChange: changeOf(id)}, map[*wire.MoveRecord]bool{}
-		rest := slices.DeleteFunc(slices.Clone(moves[id]), func(m versions.Link) bool { return doc.isOver(m, l.origin.Earlier) })
-		for ; len(rest) > 0; rest = rest[1:] {
-			move := rest[0]
-			if seen[move.MoveRecord] {
-				continue
+		doc := movedAway{documentChange: changeOf(id)}
+		var standing []versions.Link
+		for _, move := range moves[id] {
+			if doc.isOver(move, l.origin.Earlier) {
+				err = cmp.Or(err, l.listDeparture(n, doc.documentChange, move, moves))
+			} else {
+				standing = append(standing, move)
 			}
-			seen[move.MoveRecord], doc.way = true, append(doc.way, move)
-			next := movesOfVersion(moves[move.To], move.First)
-			if rest = append(rest, next...); move.To != id && (len(next) == 0 || slices.Contains(doc.theirs.PresentIds, move.To)) {
+		}
+		doc.way = wayFrom(standing, moves)
+		for _, move := range doc.way {
+			isLast := len(movesOfVersion(moves[move.To], move.First)) == 0
+			if move.To != id && (isLast || slices.Contains(doc.theirs.PresentIds, move.To)) {
 				doc.ends = append(doc.ends, changeOf(move.To))
 			}
 		}
@@ -71,6 +74,45 @@ func (l *lister) noteMovedAway(n *news) error {
 		}
 	}
 	return err
+}
+
+// wayFrom returns some moves, and then all that have taken their documents further.
+func wayFrom(first []versions.Link, moves map[string][]versions.Link) (way []versions.Link) {
+	seen := map[*wire.MoveRecord]bool{}
+	for rest := slices.Clone(first); len(rest) > 0; rest = rest[1:] {
+		if move := rest[0]; !seen[move.MoveRecord] {
+			seen[move.MoveRecord], way = true, append(way, move)
+			rest = append(rest, movesOfVersion(moves[move.To], move.First)...)
+		}
+	}
+	return way
+}
+
+// listDeparture is for a move whose old id gets none of the new one's rules, since it has gone on without that document.
+// A line from before the move must not bring the document back there.
+func (l *lister) listDeparture(n *news, c documentChange, move versions.Link, moves map[string][]versions.Link) error {
+	_, declared, err := parsePair[wire.DeclaredMoves](n.changed[string(keys.DeclaredKey(move.From, move.To))].pair)
+	lost := versions.LostDepartureOf(move.From, move.To, declared, c.theirs)
+	if err != nil || lost == nil {
+		return err
+	}
+	if l.origin.Earlier { // the operator may want those versions again
+		lost.Outdated = nil
+	} else if c.base.Number <= move.Last {
+		lost.Outdated = append(lost.Outdated, c.base.Digest)
+	}
+	samePair := slices.DeleteFunc(slices.Clone(moves[move.From]), func(other versions.Link) bool { return other.To != move.To })
+	for _, step := range wayFrom(samePair, moves) {
+		key := keys.VersionKey(step.To)
+		mayBeRest := recordOf(entry{key: key, value: n.changed[string(key)].theirs.GetValue()}).GetStayedAt() != 0
+		if mayBeRest || len(movesOfVersion(moves[step.To], step.First)) == 0 {
+			lost.PresentIds = append(lost.PresentIds, step.To)
+		}
+	}
+	value, _ := lost.MarshalVT() // ids are valid text
+	r := restriction{Kind: kindRecord, Store: token.Versions, Key: keys.LostDepartureKey(lost), Value: value, Adds: true}
+	l.add(r, "keep a line of %q from before its move to %q from undoing that", move.From, move.To)
+	return nil
 }
 
 // noteTheirFacts keeps the old cluster's changes to facts and pins.

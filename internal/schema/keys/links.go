@@ -63,6 +63,14 @@ func ParseDeclaredKey(key []byte) (from, to string) {
 	return from, string(rest)
 }
 
+// LostDeparturesPrefix begins the LostDepartureKeys of an old id.
+func LostDeparturesPrefix(from string) []byte { return ofDocument("d1", from) }
+
+// LostDepartureKey holds a wire.LostDeparture.
+func LostDepartureKey(d *wire.LostDeparture) []byte {
+	return binary.AppendVarint(withDocument(LostDeparturesPrefix(d.From), d.To), d.At)
+}
+
 // ManyIDs stands, among an old id's present ones, for too many to list. No document has it, so it admits nobody.
 const ManyIDs = ""
 

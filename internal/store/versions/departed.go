@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Departures are the moves from an id whose documents it no longer stands for, since a feed has given it to another,
@@ -22,8 +24,18 @@ type departure struct {
 	digests [][]byte
 }
 
-func (d departure) took(digest []byte) bool {
-	return slices.ContainsFunc(d.digests, func(known []byte) bool { return len(known) > 0 && bytes.HasPrefix(digest, known) })
+// IsAmong reports whether a digest begins as one of some others, which may be cut short or empty.
+func IsAmong(digest []byte, others [][]byte) bool {
+	return slices.ContainsFunc(others, func(known []byte) bool { return len(known) > 0 && bytes.HasPrefix(digest, known) })
+}
+
+func isDeparture(ids idPair, m *wire.DeclaredMoves_Move, stayedAt int64) bool {
+	return m.Until != 0 || m.At != 0 && m.At <= stayedAt && ids.to != ids.from
+}
+
+// digestsOf returns those of the document that the last of some moves took.
+func digestsOf(record *wire.DeclaredMoves) [][]byte {
+	return [][]byte{record.From.GetDigest(), record.From.GetReplacedDigest(), record.To.GetDigest()}
 }
 
 // ReadDepartures takes some ids, each with the time at which it was last the rest of a split, or 0.
@@ -33,12 +45,12 @@ func ReadDepartures(get Getter, stayedAt map[string]int64) (map[string]Departure
 	for _, p := range declared.sortedPairs() {
 		record, d := declared[p], found[p.from]
 		for i, m := range record.Moves {
-			if isPart := m.At != 0 && m.At <= stayedAt[p.from] && p.to != p.from; m.Until == 0 && !isPart {
+			if !isDeparture(p, m, stayedAt[p.from]) {
 				continue
 			}
 			one := departure{versionName: versionName{p.to, m.First}, until: cmp.Or(m.Until, m.At)}
 			if i == len(record.Moves)-1 && m.Until != 0 {
-				one.digests = [][]byte{record.From.GetDigest(), record.From.GetReplacedDigest(), record.To.GetDigest()}
+				one.digests = digestsOf(record)
 			}
 			d.from, d.latestFirst = p.from, append(d.latestFirst, one)
 		}
@@ -55,7 +67,7 @@ func ReadDepartures(get Getter, stayedAt map[string]int64) (map[string]Departure
 // HasTaken reports whether a version with a digest is known to be one that has left, with a document that is still away.
 func (t *Tracer) HasTaken(d Departures, digest []byte) bool {
 	k := t.w.newWalk()
-	return slices.ContainsFunc(d.latestFirst, func(one departure) bool { return one.took(digest) && !k.isBack(one, d.from) })
+	return slices.ContainsFunc(d.latestFirst, func(one departure) bool { return IsAmong(digest, one.digests) && !k.isBack(one, d.from) })
 }
 
 // PlacesOf returns where the documents of the latest few departures are now. It leaves out the ids that they have only passed.

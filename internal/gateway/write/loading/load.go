@@ -57,6 +57,9 @@ func (l *load) plan(ctx context.Context) (step, error) {
 	if err := l.findSkipped(ctx); err != nil {
 		return step{}, err
 	}
+	if err := l.checkLostDepartures(ctx); err != nil {
+		return step{}, err
+	}
 	if err := l.checkReplay(ctx); err != nil {
 		return step{}, err
 	}

@@ -80,6 +80,8 @@ type records struct {
 	moves *feedmoves.Load
 	// departures has what readDepartures found.
 	departures map[string]versions.Departures
+	// lostDepartures has what readLostDepartures found.
+	lostDepartures map[string][]*wire.LostDeparture
 }
 
 // keysOf returns the keys in their own order, in which a store reads them fastest.

@@ -104,6 +104,9 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 	if stored.departures, err = s.readDepartures(ctx, req, stored); err != nil {
 		return nil, err
 	}
+	if stored.lostDepartures, err = s.readLostDepartures(ctx, req, stored); err != nil {
+		return nil, err
+	}
 	overtaken, err := s.isOvertaken(ctx, req)
 	if err != nil {
 		return nil, err
