@@ -99,6 +99,8 @@ type restriction struct {
 	// MovedTo and AlsoMovedTo are this cluster's ids for the file.
 	MovedTo     string   `json:"moved_to,omitempty"`
 	AlsoMovedTo []string `json:"also_moved_to,omitempty"`
+	// PresentIDs are further ones by which reads are to judge it, if it is in service.
+	PresentIDs []string `json:"present_ids,omitempty"`
 }
 
 // A difference is a key that the old cluster has changed since the backup. Each record may be nil.
@@ -209,8 +211,8 @@ type lister struct {
 	theirChanges map[string]difference
 	// outdated are the documents that have lost text there, to a retraction or to another id, in a way that the list can't repeat.
 	outdated []string
-	// onlyMoved are the ids whose documents have moved on there, have lost no text, and have no rule that the list doesn't give those ids.
-	onlyMoved map[string]bool
+	onlyMoved map[string]onlyMoved
+	followers []follower
 	// retractedThere are the documents that may have lost text to a retraction there, under their own id or a taker's.
 	retractedThere []string
 	// lacksPermissions says that the old permission store may have had more than is listed.

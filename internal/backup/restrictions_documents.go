@@ -193,6 +193,9 @@ func (l *lister) listDocument(c documentChange) {
 	if r.Value = (&document{version: theirs}).entry().Value; len(effects) > 0 {
 		l.add(r, "%q: %s", c.id, strings.Join(effects, "; "))
 	}
+	if len(effects) == 1 && c.hasMovedOnlyThere() && serves(theirs, c.ours) {
+		l.followers = append(l.followers, follower{c, l.list[len(l.list)-1].line()})
+	}
 	l.listRetraction(c, r)
 }
 
@@ -272,6 +275,9 @@ func (r restriction) documentEntries(stored *wire.Op, revision uint64) (entries 
 		if sent > v.GetSourceVersion() { // the source may send that again, but no earlier one
 			v.SourceVersion = new(sent - 1)
 		}
+	}
+	if !v.Retracted {
+		entries = append(entries, addPresentIDs(r.Document, v, r.PresentIDs)...)
 	}
 	for _, page := range r.Marks {
 		key, value := keys.MarksPage(r.Document, page)

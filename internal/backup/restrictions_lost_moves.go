@@ -23,6 +23,15 @@ type movedAway struct {
 	way []versions.Link
 	// ends are the ids that they lead to.
 	ends []documentChange
+	// moves has all of that history's, by their old ids.
+	moves map[string][]versions.Link
+}
+
+// An onlyMoved is a document that has moved on in the old cluster, and has lost no text.
+type onlyMoved struct {
+	// ends are its ids there that no link here leads to. needsLinks says that they have rules which its own id doesn't get.
+	ends       []string
+	needsLinks bool
 }
 
 // isClosed reports whether the document may have been retracted or deleted, wholly or in part, under any of its ids.
@@ -53,7 +62,7 @@ func (l *lister) noteMovedAway(n *news) error {
 		return c
 	}
 	for _, id := range slices.Sorted(maps.Keys(moves)) {
-		doc := movedAway{documentChange: changeOf(id)}
+		doc := movedAway{documentChange: changeOf(id), moves: moves}
 		var standing []versions.Link
 		for _, move := range moves[id] {
 			if doc.isOver(move, l.origin.Earlier) {
@@ -132,7 +141,7 @@ func (l *lister) noteTheirFacts(n *news) {
 
 func (l *lister) listMovedAway(ctx context.Context) error {
 	tracer, isOutOfService := l.newTracer(ctx), outOfService(l.list)
-	l.onlyMoved = map[string]bool{}
+	l.onlyMoved = map[string]onlyMoved{}
 	for _, doc := range l.movedAway {
 		key, ours := keys.VersionKey(doc.id), tracer.Record(doc.id)
 		restored, isPutHere := ours, l.edits[token.Versions].clients[string(key)]
@@ -152,32 +161,47 @@ func (l *lister) listMovedAway(ctx context.Context) error {
 		// Up to release 0.3.0, a move left no trace in the old id's record.
 		if isNewHere := isEdited && before == nil; serves(ours, restored) && !isNewHere && !isOutOfService[doc.id] {
 			l.add(restriction{Kind: kindDocument, Document: doc.id, Version: ours.Number}, "%q: withdraw it until it is put again", doc.id)
+			isOutOfService[doc.id] = true
 		}
-		needsLinks, expires := l.lacksPermissions, false
-		for _, end := range lacked {
-			denials, areAll, err := l.denialsLacked(ctx, "doc:"+doc.id, "doc:"+end.id)
-			if err != nil {
-				return err
-			}
-			if len(doc.ends) == 1 {
-				l.listDenialsFor("doc:"+doc.id, denials)
-			}
-			// Copies would pass on to the other parts of a split, once that is loaded again.
-			needsLinks = needsLinks || !areAll || len(doc.ends) > 1 && len(denials) > 0
-			if keys.Postpones(end.theirs.Expires, ours.Expires) {
-				l.add(end.expiryFor(doc.id), "%q: expire it with %q", doc.id, end.id)
-				expires = true
-			}
+		needsLinks, err := l.listRulesOfEnds(ctx, doc, ours, lacked)
+		if err != nil {
+			return err
 		}
-		if (needsLinks || expires) && ours.Number == 0 && doc.theirs.Number > 0 {
-			l.listUnknown(doc.documentChange)
+		if l.onlyMoved[doc.id] = (onlyMoved{idsOf(lacked), needsLinks}); doc.isClosed() {
+			delete(l.onlyMoved, doc.id)
 		}
-		l.onlyMoved[doc.id] = !needsLinks && !doc.isClosed()
 		if needsLinks {
-			l.listLostMoves(tracer, doc.way)
+			l.listLostMoves(tracer, doc)
+		}
+		if needsLinks && ours.Number > 0 && !ours.Retracted && !isOutOfService[doc.id] {
+			l.listPresentIDs(doc.id, idsOf(lacked))
 		}
 	}
 	return tracer.Err()
+}
+
+// listRulesOfEnds gives an old id, with our record, the denials and expiries of some new ones. needsLinks says that those are not all.
+func (l *lister) listRulesOfEnds(ctx context.Context, doc movedAway, ours *wire.Version, ends []documentChange) (needsLinks bool, _ error) {
+	needsLinks, expires := l.lacksPermissions, false
+	for _, end := range ends {
+		denials, areAll, err := l.denialsLacked(ctx, "doc:"+doc.id, "doc:"+end.id)
+		if err != nil {
+			return false, err
+		}
+		if len(doc.ends) == 1 {
+			l.listDenialsFor("doc:"+doc.id, denials)
+		}
+		// Copies would pass on to the other parts of a split, once that is loaded again.
+		needsLinks = needsLinks || !areAll || len(doc.ends) > 1 && len(denials) > 0
+		if keys.Postpones(end.theirs.Expires, ours.Expires) {
+			l.add(end.expiryFor(doc.id), "%q: expire it with %q", doc.id, end.id)
+			expires = true
+		}
+	}
+	if (needsLinks || expires) && ours.Number == 0 && doc.theirs.Number > 0 {
+		l.listUnknown(doc.documentChange)
+	}
+	return needsLinks, nil
 }
 
 // denialsLacked returns those that a new id has in the old cluster, and its old id lacks here.
@@ -223,13 +247,45 @@ func (l *lister) denialsLacked(ctx context.Context, from, to string) (denials []
 	return denials, areAll, nil
 }
 
-func (l *lister) listLostMoves(tracer *versions.Tracer, way []versions.Link) {
-	for _, move := range way {
-		record := &wire.MoveRecord{Kind: move.Kind, Lost: true, Last: cmp.Or(tracer.Record(move.From).Number, move.Last)}
+func idsOf(docs []documentChange) (ids []string) {
+	for _, doc := range docs {
+		ids = append(ids, doc.id)
+	}
+	return ids
+}
+
+func (l *lister) listLostMoves(tracer *versions.Tracer, doc movedAway) {
+	list := func(key, value []byte, from, to string) {
+		r := restriction{Kind: kindRecord, Store: token.Versions, Key: key, Value: value, Adds: true}
+		l.add(r, "keep from %q whoever may not read %q, until picket review releases it", from, to)
+	}
+	for _, move := range doc.way {
+		record := &wire.MoveRecord{
+			Kind: move.Kind, Lost: true,
+			Last: cmp.Or(doc.numberHere(tracer, move.From, move.Last), move.Last), First: doc.numberHere(tracer, move.To, move.First),
+		}
 		value, _ := record.MarshalVT() // numbers always encode
 		for _, key := range keys.ReleasedMoveKeys(move.From, move.To, record) {
-			r := restriction{Kind: kindRecord, Store: token.Versions, Key: key, Value: value, Adds: true}
-			l.add(r, "keep from %q whoever may not read %q, until picket review releases it", move.From, move.To)
+			list(key, value, move.From, move.To)
+		}
+		if slices.Contains(idsOf(doc.ends), move.From) { // it has kept some of the document
+			list(keys.Under(keys.OldIDLinePrefix, move.From), nil, doc.id, move.From)
 		}
 	}
+}
+
+// numberHere returns the number that stands for one of the old cluster's versions. That is our latest, unless its document
+// had left the id by then. What came later must not seem to have left with that one.
+func (m movedAway) numberHere(tracer *versions.Tracer, id string, theirs uint64) uint64 {
+	latest := tracer.Record(id).Number
+	isBetween := func(move versions.Link) bool { return move.IsMove() && latest <= move.Last && move.Last < theirs }
+	if latest > 0 && slices.ContainsFunc(slices.Concat(m.moves[id], tracer.Links(id)), isBetween) {
+		return latest + 1
+	}
+	return latest
+}
+
+// listPresentIDs is for an id that may stay in service. The store would follow its lost moves only at its next put.
+func (l *lister) listPresentIDs(id string, present []string) {
+	l.add(restriction{Kind: kindDocument, Document: id, PresentIDs: present}, "%q: serve it only to those who may read %q", id, present)
 }

@@ -23,9 +23,59 @@ func outOfService(list []restriction) map[string]bool {
 	return docs
 }
 
+// mayStay reports whether an old id may be the rest of a split, and needs no more than that reads go on judging it by
+// its other part, which has only moved. If it were withdrawn, loads would take it for deleted.
+func (l *lister) mayStay(old versions.OldID, doc string) bool {
+	_, hasOnlyMoved := l.onlyMoved[doc]
+	return hasOnlyMoved && !old.Sure && slices.Contains(old.Record.PresentIds, doc)
+}
+
+// A follower is an id that both clusters serve in the same version. Its line withdraws it only for its present ids there.
+type follower struct {
+	documentChange
+	line string
+}
+
+// spareFollowers takes back the lines of those that may stay, if the moves of their other parts lead to all those ids.
+func (l *lister) spareFollowers(tracer *versions.Tracer) {
+	reached := map[string][]string{}
+	for doc, moved := range l.onlyMoved {
+		for _, old := range tracer.OldIDs(doc) {
+			if l.mayStay(old, doc) {
+				reached[old.ID] = append(reached[old.ID], moved.ends...)
+			}
+		}
+	}
+	spared := map[string]bool{}
+	for _, f := range l.followers {
+		isLacked := func(id string) bool { return !slices.Contains(f.ours.PresentIds, id) && !slices.Contains(reached[f.id], id) }
+		spared[f.line] = !slices.ContainsFunc(f.theirs.PresentIds, isLacked)
+		if i := slices.Index(l.outdated, f.id); spared[f.line] && f.outdatesOldIDs(l.origin.Earlier) {
+			l.outdated = slices.Delete(l.outdated, i, i+1) // its old ids are the other part's too
+		}
+	}
+	l.list = slices.DeleteFunc(l.list, func(r restriction) bool { return r.Kind == kindDocument && spared[r.line()] })
+}
+
+// addPresentIDs changes an id's record, and returns the writes by which the store finds it from those ids.
+func addPresentIDs(id string, v *wire.Version, present []string) (entries []*wire.RawWrite_Entry) {
+	for _, other := range present {
+		if i, isKnown := slices.BinarySearch(v.PresentIds, other); !isKnown {
+			v.PresentIds = slices.Insert(v.PresentIds, i, other)
+			entries = append(entries, &wire.RawWrite_Entry{Key: keys.Under(keys.OldIDsPrefix(other), id)})
+		}
+	}
+	return entries
+}
+
 // listOldIDs comes after all other lines that withdraw a document or make it expire.
 func (l *lister) listOldIDs(ctx context.Context) error {
-	tracer, isOutOfService := l.newTracer(ctx), outOfService(l.list)
+	tracer := l.newTracer(ctx)
+	for _, doc := range l.retractedThere {
+		delete(l.onlyMoved, doc)
+	}
+	l.spareFollowers(tracer)
+	isOutOfService := outOfService(l.list)
 	withdraw := func(old versions.OldID, doc string) {
 		if isOutOfService[old.ID] {
 			return
@@ -36,14 +86,12 @@ func (l *lister) listOldIDs(ctx context.Context) error {
 		r := restriction{Kind: kindDocument, Document: old.ID, Version: old.Record.Number, Value: theirs.entry().Value}
 		l.add(r, "%q: withdraw it, since it is an old id of %q", old.ID, doc)
 	}
-	for _, doc := range l.retractedThere {
-		delete(l.onlyMoved, doc)
-	}
 	for _, doc := range l.outdated {
 		for _, old := range tracer.OldIDs(doc) {
-			// What may be the rest of a split needs no more than that reads go on judging it by the id that has moved.
-			if old.Sure || !l.onlyMoved[doc] || !slices.Contains(old.Record.PresentIds, doc) {
+			if !l.mayStay(old, doc) {
 				withdraw(old, doc)
+			} else if moved := l.onlyMoved[doc]; moved.needsLinks {
+				l.listPresentIDs(old.ID, moved.ends)
 			}
 		}
 	}
