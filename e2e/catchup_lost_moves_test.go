@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -150,4 +152,42 @@ func TestALateCatchUpJudgesAnIDThatWasLoadedHereByItsLostMove(t *testing.T) {
 	s.loadAt(0, "open-a", "open")
 	catchUpWithoutChecks(t, c, old)
 	require.Equal(t, []string{"open"}, s.texts("ana"))
+}
+
+func TestARestThatWasEditedAfterTheBackupIsPutAgainUnlessItIsClosedMeanwhile(t *testing.T) {
+	t.Parallel()
+	names := []string{"implied", "named", "deleted", "retracted", "walled"}
+	putRest := func(s session, name, text string) {
+		if name == "named" {
+			s.loadAt(1, name+"-a", text, name+"-a")
+		} else {
+			s.loadAt(0, name+"-a", text)
+		}
+	}
+	edit := func(s session) {
+		for _, name := range names {
+			putRest(s, name, "an edit of "+name)
+		}
+	}
+	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
+		for _, name := range names {
+			s.fileForAna("claims", name+"-a", name+"-b")
+			s.loadAt(0, name+"-a", "the whole of "+name)
+			putRest(s, name, "the rest of "+name)
+			s.loadAt(1, name+"-b", "a part", name+"-a")
+		}
+	}, func(_ *rig.Cluster, s session) {
+		edit(s)
+		s.permit("doc:walled-b blocked user:ana")
+	})
+	mustRun(t, "catch-up", "--dir", c.Dir, "--allow-unrecovered", old)
+	s.loadAt(0, "named-a", "the whole of named")
+	require.NotRegexp(t, " of ", s.texts("ana"))
+
+	deletion := filepath.Join(t.TempDir(), "feed.jsonl")
+	require.NoError(t, os.WriteFile(deletion, []byte(`{"id":"deleted-a","deleted":true}`+"\n"), 0o600))
+	mustRun(t, "import", "--dir", c.Dir, deletion)
+	s.retract("retracted-b")
+	edit(s)
+	require.Equal(t, []string{"a part", "a part", "a part", "an edit of implied", "an edit of named"}, s.texts("ana"))
 }

@@ -81,7 +81,7 @@ var errNothingOwed = errors.New("no more content is owed")
 
 // takeLateContent gives a restore to a time the content that was still owed then, from the entries up to a head.
 func (src *source) takeLateContent(ctx context.Context, p *replay, log archiveLog, head *wire.ArchiveEntry) error {
-	lacking, err := p.Read(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{lackingPrefix}})
+	lacking, err := p.Read(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{keys.LackingPrefix}})
 	if err != nil || len(lacking.Values) == 0 {
 		return err
 	}
@@ -117,7 +117,7 @@ func (p *replay) supply(ctx context.Context, late *overlay, lacking map[string][
 	clear(late.ops[token.Versions])
 	for i, op := range ops {
 		parse := func(value []byte) *wire.Version { return recordOf(entry{key: op.Key, value: value}) }
-		v, later, listed := parse(ours[i].GetValue()), parse(op.Value), parse(lacking[string(lackingPrefix)+string(keys.Name(op.Key))])
+		v, later, listed := parse(ours[i].GetValue()), parse(op.Value), parse(lacking[string(keys.LackingPrefix)+string(keys.Name(op.Key))])
 		if v.GetWithdrawn() && v.Number == listed.GetNumber() && v.Number == later.GetNumber() && serves(later, v) {
 			v.Retracted, v.Withdrawn, v.SourceVersion = false, false, later.SourceVersion
 			late.ops[token.Versions][string(op.Key)] = &wire.Op{Key: op.Key, Value: (&document{version: v}).entry().Value}

@@ -67,6 +67,7 @@ var keyKinds = []struct {
 	{"LossesListedKey", token.Versions, keys.LossesListedKey, fate{true, "none: it is an upgrade's progress"}},
 	{"HeldHereKey", token.Versions, keys.HeldHereKey("d"), clustersOwn},
 	{"ConfirmedHerePrefix", token.Versions, keys.ConfirmedHerePrefix, clustersOwn},
+	{"UnkeptPrefix LackingPrefix", token.Versions, keys.LackingPrefix, clustersOwn},
 	{"ImportedPrefix", token.Versions, keys.ImportedPrefix, clustersOwn},
 	{"Control ConfirmedKey", token.Versions, keys.ConfirmedKey, clustersOwn},
 	{"PlacementKey", token.Versions, keys.PlacementKey, clustersOwn},

@@ -59,13 +59,6 @@ func forgetPurgeRevision(value []byte) ([]byte, error) {
 	return purge.MarshalVT()
 }
 
-// lackingPrefix and a document hold a wire.Version with the number of a version that is out of service for want of
-// some text. If that text is a correction, it also says that the document was retracted already.
-var lackingPrefix = keys.Under(unkeptPrefix, "text/")
-
-// unkeptPrefix begins the lists of what a restored cluster lacks. They are no part of a backup.
-var unkeptPrefix = keys.Derived.Key("unkept/")
-
 // A versionBatch is some records of the version store, sorted by what they need.
 type versionBatch struct {
 	// ready can be written as they are, and the content of unstaged must be saved first.
@@ -147,7 +140,7 @@ func (p *replay) addDocument(ctx context.Context, batch *versionBatch, e entry, 
 		return nil
 	default:
 		d.withdraw()
-		batch.ready = append(batch.ready, d.listAsLacking())
+		batch.ready = append(batch.ready, d.listAsLacking(0))
 	}
 	batch.ready = append(batch.ready, d.entry())
 	return err
@@ -178,21 +171,22 @@ func (d *document) letSourceRepeat() {
 	}
 }
 
-func (d *document) listAsLacking() *wire.RawWrite_Entry {
-	listed := document{key: keys.Under(lackingPrefix, string(keys.Name(d.key))), version: &wire.Version{Number: d.version.Number, Retracted: keys.WhollyRetracted(d.version)}}
-	return listed.entry()
+// listAsLacking takes the record's Written if a feed may put the id again whatever has moved from it, or else 0.
+func (d *document) listAsLacking(written uint64) *wire.RawWrite_Entry {
+	lacked := &wire.Version{Number: d.version.Number, Retracted: keys.WhollyRetracted(d.version), Written: written}
+	return (&document{key: keys.Under(keys.LackingPrefix, string(keys.Name(d.key))), version: lacked}).entry()
 }
 
 // readLacking returns the documents, quoted, that are still withdrawn for want of their text.
 func readLacking(ctx context.Context, s *operator.Session) (docs []string, _ error) {
-	listed, err := s.Read(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{lackingPrefix}})
+	listed, err := s.Read(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{keys.LackingPrefix}})
 	if err != nil {
 		return nil, err
 	}
 	for names := range slices.Chunk(slices.Sorted(maps.Keys(listed.Values)), batchRecords) {
 		req := &wire.GetRequest{}
 		for _, name := range names {
-			req.Keys = append(req.Keys, keys.VersionKey(name[len(lackingPrefix):]))
+			req.Keys = append(req.Keys, keys.VersionKey(name[len(keys.LackingPrefix):]))
 		}
 		stored, err := s.Read(ctx, token.Versions, req)
 		if err != nil {

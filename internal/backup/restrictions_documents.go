@@ -171,6 +171,7 @@ func (l *lister) listDocument(c documentChange) {
 		r.Version, effects = c.ours.Number, append(effects, "withdraw it until it is put again")
 		// Their record tells an import that a move is done. Without it, the import finds the move and copies the permissions itself.
 		r.Adopts = !l.lacksPermissions && !l.edits[token.Versions].clients[string(keys.VersionKey(c.id))] && theirs.Number >= c.ours.Number
+		r.OnlyEdited = !theirs.Retracted && theirs.MovedAt == c.ours.MovedAt && slices.Equal(theirs.PresentIds, c.ours.PresentIds)
 		if c.ours.MovedTo != "" || len(c.ours.PresentIds) > 0 { // only a newcomer's line that is news ends this cluster's moves from the id
 			theirs.MovedAt, theirs.MovedOver = c.ours.MovedAt, c.ours.MovedOver
 		}
@@ -268,7 +269,7 @@ func (r restriction) documentEntries(stored *wire.Op, revision uint64) (entries 
 	}
 	d := &document{key: p.key, version: v}
 	if isLacking {
-		entries = append(entries, d.listAsLacking())
+		entries = append(entries, d.listAsLacking(r.writtenIfOnlyEdited(v, revision)))
 	}
 	if isMeant && !v.Retracted {
 		d.withdraw()
@@ -288,6 +289,14 @@ func (r restriction) documentEntries(stored *wire.Op, revision uint64) (entries 
 		v.RetractedAt, v.LiftPending = revision, v.LiftPending && len(r.Marks) == 0
 	}
 	return append(entries, p.set(d.entry().Value)), nil
+}
+
+// writtenIfOnlyEdited returns 0 for a record that is out of service already, since it may have been deleted here.
+func (r restriction) writtenIfOnlyEdited(v *wire.Version, revision uint64) uint64 {
+	if !r.OnlyEdited || v.Retracted {
+		return 0
+	}
+	return revision
 }
 
 // listRetention lists later holds and purges. A hold is released only if a purge followed, which it would refuse,

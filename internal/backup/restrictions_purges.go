@@ -126,7 +126,7 @@ func (a *applier) vacate(ctx context.Context, doc string, number uint64) error {
 		return fmt.Errorf("the purged text of %q has no fingerprints yet", doc)
 	}
 	d.version.Withdrawn = true
-	_, err = a.Write(ctx, token.Versions, operator.Write{Author: listAuthor, Entries: append(swap(key, stored, string(d.entry().Value)), d.listAsLacking())})
+	_, err = a.Write(ctx, token.Versions, operator.Write{Author: listAuthor, Entries: append(swap(key, stored, string(d.entry().Value)), d.listAsLacking(0))})
 	return err
 }
 

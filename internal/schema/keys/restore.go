@@ -28,6 +28,15 @@ var (
 	ImportedPrefix = Derived.Key("imported/")
 )
 
+var (
+	// UnkeptPrefix begins the version store's lists of what a restored cluster lacks. They are no part of a backup.
+	UnkeptPrefix = Derived.Key("unkept/")
+	// LackingPrefix and a document hold a wire.Version with the number of a version that is out of service for want of
+	// some text. If that text is a correction, it also says that the document was retracted already.
+	// It has the record's "written" if the old cluster still served the id, which is thus not deleted until that changes.
+	LackingPrefix = Under(UnkeptPrefix, "text/")
+)
+
 // ClosedHerePrefix and a fact's key exist in the permission store of a restored cluster, once a person has closed that again.
 var ClosedHerePrefix = Derived.Key("Closed/")
 

@@ -142,7 +142,25 @@ func (l *load) revivesDeletedID(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	moves, err := l.describeMoves(ctx, []string{l.doc.GetId()})
-	return slices.ContainsFunc(moves, func(m *picketv1.Move) bool { return m.GetUntil() == 0 && m.GetTo() != m.GetFrom() }), err
+	if !slices.ContainsFunc(moves, func(m *picketv1.Move) bool { return m.GetUntil() == 0 && m.GetTo() != m.GetFrom() }) || err != nil {
+		return false, err
+	}
+	isAwaited, err := l.isAwaitedEdit(ctx)
+	return !isAwaited, err
+}
+
+// isAwaitedEdit reports whether a catch-up has withdrawn the id only for want of a later version, which the line may be.
+func (l *load) isAwaitedEdit(ctx context.Context) (bool, error) {
+	if mayBeReplay(l.doc, l.latest) {
+		return false, nil
+	}
+	ops, err := l.getter(ctx)([][]byte{keys.Under(keys.LackingPrefix, l.doc.GetId())}, nil)
+	if err != nil || len(ops) == 0 {
+		return false, err
+	}
+	var lacked wire.Version
+	err = lacked.UnmarshalVT(ops[0].Value)
+	return lacked.Written != 0 && lacked.Written == l.latest.Written && lacked.Number == l.latest.Number, err
 }
 
 // isReleased reports whether a person has said, since an old id was withdrawn, that it has a document of its own.
