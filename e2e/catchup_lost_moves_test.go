@@ -191,3 +191,23 @@ func TestARestThatWasEditedAfterTheBackupIsPutAgainUnlessItIsClosedMeanwhile(t *
 	edit(s)
 	require.Equal(t, []string{"a part", "a part", "a part", "an edit of implied", "an edit of named"}, s.texts("ana"))
 }
+
+func TestALateCatchUpWithdrawsAVersionThatWasLoadedHereAndLeftItsIDThere(t *testing.T) {
+	t.Parallel()
+	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
+		s.fileForAna("claims", "a", "b")
+		s.loadAt(0, "a", "a draft")
+	}, func(_ *rig.Cluster, s session) {
+		s.loadAt(0, "a", "the claim")
+		s.loadAt(1, "b", "the claim", "a")
+		s.loadAt(1, "a", "soup")
+		s.permit("doc:b blocked user:ana")
+	})
+	s.loadAt(0, "a", "the claim")
+	catchUpWithoutChecks(t, c, old)
+	require.Empty(t, s.texts("ana"))
+	s.loadAt(0, "a", "the claim")
+	require.Empty(t, s.texts("ana"))
+	s.loadAt(1, "a", "soup")
+	require.Equal(t, []string{"soup"}, s.texts("ana"))
+}

@@ -94,5 +94,5 @@ These ran on a8c7c476, at load averages of up to 200. Only the fix for a line fr
 - The simulation has stories for old memberships, replaced replicas and clean stops, but no such random faults. The seeded test of restored documents has no moves, holds or purges.
 - No file was saved by Word itself. `make test` was not run on 2 cores. The last changes to the fix for a line from before a split, and to joined paragraphs, had no check of their own.
 - Most of what the journal admits, and the leads on resharding, are untried. [Some others were traced](leads-of-0.3.1.md).
-- The checks' fuzzers show innocent documents hidden after late catch-ups, 41 of 250 histories in one run, and a few leaks there that were not reduced to scripts.
+- The checks' fuzzers show innocent documents hidden after late catch-ups, 41 of 250 histories in one run, and a few leaks there, of which those of feeds have since been [reduced and mended](bugs/lost-move-follows-another-document.md).
   Beside puts, a total exceeded its results in about 7% of answers, which [has since been mended](bugs/total-exceeds-results-beside-puts.md).

@@ -93,7 +93,7 @@ type restriction struct {
 	Chunks  []uint32 `json:"chunks,omitempty"`
 	// Adopts says that their record takes the place of that version's.
 	Adopts bool `json:"adopts,omitempty"`
-	// OnlyEdited says that the old cluster serves a later version of the same document, and judges it by the same ids.
+	// OnlyEdited says that loads are not to take the withdrawal for a deletion.
 	OnlyEdited bool `json:"only_edited,omitempty"`
 	// Marks are pages of the fingerprints of retracted text.
 	Marks  [][]byte `json:"marks,omitempty"`

@@ -124,6 +124,11 @@ func (c documentChange) hasMovedOnlyThere() bool {
 	})
 }
 
+// isOnlyEdited reports whether the old cluster serves the same document at the id, and judges it by the same present ids.
+func (c documentChange) isOnlyEdited() bool {
+	return !c.theirs.Retracted && c.theirs.MovedAt == c.ours.MovedAt && slices.Equal(c.theirs.PresentIds, c.ours.PresentIds)
+}
+
 // mustWithdraw reports whether our text may not stay in service. wantsEarlier says that the operator asked for old versions.
 func (c documentChange) mustWithdraw(wantsEarlier bool) bool {
 	switch {
@@ -171,7 +176,7 @@ func (l *lister) listDocument(c documentChange) {
 		r.Version, effects = c.ours.Number, append(effects, "withdraw it until it is put again")
 		// Their record tells an import that a move is done. Without it, the import finds the move and copies the permissions itself.
 		r.Adopts = !l.lacksPermissions && !l.edits[token.Versions].clients[string(keys.VersionKey(c.id))] && theirs.Number >= c.ours.Number
-		r.OnlyEdited = !theirs.Retracted && theirs.MovedAt == c.ours.MovedAt && slices.Equal(theirs.PresentIds, c.ours.PresentIds)
+		r.OnlyEdited = c.isOnlyEdited()
 		if c.ours.MovedTo != "" || len(c.ours.PresentIds) > 0 { // only a newcomer's line that is news ends this cluster's moves from the id
 			theirs.MovedAt, theirs.MovedOver = c.ours.MovedAt, c.ours.MovedOver
 		}

@@ -110,6 +110,11 @@ func (l *lister) listDeparture(n *news, c documentChange, move versions.Link, mo
 	} else if c.base.Number <= move.Last {
 		lost.Outdated = append(lost.Outdated, c.base.Digest)
 	}
+	if c.servesOutdated(lost) && !c.mustWithdraw(l.origin.Earlier) {
+		r := restriction{Kind: kindDocument, Document: c.id, Version: c.ours.Number, OnlyEdited: c.isOnlyEdited()}
+		l.add(r, "%q: withdraw it until it is put again", c.id)
+		l.outdated = append(l.outdated, c.id)
+	}
 	samePair := slices.DeleteFunc(slices.Clone(moves[move.From]), func(other versions.Link) bool { return other.To != move.To })
 	for _, step := range wayFrom(samePair, moves) {
 		key := keys.VersionKey(step.To)
@@ -122,6 +127,12 @@ func (l *lister) listDeparture(n *news, c documentChange, move versions.Link, mo
 	r := restriction{Kind: kindRecord, Store: token.Versions, Key: keys.LostDepartureKey(lost), Value: value, Adds: true}
 	l.add(r, "keep a line of %q from before its move to %q from undoing that", move.From, move.To)
 	return nil
+}
+
+// servesOutdated reports whether our version would be skipped as a replay, if it were loaded after the catch-up.
+func (c documentChange) servesOutdated(lost *wire.LostDeparture) bool {
+	isEarlier := max(c.ours.MovedAt, c.ours.StayedAt) < lost.Until && !bytes.Equal(c.ours.Digest, lost.Successor)
+	return !c.ours.Retracted && isEarlier && versions.IsAmong(c.ours.Digest, lost.Outdated)
 }
 
 // noteTheirFacts keeps the old cluster's changes to facts and pins.
