@@ -212,7 +212,7 @@ type lister struct {
 	// theirChanges has, by key, the facts and pins that the old cluster has changed, even if this one has too.
 	theirChanges map[string]difference
 	// outdated are the documents that have lost text there, to a retraction or to another id, in a way that the list can't repeat.
-	outdated []string
+	outdated  []string
 	onlyMoved map[string]onlyMoved
 	followers []follower
 	// retractedThere are the documents that may have lost text to a retraction there, under their own id or a taker's.

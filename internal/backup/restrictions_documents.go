@@ -124,6 +124,11 @@ func (c documentChange) hasMovedOnlyThere() bool {
 	})
 }
 
+// hasOnlyFollowed reports whether the old cluster serves our version, and only its present ids are others.
+func (c documentChange) hasOnlyFollowed() bool {
+	return c.hasMovedOnlyThere() && serves(c.theirs, c.ours)
+}
+
 // isOnlyEdited reports whether the old cluster serves the same document at the id, and judges it by the same present ids.
 func (c documentChange) isOnlyEdited() bool {
 	return !c.theirs.Retracted && c.theirs.MovedAt == c.ours.MovedAt && slices.Equal(c.theirs.PresentIds, c.ours.PresentIds)
@@ -199,7 +204,7 @@ func (l *lister) listDocument(c documentChange) {
 	if r.Value = (&document{version: theirs}).entry().Value; len(effects) > 0 {
 		l.add(r, "%q: %s", c.id, strings.Join(effects, "; "))
 	}
-	if len(effects) == 1 && c.hasMovedOnlyThere() && serves(theirs, c.ours) {
+	if len(effects) == 1 && c.hasOnlyFollowed() {
 		l.followers = append(l.followers, follower{c, l.list[len(l.list)-1].line()})
 	}
 	l.listRetraction(c, r)

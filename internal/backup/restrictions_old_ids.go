@@ -48,7 +48,9 @@ func (l *lister) spareFollowers(tracer *versions.Tracer) {
 	}
 	spared := map[string]bool{}
 	for _, f := range l.followers {
-		isLacked := func(id string) bool { return !slices.Contains(f.ours.PresentIds, id) && !slices.Contains(reached[f.id], id) }
+		isLacked := func(id string) bool {
+			return !slices.Contains(f.ours.PresentIds, id) && !slices.Contains(reached[f.id], id)
+		}
 		spared[f.line] = !slices.ContainsFunc(f.theirs.PresentIds, isLacked)
 		if i := slices.Index(l.outdated, f.id); spared[f.line] && f.outdatesOldIDs(l.origin.Earlier) {
 			l.outdated = slices.Delete(l.outdated, i, i+1) // its old ids are the other part's too
