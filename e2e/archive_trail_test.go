@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -64,4 +65,40 @@ func TestTheTrailMovesToTheArchiveAndOutlivesItsSite(t *testing.T) {
 	require.Len(t, found.GetShowings(), 3)
 	require.Empty(t, found.GetProblems())
 	require.NotEmpty(t, found.GetUncertain())
+}
+
+func TestARemovedGatewaysTrailIsArchivedAndItsLossIsReported(t *testing.T) {
+	t.Parallel()
+	a, shape := newArchive(t), smallClusterWith(cluster.Embedding{})
+	shape.Gateways = 2
+	old, s := startSite(t, shape)
+	s.share("ana", doc("claim", "the claim file"))
+	read := func(gateway int) {
+		rig.Eventually(t, "the gateway serves", func() bool {
+			return errorOf(once(old, gateway).GetDocument(s.ctx(), &pb.GetDocumentRequest{User: "ana", DocumentId: "claim"})) == nil
+		})
+	}
+	read(0)
+	read(1)
+	shown := s.whoSaw("claim").GetShowings()
+	require.Len(t, shown, 2)
+	mustRun(t, "gateway", "remove", "--dir", old.Dir, "gateway-1")
+	mustRun(t, a.start(old)...)
+	rig.Eventually(t, "both trails are archived", func() bool {
+		own, _ := filepath.Glob(a.dir + "/trail/open/[0-9]*_gateway-0_*")
+		removed, _ := filepath.Glob(a.dir + "/trail-list/*/[0-9]*_gateway-1_*")
+		return len(own) > 0 && len(removed) > 0
+	})
+	old.Kill("gateway-0")
+
+	c, s := startSite(t, smallClusterWith(cluster.Embedding{}))
+	mustRun(t, a.restore(c)...)
+	serveUnfenced(t, c)
+	require.Len(t, s.whoSaw("claim").GetShowings(), 2)
+	require.NotContains(t, fmt.Sprint(s.whoSaw("claim").GetProblems()), "lacks responses")
+	files, _ := filepath.Glob(a.dir + "/trail/*/[0-9]*_gateway-1_*")
+	for _, file := range files {
+		require.NoError(t, os.Remove(file))
+	}
+	require.Contains(t, fmt.Sprint(s.whoSaw("claim").GetProblems()), "lacks responses")
 }

@@ -1,9 +1,11 @@
 package copies
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -85,7 +87,29 @@ func ListArchived(ctx context.Context, in *archive.Archive, from int64) (found [
 
 // FindArchived is ListArchived for every archive that the cluster has kept, or was restored from. It returns
 // what it could list, with the error of any other archive.
-func (n Nodes) FindArchived(ctx context.Context, versions *store.Client, from int64) (found []Archived, failure error) {
+func (n Nodes) FindArchived(ctx context.Context, versions *store.Client, from int64) ([]Archived, error) {
+	return n.listArchives(ctx, versions, func(ctx context.Context, in *archive.Archive) ([]Archived, error) {
+		return ListArchived(ctx, in, from)
+	})
+}
+
+// FindOwed is FindArchived for all time. It adds the segments that an archive must have and none has, so that reading them fails.
+func (n Nodes) FindOwed(ctx context.Context, versions *store.Client) ([]Archived, error) {
+	found, err := n.FindArchived(ctx, versions, 0)
+	expected, failure := n.listArchives(ctx, versions, func(ctx context.Context, in *archive.Archive) ([]Archived, error) {
+		expected, err := ListExpected(ctx, in)
+		return slices.Collect(maps.Keys(expected)), err
+	})
+	isWhole := map[trail.Segment]bool{}
+	for _, a := range found {
+		isWhole[a.Segment] = isWhole[a.Segment] || a.End != 0
+	}
+	return append(found, slices.DeleteFunc(expected, func(a Archived) bool { return isWhole[a.Segment] })...), cmp.Or(err, failure)
+}
+
+func (n Nodes) listArchives(
+	ctx context.Context, versions *store.Client, list func(context.Context, *archive.Archive) ([]Archived, error),
+) (found []Archived, failure error) {
 	records, err := versions.Get(ctx, &wire.GetRequest{Prefixes: [][]byte{keys.TrailArchivesPrefix}})
 	if err != nil || len(records.Ops) == 0 {
 		return nil, err
@@ -100,7 +124,7 @@ func (n Nodes) FindArchived(ctx context.Context, versions *store.Client, from in
 		var more []Archived
 		in, err := archive.OpenSealed(ctx, record.Value, secrets)
 		if err == nil {
-			more, err = ListArchived(ctx, in, from)
+			more, err = list(ctx, in)
 		}
 		found, failure = append(found, more...), errors.Join(failure, err)
 	}

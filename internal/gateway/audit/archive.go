@@ -30,6 +30,7 @@ const (
 )
 
 // An archiver copies this gateway's trail to the cluster's archive, and then takes its older files off the nodes.
+// It copies the trails of removed gateways too.
 // Nothing waits for it: while the archive takes no more, the trail stays on the nodes.
 type archiver struct {
 	*Service
@@ -41,6 +42,8 @@ type archiver struct {
 	listed   time.Time
 	// sent has the length of each unfinished segment's pieces.
 	sent map[trail.Segment]int64
+	// settled has the removed gateways whose whole trail is in the archive.
+	settled map[string]bool
 }
 
 func (s *Service) keepArchived(ctx context.Context) {
@@ -75,9 +78,24 @@ func (a *archiver) pass(ctx context.Context) error {
 			return err
 		}
 	}
-	sizes, err := a.keeper.Dir(a.Node.Name).List()
-	var movable []trail.Segment
-	for _, c := range anchors.Chains(a.Node.Name, maps.Keys(sizes), 0, 0) {
+	dir := a.keeper.Dir(a.Node.Name)
+	sizes, err := dir.List()
+	if err != nil {
+		return err
+	}
+	own := anchors.Chains(a.Node.Name, maps.Keys(sizes), 0, 0)
+	movable, err := a.sendChains(ctx, anchors, own, func(_ context.Context, s trail.Segment) ([]byte, error) {
+		data, _, err := dir.ReadAt(s, 0, math.MaxInt64)
+		return data, err
+	})
+	return cmp.Or(err, a.takeOffNodes(ctx, movable), a.sendRemoved(ctx, anchors))
+}
+
+type segmentReader func(context.Context, trail.Segment) ([]byte, error)
+
+// sendChains returns the segments that may leave the nodes once the archive has them.
+func (a *archiver) sendChains(ctx context.Context, anchors *trail.Anchors, chains []*trail.Chain, read segmentReader) (movable []trail.Segment, err error) {
+	for _, c := range chains {
 		if c.Latest == nil {
 			continue
 		}
@@ -89,14 +107,37 @@ func (a *archiver) pass(ctx context.Context) error {
 				last, isFinished = segments[i+1].Before, true
 			}
 			if err == nil {
-				err = a.send(ctx, anchors.Position.Point.History, s, isFinished, last)
+				object := copies.Archived{In: a.in, Cluster: anchors.Position.Point.History, Gateway: c.Gateway, Segment: s}
+				err = a.send(ctx, object, read, isFinished, last)
 			}
 			if last < c.Latest.Number {
 				movable = append(movable, s)
 			}
 		}
 	}
-	return cmp.Or(err, a.takeOffNodes(ctx, movable))
+	return movable, err
+}
+
+// sendRemoved reads those gateways' trails from the nodes that keep them. Every gateway does, and the first to put an object wins.
+func (a *archiver) sendRemoved(ctx context.Context, anchors *trail.Anchors) error {
+	for _, gateway := range anchors.Gateways(nil) {
+		if !a.Cluster.Config().IsRetired(gateway) || a.settled[gateway] {
+			continue
+		}
+		survey := a.nodes.Survey(ctx, gateway)
+		chains := survey.Chains(anchors)
+		if _, err := a.sendChains(ctx, anchors, chains, survey.Read); err != nil {
+			return err
+		}
+		a.settled[gateway] = len(survey.Silent) == 0 && !slices.ContainsFunc(chains, func(c *trail.Chain) bool {
+			_, segments := c.SplitAged(anchors.Position.KeptAfter)
+			return slices.ContainsFunc(segments, func(s trail.Segment) bool {
+				_, isDone := a.has.Finished(s)
+				return !isDone
+			})
+		})
+	}
+	return nil
 }
 
 // list opens the archive, and deletes the files that have outlived the stores' history.
@@ -127,7 +168,12 @@ func (a *archiver) list(ctx context.Context, record []byte, anchors *trail.Ancho
 		}
 	}
 	a.has = copies.TrailOf(all, anchors.Position.Point.History, a.Node.Name)
-	a.record, a.listed, a.sent = record, time.Now(), map[trail.Segment]int64{}
+	for _, gateway := range gatewaysOf(all) {
+		if a.Cluster.Config().IsRetired(gateway) {
+			maps.Copy(a.has, copies.TrailOf(all, anchors.Position.Point.History, gateway))
+		}
+	}
+	a.record, a.listed, a.sent, a.settled = record, time.Now(), map[trail.Segment]int64{}, map[string]bool{}
 	return nil
 }
 
@@ -147,15 +193,15 @@ func agedIn(all []copies.Archived, anchors *trail.Anchors) (aged []copies.Archiv
 }
 
 // send archives a segment that is finished and reaches its last entry, and otherwise the piece that it has gained.
-func (a *archiver) send(ctx context.Context, cluster uint64, s trail.Segment, isFinished bool, last uint64) error {
+func (a *archiver) send(ctx context.Context, object copies.Archived, read segmentReader, isFinished bool, last uint64) error {
+	s := object.Segment
 	if _, isDone := a.has.Finished(s); isDone {
 		return nil
 	}
-	data, _, err := a.keeper.Dir(a.Node.Name).ReadAt(s, 0, math.MaxInt64)
+	data, err := read(ctx, s)
 	if err != nil {
 		return err
 	}
-	object := copies.Archived{In: a.in, Cluster: cluster, Gateway: a.Node.Name, Segment: s}
 	if isFinished {
 		// One that is damaged or short waits until it has been mended from its other copy.
 		if summary, whole, _ := trail.Summarize(s, data, func(trail.Frame) error { return nil }); whole && summary.Number == last {

@@ -62,7 +62,7 @@ func (s *Service) addEarlierClusters(ctx context.Context, anchors *trail.Anchors
 }
 
 func (s *Service) scanEarlierClusters(ctx context.Context, anchors *trail.Anchors, req *picketv1.WhoSawRequest, resp *picketv1.WhoSawResponse) error {
-	all, err := s.nodes.FindArchived(ctx, s.Stores[token.Versions], 0)
+	all, err := s.nodes.FindOwed(ctx, s.Stores[token.Versions])
 	if all = ofEarlierClusters(all, anchors); err != nil || len(all) == 0 {
 		return err
 	}
