@@ -102,7 +102,7 @@ func TestLimitsHoldEverywhereAndOutlastExportAndBackup(t *testing.T) {
 	require.Equal(t, export, mustRun(t, "export", "--dir", c.Dir))
 	mustRun(t, "backup", "--dir", c.Dir, backup)
 	mustRun(t, "grant", "--dir", c.Dir, "folder:hr", "viewer", "user:dora", "--never-ends")
-	s.sees("dora", "pay", true)
+	s.sees("dora", "pay", true, s.allWrites())
 
 	t.Run("from its backup", func(t *testing.T) {
 		c, _ := restoredFrom(t, backup)

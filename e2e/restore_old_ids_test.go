@@ -157,7 +157,7 @@ func TestANewcomerToAnOldIDIsPutAgainAfterALateCatchUp(t *testing.T) {
 	s.loadAt(0, "a", "the claim")
 	require.Empty(t, s.texts("ana"))
 	s.loadAt(2, "a", "soup")
-	require.Equal(t, []string{"soup"}, s.texts("ana"))
+	require.Equal(t, []string{"soup"}, s.texts("ana", s.allWrites()))
 	s.loadAt(0, "a", "the claim")
 	require.Equal(t, []string{"soup"}, s.texts("ana"))
 }

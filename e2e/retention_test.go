@@ -27,9 +27,9 @@ func TestAHoldKeepsEveryVersionForAuditorsOnly(t *testing.T) {
 	settings := cluster.Settings{StagingEpoch: 300 * time.Millisecond}
 	shape := rig.Options{Options: cluster.Options{Shards: 1, Replicas: 2, StoreReplicas: 1, Gateways: 1, Settings: settings}}
 	c, s := start(t, shape)
-	s.share("ana", doc("claim", "first wording"), doc("other", "unheld wording"))
+	tokens := s.share("ana", doc("claim", "first wording"), doc("other", "unheld wording"))
 	mustRun(t, "hold", "--dir", c.Dir, "claim", "--reason", "matter 7")
-	require.Equal(t, []string{"first wording", "unheld wording"}, s.texts("ana"))
+	require.Equal(t, []string{"first wording", "unheld wording"}, s.texts("ana", tokens...))
 	s.put(doc("claim", "second wording", "struck clause"))
 	_, err := s.RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{Retractions: []*pb.Retraction{
 		{DocumentId: "claim", Chunks: []uint32{1}, ExpectedVersion: new(uint64(2))},

@@ -146,7 +146,7 @@ func TestQuestionsSurviveARestore(t *testing.T) {
 				picket(t, "review", "--dir", c.Dir, "--release", name)
 			}
 			for id, want := range map[string]bool{"one": true, "three": true, "two": how == "alone", "four": how == "alone"} {
-				s.sees("ana", id, want)
+				s.sees("ana", id, want, s.allWrites())
 			}
 		})
 	}

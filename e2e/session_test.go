@@ -162,6 +162,12 @@ func (s session) search(req *pb.SearchRequest, tokens ...string) *pb.SearchRespo
 	return found
 }
 
+// allWrites returns a token that names every acknowledged write, for a search that must find what a command has written.
+func (s session) allWrites() string {
+	s.t.Helper()
+	return s.search(everything("nobody")).GetSnapshot()
+}
+
 // everything asks for all that a user may see, if that is at most 1,000 chunks.
 func everything(user string) *pb.SearchRequest {
 	return &pb.SearchRequest{User: user, Text: "anything", Mode: pb.SearchMode_SEARCH_MODE_VECTOR, Limit: 1000}

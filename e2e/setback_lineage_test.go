@@ -155,7 +155,7 @@ func TestALostRetractionReachesTheFileThatItsSectionCameFrom(t *testing.T) {
 				s.put(&pb.Document{Id: "files/a.md", Chunks: doc("", "The rest.").Chunks, Reinstate: true})
 			}
 			require.NotContains(t, fmt.Sprint(s.texts("ana")), "zircon")
-			s.sees("ana", "files/a.md", true)
+			s.sees("ana", "files/a.md", true, s.allWrites())
 			s.sees("ana", "files/x.md", true)
 		})
 	}

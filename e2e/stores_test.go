@@ -72,7 +72,7 @@ func TestAnOlderDiskCannotUndoARevocation(t *testing.T) {
 					require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), "%v", err)
 				}
 			}
-			require.Contains(t, c.Status(b).GetProblem(), a, "the replica says whom it waits for")
+			rig.Eventually(t, "the replica says whom it waits for", func() bool { return strings.Contains(c.Status(b).GetProblem(), a) })
 
 			c.Start(a)
 			open(t, c, 1).sees("ana", id, false)

@@ -50,7 +50,7 @@ func TestStatusWaitsForATrailToLeaveAZoneThatHasJustBeenNamed(t *testing.T) {
 	c.Start("gateway-0")
 	picket(t, status...)
 	s.share("ana", doc("claim", "flood"))
-	s.get("ana", "claim")
+	open(t, c, 0).get("ana", "claim") // a client of both gateways may ask both, and each would record it
 	awaitTwoCopies(t, c, "gateway-0", "gateway-1")
 
 	picket(t, "zones", "set", "--dir", c.Dir, hostA+"=x", hostB+"=x", hostC+"=y")
