@@ -216,15 +216,7 @@ func TestWhatReplacesARetractedFileIsHeldWhereverItsImportStops(t *testing.T) {
 		s.closeSomehow(0, id)
 		s.remove(id)
 		s.write("hb/second.md", "second")
-		left := writes
-		s.around = func(write func() error) error {
-			if left--; left < 0 {
-				return errors.New("killed")
-			}
-			return write()
-		}
-		_, err := s.try(importer.Options{}, "hb")
-		s.around, isStopped = nil, err != nil
+		isStopped = s.stopsAfter(writes, "hb")
 		if isStopped {
 			s.load("hb")
 		}
@@ -236,4 +228,44 @@ func TestWhatReplacesARetractedFileIsHeldWhereverItsImportStops(t *testing.T) {
 		s.load("hb")
 		require.Contains(t, s.paragraphs(), "hb/second.md second")
 	}
+}
+
+func TestWhatReplacesARetractedFileIsHeldWhereverItsImportStopsThoughItsTextHasMovedToo(t *testing.T) {
+	const id = "hb/first.md"
+	for _, text := range [][]string{{"first"}, {"first", "lost"}} {
+		for writes, isStopped := 0, true; isStopped; writes++ {
+			s := newSite(t)
+			s.write("hb/stays.md", "stays")
+			s.write(id, text...)
+			s.load("hb")
+			s.closeSomehow(0, id)
+			s.remove(id)
+			s.write("hb/stays.md", "stays", "first")
+			s.write("hb/second.md", "second")
+			isStopped = s.stopsAfter(writes, "hb")
+			if isStopped {
+				s.load("hb")
+			}
+			s.write("hb/later.md", "later")
+			s.load("hb")
+			require.Equal(t, list("hb/later.md later", "hb/stays.md stays"), s.paragraphs(), "%v, after %d writes", text, writes)
+			require.ElementsMatch(t, list("doc:hb/second.md", "doc:hb/stays.md"), s.heldByGiver()["doc:"+id])
+			s.releaseDocument("hb/second.md")
+			s.load("hb")
+			require.Equal(t, list("hb/later.md later", "hb/second.md second", "hb/stays.md stays"), s.paragraphs())
+		}
+	}
+}
+
+// stopsAfter fails all but the first writes of an import, and reports whether it needed more.
+func (s *site) stopsAfter(writes int, root string) bool {
+	s.around = func(write func() error) error {
+		if writes--; writes < 0 {
+			return errors.New("killed")
+		}
+		return write()
+	}
+	_, err := s.try(importer.Options{}, root)
+	s.around = nil
+	return err != nil
 }

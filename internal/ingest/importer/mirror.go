@@ -113,7 +113,7 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 		}
 	}
 	l.warnOfRenumbered()
-	l.lateCuts = plan.TakeLateCuts()
+	l.lateCuts = plan.PutOffCuts()
 	return l.withdraw(ctx, plan)
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -89,26 +90,22 @@ func (m *matcher) mayHaveReturned(id string) bool {
 // vanishesNow reports whether this import is the first to miss a document that has vanished.
 func (m *matcher) vanishesNow(id string) bool { return isServed(m.stored[id]) || len(m.lost[id]) > 0 }
 
-// TakeLateCuts takes out of Transfers the cuts that must follow the puts: those of retracted files whose suspects share
-// only a folder with them. The retraction passes with a put, and once the cut is recorded no import suspects such a file.
-func (p *Plan) TakeLateCuts() (late []*picketv1.Transfer) {
-	p.Transfers = slices.DeleteFunc(p.Transfers, func(t *picketv1.Transfer) bool {
-		isLate := t.GetTo() == "" && !isServed(p.matcher.stored[t.GetFrom()]) && p.matcher.hasOnlyNeighbours(t.GetFrom())
-		if isLate {
-			late = append(late, t)
+// PutOffCuts returns the cuts that must follow the puts: those of retracted files with a suspect that shares only their
+// folder. The retraction passes with a put, and once a file's loss is recorded no import suspects such a file.
+// The store needs a cut first all the same, to tell moved text from a copy, so Transfers keeps one that ends in no loss.
+func (p *Plan) PutOffCuts() (late []*picketv1.Transfer) {
+	m, isNeighbour := p.matcher, func(l *link) bool { return l.folder != "" }
+	for _, t := range p.Transfers {
+		if t.GetTo() == "" && !isServed(m.stored[t.GetFrom()]) && slices.ContainsFunc(m.linksFrom[t.GetFrom()], isNeighbour) {
+			late = append(late, proto.CloneOf(t))
+			t.LostAt = timestamppb.New(returnDate)
 		}
-		return isLate
-	})
+	}
 	return late
 }
 
-// hasOnlyNeighbours reports whether a missing file has links, and each goes by its folder alone.
-// If text of it has gone elsewhere, the store needs the cut first, to tell that from a copy.
-func (m *matcher) hasOnlyNeighbours(id string) bool {
-	return len(m.linksFrom[id]) > 0 && !slices.ContainsFunc(m.linksFrom[id], func(l *link) bool { return l.folder == "" || len(l.traces) > 0 })
-}
-
-// returnDate is that of a cut whose text has come back. It is earlier than any import, so that such a cut ends no answer.
+// returnDate is that of a cut whose text has come back, or whose import has yet to finish. It is earlier than any import,
+// so that such a cut ends no answer.
 var returnDate = time.Unix(1, 0)
 
 // endsInLoss reports whether a document's newest cut was made in its latest version, and has not come back.
