@@ -41,10 +41,11 @@ func Word(data []byte) (Text, error) {
 		paper:        hexColour(document.child("background").attribute("color")).over(&white),
 	}
 	earlier := readEarlierWord(body, styles, notesOf(footnotes, endnotes), statedPages)
+	page := marginsOf(body)
 	read := func(b builder, covered map[*element]bool, stores map[string]*element) *builder {
 		w := &wordReader{
 			builder: b, wordStyles: styles, notes: notesOf(footnotes, endnotes), lists: newWordLists(numbering, styles),
-			covered: covered, stores: stores, stale: map[*element]bool{},
+			covered: covered, margins: page, stores: stores, stale: map[*element]bool{},
 		}
 		w.read(body, place{paper: w.paper})
 		if w.addAsides(); w.inFieldCode() {
@@ -56,7 +57,7 @@ func Word(data []byte) (Text, error) {
 	cited := newCitations(earlier)
 	previous := read(builder{page: 1, cited: cited, asPrevious: true}, nil, nil)
 	styles.knowsEffects = true
-	covered, stores := coveredParagraphs(body, sheet.child("docDefaults"), styles.styles[styles.defaultStyle]), f.stores(top)
+	covered, stores := coveredParagraphs(body, page, sheet.child("docDefaults"), styles.styles[styles.defaultStyle]), f.stores(top)
 	return read(builder{page: 1, cited: cited}, covered, stores).finishAfter(earlier, previous, func() *builder {
 		return read(builder{page: 1, cited: cited, asRecent: true}, covered, stores)
 	})
@@ -91,6 +92,7 @@ type wordReader struct {
 	fields []*wordField
 	// covered has the paragraphs that a shape may lie over.
 	covered map[*element]bool
+	margins margins
 	// stores has the XML that content controls are bound to.
 	stores map[string]*element
 	// stale has the rows and cells that lie in a control whose data has changed.
@@ -277,7 +279,8 @@ func (w *wordReader) readCells(above []cell, at place) []cell {
 	for _, e := range parts {
 		inside, merge := at, e.child("tcPr", "vMerge")
 		inside.inCell, inside.paper = true, w.cellShade(e, at).over(at.paper)
-		inside.isUnsure = at.isUnsure || w.stale[at.row] || w.stale[e] || !w.asPrevious && isRowFlat(at.row) || w.mayStyleHide(e, at)
+		inside.isUnsure = at.isUnsure || w.stale[at.row] || w.stale[e] || !w.asPrevious && isRowFlat(at.row) || w.mayStyleHide(e, at) ||
+			!w.asPrevious && isMergedAway(e)
 		switch column := len(cells); {
 		case e.child("tcPr", "cellDel") != nil:
 			cells = append(cells, cell{})

@@ -1,6 +1,9 @@
 package extract
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestWordJoinsParagraphsAsAnAcceptedDeletionDoes(t *testing.T) {
 	runsOn := func(mark, text string) string {
@@ -74,4 +77,51 @@ func TestWordLeavesOutSqueezedLetters(t *testing.T) {
 		reading{file: file(`<w:pStyle w:val="Flat"/><w:spacing w:after="0"/>`, ""), want: "Fire", doubt: maybeHidden},
 		reading{file: file(`<w:pStyle w:val="Flat"/><w:spacing w:line="240"/>`, ""), want: "Fire ¶ Hail"},
 	)
+}
+
+func TestWordLeavesOutACellThatIsMergedIntoItsNeighbour(t *testing.T) {
+	table := func(merge, text string) string {
+		return `<w:tbl><w:tr><w:tc><w:tcPr><w:hMerge w:val="restart"/></w:tcPr>` + para("Fire") + "</w:tc><w:tc><w:tcPr>" + merge + "</w:tcPr>" + para(text) + "</w:tc></w:tr></w:tbl>"
+	}
+	checkReadings(t, wordReaderOf(t),
+		reading{file: table("<w:hMerge/>", "Hail"), want: "Fire | […]", doubt: maybeHidden},
+		reading{file: table(`<w:hMerge w:val="continue"/>`, "Hail"), want: "Fire | […]", doubt: maybeHidden},
+		reading{file: table("<w:hMerge/>", ""), want: "Fire |"},
+		reading{file: table(`<w:hMerge w:val="restart"/>`, "Hail"), want: "Fire | Hail"},
+	)
+}
+
+func TestWordLeavesOutABoxThatIsOffThePage(t *testing.T) {
+	const text, unitsPerPoint = "<w:txbxContent><w:p><w:r><w:t>Hail</w:t></w:r></w:p></w:txbxContent>", 12700
+	section := func(margin int) string {
+		return fmt.Sprintf(`<w:sectPr><w:pgSz w:w="12000" w:h="16000"/><w:pgMar w:top="%d" w:left="%[1]d"/></w:sectPr>`, 20*margin)
+	}
+	file := func(box string) string {
+		return "<w:p><w:pPr>" + section(0) + "</w:pPr>" + run("", "Fire") + "</w:p><w:p><w:r>" + box + "</w:r></w:p>" + section(100)
+	}
+	check := func(box string, isOff bool) {
+		r := reading{file: file(box), want: "Fire ¶ Hail"}
+		if isOff {
+			r.want, r.doubt = "Fire", maybeHidden
+		}
+		checkReadings(t, wordReaderOf(t), r)
+	}
+	for _, c := range []struct {
+		axis, from string
+		offset     int
+		isOff      bool
+	}{
+		{"H", "page", -5000, true}, {"H", "page", 600, true}, {"H", "page", -10, false}, {"H", "page", 550, false},
+		{"H", "margin", -200, true}, {"H", "margin", -90, false}, {"H", "column", 5000, true}, {"H", "column", -300, false},
+		{"H", "rightMargin", 5000, true}, {"H", "rightMargin", 0, false},
+		{"V", "page", 800, true}, {"V", "page", 700, false}, {"V", "paragraph", -5000, true}, {"V", "paragraph", -600, false},
+	} {
+		check(fmt.Sprintf(`<w:drawing><anchor><position%s relativeFrom="%s"><posOffset>%d</posOffset></position%[1]s><extent cx="%[4]d" cy="%[4]d"/>%s</anchor></w:drawing>`,
+			c.axis, c.from, c.offset*unitsPerPoint, 60*unitsPerPoint, text), c.isOff)
+	}
+	const old = `<w:pict><shape filled="f" style="position:absolute;width:60pt;height:60pt;%s"><textbox>` + text + "</textbox></shape></w:pict>"
+	check(fmt.Sprintf(old, "margin-left:-5000pt"), true)
+	check(fmt.Sprintf(old, "margin-top:900pt;mso-position-vertical-relative:page"), true)
+	check(fmt.Sprintf(old, "margin-left:-5000pt;mso-position-horizontal:center"), false)
+	check(`<w:pict><group filled="f" style="position:absolute"><shape style="position:absolute;left:9000">`+text+"</shape></group></w:pict>", false)
 }

@@ -19,6 +19,8 @@ type reach struct {
 type margins struct {
 	top, bottom, left, right, width, height float64
 	hasColumns                              bool
+	// widestTop and widestLeft are the widest that any section has.
+	widestTop, widestLeft float64
 }
 
 func marginsOf(body *element) margins {
@@ -41,16 +43,19 @@ func marginsOf(body *element) margins {
 		if e.child("pgMar") != nil {
 			all = append(all, margins{
 				points("pgMar", "top"), points("pgMar", "bottom"), points("pgMar", "left"), points("pgMar", "right"),
-				cmp.Or(points("pgSz", "w"), wholePage.below), cmp.Or(points("pgSz", "h"), wholePage.below), false,
+				cmp.Or(points("pgSz", "w"), wholePage.below), cmp.Or(points("pgSz", "h"), wholePage.below), false, 0, 0,
 			})
 		}
 	}
 	if visit(body); all == nil {
-		return margins{usual, usual, usual, usual, 612, 842, hasColumns}
+		return margins{usual, usual, usual, usual, 612, 842, hasColumns, usual, usual}
 	}
 	m := all[0]
 	for _, o := range all {
-		m = margins{min(m.top, o.top), min(m.bottom, o.bottom), min(m.left, o.left), min(m.right, o.right), max(m.width, o.width), max(m.height, o.height), hasColumns}
+		m = margins{
+			min(m.top, o.top), min(m.bottom, o.bottom), min(m.left, o.left), min(m.right, o.right),
+			max(m.width, o.width), max(m.height, o.height), hasColumns, max(m.widestTop, o.top), max(m.widestLeft, o.left),
+		}
 	}
 	return m
 }
@@ -76,6 +81,28 @@ func (m margins) hold(across, down placing) bool {
 	return across.isInMargin(m.left, m.right, m.width) || down.isInMargin(m.top, m.bottom, m.height)
 }
 
+// isOff reports whether a shape's middle lies beyond an end of a side, wherever that which it is measured from may be.
+func (p placing) isOff(widestFirst, length float64) bool {
+	latest := length
+	switch p.from {
+	case "page", "topMargin", "leftMargin":
+		latest = 0
+	case "margin":
+		latest = widestFirst
+	}
+	middle := p.offset + p.size/2
+	return p.from != "" && (latest+middle < 0 || middle > length)
+}
+
+// isOffPage reports whether the page has no room for most of a shape that is in no other. Word may move it back, or cut it off.
+func (m margins) isOffPage(shape *element) bool {
+	across, down := placingsOfDrawing(shape)
+	if style := styleOfOldShape(shape); style["position"] == "absolute" {
+		across, down = placingsOfOldShape(style)
+	}
+	return across.isOff(m.widestLeft, m.width) || down.isOff(m.widestTop, m.height)
+}
+
 // wholePage is the reach of a shape that is placed on its page, and not by its paragraph.
 var wholePage = reach{above: 850, below: 850}
 
@@ -90,8 +117,7 @@ type laidParagraph struct {
 // coveredParagraphs finds those that an opaque shape in front of the text may cover.
 // Nothing is laid out, so it takes every paragraph to be as short as it could be.
 // defaults are the styles of a paragraph that names none.
-func coveredParagraphs(body *element, defaults ...*element) map[*element]bool {
-	page := marginsOf(body)
+func coveredParagraphs(body *element, page margins, defaults ...*element) map[*element]bool {
 	isMoved := page.hasColumns || slices.ContainsFunc(defaults, func(style *element) bool { _, moves := ownText(style); return moves })
 	all, covered := layOut(body, true, isMoved, nil), map[*element]bool{}
 	for i, p := range all {
@@ -202,7 +228,7 @@ func (m margins) reachOf(across, down placing) []reach {
 	return []reach{r}
 }
 
-func (m margins) reachOfDrawing(anchor *element) []reach {
+func placingsOfDrawing(anchor *element) (across, down placing) {
 	points := func(units string) float64 {
 		const unitsPerPoint = 12700
 		n, _ := strconv.ParseFloat(strings.TrimSpace(units), 64) // no size is a small one
@@ -215,10 +241,14 @@ func (m margins) reachOfDrawing(anchor *element) []reach {
 		}
 		return p
 	}
+	return placed("positionH", "cx"), placed("positionV", "cy")
+}
+
+func (m margins) reachOfDrawing(anchor *element) []reach {
 	if isTrue(anchor.attribute("behindDoc")) || anchor.child("wrapNone") == nil || anchor.find("pic") == nil && !isOpaque(anchor.find("wsp")) {
 		return nil
 	}
-	return m.reachOf(placed("positionH", "cx"), placed("positionV", "cy"))
+	return m.reachOf(placingsOfDrawing(anchor))
 }
 
 func isOpaque(shape *element) bool {
@@ -230,22 +260,30 @@ func isOpaque(shape *element) bool {
 		kind != "line" && !strings.Contains(kind, "Connector")
 }
 
-// reachOfOldShape is for VML, in which a shape is white unless it says otherwise.
-func (m margins) reachOfOldShape(shape *element) []reach {
+func styleOfOldShape(shape *element) map[string]string {
 	style := map[string]string{}
 	for declaration := range strings.SplitSeq(shape.attribute("style"), ";") {
 		name, value, _ := strings.Cut(declaration, ":")
 		style[strings.TrimSpace(name)] = strings.TrimSpace(value)
 	}
-	points := func(name string) float64 {
-		length, _ := pixels(style[name]) // no size is a small one
-		return length / units["pt"]
-	}
-	wrap := shape.child("wrap").attribute("type")
+	return style
+}
+
+// reachOfOldShape is for VML, in which a shape is white unless it says otherwise.
+func (m margins) reachOfOldShape(shape *element) []reach {
+	style, wrap := styleOfOldShape(shape), shape.child("wrap").attribute("type")
 	if style["position"] != "absolute" || strings.HasPrefix(style["z-index"], "-") || wrap != "" && wrap != "none" ||
 		slices.Contains([]string{"f", "false"}, shape.attribute("filled")) && shape.find("imagedata") == nil ||
 		shape.child("fill").attribute("opacity") != "" || shape.attribute("connectortype") != "" {
 		return nil
+	}
+	return m.reachOf(placingsOfOldShape(style))
+}
+
+func placingsOfOldShape(style map[string]string) (across, down placing) {
+	points := func(name string) float64 {
+		length, _ := pixels(style[name]) // no size is a small one
+		return length / units["pt"]
 	}
 	placed := func(axis, side, size, fromText string) placing {
 		p := placing{size: points(size)}
@@ -257,7 +295,13 @@ func (m margins) reachOfOldShape(shape *element) []reach {
 		}
 		return p
 	}
-	return m.reachOf(placed("horizontal", "left", "width", "column"), placed("vertical", "top", "height", "paragraph"))
+	return placed("horizontal", "left", "width", "column"), placed("vertical", "top", "height", "paragraph")
+}
+
+// isMergedAway reports whether a cell only continues the one to its left, which is then shown in its place.
+func isMergedAway(cell *element) bool {
+	merge := cell.child("tcPr", "hMerge")
+	return merge != nil && merge.value() != "restart"
 }
 
 // isRowFlat reports whether a row is too low to show any text, which is how forms hide one.

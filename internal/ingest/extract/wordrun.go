@@ -55,7 +55,9 @@ func (w *wordReader) readInRun(e, run *element, shown truth, at place) {
 	case name == "drawing", name == "pict":
 		w.pictures++
 		w.endsInPicture = w.endsInPicture || e.child("inline") != nil || e.child("shape", "imagedata") != nil
-		w.readShapes(e, at.paper)
+		for _, shape := range e.Children {
+			w.readShape(shape, place{paper: at.paper, isUnsure: !w.asPrevious && w.margins.isOffPage(shape)})
+		}
 	case name == "object", name == "contentPart":
 		w.omit(embeddedPart)
 	default:
@@ -92,26 +94,24 @@ func (w *wordReader) writeRunText(text string, run *element, shown truth, at pla
 	w.writeIf(shown, text)
 }
 
-// readShapes looks through a drawing for what has text.
-func (w *wordReader) readShapes(drawing *element, paper *colour) {
-	for _, e := range drawing.children() {
-		switch name := e.name(); {
-		case name == "Fallback" || isHiddenShape(e):
-		case name == "txbxContent", name == "p":
-			w.asides = append(w.asides, func() {
-				if name == "p" {
-					w.readElement(e, place{paper: paper})
-				} else {
-					w.read(e, place{paper: paper})
-				}
-			})
-		case name == "graphicData" && !isPlainGraphic(e), name == "textpath", name == "control", name == "contentPart":
-			w.doubt(embeddedPart)
-		default:
-			if isLargePicture(e) {
-				w.doubt(largePicture)
-			}
-			w.readShapes(e, w.shapeGround(e, paper))
+// readShape looks through a part of a drawing for what has text.
+func (w *wordReader) readShape(e *element, at place) {
+	switch name := e.name(); {
+	case name == "Fallback" || isHiddenShape(e):
+	case name == "txbxContent":
+		w.asides = append(w.asides, func() { w.read(e, at) })
+	case name == "p":
+		w.asides = append(w.asides, func() { w.readElement(e, at) })
+	case name == "graphicData" && !isPlainGraphic(e), name == "textpath", name == "control", name == "contentPart":
+		w.doubt(embeddedPart)
+	default:
+		if isLargePicture(e) {
+			w.doubt(largePicture)
+		}
+		inside := at
+		inside.paper = w.shapeGround(e, at.paper)
+		for _, part := range e.Children {
+			w.readShape(part, inside)
 		}
 	}
 }
