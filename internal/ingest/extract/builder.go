@@ -62,8 +62,8 @@ type draft struct {
 	endsTerm bool
 	// endsNumber says the same of a digit alone.
 	endsNumber bool
-	// endsPart says that a sentence may begin here, which needs a fingerprint of its own.
-	endsPart bool
+	// endsPart says that a sentence may begin here, which needs a fingerprint of its own. endsHeading says that one does.
+	endsPart, endsHeading bool
 	// endsInPicture says that a picture has followed the text. If more text comes, it may stand for a sign or a word.
 	endsInPicture bool
 }
@@ -78,21 +78,36 @@ func (b *builder) write(text string) {
 			b.hasWords, b.firstPage = true, b.page
 		}
 	}
-	if b.endsTerm && isAlphanumeric(firstLetter(text)) || b.endsNumber && unicode.IsDigit(firstLetter(text)) ||
-		b.endsPart && !runsOn(b.text, text) {
+	if b.endsPart && strings.TrimSpace(text) != "" {
+		text, b.endsPart = b.partBreak(text)+text, false
+	}
+	if b.endsTerm && isAlphanumeric(firstLetter(text)) || b.endsNumber && unicode.IsDigit(firstLetter(text)) {
 		text = " " + text
 	}
-	b.endsTerm, b.endsNumber, b.endsPart = b.endsTerm && text == "", b.endsNumber && text == "", b.endsPart && text == ""
+	b.endsTerm, b.endsNumber = b.endsTerm && text == "", b.endsNumber && text == ""
 	if b.size += len(text); b.size <= maxText {
 		b.text = append(b.text, text...)
 	}
 }
 
-// cutTerm matches two texts, with a NUL between them, of which the second surely begins no sentence.
-var cutTerm = regexp.MustCompile(`\pL\x00\p{Ll}|\d[.,]?\x00\d|[\pL\pN]-\x00|[\p{Han}\p{Hiragana}\p{Katakana}]\x00\p{Lo}|\x00([\s.,;:!?)]|$)`)
+var (
+	// cutTerm matches two texts, with a NUL between them, if that has surely cut a word or a number, or comes before a stop.
+	cutTerm = regexp.MustCompile(`\pL\x00\p{Ll}|\d[.,]?\x00\d|[\pL\pN]-\x00\S|[\p{Han}\p{Hiragana}\p{Katakana}]\x00\p{Lo}|\x00\s*[.,;:!?)]`)
+	// cutSentence matches them if it lies between two words of one sentence.
+	cutSentence = regexp.MustCompile(`\x00\s*\p{Ll}`)
+)
 
-func runsOn(before []byte, text string) bool {
-	return cutTerm.MatchString(string(before[max(0, len(before)-2*utf8.UTFMax):]) + "\x00" + text)
+// partBreak returns what stands between two parts of a paragraph. Where a sentence may begin after no stop, that is a
+// tab, which gives each side a fingerprint of its own whatever its first letter.
+func (b *builder) partBreak(text string) string {
+	join := string(b.text[max(0, len(b.text)-2*utf8.UTFMax):]) + "\x00" + text
+	switch {
+	case !b.endsHeading && cutTerm.MatchString(join):
+		return ""
+	case !b.endsHeading && cutSentence.MatchString(join), !b.isWithinSentence(), b.lastLetter() == '\t', text[0] == '\t':
+		return " "
+	}
+	return "\t"
 }
 
 // cite notes that the open paragraph has the text of a piece of the file, which the earlier reader may have read too.

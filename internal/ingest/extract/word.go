@@ -6,10 +6,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 	"unicode/utf16"
 )
 
@@ -187,6 +187,12 @@ func alternative(e *element) *element {
 	return choice
 }
 
+// A script without spaces or capitals shows no cut word. There, a short text without punctuation is taken for a heading,
+// if leastStatement bytes follow it.
+var unspacedHeading = regexp.MustCompile(`^[^、。，]{0,40}[\p{Han}\p{Hiragana}\p{Katakana}]$`)
+
+const leastStatement = 15
+
 // readParagraph takes one that may be in several parts, of which only the last has kept its end, and so its style.
 func (w *wordReader) readParagraph(parts []*element, around place) {
 	if len(parts) == 0 {
@@ -199,9 +205,15 @@ func (w *wordReader) readParagraph(parts []*element, around place) {
 	}
 	w.heading, at.isUnsure = w.isHeading(at), at.isUnsure || w.covered[p]
 	w.numberParagraph(p, at)
+	afterHeading := false
 	for i, part := range parts {
-		w.endsPart = i > 0 && w.hasWords && !unicode.IsSpace(w.lastLetter())
 		inside := w.inParagraph(part, around)
+		if size, _ := ownText(part); i > 0 && w.hasWords {
+			w.endsPart, w.endsHeading = true, afterHeading && !w.isHeading(inside) || size >= leastStatement && unspacedHeading.Match(w.text)
+		}
+		if part.find("t") != nil {
+			afterHeading = w.isHeading(inside)
+		}
 		inside.isUnsure = inside.isUnsure || w.covered[part]
 		w.read(part, inside)
 	}

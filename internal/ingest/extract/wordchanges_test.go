@@ -3,6 +3,12 @@ package extract
 import (
 	"fmt"
 	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 func TestWordJoinsParagraphsAsAnAcceptedDeletionDoes(t *testing.T) {
@@ -12,15 +18,39 @@ func TestWordJoinsParagraphsAsAnAcceptedDeletionDoes(t *testing.T) {
 	checkReadings(t, wordReaderOf(t),
 		reading{file: runsOn("del", "It is un") + para("insured."), want: "It is uninsured."},
 		reading{file: runsOn("moveFrom", "Up to 5") + "<w:bookmarkEnd/>" + runsOn("del", "0,") + para("000.") + para("Hail"), want: "Up to 50,000. ¶ Hail"},
-		reading{file: runsOn("del", "Findings") + para("It sank."), want: "Findings It sank."},
-		reading{file: runsOn("del", "Findings") + para("“It sank.”"), want: "Findings “It sank.”"},
-		reading{file: runsOn("del", "Findings -") + para("It sank."), want: "Findings - It sank."},
+		reading{file: runsOn("del", "Findings") + para("It sank."), want: "Findings\tIt sank."},
+		reading{file: runsOn("del", "Findings") + para("“It sank.”"), want: "Findings\t“It sank.”"},
+		reading{file: runsOn("del", "Findings -") + para("It sank."), want: "Findings -\tIt sank."},
+		reading{file: runsOn("del", "The ship ") + para("sank."), want: "The ship sank."},
+		reading{file: runsOn("del", "The ship,") + para("alas, sank."), want: "The ship, alas, sank."},
+		reading{file: runsOn("del", "火災は、保険") + para("金の対象になります。"), want: "火災は、保険金の対象になります。"},
 		reading{file: runsOn("del", "保険") + para("金"), want: "保険金"},
 		reading{file: runsOn("del", "It sank.") + para("3 died."), want: "It sank. 3 died."},
 		reading{file: runsOn("del", "CLM-2026-") + runsOn("del", "AB12") + para("."), want: "CLM-2026-AB12."},
 		reading{file: para("Fire") + runsOn("del", "") + para("Hail"), want: "Fire ¶ Hail"},
 		reading{file: para("Fire") + runsOn("del", "Hail"), want: "Fire ¶ Hail"},
 	)
+}
+
+func TestASentenceThatATrackedChangeJoinsToAHeadingKeepsItsRetraction(t *testing.T) {
+	read := func(body string) []*picketv1.Chunk {
+		text, err := Word(wordFileOf(t, body, ""))
+		require.NoError(t, err)
+		return []*picketv1.Chunk{{Text: text.Paragraphs[len(text.Paragraphs)-1].Text}}
+	}
+	for _, c := range []struct{ style, heading, sentence string }{
+		{"", "Findings about the ship", "(Tern scuttled her off the coast for the money.)"},
+		{"", "Findings about the ship ", "(Tern scuttled her off the coast for the money.)"},
+		{"", "Findings about the ship", " 3 of the crew scuttled her for the money."},
+		{"", "ממצאים על הספינה", "הקברניט הטביע אותה ליד החוף בשביל הכסף."},
+		{"", "船に関する調査結果", "船長は保険金のために沖合で船を沈めました。"},
+		{"Heading1", "Findings about the ship", "van Dam scuttled her off the coast for the money."},
+	} {
+		heading := `<w:p><w:pPr><w:pStyle w:val="` + c.style + `"/><w:rPr><w:del/></w:rPr></w:pPr>` + run("", c.heading) + "</w:p>"
+		marks := fingerprint.Mark(read(heading+para(c.sentence)), nil)
+		found, _ := marks.Find(read(para("Conclusions") + para(c.sentence)))
+		assert.NotEmpty(t, found, c.sentence)
+	}
 }
 
 func TestWordMergesNoCellAcrossARowThatIsGone(t *testing.T) {
