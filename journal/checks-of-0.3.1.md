@@ -64,6 +64,9 @@ Another second reader found these later changes less strict:
 - The assertion that the rest of a split of 0.3.0 stays readable went with [a regression that is still open](bugs/upgrade-takes-rest-of-split-for-old-id.md). A test now requires that it is listed, and that its line opens it.
 - The controller's model calls a spare sound even while it is down.
 
+A model that had not written it judged the change to `pdf-close-cells-run-together` in 14bc16f3, and found the script true to what is still broken. Its first table is now read rightly,
+and has a Go test. The present one fails, as does one with different long words, and its control passes. The rows run together too, which the README now says.
+
 ## Long runs
 
 These ran on a3e30d04, at load averages of up to 140. See also [the tests that had failed, or were quieted](bugs/tests-that-failed-or-were-quieted.md).

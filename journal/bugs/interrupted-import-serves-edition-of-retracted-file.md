@@ -12,5 +12,4 @@
 
 **Cost.** Files that come to that folder before an import has finished are held too.
 
-**Still open.** The cut still comes first if some of the file's text has gone to another file in the same import, since the store needs it to tell that from a copy (`interrupted-import-serves-edition-beside-moved-text`).
-It also does for a file that is served, which must be withdrawn at once.
+**Still open.** The cut still comes first for a file that is served, which must be withdrawn at once. The case in which [some text has moved too](interrupted-import-serves-edition-beside-moved-text.md) is mended.

@@ -12,3 +12,4 @@ This is still open.
   - The wall against the whole group had covered other gaps, such as [a first parent in a large load](large-loads-first-parent-sheds-revocation.md), which then leaked more widely.
 - **Not chosen.** A wall against the group that is added also shuts out those who read before. An index of members by group
   is a second key for each membership, and one that it missed would be a leak.
+- **Test** of the undoing: `TestARevokedGroupGetsOneWallForEachFileThatMoves`, seen to fail with the narrowing.

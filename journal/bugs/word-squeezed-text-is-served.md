@@ -4,7 +4,7 @@
 
 **Cause.** A run's size was judged, but not its scale or an exact height of its line.
 
-**Fix.** Text under a fifth of its width, or in a line under 3 points, is left out with a warning. The same check once saw text served from a box far off the page, and from a cell that `hMerge` continues. Nobody has tried those in Word.
+**Fix.** Text under a fifth of its width, or in a line under 3 points, is left out with a warning. The same check once saw text served from a box far off the page, and from a cell that `hMerge` continues, which are [mended too](word-box-off-the-page-is-served.md).
 
 **Test.** `TestWordLeavesOutSqueezedLetters`, seen to fail.
 

@@ -6,4 +6,4 @@
 
 **Fix.** A fill that is 85% transparent or more is hollow. A cell that a striking or hiding part may apply to is left out, with a warning.
 
-**Test.** `TestWordLeavesOutTransparentLetters`, seen to fail; `TestWordLeavesOutWhatATablesStyleStrikesOut`, whose case the finder's script showed.
+**Test.** `TestWordLeavesOutTransparentLetters` and `TestWordLeavesOutWhatATablesStyleStrikesOut`, seen to fail.

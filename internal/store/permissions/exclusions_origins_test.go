@@ -1,6 +1,9 @@
 package permissions_test
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -148,5 +151,97 @@ func TestAPlainReturnEndsTheWallAgainstAThingsOwnRevokedGroup(t *testing.T) {
 		assert.Contains(t, f.rows(), "doc:d,blocked,group:temps", object)
 		f.feed(object + ",parent," + home)
 		assert.True(t, f.reads("ana", "doc:d"), object)
+	}
+}
+
+// newRevokedGroup has a document from which the temps were revoked. Of those, ana still reads it as a senior, and carl doesn't.
+func newRevokedGroup(t *testing.T) fixture {
+	f := newFixture(t)
+	f.feed("doc:d,parent,folder:home", "folder:home,parent,folder:current", "doc:d,viewer,group:temps", "folder:home,viewer,group:seniors",
+		"group:temps,member,user:ana", "group:temps,member,user:carl", "group:seniors,member,user:ana", "group:staff,member,user:carl",
+		"folder:open,viewer,group:staff", "folder:other,viewer,group:others", "folder:current,viewer,user:boss", "folder:archive,viewer,user:boss")
+	f.write(&request{}, "-doc:d,viewer,group:temps")
+	return f
+}
+
+func TestAReturnEndsTheWallAgainstARevokedGroupWhoeverViewedThePlacesBetween(t *testing.T) {
+	for _, way := range [][]string{{"open"}, {"empty"}, {"open", "other"}, {"other", "open", "other"}} {
+		f := newRevokedGroup(t)
+		for range 2 {
+			for _, folder := range way {
+				f.feed("doc:d,parent,folder:" + folder)
+				assert.False(t, f.reads("carl", "doc:d"), "in %s of %v", folder, way)
+			}
+			f.feed("doc:d,parent,folder:home")
+			assert.True(t, f.reads("ana", "doc:d"), way)
+			assert.False(t, f.reads("carl", "doc:d"), way)
+		}
+	}
+}
+
+func TestARevocationThatIsMadeWhileAThingIsAwayOutlastsItsReturn(t *testing.T) {
+	for _, viewer := range []string{"user:ana", "group:auditors", "group:temps"} {
+		f := newRevokedGroup(t)
+		f.feed("doc:d,parent,folder:empty")
+		f.feed("group:auditors,member,user:ana")
+		f.write(&request{}, "doc:d,viewer,"+viewer)
+		f.write(&request{}, "-doc:d,viewer,"+viewer)
+		f.feed("doc:d,parent,folder:home")
+		assert.False(t, f.reads("ana", "doc:d"), viewer)
+	}
+}
+
+func TestAWallThatAFoldersNewViewerHasPutBackOutlastsFurtherTrips(t *testing.T) {
+	f := newRevokedGroup(t)
+	f.feed("doc:d,parent,folder:open")
+	f.feed("folder:home,viewer,group:staff")
+	for _, folder := range []string{"home", "open", "home", "other", "home"} {
+		f.feed("doc:d,parent,folder:" + folder)
+		assert.False(t, f.reads("carl", "doc:d"), folder)
+	}
+}
+
+func TestAFolderThatADocumentOnlyPassedThroughInOneWriteEndsNoWall(t *testing.T) {
+	f := newRevokedGroup(t)
+	f.feed("doc:d,parent,folder:new", "folder:new,viewer,group:staff", "doc:d,parent,folder:empty")
+	f.feed("doc:d,parent,folder:new")
+	assert.False(t, f.reads("carl", "doc:d"))
+}
+
+func TestAReturnToAFolderThatHasMovedEndsTheWallUnlessThatAddsAViewer(t *testing.T) {
+	for name, c := range map[string]struct {
+		rows    []string
+		isEnded bool
+	}{
+		"the same viewer":              {nil, true},
+		"another viewer":               {[]string{"folder:archive,viewer,group:staff"}, false},
+		"one whom the first got later": {[]string{"folder:archive,viewer,group:staff", "folder:current,viewer,group:staff"}, false},
+	} {
+		f := newRevokedGroup(t)
+		f.feed("doc:d,parent,folder:open")
+		f.feed(append(c.rows, "folder:home,parent,folder:archive")...)
+		for range 3 {
+			f.feed("doc:d,parent,folder:home")
+			assert.Equal(t, c.isEnded, f.reads("ana", "doc:d"), name)
+			assert.False(t, f.reads("carl", "doc:d"), name)
+			f.feed("doc:d,parent,folder:open")
+		}
+	}
+}
+
+func TestARevokedGroupGetsOneWallForEachFileThatMoves(t *testing.T) {
+	f := newFixture(t)
+	rows := []string{"doc:d,parent,folder:new", "folder:new,viewer,group:everyone", "folder:settled,viewer,group:seniors"}
+	for i := range 40 {
+		rows = append(rows, fmt.Sprint("group:everyone,member,user:u", i), fmt.Sprint("group:seniors,member,user:u", i))
+	}
+	f.feed(append(rows, "group:everyone,member,user:late", "group:seniors,member,user:cy")...)
+	f.write(&request{}, "-folder:new,viewer,group:everyone")
+	f.feed("doc:d,parent,folder:settled")
+	walls := slices.DeleteFunc(f.rows(), func(row string) bool { return !strings.HasPrefix(row, "doc:d,blocked,") })
+	assert.Equal(t, []string{"doc:d,blocked,group:everyone"}, walls)
+	f.feed("group:seniors,member,user:late")
+	for user, reads := range map[string]bool{"u0": false, "late": false, "cy": true} {
+		assert.Equal(t, reads, f.reads(user, "doc:d"), user)
 	}
 }
