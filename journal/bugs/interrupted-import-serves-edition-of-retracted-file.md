@@ -12,4 +12,4 @@
 
 **Cost.** Files that come to that folder before an import has finished are held too.
 
-**Still open.** The cut still comes first for a file that is served, which must be withdrawn at once. The case in which [some text has moved too](interrupted-import-serves-edition-beside-moved-text.md) is mended.
+It missed a file [whose text has moved too](interrupted-import-serves-edition-beside-moved-text.md), and [two more cases](unfinished-import-sheds-retraction-or-expiry.md).

@@ -257,6 +257,45 @@ func TestWhatReplacesARetractedFileIsHeldWhereverItsImportStopsThoughItsTextHasM
 	}
 }
 
+func TestWhatReplacesARetractedFileIsHeldThoughAKeyForDocumentsHasLeftItOut(t *testing.T) {
+	s := newSite(t)
+	s.write("hb/stays.md", "stays")
+	s.write("hb/first.md", "first")
+	s.load("hb")
+	s.closeSomehow(0, "hb/first.md")
+	s.remove("hb/first.md")
+	s.write("hb/second.md", "second")
+	s.documentsOnly = true
+	for range 2 {
+		_, err := s.try(importer.Options{}, "hb")
+		require.ErrorContains(t, err, "these files are not loaded")
+	}
+	s.documentsOnly = false
+	s.load("hb")
+	s.write("hb/later.md", "later")
+	s.load("hb")
+	require.Equal(t, list("hb/later.md later", "hb/stays.md stays"), s.paragraphs())
+}
+
+func TestWhatReplacesAnExpiredFileIsHeldWhereverItsImportStops(t *testing.T) {
+	for writes, isStopped := 0, true; isStopped; writes++ {
+		s := newSite(t)
+		s.write("hb/stays.md", "stays")
+		s.write("hb/first.md", "first")
+		s.load("hb")
+		s.closeSomehow(1, "hb/first.md")
+		s.remove("hb/first.md")
+		s.write("hb/second.md", "second")
+		if isStopped = s.stopsAfter(writes, "hb"); isStopped {
+			s.load("hb")
+		}
+		s.write("hb/later.md", "later")
+		s.load("hb")
+		require.Equal(t, list("hb/later.md later", "hb/stays.md stays"), s.paragraphs(), "after %d writes", writes)
+		require.Equal(t, map[string][]string{"doc:hb/first.md": {"doc:hb/second.md"}}, s.heldByGiver())
+	}
+}
+
 // stopsAfter fails all but the first writes of an import, and reports whether it needed more.
 func (s *site) stopsAfter(writes int, root string) bool {
 	s.around = func(write func() error) error {

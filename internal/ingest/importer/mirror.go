@@ -23,7 +23,7 @@ type moves struct {
 	// deletions is all that is carried out of a plan with stale files that are refused.
 	deletions  *tree.Plan
 	renumbered []feedmoves.Renumbering
-	// lateCuts are recorded after the puts.
+	// lateCuts are recorded after the puts, unless some have been left to another key.
 	lateCuts []*picketv1.Transfer
 	// unnamed has, by document of a feed, the ids that it may have had and that its moved_from lacks.
 	unnamed map[string][]string

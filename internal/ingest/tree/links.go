@@ -226,6 +226,7 @@ func (m *matcher) recordCuts(plan *Plan) {
 			plan.Forgetful = append(plan.Forgetful, id)
 		}
 	}
+	m.finishCuts(plan)
 	m.recordReturns(plan)
 	// Where a file goes to an id that has a record, no later import could tell whether this one got as far as putting it there.
 	for _, id := range slices.Sorted(maps.Keys(m.movedTo)) {

@@ -87,16 +87,38 @@ func (m *matcher) mayHaveReturned(id string) bool {
 	return since.IsZero() || lastCutAt(doc).Before(since)
 }
 
-// vanishesNow reports whether this import is the first to miss a document that has vanished.
-func (m *matcher) vanishesNow(id string) bool { return isServed(m.stored[id]) || len(m.lost[id]) > 0 }
+// vanishesNow reports whether this import is the first to miss a document that has vanished, of those that have finished.
+func (m *matcher) vanishesNow(id string) bool {
+	return isServed(m.stored[id]) || len(m.lost[id]) > 0 || unfinishedCut(m.stored[id]) != nil
+}
 
-// PutOffCuts returns the cuts that must follow the puts: those of retracted files with a suspect that shares only their
-// folder. The retraction passes with a put, and once a file's loss is recorded no import suspects such a file.
+// unfinishedCut returns that of a withdrawn document whose import didn't get to the end of its puts, or nil.
+func unfinishedCut(doc *picketv1.StoredDocument) *picketv1.Transfer {
+	if cut := newestCut(doc); doc.GetWithdrawn() && cut != nil && isLastCut(doc, cut) && !endsInLoss(doc) {
+		return cut
+	}
+	return nil
+}
+
+// finishCuts dates the unfinished cuts of the files that are still gone.
+func (m *matcher) finishCuts(plan *Plan) {
+	for _, id := range slices.Sorted(maps.Keys(m.gone)) {
+		if cut := unfinishedCut(m.stored[id]); cut != nil && m.hasVanished(id) {
+			plan.Transfers = append(plan.Transfers, &picketv1.Transfer{
+				From: id, Passages: cut.GetPassages(), HighBits: cut.GetHighBits(), LostAt: timestamppb.New(m.Now),
+			})
+		}
+	}
+}
+
+// PutOffCuts returns the cuts that must follow the puts: those of files with a retraction or an expiry, and a suspect that
+// shares only their folder. Those pass with a put, and once a file's loss is recorded no import suspects such a file.
 // The store needs a cut first all the same, to tell moved text from a copy, so Transfers keeps one that ends in no loss.
 func (p *Plan) PutOffCuts() (late []*picketv1.Transfer) {
 	m, isNeighbour := p.matcher, func(l *link) bool { return l.folder != "" }
 	for _, t := range p.Transfers {
-		if t.GetTo() == "" && !isServed(m.stored[t.GetFrom()]) && slices.ContainsFunc(m.linksFrom[t.GetFrom()], isNeighbour) {
+		doc := m.stored[t.GetFrom()]
+		if t.GetTo() == "" && (doc.GetHasRetractions() || doc.GetExpiresAt() != nil) && slices.ContainsFunc(m.linksFrom[t.GetFrom()], isNeighbour) {
 			late = append(late, proto.CloneOf(t))
 			t.LostAt = timestamppb.New(returnDate)
 		}
@@ -110,12 +132,17 @@ var returnDate = time.Unix(1, 0)
 
 // endsInLoss reports whether a document's newest cut was made in its latest version, and has not come back.
 func endsInLoss(doc *picketv1.StoredDocument) bool {
+	cut := newestCut(doc)
+	return cut != nil && isLastCut(doc, cut) && !cut.GetLostAt().AsTime().Equal(returnDate)
+}
+
+func newestCut(doc *picketv1.StoredDocument) *picketv1.Transfer {
 	for _, cut := range slices.Backward(doc.GetTransfers()) {
 		if cut.GetTo() == "" {
-			return isLastCut(doc, cut) && !cut.GetLostAt().AsTime().Equal(returnDate)
+			return cut
 		}
 	}
-	return false
+	return nil
 }
 
 // recordReturns notes the retracted files that have only text which they once lost. They get no new version, so nothing
