@@ -8,4 +8,4 @@ Found by an independent check of loads, run by a model. In a cluster that had im
 
 **Test.** `TestAnExportCarriesRevocationsAndEndsWithoutAGrant`.
 
-The first version missed the import that reads nothing from the store. Revoked parents and lowered clearances still have no row.
+The first version missed the import that reads nothing from the store.

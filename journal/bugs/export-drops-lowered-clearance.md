@@ -10,4 +10,4 @@ Found by the model that made exports carry revocations.
 
 **Test.** `TestAnExportCarriesLoweredClearances`.
 
-**Still open.** An export has no row for a revoked parent, nor for the folders with ends that a document has left.
+**Still open.** An export has no row for the folders with ends that a document has left.

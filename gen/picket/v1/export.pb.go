@@ -168,6 +168,7 @@ type ListPermissionsResponse struct {
 	SourceNotes map[string][]byte `protobuf:"bytes,7,rep,name=source_notes,json=sourceNotes,proto3" json:"source_notes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// With with_sources, the viewers and members that were revoked, and that no feed has opened since.
 	// A clearance that was lowered has the level 0 here. What is left of it is among the permissions.
+	// A parent that was revoked is here while a source still has a row for it, with that row's folder.
 	Revoked       []*PermissionChange `protobuf:"bytes,8,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -38,7 +38,7 @@ func (l *loader) planRows(
 	if err != nil {
 		return plan, err
 	}
-	if len(stale)+len(l.refused) == 0 && !inSteps && !l.series.InSteps && !l.isInFolders() && !wanted.HasEndRows() {
+	if len(stale)+len(l.refused) == 0 && !inSteps && !l.series.InSteps && !l.isInFolders() && !wanted.NeedsState() {
 		// No need to read the store, unless a name is in doubt, the rows pass through a folder cycle, or one is denied.
 		problems, _, err := l.checkNames(ctx, wanted, nil, documents, rules.Keep)
 		if err != nil {

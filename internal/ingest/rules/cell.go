@@ -62,6 +62,8 @@ func parseRelation(cell string) (_ Relation, value uint8, _ error) {
 		return Viewer, revoked, nil
 	case Member.String() + revokedSuffix:
 		return Member, revoked, nil
+	case Parent.String() + revokedSuffix:
+		return Parent, revoked, nil
 	case higherLevelRevoked:
 		return Level, 0, nil
 	case keys.ViewerUntil:

@@ -30,6 +30,8 @@ type Diff struct {
 	final, wanted *Set
 	// claims change no rule. They tell the store what the source has, and what it no longer asks for.
 	claims []Step
+	// unfiledRows follow the revocations of parents. They are held back, and so keep the folders' names for the next export.
+	unfiledRows []Step
 	// revoked has the slots that the files revoke. Such a row is no missing one, which would end its own pin.
 	revoked map[slot]bool
 	// stale takes away the holds that interrupted runs left behind.
@@ -191,7 +193,7 @@ func (d *Diff) Abandoned() (steps []Step) {
 func (d *Diff) AtOnce() []Step {
 	moves, rest := splitMoves(d.Steps)
 	resumptions, rest := splitResumptions(rest)
-	return slices.Concat(rest, slices.Concat(d.byDepth(moves)...), d.claims,
+	return slices.Concat(rest, slices.Concat(d.byDepth(moves)...), d.claims, d.unfiledRows,
 		d.wanted.endClaims(&d.current.Set), d.lastLowerings(), resumptions, d.stale)
 }
 

@@ -71,9 +71,6 @@ func (s *Set) AsRows(rules []Rule) []Rule {
 	return slices.Concat(slices.DeleteFunc(ends, func(end Rule) bool { return written[end.slot()] }), imposed, rows)
 }
 
-// HasEndRows reports whether an end has a row of its own. Steps is not enough to load that.
-func (s *Set) HasEndRows() bool { return len(s.endRows) > 0 }
-
 // endClaims gives a second source to each end that has a row of its own, so that no feed postpones it without a lift.
 // The steps must follow the parents: the store takes them to say that the end is waiting for no grant.
 func (s *Set) endClaims(current *Set) (steps []Step) {

@@ -87,7 +87,7 @@ func (d *Diff) Plan(stored []string) Plan {
 	resumptions, opening := splitResumptions(opening)
 	return Plan{
 		Close: slices.Concat(closeSteps...),
-		Open:  slices.Concat(phases.of(joining), phases.of(opening), d.lastLowerings(), phases.of(resumptions), lift, d.stale),
+		Open:  slices.Concat(phases.of(joining), phases.of(opening), d.unfiledRows, d.lastLowerings(), phases.of(resumptions), lift, d.stale),
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 // A revocation stores no rule, and an end may outlast its grant. An export has a row for each all the same, or the next
 // sync of the cluster that imports it would let their subjects back in.
 
-// revoked is the Value of a viewer or membership that stands for its own revocation. It is never among a Set's rules.
+// revoked is the Value of a viewer, membership or parent that stands for its own revocation. It is never among a Set's rules.
 const revoked = 2
 
 // revokedSuffix ends the relation of such a row.
@@ -20,7 +20,7 @@ const revokedSuffix = "_revoked"
 const higherLevelRevoked = "higher_level" + revokedSuffix
 
 func (r Rule) isRevocation() bool {
-	return r.AtMost || (r.Relation == Viewer || r.Relation == Member) && r.Value == revoked
+	return r.AtMost || (r.Relation == Viewer || r.Relation == Member || r.Relation == Parent) && r.Value == revoked
 }
 
 // Revocations returns the sorted rows for the standing revocations. With a source, it has those that hold back a row of that one.
@@ -39,7 +39,7 @@ func (s *State) Revocations(source string) (rows []Rule) {
 			rows = append(rows, r)
 		}
 	}
-	return rows
+	return append(rows, s.unfilings(source)...)
 }
 
 func (s *State) isRevoked(grant Rule) bool {
@@ -56,10 +56,12 @@ func revocationOf(grant Rule) Step { return Step{Rule: grant.withSource(keys.ByH
 // wantRevocations makes those of the files that the store lacks. They come first, and so hold back a row that contradicts them.
 func (d *Diff) wantRevocations() {
 	d.revoked = map[slot]bool{}
-	for _, r := range d.wanted.revocations {
-		d.revoked[r.slot()] = true
-	}
 	d.Steps = slices.DeleteFunc(append(d.wanted.revocationSteps(), d.wanted.loweringSteps()...), func(s Step) bool { return d.current.isRevoked(s.Rule) })
+	for _, r := range d.wanted.revocations {
+		if d.revoked[r.slot()] = true; r.Relation == Parent {
+			d.wantUnfiled(r)
+		}
+	}
 }
 
 // onlyPins reports whether a step revokes a viewer that neither the store nor the files have. It closes nothing, so it
@@ -74,7 +76,7 @@ func (d *Diff) onlyPins(s Step) bool {
 
 func (s *Set) revocationSteps() (steps []Step) {
 	for _, r := range s.revocations {
-		if !r.AtMost {
+		if !r.AtMost && r.Relation != Parent {
 			r.Value = 0
 			steps = append(steps, revocationOf(r))
 		}

@@ -17,6 +17,8 @@ type State struct {
 	// revoked has the viewers and memberships with a pin, and lowered the users whose clearance has one.
 	revoked Set
 	lowered map[string]bool
+	// unfiled has the parents with a pin.
+	unfiled Set
 	// Notes has each source's encoded Note.
 	Notes map[string][]byte
 }
@@ -87,9 +89,12 @@ func (s *State) AddPage(page *picketv1.ListPermissionsResponse) error {
 		if err != nil {
 			return err
 		}
-		if rule.Relation == Level {
+		switch rule.Relation {
+		case Level:
 			s.lowered[rule.Object] = true
-		} else {
+		case Parent:
+			s.unfiled.Put(rule)
+		default:
 			s.revoked.Put(rule)
 		}
 	}

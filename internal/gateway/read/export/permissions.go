@@ -135,6 +135,11 @@ func listsFolder(pin *wire.PermissionPin, folder []byte) bool {
 	})
 }
 
+// isFeedsParent reports whether a pin on a parent holds back a source's own row, and no guess.
+func isFeedsParent(wish *wire.PermissionPin_Wish) bool {
+	return wish.Present && len(wish.Target) > 0 && picketv1.HeldChange_Reason(wish.Reason) != picketv1.HeldChange_REASON_GUESSED
+}
+
 func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermissionsRequest, op *wire.Op) error {
 	fact, err := keys.ParseFact(keys.Name(op.GetKey()), nil)
 	if err != nil {
@@ -145,8 +150,13 @@ func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermission
 		return err
 	}
 	isGrant, isClearance := fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf, fact.Relation == keys.Level && !fact.Restricts()
-	if pin.Closed && !pin.Reopened && !req.GetOnlyHeld() && (isGrant || isClearance) {
-		page.Revoked = append(page.Revoked, fact.Change(isGrant))
+	if pin.Closed && !pin.Reopened && !req.GetOnlyHeld() {
+		if isGrant || isClearance {
+			page.Revoked = append(page.Revoked, fact.Change(isGrant))
+		} else if i := slices.IndexFunc(pin.Wishes, isFeedsParent); fact.Relation == keys.Parent && i >= 0 {
+			fact.Target = pin.Wishes[i].Target
+			page.Revoked = append(page.Revoked, fact.Change(true))
+		}
 	}
 	for _, wish := range pin.Wishes {
 		held := keys.Held(fact, wish)
