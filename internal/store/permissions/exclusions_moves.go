@@ -21,6 +21,8 @@ type transit struct {
 	// object has the text now. It had the name old before, and lay in from, which may be nil.
 	object, old string
 	from        *folder
+	// left is how from stood then, if the text may first be judged later. Otherwise it is nil.
+	left departure
 	// wasServed says that from gave the text its grants.
 	wasServed bool
 	// source makes the move. owner is that source if it is authoritative.
@@ -63,7 +65,7 @@ func cutExcludedAt(keptFrom string) (origin string, ok bool) {
 	return strings.CutPrefix(keptFrom, excludedAt)
 }
 
-// transitPrefix and an object, in the bucket keys.Derived, hold the folder that it has left behind a temporary wall.
+// transitPrefix and an object, in the bucket keys.Derived, hold its departure behind a temporary wall, as JSON.
 const transitPrefix = "Transit1/"
 
 // firstPlacePrefix and an object hold the earlierExclusions that it had when it got its first parent behind a temporary wall.
@@ -98,18 +100,21 @@ func (w *writer) judgeMove(before, after *slot, source string) {
 	if t.from == nil && len(w.originsOf(object)) == 0 {
 		t.ignores = func(h holder, r regain) bool { return w.isSparedByFirstPlace(h, r, source) }
 	}
+	if !isDocument(object) && w.isIndexedIn(to, object) {
+		t.left = w.departureFrom(t)
+	}
 	t.unwalled = w.digestIfUnwalled(t)
 	w.addOriginsAbovePrivate(t)
 	w.begin(t)
-	w.noteBehindTempWall(t, before.target)
+	w.noteBehindTempWall(t)
 }
 
 // noteBehindTempWall keeps what it takes to judge a transit again once its load has granted.
-func (w *writer) noteBehindTempWall(t *transit, from []byte) {
+func (w *writer) noteBehindTempWall(t *transit) {
 	switch {
 	case len(t.histories) == 0 || !w.isBehindTempWall(t.object):
 	case t.ignores == nil:
-		w.setDerived(transitPrefix, t.object, "", from)
+		w.setJSON(transitPrefix, t.object, "", w.departureFrom(t))
 	default: // by then, the exclusions that came with the load will look like any others
 		if earlier := w.earlierExclusionsOf(t); len(earlier) > 0 {
 			w.setJSON(firstPlacePrefix, t.object, "", earlier)
@@ -171,8 +176,11 @@ func (w *writer) judgeBehindTempWall(object, source string) {
 	if !w.comparesEnds() {
 		return
 	}
-	judge := func(from *folder, ignores func(holder, regain) bool) {
-		t := &transit{object: object, old: object, from: from, wasServed: true, source: source, ignores: ignores}
+	judge := func(left departure, ignores func(holder, regain) bool) {
+		t := &transit{object: object, old: object, left: left, wasServed: true, source: source, ignores: ignores}
+		if len(left) > 0 {
+			t.from = w.tree.folder(folderID(left[0].Name))
+		}
 		if w.isAuthoritative(source) {
 			t.owner = source
 		}
@@ -189,9 +197,10 @@ func (w *writer) judgeBehindTempWall(object, source string) {
 	if !w.isUsed(keys.Derived.Key(transitPrefix)) {
 		return
 	}
-	if from, ok := w.get(indexKey(transitPrefix, object, "")); ok {
+	var left departure
+	if w.getJSON(indexKey(transitPrefix, object, ""), &left) {
 		w.delete(indexKey(transitPrefix, object, ""))
-		judge(w.tree.folder(from), nil)
+		judge(left, nil)
 	}
 }
 
@@ -266,7 +275,7 @@ func (w *writer) recordOrigins(t *transit) {
 		return
 	}
 	above := w.grantPath(w.servedIn(t.object))
-	if len(above) == 0 || slices.ContainsFunc(w.grantPath(t.from), func(name string) bool {
+	if len(above) == 0 || slices.ContainsFunc(w.pathOf(t.left, t.from), func(name string) bool {
 		return !slices.Contains(above, name) && w.hasExclusions(name)
 	}) {
 		w.addOriginOf(t, t.question)
@@ -338,9 +347,9 @@ func (w *writer) mayAddReadersBelow(t *transit, to *folder) bool {
 		return false
 	}
 	above := memo(&t.histories, "", func() *history {
-		h := &history{}
+		h := &history{latest: standing{departure: t.left}}
 		if t.wasServed {
-			w.fill(&h.latest, w.grantPath(t.from))
+			w.fill(&h.latest, w.pathOf(t.left, t.from))
 		}
 		return h
 	})
@@ -390,7 +399,7 @@ func (w *writer) historyOf(t *transit, path []string) *history {
 	if h := t.histories[path[0]]; h != nil {
 		return h
 	}
-	h, old := &history{}, append(slices.Clone(path[:len(path)-1]), t.old)
+	h, old := &history{latest: standing{departure: t.left}}, append(slices.Clone(path[:len(path)-1]), t.old)
 	seen := map[[2]string]bool{}
 	var visit func(moving []string, in *folder, d departure, questions provisional.Paths)
 	visit = func(moving []string, in *folder, d departure, questions provisional.Paths) {
@@ -403,7 +412,7 @@ func (w *writer) historyOf(t *transit, path []string) *history {
 		if w.compared += len(whole); len(s.holders) > 0 {
 			granting := w.asFarAsInherited(t, whole, len(moving))
 			if i := slices.Index(granting, t.object); i >= len(moving) { // the origin has come along, and had other readers until now
-				granting = slices.Concat(granting[:i+1], w.grantPath(t.from))
+				granting = slices.Concat(granting[:i+1], w.pathOf(t.left, t.from))
 			}
 			w.fill(&s, granting)
 			h.standings = append(h.standings, s)
@@ -418,11 +427,11 @@ func (w *writer) historyOf(t *transit, path []string) *history {
 			}
 		}
 	}
-	if visit(old, t.from, nil, nil); len(h.standings) == 0 {
+	if visit(old, t.from, t.left, nil); len(h.standings) == 0 {
 		return nil
 	}
 	if t.wasServed {
-		old = w.asFarAsInherited(t, slices.Concat(old, w.grantPath(t.from)), len(old))
+		old = w.asFarAsInherited(t, slices.Concat(old, w.pathOf(t.left, t.from)), len(old))
 	}
 	w.fill(&h.latest, append(old, w.namesWithTheirRows(old)...))
 	return memo(&t.histories, path[0], func() *history { return h })

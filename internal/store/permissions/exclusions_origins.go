@@ -49,7 +49,14 @@ func (w *writer) setJSON(prefix, name, other string, from any) {
 // addOriginOf makes the folder that a transit leaves an origin of its object.
 func (w *writer) addOriginOf(t *transit, questions provisional.Paths) {
 	w.addOrigin(t.object, t.from.String(), questions)
-	var d departure
+	w.setJSON(originPathPrefix, t.object, t.from.String(), w.departureFrom(t))
+}
+
+// departureFrom returns that of a transit. If it has none yet, the newcomers along its path are counted from now on.
+func (w *writer) departureFrom(t *transit) (d departure) {
+	if t.left != nil {
+		return t.left
+	}
 	for _, name := range w.grantPath(t.from) {
 		left := leftFolder{Name: name}
 		if !w.getJSON(indexKey(newcomersPrefix, name, ""), &left.Newcomers) {
@@ -57,7 +64,7 @@ func (w *writer) addOriginOf(t *transit, questions provisional.Paths) {
 		}
 		d = append(d, left)
 	}
-	w.setJSON(originPathPrefix, t.object, t.from.String(), d)
+	return d
 }
 
 // copyDeparture comes before an old id's origin is given to a new one. If that has the origin too, by another departure,

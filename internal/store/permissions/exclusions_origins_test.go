@@ -154,6 +154,26 @@ func TestAPlainReturnEndsTheWallAgainstAThingsOwnRevokedGroup(t *testing.T) {
 	}
 }
 
+func TestAMoveIsJudgedByThePlaceThatItLeftAsThatWasThen(t *testing.T) {
+	for _, object := range []string{"doc:d", "folder:job"} {
+		for name, moves := range map[string][]string{
+			"the old place moves afterwards": {object + ",parent,folder:new", "folder:old,parent,folder:archive"},
+			"it has moved just before":       {"folder:old,parent,folder:later", object + ",parent,folder:new"},
+		} {
+			grants, hold := []string{"folder:new,viewer,user:ben", "folder:later,viewer,user:ben"}, object+",blocked,"+keys.HoldPrefix+"x"
+			for _, writes := range [][][]string{{slices.Concat(moves, grants)}, {{hold}, moves, grants, {"-" + hold}}} {
+				f := newFixture(t)
+				f.feed("doc:d,parent,folder:job", "folder:job,parent,folder:old", "doc:d,viewer,user:ben", "folder:archive,viewer,user:ben")
+				f.write(&request{}, "-doc:d,viewer,user:ben")
+				for _, rows := range writes {
+					f.feed(rows...)
+				}
+				assert.False(t, f.reads("ben", "doc:d"), "%s: %s, in %d writes", object, name, len(writes))
+			}
+		}
+	}
+}
+
 // newRevokedGroup has a document from which the temps were revoked. Of those, ana still reads it as a senior, and carl doesn't.
 func newRevokedGroup(t *testing.T) fixture {
 	f := newFixture(t)
