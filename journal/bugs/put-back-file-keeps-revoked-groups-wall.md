@@ -10,7 +10,7 @@
 the walls for its own exclusions, and makes none. A new exclusion voids the digests. None is noted of a place that has yet to be judged in full.
 
 **Test.** `TestAReturnEndsTheWallAgainstARevokedGroupWhoeverViewedThePlacesBetween`, seen to fail. Three beside it show where the wall must stay.
-In 9,000 random histories, a reader was shut out after a return in 276, and 1,739 before. The same two leaked before and after.
+In 9,000 random histories, a reader was shut out after a return in 276, and 1,739 before. Two leaked before and after, by [a late judgement](large-load-judges-move-by-later-place.md) and [a second return](second-return-passes-folders-new-viewer.md).
 
 **Tried first.** A place where the wall had stood all along was to be no new reason for it. That leaked in three more of those histories, since a group's wall then stood in
 for a member's and ended before it. It also missed the commonest case, in which the return itself makes the wall.

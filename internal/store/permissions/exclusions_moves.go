@@ -384,6 +384,9 @@ func (w *writer) judgePath(t *transit, path []string, to *folder, home []string)
 				admitted = w.readersOf(object)
 			}
 			for _, r := range w.regainsAt(holder, s, h.latest, admitted) {
+				if slices.Equal(r.under, whole[1:]) { // the wall is needed in the very place that it would name, so no return may end it
+					r.under = nil
+				}
 				if t.ignores == nil || !t.ignores(holder, r) {
 					changed = w.keepOut(t, object, r) || changed
 				}

@@ -174,6 +174,17 @@ func TestAMoveIsJudgedByThePlaceThatItLeftAsThatWasThen(t *testing.T) {
 	}
 }
 
+func TestASecondReturnEndsNoWallThatTheFirstHasNeeded(t *testing.T) {
+	f := newFixture(t)
+	f.feed("doc:d,parent,folder:home", "doc:d,viewer,user:ana", "folder:away,viewer,user:ana")
+	f.write(&request{}, "-doc:d,viewer,user:ana")
+	for range 3 {
+		f.feed("doc:d,parent,folder:away")
+		f.feed("folder:home,viewer,user:ana", "doc:d,parent,folder:home")
+		assert.False(t, f.reads("ana", "doc:d"))
+	}
+}
+
 // newRevokedGroup has a document from which the temps were revoked. Of those, ana still reads it as a senior, and carl doesn't.
 func newRevokedGroup(t *testing.T) fixture {
 	f := newFixture(t)
