@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -107,4 +109,42 @@ func TestAReceiptNamesEachPlaceOfAnArchive(t *testing.T) {
 	receipt := mustRun(t, "purge", "--dir", c.Dir, "subject")
 	require.Contains(t, receipt, first.url)
 	require.Contains(t, receipt, second.url)
+}
+
+func TestAnOperatorsSettingsCostARestoredClusterNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	old, before := startSite(t, smallClusterWith(cluster.Embedding{}))
+	mustRun(t, a.start(old)...)
+	c, _ := startSite(t, smallClusterWith(cluster.Embedding{}))
+	mustRun(t, a.restore(c)...)
+	for _, command := range []string{"settings --history-keep 8760h", "settings --slow-search 1s", "rotate secret", "rotate admin-key", "reset-clock"} {
+		mustRun(t, append(strings.Fields(command), "--dir", c.Dir)...)
+	}
+	before.share("ana", doc("d", "put after the restore"))
+	mustRun(t, "archive", "hand-over", "--dir", old.Dir)
+	mustRun(t, "release", "--dir", c.Dir)
+	c.WaitReady()
+	require.Equal(t, []string{"put after the restore"}, open(t, c).texts("ana"))
+}
+
+func TestADirectorysRecordThatOnlyTheOldClusterChangesIsNoConflict(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	old, s := startSite(t, smallClusterWith(cluster.Embedding{}))
+	key := strings.TrimSpace(picket(t, "key", "create", "--dir", old.Dir, "--scope", "permissions,lift", "directory"))
+	directory := provisioner{s, old.URL(0) + "/scim/v2", key}
+	user := "/Users/" + directory.call(http.StatusCreated, "POST", "/Users", `{"userName": "ana"}`).ID
+	mustRun(t, a.start(old)...)
+	then := time.Now().Format(time.RFC3339Nano)
+	awaitArchive(t, old)
+	directory.call(http.StatusOK, "PUT", user, `{"userName": "ana", "displayName": "Ana"}`)
+	awaitArchive(t, old)
+	c, s := startSite(t, smallClusterWith(cluster.Embedding{}))
+	mustRun(t, a.restore(c, "--to", then)...)
+	directory.call(http.StatusOK, "PUT", user, `{"userName": "anna"}`)
+	mustRun(t, "archive", "hand-over", "--dir", old.Dir)
+	mustRun(t, "release", "--dir", c.Dir)
+	c.WaitReady()
+	require.Equal(t, "anna", provisioner{s, c.URL(0) + "/scim/v2", key}.call(http.StatusOK, "GET", user, "").UserName)
 }

@@ -46,7 +46,7 @@ func (c *catchUp) eachDifference(ctx context.Context, old *survivor, take func(e
 	wanted := map[content.Key]entry{}
 	var kept []entry
 	err := compare(ctx, c.Session, old, func(p pair) (err error) {
-		if !belongs(old.of, p.key) || isSameRecord(old.of, p) {
+		if isEndedHere := p.theirs == nil && bytes.HasPrefix(p.key, keys.EndedAdminKeysPrefix); isEndedHere || !belongs(old.of, p.key) || isSameRecord(old.of, p) {
 			return nil
 		}
 		p = p.clone()

@@ -10,6 +10,7 @@ import (
 
 	"larkmoor.example/picket/internal/admin/upgrade"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/cluster/keyring"
 	"larkmoor.example/picket/internal/consistency/fence"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
@@ -62,7 +63,17 @@ func (o *origin) readEdits(ctx context.Context, s *operator.Session, of token.St
 func isClients(change *wire.Change, nodes []string) bool {
 	isAnnouncement := change.Author == "" && len(change.Ops) == 0
 	isListed := change.Author == listAuthor || change.Source == keys.CatchUpSource
-	return !isAnnouncement && !isListed && change.Author != upgrade.Author && !slices.Contains(nodes, change.Author)
+	return !isAnnouncement && !isListed && !isSetting(change) && change.Author != upgrade.Author && !slices.Contains(nodes, change.Author)
+}
+
+// settingPrefixes begin the records that an operator's settings and rotations write, and that no replay takes away.
+var settingPrefixes = [][]byte{
+	keys.RetentionKey, keys.SlowSearchKey, keys.LoggedTextKey, keys.AdminKeysKey, keys.EndedAdminKeysPrefix, keyring.ListKey,
+}
+
+func isSetting(change *wire.Change) bool {
+	return change.Author == operator.ClockAuthor ||
+		len(change.Ops) > 0 && !slices.ContainsFunc(change.Ops, func(op *wire.Op) bool { return !hasAnyPrefix(op.Key, settingPrefixes...) })
 }
 
 func (e *edits) add(ops []*wire.Op, byClient bool) {

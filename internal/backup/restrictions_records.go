@@ -34,6 +34,9 @@ func (l *lister) listRecords(n *news) error {
 	}
 	for _, d := range n.under(hasPrefix(carried[n.of]...)) {
 		r := restriction{Kind: kindRecord, Store: n.of, Key: d.key, Value: d.theirs.GetValue(), Replaces: d.base.GetValue()}
+		if keys.BucketOf(d.key) == keys.Directory && !n.edits.clients[string(d.key)] { // an earlier list may have changed it
+			r.Replaces = d.ours.GetValue()
+		}
 		switch bucket, changes := keys.BucketOf(d.key), r.recordEntry(d.ours) != nil; {
 		case bucket == keys.Directory && !changes:
 			l.add(restriction{Kind: kindCheck}, "SCIM has changed %q in both clusters: have the directory provision again", keys.Name(d.key))

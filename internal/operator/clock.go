@@ -13,6 +13,9 @@ import (
 
 const clockPatience = time.Second
 
+// ClockAuthor is the name of ResetTimeFloor's writes in the stores' history, where one has no record to tell it by.
+const ClockAuthor = "reset-clock"
+
 // Minute dates a kept version by the version store's clocks. This machine's may be slow, and have it dropped early.
 func (s *Session) Minute(ctx context.Context) (uint64, error) {
 	var now time.Time
@@ -63,7 +66,7 @@ func (s *Session) ResetTimeFloor(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
-		reset := Write{resetsTimeFloor: true}
+		reset := Write{resetsTimeFloor: true, Author: ClockAuthor}
 		if of == token.Versions {
 			before, _ := found.MarshalVT() // numbers always encode
 			reset.Entries = []*wire.RawWrite_Entry{{Key: keys.ClockResetKey, Value: before}}
