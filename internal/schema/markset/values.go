@@ -111,3 +111,24 @@ func (v Values) RemoveFrom(doc *picketv1.Document) {
 
 // TitleComparedSet is among a version's values once they have been compared with its withheld title. Release 0.1.2 didn't do that.
 func TitleComparedSet() []byte { return Of([]Mark{NewMark(nil, TitleCompared)}) }
+
+// TitleApartSet is among a version's values if its title has no check yet, but is known to overlap none of so many
+// retracted chunks. It withholds nothing. The mark has the number in place of a length.
+func TitleApartSet(chunks int) []byte {
+	m := NewMark(nil, TitleCompared)
+	putUint24(m[:], chunks)
+	return Of([]Mark{m})
+}
+
+// ChunksApartFromTitle returns the highest number that TitleApartSet has put among some values, or 0.
+func ChunksApartFromTitle(values []byte) (chunks int) {
+	for each := range slices.Chunk(OfKind(values, TitleCompared), MarkSize) {
+		chunks = max(chunks, Mark(each).Length())
+	}
+	return chunks
+}
+
+// WithoutTitleApart returns some values without the marks of TitleApartSet.
+func WithoutTitleApart(values []byte) []byte {
+	return Without(values, Without(OfKind(values, TitleCompared), TitleComparedSet()))
+}

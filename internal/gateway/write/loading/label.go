@@ -60,6 +60,9 @@ func (l *load) withheldValues() []byte {
 	if isEmptied(l.next) {
 		return fingerprint.Union(emptiedValues(l.doc, l.next.TitleCheck), still)
 	}
+	if l.next.TitleCheck == nil && !l.next.Retracted { // the chunks that are held back are never stored
+		still = fingerprint.Union(still, titleApart(l.doc, l.next))
+	}
 	return fingerprint.Join(withheldValues(l.doc, l.past.marks, l.next, l.next.TitleCheck), excerpts(l.doc, l.next), still)
 }
 
@@ -74,10 +77,6 @@ func (p *past) stillWithheld(doc *picketv1.Document, next *wire.Version, reinsta
 			before = fingerprint.Union(before, fingerprint.Certain(d.v.WithheldValues))
 		}
 	}
-	for _, note := range p.notes {
-		remembered = fingerprint.Union(remembered, fingerprint.Remembered(note.GetLearned().GetWithheldValues()))
-		before = fingerprint.Union(before, fingerprint.Certain(note.GetLearned().GetWithheldValues()))
-	}
 	if reinstates {
 		return remembered.ExcerptsNotIn(doc)
 	}
@@ -89,6 +88,21 @@ func (p *past) stillWithheld(doc *picketv1.Document, next *wire.Version, reinsta
 func excerpts(doc *picketv1.Document, v *wire.Version) fingerprint.Marks {
 	retracted, kept := partition(v, doc.GetChunks())
 	return fingerprint.Excerpts(doc, retracted, kept)
+}
+
+// rememberedExcerpts returns the marks by which later versions know the excerpts of the chunks that were retracted from
+// a version one by one. They can only be taken while its debt keeps that text.
+func rememberedExcerpts(doc *picketv1.Document, v *wire.Version) fingerprint.Marks {
+	return fingerprint.Remembered(excerpts(doc, &wire.Version{RetractedChunks: v.RetractedChunks}))
+}
+
+// valuesNote adds marks to the latest version's values.
+func (d *debtor) valuesNote(values fingerprint.Marks) []*wire.VersionCommand_Note {
+	if values = values.Without(d.v.WithheldValues); len(values) == 0 {
+		return nil
+	}
+	d.v.WithheldValues = fingerprint.Union(d.v.WithheldValues, values)
+	return []*wire.VersionCommand_Note{{Id: d.id, Number: d.v.Number, Learned: &wire.Version{WithheldValues: values}}}
 }
 
 // ErrSuperseded says that a version is no longer the one that is served.
@@ -154,15 +168,21 @@ func (d *debtor) labelNotes(ctx context.Context) []*wire.VersionCommand_Note {
 			DoubtedTitles:   fingerprint.Union(d.v.DoubtedTitles, learned.DoubtedTitles),
 		}
 		values := withheldValues(d.latest, d.v.Marks, titles, cmp.Or(learned.TitleCheck, d.v.TitleCheck))
-		learned.WithheldValues = fingerprint.Union(values, excerpts(d.latest, d.v))
+		_, kept := partition(d.v, d.latest.GetChunks())
+		earlier := fingerprint.Remembered(d.v.WithheldValues).Unserved(d.latest, kept)
+		learned.WithheldValues = fingerprint.Join(values, excerpts(d.latest, d.v), earlier)
 	}
 	if d.addErasure(ctx, learned) != nil {
 		// The title stays withheld, and is checked again.
 		learned = &wire.Version{WithheldValues: fingerprint.Marks(learned.WithheldValues).Without(markset.TitleComparedSet())}
 	}
+	if learned.TitleCheck == nil && d.latest != nil && keys.TitleUnchecked(d.id, d.v) && !hasUncomparedChunks(d.latest, d.v) {
+		learned.WithheldValues = fingerprint.Union(learned.WithheldValues, titleApart(d.latest, d.v))
+	}
 	if learned.TitleCheck == nil && len(learned.WithheldValues) == 0 {
 		return nil
 	}
+	d.v.WithheldValues = fingerprint.Union(d.v.WithheldValues, learned.WithheldValues)
 	return []*wire.VersionCommand_Note{{Id: d.id, Number: d.v.Number, Learned: learned}}
 }
 
@@ -179,13 +199,4 @@ func (d *debtor) addErasure(ctx context.Context, learned *wire.Version) (err err
 		e.Seal, err = d.Backend.SealWithout(ctx, d.id, d.v, omission)
 	}
 	return err
-}
-
-// valueNotes is labelNotes for a put, which checks its own title, but may turn out to write no version.
-func (d *debtor) valueNotes() []*wire.VersionCommand_Note {
-	values := fingerprint.Marks(d.v.Marks).InMetadata(d.latest)
-	if values = fingerprint.Union(values, excerpts(d.latest, d.v)); d.v.Retracted || len(values) == 0 {
-		return nil
-	}
-	return []*wire.VersionCommand_Note{{Id: d.id, Number: d.v.Number, Learned: &wire.Version{WithheldValues: values}}}
 }

@@ -10,6 +10,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
@@ -129,7 +130,7 @@ func (l *load) holdsBackOtherwise() bool {
 	return !slices.Equal(latest.RetractedChunks, next.RetractedChunks) ||
 		latest.TitleCheck.GetRetracted() && !next.TitleCheck.GetRetracted() ||
 		latest.TitleCheck.GetDoubted() && !next.TitleCheck.GetDoubted() ||
-		!bytes.Equal(latest.WithheldValues, next.WithheldValues)
+		!bytes.Equal(markset.WithoutTitleApart(latest.WithheldValues), markset.WithoutTitleApart(next.WithheldValues))
 }
 
 // isNewer reports whether the source's own numbers show the document to be newer than the stored one.

@@ -136,8 +136,14 @@ func (d *debtor) payLatest(ctx context.Context) []*wire.VersionCommand_Note {
 	if doc != nil {
 		learned.Sketch = sketchAfterRetraction(d.v, doc.GetChunks())
 	}
+	if chunks := d.v.RetractedChunks; d.v.Retracted && len(chunks) > int(d.v.TitleCheck.GetRetractedChunks()) {
+		// labelNotes passes over a version that is no longer served, but later ones must know its title. Only a check stores that.
+		if learned.RetractedTitles = retractedTitleOf(doc, d.v); len(learned.RetractedTitles) > 0 {
+			learned.TitleCheck = judgeTitle(doc, &wire.Version{RetractedChunks: chunks}, nil, false)
+		}
+	}
 	d.v.Marked = learned.Marked
-	return []*wire.VersionCommand_Note{d.noteOf(d.v, learned)}
+	return append(d.valuesNote(rememberedExcerpts(doc, d.v)), d.noteOf(d.v, learned))
 }
 
 // payEarlier marks what was retracted from versions that have been superseded. No put could
@@ -155,14 +161,21 @@ func (d *debtor) payEarlier(ctx context.Context) (notes []*wire.VersionCommand_N
 		learned := d.mark(debt.Version, doc)
 		learned.Content, learned.Number = debt.Version.Content, d.v.Number
 		learned.RetractedTitles = retractedTitleOf(doc, debt.Version)
-		if !d.v.Retracted && len(learned.Marks) > 0 {
+		remembered := rememberedExcerpts(doc, debt.Version)
+		if !d.v.Retracted && len(learned.Marks)+len(remembered) > 0 {
 			latest, err := d.content(ctx)
 			if err != nil {
 				return false
 			}
 			_, served := partition(d.v, latest.GetChunks())
-			_, learned.Marks = fingerprint.Marks(learned.Marks).Find(served)
+			_, absent := fingerprint.Marks(learned.Marks).Find(served)
+			if fingerprint.Marks(learned.Marks).Without(absent).HasSure() { // a put has reinstated the text, and its label with it
+				remembered = remembered.ExcerptsNotIn(latest)
+				_, learned.RetractedTitles = fingerprint.Title(latest.GetTitle()).Find(learned.RetractedTitles)
+			}
+			learned.Marks = absent
 		}
+		notes = append(notes, d.valuesNote(remembered)...)
 		notes, size = append(notes, d.noteOf(debt.Version, learned)), size+len(learned.Marks)
 		return true
 	})
@@ -194,9 +207,14 @@ func (d *debtor) settleInherited(ctx context.Context) []*wire.VersionCommand_Not
 		}
 		for id := range owed {
 			d.v.Marks = fingerprint.Union(d.v.Marks, others.of[id].GetMarks())
+			d.v.RetractedTitles = fingerprint.Union(d.v.RetractedTitles, others.of[id].GetRetractedTitles())
 		}
 	}
-	return []*wire.VersionCommand_Note{{Id: d.id, Inherits: slices.Sorted(maps.Keys(owed))}}
+	var remembered fingerprint.Marks
+	for id := range owed {
+		remembered = fingerprint.Union(remembered, fingerprint.Remembered(others.of[id].GetWithheldValues()))
+	}
+	return append(d.valuesNote(remembered), &wire.VersionCommand_Note{Id: d.id, Inherits: slices.Sorted(maps.Keys(owed))})
 }
 
 func (d *debtor) noteOf(v, learned *wire.Version) *wire.VersionCommand_Note {

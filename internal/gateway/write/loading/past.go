@@ -41,8 +41,9 @@ func (s Service) recall(ctx context.Context, stored records, ids []string) *past
 			v = proto.CloneOf(v) // other documents of the request may inherit from it too
 		}
 		d := s.newDebtor(id, v)
-		if p.debtors = append(p.debtors, d); keys.InDebt(v) {
-			p.notes = slices.Concat(p.notes, d.payEarlier(ctx), d.payLatest(ctx), d.valueNotes())
+		if p.debtors = append(p.debtors, d); keys.InDebt(v) && (stored.marksRead[id] || v.MarkPages == 0 || !isNeverChecked(id, v)) {
+			// The write may make no version of this document, so its label is compared as well. That can need all its marks.
+			p.notes = slices.Concat(p.notes, d.payEarlier(ctx), d.payLatest(ctx), d.labelNotes(ctx))
 		}
 		marks := fingerprint.Marks(v.GetMarks())
 		if id == ids[0] && v.GetLiftPending() && !v.Retracted && stored.marksRead[id] {

@@ -8,6 +8,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
@@ -37,11 +38,25 @@ func judgeTitle(doc *picketv1.Document, v *wire.Version, marks fingerprint.Marks
 
 // judgeStoredTitle applies the rule to what is left of a stored version.
 func judgeStoredTitle(doc *picketv1.Document, v *wire.Version) *wire.TitleCheck {
+	unknown := hasUncomparedChunks(doc, v) || v.TitleCheck.GetDoubted() || v.TitleCheck == nil && keys.IsForgotten(v)
+	return judgeTitle(doc, v, v.Marks, unknown)
+}
+
+// hasUncomparedChunks reports whether a stored version lacks retracted chunks that its title was never compared with.
+func hasUncomparedChunks(doc *picketv1.Document, v *wire.Version) bool {
 	retracted, _ := partition(v, doc.GetChunks())
 	erased := len(retracted) - len(slices.DeleteFunc(slices.Clone(retracted), isErased))
-	unknown := erased > int(v.TitleCheck.GetRetractedChunks()) || v.TitleCheck.GetDoubted() ||
-		v.TitleCheck == nil && keys.IsForgotten(v)
-	return judgeTitle(doc, v, v.Marks, unknown)
+	return erased > max(int(v.TitleCheck.GetRetractedChunks()), markset.ChunksApartFromTitle(v.WithheldValues))
+}
+
+// titleApart is for a title whose check must wait for a debt, by which time the version's own retracted chunks may be
+// gone. It returns the mark which says that the title overlaps none of them, if that is so.
+func titleApart(doc *picketv1.Document, v *wire.Version) fingerprint.Marks {
+	retracted, _ := partition(v, doc.GetChunks())
+	if title := fingerprint.Title(doc.GetTitle()); title == "" || len(retracted) == 0 || title.Overlaps(retracted) {
+		return nil
+	}
+	return markset.TitleApartSet(len(retracted))
 }
 
 // repeatsRetracted reports whether a version's title is retracted, or is a retracted heading that a served chunk has too.
@@ -62,9 +77,9 @@ func rememberTitle(v *wire.Version, doc *picketv1.Document, judged *wire.Version
 	}
 }
 
-// retractedTitleOf returns the marks of a superseded version's title, if it repeats that version's retracted chunks.
+// retractedTitleOf returns the marks of a superseded version's title, if it repeats chunks that were retracted one by one.
 func retractedTitleOf(doc *picketv1.Document, v *wire.Version) fingerprint.Marks {
-	if keys.WhollyRetracted(v) || !repeatsRetracted(doc, v) {
+	if !repeatsRetracted(doc, &wire.Version{RetractedChunks: v.RetractedChunks}) {
 		return nil
 	}
 	return fingerprint.Title(doc.GetTitle()).Marks()
