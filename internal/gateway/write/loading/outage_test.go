@@ -128,3 +128,16 @@ func TestAnOutageLeavesTheSameLabelsWithheld(t *testing.T) {
 		}
 	}
 }
+
+func TestALoadThatPaysADebtAndMakesNoVersionChecksTheTitle(t *testing.T) {
+	f, doc := newFeed(t), document("claim", theft, diagnosis)
+	doc.Title = innocentLabel
+	f.load(doc)
+	f.IndexDown = true
+	require.NoError(t, f.Retract("claim", 1))
+	f.IndexDown = false
+	require.Equal(t, picketv1.LoadOutcome_KIND_UNCHANGED, f.load(doc).Kind)
+	require.False(t, keys.InDebt(f.record("claim")))
+	f.PayDebts("claim")
+	require.False(t, keys.TitleWithheld("claim", f.record("claim")))
+}
