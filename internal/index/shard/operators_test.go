@@ -338,3 +338,14 @@ func TestAKeyWithASignReadsNoChunk(t *testing.T) {
 		require.Zero(t, q.Keywords.Reading, text)
 	}
 }
+
+func TestOnlyCurrentPostingsCutALabelFromItsCode(t *testing.T) {
+	for isFinal, want := range map[bool]int{false: 0, true: 1} {
+		tuning := small
+		tuning.inForce = func(uint32) bool { return isFinal }
+		w := newTwin(t, 1, tuning)
+		w.putWritten(&picketv1.Document{Id: "a", Chunks: []*picketv1.Chunk{{Text: "Your RefCLM-2026-004417 is settled."}}})
+		require.Equal(t, want, w.countMatches("settled AND CLM-2026-004417"))
+		require.Equal(t, 1-want, w.countMatches("settled -CLM-2026-004417"))
+	}
+}

@@ -121,6 +121,7 @@ func startWords(s *Shard, _ int) sectionBuilder { return newWordsBuilder(s) }
 func newWordsBuilder(s *Shard) *wordsBuilder {
 	b := &wordsBuilder{shard: s, builder: inverted.NewBuilder(), reader: keyword.NewReader()}
 	b.builder.Park, b.builder.Outdated = b.park, !s.writesCurrentWords()
+	b.reader.KeepLabels(b.builder.Outdated)
 	return b
 }
 

@@ -36,6 +36,8 @@ type ties struct {
 	dashed bool
 	// mayBeAmount says that it would begin an amount if it stood alone.
 	mayBeAmount bool
+	// keepsLabel says that it is not cut from a code or an address that runs on from it. See Reader.KeepLabels.
+	keepsLabel bool
 }
 
 // A meaning is what follows from a word's spelling.
@@ -76,6 +78,8 @@ type analyzer struct {
 	unusual map[string]meaning
 	// ambiguous says that the current text may have a second reading.
 	ambiguous bool
+	// keepsLabels is set by Reader.KeepLabels.
+	keepsLabels bool
 }
 
 // maxUnusual bounds the words other than short ones that an analyzer remembers.
@@ -145,7 +149,7 @@ func (a *analyzer) appendWords(ws []word, text string, skimmer *Skimmer) (_ []wo
 		spelling, length := readShort(text[at:])
 		ws = slices.Grow(ws, 1)[:len(ws)+1] // appending a word would copy it before it is written
 		w := &ws[len(ws)-1]
-		w.start, w.ties = int32(at), ties{}
+		w.start, w.ties = int32(at), ties{keepsLabel: a.keepsLabels}
 		if length == 0 {
 			w.meaning, length = a.readUnusual(text[at:])
 			w.end = int32(at + length)

@@ -65,7 +65,7 @@ func gluedLabel(text string, w *word) int32 {
 	for end < w.end && text[end]-'a' < 26 {
 		end++
 	}
-	if end == w.start+1 || end == w.end || text[w.start]-'A' >= 26 || !labels[xxh3.HashString(fold(text[w.start:end]))] ||
+	if w.keepsLabel || end == w.start+1 || end == w.end || text[w.start]-'A' >= 26 || !labels[xxh3.HashString(fold(text[w.start:end]))] ||
 		!startsCode.MatchString(text[end:min(len(text), int(end)+maxStemmed)]) {
 		return 0
 	}

@@ -100,7 +100,7 @@ func cutsAddress(ws []word, from, to int) bool {
 	for end > from+1 && ws[end].isJoinedBy(domainMarks) {
 		end--
 	}
-	followsLabel := from == 1 && ws[from].joiner == '.' && ws[0].exact == addressLabel
+	followsLabel := from == 1 && ws[from].joiner == '.' && ws[0].exact == addressLabel && !ws[0].keepsLabel
 	return ws[start].joiner == '@' && ws[from].isJoinedBy(mailboxMarks) && !followsLabel ||
 		ws[end].joiner == '@' && !isVersion(ws[end:to+1]) && continuesDomain(ws[to+1:]) && !endsFileName(ws[to:])
 }

@@ -149,6 +149,7 @@ func demoteIfTooMany(terms []QueryTerm, isNumber func(*QueryTerm) bool) {
 
 // readQuery returns the words of a stretch of a query. A space there is meant, whatever the script.
 func (r *Reader) readQuery(text string) []word {
+	r.KeepLabels(true) // so that it requires no term which postings of the last format lack
 	r.Read("", text)
 	t := &r.ofText
 	ws := t.words

@@ -27,8 +27,15 @@ func NewReader() *Reader { return readers.Get().(*Reader) }
 
 // Close ends the use of the reader.
 func (r *Reader) Close() {
-	r.Read("", "")
+	r.KeepLabels(false)
 	readers.Put(r)
+}
+
+// KeepLabels says whether chunks are read as postings of the last format have them, with no label cut from a code or an
+// address that runs on from it, as in RefCLM-2026-004417. It ends the current chunk.
+func (r *Reader) KeepLabels(keep bool) {
+	r.Read("", "")
+	r.keepsLabels = keep
 }
 
 // Read makes a chunk the current one. It keeps the strings until the next call.

@@ -279,16 +279,27 @@ func (s *search) confirmWords(c *fanout.Candidate, passage *gate.Passage) (confi
 	return true, true
 }
 
-// scoreInFull is confirmWords from all of a passage.
+// scoreInFull is confirmWords from all of a passage. Its shard may have scored it by postings of either format.
 func (s *search) scoreInFull(c *fanout.Candidate, passage *gate.Passage, r *keyword.Reader) (confirmed, matches bool) {
+	if confirmed, matches = s.scorePassage(c, passage, r); !confirmed {
+		r.KeepLabels(true)
+		if confirmed, _ = s.scorePassage(c, passage, r); confirmed {
+			return true, true
+		}
+	}
+	// A wording that has misled a shard about a prefix changes the score of a chunk that matches by other words.
+	misled := s.keywords.terms.Condition.Has(keyword.HasPrefix) && !s.keywords.request.ReadText
+	return confirmed, matches && (confirmed || !misled)
+}
+
+// scorePassage reads a passage, and scores it with its values and then without them.
+func (s *search) scorePassage(c *fanout.Candidate, passage *gate.Passage, r *keyword.Reader) (confirmed, matches bool) {
 	readPassage(r, passage)
 	if confirmed, matches = s.scoreAgain(c, passage, r); matches && !confirmed {
 		r.WithValues(nil) // postings of the last format have none
 		confirmed, _ = s.scoreAgain(c, passage, r)
 	}
-	// A wording that has misled a shard about a prefix changes the score of a chunk that matches by other words.
-	misled := s.keywords.terms.Condition.Has(keyword.HasPrefix) && !s.keywords.request.ReadText
-	return confirmed, matches && (confirmed || !misled)
+	return confirmed, matches
 }
 
 // scoreAgain is confirmWords for the reader's chunk.

@@ -21,6 +21,7 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 	}
 	resp, r := &wire.ShardSearchResponse{Progress: progress}, keyword.NewReader()
 	defer r.Close()
+	r.KeepLabels(n.keepsLabels)
 	eachChunk := func(do func(doc string, content uint64, chunk uint32)) {
 		for _, doc := range slices.Sorted(maps.Keys(n.states[n.indexed])) {
 			f := n.states[n.indexed][doc]

@@ -64,3 +64,25 @@ func TestASearchThatLeftOutUncomparedValuesIsPartialThoughTheyAreClearedMeanwhil
 		require.False(t, isPartial())
 	})
 }
+
+func TestAChunkWithAGluedLabelIsFoundInPostingsOfEitherFormat(t *testing.T) {
+	for _, outdated := range []bool{false, true} {
+		runScript(t, func(s *script) {
+			s.keepsLabels = outdated
+			s.putTexts("x", "a", map[string]string{"n": "1"}, "Your RefCLM-2026-004417 is settled.")
+			s.putTexts("y", "a", map[string]string{"n": "2"}, "Ana Kowalski Email.ana@larkmoor.example")
+			s.catchUp()
+			for text, want := range map[string]bool{
+				"settled CLM-2026-004417": true, "Email.ana@larkmoor.example": true, `"Email.ana@larkmoor.example"`: true,
+				"ana@larkmoor.example": !outdated, "settled -CLM-2026-004417": outdated,
+			} {
+				for _, order := range []string{"", "n:asc"} {
+					resp, err := s.service.Search(s.t.Context(), &request{User: "ana", Text: text, Sort: order, Mode: picketv1.SearchMode_SEARCH_MODE_KEYWORD})
+					require.NoError(s.t, err)
+					require.False(s.t, resp.Partial, "%s, outdated: %t", text, outdated)
+					require.Equal(s.t, want, len(resp.Results) == 1, "%s, by %q, outdated: %t", text, order, outdated)
+				}
+			}
+		})
+	}
+}

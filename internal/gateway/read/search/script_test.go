@@ -84,6 +84,8 @@ type script struct {
 	refusesSamples bool
 
 	listsFromOutdatedPostings bool
+	// keepsLabels has the shards read chunks as postings of the last format do.
+	keepsLabels bool
 	// fetchesPatches has the shards drop a patched document until they catch up.
 	fetchesPatches bool
 }

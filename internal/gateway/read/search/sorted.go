@@ -229,6 +229,11 @@ func (s *search) score(c *fanout.Candidate, passage *gate.Passage) bool {
 	title, _ := passage.Words()
 	readPassage(r, passage)
 	score, matches := s.scoreOf(c, passage, r)
+	if !matches { // its shard may have postings of the last format
+		r.KeepLabels(true)
+		readPassage(r, passage)
+		score, matches = s.scoreOf(c, passage, r)
+	}
 	if matches {
 		inTitle, inText := s.keywords.scorer.Matches(r)
 		c.Score, s.keywords.confirmed[c] = score, places{title, inTitle, inText}
