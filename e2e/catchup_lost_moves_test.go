@@ -53,13 +53,13 @@ func TestAReplayAfterALateCatchUpShedsNoWallOfADocumentThatLeftItsID(t *testing.
 	s.loadAt(1, "first-a", "soup")
 	s.loadAt(0, "last-a", "soup")
 	s.loadAt(1, "split-a", "the rest", "split-a")
-	require.Equal(t, []string{"soup", "soup", "the rest"}, s.texts("ana"))
+	require.Equal(t, []string{"soup", "soup", "the rest"}, s.texts("ana", s.allWrites()))
 	s.loadAt(0, "first-a", "the first claim")
 	s.loadAt(0, "last-a", "fish")
-	require.Equal(t, []string{"fish", "soup", "the rest"}, s.texts("ana"), "a newcomer is edited without its time, and no replay replaces it")
+	require.Equal(t, []string{"fish", "soup", "the rest"}, s.texts("ana", s.allWrites()), "a newcomer is edited without its time, and no replay replaces it")
 
 	mustRun(t, "review", "--dir", c.Dir, "--release", "doc:draft-a")
-	require.Contains(t, s.texts("ana"), "the draft claim", "a version that nothing knows is only a question")
+	require.Contains(t, s.texts("ana", s.allWrites()), "the draft claim", "a version that nothing knows is only a question")
 }
 
 func TestALateCatchUpKeepsARestWhoseOtherPartMovedOnAndJudgesItByThat(t *testing.T) {
@@ -95,7 +95,7 @@ func TestALateCatchUpKeepsARestWhoseOtherPartMovedOnAndJudgesItByThat(t *testing
 			})
 			split(s)
 			catchUpWithoutChecks(t, c, old)
-			assert.Subset(t, s.texts("ana"), []string{"the rest of refiled", "the rest of renamed"})
+			assert.Subset(t, s.texts("ana", s.allWrites()), []string{"the rest of refiled", "the rest of renamed"})
 			assert.NotRegexp(t, "walled|shut|retracted", s.texts("ana"))
 
 			s.permit("doc:refiled-c blocked user:ana")
@@ -151,7 +151,7 @@ func TestALateCatchUpJudgesAnIDThatWasLoadedHereByItsLostMove(t *testing.T) {
 	s.loadAt(0, "shut-a", "shut")
 	s.loadAt(0, "open-a", "open")
 	catchUpWithoutChecks(t, c, old)
-	require.Equal(t, []string{"open"}, s.texts("ana"))
+	require.Equal(t, []string{"open"}, s.texts("ana", s.allWrites()))
 }
 
 func TestARestThatWasEditedAfterTheBackupIsPutAgainUnlessItIsClosedMeanwhile(t *testing.T) {
@@ -189,7 +189,7 @@ func TestARestThatWasEditedAfterTheBackupIsPutAgainUnlessItIsClosedMeanwhile(t *
 	mustRun(t, "import", "--dir", c.Dir, deletion)
 	s.retract("retracted-b")
 	edit(s)
-	require.Equal(t, []string{"a part", "a part", "a part", "an edit of implied", "an edit of named"}, s.texts("ana"))
+	require.Equal(t, []string{"a part", "a part", "a part", "an edit of implied", "an edit of named"}, s.texts("ana", s.allWrites()))
 }
 
 func TestALateCatchUpWithdrawsAVersionThatWasLoadedHereAndLeftItsIDThere(t *testing.T) {
@@ -209,5 +209,5 @@ func TestALateCatchUpWithdrawsAVersionThatWasLoadedHereAndLeftItsIDThere(t *test
 	s.loadAt(0, "a", "the claim")
 	require.Empty(t, s.texts("ana"))
 	s.loadAt(1, "a", "soup")
-	require.Equal(t, []string{"soup"}, s.texts("ana"))
+	require.Equal(t, []string{"soup"}, s.texts("ana", s.allWrites()))
 }

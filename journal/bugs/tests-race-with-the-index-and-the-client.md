@@ -6,7 +6,7 @@ In that build shards take in each change 300 ms late, the client sends every rea
 | test | cause | fix |
 | --- | --- | --- |
 | `TestStatusWaitsForATrailToLeaveAZoneThatHasJustBeenNamed` | After 20 ms of silence a client also asks another gateway. Both answered, so the trail rightly had two readings | It reads at the gateway whose trail it is about |
-| `TestANewcomerToAnOldIDIsPutAgainAfterALateCatchUp`, `TestAHoldKeepsEveryVersionForAuditorsOnly`, `TestQuestionsSurviveARestore`, `TestALostRetractionReachesTheFileThatItsSectionCameFrom`, `TestLimitsHoldEverywhereAndOutlastExportAndBackup` | Each searched without a token for what it had just put or granted, which promise 5 lets appear late | That search waits for the write. Those that follow a restriction still don't |
+| `TestANewcomerToAnOldIDIsPutAgainAfterALateCatchUp`, `TestAHoldKeepsEveryVersionForAuditorsOnly`, `TestQuestionsSurviveARestore`, `TestALostRetractionReachesTheFileThatItsSectionCameFrom`, `TestLimitsHoldEverywhereAndOutlastExportAndBackup`, and five in `catchup_lost_moves_test.go` | Each searched without a token for what it had just put or granted, which promise 5 lets appear late | That search waits for the write. Those that follow a restriction still don't |
 | `TestAnOlderDiskCannotUndoARevocation` | It asked a replica whom it waits for 6 s after starting it, while that was still opening its files | It waits for that answer. Every search in the 6 s must still be refused |
 
 The product was right in each case.
