@@ -148,3 +148,30 @@ func TestADirectorysRecordThatOnlyTheOldClusterChangesIsNoConflict(t *testing.T)
 	c.WaitReady()
 	require.Equal(t, "anna", provisioner{s, c.URL(0) + "/scim/v2", key}.call(http.StatusOK, "GET", user, "").UserName)
 }
+
+func TestAReleaseWritesOverNoListThatItCannotRead(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	old, before := startSite(t, smallClusterWith(cluster.Embedding{}))
+	before.share("ana", doc("memo", "Quill has been ill."))
+	mustRun(t, a.start(old)...)
+	c, s := startSite(t, smallClusterWith(cluster.Embedding{}))
+	mustRun(t, a.restore(c)...)
+	s.put(doc("memo", "A text that was put here."))
+	mustRun(t, "purge", "--dir", old.Dir, "memo")
+	awaitArchive(t, old)
+	release := []string{"release", "--accept-gap", "--no-fence", "--dir", c.Dir}
+	picketFails(t, "would undo a write here", release...)
+	before.permit("-doc:memo viewer user:ana")
+	awaitArchive(t, old)
+
+	list := filepath.Join(c.Dir, "missing-restrictions.jsonl")
+	sound, err := os.ReadFile(list)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(list, sound[:len(sound)-20], 0o600))
+	picketFails(t, "can't be read", release...)
+	require.NoError(t, os.Remove(list))
+	picketFails(t, "can't be read", release...)
+	require.NoError(t, os.WriteFile(list, sound, 0o600))
+	picketFails(t, "would undo a write here", release...)
+}

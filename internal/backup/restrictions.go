@@ -326,6 +326,11 @@ func errUnapplied(file string, list []restriction) error {
 
 // restrictThrough applies the restrictions in an archive's entries up to a head.
 func (src *source) restrictThrough(ctx context.Context, s *operator.Session, o *origin, log archiveLog, head *wire.ArchiveEntry) error {
+	if o.Unapplied != "" { // its lines are from entries that are not walked again
+		if _, err := readList(o.Unapplied); err != nil {
+			return fmt.Errorf("restrictions wait in a list that can't be read: %w. Mend it, or restore into a new cluster", err)
+		}
+	}
 	later, between, has := newOverlay(), newInterim(), o.pair()
 	err := log.walk(ctx, src.Applied, head.Number, func(e *wire.ArchiveEntry) error {
 		return log.eachPart(ctx, e, func(part *wire.ArchivePart) error {

@@ -36,7 +36,7 @@ const inWords = ({ subject, relation, object, until }) => el("span", name(subjec
  * Asks first, since one relationship may stand for thousands of users.
  * @param {Verb} verb
  * @param {Relationship} relationship
- * @param {Write} [undone] a revocation that this grants back, and that got no answer
+ * @param {Write[]} [undone] the revocations that this grants back and that got no answer, the earliest first
  */
 export function confirmChange(verb, relationship, undone) {
   const dialog = /** @type {HTMLDialogElement} */ (byId("confirm"));
@@ -91,9 +91,21 @@ const send = (write, left) => call("PermissionService/WritePermissions", write)
   .catch((error) => (error instanceof Unanswered && left > 1 ? send(write, left - 1) : Promise.reject(error)));
 
 /**
+ * Only a revocation's answer tells what it removed, and its repeat gets that answer.
+ * @param {Write[]} revocations
+ */
+async function removedUntil(revocations) {
+  const answers = [];
+  for (const revocation of revocations) answers.push(await send(revocation, attempts));
+  const last = answers.filter(({ changed }) => changed[0]).pop();
+  if (!last || last.removedWallsOnly) throw new Error("The revocation ended no grant, so there is none to give back.");
+  return last.removedUntil;
+}
+
+/**
  * @param {Verb} verb
  * @param {Relationship} relationship
- * @param {Write} [undone]
+ * @param {Write[]} [undone]
  */
 async function change(verb, relationship, undone) {
   fill("change-error", waiting("Saving…"));
@@ -103,11 +115,7 @@ async function change(verb, relationship, undone) {
   };
   let grant, write;
   try {
-    if (undone) { // Only a revocation's answer tells what it removed, and its repeat gets that answer.
-      const { changed, removedWallsOnly, removedUntil } = await send(undone, attempts);
-      if (!changed[0] || removedWallsOnly) throw new Error("The revocation ended no grant, so there is none to give back.");
-      relationship = { ...relationship, until: removedUntil };
-    }
+    if (undone?.length) relationship = { ...relationship, until: await removedUntil(undone) };
     const requestId = crypto.getRandomValues(new Uint32Array(4)).join("-");
     write = { ...writeOf(verb, relationship), checkEffect: verb === "remove", requestId };
     const saved = await send(write, attempts);
@@ -148,12 +156,28 @@ function remainingAccess({ relationship: { subject, relation, object }, stillAll
     ...stillAllowed.map((way) => el("p", inWords(way), " ", isLatest && button("link.danger", "Revoke", () => confirmChange("remove", way)))));
 }
 
+/** @param {Change} change */
+const keyOf = ({ relationship }) => JSON.stringify([relationship.subject, relationship.relation, relationship.object]);
+
+/**
+ * Returns the first change's write if that got no answer, after the earlier tries at it that got none.
+ * @param {Change[]} log newest first
+ */
+function unansweredTries(log) {
+  const tries = [];
+  for (const change of log.filter((other) => keyOf(other) === keyOf(log[0]) && other.changed !== false)) {
+    if (change.verb !== log[0].verb || !change.unanswered) break;
+    tries.unshift(change.unanswered);
+  }
+  return tries;
+}
+
 /** Only a relationship's latest real change can be undone. */
 function showLog() {
   const superseded = new Set();
-  fill("change-log", ...readLog().map((change, i) => {
+  fill("change-log", ...readLog().map((change, i, log) => {
     const { verb, relationship, changed, isHeld, wasWallsOnly, time } = change;
-    const key = JSON.stringify([relationship.subject, relationship.relation, relationship.object]);
+    const key = keyOf(change);
     const undoable = changed !== false && !wasWallsOnly && !superseded.has(key);
     if (changed !== false) superseded.add(key);
     return el("li",
@@ -162,7 +186,7 @@ function showLog() {
         isHeld && el("p.faint", changed ? "The walls and level that came with it stay, until picket lift ends them." : "picket lift lists it, with the reason.")),
       undoable && changed === undefined && button("undo.again", "Send again", () => confirmChange(verb, relationship)),
       undoable && (verb === "add" ? button("undo", "Revoke", () => confirmChange("remove", relationship))
-        : button("undo", "Grant back", () => confirmChange("add", relationship, change.unanswered))),
+        : button("undo", "Grant back", () => confirmChange("add", relationship, unansweredTries(log.slice(i))))),
       remainingAccess(change, i === 0));
   }));
 }
