@@ -587,7 +587,9 @@ type CopyRestrictions struct {
 	// The new id has not been given to another document, so what closes it later still closes the ids that it was copied to.
 	KeepsLinks bool `protobuf:"varint,40,opt,name=keeps_links,json=keepsLinks,proto3" json:"keeps_links,omitempty"`
 	// A feed has said that the document went this way. Its walls, level and revocations are then certain, even if guessed is set.
-	Declared      bool `protobuf:"varint,41,opt,name=declared,proto3" json:"declared,omitempty"`
+	Declared bool `protobuf:"varint,41,opt,name=declared,proto3" json:"declared,omitempty"`
+	// With from_version: later moves may have come to the old id already, so the ids that close it go on doing so.
+	Late          bool `protobuf:"varint,42,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -744,6 +746,13 @@ func (x *CopyRestrictions) GetKeepsLinks() bool {
 func (x *CopyRestrictions) GetDeclared() bool {
 	if x != nil {
 		return x.Declared
+	}
+	return false
+}
+
+func (x *CopyRestrictions) GetLate() bool {
+	if x != nil {
+		return x.Late
 	}
 	return false
 }
@@ -4016,7 +4025,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x11copy_restrictions\x18\x06 \x01(\v2\x1b.picket.v1.CopyRestrictionsH\x00R\x10copyRestrictions\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x18\n" +
 	"\amissing\x18\b \x01(\bR\amissingB\b\n" +
-	"\x06change\"\x95\x04\n" +
+	"\x06change\"\xa9\x04\n" +
 	"\x10CopyRestrictions\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -4036,7 +4045,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x11provisional_later\x18  \x01(\bR\x10provisionalLater\x12\x1f\n" +
 	"\vkeeps_links\x18( \x01(\bR\n" +
 	"keepsLinks\x12\x1a\n" +
-	"\bdeclared\x18) \x01(\bR\bdeclared\"\xb1\x02\n" +
+	"\bdeclared\x18) \x01(\bR\bdeclared\x12\x12\n" +
+	"\x04late\x18* \x01(\bR\x04late\"\xb1\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +

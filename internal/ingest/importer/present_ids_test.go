@@ -297,6 +297,7 @@ func TestMovesChainByTheirTimes(t *testing.T) {
 		judge, spare string
 	}{
 		"a late return":      {[]record{line("a", 0), line("b", 1, "a"), line("c", 3, "a"), line("a", 2, "b")}, "b", "c", "b"},
+		"a move made twice":  {[]record{line("a", 0), line("b", 1, "a"), line("c", 2, "b"), line("b", 4, "a"), line("a", 3, "c")}, "c", "b", "c"},
 		"a late newcomer":    {[]record{line("a", 0), line("b", 0), line("m", 1, "a"), line("n", 3, "a"), line("a", 2, "b")}, "b", "n", "m"},
 		"a newcomer's split": {[]record{line("a", 0), line("b", 1, "a"), line("c", 2, "b"), line("b", 3), line("b", 4, "b"), line("e", 5, "c")}, "a", "e", "b"},
 	} {

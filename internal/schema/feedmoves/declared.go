@@ -22,7 +22,9 @@ type Declared struct {
 func Declare(lines map[string]Line, records map[string]*picketv1.StoredDocument, applied []*picketv1.Move) *Declared {
 	ids := map[string]ID{}
 	for id, doc := range records {
-		ids[id] = ID{Version: doc.GetVersion(), MovedAt: TimeOf(doc.GetMovedAt()), FirstUsedThen: doc.GetFirstUsedThen()}
+		ids[id] = ID{
+			Version: doc.GetVersion(), MovedAt: TimeOf(doc.GetMovedAt()), FirstUsedThen: doc.GetFirstUsedThen(), StayedAt: TimeOf(doc.GetStayedAt()),
+		}
 	}
 	return &Declared{New(lines, ids, applied), records}
 }

@@ -50,6 +50,8 @@ type ID struct {
 	MovedAt int64
 	// FirstUsedThen says that it had none before that.
 	FirstUsedThen bool
+	// StayedAt is the latest time of a line that named the id itself, as the host of a merge or the rest of a split does.
+	StayedAt int64
 }
 
 // A Load has a load's lines, and the ids that they name, both by id. It is safe for concurrent use.
@@ -163,6 +165,16 @@ func (l *Load) Follows(from, to string) bool { return l.ReusedAt(from, l.lines[t
 func (l *Load) Reuses(id string) bool {
 	line := l.lines[id]
 	return line.At > l.stored[id].MovedAt && !slices.Contains(line.From, id)
+}
+
+// PrecedesStay reports whether a line tells of something that happened before a stored merge or split in which its id was kept.
+// Its text is then out of date. A line that only repeats how the document came to its id may be an edit.
+func (l *Load) PrecedesStay(id string) bool {
+	line := l.lines[id]
+	if line.At == Undated || line.At >= l.stored[id].StayedAt {
+		return false
+	}
+	return l.Reuses(id) || slices.Contains(line.From, id) || len(l.UnappliedFrom(id)) > 0
 }
 
 // ReusedAt returns when the old id of a move at some time has been given to another document, or Undated if it has not.

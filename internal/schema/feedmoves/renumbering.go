@@ -26,6 +26,8 @@ type Renumbering struct {
 	BringsText bool
 	// IsAgain says that there has been an earlier move between the two ids.
 	IsAgain bool
+	// IsLate says that an earlier load has reused the old id since, or has had a later merge into it.
+	IsLate bool
 	// IsUnnamed says that the feed doesn't name the old id, but only one that has moved to it.
 	IsUnnamed bool
 	// IsForwarded says that the feed names another new id, from which the document has moved on to this one.
@@ -62,7 +64,8 @@ func (d *Declared) movesTo(to string, hasOtherText bool) (found []Renumbering) {
 	line, unapplied := d.lines[to], d.UnappliedFrom(to)
 	next, _ := d.MovedOn(to)
 	var ReusesAt int64
-	if d.Reuses(to) && len(next) == 0 {
+	// A reuse cuts all the id's links in the permission store, so one that comes late would cut those of later moves.
+	if d.Reuses(to) && len(next) == 0 && !d.PrecedesStay(to) {
 		ReusesAt = line.At
 	}
 	if len(unapplied) == 0 {
@@ -105,6 +108,7 @@ func (d *Declared) move(from, to string, at int64) Renumbering {
 		From: from, To: to, At: at, Until: d.ReusedAt(from, at), IsRefilled: d.Has(from) || hasStayed, IsAgain: d.HasMovedBefore(from, to),
 	}
 	old, host := d.records[from], d.records[to]
+	r.IsLate = r.Until != Undated && r.Until <= max(d.stored[from].MovedAt, d.stored[from].StayedAt)
 	// A feed may name more of a document's earlier ids than it did before.
 	hasItAll := !d.lines[to].Changes && !r.IsAgain && r.Until == Undated && hasComeFrom(d.records, from, to)
 	bringsText := (old != nil || r.IsRefilled && r.Until == Undated) && !hasItAll
@@ -146,7 +150,7 @@ func (r Renumbering) Copy(placed bool) *picketv1.CopyRestrictions {
 	isReused := r.Until != Undated
 	return &picketv1.CopyRestrictions{
 		From: "doc:" + r.From, To: "doc:" + r.To, Placed: placed || r.IsInService, Guessed: !r.IsSole || r.IsInService,
-		Vacated: !isReused, ProvisionalLater: !isReused, Refilled: isReused || r.IsRefilled,
+		Vacated: !isReused, ProvisionalLater: !isReused, Refilled: isReused || r.IsRefilled, Late: r.IsLate,
 		FromVersion: uint64(r.Until), ShiftedVersion: uint64(r.Until), ReplacedVersion: uint64(r.ReusesAt),
 		KeepsLinks: r.ReusesAt == Undated || r.IsForwarded,
 		// Without times, nothing says whether a later place had left before this text came.

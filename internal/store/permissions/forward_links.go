@@ -387,7 +387,9 @@ func (w *writer) makeDepartures() {
 	isSure := map[string]bool{}
 	for _, change := range w.req.Changes {
 		if c := change.GetCopyRestrictions(); departs(c) && len(w.linksFrom(departureOf(c))) == 0 {
-			leaving, isSure[c.From] = append(leaving, c), isSure[c.From] || !c.Guessed || c.ShiftedVersion != 0 && c.Declared
+			// A link has no time, so a late move can't tell those of its own document from those of the id's next one.
+			isLate := c.Late && w.tx.Protocol() >= wire.LoadsProtocol
+			leaving, isSure[c.From] = append(leaving, c), isSure[c.From] || !isLate && (!c.Guessed || c.ShiftedVersion != 0 && c.Declared)
 		}
 	}
 	for _, c := range leaving {

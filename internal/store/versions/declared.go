@@ -285,9 +285,25 @@ func (w *writer) endMoves(p *wire.VersionCommand_Put) {
 			w.setMessage(keys.DeclaredKey(ids.from, ids.to), all[ids])
 		}
 	}
+	if p.Version == nil && !w.protocol6 {
+		last = min(last, lastEnded, w.lastBeforeStay(p))
+	}
 	if 0 < lastEnded && lastEnded <= last {
 		w.linking.ends = append(w.linking.ends, versionName{p.Id, last})
 	}
+}
+
+// lastBeforeStay is for a reuse that comes after a later merge or split of its document, and so makes no version.
+// It returns the last version that may be an earlier document's: the latest is not, nor one that a later move has come to.
+func (w *writer) lastBeforeStay(p *wire.VersionCommand_Put) uint64 {
+	first := w.load(p.Id).Number
+	isLater := func(m *wire.DeclaredMoves_Move) bool { return m.At == 0 || m.At >= p.ReusesAt }
+	for _, l := range w.linksTo(p.Id) {
+		if l.Kind == named && slices.ContainsFunc(w.declaredOver(l), isLater) {
+			first = min(first, l.First)
+		}
+	}
+	return max(first, 1) - 1
 }
 
 // finishMoves follows a command's puts, which have their own idea of what each version follows. It also takes the expiry

@@ -125,28 +125,54 @@ func (k *walk) outlasting(all []oldID, v *wire.Version) (found []oldID) {
 
 // oldIDsOfLateLines returns those whose line, or a move on whose way, comes after their document was closed under a later id.
 func (w *writer) oldIDsOfLateLines(puts []*wire.VersionCommand_Put) (found []oldID) {
-	late := w.linking.putLate
+	back, inherits := w.newWalk(), map[string]bool{}
 	for _, p := range puts {
-		if len(p.Onward) > 0 {
-			late = append(late, p.Id)
-		}
+		inherits[p.Id] = len(p.Inherits) > 0 // so its last retraction may be of another's text
 	}
-	forward, back := w.newWalkWithReleased(), w.newWalk()
-	for _, id := range late {
-		for _, p := range presentAmong(forward.later(id)) {
-			if p.latest.Expires == nil && p.latest.RetractedAt == 0 {
-				continue
+	for _, p := range presentAmong(w.placesAfterLateLines(puts)) {
+		if p.latest.Expires == nil && p.latest.RetractedAt == 0 {
+			continue
+		}
+		all := back.oldIDsOf(p.id)
+		for _, old := range all {
+			if p.latest.RetractedAt > back.of(old.id).RetractedAt || inherits[old.id] && retracted(p.latest) {
+				found = append(found, old)
 			}
-			all := back.oldIDsOf(p.id)
-			for _, old := range all {
-				if p.latest.RetractedAt > back.of(old.id).RetractedAt {
-					found = append(found, old)
-				}
-			}
-			found = append(found, back.outlasting(all, p.latest)...)
+		}
+		found = append(found, back.outlasting(all, p.latest)...)
+	}
+	for _, p := range puts {
+		if !slices.Contains(p.Onward, p.Id) {
+			continue
+		}
+		// The line is outdated, so unless the id has been reused since, its expiry is that of a later text of the document.
+		v := w.load(p.Id)
+		if slices.ContainsFunc(p.Moves, func(m *wire.VersionCommand_Move) bool { return m.At >= v.MovedAt }) && v.Expires != nil {
+			found = append(found, back.outlasting(back.oldIDsOf(p.Id), v)...)
 		}
 	}
 	return found
+}
+
+// placesAfterLateLines returns where the documents of such lines have been since.
+func (w *writer) placesAfterLateLines(puts []*wire.VersionCommand_Put) (places []place) {
+	k := w.newWalkWithReleased()
+	for _, id := range w.linking.putLate {
+		places = append(places, k.later(id)...)
+	}
+	for _, p := range puts {
+		if len(p.Onward) == 0 {
+			continue
+		}
+		places = append(places, k.later(p.Id)...)
+		for _, m := range p.Moves {
+			if m.First != nil { // the id may be another document's by now
+				k.add(step{id: p.Id, number: *m.First})
+				places = append(places, slices.DeleteFunc(k.onward(), func(at place) bool { return at.id == p.Id && at.first == *m.First })...)
+			}
+		}
+	}
+	return places
 }
 
 // A lateMove is declared after a retraction under its new id.

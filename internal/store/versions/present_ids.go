@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -30,6 +29,12 @@ func (l link) name() moveName {
 	return moveName{versionName{l.from, l.Last}, versionName{l.to, l.First}}
 }
 
+// A timedMove is a move, and the time that it has on some path.
+type timedMove struct {
+	moveName
+	at int64
+}
+
 // A landing is the version that a move has brought about, and the earliest time that the move may have.
 type landing struct {
 	versionName
@@ -44,13 +49,13 @@ type locator struct {
 	found map[landing][]string
 	// path has the moves that are being followed, and depths the position of each there.
 	path   []link
-	depths map[moveName]int
+	depths map[timedMove]int
 	// undone has the moves after which the document has come back unchanged. Only moves without a time make such a circle.
 	undone map[moveName]bool
 }
 
 func (w *writer) newLocator() *locator {
-	return &locator{walk: w.newWalkWithReleased(), found: map[landing][]string{}, depths: map[moveName]int{}, undone: map[moveName]bool{}}
+	return &locator{walk: w.newWalkWithReleased(), found: map[landing][]string{}, depths: map[timedMove]int{}, undone: map[moveName]bool{}}
 }
 
 // movesSince returns the moves that have left an id from a version on, until that was given to another document.
@@ -64,14 +69,20 @@ func (k *locator) movesSince(id string, number uint64) (moves []link) {
 	return moves
 }
 
-// timesOf returns the earliest and the latest time that a move may have.
-func (k *locator) timesOf(l link) (earliest, latest int64) {
-	moves := k.declaredOver(l)
-	if len(moves) == 0 || slices.ContainsFunc(moves, func(m *wire.DeclaredMoves_Move) bool { return m.At == 0 }) {
-		return 0, math.MaxInt64
+// timeOf returns the earliest time that a move may have, if it is no earlier than another. The same ids may have had several.
+// It reports false if all were earlier.
+func (k *locator) timeOf(l link, since int64) (_ int64, ok bool) {
+	var times []int64
+	for _, m := range k.declaredOver(l) {
+		times = append(times, m.At)
 	}
-	byTime := func(a, b *wire.DeclaredMoves_Move) int { return cmp.Compare(a.At, b.At) }
-	return slices.MinFunc(moves, byTime).At, slices.MaxFunc(moves, byTime).At
+	if len(times) == 0 || slices.Contains(times, 0) {
+		return 0, true
+	}
+	if times = slices.DeleteFunc(times, func(at int64) bool { return at < since }); len(times) == 0 {
+		return 0, false
+	}
+	return slices.Min(times), true
 }
 
 // takesAll reports whether a move has left no document of its own at the old id, as far as anybody has said.
@@ -85,7 +96,7 @@ func (k *locator) takesAll(l link) bool {
 // unless this one has moved on: it keeps the restrictions that it had.
 func (k *locator) endsOf(l link) []string {
 	for !k.undone[l.name()] {
-		if ends, ok := k.tryEndsOf(l); ok {
+		if ends, ok := k.tryEndsOf(l, 0); ok {
 			return ends
 		}
 	}
@@ -93,27 +104,28 @@ func (k *locator) endsOf(l link) []string {
 }
 
 // tryEndsOf reports false if it has met a circle, which it then breaks after the latest move.
-func (k *locator) tryEndsOf(l link) (ends []string, ok bool) {
-	since, _ := k.timesOf(l)
-	arrival := landing{l.name().to, since}
+// after is the time of the move that has led to this one.
+func (k *locator) tryEndsOf(l link, after int64) (ends []string, ok bool) {
+	since, _ := k.timeOf(l, after)
+	arrival, move := landing{l.name().to, since}, timedMove{l.name(), since}
 	if known, ok := k.found[arrival]; ok {
 		return known, true
 	}
-	if depth, isOnPath := k.depths[l.name()]; isOnPath {
+	if depth, isOnPath := k.depths[move]; isOnPath {
 		circle := k.path[depth:]
 		latest := slices.MaxFunc(circle, func(a, b link) int { return cmp.Or(cmp.Compare(a.Inherited, b.Inherited), cmp.Compare(a.to, b.to)) })
 		k.undone[circle[(slices.Index(circle, latest)+1)%len(circle)].name()] = true
 		return nil, false
 	}
-	k.depths[l.name()], k.path = len(k.path), append(k.path, l)
+	k.depths[move], k.path = len(k.path), append(k.path, l)
 	defer func() {
-		delete(k.depths, l.name())
+		delete(k.depths, move)
 		k.path = k.path[:len(k.path)-1]
 	}()
 	// A move that is loaded late arrives in a version which an earlier document may have left too.
 	onward := slices.DeleteFunc(k.movesSince(l.to, l.First), func(next link) bool {
-		_, latest := k.timesOf(next)
-		return latest < since
+		_, isLater := k.timeOf(next, since)
+		return !isLater
 	})
 	// The line of a split's rest may also come before the move. It then looks like an edit, and the move like another.
 	mayFollowCut := func(next link) bool { return next.Doubted && next.Last > l.First }
@@ -122,7 +134,7 @@ func (k *locator) tryEndsOf(l link) (ends []string, ok bool) {
 		ends = append(ends, l.to)
 	}
 	for _, next := range onward {
-		further, ok := k.tryEndsOf(next)
+		further, ok := k.tryEndsOf(next, since)
 		if !ok {
 			return nil, false
 		}

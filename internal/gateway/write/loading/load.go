@@ -49,6 +49,8 @@ type load struct {
 	arrivedIn *uint64
 	// hasMovedOn says that the id has been given to another document since.
 	hasMovedOn bool
+	// isSuperseded says that the stored text is from a later merge or split of the line's document.
+	isSuperseded bool
 }
 
 func (l *load) plan(ctx context.Context) (step, error) {
@@ -86,6 +88,11 @@ func (l *load) plan(ctx context.Context) (step, error) {
 
 // decide makes a version, or says why not. A document that takes over an id always gets one, at which the id's past ends.
 func (l *load) decide(ctx context.Context) (step, error) {
+	if l.isSuperseded {
+		outdated := l.skip(picketv1.LoadOutcome_KIND_OUTDATED)
+		outdated.put.ReusesAt = l.put.ReusesAt
+		return outdated, nil
+	}
 	reuses := l.put.ReusesAt != 0
 	if l.next.Retracted && keys.WhollyRetracted(l.latest) && !reuses && !l.hasMovedOn {
 		l.outcome.ExpiryKept = false

@@ -39,7 +39,7 @@ func (s Service) readMoves(ctx context.Context, req *picketv1.PutDocumentsReques
 	wanted = slices.Compact(slices.Sorted(slices.Values(wanted)))
 	for _, id := range wanted {
 		v := stored.of[id]
-		ids[id] = feedmoves.ID{Version: v.GetNumber(), MovedAt: v.GetMovedAt(), FirstUsedThen: v.GetMovedOver() == 0}
+		ids[id] = feedmoves.ID{Version: v.GetNumber(), MovedAt: v.GetMovedAt(), FirstUsedThen: v.GetMovedOver() == 0, StayedAt: v.GetStayedAt()}
 	}
 	for _, doc := range req.GetDocuments() {
 		if _, isWanted := ids[doc.GetId()]; isWanted && isFeed(req.GetLoad()) {
@@ -105,6 +105,11 @@ func (l *load) planMoves() (givers []string) {
 		l.put.ReusesAt = at
 	} else if slices.Contains(l.doc.GetMovedFrom(), id) {
 		l.put.StaysAt = at
+	}
+	if moves.PrecedesStay(id) {
+		if l.isSuperseded = !l.isNewer(); !l.isSuperseded {
+			l.put.ReusesAt = 0 // by its source_version it is an edit of the document that has stayed
+		}
 	}
 	var next []*picketv1.Move
 	next, l.hasMovedOn = moves.MovedOn(id)

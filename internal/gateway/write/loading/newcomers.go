@@ -22,7 +22,7 @@ import (
 // mayGainText reports whether the line may serve text that the stored version lacks.
 func (l *load) mayGainText() bool {
 	isChanged := !bytes.Equal(l.next.Digest, l.latest.GetDigest())
-	return isChanged && !l.GetOnlyExpiries() && !l.hasMovedOn && !l.isOutdated() && !keys.WhollyRetracted(l.latest)
+	return isChanged && !l.GetOnlyExpiries() && !l.hasMovedOn && !l.isSuperseded && !l.isOutdated() && !keys.WhollyRetracted(l.latest)
 }
 
 // takeFromNewcomers has the document inherit from each newcomer whose text it gains.
