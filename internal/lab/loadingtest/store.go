@@ -40,6 +40,8 @@ type Store struct {
 	Replaying bool
 	// IndexDown fails every read of content.
 	IndexDown bool
+	// Unreachable fails the reads of some contents.
+	Unreachable map[uint64]bool
 	// Basis, if set, is that of every write.
 	Basis *wire.Point
 	// BeforeCommit, if set, runs between the planning of a put and its commit, and may fail it.
@@ -261,7 +263,7 @@ func (b backend) Content(ctx context.Context, id string, asked *wire.Version) (*
 	var v wire.Version
 	require.NoError(b.t, v.UnmarshalVT(found.Ops[0].Value))
 	switch owed := keys.Owes(&v, asked.Content) && !b.erasedUnmarked[id]; {
-	case b.IndexDown:
+	case b.IndexDown || b.Unreachable[asked.Content]:
 		return nil, refusal.Unavailable(refusal.Unreachable, "no replica answered")
 	case owed:
 		return b.without(id, asked.Content, nil), nil

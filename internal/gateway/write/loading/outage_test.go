@@ -141,3 +141,24 @@ func TestALoadThatPaysADebtAndMakesNoVersionChecksTheTitle(t *testing.T) {
 	f.PayDebts("claim")
 	require.False(t, keys.TitleWithheld("claim", f.record("claim")))
 }
+
+func TestAMoveOntoADocumentInDebtBringsBackNoneOfItsRetractedText(t *testing.T) {
+	for _, outage := range []bool{false, true} {
+		f := newFeed(t)
+		f.load(document("policy", flood, diagnosis))
+		f.load(document("draft", theft, diagnosis, fire))
+		f.Unreachable = map[uint64]bool{f.record("policy").Content: outage, f.record("draft").Content: outage}
+		require.NoError(t, f.Retract("policy", 1))
+		require.NoError(t, f.Retract("draft", 2))
+		f.put(document("policy", flood))
+		moved := document("policy", theft, diagnosis, fire)
+		moved.MovedFrom, moved.MovedAt = []string{"draft"}, timestamppb.New(time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))
+		f.load(moved)
+		require.Contains(t, f.record("policy").RetractedChunks, uint32(1), "outage: %t", outage)
+		f.Unreachable = nil
+		f.PayDebts("draft", "policy")
+		f.PayDebts("draft", "policy")
+		f.load(document("policy", theft, diagnosis, fire, "Hail is covered."))
+		require.Equal(t, []uint32{1, 2}, f.record("policy").RetractedChunks, "outage: %t", outage)
+	}
+}

@@ -98,11 +98,13 @@ func (p *past) suspects(ctx context.Context, doc *picketv1.Document, digest []by
 	return fingerprint.Novel(doc.GetChunks(), served), nil
 }
 
-// served returns the chunks that the document serves, and those of the others that are in doubt.
+// served returns the chunks that the document serves, and those of the others that are in doubt. Such a chunk must
+// be in every live document that is in doubt, since it may be what one that lacks it has had retracted.
 func (p *past) served(
 	ctx context.Context, doc *picketv1.Document, digest []byte, inDoubt func(*wire.Version) bool,
 ) ([]*picketv1.Chunk, error) {
-	var harmless []*picketv1.Chunk
+	var own, theirs []*picketv1.Chunk
+	var doubted [][]*picketv1.Chunk
 	for i, d := range p.debtors {
 		// What another document serves says nothing of this one's unknown text.
 		if d.v == nil || keys.WhollyRetracted(d.v) || i > 0 && !inDoubt(d.v) {
@@ -116,9 +118,19 @@ func (p *past) served(
 			}
 		}
 		_, served := partition(d.v, stored.GetChunks())
-		harmless = append(harmless, served...)
+		if i == 0 {
+			own = served
+		} else {
+			theirs = append(theirs, served...)
+		}
+		if len(p.debtors) > 1 && !d.v.Retracted && inDoubt(d.v) {
+			doubted = append(doubted, served)
+		}
 	}
-	return harmless, nil
+	for _, served := range doubted {
+		_, theirs = partition(&wire.Version{RetractedChunks: fingerprint.Novel(theirs, served)}, theirs)
+	}
+	return slices.Concat(own, theirs), nil
 }
 
 // reinstate lifts the marks of the text that a put's chunks have, and no others. It reports whether they have any.
