@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/consistency/fence"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -367,7 +368,7 @@ func (src *source) replayThrough(ctx context.Context, p *replay, log archiveLog,
 		case err != nil:
 			return err
 		case end != pairOf(e.Pair):
-			reached.moveTo(end, max(applied.CompleteUntil, min(e.CompleteUntil, src.To.UnixMicro())))
+			reached.moveTo(end, cutCompleteUntil(applied, e, src.To))
 			return errTimeReached
 		case end.Covers(reached.pair()): // otherwise a catch-up has got further
 			reached.moveTo(end, e.CompleteUntil)
@@ -384,10 +385,24 @@ func (src *source) replayThrough(ctx context.Context, p *replay, log archiveLog,
 	return conclude()
 }
 
+// hasAgreedTimes is false for the entries of release 0.3.0, which has one gateway's clock date them, and gives no format.
+func hasAgreedTimes(e *wire.ArchiveEntry) bool { return e.Format != 0 }
+
+// cutCompleteUntil returns the time before which a replay has every write, if pairAt has cut the entry after a place.
+// A change that is dated after its own entry may have been cut although it was made before the time.
+func cutCompleteUntil(before logPlace, e *wire.ArchiveEntry, to time.Time) int64 {
+	isMisdated := func(c *wire.Change) bool { return c.Time > e.Written+fence.MaxUncertainty.Microseconds() }
+	if hasAgreedTimes(e) && slices.ContainsFunc(e.LastChanges, isMisdated) {
+		return before.CompleteUntil
+	}
+	return max(before.CompleteUntil, min(e.CompleteUntil, to.UnixMicro()))
+}
+
 // pairAt returns the last closed pair within an entry that has no change made after a time, which may be unset.
+// An entry that was written by then has none, whatever its leaders' clocks say.
 func (l archiveLog) pairAt(ctx context.Context, e *wire.ArchiveEntry, to time.Time) (token.Pair, error) {
 	isLater := func(c *wire.Change) bool { return c.Time > to.UnixMicro() }
-	if to.IsZero() || !slices.ContainsFunc(e.LastChanges, isLater) {
+	if to.IsZero() || hasAgreedTimes(e) && e.Written <= to.UnixMicro() || !slices.ContainsFunc(e.LastChanges, isLater) {
 		return pairOf(e.Pair), nil
 	}
 	var changes [2][]*wire.Change

@@ -108,15 +108,21 @@ func (s *shipper) resume(ctx context.Context) error {
 type target struct {
 	positions [2]*wire.Position
 	pair      token.Pair
-	// time is from before they were asked.
-	time int64
+	// time is the agreed time from before they were asked, and began is this process's from before that.
+	time  int64
+	began time.Time
 	// final says that neither will take another write.
 	final     bool
 	retention cluster.Retention
 }
 
 func (s *shipper) readTarget(ctx context.Context) (_ target, err error) {
-	t := target{time: s.Clock.Now().UnixMicro(), final: true}
+	t := target{began: time.Now(), final: true}
+	now, err := s.AgreedTime(ctx, s.Clock)
+	if err != nil {
+		return t, err
+	}
+	t.time = now.UnixMicro()
 	for _, of := range token.Stores {
 		at, err := s.Fence(ctx, of)
 		if err != nil {
@@ -134,6 +140,15 @@ func (s *shipper) readTarget(ctx context.Context) (_ target, err error) {
 	}
 	t.retention, err = s.Retention(ctx)
 	return t, err
+}
+
+// backlogSince returns a time before a store's changes that are still to be shipped. They were made after the last
+// one that has been, but that has only its leader's time, which is false if it is later than the target's.
+func (t target) backlogSince(head *wire.ArchiveEntry, last *wire.Change) int64 {
+	if last.Time > t.time {
+		return head.CompleteUntil
+	}
+	return max(head.CompleteUntil, last.Time)
 }
 
 // addEntry reports whether the entry has every write that was acknowledged before the call, and all content that can be had.
@@ -171,8 +186,8 @@ func (s *shipper) addEntry(ctx context.Context) (caughtUp bool, _ error) {
 		if n := len(changes[of]); n > 0 {
 			e.LastChanges[of] = &wire.Change{Revision: changes[of][n-1].Revision, Time: changes[of][n-1].Time}
 		}
-		if !pair[of].Covers(t.pair[of]) { // the changes that are still to come were made after the last one
-			e.CompleteUntil = min(e.CompleteUntil, max(head.CompleteUntil, e.LastChanges[of].Time))
+		if !pair[of].Covers(t.pair[of]) {
+			e.CompleteUntil = min(e.CompleteUntil, t.backlogSince(head, e.LastChanges[of]))
 		}
 	}
 	if e.Kind == wire.ArchiveEntry_KIND_CHANGES {
@@ -189,7 +204,7 @@ func (s *shipper) addEntry(ctx context.Context) (caughtUp bool, _ error) {
 			return false, err
 		}
 	}
-	e.Written, e.Final = s.Clock.Now().UnixMicro(), t.final && pair.Covers(t.pair) && countOwed(e) == 0
+	e.Written, e.Final = t.time+time.Since(t.began).Microseconds(), t.final && pair.Covers(t.pair) && countOwed(e) == 0
 	if err := s.log.write(ctx, logFolder, e); err != nil {
 		return false, err
 	}

@@ -62,20 +62,20 @@ func (a *archiving) tend(ctx context.Context) error {
 	}
 	// Deleting comes first, since a full archive has no room for a snapshot until then.
 	pruneErr := a.prune(ctx, snapshots)
+	now, err := a.AgreedTime(ctx, a.Clock)
+	if err != nil {
+		return cmp.Or(pruneErr, err)
+	}
 	atOnce := fetchers
 	if n := len(snapshots); n > 0 && snapshots[n-1].Start == a.head.Load().Start && a.unsound[snapshots[n-1].Number] == nil {
-		if atOnce = snapshotFetchers; a.ageOf(snapshots[n-1]) < a.settings.SnapshotEvery {
+		if atOnce = snapshotFetchers; now.Sub(time.UnixMicro(snapshots[n-1].Written)) < a.settings.SnapshotEvery {
 			return pruneErr
 		}
 	}
-	if a.lag() > lagWarning { // the log comes first, and a snapshot would wait for it
+	if now.Sub(time.UnixMicro(a.head.Load().CompleteUntil)) > lagWarning { // the log comes first, and a snapshot would wait for it
 		return cmp.Or(pruneErr, errors.New("its log lags"))
 	}
 	return errors.Join(pruneErr, a.takeSnapshot(ctx, atOnce))
-}
-
-func (a *archiving) ageOf(snapshot *wire.ArchiveEntry) time.Duration {
-	return a.Clock.Now().Sub(time.UnixMicro(snapshot.Written))
 }
 
 // prune keeps the newest sound snapshot that is older than the retention, and all that follows it.
@@ -149,11 +149,16 @@ func (a *archiving) takeSnapshot(ctx context.Context, atOnce int) error {
 		Kind: wire.ArchiveEntry_KIND_SNAPSHOT, Number: head.Number, Start: head.Start, Cluster: head.Cluster, Writer: a.Name,
 		Pair: head.Pair, CompleteUntil: head.CompleteUntil, Format: uint32(m.Format),
 	}
-	if err := withIndex(ctx, a.Session, 0, func(x *index) error { return a.packSnapshot(ctx, x, snap, e, m, atOnce) }); err != nil {
+	var written time.Time
+	err = withIndex(ctx, a.Session, 0, func(x *index) error { return a.packSnapshot(ctx, x, snap, e, m, atOnce) })
+	if err == nil {
+		written, err = a.AgreedTime(ctx, a.Clock)
+	}
+	if err != nil {
 		a.log.discardParts(ctx, e)
 		return err
 	}
-	e.Written = a.Clock.Now().UnixMicro()
+	e.Written = written.UnixMicro()
 	if e.Manifest, err = json.Marshal(m); err != nil {
 		return err
 	}

@@ -334,13 +334,13 @@ func (c *catchUp) reach(of token.Store) (problems error) {
 			of, lost, backup.Taken.Format(time.RFC3339))
 	}
 	for _, old := range c.best[of] {
-		until := fmt.Sprint("revision ", old.end.Index)
-		if !old.lastEntry.IsZero() {
-			until += ", of " + old.lastEntry.Format(time.RFC3339)
+		until, known := fmt.Sprint("revision ", old.end.Index), old.knownUntil()
+		if !known.IsZero() {
+			until += ", of " + known.Format(time.RFC3339)
 		}
 		read := extent{Of: of, Until: backup.Taken, End: old.end.Index}
-		if old.lastEntry.After(backup.Taken) && !old.diverged && old.loss == "" {
-			read.Until = old.lastEntry.UTC()
+		if known.After(backup.Taken) && !old.diverged && old.loss == "" {
+			read.Until = known
 		}
 		switch {
 		case old.diverged:

@@ -265,6 +265,15 @@ func (s *survivor) certain() uint64 {
 	return s.committed
 }
 
+// knownUntil returns a time before which the log has every write, or zero. Entries have only their leader's time,
+// while most clocks had passed the time floor when a write in the log was sent.
+func (s *survivor) knownUntil() time.Time {
+	if s.lastEntry.IsZero() || s.Position.TimeFloor == 0 {
+		return time.Time{}
+	}
+	return time.UnixMicro(min(s.lastEntry.UnixMicro(), s.Position.TimeFloor)).UTC()
+}
+
 // checkStopped looks at the lock that Pebble holds on an open database, without taking it.
 func checkStopped(dir string) error {
 	file, err := os.Open(filepath.Join(dir, disk.LogName, "LOCK"))

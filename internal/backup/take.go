@@ -19,6 +19,7 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/durable"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
@@ -109,7 +110,11 @@ func refuseIfHeld(ctx context.Context, s *operator.Session) error {
 
 // describeCluster returns a manifest with no parts or format yet.
 func describeCluster(ctx context.Context, s *operator.Session) (*Manifest, error) {
-	m := &Manifest{Taken: time.Now().UTC().Truncate(time.Second)}
+	now, err := s.AgreedTime(ctx, clock.Clock{})
+	if err != nil {
+		return nil, err
+	}
+	m := &Manifest{Taken: now.UTC().Truncate(time.Second)}
 	m.Embedding = s.Cluster.Config().Settings.Embedding.Space
 	retention, err := s.Retention(ctx)
 	if err != nil {

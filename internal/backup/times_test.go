@@ -1,0 +1,53 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/state"
+)
+
+func TestALeadersClockDoesNotShortenACatchUpsGap(t *testing.T) {
+	const history = 1 << 40
+	taken := time.Date(2026, 3, 2, 1, 0, 0, 0, time.UTC)
+	sent, now := taken.Add(time.Hour), taken.Add(3*time.Hour)
+	for floor, want := range map[int64]time.Time{sent.UnixMicro(): sent, 0: taken} {
+		backup := &Manifest{Taken: taken, Permissions: Part{History: history}}
+		c := &catchUp{Session: &operator.Session{}, origin: &origin{Backup: backup}}
+		c.best[token.Permissions] = []*survivor{{
+			View:   &state.View{Position: &wire.Position{Point: &wire.Point{History: history}, TimeFloor: floor}},
+			voters: 3, owners: []uint64{1}, lastEntry: sent.Add(time.Hour),
+		}}
+		require.ErrorContains(t, c.reach(token.Permissions), "only 1 of the 3")
+		require.Equal(t, gap{token.Permissions, want, now}, c.origin.gaps(now)[0])
+	}
+}
+
+func TestALeadersClockCutsNoEntryThatWasWrittenByTheTimeToRestore(t *testing.T) {
+	written := time.Date(2026, 3, 2, 1, 0, 0, 0, time.UTC)
+	at := func(d time.Duration) int64 { return written.Add(d).UnixMicro() }
+	put := &wire.Change{Revision: 5, Time: at(time.Hour)}
+	e := &wire.ArchiveEntry{
+		Pair: pointsOf(token.Pair{{}, {Revision: 5}}), LastChanges: []*wire.Change{{}, put}, Format: format,
+		Rest: &wire.ArchivePart{Versions: []*wire.Change{put}}, CompleteUntil: at(-time.Second), Written: at(0),
+	}
+	restored := func(to time.Time) uint64 {
+		pair, err := archiveLog{}.pairAt(t.Context(), e, to)
+		require.NoError(t, err)
+		return pair[token.Versions].Revision
+	}
+	require.EqualValues(t, 5, restored(written))
+
+	before, within := logPlace{CompleteUntil: at(-time.Minute)}, written.Add(-2*time.Second)
+	require.EqualValues(t, 4, restored(within))
+	require.Equal(t, before.CompleteUntil, cutCompleteUntil(before, e, within), "nothing tells when the put was made")
+	require.Equal(t, before.CompleteUntil, target{time: at(0)}.backlogSince(&wire.ArchiveEntry{CompleteUntil: before.CompleteUntil}, put))
+
+	e.Format = 0
+	require.EqualValues(t, 4, restored(written), "under release 0.3.0, the gateway's clock may have been behind")
+}
