@@ -135,7 +135,7 @@ func TestALateCatchUpKeepsOutWhomAnEarlierOneWouldHave(t *testing.T) {
 	catchUpAndApply(t, c, old, ".")
 	moveByFeed(t, s, "doc:staged", "done")
 	assert.ElementsMatch(t, []string{"none", "dropped", "other"}, s.texts("ana"))
-	assert.ElementsMatch(t, slices.DeleteFunc(names, func(name string) bool { return name == "private" || name == "cut" }), s.texts("bo"))
+	assert.ElementsMatch(t, slices.DeleteFunc(names, func(name string) bool { return name == "private" || name == "cut" }), s.texts("bo", s.allWrites()))
 }
 
 func TestALateCatchUpKeepsOutAGroupWhoseEndHasPassed(t *testing.T) {
@@ -151,7 +151,7 @@ func TestALateCatchUpKeepsOutAGroupWhoseEndHasPassed(t *testing.T) {
 	moveByFeed(t, s, "folder:job", "open")
 	catchUpAndApply(t, c, old, ".")
 	assert.Empty(t, s.texts("ana"))
-	assert.Equal(t, []string{"plan"}, s.texts("bo"))
+	assert.Equal(t, []string{"plan"}, s.texts("bo", s.allWrites()))
 }
 
 func TestALateCatchUpKeepsARevokedViewerFromAFileThatWasMovedAway(t *testing.T) {

@@ -85,7 +85,7 @@ func TestAPurgeLeavesNothingOnAnyDisk(t *testing.T) {
 	s.share("ana", titled, doc("other", "lasting wording"))
 	s.put(doc("patient", "yellowhammer prognosis"))
 	require.Contains(t, keptText(t, c, "patient", "1"), "zebrawood diagnosis")
-	require.Equal(t, []string{"lasting wording", "yellowhammer prognosis"}, s.texts("ana"))
+	require.Equal(t, []string{"lasting wording", "yellowhammer prognosis"}, s.texts("ana", s.allWrites()))
 	away := c.Replicas(0)[2]
 	rig.Eventually(t, "every replica has it", func() bool { return len(holders(c, "yellowhammer")) == 3 })
 	c.Stop(away)
