@@ -26,7 +26,7 @@ But a label doesn't tell what the patch changed. Beside eight feeds that patched
 
 **Fix, with a query.** The gateway can tell after all, since it scores every winner from its sealed text. It reads all the chunks of a patched document whose label passes the filter, scores them,
 and merges them into the results and the count at the same snapshot (`late.go`). With a vector it also reads the whole content, for the cosines. A search that goes by no value stops at the label, unless that has one of its words.
-Past 64 MiB, or if something can't be read, it waits for the shards and asks again. A full answer by vectors alone promises no particular chunk, and is left as it was.
+Past 64 MiB or [4,096 further chunks](patch-of-long-documents-swamps-gateway.md), or if something can't be read, it waits for the shards and asks again. A full answer by vectors alone promises no particular chunk, and is left as it was.
 
 | beside the four feeds | before | after |
 | --- | --- | --- |
@@ -41,7 +41,7 @@ When it was run again, the three that differed were those of the state before th
 
 **What is left.** A patched document is missing from the samples of a running search. So a query of several words may weigh them a little differently than it does a moment later.
 
-**Cost.** Beside the eight feeds that undid the second attempt, none of 143 answers was `partial`, and they took 140 ms in place of 104. Beside patches of 1,000 documents of 20 chunks, none of 1,007 was `partial`.
+**Cost,** before that bound on chunks. Beside the eight feeds that undid the second attempt, none of 143 answers was `partial`, and they took 140 ms in place of 104. Beside patches of 1,000 documents of 20 chunks, none of 1,007 was `partial`.
 The slowest filtered search there took 2.0 s in place of 1.2, and the slowest hybrid one 4.0 s in place of 1.2. A search beside no patch does no more than before.
 
 **Tests.** `TestASearchByWordsIsWholeAtItsSnapshotBesideAPatch` compares each answer with that of shards at rest. `TestASearchWithAVectorFindsWhatAPatchMakesMatch` and `TestAPatchedDocumentShowsNoRetractedChunk` cover the rest.

@@ -145,6 +145,9 @@ func (s *search) compareMatches(a, b match) int {
 	return cmp.Or(byScore, byName, cmp.Compare(a.Chunk, b.Chunk))
 }
 
+// A search reads at most mostSiblings further chunks of late documents, each of which takes siblingBytes beside its text.
+const mostSiblings, siblingBytes = 4096, 512
+
 // readLate returns the chunks that match, of those late documents whose labels pass the filter and are wanted. It is given
 // one chunk of each. It reports false if it can't read them all.
 func (s *search) readLate(
@@ -156,14 +159,20 @@ func (s *search) readLate(
 	if current, err := s.openListed(ctx, opener, late); err != nil || !current {
 		return nil, false
 	}
-	chunks := &verdict{snapshot: late.snapshot}
+	chunks, siblings := &verdict{snapshot: late.snapshot}, 0
 	for i, c := range late.winners {
 		passage := &late.passages[i]
 		passes, undecided := passage.Passes(s.where)
 		if late.undecided = late.undecided || undecided; passes && isWanted(passage) {
 			chunks.add(c, *passage)
-			s.admitSiblings(chunks, opener, c, passage)
+			siblings += int(s.chunksToScore(passage)) - 1
 		}
+	}
+	if siblings > mostSiblings || s.Host.Charge(ctx, siblings*siblingBytes) != nil {
+		return nil, false
+	}
+	for i, c := range chunks.winners {
+		s.admitSiblings(chunks, opener, c, &chunks.passages[i])
 	}
 	if missing, err := opener.Open(ctx, chunks.winners, func() error { return s.chargeBytes(ctx, chunks) }); err != nil || len(missing) > 0 {
 		return nil, false
@@ -224,10 +233,19 @@ func (s *search) fetchSealed(ctx context.Context, key content.Key, shard int, re
 	return s.Index.FetchSealed(ctx, s.layout, key, shard, retracted)
 }
 
-// admitSiblings adds the other chunks of a passage's document, if the search has words or a vector to hold them to.
+// chunksToScore counts all those of a passage's document, if the search has words or a vector to hold them to.
+func (s *search) chunksToScore(passage *gate.Passage) uint32 {
+	if s.keywords == nil && s.vector == nil {
+		return 1
+	}
+	return passage.Chunks()
+}
+
+// admitSiblings adds the others of those.
 func (s *search) admitSiblings(to *verdict, opener *fanout.Search, c *fanout.Candidate, passage *gate.Passage) {
-	for chunk := uint32(0); (s.keywords != nil || s.vector != nil) && chunk < passage.Chunks(); chunk++ {
-		if chunk == c.Chunk {
+	count := s.chunksToScore(passage)
+	for chunk := range count {
+		if chunk == c.Chunk || count == 1 {
 			continue
 		}
 		other := opener.Neighbour(c, chunk)

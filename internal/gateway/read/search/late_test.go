@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -249,6 +250,32 @@ func TestASearchWithAVectorFindsWhatAPatchMakesMatch(t *testing.T) {
 				require.Equal(s.t, chunks, got)
 				require.InDelta(s.t, 1, found.Results[0].Score, 0.001)
 			}
+		})
+	}
+}
+
+func TestLongPatchedDocumentsAreLeftToTheShards(t *testing.T) {
+	const documents, rows = 50, 100
+	for _, catchesUp := range []bool{true, false} {
+		runScript(t, func(s *script) {
+			s.mu.Lock()
+			for i := range documents {
+				s.putTexts(strconv.Itoa(i), "a", map[string]string{"amount": "0"}, append(slices.Repeat([]string{"row"}, rows), "flood")...)
+			}
+			s.indexed = s.latest()
+			s.onKeywords = func() {
+				for i := range documents {
+					s.patch(strconv.Itoa(i), "1")
+				}
+				if s.onKeywords = nil; catchesUp {
+					time.AfterFunc(10*time.Millisecond, s.catchUp)
+				}
+			}
+			s.mu.Unlock()
+			found, err := s.service.Search(s.t.Context(), &request{User: "ana", Text: "flood", Filter: map[string]string{"amount": "1"}, Limit: 100})
+			require.NoError(s.t, err)
+			require.Equal(s.t, !catchesUp, found.Partial)
+			require.Equal(s.t, catchesUp, len(found.Results) == documents)
 		})
 	}
 }
