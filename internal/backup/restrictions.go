@@ -9,6 +9,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"unicode/utf8"
 
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
@@ -282,6 +283,9 @@ func (l *lister) settle(ctx context.Context, apply bool) error {
 		file, err := filepath.Abs(cmp.Or(o.Unapplied, filepath.Join(l.Cluster.Config().Dir, listFile)))
 		if err != nil {
 			return err
+		}
+		if !utf8.ValidString(file) { // the origin couldn't record it
+			return fmt.Errorf("a list of restrictions can't be kept at %q, which is not UTF-8: rename that directory", file)
 		}
 		if earlier, err := readList(file); err == nil && o.Unapplied != "" {
 			l.list = append(earlier, l.list...)

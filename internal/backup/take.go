@@ -91,6 +91,9 @@ func requireUnused(dir string) error {
 		return fmt.Errorf("%s: %w", dir, err)
 	}
 	_, lockErr := os.Stat(filepath.Join(dir, unfinishedFolder, scratchLock))
+	if inside, err := os.ReadDir(filepath.Join(dir, unfinishedFolder)); err == nil && len(inside) == 0 && len(entries) == 1 {
+		return nil // it was killed before it made its lock
+	}
 	for _, e := range entries {
 		if lockErr != nil || e.Name() != unfinishedFolder && !slices.Contains(fileNames[:], e.Name()) {
 			return fmt.Errorf("%s is not empty: each backup needs a directory of its own", dir)
@@ -265,7 +268,7 @@ func publish(m *Manifest, scratch, dir string) error {
 	if err = errors.Join(err, durable.SyncDir(dir)); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(dir, manifestFile), append(data, '\n'), 0o600); err != nil {
+	if err := renameio.WriteFile(filepath.Join(dir, manifestFile), append(data, '\n'), 0o600, renameio.WithTempDir(scratch)); err != nil {
 		return err
 	}
 	return durable.SyncDir(dir)

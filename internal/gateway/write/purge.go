@@ -81,8 +81,10 @@ func (svc *Service) receipt(ctx context.Context, id string, made *wire.PurgeReco
 		case bytes.HasPrefix(op.Key, keys.KeptPrefix(id)):
 			kept = append(kept, keys.KeptNumber(op.Key))
 		case bytes.HasPrefix(op.Key, keys.BackupsPrefix):
-			backups = append(backups, &wire.BackupRecord{})
-			err = cmp.Or(err, backups[len(backups)-1].UnmarshalVT(op.Value))
+			b := &wire.BackupRecord{}
+			err = cmp.Or(err, b.UnmarshalVT(op.Value))
+			b.Path = strings.ToValidUTF8(b.Path, "\uFFFD") // a directory's name may be any bytes, and a receipt's may not
+			backups = append(backups, b)
 		default:
 			err = cmp.Or(err, version.UnmarshalVT(op.Value))
 		}
