@@ -63,7 +63,7 @@ python: build $(PYTHON_TOOLS)
 faults: python
 	$(PYTHON_TOOLS)/ruff check --no-cache --config faults/ruff.toml $(SCRIPTS)
 	$(PYTHON_TOOLS)/ruff format --check --no-cache --config faults/ruff.toml $(SCRIPTS)
-	$(PYTHON_TOOLS)/mypy --strict --cache-dir bin/mypy faults/run.py faults/lib.py internal/lab/imports
+	$(PYTHON_TOOLS)/mypy --strict --cache-dir bin/mypy faults/run.py faults/lib.py faults/browser.py internal/lab/imports
 	$(PYTHON_TOOLS)/mypy --strict --ignore-missing-imports --cache-dir bin/mypy peers
 	-$(MAKE) bin/picket-bf3c720 bin/picket-d8c5631a
 	RELEASE_012=$(CURDIR)/bin/picket-bf3c720 PREVIOUS=$(CURDIR)/bin/picket-d8c5631a $(PYTHON_TOOLS)/python faults/run.py
