@@ -1,6 +1,6 @@
 # A large load judged a move by what had since become of the old place
 
-**Found by** the model that mended [the walls of a return](put-back-file-keeps-revoked-groups-wall.md), with random histories, and shown with `sync` on a real cluster.
+**Found by** the model that tried to mend [the walls of a return](put-back-file-keeps-revoked-groups-wall.md), with random histories, and shown with `sync` on a real cluster.
 
 **How it showed.** A load of over 10,000 rows moved a folder to a new one that a user views, and its old parent under another that he views. He read a document in it from which he was revoked.
 

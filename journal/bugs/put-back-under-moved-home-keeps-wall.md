@@ -1,11 +1,12 @@
-# A file that was put back kept its wall if its first folder had moved
+# A file that is put back keeps its wall if its first folder has moved
+
+This is still open.
 
 **Found** by an independent check of the fixes, run by a model.
 
-**How it showed.** A member of a revoked group, who had read the file by another group, stayed walled off, though the folder's new place had the same viewer as its old one.
+**How it shows.** A member of a revoked group, who had read the file by another group, stays walled off, though the folder's new place has the same viewer as its old one.
+The wall is listed for `picket lift`.
 
-**Cause.** The fix for two leaks compared the names of the folders above, and not their viewers.
+**Cause.** The fix for two leaks compares the names of the folders above, and not their viewers.
 
-**Fix.** That of [the plain return](put-back-file-keeps-revoked-groups-wall.md), which compares viewers.
-
-**Test.** `TestAReturnToAFolderThatHasMovedEndsTheWallUnlessThatAddsAViewer`, seen to fail.
+**Tried.** The digest of viewers for [the plain return](put-back-file-keeps-revoked-groups-wall.md) mended this too. It leaked, and was undone.

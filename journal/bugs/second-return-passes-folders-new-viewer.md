@@ -1,6 +1,6 @@
 # A second return let a revoked viewer in
 
-**Found by** the model that mended [the walls of a return](put-back-file-keeps-revoked-groups-wall.md), with random histories, and shown with `sync` on a real cluster.
+**Found by** the model that tried to mend [the walls of a return](put-back-file-keeps-revoked-groups-wall.md), with random histories, and shown with `sync` on a real cluster.
 
 **How it showed.** A document left a folder, which then got its revoked viewer. The first return kept her out, and the second let her in.
 

@@ -138,7 +138,6 @@ func (w *writer) updateIndex(before, after *slot) {
 	switch {
 	case after.excludes() && !before.excludes():
 		memo(&w.newExclusions, string(after.key), func() keys.Fact { return after.fact })
-		w.forgetUnwalled(after.fact.Name())
 		w.index(after.fact.Name())
 	case before.excludes() && !after.excludes():
 		w.unindex(after.fact.Name())

@@ -37,8 +37,6 @@ type transit struct {
 	staysPut bool
 	// isBack says that the object has lain in its new folder before, with exclusions of its own or inside it.
 	isBack bool
-	// unwalled is what digestIfUnwalled said of the place that it has left.
-	unwalled []byte
 	// histories has how the texts at and below the object stood when they left, by their holder now.
 	histories map[string]*history
 }
@@ -103,7 +101,6 @@ func (w *writer) judgeMove(before, after *slot, source string) {
 	if !isDocument(object) && w.isIndexedIn(to, object) {
 		t.left = w.departureFrom(t)
 	}
-	t.unwalled = w.digestIfUnwalled(t)
 	w.addOriginsAbovePrivate(t)
 	w.begin(t)
 	w.noteBehindTempWall(t)
@@ -369,16 +366,11 @@ func (w *writer) judgePath(t *transit, path []string, to *folder, home []string)
 		h.latest = standing{}
 	}
 	after := w.readersOf(whole...)
-	isAsBefore := false
 	if t.isBack && !w.isBehindTempWall(t.object) { // the place may have yet to get its viewers
-		isAsBefore = len(path) == 1 && w.liesAsBefore(object, to)
-		changed = (isAsBefore || w.letsNobodyPast(object, after)) && w.dropOwnWalls(object)
+		changed = w.dropNeedlessWalls(object, after)
 	}
 	for _, s := range h.standings {
 		for _, holder := range s.holders {
-			if isAsBefore && holder.name == object {
-				continue
-			}
 			admitted := after
 			if t.withFolder && !holder.isOwn && s.origin == t.from.name {
 				admitted = w.readersOf(object)
@@ -543,16 +535,14 @@ func (w *writer) dropKeptExclusions(object string, home, under []string) (droppe
 	return w.dropKept(noInheritKey(object), isHome) || dropped
 }
 
-// letsNobodyPast reports whether an object has walls, though the folders that it is back in let nobody past its own exclusions.
-func (w *writer) letsNobodyPast(object string, after readers) bool {
+// dropNeedlessWalls ends the walls for an object's own exclusions, if the folders that it is back in let nobody past those.
+func (w *writer) dropNeedlessWalls(object string, after readers) (dropped bool) {
 	own, alone := holder{name: object, excluded: w.exclusionsOf(object)}, standing{readers: w.readersOf(object)}
-	return len(w.keptOutOf(object)) > 0 && len(w.regainsAt(own, alone, alone, after)) == 0
-}
-
-// dropOwnWalls ends the walls for an object's own exclusions.
-func (w *writer) dropOwnWalls(object string) (dropped bool) {
+	if len(w.keptOutOf(object)) == 0 || len(w.regainsAt(own, alone, alone, after)) > 0 {
+		return false
+	}
 	for _, principal := range w.keptOutOf(object) {
-		if len(sharedKeys(w.exclusionsOf(object).until, w.principals(principal))) > 0 {
+		if len(sharedKeys(own.excluded.until, w.principals(principal))) > 0 {
 			isOwn := func(origin string) bool { return strings.HasPrefix(origin, ownExclusionAt) }
 			dropped = w.dropKept(keys.FactKey(object, keys.Blocked, principal), isOwn) || dropped
 		}

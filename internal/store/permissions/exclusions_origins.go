@@ -23,6 +23,20 @@ const (
 	newcomerPrefix = "Newcomer1/"
 )
 
+// formerPlacePrefix, an object and a folder say that the object has lain there with exclusions that went along with it.
+// That makes no origin, since nothing was left behind.
+const formerPlacePrefix = "FormerPlace1/"
+
+func (w *writer) noteFormerPlace(t *transit) {
+	if t.from != nil && t.wasServed && w.isIndexedIn(w.folderOf(t.object), t.object) {
+		w.setDerived(formerPlacePrefix, t.object, t.from.name, nil)
+	}
+}
+
+func (w *writer) hasLainIn(object string, in *folder) bool {
+	return w.isUsed(keys.Derived.Key(formerPlacePrefix)) && w.has(indexKey(formerPlacePrefix, object, in.name))
+}
+
 // A departure is the path of folders whose grants reached a text when it left the first of them.
 type departure []leftFolder
 

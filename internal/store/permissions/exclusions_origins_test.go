@@ -195,7 +195,7 @@ func newRevokedGroup(t *testing.T) fixture {
 	return f
 }
 
-func TestAReturnEndsTheWallAgainstARevokedGroupWhoeverViewedThePlacesBetween(t *testing.T) {
+func TestARevokedGroupStaysOutWhoeverViewsThePlacesOfARoundTrip(t *testing.T) {
 	for _, way := range [][]string{{"open"}, {"empty"}, {"open", "other"}, {"other", "open", "other"}} {
 		f := newRevokedGroup(t)
 		for range 2 {
@@ -204,7 +204,6 @@ func TestAReturnEndsTheWallAgainstARevokedGroupWhoeverViewedThePlacesBetween(t *
 				assert.False(t, f.reads("carl", "doc:d"), "in %s of %v", folder, way)
 			}
 			f.feed("doc:d,parent,folder:home")
-			assert.True(t, f.reads("ana", "doc:d"), way)
 			assert.False(t, f.reads("carl", "doc:d"), way)
 		}
 	}
@@ -239,21 +238,38 @@ func TestAFolderThatADocumentOnlyPassedThroughInOneWriteEndsNoWall(t *testing.T)
 	assert.False(t, f.reads("carl", "doc:d"))
 }
 
-func TestAReturnToAFolderThatHasMovedEndsTheWallUnlessThatAddsAViewer(t *testing.T) {
-	for name, c := range map[string]struct {
-		rows    []string
-		isEnded bool
-	}{
-		"the same viewer":              {nil, true},
-		"another viewer":               {[]string{"folder:archive,viewer,group:staff"}, false},
-		"one whom the first got later": {[]string{"folder:archive,viewer,group:staff", "folder:current,viewer,group:staff"}, false},
+func TestAReturnEndsNoWallAgainstAViewerWhomTheFolderGotAsTheDocumentLeft(t *testing.T) {
+	for _, viewer := range []string{"user:carl", "group:staff"} {
+		for _, folder := range []string{"folder:home", "folder:current"} {
+			f := newRevokedGroup(t)
+			f.feed(folder+",viewer,"+viewer, "doc:d,parent,folder:empty")
+			f.feed("doc:d,parent,folder:home")
+			assert.False(t, f.reads("carl", "doc:d"), "%s at %s", viewer, folder)
+		}
+	}
+}
+
+func TestAReturnEndsNoWallForTextThatWasMergedInMeanwhile(t *testing.T) {
+	f := newRevokedGroup(t)
+	f.feed("doc:e,parent,folder:archive", "doc:e,viewer,group:temps")
+	f.write(&request{}, "-doc:e,viewer,group:temps")
+	f.feed("doc:d,parent,folder:empty")
+	f.moveInto("empty", &copying{From: "doc:e", To: "doc:d", Vacated: true})
+	f.feed("doc:d,parent,folder:home")
+	assert.False(t, f.reads("ana", "doc:d"))
+}
+
+func TestAReturnToAFolderThatHasMovedUnderAnotherViewerEndsNoWall(t *testing.T) {
+	for name, rows := range map[string][]string{
+		"another viewer":               {"folder:archive,viewer,group:staff"},
+		"one whom the first got later": {"folder:archive,viewer,group:staff", "folder:current,viewer,group:staff"},
 	} {
 		f := newRevokedGroup(t)
 		f.feed("doc:d,parent,folder:open")
-		f.feed(append(c.rows, "folder:home,parent,folder:archive")...)
+		f.feed(append(rows, "folder:home,parent,folder:archive")...)
 		for range 3 {
 			f.feed("doc:d,parent,folder:home")
-			assert.Equal(t, c.isEnded, f.reads("ana", "doc:d"), name)
+			assert.False(t, f.reads("ana", "doc:d"), name)
 			assert.False(t, f.reads("carl", "doc:d"), name)
 			f.feed("doc:d,parent,folder:open")
 		}

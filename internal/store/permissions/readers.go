@@ -140,7 +140,6 @@ type accessCache struct {
 	keptOut    map[string][]string
 	within     map[*viewerSet]map[string][]string
 	past       map[pastSet]*viewerSet
-	digests    map[*viewerSet]string
 	// overlaps is by a set of exclusions and a set of viewers.
 	overlaps map[[2]*viewerSet][]overlap
 }

@@ -1,8 +1,8 @@
-"""The folder of a document with a revoked group goes away and back. A member who read it stays walled off.
+"""A document with a revoked group goes to another folder and back. A member who read it at first stays walled off.
 
 limiting-access.md: the wall "ends when it is put back". Cause: store/permissions/exclusions_moves.go judgePath
-judges the return as a move too, in which the first folder's group is new. Only a document's own move
-notes how it lay (exclusions_returns.go). CONTROL=1 has that group view both folders.
+judges the return as a move too, in which the first folder's group is new.
+CONTROL=1 has that group view both folders.
 """
 
 import os
@@ -17,7 +17,7 @@ if os.environ.get("CONTROL"):
 
 
 def move(folder):
-    rows = ["object,relation,subject", *ROWS, "doc:d,parent,folder:job", f"folder:job,parent,folder:{folder}", ""]
+    rows = ["object,relation,subject", *ROWS, f"doc:d,parent,folder:{folder}", ""]
     c.cli("sync", "--source", "hr", "--as-of", "now", write("acl.csv", "\n".join(rows)))
 
 
