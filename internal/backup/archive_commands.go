@@ -276,16 +276,11 @@ func VerifyArchive(ctx context.Context, url, keyFile string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	check := func(e *wire.ArchiveEntry) error { return log.checkParts(ctx, e) }
-	since := snapshots[0].Written
-	for i, snapshot := range snapshots {
-		next := append(snapshots[i+1:], head)[0]
-		err := cmp.Or(check(snapshot), log.walk(ctx, placeOf(snapshot), next.Number, check))
-		if errors.Is(err, errBreak) && next != head {
-			since = next.Written
-		} else if err != nil {
-			return "", err
-		}
+	since, err := log.checkFrom(ctx, snapshots, head)
+	if errors.Is(err, errAllPruned) {
+		return VerifyArchive(ctx, url, keyFile)
+	} else if err != nil {
+		return "", err
 	}
 	if len(head.Owed) > 0 {
 		return "", fmt.Errorf("%s lacks the content of %d documents, which the cluster could not read, so a restore would too: "+
@@ -297,4 +292,31 @@ func VerifyArchive(ctx context.Context, url, keyFile string) (string, error) {
 	since = (since + 999) / 1000 * 1000 // it is printed in milliseconds, and must not be cut to a time before the snapshot
 	return fmt.Sprintf("%s is sound, and can be restored to any time from %s to %s.",
 		log.URL, trail.FormatTime(since), trail.FormatTime(max(since, head.CompleteUntil))), nil
+}
+
+var errAllPruned = errors.New("every snapshot has been pruned since the listing")
+
+// checkFrom reads each snapshot and the log up to the next, and returns the earliest time that can be restored.
+func (l archiveLog) checkFrom(ctx context.Context, snapshots []*wire.ArchiveEntry, head *wire.ArchiveEntry) (since int64, _ error) {
+	check := func(e *wire.ArchiveEntry) error { return l.checkParts(ctx, e) }
+	since = snapshots[0].Written
+	for i, snapshot := range snapshots {
+		next := append(snapshots[i+1:], head)[0]
+		err := cmp.Or(check(snapshot), l.walk(ctx, placeOf(snapshot), next.Number, check))
+		switch isPruned := errors.Is(err, archive.ErrMissing) && l.isPruned(ctx, snapshot); {
+		case (isPruned || errors.Is(err, errBreak)) && next != head:
+			since = next.Written
+		case isPruned:
+			return 0, errAllPruned
+		case err != nil:
+			return 0, err
+		}
+	}
+	return since, nil
+}
+
+// isPruned reports whether only later snapshots are left. Pruning deletes a snapshot before anything that it needs.
+func (l archiveLog) isPruned(ctx context.Context, snapshot *wire.ArchiveEntry) bool {
+	left, err := l.numbers(ctx, snapshotFolder, 0)
+	return err == nil && len(left) > 0 && left[0] > snapshot.Number
 }

@@ -96,3 +96,29 @@ func TestAReaderThatKnowsNoFormatsReadsALaterEntryButNotItsChanges(t *testing.T)
 		require.Equal(t, written == format, isLost(log.checkParts(ctx, &plain)))
 	}
 }
+
+func TestACheckTellsWhatIsPrunedMeanwhileFromWhatIsLost(t *testing.T) {
+	ctx, log := t.Context(), newTestLog(t)
+	var snapshots []*wire.ArchiveEntry
+	var head *wire.ArchiveEntry
+	for number := uint64(11); number <= 18; number++ {
+		head = &wire.ArchiveEntry{Kind: wire.ArchiveEntry_KIND_CLAIM, Number: number, Written: int64(number)}
+		require.NoError(t, log.write(ctx, logFolder, head))
+		if number%2 == 1 {
+			require.NoError(t, log.write(ctx, snapshotFolder, head))
+			snapshots = append(snapshots, head)
+		}
+	}
+	for _, oldest := range snapshots[:3] {
+		require.NoError(t, log.dropBefore(ctx, oldest.Number))
+		since, err := log.checkFrom(ctx, snapshots, head)
+		require.NoError(t, err)
+		require.Equal(t, oldest.Written, since)
+	}
+	_, err := log.checkFrom(ctx, snapshots[:2], head)
+	require.ErrorIs(t, err, errAllPruned)
+
+	require.NoError(t, log.Delete(ctx, objectName(logFolder, 16)))
+	_, err = log.checkFrom(ctx, snapshots, head)
+	require.ErrorIs(t, err, archive.ErrMissing)
+}

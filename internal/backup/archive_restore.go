@@ -49,6 +49,8 @@ type source struct {
 	Manifest *Manifest `json:"manifest"`
 	// Applied is the last entry that has been replayed, or whose restrictions have been brought in.
 	Applied logPlace `json:"applied"`
+	// HeldAfter, if set, is followed by entries with held versions whose copying waits for a list.
+	HeldAfter *logPlace `json:"held_after,omitempty"`
 	// Final says that the old cluster took no write after that entry.
 	Final bool `json:"final,omitempty"`
 	// Reached has the highest revisions of which any record may be here. It is ahead of the pair while a replay is under way.
@@ -232,7 +234,7 @@ func (src *source) restore(ctx context.Context, p *replay, log archiveLog, optio
 	if src.LacksVectors && options.DropLaterRestrictions {
 		return fmt.Errorf("%w, and this one has no vectors for the text that was retracted later", errNotNew)
 	}
-	src.ArchiveOptions, src.Standby = options, false
+	src.ArchiveOptions, src.Standby = options, src.Standby && options.Standby // a standby outlasts a repeat that fails
 	if p.reembedder = newReembedder(p.Session, src.Manifest, options.AllowMissingVectors); p.reembedder != nil {
 		_ = p.reembedder.announce(src.Manifest.Embedding.WithDefaults()) // it has met no document yet, so it refuses none
 	}

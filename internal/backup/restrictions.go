@@ -118,6 +118,8 @@ type news struct {
 	changed map[string]difference
 	// onlyHere has the facts that this cluster has changed, and that are as in the backup there.
 	onlyHere map[string]pair
+	// dropped has the records of kept versions that this cluster has deleted, and that are as in the backup there.
+	dropped map[string]difference
 	// matched has the facts and pins that both clusters have changed in the same way.
 	matched []difference
 	edits   *edits
@@ -141,6 +143,9 @@ func (n *news) add(p pair) {
 	if isSameRecord(n.of, pair{key: p.key, ours: d.base, theirs: p.theirs}) {
 		if n.of == token.Permissions && keys.BucketOf(p.key).HoldsFacts() && p.differs() {
 			n.onlyHere[string(p.key)] = p.clone()
+		}
+		if n.of == token.Versions && p.ours == nil && p.theirs != nil && isOfKeptVersion(p.key) {
+			n.dropped[string(p.key)] = difference{p.clone(), d.base}
 		}
 		return
 	}
@@ -224,7 +229,9 @@ type lister struct {
 	repeated []string
 	// covered are the ids that the purge of another has reached.
 	covered []coveredID
-	edits   [2]*edits
+	// hasPutOffHeld says that copyHeld must run again once the list is applied.
+	hasPutOffHeld bool
+	edits         [2]*edits
 }
 
 func newLister(ctx context.Context, s *operator.Session, o *origin) (l *lister, err error) {
@@ -240,7 +247,8 @@ func newLister(ctx context.Context, s *operator.Session, o *origin) (l *lister, 
 func (l *lister) newNews(of token.Store, since uint64) *news {
 	return &news{
 		of: of, edits: l.edits[of], since: since,
-		changed: map[string]difference{}, onlyHere: map[string]pair{}, sameRenames: map[permissions.Forward]bool{},
+		changed: map[string]difference{}, dropped: map[string]difference{},
+		onlyHere: map[string]pair{}, sameRenames: map[permissions.Forward]bool{},
 	}
 }
 
@@ -335,16 +343,7 @@ func (src *source) restrictThrough(ctx context.Context, s *operator.Session, o *
 			return fmt.Errorf("restrictions wait in a list that can't be read: %w. Mend it, or restore into a new cluster", err)
 		}
 	}
-	later, between, has := newOverlay(), newInterim(), o.pair()
-	err := log.walk(ctx, src.Applied, head.Number, func(e *wire.ArchiveEntry) error {
-		return log.eachPart(ctx, e, func(part *wire.ArchivePart) error {
-			part.Blobs = slices.DeleteFunc(part.Blobs, func(blob []byte) bool { return !keys.IsCopy(content.Blob(blob).Key().Doc) })
-			if later.add(part, isAfter(has, e)); o.Earlier {
-				between.add(part, isAfter(has, e))
-			}
-			return nil
-		})
-	})
+	later, between, err := log.readLater(ctx, o, src.Applied, head)
 	if err != nil {
 		return err
 	}
@@ -352,9 +351,13 @@ func (src *source) restrictThrough(ctx context.Context, s *operator.Session, o *
 	if err != nil {
 		return err
 	}
-	n, err := l.listLater(later, between, has, func(of token.Store, ops []*wire.Op) ([]*wire.Op, error) {
+	read := func(of token.Store, ops []*wire.Op) ([]*wire.Op, error) {
 		return readEach(ctx, s, of, ops, (*wire.Op).GetKey)
-	})
+	}
+	n, err := l.listLater(later, between, o.pair(), read)
+	if err == nil && src.HeldAfter != nil {
+		n, err = l.withPutOff(ctx, n, log, *src.HeldAfter, head, read)
+	}
 	if err != nil {
 		return err
 	}
@@ -377,8 +380,41 @@ func (src *source) restrictThrough(ctx context.Context, s *operator.Session, o *
 	if _, err := write(ctx, s, token.Permissions, operator.Write{PastTime: head.CompleteUntil}); err != nil {
 		return err
 	}
+	if !l.hasPutOffHeld {
+		src.HeldAfter = nil
+	} else if src.HeldAfter == nil {
+		src.HeldAfter = new(src.Applied)
+	}
 	src.Applied, src.Final = placeOf(head), isFinalFor(ours.History, head)
 	return cmp.Or(src.save(ctx, s, ""), settled)
+}
+
+// readLater gathers the changes that a cluster lacks, from the entries after a place. Of their content it keeps only copies.
+func (l archiveLog) readLater(ctx context.Context, o *origin, from logPlace, head *wire.ArchiveEntry) (*overlay, interim, error) {
+	later, between, has := newOverlay(), newInterim(), o.pair()
+	err := l.walk(ctx, from, head.Number, func(e *wire.ArchiveEntry) error {
+		return l.eachPart(ctx, e, func(part *wire.ArchivePart) error {
+			part.Blobs = slices.DeleteFunc(part.Blobs, func(blob []byte) bool { return !keys.IsCopy(content.Blob(blob).Key().Doc) })
+			if later.add(part, isAfter(has, e)); o.Earlier {
+				between.add(part, isAfter(has, e))
+			}
+			return nil
+		})
+	})
+	return later, between, err
+}
+
+// withPutOff returns the version store's news from an earlier place on, for copyHeld alone: the operator has seen its lines.
+func (l *lister) withPutOff(ctx context.Context, n *news, log archiveLog, from logPlace, head *wire.ArchiveEntry, read recordReader) (*news, error) {
+	later, _, err := log.readLater(ctx, l.origin, from, head)
+	if _, isGap := errors.AsType[gapError](err); isGap {
+		l.Say("The held versions that waited for the list are not copied, since %v.", err)
+		return n, nil
+	} else if err != nil {
+		return nil, err
+	}
+	n = l.newNews(token.Versions, n.since)
+	return n, later.compare(read, n)
 }
 
 // A recordReader returns this cluster's record of each op's key, or nil where there is none.

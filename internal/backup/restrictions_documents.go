@@ -338,16 +338,46 @@ func holdsOnlyIn(some, others *wire.HoldRecords) []*wire.HoldRecord {
 	})
 }
 
-// copyHeld copies the versions that the old cluster has kept since the backup, of the documents that are held there.
+func isOfKeptVersion(key []byte) bool {
+	return hasAnyPrefix(key, keys.AllKeptPrefix) || isDocument(key) && !isServedDocument(key)
+}
+
+// keptThere returns the old cluster's record of a document's kept version, or of its copy, if that has changed since the
+// backup. If the document has got another hold there, one that this cluster has dropped counts too.
+func (n *news) keptThere(doc string, key []byte) difference {
+	if d, isChanged := n.changed[string(key)]; isChanged {
+		return d
+	}
+	holds := n.changed[string(keys.Under(keys.HoldsPrefix, doc))]
+	base, theirs, err := parsePair[wire.HoldRecords](pair{ours: holds.base, theirs: holds.theirs})
+	if err == nil && len(holdsOnlyIn(theirs, base)) == 0 { // in doubt it counts
+		return difference{}
+	}
+	return n.dropped[string(key)]
+}
+
+// laterKept returns the kept versions that count for keptThere.
+func (n *news) laterKept() []difference {
+	found := n.under(hasPrefix(keys.AllKeptPrefix))
+	for _, d := range n.dropped {
+		if hasAnyPrefix(d.key, keys.AllKeptPrefix) && n.keptThere(keys.KeptDocument(d.key), d.key).theirs != nil {
+			found = append(found, d)
+		}
+	}
+	return found
+}
+
+// copyHeld copies the versions of laterKept, of the documents that are held in the old cluster.
 // They can't go in a list, and nobody is shown them, so they wait for nobody's word. It names those that it can't copy.
 func (l *lister) copyHeld(ctx context.Context, n *news) (missing []string, _ error) {
 	wanted, listedAs := map[content.Key]entry{}, map[string][]byte{}
-	for _, d := range n.under(hasPrefix(keys.AllKeptPrefix)) {
+	for _, d := range n.laterKept() {
 		_, kept, err := parsePair[wire.KeptVersion](d.pair)
 		if err != nil {
 			return nil, err
 		}
-		doc, copied := keys.KeptDocument(d.key), n.changed[string(keys.VersionKey(kept.Copy))]
+		doc := keys.KeptDocument(d.key)
+		copied := n.keptThere(doc, keys.VersionKey(kept.Copy))
 		if d.ours != nil || copied.theirs == nil {
 			continue
 		}
@@ -359,7 +389,7 @@ func (l *lister) copyHeld(ctx context.Context, n *news) (missing []string, _ err
 			return nil, err
 		case holds == "" && n.changed[string(holdsKey)].theirs == nil && kept.Since > 0:
 		case isPurgedThere && l.origin.Unapplied != "": // that purge came before this version, and would erase it here
-			missing = append(missing, keptName(d.key)+" until the list is applied")
+			missing, l.hasPutOffHeld = append(missing, keptName(d.key)+" until the list is applied"), true
 		case l.isPurgedHere(doc) && !isPurgedThere: // its receipt must stay true
 			missing = append(missing, keptName(d.key)+", which has been purged here")
 		default:

@@ -109,3 +109,29 @@ func closes(cmd *wire.VersionCommand, c servedChunk, isReplaced bool) bool {
 	}
 	return slices.Contains(cmd.Expire.GetIds(), c.doc) && cmd.Expire.GetExpires() <= readAt.UnixMicro()
 }
+
+func TestAKeptVersionThatWasDroppedHereIsWantedOnlyForAHoldThatIsNewThere(t *testing.T) {
+	holds := func(reasons ...string) *wire.Op {
+		records := &wire.HoldRecords{}
+		for _, reason := range reasons {
+			records.Holds = append(records.Holds, &wire.HoldRecord{Reason: reason})
+		}
+		value, err := records.MarshalVT()
+		require.NoError(t, err)
+		return &wire.Op{Key: keys.Under(keys.HoldsPrefix, "memo"), Value: value}
+	}
+	copyID := keys.CopyID("memo", 1)
+	listing, err := (&wire.KeptVersion{Copy: copyID}).MarshalVT()
+	require.NoError(t, err)
+	kept := &wire.Op{Key: keys.KeptKey("memo", 1), Value: listing}
+	copied := &wire.Op{Key: keys.VersionKey(copyID), Value: (&document{version: &wire.Version{Number: 1, Content: 7}}).entry().Value}
+	for there, isWanted := range map[*wire.Op]bool{holds("a"): false, holds("a", "b"): false, holds("a", "b", "c"): true, holds("c"): true} {
+		before := map[string]*wire.Op{string(there.Key): holds("a", "b"), string(kept.Key): kept, string(copied.Key): copied}
+		n := (&lister{edits: [2]*edits{token.Versions: {before: before}}}).newNews(token.Versions, 0)
+		for _, theirs := range []*wire.Op{there, kept, copied} {
+			n.add(pair{key: theirs.Key, theirs: theirs})
+		}
+		require.Equal(t, isWanted, len(n.laterKept()) == 1)
+		require.Equal(t, isWanted, n.keptThere("memo", copied.Key).theirs != nil)
+	}
+}

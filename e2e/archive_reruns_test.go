@@ -1,0 +1,59 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/lab/rig"
+)
+
+func TestAStandbyFollowsOnAfterARepeatOfItsRestoreFails(t *testing.T) {
+	t.Parallel()
+	a, old, s := startArchivedSite(t, "the secret")
+	c, _ := startSmallSite(t)
+	mustRun(t, a.restore(c, "--standby")...)
+	old.Kill(old.Role(cluster.Gateway)...)
+	aside := t.TempDir()
+	move := func(from, to string) {
+		for _, folder := range []string{"log", "snapshots"} {
+			require.NoError(t, os.Rename(filepath.Join(from, folder), filepath.Join(to, folder)))
+		}
+	}
+	move(a.dir, aside)
+	_, err := rig.Run(t, a.restore(c, "--standby")...)
+	require.Error(t, err)
+	move(aside, a.dir)
+
+	old.Start(old.Role(cluster.Gateway)...)
+	old.WaitReady()
+	s.put(doc("later", "a later document"))
+	awaitArchive(t, c)
+}
+
+func TestAHeldVersionThatWaitedForAListIsCopiedFromTheArchive(t *testing.T) {
+	t.Parallel()
+	a, old, s := startArchivedSite(t, "a first text")
+	c, next := startSmallSite(t)
+	mustRun(t, a.restore(c)...)
+	next.put(doc("d", "a text that was put here"))
+	mustRun(t, "purge", "d", "--dir", old.Dir)
+	evidence := doc("d", "evidence for the court")
+	evidence.Reinstate = true
+	held, err := s.tryPut(evidence)
+	require.NoError(t, err)
+	s.hold("d", "matter 4")
+	s.put(doc("d", "a later text"))
+	mustRun(t, "archive", "hand-over", "--dir", old.Dir)
+
+	for range 2 {
+		picketFails(t, "these are left", "release", "--dir", c.Dir)
+	}
+	mustRun(t, "catch-up", "--dir", c.Dir, "--apply", inputFile(t, "settled.jsonl", `{"picket_restrictions":1}`))
+	mustRun(t, "release", "--dir", c.Dir)
+	c.WaitReady()
+	require.Equal(t, "evidence for the court", next.kept("d", held[0]))
+}
