@@ -115,7 +115,7 @@ func TestACheckTellsWhatIsPrunedMeanwhileFromWhatIsLost(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, oldest.Written, since)
 	}
-	_, err := log.checkFrom(ctx, snapshots[:2], head)
+	_, err := log.checkFrom(ctx, snapshots[:2:2], head)
 	require.ErrorIs(t, err, errAllPruned)
 
 	require.NoError(t, log.Delete(ctx, objectName(logFolder, 16)))
