@@ -8,8 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/write/questions"
 	"larkmoor.example/picket/internal/ingest/importer"
+	"larkmoor.example/picket/internal/lab/questionstest"
 	"larkmoor.example/picket/internal/schema/keys"
 )
 
@@ -307,4 +310,33 @@ func (s *site) stopsAfter(writes int, root string) bool {
 	_, err := s.try(importer.Options{}, root)
 	s.around = nil
 	return err != nil
+}
+
+func TestAReleaseThatIsOvertakenHalfwaySaysWhatItHasDone(t *testing.T) {
+	for _, expires := range []bool{true, false} {
+		s := newSite(t)
+		s.write("hb/a.md", "a0", "a1", "a2")
+		s.load("hb")
+		s.relate("doc:hb/a.md", "blocked", "user:ana")
+		if expires {
+			require.NoError(t, s.SetExpiry("hb/a.md", new(int64(4e15))))
+		}
+		s.write("hb/a.md", "a0", "a1")
+		s.write("hb/part.md", "a2")
+		s.load("hb")
+		name := questions.NameOf("doc:hb/a.md")
+		listed, err := s.ListQuestions(t.Context(), &picketv1.ListQuestionsRequest{Name: name})
+		require.NoError(t, err)
+		stale := refusal.Unavailable(refusal.StaleBasis, "overtaken")
+		s.ReviewServiceClient.(*questionstest.Queue).BeforeAnswer = func(to token.Store) error {
+			return map[token.Store]error{token.Permissions: stale}[to]
+		}
+		_, err = s.AnswerQuestion(t.Context(),
+			&picketv1.AnswerQuestionRequest{Name: name, ExpectedState: listed.Questions[0].State, Verdict: picketv1.Verdict_VERDICT_RELEASE})
+		if expires {
+			require.ErrorContains(t, err, "the answer holds for the retractions and expiries")
+		} else {
+			require.ErrorIs(t, err, stale, "a repeat will do")
+		}
+	}
 }

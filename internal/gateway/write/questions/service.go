@@ -146,12 +146,26 @@ func (s Service) AnswerQuestion(ctx context.Context, req *picketv1.AnswerQuestio
 	// The version store is first, since it tells imports of the answer. Until the other has it too, the walls stay listed.
 	for _, to := range []token.Store{token.Versions, token.Permissions} {
 		saved, err := s.Backend.Answer(ctx, to, req, answer)
-		if err != nil {
+		if to == token.Permissions && refusal.ReasonOf(err) == refusal.StaleBasis {
+			return nil, s.refuseSecondHalf(ctx, req, err)
+		} else if err != nil {
 			return nil, err
 		}
 		resp.Tokens = append(resp.Tokens, saved)
 	}
 	return resp, nil
+}
+
+// refuseSecondHalf lets the caller repeat its answer, unless the first half has changed what that expects.
+func (s Service) refuseSecondHalf(ctx context.Context, req *picketv1.AnswerQuestionRequest, stale error) error {
+	if req.ExpectedState == "" {
+		return stale
+	}
+	if _, _, err := s.findAnswered(ctx, req); refusal.ReasonOf(err) != refusal.Conflict {
+		return stale
+	}
+	return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "the answer holds for the retractions and expiries of %q, "+
+		"but a restriction of who may read it has been written meanwhile, so those are still open; look at it again", req.Name)
 }
 
 // findAnswered returns what is listed under a request's name, and the answer that stands for that.

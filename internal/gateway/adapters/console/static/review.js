@@ -146,6 +146,7 @@ function drawAnswers(shown, what) {
 /** @param {Answer} answer */
 async function send(answer) {
   try {
+    await call("CredentialService/WhoAmI", {}); // for a fresh basis, since an answer that is overtaken may be left half done
     const { answered = [] } = await call("ReviewService/AnswerQuestion", answer);
     const released = answer.verdict === "VERDICT_RELEASE";
     const needsImport = released && answered.some(({ held }) => held.some((item) => item.retracted || item.textHeldBack || item.waits));
