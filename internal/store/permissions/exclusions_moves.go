@@ -101,6 +101,7 @@ func (w *writer) judgeMove(before, after *slot, source string) {
 	if !isDocument(object) && w.isIndexedIn(to, object) {
 		t.left = w.departureFrom(t)
 	}
+	w.leaveBeforeFirstViewers(t, to)
 	w.addOriginsAbovePrivate(t)
 	w.begin(t)
 	w.noteBehindTempWall(t)
@@ -111,7 +112,7 @@ func (w *writer) noteBehindTempWall(t *transit) {
 	switch {
 	case len(t.histories) == 0 || !w.isBehindTempWall(t.object):
 	case t.ignores == nil:
-		w.setJSON(transitPrefix, t.object, "", w.departureFrom(t))
+		w.setJSON(transitPrefix, t.object, "", w.withSettledMarked(w.departureFrom(t)))
 	default: // by then, the exclusions that came with the load will look like any others
 		if earlier := w.earlierExclusionsOf(t); len(earlier) > 0 {
 			w.setJSON(firstPlacePrefix, t.object, "", earlier)
@@ -197,7 +198,7 @@ func (w *writer) judgeBehindTempWall(object, source string) {
 	var left departure
 	if w.getJSON(indexKey(transitPrefix, object, ""), &left) {
 		w.delete(indexKey(transitPrefix, object, ""))
-		judge(left, nil)
+		judge(w.withoutNewcomersAbove(object, left), nil)
 	}
 }
 

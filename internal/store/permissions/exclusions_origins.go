@@ -44,6 +44,8 @@ type departure []leftFolder
 type leftFolder struct {
 	Name      string `json:"f"`
 	Newcomers int    `json:"n,omitempty"`
+	// IsSettled, behind a temporary wall, says that the folder was above the text before the load began.
+	IsSettled bool `json:"s,omitempty"`
 }
 
 func (w *writer) getJSON(key []byte, into any) bool {
@@ -77,6 +79,61 @@ func (w *writer) departureFrom(t *transit) (d departure) {
 			w.setJSON(newcomersPrefix, name, "", 0)
 		}
 		d = append(d, left)
+	}
+	return d
+}
+
+// leaveBeforeFirstViewers dates a departure before the request's first grants at the folders that are left behind.
+// A write is one step, in whatever order its rows stand, so those viewers never read the text there.
+func (w *writer) leaveBeforeFirstViewers(t *transit, to *folder) {
+	if len(w.firstViewers) == 0 {
+		return
+	}
+	path, above := w.grantPath(t.from), w.grantPath(to)
+	isOpened := func(name string) bool { return len(w.firstViewers[name]) > 0 && !slices.Contains(above, name) }
+	if !slices.ContainsFunc(path, isOpened) || !w.isIndexedIn(to, t.object) && !slices.ContainsFunc(path, w.hasExclusions) {
+		return
+	}
+	t.left = w.departureFrom(t)
+	for i, left := range t.left {
+		if isOpened(left.Name) {
+			t.left[i].Newcomers = memo(&w.newcomersBefore, left.Name, func() int { return w.countFirstViewersAfter(left) })
+		}
+	}
+}
+
+// countFirstViewersAfter makes those its next newcomer, except any whom the folder excludes, so that this still holds.
+// It returns the count without them.
+func (w *writer) countFirstViewersAfter(left leftFolder) int {
+	for _, viewer := range w.firstViewers[left.Name] {
+		if _, isExcluded := w.exclusionsOf(left.Name).until[viewer]; !isExcluded {
+			w.setJSON(newcomerPrefix, left.Name, viewer, left.Newcomers+1)
+		}
+	}
+	w.setJSON(newcomersPrefix, left.Name, "", left.Newcomers+1)
+	w.access.past = nil
+	return left.Newcomers
+}
+
+// withSettledMarked is for a load, which puts all that it moves behind temporary walls first.
+func (w *writer) withSettledMarked(d departure) departure {
+	d = slices.Clone(d)
+	for i := range d {
+		if d[i].IsSettled = true; w.isBehindTempWall(d[i].Name) {
+			break
+		}
+	}
+	return d
+}
+
+// withoutNewcomersAbove takes the folders that an object has lain under all through a load as they are now.
+// The move has given their new viewers nothing.
+func (w *writer) withoutNewcomersAbove(object string, d departure) departure {
+	above := w.grantPath(w.servedIn(object))
+	for i, left := range d {
+		if d[i].IsSettled = false; left.IsSettled && slices.Contains(above, left.Name) {
+			w.getJSON(indexKey(newcomersPrefix, left.Name, ""), &d[i].Newcomers)
+		}
 	}
 	return d
 }
@@ -117,12 +174,20 @@ func (w *writer) noteNewcomer(before, after *slot) {
 		return
 	}
 	hasRow := func(s *slot) bool { return s.present || s.excludes() || len(s.provisional) > 0 }
-	if after.fact.Bucket != keys.Folders || hasRow(before) == hasRow(after) || !w.isUsed(keys.Derived.Key(newcomersPrefix)) {
+	if after.fact.Bucket != keys.Folders || hasRow(before) == hasRow(after) {
 		return
 	}
 	name, viewer, count := after.fact.Name(), string(after.fact.Target), 0
+	isCounted := w.isUsed(keys.Derived.Key(newcomersPrefix)) && w.getJSON(indexKey(newcomersPrefix, name, ""), &count)
+	if isCounted && w.has(indexKey(newcomerPrefix, name, viewer)) {
+		return
+	}
+	if after.fact.Relation == keys.Viewer && after.present {
+		earlier := memo(&w.firstViewers, name, func() []string { return nil })
+		w.firstViewers[name] = append(earlier, viewer)
+	}
 	switch {
-	case !w.getJSON(indexKey(newcomersPrefix, name, ""), &count), w.has(indexKey(newcomerPrefix, name, viewer)):
+	case !isCounted:
 	case hasRow(before): // rows that go and come back make no newcomer
 		w.setJSON(newcomerPrefix, name, viewer, 0)
 	case !hasRow(w.load(keys.FactKey(name, other, viewer))):

@@ -174,6 +174,70 @@ func TestAMoveIsJudgedByThePlaceThatItLeftAsThatWasThen(t *testing.T) {
 	}
 }
 
+func TestAViewerWhomAFolderGetsInTheWriteThatLeavesItNeverReadThere(t *testing.T) {
+	for _, c := range []struct{ revoked, moved, opened string }{
+		{"doc:d", "doc:d", "folder:job"}, {"doc:d", "doc:d", "folder:old"}, {"doc:d", "folder:job", "folder:old"},
+		{"folder:job", "doc:d", "folder:old"}, {"folder:job", "folder:job", "folder:old"},
+	} {
+		for _, way := range [][]string{{"open"}, {"staging", "open"}} {
+			for _, isCounted := range []bool{false, true} {
+				f := newFixture(t)
+				f.feed("doc:d,parent,folder:job", "doc:e,parent,folder:job", "folder:job,parent,folder:old", c.revoked+",viewer,user:ben",
+					"doc:e,viewer,user:cy", "folder:open,viewer,user:ben", "folder:open,viewer,user:ana", "folder:open,viewer,user:cy")
+				f.write(&request{}, "-"+c.revoked+",viewer,user:ben", "-doc:e,viewer,user:cy")
+				if isCounted {
+					f.feed("doc:e,parent,folder:open")
+				}
+				for _, folder := range way {
+					f.feed(c.opened+",viewer,user:ben", c.opened+",viewer,user:ana", c.moved+",parent,folder:"+folder)
+					assert.False(t, f.reads("ben", "doc:d"), "%v in %s, %v", c, folder, isCounted)
+				}
+				assert.True(t, f.reads("ana", "doc:d"), c)
+			}
+		}
+	}
+}
+
+func TestAGrantAboveBothPlacesOfAMoveMakesNoWall(t *testing.T) {
+	f := newRevokedGroup(t)
+	f.feed("folder:empty,parent,folder:current")
+	f.feed("folder:current,viewer,group:seniors", "doc:d,parent,folder:empty")
+	assert.True(t, f.reads("ana", "doc:d"))
+}
+
+func TestALargeLoadsGrantAboveBothPlacesMakesNoWallUnlessTheOldOneCameThereWithIt(t *testing.T) {
+	for _, revoked := range []string{"doc:d", "folder:top"} {
+		for _, hasCome := range []bool{false, true} {
+			f := newFixture(t)
+			f.feed("doc:d,parent,folder:old", "folder:new,parent,folder:top", revoked+",viewer,group:temps",
+				"group:temps,member,user:ana", "group:audit,member,user:ana")
+			hold := ",blocked," + keys.HoldPrefix + "x"
+			holds, lifts := []string{"doc:d" + hold}, []string{"-doc:d" + hold}
+			if hasCome {
+				holds, lifts = append(holds, "folder:old"+hold), append(lifts, "-folder:old"+hold)
+			} else {
+				f.feed("folder:old,parent,folder:top")
+			}
+			f.write(&request{}, "-"+revoked+",viewer,group:temps")
+			for _, rows := range [][]string{holds, {"folder:old,parent,folder:top", "doc:d,parent,folder:new"}, {"folder:top,viewer,group:audit"}, lifts} {
+				f.feed(rows...)
+			}
+			if !hasCome || revoked == "doc:d" {
+				assert.Equal(t, !hasCome, f.reads("ana", "doc:d"), "%s, %v", revoked, hasCome)
+			}
+		}
+	}
+}
+
+func TestAnEndThatAFolderGetsInTheWriteThatLeavesItHolds(t *testing.T) {
+	f := newFixture(t)
+	f.feed("doc:d,parent,folder:job", "folder:open,viewer,user:carl")
+	req := &request{Source: "feed"}
+	req.Changes = append(req.Changes, timed("folder:job,viewer,user:ana,0"), timed("folder:job,viewer,user:carl,5"))
+	f.write(req, "doc:d,parent,folder:open")
+	assert.False(t, f.reads("carl", "doc:d"))
+}
+
 func TestASecondReturnEndsNoWallThatTheFirstHasNeeded(t *testing.T) {
 	f := newFixture(t)
 	f.feed("doc:d,parent,folder:home", "doc:d,viewer,user:ana", "folder:away,viewer,user:ana")

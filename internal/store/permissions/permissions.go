@@ -132,6 +132,10 @@ type writer struct {
 	compared int
 	// newExclusions has those that the request has made, by their keys.
 	newExclusions map[string]keys.Fact
+	// firstViewers has, by folder, the viewers whose first grant there is the request's.
+	firstViewers map[string][]string
+	// newcomersBefore has the count of such a folder's newcomers without them, once something has left it.
+	newcomersBefore map[string]int
 	// exclusionsIndexed says that none of an earlier release is missing from the index.
 	exclusionsIndexed bool
 	// otherNames has, by user or group, the names whose walls reach it. It is nil until it is needed.
