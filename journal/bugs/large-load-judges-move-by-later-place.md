@@ -10,4 +10,4 @@
 
 **Test.** `TestAMoveIsJudgedByThePlaceThatItLeftAsThatWasThen`, seen to fail.
 
-**Cost.** A viewer whom a large load adds above both places counts as new there, so a moved document that excludes that viewer, or a group, gets a listed wall.
+**Cost.** A viewer whom a large load adds above both places counts as new there [if the load moves the old place too](large-load-walls-reader-of-file-that-stays-inside.md), so a moved document that excludes that viewer, or a group, gets a listed wall.
