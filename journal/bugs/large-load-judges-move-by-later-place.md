@@ -11,3 +11,5 @@
 **Test.** `TestAMoveIsJudgedByThePlaceThatItLeftAsThatWasThen`, seen to fail.
 
 **Cost.** A viewer whom a large load adds above both places counts as new there [if the load moves the old place too](large-load-walls-reader-of-file-that-stays-inside.md), so a moved document that excludes that viewer, or a group, gets a listed wall.
+
+**Not mended.** A check found that a load which a development build left unfinished fails under this one, since the value of `Transit1/` changed. No release has written that key.
