@@ -82,3 +82,28 @@ func TestReleaseNamesTheOtherPartsOfAFileThatItRetracts(t *testing.T) {
 	require.Contains(t, fmt.Sprint(s.texts("ana")), "basalt")
 	require.NotContains(t, fmt.Sprint(s.texts("ana")), "zircon")
 }
+
+func TestALostMoveIsRepeatedWhateverTheClockOfTheStoreThatWentBack(t *testing.T) {
+	c, s := start(t, smallest)
+	f := newImportedFolder(t, c)
+	f.writeSections("a.md", "merger")
+	f.load()
+	c.Stop("permissions-0")
+	c.StartWith("permissions-0", "--clock-offset", "3h")
+	s.permit("folder:files viewer user:ana", "folder:files viewer user:bo", "doc:files/a.md blocked user:ana")
+	c.Kill("permissions-0")
+	putBack := c.CopyDisk("permissions-0")
+	c.Start("permissions-0")
+	c.WaitReady()
+	f.move("a.md", "b.md")
+	f.load()
+	c.Kill("permissions-0")
+	putBack()
+	c.Start("permissions-0")
+	awaitHeld(t, c, 0)
+	picket(t, "release", "--accept-gap", "--dir", c.Dir)
+	c.WaitReady()
+	f.load()
+	s.sees("bo", "files/b.md", true, s.allWrites())
+	s.sees("ana", "files/b.md", false)
+}

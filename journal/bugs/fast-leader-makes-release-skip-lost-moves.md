@@ -1,11 +1,9 @@
-# A wrong leader's clock makes a release skip lost moves
+# A wrong leader's clock made a release skip lost moves
 
-**Open.** Found by an independent check of the fixes, run by a model.
+**Found** by an independent check of the fixes, run by a model. The permission store went back, and a renamed document was served without a wall from long before.
 
-**How it shows.** If the permission store goes back, and a leader's clock was over a minute wrong, `release` repeats no lost move, so a renamed document is served without its wall.
+**Cause.** The release looked for lost moves only from a minute before the gap, since earlier stamps may be of another loss. Both times were single leaders'.
 
-**Cause.** `stepsSince` passes over changes from more than a minute before the gap, since their stamps may be of an earlier loss. Both times are single leaders'.
+**Fix.** It also goes back by stamps alone, to the last change that knew nothing of the lost revisions, and takes all that follows. The test by time stays beside it, since a slow write's old stamp can land after a newer one. The searches for lost retractions and purges still begin an hour before the gap's time.
 
-**Not tried.** The stamp's history could tell one loss from another without a clock: the lost one is the last before the present one.
-
-**Script.** `faults/cluster/fast-leader-makes-release-skip-lost-moves.py`.
+**Test.** `TestALostMoveIsRepeatedWhateverTheClockOfTheStoreThatWentBack`, seen to fail, and the finder's script with either store's clock.

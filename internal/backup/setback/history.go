@@ -50,6 +50,21 @@ func (h history) shortlyBefore(ctx context.Context, micros int64) (uint64, error
 	return h.RevisionAt(ctx, past.Span{First: h.at.KeptAfter, Last: h.at.Point.Revision}, micros-time.Hour.Microseconds())
 }
 
+// lastStampedBy returns the revision of the last change that knew no more of the other store than some revision of that.
+func (h history) lastStampedBy(ctx context.Context, theirs uint64) (last uint64, err error) {
+	for through, step := h.at.Point.Revision, uint64(64); through > h.at.KeptAfter && last == 0 && err == nil; step *= 2 {
+		after := through - min(through, step)
+		err = h.each(ctx, after, through, keys.NewSet(), func(change *wire.Change) error {
+			if change.Stamp.GetHistory() != 0 && change.Stamp.Revision <= theirs {
+				last = change.Revision
+			}
+			return nil
+		})
+		through = after
+	}
+	return last, err
+}
+
 // beginsAfter reports whether changes since a time may no longer be kept.
 func (h history) beginsAfter(micros int64) bool { return h.at.KeptAfter > 0 && h.at.KeptSince > micros }
 

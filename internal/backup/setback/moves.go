@@ -159,9 +159,14 @@ func stepsSince(ctx context.Context, h history, l loss) (steps []step, _ error) 
 	if err != nil {
 		return nil, err
 	}
+	kept, err := h.lastStampedBy(ctx, l.survived)
+	if err != nil {
+		return nil, err
+	}
 	inGap := false
-	err = h.each(ctx, after, h.at.Point.Revision, keys.NewSet(keys.Retention, keys.Sources), func(change *wire.Change) (err error) {
-		if change.Stamp.GetHistory() != 0 && change.Time >= l.From-clockMargin {
+	err = h.each(ctx, min(after, kept), h.at.Point.Revision, keys.NewSet(keys.Retention, keys.Sources), func(change *wire.Change) (err error) {
+		// Stamps may be a little out of order, and clocks wrong, so either may place a change after the loss began.
+		if change.Stamp.GetHistory() != 0 && (change.Revision > kept || change.Time >= l.From-clockMargin) {
 			inGap = inGap || change.Stamp.Revision > l.survived
 		}
 		if !inGap && (change.Stamp != nil || change.Time < l.From) {
