@@ -12,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/write/questions"
 	"larkmoor.example/picket/internal/ingest/importer"
+	"larkmoor.example/picket/internal/ingest/tree"
 	"larkmoor.example/picket/internal/lab/questionstest"
 	"larkmoor.example/picket/internal/schema/keys"
 )
@@ -338,5 +339,59 @@ func TestAReleaseThatIsOvertakenHalfwaySaysWhatItHasDone(t *testing.T) {
 		} else {
 			require.ErrorIs(t, err, stale, "a repeat will do")
 		}
+	}
+}
+
+func TestAFileThatWaitsForItsFolderAloneWaitsUntilItIsAnswered(t *testing.T) {
+	for _, verdict := range []picketv1.Verdict{picketv1.Verdict_VERDICT_RELEASE, picketv1.Verdict_VERDICT_KEEP} {
+		for _, way := range []int{0, 1, 3} {
+			s := newSite(t)
+			s.write("hb/stays.md", "stays")
+			notes := paragraphs("note", 17)
+			for _, note := range notes {
+				s.write("hb/"+note+".md", note)
+			}
+			s.load("hb")
+			for _, note := range notes {
+				s.closeSomehow(way, "hb/"+note+".md")
+				s.remove("hb/" + note + ".md")
+			}
+			s.write("hb/second.md", "second")
+			for range 3 {
+				_, err := s.try(importer.Options{Tree: tree.Options{MaxRemovals: new(100)}}, "hb")
+				require.ErrorContains(t, err, "too many restricted files", "way %d", way)
+				require.Equal(t, list("hb/stays.md stays"), s.paragraphs())
+			}
+			_, err := s.AnswerQuestion(t.Context(), &picketv1.AnswerQuestionRequest{Name: "doc:hb/second.md", Verdict: verdict})
+			require.NoError(t, err)
+			s.load("hb")
+			s.write("hb/later.md", "later")
+			s.load("hb")
+			served := list("hb/later.md later", "hb/second.md second", "hb/stays.md stays")
+			if verdict == picketv1.Verdict_VERDICT_KEEP && way != 3 { // a chunk's retraction reaches only its own text
+				served = list("hb/later.md later", "hb/stays.md stays")
+			}
+			require.Equal(t, served, s.paragraphs(), "%v, way %d", verdict, way)
+		}
+	}
+}
+
+func TestWhatReplacesAFileOnHoldIsOnHoldWhereverItsImportStops(t *testing.T) {
+	for writes, isStopped := 0, true; isStopped; writes++ {
+		s := newSite(t)
+		s.write("hb/stays.md", "stays")
+		s.write("hb/first.md", "first")
+		s.load("hb")
+		require.NoError(t, s.Hold("hb/first.md"))
+		s.remove("hb/first.md")
+		s.write("hb/second.md", "second")
+		if isStopped = s.stopsAfter(writes, "hb"); isStopped {
+			s.load("hb")
+		}
+		s.write("hb/later.md", "later")
+		s.load("hb")
+		require.True(t, s.IsHeld("hb/second.md"), "after %d writes", writes)
+		require.False(t, s.IsHeld("hb/later.md"), "after %d writes", writes)
+		require.Equal(t, list("hb/later.md later", "hb/second.md second", "hb/stays.md stays"), s.paragraphs())
 	}
 }

@@ -111,19 +111,33 @@ func (m *matcher) finishCuts(plan *Plan) {
 	}
 }
 
-// PutOffCuts returns the cuts that must follow the puts: those of files with a retraction or an expiry, and a suspect that
-// shares only their folder. Those pass with a put, and once a file's loss is recorded no import suspects such a file.
+// PutOffCuts returns the cuts that must follow the puts: those of files with a retraction, an expiry or a hold, and a
+// suspect that shares only their folder. Those pass with a put, and once a file's loss is recorded no import suspects
+// such a file. So where one waits, they are left to the import that puts it.
 // The store needs a cut first all the same, to tell moved text from a copy, so Transfers keeps one that ends in no loss.
 func (p *Plan) PutOffCuts() (late []*picketv1.Transfer) {
-	m, isNeighbour := p.matcher, func(l *link) bool { return l.folder != "" }
+	m, waiting := p.matcher, map[string]bool{}
+	for _, id := range p.Waiting {
+		waiting[id] = true
+	}
+	isNeighbour := func(l *link) bool { return l.folder != "" }
+	waits := func(l *link) bool { return isNeighbour(l) && waiting[l.To] }
 	for _, t := range p.Transfers {
-		doc := m.stored[t.GetFrom()]
-		if t.GetTo() == "" && (doc.GetHasRetractions() || doc.GetExpiresAt() != nil) && slices.ContainsFunc(m.linksFrom[t.GetFrom()], isNeighbour) {
-			late = append(late, proto.CloneOf(t))
-			t.LostAt = timestamppb.New(returnDate)
+		links := m.linksFrom[t.GetFrom()]
+		if t.GetTo() != "" || !slices.ContainsFunc(links, isNeighbour) || !m.passesWithPut(t.GetFrom()) {
+			continue
 		}
+		if !slices.ContainsFunc(links, waits) {
+			late = append(late, proto.CloneOf(t))
+		}
+		t.LostAt = timestamppb.New(returnDate)
 	}
 	return late
+}
+
+// passesWithPut reports whether a document has a restriction that another file gets only when it is put.
+func (m *matcher) passesWithPut(id string) bool {
+	return m.stored[id].GetHasRetractions() || m.stored[id].GetExpiresAt() != nil || m.accessOf(id).Held
 }
 
 // returnDate is that of a cut whose text has come back, or whose import has yet to finish. It is earlier than any import,
