@@ -175,3 +175,21 @@ func TestAReleaseWritesOverNoListThatItCannotRead(t *testing.T) {
 	require.NoError(t, os.WriteFile(list, sound, 0o600))
 	picketFails(t, "would undo a write here", release...)
 }
+
+func TestAStandbyWhoseArchiveHasLostItsLogIsReleasedOnlyWithoutAFence(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	require.True(t, t.Run("the old cluster", func(t *testing.T) {
+		old, before := startSite(t, smallClusterWith(cluster.Embedding{}))
+		before.share("ana", doc("memo", "Quill has been ill."))
+		mustRun(t, a.start(old)...)
+		awaitArchive(t, old)
+	}))
+	c, s := startSite(t, smallClusterWith(cluster.Embedding{}))
+	mustRun(t, a.restore(c, "--standby")...)
+	require.NoError(t, os.RemoveAll(filepath.Join(a.dir, "log")))
+	picketFails(t, "has lost its whole log", "release", "--accept-gap", "--dir", c.Dir)
+	mustRun(t, "release", "--accept-gap", "--no-fence", "--dir", c.Dir)
+	c.WaitReady()
+	require.Equal(t, []string{"Quill has been ill."}, s.texts("ana", s.allWrites()))
+}

@@ -211,3 +211,75 @@ func TestALateCatchUpWithdrawsAVersionThatWasLoadedHereAndLeftItsIDThere(t *test
 	s.loadAt(1, "a", "soup")
 	require.Equal(t, []string{"soup"}, s.texts("ana", s.allWrites()))
 }
+
+func TestTheRepeatOfOneLostMoveLeavesItsOldIDJudgedByTheNext(t *testing.T) {
+	t.Parallel()
+	names := []string{"shut", "open"}
+	firstNights := func(s session) {
+		for _, name := range names {
+			s.loadAt(0, name+"-a", name)
+			s.loadAt(1, name+"-b", name, name+"-a")
+		}
+	}
+	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
+		s.fileForAna("claims", "shut-a", "shut-b", "open-a", "open-b")
+		s.fileForAna("archive", "open-c")
+		s.permit("doc:shut-c parent folder:shut")
+		for _, name := range names {
+			s.loadAt(0, name+"-a", "a draft")
+		}
+	}, func(_ *rig.Cluster, s session) {
+		firstNights(s)
+		for _, name := range names {
+			s.loadAt(2, name+"-c", name, name+"-b")
+		}
+	})
+	mustRun(t, "catch-up", "--dir", c.Dir, "--allow-unrecovered", old)
+	firstNights(s)
+	require.Equal(t, []string{"open", "open"}, s.texts("ana", s.allWrites()))
+	s.retract("open-c")
+	require.Empty(t, s.texts("ana", s.allWrites()))
+}
+
+func TestARepeatOfALostMoveThatBringsNoTextLetsNoReplayIn(t *testing.T) {
+	t.Parallel()
+	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
+		s.fileForAna("claims", "a", "b", "c")
+		s.loadAt(0, "a", "the claim")
+	}, func(_ *rig.Cluster, s session) {
+		s.loadAt(1, "b", "the claim", "a")
+		s.loadAt(1, "a", "soup")
+		s.loadAt(1, "a", "fish")
+		s.loadAt(2, "c", "the claim", "b")
+		s.loadAt(2, "b", "a rota")
+		s.permit("doc:c blocked user:ana")
+	})
+	mustRun(t, "catch-up", "--dir", c.Dir, "--allow-unrecovered", old)
+	s.loadAt(1, "b", "the claim", "a")
+	s.loadAt(0, "a", "the claim")
+	require.Empty(t, s.texts("ana", s.allWrites()))
+	s.loadAt(1, "a", "fish")
+	require.Equal(t, []string{"fish"}, s.texts("ana", s.allWrites()))
+}
+
+func TestAReplayShedsNoWallOfAPartThatACatchUpHasWithdrawn(t *testing.T) {
+	t.Parallel()
+	names := []string{"replayed", "edited"}
+	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
+		for _, name := range names {
+			s.fileForAna("claims", name+"-a", name+"-b")
+			s.loadAt(0, name+"-a", "the claim and the rest")
+			s.loadAt(1, name+"-b", "the claim", name+"-a")
+			s.loadAt(1, name+"-a", "the rest", name+"-a")
+			s.permit("doc:" + name + "-b blocked user:ana")
+		}
+	}, func(_ *rig.Cluster, s session) {
+		for _, name := range names {
+			s.loadAt(1, name+"-b", "the edited claim", name+"-a")
+		}
+	})
+	mustRun(t, "catch-up", "--dir", c.Dir, "--allow-unrecovered", old)
+	s.loadAt(0, "replayed-a", "the claim and the rest")
+	s.loadAt(1, "edited-a", "the edited rest", "edited-a")
+	require.Equal(t, []string{"the edited rest"}, s.texts("ana", s.allWrites()))
+}

@@ -59,7 +59,20 @@ func (p *promotion) open(ctx context.Context) error {
 	if err == nil {
 		p.log.Archive, err = archive.OpenSealedOrRenew(ctx, p.src.Access, secrets)
 	}
+	if err == nil && p.log.isLost(ctx) {
+		err, p.log.Archive = fmt.Errorf("%s has lost its whole log", p.log.URL), nil
+	}
 	return err
+}
+
+// isLost reports whether the log has had entries, and surely has none left.
+func (l archiveLog) isLost(ctx context.Context) bool {
+	_, err := l.end(ctx, nil)
+	if _, hasLostEnd := errors.AsType[lostEndError](err); !hasLostEnd {
+		return false
+	}
+	left, err := l.List(ctx, logFolder, "")
+	return err == nil && len(left) == 0
 }
 
 // gaps returns what the cluster may lack by now, or an error if it may not be released.

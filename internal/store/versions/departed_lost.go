@@ -26,7 +26,7 @@ func LostDepartureOf(from, to string, record *wire.DeclaredMoves, old *wire.Vers
 	}
 }
 
-// ReadLostDepartures returns those from some ids that no feed has repeated.
+// ReadLostDepartures returns those from some ids that no feed has repeated with the text that left.
 func ReadLostDepartures(get Getter, ids []string) (map[string][]*wire.LostDeparture, error) {
 	var prefixes [][]byte
 	for _, id := range ids {
@@ -42,9 +42,14 @@ func ReadLostDepartures(get Getter, ids []string) (map[string][]*wire.LostDepart
 		lost := &wire.LostDeparture{}
 		err = errors.Join(err, lost.UnmarshalVT(op.Value))
 		isRepeat := func(m *wire.DeclaredMoves_Move) bool { return m.At == lost.At }
-		if !slices.ContainsFunc(declared[idPair{lost.From, lost.To}].GetMoves(), isRepeat) {
-			found[lost.From] = append(found[lost.From], lost)
+		record := declared[idPair{lost.From, lost.To}]
+		if arrived := record.GetTo().GetDigest(); len(arrived) > 0 && slices.ContainsFunc(record.Moves, isRepeat) {
+			if IsAmong(arrived, lost.Outdated) {
+				continue
+			}
+			lost.PresentIds = nil // there is text to compare with, but not the version that left
 		}
+		found[lost.From] = append(found[lost.From], lost)
 	}
 	return found, err
 }

@@ -39,7 +39,7 @@ func (k *walk) oldIDsOf(id string) (found []oldID) {
 			hasStayed := !isReused && k.hasStayed(old.Version, l) // its own earlier ids still have what has left it
 			isReleased := i >= len(links)
 			sure := s.sure && !l.Doubted && !isReleased && !hasStayed && (l.First > replaced || s.number <= replaced)
-			k.add(step{id: l.from, number: l.Last, sure: sure})
+			k.add(step{id: l.from, number: k.lastTaken(l), sure: sure})
 			if l.from != id && !isReused && !hasStayed && old.Number > 0 && !old.Retracted {
 				found = append(found, oldID{l.from, id, sure && l.Last == old.Number || isSameDigest(old.Version, own)})
 			}

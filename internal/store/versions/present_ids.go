@@ -62,7 +62,7 @@ func (w *writer) newLocator() *locator {
 func (k *locator) movesSince(id string, number uint64) (moves []link) {
 	h := k.of(id)
 	for _, l := range k.waysFrom(id) {
-		if l.Kind == named && number <= l.Last && h.startOf(l.Last) <= number && !k.undone[l.name()] {
+		if l.Kind == named && number <= k.lastTaken(l) && h.startOf(l.Last) <= number && !k.undone[l.name()] {
 			moves = append(moves, l)
 		}
 	}

@@ -57,6 +57,21 @@ func (w *writer) releasedMovesTo(id string) []link {
 	return slices.DeleteFunc(w.scanLinksTo(keys.ReleasedMovesToPrefix(id)), w.isFoundAgain)
 }
 
+// lastTaken returns the last version of its old id that a move has taken. A lost one comes after all that is put there
+// again, until the id is given to another document.
+func (k *walk) lastTaken(l link) uint64 {
+	if !l.Lost {
+		return l.Last
+	}
+	h := k.of(l.from)
+	for _, last := range h.ends {
+		if last >= l.Last && h.after[last] == otherFile {
+			return last
+		}
+	}
+	return max(l.Last, h.Number)
+}
+
 // isFoundAgain reports whether a feed has repeated a move that a restore had lost.
 func (w *writer) isFoundAgain(l link) bool {
 	return l.Lost && slices.ContainsFunc(w.declaredOver(l), func(m *wire.DeclaredMoves_Move) bool { return m.Last >= l.Last })

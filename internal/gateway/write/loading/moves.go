@@ -159,12 +159,7 @@ func (l *load) isAwaitedEdit(ctx context.Context) (bool, error) {
 	if mayBeReplay(l.doc, l.latest) {
 		return false, nil
 	}
-	ops, err := l.getter(ctx)([][]byte{keys.Under(keys.LackingPrefix, l.doc.GetId())}, nil)
-	if err != nil || len(ops) == 0 {
-		return false, err
-	}
-	var lacked wire.Version
-	err = lacked.UnmarshalVT(ops[0].Value)
+	lacked, err := l.readLacking(ctx, l.doc.GetId())
 	return lacked.Written != 0 && lacked.Written == l.latest.Written && lacked.Number == l.latest.Number, err
 }
 

@@ -59,7 +59,7 @@ func (l *load) checkReplay(ctx context.Context) error {
 		return err
 	}
 	for _, p := range places {
-		gained, err := l.gainsFrom(ctx, p.ID)
+		gained, err := l.mayGainFrom(ctx, p)
 		if err != nil {
 			return err
 		} else if len(gained.traces) == 0 {

@@ -7,6 +7,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/feedmoves"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/versions"
 )
@@ -59,4 +60,27 @@ func (l *load) checkLostDepartures(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// mayGainFrom is gainsFrom, but knows that a document whose text a restore lacks may have had any.
+func (l *load) mayGainFrom(ctx context.Context, p versions.Place) (gain, error) {
+	gained, err := l.gainsFrom(ctx, p.ID)
+	if err != nil || !p.Record.Withdrawn {
+		return gained, err
+	}
+	lacking, err := l.readLacking(ctx, p.ID)
+	if lacking.GetNumber() == p.Record.Number {
+		gained.traces = append(gained.traces, &picketv1.SharedTrace{Hash: p.Record.Content})
+	}
+	return gained, err
+}
+
+// readLacking returns what keys.LackingPrefix has of a document, or an empty record.
+func (l *load) readLacking(ctx context.Context, id string) (*wire.Version, error) {
+	lacking := &wire.Version{}
+	ops, err := l.getter(ctx)([][]byte{keys.Under(keys.LackingPrefix, id)}, nil)
+	if err == nil && len(ops) > 0 {
+		err = lacking.UnmarshalVT(ops[0].Value)
+	}
+	return lacking, err
 }
