@@ -208,3 +208,66 @@ func TestALateMoveFromAnIDLeavesItsNextDocumentItsOldIDs(t *testing.T) {
 	s.wall("doc:b")
 	require.False(t, s.reads("ana", "a"))
 }
+
+func TestALateNightPartsANewcomerThatHasSinceMergedFromTheDocumentThatLeft(t *testing.T) {
+	rename, newcomer := record{id: "b", text: list("claim"), from: list("a"), day: 2}, record{id: "a", text: list("menu"), day: 2}
+	for name, late := range map[string][][]record{"one load": {{rename, newcomer}}, "two loads": {{rename}, {newcomer}}} {
+		for retracted, want := range map[string][]string{"a": list("b claim", "z claim"), "b": list("a cargo", "a menu", "c cargo")} {
+			s := newSite(t)
+			for _, lines := range append([][]record{
+				{{id: "z", text: list("claim")}, {id: "c", text: list("cargo")}},
+				{{id: "a", text: list("claim"), from: list("z"), day: 1}},
+				{{id: "a", text: list("menu", "cargo"), from: list("a", "c"), day: 3}},
+			}, late...) {
+				require.NoError(t, s.tryRecords(lines...))
+			}
+			require.NoError(t, s.Retract(retracted))
+			assert.ElementsMatch(t, want, s.paragraphs(), "%s; %s is retracted", name, retracted)
+		}
+	}
+}
+
+func TestTheRestOfASplitMovesOnWithoutTheOtherPartsWalls(t *testing.T) {
+	s := newSite(t)
+	s.relate("doc:c", "viewer", "user:ana")
+	for _, lines := range [][]record{
+		{{id: "a", text: list("menu", "claim")}},
+		{{id: "a", text: list("menu"), from: list("a"), day: 2}, {id: "b", text: list("claim"), from: list("a"), day: 2}},
+		{{id: "c", text: list("menu"), from: list("a"), day: 3}},
+	} {
+		require.NoError(t, s.tryRecords(lines...))
+	}
+	s.wall("doc:b")
+	require.True(t, s.reads("ana", "c"))
+	s.wall("doc:a")
+	require.False(t, s.reads("ana", "c"))
+}
+
+func TestALateMergeLeavesANewcomerItsText(t *testing.T) {
+	s := newSite(t)
+	for _, line := range []record{
+		{id: "a", text: list("menu")}, {id: "b", text: list("claim")}, {id: "a", text: list("cargo"), day: 4},
+		{id: "a", text: list("menu", "claim"), from: list("a", "b"), day: 2}, {id: "c", text: list("menu", "claim"), from: list("a"), day: 3},
+	} {
+		require.NoError(t, s.tryRecords(line))
+	}
+	require.NoError(t, s.Retract("c"))
+	require.Equal(t, list("a cargo"), s.paragraphs())
+}
+
+func TestALateMoveFromAnIDCutsNoMoveOfItsNextDocument(t *testing.T) {
+	s := newSite(t)
+	for _, line := range []record{
+		{id: "a", text: list("menu")}, {id: "c", text: list("claim"), from: list("a"), day: 4},
+		{id: "a", text: list("claim"), day: 3}, {id: "b", text: list("menu"), from: list("a"), day: 2},
+	} {
+		require.NoError(t, s.tryRecords(line))
+	}
+	s.relate("doc:a", "viewer", "user:ana")
+	s.relate("doc:c", "viewer", "user:ana")
+	require.True(t, s.reads("ana", "a"))
+	s.wall("doc:c")
+	assert.NotContains(t, s.textsForAna(), "a")
+	require.NoError(t, s.Retract("c"))
+	require.Equal(t, list("b menu"), s.paragraphs())
+}

@@ -174,7 +174,12 @@ func (l *Load) PrecedesStay(id string) bool {
 	if line.At == Undated || line.At >= l.stored[id].StayedAt {
 		return false
 	}
-	return l.Reuses(id) || slices.Contains(line.From, id) || len(l.UnappliedFrom(id)) > 0
+	return l.Reuses(id) || l.TellsOfMove(id)
+}
+
+// TellsOfMove reports whether a line has a new move, or is of a merge or split in which its id was kept.
+func (l *Load) TellsOfMove(id string) bool {
+	return slices.Contains(l.lines[id].From, id) || len(l.UnappliedFrom(id)) > 0
 }
 
 // ReusedAt returns when the old id of a move at some time has been given to another document, or Undated if it has not.

@@ -126,7 +126,10 @@ func (d *Declared) findUnnamed(unapplied []string, to string) (found []Renumberi
 	line, stored := d.lines[to], d.records
 	// An id that is reused when the document leaves it had the document until then.
 	unapplied = slices.DeleteFunc(slices.Clone(unapplied), func(from string) bool { return !d.Follows(from, to) })
-	for _, from := range laterIDs(stored, unapplied, possibleNextIDs) {
+	next := func(doc *picketv1.StoredDocument) []string {
+		return slices.DeleteFunc(possibleNextIDs(doc), func(id string) bool { return d.isSplitOff(doc.GetId(), id, line.At) })
+	}
+	for _, from := range laterIDs(stored, unapplied, next) {
 		hasMovedOn := line.At != Undated && stored[from].GetMovedTo() != ""
 		if !d.Has(from) && !slices.Contains(line.From, from) && !hasMovedOn {
 			isServed := stored[to] != nil && !stored[to].GetRetracted()
@@ -137,6 +140,12 @@ func (d *Declared) findUnnamed(unapplied []string, to string) (found []Renumberi
 		}
 	}
 	return found
+}
+
+// isSplitOff reports whether an id has only given a part to another, in a split before some time, whose rest has kept the id.
+func (d *Declared) isSplitOff(from, to string, before int64) bool {
+	moves, stayedAt := d.applied[[2]string{from, to}], d.stored[from].StayedAt
+	return len(moves) == 1 && stayedAt != Undated && moves[0].At == stayedAt && stayedAt < before && !moves[0].Whole
 }
 
 // Copy says what the permission store must learn of a move. placed says that the load's rows are written.

@@ -191,6 +191,9 @@ func (w *writer) receiveMove(m *wire.VersionCommand_Move, told link) {
 	}
 	if left := w.leftVersion(m).Number; left < w.loadGiver(m.From).Number {
 		w.endStay(m.From, left)
+		if !w.protocol6 { // later moves are the next document's, even if they were loaded before its line
+			w.repointMoves(m.From, func(at int64) bool { return at > m.Until }, func(last uint64) uint64 { return max(last, left+1) })
+		}
 	}
 	w.saveLink(told)
 	w.holdOver(told, holds)
@@ -287,6 +290,11 @@ func (w *writer) endMoves(p *wire.VersionCommand_Put) {
 	}
 	if p.Version == nil && !w.protocol6 {
 		last = min(last, lastEnded, w.lastBeforeStay(p))
+		if w.load(p.Id).MovedOver < last && last < lastEnded && !w.hasEarlierArrivalAfter(p, last) {
+			// The moves came so late that they took a version of the id's next document.
+			w.repointMoves(p.Id, func(at int64) bool { return at <= p.ReusesAt }, func(left uint64) uint64 { return min(left, last) })
+			lastEnded = last
+		}
 	}
 	if 0 < lastEnded && lastEnded <= last {
 		w.linking.ends = append(w.linking.ends, versionName{p.Id, last})
@@ -304,6 +312,35 @@ func (w *writer) lastBeforeStay(p *wire.VersionCommand_Put) uint64 {
 		}
 	}
 	return max(first, 1) - 1
+}
+
+// hasEarlierArrivalAfter reports whether a move from before a reuse has come to a later version than one.
+// An end at that version would cut it off from its document.
+func (w *writer) hasEarlierArrivalAfter(p *wire.VersionCommand_Put, last uint64) bool {
+	isEarlier := func(m *wire.DeclaredMoves_Move) bool { return m.At < p.ReusesAt && m.First > last }
+	return slices.ContainsFunc(w.linksTo(p.Id), func(l link) bool {
+		return l.First > last && (l.Kind != named || slices.ContainsFunc(w.declaredOver(l), isEarlier))
+	})
+}
+
+// repointMoves corrects the version by which documents have left an id, once a late line has shown where its reuse lies.
+// It leaves alone a new id that has a move with any other time than those meant.
+func (w *writer) repointMoves(id string, isMeant func(at int64) bool, correct func(last uint64) uint64) {
+	all := w.declaredFrom(id)
+	for _, ids := range all.sortedPairs() {
+		if slices.ContainsFunc(all[ids].Moves, func(m *wire.DeclaredMoves_Move) bool { return !isMeant(m.At) || m.Last == 0 }) {
+			continue
+		}
+		for _, m := range all[ids].Moves {
+			m.Last = correct(m.Last)
+		}
+		w.setMessage(keys.DeclaredKey(ids.from, ids.to), all[ids])
+		for _, l := range w.linksBetween(ids.from, ids.to) {
+			if last := correct(l.Last); l.Kind == named && l.Last != last {
+				w.changeLink(l, func() { l.Last, l.Doubted = last, true })
+			}
+		}
+	}
 }
 
 // finishMoves follows a command's puts, which have their own idea of what each version follows. It also takes the expiry

@@ -115,6 +115,7 @@ func (l *load) planMoves() (givers []string) {
 	next, l.hasMovedOn = moves.MovedOn(id)
 	if at != feedmoves.Undated && at < l.latest.GetMovedAt() { // it may yet turn out to have left when the id was reused
 		l.arrivedIn = new(l.latest.MovedOver)
+		l.hasMovedOn = l.hasMovedOn || moves.TellsOfMove(id) && !l.isNewer()
 	}
 	for _, m := range next {
 		if l.latest != nil && (l.arrivedIn == nil || m.GetLast() < *l.arrivedIn) {
