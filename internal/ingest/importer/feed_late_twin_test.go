@@ -271,3 +271,20 @@ func TestALateMoveFromAnIDCutsNoMoveOfItsNextDocument(t *testing.T) {
 	require.NoError(t, s.Retract("c"))
 	require.Equal(t, list("b menu"), s.paragraphs())
 }
+
+func TestALateSwapLeavesAMergedRestClosedWithItsHost(t *testing.T) {
+	s := newSite(t)
+	for _, lines := range [][]record{
+		{{id: "a", text: list("menu", "claim")}, {id: "b", text: list("cargo")}},
+		{{id: "b", text: list("claim"), from: list("b"), day: 3}, {id: "c", text: list("menu"), from: list("b"), day: 3}},
+		{{id: "a", text: list("cargo", "claim"), from: list("a", "b"), day: 4}},
+		{{id: "a", text: list("cargo"), from: list("b"), day: 2}, {id: "b", text: list("menu", "claim"), from: list("a"), day: 2}},
+	} {
+		require.NoError(t, s.tryRecords(lines...))
+	}
+	s.relate("doc:a", "viewer", "user:ana")
+	s.relate("doc:b", "viewer", "user:ana")
+	require.Contains(t, s.textsForAna(), "b")
+	s.wall("doc:a")
+	require.NotContains(t, s.textsForAna(), "b")
+}
