@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -34,8 +35,8 @@ func TestAStandbyFollowsOnAfterARepeatOfItsRestoreFails(t *testing.T) {
 	awaitArchive(t, c)
 }
 
-func TestAHeldVersionThatWaitedForAListIsCopiedFromTheArchive(t *testing.T) {
-	t.Parallel()
+// putOffHeldVersion returns a restored cluster that has settled its list, and the number of a held version of d that waited for that.
+func putOffHeldVersion(t *testing.T) (*rig.Cluster, session, uint64) {
 	a, old, s := startArchivedSite(t, "a first text")
 	c, next := startSmallSite(t)
 	mustRun(t, a.restore(c)...)
@@ -53,7 +54,24 @@ func TestAHeldVersionThatWaitedForAListIsCopiedFromTheArchive(t *testing.T) {
 		picketFails(t, "these are left", "release", "--dir", c.Dir)
 	}
 	mustRun(t, "catch-up", "--dir", c.Dir, "--apply", inputFile(t, "settled.jsonl", `{"picket_restrictions":1}`))
+	return c, next, held[0]
+}
+
+func TestAHeldVersionThatWaitedForAListIsCopiedFromTheArchive(t *testing.T) {
+	t.Parallel()
+	c, s, held := putOffHeldVersion(t)
 	mustRun(t, "release", "--dir", c.Dir)
 	c.WaitReady()
-	require.Equal(t, "evidence for the court", next.kept("d", held[0]))
+	require.Equal(t, "evidence for the court", s.kept("d", held))
+}
+
+func TestAHeldVersionThatWaitedIsNotCopiedAfterAPurgeHere(t *testing.T) {
+	t.Parallel()
+	c, _, held := putOffHeldVersion(t)
+	mustRun(t, "hold", "d", "--release", "--reason", "matter 4", "--dir", c.Dir)
+	mustRun(t, "purge", "d", "--dir", c.Dir)
+	require.Contains(t, mustRun(t, "release", "--dir", c.Dir), "which has been purged here")
+	c.WaitReady()
+	_, err := rig.Run(t, "audit", "kept", "d", "--version", fmt.Sprint(held), "--dir", c.Dir)
+	require.Error(t, err)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
@@ -90,6 +91,7 @@ func TestARemovedGatewaysTrailIsArchivedAndItsLossIsReported(t *testing.T) {
 		return len(own) > 0 && len(removed) > 0
 	})
 	old.Kill("gateway-0")
+	ended := time.Now()
 
 	c, s := startSite(t, smallClusterWith(cluster.Embedding{}))
 	mustRun(t, a.restore(c)...)
@@ -101,4 +103,8 @@ func TestARemovedGatewaysTrailIsArchivedAndItsLossIsReported(t *testing.T) {
 		require.NoError(t, os.Remove(file))
 	}
 	require.Contains(t, fmt.Sprint(s.whoSaw("claim").GetProblems()), "lacks responses")
+	later, err := client.Service(s.Client, picketv1connect.NewAuditServiceClient).WhoSaw(s.ctx(),
+		&pb.WhoSawRequest{DocumentId: "claim", From: timestamppb.New(ended)})
+	require.NoError(t, err)
+	require.Empty(t, later.GetProblems(), "the lost file had ended")
 }

@@ -189,7 +189,7 @@ func (l *lister) listDocument(c documentChange) {
 	if c.outdatesOldIDs(l.origin.Earlier) {
 		l.outdated = append(l.outdated, c.id)
 	}
-	if c.ours.Retracted && !theirs.Retracted && theirs.Content != c.ours.Content && !l.isPurgedHere(c.id) {
+	if c.ours.Retracted && !theirs.Retracted && theirs.Content != c.ours.Content && !l.isPurgedHere(c.id, false) {
 		r.Version, effects = c.ours.Number, append(effects, "note that it lacks a later version")
 	}
 	if c.isRetractedSince() {
@@ -390,7 +390,8 @@ func (l *lister) copyHeld(ctx context.Context, n *news) (missing []string, _ err
 		case holds == "" && n.changed[string(holdsKey)].theirs == nil && kept.Since > 0:
 		case isPurgedThere && l.origin.Unapplied != "": // that purge came before this version, and would erase it here
 			missing, l.hasPutOffHeld = append(missing, keptName(d.key)+" until the list is applied"), true
-		case l.isPurgedHere(doc) && !isPurgedThere: // its receipt must stay true
+		// Its receipt must stay true. To purge again what a list has purged writes nothing, but the hold must be released first.
+		case l.isPurgedHere(doc, isPurgedThere && (holds != "" || !l.edits[token.Versions].clients[string(holdsKey)])):
 			missing = append(missing, keptName(d.key)+", which has been purged here")
 		default:
 			wanted[keyOf(e, recordOf(e))], listedAs[string(e.key)] = e, d.key
@@ -408,9 +409,11 @@ func (l *lister) copyHeld(ctx context.Context, n *news) (missing []string, _ err
 	return missing, err
 }
 
-func (l *lister) isPurgedHere(doc string) bool {
-	_, isPurged := l.edits[token.Versions].before[string(keys.Under(keys.PurgedPrefix, doc))]
-	return isPurged
+// isPurgedHere leaves out a list's repeat of the old cluster's purge, which came before what that has kept since.
+func (l *lister) isPurgedHere(doc string, isPurgedThere bool) bool {
+	key, edits := keys.Under(keys.PurgedPrefix, doc), l.edits[token.Versions]
+	_, isPurged := edits.before[string(key)]
+	return edits.clients[string(key)] || isPurged && !isPurgedThere
 }
 
 func keptName(key []byte) string {

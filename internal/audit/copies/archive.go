@@ -93,8 +93,9 @@ func (n Nodes) FindArchived(ctx context.Context, versions *store.Client, from in
 	})
 }
 
-// FindOwed is FindArchived for all time. It adds the segments that an archive must have and none has, so that reading them fails.
-func (n Nodes) FindOwed(ctx context.Context, versions *store.Client) ([]Archived, error) {
+// FindOwed is FindArchived for all time. It adds the segments that an archive must have and none has, so that reading
+// them fails, unless they end before a time.
+func (n Nodes) FindOwed(ctx context.Context, versions *store.Client, from int64) ([]Archived, error) {
 	found, err := n.FindArchived(ctx, versions, 0)
 	expected, failure := n.listArchives(ctx, versions, func(ctx context.Context, in *archive.Archive) ([]Archived, error) {
 		expected, err := ListExpected(ctx, in)
@@ -104,7 +105,8 @@ func (n Nodes) FindOwed(ctx context.Context, versions *store.Client) ([]Archived
 	for _, a := range found {
 		isWhole[a.Segment] = isWhole[a.Segment] || a.End != 0
 	}
-	return append(found, slices.DeleteFunc(expected, func(a Archived) bool { return isWhole[a.Segment] })...), cmp.Or(err, failure)
+	lost := slices.DeleteFunc(expected, func(a Archived) bool { return isWhole[a.Segment] || a.End < from })
+	return append(found, lost...), cmp.Or(err, failure)
 }
 
 func (n Nodes) listArchives(

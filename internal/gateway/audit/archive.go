@@ -42,7 +42,7 @@ type archiver struct {
 	listed   time.Time
 	// sent has the length of each unfinished segment's pieces.
 	sent map[trail.Segment]int64
-	// settled has the removed gateways whose whole trail is in the archive.
+	// settled has the gateways that had been removed by that listing, and says whether the archive has a whole trail.
 	settled map[string]bool
 }
 
@@ -121,7 +121,10 @@ func (a *archiver) sendChains(ctx context.Context, anchors *trail.Anchors, chain
 // sendRemoved reads those gateways' trails from the nodes that keep them. Every gateway does, and the first to put an object wins.
 func (a *archiver) sendRemoved(ctx context.Context, anchors *trail.Anchors) error {
 	for _, gateway := range anchors.Gateways(nil) {
-		if !a.Cluster.Config().IsRetired(gateway) || a.settled[gateway] {
+		if isSettled, isListed := a.settled[gateway]; !isListed && a.Cluster.Config().IsRetired(gateway) {
+			a.listed = time.Time{} // so that the next pass knows the pieces that it has sent itself
+			continue
+		} else if !isListed || isSettled {
 			continue
 		}
 		survey := a.nodes.Survey(ctx, gateway)
@@ -168,12 +171,14 @@ func (a *archiver) list(ctx context.Context, record []byte, anchors *trail.Ancho
 		}
 	}
 	a.has = copies.TrailOf(all, anchors.Position.Point.History, a.Node.Name)
-	for _, gateway := range gatewaysOf(all) {
+	a.settled = map[string]bool{}
+	for _, gateway := range anchors.Gateways(nil) {
 		if a.Cluster.Config().IsRetired(gateway) {
+			a.settled[gateway] = false
 			maps.Copy(a.has, copies.TrailOf(all, anchors.Position.Point.History, gateway))
 		}
 	}
-	a.record, a.listed, a.sent, a.settled = record, time.Now(), map[trail.Segment]int64{}, map[string]bool{}
+	a.record, a.listed, a.sent = record, time.Now(), map[trail.Segment]int64{}
 	return nil
 }
 

@@ -62,7 +62,8 @@ func (s *Service) addEarlierClusters(ctx context.Context, anchors *trail.Anchors
 }
 
 func (s *Service) scanEarlierClusters(ctx context.Context, anchors *trail.Anchors, req *picketv1.WhoSawRequest, resp *picketv1.WhoSawResponse) error {
-	all, err := s.nodes.FindOwed(ctx, s.Stores[token.Versions])
+	from, _ := rangeOf(req)
+	all, err := s.nodes.FindOwed(ctx, s.Stores[token.Versions], from)
 	if all = ofEarlierClusters(all, anchors); err != nil || len(all) == 0 {
 		return err
 	}
@@ -76,7 +77,7 @@ func (s *Service) scanEarlierClusters(ctx context.Context, anchors *trail.Anchor
 	}
 	keptSince := oldest / 1000 * 1000
 	resp.Problems = slices.DeleteFunc(resp.Problems, func(p *picketv1.TrailProblem) bool { return p.Gateway == "" })
-	if from, _ := rangeOf(req); from < keptSince {
+	if from < keptSince {
 		resp.Problems = withLatestAging(append(resp.Problems, &picketv1.TrailProblem{Message: trail.AgedOut(keptSince)}))
 	}
 	for _, gateway := range gatewaysOf(all) {
