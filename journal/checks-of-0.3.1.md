@@ -32,9 +32,20 @@ Models ran all of these, on real processes, and none checked code that it had wr
 | The last fixes to moves, catch-ups and loads | the fixes | 4, of which 2 caused by them | 1,600 round trips of moves; imports on a held cluster; `retract --folder` through a gateway of 0.3.0 |
 | The last fixes to searches, holds, keys and Word files | the fixes | 4, of which 2 caused by them | 2,196 searches without a query beside patches and faults; erasure on a full disk under kills |
 | The fix for a line from before a split | the fix | 3, all caused by it or its neighbour | 128 cases of splits, also after an upgrade |
+| The core, with a recorder, slow disks and repair during an upgrade | 8d18f185 | 7 | Nine recorded runs; 17,000 queries on stale and fresh shards. Sharing a search among replicas was not reached |
+| Feeds' late nights, the console, SCIM and Watch | 8d18f185 | 10 | 780 histories of SCIM and 700 of permission files; sign-in; MCP |
+| Damaged archives, killed commands and wrong clocks | 8d18f185 | 26 | 280 recoveries with killed commands; rotations and reshards under kills |
+| Fixes to searches beside patches | the fixes | 3, of which 1 caused by them | About 50,000 answers beside patches, with no leak |
+| Fixes to returns, imports and exports | the fixes | 10, of which 5 caused by them | The 144 cases of moves; 3,400 histories of moves |
+| Fixes to lost moves, restores and trails | the fixes | 9, of which 4 caused by them | An archive of 0.3.0 through an upgrade; a fenced cluster's refusals |
+| Fixes to late nights, and to retractions in debt | the fixes | 10, of which 3 caused by them | 2,000 sequences beside an outage; 350 queries at each stage of an upgrade |
+| Fixes to clocks and the console | the fixes | 8, of which 3 caused by them | 30 restores to a time under kills and pauses |
+| Fixes to held versions, standbys and moves beside grants | the fixes | 5, of which 1 caused by them | 9,400 histories of moves; 104 repeats of a standby's restore; 140 backups under kills |
+| The last fixes to lost moves, cuts and releases | the fixes | 4, of which 3 caused by them | |
 
-Fixes caused about half of what was found in them. Six were undone, since the bug that each mended was no worse than what it brought: initials, long page tokens,
-a person's moves in an export, a PDF's framed rows, a gradient's sidebar, and walls against single members of a revoked group. Their files have the attempts.
+Fixes caused about half of what was found in them. Eight were undone, since the bug that each mended was no worse than what it brought: initials, long page tokens,
+a person's moves in an export, a PDF's framed rows, a gradient's sidebar, walls against single members of a revoked group,
+the end of a wall on a return, and taking only most of a part for a replay. Their files have the attempts.
 
 ## Tests that fixes had loosened
 
@@ -67,6 +78,9 @@ Another second reader found these later changes less strict:
 A model that had not written it judged the change to `pdf-close-cells-run-together` in 14bc16f3, and found the script true to what is still broken. Its first table is now read rightly,
 and has a Go test. The present one fails, as does one with different long words, and its control passes. The rows run together too, which the README now says.
 
+A model that had not written them read the changes to [fifteen tests that raced with the index](bugs/tests-race-with-the-index-and-the-client.md). They wait for a token before they search.
+Where one also requires that something is absent, that is now checked only at the token. The undoing of two fixes took their assertions along, and the scripts of the reopened bugs have those.
+
 ## Long runs
 
 These ran on a3e30d04, at load averages of up to 140. See also [the tests that had failed, or were quieted](bugs/tests-that-failed-or-were-quieted.md).
@@ -76,7 +90,7 @@ These ran on a3e30d04, at load averages of up to 140. See also [the tests that h
 | The simulation, seeds 7,000,001 to 7,020,000 | All passed |
 | `picket chaos --duration 30m --seed 4001`, upgrading from 0.3.0 | Passed: 346,814 searches and 178,333 writes under 685 faults and commands, with 6 repairs. Repair was off between those |
 
-These ran on a8c7c476, at load averages of up to 200. Only the fix for a line from before a split, and Word's joins and flat lines, have changed since.
+These ran on a8c7c476, at load averages of up to 200. The fixes for what was found in 8d18f185 came later.
 
 | run | result |
 | --- | --- |
@@ -86,16 +100,19 @@ These ran on a8c7c476, at load averages of up to 200. Only the fix for a line fr
 | An upgrade from 0.3.0 with spares under load, and the data and backups of each release | Passed |
 | The 379 scripts of earlier checks, twice, on commits just before and after | 377 passed, and then 376. `confined-key-confirms-guess-at-other-files` is open. `gateway-keeps-memory-of-dead-names` stops at an export's revocations; a copy that skips them passes, and a second reader found it as strict. `large-retraction-never-marked` ran out of time on the busy machine |
 
+On db105626, 377 of those 379 scripts passed, with the same first two exceptions.
+
 ## Not explained
 
 - One recorded run lost 537 entries of a trail, after their keeper was removed and their gateway's disk emptied. A loss of the same kind has since been reproduced and mended, and was probably its cause.
-- One retraction storm, at a load average near 150, had a revocation take 32 s. Three runs on a quiet machine didn't.
+- One retraction storm, at a load average near 150, had a revocation take 32 s, and one near 400 took 37 s. Runs on a quiet machine didn't.
 
 ## Not done
 
 - Some fixes have only a script, or a test that was not seen to fail. Their files in `bugs` mostly say so.
 - The simulation has stories for old memberships, replaced replicas and clean stops, but no such random faults. The seeded test of restored documents has no moves, holds or purges.
-- No file was saved by Word itself. `make test` was not run on 2 cores. The last changes to the fix for a line from before a split, and to joined paragraphs, had no check of their own.
+- No file was saved by Word itself. `make test` was not run on 2 cores. The fixes for the last check's two leaks had no check of their own.
+- With nights out of order, about 17% of one fuzzer's histories of feeds hide an innocent document. Nobody has checked that the known issues cover those.
 - Most of what the journal admits, and the leads on resharding, are untried. [Some others were traced](leads-of-0.3.1.md).
 - The checks' fuzzers show innocent documents hidden after late catch-ups, 41 of 250 histories in one run, and a few leaks there, of which those of feeds have since been [reduced and mended](bugs/lost-move-follows-another-document.md).
   Beside puts, a total exceeded its results in about 7% of answers, which [has since been mended](bugs/total-exceeds-results-beside-puts.md).

@@ -3,6 +3,7 @@ package importer_test
 import (
 	"encoding/json"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -344,7 +345,7 @@ func TestAReleaseThatIsOvertakenHalfwaySaysWhatItHasDone(t *testing.T) {
 
 func TestAFileThatWaitsForItsFolderAloneWaitsUntilItIsAnswered(t *testing.T) {
 	for _, verdict := range []picketv1.Verdict{picketv1.Verdict_VERDICT_RELEASE, picketv1.Verdict_VERDICT_KEEP} {
-		for _, way := range []int{0, 1, 3} {
+		for _, way := range []int{0, 1, 2, 3} {
 			s := newSite(t)
 			s.write("hb/stays.md", "stays")
 			notes := paragraphs("note", 17)
@@ -368,10 +369,11 @@ func TestAFileThatWaitsForItsFolderAloneWaitsUntilItIsAnswered(t *testing.T) {
 			s.write("hb/later.md", "later")
 			s.load("hb")
 			served := list("hb/later.md later", "hb/second.md second", "hb/stays.md stays")
-			if verdict == picketv1.Verdict_VERDICT_KEEP && way != 3 { // a chunk's retraction reaches only its own text
+			if verdict == picketv1.Verdict_VERDICT_KEEP && way < 2 { // a wall hides it from one user, and a chunk's retraction reaches only its own text
 				served = list("hb/later.md later", "hb/stays.md stays")
 			}
 			require.Equal(t, served, s.paragraphs(), "%v, way %d", verdict, way)
+			require.Equal(t, verdict == picketv1.Verdict_VERDICT_KEEP && way == 2, slices.Contains(s.rows(), "doc:hb/second.md,blocked,user:ben"))
 		}
 	}
 }

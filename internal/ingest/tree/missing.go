@@ -113,7 +113,7 @@ func (m *matcher) finishCuts(plan *Plan) {
 
 // PutOffCuts returns the cuts that must follow the puts: those of files with a retraction, an expiry or a hold, and a
 // suspect that shares only their folder. Those pass with a put, and once a file's loss is recorded no import suspects
-// such a file. So where one waits, they are left to the import that puts it.
+// such a file. One that waits has got nothing yet, not even walls, so all its givers' cuts are left to the import that puts it.
 // The store needs a cut first all the same, to tell moved text from a copy, so Transfers keeps one that ends in no loss.
 func (p *Plan) PutOffCuts() (late []*picketv1.Transfer) {
 	m, waiting := p.matcher, map[string]bool{}
@@ -124,10 +124,11 @@ func (p *Plan) PutOffCuts() (late []*picketv1.Transfer) {
 	waits := func(l *link) bool { return isNeighbour(l) && waiting[l.To] }
 	for _, t := range p.Transfers {
 		links := m.linksFrom[t.GetFrom()]
-		if t.GetTo() != "" || !slices.ContainsFunc(links, isNeighbour) || !m.passesWithPut(t.GetFrom()) {
+		isWaitedFor := slices.ContainsFunc(links, waits)
+		if t.GetTo() != "" || !isWaitedFor && (!slices.ContainsFunc(links, isNeighbour) || !m.passesWithPut(t.GetFrom())) {
 			continue
 		}
-		if !slices.ContainsFunc(links, waits) {
+		if !isWaitedFor {
 			late = append(late, proto.CloneOf(t))
 		}
 		t.LostAt = timestamppb.New(returnDate)

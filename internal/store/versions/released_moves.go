@@ -58,9 +58,10 @@ func (w *writer) releasedMovesTo(id string) []link {
 }
 
 // lastTaken returns the last version of its old id that a move has taken. A lost one comes after all that is put there
-// again, until the id is given to another document.
+// again, until the id is given to another document, here or by another lost move.
 func (k *walk) lastTaken(l link) uint64 {
-	if !l.Lost {
+	replaces := func(arrival link) bool { return arrival.Lost && arrival.First > l.Last }
+	if !l.Lost || slices.ContainsFunc(k.releasedMovesTo(l.from), replaces) {
 		return l.Last
 	}
 	h := k.of(l.from)
