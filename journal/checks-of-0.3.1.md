@@ -41,7 +41,7 @@ Models ran all of these, on real processes, and none checked code that it had wr
 | Fixes to late nights, and to retractions in debt | the fixes | 10, of which 3 caused by them | 2,000 sequences beside an outage; 350 queries at each stage of an upgrade |
 | Fixes to clocks and the console | the fixes | 8, of which 3 caused by them | 30 restores to a time under kills and pauses |
 | Fixes to held versions, standbys and moves beside grants | the fixes | 5, of which 1 caused by them | 9,400 histories of moves; 104 repeats of a standby's restore; 140 backups under kills |
-| The last fixes to lost moves, cuts and releases | the fixes | 4, of which 3 caused by them | |
+| The last fixes to lost moves, cuts and releases | the fixes | 5, of which 4 caused by them | 550 histories of catch-ups, and 357 of late nights |
 
 Fixes caused about half of what was found in them. Eight were undone, since the bug that each mended was no worse than what it brought: initials, long page tokens,
 a person's moves in an export, a PDF's framed rows, a gradient's sidebar, walls against single members of a revoked group,
@@ -111,7 +111,7 @@ On db105626, 377 of those 379 scripts passed, with the same first two exceptions
 
 - Some fixes have only a script, or a test that was not seen to fail. Their files in `bugs` mostly say so.
 - The simulation has stories for old memberships, replaced replicas and clean stops, but no such random faults. The seeded test of restored documents has no moves, holds or purges.
-- No file was saved by Word itself. `make test` was not run on 2 cores. The fixes for the last check's two leaks had no check of their own.
+- No file was saved by Word itself. `make test` was not run on 2 cores. The fixes for the last check's two leaks had only its scripts run again.
 - With nights out of order, about 17% of one fuzzer's histories of feeds hide an innocent document. Nobody has checked that the known issues cover those.
 - Most of what the journal admits, and the leads on resharding, are untried. [Some others were traced](leads-of-0.3.1.md).
 - The checks' fuzzers show innocent documents hidden after late catch-ups, 41 of 250 histories in one run, and a few leaks there, of which those of feeds have since been [reduced and mended](bugs/lost-move-follows-another-document.md).
