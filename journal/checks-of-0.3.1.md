@@ -100,7 +100,8 @@ These ran on a8c7c476, at load averages of up to 200. The fixes for what was fou
 | An upgrade from 0.3.0 with spares under load, and the data and backups of each release | Passed |
 | The 379 scripts of earlier checks, twice, on commits just before and after | 377 passed, and then 376. `confined-key-confirms-guess-at-other-files` is open. `gateway-keeps-memory-of-dead-names` stops at an export's revocations; a copy that skips them passes, and a second reader found it as strict. `large-retraction-never-marked` ran out of time on the busy machine |
 
-On db105626, 377 of those 379 scripts passed, with the same first two exceptions.
+On db105626, 377 of those 379 scripts passed, with the same first two exceptions. On f89a1c0a, the upgrade from 0.3.0 passed again, and three profiles of the recorder showed no leak and no lost write.
+Its checker flagged one refused postponement. That was right: a load had confirmed the document after its `based_on`, which the checker knows only of puts.
 
 ## Not explained
 
