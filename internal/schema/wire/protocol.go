@@ -10,7 +10,11 @@ import (
 // Protocol numbers everything that nodes must agree on: frames, messages, formats, and what each command does to a
 // store. This is the newest that the binary speaks. Raise it in any release that changes one of those, and never
 // decide by it what to do: package protocol says what the cluster may use.
-const Protocol = 7
+const Protocol = 8
+
+// RulesProtocol is the first in which a move ends its old id, and revocations and ends travel as departures. It came with
+// release 0.4.0, as did all that it gates.
+const RulesProtocol = 8
 
 // OldestProtocol is the oldest that the binary speaks.
 const OldestProtocol = 5
