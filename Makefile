@@ -6,14 +6,17 @@ NODE_MODULES := e2e/typescript/node_modules
 TSC := npx --yes --package typescript@7.1.2 tsc
 PYTHON_TOOLS := $(CURDIR)/bin/python/bin
 RUFF_ARGS := --no-cache --config clients/python/pyproject.toml clients/python examples
-SCRIPTS := faults internal/lab/imports peers
+SCRIPTS := faults journal/index.py internal/lab/imports peers
 CONCURRENT := audit/... base/admission cluster/... consistency/... fanout node store store/feed store/raftlog store/replica text/embed/endpoint \
 	gateway gateway/audit gateway/credential gateway/lanes gateway/read/... gateway/sockets gateway/write \
 	index index/access index/blobstore index/names index/pages index/segment/... index/sets
+# A script finds an earlier release's binary in one of these variables. Only those that some script names are built.
+EARLIER_RELEASES := RELEASE_012=bf3c720 PREVIOUS=d8c5631a RELEASE_031=768fb053
+NEEDED_RELEASES := $(foreach release,$(EARLIER_RELEASES),$(if $(shell grep -rlw --include '*.py' $(firstword $(subst =, ,$(release))) faults),$(release)))
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build test s3 race race-packages race-shard race-cluster python faults demo lint typecheck release docs proto
+.PHONY: build test s3 race race-packages race-shard race-cluster python faults demo lint typecheck release docs records proto
 
 build:
 	go build -o bin/picket ./cmd/picket
@@ -60,13 +63,13 @@ python: build $(PYTHON_TOOLS)
 	PICKET=$(CURDIR)/bin/picket $(PYTHON_TOOLS)/python -B -m pytest -q -p no:cacheprovider clients/python
 
 # Runs the scripts that show the open bugs, each of which is expected to fail. It needs root and iproute2.
-faults: python
+faults: python $(foreach release,$(NEEDED_RELEASES),bin/picket-$(lastword $(subst =, ,$(release))))
 	$(PYTHON_TOOLS)/ruff check --no-cache --config faults/ruff.toml $(SCRIPTS)
 	$(PYTHON_TOOLS)/ruff format --check --no-cache --config faults/ruff.toml $(SCRIPTS)
-	$(PYTHON_TOOLS)/mypy --strict --cache-dir bin/mypy faults/run.py faults/lib.py faults/browser.py internal/lab/imports
+	$(PYTHON_TOOLS)/mypy --strict --cache-dir bin/mypy faults/run.py faults/catalog.py journal/index.py faults/lib.py faults/browser.py internal/lab/imports
 	$(PYTHON_TOOLS)/mypy --strict --ignore-missing-imports --cache-dir bin/mypy peers
-	-$(MAKE) bin/picket-bf3c720 bin/picket-d8c5631a
-	RELEASE_012=$(CURDIR)/bin/picket-bf3c720 PREVIOUS=$(CURDIR)/bin/picket-d8c5631a $(PYTHON_TOOLS)/python faults/run.py
+	$(PYTHON_TOOLS)/python faults/catalog.py --check
+	$(foreach release,$(NEEDED_RELEASES),$(subst =,=$(CURDIR)/bin/picket-,$(release))) $(PYTHON_TOOLS)/python faults/run.py
 
 # An earlier release, by its commit.
 bin/picket-%:
@@ -107,6 +110,11 @@ release:
 
 docs:
 	go test ./cmd/picket -run Reference -update
+
+# Writes KNOWN_ISSUES.md, the README's summary of it, and the journal's lists. It needs Python 3.11.
+records:
+	python3 faults/catalog.py
+	python3 journal/index.py
 
 proto:
 	go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate

@@ -1,29 +1,29 @@
 #!/usr/bin/env python3
 """Runs the scripts that show Picket's open bugs, against bin/picket, each in a network namespace of its own.
 
-Every script is expected to fail. One that passes, can't run or has no line in the README is reported, and fails this
-run unless unsteady.txt lists it. It needs root and iproute2. Run it from the project's root, after `make python`.
+Every script is expected to fail. One that can't run fails this run. So does one that passes, unless notes.toml lets it
+miss its bug. It needs root and iproute2. Run it from the project's root, after `make python`.
 """
 
 import argparse
 import os
 import subprocess
 import sys
+import tempfile
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 PASSED, FAILED = 0, 1
 LIMIT_SECONDS = 400
+MAY_MISS = tomllib.loads((HERE / "notes.toml").read_text())["may_miss"]
 
 
-def listed(name: str) -> set[str]:
-    return {line for line in (HERE / name).read_text().splitlines() if not line.startswith("#")}
-
-
-def run(script: Path, expected: int) -> bool:
-    """Prints what the script said last, and returns whether it exited as expected."""
-    env = {"PICKET": os.path.abspath("bin/picket"), **os.environ, "PYTHONPATH": str(HERE)}
+def run(script: Path, expected: int) -> int:
+    """Prints what the script said last, and returns its exit status."""
+    defaults = {"PICKET": os.path.abspath("bin/picket"), "PICKET_ROOMY_DISK": tempfile.gettempdir()}
+    env = {**defaults, **os.environ, "PYTHONPATH": str(HERE)}
     isolated = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", "timeout", str(LIMIT_SECONDS)]
     done = subprocess.run(
         [*isolated, sys.executable, "-B", str(script)],
@@ -37,7 +37,7 @@ def run(script: Path, expected: int) -> bool:
     verdict = {PASSED: "passes", FAILED: "shows its bug"}.get(done.returncode, "could not run")
     said = " ".join(done.stdout.strip().splitlines()[-1 if done.returncode == expected else -3 :])
     print(f"{'' if done.returncode == expected else 'UNEXPECTED '}{script.stem} {verdict}: {said[:400]}", flush=True)
-    return done.returncode == expected
+    return done.returncode
 
 
 def main() -> int:
@@ -48,17 +48,16 @@ def main() -> int:
     known = sorted(HERE.glob("*/*.py"))
     if unknown := set(args.names) - {name for script in known for name in (script.stem, script.parent.name)}:
         parser.error(f"no folder or script is called {', '.join(sorted(unknown))}")
-    readme = (HERE.parent / "README.md").read_text()
-    if unlisted := [script.stem for script in known if f"{script.parent.name}/{script.name}" not in readme]:
-        print("The README's known issues lack", ", ".join(unlisted))
-        return 1
     scripts = [script for script in known if {script.stem, script.parent.name} & set(args.names)] or known
     expected = PASSED if os.environ.get("CONTROL") else FAILED
     with ThreadPoolExecutor(args.j) as pool:
-        as_expected = list(pool.map(lambda script: run(script, expected), scripts))
-    surprises = {script.stem for script, fine in zip(scripts, as_expected, strict=True) if not fine}
+        ends = dict(zip(scripts, pool.map(lambda script: run(script, expected), scripts), strict=True))
+    surprises = {script.stem: end for script, end in ends.items() if end != expected}
     print(f"{len(scripts) - len(surprises)} of {len(scripts)} scripts ended as expected")
-    return int(bool(surprises - listed("unsteady.txt")))
+    failures = [name for name, end in surprises.items() if end != PASSED or name not in MAY_MISS]
+    for name in failures:
+        print("FAIL:", name)
+    return int(bool(failures))
 
 
 if __name__ == "__main__":

@@ -1,0 +1,136 @@
+#!/usr/bin/env python3
+"""Writes KNOWN_ISSUES.md and the README's summary of it, from the scripts' descriptions and from notes.toml."""
+
+import argparse
+import ast
+import re
+import sys
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parent
+NOTES = tomllib.loads((HERE / "notes.toml").read_text())
+
+# LIMITS is the folder of the cases that no system can mend.
+LIMITS = "limits"
+FEATURES = {
+    "sources": "Imports, feeds and permissions",
+    "writes": "Writes",
+    "search": "Search",
+    "keys": "Keys and certificates",
+    "cluster": "Stores and repair",
+    "catch-up": "Backups and archives",
+    "fence": "Fencing a replaced cluster",
+}
+# The worst comes first. A script that notes.toml doesn't rate counts as the worst.
+HARMS = {"leak": "Leak or loss", "wrong": "Wrong answer", "other": "Delay, refusal or inconvenience"}
+BEGIN, END = "<!-- make records writes this paragraph. -->\n", "\n\n"
+
+PROMISE = r"[A-Z]\d{1,2}"
+# These parts of a description are for whoever runs the script.
+ASIDES = [rf"^({PROMISE}(, )?)+[.:] ", rf" \(({PROMISE}(, )?)+\)", r" (With )?(CONTROL=1|Promises?:?|Cause:) .*"]
+
+
+@dataclass
+class Issue:
+    script: Path
+
+    @property
+    def is_limit(self) -> bool:
+        return self.script.parent.name == LIMITS
+
+    @property
+    def harm(self) -> str:
+        return next((harm for harm in HARMS if self.script.stem in NOTES.get(harm, [])), "leak")
+
+    @property
+    def title(self) -> str:
+        return self.script.stem.replace("-", " ").capitalize()
+
+    @property
+    def link(self) -> str:
+        return f"[{self.title}]({self.script.relative_to(ROOT)})"
+
+    @property
+    def text(self) -> str:
+        description = ast.get_docstring(ast.parse(self.script.read_text())) or sys.exit(f"{self.script}: no docstring")
+        text = " ".join(description.split("\n\n")[0].split())
+        for aside in ASIDES:
+            text = re.sub(aside, "", text)
+        return text
+
+    def entry(self) -> str:
+        harm = "" if self.is_limit else f" *{HARMS[self.harm]}.*"
+        workaround = NOTES["workarounds"].get(self.script.stem, "None is known.")
+        return f"- **{self.link}.**{harm} {self.text}\n  *Workaround:* {workaround}\n"
+
+
+def page(bugs: list[Issue], limits: list[Issue]) -> str:
+    parts = [
+        "# Known issues\n",
+        "<!-- make records writes this file from the scripts in faults/. -->\n",
+        f"{count(bugs)} Each entry links to [a script](faults/README.md) that shows it on a real cluster.\n",
+    ]
+    for folder in dict.fromkeys([*FEATURES, *(bug.script.parent.name for bug in bugs)]):
+        if entries := [bug.entry() for bug in bugs if bug.script.parent.name == folder]:
+            parts += [f"## {FEATURES.get(folder, folder.capitalize())}\n", "".join(entries)]
+    if limits:
+        parts += [
+            "## What no system can mend\n",
+            "Each looks exactly like a case that must be served, so "
+            "[the fault model](docs/reliability.md) leaves it out.\n",
+            "".join(limit.entry() for limit in limits),
+        ]
+    return "\n".join(parts)
+
+
+def count(bugs: list[Issue]) -> str:
+    if not bugs:
+        return "No open bug has a script."
+    leaks, wrong = (sum(bug.harm == harm for bug in bugs) for harm in ("leak", "wrong"))
+    return f"Open bugs: {len(bugs)}, of which {leaks} can leak or lose data, and {wrong} can give a wrong answer."
+
+
+def summary(bugs: list[Issue], limits: list[Issue]) -> str:
+    worst = f" [The worst]({bugs[0].script.relative_to(ROOT)}): {bugs[0].text}" if bugs else ""
+    beyond = f", and the {len(limits)} cases that no system can mend" if limits else ""
+    return f"{count(bugs)}{worst} [KNOWN_ISSUES.md](KNOWN_ISSUES.md) has the list, with workarounds{beyond}."
+
+
+def severity(bug: Issue) -> tuple[int, int]:
+    rated: list[str] = NOTES.get(bug.harm, [])
+    return list(HARMS).index(bug.harm), rated.index(bug.script.stem) if bug.script.stem in rated else -1
+
+
+def without_stale_notes(names: set[str]) -> str:
+    lines = (HERE / "notes.toml").read_text().splitlines(keepends=True)
+    return "".join(line for line in lines if not (note := re.match(r' *"([^"]+)"', line)) or note[1] in names)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--check", action="store_true", help="write nothing, and fail if either is out of date")
+    args = parser.parse_args()
+    issues = [Issue(script) for script in sorted(HERE.glob("*/*.py"))]
+    bugs = sorted((issue for issue in issues if not issue.is_limit), key=severity)
+    limits = [issue for issue in issues if issue.is_limit]
+    before, rest = (ROOT / "README.md").read_text().split(BEGIN)
+    wanted = {
+        ROOT / "KNOWN_ISSUES.md": page(bugs, limits),
+        ROOT / "README.md": before + BEGIN + summary(bugs, limits) + rest[rest.index(END) :],
+    }
+    if args.check:
+        stale = [path.name for path, text in wanted.items() if path.read_text() != text]
+        for name in stale:
+            print(f"FAIL: {name} is out of date: run make records")
+        return int(bool(stale))
+    wanted[HERE / "notes.toml"] = without_stale_notes({issue.script.stem for issue in issues})
+    for path, text in wanted.items():
+        path.write_text(text)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
