@@ -23,6 +23,8 @@ type upgradedShare struct {
 	session
 	c   *rig.Cluster
 	dir string
+	// importedBy is the release.
+	importedBy string
 	// guessed is set for a release that asked no questions, and kept neither its reasons nor what succeeded a file.
 	guessed bool
 }
@@ -51,7 +53,8 @@ func upgradeShare(t *testing.T, archive string) upgradedShare {
 		require.NoError(t, os.CopyFS(filepath.Join(dir, "data"), os.DirFS(filepath.Join(old, "data"))))
 		require.NoError(t, os.Rename(filepath.Join(old, secretFile), filepath.Join(dir, secretFile)))
 	}})
-	s := upgradedShare{session: open(t, c), c: c, dir: filepath.Join(old, "share"), guessed: filepath.Base(archive) == "0.2.0.tar.gz"}
+	release := strings.TrimSuffix(filepath.Base(archive), ".tar.gz")
+	s := upgradedShare{session: open(t, c), c: c, dir: filepath.Join(old, "share"), importedBy: release, guessed: release == "0.2.0"}
 	s.requireAsImported()
 	report := s.night("--moved")
 	require.Equal(t, [4]int{}, [4]int{report.Added, report.Replaced, report.Moved, report.Withdrawn})
@@ -150,6 +153,9 @@ func testOldGuesses(s upgradedShare) {
 	want := []string{"doc:share/part.md", "doc:share/open/minutes-edited.md"}
 	if !s.guessed {
 		want = append(want, want[1]) // the folder that it has left asks too
+	}
+	if s.importedBy >= "0.3.1" {
+		want = append(want, want[0]) // so does the walled file that vanished as it came
 	}
 	require.ElementsMatch(s.t, want, held)
 	s.release("part.md")

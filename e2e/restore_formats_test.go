@@ -29,7 +29,7 @@ func loadRename(t *testing.T, c *rig.Cluster, s session, n int) {
 func TestRecordsAreRestoredOnlyUnderAProtocolThatKnowsThem(t *testing.T) {
 	t.Parallel()
 	const advice = "run picket upgrade finalize here first"
-	a, unfinalized := newArchive(t), rig.Options{Options: releaseShape, Founder: rig.BinaryBehind(t)}
+	a, unfinalized := newArchive(t), rig.Options{Options: releaseShape, Founder: rig.BinaryOf(t, 6)}
 	old, s := startSite(t, unfinalized)
 	mustRun(t, a.start(old)...)
 	loadRename(t, old, s, 1)
@@ -68,10 +68,25 @@ func TestRecordsAreRestoredOnlyUnderAProtocolThatKnowsThem(t *testing.T) {
 	require.ElementsMatch(t, []string{"Claim 1", "Claim 1"}, open(t, standby).texts("ana"))
 }
 
+func TestRecordsOfTheNewestProtocolComeIntoNoClusterOfTheLast(t *testing.T) {
+	t.Parallel()
+	behind := rig.BinaryBehind(t)
+	c := rig.Start(t, rig.Options{Options: releaseShape, Founder: behind})
+	other := rig.Start(t, rig.Options{Options: releaseShape, Founder: behind})
+	before, after := filepath.Join(t.TempDir(), "before"), filepath.Join(t.TempDir(), "after")
+	mustRun(t, "backup", "--dir", c.Dir, before)
+	mustRun(t, "upgrade", "finalize", "--dir", c.Dir)
+	mustRun(t, "backup", "--dir", c.Dir, after)
+
+	_, err := rig.Run(t, "restore", "--dir", other.Dir, after)
+	require.ErrorContains(t, err, "run picket upgrade finalize here first")
+	mustRun(t, "restore", "--dir", other.Dir, before)
+}
+
 func TestAStandbysReleaseWaitsUntilItsRecordsAreUpgraded(t *testing.T) {
 	t.Parallel()
 	a := newArchive(t)
-	old, s := startSite(t, rig.Options{Options: releaseShape, Founder: rig.BinaryBehind(t)})
+	old, s := startSite(t, rig.Options{Options: releaseShape, Founder: rig.BinaryOf(t, 6)})
 	mustRun(t, a.start(old)...)
 	loadRename(t, old, s, 1)
 	s.permit("doc:new-1 blocked user:ana")
@@ -105,7 +120,7 @@ func TestAStandbysReleaseWaitsUntilItsRecordsAreUpgraded(t *testing.T) {
 
 func TestAClusterThatFinalizesBeforeItsReleaseMissesNothing(t *testing.T) {
 	t.Parallel()
-	a, unfinalized := newArchive(t), rig.Options{Options: releaseShape, Founder: rig.BinaryBehind(t)}
+	a, unfinalized := newArchive(t), rig.Options{Options: releaseShape, Founder: rig.BinaryOf(t, 6)}
 	place := func(c *rig.Cluster, a, b string) {
 		rows := filepath.Join(t.TempDir(), "rows.csv")
 		require.NoError(t, os.WriteFile(rows, []byte("object,relation,subject,until\nfolder:job,viewer,user:carl,2020-01-01\n"+

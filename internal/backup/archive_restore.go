@@ -323,9 +323,7 @@ func (src *source) replayThrough(ctx context.Context, p *replay, log archiveLog,
 				return err
 			}
 		}
-		if src.Manifest.Format < format {
-			gathered.upgradeAgain()
-		}
+		gathered.upgradeAgain(src.Manifest.Format)
 		if err := gathered.writeTo(ctx, p, true); err != nil {
 			return err
 		}

@@ -19,16 +19,21 @@ import (
 const (
 	// unfinalizedFormat is that of a cluster which still has the protocol of release 0.3.0.
 	unfinalizedFormat = 5
+	// loadsFormat is that of wire.LoadsProtocol, and rulesFormat that of wire.RulesProtocol.
+	loadsFormat, rulesFormat = 6, 7
 	// laterRelease stands first among the parts of an archive's entry in a later format. Release 0.3.0 reads no format
 	// there, and stops at this part, which is missing. It can still read the entry itself, which may be its fence.
 	laterRelease = partFolder + "/needs-picket-0.3.1-or-later"
 )
 
 func formatUnder(protocol uint32) int {
-	if protocol < wire.LoadsProtocol {
+	switch {
+	case protocol < wire.LoadsProtocol:
 		return unfinalizedFormat
+	case protocol < wire.RulesProtocol:
+		return loadsFormat
 	}
-	return format
+	return rulesFormat
 }
 
 // formatSoFar returns that of all records that have been read before the call.
@@ -49,18 +54,28 @@ func admitFormat(ctx context.Context, s *operator.Session, theirs int) error {
 	return err
 }
 
-// upgradeAgain takes back the marks that all records have been upgraded, with an overlay that may have some that are not.
-func (o *overlay) upgradeAgain() {
-	for of, mark := range [...][]byte{token.Permissions: permissions.FirstJudgedKey, token.Versions: keys.PresentIDsKey} {
-		if ops := o.ops[of]; len(ops) > 0 && ops[string(mark)] == nil {
-			ops[string(mark)] = &wire.Op{Key: mark, Deleted: true}
+// upgradeMarks are the keys which say that all of a store's records have been brought up to a format.
+var upgradeMarks = []struct {
+	format int
+	of     token.Store
+	key    []byte
+}{
+	{loadsFormat, token.Permissions, permissions.FirstJudgedKey},
+	{loadsFormat, token.Versions, keys.PresentIDsKey},
+}
+
+// upgradeAgain takes back the marks of later formats than that of the overlay's records.
+func (o *overlay) upgradeAgain(theirs int) {
+	for _, mark := range upgradeMarks {
+		if ops := o.ops[mark.of]; theirs < mark.format && len(ops) > 0 && ops[string(mark.key)] == nil {
+			ops[string(mark.key)] = &wire.Op{Key: mark.key, Deleted: true}
 		}
 	}
 }
 
 // noteEarlierMoves follows a replay, since loads may move things again from then on.
 func (o *origin) noteEarlierMoves(ctx context.Context, s *operator.Session) error {
-	if o.Backup.Format >= format {
+	if o.Backup.Format >= loadsFormat {
 		return nil
 	}
 	return upgrade.NoteEarlierMoves(ctx, s)

@@ -19,6 +19,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // scratch holds the binary for the length of Main.
@@ -65,14 +67,17 @@ var build = sync.OnceValues(func() (string, error) {
 })
 
 // NextBinary builds a picket that also speaks the next protocol, as the next release will.
-func NextBinary(t testing.TB) string { return withProtocol(t, "1 + ") }
+func NextBinary(t testing.TB) string { return withProtocol(t, 1) }
 
 // BinaryBehind builds a picket that lacks the newest protocol. A cluster that it starts needs picket upgrade finalize.
-func BinaryBehind(t testing.TB) string { return withProtocol(t, "-1 + ") }
+func BinaryBehind(t testing.TB) string { return withProtocol(t, -1) }
 
-// withProtocol builds a picket with a term before the value of wire.Protocol. The compiler is given
+// BinaryOf builds a picket whose newest protocol is an earlier one, and which so writes that protocol's records.
+func BinaryOf(t testing.TB, protocol int) string { return withProtocol(t, protocol-wire.Protocol) }
+
+// withProtocol builds a picket with a number added to wire.Protocol. The compiler is given
 // another copy of one file, so the product has no switch for this.
-func withProtocol(t testing.TB, term string) string {
+func withProtocol(t testing.TB, added int) string {
 	t.Helper()
 	root, err := moduleRoot()
 	require.NoError(t, err)
@@ -81,7 +86,7 @@ func withProtocol(t testing.TB, term string) string {
 	require.NoError(t, err)
 	const declaration = "const Protocol = "
 	require.Contains(t, string(source), declaration)
-	source = bytes.Replace(source, []byte(declaration), []byte(declaration+term), 1)
+	source = bytes.Replace(source, []byte(declaration), fmt.Appendf(nil, "%s%d + ", declaration, added), 1)
 
 	edited, overlay, path := filepath.Join(dir, "protocol.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "picket")
 	replacements, err := json.Marshal(map[string]map[string]string{"Replace": {original: edited}})
