@@ -96,7 +96,7 @@ func TestAFencedClusterTakesNoChangeFromAnOperator(t *testing.T) {
 	require.NoError(t, err)
 	mustRun(t, "archive", "hand-over", "--dir", c.Dir)
 	changes := []string{
-		"settings --slow-search 2s", "settings --slow-search-text", "settings --history-keep 100000h",
+		"settings --slow-search 2s", "settings --history-keep 100000h",
 		"settings --keep-superseded 100000h --log-keep 5000", "rotate secret", "rotate admin-key", "rotate admin-key --end-old",
 	}
 	for _, change := range changes {

@@ -21,6 +21,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/lab/rig"
 	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -80,8 +81,8 @@ func TestARestoredClusterVouchesForNothingThatItCannotKnow(t *testing.T) {
 	}
 
 	assert.NotContains(t, picket(t, "purge", "--dir", c.Dir, "claim"), "log")
-	picket(t, "settings", "--dir", c.Dir, "--slow-search-text")
-	picket(t, "settings", "--dir", c.Dir, "--slow-search-text=false")
+	_, err = operate(t, c).Write(s.ctx(), token.Versions, operator.Swap(keys.LoggedTextKey, nil, []byte{1})) // as 0.3.1 could
+	require.NoError(t, err)
 	require.NoError(t, os.Mkdir(filepath.Join(c.Dir, "import-cache"), 0o700))
 	receipt := picket(t, "purge", "--dir", c.Dir, "--receipt", "claim")
 	for _, place := range []string{"later backups", "gateways' logs", "import-cache"} {

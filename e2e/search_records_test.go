@@ -3,13 +3,17 @@ package e2e
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 func ofLine(id, line string, texts ...string) *pb.Document {
@@ -46,18 +50,23 @@ func TestSlowSearchesAreLoggedWithoutTheirText(t *testing.T) {
 			return strings.Contains(c.Log("gateway-0"), want)
 		}
 	}
-	require.Regexp(t, `slow_search +1µs\nslow_search_text +false`, picket(t, "settings", "--dir", c.Dir, "--slow-search", "1us"))
+	// Release 0.3.1 was told to log the text.
+	stored := keys.SlowSearch{After: time.Hour, LoggedText: true}.Encode()
+	_, err := operate(t, c).Write(s.ctx(), token.Versions, operator.Swap(keys.SlowSearchKey, nil, stored))
+	require.NoError(t, err)
+	require.Regexp(t, `slow_search +1µs\n`, picket(t, "settings", "--dir", c.Dir, "--slow-search", "1us"))
 	rig.Eventually(t, "a search is logged", logs(`"fields":["user","text","filter",`))
 	require.Regexp(t, `"msg":"slow search".*"stages":\{"prepare":\{"ms":[\d.]+,"times":1\}.*"count":.*"trail":.*"results":1`, c.Log("gateway-0"))
-	_, err := s.Search(s.ctx(), &pb.SearchRequest{User: "ana", Sort: "quillfeather"})
+	_, err = s.Search(s.ctx(), &pb.SearchRequest{User: "ana", Sort: "quillfeather"})
 	refused(t, err, connect.CodeInvalidArgument, "quillfeather")
 	require.NotRegexp(t, `quillfeather|aviation|"ana"`, c.Log("gateway-0"))
 
-	picket(t, "settings", "--dir", c.Dir, "--slow-search-text")
-	rig.Eventually(t, "its text is logged", logs(`"user":"ana","text":"quillfeather"`))
-	require.Regexp(t, `slow_search +never\nslow_search_text +true`, picket(t, "settings", "--dir", c.Dir, "--slow-search", "never"))
-	req.Text = "larkspur"
-	require.False(t, logs("larkspur")())
+	picketFails(t, "audit trail", "settings", "--dir", c.Dir, "--slow-search-text")
+	require.Contains(t, picket(t, "purge", "--dir", c.Dir, "a"), "gateways' logs")
+
+	require.Regexp(t, `slow_search +never\n`, picket(t, "settings", "--dir", c.Dir, "--slow-search", "never"))
+	req.Context = 1
+	require.False(t, logs(`"context"`)())
 }
 
 func TestOnlyAnAdministratorProfilesASearch(t *testing.T) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -30,13 +31,15 @@ func addSlowSearchFlags(flags *pflag.FlagSet) *slowSearchFlags {
 		}
 		return nil
 	})
-	flags.BoolVar(&f.given.WithText, "slow-search-text", false, "log their users and their text too; =false ends that")
+	flags.BoolFunc("slow-search-text", "", func(string) error {
+		return errors.New("no search's text is logged any more, since no purge can reach a log: " +
+			"leave the flag out, and look an entry's response id up in the audit trail")
+	})
+	_ = flags.MarkHidden("slow-search-text") // it has just been defined
 	return f
 }
 
-func (f *slowSearchFlags) areGiven() bool {
-	return f.flags.Changed("slow-search") || f.flags.Changed("slow-search-text")
-}
+func (f *slowSearchFlags) areGiven() bool { return f.flags.Changed("slow-search") }
 
 // apply stores what the flags change, and says what is then in force.
 func (f *slowSearchFlags) apply(ctx context.Context, s *operator.Session) error {
@@ -49,15 +52,8 @@ func (f *slowSearchFlags) apply(ctx context.Context, s *operator.Session) error 
 	if f.flags.Changed("slow-search") {
 		slow.After = f.given.After
 	}
-	if f.flags.Changed("slow-search-text") {
-		slow.WithText = f.given.WithText
-	}
 	if slow != keys.ParseSlowSearch(stored) {
-		change := operator.Swap(keys.SlowSearchKey, stored, slow.Encode())
-		if keys.ParseSlowSearch(stored).WithText { // a purge's receipt must go on naming the logs
-			change.Entries = append(change.Entries, &wire.RawWrite_Entry{Key: keys.LoggedTextKey, Value: []byte{1}})
-		}
-		if _, err := s.Write(ctx, token.Versions, change); err != nil {
+		if _, err := s.Write(ctx, token.Versions, operator.Swap(keys.SlowSearchKey, stored, slow.Encode())); err != nil {
 			return err
 		}
 	}
@@ -65,6 +61,6 @@ func (f *slowSearchFlags) apply(ctx context.Context, s *operator.Session) error 
 	if slow.After < 0 {
 		after = never
 	}
-	s.Say("slow_search      %s\nslow_search_text %t", after, slow.WithText)
+	s.Say("slow_search      %s", after)
 	return nil
 }

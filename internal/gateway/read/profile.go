@@ -2,7 +2,6 @@ package read
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 
@@ -46,7 +45,7 @@ func (svc *Service) TimeSearches(next connect.UnaryFunc) connect.UnaryFunc {
 		if slow := keys.ParseSlowSearch(stored); slow.After >= 0 && took >= slow.After && svc.slow.allow() {
 			svc.Log.LogAttrs(ctx, slog.LevelWarn, "slow search",
 				slog.Float64("ms", float64(took.Microseconds())/1000), slog.String("caller", credential.Of(ctx).Name),
-				describeStages(watch.Profile()), describeRequest(req, slow.WithText), describeOutcome(resp, err),
+				describeStages(watch.Profile()), describeRequest(req), describeOutcome(resp, err),
 				slog.Int64("skipped", svc.slow.skipped.Swap(0)))
 		}
 		if err == nil && req.Profile {
@@ -72,8 +71,8 @@ func describeStages(stages []*picketv1.Stage) slog.Attr {
 	return slog.GroupAttrs("stages", all...)
 }
 
-// describeRequest names the fields that are set. Their values are left out, since a filter may tell as much as the text.
-func describeRequest(req *picketv1.SearchRequest, withText bool) slog.Attr {
+// describeRequest names the fields that are set. Their values are left out, since they may quote a document, and no purge reaches a log.
+func describeRequest(req *picketv1.SearchRequest) slog.Attr {
 	var set []protoreflect.Name
 	message := req.ProtoReflect()
 	for i := range message.Descriptor().Fields().Len() {
@@ -81,11 +80,7 @@ func describeRequest(req *picketv1.SearchRequest, withText bool) slog.Attr {
 			set = append(set, field.Name())
 		}
 	}
-	told := []any{"fields", set, "limit", req.Limit, "text_bytes", len(req.Text)}
-	if withText {
-		told = append(told, "user", req.User, "text", fmt.Sprintf("%.1000s", req.Text))
-	}
-	return slog.Group("request", told...)
+	return slog.Group("request", "fields", set, "limit", req.Limit, "text_bytes", len(req.Text))
 }
 
 // describeOutcome leaves out an error's message, which may quote the request.

@@ -177,9 +177,9 @@ func (svc *Service) caveatsOfUnlistedCopies(ctx context.Context) (caveats []stri
 		case bytes.Equal(op.Key, keys.RestoredKey):
 			caveats = append(caveats, "This cluster was restored. The cluster before it may have taken later backups, of which this one "+
 				"has no record. Those, and its disks, may have it too.")
-		case bytes.Equal(op.Key, keys.SlowSearchKey) && !keys.ParseSlowSearch(op.Value).WithText:
+		case bytes.Equal(op.Key, keys.SlowSearchKey) && !keys.ParseSlowSearch(op.Value).LoggedText:
 		case bytes.Equal(op.Key, keys.SlowSearchKey), bytes.Equal(op.Key, keys.LoggedTextKey):
-			caveats = append(caveats, "The gateways' logs have the text of slow searches, which may quote it.")
+			caveats = append(caveats, "The gateways' logs from releases up to 0.3.1 have the text of slow searches, which may quote it.")
 		case bytes.HasPrefix(op.Key, recovered):
 			caveats = append(caveats, fmt.Sprintf("The kept versions of %q may have it, since nobody can tell whose they are.", keys.RecoveredID))
 		default:

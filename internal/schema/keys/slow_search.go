@@ -5,18 +5,18 @@ import (
 	"time"
 )
 
-// SlowSearchKey holds a SlowSearch in the version store. Backups leave it out, so a restored cluster logs no query.
+// SlowSearchKey holds a SlowSearch in the version store. Backups leave it out.
 var SlowSearchKey = Control.Key("slow-search 1")
 
-// LoggedTextKey is in the version store if the text of slow searches was logged once, and that has been turned off.
+// LoggedTextKey is in the version store if a release up to 0.3.1 logged the text of slow searches, and was told to stop.
 var LoggedTextKey = Control.Key("slow-search-text 1")
 
 // SlowSearch says which searches the gateways log.
 type SlowSearch struct {
 	// After is the time from which one is slow. It is negative if none is logged.
 	After time.Duration
-	// WithText has its user and its text logged too.
-	WithText bool
+	// LoggedText says that a release up to 0.3.1 was told to log each one's text. Only a purge's receipt heeds that.
+	LoggedText bool
 }
 
 // DefaultSlowSearch is the After of a cluster that has no record.
@@ -25,7 +25,7 @@ const DefaultSlowSearch = 500 * time.Millisecond
 // Encode returns the value of SlowSearchKey.
 func (s SlowSearch) Encode() []byte {
 	value := binary.AppendVarint(nil, int64(s.After))
-	if s.WithText {
+	if s.LoggedText {
 		return append(value, 1)
 	}
 	return value
@@ -37,5 +37,5 @@ func ParseSlowSearch(value []byte) SlowSearch {
 	if size <= 0 {
 		return SlowSearch{After: DefaultSlowSearch}
 	}
-	return SlowSearch{After: time.Duration(after), WithText: len(value) > size}
+	return SlowSearch{After: time.Duration(after), LoggedText: len(value) > size}
 }
