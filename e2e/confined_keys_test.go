@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -12,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"larkmoor.example/picket/client"
@@ -33,24 +33,19 @@ func commandWith(t *testing.T, c *rig.Cluster, key string, args ...string) *exec
 	return cmd
 }
 
-// withConfinedKeys runs a test for a key of each kind that is confined to what is marine, beside a contract that isn't.
-func withConfinedKeys(t *testing.T, test func(*testing.T, *rig.Cluster, session, string)) {
-	t.Parallel()
-	for _, flag := range []string{"--prefix=marine/", "--folder=marine"} {
-		t.Run(flag[2:8], func(t *testing.T) {
-			c, admin := start(t, smallClusterWith(cluster.Embedding{}))
-			admin.permit("folder:marine viewer user:ana", "doc:contract parent folder:legal", "doc:contract viewer user:lee",
-				"doc:awaited viewer user:lee", "group:staff member user:lee", "group:staff member user:bo")
-			admin.put(doc("contract", "the terms"), doc("loose", "in no folder"))
-			test(t, c, admin, createKey(t, c, "--scope=documents,permissions,lift", flag, "marine"))
-			require.Equal(t, uint64(1), admin.get("lee", "contract").GetVersion())
-			require.Nil(t, admin.get("ana", "contract"))
-		})
-	}
+// withConfinedKey runs a test for a key that is confined to what is marine, beside a contract that isn't.
+func withConfinedKey(t *testing.T, test func(*testing.T, *rig.Cluster, session, string)) {
+	c, admin := start(t, smallClusterWith(cluster.Embedding{}))
+	admin.permit("folder:marine viewer user:ana", "doc:contract parent folder:legal", "doc:contract viewer user:lee",
+		"doc:awaited viewer user:lee", "group:staff member user:lee", "group:staff member user:bo")
+	admin.put(doc("contract", "the terms"), doc("loose", "in no folder"))
+	test(t, c, admin, createKey(t, c, "--scope=documents,permissions,lift", "--prefix=marine/", "marine"))
+	require.Equal(t, uint64(1), admin.get("lee", "contract").GetVersion())
+	require.Nil(t, admin.get("ana", "contract"))
 }
 
 func TestAConfinedKeyChangesNothingElse(t *testing.T) {
-	withConfinedKeys(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
+	withConfinedKey(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
 		s := session{c.Client(client.Config{Key: key, RetryFor: rig.Patience}), t}
 		s.permit("doc:marine/hull parent folder:marine/ships", "folder:marine/ships parent folder:marine", "doc:marine/hull blocked user:lee")
 		s.put(doc("marine/hull", "rust"))
@@ -70,6 +65,13 @@ func TestAConfinedKeyChangesNothingElse(t *testing.T) {
 		copied := &pb.WritePermissionsRequest{Changes: []*pb.PermissionChange{{Change: &pb.PermissionChange_CopyRestrictions{
 			CopyRestrictions: &pb.CopyRestrictions{From: "doc:marine/hull", To: "doc:contract"},
 		}}}}
+		borrowed, quoting := proto.CloneOf(copied), proto.CloneOf(moved)
+		borrowed.Changes[0].Change = &pb.PermissionChange_CopyRestrictions{
+			CopyRestrictions: &pb.CopyRestrictions{From: "doc:contract", To: "doc:marine/hull", Provisional: true},
+		}
+		quoting.Documents[0].MovedFrom, quoting.Documents[0].TextFrom = nil, []string{"contract"}
+		file := docs(doc("marine/hull.md", "rust"))
+		file.Load = &pb.Load{Source: "marine", Files: true}
 		asOther := changes("doc:marine/hull viewer user:bo")
 		asOther.Source, asOther.Changes[0].Source = "marine", "hr"
 		for _, err := range []error{
@@ -77,7 +79,10 @@ func TestAConfinedKeyChangesNothingElse(t *testing.T) {
 			errorOf(s.tryPut(doc("marine/hull", "paint"), doc("contract", "other terms"))),
 			errorOf(s.tryPut(doc("unfiled", "text"))),
 			errorOf(s.PutDocuments(s.ctx(), moved)),
+			errorOf(s.PutDocuments(s.ctx(), quoting)),
+			errorOf(s.PutDocuments(s.ctx(), file)),
 			errorOf(s.WritePermissions(s.ctx(), copied)),
+			errorOf(s.WritePermissions(s.ctx(), borrowed)),
 			errorOf(s.WritePermissions(s.ctx(), &pb.WritePermissionsRequest{Source: "hr", SourceNote: []byte("x")})),
 			errorOf(s.WritePermissions(s.ctx(), &pb.WritePermissionsRequest{Source: "hr", SourceNote: []byte("x"), Lift: true})),
 			errorOf(s.RetractDocuments(s.ctx(), retractions("contract"))),
@@ -102,7 +107,7 @@ func TestAConfinedKeyChangesNothingElse(t *testing.T) {
 		require.Contains(t, mustRun(t, "key", "list", "--dir", c.Dir), "as the source marine")
 		for _, args := range []string{
 			"set-scopes --scope=admin marine", "create --scope=search --prefix=a k", "create --scope=documents --prefix= k",
-			"create --scope=documents --prefix=a* k", "create --scope=documents --folder=folder:a k", "create --scope=documents --source=a k",
+			"create --scope=documents --prefix=a* k", "create --scope=documents --folder=a k", "create --scope=documents --source=a k",
 		} {
 			require.Error(t, errorOf(rig.Run(t, append(strings.Fields("key "+args), "--dir", c.Dir)...)), args)
 		}
@@ -124,70 +129,8 @@ func TestNoEarlierReleaseRestoresAConfinedKey(t *testing.T) {
 	require.Greater(t, manifest.Format, 4)
 }
 
-func TestAKeyOfAFolderTakesOnlyUnusedIDsWithItsPrefix(t *testing.T) {
-	c, admin := start(t, smallClusterWith(cluster.Embedding{}))
-	admin.permit("folder:marine viewer user:ana", "doc:CLM-1 parent folder:motor")
-	key := createKey(t, c, "--scope=documents,permissions", "--folder=marine", "--prefix=CLM-", "marine")
-	s := session{c.Client(client.Config{Key: key, RetryFor: rig.Patience}), t}
-	s.permit("doc:CLM-2 parent folder:marine")
-	s.put(doc("CLM-2", "rust"))
-	require.NotNil(t, admin.get("ana", "CLM-2"))
-	for _, line := range []string{"doc:CLM-1 viewer user:ana", "doc:CLM-1 parent folder:marine", "doc:POL-1 parent folder:marine"} {
-		refused(t, errorOf(s.WritePermissions(s.ctx(), changes(line))), connect.CodePermissionDenied, "CLM-")
-	}
-}
-
-func TestAConfinedKeyImportsItsOwnFolder(t *testing.T) {
-	withConfinedKeys(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
-		dir := t.TempDir()
-		write := func(name, text string) {
-			require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o755))
-			require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644))
-		}
-		run := func(args string) (string, error) {
-			cmd := commandWith(t, c, key, strings.Fields("import --cache=cache "+args)...)
-			cmd.Dir = dir
-			out, err := cmd.CombinedOutput()
-			return string(out), err
-		}
-		load := func() {
-			t.Helper()
-			out, err := run("--source=marine --folders marine rules.csv")
-			require.NoError(t, err, out)
-		}
-		for i := range 3 {
-			write(fmt.Sprintf("marine/ships/old/%d.txt", i), fmt.Sprintf("The survey of vessel number %d found rust below the waterline.", i))
-		}
-		write("rules.csv", "object,relation,subject\nfolder:marine/ships,viewer,group:staff\n"+
-			"doc:marine/ships/old/0.txt,blocked,user:bo\nfolder:marine/ships/old,blocked,user:lee\n")
-		out, err := run("--folders marine")
-		require.Error(t, err)
-		require.Contains(t, out, "--source marine")
-		load()
-		require.NotNil(t, admin.get("bo", "marine/ships/old/1.txt"))
-		require.Nil(t, admin.get("bo", "marine/ships/old/0.txt"))
-
-		require.NoError(t, os.MkdirAll(filepath.Join(dir, "marine/ships/new"), 0o755))
-		require.NoError(t, os.Rename(filepath.Join(dir, "marine/ships/old/1.txt"), filepath.Join(dir, "marine/ships/new/1.txt")))
-		require.NoError(t, os.Remove(filepath.Join(dir, "marine/ships/old/2.txt")))
-		load()
-		require.NotNil(t, admin.get("bo", "marine/ships/new/1.txt"))
-		require.Nil(t, admin.get("lee", "marine/ships/new/1.txt"))
-		require.Nil(t, admin.get("bo", "marine/ships/old/2.txt"))
-
-		lifted, err := commandWith(t, c, key, "lift", "doc:marine/ships/new/1.txt").CombinedOutput()
-		require.NoError(t, err, string(lifted))
-		require.Contains(t, string(lifted), "Lifted: 1.")
-
-		write("stray.jsonl", `{"id": "contract", "chunks": [{"text": "other terms"}]}`+"\n")
-		out, err = run("--source=marine stray.jsonl")
-		require.Error(t, err)
-		require.Contains(t, out, "doc:contract")
-	})
-}
-
 func TestAConfinedKeyChangesOnlyItsOwnTemporaryWalls(t *testing.T) {
-	withConfinedKeys(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
+	withConfinedKey(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
 		load := func(s session, source string, lines ...string) error {
 			req := changes(lines...)
 			req.Source, req.AllowUnknown = source, true
@@ -197,20 +140,5 @@ func TestAConfinedKeyChangesOnlyItsOwnTemporaryWalls(t *testing.T) {
 		require.NoError(t, load(admin, "hr", "doc:contract blocked group:picket-hold-1"))
 		refused(t, load(s, "marine", "group:picket-hold-1 member user:lee"), connect.CodePermissionDenied, "another source")
 		require.NoError(t, load(s, "marine", "group:picket-hold-2 member user:lee", "folder:marine blocked group:picket-hold-2"))
-	})
-}
-
-func TestAConfinedKeyGetsNoFingerprintOfAnotherFeedsDocument(t *testing.T) {
-	withConfinedKeys(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
-		const text = "We will settle the Quillon claim for at most 240 thousand pounds."
-		admin.permit("doc:marine/own parent folder:marine")
-		admin.put(doc("offer", text), doc("marine/own", text))
-		loads := client.Service(c.Client(client.Config{Key: key, RetryFor: rig.Patience}), picketv1connect.NewLoadServiceClient)
-		for id, isOwn := range map[string]bool{"offer": false, "marine/own": true} {
-			told, err := loads.DescribeDocuments(admin.ctx(), &pb.DescribeDocumentsRequest{DocumentIds: []string{id}, WithTraces: true, WholeSketches: true})
-			require.NoError(t, err)
-			d := told.Documents[0]
-			require.Equal(t, isOwn, d.Unread || len(d.Traces)+len(d.Sketch)+len(d.Digest) > 0, id)
-		}
 	})
 }

@@ -47,19 +47,22 @@ func createKeyCommand() *cobra.Command {
 	scopes := addScopeFlag(cmd)
 	user := cmd.Flags().String("user", "", "let the key search only as this user")
 	to := &picketv1.Confinement{}
-	cmd.Flags().StringArrayVar(&to.Prefixes, "prefix", nil,
-		"let it change only documents and folders whose ids begin with this, or with --folder, file new ones that do; may be repeated")
-	cmd.Flags().StringArrayVar(&to.Folders, "folder", nil, "let it change only this folder and what lies below it; may be repeated")
-	cmd.Flags().StringVar(&to.Source, "source", "", "with --prefix or --folder, the one source that it may load as (default NAME)")
+	cmd.Flags().StringArrayVar(&to.Prefixes, "prefix", nil, "let it name only documents and folders whose ids begin with this; may be repeated")
+	cmd.Flags().StringVar(&to.Source, "source", "", "with --prefix, the one source that it may load as (default NAME)")
+	cmd.Flags().StringArray("folder", nil, "")
+	cmd.Flags().Lookup("folder").Hidden = true
 	return withCredentials(cmd, func(service credentials, args []string) error {
 		if cmd.Flags().Changed("user") && (*user == "" || strings.HasPrefix(*user, "user:")) {
 			return fmt.Errorf("--user %q must be a name, such as ana", *user)
+		}
+		if cmd.Flags().Changed("folder") {
+			return errors.New("a key that writes can't be confined to folders: give --prefix, with the beginning of its ids")
 		}
 		if outputGoesNowhere() {
 			return fmt.Errorf("standard output is closed or is %s, and a key's secret is printed only once; no key was made", os.DevNull)
 		}
 		req := &picketv1.CreateKeyRequest{Name: args[0], Scopes: *scopes, User: *user, RequestId: rand.Text()}
-		if slices.ContainsFunc([]string{"prefix", "folder", "source"}, cmd.Flags().Changed) {
+		if slices.ContainsFunc([]string{"prefix", "source"}, cmd.Flags().Changed) {
 			req.Confinement = to
 		}
 		made, err := service.CreateKey(cmd.Context(), req)
@@ -127,6 +130,9 @@ func listKeysCommand() *cobra.Command {
 				rights += fmt.Sprintf(" as %q", key.User)
 			}
 			if to := key.Confinement; len(to.GetFolders()) > 0 {
+				if !key.Revoked {
+					state = "refused: replace it with a key that has --prefix"
+				}
 				rights += fmt.Sprintf(" in the folders %q, as the source %s", to.Folders, to.Source)
 			} else if to != nil {
 				rights += fmt.Sprintf(" for the prefixes %q, as the source %s", to.Prefixes, to.Source)

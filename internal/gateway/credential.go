@@ -16,6 +16,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/quorum"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/calls"
+	"larkmoor.example/picket/internal/gateway/confine"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/view"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -41,7 +42,8 @@ func (g *gateway) authorize(next connect.UnaryFunc) connect.UnaryFunc {
 			return nil, err
 		}
 		if who.Confinement != nil {
-			return g.serveConfined(ctx, req, next)
+			secrets := g.secrets.InUse()
+			return confine.Serve(ctx, req, next, secrets[len(secrets)-1]) // no rotation changes the oldest
 		}
 		return next(ctx, req)
 	}

@@ -18,7 +18,7 @@ func (g *gateway) directory() http.Handler {
 			err = g.confirmCaller(r.Context(), credential.SCIMPath)
 		}
 		if err == nil {
-			_, err = confine.Check(r.Context(), credential.Of(r.Context()), r, g.View)
+			err = confine.Check(credential.Of(r.Context()), r)
 		}
 		if secrets := g.secrets.Recent(r.Context()); err == nil && secrets.Foreign {
 			err = secrets.Refusal()

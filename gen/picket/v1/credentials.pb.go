@@ -115,8 +115,7 @@ type Confinement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The documents and folders whose ids begin with one of these. "marine/" also covers the folder "marine".
 	Prefixes []string `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	// These folders, all that lies below them, and unused ids that the key files there. They have no "folder:".
-	// An unused id must begin with one of the folders and "/", or with one of the prefixes, which then allow nothing else.
+	// Only in listings, for a key of release 0.3.1 or earlier. All of its calls are refused.
 	Folders []string `protobuf:"bytes,2,rep,name=folders,proto3" json:"folders,omitempty"`
 	// The one source that its loads may name; the key's name if unset.
 	Source        string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`

@@ -672,7 +672,7 @@ type DescribeAccessRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 10,000 of "doc:ID" and "folder:ID". They need not exist.
 	Objects []string `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
-	// Leaves the version store unread. Holds are then hidden, and an unused id counts as outside a key's folders.
+	// Leaves the version store unread. Holds are then hidden.
 	PermissionsOnly bool `protobuf:"varint,2,opt,name=permissions_only,json=permissionsOnly,proto3" json:"permissions_only,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -809,7 +809,7 @@ type ObjectAccess struct {
 	Provisional bool `protobuf:"varint,11,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// As in HeldItem.
 	Limits []string `protobuf:"bytes,12,rep,name=limits,proto3" json:"limits,omitempty"`
-	// The caller's key is confined, and may not change it.
+	// The caller's key is confined, and may not name it. Only a folder above the key's own ids then has a parent and viewers.
 	Outside       bool `protobuf:"varint,20,opt,name=outside,proto3" json:"outside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

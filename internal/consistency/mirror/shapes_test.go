@@ -307,7 +307,7 @@ func TestNamesThatAreGoneTakeNoMemory(t *testing.T) {
 			write(t, m, token.Permissions, opsOf(len(ops), func(i int) *wire.Op { return deleted(ops[i]) })...)
 		}
 		require.Less(t, liveHeap()-before, int64(2<<20), "%d at once", atOnce)
-		require.Empty(t, m.Similar(t.Context(), []string{"user:99999 ", "folder:Case-99999"}))
+		require.Empty(t, m.Similar(t.Context(), []string{"user:99999 ", "folder:Case-99999"}, func(string) bool { return true }))
 	}
 }
 

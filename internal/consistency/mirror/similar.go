@@ -9,8 +9,8 @@ import (
 )
 
 // Similar maps each of the names, written "type:id", to another that differs only in
-// case, Unicode form or spaces, if it knows one. It reads every name of those types.
-func (m *Mirror) Similar(ctx context.Context, names []string) map[string]string {
+// case, Unicode form or spaces, if it knows one that passes mayTell. It reads every name of those types.
+func (m *Mirror) Similar(ctx context.Context, names []string, mayTell func(string) bool) map[string]string {
 	wanted := map[string][]string{}
 	for _, name := range names {
 		folded := keys.Folded(name)
@@ -21,7 +21,7 @@ func (m *Mirror) Similar(ctx context.Context, names []string) map[string]string 
 	m.eachNameLike(ctx, names, func(prefix string, known []byte) {
 		folded = keys.AppendFolded(append(folded[:0], prefix...), known)
 		for _, name := range wanted[string(folded)] {
-			if name != prefix+string(known) {
+			if name != prefix+string(known) && mayTell(prefix+string(known)) {
 				similar[name] = prefix + string(known)
 			}
 		}
@@ -43,12 +43,13 @@ func (m *Mirror) Spellings(ctx context.Context, name string) (spellings []string
 	return spellings
 }
 
-// Longer maps each of the names to another that begins with it, if it knows one. It reads every name of those types.
-func (m *Mirror) Longer(ctx context.Context, names []string) map[string]string {
+// Longer maps each of the names to another that begins with it, if it knows one that passes mayTell. It reads every name of those types.
+func (m *Mirror) Longer(ctx context.Context, names []string, mayTell func(string) bool) map[string]string {
 	longer := map[string]string{}
 	m.eachNameLike(ctx, names, func(prefix string, known []byte) {
 		for _, name := range names {
-			if start, ok := strings.CutPrefix(name, prefix); ok && len(known) > len(start) && string(known[:len(start)]) == start {
+			start, ok := strings.CutPrefix(name, prefix)
+			if ok && len(known) > len(start) && string(known[:len(start)]) == start && mayTell(prefix+string(known)) {
 				longer[name] = prefix + string(known)
 			}
 		}

@@ -2,7 +2,6 @@ package credential
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -31,15 +30,17 @@ func checkConfinement(req *picketv1.CreateKeyRequest) error {
 	if to == nil {
 		return nil
 	}
-	ids := slices.Concat(to.Prefixes, to.Folders)
-	if len(ids) == 0 || len(ids) > maxConfinedTo {
-		return refusal.Invalid("a key is confined to 1 to %d prefixes or folders", maxConfinedTo)
+	if len(to.Folders) > 0 {
+		return refusal.Invalid("a key that writes can't be confined to folders: confine it to the prefix of its ids")
 	}
-	for _, id := range ids {
+	if len(to.Prefixes) == 0 || len(to.Prefixes) > maxConfinedTo {
+		return refusal.Invalid("a key is confined to 1 to %d prefixes", maxConfinedTo)
+	}
+	for _, id := range to.Prefixes {
 		if strings.HasPrefix(id, "doc:") || strings.HasPrefix(id, "folder:") || strings.HasSuffix(id, "*") {
-			return refusal.Invalid(`write the prefix or folder %.80q without "doc:", "folder:" or "*"`, id)
+			return refusal.Invalid(`write the prefix %.80q without "doc:", "folder:" or "*"`, id)
 		}
-		if err := validate.ID("a prefix or folder", id); err != nil {
+		if err := validate.ID("a prefix", id); err != nil {
 			return err
 		}
 	}

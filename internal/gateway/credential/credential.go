@@ -60,7 +60,7 @@ type Caller struct {
 	Scopes []string
 	// User is set for staff and for a user's key, which may ask only as that user.
 	User string
-	// Confinement is set for a key that may change only some documents and folders. Package confine enforces it.
+	// Confinement is set for a key that may name only some documents and folders. Package confine enforces it.
 	Confinement *picketv1.Confinement
 	// Application is the client id that staff signed in with.
 	Application string

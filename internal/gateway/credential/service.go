@@ -94,7 +94,7 @@ func (s *Service) createKey(
 		Hash: cluster.HashKey(secret), Scopes: sortedSet(req.Scopes), User: req.User, Created: time.Now().UnixMicro(),
 	}
 	if to := req.Confinement; to != nil {
-		key.Prefixes, key.Folders, key.Source = to.Prefixes, to.Folders, cmp.Or(to.Source, req.Name)
+		key.Prefixes, key.Source = to.Prefixes, cmp.Or(to.Source, req.Name)
 	}
 	isRepeat := hmac.Equal(old.GetHash(), key.Hash) && slices.Equal(old.Scopes, key.Scopes) && old.User == key.User &&
 		proto.Equal(confinementOf(old), confinementOf(key))

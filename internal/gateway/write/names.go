@@ -12,6 +12,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/gateway/confine"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -39,7 +40,7 @@ func (svc *Service) CheckNames(
 		if err != nil {
 			return nil, err
 		}
-		resp.Longer = m.Longer(ctx, req.Names)
+		resp.Longer = m.Longer(ctx, req.Names, confine.MayKnow(ctx))
 	}
 	return resp, ctx.Err()
 }
@@ -86,7 +87,7 @@ func (svc *Service) similarNames(ctx context.Context, names []string) map[string
 	if err != nil {
 		return nil
 	}
-	return m.Similar(ctx, names)
+	return m.Similar(ctx, names, confine.MayKnow(ctx))
 }
 
 // suggestTimeout bounds the search for what a refused request probably meant.

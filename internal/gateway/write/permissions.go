@@ -46,7 +46,7 @@ func (svc *Service) writePermissions(
 	w.command.Bulk = isBulk(req.Changes)
 	cmd := &wire.PermissionCommand{MayLift: credential.Of(ctx).Has(credential.Lift), Raw: records}
 	if own := credential.Of(ctx).Confinement; own != nil {
-		cmd.Confined, cmd.OwnPrefixes, cmd.OwnFolders = true, own.Prefixes, own.Folders
+		cmd.Confined, cmd.OwnPrefixes = true, own.Prefixes
 	}
 	cmd.KnownDocuments, cmd.DocumentsUnchecked = svc.knownDocuments(ctx, req, w.command.Stamp)
 	if cmd.Request, err = req.MarshalVT(); err != nil {

@@ -122,9 +122,6 @@ func (w *write) commit(ctx context.Context, body, result transport.Message) (_ s
 	case *wire.PermissionCommand:
 		cmd.Time = time.Now().UnixMicro()
 	}
-	if err := w.bindToPremises(ctx, body); err != nil {
-		return "", err
-	}
 	if err := fitProtocol(ctx, body, w.Stores[w.store].Get); err != nil {
 		return "", err
 	}

@@ -70,6 +70,9 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 			return nil, err
 		}
 	}
+	if err := s.learnConfinement(ctx); err != nil {
+		return nil, err
+	}
 	if len(in.texts)+len(in.sources) > 0 {
 		if err := s.restrictAheadOfDocuments(ctx, in.rules); err != nil {
 			return nil, err

@@ -6,22 +6,18 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/ingest/rules"
-	"larkmoor.example/picket/internal/ingest/tree"
-	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 )
 
-// A gateway refuses the whole of a confined key's call if it names anything outside. So a load leaves out what somebody
-// has taken out of the key's folders, and what only the import's own guesses lead to. It loads the rest, and then says so.
+// A gateway refuses the whole of a confined key's write if it names anything outside. So a load leaves out the lines with
+// others' ids, and applies what its other rows close.
 
 // An identifier is a Cluster that can say whether the key is confined.
 type identifier interface {
@@ -32,14 +28,8 @@ type identifier interface {
 type confinement struct {
 	// confinedTo is nil for any other key.
 	confinedTo *picketv1.Confinement
-	// unwritable has the documents that are not put.
-	unwritable map[string]bool
-	// unloaded has the documents, and leftOut the rows and deletions, whose changes are not loaded.
-	unloaded, leftOut []string
-	// foreign has the ids of a feed's lines that the key could never have written. They may be misspelt.
-	foreign []string
-	// misplaced has the objects that stay where somebody has put them.
-	misplaced []string
+	// foreign has the ids of a feed's lines that the key may not write. They may be misspelt.
+	foreign map[string]bool
 }
 
 func (s *session) learnConfinement(ctx context.Context) error {
@@ -52,71 +42,40 @@ func (s *session) learnConfinement(ctx context.Context) error {
 	return err
 }
 
-func (c *confinement) isInFolders() bool { return len(c.confinedTo.GetFolders()) > 0 }
+// isOutside reports whether the key may not name an object, written "type:id".
+func (c *confinement) isOutside(object string) bool {
+	return c.confinedTo != nil && !keys.IsNamedAsOwn(c.confinedTo, object)
+}
 
-// findOutside returns those of some objects that the key may not change. One that is yet to be filed is among them if the
-// folder that parentOf gives it is.
-func (s *session) findOutside(ctx context.Context, objects []string, parentOf func(string) string) (map[string]bool, error) {
-	outside, unfiled, asked := map[string]bool{}, map[string]bool{}, map[string]bool{}
-	for _, object := range objects {
-		if !s.isInFolders() {
-			outside[object] = !keys.IsNamedAsOwn(s.confinedTo, object)
-			continue
-		}
-		for ; !asked[object] && isFileable(object); object = parentOf(object) {
-			asked[object] = true
-		}
+// anyDocument returns an id for which the gateway asks the version store.
+func (c *confinement) anyDocument() string {
+	if prefixes := c.confinedTo.GetPrefixes(); len(prefixes) > 0 {
+		return "doc:" + prefixes[0]
 	}
-	for names := range slices.Chunk(slices.Sorted(maps.Keys(asked)), validate.MaxItems) {
-		told, err := patiently(ctx, s.cluster.DescribeAccess, &picketv1.DescribeAccessRequest{Objects: names, PermissionsOnly: s.onlyFiled})
-		if s.onlyFiled && connect.CodeOf(err) == connect.CodeInvalidArgument { // release 0.3.0 lacks the field, and calls nothing outside
-			continue
-		}
+	return "doc:any"
+}
+
+// readViewersAbove returns the viewers of others' folders that have something of the key's in them. No listing shows those.
+func (s *session) readViewersAbove(ctx context.Context, diff *rules.Diff) (viewers []string, _ error) {
+	if s.confinedTo == nil {
+		return nil, nil
+	}
+	for objects := range slices.Chunk(diff.FiledIn(s.isOutside), validate.MaxItems) {
+		told, err := patiently(ctx, s.cluster.DescribeAccess, &picketv1.DescribeAccessRequest{Objects: objects, PermissionsOnly: true})
 		if err != nil {
 			return nil, err
 		}
 		for _, o := range told.GetObjects() {
-			outside[o.GetObject()], unfiled[o.GetObject()] = o.GetOutside(), o.GetParent() == "" && !told.GetPermissionsHidden()
+			if o.GetOutside() {
+				viewers = append(viewers, o.GetViewers()...)
+			}
 		}
 	}
-	var settle func(string) bool
-	settle = func(object string) bool {
-		if unfiled[object] && !outside[object] {
-			unfiled[object] = false // the rows may have a cycle
-			outside[object] = keys.IsNamedAsOwn(s.confinedTo, parentOf(object)) && settle(parentOf(object))
-		}
-		return outside[object]
-	}
-	for _, object := range objects {
-		settle(object)
-	}
-	return outside, nil
+	return viewers, nil
 }
 
-// withoutTakenOut drops the steps about what has left the key's folders. A row that names another's id is still refused.
-func (s *session) withoutTakenOut(ctx context.Context, steps []rules.Step) ([]rules.Step, error) {
-	objects, parents := make([]string, len(steps)), map[string]string{}
-	for i, step := range steps {
-		if objects[i] = step.Object; step.Relation == rules.Parent && !step.Remove {
-			parents[step.Object] = step.Subject
-		}
-	}
-	outside, err := s.findOutside(ctx, objects, func(object string) string { return parents[object] })
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(steps), func(step rules.Step) bool {
-		switch {
-		case !outside[step.Object] || !keys.IsNamedAsOwn(s.confinedTo, step.Object):
-			return false
-		case s.onlyFiled: // it may be new, which a later pass will find out
-		case step.Relation == rules.Parent && !step.Remove:
-			s.misplaced = append(s.misplaced, step.Object)
-		case !step.IsHold():
-			s.leftOut = append(s.leftOut, step.String())
-		}
-		return true
-	}), err
-}
+var errConfinedFiles = errors.New("the key is confined, and to import files is to compare them with all others: " +
+	"use a key that isn't confined, or send the documents as JSON Lines")
 
 // isBeyondKey reports whether a write was refused for naming something that a confined key may not change.
 func (c *confinement) isBeyondKey(err error) bool {
@@ -139,17 +98,7 @@ func (s *session) closePlanned(ctx context.Context, denial error) error {
 // closeOwn applies as many of a diff's closing steps as the key may, and returns the denial.
 func (s *session) closeOwn(ctx context.Context, diff *rules.Diff, closings []rules.Step, denial error) error {
 	s.endsPins, s.authoritative = false, false // the refused row may be a pinned one, misspelt
-	objects := make([]string, len(closings))
-	for i, step := range closings {
-		objects[i] = step.Object
-	}
-	outside, err := s.findOutside(ctx, objects, func(string) string { return "" })
-	if err != nil {
-		return errors.Join(denial, err)
-	}
-	own := slices.DeleteFunc(rules.Units(closings), func(unit []rules.Step) bool {
-		return outside[unit[0].Object] || !isFileable(unit[0].Object)
-	})
+	own := slices.DeleteFunc(rules.Units(closings), func(unit []rules.Step) bool { return s.isOutside(unit[0].Object) })
 	for units := range slices.Chunk(own, validate.MaxItems/2) {
 		if err := s.writeAllowed(ctx, diff, units); err != nil {
 			return errors.Join(denial, err)
@@ -177,114 +126,26 @@ func (s *session) writeAllowed(ctx context.Context, diff *rules.Diff, units [][]
 	return nil
 }
 
-func isFileable(object string) bool {
-	return strings.HasPrefix(object, "doc:") || strings.HasPrefix(object, "folder:")
+// skipForeignLines leaves out a feed's documents and deletions with ids that the key may not name.
+func (l *loader) skipForeignLines() {
+	l.foreign = map[string]bool{}
+	for _, id := range slices.Concat(l.input.ids, slices.Collect(maps.Keys(l.input.deleted.byID))) {
+		if id != "" && l.isOutside("doc:"+id) {
+			l.foreign[id] = true
+			delete(l.input.deleted.byID, id)
+		}
+	}
 }
 
-// skipDeletionsOutside drops a feed's deletions of what the key may not change.
-func (l *loader) skipDeletionsOutside(ctx context.Context) error {
-	if l.confinedTo == nil {
+// leftOutError is nil if the key could load every line.
+func (c *confinement) leftOutError() error {
+	if len(c.foreign) == 0 {
 		return nil
 	}
-	var objects []string
-	for id := range l.input.deleted.byID {
-		objects = append(objects, "doc:"+id)
+	var names []string
+	for _, id := range slices.Sorted(maps.Keys(c.foreign)) {
+		names = append(names, "doc:"+id)
 	}
-	outside, err := l.findOutside(ctx, objects, func(string) string { return "" })
-	for id := range l.input.deleted.byID {
-		if outside["doc:"+id] {
-			if delete(l.input.deleted.byID, id); keys.IsNamedAsOwn(l.confinedTo, "doc:"+id) {
-				l.leftOut = append(l.leftOut, id)
-			} else {
-				l.foreign = append(l.foreign, "doc:"+id)
-			}
-		}
-	}
-	return err
-}
-
-// planMoves returns as much of the tree's plan as the key may carry out.
-func (l *loader) planMoves(ctx context.Context, c tree.Circumstances) (*tree.Plan, error) {
-	plan, err := l.input.tree.Plan(ctx, c)
-	if err != nil || l.confinedTo == nil {
-		return plan, err
-	}
-	objects := plan.Objects()
-	for _, id := range l.input.ids {
-		if id != "" && (keys.IsNamedAsOwn(l.confinedTo, "doc:"+id) || !l.input.tree.Has(id)) {
-			objects = append(objects, "doc:"+id)
-		}
-	}
-	outside, err := l.findOutside(ctx, objects, func(object string) string {
-		row, _ := l.input.rules.Get(rules.Rule{Object: object, Relation: rules.Parent})
-		return row.Subject
-	})
-	if err != nil {
-		return nil, err
-	}
-	plan.Confine(func(object string) bool { return outside[object] })
-	l.unwritable, l.unloaded = setOf(plan.Stranded), slices.Clone(plan.Stranded)
-	lines := map[string]bool{}
-	for _, id := range l.input.ids {
-		if !outside["doc:"+id] {
-			continue
-		}
-		switch l.unwritable[id] = true; {
-		case l.input.tree.Has(id):
-		case keys.IsNamedAsOwn(l.confinedTo, "doc:"+id):
-			lines[id] = true
-		default:
-			l.foreign = append(l.foreign, "doc:"+id)
-		}
-	}
-	changed, err := l.findChangedLines(ctx, lines)
-	l.unloaded = append(l.unloaded, changed...)
-	return plan, err
-}
-
-// findChangedLines returns those of some ids whose lines may bring anything new.
-func (l *loader) findChangedLines(ctx context.Context, ids map[string]bool) (changed []string, _ error) {
-	docs, err := catalog{l.session}.Describe(ctx, slices.Collect(maps.Keys(ids)), false)
-	if err != nil {
-		return nil, err
-	}
-	stored := map[string]*picketv1.StoredDocument{}
-	for _, doc := range docs {
-		stored[doc.GetId()] = doc
-	}
-	err = l.rereadLines(ctx, ids, func(line *picketv1.Document, digest []byte) {
-		record := stored[line.GetId()]
-		isRedated := line.GetExpiresAt() != nil && !proto.Equal(line.GetExpiresAt(), record.GetExpiresAt())
-		if feedmoves.Changes(record, digest) || isRedated || l.input.digests[line.GetId()] != nil { // the last is a line with a move
-			changed = append(changed, line.GetId())
-		}
-	})
-	return changed, err
-}
-
-func someOf(names []string) string {
-	names = slices.Compact(slices.Sorted(slices.Values(names)))
-	return some(names, len(names))
-}
-
-func (c *confinement) warningsOfMisplaced() []string {
-	if len(c.misplaced) == 0 {
-		return nil
-	}
-	return []string{"these lie outside the key's folders, and stay where they are: " + someOf(c.misplaced)}
-}
-
-// leftOutError is nil if the key could load everything.
-func (c *confinement) leftOutError() (err error) {
-	if len(c.foreign) > 0 {
-		err = fmt.Errorf("the key is confined, and may not change these documents, so their lines are not loaded: %s. "+
-			"The other lines are. Correct the ids, or leave those lines out", someOf(c.foreign))
-	}
-	names := slices.Concat(c.unloaded, c.leftOut)
-	if len(names) == 0 {
-		return err
-	}
-	return errors.Join(err, fmt.Errorf("these files or rows are not loaded, and what is stored of them is still served: %s. They lie outside "+
-		"what the key is confined to, or text has moved between them and a file that does. All else is loaded. "+
-		"To finish, run this once with a key that isn't confined", someOf(names)))
+	return fmt.Errorf("the key is confined, and may not change these documents, so their lines are not loaded: %s. "+
+		"The other lines are. Correct the ids, or leave those lines out", some(names, len(names)))
 }

@@ -170,7 +170,7 @@ func (l *loader) entriesOf(ctx context.Context, b batch, which selection) (entri
 		ordinal := b.first + i
 		id := l.input.ids[ordinal]
 		isForLater := which == onlyStored && !served[id] || which != all && l.successors[id]
-		if id == "" || l.done[ordinal] || l.stranded[id] || l.unwritable[id] || l.input.waiting[id] {
+		if id == "" || l.done[ordinal] || l.stranded[id] || l.foreign[id] || l.input.waiting[id] {
 			continue
 		}
 		if turn, ok := l.turns[id]; ok && !l.onlyExpiries && !l.isTextFile(ordinal) {

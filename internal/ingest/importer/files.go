@@ -114,6 +114,9 @@ func (in *input) open(name string, options Options) error {
 
 // openTexts gives the text files their ids, which depend on what the cluster has imported before.
 func (s *session) openTexts(ctx context.Context, in *input, options Options) (err error) {
+	if s.confinedTo != nil && len(in.texts) > 0 {
+		return errConfinedFiles
+	}
 	var known *picketv1.ListRootsResponse
 	if len(in.texts)+len(in.sources) > 0 { // a key for permissions alone may not ask
 		if known, err = patiently(ctx, s.cluster.ListRoots, &picketv1.ListRootsRequest{}); err != nil {

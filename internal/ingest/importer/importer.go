@@ -91,9 +91,6 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	s.cacheDir = options.CacheDir
 	defer s.closeCache()
 	in, err := s.check(ctx, paths, options)
-	if err == nil {
-		err = s.learnConfinement(ctx)
-	}
 	if err != nil {
 		return nil, s.explain(err)
 	}
@@ -110,7 +107,6 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	l.settleCache(ctx)
 	l.report.PermissionsChanged = l.changed
 	l.warnOfOldEditions()
-	l.report.Warnings = append(l.report.Warnings, l.warningsOfMisplaced()...)
 	if err := l.countQuestions(ctx); err != nil {
 		return nil, l.explain(err)
 	}
@@ -127,9 +123,7 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 // load writes in the one order that shows nothing too early: what closes access,
 // then new versions of stored documents, then what opens access, then new documents.
 func (l *loader) load(ctx context.Context) error {
-	if err := l.skipDeletionsOutside(ctx); err != nil {
-		return err
-	}
+	l.skipForeignLines()
 	oldIDs, err := l.retractDeleted(ctx)
 	if err != nil {
 		return err

@@ -48,12 +48,12 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	plan, err := l.planMoves(ctx, circumstances)
+	plan, err := l.input.tree.Plan(ctx, circumstances)
 	if err != nil {
 		return err
 	}
 	hasDocuments := slices.ContainsFunc(l.input.ids, func(id string) bool { return id != "" })
-	if !hasDocuments && len(l.input.deleted.byID)+len(l.leftOut)+len(l.foreign) == 0 && l.input.rules.IsEmpty() && !l.input.tree.WasImported() {
+	if !hasDocuments && len(l.input.deleted.byID)+len(l.foreign) == 0 && l.input.rules.IsEmpty() && !l.input.tree.WasImported() {
 		return errors.New("the files hold no documents and no permissions")
 	}
 	if err := l.dateFeeds(ctx); err != nil {

@@ -38,7 +38,7 @@ func (l *loader) planRows(
 	if err != nil {
 		return plan, err
 	}
-	if len(stale)+len(l.refused) == 0 && !inSteps && !l.series.InSteps && !l.isInFolders() && !wanted.NeedsState() {
+	if len(stale)+len(l.refused) == 0 && !inSteps && !l.series.InSteps && !wanted.NeedsState() {
 		// No need to read the store, unless a name is in doubt, the rows pass through a folder cycle, or one is denied.
 		problems, _, err := l.checkNames(ctx, wanted, nil, documents, rules.Keep)
 		if err != nil {
@@ -142,9 +142,8 @@ func (l *loader) recordFiles(ctx context.Context, wanted *rules.Set, inSteps boo
 func (s *session) checkNames(
 	ctx context.Context, wanted *rules.Set, current *rules.State, documents []string, mode rules.Mode,
 ) (problems []string, rest *rules.Set, err error) {
-	postponed := s.postponeUnfiled(ctx)
 	if s.allowUnknown {
-		return postponed, wanted, nil
+		return nil, wanted, nil
 	}
 	doubts, unknown := wanted.Doubts(current, documents, mode), map[string]string{}
 	for names := range slices.Chunk(s.checkable(ctx, doubts.Names(), current, unknown), validate.MaxItems) {
@@ -157,7 +156,7 @@ func (s *session) checkNames(
 		}
 	}
 	problems, rest = doubts.Resolve(unknown)
-	return append(problems, postponed...), rest, nil
+	return problems, rest, nil
 }
 
 // A MisspeltError ends a load that has restrictions on unknown names. With no problems, it follows a list of malformed rows.
@@ -220,6 +219,10 @@ func (s *session) planInSteps(ctx context.Context, diff *rules.Diff) (rules.Plan
 	for id := range s.turns { // a new one may be put with the stored ones of its group
 		stored = append(stored, "doc:"+id)
 	}
+	if err != nil {
+		return rules.Plan{}, err
+	}
+	diff.UnlistedViewers, err = s.readViewersAbove(ctx, diff)
 	return diff.Plan(stored), err
 }
 

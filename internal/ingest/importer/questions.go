@@ -61,7 +61,7 @@ func (l *loader) askAbout(ctx context.Context, plan *tree.Plan, c tree.Circumsta
 			return plan, nil
 		}
 		maps.Copy(c.Verdicts, verdicts)
-		if plan, err = l.planMoves(ctx, c); err != nil {
+		if plan, err = l.input.tree.Plan(ctx, c); err != nil {
 			return nil, err
 		}
 	}

@@ -64,14 +64,12 @@ func Sync(ctx context.Context, cluster Cluster, paths []string, options SyncOpti
 		return nil, s.explain(err)
 	}
 	report, err := restrictingFirst(s, func() (*SyncReport, error) {
-		s.filedFirst = s.filedFirst && !options.DryRun
 		return untilNoteHolds(func() (*SyncReport, error) { return s.sync(ctx, paths, options) })
 	})
 	if err != nil {
 		return nil, s.explain(err)
 	}
-	report.Warnings = append(report.Warnings, s.warningsOfMisplaced()...)
-	return report, s.leftOutError()
+	return report, nil
 }
 
 func (s *session) sync(ctx context.Context, paths []string, options SyncOptions) (*SyncReport, error) {

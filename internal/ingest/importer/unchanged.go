@@ -145,7 +145,7 @@ func (l *loader) skipUnchanged(ctx context.Context) error {
 	for i := range files {
 		id, ordinal := files[i].ID, len(l.done)-len(files)+i
 		hasGivers := len(l.plannedMoves.Inherits[id])+len(l.plannedMoves.TextFrom[id]) > 0
-		isKeptOut := l.input.ids[ordinal] != id || l.stranded[id] || l.unwritable[id] || l.input.waiting[id] || l.successors[id]
+		isKeptOut := l.input.ids[ordinal] != id || l.stranded[id] || l.foreign[id] || l.input.waiting[id] || l.successors[id]
 		if !l.done[ordinal] && !hasGivers && !isKeptOut && r.isUnchanged(&files[i]) && !isDisturbed(id) {
 			l.done[ordinal] = true
 			l.report.Unchanged++

@@ -22,32 +22,19 @@ var errVersionsSilent = errors.New("the version store hasn't said which document
 // nameChecks is the part of a session that lets it restrict before the names of documents are checked.
 type nameChecks struct {
 	mayPostpone, hasPostponed bool
-	// A key of folders needs the version store for each id that is in no folder, since it may take only unused ones.
-	// With filedFirst, a load that finds that store silent sets onlyFiled, and then only restricts what lies in the folders.
-	filedFirst, onlyFiled bool
 }
 
 // restrictingFirst runs a load. If that could only restrict, for want of the version store, it runs it again and waits.
 func restrictingFirst[T any](s *session, load func() (T, error)) (T, error) {
-	s.nameChecks = nameChecks{mayPostpone: true, filedFirst: s.isInFolders()}
+	s.nameChecks = nameChecks{mayPostpone: true}
 	for {
 		result, err := load()
 		if !s.hasPostponed || !onlyRestricted(err) {
 			return result, err
 		}
-		// After a pass that wrote only about what is filed, more may be possible without that store.
-		s.nameChecks, s.confirmed = nameChecks{mayPostpone: s.onlyFiled}, false
+		s.nameChecks, s.confirmed = nameChecks{}, false
 		s.progress.begin("restrictions are saved; waiting for the version store", -1)
 	}
-}
-
-// postponeUnfiled returns a problem, which has the load only restrict, if a key of folders must do without the version store.
-func (s *session) postponeUnfiled(ctx context.Context) (problems []string) {
-	if !s.mayPostpone || !s.filedFirst || !s.hasPostponed && !s.isVersionStoreSilent(ctx) {
-		return nil
-	}
-	s.hasPostponed, s.onlyFiled = true, true
-	return []string{errVersionsSilent.Error()}
 }
 
 // restrictAheadOfDocuments writes the walls, levels and suspensions among an import's rows if the version store is silent,
@@ -56,10 +43,7 @@ func (s *session) restrictAheadOfDocuments(ctx context.Context, files *rules.Set
 	if files.IsEmpty() || !s.isVersionStoreSilent(ctx) {
 		return nil
 	}
-	if err := s.learnConfinement(ctx); err != nil {
-		return err
-	}
-	s.nameChecks = nameChecks{mayPostpone: true, hasPostponed: true, onlyFiled: true}
+	s.nameChecks = nameChecks{mayPostpone: true, hasPostponed: true}
 	defer func() { s.nameChecks = nameChecks{} }()
 	current, err := s.readPermissions(ctx, withSources)
 	if err != nil {
@@ -109,7 +93,7 @@ func (s *session) isVersionStoreSilent(ctx context.Context) bool {
 	ctx, cancel := context.WithCancel(ctx) // with a deadline, the client might give up early
 	defer cancel()
 	timer := time.AfterFunc(versionsPatience, cancel)
-	_, err := s.cluster.CheckNames(ctx, &picketv1.CheckNamesRequest{Names: []string{"doc:any"}})
+	_, err := s.cluster.CheckNames(ctx, &picketv1.CheckNamesRequest{Names: []string{s.anyDocument()}})
 	return !timer.Stop() && err != nil
 }
 

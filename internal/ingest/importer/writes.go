@@ -92,12 +92,7 @@ func (s *session) send(
 	return resp, err
 }
 
-func (s *session) write(ctx context.Context, steps []rules.Step, lift bool) (err error) {
-	if s.isInFolders() && !lift {
-		if steps, err = s.withoutTakenOut(ctx, steps); err != nil || len(steps) == 0 {
-			return err
-		}
-	}
+func (s *session) write(ctx context.Context, steps []rules.Step, lift bool) error {
 	resp, err := s.send(ctx, changesOf(steps), lift)
 	s.mu.Lock()
 	defer s.mu.Unlock()

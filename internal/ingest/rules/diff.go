@@ -18,6 +18,8 @@ const (
 // A Diff is the way from the current rules to the wanted ones. The store has the last word
 // on each step, and holds back those that would lift what the source may not.
 type Diff struct {
+	// UnlistedViewers have grants above the current rules, in folders that a confined key can't list. Plan holds them too.
+	UnlistedViewers []string
 	// Steps, applied as one write, give the wanted state. Only Plan orders them safely.
 	Steps []Step
 	// Shared are the rules that the source no longer has, and that stay because another has them.

@@ -187,7 +187,17 @@ func (d *Diff) grantees(moving []string) (subjects []string) {
 			subjects = append(subjects, r.Subject)
 		}
 	}
-	return subjects
+	return append(subjects, d.UnlistedViewers...)
+}
+
+// FiledIn lists the documents and folders whose present parents pass a test.
+func (d *Diff) FiledIn(isParent func(folder string) bool) (objects []string) {
+	for r := range d.current.All() {
+		if r.Relation == Parent && isParent(r.Subject) {
+			objects = append(objects, r.Object)
+		}
+	}
+	return objects
 }
 
 // both returns the graph of one relation in the current and wanted rules together.

@@ -45,8 +45,6 @@ type Plan struct {
 	Unread, Uncompared []string
 	// Waiting is the files that share text with so many restricted ones that they must not be put until a person answers.
 	Waiting []string
-	// Stranded is the files whose changes a confined key can't load. See Confine.
-	Stranded []string
 	// Expiring is the files that get an earlier expiry with some text, other than by a rename.
 	Expiring []string
 	// Forgetful is the files that have lost so much text that the store forgets the earliest.
@@ -55,8 +53,6 @@ type Plan struct {
 	// Register is the changes to the register of files without text. A nil deletes an entry.
 	Register map[string]*Textless
 
-	// registered is the register as it was.
-	registered map[string]Textless
 	// matcher is what Doubts and Deletions need.
 	matcher *matcher
 }
@@ -157,7 +153,7 @@ func (t *Tree) Plan(ctx context.Context, c Circumstances) (plan *Plan, err error
 	m.askOfFolders(plan)
 	x.noteOwed(plan.Moves)
 	x.noteCompared()
-	plan.Register, plan.registered = x.changes, x.before
+	plan.Register = x.changes
 	m.retractOutside(plan)
 	if err := t.withdrawDuplicates(ctx, m.gone, plan); err != nil {
 		return nil, err

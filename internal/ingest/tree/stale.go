@@ -33,7 +33,7 @@ func (t *Tree) Changes(plan *Plan) map[string]*Changes {
 		return all[root]
 	}
 	gone, waits := plan.matcher.gone, map[string]bool{}
-	for _, id := range slices.Concat(plan.Waiting, plan.Stranded) {
+	for _, id := range plan.Waiting {
 		waits[id] = true
 	}
 	for _, f := range t.Files {

@@ -8,7 +8,7 @@ import (
 )
 
 // IsNamedAsOwn reports whether the id of a document or folder, written "type:id", begins with one of a confined key's
-// prefixes, or with one of its folders and a slash.
+// prefixes, or with one of its folders and a slash. Only the log entries of earlier releases have folders.
 func IsNamedAsOwn(to *picketv1.Confinement, object string) bool {
 	kind, id, _ := strings.Cut(object, ":")
 	if kind == "folder" {

@@ -1,7 +1,6 @@
 package permissions
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 
@@ -9,40 +8,10 @@ import (
 
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/keys"
-	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/store"
 )
 
 // ConfinedProtocol is the first in which the store knows the write of a confined key.
 const ConfinedProtocol = 7
-
-// ErrMovedMeanwhile refuses a write whose premises no longer hold. Its repeat is judged anew.
-func ErrMovedMeanwhile() error {
-	return refusal.Unavailable(refusal.CatchingUp, "nothing was done, since something that the confined key names has just moved: send it again")
-}
-
-func checkPremises(tx store.Txn, premises []*wire.RawWrite_Entry) error {
-	for _, premise := range premises {
-		if value, _, err := tx.Get(premise.Key); err != nil {
-			return err
-		} else if !bytes.Equal(value, premise.Expected) {
-			return ErrMovedMeanwhile()
-		}
-	}
-	return nil
-}
-
-// noteUnfiler lets a confined key keep what its own load takes out of a folder, as a move in two steps does.
-// That ends when the object is filed again, or a person takes it out too.
-func (w *writer) noteUnfiler(before, after *slot, source string) {
-	switch {
-	case after.fact.Relation != keys.Parent:
-	case w.inFolders && before.present && !after.present && w.req.Source != "":
-		after.ensurePin().UnfiledBy = w.req.Source
-	case after.pin != nil && (after.present || source == keys.ByHand):
-		after.pin.UnfiledBy = ""
-	}
-}
 
 // isOthers reports whether a folder lies outside a confined caller's prefixes and folders.
 func (w *writer) isOthers(f *folder) bool {

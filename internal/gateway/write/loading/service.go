@@ -68,9 +68,11 @@ func (s Service) SaveRoots(ctx context.Context, req *picketv1.SaveRootsRequest) 
 		})
 	}
 	if h := req.GetHistory(); h != nil {
-		write.Entries = append(write.Entries, &wire.RawWrite_Entry{
-			Key: keys.Sources.Key(h.GetSource()), Value: h.GetHistory(), Expected: append([]byte{}, h.GetExpected()...),
-		})
+		entry := &wire.RawWrite_Entry{Key: keys.Sources.Key(h.GetSource()), Value: h.GetHistory()}
+		if h.GetSource() != keys.CopiesSource { // each record of copies replaces the last, which a confined key may not read
+			entry.Expected = append([]byte{}, h.GetExpected()...)
+		}
+		write.Entries = append(write.Entries, entry)
 	}
 	saved, err := s.Backend.Write(ctx, req, &wire.VersionCommand{Raw: write})
 	return &picketv1.SaveRootsResponse{Token: saved}, err
