@@ -67,8 +67,8 @@ func TestAConfinedFeedSplitsAndMovesItsDocuments(t *testing.T) {
 			f.write("feed.jsonl", lines...)
 			f.run(true, "import --cache=cache --as-of=now feed.jsonl")
 		}
-		admin.permit("folder:marine viewer user:bo", "doc:marine/a blocked user:bo",
-			"doc:marine/a parent folder:marine", "doc:marine/b parent folder:marine", "doc:marine/c parent folder:marine")
+		admin.permit("doc:marine/a parent folder:marine", "doc:marine/b parent folder:marine", "doc:marine/c parent folder:marine")
+		admin.permit("folder:marine viewer user:bo", "doc:marine/a blocked user:bo")
 		night(line("marine/a", "", rest, part, footer))
 		night(line("marine/a", split, rest), line("marine/b", split, part, footer))
 		require.NotNil(t, admin.get("ana", "marine/b"))

@@ -74,6 +74,7 @@ func (s scope) narrow(answer any) {
 			doc.LeadsTo = s.ownIDs(doc.LeadsTo)
 		}
 	case *picketv1.DescribeDocumentsResponse:
+		slices.SortFunc(told.Documents, func(a, b *picketv1.StoredDocument) int { return strings.Compare(a.Id, b.Id) })
 		told.OtherDocuments = s.ownIDs(told.OtherDocuments)
 		told.Moves = keep(told.Moves, func(move *picketv1.Move) bool { return s.has("doc:"+move.From) || s.has("doc:"+move.To) })
 	case *picketv1.RetractDocumentsResponse:
