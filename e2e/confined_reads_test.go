@@ -132,8 +132,8 @@ func TestAConfinedKeyLearnsNothingOfOtherIDs(t *testing.T) {
 	}
 	require.ElementsMatch(t, before, outside())
 
-	admin.permit(each(10_000, "doc:legal/%d viewer user:ana")...)
-	admin.permit(each(10_000, "doc:legal/more/%d viewer user:ana")...)
+	t.Log("a page's token doesn't tell where the next begins")
+	admin.permit(each(10_000, "doc:legal/"+strings.Repeat("long/", 90)+"%d viewer user:ana")...)
 	var page struct {
 		Next string `json:"nextPageToken"`
 	}
