@@ -563,8 +563,15 @@ type StoredDocument struct {
 	// chunks that aren't erased yet.
 	Traces          []uint64 `protobuf:"fixed64,61,rep,packed,name=traces,proto3" json:"traces,omitempty"`
 	RetractedTraces []uint64 `protobuf:"fixed64,62,rep,packed,name=retracted_traces,json=retractedTraces,proto3" json:"retracted_traces,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The time of the latest move from the id, and the latest moved_at of its own lines, in microseconds since 1970, or 0.
+	LeftAt int64 `protobuf:"varint,120,opt,name=left_at,json=leftAt,proto3" json:"left_at,omitempty"`
+	LineAt int64 `protobuf:"varint,121,opt,name=line_at,json=lineAt,proto3" json:"line_at,omitempty"`
+	// Its version is known to be from after the moves up to line_at.
+	Stays bool `protobuf:"varint,122,opt,name=stays,proto3" json:"stays,omitempty"`
+	// The id has never had a document, and has a record only because a move has named it.
+	Placeholder   bool `protobuf:"varint,123,opt,name=placeholder,proto3" json:"placeholder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredDocument) Reset() {
@@ -793,6 +800,34 @@ func (x *StoredDocument) GetRetractedTraces() []uint64 {
 	return nil
 }
 
+func (x *StoredDocument) GetLeftAt() int64 {
+	if x != nil {
+		return x.LeftAt
+	}
+	return 0
+}
+
+func (x *StoredDocument) GetLineAt() int64 {
+	if x != nil {
+		return x.LineAt
+	}
+	return 0
+}
+
+func (x *StoredDocument) GetStays() bool {
+	if x != nil {
+		return x.Stays
+	}
+	return false
+}
+
+func (x *StoredDocument) GetPlaceholder() bool {
+	if x != nil {
+		return x.Placeholder
+	}
+	return false
+}
+
 // Some sentences that went from one file to another, or were copied. If they come back, they bring that file's restrictions.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -948,7 +983,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x0fwithout_content\x18\x02 \x01(\bR\x0ewithoutContent\"g\n" +
 	"\x16FetchDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\xb0\b\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\x9a\t\n" +
 	"\x0eStoredDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -980,7 +1015,11 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\breleased\x18] \x01(\bR\breleased\x12#\n" +
 	"\rfile_identity\x18< \x01(\x06R\ffileIdentity\x12\x16\n" +
 	"\x06traces\x18= \x03(\x06R\x06traces\x12)\n" +
-	"\x10retracted_traces\x18> \x03(\x06R\x0fretractedTracesB\x11\n" +
+	"\x10retracted_traces\x18> \x03(\x06R\x0fretractedTraces\x12\x17\n" +
+	"\aleft_at\x18x \x01(\x03R\x06leftAt\x12\x17\n" +
+	"\aline_at\x18y \x01(\x03R\x06lineAt\x12\x14\n" +
+	"\x05stays\x18z \x01(\bR\x05stays\x12 \n" +
+	"\vplaceholder\x18{ \x01(\bR\vplaceholderB\x11\n" +
 	"\x0f_source_versionJ\x04\b\x1e\x10\x1fJ\x04\b$\x10%J\x04\b(\x10)J\x04\b.\x10/J\x04\b/\x100J\x04\b0\x101\"\xef\x01\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +

@@ -578,8 +578,10 @@ type DescribeDocumentsResponse struct {
 	RemovedIds []string `protobuf:"bytes,33,rep,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
 	// Answers retraction, as in RetractDocumentsResponse.
 	OtherDocuments []string `protobuf:"bytes,100,rep,name=other_documents,json=otherDocuments,proto3" json:"other_documents,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With moves: the cluster takes moves. It doesn't until its upgrade to protocol 8 is finalized.
+	TakesMoves    bool `protobuf:"varint,120,opt,name=takes_moves,json=takesMoves,proto3" json:"takes_moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeDocumentsResponse) Reset() {
@@ -666,6 +668,13 @@ func (x *DescribeDocumentsResponse) GetOtherDocuments() []string {
 		return x.OtherDocuments
 	}
 	return nil
+}
+
+func (x *DescribeDocumentsResponse) GetTakesMoves() bool {
+	if x != nil {
+		return x.TakesMoves
+	}
+	return false
 }
 
 type DescribeAccessRequest struct {
@@ -954,7 +963,11 @@ type Move struct {
 	FromChanged bool `protobuf:"varint,8,opt,name=from_changed,json=fromChanged,proto3" json:"from_changed,omitempty"`
 	ToChanged   bool `protobuf:"varint,9,opt,name=to_changed,json=toChanged,proto3" json:"to_changed,omitempty"`
 	// That move brought just what the old id had.
-	Whole         bool `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole bool `protobuf:"varint,10,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The time by which it ends the old id. That is at, unless it has none.
+	EndsAt int64 `protobuf:"varint,120,opt,name=ends_at,json=endsAt,proto3" json:"ends_at,omitempty"`
+	// Its old id has ended, but its line has yet to be loaded.
+	Pending       bool `protobuf:"varint,121,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1055,6 +1068,20 @@ func (x *Move) GetToChanged() bool {
 func (x *Move) GetWhole() bool {
 	if x != nil {
 		return x.Whole
+	}
+	return false
+}
+
+func (x *Move) GetEndsAt() int64 {
+	if x != nil {
+		return x.EndsAt
+	}
+	return 0
+}
+
+func (x *Move) GetPending() bool {
+	if x != nil {
+		return x.Pending
 	}
 	return false
 }
@@ -1437,7 +1464,7 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x0e_changed_sinceJ\x04\b\x14\x10\x15\"=\n" +
 	"\x11RetractionPreview\x12\x12\n" +
 	"\x04also\x18\x01 \x03(\tR\x04also\x12\x14\n" +
-	"\x05spare\x18\x02 \x03(\tR\x05spare\"\xb9\x02\n" +
+	"\x05spare\x18\x02 \x03(\tR\x05spare\"\xda\x02\n" +
 	"\x19DescribeDocumentsResponse\x127\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x19.picket.v1.StoredDocumentR\tdocuments\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\rR\bnextPage\x12%\n" +
@@ -1448,7 +1475,9 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"start_over\x18  \x01(\bR\tstartOver\x12\x1f\n" +
 	"\vremoved_ids\x18! \x03(\tR\n" +
 	"removedIds\x12'\n" +
-	"\x0fother_documents\x18d \x03(\tR\x0eotherDocumentsJ\x04\b\x03\x10\x04J\x04\b\x14\x10\x15\"\\\n" +
+	"\x0fother_documents\x18d \x03(\tR\x0eotherDocuments\x12\x1f\n" +
+	"\vtakes_moves\x18x \x01(\bR\n" +
+	"takesMovesJ\x04\b\x03\x10\x04J\x04\b\x14\x10\x15\"\\\n" +
 	"\x15DescribeAccessRequest\x12\x18\n" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\x12)\n" +
 	"\x10permissions_only\x18\x02 \x01(\bR\x0fpermissionsOnly\"\x9d\x01\n" +
@@ -1470,7 +1499,7 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	" \x01(\bR\fparentChosen\x12 \n" +
 	"\vprovisional\x18\v \x01(\bR\vprovisional\x12\x16\n" +
 	"\x06limits\x18\f \x03(\tR\x06limits\x12\x18\n" +
-	"\aoutside\x18\x14 \x01(\bR\aoutside\"\xec\x01\n" +
+	"\aoutside\x18\x14 \x01(\bR\aoutside\"\x9f\x02\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x0e\n" +
@@ -1483,7 +1512,9 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\n" +
 	"to_changed\x18\t \x01(\bR\ttoChanged\x12\x14\n" +
 	"\x05whole\x18\n" +
-	" \x01(\bR\x05whole\"\x80\x03\n" +
+	" \x01(\bR\x05whole\x12\x17\n" +
+	"\aends_at\x18x \x01(\x03R\x06endsAt\x12\x18\n" +
+	"\apending\x18y \x01(\bR\apending\"\x80\x03\n" +
 	"\x14WithdrawFilesRequest\x12:\n" +
 	"\x05files\x18\x01 \x03(\v2$.picket.v1.WithdrawFilesRequest.FileR\x05files\x12\x1d\n" +
 	"\n" +

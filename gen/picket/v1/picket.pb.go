@@ -154,10 +154,12 @@ const (
 	LoadOutcome_KIND_ADDED       LoadOutcome_Kind = 1
 	LoadOutcome_KIND_REPLACED    LoadOutcome_Kind = 2
 	LoadOutcome_KIND_UNCHANGED   LoadOutcome_Kind = 3
-	// Its source_version is not higher than the stored one.
+	// Its source_version is not higher than the stored one, or it is from before a move or a line that has been loaded.
 	LoadOutcome_KIND_OUTDATED LoadOutcome_Kind = 4
 	// It is retracted, and stays so.
 	LoadOutcome_KIND_RETRACTED LoadOutcome_Kind = 5
+	// Text has moved away from its id, and it doesn't show itself to be newer than that.
+	LoadOutcome_KIND_ID_ENDED LoadOutcome_Kind = 6
 )
 
 // Enum value maps for LoadOutcome_Kind.
@@ -169,6 +171,7 @@ var (
 		3: "KIND_UNCHANGED",
 		4: "KIND_OUTDATED",
 		5: "KIND_RETRACTED",
+		6: "KIND_ID_ENDED",
 	}
 	LoadOutcome_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -177,6 +180,7 @@ var (
 		"KIND_UNCHANGED":   3,
 		"KIND_OUTDATED":    4,
 		"KIND_RETRACTED":   5,
+		"KIND_ID_ENDED":    6,
 	}
 )
 
@@ -589,7 +593,14 @@ type CopyRestrictions struct {
 	// A feed has said that the document went this way. Its walls, level and revocations are then certain, even if guessed is set.
 	Declared bool `protobuf:"varint,41,opt,name=declared,proto3" json:"declared,omitempty"`
 	// With from_version: later moves may have come to the old id already, so the ids that close it go on doing so.
-	Late          bool `protobuf:"varint,42,opt,name=late,proto3" json:"late,omitempty"`
+	Late bool `protobuf:"varint,42,opt,name=late,proto3" json:"late,omitempty"`
+	// With vacated, for a feed's move: when the text came to the new id, or 0 if that is unknown, and when the move ends the
+	// old id. Both are microseconds since 1970. What reaches the old id by a later move doesn't follow this one.
+	MovedAt int64 `protobuf:"varint,120,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
+	EndsAt  int64 `protobuf:"varint,121,opt,name=ends_at,json=endsAt,proto3" json:"ends_at,omitempty"`
+	// The old id is in service after that move, so what closes it later stays there. In a copy of an id to itself, it says
+	// so of all the id's moves up to ends_at.
+	Stays         bool `protobuf:"varint,122,opt,name=stays,proto3" json:"stays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,6 +764,27 @@ func (x *CopyRestrictions) GetDeclared() bool {
 func (x *CopyRestrictions) GetLate() bool {
 	if x != nil {
 		return x.Late
+	}
+	return false
+}
+
+func (x *CopyRestrictions) GetMovedAt() int64 {
+	if x != nil {
+		return x.MovedAt
+	}
+	return 0
+}
+
+func (x *CopyRestrictions) GetEndsAt() int64 {
+	if x != nil {
+		return x.EndsAt
+	}
+	return 0
+}
+
+func (x *CopyRestrictions) GetStays() bool {
+	if x != nil {
+		return x.Stays
 	}
 	return false
 }
@@ -1325,8 +1357,13 @@ type Load struct {
 	ReinstateUnknownThrough string `protobuf:"bytes,9,opt,name=reinstate_unknown_through,json=reinstateUnknownThrough,proto3" json:"reinstate_unknown_through,omitempty"`
 	// The caller has sent CopyRestrictions for the moves that the documents declare. Otherwise the gateway does, before the put.
 	RestrictionsCopied bool `protobuf:"varint,20,opt,name=restrictions_copied,json=restrictionsCopied,proto3" json:"restrictions_copied,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Records the documents' moves, which ends their old ids, and loads no text. A document needs only id, moved_from and moved_at.
+	OnlyMoves bool `protobuf:"varint,120,opt,name=only_moves,json=onlyMoves,proto3" json:"only_moves,omitempty"`
+	// A document whose id has ended gets the outcome KIND_ID_ENDED. Otherwise the call fails with the reason ID_ENDED,
+	// though its moves and its other documents are loaded.
+	ReportsEnded  bool `protobuf:"varint,121,opt,name=reports_ended,json=reportsEnded,proto3" json:"reports_ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -1425,6 +1462,20 @@ func (x *Load) GetReinstateUnknownThrough() string {
 func (x *Load) GetRestrictionsCopied() bool {
 	if x != nil {
 		return x.RestrictionsCopied
+	}
+	return false
+}
+
+func (x *Load) GetOnlyMoves() bool {
+	if x != nil {
+		return x.OnlyMoves
+	}
+	return false
+}
+
+func (x *Load) GetReportsEnded() bool {
+	if x != nil {
+		return x.ReportsEnded
 	}
 	return false
 }
@@ -1540,7 +1591,7 @@ type Document struct {
 	// In a load, the ids that this document had before. It inherits their retractions and expiry.
 	MovedFrom []string `protobuf:"bytes,11,rep,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
 	// In a load of a feed, when the document came to this id. Each move, known by its two ids and this time, applies once, and
-	// moves with equal times are simultaneous. What has left this id by then is another document, unless moved_from has the id itself.
+	// ends the old id. A document keeps an id that text has left by naming it in moved_from, with that time or a later one.
 	// It may be at most a day in the future.
 	MovedAt *timestamppb.Timestamp `protobuf:"bytes,90,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
 	// In a load, other documents that some of its text comes from. It inherits their holds and their retracted text,
@@ -4025,7 +4076,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x11copy_restrictions\x18\x06 \x01(\v2\x1b.picket.v1.CopyRestrictionsH\x00R\x10copyRestrictions\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x18\n" +
 	"\amissing\x18\b \x01(\bR\amissingB\b\n" +
-	"\x06change\"\xa9\x04\n" +
+	"\x06change\"\xf3\x04\n" +
 	"\x10CopyRestrictions\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -4046,7 +4097,10 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\vkeeps_links\x18( \x01(\bR\n" +
 	"keepsLinks\x12\x1a\n" +
 	"\bdeclared\x18) \x01(\bR\bdeclared\x12\x12\n" +
-	"\x04late\x18* \x01(\bR\x04late\"\xb1\x02\n" +
+	"\x04late\x18* \x01(\bR\x04late\x12\x19\n" +
+	"\bmoved_at\x18x \x01(\x03R\amovedAt\x12\x17\n" +
+	"\aends_at\x18y \x01(\x03R\x06endsAt\x12\x14\n" +
+	"\x05stays\x18z \x01(\bR\x05stays\"\xb1\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +
@@ -4097,7 +4151,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x19\n" +
 	"\bbased_on\x18\x03 \x01(\tR\abasedOn\x12#\n" +
-	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\xfd\x02\n" +
+	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\xc1\x03\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\bR\x05files\x12+\n" +
@@ -4110,7 +4164,10 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"rerunnable\x18\b \x01(\bR\n" +
 	"rerunnable\x12:\n" +
 	"\x19reinstate_unknown_through\x18\t \x01(\tR\x17reinstateUnknownThrough\x12/\n" +
-	"\x13restrictions_copied\x18\x14 \x01(\bR\x12restrictionsCopied\"\xb9\x02\n" +
+	"\x13restrictions_copied\x18\x14 \x01(\bR\x12restrictionsCopied\x12\x1d\n" +
+	"\n" +
+	"only_moves\x18x \x01(\bR\tonlyMoves\x12#\n" +
+	"\rreports_ended\x18y \x01(\bR\freportsEnded\"\xcd\x02\n" +
 	"\vLoadOutcome\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.picket.v1.LoadOutcome.KindR\x04kind\x12\x1f\n" +
 	"\vheld_chunks\x18\x02 \x03(\rR\n" +
@@ -4118,7 +4175,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\vexpiry_kept\x18\x03 \x01(\bR\n" +
 	"expiryKept\x12\x14\n" +
 	"\x05stale\x18\x04 \x01(\bR\x05stale\x12%\n" +
-	"\x0edoubted_chunks\x18\x05 \x03(\rR\rdoubtedChunks\"z\n" +
+	"\x0edoubted_chunks\x18\x05 \x03(\rR\rdoubtedChunks\"\x8d\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -4126,7 +4183,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\rKIND_REPLACED\x10\x02\x12\x12\n" +
 	"\x0eKIND_UNCHANGED\x10\x03\x12\x11\n" +
 	"\rKIND_OUTDATED\x10\x04\x12\x12\n" +
-	"\x0eKIND_RETRACTED\x10\x05\"\x9c\a\n" +
+	"\x0eKIND_RETRACTED\x10\x05\x12\x11\n" +
+	"\rKIND_ID_ENDED\x10\x06\"\x9c\a\n" +
 	"\bDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12=\n" +

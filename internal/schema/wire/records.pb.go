@@ -236,8 +236,14 @@ type Version struct {
 	StayedAt int64 `protobuf:"varint,110,opt,name=stayed_at,json=stayedAt,proto3" json:"stayed_at,omitempty"`
 	// The revision at which a person said that this old id has a document of its own, whatever has moved from it before.
 	PartedAt uint64 `protobuf:"varint,111,opt,name=parted_at,json=partedAt,proto3" json:"parted_at,omitempty"`
-	// Set if this is a feed's old id in service: where its document is now, sorted. Only those whom all of them admit may read it.
-	PresentIds    []string `protobuf:"bytes,112,rep,name=present_ids,json=presentIds,proto3" json:"present_ids,omitempty"`
+	// Set if a release up to 0.3.1 has left this old id of a feed in service: where its document went, sorted. It is not served.
+	PresentIds []string `protobuf:"bytes,112,rep,name=present_ids,json=presentIds,proto3" json:"present_ids,omitempty"`
+	// These three are a feedmoves.Standing. They take the place of moved_at, stayed_at and parted_at from protocol 8 on.
+	LeftAt int64 `protobuf:"varint,120,opt,name=left_at,json=leftAt,proto3" json:"left_at,omitempty"`
+	LineAt int64 `protobuf:"varint,121,opt,name=line_at,json=lineAt,proto3" json:"line_at,omitempty"`
+	Stays  bool  `protobuf:"varint,122,opt,name=stays,proto3" json:"stays,omitempty"`
+	// The id has had no document. A move has left it, or has brought it restrictions. The record is withdrawn.
+	Placeholder   bool `protobuf:"varint,123,opt,name=placeholder,proto3" json:"placeholder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +626,34 @@ func (x *Version) GetPresentIds() []string {
 		return x.PresentIds
 	}
 	return nil
+}
+
+func (x *Version) GetLeftAt() int64 {
+	if x != nil {
+		return x.LeftAt
+	}
+	return 0
+}
+
+func (x *Version) GetLineAt() int64 {
+	if x != nil {
+		return x.LineAt
+	}
+	return 0
+}
+
+func (x *Version) GetStays() bool {
+	if x != nil {
+		return x.Stays
+	}
+	return false
+}
+
+func (x *Version) GetPlaceholder() bool {
+	if x != nil {
+		return x.Placeholder
+	}
+	return false
 }
 
 // Index nodes can't seal, so a gateway tells them the seal of what is to remain. A later erasure covers the earlier one.
@@ -1511,7 +1545,11 @@ type VersionCommand struct {
 	Suspicions [][]byte `protobuf:"bytes,80,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
 	Answer     *Answer  `protobuf:"bytes,81,opt,name=answer,proto3" json:"answer,omitempty"`
 	// As in PermissionCommand.
-	Time          int64 `protobuf:"varint,82,opt,name=time,proto3" json:"time,omitempty"`
+	Time  int64                      `protobuf:"varint,82,opt,name=time,proto3" json:"time,omitempty"`
+	Moves []*VersionCommand_FeedMove `protobuf:"bytes,120,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The served documents that those moves lead to, from which the command retracts their old ids' marked text.
+	// Any other that gets marks is withdrawn.
+	Screened      []string `protobuf:"bytes,121,rep,name=screened,proto3" json:"screened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1663,6 +1701,20 @@ func (x *VersionCommand) GetTime() int64 {
 		return x.Time
 	}
 	return 0
+}
+
+func (x *VersionCommand) GetMoves() []*VersionCommand_FeedMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *VersionCommand) GetScreened() []string {
+	if x != nil {
+		return x.Screened
+	}
+	return nil
 }
 
 type VersionResult struct {
@@ -2813,7 +2865,10 @@ type VersionCommand_Put struct {
 	// With whole_record: the version differs from the latest only in its metadata.
 	Patch bool `protobuf:"varint,100,opt,name=patch,proto3" json:"patch,omitempty"`
 	// The document's moved_at, if it names its own id in moved_from.
-	StaysAt       int64 `protobuf:"varint,110,opt,name=stays_at,json=staysAt,proto3" json:"stays_at,omitempty"`
+	StaysAt int64 `protobuf:"varint,110,opt,name=stays_at,json=staysAt,proto3" json:"stays_at,omitempty"`
+	// From protocol 8 on, a put has none of moved_from, absent_givers, moves, reuses_at, onward and stays_at.
+	// A proof counts even if the put has no version.
+	Proof         *VersionCommand_Proof `protobuf:"bytes,120,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3065,7 +3120,147 @@ func (x *VersionCommand_Put) GetStaysAt() int64 {
 	return 0
 }
 
-// Its fields are as in picket.v1.Move.
+func (x *VersionCommand_Put) GetProof() *VersionCommand_Proof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+// A feed's move, which ends its old id. A repeat does nothing.
+type VersionCommand_FeedMove struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// As in picket.v1.Move.
+	At int64 `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	// The command lacks its line.
+	Pending bool `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`
+	// It only gives a time to a move that has been applied without one.
+	Dates         bool `protobuf:"varint,5,opt,name=dates,proto3" json:"dates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionCommand_FeedMove) Reset() {
+	*x = VersionCommand_FeedMove{}
+	mi := &file_picket_wire_records_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionCommand_FeedMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionCommand_FeedMove) ProtoMessage() {}
+
+func (x *VersionCommand_FeedMove) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionCommand_FeedMove.ProtoReflect.Descriptor instead.
+func (*VersionCommand_FeedMove) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 1}
+}
+
+func (x *VersionCommand_FeedMove) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *VersionCommand_FeedMove) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *VersionCommand_FeedMove) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *VersionCommand_FeedMove) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+func (x *VersionCommand_FeedMove) GetDates() bool {
+	if x != nil {
+		return x.Dates
+	}
+	return false
+}
+
+// The standing that a line gives its id. See feedmoves.Standing.
+type VersionCommand_Proof struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LineAt        int64                  `protobuf:"varint,1,opt,name=line_at,json=lineAt,proto3" json:"line_at,omitempty"`
+	Stays         bool                   `protobuf:"varint,2,opt,name=stays,proto3" json:"stays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionCommand_Proof) Reset() {
+	*x = VersionCommand_Proof{}
+	mi := &file_picket_wire_records_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionCommand_Proof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionCommand_Proof) ProtoMessage() {}
+
+func (x *VersionCommand_Proof) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionCommand_Proof.ProtoReflect.Descriptor instead.
+func (*VersionCommand_Proof) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 2}
+}
+
+func (x *VersionCommand_Proof) GetLineAt() int64 {
+	if x != nil {
+		return x.LineAt
+	}
+	return 0
+}
+
+func (x *VersionCommand_Proof) GetStays() bool {
+	if x != nil {
+		return x.Stays
+	}
+	return false
+}
+
+// Only in entries up to protocol 7. Its fields are as in picket.v1.Move.
 type VersionCommand_Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -3081,7 +3276,7 @@ type VersionCommand_Move struct {
 
 func (x *VersionCommand_Move) Reset() {
 	*x = VersionCommand_Move{}
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3288,7 @@ func (x *VersionCommand_Move) String() string {
 func (*VersionCommand_Move) ProtoMessage() {}
 
 func (x *VersionCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3301,7 @@ func (x *VersionCommand_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Move.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Move) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 3}
 }
 
 func (x *VersionCommand_Move) GetFrom() string {
@@ -3159,7 +3354,7 @@ type VersionCommand_CopyOf struct {
 
 func (x *VersionCommand_CopyOf) Reset() {
 	*x = VersionCommand_CopyOf{}
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3366,7 @@ func (x *VersionCommand_CopyOf) String() string {
 func (*VersionCommand_CopyOf) ProtoMessage() {}
 
 func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3379,7 @@ func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_CopyOf.ProtoReflect.Descriptor instead.
 func (*VersionCommand_CopyOf) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 2}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 4}
 }
 
 func (x *VersionCommand_CopyOf) GetId() string {
@@ -3231,7 +3426,7 @@ type VersionCommand_Retention struct {
 
 func (x *VersionCommand_Retention) Reset() {
 	*x = VersionCommand_Retention{}
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3438,7 @@ func (x *VersionCommand_Retention) String() string {
 func (*VersionCommand_Retention) ProtoMessage() {}
 
 func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3451,7 @@ func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retention.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retention) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 3}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 5}
 }
 
 func (x *VersionCommand_Retention) GetId() string {
@@ -3319,7 +3514,7 @@ type VersionCommand_Seen struct {
 
 func (x *VersionCommand_Seen) Reset() {
 	*x = VersionCommand_Seen{}
-	mi := &file_picket_wire_records_proto_msgTypes[29]
+	mi := &file_picket_wire_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3526,7 @@ func (x *VersionCommand_Seen) String() string {
 func (*VersionCommand_Seen) ProtoMessage() {}
 
 func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[29]
+	mi := &file_picket_wire_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3539,7 @@ func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Seen.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Seen) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 4}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 6}
 }
 
 func (x *VersionCommand_Seen) GetId() string {
@@ -3418,7 +3613,7 @@ type VersionCommand_Note struct {
 
 func (x *VersionCommand_Note) Reset() {
 	*x = VersionCommand_Note{}
-	mi := &file_picket_wire_records_proto_msgTypes[30]
+	mi := &file_picket_wire_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3625,7 @@ func (x *VersionCommand_Note) String() string {
 func (*VersionCommand_Note) ProtoMessage() {}
 
 func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[30]
+	mi := &file_picket_wire_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3638,7 @@ func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Note.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Note) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 5}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 7}
 }
 
 func (x *VersionCommand_Note) GetId() string {
@@ -3517,7 +3712,7 @@ type VersionCommand_Withdraw struct {
 
 func (x *VersionCommand_Withdraw) Reset() {
 	*x = VersionCommand_Withdraw{}
-	mi := &file_picket_wire_records_proto_msgTypes[31]
+	mi := &file_picket_wire_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3724,7 @@ func (x *VersionCommand_Withdraw) String() string {
 func (*VersionCommand_Withdraw) ProtoMessage() {}
 
 func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[31]
+	mi := &file_picket_wire_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3737,7 @@ func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Withdraw.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Withdraw) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 6}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 8}
 }
 
 func (x *VersionCommand_Withdraw) GetId() string {
@@ -3602,7 +3797,7 @@ type VersionCommand_Retract struct {
 
 func (x *VersionCommand_Retract) Reset() {
 	*x = VersionCommand_Retract{}
-	mi := &file_picket_wire_records_proto_msgTypes[32]
+	mi := &file_picket_wire_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3614,7 +3809,7 @@ func (x *VersionCommand_Retract) String() string {
 func (*VersionCommand_Retract) ProtoMessage() {}
 
 func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[32]
+	mi := &file_picket_wire_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3627,7 +3822,7 @@ func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retract.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retract) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 7}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 9}
 }
 
 func (x *VersionCommand_Retract) GetId() string {
@@ -3675,7 +3870,7 @@ type VersionCommand_Expire struct {
 
 func (x *VersionCommand_Expire) Reset() {
 	*x = VersionCommand_Expire{}
-	mi := &file_picket_wire_records_proto_msgTypes[33]
+	mi := &file_picket_wire_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3882,7 @@ func (x *VersionCommand_Expire) String() string {
 func (*VersionCommand_Expire) ProtoMessage() {}
 
 func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[33]
+	mi := &file_picket_wire_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3895,7 @@ func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Expire.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Expire) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 8}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 10}
 }
 
 func (x *VersionCommand_Expire) GetIds() []string {
@@ -3725,13 +3920,15 @@ type DeclaredMoves_Move struct {
 	Last          uint64                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	First         uint64                 `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
 	Awaited       bool                   `protobuf:"varint,5,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	EndsAt        int64                  `protobuf:"varint,6,opt,name=ends_at,json=endsAt,proto3" json:"ends_at,omitempty"`
+	Pending       bool                   `protobuf:"varint,7,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeclaredMoves_Move) Reset() {
 	*x = DeclaredMoves_Move{}
-	mi := &file_picket_wire_records_proto_msgTypes[34]
+	mi := &file_picket_wire_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +3940,7 @@ func (x *DeclaredMoves_Move) String() string {
 func (*DeclaredMoves_Move) ProtoMessage() {}
 
 func (x *DeclaredMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[34]
+	mi := &file_picket_wire_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,11 +3991,25 @@ func (x *DeclaredMoves_Move) GetAwaited() bool {
 	return false
 }
 
+func (x *DeclaredMoves_Move) GetEndsAt() int64 {
+	if x != nil {
+		return x.EndsAt
+	}
+	return 0
+}
+
+func (x *DeclaredMoves_Move) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
 var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xa4\x0e\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\x8e\x0f\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -3859,7 +4070,11 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\tstayed_at\x18n \x01(\x03R\bstayedAt\x12\x1b\n" +
 	"\tparted_at\x18o \x01(\x04R\bpartedAt\x12\x1f\n" +
 	"\vpresent_ids\x18p \x03(\tR\n" +
-	"presentIds\"?\n" +
+	"presentIds\x12\x17\n" +
+	"\aleft_at\x18x \x01(\x03R\x06leftAt\x12\x17\n" +
+	"\aline_at\x18y \x01(\x03R\x06lineAt\x12\x14\n" +
+	"\x05stays\x18z \x01(\bR\x05stays\x12 \n" +
+	"\vplaceholder\x18{ \x01(\bR\vplaceholder\"?\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x0eORIGIN_UNKNOWN\x10\x00\x12\x10\n" +
 	"\fORIGIN_NAMED\x10\x01\x12\x0f\n" +
@@ -3956,7 +4171,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
 	"\trestricts\x18\x06 \x01(\bR\trestricts\x12\x1c\n" +
 	"\tdisplaced\x18\a \x01(\fR\tdisplaced\x12\x18\n" +
-	"\apartial\x18\b \x01(\bR\apartial\"\xbc\x19\n" +
+	"\apartial\x18\b \x01(\bR\apartial\"\xf5\x1b\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -3976,7 +4191,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"suspicions\x18P \x03(\fR\n" +
 	"suspicions\x12+\n" +
 	"\x06answer\x18Q \x01(\v2\x13.picket.wire.AnswerR\x06answer\x12\x12\n" +
-	"\x04time\x18R \x01(\x03R\x04time\x1a\xd2\b\n" +
+	"\x04time\x18R \x01(\x03R\x04time\x12:\n" +
+	"\x05moves\x18x \x03(\v2$.picket.wire.VersionCommand.FeedMoveR\x05moves\x12\x1a\n" +
+	"\bscreened\x18y \x03(\tR\bscreened\x1a\x8b\t\n" +
 	"\x03Put\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\x12.\n" +
@@ -4012,9 +4229,19 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x06onward\x18\\ \x03(\tR\x06onward\x129\n" +
 	"\ronward_expiry\x18] \x01(\v2\x14.picket.wire.VersionR\fonwardExpiry\x12\x14\n" +
 	"\x05patch\x18d \x01(\bR\x05patch\x12\x19\n" +
-	"\bstays_at\x18n \x01(\x03R\astaysAtB\x13\n" +
+	"\bstays_at\x18n \x01(\x03R\astaysAt\x127\n" +
+	"\x05proof\x18x \x01(\v2!.picket.wire.VersionCommand.ProofR\x05proofB\x13\n" +
 	"\x11_expected_versionB\x0f\n" +
-	"\r_named_expiry\x1a{\n" +
+	"\r_named_expiry\x1an\n" +
+	"\bFeedMove\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x18\n" +
+	"\apending\x18\x04 \x01(\bR\apending\x12\x14\n" +
+	"\x05dates\x18\x05 \x01(\bR\x05dates\x1a6\n" +
+	"\x05Proof\x12\x17\n" +
+	"\aline_at\x18\x01 \x01(\x03R\x06lineAt\x12\x14\n" +
+	"\x05stays\x18\x02 \x01(\bR\x05stays\x1a{\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -4147,18 +4374,20 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
 	"KIND_NAMED\x10\x04\x12\x10\n" +
 	"\fKIND_DERIVED\x10\x05\x12\r\n" +
-	"\tKIND_PART\x10\x06\"\x9e\x02\n" +
+	"\tKIND_PART\x10\x06\"\xd2\x02\n" +
 	"\rDeclaredMoves\x125\n" +
 	"\x05moves\x18\x01 \x03(\v2\x1f.picket.wire.DeclaredMoves.MoveR\x05moves\x12(\n" +
 	"\x04from\x18\x02 \x01(\v2\x14.picket.wire.VersionR\x04from\x12$\n" +
 	"\x02to\x18\x03 \x01(\v2\x14.picket.wire.VersionR\x02to\x12\x14\n" +
-	"\x05whole\x18\x04 \x01(\bR\x05whole\x1ap\n" +
+	"\x05whole\x18\x04 \x01(\bR\x05whole\x1a\xa3\x01\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05first\x18\x04 \x01(\x04R\x05first\x12\x18\n" +
-	"\aawaited\x18\x05 \x01(\bR\aawaited\"\x9b\x01\n" +
+	"\aawaited\x18\x05 \x01(\bR\aawaited\x12\x17\n" +
+	"\aends_at\x18\x06 \x01(\x03R\x06endsAt\x12\x18\n" +
+	"\apending\x18\a \x01(\bR\apending\"\x9b\x01\n" +
 	"\fBackupRecord\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -4180,7 +4409,7 @@ func file_picket_wire_records_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_picket_wire_records_proto_goTypes = []any{
 	(Version_Origin)(0),              // 0: picket.wire.Version.Origin
 	(MoveRecord_Kind)(0),             // 1: picket.wire.MoveRecord.Kind
@@ -4210,17 +4439,19 @@ var file_picket_wire_records_proto_goTypes = []any{
 	(*PermissionPin_KeptLevel)(nil),  // 25: picket.wire.PermissionPin.KeptLevel
 	(*PermissionPin_Wish)(nil),       // 26: picket.wire.PermissionPin.Wish
 	(*VersionCommand_Put)(nil),       // 27: picket.wire.VersionCommand.Put
-	(*VersionCommand_Move)(nil),      // 28: picket.wire.VersionCommand.Move
-	(*VersionCommand_CopyOf)(nil),    // 29: picket.wire.VersionCommand.CopyOf
-	(*VersionCommand_Retention)(nil), // 30: picket.wire.VersionCommand.Retention
-	(*VersionCommand_Seen)(nil),      // 31: picket.wire.VersionCommand.Seen
-	(*VersionCommand_Note)(nil),      // 32: picket.wire.VersionCommand.Note
-	(*VersionCommand_Withdraw)(nil),  // 33: picket.wire.VersionCommand.Withdraw
-	(*VersionCommand_Retract)(nil),   // 34: picket.wire.VersionCommand.Retract
-	(*VersionCommand_Expire)(nil),    // 35: picket.wire.VersionCommand.Expire
-	(*DeclaredMoves_Move)(nil),       // 36: picket.wire.DeclaredMoves.Move
-	(*Answer)(nil),                   // 37: picket.wire.Answer
-	(*Point)(nil),                    // 38: picket.wire.Point
+	(*VersionCommand_FeedMove)(nil),  // 28: picket.wire.VersionCommand.FeedMove
+	(*VersionCommand_Proof)(nil),     // 29: picket.wire.VersionCommand.Proof
+	(*VersionCommand_Move)(nil),      // 30: picket.wire.VersionCommand.Move
+	(*VersionCommand_CopyOf)(nil),    // 31: picket.wire.VersionCommand.CopyOf
+	(*VersionCommand_Retention)(nil), // 32: picket.wire.VersionCommand.Retention
+	(*VersionCommand_Seen)(nil),      // 33: picket.wire.VersionCommand.Seen
+	(*VersionCommand_Note)(nil),      // 34: picket.wire.VersionCommand.Note
+	(*VersionCommand_Withdraw)(nil),  // 35: picket.wire.VersionCommand.Withdraw
+	(*VersionCommand_Retract)(nil),   // 36: picket.wire.VersionCommand.Retract
+	(*VersionCommand_Expire)(nil),    // 37: picket.wire.VersionCommand.Expire
+	(*DeclaredMoves_Move)(nil),       // 38: picket.wire.DeclaredMoves.Move
+	(*Answer)(nil),                   // 39: picket.wire.Answer
+	(*Point)(nil),                    // 40: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
@@ -4232,42 +4463,44 @@ var file_picket_wire_records_proto_depIdxs = []int32{
 	24, // 6: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
 	8,  // 7: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
 	24, // 8: picket.wire.PermissionCommand.premises:type_name -> picket.wire.RawWrite.Entry
-	37, // 9: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
+	39, // 9: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
 	11, // 10: picket.wire.PermissionCommand.late_exclusions:type_name -> picket.wire.LateExclusion
 	10, // 11: picket.wire.PermissionCommand.earlier_origins:type_name -> picket.wire.EarlierOrigin
 	26, // 12: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
 	26, // 13: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
 	25, // 14: picket.wire.PermissionPin.kept_levels:type_name -> picket.wire.PermissionPin.KeptLevel
 	27, // 15: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	34, // 16: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	35, // 17: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	36, // 16: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	37, // 17: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
 	8,  // 18: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	31, // 19: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	32, // 20: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	33, // 21: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	30, // 22: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	37, // 23: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
-	20, // 24: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
-	19, // 25: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	1,  // 26: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
-	36, // 27: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
-	2,  // 28: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
-	2,  // 29: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
-	2,  // 30: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	38, // 31: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	29, // 32: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	28, // 33: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
-	2,  // 34: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
-	19, // 35: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	20, // 36: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	38, // 37: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
-	2,  // 38: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	5,  // 39: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	33, // 19: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	34, // 20: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	35, // 21: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	32, // 22: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	39, // 23: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
+	28, // 24: picket.wire.VersionCommand.moves:type_name -> picket.wire.VersionCommand.FeedMove
+	20, // 25: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
+	19, // 26: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
+	1,  // 27: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
+	38, // 28: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
+	2,  // 29: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
+	2,  // 30: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
+	2,  // 31: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	40, // 32: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	31, // 33: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	30, // 34: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
+	2,  // 35: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
+	29, // 36: picket.wire.VersionCommand.Put.proof:type_name -> picket.wire.VersionCommand.Proof
+	19, // 37: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	20, // 38: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	40, // 39: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
+	2,  // 40: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	5,  // 41: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }
@@ -4282,19 +4515,19 @@ func file_picket_wire_records_proto_init() {
 	file_picket_wire_records_proto_msgTypes[18].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[22].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[25].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[26].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[27].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[28].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[29].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[31].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[32].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[33].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[34].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_records_proto_rawDesc), len(file_picket_wire_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
