@@ -192,7 +192,7 @@ func (s *retractionSelection) checkNoneLeft(spared []string) error {
 
 // heldInQuestion returns the objects that open questions hold, and whether any keeps each retracted.
 func heldInQuestion(cmd *cobra.Command, c *client.Client) (map[string]bool, error) {
-	open, err := c.ListQuestions(cmd.Context(), &picketv1.ListQuestionsRequest{})
+	open, err := c.ListQuestions(cmd.Context(), &picketv1.ListQuestionsRequest{Unread: true})
 	isRetracted := map[string]bool{}
 	for _, question := range open.GetQuestions() {
 		for _, held := range question.Held {

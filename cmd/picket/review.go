@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -160,7 +162,7 @@ func (r *review) openNames(answers int) (map[string]bool, error) {
 	if answers < 2 {
 		return names, nil
 	}
-	listed, err := r.cluster.ListQuestions(r.cmd.Context(), &picketv1.ListQuestionsRequest{})
+	listed, err := r.cluster.ListQuestions(r.cmd.Context(), &picketv1.ListQuestionsRequest{Unread: true})
 	for _, question := range listed.GetQuestions() {
 		for _, held := range question.Held {
 			names[question.Name], names[held.Object] = true, true
@@ -183,6 +185,9 @@ func (r *review) report(done string, req *picketv1.AnswerQuestionRequest, answer
 		fmt.Fprintf(out, "Nothing is open under %q.\n", req.Name)
 	default:
 		fmt.Fprintf(out, "%s %q. Documents and folders: %d.\n", done, req.Name, len(held))
+		for _, object := range slices.Sorted(maps.Keys(held)) {
+			fmt.Fprintf(out, "  %q\n", object)
+		}
 	}
 }
 

@@ -82,6 +82,7 @@ var keyKinds = []struct {
 	{"DifferedKey", token.Permissions, keys.DifferedKey, clustersOwn},
 	{"SlowSearchKey", token.Versions, keys.SlowSearchKey, clustersOwn},
 	{"LoggedTextKey", token.Versions, keys.LoggedTextKey, clustersOwn},
+	{"LastLookPrefix", token.Versions, keys.LastLookPrefix, clustersOwn},
 	{"DueTimeKey", token.Versions, keys.DueTimeKey, clustersOwn},
 	{"ReleasedKey ClockResetKey", token.Versions, keys.ReleasedKey, clustersOwn},
 	{"SynonymsKey", token.Permissions, keys.SynonymsKey, onlyReplayed},

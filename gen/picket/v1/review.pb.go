@@ -431,10 +431,12 @@ func (x *AskResponse) GetVerdicts() []Verdict {
 
 type ListQuestionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Optional: a question's name, or a held "doc:ID" or "folder:ID".
+	// Optional: a question's name, or a held "doc:ID" or "folder:ID", which also lists what has passed on from that.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Returns only the totals.
-	TotalsOnly    bool `protobuf:"varint,2,opt,name=totals_only,json=totalsOnly,proto3" json:"totals_only,omitempty"`
+	TotalsOnly bool `protobuf:"varint,2,opt,name=totals_only,json=totalsOnly,proto3" json:"totals_only,omitempty"`
+	// Nobody will read the listing, so it doesn't count as shown to the caller. See expected_state.
+	Unread        bool `protobuf:"varint,3,opt,name=unread,proto3" json:"unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +481,13 @@ func (x *ListQuestionsRequest) GetName() string {
 func (x *ListQuestionsRequest) GetTotalsOnly() bool {
 	if x != nil {
 		return x.TotalsOnly
+	}
+	return false
+}
+
+func (x *ListQuestionsRequest) GetUnread() bool {
+	if x != nil {
+		return x.Unread
 	}
 	return false
 }
@@ -656,8 +665,10 @@ type HeldItem struct {
 	MoreTraces uint32 `protobuf:"varint,10,opt,name=more_traces,json=moreTraces,proto3" json:"more_traces,omitempty"`
 	// Each is "requires GROUP", "inherit false" or "SUBJECT until TIME".
 	Limits []string `protobuf:"bytes,11,rep,name=limits,proto3" json:"limits,omitempty"`
-	// A digest of all that the question lists for this object.
-	State         string `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
+	// A digest of all that the question lists for this object, and for those in passed_to.
+	State string `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
+	// The others that have got restrictions through this object. An answer for this one settles those too.
+	PassedTo      []string `protobuf:"bytes,13,rep,name=passed_to,json=passedTo,proto3" json:"passed_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +785,13 @@ func (x *HeldItem) GetState() string {
 		return x.State
 	}
 	return ""
+}
+
+func (x *HeldItem) GetPassedTo() []string {
+	if x != nil {
+		return x.PassedTo
+	}
+	return nil
 }
 
 type QuoteTracesRequest struct {
@@ -913,7 +931,8 @@ type AnswerQuestionRequest struct {
 	// With a question's name: answers it only for this one of its objects.
 	Holder string `protobuf:"bytes,6,opt,name=holder,proto3" json:"holder,omitempty"`
 	// The state of what the person was shown: the question's, the holder's in it, or that of the listing of an object.
-	// If more or other things are held by now, the answer is failed_precondition.
+	// If more or other things are held by now, the answer is failed_precondition. Without a state, so is a release of
+	// something that has gained restrictions since the caller's credential last listed it.
 	ExpectedState string `protobuf:"bytes,7,opt,name=expected_state,json=expectedState,proto3" json:"expected_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1303,11 +1322,12 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"S\n" +
 	"\vAskResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12.\n" +
-	"\bverdicts\x18\x02 \x03(\x0e2\x12.picket.v1.VerdictR\bverdicts\"K\n" +
+	"\bverdicts\x18\x02 \x03(\x0e2\x12.picket.v1.VerdictR\bverdicts\"c\n" +
 	"\x14ListQuestionsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vtotals_only\x18\x02 \x01(\bR\n" +
-	"totalsOnly\"\xaa\x01\n" +
+	"totalsOnly\x12\x16\n" +
+	"\x06unread\x18\x03 \x01(\bR\x06unread\"\xaa\x01\n" +
 	"\x15ListQuestionsResponse\x121\n" +
 	"\tquestions\x18\x01 \x03(\v2\x13.picket.v1.QuestionR\tquestions\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\rR\x05total\x122\n" +
@@ -1318,7 +1338,7 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	"\x05giver\x18\x02 \x01(\tR\x05giver\x122\n" +
 	"\x06opened\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06opened\x12'\n" +
 	"\x04held\x18\x04 \x03(\v2\x13.picket.v1.HeldItemR\x04held\x12\x14\n" +
-	"\x05state\x18\x05 \x01(\tR\x05state\"\x87\x03\n" +
+	"\x05state\x18\x05 \x01(\tR\x05state\"\xa4\x03\n" +
 	"\bHeldItem\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x122\n" +
 	"\tsuspicion\x18\x02 \x01(\v2\x14.picket.v1.SuspicionR\tsuspicion\x12\x19\n" +
@@ -1334,7 +1354,8 @@ const file_picket_v1_review_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"moreTraces\x12\x16\n" +
 	"\x06limits\x18\v \x03(\tR\x06limits\x12\x14\n" +
-	"\x05state\x18\f \x01(\tR\x05state\"M\n" +
+	"\x05state\x18\f \x01(\tR\x05state\x12\x1b\n" +
+	"\tpassed_to\x18\r \x03(\tR\bpassedTo\"M\n" +
 	"\x12QuoteTracesRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x16\n" +

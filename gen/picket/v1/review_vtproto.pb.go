@@ -316,6 +316,16 @@ func (m *ListQuestionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unread {
+		i--
+		if m.Unread {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.TotalsOnly {
 		i--
 		if m.TotalsOnly {
@@ -508,6 +518,15 @@ func (m *HeldItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PassedTo) > 0 {
+		for iNdEx := len(m.PassedTo) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PassedTo[iNdEx])
+			copy(dAtA[i:], m.PassedTo[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PassedTo[iNdEx])))
+			i--
+			dAtA[i] = 0x6a
+		}
 	}
 	if len(m.State) > 0 {
 		i -= len(m.State)
@@ -1206,6 +1225,9 @@ func (m *ListQuestionsRequest) SizeVT() (n int) {
 	if m.TotalsOnly {
 		n += 2
 	}
+	if m.Unread {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1320,6 +1342,12 @@ func (m *HeldItem) SizeVT() (n int) {
 	l = len(m.State)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.PassedTo) > 0 {
+		for _, s := range m.PassedTo {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2272,6 +2300,26 @@ func (m *ListQuestionsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TotalsOnly = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unread = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3029,6 +3077,38 @@ func (m *HeldItem) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.State = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PassedTo = append(m.PassedTo, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -72,6 +72,12 @@ func (b questionsBackend) Answer(
 	return w.commit(ctx, &wire.PermissionCommand{Answer: answer, MayLift: b.MayLift(ctx)}, &wire.PermissionResult{})
 }
 
+func (b questionsBackend) Swap(ctx context.Context, key, old, value []byte) {
+	b.svc.SwapControl(ctx, token.Versions, key, old, value)
+}
+
+func (questionsBackend) Caller(ctx context.Context) string { return credential.Of(ctx).Name }
+
 func (questionsBackend) MayLift(ctx context.Context) bool {
 	return credential.Of(ctx).Has(credential.Lift)
 }

@@ -19,6 +19,8 @@ import (
 // A Queue is a picketv1connect.ReviewServiceClient.
 type Queue struct {
 	questions.Service
+	// Caller names the credential of the next calls.
+	Caller string
 	// BeforeAnswer, if set, runs before each store gets an answer, and may fail it.
 	BeforeAnswer func(token.Store) error
 }
@@ -74,6 +76,13 @@ func (b backend) Answer(_ context.Context, to token.Store, _ *picketv1.AnswerQue
 	saved, _, err := b.versions.Commit(&wire.VersionCommand{Answer: answer})
 	return saved, err
 }
+
+func (b backend) Swap(_ context.Context, key, old, value []byte) {
+	swap := &wire.RawWrite_Entry{Key: key, Value: value, Expected: append([]byte{}, old...)}
+	_, _, _ = b.versions.Commit(&wire.VersionCommand{Raw: &wire.RawWrite{Entries: []*wire.RawWrite_Entry{swap}}})
+}
+
+func (b backend) Caller(context.Context) string { return b.queue.Caller }
 
 func (b backend) MayLift(context.Context) bool { return !b.permissions.NoLift }
 

@@ -26,6 +26,8 @@ var (
 	AnsweredPrefix = Questions.Key("a1")
 	// AnsweredNamePrefix and the name of a question or holder say that an answer has been given under that name.
 	AnsweredNamePrefix = Questions.Key("r1")
+	// LastLookPrefix and a credential's name hold how much of the queue that has been shown.
+	LastLookPrefix = Control.Key("last-look 1 ")
 )
 
 // ProvisionalFactKey takes the key of a fact, or the start of one.

@@ -26,6 +26,9 @@ type queue struct {
 	moved map[string]bool
 	// renamedFrom has, by document, the old ids whose files have gone to it alone.
 	renamedFrom map[string][]string
+	// byHop has the entries that have come over each hop, and hopsInto those hops by their takers.
+	byHop    map[provisional.Hop][]entry
+	hopsInto map[string][]provisional.Hop
 }
 
 // An entry is one restriction of one document or folder.
@@ -69,7 +72,9 @@ func (s Service) readQueue(ctx context.Context) (*queue, error) {
 	if err := s.Backend.Scan(ctx, token.Versions, keys.NewSet(keys.Provisional), q.addVersion); err != nil {
 		return nil, err
 	}
-	return q, cmp.Or(s.findMoved(ctx, q), s.addOldIDs(ctx, q))
+	err = cmp.Or(s.findMoved(ctx, q), s.addOldIDs(ctx, q))
+	q.indexHops()
+	return q, err
 }
 
 // addFact returns the pin that the fact would have without its provisional restrictions.
@@ -190,15 +195,21 @@ func nameOfHop(hop provisional.Hop) string {
 	return NameOf(hop.Giver)
 }
 
-// isListed reports whether an entry appears under a hop when a name is asked for. An empty name asks for all.
-func (q *queue) isListed(e entry, hop provisional.Hop, name string) bool {
-	switch {
-	case !e.inEffect || hop.Kind == wire.Hop_KIND_SURE:
-		return false
-	case name == "" || isQuestionName(name):
-		return !q.moved[e.object] && (name == "" || name == nameOfHop(hop))
+// listedUnder returns whether an entry appears under a hop when a name is asked for. An empty name asks for all.
+func (q *queue) listedUnder(name string) func(entry, provisional.Hop) bool {
+	var reached map[row]bool
+	if name != "" && !isQuestionName(name) {
+		reached = q.rowsOver(q.hopsTo(name))
 	}
-	return name == e.object
+	return func(e entry, hop provisional.Hop) bool {
+		switch {
+		case !e.inEffect || hop.Kind == wire.Hop_KIND_SURE:
+			return false
+		case name == "" || isQuestionName(name):
+			return !q.moved[e.object] && (name == "" || name == nameOfHop(hop))
+		}
+		return name == e.object || !q.moved[e.object] && reached[row{hop.Giver, hop.Taker, e.object}]
+	}
 }
 
 // questions returns those that are listed under a name, oldest first. Their suspicions have only what a hop tells.
@@ -208,9 +219,10 @@ func (q *queue) questions(name string) []*picketv1.Question {
 		object string
 	}
 	byName, items := map[string]*picketv1.Question{}, map[item]*picketv1.HeldItem{}
+	isListed := q.listedUnder(name)
 	for _, e := range q.entries {
 		for _, hop := range e.hops() {
-			if !q.isListed(e, hop, name) {
+			if !isListed(e, hop) {
 				continue
 			}
 			id := nameOfHop(hop)
@@ -267,59 +279,6 @@ func (e entry) addTo(held *picketv1.HeldItem) {
 	default:
 		held.TextHeldBack = true
 	}
-}
-
-// answerTo returns the hops that a name stands for, and all that has come over them, whether or not that is in effect.
-// A question stands for the hops that it lists, and a holder for all that lead to it under any of its ids.
-func (q *queue) answerTo(name string) *wire.Answer {
-	answer, hops, isHolder := &wire.Answer{Name: name}, map[provisional.Hop]bool{}, !isQuestionName(name)
-	ids := q.idsOf(name)
-	for _, e := range q.entries {
-		for _, hop := range e.hops() {
-			if hops[hop] || !slices.Contains(ids, hop.Taker) && (isHolder || !q.isListed(e, hop, name)) {
-				continue
-			}
-			hops[hop], answer.Hops = true, append(answer.Hops, hop.Wire())
-			if id, ok := strings.CutPrefix(hop.Giver, "doc:"); ok && !isHolder && hop.Giver != hop.Taker {
-				answer.Giver = id
-			}
-		}
-	}
-	q.addObjects(answer, hops)
-	return answer
-}
-
-// addObjects gives an answer all that has come over its hops.
-func (q *queue) addObjects(answer *wire.Answer, hops map[provisional.Hop]bool) {
-	for _, e := range q.entries {
-		switch {
-		case !slices.ContainsFunc(e.hops(), func(hop provisional.Hop) bool { return hops[hop] }):
-		case e.guess != nil:
-			answer.Guesses = append(answer.Guesses, e.guess)
-		default:
-			answer.Objects = append(answer.Objects, e.object)
-		}
-	}
-	answer.Objects = distinct(answer.Objects)
-}
-
-// idsOf returns a holder, and the ids that it has surely had before.
-func (q *queue) idsOf(holder string) []string {
-	sure := map[provisional.Hop]bool{}
-	for _, e := range q.entries {
-		for _, hop := range e.hops() {
-			sure[hop] = hop.Kind == wire.Hop_KIND_SURE
-		}
-	}
-	ids := []string{holder}
-	for i := 0; i < len(ids); i++ {
-		for _, old := range q.renamedFrom[ids[i]] {
-			if sure[provisional.Sure(old, ids[i])] && !slices.Contains(ids, old) {
-				ids = append(ids, old)
-			}
-		}
-	}
-	return ids
 }
 
 // addSuspicions replaces those that were asked with what the version store has of them.

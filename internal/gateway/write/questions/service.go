@@ -37,6 +37,10 @@ type Backend interface {
 	Ask(ctx context.Context, req *picketv1.AskRequest, cmd *wire.VersionCommand) (string, *wire.VersionResult, error)
 	// Answer commits a client's answer to one store, and returns its token.
 	Answer(ctx context.Context, to token.Store, req *picketv1.AnswerQuestionRequest, answer *wire.Answer) (string, error)
+	// Swap changes a record of the version store, unless that has changed or can't be written now.
+	Swap(ctx context.Context, key, old, value []byte)
+	// Caller returns the name of the caller's credential.
+	Caller(ctx context.Context) string
 	// MayLift reports whether the caller has the scope lift.
 	MayLift(ctx context.Context) bool
 	// FetchDocuments is the API's.
@@ -96,13 +100,18 @@ func (s Service) ListQuestions(ctx context.Context, req *picketv1.ListQuestionsR
 		resp.Questions = nil
 		return resp, nil
 	}
-	err = s.addSuspicions(ctx, resp.Questions)
-	if state := setStates(resp.Questions); req.Name != "" {
+	if err := s.addSuspicions(ctx, resp.Questions); err != nil {
+		return nil, err
+	}
+	if state := q.setStates(resp.Questions); req.Name != "" {
 		resp.State = state
 	} else {
 		cutTraces(resp.Questions)
 	}
-	return resp, err
+	if req.Unread || resp.Total == 0 {
+		return resp, nil
+	}
+	return resp, s.noteLook(ctx, q, req.Name)
 }
 
 // cutTraces keeps a listing of all questions small. A renamed file may share thousands of traces.
@@ -188,7 +197,10 @@ func (s Service) findAnswered(ctx context.Context, req *picketv1.AnswerQuestionR
 	if len(answer.Hops)+len(answer.Guesses) == 0 {
 		err = s.checkAnswered(ctx, req.Name)
 	}
-	return open, answer, cmp.Or(err, checkState(req, open))
+	if err == nil && req.ExpectedState == "" && req.Verdict == picketv1.Verdict_VERDICT_RELEASE {
+		err = s.checkLastLook(ctx, q, answer)
+	}
+	return open, answer, cmp.Or(err, q.checkState(req, open))
 }
 
 // passedOn returns the suspicions that an import would raise about the holders that only got retractions
