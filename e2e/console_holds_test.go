@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -53,8 +55,16 @@ func TestAnAuditKeyPreviewsAChangeInTheConsole(t *testing.T) {
 	b.mentions("#answer .summary", "1 user would gain 1 document")
 	preview("add", "group:legall", "viewer", "folder:claims")
 	b.mentions("#answer .warn", "Nothing has ever named “group:legall”.")
+	preview("add", "folder:claimz", "parent", "doc:a")
+	b.mentions("#answer .warn", "Nothing has ever named “folder:claimz”.")
 	s.sees("ana", "b", true)
 	s.sees("bo", "b", false)
+
+	t.Log("a key that may write, and not lift, is shown what its own write would do")
+	b = signInWith(t, browser, c, "audit,permissions")
+	b.askAuditor("Who would gain or lose by a change?", "#audit-object", "")
+	preview("add", "folder:claims", "parent", "doc:c")
+	b.mentions("#answer .summary", "0 users would gain 0 documents")
 }
 
 func TestHoldsArePlacedAndReadInTheConsole(t *testing.T) {
@@ -92,7 +102,8 @@ func TestHoldsArePlacedAndReadInTheConsole(t *testing.T) {
 
 	picket(t, "hold", "--dir", c.Dir, "memo", "--release")
 	require.NoError(t, errorOf(retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: "memo"})))
-	b.eval(`String(document.dispatchEvent(new Event("visibilitychange")))`) // which spares the wait for the next repeat
+	reopened := b.eval(`dispatchEvent(new Event("hashchange")), document.getElementById("kept").textContent`)
+	require.NotContains(t, reopened, "First wording", "a view that is opened shows nothing that it has yet to confirm")
 	b.mentions("#kept h2", "0 holds")
 	b.shows("#holds h2", "0 holds")
 	b.shows("#kept .text")
@@ -114,6 +125,32 @@ func TestTheConsoleShowsAnEndAndGrantsItBack(t *testing.T) {
 	b.click("#change-log .undo")
 	b.click("#confirm-yes")
 	b.mentions("#explanation .until", "2200-01-02")
+
+	press := func(button, user string) {
+		b.enter("#subject", user)
+		b.enter("#relation", "viewer")
+		b.enter("#object", "doc:a")
+		b.click(button)
+	}
+	press("#revoke", "user:ana")
+	b.click("#confirm-yes")
+	b.mentions("#change-log li", "Revoked user:ana")
+	press("#grant", "user:ana")
+	b.mentions("#confirm-text", "with no end. It had one, 2200-01-02")
+	b.click("#confirm-yes")
+
+	t.Log("a feed's end outlasts a revocation, and this one has passed")
+	rows := filepath.Join(t.TempDir(), "hr.csv")
+	require.NoError(t, os.WriteFile(rows, []byte("object,relation,subject,until\ndoc:a,viewer,user:carl,2020-01-01\n"), 0o600))
+	picket(t, "sync", "--dir", c.Dir, "--source", "hr", rows)
+	press("#revoke", "user:carl")
+	b.click("#confirm-yes")
+	b.mentions("#change-log li", "Revoked user:carl")
+	press("#grant", "user:carl")
+	b.mentions("#confirm-text", "It keeps its end, 2020-01-0")
+	b.click("#confirm-yes")
+	b.mentions("#change-log li", "Gives nothing, since its end has passed: user:carl")
+	s.sees("carl", "a", false)
 }
 
 func TestTheConsoleGrantsBackOnlyWhatGranted(t *testing.T) {

@@ -235,7 +235,7 @@ type WritePermissionsRequest struct {
 	// What leaves a group or folder keeps the walls and level that it had there.
 	// That always holds for loads, and for callers without the scope lift.
 	KeepWalls bool `protobuf:"varint,7,opt,name=keep_walls,json=keepWalls,proto3" json:"keep_walls,omitempty"`
-	// Asks for still_allowed. The request must have one change.
+	// Asks for still_allowed, until and what was removed. The request must have one change.
 	CheckEffect bool `protobuf:"varint,8,opt,name=check_effect,json=checkEffect,proto3" json:"check_effect,omitempty"`
 	// The load may be stale or incomplete: it ends no pin, and is held back even by those that it ended before.
 	KeepPins bool `protobuf:"varint,9,opt,name=keep_pins,json=keepPins,proto3" json:"keep_pins,omitempty"`
@@ -1183,8 +1183,10 @@ type WritePermissionsResponse struct {
 	RemovedUntil *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=removed_until,json=removedUntil,proto3" json:"removed_until,omitempty"`
 	// With check_effect, after a removal: the membership or parent was walls-only, and granted nothing.
 	RemovedWallsOnly bool `protobuf:"varint,6,opt,name=removed_walls_only,json=removedWallsOnly,proto3" json:"removed_walls_only,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With check_effect: the end that the viewer or member has now, whoever set it. An end can outlast its grant.
+	Until         *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WritePermissionsResponse) Reset() {
@@ -1257,6 +1259,13 @@ func (x *WritePermissionsResponse) GetRemovedWallsOnly() bool {
 		return x.RemovedWallsOnly
 	}
 	return false
+}
+
+func (x *WritePermissionsResponse) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
 }
 
 type PutDocumentsRequest struct {
@@ -4138,14 +4147,15 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x19\n" +
 	"\x05level\x18\x02 \x01(\rH\x00R\x05level\x88\x01\x01\x12\x17\n" +
 	"\aat_most\x18\x03 \x01(\bR\x06atMostB\b\n" +
-	"\x06_level\"\xa2\x02\n" +
+	"\x06_level\"\xd4\x02\n" +
 	"\x18WritePermissionsResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\achanged\x18\x02 \x03(\bR\achanged\x12)\n" +
 	"\x04held\x18\x03 \x03(\v2\x15.picket.v1.HeldChangeR\x04held\x12<\n" +
 	"\rstill_allowed\x18\x04 \x03(\v2\x17.picket.v1.RelationshipR\fstillAllowed\x12?\n" +
 	"\rremoved_until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\fremovedUntil\x12,\n" +
-	"\x12removed_walls_only\x18\x06 \x01(\bR\x10removedWallsOnly\"\xa7\x01\n" +
+	"\x12removed_walls_only\x18\x06 \x01(\bR\x10removedWallsOnly\x120\n" +
+	"\x05until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xa7\x01\n" +
 	"\x13PutDocumentsRequest\x121\n" +
 	"\tdocuments\x18\x01 \x03(\v2\x13.picket.v1.DocumentR\tdocuments\x12\x1d\n" +
 	"\n" +
@@ -4540,80 +4550,81 @@ var file_picket_v1_picket_proto_depIdxs = []int32{
 	6,  // 10: picket.v1.WritePermissionsResponse.held:type_name -> picket.v1.HeldChange
 	10, // 11: picket.v1.WritePermissionsResponse.still_allowed:type_name -> picket.v1.Relationship
 	60, // 12: picket.v1.WritePermissionsResponse.removed_until:type_name -> google.protobuf.Timestamp
-	16, // 13: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
-	14, // 14: picket.v1.PutDocumentsRequest.load:type_name -> picket.v1.Load
-	2,  // 15: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
-	48, // 16: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
-	18, // 17: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
-	60, // 18: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
-	60, // 19: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
-	49, // 20: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
-	17, // 21: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
-	50, // 22: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
-	51, // 23: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
-	15, // 24: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
-	21, // 25: picket.v1.PatchDocumentsRequest.patches:type_name -> picket.v1.Patch
-	52, // 26: picket.v1.Patch.metadata:type_name -> picket.v1.Patch.MetadataEntry
-	53, // 27: picket.v1.Patch.metadata_lists:type_name -> picket.v1.Patch.MetadataListsEntry
-	24, // 28: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
-	60, // 29: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
-	54, // 30: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
-	0,  // 31: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
-	55, // 32: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
-	31, // 33: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
-	29, // 34: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
-	61, // 35: picket.v1.Condition.eq:type_name -> google.protobuf.Value
-	62, // 36: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
-	61, // 37: picket.v1.Condition.gt:type_name -> google.protobuf.Value
-	61, // 38: picket.v1.Condition.gte:type_name -> google.protobuf.Value
-	61, // 39: picket.v1.Condition.lt:type_name -> google.protobuf.Value
-	61, // 40: picket.v1.Condition.lte:type_name -> google.protobuf.Value
-	30, // 41: picket.v1.Condition.not:type_name -> picket.v1.Condition
-	38, // 42: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
-	0,  // 43: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
-	36, // 44: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
-	35, // 45: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
-	34, // 46: picket.v1.SearchResponse.profile:type_name -> picket.v1.Stage
-	37, // 47: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
-	56, // 48: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
-	32, // 49: picket.v1.Result.matches:type_name -> picket.v1.Match
-	32, // 50: picket.v1.Result.title_matches:type_name -> picket.v1.Match
-	57, // 51: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
-	58, // 52: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
-	39, // 53: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
-	59, // 54: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
-	40, // 55: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
-	16, // 56: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
-	60, // 57: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
-	62, // 58: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	62, // 59: picket.v1.Patch.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	30, // 60: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	62, // 61: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	3,  // 62: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
-	7,  // 63: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
-	13, // 64: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
-	20, // 65: picket.v1.DocumentService.PatchDocuments:input_type -> picket.v1.PatchDocumentsRequest
-	23, // 66: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
-	26, // 67: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
-	28, // 68: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
-	43, // 69: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
-	41, // 70: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
-	45, // 71: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
-	12, // 72: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
-	8,  // 73: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
-	19, // 74: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
-	22, // 75: picket.v1.DocumentService.PatchDocuments:output_type -> picket.v1.PatchDocumentsResponse
-	25, // 76: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
-	27, // 77: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
-	33, // 78: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
-	44, // 79: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
-	42, // 80: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
-	46, // 81: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
-	72, // [72:82] is the sub-list for method output_type
-	62, // [62:72] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	60, // 13: picket.v1.WritePermissionsResponse.until:type_name -> google.protobuf.Timestamp
+	16, // 14: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
+	14, // 15: picket.v1.PutDocumentsRequest.load:type_name -> picket.v1.Load
+	2,  // 16: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
+	48, // 17: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
+	18, // 18: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
+	60, // 19: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
+	60, // 20: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
+	49, // 21: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
+	17, // 22: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
+	50, // 23: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
+	51, // 24: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
+	15, // 25: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
+	21, // 26: picket.v1.PatchDocumentsRequest.patches:type_name -> picket.v1.Patch
+	52, // 27: picket.v1.Patch.metadata:type_name -> picket.v1.Patch.MetadataEntry
+	53, // 28: picket.v1.Patch.metadata_lists:type_name -> picket.v1.Patch.MetadataListsEntry
+	24, // 29: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
+	60, // 30: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
+	54, // 31: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
+	0,  // 32: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
+	55, // 33: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
+	31, // 34: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
+	29, // 35: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
+	61, // 36: picket.v1.Condition.eq:type_name -> google.protobuf.Value
+	62, // 37: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
+	61, // 38: picket.v1.Condition.gt:type_name -> google.protobuf.Value
+	61, // 39: picket.v1.Condition.gte:type_name -> google.protobuf.Value
+	61, // 40: picket.v1.Condition.lt:type_name -> google.protobuf.Value
+	61, // 41: picket.v1.Condition.lte:type_name -> google.protobuf.Value
+	30, // 42: picket.v1.Condition.not:type_name -> picket.v1.Condition
+	38, // 43: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
+	0,  // 44: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
+	36, // 45: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
+	35, // 46: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
+	34, // 47: picket.v1.SearchResponse.profile:type_name -> picket.v1.Stage
+	37, // 48: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
+	56, // 49: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
+	32, // 50: picket.v1.Result.matches:type_name -> picket.v1.Match
+	32, // 51: picket.v1.Result.title_matches:type_name -> picket.v1.Match
+	57, // 52: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
+	58, // 53: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
+	39, // 54: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
+	59, // 55: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
+	40, // 56: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
+	16, // 57: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
+	60, // 58: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
+	62, // 59: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	62, // 60: picket.v1.Patch.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	30, // 61: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	62, // 62: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	3,  // 63: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
+	7,  // 64: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
+	13, // 65: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
+	20, // 66: picket.v1.DocumentService.PatchDocuments:input_type -> picket.v1.PatchDocumentsRequest
+	23, // 67: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
+	26, // 68: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
+	28, // 69: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
+	43, // 70: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
+	41, // 71: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
+	45, // 72: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
+	12, // 73: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
+	8,  // 74: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
+	19, // 75: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
+	22, // 76: picket.v1.DocumentService.PatchDocuments:output_type -> picket.v1.PatchDocumentsResponse
+	25, // 77: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
+	27, // 78: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
+	33, // 79: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
+	44, // 80: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
+	42, // 81: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
+	46, // 82: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
+	73, // [73:83] is the sub-list for method output_type
+	63, // [63:73] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_picket_proto_init() }

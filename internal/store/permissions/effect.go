@@ -1,11 +1,15 @@
 package permissions
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // mostStillAllowed bounds the relationships that an answer names.
@@ -101,4 +105,17 @@ func (w *writer) isWallsOnly(r *picketv1.Relationship) bool {
 	}
 	key, _ := relationshipKey(r)
 	return w.load(key).wallsOnly
+}
+
+// endLeftBy returns the end that stands on a change's viewer or member, or nil.
+func (w *writer) endLeftBy(change *picketv1.PermissionChange) *timestamppb.Timestamp {
+	end := endOf(cmp.Or(change.GetAdd(), change.GetRemove()))
+	if end == nil || w.tx.Protocol() < wire.RulesProtocol {
+		return nil
+	}
+	key, _ := relationshipKey(end)
+	if until := w.until(key); until != noEnd {
+		return keys.EndTimestamp(until)
+	}
+	return nil
 }

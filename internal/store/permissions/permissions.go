@@ -185,6 +185,7 @@ func (w *writer) write(cmd *wire.PermissionCommand) ([]byte, error) {
 	w.tree.save()
 	if w.req.CheckEffect {
 		w.details.StillAllowed = w.stillAllowed(w.req.Changes[0].GetRemove())
+		w.details.Until = w.endLeftBy(w.req.Changes[0])
 	}
 	if err := cmp.Or(w.err, w.refuseUnknown()); err != nil {
 		return nil, err

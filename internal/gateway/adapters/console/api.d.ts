@@ -41,7 +41,9 @@ type Preview = Listing & {
   }[];
 };
 type Write = { changes: ({ add: Relationship } | { remove: Relationship })[]; keepWalls: boolean; checkEffect?: boolean; requestId?: string };
-type Saved = { token: string; changed: boolean[]; held?: object[]; stillAllowed?: Relationship[]; removedUntil?: string; removedWallsOnly?: boolean };
+type Saved = {
+  token: string; changed: boolean[]; held?: object[]; stillAllowed?: Relationship[]; removedUntil?: string; removedWallsOnly?: boolean; until?: string;
+};
 type Login = { clientId: string; authUrl: string; tokenUrl: string };
 type Decoded = { permissionRevision?: string; versionRevision?: string; time?: string };
 type AccessPath = { principals: string[]; objects: string[]; until?: string };
@@ -64,7 +66,7 @@ type ClusterStatus = {
 type Suspicion = { taker: string; reason?: string; traces?: { hash: string; files?: number }[]; name?: string; folder?: string; chunks?: number[] };
 type HeldItem = {
   object: string; suspicion: Suspicion; keptOut?: string[]; limits?: string[]; level?: number; withheld?: boolean; expiresAt?: string;
-  retracted?: boolean; textHeldBack?: boolean; waits?: boolean; moreTraces?: number; state: string;
+  retracted?: boolean; textHeldBack?: boolean; waits?: boolean; moreTraces?: number; state: string; passedTo?: string[];
 };
 type Question = { name: string; giver: string; opened?: string; held: HeldItem[]; state: string };
 type Shown = { name: string; holder?: string; expectedState: string };

@@ -16,6 +16,7 @@ import (
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
@@ -98,7 +99,7 @@ func (s *Service) CanSee(ctx context.Context, req *picketv1.CanSeeRequest) (*pic
 func (s *Service) Preview(ctx context.Context, req *picketv1.PreviewRequest) (*picketv1.PreviewResponse, error) {
 	resp := &picketv1.PreviewResponse{}
 	return resp, s.serve(ctx, req.PageToken, resp, func() (*listing, error) {
-		command, err := commandOf(req)
+		command, err := commandOf(req, credential.Of(ctx))
 		if err == nil {
 			err = permissions.CheckUpgraded(ctx, s.Permissions, req.Write)
 		}
@@ -122,7 +123,7 @@ func (s *Service) Preview(ctx context.Context, req *picketv1.PreviewRequest) (*p
 	})
 }
 
-func commandOf(req *picketv1.PreviewRequest) (_ []byte, err error) {
+func commandOf(req *picketv1.PreviewRequest, caller *credential.Caller) (_ []byte, err error) {
 	if req.Write == nil {
 		return nil, refusal.Invalid("write is missing")
 	}
@@ -136,7 +137,8 @@ func commandOf(req *picketv1.PreviewRequest) (_ []byte, err error) {
 		}
 	}
 	req.Write.Changes = changes
-	command := &wire.PermissionCommand{MayLift: true, DryRun: true} // the most that any key could open
+	// A caller is shown its own write's effect. One that can't write is shown the most that any key could open.
+	command := &wire.PermissionCommand{MayLift: caller.Has(credential.Lift) || !caller.Has(credential.Permissions), DryRun: true}
 	if command.Request, err = req.Write.MarshalVT(); err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ import { decode, inFull } from "./snapshot.js";
 const mostGroups = 12;
 
 /** What held at a past snapshot never changes. */
-const explanation = live((notice) => fill("explanation", notice), () => (isPast ? 3600_000 : 1000));
+const explanation = live((notice) => fill("explanation", notice), () => (isPast ? 3600_000 : 1000), "view-search");
 let isPast = false;
 let mayRevoke = false;
 

@@ -138,7 +138,8 @@ async function answer(wanted) {
   try {
     const parts = await readPages(question, { doc, user, name: any, from: from ? `${from}T00:00:00Z` : undefined, write }, wanted, signal);
     const rows = parts.flatMap((part) => part.rows);
-    const doubt = rows.length === 0 && names.length > 0 ? await misspelt(...names) : "";
+    const isPreview = Boolean(subject); // a move to a misspelt folder has rows, since all readers lose
+    const doubt = (rows.length === 0 || isPreview) && names.length > 0 ? await misspelt(...names) : "";
     const snapshot = parts[0].snapshot ? await decode(parts[0].snapshot) : undefined;
     if (signal.aborted) return;
     const time = new Date(snapshot?.time ?? began);

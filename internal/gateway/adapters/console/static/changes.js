@@ -4,7 +4,8 @@ import { call, gatewayTime, may, misspelt, Unanswered } from "./api.js";
 import { button, byId, el, failure, field, fill, name, onSubmit, plural, reveal, utc, waiting } from "./dom.js";
 
 /** @typedef {"add" | "remove"} Verb */
-/** @typedef {{changed?: boolean, isHeld?: boolean, wasWallsOnly?: boolean, stillAllowed?: Relationship[], unanswered?: Write}} Outcome changed is unset if no answer came */
+/** @typedef {{changed?: boolean, isHeld?: boolean, wasWallsOnly?: boolean, stillAllowed?: Relationship[], end?: string, unanswered?: Write}} Outcome
+ * changed is unset if no answer came, and end is the one that the relationship has afterwards */
 /** @typedef {{verb: Verb, relationship: Relationship, time: string} & Outcome} Change */
 
 const logItem = "picket.changes";
@@ -32,6 +33,14 @@ export function startChanges(caller) {
 /** @param {Relationship} relationship */
 const inWords = ({ subject, relation, object, until }) => el("span", name(subject), ` as ${relation} of `, name(object), !!until && ` until ${utc(until)}`);
 
+/** Says what a grant does to the end that its relationship had when this tab revoked it. @param {Relationship} relationship */
+function fateOfEnd(relationship) {
+  const last = readLog().find((change) => keyOf(change) === keyOf({ relationship }) && change.changed);
+  if (last?.verb !== "remove" || relationship.until) return false;
+  if (last.end) return el("span.end", `. It keeps its end, ${utc(last.end)}.`);
+  return !!last.relationship.until && el("span.end", `, with no end. It had one, ${utc(last.relationship.until)}, which Grant back would keep.`);
+}
+
 /**
  * Asks first, since one relationship may stand for thousands of users.
  * @param {Verb} verb
@@ -42,7 +51,7 @@ export function confirmChange(verb, relationship, undone) {
   const dialog = /** @type {HTMLDialogElement} */ (byId("confirm"));
   const word = verb === "add" ? "Grant" : "Revoke";
   fill("confirm-title", `${word} this?`);
-  fill("confirm-text", inWords(relationship));
+  fill("confirm-text", inWords(relationship), verb === "add" && fateOfEnd(relationship));
   byId("confirm-walls").hidden = verb !== "remove" || relationship.relation !== "member";
   fill("confirm-yes", word);
   byId("confirm-yes").className = verb === "add" ? "primary" : "primary danger";
@@ -117,10 +126,10 @@ async function change(verb, relationship, undone) {
   try {
     if (undone?.length) relationship = { ...relationship, until: await removedUntil(undone) };
     const requestId = crypto.getRandomValues(new Uint32Array(4)).join("-");
-    write = { ...writeOf(verb, relationship), checkEffect: verb === "remove", requestId };
+    write = { ...writeOf(verb, relationship), checkEffect: true, requestId };
     const saved = await send(write, attempts);
     if (verb === "remove") relationship = { ...relationship, until: saved.removedUntil }; // so that it is granted back as it was
-    log({ changed: saved.changed[0], isHeld: Boolean(saved.held), wasWallsOnly: saved.removedWallsOnly, stillAllowed: saved.stillAllowed });
+    log({ changed: saved.changed[0], isHeld: Boolean(saved.held), wasWallsOnly: saved.removedWallsOnly, stillAllowed: saved.stillAllowed, end: saved.until });
     fill("change-error");
     if (verb === "add") grant = saved.token;
   } catch (error) {
@@ -137,9 +146,10 @@ async function change(verb, relationship, undone) {
 const readLog = () => JSON.parse(sessionStorage.getItem(logItem) ?? "[]");
 
 /** Says what happened, which may not be what was asked for. @param {Change} change */
-function heading({ verb, changed, isHeld }) {
+function heading({ verb, changed, isHeld, end }) {
   const done = verb === "add" ? "granted" : "revoked";
   if (changed === undefined) return `Perhaps ${done} `;
+  if (verb === "add" && end && new Date(end) <= gatewayTime()) return "Gives nothing, since its end has passed: ";
   if (changed) return verb === "add" ? "Granted " : "Revoked ";
   if (isHeld) return `Not ${done}, but held back: `;
   return verb === "add" ? "Already granted: " : "Nothing to revoke: ";
@@ -156,7 +166,7 @@ function remainingAccess({ relationship: { subject, relation, object }, stillAll
     ...stillAllowed.map((way) => el("p", inWords(way), " ", isLatest && button("link.danger", "Revoke", () => confirmChange("remove", way)))));
 }
 
-/** @param {Change} change */
+/** @param {{relationship: Relationship}} change */
 const keyOf = ({ relationship }) => JSON.stringify([relationship.subject, relationship.relation, relationship.object]);
 
 /**
@@ -176,12 +186,12 @@ function unansweredTries(log) {
 function showLog() {
   const superseded = new Set();
   fill("change-log", ...readLog().map((change, i, log) => {
-    const { verb, relationship, changed, isHeld, wasWallsOnly, time } = change;
+    const { verb, relationship, changed, isHeld, wasWallsOnly, end, time } = change;
     const key = keyOf(change);
     const undoable = changed !== false && !wasWallsOnly && !superseded.has(key);
     if (changed !== false) superseded.add(key);
     return el("li",
-      el("div", el("b", heading(change)), inWords(relationship), el("span.faint", ` ${time} UTC`),
+      el("div", el("b", heading(change)), inWords({ ...relationship, until: end ?? relationship.until }), el("span.faint", ` ${time} UTC`),
         wasWallsOnly && el("p.faint", "It was walls-only, so there is no grant to give back."),
         isHeld && el("p.faint", changed ? "The walls and level that came with it stay, until picket lift ends them." : "picket lift lists it, with the reason.")),
       undoable && changed === undefined && button("undo.again", "Send again", () => confirmChange(verb, relationship)),

@@ -12,7 +12,7 @@ let mayCheckNames = false;
 /** The document of the latest hold that this page placed. */
 let placed = "";
 
-const reading = live((notice) => fill("kept", notice), () => 30_000);
+const reading = live((notice) => fill("kept", notice), () => 30_000, "view-holds");
 
 /** @param {Caller} caller */
 export function startHolds(caller) {

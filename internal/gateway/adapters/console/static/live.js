@@ -1,6 +1,6 @@
 // Keeps a part of the page true: it shows only the latest answer, and takes down one that it can't confirm.
 
-import { failure, waiting } from "./dom.js";
+import { byId, failure, waiting } from "./dom.js";
 
 /** How long an answer stays on show while its repeat is unanswered. */
 const graceMs = 3000;
@@ -8,8 +8,9 @@ const graceMs = 3000;
 /**
  * @param {(notice: HTMLElement) => void} takeDown puts a notice in the place of the answer
  * @param {() => number} periodMs how long to pause between repeats, which run only while the tab is in view
+ * @param {string} [view] the id of the view that has the answer, if it is asked for again when that is opened
  */
-export function live(takeDown, periodMs) {
+export function live(takeDown, periodMs, view) {
   /** @typedef {(grant?: string) => Promise<() => void>} Question calls the gateway, and returns what draws the answer */
   /** @type {Question | undefined} */
   let question;
@@ -28,7 +29,14 @@ export function live(takeDown, periodMs) {
     pause = setTimeout(() => (document.hidden ? takeDown(waiting("Checking…")) : repeat()), periodMs());
   }
 
-  document.addEventListener("visibilitychange", () => document.hidden || repeat());
+  /** What comes back into view may have been revoked or purged meanwhile. */
+  function recheck() {
+    if (question && view) takeDown(waiting("Checking…"));
+    repeat();
+  }
+
+  document.addEventListener("visibilitychange", () => document.hidden || recheck());
+  if (view) byId(view).addEventListener("shown", recheck);
   return {
     repeat,
     /** @param {Question} [next] none ends the repeats */

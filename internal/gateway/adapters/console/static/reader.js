@@ -8,7 +8,7 @@ const dialog = /** @type {HTMLDialogElement} */ (byId("reader"));
 const reader = live((notice) => {
   fill("reader-title", "Document");
   fill("reader-text", notice);
-}, () => 60_000);
+}, () => 60_000, "view-search");
 dialog.addEventListener("close", () => dialog.open || reader.ask());
 
 /**

@@ -32,6 +32,7 @@ export function startReview(signedIn) {
   const showIfCurrent = () => location.hash === "#review" && list();
   addEventListener("hashchange", showIfCurrent);
   byId("review-refresh").addEventListener("click", list);
+  document.addEventListener("visibilitychange", () => document.querySelectorAll(".traces").forEach((quoted) => quoted.replaceChildren()));
   showIfCurrent();
 }
 
@@ -40,22 +41,32 @@ async function list() {
   try {
     const { questions = [] } = await call("ReviewService/ListQuestions", {});
     fill("review-total", questions.length > 0 ? plural(questions.length, "open question") : "No question is open");
-    byId("questions").replaceChildren(...questions.slice(0, mostQuestions).map(drawQuestion));
+    byId("questions").replaceChildren(...questions.slice(0, mostQuestions).map((question) => drawQuestion(question, mostHeld)));
     if (questions.length > mostQuestions) byId("questions").append(el("p.faint", `These are the oldest ${mostQuestions}.`));
   } catch (error) {
     byId("questions").replaceChildren(failure(error));
   }
 }
 
-/** @param {Question} question */
-function drawQuestion({ name: id, giver, opened, held, state }) {
-  const more = held.length - mostHeld;
-  return el("section.card.question",
+/**
+ * A whole question can be answered only once all of its rows are on the page.
+ * @param {Question} question
+ * @param {number} rows
+ * @returns {HTMLElement}
+ */
+function drawQuestion(question, rows) {
+  const { name: id, giver, opened, held, state } = question;
+  const card = el("section.card.question",
     el("div.bar", el("h2", "From ", name(giver)), el("span.faint", el("code", id), !!opened && ` · since ${utc(opened)}`)),
-    el("ul", ...held.slice(0, mostHeld).map((item) => drawHeld(id, item, held.length > 1))),
-    more > 0 && el("p.faint", `and ${count(more)} more, which picket review ${id} lists`),
-    drawAnswers({ name: id, expectedState: state }, held.length > 1 ? ` all ${count(held.length)}` : ""));
+    el("ul", ...held.slice(0, rows).map((item) => drawHeld(id, item, held.length > 1))),
+    held.length > rows
+      ? button("link.more", `Show all ${count(held.length)}, to answer them together`, () => card.replaceWith(drawQuestion(question, held.length)))
+      : drawAnswers({ name: id, expectedState: state }, held.length > 1 ? ` all ${count(held.length)}` : ""));
+  return card;
 }
+
+/** @param {string[]} objects */
+const names = (objects) => objects.flatMap((object, i) => (i > 0 ? [", ", name(object)] : [name(object)]));
 
 /**
  * @param {string} question
@@ -63,13 +74,14 @@ function drawQuestion({ name: id, giver, opened, held, state }) {
  * @param {boolean} hasOthers
  */
 function drawHeld(question, item, hasOthers) {
-  const { object, suspicion: { taker, reason = "", name: file, folder } } = item;
+  const { object, passedTo = [], suspicion: { taker, reason = "", name: file, folder } } = item;
   return el("li",
     el("p", name(object), ...(taker === object ? [] : [" got it through ", name(taker), ", which"]), ` ${reasons[reason] ?? "may come from the giver"}`),
     el("p.effects", ...effects(item).map((effect) => el("span.tag", effect))),
     !!file && el("p.faint", "shares the name ", name(file)),
     !!folder && el("p.faint", "shares the folder ", name(folder)),
     reason !== "REASON_DOUBTED_TEXT" && drawTraces(item),
+    passedTo.length > 0 && el("p.notice.warn.passed", "An answer for this one also settles what has passed on to ", ...names(passedTo), "."),
     hasOthers && drawAnswers({ name: question, holder: object, expectedState: item.state }, " this one"));
 }
 
@@ -151,9 +163,10 @@ async function send(answer) {
     const released = answer.verdict === "VERDICT_RELEASE";
     const needsImport = released && answered.some(({ held }) => held.some((item) => item.retracted || item.textHeldBack || item.waits));
     const subject = name(answer.holder ?? answer.name);
+    const objects = [...new Set(answered.flatMap(({ held }) => held.map(({ object }) => object)))];
     fill("review-outcome", answered.length === 0
       ? el("p.notice", "Nothing is open under ", subject, ". It has been answered already, and that answer stands.")
-      : el("p.notice.good", released ? "Released " : "Kept ", subject, ".",
+      : el("p.notice.good", released ? "Released " : "Kept ", ...names(objects), ".",
         needsImport && " Text that was retracted, held back or not loaded is served after the next import."));
   } catch (error) {
     fill("review-outcome", failure(error));

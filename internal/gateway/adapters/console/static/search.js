@@ -25,7 +25,7 @@ const results = live((notice) => {
   fill("gone");
   suggestFields([]);
   fill("results", notice);
-}, () => (field("watch").checked ? 1000 : 60_000));
+}, () => (field("watch").checked ? 1000 : 60_000), "view-search");
 let mayExplain = false;
 let mayCheckNames = false;
 let isStaff = false;
