@@ -151,6 +151,8 @@ func TestTheConsoleShowsAnEndAndGrantsItBack(t *testing.T) {
 	b.click("#confirm-yes")
 	b.mentions("#change-log li", "Gives nothing, since its end has passed: user:carl")
 	s.sees("carl", "a", false)
+	picket(t, "revoke", "--dir", c.Dir, "doc:a", "viewer", "user:carl")
+	require.Contains(t, picket(t, "grant", "--dir", c.Dir, "doc:a", "viewer", "user:carl"), "gives nothing from 2020-01-0")
 }
 
 func TestTheConsoleGrantsBackOnlyWhatGranted(t *testing.T) {

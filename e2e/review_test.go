@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -188,4 +189,15 @@ func TestConsoleReview(t *testing.T) {
 	b.click(".confirm")
 	b.mentions("#review-outcome", "Nothing is open")
 	s.sees("ana", "unseen", false)
+
+	t.Log("no answer covers a row that the page doesn't show")
+	for i := range 21 {
+		s.suspect("walled", fmt.Sprint("letter-", i))
+	}
+	b.click("#review-refresh")
+	b.mentions(".question .more", "Show all 21")
+	b.shows(".question > .pair")
+	b.click(".question .more")
+	b.mentions(".question li:nth-child(21)", "doc:letter-")
+	b.mentions(".question > .pair .release", "Release all 21")
 }

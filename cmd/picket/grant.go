@@ -144,7 +144,7 @@ func permissionCommand(cmd *cobra.Command, parse func(args []string) (*picketv1.
 			return err
 		}
 		req.Changes = []*picketv1.PermissionChange{change}
-		req.KeepWalls, req.CheckEffect = change.GetRemove() != nil, change.GetRemove() != nil
+		req.KeepWalls, req.CheckEffect = change.GetRemove() != nil, change.GetRemove() != nil || change.GetAdd() != nil
 		if preview.wanted() {
 			return preview.print(cmd, c, req)
 		}
@@ -192,6 +192,10 @@ func sayEffect(cmd *cobra.Command, change *picketv1.PermissionChange, saved *pic
 	}
 	if len(ways) > 0 {
 		fmt.Fprintln(cmd.OutOrStdout(), "But", still)
+	}
+	if saved.GetChanged()[0] && keepsItsEnd(change.GetAdd()) && saved.Until != nil {
+		fmt.Fprintf(cmd.OutOrStdout(), "It keeps its end, and gives nothing from %s: give --until or --never-ends to renew it.\n",
+			saved.Until.AsTime().Format(time.RFC3339))
 	}
 	if len(saved.GetHeld()) > 0 {
 		fmt.Fprintln(cmd.OutOrStdout(),

@@ -1,6 +1,6 @@
 # The console says "Granted" for a grant that gives nothing
 
-**Open.** Found by an independent check of the console, run by a model.
+**Mended:** see [what the console says](console-says-what-it-did.md). Found by an independent check of the console, run by a model.
 
 **How it shows.** The console says "Granted" for a grant whose end has passed and stays, so that it gives nothing.
 

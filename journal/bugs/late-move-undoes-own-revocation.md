@@ -1,6 +1,6 @@
 # A late move undoes a revocation on the thing that moves
 
-**Open.** Found by an independent check of the fixes, run by a model.
+**Mended:** see [when a move is late](../late-moves.md). Found by an independent check of the fixes, run by a model.
 
 **How it shows.** A late move, or one with `based_on`, isn't refused if it lets back in a viewer who was since revoked on the thing that moves, or shut out by a move of its folder.
 

@@ -1,6 +1,6 @@
 # A release without `--seen` covers a later wall
 
-Found by an independent check of loads, run by a model. **Open.**
+Found by an independent check of loads, run by a model. **Mended:** see [what an answer covers](../what-an-answer-covers.md).
 
 **How it shows.** A person reads a question, a second wall joins it, and `picket review --release` lifts both. With `--seen`, and in the console, the answer is refused.
 

@@ -40,6 +40,9 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if tx.Protocol() >= summariesProtocol {
 		tx = groupClosingTxn{tx}
 	}
+	if tx.Protocol() >= wire.RulesProtocol {
+		tx = narrowingTxn{tx}
+	}
 	err := raw.Apply(tx, cmd.Raw)
 	if err == nil && len(req.SourceNote) > 0 && tx.Revision() != 0 {
 		err = saveNote(tx, &req)
@@ -295,6 +298,7 @@ func (w *writer) save(before, after *slot, source string) (saved bool) {
 	case after.sameFact(before):
 		return w.store(before, after)
 	case relation == keys.Parent:
+		w.guardLostGrants(before, after, source)
 		w.move(before, after, source)
 		w.judgeMove(before, after, source)
 	case relation == keys.MemberOf:
