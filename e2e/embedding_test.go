@@ -166,11 +166,33 @@ func TestInitChecksTheEmbedding(t *testing.T) {
 	}
 }
 
+// inputsOf leaves out the known text that ends each call.
 func inputsOf(calls []embedtest.Request) (inputs []string) {
 	for _, call := range calls {
 		inputs = append(inputs, call.Input...)
 	}
-	return inputs
+	return slices.DeleteFunc(inputs, func(input string) bool { return input == endpoint.Probe })
+}
+
+// refusingText is a model that fails on one text.
+func refusingText(text string) embedtest.Fault {
+	return func(w http.ResponseWriter, _ *http.Request, asked embedtest.Request) bool {
+		isBad := slices.Contains(asked.Input, text)
+		if isBad {
+			embedtest.Refuse(w, http.StatusBadRequest, "", "embedding contains NaN")
+		}
+		return isBad
+	}
+}
+
+// otherModel gives other vectors under the same name.
+func otherModel(w http.ResponseWriter, _ *http.Request, asked embedtest.Request) bool {
+	asked.Input = slices.Clone(asked.Input)
+	for i, text := range asked.Input {
+		asked.Input[i] = strings.ReplaceAll(text+" ", " ", "2 ")
+	}
+	embedtest.Answer(w, asked)
+	return true
 }
 
 func TestAClusterThatEmbedsThroughAnEndpoint(t *testing.T) {
@@ -273,6 +295,47 @@ func TestAClusterThatEmbedsThroughAnEndpoint(t *testing.T) {
 			require.Empty(t, found.Results)
 		}
 		require.NoError(t, <-put)
+	})
+
+	t.Run("an edited copy gets a new vector for what was edited", func(t *testing.T) {
+		s := s.in(t)
+		s.share("ana", doc("memo", "dismissal", "heading"))
+		edited := s.get("ana", "memo").Document
+		edited.Chunks[0].Text = "parking"
+		service.TakeCalls()
+		s.requireVersions([]uint64{2}, edited)
+		require.Equal(t, []string{"parking"}, inputsOf(service.TakeCalls()))
+		stored := s.get("ana", "memo").Document.Chunks
+		require.InDelta(t, 1, cosine(embedtest.Vector("parking", dimensions), stored[0].Vector), 0.001)
+		require.Equal(t, edited.Chunks[1].Vector, stored[1].Vector)
+	})
+
+	t.Run("a chunk that the model can't embed is named, and a load stores the rest", func(t *testing.T) {
+		s := s.in(t)
+		service.SetFault(refusingText("0 0 0"))
+		defer service.SetFault(nil)
+		s.share("ana", doc("ledger", "old figure"))
+		_, err := s.PutDocuments(s.ctx(), docs(doc("innocent", "hail"), doc("ledger", "totals", "0 0 0")))
+		refused(t, err, connect.CodeFailedPrecondition, `chunk 1 of "ledger"`, "nothing was done")
+		printed := mustRun(t, "import", "--dir", c.Dir, inputFile(t, "ledger.jsonl",
+			`{"id": "innocent", "chunks": [{"text": "hail"}]}`, `{"id": "ledger", "chunks": [{"text": "totals"}, {"text": "0 0 0"}]}`))
+		require.Contains(t, printed, `"ledger", chunks [1]`)
+		require.Contains(t, printed, "1 added, 1 replaced")
+		stored := s.get("ana", "ledger").Document.Chunks
+		require.NotEmpty(t, stored[0].Vector)
+		require.Equal(t, "0 0 0", stored[1].Text)
+	})
+
+	t.Run("another model is refused, also by a gateway that has never met the right one", func(t *testing.T) {
+		s, gateway := s.in(t), c.ByRole(cluster.Gateway)[0].Name
+		c.Stop(gateway)
+		service.SetFault(otherModel)
+		defer service.SetFault(nil)
+		c.Start(gateway)
+		c.WaitReady()
+		refused(t, errorOf(s.Search(s.ctx(), byMeaning("flood"))), connect.CodeFailedPrecondition, "another model")
+		refused(t, errorOf(s.PutDocuments(s.ctx(), docs(doc("unsaved", "words")))), connect.CodeFailedPrecondition, "another model")
+		require.Contains(t, mustRun(t, "status", "--dir", c.Dir), "another model")
 	})
 
 	t.Run("a wrong key is reported and never shown, and can be replaced", func(t *testing.T) {

@@ -75,6 +75,23 @@ func TestAChangeOfModelKeepsEveryRestriction(t *testing.T) {
 		requireRestricted(t, c, directoryKey, true)
 	})
 
+	t.Run("to a model that fails on one text", func(t *testing.T) {
+		service := embedtest.Start(t)
+		service.SetFault(refusingText("fire"))
+		_, s, said := change(t, withEndpoint(t, service, 96))
+		require.Contains(t, said, `chunk 1 of "perils"`)
+		require.Equal(t, "flood", nearest(s, "inundation").GetText())
+		require.Equal(t, "fire", s.get("ana", "perils").GetDocument().GetChunks()[1].GetText())
+	})
+
+	t.Run("to another model under the old name", func(t *testing.T) {
+		service := embedtest.Start(t)
+		service.SetFault(otherModel)
+		_, s, _ := change(t, withEndpoint(t, service, 48))
+		_, err := s.Search(s.ctx(), &pb.SearchRequest{User: "ana", Text: "flood", Mode: byVector})
+		require.ErrorContains(t, err, "another model")
+	})
+
 	t.Run("to the built-in embedding", func(t *testing.T) {
 		c, s, _ := change(t, cluster.Embedding{})
 		require.InDelta(t, 1, nearest(s, "flood").GetScore(), 0.02)
@@ -136,7 +153,7 @@ func TestAnInterruptedChangeOfModelPaysOnce(t *testing.T) {
 		default:
 			mu.Lock()
 			defer mu.Unlock()
-			paid = append(paid, asked.Input...)
+			paid = append(paid, inputsOf([]embedtest.Request{asked})...)
 			return false
 		}
 		return true

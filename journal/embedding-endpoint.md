@@ -1,5 +1,7 @@
 # The embedding endpoint
 
+What it says of bad vectors and long texts is outdated: see embedding-faithfully.md.
+
 **Library.** OpenAI's Go SDK is large, and has a default URL and key in the environment, which must not exist here. The
 call is one small JSON request, so it is written out, with `cenkalti/backoff` for the repeats. The limits are those of the
 API's reference as quoted by several clients: 2,048 inputs, 300,000 tokens, and 8,192 tokens an input. Counting bytes

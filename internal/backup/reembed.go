@@ -116,11 +116,11 @@ func (e *reembedder) replaceVectors(ctx context.Context, docs []*document) error
 			searched = append(searched, d)
 		}
 	}
-	byText := map[string][]*picketv1.Chunk{}
+	byText := map[string][]chunkOf{}
 	for _, d := range searched {
 		for i, chunk := range d.content.Chunks {
 			if embed.HasWords(chunk.Text) && e.fates[string(d.key)].serves(d.version, uint32(i)) {
-				byText[chunk.Text] = append(byText[chunk.Text], chunk)
+				byText[chunk.Text] = append(byText[chunk.Text], chunkOf{d, i})
 			}
 		}
 	}
@@ -130,12 +130,26 @@ func (e *reembedder) replaceVectors(ctx context.Context, docs []*document) error
 			return err
 		}
 		for i, text := range texts {
-			for _, chunk := range byText[text] {
-				chunk.Vector = embedded[i].Vector
+			for _, at := range byText[text] {
+				e.setVector(at, embedded[i].Vector)
 			}
 		}
 	}
 	return nil
+}
+
+// A chunkOf is a position in a document.
+type chunkOf struct {
+	*document
+	position int
+}
+
+// setVector names a chunk that the model has given no vector. Its text is whole, so it holds up no restore.
+func (e *reembedder) setVector(at chunkOf, vector []float32) {
+	at.content.Chunks[at.position].Vector = vector
+	if len(vector) == 0 {
+		e.Say("The model gives no vector for chunk %d of %q, which will be found only by its words.", at.position, at.content.Id)
+	}
 }
 
 // isSearched is false for a kept version, whose text is sent to no endpoint.

@@ -60,6 +60,9 @@ func Run(ctx context.Context, cfg view.Config) error {
 	defer g.Peers.Close()
 	g.Follower.File = filepath.Join(cfg.Node.DataDir, mirror.FileName)
 	g.Gate = gate.New(gate.Following(g.Follower, g.Stores), g.Tokens, g.compareValues)
+	if g.Endpoint != nil {
+		g.Gate.TieVectors()
+	}
 	g.secrets = secrets.New(g.View, held)
 	g.writes = write.New(g.View, g.secrets)
 	g.secrets.SwapControl = g.writes.SwapControl

@@ -2,24 +2,16 @@ package node
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/google/renameio/v2"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/cluster/transport"
-	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/embed"
 	"larkmoor.example/picket/internal/text/embed/endpoint"
 )
-
-// embedTimeout is how long a restore's call waits for the endpoint.
-const embedTimeout = 4 * time.Minute
 
 // spaceFile, in an index node's data directory, says which vectors its content has.
 const spaceFile, spaceFormat = "embedding.json", 1
@@ -54,33 +46,11 @@ func (p *process) checkSpace() error {
 	return nil
 }
 
-// serveEndpoint returns a gateway's client of the endpoint, and lets a restore use it. It returns nil if the cluster has none.
-func (p *process) serveEndpoint() (*endpoint.Client, error) {
+// newEndpoint returns a gateway's client of the endpoint, or nil if the cluster has none.
+func (p *process) newEndpoint() (*endpoint.Client, error) {
 	e := p.settings.Embedding
 	if e.URL == "" {
 		return nil, nil
 	}
-	client, err := endpoint.New(e.Config, e.Space)
-	if err != nil {
-		return nil, err
-	}
-	p.server.Handle(wire.MethodEmbed, transport.Handler(func(ctx context.Context, req *picketv1.Document) (*picketv1.Document, error) {
-		return embedChunks(ctx, client, req.Chunks)
-	}))
-	return client, nil
-}
-
-func embedChunks(ctx context.Context, client *endpoint.Client, chunks []*picketv1.Chunk) (*picketv1.Document, error) {
-	texts := make([]string, len(chunks))
-	for i, chunk := range chunks {
-		texts[i] = chunk.Text
-	}
-	ctx, cancel := context.WithTimeout(ctx, embedTimeout)
-	defer cancel()
-	vectors, err := client.Vectors(ctx, texts)
-	resp := &picketv1.Document{}
-	for _, vector := range vectors {
-		resp.Chunks = append(resp.Chunks, &picketv1.Chunk{Vector: vector})
-	}
-	return resp, err
+	return endpoint.New(e.Config, e.Space)
 }

@@ -261,7 +261,7 @@ func (p *process) run(ctx context.Context) error {
 			Permissions: stores[0], Versions: stores[1],
 		})
 	default:
-		embedder, err := p.serveEndpoint()
+		embedder, err := p.newEndpoint()
 		if err != nil {
 			return err
 		}

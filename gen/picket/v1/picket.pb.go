@@ -1502,8 +1502,11 @@ type LoadOutcome struct {
 	// Those of held_chunks that only might have text that a release up to 0.1.2 retracted.
 	// Load.reinstate_unknown_through ends that.
 	DoubtedChunks []uint32 `protobuf:"varint,5,rep,packed,name=doubted_chunks,json=doubtedChunks,proto3" json:"doubted_chunks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The chunks that were stored without a vector, since the embedding model gives their text none.
+	// They are found only by their words.
+	UnembeddedChunks []uint32 `protobuf:"varint,30,rep,packed,name=unembedded_chunks,json=unembeddedChunks,proto3" json:"unembedded_chunks,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LoadOutcome) Reset() {
@@ -1567,6 +1570,13 @@ func (x *LoadOutcome) GetStale() bool {
 func (x *LoadOutcome) GetDoubtedChunks() []uint32 {
 	if x != nil {
 		return x.DoubtedChunks
+	}
+	return nil
+}
+
+func (x *LoadOutcome) GetUnembeddedChunks() []uint32 {
+	if x != nil {
+		return x.UnembeddedChunks
 	}
 	return nil
 }
@@ -1828,7 +1838,10 @@ type Chunk struct {
 	Text   string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	Vector []float32              `protobuf:"fixed32,2,rep,packed,name=vector,proto3" json:"vector,omitempty"`
 	// Such as its page. It comes back with the chunk, and is erased with it.
-	Metadata      map[string]string `protobuf:"bytes,30,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Metadata map[string]string `protobuf:"bytes,30,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Set in a copy that was read from a cluster with an embedding endpoint: which text this vector was stored with.
+	// If the copy is put with that vector and another text, the text is embedded anew.
+	VectorOf      []byte `protobuf:"bytes,31,opt,name=vector_of,json=vectorOf,proto3" json:"vector_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1880,6 +1893,13 @@ func (x *Chunk) GetVector() []float32 {
 func (x *Chunk) GetMetadata() map[string]string {
 	if x != nil {
 		return x.Metadata
+	}
+	return nil
+}
+
+func (x *Chunk) GetVectorOf() []byte {
+	if x != nil {
+		return x.VectorOf
 	}
 	return nil
 }
@@ -4177,7 +4197,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x13restrictions_copied\x18\x14 \x01(\bR\x12restrictionsCopied\x12\x1d\n" +
 	"\n" +
 	"only_moves\x18x \x01(\bR\tonlyMoves\x12#\n" +
-	"\rreports_ended\x18y \x01(\bR\freportsEnded\"\xcd\x02\n" +
+	"\rreports_ended\x18y \x01(\bR\freportsEnded\"\xfa\x02\n" +
 	"\vLoadOutcome\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.picket.v1.LoadOutcome.KindR\x04kind\x12\x1f\n" +
 	"\vheld_chunks\x18\x02 \x03(\rR\n" +
@@ -4185,7 +4205,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\vexpiry_kept\x18\x03 \x01(\bR\n" +
 	"expiryKept\x12\x14\n" +
 	"\x05stale\x18\x04 \x01(\bR\x05stale\x12%\n" +
-	"\x0edoubted_chunks\x18\x05 \x03(\rR\rdoubtedChunks\"\x8d\x01\n" +
+	"\x0edoubted_chunks\x18\x05 \x03(\rR\rdoubtedChunks\x12+\n" +
+	"\x11unembedded_chunks\x18\x1e \x03(\rR\x10unembeddedChunks\"\x8d\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -4231,11 +4252,12 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\bpassages\x18\x02 \x03(\v2!.picket.v1.EarlierReading.PassageR\bpassages\x1a5\n" +
 	"\aPassage\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
-	"\x06chunks\x18\x02 \x03(\rR\x06chunks\"\xac\x01\n" +
+	"\x06chunks\x18\x02 \x03(\rR\x06chunks\"\xc9\x01\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
 	"\x06vector\x18\x02 \x03(\x02R\x06vector\x12:\n" +
-	"\bmetadata\x18\x1e \x03(\v2\x1e.picket.v1.Chunk.MetadataEntryR\bmetadata\x1a;\n" +
+	"\bmetadata\x18\x1e \x03(\v2\x1e.picket.v1.Chunk.MetadataEntryR\bmetadata\x12\x1b\n" +
+	"\tvector_of\x18\x1f \x01(\fR\bvectorOf\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +

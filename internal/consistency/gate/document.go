@@ -10,9 +10,12 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/access"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 // maxAttempts bounds the snapshots that one read tries, for a document that keeps changing under it.
@@ -86,6 +89,9 @@ func (g *Gate) showVersion(
 		if i >= len(visible) || !visible[i] {
 			doc.Chunks[i] = &picketv1.Chunk{}
 		}
+	}
+	if g.tiesVectors && protocol.InForce(wire.RulesProtocol) {
+		embed.TieVectors(doc)
 	}
 	if v.Expires != access.Never {
 		doc.ExpiresAt = timestamppb.New(time.UnixMicro(v.Expires))

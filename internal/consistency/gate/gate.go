@@ -24,7 +24,13 @@ type Gate struct {
 	tokens  token.Codec
 	compare CompareValues
 	checks  sharedChecks
+	// tiesVectors is set by TieVectors.
+	tiesVectors bool
 }
+
+// TieVectors makes each copy of a document tell which text its vectors are for. Call it before the first read, if the
+// cluster makes vectors itself.
+func (g *Gate) TieVectors() { g.tiesVectors = true }
 
 // CompareValues finds the values of a version's metadata that have its retracted text.
 type CompareValues func(ctx context.Context, doc string, version uint64) (fingerprint.Marks, error)

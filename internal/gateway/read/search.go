@@ -58,10 +58,6 @@ func (svc *Service) queryEmbedder() func(context.Context, string) ([]float32, er
 		return nil
 	}
 	return func(ctx context.Context, text string) ([]float32, error) {
-		vectors, err := svc.CallEndpoint(ctx, svc.Lanes.QueryEmbeddings, queryEmbeddingTimeout, []string{text})
-		if err != nil {
-			return nil, err
-		}
-		return vectors[0], nil
+		return view.CallEndpoint(ctx, svc.Lanes.QueryEmbeddings, queryEmbeddingTimeout, svc.Endpoint.QueryVector, text)
 	}
 }

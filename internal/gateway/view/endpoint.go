@@ -9,17 +9,18 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-func (v *View) CallEndpoint(
-	ctx context.Context, lane *admission.Lane, timeout time.Duration, texts []string,
-) ([][]float32, error) {
+// CallEndpoint makes a request's call to the embedding endpoint, with a place in a lane.
+func CallEndpoint[Asked, Answer any](
+	ctx context.Context, lane *admission.Lane, timeout time.Duration, call func(context.Context, Asked) (Answer, error), asked Asked,
+) (none Answer, _ error) {
 	place, err := lane.Open(credential.Of(ctx).Name)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	defer place.Close()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return v.Endpoint.Vectors(ctx, texts)
+	return call(ctx, asked)
 }
 
 // ReportEndpoint warns, since searches by keyword or with a vector go on without it.

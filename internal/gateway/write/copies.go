@@ -98,7 +98,7 @@ func (svc *Service) contentToRepeat(ctx context.Context, put *stagedPut, numbers
 	if svc.Index.IsConfirmed(sealAll(), shards) {
 		return nil, nil, nil
 	}
-	embedder := &putEmbedder{svc, map[string][]float32{}}
+	embedder := &putEmbedder{Service: svc, vectors: map[string][]float32{}}
 	if docs, err = embedder.withVectors(ctx, live, docs); err != nil {
 		return nil, nil, err
 	}

@@ -135,7 +135,7 @@ func (svc *Service) storeAgain(
 	for id, v := range lost {
 		live.Puts, docs = append(live.Puts, &wire.VersionCommand_Put{Version: v}), append(docs, sent[id])
 	}
-	docs, err := (&putEmbedder{svc, map[string][]float32{}}).withVectors(ctx, live, docs)
+	docs, err := (&putEmbedder{Service: svc, vectors: map[string][]float32{}}).withVectors(ctx, live, docs)
 	if err != nil {
 		return err
 	}

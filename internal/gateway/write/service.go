@@ -47,6 +47,7 @@ func New(v *view.View, keeper *secrets.Keeper) *Service {
 	svc := &Service{View: v, secrets: keeper}
 	svc.traces.open(v.Node.DataDir)
 	svc.noteRemovals()
+	svc.serveEndpoint()
 	return svc
 }
 

@@ -17,6 +17,7 @@ import (
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/versions"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 const (
@@ -29,7 +30,12 @@ const (
 // PutDocuments implements picketv1connect.DocumentServiceHandler. The content
 // is durable before the record that names it is proposed, and is confirmed afterwards.
 func (svc *Service) PutDocuments(ctx context.Context, req *picketv1.PutDocumentsRequest) (*picketv1.PutDocumentsResponse, error) {
-	err := admission.Compute(ctx, 0, func(context.Context) error { return validate.PutDocuments(req, svc.Space.Dimensions) })
+	err := admission.Compute(ctx, 0, func(context.Context) error {
+		for _, doc := range req.GetDocuments() {
+			embed.DropStaleVectors(doc)
+		}
+		return validate.PutDocuments(req, svc.Space.Dimensions)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -87,6 +93,9 @@ func (svc *Service) tryPut(
 		return nil, err
 	}
 	docs, err := embedder.withVectors(ctx, plan.Command, req.Documents)
+	if err == nil {
+		err = embedder.nameUnembedded(plan.Command, req)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -288,8 +288,9 @@ func (l *loader) count(entries []entry, outcomes []*picketv1.LoadOutcome) {
 			Chunks:     held,
 			ExpiryKept: outcomes[i].GetExpiryKept(),
 			Doubted:    outcomes[i].GetDoubtedChunks(),
+			Unembedded: outcomes[i].GetUnembeddedChunks(),
 		}
-		if doc.Retracted || len(held) > 0 || doc.ExpiryKept {
+		if doc.Retracted || len(held) > 0 || doc.ExpiryKept || len(doc.Unembedded) > 0 {
 			l.report.HeldDocuments = append(l.report.HeldDocuments, doc)
 		}
 	}

@@ -34,7 +34,7 @@ func (r *Report) String() string {
 	return text.String() + describeQuestions(r.Questions) + describeHeld(r.HeldDocuments) + r.Held.String()
 }
 
-// A HeldDocument is one that isn't served as its file has it, since that would lift a restriction.
+// A HeldDocument is one that isn't served in full: that would lift a restriction, or the embedding model fails on it.
 type HeldDocument struct {
 	ID string `json:"id"`
 	// Retracted is about the whole document, and Chunks gives positions.
@@ -43,10 +43,12 @@ type HeldDocument struct {
 	ExpiryKept bool     `json:"expiry_kept,omitempty"`
 	// Doubted is those of Chunks that only might have retracted text. They are a question for picket review.
 	Doubted []uint32 `json:"doubted,omitempty"`
+	// Unembedded gives the positions of chunks that are served, but found only by their words.
+	Unembedded []uint32 `json:"unembedded,omitempty"`
 }
 
 func describeHeld(held []HeldDocument) string {
-	var retracted, doubted, expiring []string
+	var retracted, doubted, expiring, unembedded []string
 	for _, doc := range held {
 		certain := slices.DeleteFunc(slices.Clone(doc.Chunks), func(i uint32) bool {
 			_, isDoubted := slices.BinarySearch(doc.Doubted, i)
@@ -61,6 +63,9 @@ func describeHeld(held []HeldDocument) string {
 		if len(doc.Doubted) > 0 {
 			doubted = append(doubted, fmt.Sprintf("%q, chunks %v", doc.ID, doc.Doubted))
 		}
+		if len(doc.Unembedded) > 0 {
+			unembedded = append(unembedded, fmt.Sprintf("%q, chunks %v", doc.ID, doc.Unembedded))
+		}
 		if doc.ExpiryKept {
 			expiring = append(expiring, fmt.Sprintf("%q", doc.ID))
 		}
@@ -68,7 +73,8 @@ func describeHeld(held []HeldDocument) string {
 	return listUnder("Held back, for retracted text. To serve it again, import the file with --reinstate:", retracted) +
 		listUnder("Held back: text that can't be told from what was retracted. Check it, run picket review --release doc:ID, and import "+
 			"again. If an earlier release retracted it, one import with --end-doubt also ends the doubt about later text:", doubted) +
-		listUnder("Held back: a later expiry, or none. To give it, use picket expire:", expiring)
+		listUnder("Held back: a later expiry, or none. To give it, use picket expire:", expiring) +
+		listUnder("Found only by their words until they are edited, since the embedding model gives them no vector:", unembedded)
 }
 
 func listUnder(heading string, lines []string) string {

@@ -25,6 +25,8 @@ const (
 	callTimeout, retryFor = time.Minute, 30 * time.Second
 	// The pauses between those calls double from the first to the longest.
 	firstRetryPause, longestRetryPause = 100 * time.Millisecond, 2 * time.Second
+	// crashesOfABadText is how often a call must get a 500, while Probe gets none, before its texts are blamed.
+	crashesOfABadText = 3
 	// An answer may have so many bytes for each number in it, and so many besides.
 	bytesPerNumber, otherBytes = 64, 64 << 10
 )
@@ -70,8 +72,8 @@ func (v *vector) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-// callPatiently repeats a call while its failure may pass.
-func (c *Client) callPatiently(ctx context.Context, inputs []string, vectors [][]float32) error {
+// callPatiently repeats a call while its failure may pass. If its last input is Probe, it checks the model.
+func (j *job) callPatiently(ctx context.Context, inputs []string, vectors [][]float32) error {
 	giveUp := time.Now().Add(retryFor)
 	if deadline, ok := ctx.Deadline(); ok && deadline.Before(giveUp) {
 		giveUp = deadline
@@ -79,20 +81,36 @@ func (c *Client) callPatiently(ctx context.Context, inputs []string, vectors [][
 	pauses := backoff.NewExponentialBackOff()
 	pauses.InitialInterval, pauses.Multiplier, pauses.MaxInterval = firstRetryPause, 2, longestRetryPause
 	timeLeft := max(time.Until(giveUp), 1) // zero would mean no limit
+	texts, crashes := len(inputs), 0
+	isProbed := inputs[texts-1] == Probe
+	if isProbed {
+		texts--
+	}
 	_, err := backoff.Retry(ctx, func() (none struct{}, err error) {
-		if err := c.awaitTurn(ctx, giveUp); err != nil {
+		if err := j.awaitTurn(ctx, giveUp); err != nil {
 			return none, backoff.Permanent(err)
 		}
 		began := time.Now()
-		failure := c.negotiate(ctx, inputs, vectors)
-		c.pace(len(inputs), time.Since(began), failure)
-		if !errors.Is(ctx.Err(), context.Canceled) && (failure == nil || failure.kind != tooLarge) {
-			c.failure.Store(failure)
+		failure := j.negotiate(ctx, inputs, vectors)
+		j.pace(texts, time.Since(began), failure)
+		if failure == nil && isProbed {
+			err := j.checkModel(ctx, vectors[texts])
+			if failure = failureOf(err); failure == nil && err != nil {
+				return none, backoff.Permanent(err)
+			}
+		}
+		if !errors.Is(ctx.Err(), context.Canceled) && !failure.isRefusal() {
+			j.failure.Store(failure)
+		}
+		if failure == errCrashed && texts > 0 && j.negotiate(ctx, []string{Probe}, make([][]float32, 1)) == nil {
+			crashes++
 		}
 		switch {
 		case failure == nil:
 			return none, nil
-		case failure == errTooSlow && len(inputs) > 1: // fewer may do
+		case crashes == crashesOfABadText:
+			failure = &callError{unexplained, failure.what}
+		case failure == errTooSlow && texts > 1: // fewer may do
 		case failure.kind == passing || failure.kind == limited:
 			return none, failure
 		}
@@ -193,10 +211,10 @@ func (c *Client) newRequest(ctx context.Context, inputs []string, omitted uint32
 func (c *Client) decode(body []byte, vectors [][]float32) *callError {
 	var answer response
 	if json.Unmarshal(body, &answer) != nil {
-		return &callError{lasting, "answered with something other than a list of vectors of numbers"}
+		return &callError{unexplained, "answered with something other than a list of vectors of numbers"}
 	}
 	if len(answer.Data) != len(vectors) {
-		return &callError{lasting, fmt.Sprintf("answered with %d vectors for %d texts", len(answer.Data), len(vectors))}
+		return &callError{unexplained, fmt.Sprintf("answered with %d vectors for %d texts", len(answer.Data), len(vectors))}
 	}
 	sound := make([][]float32, len(vectors))
 	for _, item := range answer.Data {
@@ -207,7 +225,7 @@ func (c *Client) decode(body []byte, vectors [][]float32) *callError {
 			return &callError{lasting, fmt.Sprintf("answered for the model %s, and %v", c.space.Model, err)}
 		}
 		if err := content.CheckVector(item.Embedding); err != nil {
-			return &callError{lasting, "answered, and " + err.Error()}
+			return &callError{unexplained, "answered, and " + err.Error()}
 		}
 		sound[item.Index] = item.Embedding
 	}

@@ -25,13 +25,13 @@ import (
 // byte, so counting bytes keeps within those, whatever the model. Fewer inputs keep each answer small.
 const (
 	maxInputs     = 256
-	maxCallBytes  = 300_000
+	maxCallBytes  = 300_000 - len(Probe)
 	maxInputBytes = 8000
 
 	// minInputBytes is the length under which a text that is refused as too long is not split again.
 	minInputBytes = 128
-	// fewInputs is a number that any service takes. A larger call that is refused without a known reason is halved.
-	fewInputs = 8
+	// limitsLastFor is how long a limit that was learned is believed. The service may have restarted with another.
+	limitsLastFor = 10 * time.Minute
 	// parallelCalls are made for one list of texts.
 	parallelCalls = 4
 )
@@ -42,6 +42,7 @@ type Client struct {
 	url    string
 	space  embed.Space
 	http   *http.Client
+	record Record
 
 	// omitted has the optional parameters that the service has turned out not to take.
 	omitted atomic.Uint32
@@ -51,6 +52,8 @@ type Client struct {
 	failure atomic.Pointer[callError]
 	// mostInputs is how many a call takes now. It falls when the service is slow or limits the rate, and rises when it is quick.
 	mostInputs  atomic.Int32
+	batchLimit  atomic.Pointer[batchLimit]
+	window      atomic.Pointer[window]
 	callTimeout time.Duration
 	paid        paidVectors
 }
@@ -72,6 +75,9 @@ func New(config Config, space embed.Space) (*Client, error) {
 	return c, nil
 }
 
+// RecordModelIn must be called before any text is embedded.
+func (c *Client) RecordModelIn(record Record) { c.record = record }
+
 // Problem returns what is wrong with the key, or else with the latest call, or "".
 func (c *Client) Problem() string {
 	if _, err := c.config.key(); err != nil {
@@ -83,23 +89,58 @@ func (c *Client) Problem() string {
 	return ""
 }
 
-// Vectors returns a valid vector for each text, none of which may be empty. A text that is too long for the model
-// gets the mean of its parts' vectors.
+// Vectors returns the vectors to store for some texts, none of which may be empty. A text that is too long for the model
+// gets the mean of its parts' vectors. One that the model can't embed, although it embeds others, gets nil.
 func (c *Client) Vectors(ctx context.Context, texts []string) ([][]float32, error) {
+	return (&job{Client: c, storing: true}).run(ctx, texts)
+}
+
+// QueryVector returns the vector to search by.
+func (c *Client) QueryVector(ctx context.Context, text string) ([]float32, error) {
+	vectors, err := (&job{Client: c}).run(ctx, []string{text})
+	if err != nil {
+		return nil, err
+	}
+	if vectors[0] == nil {
+		return nil, refusalOf(&callError{lasting, "gives no vector for this text, though it does for others: reword it, or search by keyword"})
+	}
+	return vectors[0], nil
+}
+
+// A job embeds one list of texts.
+type job struct {
+	*Client
+	storing bool
+	// inputs has all that was asked for, and vectors what has come for that.
+	inputs  []string
+	vectors [][]float32
+}
+
+func (j *job) run(ctx context.Context, texts []string) ([][]float32, error) {
+	vectors, err := j.embedInParts(ctx, texts, func(string) int { return maxInputBytes })
+	if err == nil {
+		j.paid.forget(j.inputs)
+		return vectors, nil
+	}
+	j.paid.keep(j.inputs, j.vectors)
+	if failure := failureOf(err); failure.isRefusal() {
+		j.failure.Store(failure)
+	}
+	return nil, refusalOf(err)
+}
+
+// embedInParts gives each text the mean of its parts, which have at most so many bytes.
+func (j *job) embedInParts(ctx context.Context, texts []string, limit func(text string) int) ([][]float32, error) {
 	var inputs []string
 	firsts := make([]int, 0, len(texts)+1)
 	for _, text := range texts {
-		firsts, inputs = append(firsts, len(inputs)), appendParts(inputs, text, maxInputBytes)
+		firsts, inputs = append(firsts, len(inputs)), appendParts(inputs, text, limit(text))
 	}
 	firsts = append(firsts, len(inputs))
-
-	parts := make([][]float32, len(inputs))
-	c.paid.recall(inputs, parts)
-	if err := c.embedMissing(ctx, inputs, parts); err != nil {
-		c.paid.keep(inputs, parts)
-		return nil, refusalOf(err)
+	parts, err := j.embedWhole(ctx, inputs)
+	if err != nil {
+		return nil, err
 	}
-	c.paid.forget(inputs)
 	vectors := make([][]float32, len(texts))
 	for i := range vectors {
 		vectors[i] = meanOf(parts[firsts[i]:firsts[i+1]], inputs[firsts[i]:firsts[i+1]])
@@ -107,8 +148,10 @@ func (c *Client) Vectors(ctx context.Context, texts []string) ([][]float32, erro
 	return vectors, nil
 }
 
-// embedMissing sets the vectors that are nil. If it fails, it has set those that came.
-func (c *Client) embedMissing(ctx context.Context, all []string, vectors [][]float32) error {
+// embedAll asks for the vectors that no failed job has left.
+func (j *job) embedAll(ctx context.Context, all []string) ([][]float32, error) {
+	vectors := make([][]float32, len(all))
+	j.paid.recall(all, vectors)
 	var inputs []string
 	var places []int
 	for i, v := range vectors {
@@ -120,12 +163,12 @@ func (c *Client) embedMissing(ctx context.Context, all []string, vectors [][]flo
 	group, failed := errgroup.WithContext(context.Background()) // calls under way go on, since they are paid for
 	group.SetLimit(parallelCalls)
 	for next := 0; next < len(inputs); {
-		start, end := next, next+c.fitInCall(inputs[next:])
+		start, end := next, next+j.fitInCall(inputs[next:])
 		group.Go(func() error {
 			if failed.Err() != nil {
 				return nil
 			}
-			return c.embed(ctx, inputs[start:end], got[start:end])
+			return j.embed(ctx, inputs[start:end], got[start:end])
 		})
 		next = end
 	}
@@ -133,72 +176,11 @@ func (c *Client) embedMissing(ctx context.Context, all []string, vectors [][]flo
 	for i, place := range places {
 		vectors[place] = got[i]
 	}
-	if failure, ok := errors.AsType[*callError](err); ok && failure.kind == tooLarge {
-		c.failure.Store(failure)
-	}
+	j.inputs, j.vectors = append(j.inputs, all...), append(j.vectors, vectors...)
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) && slices.ContainsFunc(got, func(v []float32) bool { return v != nil }) {
-		return errUnfinished
+		return nil, errUnfinished
 	}
-	return err
-}
-
-// fitInCall returns how many of the first inputs one call can take.
-func (c *Client) fitInCall(inputs []string) (n int) {
-	most := min(len(inputs), int(c.mostInputs.Load()))
-	for bytes := 0; n < most; n++ {
-		if bytes += len(inputs[n]); bytes > maxCallBytes {
-			break
-		}
-	}
-	return n
-}
-
-// pace sets the size of later calls by how one has fared.
-func (c *Client) pace(inputs int, took time.Duration, failure *callError) {
-	switch {
-	case failure == nil && took < c.callTimeout/4 && 2*inputs > int(c.mostInputs.Load()):
-		c.mostInputs.Store(int32(min(2*inputs, maxInputs)))
-	case failure == nil || inputs == 1:
-	case failure == errTooSlow && took >= c.callTimeout:
-		c.mostInputs.Store(int32(max(inputs/4, 1)))
-	case failure.kind == limited: // the call may be more than a whole period's quota
-		c.mostInputs.Store(int32(inputs / 2))
-	}
-}
-
-// embed sets the vectors of some inputs. Other services have lower limits than OpenAI's and don't publish them, so it
-// halves whatever is refused as too large, or takes too long.
-func (c *Client) embed(ctx context.Context, inputs []string, vectors [][]float32) error {
-	if n := c.fitInCall(inputs); n < len(inputs) {
-		return c.embedInTwo(ctx, inputs, vectors, n)
-	}
-	err := c.callPatiently(ctx, inputs, vectors)
-	failure, ok := errors.AsType[*callError](err)
-	switch {
-	case !ok || ctx.Err() != nil:
-		return err
-	case len(inputs) > 1 && (failure.kind == tooLarge || failure == errTooSlow), len(inputs) > fewInputs && failure.kind == unexplained:
-		return c.embedInTwo(ctx, inputs, vectors, len(inputs)/2)
-	case failure.kind != tooLarge:
-		return err
-	}
-	if len(inputs[0]) < minInputBytes {
-		return err
-	}
-	parts := appendParts(nil, inputs[0], len(inputs[0])*2/3)
-	partVectors := make([][]float32, len(parts))
-	if err := c.embed(ctx, parts, partVectors); err != nil {
-		return err
-	}
-	vectors[0] = meanOf(partVectors, parts)
-	return nil
-}
-
-func (c *Client) embedInTwo(ctx context.Context, inputs []string, vectors [][]float32, cut int) error {
-	if err := c.embed(ctx, inputs[:cut], vectors[:cut]); err != nil {
-		return err
-	}
-	return c.embed(ctx, inputs[cut:], vectors[cut:])
+	return vectors, err
 }
 
 // appendParts appends a text in parts of at most so many bytes, cut at spaces where it has them.
@@ -219,10 +201,14 @@ func appendParts(parts []string, text string, limit int) []string {
 	return appendParts(appendParts(parts, text[:cut], limit), text[cut:], limit)
 }
 
-// meanOf weighs the directions of valid vectors by the lengths of their texts. It may change the vectors.
+// meanOf weighs the directions of valid vectors by the lengths of their texts, and is nil if any of them is.
+// It may change the vectors.
 func meanOf(vectors [][]float32, texts []string) []float32 {
 	if len(vectors) == 1 {
 		return vectors[0]
+	}
+	if slices.ContainsFunc(vectors, func(v []float32) bool { return v == nil }) {
+		return nil
 	}
 	mean := make([]float32, len(vectors[0]))
 	for i, v := range vectors {

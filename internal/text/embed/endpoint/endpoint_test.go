@@ -38,6 +38,7 @@ func newFixture(t *testing.T) fixture {
 	space := embed.Space{Dimensions: dimensions, Model: embedtest.Model}
 	c, err := New(Config{URL: service.URL + "/", KeyFile: keyFile}, space)
 	require.NoError(t, err)
+	c.RecordModelIn(func(context.Context, []float32, bool) ([]float32, error) { return embedtest.Vector(Probe, dimensions), nil })
 	return fixture{t, c, service}
 }
 
@@ -187,7 +188,7 @@ func TestBadAnswersAreRefusedWithoutRepeatingThem(t *testing.T) {
 		{400, echo, "400 Bad Request"},
 		{429, `{"error": {"type": "insufficient_quota"}}`, "quota"},
 		{200, "<html>" + echo, "other than a list"},
-		{200, `{"data": [` + item(0, good) + "]}", "1 vectors for 2 texts"},
+		{200, `{"data": []}`, "0 vectors for 2 texts"},
 		{200, beside(item(0, good)), "repeated"},
 		{200, beside(item(2, good)), "out of range"},
 		{200, beside(item("null", good)), "missing"},
@@ -206,14 +207,16 @@ func TestBadAnswersAreRefusedWithoutRepeatingThem(t *testing.T) {
 			_, _ = io.WriteString(w, c.body)
 			return true
 		})
-		_, err := f.Vectors(t.Context(), []string{secret, secret})
+		_, err := f.Vectors(t.Context(), []string{secret})
 		require.ErrorContains(t, err, c.want)
 		require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err), c.want)
 		require.Equal(t, refusal.EmbeddingFailed, refusal.ReasonOf(err))
 		require.Contains(t, f.Problem(), c.want)
 		require.NotContains(t, err.Error(), secret)
 		require.NotContains(t, err.Error(), embedtest.Key)
-		require.Len(t, f.TakeCalls(), 1, c.want)
+		calls := f.TakeCalls()
+		require.LessOrEqual(t, len(calls), 2, c.want)
+		require.Equal(t, 1, strings.Count(fmt.Sprint(calls), secret), "only Probe is tried after it: %s", c.want)
 	}
 }
 

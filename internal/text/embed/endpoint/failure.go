@@ -28,7 +28,7 @@ const (
 	limited
 	// tooLarge may go away with fewer or shorter texts.
 	tooLarge
-	// unexplained is a refusal of the request in words that aren't known. It may be about its size.
+	// unexplained is a refusal in words that aren't known, or a bad vector. It may be about the call's size, or one text.
 	unexplained
 	// lasting needs an operator.
 	lasting
@@ -42,7 +42,19 @@ type callError struct {
 
 func (e *callError) Error() string { return "the embedding endpoint " + e.what }
 
+// failureOf returns nil unless an error is the service's.
+func failureOf(err error) *callError {
+	failure, _ := errors.AsType[*callError](err)
+	return failure
+}
+
+// isRefusal reports whether other texts might fare better. e may be nil.
+func (e *callError) isRefusal() bool {
+	return e != nil && (e.kind == tooLarge || e.kind == unexplained)
+}
+
 var (
+	errCrashed    = &callError{passing, "answered 500 Internal Server Error"}
 	errTooSlow    = &callError{passing, "didn't answer in time"}
 	errUnfinished = &callError{limited, "made only some of the vectors in time, and a repeat goes on from those"}
 )
@@ -105,6 +117,8 @@ func statusFailure(status int, body []byte) (failure *callError, objected uint32
 		return failed(tooLarge, ": it takes less text than was sent"), 0
 	case status == http.StatusTooManyRequests:
 		return failed(limited, ""), 0
+	case status == http.StatusInternalServerError:
+		return errCrashed, 0
 	case mayPass:
 		return failed(passing, ""), 0
 	}

@@ -60,7 +60,7 @@ func TestEachRepeatUnderAQuotaGetsFurther(t *testing.T) {
 				w.WriteHeader(http.StatusTooManyRequests)
 				return true
 			}
-			left, billed = left-len(asked.Input), billed+len(asked.Input)
+			left, billed = left-len(asked.Input), billed+len(asked.Input)-1 // one is Probe
 			return false
 		})
 		for minute := 0; billed < texts; minute++ {
@@ -88,7 +88,7 @@ func TestACallThatTakesTooLongIsMadeSmaller(t *testing.T) {
 		return len(asked.Input) > 100
 	})
 	f.requireVectors(0.999, numbered(120, "")...)
-	require.LessOrEqual(t, len(f.TakeCalls()[1].Input), 120/4, "a half may take too long as well")
+	require.LessOrEqual(t, len(f.TakeCalls()[1].Input)-1, 120/4, "a half may take too long as well")
 }
 
 // A lapsing context reaches its deadline when it is cancelled.
@@ -109,8 +109,10 @@ func TestARequestThatRanOutOfTimeGoesOnWhenRepeated(t *testing.T) {
 	var answered atomic.Bool
 	f.SetFault(func(w http.ResponseWriter, r *http.Request, asked embedtest.Request) bool {
 		switch {
-		case len(asked.Input) > 10:
+		case len(asked.Input) > 10+1:
 			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		case len(asked.Input) == 1: // Probe
+			return false
 		case answered.Swap(true):
 			lapse()
 			<-r.Context().Done()
@@ -124,7 +126,7 @@ func TestARequestThatRanOutOfTimeGoesOnWhenRepeated(t *testing.T) {
 	f.SetFault(func(http.ResponseWriter, *http.Request, embedtest.Request) bool { return false })
 	f.TakeCalls()
 	f.requireVectors(0.999, texts...)
-	require.Equal(t, texts[10:], f.TakeCalls()[0].Input)
+	require.Equal(t, append(texts[10:], Probe), f.TakeCalls()[0].Input)
 }
 
 func TestAMissingIndexIsZero(t *testing.T) {
