@@ -54,6 +54,8 @@ need and again every ten minutes, and spares texts with fewer bytes than that. A
 remains for long chunks at a service that cuts. A service that cuts the beginning of a text is not noticed.
 
 Similarity over 0.99 counts as "stayed". A test with two words repeated 75 times was split although it fitted, which is the harmless error.
+My first version took a mock that gives every text one vector for a service that reads nothing. It split every chunk down to 128 bytes, and an import under a quota
+was billed 424,000 tokens for a file of 202,000 without ending. Now the added words must at least differ from the filler by themselves.
 
 ## Limits on batches
 

@@ -142,13 +142,18 @@ func TestAllOfATextCountsWhereverTheServiceCutsIt(t *testing.T) {
 
 func TestAServiceThatCutsNothingGetsEachTextOnce(t *testing.T) {
 	t.Parallel()
-	f, texts := newFixture(t), numbered(20, strings.Repeat(" flood", 300))
-	f.requireVectors(0.999, texts...)
-	f.TakeCalls()
-	f.requireVectors(0.999, texts...)
-	calls := f.TakeCalls()
-	require.Len(t, calls, 1)
-	require.Equal(t, append(texts, Probe), calls[0].Input)
+	ordinary, constant, texts := newFixture(t), newFixture(t), numbered(20, strings.Repeat(" flood", 300))
+	constant.serveModel(func(string) []float32 { return embedtest.Vector(Probe, dimensions) })
+	for _, f := range []fixture{ordinary, constant} {
+		var calls []embedtest.Request
+		for range 2 { // the first time, it also measures the window
+			_, err := f.Vectors(t.Context(), texts)
+			require.NoError(t, err)
+			calls = f.TakeCalls()
+		}
+		require.Len(t, calls, 1)
+		require.Equal(t, append(texts, Probe), calls[0].Input)
+	}
 }
 
 func TestALimitOnBatchesIsRemembered(t *testing.T) {

@@ -72,10 +72,16 @@ func (j *job) tryWider(ctx context.Context, w window) (window, error) {
 			return w, err
 		}
 	}
-	if w.isSettled = similarity(vectors[0], vectors[1]) > unmoved; !w.isSettled {
+	if similarity(vectors[0], vectors[1]) <= unmoved {
 		w.tokens *= 2
+		return w, nil
 	}
-	return w, nil
+	w.isSettled = true
+	err := j.embed(ctx, []string{sequel}, vectors[:1])
+	if similarity(vectors[0], vectors[1]) > unmoved { // the model doesn't tell even these two apart, so that shows no cut
+		w.tokens = math.MaxInt
+	}
+	return w, err
 }
 
 // embedWhole returns a vector for each input to which all of it has contributed, or nil if the model gives none.
