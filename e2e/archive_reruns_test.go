@@ -53,7 +53,7 @@ func putOffHeldVersion(t *testing.T) (*rig.Cluster, session, uint64) {
 	for range 2 {
 		picketFails(t, "these are left", "release", "--dir", c.Dir)
 	}
-	mustRun(t, "catch-up", "--dir", c.Dir, "--apply", inputFile(t, "settled.jsonl", `{"picket_restrictions":1}`))
+	mustRun(t, "catch-up", "--dir", c.Dir, "--apply", filepath.Join(c.Dir, "missing-restrictions.jsonl"))
 	return c, next, held[0]
 }
 
@@ -70,6 +70,7 @@ func TestAHeldVersionThatWaitedIsNotCopiedAfterAPurgeHere(t *testing.T) {
 	c, _, held := putOffHeldVersion(t)
 	mustRun(t, "hold", "d", "--release", "--reason", "matter 4", "--dir", c.Dir)
 	mustRun(t, "purge", "d", "--dir", c.Dir)
+	mustRun(t, "hold", "d", "--reason", "matter 5", "--dir", c.Dir)
 	require.Contains(t, mustRun(t, "release", "--dir", c.Dir), "which has been purged here")
 	c.WaitReady()
 	_, err := rig.Run(t, "audit", "kept", "d", "--version", fmt.Sprint(held), "--dir", c.Dir)

@@ -19,10 +19,24 @@ func TestARestoreRefusesToDropAnEarlierReleasesRecentCopies(t *testing.T) {
 	c, s := start(t, rig.Options{Options: keeping})
 	s.put(doc("policy", "first wording"))
 	s.put(doc("policy", "second wording"))
-	backup := filepath.Join(t.TempDir(), "backup")
-	mustRun(t, "backup", "--dir", c.Dir, backup)
+	_, err := rig.Run(t, "restore", "--dir", rig.Start(t, rig.Options{Options: releaseShape}).Dir, backUpWithoutTheSetting(t, c))
+	require.ErrorContains(t, err, "--keep-superseded")
+}
 
-	// Release 0.1.2 wrote format 3, which doesn't have the setting.
+func TestAnEarlierReleasesBackupIsRestoredJustAfterAHoldWasReleased(t *testing.T) {
+	c, s := start(t, rig.Options{Options: releaseShape})
+	s.put(doc("policy", "first wording"))
+	s.hold("policy", "matter 7")
+	s.put(doc("policy", "second wording"))
+	mustRun(t, "hold", "--dir", c.Dir, "policy", "--release")
+	backup := backUpWithoutTheSetting(t, c)
+	require.Contains(t, mustRun(t, "restore", "--dir", rig.Start(t, rig.Options{Options: releaseShape}).Dir, backup), "had just been released")
+}
+
+// backUpWithoutTheSetting writes format 3, as release 0.1.2 did.
+func backUpWithoutTheSetting(t *testing.T, c *rig.Cluster) (backup string) {
+	backup = filepath.Join(t.TempDir(), "backup")
+	mustRun(t, "backup", "--dir", c.Dir, backup)
 	path := filepath.Join(backup, "manifest.json")
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -34,7 +48,5 @@ func TestARestoreRefusesToDropAnEarlierReleasesRecentCopies(t *testing.T) {
 	data, err = json.Marshal(manifest)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, data, 0o600))
-
-	_, err = rig.Run(t, "restore", "--dir", rig.Start(t, rig.Options{Options: releaseShape}).Dir, backup)
-	require.ErrorContains(t, err, "--keep-superseded")
+	return backup
 }

@@ -232,7 +232,7 @@ func (c *catchUp) list(ctx context.Context, survivors []*survivor) error {
 		if o.Unapplied != "" { // its file may be lost
 			n.since = o.hasFromBackup(old.of, old.history())
 		}
-		n.isOutlasted, n.findContent = c.hasLaterHistory(old), c.findContent
+		n.history, n.isOutlasted, n.findContent = old.history(), c.hasLaterHistory(old), c.findContent
 		if err := n.addAllOf(ctx, c.Session, old); err != nil {
 			return err
 		}
@@ -248,13 +248,13 @@ func (c *catchUp) list(ctx context.Context, survivors []*survivor) error {
 	if err != nil {
 		return err
 	}
-	if err := l.settle(ctx, isUntouched || hold == ""); waitsForOperator(err) {
+	if err := l.settle(ctx, c.Session, isUntouched || hold == ""); waitsForOperator(err) {
 		c.problems = append(c.problems, err)
 	} else if err != nil {
 		return err
 	}
 	for _, n := range all { // also without news, since the operator may have found an index node's disk
-		missing, err := l.copyHeld(ctx, n)
+		missing, err := l.copyHeld(ctx, c.Session, n)
 		if c.missingKept = append(c.missingKept, missing...); err != nil {
 			return err
 		}

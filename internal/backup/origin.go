@@ -89,6 +89,24 @@ func (o *origin) noteCaughtUp(old *survivor, permissions uint64) {
 	o.Lineages[old.history()], _ = old.state.Lineage().MarshalVT() // numbers always encode
 }
 
+// backupsHistory returns the history of an old store that the backup or archive was taken from.
+func (o *origin) backupsHistory(of token.Store) uint64 {
+	if o == nil || o.Backup == nil {
+		return 0
+	}
+	return o.Backup.part(of).History
+}
+
+// knowsOnly reports whether no other history of the old version store has been caught up with.
+func (o *origin) knowsOnly(history uint64) bool {
+	for other, made := range o.CaughtUp {
+		if other != history && made.Into == 0 && !token.SameOrigin(other, o.backupsHistory(token.Permissions)) {
+			return false
+		}
+	}
+	return history == o.backupsHistory(token.Versions)
+}
+
 // pair returns how far this cluster has the restrictions of the histories that it was restored from.
 func (o *origin) pair() token.Pair {
 	pair := o.Backup.pair()

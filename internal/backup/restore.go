@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -121,25 +122,37 @@ func (r *restore) checkKept(ctx context.Context) error {
 		return nil
 	}
 	// An earlier release didn't record the setting, but what it had kept shows the least that it can have been.
-	since, held := map[string]uint64{}, map[string]bool{}
+	since, held, latest := map[string]uint64{}, map[string]bool{}, map[string]uint64{}
+	lastKept := map[string]uint64{}
 	err = readRecords(ctx, filepath.Join(r.dir, fileNames[token.Versions]), r.manifest.Versions, func(e entry) error {
 		var kept wire.KeptVersion
 		if doc, ok := bytes.CutPrefix(e.key, keys.HoldsPrefix); ok {
 			held[string(doc)] = true
+		} else if isServedDocument(e.key) {
+			latest[string(keys.Name(e.key))] = recordOf(e).GetNumber()
 		} else if bytes.HasPrefix(e.key, keys.AllKeptPrefix) && kept.UnmarshalVT(e.value) == nil && kept.Since > 0 {
 			doc := keys.KeptDocument(e.key)
 			since[doc] = min(cmp.Or(since[doc], kept.Since), kept.Since)
+			lastKept[doc] = max(lastKept[doc], keys.KeptNumber(e.key))
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
 	const sweepDelay = 10 * time.Minute
 	due := keys.Minute(r.manifest.Taken.Add(-ours - sweepDelay))
-	for doc, minute := range since {
-		if err == nil && !held[doc] && (ours == 0 || minute < due) {
+	for _, doc := range slices.Sorted(maps.Keys(since)) {
+		wasHeld := lastKept[doc] == latest[doc] // only a hold keeps a version that is not yet replaced
+		switch {
+		case held[doc]:
+		case since[doc] < due || ours == 0 && !wasHeld:
 			return fmt.Errorf("the backup has replaced versions, as of %q, that this cluster would drop early: %s", doc, advice)
+		case ours == 0:
+			r.Say("The hold of %q had just been released, so the versions that it kept will be dropped. The backup still has them.", doc)
 		}
 	}
-	return err
+	return nil
 }
 
 // keepAsLong takes how long the old cluster keeps replaced versions. If that has grown since checkKept saw the

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/content"
@@ -89,7 +90,7 @@ type restriction struct {
 	Path   []string `json:"path,omitempty"`
 
 	Document string `json:"document,omitempty"`
-	// Version is that of ours which is withdrawn, or which loses Chunks.
+	// Version is that of ours which is withdrawn, or which loses Chunks. Of a purge, it is the last that the old one covered.
 	Version uint64   `json:"version,omitempty"`
 	Chunks  []uint32 `json:"chunks,omitempty"`
 	// Adopts says that their record takes the place of that version's.
@@ -99,6 +100,9 @@ type restriction struct {
 	// Marks are pages of the fingerprints of retracted text.
 	Marks  [][]byte `json:"marks,omitempty"`
 	Reason string   `json:"reason,omitempty"`
+	// History is the old version store's that has made a purge, and Covers has the other ids that the purge reached there.
+	History uint64   `json:"history,omitempty"`
+	Covers  []string `json:"covers,omitempty"`
 	// MovedTo and AlsoMovedTo are this cluster's ids for the file.
 	MovedTo     string   `json:"moved_to,omitempty"`
 	AlsoMovedTo []string `json:"also_moved_to,omitempty"`
@@ -115,6 +119,7 @@ type difference struct {
 // news is what one history of an old store has done since the backup, and this cluster hasn't.
 type news struct {
 	of      token.Store
+	history uint64
 	changed map[string]difference
 	// onlyHere has the facts that this cluster has changed, and that are as in the backup there.
 	onlyHere map[string]pair
@@ -198,10 +203,19 @@ func hasPrefix(prefixes ...[]byte) func([]byte) bool {
 	return func(key []byte) bool { return hasAnyPrefix(key, prefixes...) }
 }
 
+// stores are a restored cluster's, as an operator.Session reaches them.
+type stores interface {
+	Fence(context.Context, token.Store) (*wire.Point, error)
+	Read(context.Context, token.Store, *wire.GetRequest) (operator.Records, error)
+	Write(context.Context, token.Store, operator.Write) (*wire.Point, error)
+	Send(context.Context, token.Store, operator.Write, transport.Message) (*wire.Point, error)
+	Say(format string, args ...any)
+}
+
 // A lister works out the restrictions that a cluster lacks, where a replay would overwrite its own work, or could open
 // something. It merges nothing: each restriction counts as if a person repeated it now.
 type lister struct {
-	*operator.Session
+	stores
 	origin *origin
 	list   []restriction
 	// hasNews says that the old cluster has changed anything at all.
@@ -235,7 +249,7 @@ type lister struct {
 }
 
 func newLister(ctx context.Context, s *operator.Session, o *origin) (l *lister, err error) {
-	l = &lister{Session: s, origin: o, renamed: map[string]string{}}
+	l = &lister{stores: s, origin: o, renamed: map[string]string{}}
 	for _, of := range token.Stores {
 		if l.edits[of], err = o.readEdits(ctx, s, of); err != nil {
 			break
@@ -246,7 +260,7 @@ func newLister(ctx context.Context, s *operator.Session, o *origin) (l *lister, 
 
 func (l *lister) newNews(of token.Store, since uint64) *news {
 	return &news{
-		of: of, edits: l.edits[of], since: since,
+		of: of, history: l.origin.backupsHistory(of), edits: l.edits[of], since: since,
 		changed: map[string]difference{}, dropped: map[string]difference{},
 		onlyHere: map[string]pair{}, sameRenames: map[permissions.Forward]bool{},
 	}
@@ -269,26 +283,24 @@ func (l *lister) take(n *news) error {
 	return errors.Join(l.listDocuments(n), l.noteMovedAway(n), l.listRetention(n), l.listRecords(n))
 }
 
+// finish adds the lines that depend on both stores' news.
+func (l *lister) finish(ctx context.Context) error {
+	for _, step := range []func(context.Context) error{l.listCovered, l.dropMadePurges, l.listListedHolds, l.listMovedAway, l.listOldIDs, l.listLostIDs, l.listChecks} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // settle saves the list, for which the release then waits. Unless the operator is to look at it first, it applies it.
-func (l *lister) settle(ctx context.Context, apply bool) error {
-	if err := l.listCovered(ctx); err != nil {
-		return err
-	}
-	if err := l.listMovedAway(ctx); err != nil {
-		return err
-	}
-	if err := l.listOldIDs(ctx); err != nil {
-		return err
-	}
-	if err := l.listLostIDs(ctx); err != nil {
-		return err
-	}
-	if err := l.listChecks(ctx); err != nil {
+func (l *lister) settle(ctx context.Context, s *operator.Session, apply bool) error {
+	if err := l.finish(ctx); err != nil {
 		return err
 	}
 	o := l.origin
 	if len(l.list) > 0 {
-		file, err := filepath.Abs(cmp.Or(o.Unapplied, filepath.Join(l.Cluster.Config().Dir, listFile)))
+		file, err := filepath.Abs(cmp.Or(o.Unapplied, filepath.Join(s.Cluster.Config().Dir, listFile)))
 		if err != nil {
 			return err
 		}
@@ -302,7 +314,7 @@ func (l *lister) settle(ctx context.Context, apply bool) error {
 		if err := writeList(file, l.list); err != nil {
 			return err
 		}
-		if err := o.update(ctx, l.Session, func() { o.Unapplied, o.Diverged = file, true }); err != nil {
+		if err := o.update(ctx, s, func() { o.Unapplied, o.Diverged = file, true }); err != nil {
 			return err
 		}
 	}
@@ -312,7 +324,7 @@ func (l *lister) settle(ctx context.Context, apply bool) error {
 	if !apply {
 		return errUnapplied(o.Unapplied, l.list)
 	}
-	return o.applyList(ctx, l.Session, o.Unapplied, false)
+	return o.applyList(ctx, s, o.Unapplied, false)
 }
 
 // An unappliedError says that a list waits for the operator.
@@ -364,11 +376,11 @@ func (src *source) restrictThrough(ctx context.Context, s *operator.Session, o *
 	if len(l.leftOut) > 0 && !o.Earlier {
 		s.Say("This cluster has been written to, so these later writes, which would open access, are left out: %s.", wholeList(l.leftOut))
 	}
-	settled := l.settle(ctx, true)
+	settled := l.settle(ctx, s, true)
 	if settled != nil && !waitsForOperator(settled) {
 		return settled
 	}
-	missing, err := l.copyHeld(ctx, n)
+	missing, err := l.copyHeld(ctx, s, n)
 	if len(missing) > 0 {
 		s.Say("These held versions are only in the archive, if anywhere: %s.", wholeList(missing))
 	}
@@ -438,7 +450,7 @@ func (l *lister) listLater(last *overlay, between interim, since token.Pair, rea
 }
 
 // readEach returns the record of each item's key, or nil where there is none.
-func readEach[T any](ctx context.Context, s *operator.Session, of token.Store, items []T, key func(T) []byte) ([]*wire.Op, error) {
+func readEach[T any](ctx context.Context, s stores, of token.Store, items []T, key func(T) []byte) ([]*wire.Op, error) {
 	req := &wire.GetRequest{}
 	for _, item := range items {
 		req.Keys = append(req.Keys, key(item))

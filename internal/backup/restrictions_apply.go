@@ -111,7 +111,9 @@ func (o *origin) applyList(ctx context.Context, s *operator.Session, file string
 	if err != nil {
 		return err
 	}
-	a := &applier{Session: s, api: api, byOperator: byOperator}
+	a := &applier{stores: s, origin: o, byOperator: byOperator, api: services{
+		api, client.Service(api, picketv1connect.NewLoadServiceClient), client.Service(api, picketv1connect.NewRetentionServiceClient),
+	}}
 	ours, err := s.Fence(ctx, token.Permissions)
 	if err != nil {
 		return err
@@ -188,9 +190,25 @@ func (r restriction) recordKey() []byte {
 
 func newRequestID() string { return keys.CatchUpRequest + rand.Text() }
 
+// gateway has the calls that a list makes as a client, since they need the documents' text.
+type gateway interface {
+	RetractDocuments(context.Context, *picketv1.RetractDocumentsRequest) (*picketv1.RetractDocumentsResponse, error)
+	WithdrawFiles(context.Context, *picketv1.WithdrawFilesRequest) (*picketv1.WithdrawFilesResponse, error)
+	Hold(context.Context, *picketv1.HoldRequest) (*picketv1.HoldResponse, error)
+	ReleaseHold(context.Context, *picketv1.ReleaseHoldRequest) (*picketv1.ReleaseHoldResponse, error)
+	Purge(context.Context, *picketv1.PurgeRequest) (*picketv1.PurgeReceipt, error)
+}
+
+type services struct {
+	picketv1connect.DocumentServiceClient
+	picketv1connect.LoadServiceClient
+	picketv1connect.RetentionServiceClient
+}
+
 type applier struct {
-	*operator.Session
-	api        *client.Client
+	stores
+	origin     *origin
+	api        gateway
 	byOperator bool
 	// left are the restrictions that were refused, and reasons says why.
 	left    []restriction
@@ -244,29 +262,8 @@ func (a *applier) applyAtOnce(ctx context.Context, batch []restriction) error {
 	}
 }
 
-func (a *applier) applyRetention(ctx context.Context, r restriction) (err error) {
-	switch retention := client.Service(a.api, picketv1connect.NewRetentionServiceClient); r.Kind {
-	case kindHold:
-		_, err = retention.Hold(ctx, &picketv1.HoldRequest{DocumentId: r.Document, Reason: r.Reason, RequestId: newRequestID()})
-	case kindEndHold:
-		_, err = retention.ReleaseHold(ctx, &picketv1.ReleaseHoldRequest{DocumentId: r.Document, Reason: r.Reason, RequestId: newRequestID()})
-	case kindPurge:
-		_, err = retention.Purge(ctx, &picketv1.PurgeRequest{DocumentId: r.Document, RequestId: newRequestID()})
-		if err != nil && !refusal.MayPass(err) {
-			err = a.unlessPurged(ctx, r.Document, err)
-		}
-	case kindVacate:
-		err = a.vacate(ctx, r.Document, r.Version)
-	case kindDropKept:
-		err = a.dropKept(ctx, r.Document, r.Version)
-	default:
-		err = errors.New("only a person can tell")
-	}
-	return err
-}
-
 func (a *applier) applyFacts(ctx context.Context, batch []restriction) error {
-	ours, err := readEach(ctx, a.Session, token.Permissions, batch, restriction.recordKey)
+	ours, err := readEach(ctx, a, token.Permissions, batch, restriction.recordKey)
 	if err != nil {
 		return err
 	}
@@ -279,7 +276,7 @@ func (a *applier) applyFacts(ctx context.Context, batch []restriction) error {
 
 func (a *applier) applyRecords(ctx context.Context, batch []restriction) error {
 	for _, of := range token.Stores {
-		ours, err := readEach(ctx, a.Session, of, batch, restriction.recordKey)
+		ours, err := readEach(ctx, a, of, batch, restriction.recordKey)
 		w := operator.Write{Author: listAuthor, Entries: recordEntries(of, batch, ours)}
 		if err == nil && len(w.Entries) > 0 {
 			_, err = a.Write(ctx, of, w)
@@ -294,7 +291,7 @@ func (a *applier) applyRecords(ctx context.Context, batch []restriction) error {
 // applyMoves leaves alone an id that has been put since the list was made. A move passes on holds, so it needs a gateway,
 // which copies the held text.
 func (a *applier) applyMoves(ctx context.Context, batch []restriction) error {
-	ours, err := readEach(ctx, a.Session, token.Versions, batch, restriction.recordKey)
+	ours, err := readEach(ctx, a, token.Versions, batch, restriction.recordKey)
 	if err != nil {
 		return err
 	}
@@ -306,7 +303,7 @@ func (a *applier) applyMoves(ctx context.Context, batch []restriction) error {
 		}
 	}
 	if len(req.Files) > 0 {
-		_, err = client.Service(a.api, picketv1connect.NewLoadServiceClient).WithdrawFiles(ctx, req)
+		_, err = a.api.WithdrawFiles(ctx, req)
 	}
 	return err
 }
@@ -316,7 +313,7 @@ func (a *applier) applyDocuments(ctx context.Context, batch []restriction) error
 	if err != nil {
 		return err
 	}
-	ours, err := readEach(ctx, a.Session, token.Versions, batch, restriction.recordKey)
+	ours, err := readEach(ctx, a, token.Versions, batch, restriction.recordKey)
 	if err != nil {
 		return err
 	}

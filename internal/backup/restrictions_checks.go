@@ -107,7 +107,7 @@ func (l *lister) restrictedNames() (names, inPlace map[string]bool) {
 // checkLeavers takes the keys of the memberships and parents that clients have changed, and returns those that it names.
 func (l *lister) checkLeavers(ctx context.Context, links [][]byte, restricted map[string]bool) (ended []keys.Fact, _ error) {
 	for batch := range slices.Chunk(links, batchRecords) {
-		ours, err := readEach(ctx, l.Session, token.Permissions, batch, bytes.Clone)
+		ours, err := readEach(ctx, l, token.Permissions, batch, bytes.Clone)
 		if err != nil {
 			return nil, err
 		}

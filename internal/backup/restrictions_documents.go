@@ -1,9 +1,6 @@
 package backup
 
 import (
-	"context"
-	"encoding/binary"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -12,8 +9,6 @@ import (
 
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/operator"
-	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -189,7 +184,7 @@ func (l *lister) listDocument(c documentChange) {
 	if c.outdatesOldIDs(l.origin.Earlier) {
 		l.outdated = append(l.outdated, c.id)
 	}
-	if c.ours.Retracted && !theirs.Retracted && theirs.Content != c.ours.Content && !l.isPurgedHere(c.id, false) {
+	if c.ours.Retracted && !theirs.Retracted && theirs.Content != c.ours.Content && !l.hasPurged(c.id) {
 		r.Version, effects = c.ours.Number, append(effects, "note that it lacks a later version")
 	}
 	if c.isRetractedSince() {
@@ -307,136 +302,4 @@ func (r restriction) writtenIfOnlyEdited(v *wire.Version, revision uint64) uint6
 		return 0
 	}
 	return revision
-}
-
-// listRetention lists later holds and purges. A hold is released only if a purge followed, which it would refuse,
-// and if it has covered nothing of this cluster's own.
-func (l *lister) listRetention(n *news) error {
-	purged := l.listPurges(n)
-	for _, d := range n.under(hasPrefix(keys.HoldsPrefix)) {
-		doc := string(d.key[len(keys.HoldsPrefix):])
-		base, theirs, err := parsePair[wire.HoldRecords](pair{ours: d.base, theirs: d.theirs})
-		if err != nil {
-			return err
-		}
-		for _, hold := range holdsOnlyIn(theirs, base) {
-			l.add(restriction{Kind: kindHold, Document: doc, Reason: hold.Reason}, "hold %q for %q, as %s did at %s",
-				doc, hold.Reason, hold.Author, trail.FormatTime(hold.Time))
-		}
-		for _, hold := range holdsOnlyIn(base, theirs) {
-			if purged[doc] && !n.edits.clients[string(keys.HeldHereKey(doc))] && !n.edits.clients[string(keys.VersionKey(doc))] {
-				l.add(restriction{Kind: kindEndHold, Document: doc, Reason: hold.Reason}, "release the hold of %q for %q", doc, hold.Reason)
-			}
-		}
-	}
-	return nil
-}
-
-func holdsOnlyIn(some, others *wire.HoldRecords) []*wire.HoldRecord {
-	return slices.DeleteFunc(slices.Clone(some.Holds), func(hold *wire.HoldRecord) bool {
-		return slices.ContainsFunc(others.Holds, func(other *wire.HoldRecord) bool { return proto.Equal(other, hold) })
-	})
-}
-
-func isOfKeptVersion(key []byte) bool {
-	return hasAnyPrefix(key, keys.AllKeptPrefix) || isDocument(key) && !isServedDocument(key)
-}
-
-// keptThere returns the old cluster's record of a document's kept version, or of its copy, if that has changed since the
-// backup. If the document has got another hold there, one that this cluster has dropped counts too.
-func (n *news) keptThere(doc string, key []byte) difference {
-	if d, isChanged := n.changed[string(key)]; isChanged {
-		return d
-	}
-	holds := n.changed[string(keys.Under(keys.HoldsPrefix, doc))]
-	base, theirs, err := parsePair[wire.HoldRecords](pair{ours: holds.base, theirs: holds.theirs})
-	if err == nil && len(holdsOnlyIn(theirs, base)) == 0 { // in doubt it counts
-		return difference{}
-	}
-	return n.dropped[string(key)]
-}
-
-// laterKept returns the kept versions that count for keptThere.
-func (n *news) laterKept() []difference {
-	found := n.under(hasPrefix(keys.AllKeptPrefix))
-	for _, d := range n.dropped {
-		if hasAnyPrefix(d.key, keys.AllKeptPrefix) && n.keptThere(keys.KeptDocument(d.key), d.key).theirs != nil {
-			found = append(found, d)
-		}
-	}
-	return found
-}
-
-// copyHeld copies the versions of laterKept, of the documents that are held in the old cluster.
-// They can't go in a list, and nobody is shown them, so they wait for nobody's word. It names those that it can't copy.
-func (l *lister) copyHeld(ctx context.Context, n *news) (missing []string, _ error) {
-	wanted, listedAs := map[content.Key]entry{}, map[string][]byte{}
-	for _, d := range n.laterKept() {
-		_, kept, err := parsePair[wire.KeptVersion](d.pair)
-		if err != nil {
-			return nil, err
-		}
-		doc := keys.KeptDocument(d.key)
-		copied := n.keptThere(doc, keys.VersionKey(kept.Copy))
-		if d.ours != nil || copied.theirs == nil {
-			continue
-		}
-		holdsKey := keys.Under(keys.HoldsPrefix, doc)
-		holds, err := readRecord(ctx, l.Session, token.Versions, holdsKey)
-		_, isPurgedThere := n.changed[string(keys.Under(keys.PurgesPrefix, doc))]
-		switch e := (entry{key: copied.key, value: copied.theirs.Value}); {
-		case err != nil:
-			return nil, err
-		case holds == "" && n.changed[string(holdsKey)].theirs == nil && kept.Since > 0:
-		case isPurgedThere && l.origin.Unapplied != "": // that purge came before this version, and would erase it here
-			missing, l.hasPutOffHeld = append(missing, keptName(d.key)+" until the list is applied"), true
-		// Its receipt must stay true. To purge again what a list has purged writes nothing, but the hold must be released first.
-		case l.isPurgedHere(doc, isPurgedThere && (holds != "" || !l.edits[token.Versions].clients[string(holdsKey)])):
-			missing = append(missing, keptName(d.key)+", which has been purged here")
-		default:
-			wanted[keyOf(e, recordOf(e))], listedAs[string(e.key)] = e, d.key
-		}
-	}
-	if len(wanted) == 0 {
-		return missing, nil
-	}
-	err := withIndex(ctx, l.Session, int64(len(wanted)), func(x *index) error {
-		return n.findContent(wanted, func(e entry) error { return l.saveCopy(ctx, x, e, listedAs[string(e.key)]) })
-	})
-	for _, e := range wanted {
-		missing = append(missing, keptName(listedAs[string(e.key)]))
-	}
-	return missing, err
-}
-
-// isPurgedHere leaves out a list's repeat of the old cluster's purge, which came before what that has kept since.
-func (l *lister) isPurgedHere(doc string, isPurgedThere bool) bool {
-	key, edits := keys.Under(keys.PurgedPrefix, doc), l.edits[token.Versions]
-	_, isPurged := edits.before[string(key)]
-	return edits.clients[string(key)] || isPurged && !isPurgedThere
-}
-
-func keptName(key []byte) string {
-	return fmt.Sprintf("version %d of %q", keys.KeptNumber(key), keys.KeptDocument(key))
-}
-
-func (l *lister) saveCopy(ctx context.Context, x *index, e entry, keptKey []byte) error {
-	d, err := parseDocument(e)
-	if err != nil || d.content == nil {
-		return err
-	}
-	forgetRevisions(d.version)
-	kept, _ := (&wire.KeptVersion{Copy: string(keys.Name(e.key))}).MarshalVT() // a string always encodes
-	// Another restore of the backup may have numbered its versions above ours, and no later put may get this number.
-	stored, err := readRecord(ctx, l.Session, token.Versions, keys.VersionsUsedKey)
-	if err != nil {
-		return err
-	}
-	used, _ := binary.Uvarint([]byte(stored))
-	raise := &wire.RawWrite_Entry{Key: keys.VersionsUsedKey, Value: binary.AppendUvarint(nil, max(used, keys.KeptNumber(keptKey)))}
-	return x.save(ctx, []*document{d}, func(epoch uint64) error {
-		w := operator.Write{Author: listAuthor, Epoch: &epoch, Entries: []*wire.RawWrite_Entry{d.entry(), {Key: keptKey, Value: kept}, raise}}
-		_, err := l.Write(ctx, token.Versions, w)
-		return err
-	})
 }

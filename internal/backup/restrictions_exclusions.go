@@ -119,7 +119,7 @@ func (c *carrier) pathOf(ctx context.Context, object string, choose func(pair) *
 		path = append(path, object)
 		key := parentKey(object)
 		if _, isKnown := c.parents[object]; !isKnown {
-			ours, err := readEach(ctx, c.Session, token.Permissions, [][]byte{key}, bytes.Clone)
+			ours, err := readEach(ctx, c, token.Permissions, [][]byte{key}, bytes.Clone)
 			if err != nil {
 				return nil, err
 			}

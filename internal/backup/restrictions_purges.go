@@ -17,6 +17,7 @@ import (
 // A coveredID had the text of a purged document up to some version. Its later versions are another document's.
 type coveredID struct {
 	doc     string
+	history uint64
 	through uint64
 	// latest is its last version in the old cluster, if that has changed since the backup.
 	latest uint64
@@ -29,12 +30,17 @@ type coveredID struct {
 }
 
 // listPurges returns every id that a later purge has reached.
-func (l *lister) listPurges(n *news) (reached map[string]bool) {
-	reached, dropped := map[string]bool{}, map[string][]uint64{}
+func (l *lister) listPurges(n *news) (reached map[string]keys.OldPurge, _ error) {
+	reached, dropped := map[string]keys.OldPurge{}, map[string][]uint64{}
 	for _, d := range n.under(hasPrefix(keys.PurgesPrefix)) {
 		if doc := string(d.key[len(keys.PurgesPrefix):]); d.theirs != nil {
-			reached[doc] = true
-			l.addPurge(doc)
+			_, record, err := parsePair[wire.PurgeRecord](d.pair)
+			if err != nil {
+				return nil, err
+			}
+			reached[doc] = keys.OldPurge{History: n.history, Revision: record.Revision}
+			through := purgedThrough(n.changed[string(keys.Under(keys.PurgedPrefix, doc))].theirs)
+			l.addPurge(restriction{Document: doc, Version: through, History: n.history, Revision: record.Revision, Covers: record.Others})
 		}
 	}
 	for _, d := range n.under(hasPrefix(keys.AllKeptPrefix)) {
@@ -49,16 +55,23 @@ func (l *lister) listPurges(n *news) (reached map[string]bool) {
 		}
 	}
 	for _, d := range n.under(hasPrefix(keys.PurgedPrefix)) {
-		if doc := string(d.key[len(keys.PurgedPrefix):]); d.theirs != nil && !reached[doc] {
-			reached[doc] = true
-			through, _ := binary.Uvarint(d.theirs.Value)
+		doc := string(d.key[len(keys.PurgedPrefix):])
+		if _, isNamed := reached[doc]; d.theirs != nil && !isNamed {
+			reached[doc] = keys.OldPurge{History: n.history}
 			latest := recordOf(entry{key: keys.VersionKey(doc), value: n.changed[string(keys.VersionKey(doc))].theirs.GetValue()})
 			l.covered = append(l.covered, coveredID{
-				doc: doc, through: through, latest: latest.GetNumber(), isRetracted: keys.WhollyRetracted(latest), isServed: isServed, dropped: dropped[doc],
+				doc: doc, history: n.history, through: purgedThrough(d.theirs), latest: latest.GetNumber(),
+				isRetracted: keys.WhollyRetracted(latest), isServed: isServed, dropped: dropped[doc],
 			})
 		}
 	}
-	return reached
+	return reached, nil
+}
+
+// purgedThrough takes a record under keys.PurgedPrefix, which may be nil.
+func purgedThrough(record *wire.Op) uint64 {
+	number, _ := binary.Uvarint(record.GetValue())
+	return number
 }
 
 // numberIn returns the version in a document's record, or 0 if that is nil.
@@ -66,9 +79,9 @@ func numberIn(doc string, record *wire.Op) uint64 {
 	return recordOf(entry{key: keys.VersionKey(doc), value: record.GetValue()}).GetNumber()
 }
 
-func (l *lister) addPurge(doc string) {
-	r := restriction{Kind: kindPurge, Document: doc, Overrules: l.edits[token.Versions].clients[string(keys.VersionKey(doc))]}
-	l.add(r, "purge %q, with any version that was put here", doc)
+func (l *lister) addPurge(r restriction) {
+	r.Kind, r.Overrules = kindPurge, l.edits[token.Versions].clients[string(keys.VersionKey(r.Document))]
+	l.add(r, "purge %q, with any version that was put here", r.Document)
 }
 
 // listCovered purges a covered id by itself if the text may still be under it here, where no link would lead a purge.
@@ -77,7 +90,7 @@ func (l *lister) listCovered(ctx context.Context) error {
 	if len(l.covered) == 0 {
 		return nil
 	}
-	ours, err := readEach(ctx, l.Session, token.Versions, l.covered, func(c coveredID) []byte { return keys.VersionKey(c.doc) })
+	ours, err := readEach(ctx, l, token.Versions, l.covered, func(c coveredID) []byte { return keys.VersionKey(c.doc) })
 	if err != nil {
 		return err
 	}
@@ -88,7 +101,7 @@ func (l *lister) listCovered(ctx context.Context) error {
 		hasLeftBefore := restored < c.through && c.isServed[string(base.GetTextDigest())]
 		isPutHere := restored == 0 && l.edits[token.Versions].clients[string(key)] || restored > l.origin.VersionsUsed
 		if isPutHere || cmp.Or(restored, c.latest) <= c.through && !hasLeftBefore {
-			l.addPurge(c.doc)
+			l.addPurge(restriction{Document: c.doc, Version: c.through, History: c.history})
 			isUntouched := !l.edits[token.Versions].clients[string(key)] && !isPutHere && restored > 0 && !keys.WhollyRetracted(base)
 			if c.latest > c.through && !c.isRetracted && isUntouched {
 				l.add(restriction{Kind: kindVacate, Document: c.doc, Version: restored}, "let another file have the id %q, as one did", c.doc)
@@ -104,20 +117,30 @@ func (l *lister) listCovered(ctx context.Context) error {
 	return nil
 }
 
-// unlessPurged returns a purge's refusal, unless an earlier run has made that purge. A hold that followed it refuses another.
-func (a *applier) unlessPurged(ctx context.Context, doc string, refused error) error {
-	wanted := [][]byte{keys.Under(keys.PurgesPrefix, doc), keys.Under(keys.PurgedPrefix, doc), keys.VersionKey(doc)}
-	found, err := readEach(ctx, a.Session, token.Versions, wanted, bytes.Clone)
-	if through, _ := binary.Uvarint(found[1].GetValue()); err != nil || found[0] != nil && through >= numberIn(doc, found[2]) {
+// unlessPurged returns a purge's refusal, unless the purge has nothing left to erase. A hold that followed one refuses another.
+func (a *applier) unlessPurged(ctx context.Context, r restriction, refused error) error {
+	doc := r.Document
+	purge, purged, record := keys.Under(keys.PurgesPrefix, doc), keys.Under(keys.PurgedPrefix, doc), keys.VersionKey(doc)
+	found, err := a.Read(ctx, token.Versions, &wire.GetRequest{Keys: [][]byte{purge, purged, record}, Prefixes: [][]byte{keys.KeptPrefix(doc)}})
+	if err != nil {
 		return err
 	}
-	return refused
+	for key := range found.Values {
+		if hasAnyPrefix([]byte(key), keys.AllKeptPrefix) && keys.KeptNumber([]byte(key)) <= r.Version {
+			return refused
+		}
+	}
+	through := purgedThrough(&wire.Op{Value: found.Values[string(purged)]})
+	if found.Values[string(purge)] == nil || through < numberIn(doc, &wire.Op{Value: found.Values[string(record)]}) {
+		return refused
+	}
+	return nil
 }
 
 // vacate makes a purged version that of a file which has gone. Its fingerprints still keep its text out.
 func (a *applier) vacate(ctx context.Context, doc string, number uint64) error {
 	key := keys.VersionKey(doc)
-	stored, err := readRecord(ctx, a.Session, token.Versions, key)
+	stored, err := readRecord(ctx, a, token.Versions, key)
 	d := &document{key: key, version: recordOf(entry{key: key, value: []byte(stored)})}
 	if err != nil || d.version.GetNumber() != number || !keys.WhollyRetracted(d.version) {
 		return err
@@ -132,7 +155,7 @@ func (a *applier) vacate(ctx context.Context, doc string, number uint64) error {
 
 func (a *applier) dropKept(ctx context.Context, doc string, number uint64) error {
 	key, holdsKey := keys.KeptKey(doc, number), keys.Under(keys.HoldsPrefix, doc)
-	found, err := readEach(ctx, a.Session, token.Versions, [][]byte{key, holdsKey}, bytes.Clone)
+	found, err := readEach(ctx, a, token.Versions, [][]byte{key, holdsKey}, bytes.Clone)
 	var kept wire.KeptVersion
 	if err = cmp.Or(err, kept.UnmarshalVT(found[0].GetValue())); err != nil || found[0] == nil {
 		return err

@@ -61,10 +61,10 @@ func (o *origin) requireSettled(ctx context.Context, s *operator.Session) error 
 	case o.Unapplied != "":
 		return errUnapplied(o.Unapplied, nil)
 	}
-	l := &lister{Session: s, origin: o}
+	l := &lister{stores: s, origin: o}
 	record, err := readRecord(ctx, s, token.Permissions, keys.UnsettledKey)
 	if err = cmp.Or(err, l.listUnsettled([]byte(record))); err != nil {
 		return err
 	}
-	return l.settle(ctx, false)
+	return l.settle(ctx, s, false)
 }

@@ -53,6 +53,10 @@ func (svc *Service) Purge(ctx context.Context, req *picketv1.PurgeRequest) (*pic
 	if err != nil {
 		return nil, err
 	}
+	if w.command.Source == keys.CatchUpSource {
+		old := keys.OldPurgeIn(req.RequestId)
+		record.RepeatsHistory, record.RepeatsRevision = old.History, old.Revision
+	}
 	var result wire.VersionResult
 	if _, err := w.commit(ctx, cmd, &result); err != nil {
 		return nil, err

@@ -2125,6 +2125,9 @@ type PurgeRecord struct {
 	Outlived []string `protobuf:"bytes,9,rep,name=outlived,proto3" json:"outlived,omitempty"`
 	// The documents that it was told to spare, under every id that they have had.
 	SparedDocuments []string `protobuf:"bytes,10,rep,name=spared_documents,json=sparedDocuments,proto3" json:"spared_documents,omitempty"`
+	// A catch-up repeats the purge at this revision of this history of an old version store. Both are 0 for a client's own.
+	RepeatsHistory  uint64 `protobuf:"varint,11,opt,name=repeats_history,json=repeatsHistory,proto3" json:"repeats_history,omitempty"`
+	RepeatsRevision uint64 `protobuf:"varint,12,opt,name=repeats_revision,json=repeatsRevision,proto3" json:"repeats_revision,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2220,6 +2223,20 @@ func (x *PurgeRecord) GetSparedDocuments() []string {
 		return x.SparedDocuments
 	}
 	return nil
+}
+
+func (x *PurgeRecord) GetRepeatsHistory() uint64 {
+	if x != nil {
+		return x.RepeatsHistory
+	}
+	return 0
+}
+
+func (x *PurgeRecord) GetRepeatsRevision() uint64 {
+	if x != nil {
+		return x.RepeatsRevision
+	}
+	return 0
 }
 
 // Says that a file has moved from one document to another.
@@ -4332,7 +4349,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"HoldRecord\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"\xa0\x02\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"\xf4\x02\n" +
 	"\vPurgeRecord\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\tR\x06author\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
@@ -4343,7 +4360,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x06spared\x18\b \x03(\x04R\x06spared\x12\x1a\n" +
 	"\boutlived\x18\t \x03(\tR\boutlived\x12)\n" +
 	"\x10spared_documents\x18\n" +
-	" \x03(\tR\x0fsparedDocumentsB\x10\n" +
+	" \x03(\tR\x0fsparedDocuments\x12'\n" +
+	"\x0frepeats_history\x18\v \x01(\x04R\x0erepeatsHistory\x12)\n" +
+	"\x10repeats_revision\x18\f \x01(\x04R\x0frepeatsRevisionB\x10\n" +
 	"\x0e_first_written\"\xd0\x04\n" +
 	"\n" +
 	"MoveRecord\x12\x12\n" +

@@ -3352,6 +3352,16 @@ func (m *PurgeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RepeatsRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepeatsRevision))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.RepeatsHistory != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepeatsHistory))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.SparedDocuments) > 0 {
 		for iNdEx := len(m.SparedDocuments) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SparedDocuments[iNdEx])
@@ -5193,6 +5203,12 @@ func (m *PurgeRecord) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RepeatsHistory != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RepeatsHistory))
+	}
+	if m.RepeatsRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RepeatsRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14430,6 +14446,44 @@ func (m *PurgeRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SparedDocuments = append(m.SparedDocuments, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsHistory", wireType)
+			}
+			m.RepeatsHistory = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepeatsHistory |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsRevision", wireType)
+			}
+			m.RepeatsRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepeatsRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

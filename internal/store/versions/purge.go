@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 
@@ -155,6 +156,7 @@ func (w *writer) purge(id string, record *wire.PurgeRecord) {
 	slices.Sort(record.Copies)
 	record.Copies = slices.Compact(record.Copies)
 	w.setMessage(key, record)
+	w.notePurgedHere(id, keys.OldPurge{History: record.RepeatsHistory, Revision: record.RepeatsRevision})
 }
 
 // outlived returns the documents whose latest version is covered neither by this purge, nor was by the one that it repeats.
@@ -177,6 +179,9 @@ func (w *writer) purgePlace(p place, record *wire.PurgeRecord) {
 	if hasText {
 		record.Copies = append(record.Copies, id, keys.CopyID(id, last))
 	}
+	if hasText && w.tx.Protocol() >= wire.RulesProtocol { // a catch-up copies in held versions that are later than the record
+		p.last = math.MaxUint64
+	}
 	for _, op := range w.scan(keys.KeptPrefix(id)) {
 		if number := keys.KeptNumber(op.Key); p.has(number) {
 			kept := w.kept(op.Key)
@@ -191,6 +196,26 @@ func (w *writer) purgePlace(p place, record *wire.PurgeRecord) {
 	if !w.protocol2 {
 		w.set(keys.Under(keys.PurgedPrefix, id), binary.AppendUvarint(nil, max(last, w.purgedThrough(id))))
 	}
+	w.notePurgedHere(id, keys.OldPurge{History: record.RepeatsHistory})
+}
+
+// notePurgedHere keeps a later catch-up from copying in the text that a purge's receipt has called erased.
+func (w *writer) notePurgedHere(id string, repeats keys.OldPurge) {
+	if w.tx.Protocol() < wire.RulesProtocol {
+		return
+	}
+	if _, restored := w.get(keys.RestoredKey); !restored {
+		return
+	}
+	key := keys.PurgedHereKey(id)
+	if value, ok := w.get(key); ok {
+		earlier := keys.ParseOldPurge(value)
+		repeats.Revision = max(repeats.Revision, earlier.Revision)
+		if earlier.History != repeats.History {
+			repeats = keys.OldPurge{}
+		}
+	}
+	w.set(key, repeats.Encode())
 }
 
 // purgedThrough returns the last version that may never be copied again, or 0.
