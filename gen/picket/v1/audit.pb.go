@@ -42,21 +42,24 @@ const (
 	Denial_KIND_REQUIRES Denial_Kind = 8
 	// A feed has moved the document to another id, which the user may not read.
 	Denial_KIND_OLD_ID Denial_Kind = 9
+	// A revocation or an end kept the user out before the document, or a folder above it, moved.
+	Denial_KIND_DEPARTURE Denial_Kind = 10
 )
 
 // Enum value maps for Denial_Kind.
 var (
 	Denial_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "KIND_NO_GRANT",
-		2: "KIND_WALL",
-		3: "KIND_LEVEL",
-		4: "KIND_SUSPENDED",
-		5: "KIND_NO_DOCUMENT",
-		6: "KIND_RETRACTED",
-		7: "KIND_EXPIRED",
-		8: "KIND_REQUIRES",
-		9: "KIND_OLD_ID",
+		0:  "KIND_UNSPECIFIED",
+		1:  "KIND_NO_GRANT",
+		2:  "KIND_WALL",
+		3:  "KIND_LEVEL",
+		4:  "KIND_SUSPENDED",
+		5:  "KIND_NO_DOCUMENT",
+		6:  "KIND_RETRACTED",
+		7:  "KIND_EXPIRED",
+		8:  "KIND_REQUIRES",
+		9:  "KIND_OLD_ID",
+		10: "KIND_DEPARTURE",
 	}
 	Denial_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -69,6 +72,7 @@ var (
 		"KIND_EXPIRED":     7,
 		"KIND_REQUIRES":    8,
 		"KIND_OLD_ID":      9,
+		"KIND_DEPARTURE":   10,
 	}
 )
 
@@ -1374,11 +1378,11 @@ const file_picket_v1_audit_proto_rawDesc = "" +
 	"principals\x18\x01 \x03(\tR\n" +
 	"principals\x12\x18\n" +
 	"\aobjects\x18\x02 \x03(\tR\aobjects\x120\n" +
-	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xbe\x02\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\xd2\x02\n" +
 	"\x06Denial\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.picket.v1.Denial.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12)\n" +
-	"\x04path\x18\x03 \x01(\v2\x15.picket.v1.AccessPathR\x04path\"\xc2\x01\n" +
+	"\x04path\x18\x03 \x01(\v2\x15.picket.v1.AccessPathR\x04path\"\xd6\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_NO_GRANT\x10\x01\x12\r\n" +
@@ -1390,7 +1394,9 @@ const file_picket_v1_audit_proto_rawDesc = "" +
 	"\x0eKIND_RETRACTED\x10\x06\x12\x10\n" +
 	"\fKIND_EXPIRED\x10\a\x12\x11\n" +
 	"\rKIND_REQUIRES\x10\b\x12\x0f\n" +
-	"\vKIND_OLD_ID\x10\t\"\xad\x02\n" +
+	"\vKIND_OLD_ID\x10\t\x12\x12\n" +
+	"\x0eKIND_DEPARTURE\x10\n" +
+	"\"\xad\x02\n" +
 	"\rWhoSawRequest\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12.\n" +

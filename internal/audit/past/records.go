@@ -26,8 +26,10 @@ type Fact struct {
 	Target   *Object
 	// WallsOnly says that a membership or parent grants nothing.
 	WallsOnly bool
-	// Until is the time of an end, in microseconds since 1970.
+	// Until is the time of an end, in microseconds since 1970, or the epoch of a leaver.
 	Until int64
+	// Record is that of a frozen object, which is part of a departure.
+	Record *wire.Frozen
 }
 
 // Objects is by name.
@@ -72,7 +74,9 @@ func (r *Reader) Objects(ctx context.Context, names []string, within Span) (Obje
 			if err == nil {
 				owner, _ := ownerOf(r.store, key) // it has just been parsed
 				o := queued[string(owner)]
-				o.Facts = append(o.Facts, l.fact(stored, span))
+				f := l.fact(stored, span)
+				f.Record, err = l.record(stored)
+				o.Facts = append(o.Facts, f)
 			}
 			return err
 		})
@@ -86,9 +90,9 @@ func (r *Reader) Objects(ctx context.Context, names []string, within Span) (Obje
 func (l *loader) fact(stored keys.Fact, span Span) Fact {
 	f := Fact{Span: span, Relation: stored.Relation, WallsOnly: stored.WallsOnly, Until: stored.Until}
 	switch stored.Relation {
-	case keys.Viewer, keys.Blocked, keys.Requires, keys.ViewerEnd, keys.MemberEnd:
+	case keys.Viewer, keys.Blocked, keys.Requires, keys.ViewerEnd, keys.MemberEnd, keys.Leaver:
 		f.Target = l.object(string(stored.Target))
-	case keys.MemberOf:
+	case keys.MemberOf, keys.Departure:
 		f.Target = l.object(string(stored.Target))
 		l.want(f.Target)
 	case keys.Parent:
@@ -98,6 +102,19 @@ func (l *loader) fact(stored keys.Fact, span Span) Fact {
 		f.Level = stored.Level()
 	}
 	return f
+}
+
+// record returns nil unless a fact is a frozen object's.
+func (l *loader) record(stored keys.Fact) (*wire.Frozen, error) {
+	if stored.Relation != keys.Frozen {
+		return nil, nil
+	}
+	record := &wire.Frozen{}
+	err := record.UnmarshalVT(stored.Record)
+	for _, name := range slices.Concat(record.GetDeparture().GetExclusions(), record.GetDeparture().GetViewers()) {
+		l.want(l.object(name))
+	}
+	return record, err
 }
 
 type dated struct {

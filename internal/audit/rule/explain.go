@@ -81,6 +81,14 @@ func (v *Verdict) denials(kind picketv1.Denial_Kind) (all []*picketv1.Denial) {
 				say(nil, "A feed has moved %s to doc:%s, which %s may not read.", doc, present, user)
 			}
 		}
+	case picketv1.Denial_KIND_DEPARTURE:
+		var messages []string
+		for _, e := range v.exclusions {
+			if message := e.String(); len(messages) < maxPaths && !slices.Contains(messages, message) {
+				messages = append(messages, message)
+				say(nil, "%s", message)
+			}
+		}
 	case picketv1.Denial_KIND_SUSPENDED:
 		say(nil, "%s is suspended.", user)
 	case picketv1.Denial_KIND_NO_DOCUMENT:

@@ -25,6 +25,8 @@ type Asker struct {
 	suspended bool
 	// ended has the memberships of those first principals that have ended.
 	ended []ending
+	// left has the last epoch in which the user left each group. It is nil until a departure needs it.
+	left map[string]int64
 }
 
 // An ending is a viewer or a member whose time has come.
@@ -129,6 +131,9 @@ type Verdict struct {
 	// ended has the user's viewers that have ended, and unmet the required groups that the user isn't in.
 	ended []ending
 	unmet []meeting
+	// exclusions are those of the lowest object whose departures keep the user out, and cutGrants counts the grants that this ends.
+	exclusions []exclusion
+	cutGrants  int
 	// closedIDs has those of the document's present ids that keep the user out.
 	closedIDs []string
 }
@@ -163,9 +168,14 @@ func (a *Asker) judgePermissions(doc string) Verdict {
 	v := Verdict{asker: a, chain: make([]*past.Object, 0, 8)}
 	for object := a.objects["doc:"+doc]; object != nil && len(v.chain) <= len(a.objects); { // the store refuses cycles
 		v.chain = append(v.chain, object)
-		object = v.climb(object)
+		parent := v.climb(object)
+		if v.exclusions == nil {
+			v.exclusions = a.exclusionsAt(object)
+		}
+		object = parent
 	}
-	v.deny(picketv1.Denial_KIND_NO_GRANT, len(v.grants) == 0)
+	v.deny(picketv1.Denial_KIND_NO_GRANT, len(v.grants)+v.cutGrants == 0)
+	v.deny(picketv1.Denial_KIND_DEPARTURE, len(v.grants) == 0 && v.cutGrants > 0 || v.exclusions != nil && v.exclusions[0].object == v.chain[0])
 	v.deny(picketv1.Denial_KIND_WALL, len(v.walls) > 0)
 	v.deny(picketv1.Denial_KIND_REQUIRES, len(v.unmet) > 0)
 	v.deny(picketv1.Denial_KIND_LEVEL, a.level < v.level)
@@ -188,6 +198,8 @@ func (v *Verdict) climb(object *past.Object) (parent *past.Object) {
 			v.uninherited = v.uninherited || v.asker.hasGrantsOf(f.Target)
 		case f.Relation == keys.Viewer && hasEnded && v.asker.is(f.Target):
 			v.ended = append(v.ended, ending{object, f.Target, until})
+		case f.Relation == keys.Viewer && grants && v.exclusions != nil && v.asker.hasGrantsOf(f.Target):
+			v.cutGrants++
 		case f.Relation == keys.Viewer && grants && v.asker.hasGrantsOf(f.Target):
 			v.grants = append(v.grants, meeting{f.Target, depth})
 		case f.Relation == keys.Viewer && v.asker.is(f.Target):

@@ -68,6 +68,11 @@ func (s *state) applyFacts(ops []*wire.Op) error {
 		}
 		edits[i] = edit{Fact: fact, key: op.Key, present: !op.Deleted}
 	}
+	ofDepartures := s.scratch.choose(edits, func(e *edit) bool { return e.Relation.IsOfDepartures() })
+	defer ofDepartures.done()
+	if err := s.departures.applyAll(ofDepartures, &s.departing); err != nil {
+		return err
+	}
 	toPrincipals := s.scratch.choose(edits, func(e *edit) bool {
 		return e.Relation == keys.Viewer || e.Relation == keys.Blocked || e.Relation == keys.MemberOf || e.Relation == keys.Requires
 	})
@@ -79,7 +84,7 @@ func (s *state) applyFacts(ops []*wire.Op) error {
 	retainTargets(&s.folders, toFolders)
 	s.applyLimits(edits)
 
-	updateOwners(&s.principals, edits, func(e *edit) bool { return e.Bucket == keys.Principals }, (*principal).apply)
+	updateOwners(&s.principals, edits, func(e *edit) bool { return e.Bucket == keys.Principals && !e.Relation.IsOfDepartures() }, (*principal).apply)
 	updateOwners(&s.folders, edits, func(e *edit) bool { return e.Bucket == keys.Folders }, (*rule).apply)
 	updateOwners(&s.documents, edits, func(e *edit) bool { return e.Bucket < keys.Partitions }, (*document).apply)
 
@@ -157,7 +162,7 @@ func (r *rule) apply(e *edit, in *sets) {
 		r.level = e.level()
 	case keys.NoInherit:
 		r.noInherit = e.present
-	case keys.Requires, keys.ViewerEnd:
+	case keys.Requires, keys.ViewerEnd, keys.Departure:
 		r.limited = e.leavesLimits
 	default:
 	}

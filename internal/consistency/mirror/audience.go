@@ -23,6 +23,11 @@ type audience struct {
 	cleared [256]*bitset.BitSet
 	users   []access.User
 	chains  map[uint32]crowdChain
+	// The rest is for departures: see departures_audience.go.
+	names   []string
+	judges  map[uint]*departureJudge
+	keptOut map[string]*bitset.BitSet
+	leavers map[string][]access.Principal
 }
 
 // A crowdChain is access.Chain for all of an audience. Its bitmaps are shared, and never changed.
@@ -34,6 +39,7 @@ type crowdChain struct {
 
 func newAudience(e *effort, s *state, users []string, time int64) *audience {
 	a := &audience{state: s, size: uint(len(users)), time: time, chains: map[uint32]crowdChain{}}
+	a.names, a.judges, a.keptOut = users, map[uint]*departureJudge{}, map[string]*bitset.BitSet{}
 	ids := make([]id, len(users))
 	for position, name := range users {
 		ids[position] = s.principals.find([]byte("user:" + name))
@@ -54,6 +60,7 @@ type ownRules struct {
 	parent                     uint32
 	level                      uint8
 	inherits                   bool
+	departures                 []string
 	// present has the rules of an old id's present ones.
 	present []ownRules
 }
@@ -65,6 +72,7 @@ func (a *audience) rulesOf(o owner, r *rule, in *sets) ownRules {
 	}
 	if r.limited {
 		own.viewers, own.required = a.lasting(o, own.viewers, a.time), a.required(o).Members
+		own.departures = a.departuresOf(o)
 	}
 	return own
 }
@@ -84,7 +92,7 @@ func (a *audience) rulesOfDocument(doc id, presentIDs []string) ownRules {
 }
 
 func (r ownRules) equal(other ownRules) bool {
-	return r.parent == other.parent && r.level == other.level && r.inherits == other.inherits &&
+	return r.parent == other.parent && r.level == other.level && r.inherits == other.inherits && slices.Equal(r.departures, other.departures) &&
 		slices.Equal(r.viewers, other.viewers) && slices.Equal(r.blocked, other.blocked) && slices.Equal(r.required, other.required)
 }
 
@@ -114,6 +122,9 @@ func (a *audience) chain(folder uint32, steps int) crowdChain {
 		if c = a.chain(r.parent, steps+1); !r.inherits {
 			c.granted = bitset.New(a.size)
 		}
+		if len(r.departures) > 0 {
+			c.granted = c.granted.Difference(a.keptOutBy(r.departures))
+		}
 		if len(r.viewers) > 0 {
 			c.granted = c.granted.Clone()
 			a.grants.addTo(c.granted, r.viewers...)
@@ -139,6 +150,9 @@ func (a *audience) admitted(set, scratch *bitset.BitSet, r ownRules) (level uint
 		set.ClearAll()
 	}
 	a.grants.addTo(set, r.viewers...)
+	if len(r.departures) > 0 {
+		set.InPlaceDifference(a.keptOutBy(r.departures))
+	}
 	set.InPlaceIntersection(a.clearedFor(level))
 	if above.walled {
 		set.InPlaceDifference(above.blocked)

@@ -18,6 +18,7 @@ type checkpoint struct {
 	pair        token.Pair
 	tables      []anyCheckpoint // in the order of state.tables
 	retractions [keys.Partitions]retractions
+	departures  departures
 }
 
 // anyTable is a table of any kind of row, and anyCheckpoint a tableCheckpoint.
@@ -48,7 +49,7 @@ func (m *Mirror) checkpoint(atLeast token.Pair) (*checkpoint, error) {
 	for i := range m.state.retractions {
 		m.state.retractions[i].shared = true
 	}
-	c.pair, c.retractions = m.pair, m.state.retractions
+	c.pair, c.retractions, c.departures = m.pair, m.state.retractions, m.state.departures.share()
 	return c, nil
 }
 

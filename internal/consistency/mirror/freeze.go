@@ -34,7 +34,7 @@ func (m *Mirror) Freeze(ctx context.Context, atLeast token.Token, only ...string
 
 func (c *checkpoint) copyState(ctx context.Context, only ...string) (*state, error) {
 	copied := c.mirror.state.emptyLike()
-	copied.retractions = c.retractions
+	copied.retractions, copied.departures = c.retractions, c.departures
 	for _, doc := range only {
 		only = slices.Concat(only, c.retractions[keys.Partition(doc)].PresentIDs[doc])
 	}

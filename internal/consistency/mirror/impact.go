@@ -63,6 +63,8 @@ func (s *state) with(ops []*wire.Op) (after *state, touched map[id]bool, _ error
 	after.folders.copyFrom(&s.folders)
 	after.limits.copyFrom(&s.limits)
 	after.ends.copyFrom(&s.ends)
+	after.departures = s.departures
+	after.departures.share()
 	var written [keys.Partitions]bool
 	for _, op := range ops {
 		if fact, err := keys.ParseFact(op.Key, op.Value); err == nil && fact.Bucket < keys.Partitions {
@@ -158,7 +160,7 @@ func (c *comparison) sortDocuments(f *Frozen) (plain map[uint32]uint64, ruled []
 // mayDiffer is false if a rule that hasn't changed itself is sure to admit the same people.
 func (c *comparison) mayDiffer(r ownRules) bool {
 	isRegrouped := func(p access.Principal) bool { return c.regrouped[p] }
-	return slices.ContainsFunc(r.viewers, isRegrouped) || slices.ContainsFunc(r.blocked, isRegrouped) ||
+	return len(r.departures) > 0 || slices.ContainsFunc(r.viewers, isRegrouped) || slices.ContainsFunc(r.blocked, isRegrouped) ||
 		slices.ContainsFunc(r.required, isRegrouped) || c.folderMayDiffer(r.parent) || slices.ContainsFunc(r.present, c.mayDiffer)
 }
 

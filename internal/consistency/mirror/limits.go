@@ -10,8 +10,8 @@ import (
 // limits are what narrows the grants of one document, folder, user or group. The row's name is its owner's keys.FactPrefix.
 type limits struct {
 	required set
-	// ends counts the owner's rows in state.ends.
-	ends int32
+	// others counts the owner's rows in state.ends, and its departures.
+	others int32
 }
 
 // An end is that of one viewer or membership. The row's name is the key of its fact.
@@ -41,13 +41,15 @@ func (s *state) applyLimits(all []edit) {
 		if e.Relation == keys.Requires {
 			e.changeSet(&row.required, in, e.present)
 		} else {
-			row.ends += e.gained
+			row.others += e.gained
 		}
 		e.leavesLimits = *row != limits{}
 	})
 }
 
-func (e *edit) isLimit() bool { return e.Relation == keys.Requires || e.Relation.IsEnd() }
+func (e *edit) isLimit() bool {
+	return e.Relation == keys.Requires || e.Relation.IsEnd() || e.Relation == keys.Departure
+}
 
 // prefix returns the keys.FactPrefix of a limit's owner.
 func (e *edit) prefix() []byte { return e.key[:len(e.key)-len(e.Target)-1] }

@@ -25,7 +25,7 @@ import (
 // Most parts are slices as they lie in memory. What those mean depends on the code that made them, so the
 // checksums are seeded with a digest of the program, and only the very same program reads the file.
 
-const savedFormat = 2
+const savedFormat = 3
 
 type trailer struct {
 	Manifest part
@@ -47,6 +47,7 @@ type manifest struct {
 	// Tables is in the order of state.tables. Empty shards and retractions are left out.
 	Tables      [][]savedShard
 	Retractions map[int]part
+	Departures  part
 }
 
 type proof struct{ Revision, Term uint64 }
@@ -82,6 +83,7 @@ func (m *Mirror) Save(to io.Writer, program uint64, seen func(token.Store) *wire
 			all.Retractions[i] = w.encode(r)
 		}
 	}
+	all.Departures = w.encode(&c.departures)
 	last := trailer{Manifest: w.encode(all), Program: program, Format: savedFormat}
 	if w.err != nil {
 		return w.err
@@ -190,6 +192,7 @@ func (saved *Saved) readState() (*state, error) {
 	for i, one := range saved.Retractions {
 		begin(func(r *partReader) { r.decode(one, &s.retractions[i]) })
 	}
+	begin(func(r *partReader) { r.decode(saved.Departures, &s.departures) })
 	return s, readers.Wait()
 }
 

@@ -22,6 +22,8 @@ type Snapshot struct {
 	timedUser string
 	// chains remembers the chains of some folders: see folderChain.
 	chains map[id]access.Chain
+	// judge is nil until the snapshot meets a departure.
+	judge *departureJudge
 	// warmth keeps the compiler from dropping the loads of Warm.
 	warmth uint32
 }
@@ -50,7 +52,8 @@ func (s *Snapshot) AdvanceTo(time int64) {
 	if time <= s.Token.Time {
 		return
 	}
-	if s.Token.Time = time; s.timedUser != "" {
+	s.Token.Time, s.judge = time, nil
+	if s.timedUser != "" {
 		s.user, _ = s.state.user(s.timedUser, time)
 	}
 }
@@ -145,6 +148,9 @@ func (s *Snapshot) withRule(above access.Chain, o owner, r *rule, in *sets) acce
 		chain = chain.WithoutGrants()
 	}
 	if r.limited {
+		if s.isKeptOut(o) {
+			chain = chain.KeptOut(o.bucket != keys.Folders)
+		}
 		until := func(viewer access.Principal) int64 { return s.state.until(o, viewer) }
 		chain = chain.WithTimedViewers(&s.user, in.subjects(r.viewers), until, s.Token.Time)
 		chain = chain.WithRequired(&s.user, s.state.required(o))

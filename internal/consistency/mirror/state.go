@@ -1,6 +1,8 @@
 package mirror
 
 import (
+	"sync"
+
 	"larkmoor.example/picket/internal/schema/keys"
 )
 
@@ -13,6 +15,9 @@ type state struct {
 	// Few rows have limits, so those lie apart: see limits.go.
 	limits table[limits]
 	ends   table[end]
+	// departing guards departures while pages are loaded.
+	departures departures
+	departing  sync.Mutex
 	// spilled has the records that don't fit in their documents' rows.
 	spilled table[record]
 	// Each of these is guarded as the shard of documents with the same number is.

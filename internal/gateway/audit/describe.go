@@ -110,13 +110,17 @@ var actions = map[keys.Relation][2]string{
 	keys.Parent: {"moved", "unfiled"}, keys.Level: {"level set", "level set"}, keys.Suspended: {"suspended", "resumed"},
 	keys.Requires: {"required", "unrequired"}, keys.NoInherit: {"inheritance stopped", "inheritance resumed"},
 	keys.ViewerEnd: {"end set", "end cleared"}, keys.MemberEnd: {"end set", "end cleared"},
+	keys.Departure: {"departed", "departure ended"},
 }
 
 func describeFact(op *wire.Op) ([]*picketv1.RecordedChange, error) {
 	is, err := keys.ParseFact(op.Key, op.Value)
 	was, oldErr := keys.ParseFact(op.Key, op.Old)
+	if err == nil && is.Relation == keys.Frozen {
+		return describeLifts(op)
+	}
 	same := string(is.Target) == string(was.Target) && is.WallsOnly == was.WallsOnly && is.Until == was.Until
-	if err := errors.Join(err, oldErr); err != nil || op.Existed != op.Deleted && same {
+	if err := errors.Join(err, oldErr); err != nil || op.Existed != op.Deleted && same || is.Relation == keys.Leaver {
 		return nil, err
 	}
 	fact, action := is, actions[is.Relation][0]
@@ -126,6 +130,8 @@ func describeFact(op *wire.Op) ([]*picketv1.RecordedChange, error) {
 	c := &picketv1.RecordedChange{Action: action, Object: fact.Name(), Sources: strings.Split(fact.Sources(), ",")}
 	switch fact.Relation {
 	case keys.Suspended, keys.NoInherit:
+	case keys.Departure:
+		c.Detail, c.Sources = fact.DescribeLimit()+" go with it", nil
 	case keys.Level:
 		c.Detail = fmt.Sprintf("from %d to %d", was.Level(), is.Level())
 	default:
@@ -142,6 +148,20 @@ func describeFact(op *wire.Op) ([]*picketv1.RecordedChange, error) {
 		}
 	}
 	return []*picketv1.RecordedChange{c}, nil
+}
+
+// describeLifts gives a row for each revocation or end that a change to a frozen record has lifted.
+func describeLifts(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
+	var is, was wire.Frozen
+	err := errors.Join(is.UnmarshalVT(op.Value), was.UnmarshalVT(op.Old))
+	for _, rule := range is.GetRules().GetRules() {
+		if rule.Lifted && !was.GetRules().Find(rule.Principal).GetLifted() {
+			found = append(found, &picketv1.RecordedChange{
+				Action: "lifted", Object: is.Rules.Holder, Subject: rule.Principal, Detail: "its revocation or end no longer holds for what has moved",
+			})
+		}
+	}
+	return found, err
 }
 
 // gained returns what a sorted list has that it lacked before.

@@ -36,7 +36,7 @@ func describeKept(is, was keys.Fact) []*picketv1.RecordedChange {
 		return nil
 	}
 	c := &picketv1.RecordedChange{Action: "kept", Object: is.Name(), Sources: strings.Split(is.Sources(), ",")}
-	if is.Relation != keys.Level && is.Relation != keys.Suspended && is.Relation != keys.NoInherit {
+	if is.Relation != keys.Departure && is.Relation != keys.Level && is.Relation != keys.Suspended && is.Relation != keys.NoInherit {
 		r := is.Relationship()
 		c.Object, c.Subject = r.Object, r.Subject
 	}

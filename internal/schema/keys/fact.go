@@ -38,8 +38,10 @@ type Fact struct {
 	Target   []byte
 	// WallsOnly says that a membership or parent grants nothing.
 	WallsOnly bool
-	// Until is the time of an end, in microseconds since 1970. It is 0 for a deleted one, and for any other fact.
+	// Until is the time of an end, in microseconds since 1970. It is 0 for a deleted one. A Leaver has its epoch here.
 	Until int64
+	// Record is the value of a Frozen.
+	Record []byte
 	// stated is the part of the value that names the sources, or nil.
 	stated []byte
 }
@@ -83,11 +85,15 @@ func ParseFact(key, value []byte) (Fact, error) {
 		if n > 0 && size < uint64(len(key)-2-n) {
 			rest := key[2+n:]
 			f := Fact{Bucket: BucketOf(key), Owner: rest[:size], Relation: Relation(rest[size]), Target: rest[size+1:]}
+			if f.Relation == Frozen {
+				f.Record = value
+				return f, nil
+			}
 			value, f.stated, f.WallsOnly = splitValue(f.Relation, value)
 			switch f.Relation {
-			case Viewer, Blocked, MemberOf, Requires, NoInherit:
+			case Viewer, Blocked, MemberOf, Requires, NoInherit, Departure:
 				return f, nil
-			case ViewerEnd, MemberEnd:
+			case ViewerEnd, MemberEnd, Leaver:
 				f.Until = ParseEnd(value)
 				return f, nil
 			case Parent, Level, Suspended:

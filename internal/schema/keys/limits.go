@@ -81,6 +81,8 @@ func (f Fact) DescribeLimit() string {
 		return "requires " + string(f.Target)
 	case NoInherit:
 		return NoInheritance
+	case Departure:
+		return "the revocations and ends of an earlier place"
 	default:
 		return string(f.Target) + " until " + FormatEnd(f.Until)
 	}

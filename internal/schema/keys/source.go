@@ -35,7 +35,7 @@ func splitValue(relation Relation, value []byte) (target, stated []byte, wallsOn
 	mark := bytes.IndexByte(value, sourcesMark)
 	if relation == Level && len(value) > 0 {
 		mark = 1 // the level itself may look like the mark
-	} else if relation.IsEnd() {
+	} else if relation.IsEnd() || relation == Leaver {
 		mark = min(endSize, len(value)) // and so may a byte of the time
 	}
 	if mark < 0 || mark == len(value) {
@@ -46,10 +46,10 @@ func splitValue(relation Relation, value []byte) (target, stated []byte, wallsOn
 }
 
 // Restricts reports whether facts of this kind can only close access: walls,
-// suspensions, limits, and the levels of documents and folders.
+// suspensions, limits, departures, and the levels of documents and folders.
 func (f Fact) Restricts() bool {
 	switch f.Relation {
-	case Blocked, Suspended, Requires, NoInherit, ViewerEnd, MemberEnd:
+	case Blocked, Suspended, Requires, NoInherit, ViewerEnd, MemberEnd, Departure:
 		return true
 	default:
 		return f.Relation == Level && f.Bucket != Principals
@@ -133,6 +133,8 @@ func (f Fact) Relationship() *picketv1.Relationship {
 		return &picketv1.Relationship{Object: owner, Relation: "requires", Subject: target}
 	case NoInherit:
 		return &picketv1.Relationship{Object: owner, Relation: "inherit", Subject: target}
+	case Departure:
+		return &picketv1.Relationship{Object: strings.TrimPrefix(owner, linePrefix), Relation: DepartureRelation, Subject: target}
 	case ViewerEnd:
 		return &picketv1.Relationship{Object: owner, Relation: ViewerUntil, Subject: target, Until: EndTimestamp(f.Until)}
 	case MemberEnd:

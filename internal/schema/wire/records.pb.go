@@ -1093,8 +1093,11 @@ type PermissionCommand struct {
 	OwnFolders     []string         `protobuf:"bytes,92,rep,name=own_folders,json=ownFolders,proto3" json:"own_folders,omitempty"`
 	LateExclusions []*LateExclusion `protobuf:"bytes,110,rep,name=late_exclusions,json=lateExclusions,proto3" json:"late_exclusions,omitempty"`
 	EarlierOrigins []*EarlierOrigin `protobuf:"bytes,111,rep,name=earlier_origins,json=earlierOrigins,proto3" json:"earlier_origins,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These two only close, and may be repeated.
+	Departures    []*GivenDeparture `protobuf:"bytes,140,rep,name=departures,proto3" json:"departures,omitempty"`
+	Leavers       []*Leaver         `protobuf:"bytes,141,rep,name=leavers,proto3" json:"leavers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PermissionCommand) Reset() {
@@ -1228,6 +1231,20 @@ func (x *PermissionCommand) GetLateExclusions() []*LateExclusion {
 func (x *PermissionCommand) GetEarlierOrigins() []*EarlierOrigin {
 	if x != nil {
 		return x.EarlierOrigins
+	}
+	return nil
+}
+
+func (x *PermissionCommand) GetDepartures() []*GivenDeparture {
+	if x != nil {
+		return x.Departures
+	}
+	return nil
+}
+
+func (x *PermissionCommand) GetLeavers() []*Leaver {
+	if x != nil {
+		return x.Leavers
 	}
 	return nil
 }
@@ -4026,7 +4043,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\x8e\x0f\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x1cpicket/wire/departures.proto\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\x8e\x0f\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -4137,7 +4154,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bexpected\x18\x04 \x01(\fH\x00R\bexpected\x88\x01\x01\x12#\n" +
 	"\ropens_nothing\x18\x05 \x01(\bR\fopensNothing\x12%\n" +
 	"\x0ecloses_nothing\x18\x06 \x01(\bR\rclosesNothingB\v\n" +
-	"\t_expected\"\xe5\x04\n" +
+	"\t_expected\"\xd3\x05\n" +
 	"\x11PermissionCommand\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12'\n" +
 	"\x0fknown_documents\x18\x02 \x03(\tR\x0eknownDocuments\x12'\n" +
@@ -4154,7 +4171,11 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\vown_folders\x18\\ \x03(\tR\n" +
 	"ownFolders\x12C\n" +
 	"\x0flate_exclusions\x18n \x03(\v2\x1a.picket.wire.LateExclusionR\x0elateExclusions\x12C\n" +
-	"\x0fearlier_origins\x18o \x03(\v2\x1a.picket.wire.EarlierOriginR\x0eearlierOrigins\"?\n" +
+	"\x0fearlier_origins\x18o \x03(\v2\x1a.picket.wire.EarlierOriginR\x0eearlierOrigins\x12<\n" +
+	"\n" +
+	"departures\x18\x8c\x01 \x03(\v2\x1b.picket.wire.GivenDepartureR\n" +
+	"departures\x12.\n" +
+	"\aleavers\x18\x8d\x01 \x03(\v2\x13.picket.wire.LeaverR\aleavers\"?\n" +
 	"\rEarlierOrigin\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\"a\n" +
@@ -4470,7 +4491,9 @@ var file_picket_wire_records_proto_goTypes = []any{
 	(*VersionCommand_Expire)(nil),    // 37: picket.wire.VersionCommand.Expire
 	(*DeclaredMoves_Move)(nil),       // 38: picket.wire.DeclaredMoves.Move
 	(*Answer)(nil),                   // 39: picket.wire.Answer
-	(*Point)(nil),                    // 40: picket.wire.Point
+	(*GivenDeparture)(nil),           // 40: picket.wire.GivenDeparture
+	(*Leaver)(nil),                   // 41: picket.wire.Leaver
+	(*Point)(nil),                    // 42: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
@@ -4485,41 +4508,43 @@ var file_picket_wire_records_proto_depIdxs = []int32{
 	39, // 9: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
 	11, // 10: picket.wire.PermissionCommand.late_exclusions:type_name -> picket.wire.LateExclusion
 	10, // 11: picket.wire.PermissionCommand.earlier_origins:type_name -> picket.wire.EarlierOrigin
-	26, // 12: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	26, // 13: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
-	25, // 14: picket.wire.PermissionPin.kept_levels:type_name -> picket.wire.PermissionPin.KeptLevel
-	27, // 15: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	36, // 16: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	37, // 17: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
-	8,  // 18: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	33, // 19: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	34, // 20: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	35, // 21: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	32, // 22: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	39, // 23: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
-	28, // 24: picket.wire.VersionCommand.moves:type_name -> picket.wire.VersionCommand.FeedMove
-	20, // 25: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
-	19, // 26: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	1,  // 27: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
-	38, // 28: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
-	2,  // 29: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
-	2,  // 30: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
-	2,  // 31: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	40, // 32: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	31, // 33: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	30, // 34: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
-	2,  // 35: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
-	29, // 36: picket.wire.VersionCommand.Put.proof:type_name -> picket.wire.VersionCommand.Proof
-	19, // 37: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	20, // 38: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	40, // 39: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
-	2,  // 40: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	5,  // 41: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	40, // 12: picket.wire.PermissionCommand.departures:type_name -> picket.wire.GivenDeparture
+	41, // 13: picket.wire.PermissionCommand.leavers:type_name -> picket.wire.Leaver
+	26, // 14: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
+	26, // 15: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
+	25, // 16: picket.wire.PermissionPin.kept_levels:type_name -> picket.wire.PermissionPin.KeptLevel
+	27, // 17: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	36, // 18: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	37, // 19: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	8,  // 20: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
+	33, // 21: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	34, // 22: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	35, // 23: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	32, // 24: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	39, // 25: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
+	28, // 26: picket.wire.VersionCommand.moves:type_name -> picket.wire.VersionCommand.FeedMove
+	20, // 27: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
+	19, // 28: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
+	1,  // 29: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
+	38, // 30: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
+	2,  // 31: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
+	2,  // 32: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
+	2,  // 33: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	42, // 34: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	31, // 35: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	30, // 36: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
+	2,  // 37: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
+	29, // 38: picket.wire.VersionCommand.Put.proof:type_name -> picket.wire.VersionCommand.Proof
+	19, // 39: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	20, // 40: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	42, // 41: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
+	2,  // 42: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	5,  // 43: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }
@@ -4527,6 +4552,7 @@ func file_picket_wire_records_proto_init() {
 	if File_picket_wire_records_proto != nil {
 		return
 	}
+	file_picket_wire_departures_proto_init()
 	file_picket_wire_review_proto_init()
 	file_picket_wire_store_proto_init()
 	file_picket_wire_records_proto_msgTypes[0].OneofWrappers = []any{}

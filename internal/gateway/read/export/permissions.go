@@ -114,7 +114,7 @@ func AddPermissions(page *picketv1.ListPermissionsResponse, req *picketv1.ListPe
 		if err != nil {
 			return err
 		}
-		if fact.Relation.IsEnd() && !req.GetWithSources() {
+		if fact.Relation.IsEnd() && !req.GetWithSources() || fact.Relation.IsOfDepartures() {
 			continue
 		}
 		change := fact.Change(true)
