@@ -56,6 +56,8 @@ func upgradeShare(t *testing.T, archive string) upgradedShare {
 	release := strings.TrimSuffix(filepath.Base(archive), ".tar.gz")
 	s := upgradedShare{session: open(t, c), c: c, dir: filepath.Join(old, "share"), importedBy: release, guessed: release == "0.2.0"}
 	s.requireAsImported()
+	mustRun(t, "upgrade", "finalize", "--dir", c.Dir)
+	s.requireAsImported()
 	report := s.night("--moved")
 	require.Equal(t, [4]int{}, [4]int{report.Added, report.Replaced, report.Moved, report.Withdrawn})
 	s.requireAsImported()

@@ -31,8 +31,10 @@ var newRelease = flag.String("release", "", "write testdata/`VERSION`.tar.gz fro
 var releaseShape = cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1}
 
 const (
-	keptFile   = "clients.json"
-	secretFile = "keys/gateway.secret"
+	// lastRelease is the only earlier one under whose protocol this one takes writes.
+	lastRelease = "0.3.1"
+	keptFile    = "clients.json"
+	secretFile  = "keys/gateway.secret"
 	// fillerRows is the least that an index node saves as a segment.
 	fillerRows = 32768
 )
@@ -58,7 +60,7 @@ func TestDataOfEveryRelease(t *testing.T) {
 		data, err := os.ReadFile(filepath.Join(old, keptFile))
 		require.NoError(t, err)
 		require.NoError(t, json.Unmarshal(data, &kept))
-		t.Run(release+" cluster", func(t *testing.T) { testOldCluster(t, old, kept, isOfRollingRelease(archive)) })
+		t.Run(release+" cluster", func(t *testing.T) { testOldCluster(t, old, kept, release) })
 		t.Run(release+" backup", func(t *testing.T) { testOldBackup(t, old, kept) })
 		if kept.DirectoryKey != "" {
 			t.Run(release+" catch-up", func(t *testing.T) { testOldSurvivors(t, old, kept) })
@@ -66,10 +68,10 @@ func TestDataOfEveryRelease(t *testing.T) {
 	}
 }
 
-// isOfRollingRelease reports whether an archive's release records its membership, and may run beside a later one.
-func isOfRollingRelease(archive string) bool { return filepath.Base(archive) >= "0.3.0" }
+// isOfRollingRelease reports whether a release records its membership, and may run beside a later one.
+func isOfRollingRelease(release string) bool { return release >= "0.3.0" }
 
-func testOldCluster(t *testing.T, old string, kept keptByClients, needsFinalizing bool) {
+func testOldCluster(t *testing.T, old string, kept keptByClients, release string) {
 	c := rig.Start(t, rig.Options{Options: releaseShape, Prepare: func(dir string) {
 		require.NoError(t, os.CopyFS(filepath.Join(dir, "data"), os.DirFS(filepath.Join(old, "data"))))
 		require.NoError(t, os.Rename(filepath.Join(old, secretFile), filepath.Join(dir, secretFile)))
@@ -77,8 +79,13 @@ func testOldCluster(t *testing.T, old string, kept keptByClients, needsFinalizin
 	config, err := cluster.Load(old)
 	require.NoError(t, err)
 	require.Equal(t, c.All(), cluster.Names(config.Nodes))
-	if needsFinalizing {
+	if isOfRollingRelease(release) {
 		requireOldContents(t, c, kept)
+		if _, err := once(c, 0).WritePermissions(within(t, rig.Patience), changes("folder:empty viewer user:zed")); release < lastRelease {
+			refused(t, err, connect.CodeUnavailable, "picket upgrade finalize")
+		} else {
+			require.NoError(t, err)
+		}
 		mustRun(t, "upgrade", "finalize", "--dir", c.Dir)
 		c.WaitReady()
 	}

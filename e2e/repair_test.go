@@ -320,7 +320,7 @@ func unpackAtNewPorts(t *testing.T, archive, dir string) {
 	tar(t, "-xzf", archive, "-C", dir)
 	old, err := cluster.Load(dir)
 	require.NoError(t, err)
-	require.Equal(t, isOfRollingRelease(archive), old.Shared)
+	require.Equal(t, isOfRollingRelease(filepath.Base(archive)), old.Shared)
 	var changes []string
 	for i, node := range old.Nodes {
 		now := fresh.Nodes[i]

@@ -29,7 +29,7 @@ func loadRename(t *testing.T, c *rig.Cluster, s session, n int) {
 func TestRecordsAreRestoredOnlyUnderAProtocolThatKnowsThem(t *testing.T) {
 	t.Parallel()
 	const advice = "run picket upgrade finalize here first"
-	a, unfinalized := newArchive(t), rig.Options{Options: releaseShape, Founder: rig.BinaryOf(t, 6)}
+	a, unfinalized := newArchive(t), rig.Options{Options: releaseShape, Binary: rig.BinaryAt(t, 6)}
 	old, s := startSite(t, unfinalized)
 	mustRun(t, a.start(old)...)
 	loadRename(t, old, s, 1)
@@ -86,7 +86,7 @@ func TestRecordsOfTheNewestProtocolComeIntoNoClusterOfTheLast(t *testing.T) {
 func TestAStandbysReleaseWaitsUntilItsRecordsAreUpgraded(t *testing.T) {
 	t.Parallel()
 	a := newArchive(t)
-	old, s := startSite(t, rig.Options{Options: releaseShape, Founder: rig.BinaryOf(t, 6)})
+	old, s := startSite(t, rig.Options{Options: releaseShape, Binary: rig.BinaryAt(t, 6)})
 	mustRun(t, a.start(old)...)
 	loadRename(t, old, s, 1)
 	s.permit("doc:new-1 blocked user:ana")
@@ -120,7 +120,7 @@ func TestAStandbysReleaseWaitsUntilItsRecordsAreUpgraded(t *testing.T) {
 
 func TestAClusterThatFinalizesBeforeItsReleaseMissesNothing(t *testing.T) {
 	t.Parallel()
-	a, unfinalized := newArchive(t), rig.Options{Options: releaseShape, Founder: rig.BinaryOf(t, 6)}
+	a, unfinalized := newArchive(t), rig.Options{Options: releaseShape, Binary: rig.BinaryAt(t, 6)}
 	place := func(c *rig.Cluster, a, b string) {
 		rows := filepath.Join(t.TempDir(), "rows.csv")
 		require.NoError(t, os.WriteFile(rows, []byte("object,relation,subject,until\nfolder:job,viewer,user:carl,2020-01-01\n"+

@@ -21,7 +21,7 @@ func TestWhatWasStagedBeforeAnUpgradeKeepsItsEndsAndRevocations(t *testing.T) {
 	}
 	c.Kill(c.All()...)
 	c.Wipe(c.All()...)
-	startAll(rig.BinaryOf(t, 6))
+	startAll(rig.BinaryAt(t, 6))
 	feed := func(rows ...string) {
 		req := changes(rows...)
 		req.Source = "feed"

@@ -1,5 +1,7 @@
 # The version gate of rolling upgrades
 
+The range is now 7 to 8, and older data opens: see [dropping-old-gates.md](dropping-old-gates.md).
+
 ## The problem
 
 One exact number covered frames, messages and commands. Nodes with different numbers refused each other, and a leader wrote

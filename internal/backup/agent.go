@@ -52,8 +52,6 @@ type Agent struct {
 	Log     *slog.Logger
 	// Instructed is called, perhaps often, once the version store has said whether the cluster keeps an archive.
 	Instructed func()
-	// Inherited is what Inherit returned at this start.
-	Inherited *wire.Point
 
 	lookout lookout
 	// beingTold has the URLs of the stopped archives that are being told so.

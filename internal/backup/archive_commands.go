@@ -73,21 +73,6 @@ func openSealed(ctx context.Context, s *operator.Session, sealed []byte) (archiv
 	return archiveLog{opened}, err
 }
 
-// requireArchiveProtocol returns a point of the version store, unless some gateway may still be of a release without archives.
-func requireArchiveProtocol(ctx context.Context, s *operator.Session) (*wire.Point, error) {
-	at, err := s.Fence(ctx, token.Versions)
-	if err != nil {
-		return nil, err
-	}
-	return at, operator.Retry(ctx, func() error {
-		found, err := s.Stores[token.Versions].Get(ctx, &wire.GetRequest{AtLeast: at.Revision})
-		if err == nil && found.Position.ProtocolInForce() < archiveProtocol {
-			return errors.New("an archive needs every node on this release: run picket upgrade finalize first")
-		}
-		return err
-	})
-}
-
 // StartArchive has the gateways keep an archive, and returns once that can be restored. Running it again gives them
 // new credentials or other periods. A period that is 0 stays as it was.
 func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string, periods archive.Periods) error {
@@ -98,7 +83,7 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 	if err := refuseIfHeld(ctx, s); err != nil {
 		return err
 	}
-	at, err := requireArchiveProtocol(ctx, s)
+	at, err := s.Fence(ctx, token.Versions)
 	if err != nil {
 		return err
 	}

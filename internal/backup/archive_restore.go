@@ -111,9 +111,6 @@ func RestoreArchive(ctx context.Context, s *operator.Session, url, keyFile strin
 	if err != nil {
 		return err
 	}
-	if _, err := requireArchiveProtocol(ctx, s); err != nil {
-		return err
-	}
 	src, err := readSource(ctx, s)
 	if err == nil && (src == nil || src.Manifest.Archive != log.ID) {
 		src, err = newSource(ctx, s, log, options)

@@ -4,15 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
-	"larkmoor.example/picket/internal/admin/upgrade"
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -190,32 +186,20 @@ func mayKeepArchive(found *wire.GetResponse) bool {
 	return err != nil || token.SameOrigin(stored.History, present.History) || found.Position.ProtocolInForce() == archiveProtocol
 }
 
-// isUnbrokenSince reports whether the leader is the one that showed a point, and has never stood still. A replica of
-// release 0.3.0 tells of no standstill, so it needs to know what each replica speaks.
-func (c clearance) isUnbrokenSince(seen *wire.Point, replicas func() []protocol.Range) bool {
-	return seen != nil && c == clearance{History: seen.History, Term: seen.Term} &&
-		!slices.ContainsFunc(replicas(), func(speaks protocol.Range) bool { return speaks.Newest <= archiveProtocol })
-}
-
 func (c clearance) save(ctx context.Context, s *operator.Session, author string) error {
 	_, err := s.Write(ctx, token.Permissions, operator.Write{Author: author, Entries: []*wire.RawWrite_Entry{jsonEntry(keys.ArchiveClearedKey, c)}})
 	return err
 }
 
 // watchStore tells the lookout that the permission store runs, and vouches for each new leader while the gateway is cleared.
-// Release 0.3.0 saves no clearance, so until there is one, a gateway of that release vouches by still serving,
-// or by having run under the present leader in this one's place.
 func (a *archiving) watchStore(ctx context.Context) {
-	replicas := func() []protocol.Range { return upgrade.SpokenBy(ctx, a.Session, cluster.Permissions) }
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); pause = shipEvery / 4 {
 		asked := time.Now()
 		stored, present, err := readClearance(ctx, a.Readers[token.Permissions])
 		if err != nil {
 			continue
 		}
-		isVouched := stored == present || stored == clearance{} && a.lookout.check(asked) != nil &&
-			(present.isUnbrokenSince(a.Inherited, replicas) || upgrade.GatewayServesUnder(ctx, a.Session, archiveProtocol))
-		if a.lookout.noteStore(asked, time.Now(), isVouched) && stored != present {
+		if a.lookout.noteStore(asked, time.Now(), stored == present) && stored != present {
 			brief, cancel := context.WithTimeout(ctx, shipEvery)
 			_ = present.save(brief, a.Session, a.Name) // the next turn tries again
 			cancel()

@@ -11,10 +11,6 @@ import (
 // A node passes on the membership that its disk has, and a merge undoes nothing. So damage to that one file would end
 // up in every copy, for good. The file's first field is therefore a checksum of the rest.
 
-// guardedFilesFrom is the protocol from which membership.json has a checksum, and revoked.json has format 2.
-// Earlier releases refuse both.
-const guardedFilesFrom = 7
-
 const checksumOpening = "{\n  \"checksum\": "
 
 var errChecksum = errors.New("it fails its checksum")
@@ -40,7 +36,7 @@ func verifyChecksum(file []byte) error {
 var errChangesChecksum = errors.New("it is damaged, or a part that only commands may change has been edited: " +
 	"replace it with another host's copy, or with any store replica's " + membershipFile)
 
-// changesChecksum is empty for a file that earlier releases must read.
+// changesChecksum is empty for a file of release 0.3.0 or before, until Guard.
 func (c *Config) changesChecksum() string {
 	if !c.guarded || !c.Shared {
 		return ""
@@ -48,9 +44,9 @@ func (c *Config) changesChecksum() string {
 	return fmt.Sprintf("%016x", xxhash.Sum64(fmt.Append(nil, c.ChangesDigest(), c.PortsUsed)))
 }
 
-// Guard gives cluster.json its checksum for good, unless a node may yet go back to a release that refuses that.
-func (c *Config) Guard(protocolInForce uint32) error {
-	if c.guarded || protocolInForce < guardedFilesFrom {
+// Guard gives cluster.json its checksum for good.
+func (c *Config) Guard() error {
+	if c.guarded {
 		return nil
 	}
 	c.guarded = true
@@ -58,10 +54,7 @@ func (c *Config) Guard(protocolInForce uint32) error {
 }
 
 // encodeAsMembership gives membership.json both checksums, since it may be copied to cluster.json.
-func (c *Config) encodeAsMembership(protocolInForce uint32) ([]byte, error) {
-	if protocolInForce < guardedFilesFrom {
-		return c.Encode()
-	}
+func (c *Config) encodeAsMembership() ([]byte, error) {
 	guarded := *c
 	guarded.guarded = true
 	encoded, err := c.encode(guarded.changesChecksum())

@@ -43,7 +43,7 @@ func TestNoFlippedBitInAHostsFileChangesTheMembership(t *testing.T) {
 	sound.CAs = sound.everyCA()
 	membership, err := sound.Encode()
 	require.NoError(t, err)
-	copied, err := sound.encodeAsMembership(guardedFilesFrom)
+	copied, err := sound.encodeAsMembership()
 	require.NoError(t, err)
 	require.Contains(t, string(copied), "changes_checksum")
 	for _, file := range [][]byte{membership, copied} { // a bundle of 0.3.0 has no checksum
@@ -55,7 +55,7 @@ func TestNoFlippedBitInAHostsFileChangesTheMembership(t *testing.T) {
 				continue
 			}
 			host := Fixed(damaged)
-			if host.Learn(membership) == nil && host.ShareHostsFile(guardedFilesFrom) == nil {
+			if host.Learn(membership) == nil && host.ShareHostsFile() == nil {
 				known, _ := host.Membership()
 				known = known.Clone()
 				known.CAs = sound.CAs // a fingerprint of no CA does no harm
@@ -66,17 +66,16 @@ func TestNoFlippedBitInAHostsFileChangesTheMembership(t *testing.T) {
 	}
 }
 
-func TestAFileGetsItsChecksumOnlyOnceNoNodeCanGoBack(t *testing.T) {
+func TestAFileGetsItsChecksumOnlyWhenItIsGuarded(t *testing.T) {
 	config := mustInit(t, Options{})
 	earlier, err := config.Encode()
 	require.NoError(t, err)
 	config, err = parse(config.Dir, earlier)
 	require.NoError(t, err)
-	require.NoError(t, config.Guard(guardedFilesFrom-1))
 	require.NoError(t, config.Save())
 	require.NotContains(t, string(fileOf(t, config.Dir)), "checksum")
 
-	require.NoError(t, config.Guard(guardedFilesFrom))
+	require.NoError(t, config.Guard())
 	config, err = Load(config.Dir)
 	require.NoError(t, err)
 	bundle := t.TempDir()

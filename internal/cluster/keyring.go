@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/base/planted"
-	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -269,11 +268,8 @@ func (k *Keyring) save() error {
 	revoked := k.revoked
 	k.mu.Unlock()
 	sameHeight := func(a, b Revocation) bool { return a.Name == b.Name && a.Below == b.Below }
-	file := storedRevocations{Format: 1, Revoked: revoked}
-	if protocol.InForce(guardedFilesFrom) {
-		file.Format = revokedFormat
-	}
-	if k.saveTo == "" || file.Format == max(1, k.saved.Format) && slices.EqualFunc(revoked, k.saved.Revoked, sameHeight) {
+	file := storedRevocations{Format: revokedFormat, Revoked: revoked}
+	if k.saveTo == "" || file.Format == k.saved.Format && slices.EqualFunc(revoked, k.saved.Revoked, sameHeight) {
 		return nil
 	}
 	data, err := json.Marshal(file)

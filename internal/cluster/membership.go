@@ -11,15 +11,11 @@ import (
 	"path/filepath"
 	"slices"
 
-	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // membershipFile, in a node's data directory, keeps the last membership that it saw, in the format of cluster.json.
 const membershipFile = "membership.json"
-
-// SharedFrom is the protocol from which the cluster keeps its own membership.
-const SharedFrom = 6
 
 // ErrForeign means that a membership on a disk is another cluster's.
 var ErrForeign = errors.New("it is another cluster's membership")
@@ -89,12 +85,12 @@ func (l *Live) ShareFile() error {
 
 // ShareHostsFile is ShareFile for a node. Once the cluster has a membership, a file without a checksum adds nothing
 // to it but the CAs that the host trusts: no command there has changed it, so any other difference is damage.
-func (l *Live) ShareHostsFile(protocolInForce uint32) error {
+func (l *Live) ShareHostsFile() error {
 	l.mu.Lock()
 	file := l.file
 	l.mu.Unlock()
 	known, _ := l.Membership()
-	if file.guarded || known == nil || protocolInForce < guardedFilesFrom {
+	if file.guarded || known == nil {
 		return l.ShareFile()
 	}
 	known = known.Clone()
@@ -138,7 +134,7 @@ func (l *Live) save(known *Config) {
 	if l.saveTo == "" {
 		return
 	}
-	encoded, err := known.encodeAsMembership(protocol.Current())
+	encoded, err := known.encodeAsMembership()
 	if err == nil {
 		err = replaceFile(l.saveTo, encoded, 0o600)
 	}
@@ -147,7 +143,7 @@ func (l *Live) save(known *Config) {
 	}
 }
 
-// SaveAgain writes the membership in the format of the protocol that is now in force.
+// SaveAgain writes the membership in this release's format.
 func (l *Live) SaveAgain() {
 	l.learning.Lock()
 	defer l.learning.Unlock()

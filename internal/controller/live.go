@@ -13,7 +13,6 @@ import (
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -54,7 +53,7 @@ func (l *Live) Run(ctx context.Context) {
 		elapsed := time.Since(last)
 		last = time.Now()
 		switch config := l.Config.Config(); {
-		case !protocol.InForce(cluster.SharedFrom) || !l.leads(ctx):
+		case !l.leads(ctx):
 			controller, l.recorded = &Controller{Cluster: l}, 0
 			l.notes.Store(nil)
 		case repairs(config) || config.ChangesDigest() != l.recorded:
@@ -102,7 +101,7 @@ func (l *Live) Read(ctx context.Context) (record Record, err error) {
 			return record, err
 		}
 	}
-	if err := l.Config.ShareHostsFile(protocol.Current()); err != nil {
+	if err := l.Config.ShareHostsFile(); err != nil {
 		return record, err
 	}
 	config, latest := l.Config.Membership()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/index/shard"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -175,7 +174,7 @@ func warnings(stats shard.Stats) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("has put off a merge (%s), so searches are slower: "+
 			"free some space, or run picket shard add", stats.PutOff))
 	}
-	if stats.OutdatedRows > 0 && protocol.InForce(wire.PostingsProtocol) {
+	if stats.OutdatedRows > 0 {
 		warnings = append(warnings, fmt.Sprintf("has yet to upgrade the postings of %d chunks (%s): searches with prefixes or fields "+
 			"go to another replica, or are partial if none is ready", stats.OutdatedRows, cmp.Or(stats.UpgradeFailure, "replicas take turns")))
 	}

@@ -14,7 +14,7 @@ func (p *process) startArchiving(ctx context.Context, stores [2]*store.Client) (
 	done := make(chan struct{})
 	agent := &backup.Agent{
 		Name: p.self.Name, DataDir: p.self.DataDir, Cluster: p.live, Keys: p.keys, Readers: stores, Clock: p.clock, Log: p.log,
-		Instructed: sync.OnceFunc(func() { close(done) }), Inherited: p.inherited,
+		Instructed: sync.OnceFunc(func() { close(done) }),
 	}
 	agent.Register(p.metrics)
 	p.archiver.Store(agent)

@@ -57,8 +57,6 @@ type process struct {
 	controller atomic.Pointer[controller.Live]
 	// archiver is set on gateways.
 	archiver atomic.Pointer[backup.Agent]
-	// inherited is what backup.Inherit returned at a gateway's start.
-	inherited *wire.Point
 
 	diskWatchdog durable.Watchdog
 	diskRefuses  atomic.Bool

@@ -31,7 +31,8 @@ func (p *process) serveProtocols(record *protocol.Record) {
 // it cuts the node off from the others and returns an error.
 func (p *process) followProtocol(ctx context.Context, record *protocol.Record) error {
 	var reached [len(storeRoles)]uint32
-	var savedFor uint32
+	p.learn(nil) // an earlier release may have written these two files
+	p.live.SaveAgain()
 	for warned := false; ; {
 		for i, role := range storeRoles {
 			reached[i] = max(reached[i], p.askProtocol(ctx, p.voters(role)))
@@ -43,11 +44,6 @@ func (p *process) followProtocol(ctx context.Context, record *protocol.Record) e
 		if err := record.Adopt(min(reached[0], reached[1])); err != nil && !warned {
 			p.log.Warn("can't record the cluster's protocol, so keeping to the last", "error", err)
 			warned = true
-		}
-		if inForce := protocol.Current(); inForce != savedFor { // the formats of these two files follow it
-			savedFor = inForce
-			p.learn(nil)
-			p.live.SaveAgain()
 		}
 		pause := askProtocolEvery
 		if min(reached[0], reached[1]) == 0 {

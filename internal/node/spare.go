@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"larkmoor.example/picket/internal/backup"
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/planted"
 	"larkmoor.example/picket/internal/base/refusal"
@@ -42,7 +41,6 @@ func (p *process) reportProblem(problem string) {
 
 // becomeGateway does what a spare must before it runs as a gateway. Any gateway then helps the next spare.
 func (p *process) becomeGateway(ctx context.Context) error {
-	p.inherited = backup.Inherit(p.self.DataDir) // before the takeover writes the witness's file
 	for p.self.Holder != "" {
 		err := errors.Join(p.succeedWitness(ctx), p.fetchGatewayKeys(ctx))
 		if err == nil {

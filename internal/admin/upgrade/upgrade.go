@@ -111,6 +111,9 @@ func Status(ctx context.Context, s *operator.Session) error {
 	if begun > current {
 		s.Say("Raising it to %d has begun, and is unfinished.", begun)
 	}
+	if current < protocol.Own.Oldest {
+		s.Say("This release takes no writes under it.")
+	}
 	switch next, err := goal(nodes); {
 	case err != nil:
 		s.Say("It can't be raised now: %v.", err)
@@ -145,7 +148,7 @@ func Finalize(ctx context.Context, s *operator.Session) error {
 	if err := awaitUse(ctx, s, next); err != nil {
 		return err
 	}
-	if err := awaitMembership(ctx, s, next); err != nil {
+	if err := awaitMembership(ctx, s); err != nil {
 		return err
 	}
 	if err := s.AwaitUpgradedRecords(ctx); err != nil {
@@ -154,7 +157,7 @@ func Finalize(ctx context.Context, s *operator.Session) error {
 	if err := noteMovesUnlessClosed(ctx, s); err != nil {
 		return fmt.Errorf("the protocol is raised, but earlier moves are not all noted, so run this again: %w", err)
 	}
-	if err := s.Edit(ctx, func(config *cluster.Config) error { return config.Guard(next) }); err != nil { // it may be read-only
+	if err := s.Edit(ctx, (*cluster.Config).Guard); err != nil { // it may be read-only
 		s.Say("This directory's cluster.json could not be given its checksum: %v", err)
 	}
 	s.Say("The cluster's protocol is %d, and every node uses it.", next)
@@ -162,9 +165,9 @@ func Finalize(ctx context.Context, s *operator.Session) error {
 }
 
 // awaitMembership returns once the version store has taken in cluster.json, and this directory knows of that.
-func awaitMembership(ctx context.Context, s *operator.Session, inForce uint32) error {
+func awaitMembership(ctx context.Context, s *operator.Session) error {
 	return s.Await(ctx, func() (string, error) {
-		if err := s.Cluster.Sync(ctx); err != nil || inForce < cluster.SharedFrom || s.Cluster.Config().Shared {
+		if err := s.Cluster.Sync(ctx); err != nil || s.Cluster.Config().Shared {
 			return "", err
 		}
 		return "the version store to record the membership", nil

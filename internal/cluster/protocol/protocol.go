@@ -36,7 +36,7 @@ func (r Range) Check(protocol uint32) error {
 	}
 	advice := "install the newer release, since there is no way back once picket upgrade finalize has begun"
 	if protocol < r.Oldest {
-		advice = "upgrade one release at a time, and run picket upgrade finalize after each"
+		advice = "stop every node, start them all with this release, and run picket upgrade finalize"
 	}
 	return fmt.Errorf("%w, which is %d (it speaks %v): %s", ErrUnspoken, protocol, r, advice)
 }
@@ -47,6 +47,9 @@ var current atomic.Uint32
 // Current returns the cluster's protocol as far as this process knows, which is never too high. In a command, which
 // has no Record, it is the binary's oldest.
 func Current() uint32 { return max(current.Load(), Own.Oldest) }
+
+// IsKnownAndSpoken reports whether this process has learnt that both stores have reached the binary's oldest protocol.
+func IsKnownAndSpoken() bool { return current.Load() >= Own.Oldest }
 
 // InForce reports whether what a protocol has brought may be sent or stored yet. Once true it stays true. Other nodes
 // may learn of it sooner, so read the new form whatever this says. A state machine asks its transaction instead.

@@ -44,12 +44,8 @@ func open(dir string, speaks Range, current *atomic.Uint32) (*Record, error) {
 		r.inForce = max(r.inForce, numberAfter(inForcePrefix, file.Name()))
 		r.promised = max(r.promised, numberAfter(promisedPrefix, file.Name()))
 	}
-	// A promise says nothing of how old a protocol the cluster may still be using.
-	if r.promised > speaks.Newest {
-		return nil, speaks.Check(r.promised)
-	}
-	if r.inForce != 0 && !speaks.Has(r.inForce) {
-		return nil, speaks.Check(r.inForce)
+	if newest := max(r.promised, r.inForce); newest > speaks.Newest { // data of any earlier protocol opens
+		return nil, speaks.Check(newest)
 	}
 	current.Store(r.inForce)
 	return r, nil

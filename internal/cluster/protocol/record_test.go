@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyBinariesThatSpeakARecordOpenIt(t *testing.T) {
+func TestNoBinaryOpensARecordThatIsTooNewForIt(t *testing.T) {
 	dir, inForce := t.TempDir(), new(atomic.Uint32)
 	opens := func(want ...Range) {
 		t.Helper()
@@ -27,11 +27,11 @@ func TestOnlyBinariesThatSpeakARecordOpenIt(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, record.Adopt(5))
 	require.ErrorIs(t, record.Promise(7), ErrUnspoken)
-	opens(Range{5, 5}, Range{5, 6})
+	opens(Range{5, 5}, Range{5, 6}, Range{6, 7})
 
 	require.NoError(t, record.Promise(6))
 	require.EqualValues(t, 5, inForce.Load(), "a promise puts nothing in force")
-	opens(Range{5, 6})
+	opens(Range{5, 6}, Range{6, 7})
 
 	require.NoError(t, record.Adopt(6))
 	require.NoError(t, record.Adopt(5))
@@ -58,6 +58,7 @@ func TestAProtocolThatCanNotBeRecordedIsNotUsed(t *testing.T) {
 func TestAProcessThatKnowsNoClusterUsesItsOldest(t *testing.T) {
 	require.True(t, InForce(Own.Oldest))
 	require.False(t, InForce(Own.Oldest+1))
+	require.False(t, IsKnownAndSpoken())
 }
 
 func TestAFeatureIsRefusedForGoodOnlyUnderAKnownProtocol(t *testing.T) {

@@ -6,16 +6,11 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-const (
-	// confinementProtocol is the first in which every gateway heeds a key's confinement.
-	confinementProtocol = 6
-	maxConfinedTo       = 100
-)
+const maxConfinedTo = 100
 
 // confinementOf returns nil for a key that may change anything.
 func confinementOf(key *wire.KeyRecord) *picketv1.Confinement {
@@ -44,5 +39,5 @@ func checkConfinement(req *picketv1.CreateKeyRequest) error {
 			return err
 		}
 	}
-	return cmp.Or(validate.Source(cmp.Or(to.Source, req.Name)), protocol.Require(confinementProtocol, "confined keys"))
+	return validate.Source(cmp.Or(to.Source, req.Name))
 }

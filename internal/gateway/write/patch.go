@@ -1,7 +1,6 @@
 package write
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -9,19 +8,15 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/lanes"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-// patchProtocol is the first in which the version store and the gateways know a patch from a put.
-const patchProtocol = 6
-
 // PatchDocuments implements picketv1connect.DocumentServiceHandler. Content is sealed with its metadata, so it is stored anew.
 func (svc *Service) PatchDocuments(ctx context.Context, req *picketv1.PatchDocumentsRequest) (*picketv1.PatchDocumentsResponse, error) {
-	if err := cmp.Or(validate.PatchDocuments(req), protocol.Require(patchProtocol, "patches")); err != nil {
+	if err := validate.PatchDocuments(req); err != nil {
 		return nil, err
 	}
 	w, err := svc.newWrite(ctx, token.Versions, req)

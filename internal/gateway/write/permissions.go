@@ -29,9 +29,6 @@ func (svc *Service) WritePermissions(
 	if err := validate.WritePermissions(req); err != nil {
 		return nil, err
 	}
-	if err := permissions.CheckUpgraded(ctx, svc.Stores[token.Permissions], req); err != nil {
-		return nil, err
-	}
 	return svc.writePermissions(ctx, req, nil)
 }
 

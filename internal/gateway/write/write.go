@@ -122,7 +122,7 @@ func (w *write) commit(ctx context.Context, body, result transport.Message) (_ s
 	case *wire.PermissionCommand:
 		cmd.Time = time.Now().UnixMicro()
 	}
-	if err := fitProtocol(ctx, body, w.Stores[w.store].Get); err != nil {
+	if err := requireProtocol(ctx, w.Stores[w.store].Get); err != nil {
 		return "", err
 	}
 	if w.command.Body, err = body.MarshalVT(); err != nil {

@@ -181,8 +181,8 @@ func (r *run) populate() error {
 	}
 	c := load.Config{
 		Gateways: faults.Gateways(config), HistoryKeep: r.terms.HistoryKeep,
-		Space: config.Settings.Embedding.Space, Limits: r.UpgradeFrom == "",
-		Seed: r.Seed, Documents: r.Documents, Queries: r.Queries, Writes: r.Writes,
+		Space: config.Settings.Embedding.Space,
+		Seed:  r.Seed, Documents: r.Documents, Queries: r.Queries, Writes: r.Writes,
 	}
 	if config.CAFile() != "" {
 		pem, err := os.ReadFile(config.CAFile())

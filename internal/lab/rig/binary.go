@@ -66,32 +66,46 @@ var build = sync.OnceValues(func() (string, error) {
 	})
 })
 
+const protocolFile, replicaFile = "internal/schema/wire/protocol.go", "internal/store/replica/replica.go"
+
 // NextBinary builds a picket that also speaks the next protocol, as the next release will.
-func NextBinary(t testing.TB) string { return withProtocol(t, 1) }
+func NextBinary(t testing.TB) string {
+	return buildEdited(t, edit{protocolFile, "const Protocol = ", "1 + "})
+}
 
 // BinaryBehind builds a picket that lacks the newest protocol. A cluster that it starts needs picket upgrade finalize.
-func BinaryBehind(t testing.TB) string { return withProtocol(t, -1) }
+func BinaryBehind(t testing.TB) string {
+	return buildEdited(t, edit{protocolFile, "const Protocol = ", "-1 + "})
+}
 
-// BinaryOf builds a picket whose newest protocol is an earlier one, and which so writes that protocol's records.
-func BinaryOf(t testing.TB, protocol int) string { return withProtocol(t, protocol-wire.Protocol) }
+// BinaryAt builds a picket that founds its stores with a protocol older than the last release's, and takes writes under
+// it. Its records are thus that protocol's.
+func BinaryAt(t testing.TB, protocol int) string {
+	return buildEdited(t,
+		edit{protocolFile, "const OldestProtocol = ", fmt.Sprintf("%d + ", protocol-wire.OldestProtocol)},
+		edit{replicaFile, "cfg.Protocol = ", fmt.Sprintf("%d - wire.Protocol + ", protocol)})
+}
 
-// withProtocol builds a picket with a number added to wire.Protocol. The compiler is given
-// another copy of one file, so the product has no switch for this.
-func withProtocol(t testing.TB, added int) string {
+// An edit puts a term before a value in a file of the source.
+type edit struct{ file, after, term string }
+
+// buildEdited gives the compiler other copies of some files, so the product has no switch for this.
+func buildEdited(t testing.TB, edits ...edit) string {
 	t.Helper()
 	root, err := moduleRoot()
 	require.NoError(t, err)
-	dir, original := t.TempDir(), filepath.Join(root, "internal", "schema", "wire", "protocol.go")
-	source, err := os.ReadFile(original)
+	dir, copies := t.TempDir(), map[string]string{}
+	for _, e := range edits {
+		original, edited := filepath.Join(root, e.file), filepath.Join(dir, filepath.Base(e.file))
+		source, err := os.ReadFile(original)
+		require.NoError(t, err)
+		require.Equal(t, 1, bytes.Count(source, []byte(e.after)), "%q in %s", e.after, e.file)
+		require.NoError(t, os.WriteFile(edited, bytes.Replace(source, []byte(e.after), []byte(e.after+e.term), 1), 0o600))
+		copies[original] = edited
+	}
+	overlay, path := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "picket")
+	replacements, err := json.Marshal(map[string]map[string]string{"Replace": copies})
 	require.NoError(t, err)
-	const declaration = "const Protocol = "
-	require.Contains(t, string(source), declaration)
-	source = bytes.Replace(source, []byte(declaration), fmt.Appendf(nil, "%s%d + ", declaration, added), 1)
-
-	edited, overlay, path := filepath.Join(dir, "protocol.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "picket")
-	replacements, err := json.Marshal(map[string]map[string]string{"Replace": {original: edited}})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(edited, source, 0o600))
 	require.NoError(t, os.WriteFile(overlay, replacements, 0o600))
 	cmd := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay", overlay, "-o", path, "./cmd/picket")
 	cmd.Dir = root

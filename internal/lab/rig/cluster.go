@@ -60,6 +60,8 @@ type Options struct {
 	Prepare func(dir string)
 	// Founder, if set, is a binary that runs the cluster first, and so decides its protocol.
 	Founder string
+	// Binary, if set, runs the nodes in place of this release.
+	Binary string
 }
 
 // Cluster is a running cluster that ends with its test. Its methods fail that
@@ -68,6 +70,7 @@ type Cluster struct {
 	*cluster.Config
 
 	t         testing.TB
+	binary    string
 	processes map[string]*supervise.Process
 	checker   *status.Checker
 	network   *network
@@ -90,7 +93,8 @@ func Start(t testing.TB, options Options) *Cluster {
 	require.NoError(t, err)
 	t.Cleanup(func() { cluster.ReleasePorts(options.BasePort) })
 	c := &Cluster{
-		t: t, processes: map[string]*supervise.Process{}, dirs: map[string]string{}, startedAt: map[string]string{},
+		t: t, binary: cmp.Or(options.Binary, Binary(t)),
+		processes: map[string]*supervise.Process{}, dirs: map[string]string{}, startedAt: map[string]string{},
 	}
 	c.Config, err = cluster.Init(t.TempDir(), options.Options)
 	require.NoError(t, err)
@@ -181,7 +185,7 @@ func (c *Cluster) Start(names ...string) {
 // StartWith starts one node with more flags.
 func (c *Cluster) StartWith(name string, flags ...string) {
 	c.t.Helper()
-	c.StartBinary(Binary(c.t), name, flags...)
+	c.StartBinary(c.binary, name, flags...)
 }
 
 // StartBinary is StartWith for another build of picket.

@@ -172,11 +172,7 @@ func (n *node) Send(to int, m *wire.Envelope) {
 	if m.Rehearsed != 0 {
 		n.w.counts.Rehearsals++
 	}
-	fromEarlier := n.runsEarlier
 	n.w.send(&n.process, &peer.process, func() {
-		if fromEarlier || peer.runsEarlier {
-			dropLaterFields(m)
-		}
 		peer.replica.Receive(n.index, m)
 		peer.settleSoon()
 	})

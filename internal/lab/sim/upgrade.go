@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"slices"
 
 	"larkmoor.example/picket/internal/consistency/token"
@@ -9,24 +8,8 @@ import (
 	"larkmoor.example/picket/internal/store/replica"
 )
 
-// The earlier build is this one without what protocol 6 has added to a replica: it founds a store of protocol 5, leaves
-// the machine's note alone, and neither sends nor reads what vouches for a note or a seal.
-
-func configureEarlierBuild(cfg *replica.Config) {
-	cfg.Protocol, cfg.Notepad = wire.OldestProtocol, nil
-	// It knows nothing of places: its first number has none, and it then outbids a rival of any.
-	var next uint64
-	cfg.Place = func() (place uint64) {
-		place, next = next, math.MaxUint64
-		return place
-	}
-}
-
-func dropLaterFields(m *wire.Envelope) {
-	if greeting := m.Greeting; greeting != nil {
-		greeting.VouchesFor, greeting.Seal = 0, nil
-	}
-}
+// configureEarlierBuild makes a replica found its store with the last release's protocol.
+func configureEarlierBuild(cfg *replica.Config) { cfg.Protocol = wire.OldestProtocol }
 
 // rollOut restarts a replica with the other build, which is now and then the earlier. Once none runs that, it finalizes.
 func (w *world) rollOut() {

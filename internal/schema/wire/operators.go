@@ -5,9 +5,6 @@ import "bytes"
 // PostingsProtocol is the first in which index nodes write postings 9.
 const PostingsProtocol = 7
 
-// FormsProtocol is the first in which shards score the forms of a long query's words.
-const FormsProtocol = 7
-
 // WithheldLabels has labels by their content ids.
 type WithheldLabels map[uint64]*WithheldLabel
 

@@ -16,8 +16,9 @@ const Protocol = 8
 // release 0.4.0, as did all that it gates.
 const RulesProtocol = 8
 
-// OldestProtocol is the oldest that the binary speaks.
-const OldestProtocol = 5
+// OldestProtocol is the oldest that the binary speaks, which is the last release's newest. Data of every earlier one
+// still opens, but its cluster takes no writes until it has been finalized.
+const OldestProtocol = 7
 
 // FirstLoggedProtocol is that of a store whose log has never raised it, as with the data of 0.2.0 and before.
 const FirstLoggedProtocol = 5

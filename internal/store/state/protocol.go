@@ -6,16 +6,16 @@ import (
 )
 
 // Protocol returns the store's protocol, which its leader's entries carry. Any goroutine may call it.
-func (s *State) Protocol() uint32 { return max(s.protocol.Load(), wire.OldestProtocol) }
+func (s *State) Protocol() uint32 { return max(s.protocol.Load(), wire.FirstLoggedProtocol) }
 
 // loadProtocol refuses a state, opened or transferred, that this binary would apply entries to wrongly.
 func (s *State) loadProtocol() error {
 	position := s.header.Position
 	s.protocol.Store(position.Protocol)
-	if position.Point.History == 0 {
+	if position.Point.History == 0 || position.Protocol <= wire.Protocol {
 		return nil
 	}
-	return protocol.Own.Check(position.ProtocolInForce())
+	return protocol.Own.Check(position.Protocol)
 }
 
 // settleProtocol decides the protocol by which an entry is applied. A leader may propose before it has applied a

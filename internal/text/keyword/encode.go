@@ -54,9 +54,7 @@ func (q *Query) Encode(weights Weights) []byte {
 		if t.standIn {
 			follower |= followerStandIn
 		}
-		if !q.IgnoresFormsIfLong {
-			follower |= followerForms
-		}
+		follower |= followerForms // without it, a shard of release 0.3.1 ignores the forms of a long query's words
 		b = le.AppendUint16(le.AppendUint64(b, uint64(t.Term)), follower)
 		b = append(b, keptWeights[i], flags, t.lastStem, t.nextStem)
 		b = append(b, t.typed.word.stem, t.typed.word.form, t.typed.before, t.typed.after)
@@ -147,7 +145,7 @@ func decode(b []byte) (*Query, Weights) {
 		if t := &q.Terms[i]; le.Uint16(own[8:])&followerSynonym != 0 {
 			t.standsFor, t.follower = t.follower, 0
 		}
-		weights, q.IgnoresFormsIfLong = append(weights, own[10]), le.Uint16(own[8:])&followerForms == 0
+		weights = append(weights, own[10])
 	}
 	if !q.decodeEnd(rest[count*encodedTerm:]) {
 		return nil, nil

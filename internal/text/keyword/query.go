@@ -25,8 +25,6 @@ type Query struct {
 	phrases []phrase
 	// Condition is nil unless the query has operators. It then has the phrases, and a chunk must meet it.
 	Condition *Condition
-	// IgnoresFormsIfLong has it scored as shards do before protocol 7.
-	IgnoresFormsIfLong bool
 }
 
 // A phrase is some words that must stand in order.

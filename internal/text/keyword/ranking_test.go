@@ -36,24 +36,21 @@ func TestASentenceOfNineWordsIsALongQuery(t *testing.T) {
 	}
 }
 
-func TestALongQueryIgnoresFormsOnlyForAnEarlierRelease(t *testing.T) {
+func TestALongQueryPrefersTheFormsThatWereTyped(t *testing.T) {
 	r := NewReader()
 	defer r.Close()
-	for _, ignores := range []bool{false, true} {
-		q := Parse("insurer flood roof cellar garage")
-		q.IgnoresFormsIfLong = ignores
-		weights := q.Weigh(nil)
-		weights[len(weights)-1], q.Terms[0].inSentence = 0, true
-		piloted := DecodeUnweighed(q.EncodeUnweighed())
-		for _, s := range []*Scorer{q.Scorer(weights), DecodeScorer(q.Encode(weights)), piloted.Scorer(weights)} {
-			r.Read("", "insurer")
-			typed, _ := s.Score(r)
-			r.Read("", "insurance")
-			other, _ := s.Score(r)
-			require.Equal(t, ignores, typed == other)
-		}
-		require.Equal(t, ignores, le.Uint16(q.Encode(weights)[encodedHead+8:]) == 2, "an earlier release reads only a follower there")
+	q := Parse("insurer flood roof cellar garage")
+	weights := q.Weigh(nil)
+	weights[len(weights)-1], q.Terms[0].inSentence = 0, true
+	piloted := DecodeUnweighed(q.EncodeUnweighed())
+	for _, s := range []*Scorer{q.Scorer(weights), DecodeScorer(q.Encode(weights)), piloted.Scorer(weights)} {
+		r.Read("", "insurer")
+		typed, _ := s.Score(r)
+		r.Read("", "insurance")
+		other, _ := s.Score(r)
+		require.Greater(t, typed, other)
 	}
+	require.NotZero(t, le.Uint16(q.Encode(weights)[encodedHead+8:])&followerForms, "a shard of the last release needs it")
 }
 
 func TestANameRanksAboveItsWordsApart(t *testing.T) {

@@ -191,7 +191,7 @@ func (s *Scorer) shareOut(weights []float32) {
 		if s.short && !t.code {
 			w.titleAlone = titleAloneShare * float32(max(1, telling)) * w.text
 		}
-		if t.typed != (typedForm{}) && (s.short || !s.IgnoresFormsIfLong) && i < KeptTerms {
+		if t.typed != (typedForm{}) && i < KeptTerms {
 			s.typed |= 1 << i
 		}
 		if s.mixed && !t.standIn {

@@ -20,7 +20,6 @@ import (
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
-	"larkmoor.example/picket/internal/store/permissions"
 )
 
 const (
@@ -100,9 +99,6 @@ func (s *Service) Preview(ctx context.Context, req *picketv1.PreviewRequest) (*p
 	resp := &picketv1.PreviewResponse{}
 	return resp, s.serve(ctx, req.PageToken, resp, func() (*listing, error) {
 		command, err := commandOf(req, credential.Of(ctx))
-		if err == nil {
-			err = permissions.CheckUpgraded(ctx, s.Permissions, req.Write)
-		}
 		if err != nil {
 			return nil, err
 		}

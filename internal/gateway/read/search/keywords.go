@@ -9,7 +9,6 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -101,7 +100,6 @@ func (q *query) parseWords(text typedText, minSimilarity float32) error {
 	if err != nil {
 		return err
 	}
-	terms.IgnoresFormsIfLong = !protocol.InForce(wire.FormsProtocol)
 	if typed := q.keywords; typed != nil {
 		terms.MarkCorrections(typed.terms)
 	}

@@ -4,7 +4,6 @@ import (
 	"strings"
 
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -81,7 +80,7 @@ func (s *search) interpreted() string {
 
 // lacksPostings reports whether a shard has answered a prefix or a key from postings that it has yet to make again.
 func (s *search) lacksPostings() bool {
-	return s.keywords != nil && s.keywords.request.NeedsCurrentPostings && protocol.InForce(wire.PostingsProtocol) &&
+	return s.keywords != nil && s.keywords.request.NeedsCurrentPostings &&
 		(s.found.HasOutdatedPostings() || s.tally != nil && s.tally.Listing != nil && s.tally.HasOutdatedPostings())
 }
 

@@ -29,7 +29,7 @@ type page struct {
 	counts map[uint64]int
 }
 
-// A chunkID is a position in some text. In a token of release 0.3.0 the content's id stands for the text's.
+// A chunkID is a position in some text.
 type chunkID struct {
 	text     uint64
 	position uint32
@@ -38,7 +38,7 @@ type chunkID struct {
 func idOf(c *fanout.Candidate) chunkID { return chunkID{c.ID, c.Chunk} }
 
 func (p *page) hasShown(c *fanout.Candidate, passage *gate.Passage) bool {
-	return p.shown[idOf(c)] || p.shown[chunkID{passage.TextID(), c.Chunk}]
+	return p.shown[chunkID{passage.TextID(), c.Chunk}]
 }
 
 func openPage(tokens token.Codec, req *picketv1.SearchRequest) (p page, err error) {
@@ -47,7 +47,7 @@ func openPage(tokens token.Codec, req *picketv1.SearchRequest) (p page, err erro
 		return p, err
 	}
 	message, ok := tokens.Open(req.PageToken, p.subject)
-	if !ok || p.UnmarshalVT(message) != nil || len(p.Contents) != len(p.Chunks) {
+	if !ok || p.UnmarshalVT(message) != nil || len(p.Texts) != len(p.Chunks) {
 		return p, refusal.New(connect.CodeInvalidArgument, refusal.BadToken,
 			"page_token is damaged or belongs to another search: "+
 				"send the user, the query, its mode, the filters and max_per_document as for the first page")
@@ -57,9 +57,6 @@ func openPage(tokens token.Codec, req *picketv1.SearchRequest) (p page, err erro
 			validate.MaxPaged)
 	}
 	p.shown, p.counts = make(map[chunkID]bool, len(p.Contents)), map[uint64]int{}
-	if len(p.Texts) != len(p.Contents) {
-		p.Texts = p.Contents
-	}
 	for i, text := range p.Texts {
 		p.shown[chunkID{text, p.Chunks[i]}] = true
 		p.counts[text]++
@@ -72,7 +69,7 @@ func subjectOf(req *picketv1.SearchRequest) ([]byte, error) {
 	common := proto.CloneOf(req)
 	common.PageToken, common.Limit, common.Context = "", 0, 0
 	common.Count, common.Facets, common.Profile = false, nil, false
-	common.Plain = false // a gateway of protocol 5 ignores it, and during an upgrade either kind may get the next page
+	common.Plain = false // as in the tokens of release 0.3.1
 	common.AtLeast, common.WaitForIndex, common.RequireComplete = nil, false, false
 	return proto.MarshalOptions{Deterministic: true}.Marshal(common)
 }

@@ -314,7 +314,6 @@ func (s *search) likeliest(ctx context.Context, of *survey, neighbours []keyword
 // findSpelling returns a chunk that has a word in that very form, if the user may see any.
 func (s *search) findSpelling(ctx context.Context, word string) (found []witness, err error) {
 	phrase, l := keyword.Parse(`"`+word+`"`), &listing{}
-	phrase.IgnoresFormsIfLong = s.keywords.terms.IgnoresFormsIfLong
 	req := s.unfiltered()
 	req.Keywords, req.Listing, req.Limit = &wire.Keywords{Query: phrase.Encode(phrase.Weigh(nil))}, &wire.ListingRequest{Spelling: word}, 1
 	s.list(ctx, l, s.hints, req)

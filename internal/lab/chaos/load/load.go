@@ -37,8 +37,6 @@ type Config struct {
 	Queries, Writes float64
 	// HistoryKeep is how long the cluster keeps its history and its trails.
 	HistoryKeep time.Duration
-	// Limits adds until, requires and "inherit false", which a cluster refuses during an upgrade.
-	Limits bool
 }
 
 // Load is the clients of one run.
@@ -65,9 +63,7 @@ func New(ctx context.Context, abandon context.CancelCauseFunc, config Config, re
 	l := &Load{config: config, began: history.Now(), memory: newMemory()}
 	l.ctx, l.abandon, l.recorder = ctx, abandon, recorder
 	l.company = newCompany(l.random(0, 0), strings.ToLower(crand.Text()[:5]), config.Documents, config.Space.Dimensions)
-	if config.Limits {
-		l.addLimits(l.random(0, 100))
-	}
+	l.addLimits(l.random(0, 100))
 	l.admin.Store(adminKey(config.Key))
 	l.SetGateways(config.Gateways)
 	return l

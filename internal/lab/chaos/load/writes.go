@@ -86,11 +86,7 @@ func (l *Load) changePermissions(r *rand.Rand) {
 	f := l.hotFile(r)
 	var changes []*picketv1.PermissionChange
 	for range 1 + r.IntN(3) {
-		change := l.permissionChange(r, f)
-		if l.config.Limits {
-			change = withEnd(r, change)
-		}
-		changes = append(changes, change)
+		changes = append(changes, withEnd(r, l.permissionChange(r, f)))
 	}
 	if r.IntN(100) == 0 { // a misspelt wall fails the whole request
 		changes = append(changes, add(relate("doc:"+f.id, "blocked", "user:"+l.name("misspelt", 0))))

@@ -1,0 +1,37 @@
+# Dropping the gates of earlier releases
+
+**Problem.** Release 0.3.1 spoke protocols 5 to 7, and kept every gate that a mixed cluster had ever needed: commands trimmed for
+0.3.0's replicas, two formats of `membership.json` and `revoked.json`, a gateway of 0.3.0 vouching for the archive's fence, two ways to score a long
+query, and two kinds of page token. One open bug was only about such a cluster. Yet data of every release must open, and a stopped cluster of 0.3.0 has stores at protocol 6.
+
+**The rule.** A binary speaks the last release's protocol and its own. It opens data of any earlier one, and serves reads from it. Its gateways send
+no command to a store below `wire.OldestProtocol`, and the refusal names `picket upgrade finalize`, which goes straight to the newest.
+Without that refusal a store at 6 would ignore a command's confinement. One check, `requireProtocol`, replaces four.
+
+## Options
+
+These were decided by argument.
+
+| option | why not |
+| --- | --- |
+| Refuse older data, and upgrade through 0.3.1 | Stopped clusters must open with the new binary alone |
+| The store raises itself to 7 when its hearing ends, as 0.2.0's data does | My first plan. A restart that keeps its notes may have no hearing, so the refusal is needed anyway. Loads could move things between that raise and finalize's note of earlier moves. And `mayKeepArchive` knows 0.3.0's archives only by protocol 6, so a gateway could have acknowledged writes past a fence |
+| The same, straight to 8 | One restarted replica of an unfinalized 0.3.1 would shut all other nodes out |
+| Keep trimming commands | That is the gate |
+
+**Cost.** After a stopped upgrade from 0.3.0, revocations are refused until `finalize`, which needs every node. A rolling upgrade from a 0.3.1 that was never finalized
+meets the same refusal at each new gateway. A gateway with an empty disk asks the store before each write, until it has heard from both stores.
+
+**Kept.** The state machines' tests of the protocol, for old logs. The seal's, since 0.2.0's data is at protocol 5 until its first hearing ends. The index can still write
+old postings and long sets, though no node does: the tests of reading them have no other source.
+
+## The tests' old clusters
+
+A build whose newest protocol is 6 can no longer talk to the rig. `rig.BinaryAt(6)` speaks today's, but founds its stores at 6 and takes writes there, so the tests of 0.3.0's
+migrations keep their assertions. The simulation's earlier build now differs only in founding at protocol 7.
+
+## The logs of 0.3.1
+
+A copy of 0.3.1 recorded every entry that its state machines applied, in the tests of the stores, writes, SCIM and the importer, and in some of `e2e`. Of 13,983 logs, each cut at
+200 KB, 1,872 are kept: the 357 that each added coverage when taken smallest first, and a random sample. They reach 85% of the statements of both state machines, and replay in 10 s.
+Each digest is that of a replay by 0.3.1, made twice.
