@@ -23,6 +23,8 @@ type past struct {
 	unknown, inDebt bool
 	// vouched says that an operator has found none of the erased text in the document.
 	vouched bool
+	// titleReinstated says that the put asks for its title to be served.
+	titleReinstated bool
 	// revived and doubted say what reinstate has found: text that is surely retracted, or only some that may be.
 	revived, doubted bool
 	// notes pay the debts that could be paid meanwhile.

@@ -131,7 +131,7 @@ func (p *past) screenTitle(ctx context.Context, doc *picketv1.Document, next *wi
 		_, next.DoubtedTitles = title.Find(next.DoubtedTitles)
 	}
 	unknown = unknown && (p.inDebt || !p.hasClearedTitle(doc, next.Digest))
-	switch next.TitleCheck = judgeTitle(doc, next, p.marks, unknown); {
+	switch next.TitleCheck = judgeTitle(doc, next, p.marksAgainstTitle(ctx, doc), unknown); {
 	case next.TitleCheck.Retracted:
 		rememberTitle(next, doc, next, next.TitleCheck)
 	case p.inDebt && (next.TitleCheck.Doubted || !unknown):
@@ -139,8 +139,34 @@ func (p *past) screenTitle(ctx context.Context, doc *picketv1.Document, next *wi
 	}
 }
 
+// marksAgainstTitle returns the marks that may withhold a new version's title. A title that has only the opening of a retracted
+// sentence may be that sentence cut short. To reinstate the title lifts no mark, since the sentence stays retracted. So such
+// a title is excused when it is reinstated, and then for as long as it is served.
+func (p *past) marksAgainstTitle(ctx context.Context, doc *picketv1.Document) fingerprint.Marks {
+	found, absent := fingerprint.Title(doc.GetTitle()).Find(p.marks)
+	hasOnlyOpening := found && len(p.marks.Without(absent)) == 0
+	if !found || hasOnlyOpening && (p.titleReinstated || p.servesTitle(ctx, doc.GetTitle())) {
+		return nil
+	}
+	return p.marks
+}
+
+// servesTitle reports whether the document's latest version, from which nothing is retracted, is served under a title.
+func (p *past) servesTitle(ctx context.Context, title string) bool {
+	d := p.debtors[0]
+	if len(p.debtors) > 1 || d.v == nil || keys.RetractedExtent(d.v) > 0 || keys.TitleWithheld(d.id, d.v) {
+		return false
+	}
+	stored, err := d.content(ctx)
+	if err != nil || stored.GetTitle() != title {
+		return false
+	}
+	return !fingerprint.Title(title).IsIn(stored.GetChunks()) // or else only that chunk excused the title
+}
+
 // reinstateTitle lifts the marks of the retracted sentences that a title has, and returns all that are lifted.
 func (p *past) reinstateTitle(doc *picketv1.Document) fingerprint.Marks {
+	p.titleReinstated = true
 	if found, absent := fingerprint.Title(doc.GetTitle()).Find(p.marks); found {
 		p.keepOnly(absent)
 	}

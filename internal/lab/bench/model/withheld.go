@@ -7,15 +7,20 @@ import (
 	"strings"
 	"time"
 	"unicode"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
 // TitleDelay is how long a title may be withheld until it has been compared with a retracted chunk. It is as late as
 // promise 5 lets a new document be.
 const TitleDelay = 30 * time.Second
 
-// mayLackTitle reports whether a document's title may be withheld at a snapshot. A retraction withholds it until it
-// has been checked, and for good if it repeats the retracted chunk, or a sentence of a version that is retracted whole.
-// Only the second put in a row lifts that.
+// mayLackTitle reports whether a document's title may be withheld at a snapshot. A retraction withholds it until it has
+// been checked, and after that if it repeats the retracted chunk. The second put in a row lifts that.
+//
+// A title that has a retracted sentence, or only the opening of one, is lifted just by a put that brings no retracted sentence
+// back, and any new edition may. Such a sentence may also be from an earlier run, and counts again after any retraction.
 func (v *view) mayLackTitle(d *document) bool {
 	puts := 0
 	for _, version := range slices.Backward(d.versions) {
@@ -23,11 +28,9 @@ func (v *view) mayLackTitle(d *document) bool {
 		case version.Revision > v.at.Versions:
 		case !version.Retracted && !version.WithoutLast:
 			puts++
-		case v.at.Time < version.RetractedAt+TitleDelay.Microseconds():
+		case v.at.Time < version.RetractedAt+TitleDelay.Microseconds(), d.hasUnknownPast(), v.hasRetractedSentence(d, version):
 			return true
 		case puts < 2 && version.WithoutLast && v.repeatsLastChunk(d, version):
-			return true
-		case puts < 2 && version.Retracted && v.hasSentenceOfVersion(d, version):
 			return true
 		case puts < 2:
 			puts = 0
@@ -36,18 +39,27 @@ func (v *view) mayLackTitle(d *document) bool {
 	return false
 }
 
+// hasUnknownPast reports whether an earlier run may have retracted from the document, which is loaded as version 1 and reset by two puts.
+func (d *document) hasUnknownPast() bool { return d.versions[0].Number > 2 }
+
 func (v *view) repeatsLastChunk(d *document, version Version) bool {
 	chunks := v.World.Document(&d.Doc, version.Edition, version.Expires).GetChunks()
 	return repeats(d.Title(), chunks[len(chunks)-1].GetText())
 }
 
-func (v *view) hasSentenceOfVersion(d *document, version Version) bool {
-	for _, chunk := range v.World.Document(&d.Doc, version.Edition, version.Expires).GetChunks() {
-		if hasSentenceOf(d.Title(), chunk.GetText()) {
-			return true
-		}
+// hasRetractedSentence asks the product's fingerprints, since they keep only a short hash of a sentence's opening, which about
+// one title in 10,000 meets by chance.
+func (v *view) hasRetractedSentence(d *document, version Version) bool {
+	found, _ := fingerprint.Title(d.Title()).Find(fingerprint.Mark(v.retractedChunks(d, version), nil))
+	return found
+}
+
+func (v *view) retractedChunks(d *document, version Version) []*picketv1.Chunk {
+	chunks := v.World.Document(&d.Doc, version.Edition, version.Expires).GetChunks()
+	if version.Retracted {
+		return chunks
 	}
-	return false
+	return chunks[len(chunks)-1:]
 }
 
 // hasSentenceOf reports whether a title has a sentence of a text. One of under 12 letters and digits doesn't count.
@@ -117,18 +129,13 @@ func (v *view) possibleMetadata(d *document) []map[string]string {
 			continue
 		}
 		isRecent = isRecent || v.at.Time < version.RetractedAt+TitleDelay.Microseconds()
-		chunks := v.World.Document(&d.Doc, version.Edition, version.Expires).GetChunks()
-		if !version.Retracted {
-			chunks = chunks[len(chunks)-1:]
-		}
-		for _, chunk := range chunks {
+		for _, chunk := range v.retractedChunks(d, version) {
 			for sentence := range strings.SplitSeq(chunk.GetText(), ". ") {
 				retracted[lettersOf(sentence)] = true
 			}
 		}
 	}
-	// A document is loaded as version 1. What earlier runs retracted from it is unknown, and may be any word.
-	hasUnknownPast := d.versions[0].Number > 2
+	hasUnknownPast := d.hasUnknownPast() // what earlier runs retracted may be any word
 	possible := []map[string]string{d.Metadata()}
 	for key, value := range d.Metadata() {
 		if letters := lettersOf(value); retracted[letters] || hasUnknownPast && !strings.ContainsFunc(letters, unicode.IsDigit) {
