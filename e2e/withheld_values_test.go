@@ -51,7 +51,7 @@ func TestMetadataThatRepeatsARetractedChunkIsWithheld(t *testing.T) {
 	s.strike("memo", 0)
 	rig.Eventually(t, "the chunk has fingerprints", func() bool { return s.titleOf("memo") != "" })
 	requireWithheld()
-	rig.Eventually(t, "the document's values are erased", func() bool { return len(holders(c, "Quillfeather")) == 0 })
+	awaitErased(t, c, "Quillfeather", "QUILLFEATHER")
 	requireWithheld()
 	mustRun(t, "backup", "--dir", c.Dir, filepath.Join(t.TempDir(), "backup"))
 	mustRun(t, "audit", "verify", "--dir", c.Dir, "--all-text")

@@ -110,13 +110,13 @@ func (x *index) mark(ctx context.Context, ids []string, owedSince map[string]tim
 	return nil
 }
 
-// sealWithout returns the seal that a version's label will have once it has lost something.
-func (x *index) sealWithout(ctx context.Context, id string, v *wire.Version, o content.Omission) ([]byte, error) {
+// sealErasure is content.Sealer's, for a version's content.
+func (x *index) sealErasure(ctx context.Context, id string, v *wire.Version, e *wire.LabelErasure) error {
 	_, layout, err := x.layout(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return markingBackend{x: x, layout: layout}.SealWithout(ctx, id, v, o)
+	return markingBackend{x: x, layout: layout}.SealErasure(ctx, id, v, e)
 }
 
 // markingBackend is the part of a loading.Backend that marking uses.
@@ -153,10 +153,10 @@ func (b markingBackend) Content(ctx context.Context, id string, v *wire.Version)
 	return blob.Document(), nil
 }
 
-func (b markingBackend) SealWithout(ctx context.Context, id string, v *wire.Version, o content.Omission) ([]byte, error) {
+func (b markingBackend) SealErasure(ctx context.Context, id string, v *wire.Version, e *wire.LabelErasure) error {
 	blob, err := b.blob(ctx, id, v)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return b.x.sealer.SealWithout(blob, o)
+	return b.x.sealer.SealErasure(blob, e)
 }

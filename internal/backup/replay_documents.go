@@ -10,6 +10,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/gateway/write/loading"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -130,7 +131,7 @@ func (p *replay) addDocument(ctx context.Context, batch *versionBatch, e entry, 
 		}
 		if erasure != nil {
 			d.version.LabelErasure = erasure
-			erasure.Seal, err = p.index.sealWithout(ctx, keyOf(e, ours).Doc, ours, content.OmissionOf(erasure))
+			err = p.index.sealErasure(ctx, keyOf(e, ours).Doc, ours, erasure)
 		}
 	case d.content != nil && (p.reembedder == nil || p.reembedder.allowMissing || p.reembedder.canEmbed(d.content)):
 		if p.reembedder.awaitsVectors(d.content) {
@@ -217,7 +218,7 @@ func sayLacking(ctx context.Context, s *operator.Session) error {
 func (x *index) save(ctx context.Context, docs []*document, commit func(epoch uint64) error) error {
 	blobs := make([]content.Blob, len(docs))
 	for i, d := range docs {
-		blobs[i] = x.sealer.Encode(d.version.Content, d.content).Blank(d.blanks)
+		blobs[i] = x.sealer.Encode(d.version.Content, loading.Erasable(d.version).From(d.content)).Blank(d.blanks)
 	}
 	return operator.Retry(ctx, func() error {
 		stored, layout, err := x.layout(ctx)

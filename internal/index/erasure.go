@@ -22,17 +22,18 @@ func partOf(version *wire.Version) erasure {
 
 // parts measures how much that is. It rises with each chunk, title or value that is added.
 func (e erasure) parts() int {
+	parts := len(e.chunks) + len(e.label.GetValues()) + min(1, len(e.label.GetChunks()))
 	if e.label.GetTitle() {
-		return len(e.chunks) + len(e.label.Values) + 1
+		parts++
 	}
-	return len(e.chunks) + len(e.label.GetValues())
+	return parts
 }
 
 func (e erasure) none() bool { return !e.whole && e.parts() == 0 }
 
 // isDone reports whether a blob lacks all of that already.
 func (e erasure) isDone(blob content.Blob) bool {
-	return blob.AreBlank(e.chunks) && blob.Lacks(content.OmissionOf(e.label))
+	return blob.AreBlank(e.chunks) && blob.IsErased(e.label)
 }
 
 // erasable alone decides what text may be erased from a disk, once it has been marked. It is given a blob, the

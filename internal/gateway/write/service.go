@@ -56,7 +56,7 @@ func (svc *Service) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	for _, work := range []func(context.Context){
 		svc.advanceEpochs, svc.recordRetention, svc.markRetracted, svc.writeTraces, svc.watchRemovals,
-		svc.migrateRetractions, svc.dropKept, svc.checkKept, svc.watchQuestions, svc.sampleRevisions, svc.recordDueTimes,
+		svc.migrateRetractions, svc.migrateErasures, svc.dropKept, svc.checkKept, svc.watchQuestions, svc.sampleRevisions, svc.recordDueTimes,
 	} {
 		workers.Go(func() { work(ctx) })
 	}

@@ -19,10 +19,10 @@ func asStored(v *wire.Version, doc *picketv1.Document) *picketv1.Document {
 	return loading.Erasable(v).From(doc)
 }
 
-func (b loadBackend) SealWithout(ctx context.Context, id string, v *wire.Version, o content.Omission) ([]byte, error) {
+func (b loadBackend) SealErasure(ctx context.Context, id string, v *wire.Version, e *wire.LabelErasure) error {
 	blob, err := b.remains(ctx, id, v)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return b.Sealer.SealWithout(blob, o)
+	return b.Sealer.SealErasure(blob, e)
 }

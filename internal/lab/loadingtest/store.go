@@ -23,7 +23,6 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/read/export"
 	"larkmoor.example/picket/internal/gateway/write/loading"
-	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -253,8 +252,8 @@ func (b backend) Read(_ context.Context, req *wire.GetRequest) (*wire.GetRespons
 	return &wire.GetResponse{Position: view.Position, Ops: ops}, err
 }
 
-func (backend) SealWithout(context.Context, string, *wire.Version, content.Omission) ([]byte, error) {
-	return nil, nil
+func (backend) SealErasure(context.Context, string, *wire.Version, *wire.LabelErasure) error {
+	return nil
 }
 
 func (b backend) Content(ctx context.Context, id string, asked *wire.Version) (*picketv1.Document, error) {

@@ -71,7 +71,7 @@ func (b Blob) Lacks(o Omission) bool {
 }
 
 // Without returns the blob without some of its label: b itself if it lacks that, and otherwise a copy. The copy can be
-// read in any case, and can be verified if seal came from Sealer.SealWithout.
+// read in any case, and can be verified if seal came from Sealer.SealErasure.
 func (b Blob) Without(o Omission, seal []byte) Blob {
 	if b.Lacks(o) {
 		return b
@@ -84,20 +84,6 @@ func (b Blob) Without(o Omission, seal []byte) Blob {
 	le.PutUint32(head[headSizeAt:], uint32(len(head)))
 	putChecksum(0, head)
 	return append(head, b[b.headSize():]...)
-}
-
-// Erased returns the blob with its label as an erasure, which may be nil, leaves it.
-func (b Blob) Erased(e *wire.LabelErasure) Blob { return b.Without(OmissionOf(e), e.GetSeal()) }
-
-// SealWithout returns the seal for Blob.Without, made with the secret that sealed the rest of the blob.
-func (s *Sealer) SealWithout(b Blob, o Omission) ([]byte, error) {
-	label, _ := parseLabel(b.label())
-	m := s.sealedBy(b.Key(), labelPosition, label.sealed, label.seal)
-	if m == nil {
-		return nil, ErrBadSeal
-	}
-	defer m.release()
-	return slices.Clone(m.seal(b.Key(), labelPosition, b.labelWithout(o))), nil
 }
 
 // labelWithout returns all that comes before the seal of what is left of the label.

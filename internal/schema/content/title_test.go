@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/metadata"
 )
 
@@ -17,10 +18,10 @@ func TestATitleIsErasedWithAGatewaysSeal(t *testing.T) {
 		Chunks:        []*picketv1.Chunk{{Text: "struck title"}, {Text: "kept", Vector: make([]float32, 64)}},
 	}
 	blob, sealer := NewSealer(old).Encode(7, doc), NewSealer([]byte("a newer secret"), old)
-	seal, err := sealer.SealWithout(blob, Omission{Title: true})
-	require.NoError(t, err)
+	erasure := &wire.LabelErasure{Title: true}
+	require.NoError(t, sealer.SealErasure(blob, erasure))
 
-	erased := blob.Blank([]uint32{0}).Without(Omission{Title: true}, seal)
+	erased := blob.Blank([]uint32{0}).Erased(erasure)
 	require.NotContains(t, string(erased), "struck")
 	opened, err := sealer.Open(blob.Key(), erased)
 	require.NoError(t, err)

@@ -138,7 +138,7 @@ func (x MoveRecord_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveRecord_Kind.Descriptor instead.
 func (MoveRecord_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{19, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // The latest version of one document.
@@ -661,8 +661,10 @@ type LabelErasure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Title bool                   `protobuf:"varint,1,opt,name=title,proto3" json:"title,omitempty"`
 	// Some fingerprint.Values.
-	Values        []byte `protobuf:"bytes,2,opt,name=values,proto3" json:"values,omitempty"`
-	Seal          []byte `protobuf:"bytes,3,opt,name=seal,proto3" json:"seal,omitempty"`
+	Values []byte `protobuf:"bytes,2,opt,name=values,proto3" json:"values,omitempty"`
+	Seal   []byte `protobuf:"bytes,3,opt,name=seal,proto3" json:"seal,omitempty"`
+	// From protocol 8: the chunks whose own metadata loses those values too, in order.
+	Chunks        []*ChunkSeal `protobuf:"bytes,4,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +720,66 @@ func (x *LabelErasure) GetSeal() []byte {
 	return nil
 }
 
+func (x *LabelErasure) GetChunks() []*ChunkSeal {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+// The seal that a chunk has once a LabelErasure has been applied to it.
+type ChunkSeal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint32                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Seal          []byte                 `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkSeal) Reset() {
+	*x = ChunkSeal{}
+	mi := &file_picket_wire_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkSeal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkSeal) ProtoMessage() {}
+
+func (x *ChunkSeal) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkSeal.ProtoReflect.Descriptor instead.
+func (*ChunkSeal) Descriptor() ([]byte, []int) {
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ChunkSeal) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ChunkSeal) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
 // A retraction whose text is not marked yet. Its content is not erased until it is.
 type Debt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -730,7 +792,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_picket_wire_records_proto_msgTypes[2]
+	mi := &file_picket_wire_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +804,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[2]
+	mi := &file_picket_wire_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +817,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{2}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Debt) GetId() string {
@@ -790,7 +852,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_picket_wire_records_proto_msgTypes[3]
+	mi := &file_picket_wire_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +864,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[3]
+	mi := &file_picket_wire_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +877,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{3}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Transfer) GetTo() string {
@@ -884,7 +946,7 @@ type TitleCheck struct {
 
 func (x *TitleCheck) Reset() {
 	*x = TitleCheck{}
-	mi := &file_picket_wire_records_proto_msgTypes[4]
+	mi := &file_picket_wire_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +958,7 @@ func (x *TitleCheck) String() string {
 func (*TitleCheck) ProtoMessage() {}
 
 func (x *TitleCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[4]
+	mi := &file_picket_wire_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +971,7 @@ func (x *TitleCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TitleCheck.ProtoReflect.Descriptor instead.
 func (*TitleCheck) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{4}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TitleCheck) GetRetractedChunks() uint32 {
@@ -956,7 +1018,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_picket_wire_records_proto_msgTypes[5]
+	mi := &file_picket_wire_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1030,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[5]
+	mi := &file_picket_wire_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1043,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{5}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Placement) GetGeneration() uint64 {
@@ -1024,7 +1086,7 @@ type RawWrite struct {
 
 func (x *RawWrite) Reset() {
 	*x = RawWrite{}
-	mi := &file_picket_wire_records_proto_msgTypes[6]
+	mi := &file_picket_wire_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1098,7 @@ func (x *RawWrite) String() string {
 func (*RawWrite) ProtoMessage() {}
 
 func (x *RawWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[6]
+	mi := &file_picket_wire_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1111,7 @@ func (x *RawWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawWrite.ProtoReflect.Descriptor instead.
 func (*RawWrite) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{6}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RawWrite) GetEntries() []*RawWrite_Entry {
@@ -1102,7 +1164,7 @@ type PermissionCommand struct {
 
 func (x *PermissionCommand) Reset() {
 	*x = PermissionCommand{}
-	mi := &file_picket_wire_records_proto_msgTypes[7]
+	mi := &file_picket_wire_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1176,7 @@ func (x *PermissionCommand) String() string {
 func (*PermissionCommand) ProtoMessage() {}
 
 func (x *PermissionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[7]
+	mi := &file_picket_wire_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1189,7 @@ func (x *PermissionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionCommand.ProtoReflect.Descriptor instead.
 func (*PermissionCommand) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{7}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PermissionCommand) GetRequest() []byte {
@@ -1260,7 +1322,7 @@ type EarlierOrigin struct {
 
 func (x *EarlierOrigin) Reset() {
 	*x = EarlierOrigin{}
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1334,7 @@ func (x *EarlierOrigin) String() string {
 func (*EarlierOrigin) ProtoMessage() {}
 
 func (x *EarlierOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[8]
+	mi := &file_picket_wire_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1347,7 @@ func (x *EarlierOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOrigin.ProtoReflect.Descriptor instead.
 func (*EarlierOrigin) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{8}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EarlierOrigin) GetObject() string {
@@ -1319,7 +1381,7 @@ type LateExclusion struct {
 
 func (x *LateExclusion) Reset() {
 	*x = LateExclusion{}
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1393,7 @@ func (x *LateExclusion) String() string {
 func (*LateExclusion) ProtoMessage() {}
 
 func (x *LateExclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[9]
+	mi := &file_picket_wire_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1406,7 @@ func (x *LateExclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateExclusion.ProtoReflect.Descriptor instead.
 func (*LateExclusion) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{9}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LateExclusion) GetKey() []byte {
@@ -1386,7 +1448,7 @@ type PermissionResult struct {
 
 func (x *PermissionResult) Reset() {
 	*x = PermissionResult{}
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1460,7 @@ func (x *PermissionResult) String() string {
 func (*PermissionResult) ProtoMessage() {}
 
 func (x *PermissionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[10]
+	mi := &file_picket_wire_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1473,7 @@ func (x *PermissionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionResult.ProtoReflect.Descriptor instead.
 func (*PermissionResult) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{10}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PermissionResult) GetChanged() []bool {
@@ -1453,7 +1515,7 @@ type PermissionPin struct {
 
 func (x *PermissionPin) Reset() {
 	*x = PermissionPin{}
-	mi := &file_picket_wire_records_proto_msgTypes[11]
+	mi := &file_picket_wire_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1527,7 @@ func (x *PermissionPin) String() string {
 func (*PermissionPin) ProtoMessage() {}
 
 func (x *PermissionPin) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[11]
+	mi := &file_picket_wire_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1540,7 @@ func (x *PermissionPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin.ProtoReflect.Descriptor instead.
 func (*PermissionPin) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PermissionPin) GetClosed() bool {
@@ -1573,7 +1635,7 @@ type VersionCommand struct {
 
 func (x *VersionCommand) Reset() {
 	*x = VersionCommand{}
-	mi := &file_picket_wire_records_proto_msgTypes[12]
+	mi := &file_picket_wire_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1647,7 @@ func (x *VersionCommand) String() string {
 func (*VersionCommand) ProtoMessage() {}
 
 func (x *VersionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[12]
+	mi := &file_picket_wire_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1660,7 @@ func (x *VersionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand.ProtoReflect.Descriptor instead.
 func (*VersionCommand) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VersionCommand) GetPuts() []*VersionCommand_Put {
@@ -1762,7 +1824,7 @@ type VersionResult struct {
 
 func (x *VersionResult) Reset() {
 	*x = VersionResult{}
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1836,7 @@ func (x *VersionResult) String() string {
 func (*VersionResult) ProtoMessage() {}
 
 func (x *VersionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[13]
+	mi := &file_picket_wire_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1849,7 @@ func (x *VersionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionResult.ProtoReflect.Descriptor instead.
 func (*VersionResult) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{13}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VersionResult) GetVersions() []uint64 {
@@ -1881,7 +1943,7 @@ type KeyRecord struct {
 
 func (x *KeyRecord) Reset() {
 	*x = KeyRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1955,7 @@ func (x *KeyRecord) String() string {
 func (*KeyRecord) ProtoMessage() {}
 
 func (x *KeyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[14]
+	mi := &file_picket_wire_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1968,7 @@ func (x *KeyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecord.ProtoReflect.Descriptor instead.
 func (*KeyRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{14}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeyRecord) GetHash() []byte {
@@ -1977,7 +2039,7 @@ type KeptVersion struct {
 
 func (x *KeptVersion) Reset() {
 	*x = KeptVersion{}
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2051,7 @@ func (x *KeptVersion) String() string {
 func (*KeptVersion) ProtoMessage() {}
 
 func (x *KeptVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[15]
+	mi := &file_picket_wire_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2064,7 @@ func (x *KeptVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptVersion.ProtoReflect.Descriptor instead.
 func (*KeptVersion) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{15}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeptVersion) GetCopy() string {
@@ -2029,7 +2091,7 @@ type HoldRecords struct {
 
 func (x *HoldRecords) Reset() {
 	*x = HoldRecords{}
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2103,7 @@ func (x *HoldRecords) String() string {
 func (*HoldRecords) ProtoMessage() {}
 
 func (x *HoldRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[16]
+	mi := &file_picket_wire_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2116,7 @@ func (x *HoldRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecords.ProtoReflect.Descriptor instead.
 func (*HoldRecords) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{16}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HoldRecords) GetHolds() []*HoldRecord {
@@ -2076,7 +2138,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2150,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[17]
+	mi := &file_picket_wire_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2163,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{17}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HoldRecord) GetReason() string {
@@ -2151,7 +2213,7 @@ type PurgeRecord struct {
 
 func (x *PurgeRecord) Reset() {
 	*x = PurgeRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2225,7 @@ func (x *PurgeRecord) String() string {
 func (*PurgeRecord) ProtoMessage() {}
 
 func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[18]
+	mi := &file_picket_wire_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2238,7 @@ func (x *PurgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeRecord.ProtoReflect.Descriptor instead.
 func (*PurgeRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{18}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PurgeRecord) GetAuthor() string {
@@ -2294,7 +2356,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2368,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[19]
+	mi := &file_picket_wire_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2381,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{19}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MoveRecord) GetLast() uint64 {
@@ -2450,7 +2512,7 @@ type DeclaredMoves struct {
 
 func (x *DeclaredMoves) Reset() {
 	*x = DeclaredMoves{}
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2524,7 @@ func (x *DeclaredMoves) String() string {
 func (*DeclaredMoves) ProtoMessage() {}
 
 func (x *DeclaredMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[20]
+	mi := &file_picket_wire_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2537,7 @@ func (x *DeclaredMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclaredMoves.ProtoReflect.Descriptor instead.
 func (*DeclaredMoves) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{20}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeclaredMoves) GetMoves() []*DeclaredMoves_Move {
@@ -2522,7 +2584,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2596,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[21]
+	mi := &file_picket_wire_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2609,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{21}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackupRecord) GetHost() string {
@@ -2609,7 +2671,7 @@ type RawWrite_Entry struct {
 
 func (x *RawWrite_Entry) Reset() {
 	*x = RawWrite_Entry{}
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2683,7 @@ func (x *RawWrite_Entry) String() string {
 func (*RawWrite_Entry) ProtoMessage() {}
 
 func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[22]
+	mi := &file_picket_wire_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2696,7 @@ func (x *RawWrite_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawWrite_Entry.ProtoReflect.Descriptor instead.
 func (*RawWrite_Entry) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{6, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *RawWrite_Entry) GetKey() []byte {
@@ -2689,7 +2751,7 @@ type PermissionPin_KeptLevel struct {
 
 func (x *PermissionPin_KeptLevel) Reset() {
 	*x = PermissionPin_KeptLevel{}
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2763,7 @@ func (x *PermissionPin_KeptLevel) String() string {
 func (*PermissionPin_KeptLevel) ProtoMessage() {}
 
 func (x *PermissionPin_KeptLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[23]
+	mi := &file_picket_wire_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2776,7 @@ func (x *PermissionPin_KeptLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin_KeptLevel.ProtoReflect.Descriptor instead.
 func (*PermissionPin_KeptLevel) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *PermissionPin_KeptLevel) GetFolder() string {
@@ -2754,7 +2816,7 @@ type PermissionPin_Wish struct {
 
 func (x *PermissionPin_Wish) Reset() {
 	*x = PermissionPin_Wish{}
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2828,7 @@ func (x *PermissionPin_Wish) String() string {
 func (*PermissionPin_Wish) ProtoMessage() {}
 
 func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[24]
+	mi := &file_picket_wire_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2841,7 @@ func (x *PermissionPin_Wish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionPin_Wish.ProtoReflect.Descriptor instead.
 func (*PermissionPin_Wish) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{11, 1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *PermissionPin_Wish) GetSource() string {
@@ -2909,7 +2971,7 @@ type VersionCommand_Put struct {
 
 func (x *VersionCommand_Put) Reset() {
 	*x = VersionCommand_Put{}
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +2983,7 @@ func (x *VersionCommand_Put) String() string {
 func (*VersionCommand_Put) ProtoMessage() {}
 
 func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[25]
+	mi := &file_picket_wire_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +2996,7 @@ func (x *VersionCommand_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Put.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Put) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *VersionCommand_Put) GetId() string {
@@ -3178,7 +3240,7 @@ type VersionCommand_FeedMove struct {
 
 func (x *VersionCommand_FeedMove) Reset() {
 	*x = VersionCommand_FeedMove{}
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3252,7 @@ func (x *VersionCommand_FeedMove) String() string {
 func (*VersionCommand_FeedMove) ProtoMessage() {}
 
 func (x *VersionCommand_FeedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[26]
+	mi := &file_picket_wire_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3265,7 @@ func (x *VersionCommand_FeedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_FeedMove.ProtoReflect.Descriptor instead.
 func (*VersionCommand_FeedMove) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 1}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *VersionCommand_FeedMove) GetFrom() string {
@@ -3252,7 +3314,7 @@ type VersionCommand_Proof struct {
 
 func (x *VersionCommand_Proof) Reset() {
 	*x = VersionCommand_Proof{}
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3326,7 @@ func (x *VersionCommand_Proof) String() string {
 func (*VersionCommand_Proof) ProtoMessage() {}
 
 func (x *VersionCommand_Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[27]
+	mi := &file_picket_wire_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3339,7 @@ func (x *VersionCommand_Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Proof.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Proof) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 2}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 2}
 }
 
 func (x *VersionCommand_Proof) GetLineAt() int64 {
@@ -3310,7 +3372,7 @@ type VersionCommand_Move struct {
 
 func (x *VersionCommand_Move) Reset() {
 	*x = VersionCommand_Move{}
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3384,7 @@ func (x *VersionCommand_Move) String() string {
 func (*VersionCommand_Move) ProtoMessage() {}
 
 func (x *VersionCommand_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[28]
+	mi := &file_picket_wire_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3397,7 @@ func (x *VersionCommand_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Move.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Move) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 3}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 3}
 }
 
 func (x *VersionCommand_Move) GetFrom() string {
@@ -3388,7 +3450,7 @@ type VersionCommand_CopyOf struct {
 
 func (x *VersionCommand_CopyOf) Reset() {
 	*x = VersionCommand_CopyOf{}
-	mi := &file_picket_wire_records_proto_msgTypes[29]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3462,7 @@ func (x *VersionCommand_CopyOf) String() string {
 func (*VersionCommand_CopyOf) ProtoMessage() {}
 
 func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[29]
+	mi := &file_picket_wire_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3475,7 @@ func (x *VersionCommand_CopyOf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_CopyOf.ProtoReflect.Descriptor instead.
 func (*VersionCommand_CopyOf) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 4}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 4}
 }
 
 func (x *VersionCommand_CopyOf) GetId() string {
@@ -3460,7 +3522,7 @@ type VersionCommand_Retention struct {
 
 func (x *VersionCommand_Retention) Reset() {
 	*x = VersionCommand_Retention{}
-	mi := &file_picket_wire_records_proto_msgTypes[30]
+	mi := &file_picket_wire_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3534,7 @@ func (x *VersionCommand_Retention) String() string {
 func (*VersionCommand_Retention) ProtoMessage() {}
 
 func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[30]
+	mi := &file_picket_wire_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3547,7 @@ func (x *VersionCommand_Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retention.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retention) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 5}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 5}
 }
 
 func (x *VersionCommand_Retention) GetId() string {
@@ -3548,7 +3610,7 @@ type VersionCommand_Seen struct {
 
 func (x *VersionCommand_Seen) Reset() {
 	*x = VersionCommand_Seen{}
-	mi := &file_picket_wire_records_proto_msgTypes[31]
+	mi := &file_picket_wire_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3622,7 @@ func (x *VersionCommand_Seen) String() string {
 func (*VersionCommand_Seen) ProtoMessage() {}
 
 func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[31]
+	mi := &file_picket_wire_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3635,7 @@ func (x *VersionCommand_Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Seen.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Seen) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 6}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 6}
 }
 
 func (x *VersionCommand_Seen) GetId() string {
@@ -3647,7 +3709,7 @@ type VersionCommand_Note struct {
 
 func (x *VersionCommand_Note) Reset() {
 	*x = VersionCommand_Note{}
-	mi := &file_picket_wire_records_proto_msgTypes[32]
+	mi := &file_picket_wire_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3721,7 @@ func (x *VersionCommand_Note) String() string {
 func (*VersionCommand_Note) ProtoMessage() {}
 
 func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[32]
+	mi := &file_picket_wire_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +3734,7 @@ func (x *VersionCommand_Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Note.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Note) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 7}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 7}
 }
 
 func (x *VersionCommand_Note) GetId() string {
@@ -3746,7 +3808,7 @@ type VersionCommand_Withdraw struct {
 
 func (x *VersionCommand_Withdraw) Reset() {
 	*x = VersionCommand_Withdraw{}
-	mi := &file_picket_wire_records_proto_msgTypes[33]
+	mi := &file_picket_wire_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3820,7 @@ func (x *VersionCommand_Withdraw) String() string {
 func (*VersionCommand_Withdraw) ProtoMessage() {}
 
 func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[33]
+	mi := &file_picket_wire_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3833,7 @@ func (x *VersionCommand_Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Withdraw.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Withdraw) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 8}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 8}
 }
 
 func (x *VersionCommand_Withdraw) GetId() string {
@@ -3831,7 +3893,7 @@ type VersionCommand_Retract struct {
 
 func (x *VersionCommand_Retract) Reset() {
 	*x = VersionCommand_Retract{}
-	mi := &file_picket_wire_records_proto_msgTypes[34]
+	mi := &file_picket_wire_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3843,7 +3905,7 @@ func (x *VersionCommand_Retract) String() string {
 func (*VersionCommand_Retract) ProtoMessage() {}
 
 func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[34]
+	mi := &file_picket_wire_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3856,7 +3918,7 @@ func (x *VersionCommand_Retract) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Retract.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Retract) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 9}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 9}
 }
 
 func (x *VersionCommand_Retract) GetId() string {
@@ -3904,7 +3966,7 @@ type VersionCommand_Expire struct {
 
 func (x *VersionCommand_Expire) Reset() {
 	*x = VersionCommand_Expire{}
-	mi := &file_picket_wire_records_proto_msgTypes[35]
+	mi := &file_picket_wire_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +3978,7 @@ func (x *VersionCommand_Expire) String() string {
 func (*VersionCommand_Expire) ProtoMessage() {}
 
 func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[35]
+	mi := &file_picket_wire_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +3991,7 @@ func (x *VersionCommand_Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionCommand_Expire.ProtoReflect.Descriptor instead.
 func (*VersionCommand_Expire) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{12, 10}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{13, 10}
 }
 
 func (x *VersionCommand_Expire) GetIds() []string {
@@ -3962,7 +4024,7 @@ type DeclaredMoves_Move struct {
 
 func (x *DeclaredMoves_Move) Reset() {
 	*x = DeclaredMoves_Move{}
-	mi := &file_picket_wire_records_proto_msgTypes[36]
+	mi := &file_picket_wire_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3974,7 +4036,7 @@ func (x *DeclaredMoves_Move) String() string {
 func (*DeclaredMoves_Move) ProtoMessage() {}
 
 func (x *DeclaredMoves_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_records_proto_msgTypes[36]
+	mi := &file_picket_wire_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3987,7 +4049,7 @@ func (x *DeclaredMoves_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclaredMoves_Move.ProtoReflect.Descriptor instead.
 func (*DeclaredMoves_Move) Descriptor() ([]byte, []int) {
-	return file_picket_wire_records_proto_rawDescGZIP(), []int{20, 0}
+	return file_picket_wire_records_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *DeclaredMoves_Move) GetAt() int64 {
@@ -4115,11 +4177,15 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\vORIGIN_FILE\x10\x02B\n" +
 	"\n" +
 	"\b_expiresB\x11\n" +
-	"\x0f_source_versionJ\x04\b\x1f\x10 \"P\n" +
+	"\x0f_source_versionJ\x04\b\x1f\x10 \"\x80\x01\n" +
 	"\fLabelErasure\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\bR\x05title\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\fR\x06values\x12\x12\n" +
-	"\x04seal\x18\x03 \x01(\fR\x04seal\"F\n" +
+	"\x04seal\x18\x03 \x01(\fR\x04seal\x12.\n" +
+	"\x06chunks\x18\x04 \x03(\v2\x16.picket.wire.ChunkSealR\x06chunks\";\n" +
+	"\tChunkSeal\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\rR\bposition\x12\x12\n" +
+	"\x04seal\x18\x02 \x01(\fR\x04seal\"F\n" +
 	"\x04Debt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\aversion\x18\x02 \x01(\v2\x14.picket.wire.VersionR\aversion\"\xb0\x01\n" +
@@ -4449,102 +4515,104 @@ func file_picket_wire_records_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_picket_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_picket_wire_records_proto_goTypes = []any{
 	(Version_Origin)(0),              // 0: picket.wire.Version.Origin
 	(MoveRecord_Kind)(0),             // 1: picket.wire.MoveRecord.Kind
 	(*Version)(nil),                  // 2: picket.wire.Version
 	(*LabelErasure)(nil),             // 3: picket.wire.LabelErasure
-	(*Debt)(nil),                     // 4: picket.wire.Debt
-	(*Transfer)(nil),                 // 5: picket.wire.Transfer
-	(*TitleCheck)(nil),               // 6: picket.wire.TitleCheck
-	(*Placement)(nil),                // 7: picket.wire.Placement
-	(*RawWrite)(nil),                 // 8: picket.wire.RawWrite
-	(*PermissionCommand)(nil),        // 9: picket.wire.PermissionCommand
-	(*EarlierOrigin)(nil),            // 10: picket.wire.EarlierOrigin
-	(*LateExclusion)(nil),            // 11: picket.wire.LateExclusion
-	(*PermissionResult)(nil),         // 12: picket.wire.PermissionResult
-	(*PermissionPin)(nil),            // 13: picket.wire.PermissionPin
-	(*VersionCommand)(nil),           // 14: picket.wire.VersionCommand
-	(*VersionResult)(nil),            // 15: picket.wire.VersionResult
-	(*KeyRecord)(nil),                // 16: picket.wire.KeyRecord
-	(*KeptVersion)(nil),              // 17: picket.wire.KeptVersion
-	(*HoldRecords)(nil),              // 18: picket.wire.HoldRecords
-	(*HoldRecord)(nil),               // 19: picket.wire.HoldRecord
-	(*PurgeRecord)(nil),              // 20: picket.wire.PurgeRecord
-	(*MoveRecord)(nil),               // 21: picket.wire.MoveRecord
-	(*DeclaredMoves)(nil),            // 22: picket.wire.DeclaredMoves
-	(*BackupRecord)(nil),             // 23: picket.wire.BackupRecord
-	(*RawWrite_Entry)(nil),           // 24: picket.wire.RawWrite.Entry
-	(*PermissionPin_KeptLevel)(nil),  // 25: picket.wire.PermissionPin.KeptLevel
-	(*PermissionPin_Wish)(nil),       // 26: picket.wire.PermissionPin.Wish
-	(*VersionCommand_Put)(nil),       // 27: picket.wire.VersionCommand.Put
-	(*VersionCommand_FeedMove)(nil),  // 28: picket.wire.VersionCommand.FeedMove
-	(*VersionCommand_Proof)(nil),     // 29: picket.wire.VersionCommand.Proof
-	(*VersionCommand_Move)(nil),      // 30: picket.wire.VersionCommand.Move
-	(*VersionCommand_CopyOf)(nil),    // 31: picket.wire.VersionCommand.CopyOf
-	(*VersionCommand_Retention)(nil), // 32: picket.wire.VersionCommand.Retention
-	(*VersionCommand_Seen)(nil),      // 33: picket.wire.VersionCommand.Seen
-	(*VersionCommand_Note)(nil),      // 34: picket.wire.VersionCommand.Note
-	(*VersionCommand_Withdraw)(nil),  // 35: picket.wire.VersionCommand.Withdraw
-	(*VersionCommand_Retract)(nil),   // 36: picket.wire.VersionCommand.Retract
-	(*VersionCommand_Expire)(nil),    // 37: picket.wire.VersionCommand.Expire
-	(*DeclaredMoves_Move)(nil),       // 38: picket.wire.DeclaredMoves.Move
-	(*Answer)(nil),                   // 39: picket.wire.Answer
-	(*GivenDeparture)(nil),           // 40: picket.wire.GivenDeparture
-	(*Leaver)(nil),                   // 41: picket.wire.Leaver
-	(*Point)(nil),                    // 42: picket.wire.Point
+	(*ChunkSeal)(nil),                // 4: picket.wire.ChunkSeal
+	(*Debt)(nil),                     // 5: picket.wire.Debt
+	(*Transfer)(nil),                 // 6: picket.wire.Transfer
+	(*TitleCheck)(nil),               // 7: picket.wire.TitleCheck
+	(*Placement)(nil),                // 8: picket.wire.Placement
+	(*RawWrite)(nil),                 // 9: picket.wire.RawWrite
+	(*PermissionCommand)(nil),        // 10: picket.wire.PermissionCommand
+	(*EarlierOrigin)(nil),            // 11: picket.wire.EarlierOrigin
+	(*LateExclusion)(nil),            // 12: picket.wire.LateExclusion
+	(*PermissionResult)(nil),         // 13: picket.wire.PermissionResult
+	(*PermissionPin)(nil),            // 14: picket.wire.PermissionPin
+	(*VersionCommand)(nil),           // 15: picket.wire.VersionCommand
+	(*VersionResult)(nil),            // 16: picket.wire.VersionResult
+	(*KeyRecord)(nil),                // 17: picket.wire.KeyRecord
+	(*KeptVersion)(nil),              // 18: picket.wire.KeptVersion
+	(*HoldRecords)(nil),              // 19: picket.wire.HoldRecords
+	(*HoldRecord)(nil),               // 20: picket.wire.HoldRecord
+	(*PurgeRecord)(nil),              // 21: picket.wire.PurgeRecord
+	(*MoveRecord)(nil),               // 22: picket.wire.MoveRecord
+	(*DeclaredMoves)(nil),            // 23: picket.wire.DeclaredMoves
+	(*BackupRecord)(nil),             // 24: picket.wire.BackupRecord
+	(*RawWrite_Entry)(nil),           // 25: picket.wire.RawWrite.Entry
+	(*PermissionPin_KeptLevel)(nil),  // 26: picket.wire.PermissionPin.KeptLevel
+	(*PermissionPin_Wish)(nil),       // 27: picket.wire.PermissionPin.Wish
+	(*VersionCommand_Put)(nil),       // 28: picket.wire.VersionCommand.Put
+	(*VersionCommand_FeedMove)(nil),  // 29: picket.wire.VersionCommand.FeedMove
+	(*VersionCommand_Proof)(nil),     // 30: picket.wire.VersionCommand.Proof
+	(*VersionCommand_Move)(nil),      // 31: picket.wire.VersionCommand.Move
+	(*VersionCommand_CopyOf)(nil),    // 32: picket.wire.VersionCommand.CopyOf
+	(*VersionCommand_Retention)(nil), // 33: picket.wire.VersionCommand.Retention
+	(*VersionCommand_Seen)(nil),      // 34: picket.wire.VersionCommand.Seen
+	(*VersionCommand_Note)(nil),      // 35: picket.wire.VersionCommand.Note
+	(*VersionCommand_Withdraw)(nil),  // 36: picket.wire.VersionCommand.Withdraw
+	(*VersionCommand_Retract)(nil),   // 37: picket.wire.VersionCommand.Retract
+	(*VersionCommand_Expire)(nil),    // 38: picket.wire.VersionCommand.Expire
+	(*DeclaredMoves_Move)(nil),       // 39: picket.wire.DeclaredMoves.Move
+	(*Answer)(nil),                   // 40: picket.wire.Answer
+	(*GivenDeparture)(nil),           // 41: picket.wire.GivenDeparture
+	(*Leaver)(nil),                   // 42: picket.wire.Leaver
+	(*Point)(nil),                    // 43: picket.wire.Point
 }
 var file_picket_wire_records_proto_depIdxs = []int32{
 	0,  // 0: picket.wire.Version.origin:type_name -> picket.wire.Version.Origin
-	4,  // 1: picket.wire.Version.debts:type_name -> picket.wire.Debt
-	5,  // 2: picket.wire.Version.transfers:type_name -> picket.wire.Transfer
-	6,  // 3: picket.wire.Version.title_check:type_name -> picket.wire.TitleCheck
+	5,  // 1: picket.wire.Version.debts:type_name -> picket.wire.Debt
+	6,  // 2: picket.wire.Version.transfers:type_name -> picket.wire.Transfer
+	7,  // 3: picket.wire.Version.title_check:type_name -> picket.wire.TitleCheck
 	3,  // 4: picket.wire.Version.label_erasure:type_name -> picket.wire.LabelErasure
-	2,  // 5: picket.wire.Debt.version:type_name -> picket.wire.Version
-	24, // 6: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
-	8,  // 7: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
-	24, // 8: picket.wire.PermissionCommand.premises:type_name -> picket.wire.RawWrite.Entry
-	39, // 9: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
-	11, // 10: picket.wire.PermissionCommand.late_exclusions:type_name -> picket.wire.LateExclusion
-	10, // 11: picket.wire.PermissionCommand.earlier_origins:type_name -> picket.wire.EarlierOrigin
-	40, // 12: picket.wire.PermissionCommand.departures:type_name -> picket.wire.GivenDeparture
-	41, // 13: picket.wire.PermissionCommand.leavers:type_name -> picket.wire.Leaver
-	26, // 14: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
-	26, // 15: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
-	25, // 16: picket.wire.PermissionPin.kept_levels:type_name -> picket.wire.PermissionPin.KeptLevel
-	27, // 17: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
-	36, // 18: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
-	37, // 19: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
-	8,  // 20: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
-	33, // 21: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
-	34, // 22: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
-	35, // 23: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
-	32, // 24: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
-	39, // 25: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
-	28, // 26: picket.wire.VersionCommand.moves:type_name -> picket.wire.VersionCommand.FeedMove
-	20, // 27: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
-	19, // 28: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
-	1,  // 29: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
-	38, // 30: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
-	2,  // 31: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
-	2,  // 32: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
-	2,  // 33: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
-	42, // 34: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
-	31, // 35: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
-	30, // 36: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
-	2,  // 37: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
-	29, // 38: picket.wire.VersionCommand.Put.proof:type_name -> picket.wire.VersionCommand.Proof
-	19, // 39: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
-	20, // 40: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
-	42, // 41: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
-	2,  // 42: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
-	5,  // 43: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	4,  // 5: picket.wire.LabelErasure.chunks:type_name -> picket.wire.ChunkSeal
+	2,  // 6: picket.wire.Debt.version:type_name -> picket.wire.Version
+	25, // 7: picket.wire.RawWrite.entries:type_name -> picket.wire.RawWrite.Entry
+	9,  // 8: picket.wire.PermissionCommand.raw:type_name -> picket.wire.RawWrite
+	25, // 9: picket.wire.PermissionCommand.premises:type_name -> picket.wire.RawWrite.Entry
+	40, // 10: picket.wire.PermissionCommand.answer:type_name -> picket.wire.Answer
+	12, // 11: picket.wire.PermissionCommand.late_exclusions:type_name -> picket.wire.LateExclusion
+	11, // 12: picket.wire.PermissionCommand.earlier_origins:type_name -> picket.wire.EarlierOrigin
+	41, // 13: picket.wire.PermissionCommand.departures:type_name -> picket.wire.GivenDeparture
+	42, // 14: picket.wire.PermissionCommand.leavers:type_name -> picket.wire.Leaver
+	27, // 15: picket.wire.PermissionPin.wishes:type_name -> picket.wire.PermissionPin.Wish
+	27, // 16: picket.wire.PermissionPin.beneath:type_name -> picket.wire.PermissionPin.Wish
+	26, // 17: picket.wire.PermissionPin.kept_levels:type_name -> picket.wire.PermissionPin.KeptLevel
+	28, // 18: picket.wire.VersionCommand.puts:type_name -> picket.wire.VersionCommand.Put
+	37, // 19: picket.wire.VersionCommand.retracts:type_name -> picket.wire.VersionCommand.Retract
+	38, // 20: picket.wire.VersionCommand.expire:type_name -> picket.wire.VersionCommand.Expire
+	9,  // 21: picket.wire.VersionCommand.raw:type_name -> picket.wire.RawWrite
+	34, // 22: picket.wire.VersionCommand.seen:type_name -> picket.wire.VersionCommand.Seen
+	35, // 23: picket.wire.VersionCommand.notes:type_name -> picket.wire.VersionCommand.Note
+	36, // 24: picket.wire.VersionCommand.withdrawals:type_name -> picket.wire.VersionCommand.Withdraw
+	33, // 25: picket.wire.VersionCommand.retention:type_name -> picket.wire.VersionCommand.Retention
+	40, // 26: picket.wire.VersionCommand.answer:type_name -> picket.wire.Answer
+	29, // 27: picket.wire.VersionCommand.moves:type_name -> picket.wire.VersionCommand.FeedMove
+	21, // 28: picket.wire.VersionResult.purge:type_name -> picket.wire.PurgeRecord
+	20, // 29: picket.wire.HoldRecords.holds:type_name -> picket.wire.HoldRecord
+	1,  // 30: picket.wire.MoveRecord.kind:type_name -> picket.wire.MoveRecord.Kind
+	39, // 31: picket.wire.DeclaredMoves.moves:type_name -> picket.wire.DeclaredMoves.Move
+	2,  // 32: picket.wire.DeclaredMoves.from:type_name -> picket.wire.Version
+	2,  // 33: picket.wire.DeclaredMoves.to:type_name -> picket.wire.Version
+	2,  // 34: picket.wire.VersionCommand.Put.version:type_name -> picket.wire.Version
+	43, // 35: picket.wire.VersionCommand.Put.based_on:type_name -> picket.wire.Point
+	32, // 36: picket.wire.VersionCommand.Put.copy_of:type_name -> picket.wire.VersionCommand.CopyOf
+	31, // 37: picket.wire.VersionCommand.Put.moves:type_name -> picket.wire.VersionCommand.Move
+	2,  // 38: picket.wire.VersionCommand.Put.onward_expiry:type_name -> picket.wire.Version
+	30, // 39: picket.wire.VersionCommand.Put.proof:type_name -> picket.wire.VersionCommand.Proof
+	20, // 40: picket.wire.VersionCommand.Retention.hold:type_name -> picket.wire.HoldRecord
+	21, // 41: picket.wire.VersionCommand.Retention.purge:type_name -> picket.wire.PurgeRecord
+	43, // 42: picket.wire.VersionCommand.Seen.based_on:type_name -> picket.wire.Point
+	2,  // 43: picket.wire.VersionCommand.Note.learned:type_name -> picket.wire.Version
+	6,  // 44: picket.wire.VersionCommand.Note.transfer:type_name -> picket.wire.Transfer
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_records_proto_init() }
@@ -4556,23 +4624,23 @@ func file_picket_wire_records_proto_init() {
 	file_picket_wire_review_proto_init()
 	file_picket_wire_store_proto_init()
 	file_picket_wire_records_proto_msgTypes[0].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[12].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[18].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[22].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[25].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[28].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[13].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[19].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[23].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[26].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[29].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[31].OneofWrappers = []any{}
-	file_picket_wire_records_proto_msgTypes[33].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[30].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[32].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[34].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[35].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_records_proto_rawDesc), len(file_picket_wire_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -185,18 +185,3 @@ func (d *debtor) labelNotes(ctx context.Context) []*wire.VersionCommand_Note {
 	d.v.WithheldValues = fingerprint.Union(d.v.WithheldValues, learned.WithheldValues)
 	return []*wire.VersionCommand_Note{{Id: d.id, Number: d.v.Number, Learned: learned}}
 }
-
-// addErasure lets index nodes erase all that is now known to have retracted text, if the label has some of it.
-func (d *debtor) addErasure(ctx context.Context, learned *wire.Version) (err error) {
-	e := &wire.LabelErasure{
-		Title:  learned.TitleCheck.GetRetracted() || d.v.TitleCheck.GetRetracted(),
-		Values: fingerprint.Certain(fingerprint.Union(d.v.WithheldValues, learned.WithheldValues)),
-	}
-	omission := content.OmissionOf(e)
-	label := &picketv1.Document{Metadata: d.latest.GetMetadata(), MetadataLists: d.latest.GetMetadataLists()}
-	if e.Title && d.latest.GetTitle() != "" || omission.Values.AnyIn(label) {
-		learned.LabelErasure = e
-		e.Seal, err = d.Backend.SealWithout(ctx, d.id, d.v, omission)
-	}
-	return err
-}

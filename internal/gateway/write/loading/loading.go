@@ -17,7 +17,6 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -46,8 +45,8 @@ type Backend interface {
 	// Content returns what is left of a version. A chunk that has been erased is empty.
 	// The error is ErrErased if nothing is left.
 	Content(ctx context.Context, id string, v *wire.Version) (*picketv1.Document, error)
-	// SealWithout returns the seal with which index nodes can erase some of a version's label.
-	SealWithout(ctx context.Context, id string, v *wire.Version, o content.Omission) ([]byte, error)
+	// SealErasure is content.Sealer's, for a version's content.
+	SealErasure(ctx context.Context, id string, v *wire.Version, e *wire.LabelErasure) error
 	// Write commits a client's command to the version store, and returns its token.
 	Write(ctx context.Context, req Request, cmd *wire.VersionCommand) (string, error)
 	// Search is the API's.
