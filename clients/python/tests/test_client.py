@@ -86,6 +86,8 @@ def test_answers_keep_their_warnings(client: picket.Client) -> None:
     named = "Hollis Brandreth is the informant here."
     chunks: list[picket.Chunk] = [{"text": "Water entered the cellar."}, {"text": named}]
     share(client, "ida", {"id": "tip", "title": named, "metadata": {"about": named}, "chunks": chunks})
+    with pytest.raises(ValueError, match="chunks is empty"):
+        client.retract([{"document_id": "tip", "chunks": [], "expected_version": 1}])
     whole = client.get("tip", user="ida")
     assert (whole.title_withheld, whole.metadata_withheld) == (False, False)
     assert client.retract([{"document_id": "tip", "chunks": [1], "expected_version": 1}]).other_documents == []

@@ -35,6 +35,9 @@ func Unmarshal(data []byte, m proto.Message) error {
 func unmarshal(data []byte, m proto.Message) error {
 	err := protojson.Unmarshal(data, m)
 	var members object
+	if _, retracts := m.(*picketv1.RetractDocumentsRequest); retracts && err == nil {
+		return refuseEmptyChunks(data)
+	}
 	if err == nil && !hasBareNumbers(m) {
 		return nil
 	}

@@ -137,6 +137,9 @@ class AsyncClient:
         request_id: str = "",
     ) -> Written:
         """Withdraws documents or chunks, as one step. also and spare answer a refusal that names other documents."""
+        for retraction in retractions:
+            if retraction.get("chunks") is not None and len(retraction["chunks"]) == 0:
+                raise ValueError("a retraction's chunks is empty: leave it out to retract the whole document")
         request: Json = {"retractions": retractions, "request_id": request_id}
         if also or spare:
             request.update(also=also, spare=spare)
