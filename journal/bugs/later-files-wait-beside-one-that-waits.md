@@ -1,11 +1,11 @@
-# Later files wait beside one that waits
+# Later files waited beside one that waited
 
-**Open.** Found by an independent check of the fixes, run by a model.
+**Found** by an independent check of the fixes, run by a model.
 
-**How it shows.** While a file waits because over 16 restricted ones have vanished from its folder, every later new file there waits too, until all are answered.
+**How it showed.** While a file waited because over 16 restricted ones had vanished from its folder, every later new file there waited too, until all were answered.
 
-**Cause.** The vanished files' cuts stay undated for the one that waits, so they vanish anew in each import. [That fix](second-import-serves-file-that-waits.md) caused this, and stays, since it mended a leak.
+**Cause.** The vanished files' cuts [stayed undated](second-import-serves-file-that-waits.md) for the one that waited, so they vanished anew in each import.
 
-**Not tried.** A cut would have to name the files for which it is undated.
+**Fix.** [The waiting file's entry in the register names them,](../suspects-that-cannot-be-loaded-yet.md) and the cuts are dated.
 
-**Script.** `faults/sources/later-files-wait-beside-one-that-waits.py`.
+**Test.** `TestOnlyTheFileThatCameAsOthersVanishedWaits`.

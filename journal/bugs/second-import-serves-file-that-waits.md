@@ -1,5 +1,7 @@
 # A second import served a file that waited for an answer
 
+Its fix has been [replaced](../suspects-that-cannot-be-loaded-yet.md).
+
 **Found by** an independent check of the fixes, run by a model.
 
 **How it showed.** Seventeen retracted files were replaced by a reworded one. The import left it out and exited with 1. The same import, run again, served it and asked nothing.

@@ -49,6 +49,8 @@ type input struct {
 	// began is a token of the version store from before the files were read.
 	began    string
 	warnings []string
+	// skipped is Report.Skipped.
+	skipped []string
 	// textless names the files whose text can't be had, such as scans and damaged files. The import then fails.
 	textless []error
 	// waiting has the files that aren't loaded until a person has answered a question.
@@ -137,6 +139,8 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 		in.ids[p.ordinal] = id
 	}
 	in.warnings = append(in.warnings, slices.Sorted(slices.Values(c.doubts))...)
+	in.skipped = slices.Compact(slices.Sorted(slices.Values(
+		slices.Concat(in.tree.Others, c.empty, slices.Collect(maps.Keys(c.textless))))))
 	if slices.Sort(c.empty); len(c.empty) > 0 {
 		in.warnings = append(in.warnings, "passed over, because they hold no text: "+some(c.empty, len(c.empty)))
 	}

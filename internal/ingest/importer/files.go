@@ -47,7 +47,7 @@ func formatOf(file *os.File) (format, error) {
 	case extension == ".parquet" || bytes.HasPrefix(head, []byte("PAR1")):
 		return parquetTable, nil
 	case bytes.HasPrefix(head, []byte("PK\x03\x04")), bytes.HasPrefix(head, []byte("\x1f\x8b")):
-		return 0, fmt.Errorf("%s is compressed or a workbook; unpack it, or save it as CSV", file.Name())
+		return 0, fmt.Errorf("%s is compressed, or a workbook; unpack it, or save it as PDF, or as CSV if it holds permissions", file.Name())
 	case extension == ".txt":
 		return formatOfTxt(file)
 	case source.IsText(file.Name()):

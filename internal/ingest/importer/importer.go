@@ -75,6 +75,8 @@ type Report struct {
 	Chunks   int      `json:"chunks"`
 	Warnings []string `json:"warnings,omitempty"`
 	Held     Held     `json:"held_back,omitempty"`
+	// Skipped has the path of every file that gave no text, of whatever kind, but for hidden ones. Warnings may name only a few.
+	Skipped []string `json:"skipped,omitempty"`
 	// HeldDocuments is in the order of their ids.
 	HeldDocuments []HeldDocument `json:"held_documents,omitempty"`
 	// Questions counts all that are open in the cluster. See picket review.
@@ -105,7 +107,7 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 		return nil, l.explain(err)
 	}
 	l.settleCache(ctx)
-	l.report.PermissionsChanged = l.changed
+	l.report.PermissionsChanged, l.report.Skipped = l.changed, in.skipped
 	l.warnOfOldEditions()
 	if err := l.countQuestions(ctx); err != nil {
 		return nil, l.explain(err)

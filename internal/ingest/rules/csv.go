@@ -213,7 +213,8 @@ func whyNoTable(head []byte) error {
 	case bytes.ContainsRune(head, '\r') && !bytes.ContainsRune(head, '\n'):
 		return textfile.ErrLineEnds
 	}
-	return errors.New("no header with the columns object, relation and subject")
+	return errors.New("no header with the columns object, relation and subject; a table like this can hold only permissions, " +
+		"so give documents as PDF, JSON Lines or Parquet")
 }
 
 func newReader(r io.Reader, separator rune) *csv.Reader {

@@ -2,6 +2,7 @@ package source
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -59,13 +60,25 @@ func kindOf(name string, head []byte) string {
 // IsRich reports whether a file is named like PDF, Word or HTML.
 func IsRich(name string) bool { return slices.Contains(richKinds, kindOf(name, nil)) }
 
+// isWorkbook goes by the name alone. It is no fileKind, since programs export tables of permissions as text named .xls.
+func isWorkbook(name string) bool {
+	return slices.Contains([]string{".xlsx", ".xlsm", ".xlsb", ".xls", ".ods"}, strings.ToLower(filepath.Ext(name)))
+}
+
+const workbook = "workbook"
+
 func errCannotRead(kind string) error {
+	if kind == workbook {
+		return errors.New("there is no reader for workbooks; save a table of permissions as CSV, and a document as PDF")
+	}
 	return fmt.Errorf("there is no reader for %s files; save them as PDF, DOCX or text", kind)
 }
 
 // RefuseUnread returns an error for a document that can't be read, or not under its name. Head is how the file starts.
 func RefuseUnread(name string, head []byte) error {
 	switch kind := kindOf(name, head); {
+	case kind == "" && isWorkbook(name) && (bytes.HasPrefix(head, []byte("PK\x03\x04")) || bytes.IndexByte(head, 0) >= 0):
+		return errCannotRead(workbook)
 	case kind == "" || IsRich(name):
 		return nil
 	case slices.Contains(richKinds, kind):
@@ -82,6 +95,8 @@ func NameUnread(paths []string) (lines, others []string) {
 	for _, path := range paths {
 		if kind := kindOf(path, nil); kind != "" && !IsRich(path) {
 			byKind[kind] = append(byKind[kind], path)
+		} else if isWorkbook(path) {
+			byKind[workbook] = append(byKind[workbook], path)
 		} else {
 			others = append(others, path)
 		}

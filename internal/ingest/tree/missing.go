@@ -111,27 +111,26 @@ func (m *matcher) finishCuts(plan *Plan) {
 	}
 }
 
-// PutOffCuts returns the cuts that must follow the puts: those of files with a retraction, an expiry or a hold, and a
-// suspect that shares only their folder. Those pass with a put, and once a file's loss is recorded no import suspects
-// such a file. One that waits has got nothing yet, not even walls, so all its givers' cuts are left to the import that puts it.
-// The store needs a cut first all the same, to tell moved text from a copy, so Transfers keeps one that ends in no loss.
+// PutOffCuts returns the cuts that must come last, since no import suspects a file by its folder once the loss is
+// recorded. They are those of the documents that the register is to name, and of those with a retraction, an expiry or a
+// hold for such a suspect, which pass with its put. The store needs a cut first all the same, to tell moved text from a
+// copy, so Transfers keeps one that ends in no loss.
 func (p *Plan) PutOffCuts() (late []*picketv1.Transfer) {
-	m, waiting := p.matcher, map[string]bool{}
-	for _, id := range p.Waiting {
-		waiting[id] = true
+	m, named := p.matcher, map[string]bool{}
+	for _, entry := range p.Register {
+		if entry != nil {
+			for _, id := range entry.Replaces {
+				named[id] = true
+			}
+		}
 	}
 	isNeighbour := func(l *link) bool { return l.folder != "" }
-	waits := func(l *link) bool { return isNeighbour(l) && waiting[l.To] }
 	for _, t := range p.Transfers {
-		links := m.linksFrom[t.GetFrom()]
-		isWaitedFor := slices.ContainsFunc(links, waits)
-		if t.GetTo() != "" || !isWaitedFor && (!slices.ContainsFunc(links, isNeighbour) || !m.passesWithPut(t.GetFrom())) {
-			continue
-		}
-		if !isWaitedFor {
+		from := t.GetFrom()
+		if t.GetTo() == "" && (named[from] || slices.ContainsFunc(m.linksFrom[from], isNeighbour) && m.passesWithPut(from)) {
 			late = append(late, proto.CloneOf(t))
+			t.LostAt = timestamppb.New(returnDate)
 		}
-		t.LostAt = timestamppb.New(returnDate)
 	}
 	return late
 }
@@ -224,14 +223,18 @@ func (m *matcher) compareMissing(from, to string) {
 	if isNamesake && !m.Stock.Names[stem(to)] {
 		evidence.name = stem(to)
 	}
-	// A key that can't read rules takes every file for restricted, and can carry no wall anyway.
-	mayBeReplaced := m.vanishesNow(from) && (!m.accessOf(from).Hidden || m.stored[from].GetHasRetractions() || m.expiresSooner(from, to))
-	if evidence.isEmpty() && isBeside && (isNamesake || len(shared) > 0 || mayBeReplaced) { // stock still counts within one folder
+	if evidence.isEmpty() && isBeside && (isNamesake || len(shared) > 0 || m.mayBeReplaced(from, to)) { // stock still counts within one folder
 		evidence.folder = path.Dir(to)
 	}
 	if !evidence.isEmpty() || len(m.stored[from].GetSketch()) == 0 && m.mayBeErased(from, to) {
 		m.suspectOfMissing(from, to, wholly, evidence)
 	}
+}
+
+// mayBeReplaced reports whether sharing a folder is enough to link two files. A key that can't read rules takes every
+// file for restricted, and can carry no wall anyway.
+func (m *matcher) mayBeReplaced(from, to string) bool {
+	return m.vanishesNow(from) && (!m.accessOf(from).Hidden || m.stored[from].GetHasRetractions() || m.expiresSooner(from, to))
 }
 
 func (m *matcher) suspectOfMissing(from, to string, b bond, e evidence) {

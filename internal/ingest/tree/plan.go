@@ -146,6 +146,7 @@ func (t *Tree) Plan(ctx context.Context, c Circumstances) (plan *Plan, err error
 	x.updateRegister(plan)
 	x.inherit()
 	x.repeatOwed()
+	x.followUnloaded()
 
 	if err := m.derive(plan); err != nil {
 		return nil, err

@@ -26,6 +26,10 @@ type Textless struct {
 	Version uint64 `json:"version,omitempty"`
 	// Origins is the documents that the file was while it had text.
 	Origins []string `json:"origins,omitempty"`
+	// Replaces is the missing documents that the file is suspected of replacing, until it is loaded. OnlyReplaces says
+	// that the entry is there just for that, since the file has text.
+	Replaces     []string `json:"replaces,omitempty"`
+	OnlyReplaces bool     `json:"only_replaces,omitempty"`
 	// Heirs is the files that may be made from this one. They get its restrictions when it goes.
 	Heirs []string `json:"heirs,omitempty"`
 	// Presumed is more heirs, as release 0.2.0 listed them.
@@ -68,7 +72,7 @@ func isPicture(name string) bool {
 // isEditable reports whether a file without text is a workbook, or a document of a kind that isn't read.
 func isEditable(name string) bool {
 	documents, _ := source.NameUnread([]string{name})
-	return len(documents) > 0 || slices.Contains([]string{".xls", ".xlsx"}, loose(path.Ext(name)))
+	return len(documents) > 0
 }
 
 func isValidID(id string) bool { return validate.ID("id", id) == nil }

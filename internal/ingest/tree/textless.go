@@ -26,6 +26,8 @@ type textlessMatcher struct {
 	// before is the register without its void entries, and changes what the import makes of it. A nil deletes an entry.
 	before  map[string]Textless
 	changes map[string]*Textless
+	// replaced has the register's Replaces, by id.
+	replaced map[string][]string
 	// marks has the import's files without text, and pages the scanned pages of the files that have changed.
 	marks map[string]string
 	pages map[string][]uint64
@@ -59,6 +61,7 @@ func (m *matcher) readRegister(ctx context.Context) (_ *textlessMatcher, err err
 			x.changes[id] = nil
 		}
 	}
+	x.takeUnloaded()
 	paths := maps.Clone(m.unsupported)
 	for id, f := range m.files {
 		if !m.hasText(id) {
