@@ -1,6 +1,6 @@
 # Text beside a sidebar that a gradient draws is left out
 
-Open. A fix was built, and undone.
+A limit, which the manual names. A fix was built, and undone.
 
 **Found** by an independent check of the fixes to file formats, run by a model. The fix for text that is lost in a gradient had caused it.
 

@@ -4,6 +4,6 @@
 
 **Cause.** Each line's spaces were judged without the other lines.
 
-**Fix.** A space that is wider than a word's parts two cells if a cell of a line nearby begins there. It stays open for a table in which every row is that close. Letting narrow spaces vouch for each other would cut up any text in a typewriter's font, where they all line up.
+**Fix.** A space that is wider than a word's parts two cells if a cell of a line nearby begins there. The manual names the limit that stays, for a table in which every row is that close. Letting narrow spaces vouch for each other would cut up any text in a typewriter's font, where they all line up.
 
-**Test.** `TestPDFPartsCloseCellsWhereAnotherRowHasAColumn`, seen to fail. The script now shows what is left.
+**Test.** `TestPDFPartsCloseCellsWhereAnotherRowHasAColumn`, seen to fail.

@@ -1,11 +1,9 @@
-# A Word box that is placed off the page from its column is served
+# A Word box that was placed off the page from its column was served
 
-**Open.** Found by an independent check of the fixes, run by a model.
+**Found** by an independent check of the fixes, run by a model.
 
-**How it shows.** A Word box that is off the page is served if it is placed from its column, or just beyond the right edge from the margin.
+**Cause.** `isOff` let a column begin as far as the page's edge, and compared the right edge without the margin.
 
-**Cause.** `isOff` lets a column begin as far as the page's edge, and compares the right edge without the margin.
+**Fix.** A box is measured in its own section, and [is left out if it may lie wholly off the page](../readers-do-not-guess.md).
 
-**Not tried.** Word may move such a box back, and no file was rendered in Word.
-
-**Script.** `faults/sources/word-box-off-page-from-column-is-served.py`.
+**Test.** `TestWordLeavesOutABoxThatIsOffThePage`. No file was rendered in Word, which may move such a box back.

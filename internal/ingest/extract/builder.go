@@ -23,6 +23,8 @@ const (
 	formulaPart   = "a part of a formula"
 	formAnswer    = "an answer in a form"
 	listNumber    = "the number of a clause"
+	unclearJoin   = "a sentence in which a tracked change joins either two paragraphs or one term"
+	unclearRows   = "text that may be either one row of a table or two"
 	largePicture  = "a large picture, which needs OCR if it is a scan,"
 )
 
@@ -95,15 +97,21 @@ var (
 	cutTerm = regexp.MustCompile(`\pL\x00\p{Ll}|\d[.,]?\x00\d|[\pL\pN]-\x00\S|[\p{Han}\p{Hiragana}\p{Katakana}]\x00\p{Lo}|\x00\s*[.,;:!?)]`)
 	// cutSentence matches them if it lies between two words of one sentence.
 	cutSentence = regexp.MustCompile(`\x00\s*\p{Ll}`)
+	// cutsNoTerm matches them if a space, or a stop after a word, parts them anyway.
+	cutsNoTerm = regexp.MustCompile(`(?:[\s\p{Zs}。！？、，]|[\pL\pN)"”’][.,;:!?]["'”’)]*)\x00|\x00[\s\p{Zs}]`)
 )
 
 // partBreak returns what stands between two parts of a paragraph. Where a sentence may begin after no stop, that is a
-// tab, which gives each side a fingerprint of its own whatever its first letter.
+// tab, which gives each side a fingerprint of its own whatever its first letter. Where that might as well cut a term,
+// as in "-500" or "AB12", the sentence is left out.
 func (b *builder) partBreak(text string) string {
 	join := string(b.text[max(0, len(b.text)-2*utf8.UTFMax):]) + "\x00" + text
 	switch {
 	case !b.endsHeading && cutTerm.MatchString(join):
 		return ""
+	case !b.endsHeading && !cutsNoTerm.MatchString(join):
+		b.doubt(unclearJoin)
+		return unsure
 	case !b.endsHeading && cutSentence.MatchString(join), !b.isWithinSentence(), b.lastLetter() == '\t', text[0] == '\t':
 		return " "
 	}
@@ -172,7 +180,7 @@ func (b *builder) endParagraph() {
 	}
 	text := b.tidy(string(d.text))
 	if !b.asPrevious && strings.Contains(text, unsure) {
-		if !slices.Contains(b.doubted, spacedLetters) { // that says why already
+		if !slices.Contains(b.doubted, spacedLetters) && !slices.Contains(b.doubted, unclearJoin) { // those say why already
 			b.doubt(maybeHidden)
 		}
 		text = WithoutUnsure(text)

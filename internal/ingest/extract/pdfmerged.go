@@ -123,7 +123,7 @@ func (t ruledTable) isMerged() bool {
 			rows[place.Min.Y] = rows[place.Min.Y].with(c.group)
 		}
 	}
-	holdsRows := func(row group) bool { return len(row.segments) > 2 && isListOfRows(row) }
+	holdsRows := func(row group) bool { return len(row.segments) > 2 && isListOfRows(row) == yes }
 	return hasSpan && slices.Max(filled)+1 >= len(t.lefts) && !slices.ContainsFunc(rows, holdsRows)
 }
 
@@ -170,17 +170,23 @@ func (l *layout) writeRuled(t ruledTable) {
 	for y := range rows {
 		rows[y] = make([]cell, len(t.lefts))
 	}
+	ownCells := make([][]group, len(t.tops))
 	for _, c := range t.cells {
 		place, text := t.placeOf(c), l.cellOf(c.group)
 		for y := place.Min.Y; y < place.Max.Y; y++ {
 			rows[y][place.Min.X], text = text, text.repeated()
 		}
+		if place.Dy() == 1 {
+			ownCells[place.Min.Y] = append(ownCells[place.Min.Y], c.group)
+		}
 		if place.Dx() == 1 {
 			columns[place.Min.X] = columns[place.Min.X].Union(c.box)
 		}
 	}
-	for _, cells := range rows {
-		l.addRow(cells, false)
+	for y, cells := range rows {
+		if !l.mayFuseRows(ownCells[y]) {
+			l.addRow(cells, false)
+		}
 	}
 	l.carried, l.lastColumns = nil, slices.DeleteFunc(columns, image.Rectangle.Empty)
 }

@@ -42,7 +42,7 @@ func (l *layout) bandsOf(segments []segment) (bands []group) {
 	}
 	var rows []group
 	for _, band := range bands {
-		if isListOfRows(band) {
+		if isListOfRows(band) == yes {
 			rows = append(rows, linesOf(band)...)
 		} else {
 			rows = append(rows, band)
@@ -63,15 +63,15 @@ func linesOf(band group) (lines []group) {
 	return lines
 }
 
-// isListOfRows reports whether a band is a table that is drawn a column at a time: it has lines that run across,
-// and none of its columns is running text.
-func isListOfRows(band group) bool {
+// isListOfRows says whether a band is a table that is drawn a column at a time: it has lines that run across,
+// and none of its columns is running text. With only two lines, it may as well be one row whose cells wrap.
+func isListOfRows(band group) truth {
 	const leastRows, fewWords = 3, 3
 	if len(band.segments) < leastRows {
-		return len(band.segments) == 2 && band.box.Dy() >= band.segments[0].box.Dy()+band.last().box.Dy()
+		return truthOf(len(band.segments) == 2 && band.box.Dy() >= band.segments[0].box.Dy()+band.last().box.Dy())
 	}
 	g := grid{columns: columnsOf(nil, band.segments)}
-	hasTerseColumn := false
+	hasTerseColumn := no
 	for i, stack := range g.rowOf(band) {
 		words, small := 0, 0
 		for _, s := range stack.segments {
@@ -81,13 +81,30 @@ func isListOfRows(band group) bool {
 		}
 		lines := len(stack.segments)
 		if lines > 1 && (stack.isProse(g.columns[i]) != no || 2*small >= lines && small < lines) {
-			return false
+			return no
 		}
-		hasTerseColumn = hasTerseColumn || lines >= leastRows && words <= fewWords*lines
+		if isTerse := words <= fewWords*lines; isTerse && lines >= leastRows {
+			hasTerseColumn = yes
+		} else if isTerse && lines > 1 {
+			hasTerseColumn = max(hasTerseColumn, maybe)
+		}
 	}
 	lines := linesOf(band)
 	across := slices.DeleteFunc(slices.Clone(lines), func(line group) bool { return len(g.rowOf(line).filled()) < 2 })
-	return hasTerseColumn && len(across) > 1 && 2*len(across) >= len(lines)
+	return min(hasTerseColumn, truthOf(len(across) > 1 && 2*len(across) >= len(lines)))
+}
+
+// mayFuseRows reports whether some cells, if read as one row, might pair the wrong values. It then gives a doubt.
+func (l *layout) mayFuseRows(stacks []group) bool {
+	var all group
+	for _, stack := range stacks {
+		all = all.with(stack)
+	}
+	if len(all.segments) <= 2 || isListOfRows(all) != maybe || !l.rewords() {
+		return false
+	}
+	l.doubt(unclearRows)
+	return true
 }
 
 // columnsOf returns the areas that some segments take, from left to right. No segment crosses from one to another.
@@ -314,6 +331,7 @@ func (l *layout) writeRow(r row, g grid, isOnlyRow bool) {
 			l.isContinuation = i > 0 && prose == yes && unicode.IsLower(firstLetter(column.segments[0].text()))
 			l.writeSegments(column.segments)
 		}
+	case l.mayFuseRows(stacks):
 	default:
 		cells := make([]cell, len(r))
 		for i, stack := range r {

@@ -2,6 +2,7 @@ package extract
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -18,9 +19,7 @@ func TestWordJoinsParagraphsAsAnAcceptedDeletionDoes(t *testing.T) {
 	checkReadings(t, wordReaderOf(t),
 		reading{file: runsOn("del", "It is un") + para("insured."), want: "It is uninsured."},
 		reading{file: runsOn("moveFrom", "Up to 5") + "<w:bookmarkEnd/>" + runsOn("del", "0,") + para("000.") + para("Hail"), want: "Up to 50,000. ¶ Hail"},
-		reading{file: runsOn("del", "Findings") + para("It sank."), want: "Findings\tIt sank."},
-		reading{file: runsOn("del", "Findings") + para("“It sank.”"), want: "Findings\t“It sank.”"},
-		reading{file: runsOn("del", "Findings -") + para("It sank."), want: "Findings -\tIt sank."},
+		reading{file: runsOn("del", "Findings ") + para("It sank."), want: "Findings\tIt sank."},
 		reading{file: runsOn("del", "The ship ") + para("sank."), want: "The ship sank."},
 		reading{file: runsOn("del", "The ship,") + para("alas, sank."), want: "The ship, alas, sank."},
 		reading{file: runsOn("del", "火災は、保険") + para("金の対象になります。"), want: "火災は、保険金の対象になります。"},
@@ -30,6 +29,32 @@ func TestWordJoinsParagraphsAsAnAcceptedDeletionDoes(t *testing.T) {
 		reading{file: para("Fire") + runsOn("del", "") + para("Hail"), want: "Fire ¶ Hail"},
 		reading{file: para("Fire") + runsOn("del", "Hail"), want: "Fire ¶ Hail"},
 	)
+	for _, cut := range [][2]string{
+		{"The balance is -", "500 pounds."}, {"THE LOSS IS UN", "INSURED."}, {"See policy AB", "12 for this."},
+		{"The rate is .", "5 a year."}, {"It weighs 5", "kg."}, {"Findings", "It sank."}, {"Findings", "“It sank.”"},
+	} {
+		file := runsOn("del", "Fire is covered. "+cut[0]) + para(cut[1]+" Hail too.")
+		checkReadings(t, wordReaderOf(t), reading{file: file, want: "Fire is covered. […] Hail too.", doubt: unclearJoin})
+	}
+}
+
+func TestWhatIsLeftOfARetractedChunkStaysHeldBackWhenAGuessIsLeftOut(t *testing.T) {
+	joined := "<w:p><w:pPr><w:rPr><w:del/></w:rPr></w:pPr>" + run("", "Tern lied. The balance is -") + "</w:p>" + para("500 pounds. So did Quill.")
+	word, err := Word(wordFileOf(t, joined, ""))
+	require.NoError(t, err)
+	table, err := readPages(put(72, 600, "Tern lied.") + framed([]string{"Roof", "Wall"}, []string{"10", "20"}))
+	require.NoError(t, err)
+	for asOf031, now := range map[string]Text{
+		"Tern lied. The balance is -\t500 pounds. So did Quill.": word, "Tern lied.\n\nItem | Sum\n\nRoof Wall | 10 20": table,
+	} {
+		require.NotEmpty(t, now.Doubts)
+		var left []string
+		for _, p := range now.Paragraphs {
+			left = append(left, p.Text)
+		}
+		found, _ := fingerprint.Mark([]*picketv1.Chunk{{Text: asOf031}}, nil).Find([]*picketv1.Chunk{{Text: strings.Join(left, "\n\n")}})
+		assert.NotEmpty(t, found, left)
+	}
 }
 
 func TestASentenceThatATrackedChangeJoinsToAHeadingKeepsItsRetraction(t *testing.T) {
@@ -39,10 +64,10 @@ func TestASentenceThatATrackedChangeJoinsToAHeadingKeepsItsRetraction(t *testing
 		return []*picketv1.Chunk{{Text: text.Paragraphs[len(text.Paragraphs)-1].Text}}
 	}
 	for _, c := range []struct{ style, heading, sentence string }{
-		{"", "Findings about the ship", "(Tern scuttled her off the coast for the money.)"},
+		{"Heading1", "Findings about the ship", "(Tern scuttled her off the coast for the money.)"},
 		{"", "Findings about the ship ", "(Tern scuttled her off the coast for the money.)"},
 		{"", "Findings about the ship", " 3 of the crew scuttled her for the money."},
-		{"", "ממצאים על הספינה", "הקברניט הטביע אותה ליד החוף בשביל הכסף."},
+		{"", "ממצאים על הספינה ", "הקברניט הטביע אותה ליד החוף בשביל הכסף."},
 		{"", "船に関する調査結果", "船長は保険金のために沖合で船を沈めました。"},
 		{"Heading1", "Findings about the ship", "van Dam scuttled her off the coast for the money."},
 	} {
@@ -124,7 +149,7 @@ func TestWordLeavesOutACellThatIsMergedIntoItsNeighbour(t *testing.T) {
 func TestWordLeavesOutABoxThatIsOffThePage(t *testing.T) {
 	const text, unitsPerPoint = "<w:txbxContent><w:p><w:r><w:t>Hail</w:t></w:r></w:p></w:txbxContent>", 12700
 	section := func(margin int) string {
-		return fmt.Sprintf(`<w:sectPr><w:pgSz w:w="12000" w:h="16000"/><w:pgMar w:top="%d" w:left="%[1]d"/></w:sectPr>`, 20*margin)
+		return fmt.Sprintf(`<w:sectPr><w:pgSz w:w="12000" w:h="16000"/><w:pgMar w:top="%d" w:left="%[1]d" w:bottom="%[1]d" w:right="%[1]d"/></w:sectPr>`, 20*margin)
 	}
 	file := func(box string) string {
 		return "<w:p><w:pPr>" + section(0) + "</w:pPr>" + run("", "Fire") + "</w:p><w:p><w:r>" + box + "</w:r></w:p>" + section(100)
@@ -142,9 +167,11 @@ func TestWordLeavesOutABoxThatIsOffThePage(t *testing.T) {
 		isOff      bool
 	}{
 		{"H", "page", -5000, true}, {"H", "page", 600, true}, {"H", "page", -10, false}, {"H", "page", 550, false},
-		{"H", "margin", -200, true}, {"H", "margin", -90, false}, {"H", "column", 5000, true}, {"H", "column", -300, false},
-		{"H", "rightMargin", 5000, true}, {"H", "rightMargin", 0, false},
-		{"V", "page", 800, true}, {"V", "page", 700, false}, {"V", "paragraph", -5000, true}, {"V", "paragraph", -600, false},
+		{"H", "margin", -200, true}, {"H", "margin", -90, false}, {"H", "column", 5000, true}, {"H", "column", -300, true},
+		{"H", "margin", 500, true}, {"H", "column", 500, true}, {"H", "column", 400, false}, {"H", "column", -90, false},
+		{"H", "rightMargin", 5000, true}, {"H", "rightMargin", 100, true}, {"H", "rightMargin", 0, false},
+		{"V", "page", 800, true}, {"V", "page", 700, false}, {"V", "paragraph", -5000, true}, {"V", "paragraph", -600, true},
+		{"V", "paragraph", 300, true}, {"V", "paragraph", -100, false}, {"V", "paragraph", 90, false},
 	} {
 		check(fmt.Sprintf(`<w:drawing><anchor><position%s relativeFrom="%s"><posOffset>%d</posOffset></position%[1]s><extent cx="%[4]d" cy="%[4]d"/>%s</anchor></w:drawing>`,
 			c.axis, c.from, c.offset*unitsPerPoint, 60*unitsPerPoint, text), c.isOff)

@@ -19,16 +19,20 @@ type reach struct {
 type margins struct {
 	top, bottom, left, right, width, height float64
 	hasColumns                              bool
-	// widestTop and widestLeft are the widest that any section has.
-	widestTop, widestLeft float64
+	// sections has the page of each shape in the body.
+	sections map[*element]margins
 }
 
 func marginsOf(body *element) margins {
 	const usual, unitsPerPoint = 72, 20
 	var all []margins
-	hasColumns := false
+	var shapes []*element
+	hasColumns, sections := false, map[*element]margins{}
 	var visit func(e *element)
 	visit = func(e *element) {
+		if e.name() == "drawing" || e.name() == "pict" {
+			shapes = append(shapes, e.Children...)
+		}
 		if e.name() != "sectPr" {
 			for _, child := range e.children() {
 				visit(child)
@@ -39,22 +43,27 @@ func marginsOf(body *element) margins {
 			n, _ := strconv.ParseFloat(e.child(child).attribute(name), 64) // no margin is a narrow one
 			return n / unitsPerPoint
 		}
-		hasColumns = hasColumns || !slices.Contains([]string{"", "1"}, e.child("cols").attribute("num"))
+		ownColumns := !slices.Contains([]string{"", "1"}, e.child("cols").attribute("num"))
+		hasColumns = hasColumns || ownColumns
 		if e.child("pgMar") != nil {
 			all = append(all, margins{
 				points("pgMar", "top"), points("pgMar", "bottom"), points("pgMar", "left"), points("pgMar", "right"),
-				cmp.Or(points("pgSz", "w"), wholePage.below), cmp.Or(points("pgSz", "h"), wholePage.below), false, 0, 0,
+				cmp.Or(points("pgSz", "w"), wholePage.below), cmp.Or(points("pgSz", "h"), wholePage.below), ownColumns, nil,
 			})
+			for _, shape := range shapes {
+				sections[shape] = all[len(all)-1]
+			}
 		}
+		shapes = nil
 	}
 	if visit(body); all == nil {
-		return margins{usual, usual, usual, usual, 612, 842, hasColumns, usual, usual}
+		return margins{usual, usual, usual, usual, 612, 842, hasColumns, nil}
 	}
 	m := all[0]
 	for _, o := range all {
 		m = margins{
 			min(m.top, o.top), min(m.bottom, o.bottom), min(m.left, o.left), min(m.right, o.right),
-			max(m.width, o.width), max(m.height, o.height), hasColumns, max(m.widestTop, o.top), max(m.widestLeft, o.left),
+			max(m.width, o.width), max(m.height, o.height), hasColumns, sections,
 		}
 	}
 	return m
@@ -79,28 +88,6 @@ func (p placing) isInMargin(first, last, length float64) bool {
 
 func (m margins) hold(across, down placing) bool {
 	return across.isInMargin(m.left, m.right, m.width) || down.isInMargin(m.top, m.bottom, m.height)
-}
-
-// isOff reports whether a shape's middle lies beyond an end of a side, wherever that which it is measured from may be.
-func (p placing) isOff(widestFirst, length float64) bool {
-	latest := length
-	switch p.from {
-	case "page", "topMargin", "leftMargin":
-		latest = 0
-	case "margin":
-		latest = widestFirst
-	}
-	middle := p.offset + p.size/2
-	return p.from != "" && (latest+middle < 0 || middle > length)
-}
-
-// isOffPage reports whether the page has no room for most of a shape that is in no other. Word may move it back, or cut it off.
-func (m margins) isOffPage(shape *element) bool {
-	across, down := placingsOfDrawing(shape)
-	if style := styleOfOldShape(shape); style["position"] == "absolute" {
-		across, down = placingsOfOldShape(style)
-	}
-	return across.isOff(m.widestLeft, m.width) || down.isOff(m.widestTop, m.height)
 }
 
 // wholePage is the reach of a shape that is placed on its page, and not by its paragraph.

@@ -56,7 +56,7 @@ func (w *wordReader) readInRun(e, run *element, shown truth, at place) {
 		w.pictures++
 		w.endsInPicture = w.endsInPicture || e.child("inline") != nil || e.child("shape", "imagedata") != nil
 		for _, shape := range e.Children {
-			w.readShape(shape, place{paper: at.paper, isUnsure: !w.asPrevious && w.margins.isOffPage(shape)})
+			w.readShape(shape, place{paper: at.paper, isUnsure: !w.asPrevious && w.margins.mayBeOffPage(shape, at.inCell)})
 		}
 	case name == "object", name == "contentPart":
 		w.omit(embeddedPart)
