@@ -63,8 +63,12 @@ func (r *modelRecord) vector(ctx context.Context, answered []float32, storing bo
 		if !protocol.InForce(wire.RulesProtocol) {
 			return *r.last.Load(), nil
 		}
-		if stored, err = r.save(ctx, *r.last.Load()); err != nil {
+		stored, err = r.save(ctx, *r.last.Load())
+		if err != nil && storing {
 			return nil, err
+		}
+		if err != nil { // a store that takes no writes stops no search
+			return *r.last.Load(), nil
 		}
 	}
 	known := make([]float32, len(stored)/4)

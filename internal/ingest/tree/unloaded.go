@@ -58,7 +58,7 @@ func (x *textlessMatcher) carriedSuspicions() map[string][]string {
 	replaces, newFiles := map[string][]string{}, x.newFiles()
 	for id, missing := range x.replaced {
 		if !x.covers(id) && len(x.linksFrom[id]) == 0 && !x.isOffDisk(id) {
-			replaces[id] = missing
+			replaces[id] = append(replaces[id], missing...)
 			continue
 		}
 		var places []string
@@ -77,7 +77,9 @@ func (x *textlessMatcher) carriedSuspicions() map[string][]string {
 				}
 			}
 		}
-		stillMissing := slices.DeleteFunc(slices.Clone(missing), func(from string) bool { return !x.hasVanished(from) })
+		stillMissing := slices.DeleteFunc(slices.Clone(missing), func(from string) bool {
+			return x.stored[from] != nil && !x.hasVanished(from) // one of a root that wasn't read counts as missing
+		})
 		for _, place := range places {
 			replaces[place] = append(replaces[place], stillMissing...)
 		}
