@@ -38,7 +38,7 @@ The same command finishes an interrupted sync.`,
 	ignoreColumnFlag(cmd, &options.IgnoredColumns)
 	loadFlags(cmd, &options.Source, &options.AllowUnknown, &options.AsOf)
 	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the differences and write nothing")
-	cmd.Flags().BoolVar(&options.Complete, "complete", false, "accept a file that seems to be cut short")
+	cmd.Flags().BoolVar(&options.Complete, "complete", false, "the files are whole: accept one that seems cut short, and end at once the pins of the rows that they lack")
 	cmd.Flags().BoolVar(&options.Authoritative, "authoritative", false,
 		"lift the restrictions that only this source set, and that its files no longer have; needs the scope lift")
 	zoneFlag(cmd, &options.Zone)

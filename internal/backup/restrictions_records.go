@@ -186,7 +186,11 @@ func theirPinIsStricter(p pair) (bool, error) {
 	case isGuess(ours) && !isGuess(theirs) && slices.Equal(ours.Agreed, theirs.Agreed): // a release would lift what is theirs for good
 		return true, nil
 	}
-	return slices.ContainsFunc(ours.Agreed, onlyWeLetIn) || bytes.Compare(capOf(theirs), capOf(ours)) < 0, nil
+	onlyWeLack := func(wish *wire.PermissionPin_Wish) bool {
+		i := slices.IndexFunc(theirs.Wishes, func(other *wire.PermissionPin_Wish) bool { return other.Source == wish.Source })
+		return wish.LackedSince != 0 && onlyWeLetIn(wish.Source) && (i < 0 || theirs.Wishes[i].LackedSince == 0 || theirs.Wishes[i].LackedSince > wish.LackedSince)
+	}
+	return slices.ContainsFunc(ours.Agreed, onlyWeLetIn) || slices.ContainsFunc(ours.Wishes, onlyWeLack) || bytes.Compare(capOf(theirs), capOf(ours)) < 0, nil
 }
 
 // isGuess reports whether a pin lists its fact as closed by a guess or a question.

@@ -162,16 +162,18 @@ type ListPermissionsResponse struct {
 	Sources []string      `protobuf:"bytes,4,rep,name=sources,proto3" json:"sources,omitempty"`
 	Held    []*HeldChange `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
 	// Rows that were revoked while a source had them, each with that source. The pin ends for
-	// the source once it sends the row as missing.
+	// the source 30 days after it first sends the row as missing, unless it sends the row meanwhile.
 	Pinned []*PermissionChange `protobuf:"bytes,6,rep,name=pinned,proto3" json:"pinned,omitempty"`
 	// With with_sources, only_held or only_notes, each source's source_note.
 	SourceNotes map[string][]byte `protobuf:"bytes,7,rep,name=source_notes,json=sourceNotes,proto3" json:"source_notes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// With with_sources, the viewers and members that were revoked, and that no feed has opened since.
 	// A clearance that was lowered has the level 0 here. What is left of it is among the permissions.
 	// A parent that was revoked is here while a source still has a row for it, with that row's folder.
-	Revoked       []*PermissionChange `protobuf:"bytes,8,rep,name=revoked,proto3" json:"revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revoked []*PermissionChange `protobuf:"bytes,8,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// False until an upgrade from release 0.3.1 is finalized. A missing row then ends its pin at once, and complete is unknown.
+	DatesMissingRows bool `protobuf:"varint,20,opt,name=dates_missing_rows,json=datesMissingRows,proto3" json:"dates_missing_rows,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListPermissionsResponse) Reset() {
@@ -258,6 +260,13 @@ func (x *ListPermissionsResponse) GetRevoked() []*PermissionChange {
 		return x.Revoked
 	}
 	return nil
+}
+
+func (x *ListPermissionsResponse) GetDatesMissingRows() bool {
+	if x != nil {
+		return x.DatesMissingRows
+	}
+	return false
 }
 
 type ListDocumentsRequest struct {
@@ -947,7 +956,7 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\fwith_sources\x18\x02 \x01(\bR\vwithSources\x12\x1b\n" +
 	"\tonly_held\x18\x03 \x01(\bR\bonlyHeld\x12\x1d\n" +
 	"\n" +
-	"only_notes\x18\x04 \x01(\bR\tonlyNotes\"\xdf\x03\n" +
+	"only_notes\x18\x04 \x01(\bR\tonlyNotes\"\x8d\x04\n" +
 	"\x17ListPermissionsResponse\x12=\n" +
 	"\vpermissions\x18\x01 \x03(\v2\x1b.picket.v1.PermissionChangeR\vpermissions\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
@@ -956,7 +965,8 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x04held\x18\x05 \x03(\v2\x15.picket.v1.HeldChangeR\x04held\x123\n" +
 	"\x06pinned\x18\x06 \x03(\v2\x1b.picket.v1.PermissionChangeR\x06pinned\x12V\n" +
 	"\fsource_notes\x18\a \x03(\v23.picket.v1.ListPermissionsResponse.SourceNotesEntryR\vsourceNotes\x125\n" +
-	"\arevoked\x18\b \x03(\v2\x1b.picket.v1.PermissionChangeR\arevoked\x1a>\n" +
+	"\arevoked\x18\b \x03(\v2\x1b.picket.v1.PermissionChangeR\arevoked\x12,\n" +
+	"\x12dates_missing_rows\x18\x14 \x01(\bR\x10datesMissingRows\x1a>\n" +
 	"\x10SourceNotesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x84\x03\n" +

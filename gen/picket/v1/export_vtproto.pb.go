@@ -121,6 +121,18 @@ func (m *ListPermissionsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DatesMissingRows {
+		i--
+		if m.DatesMissingRows {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Revoked) > 0 {
 		for iNdEx := len(m.Revoked) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Revoked[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -994,6 +1006,9 @@ func (m *ListPermissionsResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.DatesMissingRows {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1809,6 +1824,26 @@ func (m *ListPermissionsResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatesMissingRows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DatesMissingRows = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

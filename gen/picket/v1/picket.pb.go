@@ -252,6 +252,8 @@ type WritePermissionsRequest struct {
 	// weaker, and isn't kept by what the source takes out of a group or folder. Suspensions stay. It needs a source and
 	// the scope lift, and has no effect with keep_pins.
 	Authoritative bool `protobuf:"varint,13,opt,name=authoritative,proto3" json:"authoritative,omitempty"`
+	// The load's files are declared whole, so a missing row ends its pin for the source at once, and not after 30 days.
+	Complete      bool `protobuf:"varint,14,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +375,13 @@ func (x *WritePermissionsRequest) GetExportId() string {
 func (x *WritePermissionsRequest) GetAuthoritative() bool {
 	if x != nil {
 		return x.Authoritative
+	}
+	return false
+}
+
+func (x *WritePermissionsRequest) GetComplete() bool {
+	if x != nil {
+		return x.Complete
 	}
 	return false
 }
@@ -4076,7 +4085,7 @@ var File_picket_v1_picket_proto protoreflect.FileDescriptor
 
 const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
-	"\x16picket/v1/picket.proto\x12\tpicket.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xee\x03\n" +
+	"\x16picket/v1/picket.proto\x12\tpicket.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8a\x04\n" +
 	"\x17WritePermissionsRequest\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.picket.v1.PermissionChangeR\achanges\x12\x1d\n" +
 	"\n" +
@@ -4094,7 +4103,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"sourceNote\x125\n" +
 	"\x14expected_source_note\x18\v \x01(\fH\x00R\x12expectedSourceNote\x88\x01\x01\x12\x1b\n" +
 	"\texport_id\x18\f \x01(\tR\bexportId\x12$\n" +
-	"\rauthoritative\x18\r \x01(\bR\rauthoritativeB\x17\n" +
+	"\rauthoritative\x18\r \x01(\bR\rauthoritative\x12\x1a\n" +
+	"\bcomplete\x18\x0e \x01(\bR\bcompleteB\x17\n" +
 	"\x15_expected_source_note\"\xe1\x02\n" +
 	"\x10PermissionChange\x12+\n" +
 	"\x03add\x18\x01 \x01(\v2\x17.picket.v1.RelationshipH\x00R\x03add\x121\n" +

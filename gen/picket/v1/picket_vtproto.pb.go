@@ -54,6 +54,16 @@ func (m *WritePermissionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Complete {
+		i--
+		if m.Complete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Authoritative {
 		i--
 		if m.Authoritative {
@@ -3971,6 +3981,9 @@ func (m *WritePermissionsRequest) SizeVT() (n int) {
 	if m.Authoritative {
 		n += 2
 	}
+	if m.Complete {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5815,6 +5828,26 @@ func (m *WritePermissionsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Authoritative = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Complete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Complete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

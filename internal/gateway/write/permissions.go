@@ -42,6 +42,7 @@ func (svc *Service) writePermissions(
 	}
 	w.command.Bulk = isBulk(req.Changes)
 	cmd := &wire.PermissionCommand{MayLift: credential.Of(ctx).Has(credential.Lift), Raw: records}
+	cmd.PastTime = svc.Follower.Fencer.PastTime()
 	if own := credential.Of(ctx).Confinement; own != nil {
 		cmd.Confined, cmd.OwnPrefixes = true, own.Prefixes
 	}

@@ -141,6 +141,7 @@ func TestAnHonestExportRehiresWithoutAnOperator(t *testing.T) {
 			without, with = reordered(r, without), reordered(r, with)
 		}
 		require.NoError(t, w.loadExport("sync", "c", without))
+		w.waitOutPins()
 		require.NoError(t, w.loadExport("sync", "d", with))
 		require.True(t, w.has(bensRow), "seed %d", seed)
 	}
@@ -162,6 +163,7 @@ func TestAnImportedFileThatIsCutToItsHeaderEndsNoPin(t *testing.T) {
 
 		without := slices.Concat(list("group:board,member,user:new"), board[:3], board[4:])
 		require.NoError(t, w.run("sync", noDate, w.named("staff.csv", 0, staff...), w.named("board3.csv", 0, without...)))
+		w.waitOutPins()
 		rehired := append(list("group:board,member,user:newer", "group:board,member,user:new"), board...)
 		require.NoError(t, w.run("sync", noDate, w.named("staff.csv", 0, staff...), w.named("board3.csv", 0, rehired...)))
 		require.True(t, w.has(board[3]), "after %s, a whole file without the row ends the pin", empty)

@@ -107,15 +107,14 @@ func checkExportedEnd(t *testing.T, isFed bool) {
 func TestACutBesideHonestLeaversEndsNoPin(t *testing.T) {
 	most, cut := numbered(4000, "doc:d,viewer,user:u%d"), numbered(3, "doc:d,viewer,user:z%d")
 	for _, c := range []struct {
-		leavers  int
-		back     []string
-		isRehire bool
-	}{{7, cut, false}, {150, cut, false}, {100, cut[1:2], true}} {
+		leavers int
+		back    []string
+	}{{7, cut}, {150, cut}, {100, cut[1:2]}} {
 		w, stayers := newWorld(t), most[c.leavers:]
 		w.accepts("sync", w.file(slices.Concat(cut, most)...)...)
 		w.byHand("-" + cut[1])
 		w.accepts("sync", w.file(stayers...)...)
 		w.accepts("sync", w.file(slices.Concat(list("doc:d,viewer,user:joiner"), stayers, c.back)...)...)
-		require.Equal(t, c.isRehire, w.has(cut[1]), c.leavers)
+		require.False(t, w.has(cut[1]), c.leavers)
 	}
 }

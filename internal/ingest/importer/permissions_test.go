@@ -244,6 +244,7 @@ func TestARevocationIsPinnedUntilTheFeedAgrees(t *testing.T) {
 			w.holds(closed, list("group:x,member,user:x"))
 
 			require.Empty(t, w.sync("hr", append(list(c.agreed), staff...)...))
+			w.waitOutPins()
 			require.NotEmpty(t, w.load("other", c.row), "each source agrees for itself")
 			require.Empty(t, w.sync("hr", file...))
 			require.Contains(t, w.rows(), c.row)

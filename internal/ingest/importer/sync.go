@@ -104,6 +104,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	load.Whole = len(problems)+len(malformed) == 0 // files that only get to restrict replace none
 	isUncut := options.Complete || !diff.MayBeCut(note, now) && len(warnings) == 0
 	s.endsPins = load.Whole && isLatest && isUncut
+	s.complete = s.endsPins && options.Complete && current.DatesMissingRows
 	claimed, doubts := s.claimAuthority(diff, note, load, now)
 	if warnings = append(warnings, doubts...); s.authoritative {
 		diff = claimed
@@ -131,7 +132,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 		return nil, errors.Join(badRows, s.restrictOnly(ctx, diff, problems))
 	}
 	if !options.Complete {
-		diff.RestorePins(note)
+		diff.RestorePins(note, now)
 	}
 	plan, err := s.plan(ctx, diff, false)
 	if err == nil {

@@ -27,6 +27,8 @@ type permissionWrites struct {
 	allowUnknown bool
 	// endsPins says that the rows are all of the source's, and current as far as can be told.
 	endsPins bool
+	// complete says that the operator has declared them so, too.
+	complete bool
 	// claimsAuthority says that a sync is to be authoritative, and authoritative that its files have been found fit for that.
 	claimsAuthority, authoritative bool
 	// exportID makes the writes fail once a later sync begins, and those of a sync once any later load does.
@@ -59,7 +61,7 @@ func (p *permissionWrites) sourceName() string { return cmp.Or(p.source, keys.De
 func (p *permissionWrites) request(changes []*picketv1.PermissionChange, lift bool) *picketv1.WritePermissionsRequest {
 	return &picketv1.WritePermissionsRequest{
 		Changes: changes, RequestId: rand.Text(), AllowUnknown: true, Source: p.sourceName(), Lift: lift,
-		KeepWalls: true, KeepPins: !p.endsPins, ExportId: p.exportID, Authoritative: p.authoritative,
+		KeepWalls: true, KeepPins: !p.endsPins, Complete: p.complete, ExportId: p.exportID, Authoritative: p.authoritative,
 	}
 }
 

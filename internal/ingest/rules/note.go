@@ -23,7 +23,7 @@ type Note struct {
 	Imported []ImportedEnds `json:"imported,omitempty"`
 	// Omitted is the last sync's Omission.
 	Omitted Omission `json:"omitted,omitzero"`
-	// Dropped has the rows that each recent sync lacked, if it ended a pin by that.
+	// Dropped has the recent syncs of release 0.3.1 that ended a pin.
 	Dropped []DroppedRows `json:"dropped,omitempty"`
 	// BlindUntil is when the last end that there was no room for would have been forgotten.
 	BlindUntil time.Time `json:"blind_until,omitzero"`

@@ -21,6 +21,8 @@ type State struct {
 	unfiled Set
 	// Notes has each source's encoded Note.
 	Notes map[string][]byte
+	// DatesMissingRows says that the store keeps a pin for 30 days after its row has gone.
+	DatesMissingRows bool
 }
 
 // A Wish is a step that a source asked for, or had when it was revoked, and that the store holds back.
@@ -101,6 +103,7 @@ func (s *State) AddPage(page *picketv1.ListPermissionsResponse) error {
 	if s.Notes == nil {
 		s.Notes = map[string][]byte{}
 	}
+	s.DatesMissingRows = page.GetDatesMissingRows()
 	maps.Copy(s.Notes, page.GetSourceNotes())
 	held := page.GetHeld()
 	for _, change := range page.GetPinned() {

@@ -60,9 +60,7 @@ func (d *Diff) hasLost(t Tail) bool {
 	}
 	last := t.Rows[len(t.Rows)-1]
 	now, stored := d.current.Get(last)
-	wish, waiting := d.current.wish(last, d.source)
-	return d.wanted.lacks(t, 2) || waiting && !wish.Restricts() ||
-		stored && now.from(d.source) && (now.Relation == Parent || now.Restricts() && (now.shared() || d.mayLift(now)))
+	return d.wanted.lacks(t, 2) || stored && now.from(d.source) && (now.Relation == Parent || now.Restricts() && (now.shared() || d.mayLift(now)))
 }
 
 // MayBeCut reports whether the wanted files lack the end of an earlier one. Their missing rows
@@ -70,13 +68,13 @@ func (d *Diff) hasLost(t Tail) bool {
 func (d *Diff) MayBeCut(note Note, now time.Time) bool {
 	ends := note.latestEnds(d, now)
 	return d.mayLiftByCut() || now.Before(note.BlindUntil) || slices.ContainsFunc(slices.Concat(ends, note.Lost), d.hasLost) ||
-		d.omission(note, ends, now).Rows != ""
+		d.omission(note, ends, now).Rows != "" || d.endsPinsAtOnce()
 }
 
 // WithTails returns the note with the ends of a sync's files. whole is the operator's word that no end is lost.
 // An end that is lost is looked for as long as a replaced file is, in case the cut is repeated.
 func (n Note) WithTails(d *Diff, whole bool, now time.Time) Note {
-	n.Dropped = n.withDropped(d, whole, now)
+	n.Dropped = n.recentlyDropped(now)
 	earlier, ends := slices.Clone(n.Lost), n.latestEnds(d, now)
 	for _, t := range ends {
 		t.Written = now
@@ -85,7 +83,7 @@ func (n Note) WithTails(d *Diff, whole bool, now time.Time) Note {
 	n.Imported, n.Omitted = nil, d.omission(n, ends, now)
 	n.Lost = slices.DeleteFunc(earlier, func(t Tail) bool { return whole || !d.hasLost(t) || now.Sub(t.Written) >= age.Memory })
 	if whole {
-		n.BlindUntil, n.Omitted = time.Time{}, Omission{}
+		n.BlindUntil, n.Omitted, n.Dropped = time.Time{}, Omission{}, nil
 	}
 	var allFit bool
 	if n.Last, allFit = d.wanted.tails(len(d.wanted.ends)); !allFit {

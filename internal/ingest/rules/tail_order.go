@@ -11,7 +11,7 @@ import (
 // A second file in the same new order may be cut in the same way, so it shows no more than the first. Only one in yet another
 // order bears the first out. Otherwise the doubt lasts as that of a lost end does.
 
-// An Omission is the pinned rows that such an export lacks, and the restrictions that it would lift by lacking them.
+// An Omission is the restrictions that such an export would lift by lacking them.
 type Omission struct {
 	// Rows is their digest, and Files that of the files' rows and ends.
 	Rows  string `json:"rows"`
@@ -20,12 +20,9 @@ type Omission struct {
 	Since time.Time `json:"since,omitzero"`
 }
 
-// omission is zero unless the wanted files lack pinned rows, and may have lost them to a cut that doesn't show.
+// omission is zero unless the wanted files would lift restrictions, and may have lost those rows to a cut that doesn't show.
 func (d *Diff) omission(note Note, ends []Tail, now time.Time) Omission {
 	var rows digest
-	for _, r := range d.lackedPins() {
-		rows.add(r)
-	}
 	for _, s := range d.Steps {
 		if s.Missing && d.lifts(s) {
 			rows.add(s.Rule)
@@ -50,11 +47,6 @@ func (d *Diff) omission(note Note, ends []Tail, now time.Time) Omission {
 		return next
 	}
 	return Omission{}
-}
-
-// isRevoked leaves out a parent that is only reserved, since each sync in doubt reserves those that it lacks.
-func (d *Diff) isRevoked(wish Wish) bool {
-	return !wish.Restricts() && (wish.Relation != Parent || wish.Reason != 0 || d.current.parentOf(wish.Object) != "")
 }
 
 // endsAsBefore reports whether each file, but for new rows, ends in what is left of one of the earlier ends.

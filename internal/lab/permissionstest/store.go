@@ -36,6 +36,8 @@ type Store struct {
 	Premises []*wire.RawWrite_Entry
 	// OwnPrefixes and OwnFolders, if set, make the writes those of a key that is confined to them.
 	OwnPrefixes, OwnFolders []string
+	// Ahead is how far the stores' clocks are past this machine's.
+	Ahead time.Duration
 	// Reads counts the lookups and scans that writes have made, and the keys that those scans visited.
 	Reads int
 
@@ -86,7 +88,8 @@ func (s *Store) Answer(answer *wire.Answer) error {
 func (s *Store) commit(cmd *wire.PermissionCommand) (*picketv1.WritePermissionsResponse, error) {
 	cmd.Premises, cmd.OwnPrefixes, cmd.OwnFolders = s.Premises, s.OwnPrefixes, s.OwnFolders
 	cmd.Confined = len(s.OwnPrefixes)+len(s.OwnFolders) > 0
-	cmd.MayLift, cmd.Time = !s.NoLift && !s.Replaying, time.Now().UnixMicro()
+	cmd.MayLift, cmd.Time = !s.NoLift && !s.Replaying, time.Now().Add(s.Ahead).UnixMicro()
+	cmd.PastTime = cmd.Time
 	entry := &wire.LogEntry{Command: s.encode(&wire.Command{Body: s.encode(cmd), Basis: s.Basis}), Protocol: s.Protocol}
 	if s.Replaying {
 		entry.Protocol = 0
@@ -146,7 +149,7 @@ func (s *Store) Keys(buckets keys.Set) []*wire.Op {
 func (s *Store) ListPermissions(
 	_ context.Context, req *picketv1.ListPermissionsRequest,
 ) (*picketv1.ListPermissionsResponse, error) {
-	page := &picketv1.ListPermissionsResponse{Token: "p"}
+	page := &picketv1.ListPermissionsResponse{Token: "p", DatesMissingRows: s.Protocol >= wire.RulesProtocol}
 	return page, export.AddPermissions(page, req, s.Keys(export.PermissionBuckets(req)))
 }
 

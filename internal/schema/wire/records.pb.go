@@ -1141,6 +1141,8 @@ type PermissionCommand struct {
 	DocumentsUnchecked bool `protobuf:"varint,5,opt,name=documents_unchecked,json=documentsUnchecked,proto3" json:"documents_unchecked,omitempty"`
 	// It is only being tried, so no bound on its size applies.
 	DryRun bool `protobuf:"varint,60,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// A time that most of the stores' clocks have passed, in microseconds since 1970, or 0.
+	PastTime int64 `protobuf:"varint,170,opt,name=past_time,json=pastTime,proto3" json:"past_time,omitempty"`
 	// Its walls-only memberships stand in for ones that granted in another cluster. They end no grant under other names.
 	StandIns bool `protobuf:"varint,71,opt,name=stand_ins,json=standIns,proto3" json:"stand_ins,omitempty"`
 	// For a key that is confined to folders: the records by which the request lies inside those. Each has only key and expected.
@@ -1232,6 +1234,13 @@ func (x *PermissionCommand) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *PermissionCommand) GetPastTime() int64 {
+	if x != nil {
+		return x.PastTime
+	}
+	return 0
 }
 
 func (x *PermissionCommand) GetStandIns() bool {
@@ -2809,7 +2818,9 @@ type PermissionPin_Wish struct {
 	// Of a guessed parent: the folder that the guess took the object out of. A lift may choose either.
 	Displaced []byte `protobuf:"bytes,7,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	// Of a guessed parent: some of the object's text has not come from that folder.
-	Partial       bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
+	// From protocol 8: when the source's files first lacked the row, in microseconds since 1970, or 0 if they have it.
+	LackedSince   int64 `protobuf:"varint,9,opt,name=lacked_since,json=lackedSince,proto3" json:"lacked_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2898,6 +2909,13 @@ func (x *PermissionPin_Wish) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *PermissionPin_Wish) GetLackedSince() int64 {
+	if x != nil {
+		return x.LackedSince
+	}
+	return 0
 }
 
 type VersionCommand_Put struct {
@@ -4220,14 +4238,15 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bexpected\x18\x04 \x01(\fH\x00R\bexpected\x88\x01\x01\x12#\n" +
 	"\ropens_nothing\x18\x05 \x01(\bR\fopensNothing\x12%\n" +
 	"\x0ecloses_nothing\x18\x06 \x01(\bR\rclosesNothingB\v\n" +
-	"\t_expected\"\xd3\x05\n" +
+	"\t_expected\"\xf1\x05\n" +
 	"\x11PermissionCommand\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12'\n" +
 	"\x0fknown_documents\x18\x02 \x03(\tR\x0eknownDocuments\x12'\n" +
 	"\x03raw\x18\x03 \x01(\v2\x15.picket.wire.RawWriteR\x03raw\x12\x19\n" +
 	"\bmay_lift\x18\x04 \x01(\bR\amayLift\x12/\n" +
 	"\x13documents_unchecked\x18\x05 \x01(\bR\x12documentsUnchecked\x12\x17\n" +
-	"\adry_run\x18< \x01(\bR\x06dryRun\x12\x1b\n" +
+	"\adry_run\x18< \x01(\bR\x06dryRun\x12\x1c\n" +
+	"\tpast_time\x18\xaa\x01 \x01(\x03R\bpastTime\x12\x1b\n" +
 	"\tstand_ins\x18G \x01(\bR\bstandIns\x127\n" +
 	"\bpremises\x18d \x03(\v2\x1b.picket.wire.RawWrite.EntryR\bpremises\x12+\n" +
 	"\x06answer\x18P \x01(\v2\x13.picket.wire.AnswerR\x06answer\x12\x12\n" +
@@ -4252,7 +4271,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x03(\tR\x04path\"F\n" +
 	"\x10PermissionResult\x12\x18\n" +
 	"\achanged\x18\x01 \x03(\bR\achanged\x12\x18\n" +
-	"\adetails\x18\x02 \x01(\fR\adetails\"\xea\x04\n" +
+	"\adetails\x18\x02 \x01(\fR\adetails\"\x8d\x05\n" +
 	"\rPermissionPin\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x16\n" +
 	"\x06agreed\x18\x02 \x03(\tR\x06agreed\x127\n" +
@@ -4266,7 +4285,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"keptLevels\x1a9\n" +
 	"\tKeptLevel\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\x1a\xda\x01\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\x1a\xfd\x01\n" +
 	"\x04Wish\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12\x18\n" +
@@ -4275,7 +4294,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\breserves\x18\x05 \x01(\bR\breserves\x12\x1c\n" +
 	"\trestricts\x18\x06 \x01(\bR\trestricts\x12\x1c\n" +
 	"\tdisplaced\x18\a \x01(\fR\tdisplaced\x12\x18\n" +
-	"\apartial\x18\b \x01(\bR\apartial\"\xf5\x1b\n" +
+	"\apartial\x18\b \x01(\bR\apartial\x12!\n" +
+	"\flacked_since\x18\t \x01(\x03R\vlackedSince\"\xf5\x1b\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +

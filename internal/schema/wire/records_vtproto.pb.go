@@ -1115,6 +1115,13 @@ func (m *PermissionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PastTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PastTime))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.Leavers) > 0 {
 		for iNdEx := len(m.Leavers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Leavers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1548,6 +1555,11 @@ func (m *PermissionPin_Wish) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LackedSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LackedSince))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Partial {
 		i--
@@ -4410,6 +4422,9 @@ func (m *PermissionCommand) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.PastTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PastTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4526,6 +4541,9 @@ func (m *PermissionPin_Wish) SizeVT() (n int) {
 	}
 	if m.Partial {
 		n += 2
+	}
+	if m.LackedSince != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LackedSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8880,6 +8898,25 @@ func (m *PermissionCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PastTime", wireType)
+			}
+			m.PastTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PastTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9683,6 +9720,25 @@ func (m *PermissionPin_Wish) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Partial = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LackedSince", wireType)
+			}
+			m.LackedSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LackedSince |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

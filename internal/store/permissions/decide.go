@@ -46,6 +46,9 @@ type edit struct {
 	mayRejoinForWalls bool
 	// spansNames says that it would end the suspension of a user who has other names, or is in the directory.
 	spansNames bool
+	// complete says that the source's files are declared whole.
+	complete bool
+	clock    lackClock
 	// protocol2 and overtaken are the writer's.
 	protocol2, overtaken bool
 }
@@ -60,6 +63,9 @@ func errNoRight(what string) error {
 // decide changes the slot as the edit asks, as far as it may. If it defers the edit, the pin records that
 // as what the source has requested. An edit that is not allowed fails the whole write.
 func (s *slot) decide(e edit) (deferred, allowed bool) {
+	if !e.missing && !e.lift {
+		s.endLack(e)
+	}
 	switch relation := s.fact.Relation; {
 	case e.lift:
 		s.lift(e)
@@ -281,7 +287,7 @@ func (s *slot) insists(e edit) bool {
 
 // keepsFewerOut reports whether a source has given up a request that stood in its own way or in another's.
 func (s *slot) keepsFewerOut(before *slot) bool {
-	return before.isReserved() && !s.isReserved() && !s.pin.GetClosed() || before.pin.GetReopened() && s.pin == nil
+	return before.isReserved() && !s.isReserved() && !s.pin.GetClosed() || before.pin.GetReopened() && s.pin == nil || s.beginsLack(before)
 }
 
 // agree ends a pin for a source that no longer asks for what was closed. If it asks again, it means it.
@@ -308,7 +314,7 @@ func (s *slot) close(e edit) {
 		pin.Closed, pin.Reopened, pin.Agreed = true, false, nil
 		s.dropRequest(keys.ByHand)
 		for _, request := range pin.Wishes {
-			request.Reason, request.Reserves = uint32(notSentSince), false
+			request.Reason, request.Reserves, request.LackedSince = uint32(notSentSince), false, 0
 			request.Restricts = request.Restricts && !bytes.Equal(request.Target, s.target)
 		}
 		for _, source := range feeds {
@@ -346,7 +352,7 @@ func (s *slot) withdraw(e edit) {
 	case s.inDoubt() && s.fact.Relation == keys.Level && s.has(e.source) && s.closedTo(e.source):
 		s.deferEdit(clearance(keys.ByHand, s.allowedClearance()), notSentSince) // the current file gives this much back
 	case s.requestOf(e.source) != nil:
-		s.agree(e.source)
+		s.lack(e)
 	}
 	if s.has(e.source) {
 		s.dropSources(e.source)

@@ -64,6 +64,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4,
 		tree: newTree(k), groups: map[string][]string{}, overtaken: overtaken, standIns: cmd.StandIns, now: cmd.Time,
 	}
+	w.lackClock = lackClockOf(&cmd, tx.Protocol())
 	result, err := w.write(&cmd)
 	if cmd.DocumentsUnchecked && refusal.ReasonOf(err) == refusal.Unknown && slices.ContainsFunc(w.unknown, isDocument) {
 		err = refusal.Unavailable(refusal.NamesUnchecked, "the version store can't say whether these documents exist, "+
@@ -106,6 +107,8 @@ type writer struct {
 	standIns bool
 	// now is the sender's clock, which dates provisional restrictions and tells whether a group's end has passed.
 	now int64
+	// lackClock dates the pinned rows that a source lacks.
+	lackClock lackClock
 	// carrying is set while a carried slot is saved. That lifts nothing, whoever the caller is.
 	carrying bool
 	// copying is the copy whose new id is being closed, if any.
@@ -278,6 +281,7 @@ func (w *writer) editOf(change *picketv1.PermissionChange, before *slot) edit {
 		spansNames: !present && w.spansNames(before), overtaken: w.overtaken,
 		authoritative: w.isAuthoritative(source) && before.fact.Relation != keys.Suspended,
 	}
+	e.complete, e.clock = w.req.Complete, w.lackClock
 	e.mayRejoinForWalls = before.fact.Relation == keys.MemberOf && w.tx.Protocol() >= wire.LoadsProtocol
 	e.lift = w.req.Lift && !before.isClosedBy(e)
 	return e

@@ -150,7 +150,8 @@ func (w *writer) noteEndedMove(key []byte, before, after *slot, source string) {
 	if w.tx.Protocol() < wire.LoadsProtocol || before.fact.Relation != keys.Parent || !held.GetRestricts() || reason(held.Reason) != pinned {
 		return
 	}
-	if !bytes.Equal(held.Target, after.requestOf(source).GetTarget()) && !bytes.Equal(held.Target, after.target) {
+	request := after.requestOf(source)
+	if (!bytes.Equal(held.Target, request.GetTarget()) || request.GetLackedSince() != 0) && !bytes.Equal(held.Target, after.target) {
 		w.heldMoves = append(w.heldMoves, heldMove{key: key, wanted: held.Target, source: source})
 	}
 }

@@ -49,6 +49,8 @@ type action struct {
 	by   string
 	// inDoubt is keep_pins.
 	inDoubt, mayLift bool
+	// complete is the request's. No time passes here, so without it a missing row ends no pin.
+	complete bool
 }
 
 type twin map[rules.Rule]*cell
@@ -98,7 +100,9 @@ func (c *cell) grant(a action) {
 			*c = newCell(a.by)
 		}
 	case a.verb == "lacks":
-		if c.deferred[a.by] != "" {
+		if c.deferred[a.by] != "" && !a.complete && !a.inDoubt && c.isClosedTo(a) {
+			c.deferred[a.by] = "unsent"
+		} else if c.deferred[a.by] != "" {
 			c.agree(a)
 		}
 		delete(c.sources, a.by)
@@ -226,7 +230,7 @@ func (f fixture) act(a action) error {
 	f.NoLift = !a.mayLift
 	_, err := f.WritePermissions(f.t.Context(), &request{
 		Changes: []*picketv1.PermissionChange{rules.Step{Rule: a.row, Remove: removes, Missing: a.verb == "lacks"}.Change()},
-		Source:  a.by, AllowUnknown: true, KeepPins: a.inDoubt, Lift: a.verb == "lifts",
+		Source:  a.by, AllowUnknown: true, KeepPins: a.inDoubt, Complete: a.complete, Lift: a.verb == "lifts",
 	})
 	return err
 }
@@ -236,7 +240,7 @@ var twinDocs = []string{"doc:1", "doc:2"}
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 
 func randomAction(r *rand.Rand, row rules.Rule) action {
-	a := action{row: row, by: pick(r, "hr", "legal", hand), inDoubt: r.IntN(4) == 0, mayLift: r.IntN(4) > 0}
+	a := action{row: row, by: pick(r, "hr", "legal", hand), inDoubt: r.IntN(4) == 0, mayLift: r.IntN(4) > 0, complete: r.IntN(2) == 0}
 	for a.verb == "" || a.verb == "lacks" && a.by == hand {
 		a.verb = pick(r, "has", "has", "has", "lacks", "lacks", "removes", "removes", "lifts")
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
@@ -28,6 +29,7 @@ func (s *Service) ListPermissions(
 		return nil, err
 	}
 	resp := &picketv1.ListPermissionsResponse{NextPageToken: p.next, Token: p.token}
+	resp.DatesMissingRows = protocol.InForce(wire.RulesProtocol)
 	return resp, AddPermissions(resp, req, p.ops, later...)
 }
 
