@@ -7,7 +7,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -63,47 +67,60 @@ func getByName(t *testing.T, c *rig.Cluster, gateway int, name string) error {
 	return resp.Body.Close()
 }
 
-func TestClientsVerifyALoadBalancersName(t *testing.T) {
+// endTLSOn is a load balancer that has the files of its bundle, and passes requests on to a gateway.
+func endTLSOn(t *testing.T, ip, bundle, gatewayURL string) (address string) {
+	pair, err := tls.LoadX509KeyPair(filepath.Join(bundle, "load-balancer.pem"), filepath.Join(bundle, "load-balancer.key"))
+	require.NoError(t, err)
+	trusted, err := os.ReadFile(filepath.Join(bundle, "ca.pem"))
+	require.NoError(t, err)
+	roots := x509.NewCertPool()
+	require.True(t, roots.AppendCertsFromPEM(trusted))
+	gateway, err := url.Parse(gatewayURL)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(gateway)
+	proxy.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
+	listener, err := net.Listen("tcp", ip+":0")
+	require.NoError(t, err)
+	server := &httptest.Server{
+		Listener: listener, Config: &http.Server{Handler: proxy}, EnableHTTP2: true, TLS: &tls.Config{Certificates: []tls.Certificate{pair}},
+	}
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// Clients check no revocations, so a gateway that had the name would pass for the load balancer after its removal.
+func TestOnlyTheLoadBalancerPassesForItsName(t *testing.T) {
 	options := cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Balancers: []string{"search.test", "127.0.0.77"}}
 	c, s := start(t, rig.Options{Options: options})
 	s.texts("ana", s.share("ana", doc("memo", "flood"))...)
-	verify := func(names ...string) {
+	verify := func(ip string) {
 		t.Helper()
+		bundle := t.TempDir()
+		mustRun(t, "bundle", "--dir", c.Dir, "--load-balancer", "--out", bundle)
+		require.NotContains(t, mustRun(t, "status", "--dir", c.Dir, "--wait", "60s"), "load balancer")
 		for i := range c.ByRole(cluster.Gateway) {
-			through := client.Config{URLs: []string{"https://" + balanceOn(t, "127.0.0.77", c.URL(i))}, RetryFor: rig.Patience}
+			through := client.Config{URLs: []string{endTLSOn(t, ip, bundle, c.URL(i))}, RetryFor: rig.Patience}
 			require.Equal(t, []string{"flood"}, session{c.Client(through), t}.texts("ana"))
-			for _, name := range names {
-				require.NoError(t, getByName(t, c, i, name))
+			for _, name := range []string{"search.test", ip} {
+				require.ErrorAs(t, getByName(t, c, i, name), new(x509.HostnameError))
 			}
-			require.ErrorAs(t, getByName(t, c, i, "other.test"), new(x509.HostnameError))
 		}
 	}
-	verify("search.test")
+	verify("127.0.0.77")
 
 	t.Log("a running cluster gains a name, and bad ones change nothing")
 	rotate := []string{"rotate", "certificates", "--dir", c.Dir}
 	picketFails(t, "nodes know each other", append(rotate, "--add-load-balancer", "other.test", "--add-load-balancer", "versions-0")...)
 	picketFails(t, "is not among", append(rotate, "--remove-load-balancer", "other.test")...)
-	mustRun(t, append(rotate, "--add-load-balancer", "new.test")...)
-	verify("search.test", "new.test")
+	mustRun(t, append(rotate, "--add-load-balancer", "127.0.0.78")...)
+	require.Contains(t, mustRun(t, "status", "--dir", c.Dir, "--wait", "60s"), "lacks the name 127.0.0.78")
 
-	t.Log("the names outlast a rotation, a move and a new gateway")
-	mustRun(t, rotate...)
-	c.Stop("gateway-1")
-	mustRun(t, "move", "--dir", c.Dir, "--name", "gateway-1", "--host", "127.0.0.1")
-	c.Reload()
-	c.Start("gateway-1")
-	adding := inBackground(t, "/", "gateway", "add", "--dir", c.Dir)
-	adding.await("gateway-2")
-	c.Reload()
-	c.Start("gateway-2")
-	require.NoError(t, adding.Wait(), adding.output())
-	c.WaitReady()
-	verify("search.test", "new.test")
-
-	mustRun(t, append(rotate, "--remove-load-balancer", "search.test")...)
-	verify("new.test")
-	require.ErrorAs(t, getByName(t, c, 0, "search.test"), new(x509.HostnameError))
+	t.Log("the names outlast a new CA")
+	mustRun(t, append(rotate, "--ca", "begin")...)
+	require.Contains(t, mustRun(t, append(rotate, "--ca", "finish")...), "picket bundle --load-balancer")
+	require.Contains(t, mustRun(t, "status", "--dir", c.Dir, "--wait", "60s"), "a CA that has been replaced")
+	verify("127.0.0.78")
 }
 
 func TestInitTakesALoadBalancersNames(t *testing.T) {

@@ -190,7 +190,7 @@ func TestTheAdminKeyIsRotated(t *testing.T) {
 	}
 	replaceFile := func(key string) {
 		c.Stop("gateway-1")
-		require.NoError(t, os.WriteFile(keyFileOf(c, "gateway-1", "admin.key"), []byte(key), 0o600))
+		require.NoError(t, os.WriteFile(keyFileOf(c, "gateway-1", "admin.sha256"), fmt.Appendf(nil, "%x", cluster.HashKey(key)), 0o600))
 		c.Start("gateway-1")
 	}
 	statusFails := func(why string) {
@@ -212,7 +212,7 @@ func TestTheAdminKeyIsRotated(t *testing.T) {
 		refused(t, search(gateway, "by-hand"), connect.CodeUnauthenticated, "replaced")
 	}
 	replaceFile("by-hand-again")
-	statusFails("gateway-1: keys/admin.key on this gateway's host has never been")
+	statusFails("gateway-1: the admin key that this gateway's bundle names has never been")
 	refused(t, search(1, "by-hand-again"), connect.CodeUnauthenticated)
 	picket(t, rotate...)
 	c.WaitReady()

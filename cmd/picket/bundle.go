@@ -12,7 +12,7 @@ import (
 func bundleCommand() *cobra.Command {
 	var dir, host, out string
 	var names []string
-	var admin bool
+	var admin, balancer bool
 	cmd := &cobra.Command{
 		Use:   "bundle --dir DIR --host HOST --out OUT",
 		Short: "Write a directory with only the keys that one host needs",
@@ -21,6 +21,14 @@ func bundleCommand() *cobra.Command {
 			config, err := cluster.LoadLatest(cmd.Context(), dir)
 			if err != nil {
 				return err
+			}
+			if balancer {
+				if err := config.BundleBalancer(out); err != nil {
+					return err
+				}
+				fmt.Fprintf(cmd.OutOrStdout(), "%s has load-balancer.pem and load-balancer.key, with which the load balancer "+
+					"ends TLS, and ca.pem, by which it verifies the gateways.\n", out)
+				return nil
 			}
 			nodes := config.OnHost(host)
 			if host != "" && len(nodes) == 0 {
@@ -54,8 +62,12 @@ func bundleCommand() *cobra.Command {
 	cmd.Flags().StringVar(&host, "host", "", "include every node and spare of this host")
 	cmd.Flags().StringSliceVar(&names, "name", nil, "include these nodes and spares")
 	cmd.Flags().BoolVar(&admin, "admin", false, "include the keys that status, import and the other commands need")
+	cmd.Flags().BoolVar(&balancer, "load-balancer", false, "write only a new key and certificate for the load balancer")
 	cmd.Flags().StringVar(&out, "out", "", "the directory to make (required)")
 	requireFlags(cmd, "out")
-	cmd.MarkFlagsOneRequired("host", "name", "admin")
+	cmd.MarkFlagsOneRequired("host", "name", "admin", "load-balancer")
+	for _, other := range []string{"host", "name", "admin"} {
+		cmd.MarkFlagsMutuallyExclusive("load-balancer", other)
+	}
 	return cmd
 }

@@ -94,7 +94,7 @@ func addInitFlags(cmd *cobra.Command) *initFlags {
 	acceptRiskFlag(f.shape, &f.options.AcceptRisk)
 	f.shape.BoolVar(&f.options.TLS, "tls", false, "make gateways speak TLS on loopback too")
 	f.shape.StringArrayVar(&f.options.Balancers, "load-balancer", nil,
-		"a DNS `NAME` or IP address for every gateway's certificate; may be repeated, and implies --tls")
+		"a DNS `NAME` or IP address for the load balancer's certificate, which picket bundle makes; may be repeated, and implies --tls")
 	f.shape.DurationVar(&f.options.Settings.KeepSuperseded, "keep-superseded", 0, "how long auditors can read a replaced version")
 	f.shape.DurationVar(&f.options.Settings.HistoryKeep, "history-keep", cluster.DefaultHistoryKeep, "how long the stores keep their history for audits")
 	repairAfterFlag(f.shape, &f.options.RepairAfter)

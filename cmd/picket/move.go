@@ -64,7 +64,7 @@ func moveCommand() *cobra.Command {
 				display.Command(os.Args[0], "node", "--dir", dir, "--name", name))
 			if node.URL != "" {
 				fmt.Fprintf(out, "Its clients must call %s. If the old machine is out of your hands, "+
-					"also run picket rotate admin-key and picket rotate secret.\n", node.URL)
+					"also run picket rotate secret, and picket rotate admin-key if it had that key.\n", node.URL)
 				if advice := config.APICertificateAdvice(); advice != "" {
 					fmt.Fprintln(out, advice)
 				}

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"larkmoor.example/picket/internal/admin/rotate"
+	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/operator"
 )
 
@@ -20,8 +21,8 @@ func rotateCertificatesCommand() *cobra.Command {
 	skip := cmd.Flags().Bool("skip-unreachable",
 		false, "don't wait for nodes that don't answer; they keep their old certificates")
 	add := cmd.Flags().StringArray("add-load-balancer", nil,
-		"put this DNS `NAME` or IP address in every gateway's certificate from now on; may be repeated")
-	remove := cmd.Flags().StringArray("remove-load-balancer", nil, "leave this `NAME` out from now on; may be repeated")
+		"only add this DNS `NAME` or IP address to those of the load balancer's next bundle; may be repeated")
+	remove := cmd.Flags().StringArray("remove-load-balancer", nil, "only take this `NAME` from those; may be repeated")
 	cmd.MarkFlagsMutuallyExclusive("ca", "add-load-balancer")
 	cmd.MarkFlagsMutuallyExclusive("ca", "remove-load-balancer")
 	return withSession(cmd, func(ctx context.Context, s *operator.Session, _ []string) error {
@@ -29,6 +30,8 @@ func rotateCertificatesCommand() *cobra.Command {
 			if err := rotate.ChangeBalancers(ctx, s, *add, *remove); err != nil {
 				return err
 			}
+			s.Say("The names are saved. Now %s.", cluster.BalancerAdvice)
+			return nil
 		}
 		return rotate.Certificates(ctx, s, rotate.CAStage(*stage), *skip)
 	})

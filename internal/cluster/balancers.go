@@ -34,7 +34,7 @@ func parseBalancer(given string) (string, error) {
 	name := strings.TrimSuffix(strings.ToLower(given), ".")
 	switch {
 	case strings.Contains(name, "*"):
-		return "", fmt.Errorf("the load balancer's name %q has a wildcard, which would let a gateway pass for "+
+		return "", fmt.Errorf("the load balancer's name %q has a wildcard, which would let it pass for "+
 			"other servers: give each name in full", given)
 	case len(name) > maxDNSName || !dnsName.MatchString(name):
 		return "", fmt.Errorf("the load balancer's name %q is not a DNS name or an IP address: "+
@@ -46,8 +46,8 @@ func parseBalancer(given string) (string, error) {
 	return name, nil
 }
 
-// ChangeBalancers adds and removes names by which clients reach the gateways. Certificates that are issued later
-// have the result. It changes nothing if it fails, and doesn't save.
+// ChangeBalancers adds and removes names by which clients reach the gateways. The load balancer's next bundle
+// has the result. It changes nothing if it fails, and doesn't save.
 func (c *Config) ChangeBalancers(add, remove []string) error {
 	changed := c.Clone()
 	for _, given := range remove {
@@ -82,7 +82,7 @@ func (c *Config) checkBalancers() error {
 	}
 	if len(c.Balancers) > 0 && c.CAFile() == "" {
 		return errors.New("this cluster's gateways serve plain HTTP on loopback, " +
-			"so they have no certificate for a load balancer's name: have the load balancer end TLS")
+			"so its clients trust no CA of the cluster's: give the load balancer a certificate of your own")
 	}
 	for _, given := range c.Balancers {
 		name, err := parseBalancer(given)
@@ -106,6 +106,6 @@ func (c *Config) APICertificateAdvice() string {
 	if c.CAFile() == "" {
 		return ""
 	}
-	return "Clients check no revocations, so they accept that host's API certificate, also as the load balancer's, " +
+	return "Clients check no revocations, so they accept that gateway's API certificate, for the names that it has, " +
 		"until you replace the CA: picket rotate certificates --ca begin."
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"crypto/x509"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -41,7 +42,7 @@ func TestBadNamesOfLoadBalancersAreRefusedBeforeAnythingIsWritten(t *testing.T) 
 	require.Empty(t, plain.Balancers)
 }
 
-func TestOnlyTheAPIsCertificatesHaveTheLoadBalancersNames(t *testing.T) {
+func TestOnlyTheLoadBalancersCertificateHasItsNames(t *testing.T) {
 	config, err := Init(t.TempDir(), Options{Balancers: []string{"LB.example.com.", "lb.example.com", "2001:DB8::1", "::ffff:192.0.2.1"}})
 	require.NoError(t, err)
 	require.Equal(t, []string{"lb.example.com", "2001:db8::1", "192.0.2.1"}, config.Balancers)
@@ -60,18 +61,19 @@ func TestOnlyTheAPIsCertificatesHaveTheLoadBalancersNames(t *testing.T) {
 		series, err := os.ReadFile(config.keyPath(name, apiPair+keyExtension))
 		require.Equal(t, strings.HasPrefix(name, "gateway"), err == nil, name)
 		for _, cert := range parseCertificates(series) {
-			require.Empty(t, config.balancersNotIn(cert), name)
+			require.Equal(t, config.Balancers, config.balancersNotIn(cert), name)
 		}
 	}
 
-	t.Log("a gateway warns of a name that it has not been given")
-	require.NoError(t, config.ChangeBalancers([]string{"new.example.com"}, []string{"192.0.2.1"}))
-	keyring, err := OpenKeyring(Fixed(config), "gateway-0")
+	t.Log("the operator is warned until the load balancer has a certificate for each name")
+	keyring, err := OpenKeyring(Fixed(config), Admin)
 	require.NoError(t, err)
-	var status wire.NodeStatus
-	keyring.Describe(config.ByRole(Gateway)[0], &status)
-	require.Len(t, status.Warnings, 1)
-	require.Contains(t, status.Warnings[0], "name new.example.com:")
+	require.Contains(t, keyring.DescribeOperator().Warnings[0], "has no certificate")
+	require.NoError(t, config.BundleBalancer(t.TempDir()))
+	require.Empty(t, keyring.DescribeOperator().Warnings)
+	require.Error(t, config.balancerCertificate().VerifyHostname("localhost"))
+	require.NoError(t, config.ChangeBalancers([]string{"new.example.com"}, []string{"192.0.2.1"}))
+	require.Contains(t, keyring.DescribeOperator().Warnings[0], "name new.example.com:")
 
 	t.Log("no node admits an API's certificate, whatever names it has")
 	ca, err := config.Authority()
@@ -86,4 +88,28 @@ func TestOnlyTheAPIsCertificatesHaveTheLoadBalancersNames(t *testing.T) {
 	require.NoError(t, err)
 	_, err = parse(config.Dir, []byte(strings.Replace(string(file), "lb.example.com", "versions-0", 1)))
 	require.ErrorContains(t, err, "nodes know each other")
+}
+
+// Release 0.3.1 put the names in the gateways' certificates, and clients were passed through.
+func TestGatewaysLoseTheLoadBalancersNameOnlyOnceItHasACertificate(t *testing.T) {
+	config := mustInit(t, Options{Balancers: []string{"lb.example.com"}})
+	ca, err := config.Authority()
+	require.NoError(t, err)
+	gateway := config.ByRole(Gateway)[0]
+	old, err := ca.issueAPI(loopback, "lb.example.com")
+	require.NoError(t, err)
+	require.NoError(t, config.writePair(config.keyPath(gateway.Name, apiPair), old))
+	warnings := func() []string {
+		var status wire.NodeStatus
+		config.describeAPI(gateway, []*x509.Certificate{ca.cert}, &status)
+		return status.Warnings
+	}
+	require.Contains(t, warnings()[0], "passes for the load balancer")
+	_, err = config.Issue(ca, gateway, config.NextGeneration())
+	require.ErrorContains(t, err, "picket bundle --load-balancer")
+
+	require.NoError(t, config.BundleBalancer(t.TempDir()))
+	_, err = config.Issue(ca, gateway, config.NextGeneration())
+	require.NoError(t, err)
+	require.Empty(t, warnings())
 }

@@ -10,7 +10,7 @@ import (
 
 // Bundle writes a new directory from which the nodes can run: the configuration,
 // and only the keys that they need. With admin, the command line works there
-// too. The CA's key is never in a bundle.
+// too. The CA's key is never in a bundle, and without admin, nothing that a client may call with.
 func (c *Config) Bundle(dir string, nodes []Node, admin bool) error {
 	config, err := c.encode(c.changesChecksum())
 	if err != nil {
@@ -27,7 +27,7 @@ func (c *Config) Bundle(dir string, nodes []Node, admin bool) error {
 
 // CopyKeys writes a bundle's keys, over any that it has.
 func (c *Config) CopyKeys(dir string, nodes []Node, admin bool) error {
-	for _, name := range keysNeeded(nodes, admin) {
+	for _, name := range c.keysNeeded(nodes, admin) {
 		data, err := os.ReadFile(c.keyPath(name))
 		if err != nil {
 			return err
@@ -36,7 +36,14 @@ func (c *Config) CopyKeys(dir string, nodes []Node, admin bool) error {
 			return err
 		}
 	}
-	return nil
+	if admin || !slices.ContainsFunc(nodes, func(node Node) bool { return node.Role == Gateway }) {
+		return nil
+	}
+	hash, err := c.AdminKeyHash()
+	if err != nil {
+		return err
+	}
+	return writeSecret(filepath.Join(dir, keysDir, adminHashFile), []byte(encodeSecrets(hash)))
 }
 
 // HasKeysOf reports whether the directory is meant to run a node. Any other
@@ -47,7 +54,7 @@ func (c *Config) HasKeysOf(node Node) bool {
 }
 
 // keysNeeded lists files under keys/.
-func keysNeeded(nodes []Node, admin bool) []string {
+func (c *Config) keysNeeded(nodes []Node, admin bool) []string {
 	files := []string{caPair + certExtension}
 	addPair := func(name, pair string) {
 		files = append(files, filepath.Join(name, pair+certExtension), filepath.Join(name, pair+keyExtension))
@@ -55,12 +62,12 @@ func keysNeeded(nodes []Node, admin bool) []string {
 	for _, node := range nodes {
 		addPair(node.ProcessName(), nodePair)
 		if node.Role == Gateway {
-			files = append(files, adminKeyFile, secretFile)
+			files = append(files, secretFile)
 		}
-		if node.SpeaksTLS() && node.certifiedRole() == Spare {
+		if node.SpeaksTLS() && c.hasOnlyEncryptedAPI(node) {
 			files = append(files, filepath.Join(node.ProcessName(), encryptedAPIFile))
 		} else if node.SpeaksTLS() {
-			addPair(node.Name, apiPair)
+			addPair(node.ProcessName(), apiPair)
 		}
 	}
 	if admin {

@@ -98,9 +98,9 @@ func (c *Config) describeAPI(self Node, authorities []*x509.Certificate, status 
 	if err != nil && time.Now().Before(leaf.NotAfter) {
 		status.Faults = append(status.Faults, fmt.Sprintf("clients refuse its API certificate (%v): %s", err, advice))
 	}
-	for _, name := range c.balancersNotIn(leaf) {
-		status.Warnings = append(status.Warnings,
-			fmt.Sprintf("its API certificate lacks the load balancer's name %s: %s", name, advice))
+	for _, name := range c.borrowedNames(self) {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("its API certificate passes for the load balancer's name %s: %s, "+
+			"and then run picket rotate certificates --ca begin", name, BalancerAdvice))
 	}
 	if leaf.NotAfter.Sub(leaf.NotBefore) > longestAPILife {
 		status.Warnings = append(status.Warnings,
@@ -154,9 +154,10 @@ func (a *apiCertificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	return a.pair, nil
 }
 
-// DescribeOperator returns the faults and warnings of the certificate in a Keyring of Admin.
+// DescribeOperator returns the faults and warnings of the certificate in a Keyring of Admin, and of the load balancer's.
 func (k *Keyring) DescribeOperator() *wire.NodeStatus {
 	own := &wire.NodeStatus{}
 	noteExpiry(own, "the operator's certificate", k.keys.Load().pair.Leaf, rotateAdvice)
+	k.live.Config().describeBalancer(k.keys.Load().authorities, own)
 	return own
 }

@@ -112,7 +112,7 @@ func TestABundleHasOnlyItsOwnKeys(t *testing.T) {
 	config := mustInit(t, Options{TLS: true})
 	for name, want := range map[string][]string{
 		"index-0-0": {"ca.pem", "index-0-0/node.key", "index-0-0/node.pem"},
-		"gateway-1": {"admin.key", "ca.pem", "gateway-1/api.key", "gateway-1/api.pem", "gateway-1/node.key", "gateway-1/node.pem", "gateway.secret"},
+		"gateway-1": {"admin.sha256", "ca.pem", "gateway-1/api.key", "gateway-1/api.pem", "gateway-1/node.key", "gateway-1/node.pem", "gateway.secret"},
 	} {
 		node, _ := config.Node(name)
 		out := t.TempDir()

@@ -58,7 +58,7 @@ type Config struct {
 	Zones   Zones
 	// Accepted has the risks that the operator has chosen to run with.
 	Accepted []Exposure
-	// Balancers has the DNS names and IP addresses of load balancers, which every gateway's API certificate is given.
+	// Balancers has the DNS names and IP addresses of load balancers, for the certificate of BundleBalancer.
 	Balancers []string
 
 	// Shared says that the nodes keep the membership themselves, as they do from protocol 6 on. See merge.go. The

@@ -44,7 +44,7 @@ type Options struct {
 	AcceptRisk bool
 	// TLS makes gateways speak TLS on loopback too.
 	TLS bool
-	// Balancers has the names of load balancers, for the gateways' certificates. Any implies TLS.
+	// Balancers has the names of load balancers, for their own certificate. Any implies TLS.
 	Balancers []string
 	Settings  Settings
 	// RepairAfter is as in Config.

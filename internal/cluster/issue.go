@@ -52,12 +52,10 @@ func (c *Config) Issue(ca Authority, node Node, generation uint64) (*wire.Instal
 	}
 	req := &wire.InstallRequest{NodePair: pair}
 	if node.SpeaksTLS() {
-		if req.ApiPair, err = ca.issueAPI(append([]string{node.apiHost()}, c.Balancers...)...); err != nil {
+		if err := c.CheckBalancerIsApart(); err != nil {
 			return nil, err
 		}
-	}
-	if node.SpeaksTLS() && node.certifiedRole() == Spare {
-		if req.ApiPair, err = c.encryptAPI(req.ApiPair); err != nil {
+		if req.ApiPair, err = ca.issueAPI("localhost", loopback, node.apiHost()); err != nil {
 			return nil, err
 		}
 	}
@@ -72,22 +70,11 @@ func (c *Config) IssueAdmin(ca Authority, generation uint64) error {
 
 func (c *Config) writePairs(node Node, req *wire.InstallRequest) error {
 	if len(req.ApiPair) > 0 && !c.hasOutsideAPICertificate(node) {
-		if err := c.writeAPIPair(node, req.ApiPair); err != nil {
+		if err := c.writePair(c.keyPath(node.ProcessName(), apiPair), req.ApiPair); err != nil {
 			return err
 		}
 	}
 	return c.writePair(c.keyPath(node.ProcessName(), nodePair), req.NodePair)
-}
-
-// writeAPIPair takes the pair as Issue has made it, which for a spare is encrypted.
-func (c *Config) writeAPIPair(node Node, pair []byte) error {
-	if node.certifiedRole() != Spare {
-		return c.writePair(c.keyPath(node.Name, apiPair), pair)
-	}
-	if err := c.writeKey(c.keyPath(node.ProcessName(), encryptedAPIFile), pair); err != nil || node.Role != Gateway {
-		return err
-	}
-	return c.decryptAPI(node)
 }
 
 // makeAuthority gives a new cluster its CA.

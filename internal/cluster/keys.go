@@ -20,6 +20,7 @@ const (
 	nodePair      = "node"           // in keys/NAME/: a node's identity among nodes
 	apiPair       = "api"            // in keys/NAME/: what a gateway shows its clients
 	adminKeyFile  = "admin.key"      // the bearer key that may do everything
+	adminHashFile = "admin.sha256"   // what a gateway's bundle has in its place
 	secretFile    = "gateway.secret" // shared by the gateways
 	secretBytes   = 32
 	certExtension = ".pem"

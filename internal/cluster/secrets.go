@@ -130,7 +130,7 @@ func (c *Config) saveSecret(name, text string) error {
 func (c *Config) readSecret(name string) (string, error) {
 	data, err := c.readKey(c.keyPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return "", fmt.Errorf("%w: the bundles of gateways have it, and those made with --admin", err)
+		return "", fmt.Errorf("%w: a bundle that is made with --admin has it", err)
 	}
 	if err != nil {
 		return "", err

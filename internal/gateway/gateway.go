@@ -48,7 +48,7 @@ type gateway struct {
 
 // Run serves until ctx ends, and then finishes the requests under way.
 func Run(ctx context.Context, cfg view.Config) error {
-	adminKey, err := cfg.Cluster.Config().AdminKey()
+	adminKeyHash, err := cfg.Cluster.Config().AdminKeyHash()
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func Run(ctx context.Context, cfg view.Config) error {
 	g.reads = read.New(g.View)
 	g.writes.Reads = g.reads
 	g.uncheckedLog.Interval = 10 * time.Second
-	g.auth = credential.NewAuthenticator(adminKey, credentialRecords{g})
+	g.auth = credential.NewAuthenticator(adminKeyHash, credentialRecords{g})
 	g.auth.RememberAdminKeysIn(cfg.Node.DataDir)
 	g.auth.OnProviderFailure(func(cause error) {
 		g.uncheckedLog.Do(func() { g.Log.Warn("the sign-in provider's keys could not be fetched", "cause", cause) })
@@ -99,6 +99,7 @@ func Run(ctx context.Context, cfg view.Config) error {
 	defer stop()
 	for _, work := range []func(context.Context){
 		g.Follower.Run, g.Index.Run, g.audit.Run, g.writes.Run, g.watchHealth, g.watchShardReach, g.WatchIndexLag, g.Lanes.Regulate,
+		g.depositKeys,
 	} {
 		workers.Go(func() { work(background) })
 	}

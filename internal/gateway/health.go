@@ -10,6 +10,7 @@ import (
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/header"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -65,6 +66,9 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 		status.Faults = append(status.Faults, refusal.Message(err))
 	} else if len(status.AdminKeys) > 1 {
 		status.Warnings = append(status.Warnings, "more than one admin key works, until picket rotate admin-key --end-old")
+	}
+	if cluster.HasHash(status.AdminKeys, g.Cluster.Config().StrayAdminKey()) {
+		status.Warnings = append(status.Warnings, "its host holds an admin key that works, as older bundles do: run picket rotate admin-key")
 	}
 	if err := g.audit.ArchiveFailure(); err != nil {
 		status.Warnings = append(status.Warnings, "its audit trail isn't reaching the archive, and stays on the nodes: "+refusal.Message(err))

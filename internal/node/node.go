@@ -238,6 +238,9 @@ func (p *process) run(ctx context.Context) error {
 		keeper := &copies.Keeper{Name: p.self.Name, Data: trail.OnDisk(p.self.DataDir)}
 		keeper.Serve(p.server, p.live)
 	}
+	if p.self.Role == cluster.Permissions {
+		p.serveDeposit()
+	}
 	stores, stop, err := p.witnessStores(ctx)
 	if err != nil {
 		return err
@@ -322,6 +325,8 @@ func (p *process) allow(caller transport.Identity, m wire.Method) bool {
 		return role == cluster.Admin || role == cluster.Versions
 	case wire.MethodPromiseProtocol:
 		return role == "admin"
+	case wire.MethodGatewayKeys, wire.MethodDepositKeys:
+		return role == cluster.Gateway
 	case wire.MethodTestify:
 		return role == cluster.Permissions || role == cluster.Versions
 	default:

@@ -50,9 +50,7 @@ func (p *process) becomeGateway(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	p.server.Handle(wire.MethodGatewayKeys, transport.Handler(func(context.Context, *wire.Empty) (*wire.GatewayKeys, error) {
-		return p.live.Config().GatewayKeys()
-	}))
+	p.serveGatewayKeys()
 	return nil
 }
 
@@ -93,22 +91,4 @@ func (p *process) witnessFence(ctx context.Context, of cluster.Role) error {
 			"stop it and run picket gateway remove --lost, or picket move", of)
 	}
 	return nil
-}
-
-func (p *process) fetchGatewayKeys(ctx context.Context) error {
-	config := p.live.Config()
-	keys, err := config.GatewayKeys()
-	for _, name := range p.voters(cluster.Gateway) {
-		if err != nil && name != p.self.Name {
-			brief, cancel := context.WithTimeout(ctx, exchangeEvery)
-			keys = &wire.GatewayKeys{}
-			err = p.partners.To(name).Call(brief, wire.MethodGatewayKeys, &wire.Empty{}, keys)
-			cancel()
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("no other gateway has given it the gateways' keys (%s): if none that has them is left, "+
-			"run picket move for one, and give it the new bundle", refusal.Message(err))
-	}
-	return config.TakeGatewayKeys(p.self, keys)
 }

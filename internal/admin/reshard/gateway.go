@@ -71,8 +71,8 @@ func RemoveGateway(ctx context.Context, s *operator.Session, name string, lost b
 		return err
 	}
 	sayRetired(s, name, []cluster.Node{node})
-	s.Say("Its host also holds the admin key and the secret. If you can't erase it, " +
-		"run picket rotate admin-key and picket rotate secret.")
+	s.Say("Its host also holds the secret. If you can't erase it, " +
+		"run picket rotate secret, and picket rotate admin-key if it had that key.")
 	if advice := s.Cluster.Config().APICertificateAdvice(); advice != "" {
 		s.Say("%s", advice)
 	}

@@ -267,7 +267,7 @@ func firstAdminKeys(config *cluster.Config, gateways [][]byte) *wire.AdminKeys {
 	return adminKeys
 }
 
-// askGateways returns the hash of keys/admin.key at each gateway that answers, and the newest record that any has seen.
+// askGateways returns the hash of the admin key that each answering gateway's directory names, and the newest record that any has seen.
 func askGateways(ctx context.Context, s *operator.Session) (hashes [][]byte, newest *wire.AdminKeys) {
 	gateways := s.Cluster.Config().Clone()
 	gateways.Nodes = gateways.ByRole(cluster.Gateway)

@@ -7,8 +7,7 @@ import (
 	"larkmoor.example/picket/internal/operator"
 )
 
-// ChangeBalancers saves a change of the load balancers' names, for Certificates to carry out. It is saved first,
-// so that any later rotation finishes one that was interrupted.
+// ChangeBalancers saves a change of the load balancer's names, for its next bundle.
 func ChangeBalancers(ctx context.Context, s *operator.Session, add, remove []string) error {
 	return s.Edit(ctx, func(config *cluster.Config) error {
 		if _, err := config.Authority(); err != nil { // a bundle could save the names, and never issue them

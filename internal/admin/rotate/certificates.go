@@ -62,6 +62,9 @@ func rotateOnce(ctx context.Context, s *operator.Session, stage CAStage, skipUnr
 		if r.ca, err = config.Authority(); err != nil {
 			return err
 		}
+		if err := config.CheckBalancerIsApart(); err != nil {
+			return err
+		}
 		switch stage {
 		case BeginCA:
 			err = r.beginCA(ctx)
@@ -94,6 +97,9 @@ func (r *certificateRotation) beginCA(ctx context.Context) error {
 	}
 	r.session.Say("The nodes now trust a new CA beside the old one. Give the new keys/ca.pem to every client, " +
 		"and then run: picket rotate certificates --ca finish")
+	if len(r.config.Balancers) > 0 {
+		r.session.Say("The load balancer is one of those clients.")
+	}
 	return nil
 }
 
@@ -149,6 +155,9 @@ func (r *certificateRotation) finishCA(ctx context.Context) (err error) {
 	}
 	r.session.Say(
 		"The old CA is no longer trusted. Give clients keys/ca.pem once more, so that they stop trusting it too.")
+	if len(r.config.Balancers) > 0 {
+		r.session.Say("Before that, %s.", cluster.BalancerAdvice)
+	}
 	return nil
 }
 

@@ -19,8 +19,7 @@ func compareAdminKeys(gateways []Answer) string {
 			first = &gateway
 		}
 		if !slices.ContainsFunc(accepted, func(hash []byte) bool { return cluster.HasHash(first.Status.AdminKeys, hash) }) {
-			return fmt.Sprintf("%s and %s have different admin keys: give both the same keys/admin.key and restart them, "+
-				"or run picket rotate admin-key", first.Node.Name, gateway.Node.Name)
+			return fmt.Sprintf("%s and %s have different admin keys: run picket rotate admin-key", first.Node.Name, gateway.Node.Name)
 		}
 	}
 	return ""

@@ -34,7 +34,7 @@ func ParseAdminKeys(value []byte) (*wire.AdminKeys, error) {
 // adminKeys is what a gateway knows of the admin key. Until the first rotation, that is the key in
 // its own file. From then on it is a record that both stores have, so that either can confirm it.
 type adminKeys struct {
-	// file is the hash of keys/admin.key, as it was when the gateway started.
+	// file is cluster.Config.AdminKeyHash, as it was when the gateway started.
 	file []byte
 	// path is that of AdminKeysFile, or empty.
 	path string
@@ -80,8 +80,8 @@ func (a *adminKeys) checkFile() error {
 	if valid, ended := a.judge(a.file); valid || ended {
 		return nil
 	}
-	return refusal.Unavailable(refusal.WrongSecret, "keys/admin.key on this gateway's host has never been the "+
-		"cluster's admin key, so it accepts none: put the file back and restart it, or run picket rotate admin-key")
+	return refusal.Unavailable(refusal.WrongSecret, "the admin key that this gateway's bundle names has never been the "+
+		"cluster's, so it accepts none: give it a new bundle and restart it, or run picket rotate admin-key")
 }
 
 func errAdminKeyReplaced() error { return errInvalid("this admin key has been replaced") }

@@ -15,7 +15,6 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -142,9 +141,9 @@ type Authenticator struct {
 	Resource string
 }
 
-// NewAuthenticator returns an Authenticator.
-func NewAuthenticator(adminKey string, records Records) *Authenticator {
-	return &Authenticator{admin: adminKeys{file: cluster.HashKey(adminKey)}, records: records}
+// NewAuthenticator takes the hash of the admin key that this host's directory was made with.
+func NewAuthenticator(adminKeyHash []byte, records Records) *Authenticator {
+	return &Authenticator{admin: adminKeys{file: adminKeyHash}, records: records}
 }
 
 // A named key's secret is the prefix, its name, a dot and a random part.

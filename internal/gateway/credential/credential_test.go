@@ -17,6 +17,6 @@ func (cutOff) Refresh(context.Context) error {
 }
 
 func TestAGatewayThatCannotRefreshDeniesNoScope(t *testing.T) {
-	err := NewAuthenticator("admin", cutOff{}).Allow(t.Context(), &Caller{Name: "key:legal", record: keyRecord("legal")}, Right{Scopes: []string{"documents"}})
+	err := NewAuthenticator(nil, cutOff{}).Allow(t.Context(), &Caller{Name: "key:legal", record: keyRecord("legal")}, Right{Scopes: []string{"documents"}})
 	require.Equal(t, refusal.NoMajority, refusal.ReasonOf(err))
 }

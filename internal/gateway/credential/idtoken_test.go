@@ -39,7 +39,7 @@ func newStandIn(t *testing.T, userClaim string) standIn {
 	issuer.SetIssuer(server.URL)
 	settings, err := (&picketv1.SignIn{Issuer: server.URL, Audience: "picket", UserClaim: userClaim}).MarshalVT()
 	require.NoError(t, err)
-	return standIn{t, server.URL, key, NewAuthenticator("admin", signIn(settings))}
+	return standIn{t, server.URL, key, NewAuthenticator(nil, signIn(settings))}
 }
 
 // expect signs in with a token of the given type and claims. An empty why means that it is accepted.

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/cluster"
 )
 
 func TestALinkWorksOnceAndNotForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		caller, err := NewAuthenticator("the admin key", signIn(nil)).Open(t.Context(), "Bearer the admin key")
+		caller, err := NewAuthenticator(cluster.HashKey("the admin key"), signIn(nil)).Open(t.Context(), "Bearer the admin key")
 		require.NoError(t, err)
 		links := &Links{Console: "/console/"}
 		create := func() string {

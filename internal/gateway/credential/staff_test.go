@@ -47,7 +47,7 @@ func TestStaffTokensFollowTheProvidersKeys(t *testing.T) {
 	issuer.SetIssuer(server.URL)
 	settings, err := (&picketv1.SignIn{Issuer: server.URL, Audience: "picket", UserClaim: "sub"}).MarshalVT()
 	require.NoError(t, err)
-	auth := NewAuthenticator("admin", signIn(settings))
+	auth := NewAuthenticator(nil, signIn(settings))
 
 	// rotate makes a new key the provider's only one, and returns a token signed with it.
 	rotate := func(id string, fail func(http.ResponseWriter)) string {

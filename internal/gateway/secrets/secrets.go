@@ -82,6 +82,14 @@ func New(v *view.View, held [][]byte) *Keeper {
 
 func (k *Keeper) InUse() [][]byte { return k.loaded.Load().newestFirst }
 
+// Listed returns the secrets of the mirror's list, newest first, or nil unless this gateway has them all.
+func (k *Keeper) Listed(ctx context.Context) [][]byte {
+	if loaded := k.Recent(ctx); loaded.list != nil && loaded.problem == nil {
+		return loaded.newestFirst
+	}
+	return nil
+}
+
 // followSecrets loads a list unless it, or a newer one, is loaded. A newer list starts with the older.
 func (k *Keeper) followSecrets(ctx context.Context, list []byte) *Loaded {
 	settled := func(l *Loaded) bool {

@@ -170,8 +170,10 @@ func (x *ReachResponse) GetReached() bool {
 type GatewayKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
-	Secrets       [][]byte `protobuf:"bytes,1,rep,name=secrets,proto3" json:"secrets,omitempty"`
-	AdminKey      string   `protobuf:"bytes,2,opt,name=admin_key,json=adminKey,proto3" json:"admin_key,omitempty"`
+	Secrets [][]byte `protobuf:"bytes,1,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	// Only between releases, since 0.3.1 takes no hash.
+	AdminKey      string `protobuf:"bytes,2,opt,name=admin_key,json=adminKey,proto3" json:"admin_key,omitempty"`
+	AdminKeyHash  []byte `protobuf:"bytes,3,opt,name=admin_key_hash,json=adminKeyHash,proto3" json:"admin_key_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +222,13 @@ func (x *GatewayKeys) GetAdminKey() string {
 	return ""
 }
 
+func (x *GatewayKeys) GetAdminKeyHash() []byte {
+	if x != nil {
+		return x.AdminKeyHash
+	}
+	return nil
+}
+
 var File_picket_wire_membership_proto protoreflect.FileDescriptor
 
 const file_picket_wire_membership_proto_rawDesc = "" +
@@ -232,10 +241,11 @@ const file_picket_wire_membership_proto_rawDesc = "" +
 	"\fReachRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\")\n" +
 	"\rReachResponse\x12\x18\n" +
-	"\areached\x18\x01 \x01(\bR\areached\"D\n" +
+	"\areached\x18\x01 \x01(\bR\areached\"j\n" +
 	"\vGatewayKeys\x12\x18\n" +
 	"\asecrets\x18\x01 \x03(\fR\asecrets\x12\x1b\n" +
-	"\tadmin_key\x18\x02 \x01(\tR\badminKeyB.Z,larkmoor.example/picket/internal/schema/wireb\x06proto3"
+	"\tadmin_key\x18\x02 \x01(\tR\badminKey\x12$\n" +
+	"\x0eadmin_key_hash\x18\x03 \x01(\fR\fadminKeyHashB.Z,larkmoor.example/picket/internal/schema/wireb\x06proto3"
 
 var (
 	file_picket_wire_membership_proto_rawDescOnce sync.Once

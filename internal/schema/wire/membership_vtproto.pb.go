@@ -178,6 +178,13 @@ func (m *GatewayKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AdminKeyHash) > 0 {
+		i -= len(m.AdminKeyHash)
+		copy(dAtA[i:], m.AdminKeyHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AdminKeyHash)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.AdminKey) > 0 {
 		i -= len(m.AdminKey)
 		copy(dAtA[i:], m.AdminKey)
@@ -254,6 +261,10 @@ func (m *GatewayKeys) SizeVT() (n int) {
 		}
 	}
 	l = len(m.AdminKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.AdminKeyHash)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -602,6 +613,40 @@ func (m *GatewayKeys) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AdminKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdminKeyHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdminKeyHash = append(m.AdminKeyHash[:0], dAtA[iNdEx:postIndex]...)
+			if m.AdminKeyHash == nil {
+				m.AdminKeyHash = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

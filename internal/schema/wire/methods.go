@@ -68,7 +68,7 @@ const (
 	MethodMembership  Method = 150 // to any node, even from one that has been replaced: Membership with only its digest, Membership
 	MethodPublish     Method = 151 // to any node: Membership, Empty
 	MethodReach       Method = 152 // to any node, which tries the named one if there is any: ReachRequest, ReachResponse
-	MethodGatewayKeys Method = 153 // from one gateway to another: Empty, GatewayKeys
+	MethodGatewayKeys Method = 153 // from a gateway to another, or to the permission store: Empty, GatewayKeys
 	MethodFindTrail   Method = 154 // to a gateway, which refuses unless another's trail has a copy: ListTrailRequest, Empty
 	MethodHasHeard    Method = 155 // to a store's replica, which refuses unless that witness has polled it: ReachRequest, Empty
 )
@@ -85,6 +85,9 @@ const MethodShardReach Method = 131
 
 // MethodDrain has a gateway stop serving, and is answered once it has: Empty, Empty.
 const MethodDrain Method = 109
+
+// MethodDepositKeys is from a gateway to a replica of the permission store: GatewayKeys, Empty.
+const MethodDepositKeys Method = 101
 
 // MethodShareSecrets is answered by gateways: Secrets, Secrets.
 const MethodShareSecrets Method = 100
