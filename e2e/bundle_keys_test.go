@@ -2,9 +2,12 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/tls"
+	"crypto/x509"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,10 +29,10 @@ func filesWith(t *testing.T, text string, dirs ...string) (found []string) {
 	return found
 }
 
-// The only gateway is lost, and later so is its successor's disk. No host ever has the admin key.
-func TestTheLastGatewayIsReplacedAndReturnsFromAnEmptyDisk(t *testing.T) {
+// A spare takes a gateway's place, and then loses its disk while the other gateway is down. No host ever has the admin key.
+func TestASpareGatewayReturnsFromAnEmptyDiskAlone(t *testing.T) {
 	d := deploy(t, map[cluster.Role]string{
-		cluster.Permissions: "abc", cluster.Versions: "abc", cluster.Index: "a", cluster.Gateway: "a", cluster.Spare: "a",
+		cluster.Permissions: "abc", cluster.Versions: "abc", cluster.Index: "a", cluster.Gateway: "ab", cluster.Spare: "a",
 	})
 	first := adminKeyOf(t, d.Dir)
 	mustRun(t, "rotate", "secret", "--dir", d.Dir)
@@ -51,14 +54,25 @@ func TestTheLastGatewayIsReplacedAndReturnsFromAnEmptyDisk(t *testing.T) {
 		d.awaitWhole()
 		return d.holderOf("gateway-0") == "spare-0"
 	})
-	require.Equal(t, []string{"flood"}, open(t, d.Cluster).texts("ana", tokens...))
-
-	d.Stop("spare-0")
+	d.repairAfter("never")
+	d.Stop("spare-0", "gateway-1")
 	require.NoError(t, os.RemoveAll(filepath.Join(data, "spare-0")))
 	d.run("spare-0")
-	d.awaitWhole()
-	require.Equal(t, []string{"flood"}, open(t, d.Cluster).texts("ana", tokens...))
+	require.Equal(t, []string{"flood"}, open(t, d.Cluster, 0).texts("ana", tokens...))
 	for _, key := range []string{first, adminKeyOf(t, d.Dir)} {
 		require.Empty(t, filesWith(t, key, d.bundles, data))
 	}
+}
+
+// requireShowsNewestCertificate checks that a gateway's clients get the certificate that the operator has issued last.
+func requireShowsNewestCertificate(t *testing.T, c *rig.Cluster, gateway int) {
+	t.Helper()
+	path := filepath.Join(c.Dir, "keys", c.ByRole(cluster.Gateway)[gateway].ProcessName(), "api")
+	issued, err := tls.LoadX509KeyPair(path+".pem", path+".key")
+	require.NoError(t, err)
+	roots := x509.NewCertPool()
+	roots.AddCert(issued.Leaf)
+	conn, err := tls.Dial("tcp", strings.TrimPrefix(c.URL(gateway), "https://"), &tls.Config{RootCAs: roots})
+	require.NoError(t, err)
+	require.NoError(t, conn.Close())
 }

@@ -53,7 +53,7 @@ func TestNodesRunAndRotateWithoutWritingToTheirBundles(t *testing.T) {
 	rotate := []string{"rotate", "certificates", "--dir", c.Dir}
 	mustRun(t, append(rotate, "--ca", "begin")...)
 	mustRun(t, append(rotate, "--ca", "finish")...)
-	mustRun(t, append(rotate, "--add-load-balancer", "search.test")...)
+	mustRun(t, rotate...)
 	mustRun(t, "rotate", "secret", "--dir", c.Dir)
 	mustRun(t, "rotate", "admin-key", "--dir", c.Dir)
 	s = open(t, c)
@@ -62,7 +62,7 @@ func TestNodesRunAndRotateWithoutWritingToTheirBundles(t *testing.T) {
 		t.Helper()
 		for i := range c.ByRole(cluster.Gateway) {
 			require.Equal(t, []string{"flood", "hail"}, open(t, c, i).texts("ana"))
-			require.NoError(t, getByName(t, c, i, "search.test"))
+			requireShowsNewestCertificate(t, c, i)
 		}
 	}
 	serves()

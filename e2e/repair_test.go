@@ -155,13 +155,13 @@ func TestALostZoneIsRepairedUnderLoad(t *testing.T) {
 
 	t.Log("spares rotate their keys, and keep their places through a power cut")
 	mustRun(t, "rotate", "secret", "--dir", d.Dir)
-	mustRun(t, "rotate", "certificates", "--dir", d.Dir, "--add-load-balancer", "search.test")
+	mustRun(t, "rotate", "certificates", "--dir", d.Dir)
 	d.Kill(slices.Concat(d.processesIn("abc"), slices.DeleteFunc(slices.Clone(d.Spent), func(name string) bool {
 		return slices.Contains(d.processesIn("abc"), name)
 	}))...)
 	d.run(d.processesIn("abc")...)
 	d.awaitWhole()
-	require.NoError(t, getByName(t, d.Cluster, 1, "search.test"))
+	requireShowsNewestCertificate(t, d.Cluster, 1)
 	require.Equal(t, load.bo, open(t, d.Cluster, 1).texts("bo"))
 	require.Equal(t, untouched, changeTimes(t, d.bundles))
 }

@@ -55,7 +55,7 @@ func (c *Config) Issue(ca Authority, node Node, generation uint64) (*wire.Instal
 		if err := c.CheckBalancerIsApart(); err != nil {
 			return nil, err
 		}
-		if req.ApiPair, err = ca.issueAPI("localhost", loopback, node.apiHost()); err != nil {
+		if req.ApiPair, err = ca.issueAPI(slices.Compact([]string{"localhost", loopback, node.apiHost()})...); err != nil {
 			return nil, err
 		}
 	}
