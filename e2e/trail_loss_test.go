@@ -78,3 +78,21 @@ func TestTheWindowAfterACrashIsNamed(t *testing.T) {
 	s.get("ana", "memo")
 	require.Empty(t, verified(t, c, later).Uncertain)
 }
+
+// The gateway is killed the moment that it has answered, and loses its disk.
+func TestTheLastReadingsOutliveAGatewaysDisk(t *testing.T) {
+	c, _ := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1}})
+	s, shown := open(t, c, 0), 0
+	s.share("ana", doc("memo", "flood"))
+	for range 3 {
+		for range 30 { // the answer has up to 100
+			require.NotNil(t, s.get("ana", "memo"))
+			shown++
+		}
+		c.Kill("gateway-0")
+		c.Wipe("gateway-0")
+		require.Len(t, open(t, c, 1).whoSaw("memo").Showings, shown)
+		c.Start("gateway-0")
+		c.WaitReady()
+	}
+}

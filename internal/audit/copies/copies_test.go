@@ -86,9 +86,15 @@ func (w *world) read(node string, s trail.Segment) []byte {
 	return data
 }
 
+// finishOnOneKeeper leaves the first segment on index-0-1 alone, as a finished one is.
+func (w *world) finishOnOneKeeper() {
+	require.NoError(w.t, w.stream.Finish(w.t.Context()))
+	require.NoError(w.t, w.dir("versions-0").Remove(w.writer.Offer(0).Segment))
+}
+
 // reach returns the last entry that a node has of the newest segment.
 func (w *world) reach(node string) uint64 {
-	extent, _ := w.writer.Extent(w.stream.segment)
+	extent, _ := w.writer.Extent(w.stream.confirmed.Load().segment)
 	return trail.ShapeOf(w.read(node, extent.Segment)).Last
 }
 
@@ -101,7 +107,7 @@ func TestTheCopyLeavesTheMachineWhileItCan(t *testing.T) {
 		for _, keeper := range []string{"index-0-1", "versions-0", "gateway-1", "index-0-0"} {
 			w.append(7)
 			require.NoError(t, w.stream.Finish(t.Context()))
-			require.NoError(t, w.stream.Await(t.Context()))
+			require.NoError(t, w.stream.Ready())
 			require.Equal(t, w.writer.Head().Number, w.reach(keeper), keeper)
 			w.down.Store(keeper, true)
 		}
@@ -128,7 +134,7 @@ func TestALeavingKeeperHandsOnWhatTheGatewayAlsoHas(t *testing.T) {
 	defer w.writer.Close()
 	w.keepers[gateway].Open = func(context.Context, bool) (uint64, uint64) { return w.writer.Chain, 3 }
 	w.append(3)
-	require.NoError(t, w.stream.Finish(t.Context()))
+	w.finishOnOneKeeper()
 	require.NoError(t, w.Survey(t.Context(), gateway).Spare(t.Context(), []string{"index-0-1"}))
 	require.EqualValues(t, 3, w.reach("gateway-1"))
 }
@@ -151,7 +157,7 @@ func TestTwoDamagedCopiesMakeAWholeOne(t *testing.T) {
 	w := newWorld(t)
 	w.append(10)
 	require.NoError(t, w.writer.Close())
-	require.NoError(t, w.stream.Finish(t.Context()))
+	w.finishOnOneKeeper()
 	extent, _ := w.writer.Extent(0)
 	s, random := extent.Segment, rand.New(rand.NewPCG(5, 6))
 	whole := w.read(gateway, s)

@@ -1,7 +1,7 @@
 // Package copies keeps each gateway's trail on two nodes.
 //
 // Every node runs a Keeper, which stores and serves segments. A gateway runs a Stream, which sends its open chain
-// to one other node, and answers no read while that copy is too far behind. Nothing records which node has which
+// to two other nodes, and answers no read before one has its entry. Nothing records which node has which
 // segment: a Survey asks them all, so nodes may be moved, emptied and retired freely. The Survey then reads from
 // whichever copies survive, and mends the others.
 package copies

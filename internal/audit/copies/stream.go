@@ -4,38 +4,30 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"larkmoor.example/picket/internal/audit/trail"
-	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/cluster"
-	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const (
-	// MaxLag is how far the second copy may be behind while reads are answered. Past it a read waits for the copy,
-	// and is refused after lagTimeout more.
-	MaxLag     = 2 * time.Second
-	lagTimeout = 3 * time.Second
-	// An entry after a quiet spell is sent at once. Others share a write, and so a sync, each sendGap.
-	sendGap   = 100 * time.Millisecond
-	sendBytes = 1 << 20
-	// heartbeatEvery is how often an idle stream checks that its keeper lives and still has the copy.
-	heartbeatEvery = 300 * time.Millisecond
-	// sendTimeout leaves time to move to another keeper within MaxLag. It grows while one keeper after another fails.
-	sendTimeout = 500 * time.Millisecond
-	// preferFor is how long a better keeper is waited for, once a worse one has answered.
-	preferFor = 200 * time.Millisecond
-	// reviewEvery is how often the stream looks for a better keeper, and how long it avoids one that has failed.
-	reviewEvery = 10 * time.Second
+	// MaxLag is how far the chain may get ahead of its copy, by entries whose responses are waiting. Past it, reads wait
+	// before they make an entry.
+	MaxLag = 2 * time.Second
+	// copyTimeout is how long a read waits for a keeper.
+	copyTimeout = 5 * time.Second
 )
 
-var errOwnDisk = errors.New("the trail can't be read back")
+var (
+	errOwnDisk = errors.New("the trail can't be read back")
+	errEnded   = errors.New("its chain has just ended")
+)
 
-// A Stream copies a chain to one other node as it is written.
+// A Stream copies a chain to two keepers as it is written, and lets each response go once one of them has synced its entry.
+// So a keeper that is slow or dead delays nothing. One that shares more of the gateway's fate than the other, such as its
+// zone, counts only once the other has failed.
 type Stream struct {
 	nodes   Nodes
 	gateway string
@@ -44,76 +36,79 @@ type Stream struct {
 
 	confirmed atomic.Pointer[confirmation]
 	problem   atomic.Pointer[error]
-	// reviewNow asks Run to look for a better keeper before that is due.
+	// changed has Run look at its feeders again, and reviewNow also for better keepers.
+	changed   chan struct{}
 	reviewNow atomic.Bool
+	// ended is closed by end, when nothing more will be confirmed.
+	ended chan struct{}
+	end   func()
 
-	// The rest belongs to Run and then to Finish. The keeper has the chain's segment-th segment up to offset.
-	keeper   string
-	chosen   time.Time
-	failed   map[string]time.Time
+	// mu guards the rest, and the progress of each feeder.
+	mu      sync.Mutex
+	feeders []*feeder
+	failed  map[string]time.Time
+	// failures counts the feeders that have failed since the last confirmation.
 	failures int
-	segment  int
-	offset   int64
+	// whole has, for each recent segment that is finished, the best keeper that got all of it.
+	whole map[int]keeperRank
 }
 
-// A confirmation says that all that was on the gateway's disk at some time is on a keeper's too.
+// A confirmation says that the chain's entries up to some point are on keepers' disks.
 type confirmation struct {
-	// at and keeper are zero at first.
-	at     time.Time
+	progress
+	// keeper is empty at first.
 	keeper string
 	// outdated is closed by the next one.
 	outdated chan struct{}
 }
 
+// progress says that all that was offered at some time has been copied.
+type progress struct {
+	at time.Time
+	// entry is the last of those, and segment the place in the chain of the segment that has it.
+	entry   uint64
+	segment int
+}
+
 // NewStream returns a stream of the chain that a gateway is writing to dir.
 func NewStream(nodes Nodes, gateway string, dir trail.Dir, writer *trail.Writer) *Stream {
-	s := &Stream{nodes: nodes, gateway: gateway, dir: dir, writer: writer, failed: map[string]time.Time{}}
+	s := &Stream{
+		nodes: nodes, gateway: gateway, dir: dir, writer: writer,
+		changed: make(chan struct{}, 1), ended: make(chan struct{}), failed: map[string]time.Time{}, whole: map[int]keeperRank{},
+	}
+	s.end = sync.OnceFunc(func() { close(s.ended) })
 	s.confirmed.Store(&confirmation{outdated: make(chan struct{})})
 	s.problem.Store(new(errors.New("no other node has answered yet")))
 	return s
 }
 
-// Run copies until ctx ends. It returns an error only if the gateway's own file can't be read.
-func (s *Stream) Run(ctx context.Context) error {
-	for {
-		err := s.catchUp(ctx)
-		if errors.Is(err, errOwnDisk) {
-			return err
-		}
-		if !clock.Sleep(ctx, sendGap) {
-			return nil
-		}
-		if err != nil {
-			continue
-		}
-		select {
-		case <-s.writer.Grew():
-		case <-time.After(heartbeatEvery - sendGap):
-		case <-ctx.Done():
-			return nil
-		}
+// Append adds an entry to the chain, and returns its number once it is on the gateway's disk and a keeper's.
+// After an error the entry may be in the trail, but its response must not be sent.
+func (s *Stream) Append(ctx context.Context, start int64, payload []byte) (uint64, error) {
+	if err := s.await(ctx, func(p progress) bool { return time.Since(p.at) <= MaxLag }); err != nil {
+		return 0, err
 	}
+	number, err := s.writer.Append(ctx, start, payload)
+	if err != nil {
+		return 0, err
+	}
+	return number, s.await(ctx, func(p progress) bool { return p.entry >= number })
 }
 
-// Finish sends the rest of a closed chain, after Run has returned. It tries two keepers.
-func (s *Stream) Finish(ctx context.Context) error {
-	if s.catchUp(ctx) == nil {
-		return nil
-	}
-	return s.catchUp(ctx)
-}
-
-// Await returns once the copy is within MaxLag, or says why it is not.
-func (s *Stream) Await(ctx context.Context) error {
+func (s *Stream) await(ctx context.Context, isEnough func(progress) bool) error {
 	var giveUp <-chan time.Time
-	for last := s.confirmed.Load(); time.Since(last.at) > MaxLag; last = s.confirmed.Load() {
+	for last := s.confirmed.Load(); !isEnough(last.progress); last = s.confirmed.Load() {
 		if giveUp == nil {
-			giveUp = time.After(lagTimeout)
+			giveUp = time.After(copyTimeout)
 		}
 		select { // a flood of reads that polled here would starve the copy that they wait for
 		case <-last.outdated:
+		case <-s.ended:
+			if !isEnough(s.confirmed.Load().progress) {
+				return errEnded
+			}
 		case <-giveUp:
-			return s.errBehind()
+			return s.errNoKeeper()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -123,126 +118,49 @@ func (s *Stream) Await(ctx context.Context) error {
 
 // Ready returns nil unless reads are being refused.
 func (s *Stream) Ready() error {
-	if s.lag() > MaxLag+lagTimeout {
-		return s.errBehind()
+	if time.Since(s.confirmed.Load().at) > copyTimeout {
+		return s.errNoKeeper()
 	}
 	return nil
 }
 
-// Keeper returns the node that has the second copy of the growing segment, or "" if none has had it yet.
+func (s *Stream) errNoKeeper() error {
+	return fmt.Errorf("no other node has taken its second copy for %v: %s", copyTimeout, refusal.Message(*s.problem.Load()))
+}
+
+// Keeper returns the node that has confirmed the growing segment last, or "" if none has had it yet.
 func (s *Stream) Keeper() string { return s.confirmed.Load().keeper }
 
-// Review has the stream look for a better keeper with its next write.
-func (s *Stream) Review() { s.reviewNow.Store(true) }
-
-func (s *Stream) lag() time.Duration { return time.Since(s.confirmed.Load().at) }
-
-func (s *Stream) errBehind() error {
-	return fmt.Errorf("its second copy is over %v behind: %s", MaxLag, refusal.Message(*s.problem.Load()))
+// Review has the stream look for better keepers now.
+func (s *Stream) Review() {
+	s.reviewNow.Store(true)
+	s.wake()
 }
 
-// catchUp sends all that is on disk now. After a failure, the next call tries another keeper.
-func (s *Stream) catchUp(ctx context.Context) error {
-	timeout := sendTimeout << min(s.failures/2, 4)
-	err := s.review(ctx, timeout)
-	began := time.Now()
-	for done := false; err == nil && !done; {
-		done, err = s.send(ctx, timeout)
-	}
-	switch {
-	case err == nil:
-		s.failures = 0
-		close(s.confirmed.Swap(&confirmation{at: began, keeper: s.keeper, outdated: make(chan struct{})}).outdated)
-	case ctx.Err() == nil:
-		s.failed[s.keeper], s.keeper = time.Now(), ""
-		s.failures++
-		s.problem.Store(&err)
-	}
-	return err
-}
-
-// send sends one page, which may be empty, and reports whether that was all.
-func (s *Stream) send(ctx context.Context, timeout time.Duration) (done bool, err error) {
-	extent, newest := s.writer.Extent(s.segment)
-	want := min(extent.Size-s.offset, sendBytes)
-	data, size, err := s.dir.ReadAt(extent.Segment, s.offset, want)
-	if err == nil && (size < extent.Size || int64(len(data)) < want) { // also when there is nothing to send
-		err = errors.New("it has been cut short or deleted")
-	}
-	if err != nil {
-		return false, fmt.Errorf("%w: %s: %w", errOwnDisk, extent.Name(), err)
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	req := &wire.WriteTrailRequest{Gateway: s.gateway, File: extent.Name(), Offset: s.offset, Data: data}
-	resp, err := s.nodes.To(s.keeper).Write(ctx, req)
-	switch {
-	case err != nil:
-		return false, fmt.Errorf("%s did not take it: %s", s.keeper, refusal.Message(err))
-	case resp.Short: // the keeper's disk was lost or went back
-		s.offset = 0
-	case s.offset+want < extent.Size || newest:
-		s.offset += want
-		return s.offset == extent.Size, nil
+func (s *Stream) wake() {
+	select {
+	case s.changed <- struct{}{}:
 	default:
-		s.segment, s.offset = s.segment+1, 0
 	}
-	return false, nil
 }
 
-// review chooses a keeper if there is none, and now and then moves to a better one.
-func (s *Stream) review(ctx context.Context, timeout time.Duration) error {
-	if asked := s.reviewNow.Swap(false); !asked && s.keeper != "" && time.Since(s.chosen) < reviewEvery {
-		return nil
-	}
-	all := cluster.Names(rank(s.nodes.Config(), s.gateway))
-	candidates := slices.DeleteFunc(slices.Clone(all), func(name string) bool {
-		return time.Since(s.failed[name]) < reviewEvery
-	})
-	if at := slices.Index(candidates, s.keeper); at >= 0 {
-		candidates = candidates[:at+1]
-	}
-	best := s.bestThatAnswers(ctx, candidates, timeout)
-	if best == "" {
-		clear(s.failed) // they get another chance
-		return errors.New("no other node takes it")
-	}
-	if s.chosen = time.Now(); best != s.keeper {
-		s.keeper, s.offset = best, 0
-	}
-	return nil
-}
-
-// bestThatAnswers pings all the candidates at once, so that a dead machine with many nodes costs one wait.
-func (s *Stream) bestThatAnswers(ctx context.Context, candidates []string, timeout time.Duration) string {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type answer struct {
-		rank int
-		err  error
-	}
-	answers := make(chan answer, len(candidates))
-	for i, name := range candidates {
-		go func() { answers <- answer{i, s.nodes.Ping(ctx, name, timeout)} }()
-	}
-	best, heard := len(candidates), make([]bool, len(candidates))
-	var enough <-chan time.Time
-	for slices.Contains(heard[:best], false) {
-		select {
-		case a := <-answers:
-			heard[a.rank] = true
-			if a.err == nil && enough == nil {
-				enough = time.After(preferFor)
-			}
-			if a.err == nil {
-				best = min(best, a.rank)
-			}
-		case <-enough:
-			return candidates[best]
+// confirm passes on the progress of the farthest keepers that are following the chain. It needs mu.
+func (s *Stream) confirm() {
+	var best *feeder
+	for _, f := range s.feeders {
+		if f.follows && (best == nil || f.outdoes(best)) {
+			best = f
 		}
 	}
-	if best == len(candidates) {
-		return ""
+	last := s.confirmed.Load()
+	if best == nil || !best.copied.at.After(last.at) && best.copied.entry <= last.entry {
+		return
 	}
-	return candidates[best]
+	next := &confirmation{progress: best.copied, keeper: best.name, outdated: make(chan struct{})}
+	next.entry, next.segment, s.failures = max(next.entry, last.entry), max(next.segment, last.segment), 0
+	if last.at.After(next.at) {
+		next.at = last.at
+	}
+	s.confirmed.Store(next)
+	close(last.outdated)
 }

@@ -62,7 +62,7 @@ func (c *Chain) KeptSince(keptAfter uint64) int64 {
 	return (newest/1000 + 1) * 1000
 }
 
-// Intact reports whether the gateway's own disk reaches as far as the anchor and every copy do. If it does, no
+// Intact reports whether the gateway's own disk reaches as far as the anchor and the copies show that it did. If it does, no
 // response was sent after its last entry, since each waits for that disk.
 func (c *Chain) Intact(ctx context.Context, from Source) (bool, error) {
 	if len(c.Segments) == 0 {
@@ -82,7 +82,7 @@ func (c *Chain) Intact(ctx context.Context, from Source) (bool, error) {
 		earlier := Chain{Latest: c.Latest, Segments: c.Segments[:len(c.Segments)-1]}
 		return earlier.Intact(ctx, from)
 	}
-	return shape.End > 0 && shape.Last >= max(known.Last, c.Latest.GetNumber()), nil
+	return shape.End > 0 && shape.Last >= max(syncedIn(all), c.Latest.GetNumber()), nil
 }
 
 // Finished reports whether an open chain, of a release that may have left no note of a clean stop, was closed at a head.

@@ -58,7 +58,7 @@ type Walk struct {
 	Entry       func(Frame) error
 	Flaw        func(Flaw)
 	// Uncertain, if set, hears of the window after each crash. That had no response, unless the gateway's disk also
-	// went back by less than its anchor and its copy lagged, which nothing can show.
+	// went back and the copies of its last entries were lost too, which nothing can show.
 	Uncertain func(message string)
 	// Summaries has segments that were whole when they were last read. Those that an anchor follows go to
 	// Skipped in place of their entries, if they have any in the range.
@@ -84,8 +84,8 @@ type walker struct {
 	past                bool
 	// newest is the latest start of an entry so far, or 0.
 	newest int64
-	// outgrown says that the entry after the latest anchor's has been seen.
-	outgrown bool
+	// pastEnd says that an entry has followed the chain's anchored end, and outgrown that the gateway's disk had such a one.
+	pastEnd, outgrown bool
 	// begun says that an entry in range has been seen.
 	begun bool
 }
@@ -240,7 +240,8 @@ func (k *walker) entry(f Frame, s Segment, named *bool) error {
 		*named = true
 		k.flaw(Edit, "%s is damaged at its start, renamed, or of a later format", s.Name())
 	}
-	k.outgrown = k.outgrown || f.Number == k.Latest.GetNumber()+1 && f.Before == k.link
+	k.pastEnd = k.pastEnd || k.Ended() && f.Number == k.Latest.GetNumber()+1 && f.Before == k.link
+	k.outgrown = k.outgrown || k.pastEnd && f.synced() > k.Latest.GetNumber()
 	k.follow(f, f.Number-1, f.Start)
 	k.newest = max(k.newest, f.Start)
 	if k.lastEntry = f.Number; k.Covers(f) {

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// defaultSegmentBytes is small enough to be sent to another node within the bound on the second copy's lag.
+	// defaultSegmentBytes is small enough for a new keeper to catch up with while responses wait.
 	defaultSegmentBytes = 32 << 20
 	defaultSegmentAge   = time.Hour
 )
@@ -31,6 +31,8 @@ type Options struct {
 	// The first write past either bound, unless that is 0, begins a new segment.
 	SegmentBytes int64
 	SegmentAge   time.Duration
+	// OffersEarly, if set, says whether entries are offered before their sync. Each must then have wire.TrailEntry.Synced.
+	OffersEarly func() bool
 }
 
 // A Writer writes one new chain. After its first failure it takes nothing more,
@@ -38,17 +40,19 @@ type Options struct {
 type Writer struct {
 	Chain uint64
 
-	opts        Options
-	wake, stop  chan struct{}
-	ended, grew chan struct{}
-	file        *file // the flusher's
-	disk        durable.Watchdog
+	opts       Options
+	wake, stop chan struct{}
+	ended      chan struct{}
+	file       *file // the flusher's
+	disk       durable.Watchdog
 
 	mu sync.Mutex
 	// waiting is the group that new entries join, or nil. head includes it.
 	waiting       *group
 	head, written Head
 	extents       []Extent
+	offer         Offer
+	grew          chan struct{}
 	rotate        bool
 	spare         []byte
 	err           error
@@ -58,6 +62,16 @@ type Writer struct {
 type Extent struct {
 	Segment
 	Size int64
+}
+
+// An Offer is the part of a segment that may be copied.
+type Offer struct {
+	Extent
+	// Newest says that no segment follows yet. Only then is Last set: the number of the extent's last entry.
+	Newest bool
+	Last   uint64
+	// Grew is closed once there is more.
+	Grew <-chan struct{}
 }
 
 // A group is entries that share one sync.
@@ -88,7 +102,7 @@ func Create(opts Options) (*Writer, error) {
 			chan struct{},
 			1,
 		),
-		grew:  make(chan struct{}, 1),
+		grew:  make(chan struct{}),
 		stop:  make(chan struct{}),
 		ended: make(chan struct{}),
 	}
@@ -101,6 +115,7 @@ func Create(opts Options) (*Writer, error) {
 		return nil, err
 	}
 	w.written, w.extents = w.head, []Extent{w.file.extent()}
+	w.offer = Offer{Extent: w.extents[0], Newest: true, Grew: w.grew}
 	go w.flushAll()
 	return w, nil
 }
@@ -196,7 +211,7 @@ func (w *Writer) flush() bool {
 	if g == nil {
 		return true
 	}
-	g.err = w.disk.Do(func() error { return w.write(g) })
+	g.err = w.disk.Do(func() error { return w.write(g, head.Number) })
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -209,7 +224,7 @@ func (w *Writer) flush() bool {
 			w.extents = append(w.extents, Extent{})
 		}
 		w.extents[len(w.extents)-1] = w.file.extent()
-		signal(w.grew)
+		w.offerUpTo(w.file.used, head.Number)
 		return true
 	}
 	w.err = g.err
@@ -220,7 +235,17 @@ func (w *Writer) flush() bool {
 	return false
 }
 
-func (w *Writer) write(g *group) error {
+// offerUpTo needs mu.
+func (w *Writer) offerUpTo(size int64, last uint64) {
+	if last == w.offer.Last {
+		return
+	}
+	close(w.grew)
+	w.grew = make(chan struct{})
+	w.offer = Offer{Extent: Extent{w.file.segment, size}, Newest: true, Last: last, Grew: w.grew}
+}
+
+func (w *Writer) write(g *group, last uint64) error {
 	if g.opening != nil {
 		next, err := createFile(w.opts.Dir, g.segment, g.opening)
 		if err != nil {
@@ -232,7 +257,14 @@ func (w *Writer) write(g *group) error {
 			return err
 		}
 	}
-	return w.file.append(g.buffer[len(Hash{}):])
+	data := g.buffer[len(Hash{}):]
+	return w.file.append(data, func() {
+		if g.opening == nil && w.opts.OffersEarly != nil && w.opts.OffersEarly() {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.offerUpTo(w.file.used+int64(len(data)), last)
+		}
+	})
 }
 
 // Head returns how much of the chain is on disk.
@@ -249,8 +281,15 @@ func (w *Writer) Extent(i int) (extent Extent, newest bool) {
 	return w.extents[i], i == len(w.extents)-1
 }
 
-// Grew signals, to one receiver, that more of the chain is on disk.
-func (w *Writer) Grew() <-chan struct{} { return w.grew }
+// Offer returns how much of the chain's i-th segment may be copied. That can be a sync ahead of its Extent.
+func (w *Writer) Offer(i int) Offer {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if i < len(w.extents)-1 {
+		return Offer{Extent: w.extents[i]}
+	}
+	return w.offer
+}
 
 // Failed is closed once the writer has failed. Close then says why.
 func (w *Writer) Failed() <-chan struct{} { return w.ended }

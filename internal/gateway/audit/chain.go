@@ -12,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -74,7 +75,10 @@ func (s *Service) keepChain(ctx context.Context) error {
 	}
 	dir := s.keeper.Dir(s.Node.Name)
 	age := min(time.Hour, s.Cluster.Config().Settings.HistoryKeep/16)
-	writer, err := trail.Create(trail.Options{Dir: dir, Revision: s.witness.revision, SegmentAge: age})
+	writer, err := trail.Create(trail.Options{
+		Dir: dir, Revision: s.witness.revision, SegmentAge: age,
+		OffersEarly: func() bool { return protocol.InForce(wire.RulesProtocol) },
+	})
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ import (
 // Header is the response header that names a response's entry in the trail.
 const Header = "Picket-Response-Id"
 
-// Record is an interceptor that lets no text out before the trail has it. It
+// Record is an interceptor that lets no text out before the trail has it, on two nodes. It
 // must be outside of all that may change or refuse a response.
 func (s *Service) Record(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
@@ -67,14 +67,12 @@ func (s *Service) append(ctx context.Context, start int64, entry *wire.TrailEntr
 	if c == nil {
 		return "", errNoTrail(*s.problem.Load())
 	}
+	entry.Synced = new(c.Head().Number)
 	payload, err := entry.MarshalVT()
 	if err != nil {
 		return "", err
 	}
-	var number uint64
-	if err = c.stream.Await(ctx); err == nil {
-		number, err = c.Append(ctx, start, payload)
-	}
+	number, err := c.stream.Append(ctx, start, payload)
 	if err != nil && ctx.Err() == nil {
 		err = errNoTrail(err.Error())
 	}

@@ -228,7 +228,15 @@ func (p *pass) end(ctx context.Context, c *trail.Chain) error {
 	} else if finished && intact {
 		next.End, next.RecoveredAt = wire.Anchor_END_CLOSED, 0
 	}
-	if !intact || c.Ended() {
+	if c.Ended() { // a node that was silent has entries past the end, which may only have missed the gateway's disk
+		outgrown, err := c.Outgrown(ctx, p.survey)
+		if err != nil {
+			return err
+		}
+		intact = intact && !outgrown && c.Latest.End == wire.Anchor_END_RECOVERED
+		next.RecoveredAt = c.Latest.RecoveredAt
+	}
+	if !intact {
 		next.End, next.LostAt = wire.Anchor_END_LOST, p.Clock.Now().UnixMicro()
 	} else if err := p.keeper.Dir(c.Gateway).Sync(c.Segments[len(c.Segments)-1]); err != nil {
 		return err

@@ -236,7 +236,10 @@ type TrailEntry struct {
 	// The client id that a member of staff signed in with.
 	Application string `protobuf:"bytes,60,opt,name=application,proto3" json:"application,omitempty"`
 	// Set if a search counted documents. Those are not among the shown.
-	Counted       *Counted `protobuf:"bytes,61,opt,name=counted,proto3" json:"counted,omitempty"`
+	Counted *Counted `protobuf:"bytes,61,opt,name=counted,proto3" json:"counted,omitempty"`
+	// The chain's last entry that was on the gateway's disk when this one was made. Other nodes may get later ones before that
+	// disk has them. It is absent up to release 0.3.1, which sent none early.
+	Synced        *uint64 `protobuf:"varint,62,opt,name=synced,proto3,oneof" json:"synced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +356,13 @@ func (x *TrailEntry) GetCounted() *Counted {
 		return x.Counted
 	}
 	return nil
+}
+
+func (x *TrailEntry) GetSynced() uint64 {
+	if x != nil && x.Synced != nil {
+		return *x.Synced
+	}
+	return 0
 }
 
 // What a search's count and facets told.
@@ -1289,7 +1299,7 @@ const file_picket_wire_audit_proto_rawDesc = "" +
 	"\x13permission_revision\x18\x02 \x01(\x04R\x12permissionRevision\x12'\n" +
 	"\x0fversion_history\x18\x03 \x01(\x06R\x0eversionHistory\x12)\n" +
 	"\x10version_revision\x18\x04 \x01(\x04R\x0fversionRevision\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x03R\x04time\"\xba\x05\n" +
+	"\x04time\x18\x05 \x01(\x03R\x04time\"\xe2\x05\n" +
 	"\n" +
 	"TrailEntry\x120\n" +
 	"\x04call\x18\x01 \x01(\x0e2\x1c.picket.wire.TrailEntry.CallR\x04call\x12\x16\n" +
@@ -1306,7 +1316,8 @@ const file_picket_wire_audit_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"beganAfter\x12 \n" +
 	"\vapplication\x18< \x01(\tR\vapplication\x12.\n" +
-	"\acounted\x18= \x01(\v2\x14.picket.wire.CountedR\acounted\x1am\n" +
+	"\acounted\x18= \x01(\v2\x14.picket.wire.CountedR\acounted\x12\x1b\n" +
+	"\x06synced\x18> \x01(\x04H\x00R\x06synced\x88\x01\x01\x1am\n" +
 	"\x05Shown\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1318,7 +1329,8 @@ const file_picket_wire_audit_proto_rawDesc = "" +
 	"\x14CALL_FETCH_DOCUMENTS\x10\x02\x12\x0e\n" +
 	"\n" +
 	"CALL_CHECK\x10\x03\x12\x12\n" +
-	"\x0eCALL_READ_KEPT\x10\x04\"\xc4\x01\n" +
+	"\x0eCALL_READ_KEPT\x10\x04B\t\n" +
+	"\a_synced\"\xc4\x01\n" +
 	"\aCounted\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x12$\n" +
 	"\x0eis_lower_bound\x18\x02 \x01(\bR\fisLowerBound\x122\n" +
@@ -1445,6 +1457,7 @@ func file_picket_wire_audit_proto_init() {
 	if File_picket_wire_audit_proto != nil {
 		return
 	}
+	file_picket_wire_audit_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -181,6 +181,13 @@ func (m *TrailEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Synced != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Synced))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Counted != nil {
 		size, err := m.Counted.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1177,6 +1184,9 @@ func (m *TrailEntry) SizeVT() (n int) {
 	if m.Counted != nil {
 		l = m.Counted.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Synced != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Synced))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2205,6 +2215,26 @@ func (m *TrailEntry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Synced", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Synced = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -236,7 +236,7 @@ var audits = []story{
 		s.event(history.TrailLost)
 		s.whoSaw(false).ReadBack = true
 	}},
-	{"a trail's last moment is lost", nil, func(s *script) {
+	{"a trail's last moment is lost", breaks(TrailSurvives), func(s *script) {
 		s.shown()
 		s.event(history.TrailLost).Start = s.now.Add(-9 * time.Second)
 		s.whoSaw(false).ReadBack = true

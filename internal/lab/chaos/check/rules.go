@@ -152,7 +152,7 @@ var rules = [ruleCount]struct {
 	TrailTrue: {promise: "audit", says: "the trail says what the client got"},
 	TrailSurvives: {
 		promise: "audit",
-		says:    "a lost gateway's trail survives, but for its last moment", optional: true,
+		says:    "a lost gateway's trail survives", optional: true,
 	},
 	VerifyQuiet:    {promise: "audit", says: "verify raises no false alarm", fault: "verify"},
 	VerifySees:     {promise: "audit", says: "verify passes only if it saw every response", fault: "verify"},

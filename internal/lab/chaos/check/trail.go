@@ -14,8 +14,8 @@ import (
 const (
 	// rangeMargin keeps clear of the ends of an audit's range, which gateways read on their own clocks.
 	rangeMargin = time.Second
-	// copyLag is how much of a trail may be lost with its gateway's disk.
-	copyLag = 3 * time.Second
+	// gapOutlasts is how long after a lost disk's return the gap that is reported for it may end.
+	gapOutlasts = 3 * time.Second
 )
 
 // answered is a query's answer as its client saw it.
@@ -125,7 +125,7 @@ func (t *trail) forget(before history.Time) {
 // lossesSince returns the disks that were lost after a time, or so shortly before that a gap may reach past it.
 func (t *trail) lossesSince(from history.Time) []*history.Event {
 	return slices.DeleteFunc(slices.Clone(t.losses), func(loss *history.Event) bool {
-		return loss.End.Add(copyLag) < from
+		return loss.End.Add(gapOutlasts) < from
 	})
 }
 
@@ -175,12 +175,9 @@ func (c *Checker) judgeWhoSaw(e *history.Event, req *picketv1.WhoSawRequest, res
 	}
 }
 
-// hadCopy reports whether an entry must have a copy left: at most one disk was
-// lost since, and not in the entry's first moments.
+// hadCopy reports whether an entry must have a copy left: at most one disk was lost since.
 func (c *Checker) hadCopy(asked *history.Event, s *showing) bool {
-	losses := c.trail.lossesSince(s.start)
-	kept := !c.agedOut(asked, s.start)
-	return kept && (len(losses) == 0 || len(losses) == 1 && losses[0].Start.Sub(s.end) > copyLag)
+	return !c.agedOut(asked, s.start) && len(c.trail.lossesSince(s.start)) <= 1
 }
 
 func (c *Checker) judgeVerification(e *history.Event) {

@@ -1,0 +1,244 @@
+package copies
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/cluster"
+)
+
+// This file chooses a Stream's keepers.
+
+const (
+	keepersWanted = 2
+	// preferFor is how long a better keeper is waited for, once a worse one has answered.
+	preferFor = 200 * time.Millisecond
+	// reviewEvery is how often the stream looks for better keepers, and how long it avoids one that has failed.
+	reviewEvery = 10 * time.Second
+	// retryEvery paces the search for a keeper while there is none, and lookEvery that for a second.
+	retryEvery, lookEvery = 50 * time.Millisecond, time.Second
+)
+
+// A keeperRank says how good a place a node is for a gateway's copy. Less is better.
+type keeperRank struct {
+	name string
+	site cluster.Site
+	// crowding is how much of the gateway's fate it shares, and place its position in rank.
+	crowding cluster.Crowding
+	place    int
+}
+
+func (k keeperRank) compare(other keeperRank) int {
+	return cmp.Or(k.crowding.Compare(other.crowding), k.place-other.place)
+}
+
+var errNoAnswer = errors.New("no other node takes it")
+
+// Run copies until ctx ends. It returns an error only if the gateway's own file can't be read.
+func (s *Stream) Run(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	var running sync.WaitGroup
+	var wanted []keeperRank
+	for reviewed := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, retryEvery) {
+		if asked := s.reviewNow.Swap(false); asked || s.dropUnwanted(wanted) < keepersWanted || time.Since(reviewed) >= reviewEvery {
+			reviewed, wanted = time.Now(), s.choose(ctx)
+			for _, f := range s.addFeeders(wanted) {
+				var feeding context.Context
+				feeding, f.stop = context.WithCancel(ctx)
+				running.Go(func() {
+					defer f.stop()
+					if err := f.run(feeding); errors.Is(err, errOwnDisk) {
+						fail(err)
+					} else if feeding.Err() == nil {
+						s.remove(f, err)
+					}
+				})
+			}
+		}
+		if s.dropUnwanted(wanted) > 0 {
+			select {
+			case <-s.changed:
+			case <-time.After(lookEvery):
+			case <-ctx.Done():
+			}
+		}
+	}
+	fail(nil)
+	running.Wait()
+	if err := context.Cause(ctx); errors.Is(err, errOwnDisk) {
+		return err
+	}
+	return nil
+}
+
+// Finish sends the rest of a closed chain, after Run has returned. If its keepers fail, it tries two others.
+func (s *Stream) Finish(ctx context.Context) error {
+	defer s.end()
+	began := time.Now()
+	for _, isFirst := range []bool{true, false} {
+		if !isFirst {
+			s.addFeeders(s.choose(ctx))
+		}
+		var sending sync.WaitGroup
+		for _, f := range slices.Clone(s.feeders) {
+			sending.Go(func() {
+				if _, err := f.catchUp(ctx); err != nil {
+					s.remove(f, err)
+				}
+			})
+		}
+		sending.Wait()
+		if last := s.confirmed.Load(); len(s.feeders) > 0 && !last.at.Before(began) {
+			return nil
+		}
+	}
+	return *s.problem.Load()
+}
+
+// choose returns the best keepers that answer.
+func (s *Stream) choose(ctx context.Context) []keeperRank {
+	config := s.nodes.Config()
+	home, _ := config.Node(s.gateway)
+	s.mu.Lock()
+	var candidates []keeperRank
+	for place, node := range rank(config, s.gateway) {
+		site := config.Zones.Site(node.Host())
+		if time.Since(s.failed[node.Name]) >= reviewEvery {
+			crowding := cluster.CrowdingAt(site, []cluster.Site{config.Zones.Site(home.Host())}, 1)
+			candidates = append(candidates, keeperRank{node.Name, site, crowding, place})
+		}
+	}
+	best, timeout := bestPair(candidates), s.patience()
+	isFed := len(best) > 0 && !slices.ContainsFunc(best, func(k keeperRank) bool { return s.feederOf(k.name) == nil })
+	s.mu.Unlock()
+	if !isFed {
+		best = bestPair(s.answering(ctx, candidates, timeout))
+	}
+	if len(best) == 0 {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if len(s.failed) == 0 {
+			s.problem.Store(&errNoAnswer)
+		}
+		clear(s.failed) // they get another chance
+	}
+	return best
+}
+
+// bestPair takes the first of some ranked keepers, and of the next farthest the one that shares least of its fate.
+func bestPair(ranked []keeperRank) []keeperRank {
+	if len(ranked) <= 1 {
+		return ranked
+	}
+	beside := func(k keeperRank) cluster.Crowding {
+		return cluster.CrowdingAt(k.site, []cluster.Site{ranked[0].site}, 1)
+	}
+	return []keeperRank{ranked[0], slices.MinFunc(ranked[1:], func(a, b keeperRank) int {
+		return cmp.Or(a.crowding.Compare(b.crowding), beside(a).Compare(beside(b)))
+	})}
+}
+
+// answering pings all the candidates at once, so that a dead machine with many nodes costs one wait.
+// A keeper that is being fed counts as one that answers.
+func (s *Stream) answering(ctx context.Context, candidates []keeperRank, timeout time.Duration) []keeperRank {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answered := make([]bool, len(candidates))
+	var first sync.Once
+	var pings sync.WaitGroup
+	for i, k := range candidates {
+		pings.Go(func() {
+			if answered[i] = s.nodes.Ping(ctx, k.name, timeout) == nil; answered[i] {
+				first.Do(func() { time.AfterFunc(preferFor, cancel) })
+			}
+		})
+	}
+	pings.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var found []keeperRank
+	for i, k := range candidates {
+		if answered[i] || s.feederOf(k.name) != nil {
+			found = append(found, k)
+		}
+	}
+	return found
+}
+
+// patience returns the timeout for a new keeper. It needs mu.
+func (s *Stream) patience() time.Duration {
+	timeout := sendTimeout << min(s.failures/2, 4)
+	for _, f := range s.feeders {
+		timeout = max(timeout, time.Duration(f.timeout.Load()))
+	}
+	return timeout
+}
+
+// feederOf needs mu.
+func (s *Stream) feederOf(keeper string) *feeder {
+	if i := slices.IndexFunc(s.feeders, func(f *feeder) bool { return f.name == keeper }); i >= 0 {
+		return s.feeders[i]
+	}
+	return nil
+}
+
+// addFeeders returns the new ones, for the caller to run.
+func (s *Stream) addFeeders(wanted []keeperRank) (added []*feeder) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := s.confirmed.Load()
+	for _, keeper := range wanted {
+		if f := s.feederOf(keeper.name); f != nil {
+			f.crowding, f.place = keeper.crowding, keeper.place // the zones may have changed
+			continue
+		}
+		// A chain's first keepers have nothing to catch up with, so the nearer must not count just for being quicker.
+		f := &feeder{Stream: s, keeperRank: keeper, segment: last.segment, follows: last.at.IsZero()}
+		f.timeout.Store(int64(s.patience()))
+		s.feeders, added = append(s.feeders, f), append(added, f)
+	}
+	return added
+}
+
+// dropUnwanted stops the other feeders once all that are wanted follow the chain. It returns how many of the wanted are fed.
+func (s *Stream) dropUnwanted(wanted []keeperRank) (fed int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	following := 0
+	for _, keeper := range wanted {
+		if f := s.feederOf(keeper.name); f != nil && f.follows {
+			fed, following = fed+1, following+1
+		} else if f != nil {
+			fed++
+		}
+	}
+	if following == 0 || following < len(wanted) {
+		return fed
+	}
+	s.feeders = slices.DeleteFunc(s.feeders, func(f *feeder) bool {
+		isWanted := slices.ContainsFunc(wanted, func(k keeperRank) bool { return k.name == f.name })
+		if !isWanted {
+			f.stop()
+		}
+		return !isWanted
+	})
+	s.confirm()
+	return fed
+}
+
+// remove follows a feeder's failure.
+func (s *Stream) remove(failed *feeder, cause error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.feeders = slices.DeleteFunc(s.feeders, func(f *feeder) bool { return f == failed })
+	s.failed[failed.name] = time.Now()
+	s.failures++
+	s.problem.Store(&cause)
+	s.confirm()
+	s.wake()
+}

@@ -1,0 +1,37 @@
+package trail
+
+import (
+	"context"
+
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// An entry is sent to other nodes while the gateway's disk syncs it. So after a power loss a copy may be further on than
+// that disk, which then has lost no response. Each entry therefore says how far the disk was when it was made.
+
+// synced returns the last entry that a frame proves to have been on its gateway's disk.
+func (f Frame) synced() uint64 {
+	var entry wire.TrailEntry
+	if f.offset == firstFrame || entry.UnmarshalVT(f.Payload) != nil || entry.Synced == nil {
+		return f.Number
+	}
+	return min(*entry.Synced, f.Number)
+}
+
+// syncedIn returns the last entry that a segment proves to have been on its gateway's disk.
+func syncedIn(data []byte) uint64 {
+	var last Frame
+	for f := range frames(data) {
+		last = f
+	}
+	return last.synced()
+}
+
+// Outgrown reports whether the gateway's disk is known to have had more than the chain's anchor.
+func (c *Chain) Outgrown(ctx context.Context, from Source) (bool, error) {
+	if len(c.Segments) == 0 {
+		return false, nil
+	}
+	data, err := from.Read(ctx, c.Segments[len(c.Segments)-1])
+	return syncedIn(data) > c.Latest.GetNumber(), err
+}
