@@ -38,7 +38,9 @@ func newFixture(t *testing.T) fixture {
 	space := embed.Space{Dimensions: dimensions, Model: embedtest.Model}
 	c, err := New(Config{URL: service.URL + "/", KeyFile: keyFile}, space)
 	require.NoError(t, err)
-	c.RecordModelIn(func(context.Context, []float32, bool) ([]float32, error) { return embedtest.Vector(Probe, dimensions), nil })
+	c.RecordModelIn(func(context.Context, []float32, bool) ([]float32, error) {
+		return embedtest.Vector(Probe, dimensions), nil
+	})
 	return fixture{t, c, service}
 }
 
