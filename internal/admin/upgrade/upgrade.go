@@ -108,7 +108,7 @@ func Status(ctx context.Context, s *operator.Session) error {
 		return err
 	}
 	s.Say("\nThe cluster's protocol is %d.", current)
-	if begun > current {
+	if begun > max(current, protocol.Own.Oldest) {
 		s.Say("Raising it to %d has begun, and is unfinished.", begun)
 	}
 	if current < protocol.Own.Oldest {
