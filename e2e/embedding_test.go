@@ -213,8 +213,8 @@ func TestAClusterThatEmbedsThroughAnEndpoint(t *testing.T) {
 		tokens := s.share("ana", policy)
 		require.Equal(t, []string{"flood", "fire"}, inputsOf(service.TakeCalls()))
 		require.Equal(t, []string{"flood"}, textsOf(s.search(byMeaning("inundation"), tokens...)))
-		require.Equal(t, []string{"own"}, textsOf(s.search(byMeaning("burglary"))))
-		require.Equal(t, []string{"flood"}, textsOf(s.search(&pb.SearchRequest{User: "ana", Text: "inundation"})))
+		require.Equal(t, []string{"own"}, textsOf(s.searchOnce(byMeaning("burglary"))))
+		require.Equal(t, []string{"flood"}, textsOf(s.searchOnce(&pb.SearchRequest{User: "ana", Text: "inundation"})))
 		require.Equal(t, []string{"inundation", "burglary", "inundation"}, inputsOf(service.TakeCalls()))
 	})
 

@@ -25,7 +25,7 @@ func TestTheTrailShowsWhatWasCounted(t *testing.T) {
 	s.share("bo", ofLine("c", "motor", "storm"))
 	s.texts("ana", s.share("ana", ofLine("a", "marine", "storm"), ofLine("b", "marine", "storm"))...)
 	for _, user := range []string{"ana", "bo"} {
-		s.search(&pb.SearchRequest{User: user, Text: "storm", Facets: []string{"line"}, Limit: 1})
+		s.searchOnce(&pb.SearchRequest{User: user, Text: "storm", Facets: []string{"line"}, Limit: 1})
 	}
 	who := func(flags ...string) []string {
 		return strings.Split(strings.TrimSpace(picket(t, append([]string{"audit", "who", "--dir", c.Dir}, flags...)...)), "\n")[1:]

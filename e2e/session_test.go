@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/client"
 	pb "larkmoor.example/picket/gen/picket/v1"
@@ -153,7 +154,33 @@ func (s session) share(user string, documents ...*pb.Document) []string {
 }
 
 // search returns a complete answer, in which the writes of the tokens are searchable.
+//
+// Without tokens every earlier write is, since an index may lag and no test may bet that it won't. Yet a lagging index
+// must show nothing either. So it searches at once, and again when the index has caught up, and returns the first
+// answer if that had something which the second lacks. During a fault the index may never catch up: pass tokens then.
 func (s session) search(req *pb.SearchRequest, tokens ...string) *pb.SearchResponse {
+	s.t.Helper()
+	first := s.searchOnce(req, tokens...)
+	if len(tokens) > 0 || rig.IsDisturbed(s.t) {
+		return first
+	}
+	settled := s.searchOnce(proto.CloneOf(req), first.GetSnapshot())
+	isGone := func(early *pb.Result) bool {
+		return !slices.ContainsFunc(settled.GetResults(), func(late *pb.Result) bool {
+			rescored := proto.CloneOf(late)
+			rescored.Score = early.GetScore()
+			return proto.Equal(early, rescored)
+		})
+	}
+	isFull := settled.GetNextPageToken() != "" // newcomers may have crowded a result out
+	if first.GetTotal() > settled.GetTotal() || !isFull && slices.ContainsFunc(first.GetResults(), isGone) {
+		return first
+	}
+	return settled
+}
+
+// searchOnce is search for a test that counts readings. Without tokens it waits for nothing.
+func (s session) searchOnce(req *pb.SearchRequest, tokens ...string) *pb.SearchResponse {
 	s.t.Helper()
 	req.AtLeast, req.WaitForIndex, req.RequireComplete = tokens, len(tokens) > 0, true
 	found, err := s.Search(s.ctx(), req)
@@ -165,7 +192,7 @@ func (s session) search(req *pb.SearchRequest, tokens ...string) *pb.SearchRespo
 // allWrites returns a token that names every acknowledged write, for a search that must find what a command has written.
 func (s session) allWrites() string {
 	s.t.Helper()
-	return s.search(everything("nobody")).GetSnapshot()
+	return s.searchOnce(everything("nobody")).GetSnapshot()
 }
 
 // everything asks for all that a user may see, if that is at most 1,000 chunks.

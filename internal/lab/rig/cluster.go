@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -78,6 +79,8 @@ type Cluster struct {
 	dirs map[string]string
 	// startedAt has the address that each node had when its process started.
 	startedAt map[string]string
+	// disturbed is set from a fault until the cluster has been seen ready again.
+	disturbed atomic.Bool
 }
 
 // sparePorts are for the nodes that a test adds or moves, which would otherwise take another test's.
@@ -106,6 +109,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	c.Reload()
 	t.Cleanup(c.close)
+	running.Store(c, t.Name())
 	if options.Founder != "" {
 		for _, name := range c.All() {
 			c.StartBinary(options.Founder, name)
@@ -119,6 +123,7 @@ func Start(t testing.TB, options Options) *Cluster {
 }
 
 func (c *Cluster) close() {
+	running.Delete(c)
 	c.checker.Close()
 	for name, process := range c.processes {
 		select {
@@ -228,6 +233,7 @@ func (c *Cluster) WaitReady() {
 		err := status.WaitReady(round, c.Config)
 		cancel()
 		if err == nil {
+			c.disturbed.Store(c.network != nil && len(c.network.lifts) > 0)
 			return
 		}
 		require.NoError(c.t, ctx.Err(), "%v", err)

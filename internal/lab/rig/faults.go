@@ -5,7 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,9 +45,23 @@ func (c *Cluster) process(name string) *supervise.Process {
 	return process
 }
 
+// running has, for each cluster, the name of its test.
+var running sync.Map
+
+// IsDisturbed reports whether a cluster of a test, or of its parents, has had a fault since its last WaitReady.
+func IsDisturbed(t testing.TB) bool {
+	for c, test := range running.Range {
+		if c.(*Cluster).disturbed.Load() && strings.HasPrefix(t.Name()+"/", test.(string)+"/") {
+			return true
+		}
+	}
+	return false
+}
+
 // Kill ends nodes as a crash would, all at once.
 func (c *Cluster) Kill(names ...string) {
 	c.t.Helper()
+	c.disturbed.Store(true)
 	for _, name := range names {
 		require.NoError(c.t, c.process(name).Signal(syscall.SIGKILL))
 	}
@@ -67,6 +83,7 @@ func (c *Cluster) CutPower(names ...string) {
 // Stop stops nodes cleanly, one after another. Each must exit with 0.
 func (c *Cluster) Stop(names ...string) {
 	c.t.Helper()
+	c.disturbed.Store(true)
 	for _, name := range names {
 		process := c.process(name)
 		delete(c.processes, name)
@@ -77,6 +94,7 @@ func (c *Cluster) Stop(names ...string) {
 // Pause freezes nodes.
 func (c *Cluster) Pause(names ...string) {
 	c.t.Helper()
+	c.disturbed.Store(true)
 	for _, name := range names {
 		require.NoError(c.t, c.process(name).Pause())
 	}

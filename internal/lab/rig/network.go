@@ -64,6 +64,7 @@ func (c *Cluster) Hold(some, others []string) { c.cut(some, others, false) }
 
 func (c *Cluster) cut(some, others []string, lose bool) {
 	require.NotNil(c.t, c.network, "start the cluster with Options.Links")
+	c.disturbed.Store(true)
 	cut := proxy.Condition{From: slices.Clone(some), To: slices.Clone(others), Cut: true, Lose: lose}
 	c.network.lifts = append(c.network.lifts, c.network.Impose(false, proxy.BothWays(cut)...))
 }
