@@ -16,7 +16,7 @@ NEEDED_RELEASES := $(foreach release,$(EARLIER_RELEASES),$(if $(shell grep -rlw 
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build test s3 race race-packages race-shard race-cluster python faults demo lint typecheck release docs records proto
+.PHONY: build test s3 race race-build race-packages race-shard race-cluster python faults demo lint typecheck release docs records proto
 
 build:
 	go build -o bin/picket ./cmd/picket
@@ -37,7 +37,7 @@ bin/seaweedfs:
 # Of the shard's tests it runs those that search during changes, since the rest take it half an hour of CPU.
 # With more tests at once, it stalls a process for longer than a store's election takes.
 race: race-packages race-shard race-cluster
-race-packages race-shard race-cluster: export CGO_ENABLED := 1
+race-build race-packages race-shard race-cluster: export CGO_ENABLED := 1
 # By default the detector maps its memory afresh for each large buffer, and the page faults stall a replica for seconds.
 race-packages race-shard race-cluster: export GORACE := clear_shadow_mmap_threshold=67108864
 
@@ -47,12 +47,20 @@ race-packages:
 race-shard:
 	go test -race -count 1 -timeout 30m ./internal/index/shard -run 'During|Eras|Bound|Damage|Adopted|MergeIsMadeOnce|^TestAgreesWithNaiveTwin/^[0-5]-2000$$'
 
+# Compiles what race-packages and race-cluster run.
+race-build:
+	go test -race -run '^$$' ./client $(addprefix ./internal/,$(CONCURRENT))
+	go build -race -o bin/picket-race ./cmd/picket
+
+# The run's record and logs stay in RACE_DIR.
+RACE_DIR ?= $(CURDIR)/bin/race
 race-cluster:
 	go build -race -o bin/picket-race ./cmd/picket
-	rm -rf bin/race && mkdir bin/race
-	GORACE="$(GORACE) log_path=$(CURDIR)/bin/race/report" bin/picket-race chaos --dir bin/race/cluster --duration 1m --documents 400 --queries 40 --writes 20 \
+	rm -rf $(RACE_DIR) && mkdir $(RACE_DIR)
+	PICKET_ROOMY_DISK=$(RACE_DIR) GORACE="$(GORACE) log_path=$(RACE_DIR)/report" \
+		bin/picket-race chaos --dir $(RACE_DIR)/cluster --duration 1m --documents 400 --queries 40 --writes 20 \
 		--faults kill,restart,pause,pause-shard,partition,empty-disk,reshard,copies,load,holds
-	! cat bin/race/report.* 2>/dev/null
+	! cat $(RACE_DIR)/report.* 2>/dev/null
 
 # Lints the Python client, checks its types, and tests its built wheel against a real cluster. It needs micromamba.
 python: build $(PYTHON_TOOLS)
@@ -60,7 +68,7 @@ python: build $(PYTHON_TOOLS)
 	$(PYTHON_TOOLS)/ruff format --check $(RUFF_ARGS)
 	$(PYTHON_TOOLS)/mypy --strict --cache-dir bin/mypy clients/python/src examples
 	$(PYTHON_TOOLS)/python -m pip install --quiet --no-index --no-deps --no-build-isolation --force-reinstall ./clients/python
-	PICKET=$(CURDIR)/bin/picket $(PYTHON_TOOLS)/python -B -m pytest -q -p no:cacheprovider clients/python
+	PICKET=$(CURDIR)/bin/picket PICKET_ROOMY_DISK=$${TMPDIR:-/tmp} $(PYTHON_TOOLS)/python -B -m pytest -q -p no:cacheprovider clients/python
 
 # Runs the scripts that show the open bugs, each of which is expected to fail. It needs root and iproute2.
 faults: python $(foreach release,$(NEEDED_RELEASES),bin/picket-$(lastword $(subst =, ,$(release))))

@@ -49,9 +49,10 @@ Faults: ` + strings.Join(faults.Names(), ", ") + ".",
 			if report == nil {
 				return err
 			}
-			fmt.Fprintln(o.Out, "\nrecord:", o.Record)
+			err = errors.Join(printVerdict(o.Out, report), err)
+			fmt.Fprintln(o.Out, "record:", o.Record)
 			fmt.Fprintln(o.Out, "logs:  ", o.Dir)
-			return errors.Join(err, printVerdict(o.Out, report))
+			return err
 		},
 	}
 	flags := cmd.Flags()
@@ -102,12 +103,12 @@ func recordCommand(name, short string, run func(out io.Writer, record io.Reader)
 	}
 }
 
+// printVerdict gives the causes of a failure before the table, which is long.
 func printVerdict(out io.Writer, report *check.Report) error {
-	fmt.Fprintf(out, "\n%v\n", report)
 	if err := report.Err(); err != nil {
-		fmt.Fprintln(out, "FAIL")
+		fmt.Fprintf(out, "\nFAIL: %v\n\n%v\nFAIL\n", err, report)
 		return err
 	}
-	fmt.Fprintln(out, "PASS")
+	fmt.Fprintf(out, "\n%v\nPASS\n", report)
 	return nil
 }

@@ -38,8 +38,9 @@ type Report struct {
 	rules   [ruleCount]tally
 	partial atomic.Int64
 
-	mu      sync.Mutex // for out and recalls
+	mu      sync.Mutex // for out, firsts and recalls
 	out     io.Writer
+	firsts  [ruleCount]string // each rule's first violation
 	recalls map[string]*tally // by kind of user
 
 	terms                                    history.Terms
@@ -73,7 +74,9 @@ func (r *Report) judge(rule Rule, e *history.Event, ok bool, description string)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	_, _ = fmt.Fprintf(r.out, "%s of %q\n    %s from %v to %v %s, at %v: %.1000s\n", label, rule, e.Kind, e.Start, e.End, e.Gateway, e.Point, description)
+	violation := fmt.Sprintf("%s from %v to %v %s, at %v: %.1000s", e.Kind, e.Start, e.End, e.Gateway, e.Point, description)
+	r.firsts[rule] = cmp.Or(r.firsts[rule], violation)
+	_, _ = fmt.Fprintf(r.out, "%s of %q\n    %s\n", label, rule, violation)
 }
 
 func (r *Report) recall(kind string, found bool) {
@@ -128,7 +131,7 @@ func (r *Report) Progress() string {
 		r.searches, sum(r.refusedQueries), r.writes, sum(r.faultsRun), violations)
 }
 
-// Err says why the run fails, or is nil if it passes.
+// Err says why the run fails, or is nil if it passes. The broken rules come first, since the rest often follows from them.
 func (r *Report) Err() error {
 	var problems []error
 	fail := func(when bool, format string, args ...any) {
@@ -136,14 +139,17 @@ func (r *Report) Err() error {
 			problems = append(problems, fmt.Errorf(format, args...))
 		}
 	}
+	for rule := range ruleCount {
+		tested, failed := r.Count(rule)
+		fail(r.rules[rule].failedShare() > rules[rule].share, "%d of %d observations break %q, first %s", failed, tested, rule, r.firsts[rule])
+	}
 	complete := r.finish != nil && r.finish.Message == ""
 	fail(r.finish == nil, "the record stops before the end of its run")
 	if r.finish != nil {
 		fail(!complete, "the run was cut short: %s", r.finish.Message)
 	}
 	for rule := range ruleCount {
-		tested, failed := r.Count(rule)
-		fail(r.rules[rule].failedShare() > rules[rule].share, "%d of %d observations break %q", failed, tested, rule)
+		tested, _ := r.Count(rule)
 		due := !rules[rule].optional && (rules[rule].fault == "" || slices.Contains(r.terms.Faults, rules[rule].fault))
 		fail(complete && due && tested == 0, "nothing tested %q", rule)
 	}
