@@ -254,6 +254,8 @@ linters:
     forbidigo:
       analyze-types: true
       forbid:
+        - pattern: \.GetDiskUsage$
+          msg: ask package space, so that no test depends on how full its host is
         - pattern: ^(require|assert)\.Never
           msg: its condition can outlive the test; use watch.Never
         - pattern: ^content\.(Sealer\.Open.*|Blob\.(Document|Title|Metadata|Text|AppendPassage|AppendTerms))$

@@ -84,14 +84,6 @@ func TestConsoleInDailyUse(t *testing.T) {
 	})
 
 	run("a paused gateway leaves no old answer and no green light", func(t *testing.T, b tab) {
-		// The nodes use the host's disk, and one that is nearly full would rightly keep the light amber.
-		b.eval(`window.fetch = ((real) => async (url, init) => {
-			const reply = await real(url, init);
-			if (!url.endsWith("ClusterService/Status") || !reply.ok) return reply;
-			const status = await reply.json();
-			status.warnings = status.warnings?.filter((warning) => !/its disk is \d+% full/.test(warning));
-			return Response.json(status, {headers: {Date: reply.headers.get("Date")}});
-		})(fetch)`)
 		first := b.eval(`document.querySelector("#summary time").textContent`)
 		b.click(".why")
 		b.shows("#tab-cluster.good", "Cluster")

@@ -16,6 +16,7 @@ import (
 	"larkmoor.example/picket/internal/audit/copies"
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/durable"
+	"larkmoor.example/picket/internal/base/space"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -37,7 +38,7 @@ func (p *process) registerDisk() {
 
 // diskUsage is zero for a disk that can't tell.
 func (p *process) diskUsage() vfs.DiskUsage {
-	usage, _ := vfs.Default.GetDiskUsage(p.self.DataDir)
+	usage, _ := space.Of(p.self.DataDir)
 	return usage
 }
 

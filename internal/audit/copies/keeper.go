@@ -19,6 +19,7 @@ import (
 
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/base/space"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -148,7 +149,7 @@ func (k *Keeper) Write(_ context.Context, req *wire.WriteTrailRequest) (*wire.Wr
 		return nil, err
 	}
 	// A disk that can't tell its usage is left to refuse for itself.
-	usage, err := k.Data.FS.GetDiskUsage(k.Data.Path)
+	usage, err := space.In(k.Data.FS, k.Data.Path)
 	if err == nil && req.Gateway != k.Name && IsNearlyFull(usage) {
 		return nil, fmt.Errorf("the disk of %s is nearly full", k.Name)
 	}

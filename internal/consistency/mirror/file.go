@@ -19,6 +19,7 @@ import (
 
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/base/space"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -116,7 +117,7 @@ type pacedWriter struct {
 }
 
 func (w pacedWriter) Write(data []byte) (written int, _ error) {
-	disk, err := vfs.Default.GetDiskUsage(w.dir)
+	disk, err := space.Of(w.dir)
 	if err == nil && disk.AvailBytes < spareBytes+uint64(len(data)) {
 		err = fmt.Errorf("it would leave less than %d MiB free in %s", spareBytes>>20, w.dir)
 	}

@@ -15,6 +15,7 @@ import (
 	"larkmoor.example/picket/internal/audit/copies"
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/base/space"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -269,7 +270,7 @@ func (a *archiver) sendPiece(ctx context.Context, piece copies.Archived, data []
 func (a *archiver) takeOffNodes(ctx context.Context, segments []trail.Segment) error {
 	dir := a.keeper.Dir(a.Node.Name)
 	horizon := a.Clock.Now().Add(-a.settings.LocalTrail).UnixMicro()
-	if usage, err := dir.FS.GetDiskUsage(dir.Path); err == nil && usage.AvailBytes < usage.TotalBytes/roomyShare {
+	if usage, err := space.In(dir.FS, dir.Path); err == nil && usage.AvailBytes < usage.TotalBytes/roomyShare {
 		horizon = math.MaxInt64
 	}
 	var due []trail.Segment

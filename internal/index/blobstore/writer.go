@@ -10,6 +10,7 @@ import (
 
 	"larkmoor.example/picket/internal/base/durable"
 	"larkmoor.example/picket/internal/base/planted"
+	"larkmoor.example/picket/internal/base/space"
 	"larkmoor.example/picket/internal/schema/content"
 )
 
@@ -180,12 +181,11 @@ func (w *writer) needed(a addition) bool {
 
 // checkRoom keeps enough of the disk free for compaction to make more.
 func (d *Store) checkRoom() error {
-	var fs unix.Statfs_t
-	if err := unix.Statfs(d.dir, &fs); err != nil {
+	disk, err := space.Of(d.dir)
+	if err != nil {
 		return err
 	}
-	block := uint64(fs.Bsize)
-	if free := fs.Bavail * block; free < min(2*uint64(d.options.FileSize), fs.Blocks*block/16) {
+	if free := disk.AvailBytes; free < min(2*uint64(d.options.FileSize), disk.TotalBytes/16) {
 		return fmt.Errorf("%w: %d MiB are left under %s", errReserve, free>>20, d.dir)
 	}
 	return nil

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"larkmoor.example/picket/internal/base/space"
 )
 
 // Large merges are made on the disk or not at all, since memory could not hold them. One that has no room is put off,
@@ -52,13 +52,11 @@ func (r *room) note(err error, firstPause time.Duration) {
 
 // freeBytes returns what segments may take of a directory's disk. The directory need not exist yet.
 func freeBytes(dir string) int {
-	var disk unix.Statfs_t
-	err := unix.Statfs(dir, &disk)
+	disk, err := space.Of(dir)
 	if parent := filepath.Dir(dir); errors.Is(err, fs.ErrNotExist) && parent != dir {
 		return freeBytes(parent)
 	}
-	block := int(disk.Bsize) // 0 after an error
-	return max(0, int(disk.Bavail)*block-min(reservedBytes, int(disk.Blocks)*block/reservedShare))
+	return max(0, int(disk.AvailBytes)-min(reservedBytes, int(disk.TotalBytes)/reservedShare)) // both are 0 after an error
 }
 
 // A shortage is the error of work that needs so many more bytes of the disk.

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -11,12 +12,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/base/space"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/chaos/check"
 	"larkmoor.example/picket/internal/lab/chaos/history"
 )
 
 func build(t *testing.T, tags string) string {
+	t.Setenv(space.RoomyVariable, os.TempDir())
 	binary := filepath.Join(t.TempDir(), "picket")
 	output, err := exec.Command("go", "build", "-tags", tags, "-o", binary, "larkmoor.example/picket/cmd/picket").CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -24,19 +27,23 @@ func build(t *testing.T, tags string) string {
 }
 
 // small is a run that two cores can carry.
-// If the test fails, the run's record and logs are kept.
+// If the test fails, the run's record and logs are kept, and its story is told after the failure.
 func small(t *testing.T, binary string) Options {
 	dir, err := os.MkdirTemp("", "picket-chaos-")
 	require.NoError(t, err)
+	story, err := os.Create(filepath.Join(t.TempDir(), "story"))
+	require.NoError(t, err)
 	t.Cleanup(func() {
+		require.NoError(t, story.Close())
 		if t.Failed() {
-			t.Log("the record and the logs are in", dir)
+			told, _ := os.ReadFile(story.Name())
+			t.Logf("the record and the logs are in %s\n%s", dir, told)
 		} else {
 			require.NoError(t, os.RemoveAll(dir))
 		}
 	})
 	return Options{
-		Dir: dir, Record: filepath.Join(dir, "record"), Binary: binary, Out: t.Output(),
+		Dir: dir, Record: filepath.Join(dir, "record"), Binary: binary, Out: story,
 		Shape: cluster.Options{Shards: 2, Gateways: 2},
 		Seed:  1, Gap: 5 * time.Second, Duration: 30 * time.Second, Documents: 300, Queries: 60, Writes: 40,
 	}
@@ -47,7 +54,7 @@ func TestAShortRunKeepsEveryPromise(t *testing.T) {
 	o.Shape.Copies = 1
 	report, err := Run(t.Context(), o)
 	require.NoError(t, err)
-	t.Logf("\n%v", report)
+	fmt.Fprintln(o.Out, report)
 	require.NoError(t, report.Err())
 	for _, rule := range []check.Rule{check.Fresh, check.Allowed, check.Full, check.KeyEnds, check.KeyScope, check.InTrail, check.Explains} {
 		tested, _ := report.Count(rule)

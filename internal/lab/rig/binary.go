@@ -20,6 +20,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/base/space"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -30,6 +31,9 @@ var scratch string
 func Main(m *testing.M) {
 	var err error
 	if scratch, err = os.MkdirTemp("", "picket-test-"); err != nil {
+		panic(err)
+	}
+	if err := os.Setenv(space.RoomyVariable, scratch); err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(scratch) //nolint:errcheck // nobody is left to tell
