@@ -21,10 +21,10 @@ RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 build:
 	go build -o bin/picket ./cmd/picket
 
-# The tests of whole clusters come last, with the processors to themselves.
+# The tests of whole clusters come last, with the processors to themselves, and run even if others have failed.
 test:
-	go test -count 1 -timeout 60m $$(go list ./... | grep -v /e2e)
-	go test -count 1 -timeout 60m -p 1 ./e2e/...
+	go test -count 1 -timeout 60m $$(go list ./... | grep -v /e2e); packages=$$?; \
+	go test -count 1 -timeout 60m -p 1 ./e2e/... && exit $$packages
 
 # Tests the archive against a real S3 server. It needs micromamba.
 s3: bin/seaweedfs

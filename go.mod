@@ -2,6 +2,8 @@ module larkmoor.example/picket
 
 go 1.26.0
 
+ignore ./bin
+
 require (
 	connectrpc.com/connect v1.21.1
 	connectrpc.com/grpchealth v1.5.0
