@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// RoomyVariable, in the environment, names a directory whose file system is taken to have plenty of room. It is for the
+// RoomyVariable is in the environment, and names a directory whose file system is taken to have plenty of room. It is for the
 // processes that a test starts. In a test's own process, the file system of its temporary files always is.
 const RoomyVariable = "PICKET_ROOMY_DISK"
 
