@@ -1,5 +1,7 @@
 # Words in metadata
 
+The gap that is left under "Withheld values" has been closed: see [one overlay](one-overlay.md).
+
 **The problem.** A policy number that only metadata had found nothing. The catalog has a hash of each whole value, so it can't find "Jan Kowalski" by `claimant:Kowalski` either.
 
 ## Where the terms go

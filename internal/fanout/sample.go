@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/keyword"
@@ -64,6 +65,14 @@ func (s *Sampling) Draw(recheck Rechecker) (samples []keyword.Sample, settled bo
 		return nil, false
 	}
 	return s.ofAll.draw(recheck)
+}
+
+// TellWithheld is as in Search. It goes before a Draw at the same snapshot.
+func (s *Sampling) TellWithheld(snap *gate.Snapshot) {
+	s.ofSlice.search.TellWithheld(snap)
+	if s.ofAll != nil {
+		s.ofAll.search.TellWithheld(snap)
+	}
 }
 
 // TopUp asks for what the last draw lacked.

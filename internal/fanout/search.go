@@ -65,6 +65,9 @@ type Search struct {
 	need, due token.Pair
 	sources   []source
 	toppedUp  bool
+	// lostLabels is TellWithheld's, once hasLostLabels is set.
+	lostLabels    lostLabels
+	hasLostLabels bool
 	// lastTaken is the candidate that a ranking gave last.
 	lastTaken *Candidate
 

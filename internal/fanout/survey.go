@@ -49,7 +49,5 @@ func (s Survey) Chunks(term, count int) (chunks []*Candidate) {
 	return chunks
 }
 
-// Open is Search.Open for candidates from Chunks.
-func (s Survey) Open(ctx context.Context, chunks []*Candidate, chargeBytes func() error) (missing []*Candidate, err error) {
-	return s.sampler.search.Open(ctx, chunks, chargeBytes)
-}
+// Search returns the calls that the survey has made, through which its chunks are opened.
+func (s Survey) Search() *Search { return s.sampler.search }

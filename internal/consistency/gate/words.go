@@ -35,6 +35,21 @@ func (s *Snapshot) LabelsWithheldSince(revision uint64) (labels []*wire.Withheld
 	return labels
 }
 
+// LabelsChangedAfter is [mirror.Snapshot.LabelsChangedAfter].
+func (s *Snapshot) LabelsChangedAfter(revision uint64) []string {
+	return s.state.LabelsChangedAfter(revision)
+}
+
+// ValuesTakenAway returns what is withheld of a document that the user may see, if it has lost values that a shard may still have
+// indexed at a revision of the version store. Otherwise it returns nil. It steers a search, and allows nothing.
+func (s *Snapshot) ValuesTakenAway(doc string, revision uint64) *wire.WithheldLabel {
+	latest, ok := s.state.Latest(doc)
+	if !ok || latest.ValuesChanged <= revision || !latest.TakesValuesAway() {
+		return nil
+	}
+	return withheldLabel(content.Key{Doc: doc, ID: latest.Content}, latest.Title)
+}
+
 func withheldLabel(key content.Key, t mirror.Title) *wire.WithheldLabel {
 	values := t.WithheldValues
 	return &wire.WithheldLabel{

@@ -169,7 +169,7 @@ func (w wordSearch) planWords() []sets.Run {
 	x := w.part.segment.words().acquire()
 	defer x.Release()
 	switch postings := x.Postings(w.scorer.Terms); {
-	case postings > fewPostings, w.within.set, w.window.part != nil, w.scorer.Condition.Has(keyword.HasPrefix):
+	case postings > fewPostings, w.within.set, w.window.part != nil, w.withheld != nil, w.scorer.Condition.Has(keyword.HasPrefix):
 		return w.plan()
 	case postings > 0 && w.resolveWhere():
 		return w.wholePart()
@@ -186,7 +186,7 @@ func (w wordSearch) searchRuns(runs []sets.Run, least keyword.Points, collect in
 		collect = w.withRecency(least, collect)
 	}
 	if w.withheld != nil {
-		collect = w.withoutWithheld(least, collect)
+		collect = w.withoutWithheld(runs, least, collect)
 	}
 	x := w.part.segment.words().acquire()
 	defer x.Release()

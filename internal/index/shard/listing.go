@@ -71,7 +71,7 @@ func (l *lister) wantsMore() bool {
 
 // planRows is plan, for the current part.
 func (l *lister) planRows() []sets.Run {
-	if w, isListed := keyword.WordOf(l.req.Listing.Spelling); isListed {
+	if w, isListed := keyword.WordOf(l.req.Listing.Spelling); isListed && l.withheld == nil {
 		return l.planSpelling(&w)
 	}
 	if l.scorer != nil {

@@ -39,7 +39,7 @@ func (all phraseProofs) learn(q *keyword.Query, r *keyword.Reader) {
 // proves reports whether a row that is being collected surely has a phrase.
 func (w wordSearch) proves(phrase *keyword.Condition, row uint32) bool {
 	p := w.proofs[phrase]
-	if p == nil {
+	if p == nil || w.toldWithheld(row) != nil {
 		return false
 	}
 	if p.entered != w.part {

@@ -83,6 +83,9 @@ func (q *searcher) drawFromPart(lowest [][]drawn) {
 		}
 		lowest[i] = list
 	}
+	if q.withheld != nil {
+		q.drawByNames(lowest, x, runs)
+	}
 }
 
 // addDrawn puts those of q.drawn in a term's list that belong there. A tier may have sixteen times the rows that are

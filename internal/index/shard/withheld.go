@@ -102,15 +102,25 @@ func (w wordSearch) scoreText(row uint32) (points keyword.Points, matches bool) 
 	return points, matches
 }
 
-// withoutWithheld corrects the points that collect is given, and keeps back the rows that then have under the least.
-func (w wordSearch) withoutWithheld(least keyword.Points, collect inverted.Collect) inverted.Collect {
-	return func(row uint32, points keyword.Points) keyword.Points {
+// withoutWithheld corrects the points that collect is given, and keeps back the rows that then have under the least. It first
+// collects those of some runs that the postings may lack (withheld_names.go).
+func (w wordSearch) withoutWithheld(runs []sets.Run, least keyword.Points, collect inverted.Collect) inverted.Collect {
+	offer := func(row uint32, points keyword.Points) {
 		matches := true
 		if w.toldWithheld(row) != nil {
 			points, matches = w.scoreText(row)
 		}
 		if matches && points >= least {
 			least = collect(row, points)
+		}
+	}
+	offered := w.rowsWithNames(runs, w.mayMatchByNames)
+	for i := 0; i < len(offered) && !w.abandoned; i++ {
+		offer(offered[i], 0)
+	}
+	return func(row uint32, points keyword.Points) keyword.Points {
+		if _, wasOffered := slices.BinarySearch(offered, row); !wasOffered {
+			offer(row, points)
 		}
 		return least
 	}

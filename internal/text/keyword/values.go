@@ -65,6 +65,16 @@ func (r *Reader) ReadValues(single map[string]string, lists metadata.Lists) *Val
 // WithValues gives the chunk that has just been read its document's metadata, which may be nil.
 func (r *Reader) WithValues(v *Values) { r.values = v }
 
+// KeepOnlyValues takes the title and the text out of the current chunk.
+func (r *Reader) KeepOnlyValues() {
+	values := r.values
+	r.Read("", "")
+	r.values = values
+}
+
+// HasNames reports whether the current chunk's metadata has any name.
+func (r *Reader) HasNames() bool { return r.values != nil && len(r.values.names) > 0 }
+
 // all yields each value and item with its key, in the order of the keys.
 func (v *Values) all(yield func(key, value string) bool) {
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(v.single)), maps.Keys(v.lists))

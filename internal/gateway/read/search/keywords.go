@@ -73,8 +73,7 @@ func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q 
 	case q.mode == picketv1.SearchMode_SEARCH_MODE_VECTOR && len(req.Vector) == 0 && !s.embeds():
 		return refusal.Invalid("this cluster can't embed text: send a vector, or search by keyword")
 	case q.mode == picketv1.SearchMode_SEARCH_MODE_VECTOR:
-		q.vector, err = s.queryVector(ctx, req, req.Text)
-		return err
+		return s.parseMeaning(ctx, req, q)
 	}
 	minSimilarity := cmp.Or(req.MinSimilarity, keyword.MinSimilarity(s.Space.Dimensions))
 	text, err := readText(req.Text, req.Plain)
@@ -177,7 +176,7 @@ func (s *search) weighAndAsk(ctx context.Context) error {
 		err := s.read.At(ctx, func(snap *gate.Snapshot) {
 			hints := snap.Hints()
 			sameHints, s.hints, time = hints.Equal(s.hints), hints, snap.Token().Time
-			samples, settled = k.sampling.Draw(sampleRechecker{k, snap})
+			samples, settled = k.drawSamples(snap)
 		})
 		switch {
 		case err != nil:
@@ -209,7 +208,7 @@ func (s *search) weightsAreStale(snap *gate.Snapshot, hints mirror.Hints) bool {
 	if k == nil || k.sampling == nil || k.unweighed {
 		return false
 	}
-	samples, settled := k.sampling.Draw(sampleRechecker{k, snap})
+	samples, settled := k.drawSamples(snap)
 	k.samples = samples
 	return !settled || !hints.Equal(s.hints) || !bytes.Equal(k.terms.Weigh(samples), k.weights)
 }
@@ -230,6 +229,11 @@ func (s *search) reweigh(ctx context.Context, v *verdict, mayAsk bool) error {
 	s.keywords.reweighed++
 	s.keywords.scorer = nil
 	return s.weighAndAsk(ctx)
+}
+
+func (k *keywords) drawSamples(snap *gate.Snapshot) (samples []keyword.Sample, settled bool) {
+	k.sampling.TellWithheld(snap)
+	return k.sampling.Draw(sampleRechecker{k, snap})
 }
 
 // A sampleRechecker is a fanout.Rechecker for one snapshot.

@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/fingerprint"
 	"larkmoor.example/picket/internal/text/keyword"
 )
 
@@ -26,7 +28,7 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 		for _, doc := range slices.Sorted(maps.Keys(n.states[n.indexed])) {
 			f := n.states[n.indexed][doc]
 			for chunk := uint32(0); int(chunk) < len(f.scores) && n.layout.Home(doc) == n.number; chunk++ {
-				f.read(r, chunk)
+				f.read(r, chunk, wire.WithheldLabels(nil).With(req.Withheld...).With(req.Selection.GetWithheld()...))
 				do(doc, f.blob.Key().ID, chunk)
 			}
 		}
@@ -59,9 +61,10 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 	return encode(resp), nil
 }
 
-func (f file) read(r *keyword.Reader, chunk uint32) {
+func (f file) read(r *keyword.Reader, chunk uint32, told wire.WithheldLabels) {
+	withheld := markset.Values{Exact: string(fingerprint.Union(f.withheld, told[f.blob.Key().ID].GetExactValues()))}
 	r.Read("", f.blob.Document().Chunks[chunk].Text)
-	r.WithValues(r.ReadValues(f.blob.Metadata(), nil))
+	r.WithValues(r.ReadValues(withheld.OutOf(f.blob.Metadata()), nil))
 }
 
 // wantsChunk obeys only a request's filter, and what it says of earlier pages.

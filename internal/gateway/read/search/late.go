@@ -12,7 +12,6 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/schema/content"
-	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/text/keyword"
 	"larkmoor.example/picket/internal/text/metadata"
 )
@@ -29,56 +28,11 @@ func (q *query) goesByValues() bool {
 	return len(q.where) > 0 || q.order != nil && q.order.Key != "" || q.recency != nil || q.keywords != nil && q.keywords.terms.Condition != nil
 }
 
-// admitPatched adds to patched the unseen documents that the user may see and that were patched during the search, unknown to the
-// shards that answered found. They are to be opened through opener.
-func (s *search) admitPatched(patched *verdict, found, opener *fanout.Search, seen contentSet) {
-	snap := patched.snapshot
-	snap.RelabelledUntil(found.OldestVersions(), found.VersionsOf, func(doc string, _ uint64, isPatch bool) bool {
-		partition := keys.Partition(doc)
-		if !isPatch || found.VersionsOf(partition) < s.began || !opener.Covers(partition) || !s.isWithin(snap, doc) {
-			return false
-		}
-		if key, chunk := snap.FirstChunk(doc); seen.add(key.ID) {
-			c := opener.Propose(key, chunk)
-			if passage, ok := snap.Admit(key, chunk, &c.Text); ok {
-				patched.add(c, passage)
-			}
-		}
-		return false
-	})
-}
-
 func (v *verdict) add(c *fanout.Candidate, passage gate.Passage) {
 	v.winners, v.passages = append(v.winners, c), append(v.passages, passage)
 }
 
-// recheckPatched sets aside for mergeLate the patched documents that are not among the winners.
-func (s *search) recheckPatched(v *verdict) {
-	v.patched = &verdict{snapshot: v.snapshot}
-	if s.judgesPatched() && !s.isFullByVectors(v) && s.found.OldestVersions() < v.versions() {
-		s.admitPatched(v.patched, s.found, s.found, contentsOf(v.winners))
-	}
-}
-
 func (v *verdict) versions() uint64 { return v.snapshot.Token().Pair[token.Versions].Revision }
-
-// recheckPatchedForCount sets aside for countPatched the patched documents that a count's lists or the results' lack, unless the
-// verdict already waits for the shards.
-func (s *search) recheckPatchedForCount(v *verdict, seen contentSet) {
-	if !s.judgesPatched() {
-		return
-	}
-	c := v.count
-	for _, found := range s.openers() {
-		if s.noteRelabelled(v, found); v.relabelled > 0 {
-			return
-		}
-	}
-	c.patched.snapshot = v.snapshot
-	for _, found := range s.openers() {
-		s.admitPatched(&c.patched, found, s.tally.Search, seen)
-	}
-}
 
 // noteUnshown sets aside for mergeLate a document that a count has admitted and the results lack, if this page has room
 // for it. Those that are sure to pass the filter can fill the page, and then no more are needed.

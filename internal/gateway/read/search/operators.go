@@ -58,6 +58,10 @@ func (t typedText) describeOperators() (sentences []string) {
 	if t.expr != nil {
 		sentences = append(sentences, "Searched as "+t.expr.String()+".")
 	}
+	return append(sentences, t.describeUnread()...)
+}
+
+func (t typedText) describeUnread() (sentences []string) {
 	if t.unread.Cause != nil {
 		sentences = append(sentences, "Searched as plain words, since "+t.unread.Cause.Error()+".")
 	} else if len(t.unread.Words) > 0 {
@@ -69,7 +73,7 @@ func (t typedText) describeOperators() (sentences []string) {
 // interpreted says how the text was read, unless as plain words.
 func (s *search) interpreted() string {
 	if s.keywords == nil {
-		return ""
+		return s.unobeyed
 	}
 	sentences := append(s.keywords.text.describeOperators(), describeSynonyms(s.keywords.synonyms)...)
 	if s.lacksPostings() {

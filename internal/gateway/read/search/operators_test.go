@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func TestAPrefixThatIsCountedInOutdatedPostingsIsPartial(t *testing.T) {
@@ -80,4 +81,36 @@ func TestAChunkWithAGluedLabelIsFoundInPostingsOfEitherFormat(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASearchByVectorNamesTheSignsThatItCannotObey(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.put("x", "a", 1, 0.9)
+		var embedded []float32
+		s.tamper = func(req *wire.ShardSearchRequest) { embedded = req.Vector }
+		ask := func(req *request) (interpreted string, _ []float32) {
+			req.User, req.Mode = "ana", picketv1.SearchMode_SEARCH_MODE_VECTOR
+			resp, err := s.service.Search(s.t.Context(), req)
+			require.NoError(s.t, err)
+			return resp.Interpreted, embedded
+		}
+		for text, sign := range map[string]string{
+			"flood -cargo": "cargo", "flood AND roof": "AND", "flood subsid*": "subsid*", "flood line:marine": "line:", "flood NEAR roof": "NEAR",
+			"+flood": "+flood", `“burst pipe”`: "quotation marks", "(flood OR roof": "plain words",
+		} {
+			for _, vector := range [][]float32{nil, anyVector} {
+				interpreted, _ := ask(&request{Text: text, Vector: vector})
+				require.Contains(s.t, interpreted, sign, text)
+			}
+			interpreted, _ := ask(&request{Text: text, Plain: true})
+			require.Empty(s.t, interpreted, text)
+		}
+		interpreted, ofFlood := ask(&request{Text: "flood"})
+		require.Empty(s.t, interpreted)
+		_, withoutCargo := ask(&request{Text: "flood -cargo"})
+		require.Equal(s.t, ofFlood, withoutCargo, "an excluded word is not sought")
+
+		_, err := s.service.Search(s.t.Context(), &request{User: "ana", Text: "subsid*", Mode: picketv1.SearchMode_SEARCH_MODE_VECTOR})
+		require.ErrorContains(s.t, err, "search by keyword")
+	})
 }

@@ -25,7 +25,9 @@ type query struct {
 	vector    []float32
 	keywords  *keywords
 	thesaurus thesaurus
-	limit     int
+	// unobeyed names the operators and phrases in the text of a search by a vector alone.
+	unobeyed string
+	limit    int
 	selection
 	// order is nil unless documents are sorted or browsed, and tally unless they are counted.
 	order *metadata.Order

@@ -35,6 +35,10 @@ type verdict struct {
 	undecided bool
 	// relabelled is a revision of the version store without which some shard may have missed a document, or else 0.
 	relabelled uint64
+	// doubtsCorrections says that the search's corrections may not hold at the snapshot. mayHaveTypos has a chunk of each
+	// document that a patch may have given one of the words that they replace.
+	doubtsCorrections bool
+	mayHaveTypos      *verdict
 	// unchecked has the documents that the search may filter or sort by values which are still in doubt.
 	unchecked []gate.Unchecked
 	// tooManyTexts says that the documents can't be sorted.
@@ -78,12 +82,9 @@ func (s *search) recheck(ctx context.Context) (*verdict, error) {
 			}
 		}
 		s.recheckNeighbours(v)
-		s.recheckPatched(v)
 		s.recheckTally(v)
-		if !s.isFullByVectors(v) {
-			s.noteRelabelled(v, s.found)
-		}
-		s.recheckWitnesses(snap)
+		s.overlayResults(v, v.winners)
+		s.recheckCorrections(v)
 		if len(v.winners) == s.limit {
 			v.minScore = v.winners[s.limit-1].Score
 		}
@@ -105,9 +106,7 @@ func isAhead(reflects [2]uint64, snap *gate.Snapshot) bool {
 
 // drop tells a candidate's shard as much as the snapshot knows of why it failed.
 func (s *search) drop(snap *gate.Snapshot, c *fanout.Candidate) {
-	if _, isPatched := snap.Patched(c.Key); isPatched {
-		s.noteOvertaken(c.Doc)
-	}
+	s.noteIfPatched(snap, c.Key)
 	if !s.mayDrop(snap) {
 		return
 	}

@@ -41,6 +41,9 @@ type file struct {
 	patched uint64
 	// isCleared says that its title and values have been compared with its retracted chunks, and repeat none.
 	isCleared bool
+	// withheld has the values that the comparison has found after all, at the revision withheldAt.
+	withheld   fingerprint.Marks
+	withheldAt uint64
 }
 
 func (f file) shows(chunk uint32) bool {
@@ -265,6 +268,9 @@ func (s *script) newMirror(revision uint64) *mirror.Mirror {
 		}
 		if f.isCleared {
 			v.Marked, v.TitleCheck = keys.RetractedExtent(v), &wire.TitleCheck{RetractedChunks: uint32(len(f.retracted))}
+		}
+		if f.withheld != nil {
+			v.WithheldValues, v.Written = f.withheld, f.withheldAt
 		}
 		if f.patched > 0 {
 			v.Number, v.Written, v.TextSince = f.patched, f.patched, 1

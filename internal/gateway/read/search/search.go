@@ -38,10 +38,7 @@ type search struct {
 	refencedForText bool
 	// awaited is what the shards' answers reflected when that was last done.
 	awaited [2]uint64
-	// began is the revision of the version store at its first fence.
-	began uint64
-	// overtaken has the documents that shards proposed or listed, and that a patch may have kept out of its results.
-	overtaken map[string]bool
+	overlay
 	// leftToShards is a revision of the version store whose late documents it could not read, or 0.
 	leftToShards uint64
 	// hasCompared says that compareUnchecked has run.
@@ -54,9 +51,8 @@ type search struct {
 	charged int
 	// shown is the verdict of its answer.
 	shown *verdict
-	// corrected has what its words were corrected to. lostWitness says that the latest recheck failed one of their witnesses.
-	corrected   visibleWords
-	lostWitness bool
+	// corrected has what its words were corrected to.
+	corrected visibleWords
 }
 
 func (s *search) run(ctx context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {

@@ -138,11 +138,20 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 		}
 		v.tooManyTexts = s.hasTooManyTexts(snap, &s.listing)
 		s.recheckNeighbours(v)
-		s.recheckPatched(v)
 		s.recheckTally(v)
-		s.noteRelabelled(v, s.found)
-		s.recheckWitnesses(snap)
+		s.overlayResults(v, s.withBestChunks())
+		s.recheckCorrections(v)
 	})
+}
+
+// withBestChunks returns the winners that are sure to be their documents' best chunks. A patch may have made another chunk better.
+func (s *sortedSearch) withBestChunks() (sure []*fanout.Candidate) {
+	for _, d := range s.winners {
+		if s.keywords == nil || !d.IsFollowed() {
+			sure = append(sure, d.Candidate())
+		}
+	}
+	return sure
 }
 
 // nextStep does the next thing that the verdict calls for, and reports whether to recheck again. Otherwise every winner

@@ -89,7 +89,7 @@ func (s *search) recheckTally(v *verdict) {
 	t, snap := s.tally, v.snapshot
 	if t != nil && t.Listing != nil {
 		s.noteExempt(snap, t.Search)
-		defer s.noteRelabelled(v, t.Search)
+		defer s.differenceOf(v, t.Search)
 	}
 	if t == nil || s.needsListing(v) || t.needsFence(snap) {
 		return
@@ -125,7 +125,7 @@ func (s *search) recheckTally(v *verdict) {
 	}
 	c.addToOpen(c.followed)
 	c.addUnseen(v, seen) // a replica that is further on than the one that listed may have found a winner
-	s.recheckPatchedForCount(v, seen)
+	s.overlayCount(v, seen)
 	c.doubted, c.listed = len(c.toOpen.winners)+len(doubted), doubted
 	for i := range c.values {
 		c.values[i].FacetValue = t.Values[i]

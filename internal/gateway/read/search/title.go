@@ -15,7 +15,7 @@ import (
 // If the title or a value is withheld, it asks again, and tells the shard so. To wait would show that the query matched it.
 //
 // Every retraction of a chunk has an innocent title cleared, but a shard that has missed both steps still has it right.
-// So a search waits for a cleared title only if a shard is between the two (relabelled.go), or a winner's score proves to be wrong.
+// So a search waits for a cleared title only if a shard is between the two (overlay.go), or a winner's score proves to be wrong.
 
 // titleTimeout bounds that wait. After it, the answer is partial.
 const titleTimeout = 2 * time.Second

@@ -135,3 +135,37 @@ func TestALaterPageNamesNoCorrectionThatItCannotConfirm(t *testing.T) {
 		})
 	}
 }
+
+func TestACorrectionIsAWordOfAVisibleChunk(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.put("the roof was damaged and the cellar flooded", "a", 1, 0)
+		s.put("a flood", "secret", 1, 0)
+		for typed, want := range map[string][]string{"damageab": nil, "flodo": nil, "celar": {"cellar"}, "floodde": {"flooded"}} {
+			resp, err := s.service.Search(s.t.Context(), &request{User: "ana", Text: typed, RequireComplete: true})
+			require.NoError(s.t, err)
+			var offered []string
+			for _, c := range resp.Corrections {
+				offered = append(offered, c.Words...)
+			}
+			require.Equal(s.t, want, offered, typed)
+			require.Len(s.t, resp.Results, len(want), typed)
+		}
+	})
+}
+
+func TestALaterPageNamesNoCorrectionOfWhichOnlyAnotherFormIsLeft(t *testing.T) {
+	runScript(t, func(s *script) {
+		for _, id := range []string{"flood", "flooded one", "flooded two"} {
+			s.put(id, "a", 1, 0)
+		}
+		req := &request{User: "ana", Text: "flodo", Limit: 1}
+		first, err := s.service.Search(s.t.Context(), req)
+		require.NoError(s.t, err)
+		require.Equal(s.t, []string{"flood"}, first.Corrections[0].Words)
+		s.move("flood", "secret")
+		req.PageToken = first.NextPageToken
+		second, err := s.service.Search(s.t.Context(), req)
+		require.NoError(s.t, err)
+		require.Empty(s.t, second.Corrections)
+	})
+}
