@@ -87,6 +87,7 @@ var keyKinds = []struct {
 	{"DueTimeKey", token.Versions, keys.DueTimeKey, clustersOwn},
 	{"ReleasedKey ClockResetKey", token.Versions, keys.ReleasedKey, clustersOwn},
 	{"SynonymsKey", token.Permissions, keys.SynonymsKey, onlyReplayed},
+	{"ModelKey", token.Permissions, keys.ModelKey("m"), onlyReplayed},
 	{"GapsPrefix", token.Versions, keys.GapsPrefix, clustersOwn},
 
 	{"Folders Principals FactPrefix FactKey HoldPrefix", token.Permissions, keys.FactPrefix("user:u"), fate{true, "listFacts"}},
