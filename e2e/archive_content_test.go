@@ -120,8 +120,7 @@ func TestAFeedMaySendAVersionAgainWithTheVectorsThatARestoreDropped(t *testing.T
 	mustRun(t, "restore", "--dir", c.Dir, backup)
 	mustRun(t, "catch-up", "--dir", c.Dir, disks)
 	serveAgain(t, c)
-	s.put(d)
-	found, err := s.Search(s.ctx(), &pb.SearchRequest{User: "ana", Vector: d.Chunks[0].Vector, WaitForIndex: true})
+	found, err := s.Search(s.ctx(), &pb.SearchRequest{User: "ana", Vector: d.Chunks[0].Vector, AtLeast: []string{s.put(d)}, WaitForIndex: true})
 	require.Len(t, found.GetResults(), 1, err)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/keyword"
 )
@@ -68,9 +69,11 @@ func TestANodeWithoutPostingsSearchesByVectorAndRefusesWords(t *testing.T) {
 	require.FileExists(t, saved[0])
 }
 
-// This process has no record of the cluster's protocol, so its nodes write the last format.
 func TestPostingsOfTheLastFormatSaySo(t *testing.T) {
-	w := newWorld(t)
+	own := protocol.Own
+	protocol.Own.Oldest = wire.PostingsProtocol - 1 // so that the nodes write that format
+	t.Cleanup(func() { protocol.Own = own })
+	w := newWorldAlone(t)
 	blob := sealer.Encode(1, &picketv1.Document{Id: "a", Chunks: []*picketv1.Chunk{{Text: "text"}}})
 	w.send(blob, shard0...)
 	w.save("a", &wire.Version{Number: 1, Content: 1, Chunks: 1})
