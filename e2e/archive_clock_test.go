@@ -1,11 +1,15 @@
 package e2e
 
 import (
+	"errors"
+	"path/filepath"
 	"regexp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/lab/rig"
 )
 
 func TestAGatewaysClockDoesNotDateTheArchive(t *testing.T) {
@@ -35,4 +39,47 @@ func TestAGatewaysClockDoesNotDateTheArchive(t *testing.T) {
 		c.WaitReady()
 		s.sees("ana", "memo", true, s.allWrites())
 	}
+}
+
+// gapOf returns the times between which a release says that the permission store may lack writes.
+func gapOf(t *testing.T, c *rig.Cluster) (from, to time.Time) {
+	_, err := rig.Run(t, "release", "--dir", c.Dir)
+	require.Error(t, err)
+	said := err.Error()
+	times := regexp.MustCompile(`permission store may lack .* from (\S+) to (\S+)\.`).FindStringSubmatch(said)
+	require.Len(t, times, 3, said)
+	from, fromErr := time.Parse(time.RFC3339, times[1])
+	to, toErr := time.Parse(time.RFC3339, times[2])
+	require.NoError(t, errors.Join(fromErr, toErr))
+	return from, to
+}
+
+// The store's clock is ahead for a backup and for its last surviving write, and behind when it finds a loss.
+func TestAStoresClockShortensNoGap(t *testing.T) {
+	t.Parallel()
+	c, s := startSmallSite(t)
+	s.share("ana", doc("memo", "flood"))
+	for _, name := range []string{"permissions-0", "versions-0"} {
+		c.Stop(name)
+		c.StartWith(name, "--clock-offset", "3h")
+	}
+	s.permit("doc:memo viewer user:bo")
+	backup := filepath.Join(t.TempDir(), "backup")
+	mustRun(t, "backup", "--dir", c.Dir, backup)
+	c.Kill("permissions-0", "versions-0")
+	goBack := c.CopyDisk("permissions-0")
+	c.Start("permissions-0", "versions-0")
+	c.WaitReady()
+	revoked := time.Now()
+	s.permit("-doc:memo viewer user:ana")
+	c.Kill("permissions-0")
+	goBack()
+	c.StartWith("permissions-0", "--clock-offset", "-3h")
+	from, to := gapOf(t, c)
+	require.WithinRange(t, revoked.Truncate(time.Second), from, to)
+
+	restored, _ := startSmallSite(t)
+	mustRun(t, "restore", "--dir", restored.Dir, backup)
+	from, to = gapOf(t, restored)
+	require.WithinRange(t, revoked.Truncate(time.Second), from, to)
 }

@@ -520,9 +520,9 @@ func TestDestroyingEveryNodeLosesNoWriteThatIsTenSecondsOld(t *testing.T) {
 }
 
 // The stores then use the same revisions again, in the same history.
-func TestAnArchiveStartsAnewIfEveryNodeHasGoneBack(t *testing.T) {
+func TestOnlyTheOperatorStartsAnArchiveAnewIfEveryNodeHasGoneBack(t *testing.T) {
 	t.Parallel()
-	t.Run("unasked", func(t *testing.T) { testArchiveAfterGoingBack(t, false) })
+	t.Run("once its gateway has stopped shipping", func(t *testing.T) { testArchiveAfterGoingBack(t, false) })
 	t.Run("once it is mounted again", func(t *testing.T) { testArchiveAfterGoingBack(t, true) })
 }
 
@@ -557,10 +557,16 @@ func testArchiveAfterGoingBack(t *testing.T, isAway bool) {
 	}
 	if isAway {
 		require.NoError(t, os.Rename(a.dir+".unmounted", a.dir))
-		mustRun(t, a.start(old)...)
 	} else {
-		awaitArchive(t, old)
+		awaitWarning(t, old, "is ahead of the")
+		picketFails(t, "picket archive stop", a.start(old)...)
+		drill, s := startSmallSite(t)
+		mustRun(t, a.restore(drill)...)
+		serveUnfenced(t, drill)
+		require.ElementsMatch(t, []string{"a lost wording", "a memo"}, s.texts("ana"), "the archive is as the lost writes left it")
+		mustRun(t, "archive", "stop", "--dir", old.Dir)
 	}
+	require.Contains(t, mustRun(t, a.start(old)...), "starts anew")
 	old.Kill(old.All()...)
 
 	c, s := startSite(t, smallClusterWith(cluster.Embedding{}))

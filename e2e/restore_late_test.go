@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -51,27 +50,6 @@ func TestALateCatchUpWallsOffWhatCameAndLeft(t *testing.T) {
 	mustRun(t, "catch-up", "--dir", c.Dir, "--apply", inputFile(t, "settled.jsonl", `{"picket_restrictions":1}`))
 	serveAgain(t, c)
 	require.Equal(t, []string{"soup"}, s.texts("ana"))
-}
-
-func TestAnArchiveWithoutPeriodsIsGivenTheClusters(t *testing.T) {
-	t.Parallel()
-	a := newArchive(t)
-	c, _ := startSmallSite(t)
-	mustRun(t, a.start(c, "--keep", "8760h")...)
-	periods := filepath.Join(a.dir, "periods-1") // release 0.3.0 wrote none
-	c.Kill("gateway-0")
-	require.NoError(t, os.RemoveAll(periods))
-	c.Start("gateway-0")
-	c.WaitReady()
-	rig.Eventually(t, "the gateway has saved the periods", func() bool {
-		saved, _ := filepath.Glob(periods + "/[0-9]*") // the pattern is well formed
-		return len(saved) > 0
-	})
-
-	require.NoError(t, os.RemoveAll(periods))
-	mustRun(t, "archive", "stop", "--dir", c.Dir)
-	a.awaitTold(t, c)
-	require.Contains(t, mustRun(t, a.start(c)...), "for 8760h")
 }
 
 func TestASecondStopKeepsWhatTheFirstArchiveIsOwed(t *testing.T) {

@@ -116,7 +116,10 @@ func TestAnArchiveRemembersHowLongItIsKept(t *testing.T) {
 	t.Parallel()
 	a := newArchive(t)
 	old, _ := startSmallSite(t)
-	mustRun(t, a.start(old, "--keep", "8760h")...)
+	mustRun(t, a.start(old, "--keep", "1h")...)
+	mustRun(t, a.start(old, "--keep", "8760h")...) // no snapshot follows this
+	mustRun(t, "archive", "stop", "--dir", old.Dir)
+	require.Contains(t, mustRun(t, a.start(old)...), "for 8760h")
 	old.Kill(old.All()...)
 	c, _ := startSmallSite(t)
 	mustRun(t, a.restore(c)...)

@@ -66,14 +66,25 @@ type agentState struct {
 	subject string
 	// completeUntil is the time before which it has every write, in microseconds since 1970.
 	completeUntil int64
-	owed          int
-	problem       error
+	// since is when this gateway first knew that. Its monotonic reading keeps a clock that is behind from hiding a lag.
+	since   time.Time
+	owed    int
+	problem error
 	// isUnread says that this gateway has yet to read the archive, so that completeUntil is only when it began to try.
 	isUnread bool
 }
 
 func (a *Agent) unreadState(subject string) *agentState {
-	return &agentState{subject: subject, completeUntil: a.Clock.Now().UnixMicro(), isUnread: true}
+	return &agentState{subject: subject, completeUntil: a.Clock.Now().UnixMicro(), since: time.Now(), isUnread: true}
+}
+
+// noteProgress takes the state of an archive that has been read, or of a standby.
+func (a *Agent) noteProgress(state agentState) {
+	state.since = time.Now()
+	if last := a.state.Load(); last != nil && last.completeUntil == state.completeUntil {
+		state.since = last.since
+	}
+	a.state.Store(&state)
 }
 
 func (a *Agent) lag() time.Duration {
@@ -81,7 +92,7 @@ func (a *Agent) lag() time.Duration {
 	if state == nil {
 		return 0
 	}
-	lag := max(0, a.Clock.Now().Sub(time.UnixMicro(state.completeUntil)))
+	lag := max(time.Since(state.since), a.Clock.Now().Sub(time.UnixMicro(state.completeUntil)))
 	if state.isUnread && (state.problem != nil || lag > lagWarning) { // so a restart clears no alert
 		return a.Clock.Now().Sub(time.Unix(0, 0))
 	}
@@ -358,5 +369,5 @@ func (a *archiving) noteHead(head *wire.ArchiveEntry) {
 	if head.Writer != a.Name { // snapshots are the shipper's to worry about
 		a.snapshotProblem.Store(nil)
 	}
-	a.state.Store(&agentState{subject: a.subject(), completeUntil: head.CompleteUntil, owed: countOwed(head)})
+	a.noteProgress(agentState{subject: a.subject(), completeUntil: head.CompleteUntil, owed: countOwed(head)})
 }

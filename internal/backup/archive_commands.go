@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/archive"
-	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
@@ -88,6 +87,7 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 		return err
 	}
 	settings, err := readJSON[archive.Settings](ctx, s, keys.ArchiveKey)
+	wasStopped := settings == nil
 	if settings = cmp.Or(settings, &archive.Settings{URL: location.URL}); err != nil || settings.URL != location.URL {
 		return cmp.Or(err, fmt.Errorf("the cluster has an archive at %s: run picket archive stop first", settings.URL))
 	}
@@ -99,6 +99,9 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 		return err
 	}
 	if settings.Periods, err = log.settlePeriods(ctx, periods, settings.Periods); err != nil {
+		return err
+	}
+	if err := log.startIfAhead(ctx, s, at.History, wasStopped); err != nil {
 		return err
 	}
 	if settings.Access, err = log.seal(ctx, s); err != nil {
@@ -119,7 +122,9 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 	if location.SessionToken != "" {
 		s.Say("These credentials are temporary. Run this command again with new ones before they expire.")
 	}
-	err = log.awaitRestorable(ctx, s, hasVersions(at))
+	err = log.awaitRestorable(ctx, s, func(head *wire.ArchiveEntry) bool {
+		return hasVersions(at)(head) && (head.Periods == nil || periodsOf(head) == settings.Periods) // a gateway of 0.3.1 gives none
+	})
 	if err == nil {
 		s.Say("The gateways keep the archive at %s, with a snapshot every %v, for %v.", log.URL, settings.SnapshotEvery, settings.Keep)
 	}
@@ -245,63 +250,4 @@ func StopArchive(ctx context.Context, s *operator.Session, isLost bool) error {
 	s.Say("Nothing more is added to %s, or deleted from it, and it can no longer fence this cluster. "+
 		"It may have the only copy of the older audit trail.", settings.URL)
 	return nil
-}
-
-// VerifyArchive reads every object that a restore could need, and says which times can be restored.
-func VerifyArchive(ctx context.Context, url, keyFile string) (string, error) {
-	log, err := openArchive(ctx, url, keyFile)
-	if err != nil {
-		return "", err
-	}
-	snapshots, damage, err := log.snapshots(ctx)
-	if err = cmp.Or(err, damage); err != nil || len(snapshots) == 0 {
-		return "", cmp.Or(err, errNoSnapshot)
-	}
-	head, err := log.head(ctx, nil)
-	if err != nil {
-		return "", err
-	}
-	since, err := log.checkFrom(ctx, snapshots, head)
-	if errors.Is(err, errAllPruned) {
-		return VerifyArchive(ctx, url, keyFile)
-	} else if err != nil {
-		return "", err
-	}
-	if len(head.Owed) > 0 {
-		return "", fmt.Errorf("%s lacks the content of %d documents, which the cluster could not read, so a restore would too: "+
-			"if the cluster runs, bring its index nodes back", log.URL, len(head.Owed))
-	}
-	if err := verifyTrails(ctx, log.Archive); err != nil {
-		return "", err
-	}
-	since = (since + 999) / 1000 * 1000 // it is printed in milliseconds, and must not be cut to a time before the snapshot
-	return fmt.Sprintf("%s is sound, and can be restored to any time from %s to %s.",
-		log.URL, trail.FormatTime(since), trail.FormatTime(max(since, head.CompleteUntil))), nil
-}
-
-var errAllPruned = errors.New("every snapshot has been pruned since the listing")
-
-// checkFrom reads each snapshot and the log up to the next, and returns the earliest time that can be restored.
-func (l archiveLog) checkFrom(ctx context.Context, snapshots []*wire.ArchiveEntry, head *wire.ArchiveEntry) (since int64, _ error) {
-	check := func(e *wire.ArchiveEntry) error { return l.checkParts(ctx, e) }
-	since = snapshots[0].Written
-	for i, snapshot := range snapshots {
-		next := append(snapshots[i+1:], head)[0]
-		err := cmp.Or(check(snapshot), l.walk(ctx, placeOf(snapshot), next.Number, check))
-		switch isPruned := errors.Is(err, archive.ErrMissing) && l.isPruned(ctx, snapshot); {
-		case (isPruned || errors.Is(err, errBreak)) && next != head:
-			since = next.Written
-		case isPruned:
-			return 0, errAllPruned
-		case err != nil:
-			return 0, err
-		}
-	}
-	return since, nil
-}
-
-// isPruned reports whether only later snapshots are left. Pruning deletes a snapshot before anything that it needs.
-func (l archiveLog) isPruned(ctx context.Context, snapshot *wire.ArchiveEntry) bool {
-	left, err := l.numbers(ctx, snapshotFolder, 0)
-	return err == nil && len(left) > 0 && left[0] > snapshot.Number
 }

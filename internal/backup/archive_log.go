@@ -221,7 +221,7 @@ func claimAfter(head *wire.ArchiveEntry, cluster uint64) *wire.ArchiveEntry {
 	return &wire.ArchiveEntry{
 		Kind: wire.ArchiveEntry_KIND_CLAIM, Number: head.Number + 1, Start: head.Start, Cluster: cluster,
 		After: head.Pair, Pair: head.Pair, LastChanges: head.LastChanges, Owed: head.Owed, OwedParts: head.OwedParts,
-		CompleteUntil: head.CompleteUntil, Written: time.Now().UnixMicro(), Final: isFinalFor(cluster, head),
+		CompleteUntil: head.CompleteUntil, Written: time.Now().UnixMicro(), Final: isFinalFor(cluster, head), Periods: head.Periods,
 	}
 }
 
@@ -334,6 +334,8 @@ func (l archiveLog) snapshots(ctx context.Context) (sound []*wire.ArchiveEntry, 
 	numbers, err := l.numbers(ctx, snapshotFolder, 0)
 	for _, number := range numbers {
 		switch e, err := l.read(ctx, snapshotFolder, number); {
+		case errors.Is(err, archive.ErrMissing) && l.isPruned(ctx, number):
+			return l.snapshots(ctx)
 		case isLost(err):
 			damage = errors.Join(damage, err)
 		case err != nil:

@@ -116,7 +116,7 @@ func TestACheckTellsWhatIsPrunedMeanwhileFromWhatIsLost(t *testing.T) {
 		require.Equal(t, oldest.Written, since)
 	}
 	_, err := log.checkFrom(ctx, snapshots[:2:2], head)
-	require.ErrorIs(t, err, errAllPruned)
+	require.ErrorIs(t, err, archive.ErrMissing)
 
 	require.NoError(t, log.Delete(ctx, objectName(logFolder, 16)))
 	_, err = log.checkFrom(ctx, snapshots, head)

@@ -4,46 +4,67 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"larkmoor.example/picket/internal/archive"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
-// periodsFolder has each setting of an archive's periods, in order, so that they outlast a stop and the cluster.
-const periodsFolder = "periods-1"
+// releasedPeriodsFolder is where release 0.3.1 saved each setting of the periods, in order. Now every entry has them.
+const releasedPeriodsFolder = "periods-1"
 
-// ensurePeriods gives the cluster's periods to an archive that has none, since release 0.3.0 started it.
-func (l archiveLog) ensurePeriods(ctx context.Context, own archive.Periods) error {
-	numbers, err := l.numbers(ctx, periodsFolder, 0)
-	if err != nil || len(numbers) > 0 {
-		return err
-	}
-	if err = l.Put(ctx, objectName(periodsFolder, 1), jsonEntry(nil, own).Value); errors.Is(err, archive.ErrExists) {
-		return nil
-	}
-	return err
+func periodsToWire(p archive.Periods) *wire.ArchivePeriods {
+	return &wire.ArchivePeriods{Keep: int64(p.Keep), SnapshotEvery: int64(p.SnapshotEvery), LocalTrail: int64(p.LocalTrail)}
 }
 
-// settlePeriods fills in those that the operator didn't give from the cluster's or else the archive's, and saves any change.
+func periodsOf(e *wire.ArchiveEntry) archive.Periods {
+	p := e.GetPeriods()
+	return archive.Periods{Keep: time.Duration(p.GetKeep()), SnapshotEvery: time.Duration(p.GetSnapshotEvery()), LocalTrail: time.Duration(p.GetLocalTrail())}
+}
+
+// settlePeriods fills in those that the operator didn't give from the cluster's, or else the archive's.
+// An archive with anything to delete never gets the default Keep for lack of a record.
 func (l archiveLog) settlePeriods(ctx context.Context, given, own archive.Periods) (archive.Periods, error) {
-	numbers, err := l.numbers(ctx, periodsFolder, 0)
+	saved, err := l.savedPeriods(ctx)
 	if err != nil {
 		return given, err
 	}
-	var saved archive.Periods
-	last := slices.Max(append(numbers, 0))
-	if last > 0 {
-		data, err := l.Get(ctx, objectName(periodsFolder, last))
-		if err = cmp.Or(err, json.Unmarshal(data, &saved)); err != nil && cmp.Or(given.Keep, own.Keep) == 0 {
-			return given, err
+	given.Keep = cmp.Or(given.Keep, own.Keep, saved.Keep)
+	if given.Keep == 0 {
+		snapshots, err := l.numbers(ctx, snapshotFolder, 0)
+		if err != nil || len(snapshots) > 0 {
+			return given, cmp.Or(err, fmt.Errorf("%s doesn't say how far back it is kept, and the default of %v might delete "+
+				"what you need: pass --keep", l.URL, archive.DefaultKeep))
 		}
+		given.Keep = archive.DefaultKeep
 	}
-	given.Keep = cmp.Or(given.Keep, own.Keep, saved.Keep, archive.DefaultKeep)
 	given.SnapshotEvery = cmp.Or(given.SnapshotEvery, own.SnapshotEvery, saved.SnapshotEvery, archive.DefaultSnapshotEvery)
 	given.LocalTrail = cmp.Or(given.LocalTrail, own.LocalTrail, saved.LocalTrail, archive.DefaultLocalTrail)
-	if given == saved {
-		return given, nil
+	return given, nil
+}
+
+// savedPeriods returns the archive's latest, or zeros if they are lost. An earlier setting may be shorter, so none stands in.
+func (l archiveLog) savedPeriods(ctx context.Context) (saved archive.Periods, _ error) {
+	head, err := l.head(ctx, nil)
+	if err != nil || head.Periods != nil {
+		return periodsOf(head), err
 	}
-	return given, l.Put(ctx, objectName(periodsFolder, last+1), jsonEntry(nil, given).Value)
+	snapshots, damage, err := l.snapshots(ctx)
+	if err != nil || damage != nil || slices.ContainsFunc(snapshots, func(e *wire.ArchiveEntry) bool { return e.Periods != nil }) {
+		return saved, err
+	}
+	numbers, err := l.numbers(ctx, releasedPeriodsFolder, 0)
+	if err != nil || len(numbers) == 0 {
+		return saved, err
+	}
+	data, err := l.Get(ctx, objectName(releasedPeriodsFolder, slices.Max(numbers)))
+	if isLost(err) {
+		return saved, nil
+	} else if err != nil {
+		return saved, err
+	}
+	err = json.Unmarshal(data, &saved)
+	return saved, err
 }

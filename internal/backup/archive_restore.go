@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"larkmoor.example/picket/internal/audit/trail"
-	"larkmoor.example/picket/internal/consistency/fence"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -145,6 +144,9 @@ func RestoreArchive(ctx context.Context, s *operator.Session, url, keyFile strin
 		return nil
 	}
 	s.Say("Done, as of %s. Reads are on hold: %s.", trail.FormatTime(src.Manifest.Taken.UnixMicro()), restoredHold(src.Manifest))
+	if src.Manifest.Undated {
+		s.Say("An earlier release gave the archive that date by one clock. If the clock was ahead, the archive ends sooner.")
+	}
 	return sayLacking(ctx, s)
 }
 
@@ -212,7 +214,7 @@ func newSource(ctx context.Context, s *operator.Session, log archiveLog, options
 		if err := json.Unmarshal(snapshot.Manifest, &src.Manifest); err != nil {
 			return nil, err
 		}
-		src.Manifest.Archive = log.ID
+		src.Manifest.Archive, src.Manifest.Undated = log.ID, isUndated(snapshot)
 		src.Manifest.moveTo(pairOf(snapshot.Pair), snapshot.CompleteUntil)
 		src.Own, err = ownSettings(ctx, s)
 		return src, err
@@ -301,6 +303,14 @@ func isAfter(pair token.Pair, e *wire.ArchiveEntry) func(token.Store, *wire.Chan
 	}
 }
 
+// notPastTo returns a time, or the time to restore if that is earlier.
+func (src *source) notPastTo(micros int64) int64 {
+	if src.To.IsZero() {
+		return micros
+	}
+	return min(micros, src.To.UnixMicro())
+}
+
 var errTimeReached = errors.New("the time to restore is reached")
 
 // replayThrough replays the entries up to a head, or as much of them as was written by the time to restore.
@@ -329,7 +339,9 @@ func (src *source) replayThrough(ctx context.Context, p *replay, log archiveLog,
 		src.Final = applied.Number == head.Number && isFinalFor(ours.History, head)
 		return src.save(ctx, p.Session, p.gate)
 	}
-	isThere := func() bool { return !src.To.IsZero() && applied.CompleteUntil >= src.To.UnixMicro() }
+	isThere := func() bool {
+		return !src.To.IsZero() && !reached.Undated && applied.CompleteUntil >= src.To.UnixMicro()
+	}
 	conclude := func() error {
 		if err := flush(); err != nil || src.To.IsZero() {
 			return err
@@ -345,6 +357,9 @@ func (src *source) replayThrough(ctx context.Context, p *replay, log archiveLog,
 				return err
 			}
 			reached.Format = int(e.Format)
+		}
+		if e.Kind != wire.ArchiveEntry_KIND_CLAIM { // that repeats the date before it
+			reached.Undated = isUndated(e)
 		}
 		end, err := log.pairAt(ctx, e, src.To)
 		if err != nil {
@@ -368,7 +383,7 @@ func (src *source) replayThrough(ctx context.Context, p *replay, log archiveLog,
 			reached.moveTo(end, cutCompleteUntil(applied, e, src.To))
 			return errTimeReached
 		case end.Covers(reached.pair()): // otherwise a catch-up has got further
-			reached.moveTo(end, e.CompleteUntil)
+			reached.moveTo(end, src.notPastTo(e.CompleteUntil))
 		}
 		if applied = placeOf(e); isThere() {
 			reached.moveTo(end, src.To.UnixMicro())
@@ -380,57 +395,6 @@ func (src *source) replayThrough(ctx context.Context, p *replay, log archiveLog,
 		return err
 	}
 	return conclude()
-}
-
-// hasAgreedTimes is false for the entries of release 0.3.0, which has one gateway's clock date them, and gives no format.
-func hasAgreedTimes(e *wire.ArchiveEntry) bool { return e.Format != 0 }
-
-// cutCompleteUntil returns the time before which a replay has every write, if pairAt has cut the entry after a place.
-// A change that is dated after its own entry may have been cut although it was made before the time.
-func cutCompleteUntil(before logPlace, e *wire.ArchiveEntry, to time.Time) int64 {
-	isMisdated := func(c *wire.Change) bool { return c.Time > e.Written+fence.MaxUncertainty.Microseconds() }
-	if hasAgreedTimes(e) && slices.ContainsFunc(e.LastChanges, isMisdated) {
-		return before.CompleteUntil
-	}
-	return max(before.CompleteUntil, min(e.CompleteUntil, to.UnixMicro()))
-}
-
-// pairAt returns the last closed pair within an entry that has no change made after a time, which may be unset.
-// An entry that was written by then has none, whatever its leaders' clocks say.
-func (l archiveLog) pairAt(ctx context.Context, e *wire.ArchiveEntry, to time.Time) (token.Pair, error) {
-	isLater := func(c *wire.Change) bool { return c.Time > to.UnixMicro() }
-	if to.IsZero() || hasAgreedTimes(e) && e.Written <= to.UnixMicro() || !slices.ContainsFunc(e.LastChanges, isLater) {
-		return pairOf(e.Pair), nil
-	}
-	var changes [2][]*wire.Change
-	err := l.eachPart(ctx, e, func(part *wire.ArchivePart) error {
-		for _, of := range token.Stores {
-			changes[of] = append(changes[of], *changesOf(part, of)...)
-		}
-		return nil
-	})
-	return closedBefore(pairOf(e.Pair), changes, isLater), err
-}
-
-// closedBefore goes back from a closed pair until it has no unwanted change, and none that depends on one that it lacks.
-// The two leaders' clocks may differ, so their times alone would not give a closed pair.
-func closedBefore(end token.Pair, changes [2][]*wire.Change, isUnwanted func(*wire.Change) bool) token.Pair {
-	pair := end
-	for cut := true; cut; {
-		cut = false
-		for _, of := range token.Stores {
-			for _, c := range changes[of] {
-				needs := end[of.Other()].Revision // all that is known of a write that went in unstamped
-				if c.Stamp != nil {
-					needs = c.Stamp.Revision
-				}
-				if c.Revision > 0 && c.Revision <= pair[of].Revision && (isUnwanted(c) || needs > pair[of.Other()].Revision) {
-					pair[of].Revision, cut = c.Revision-1, true
-				}
-			}
-		}
-	}
-	return pair
 }
 
 // finish opens the gates, unless an interrupted run has left records from beyond the pair. The origin is nil the first time.

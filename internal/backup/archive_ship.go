@@ -68,16 +68,18 @@ func (a *archiving) ship(ctx context.Context) error {
 	})
 }
 
-// resume goes on from the log's head, or returns fence.ErrGone if the stores no longer have all that led there.
-// If every node has gone back together, the history's id is the same and its revisions are used again.
+// resume goes on from the log's head, or returns fence.ErrGone if the stores have moved on to where it can't be followed.
 func (s *shipper) resume(ctx context.Context) error {
 	head := s.head.Load()
 	if len(head.LastChanges) < len(token.Stores) {
 		return fence.ErrGone
 	}
+	if err := checkNotAhead(ctx, s.Session, head); err != nil {
+		return err
+	}
 	var positions [2]*wire.Position
 	for _, of := range token.Stores {
-		from, last := pairOf(head.Pair)[of], head.LastChanges[of]
+		from := pairOf(head.Pair)[of]
 		positions[of] = &wire.Position{Point: from.Wire()}
 		now, err := s.Fence(ctx, of)
 		if err != nil || !token.PointOf(now).Covers(from) {
@@ -85,18 +87,6 @@ func (s *shipper) resume(ctx context.Context) error {
 		}
 		if _, err := follow(ctx, s.Session, of, from); err != nil {
 			return err
-		}
-		if last.Revision == 0 {
-			continue
-		}
-		switch batch, err := follow(ctx, s.Session, of, token.Point{History: from.History, Revision: last.Revision - 1}); {
-		case errors.Is(err, fence.ErrGone): // an idle store's last change may be older than its history
-		case err != nil:
-			return err
-		case batch.Through < last.Revision:
-			return fmt.Errorf("the replica of the %s that answered is behind", of)
-		case len(batch.Changes) == 0 || batch.Changes[0].Time != last.Time:
-			return fence.ErrGone
 		}
 	}
 	s.pairing = fence.NewPairing(positions)
@@ -108,7 +98,7 @@ func (s *shipper) resume(ctx context.Context) error {
 type target struct {
 	positions [2]*wire.Position
 	pair      token.Pair
-	// time is the agreed time from before they were asked, and began is this process's from before that.
+	// time is a checked time from before they were asked, and began is this process's from before that.
 	time  int64
 	began time.Time
 	// final says that neither will take another write.
@@ -118,7 +108,7 @@ type target struct {
 
 func (s *shipper) readTarget(ctx context.Context) (_ target, err error) {
 	t := target{began: time.Now(), final: true}
-	now, err := s.AgreedTime(ctx, s.Clock)
+	now, err := s.PastTime(ctx, s.Clock)
 	if err != nil {
 		return t, err
 	}
@@ -143,7 +133,7 @@ func (s *shipper) readTarget(ctx context.Context) (_ target, err error) {
 }
 
 // backlogSince returns a time before a store's changes that are still to be shipped. They were made after the last
-// one that has been, but that has only its leader's time, which is false if it is later than the target's.
+// one that has been. A leader of protocol 7 may have dated that, and is wrong if its date is later than the target's.
 func (t target) backlogSince(head *wire.ArchiveEntry, last *wire.Change) int64 {
 	if last.Time > t.time {
 		return head.CompleteUntil
@@ -165,6 +155,7 @@ func (s *shipper) addEntry(ctx context.Context) (caughtUp bool, _ error) {
 	e := &wire.ArchiveEntry{
 		Number: head.Number + 1, Start: head.Start, Cluster: t.pair[token.Versions].History, Writer: s.Name,
 		After: head.Pair, LastChanges: slices.Clone(head.LastChanges), KeepSupersededMs: t.retention.Wire().KeepSupersededMs,
+		Periods: periodsToWire(s.settings.Periods),
 	}
 	if s.pairing == nil {
 		s.Log.Info("the archive's log starts anew, and needs a snapshot", "entry", e.Number)

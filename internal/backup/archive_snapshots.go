@@ -46,7 +46,7 @@ func (a *archiving) tendSnapshots(ctx context.Context) {
 			return
 		}
 		began := time.Now()
-		err := cmp.Or(a.tend(ctx), a.log.ensurePeriods(ctx, a.settings.Periods))
+		err := a.tend(ctx)
 		a.tendAt = time.Now().Add(min(tendEvery, a.settings.SnapshotEvery/4))
 		if a.snapshotProblem.Store(&err); err != nil && ctx.Err() == nil {
 			a.Log.Warn("the archive's snapshot will be tried again", "cause", err)
@@ -62,7 +62,7 @@ func (a *archiving) tend(ctx context.Context) error {
 	}
 	// Deleting comes first, since a full archive has no room for a snapshot until then.
 	pruneErr := a.prune(ctx, snapshots)
-	now, err := a.AgreedTime(ctx, a.Clock)
+	now, err := a.PastTime(ctx, a.Clock)
 	if err != nil {
 		return cmp.Or(pruneErr, err)
 	}
@@ -147,12 +147,12 @@ func (a *archiving) takeSnapshot(ctx context.Context, atOnce int) error {
 	}
 	e := &wire.ArchiveEntry{
 		Kind: wire.ArchiveEntry_KIND_SNAPSHOT, Number: head.Number, Start: head.Start, Cluster: head.Cluster, Writer: a.Name,
-		Pair: head.Pair, CompleteUntil: head.CompleteUntil, Format: uint32(m.Format),
+		Pair: head.Pair, CompleteUntil: head.CompleteUntil, Format: uint32(m.Format), Periods: periodsToWire(a.settings.Periods),
 	}
 	var written time.Time
 	err = withIndex(ctx, a.Session, 0, func(x *index) error { return a.packSnapshot(ctx, x, snap, e, m, atOnce) })
 	if err == nil {
-		written, err = a.AgreedTime(ctx, a.Clock)
+		written, err = a.PastTime(ctx, a.Clock)
 	}
 	if err != nil {
 		a.log.discardParts(ctx, e)

@@ -60,9 +60,6 @@ func tellOfStop(ctx context.Context, s *operator.Session, author string, setting
 			return err
 		}
 	}
-	if err := log.ensurePeriods(ctx, settings.Periods); err != nil {
-		return err
-	}
 	_, err = s.Write(ctx, token.Versions, operator.Write{Author: author, Entries: swap(untoldKey(settings), untold, "")})
 	return err
 }

@@ -61,6 +61,8 @@ type Manifest struct {
 	KeepSuperseded *time.Duration `json:"keep_superseded,omitempty"`
 	// Archive is the id of the archive, if that is what this describes. Its parts then have no files.
 	Archive string `json:"archive,omitempty"`
+	// Undated says that one clock alone gave an archive's Taken, which may so be too late.
+	Undated bool `json:"undated,omitempty"`
 	// SHA256 is that of all the rest, as compact JSON.
 	SHA256 string `json:"sha256,omitempty"`
 }

@@ -78,6 +78,9 @@ func (o *origin) gaps(now time.Time) (gaps []gap) {
 		if !sourceRead || o.Unread {
 			whole, from = false, o.Backup.Taken
 		}
+		if o.Backup.Undated && !from.After(o.Backup.Taken) {
+			from = time.Time{}
+		}
 		if !whole {
 			gaps = append(gaps, gap{of, from, now})
 		}

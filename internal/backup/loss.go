@@ -150,13 +150,13 @@ func refuseIfArchived(ctx context.Context, s *operator.Session, lost []gap) erro
 	if err == nil {
 		head, err = log.head(ctx, nil)
 	}
-	if err != nil {
-		return fmt.Errorf("the cluster stays on hold, since its archive may have the lost writes: %w. %s", err, advice)
+	if err == nil {
+		err = checkNotAhead(ctx, s, head)
 	}
-	for _, g := range lost {
-		if int(g.of) < len(head.LastChanges) && time.UnixMicro(head.LastChanges[g.of].Time).After(g.from) {
-			return fmt.Errorf("the cluster stays on hold, since the archive at %s has writes that the %s has lost. %s", log.URL, g.of, advice)
-		}
+	if ahead, ok := errors.AsType[aheadError](err); ok {
+		return fmt.Errorf("the cluster stays on hold, since the archive at %s has writes that the %s has lost. %s", log.URL, ahead.of, advice)
+	} else if err != nil {
+		return fmt.Errorf("the cluster stays on hold, since its archive may have the lost writes: %w. %s", err, advice)
 	}
 	return nil
 }

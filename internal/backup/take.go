@@ -113,7 +113,7 @@ func refuseIfHeld(ctx context.Context, s *operator.Session) error {
 
 // describeCluster returns a manifest with no parts or format yet.
 func describeCluster(ctx context.Context, s *operator.Session) (*Manifest, error) {
-	now, err := s.AgreedTime(ctx, clock.Clock{})
+	now, err := s.PastTime(ctx, clock.Clock{})
 	if err != nil {
 		return nil, err
 	}

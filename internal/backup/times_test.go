@@ -33,7 +33,7 @@ func TestALeadersClockCutsNoEntryThatWasWrittenByTheTimeToRestore(t *testing.T) 
 	at := func(d time.Duration) int64 { return written.Add(d).UnixMicro() }
 	put := &wire.Change{Revision: 5, Time: at(time.Hour)}
 	e := &wire.ArchiveEntry{
-		Pair: pointsOf(token.Pair{{}, {Revision: 5}}), LastChanges: []*wire.Change{{}, put}, Format: format,
+		Pair: pointsOf(token.Pair{{}, {Revision: 5}}), LastChanges: []*wire.Change{{}, put}, Format: loadsFormat,
 		Rest: &wire.ArchivePart{Versions: []*wire.Change{put}}, CompleteUntil: at(-time.Second), Written: at(0),
 	}
 	restored := func(to time.Time) uint64 {
@@ -48,6 +48,33 @@ func TestALeadersClockCutsNoEntryThatWasWrittenByTheTimeToRestore(t *testing.T) 
 	require.Equal(t, before.CompleteUntil, cutCompleteUntil(before, e, within), "nothing tells when the put was made")
 	require.Equal(t, before.CompleteUntil, target{time: at(0)}.backlogSince(&wire.ArchiveEntry{CompleteUntil: before.CompleteUntil}, put))
 
+	e.Format = rulesFormat
+	require.EqualValues(t, 4, restored(written), "a majority has checked the change's date, and the shipper's clock may be behind")
+
 	e.Format = 0
 	require.EqualValues(t, 4, restored(written), "under release 0.3.0, the gateway's clock may have been behind")
+}
+
+func TestAGapHasNoKnownStartWhereOneClockDatedTheArchive(t *testing.T) {
+	const history = 1 << 40
+	taken := time.Date(2026, 3, 2, 1, 0, 0, 0, time.UTC)
+	backlog := []*wire.Change{{}, {Revision: 5, Time: taken.UnixMicro()}}
+	for name, test := range map[string]struct {
+		format uint32
+		last   []*wire.Change
+		from   time.Time
+	}{
+		"release 0.3.0":         {0, nil, time.Time{}},
+		"release 0.3.1":         {loadsFormat, nil, taken},
+		"a backlog under 0.3.1": {loadsFormat, backlog, time.Time{}},
+		"a backlog since":       {rulesFormat, backlog, taken},
+	} {
+		e := &wire.ArchiveEntry{Format: test.format, LastChanges: test.last, CompleteUntil: taken.UnixMicro()}
+		o := &origin{Backup: &Manifest{Taken: taken, Undated: isUndated(e), Permissions: Part{History: history}}}
+		now := taken.Add(time.Hour)
+		require.Equal(t, gap{token.Permissions, test.from, now}, o.gaps(now)[0], name)
+
+		o.noteExtent(history, extent{Of: token.Permissions, Until: taken.Add(time.Minute)})
+		require.Equal(t, taken.Add(time.Minute), o.gaps(now)[0].from, "%s, after a catch-up has read a later time", name)
+	}
 }

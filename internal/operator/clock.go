@@ -7,7 +7,6 @@ import (
 
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/refusal"
-	"larkmoor.example/picket/internal/consistency/fence"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -18,47 +17,15 @@ const clockPatience = time.Second
 // ClockAuthor is the name of ResetTimeFloor's writes in the stores' history, where one has no record to tell it by.
 const ClockAuthor = "reset-clock"
 
-// AgreedTime returns the median of the caller's clock and those of both stores' replicas, each read during the call.
-// It dates whatever says that nothing before some time is missing, which one wrong clock must not decide.
-func (s *Session) AgreedTime(ctx context.Context, own clock.Clock) (now time.Time, _ error) {
-	err := Retry(ctx, func() error {
-		voters := 1 + s.Stores[token.Permissions].Replicas() + s.Stores[token.Versions].Replicas()
-		heard := make(chan int64, voters)
-		heard <- own.Now().UnixMicro()
-		for _, replicas := range s.Stores {
-			for i := range replicas.Replicas() {
-				replicas.Poll(i, &wire.PollRequest{}, clockPatience, func(resp *wire.PollResponse, _ error) { heard <- resp.GetClock() })
-			}
-		}
-		median, ok := medianOf(voters, heard)
-		if now = time.UnixMicro(median); !ok {
-			return refusal.Unavailable(refusal.NoMajority, "no majority of the stores' replicas tells the time")
-		}
-		return nil
-	})
-	return now, err
-}
-
-// medianOf takes one reading for each voter, which is 0 if it is silent, and needs most of them.
-// Once most agree it waits for no more, so a replica that is down delays nothing.
-func medianOf(voters int, heard <-chan int64) (median int64, ok bool) {
-	majority := voters/2 + 1
-	var clocks []int64
-	for range voters {
-		if reading := <-heard; reading != 0 {
-			clocks = append(clocks, reading)
-		}
-		slices.Sort(clocks)
-		for i := 0; i+majority <= len(clocks); i++ {
-			if clocks[i+majority-1]-clocks[i] <= fence.MaxUncertainty.Microseconds() {
-				return clocks[(len(clocks)-1)/2], true
-			}
+// PastTime returns a time during the call or before it, by the caller's clock and those of a majority of each store.
+// It dates whatever says that nothing before some time is missing, which a clock that is ahead must not decide.
+func (s *Session) PastTime(ctx context.Context, own clock.Clock) (time.Time, error) {
+	for _, of := range token.Stores {
+		if _, err := s.Fence(ctx, of); err != nil { // the replies bring the clocks
+			return time.Time{}, err
 		}
 	}
-	if len(clocks) < majority {
-		return 0, false
-	}
-	return clocks[(len(clocks)-1)/2], true
+	return time.UnixMicro(min(s.Stores[token.Permissions].Past(own), s.Stores[token.Versions].Past(own))), nil
 }
 
 // Minute dates a kept version by the version store's clocks. This machine's may be slow, and have it dropped early.

@@ -23,8 +23,9 @@ type Client struct {
 	// relayFirst is the replica that a write tries first if it can't reach the leader.
 	relayFirst atomic.Int32
 	detour     detour
-	// pastTime gives each command its past_time: see VouchForTime.
-	pastTime atomic.Pointer[func() int64]
+	clocks     *Clocks
+	// voucher is nil unless VouchForTime has been called.
+	voucher atomic.Pointer[voucher]
 	// reader is the replica that the next read asks first.
 	reader  atomic.Int32
 	witness Witness
@@ -50,7 +51,7 @@ func NewClient(voters []string, dial func(name string) *transport.Peer) *Client 
 	for _, name := range voters {
 		c.quick, c.bulk = append(c.quick, &quickLink{Peer: dial(name)}), append(c.bulk, dial(name))
 	}
-	c.beginRound = c.sendRiders
+	c.beginRound, c.clocks = c.sendRiders, NewClocks(len(voters))
 	c.reader.Store(rand.Int32N(int32(len(voters))))
 	return c
 }
@@ -91,6 +92,7 @@ func (c *Client) queueOnePoll(
 ) transport.Call {
 	attested, witness := c.witness.Attest(req)
 	encoded, _ := attested.MarshalVT() // only a short buffer fails
+	sent := elapsed()
 	return c.quick[replica].Queue(wire.MethodPoll, encoded, timeout, func(reply []byte, err error) {
 		c.quick[replica].notePoll(req, err)
 		resp := new(wire.PollResponse)
@@ -105,6 +107,7 @@ func (c *Client) queueOnePoll(
 			c.Poll(replica, req, timeout, done)
 			return
 		}
+		c.clocks.Hear(replica, resp, sent, elapsed())
 		c.learn(resp)
 		done(resp, nil)
 	})

@@ -35,9 +35,6 @@ var errLeaderLost = refusal.Unavailable(refusal.NoMajority, "the leader has chan
 
 var errCarrierSilent = refusal.Unavailable(refusal.Unreachable, "the replica that was sent the write has stopped answering")
 
-// VouchForTime has every command carry what pastTime returns, for the store's time floor.
-func (c *Client) VouchForTime(pastTime func() int64) { c.pastTime.Store(&pastTime) }
-
 // Write returns once a majority of the replicas have applied the command. A
 // rejection is an error, and so is overload: nothing was done. After an
 // unavailable, the command may or may not take effect.
@@ -51,8 +48,8 @@ func (c *Client) Write(ctx context.Context, command *wire.Command) (*wire.Outcom
 		requestID = rand.Text()
 		added.RequestId = requestID
 	}
-	if pastTime := c.pastTime.Load(); pastTime != nil {
-		added.PastTime = (*pastTime)()
+	if v := c.voucher.Load(); v != nil {
+		added.PastTime = v.pastTime()
 	}
 	tail, _ := added.MarshalVT()
 	encoded = append(encoded, tail...) // encodings merge when joined
@@ -145,7 +142,7 @@ func (c *Client) doubt(term uint64) {
 func (c *Client) offer(ctx context.Context, way *route, command []byte, ahead *Ahead) (*wire.Outcome, error) {
 	leader, term, moved := c.knownLeader()
 	poll, witness := c.witness.Attest(&wire.PollRequest{})
-	req, carrier := &wire.WriteRequest{Command: command, Poll: poll}, way.carrier(leader)
+	req, carrier := &wire.WriteRequest{Command: command, Poll: poll, Date: c.date()}, way.carrier(leader)
 	if carrier != leader {
 		req.RelayTo = uint32(leader + 1)
 	}

@@ -209,6 +209,9 @@ func (l *incarnation) startWorker() (stop func()) {
 // Now implements replica.Host.
 func (l *incarnation) Now() time.Time { return l.server.cfg.Clock.Now() }
 
+// Elapsed implements replica.Host.
+func (l *incarnation) Elapsed() time.Duration { return elapsed() }
+
 // A budget bounds the memory of messages that wait for the loop.
 type budget struct {
 	limit int64

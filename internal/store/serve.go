@@ -71,7 +71,7 @@ func (s *server) write(_ context.Context, encoded []byte, reply transport.Reply)
 		}
 		replyWith(reply, AnswerWrite(l.replica, outcome, req.Poll), nil)
 	}
-	w, err := replica.NewWrite(req.Command, done)
+	w, err := replica.NewWrite(req.Command, req.Date, done)
 	if unknown := state.CheckCommand(s.cfg.Machine, req.Command); unknown != nil {
 		err = refusal.Invalid("%s doesn't understand the command: %v", s.cfg.Name, unknown)
 	}

@@ -46,7 +46,7 @@ func (s *server) upgradeStep(ctx context.Context) bool {
 	}
 	encoded, _ := (&wire.Command{Author: s.cfg.Name, Stamp: &wire.Point{}, Upgrade: true, Bulk: true}).MarshalVT()
 	ended := make(chan error, 1)
-	w, err := replica.NewWrite(encoded, func(_ *wire.Outcome, err error) { ended <- err })
+	w, err := replica.NewWrite(encoded, 0, func(_ *wire.Outcome, err error) { ended <- err })
 	if err != nil || !l.post(func() { l.replica.Write(w) }) {
 		return false
 	}

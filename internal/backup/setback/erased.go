@@ -30,8 +30,6 @@ type check struct {
 	retracted map[string]bool
 	// repeats has, by id, the versions that have had anything retracted since.
 	repeats map[string][]*repeat
-	// stamped has, by history of the permission store, its last revision that a surviving write is known to follow.
-	stamped map[uint64]uint64
 	// named has the content that recent records have named, and that may be waiting to be erased.
 	named map[slot]bool
 
@@ -55,7 +53,7 @@ func checkIndex(ctx context.Context, s *operator.Session, found uint64) error {
 	c := &check{
 		survey: newSurvey(ctx, s), found: found, before: map[string]*wire.Version{},
 		retracted: map[string]bool{}, named: map[slot]bool{}, superseded: map[uint64]bool{},
-		repeats: map[string][]*repeat{}, stamped: map[uint64]uint64{},
+		repeats: map[string][]*repeat{},
 	}
 	l, err := readLoss(ctx, s, token.Versions, found)
 	if err == nil {
@@ -121,9 +119,6 @@ func (c *check) readHistory(ctx context.Context, through uint64) error {
 	after := c.reached
 	c.reached = max(after, through)
 	return c.history.each(ctx, after, through, keys.Through(keys.Partitions-1), func(change *wire.Change) error {
-		if stamp := change.Stamp; stamp != nil && change.Revision < c.found {
-			c.stamped[stamp.History] = max(c.stamped[stamp.History], stamp.Revision)
-		}
 		for _, op := range change.Ops {
 			id, was, is := string(keys.Name(op.Key)), &wire.Version{}, &wire.Version{}
 			if err := cmp.Or(was.UnmarshalVT(op.Old), is.UnmarshalVT(op.Value)); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/fence"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -169,7 +170,7 @@ func stepsSince(ctx context.Context, h history, l loss) (steps []step, _ error) 
 		if change.Stamp.GetHistory() != 0 && (change.Revision > kept || change.Time >= l.From-clockMargin) {
 			inGap = inGap || change.Stamp.Revision > l.survived
 		}
-		if !inGap && (change.Stamp != nil || change.Time < l.From) {
+		if !inGap && (change.Stamp != nil || change.Time < l.From-fence.MaxUncertainty.Microseconds()) {
 			return nil
 		}
 		var s step

@@ -51,7 +51,10 @@ func Mend(ctx context.Context, s *operator.Session, holds [2]string) error {
 		if err != nil {
 			return fmt.Errorf("reading what the %s has lost: %w", of, err)
 		}
-		entries := []*wire.RawWrite_Entry{{Key: l.Key()}}
+		entries, err := recordGap(ctx, s, of, l.Gap)
+		if err != nil {
+			return err
+		}
 		if of == token.Permissions {
 			err = repeatMoves(ctx, s, l)
 		} else if unchecked == 0 {

@@ -48,7 +48,8 @@ func (c *check) readTraces(ctx context.Context, l loss) error {
 	if err != nil {
 		return err
 	}
-	after, err := h.shortlyBefore(ctx, l.From)
+	// What a surviving write's stamp covers came before the loss, though it may tell of an earlier one.
+	after, err := c.history.knownAt(ctx, l.survived, h.History)
 	if err != nil {
 		return err
 	}
@@ -62,8 +63,7 @@ func (c *check) readTraces(ctx context.Context, l loss) error {
 	}
 	c.through = h.at.Point
 	seen := map[token.Point]bool{} // a trace may be written twice
-	// What a surviving write's stamp covers came before the loss, though it may tell of an earlier one.
-	err = h.each(ctx, max(after, c.stamped[h.History]), c.through.Revision, keys.NewSet(keys.Derived), func(change *wire.Change) error {
+	err = h.each(ctx, after, c.through.Revision, keys.NewSet(keys.Derived), func(change *wire.Change) error {
 		for _, op := range change.Ops {
 			if op.Deleted || !bytes.Equal(op.Key, keys.RetractionTraceKey) {
 				continue

@@ -67,7 +67,7 @@ func NewFollower(stores [2]*store.Client, wall clock.Clock, log *slog.Logger) *F
 		},
 	})
 	for _, s := range token.Stores {
-		stores[s].VouchForTime(f.Fencer.PastTime)
+		stores[s].VouchForTime(wall, f.Fencer.PastTime)
 		stores[s].ShareRounds(func() { f.Fencer.Stamp(s, func(token.Point, error) {}) })
 	}
 	return f

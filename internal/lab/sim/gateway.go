@@ -26,6 +26,7 @@ const (
 type gateway struct {
 	process
 	fencer    *fence.Fencer
+	clocks    [2]*store.Clocks
 	mirror    *mirror.Mirror // nil while loading
 	following [2]bool
 	waiting   []*query // for the mirror
@@ -42,6 +43,7 @@ func (g *gateway) start() {
 	g.up, g.mirror, g.following, g.waiting = true, nil, [2]bool{}, nil
 	g.fencer = fence.New(fence.Config{Replicas: g.w.voters, Poll: g.pollForFence, After: g.after,
 		Now: func() fence.Instant { return fence.Instant{Wall: g.Now().UnixMicro(), Elapsed: g.w.now} }})
+	g.clocks = [2]*store.Clocks{store.NewClocks(g.w.voters[0]), store.NewClocks(g.w.voters[1])}
 	g.resumeOrLoad()
 	g.keepSaved()
 	for _, s := range token.Stores {
@@ -59,13 +61,16 @@ func (p poller) Replicas() int { return p.w.voters[p.store] }
 
 func (p poller) Poll(index int, req *wire.PollRequest, timeout time.Duration, done func(*wire.PollResponse, error)) {
 	attested, witness := p.witnesses[p.store].Attest(req)
-	to := p.w.address(&p.process, p.store, index)
+	to, sent := p.w.address(&p.process, p.store, index), p.w.now
 	call(&p.process, to, timeout, func(r *replica.Replica, reply func(*wire.PollResponse, error)) {
 		r.Poll(attested, reply)
 	}, func(resp *wire.PollResponse, err error) {
 		if err == nil && !witness(resp) {
 			p.Poll(index, req, timeout, done)
 			return
+		}
+		if err == nil {
+			p.clocks[p.store].Hear(index, resp, sent, p.w.now)
 		}
 		if resp.GetLeader() > 0 {
 			p.leader[p.store] = int(resp.Leader) - 1

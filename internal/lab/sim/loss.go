@@ -125,7 +125,7 @@ func (w *world) operate(s token.Store) {
 func (n *node) propose(command *wire.Command) {
 	encoded, err := command.MarshalVT()
 	n.w.must(err)
-	queued, err := replica.NewWrite(encoded, func(*wire.Outcome, error) {})
+	queued, err := replica.NewWrite(encoded, 0, func(*wire.Outcome, error) {})
 	n.w.must(err)
 	n.replica.Write(queued)
 	n.settleSoon()

@@ -249,7 +249,11 @@ func (n *node) show(history, after uint64) (through uint64, err error) {
 	if err != nil {
 		return after, err
 	}
+	known := n.w.model.logs[n.store].through
 	n.w.checkHistory(n, batch)
+	if batch.Through > known {
+		n.checkDates(batch.History, max(after, known))
+	}
 	return batch.Through, nil
 }
 

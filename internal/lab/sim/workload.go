@@ -42,6 +42,7 @@ type write struct {
 
 	// after is the last revision of each store acknowledged before it was sent.
 	after    [2]uint64
+	sentAt   int64
 	revision uint64 // once seen in a history
 	// formerly is its revision before its store went back.
 	formerly uint64
@@ -145,7 +146,7 @@ func (wr *write) body() ([]byte, error) {
 // submit sends a write through a gateway, which stamps it if the other store answers soon.
 func (w *world) submit(g *gateway, wr *write) *write {
 	w.model.writes = append(w.model.writes, wr)
-	wr.number, wr.after = len(w.model.writes), w.model.acknowledged
+	wr.number, wr.after, wr.sentAt = len(w.model.writes), w.model.acknowledged, w.trueTime()
 	body, err := wr.body()
 	w.must(err)
 	command := &wire.Command{RequestId: fmt.Sprint(wr.number), Body: body, Bulk: w.chance(0.1)}
@@ -158,6 +159,7 @@ func (w *world) submit(g *gateway, wr *write) *write {
 			if sent = true; err == nil {
 				command.Stamp = stamp.Wire()
 			}
+			command.PastTime = g.fencer.PastTime()
 			encoded, err := command.MarshalVT()
 			w.must(err)
 			g.offerWrite(wr, encoded, store.PollAhead(poller{g, wr.store}, command.RequestId, callTimeout), retryPause)
@@ -174,9 +176,14 @@ func (g *gateway) offerWrite(wr *write, encoded []byte, replicas *store.Ahead, p
 	retry := func() {
 		g.after(pause, func() { g.offerWrite(wr, encoded, replicas, min(2*pause, time.Second)) })
 	}
+	date := g.clocks[wr.store].Past(g.Now().UnixMicro(), w.now)
+	if date == 0 { // a store.Client finds the leader by a fence, and so has heard a majority
+		retry()
+		return
+	}
 	poll, witness := g.witnesses[wr.store].Attest(&wire.PollRequest{})
 	call(&g.process, to, callTimeout, func(r *replica.Replica, reply func(*wire.WriteResponse, error)) {
-		queued, err := replica.NewWrite(encoded, func(outcome *wire.Outcome, err error) {
+		queued, err := replica.NewWrite(encoded, date, func(outcome *wire.Outcome, err error) {
 			if err != nil {
 				reply(nil, err)
 			} else {

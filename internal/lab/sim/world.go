@@ -217,3 +217,6 @@ func (p *process) end() { p.up, p.life, p.pausedUntil = false, p.life+1, 0 }
 
 // Now is the process's wall clock.
 func (p *process) Now() time.Time { return epoch.Add(p.w.now + p.clockError) }
+
+// Elapsed is the process's monotonic clock.
+func (p *process) Elapsed() time.Duration { return p.w.now }

@@ -113,7 +113,9 @@ type ArchiveEntry struct {
 	// How long the cluster keeps replaced versions.
 	KeepSupersededMs uint64 `protobuf:"varint,17,opt,name=keep_superseded_ms,json=keepSupersededMs,proto3" json:"keep_superseded_ms,omitempty"`
 	// The format of its records, as in a backup's manifest.json. Release 0.3.0 has 5, and doesn't say so.
-	Format        uint32 `protobuf:"varint,18,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,18,opt,name=format,proto3" json:"format,omitempty"`
+	// The archive's settings then, so that they outlast a stop and the cluster. Releases up to 0.3.1 gave none.
+	Periods       *ArchivePeriods `protobuf:"bytes,19,opt,name=periods,proto3" json:"periods,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,74 @@ func (x *ArchiveEntry) GetFormat() uint32 {
 	return 0
 }
 
+func (x *ArchiveEntry) GetPeriods() *ArchivePeriods {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
+// Durations in nanoseconds.
+type ArchivePeriods struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keep          int64                  `protobuf:"varint,1,opt,name=keep,proto3" json:"keep,omitempty"`
+	SnapshotEvery int64                  `protobuf:"varint,2,opt,name=snapshot_every,json=snapshotEvery,proto3" json:"snapshot_every,omitempty"`
+	LocalTrail    int64                  `protobuf:"varint,3,opt,name=local_trail,json=localTrail,proto3" json:"local_trail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivePeriods) Reset() {
+	*x = ArchivePeriods{}
+	mi := &file_picket_wire_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivePeriods) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivePeriods) ProtoMessage() {}
+
+func (x *ArchivePeriods) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivePeriods.ProtoReflect.Descriptor instead.
+func (*ArchivePeriods) Descriptor() ([]byte, []int) {
+	return file_picket_wire_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArchivePeriods) GetKeep() int64 {
+	if x != nil {
+		return x.Keep
+	}
+	return 0
+}
+
+func (x *ArchivePeriods) GetSnapshotEvery() int64 {
+	if x != nil {
+		return x.SnapshotEvery
+	}
+	return 0
+}
+
+func (x *ArchivePeriods) GetLocalTrail() int64 {
+	if x != nil {
+		return x.LocalTrail
+	}
+	return 0
+}
+
 // A large change may be split over several parts.
 type ArchivePart struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -287,7 +357,7 @@ type ArchivePart struct {
 
 func (x *ArchivePart) Reset() {
 	*x = ArchivePart{}
-	mi := &file_picket_wire_archive_proto_msgTypes[1]
+	mi := &file_picket_wire_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +369,7 @@ func (x *ArchivePart) String() string {
 func (*ArchivePart) ProtoMessage() {}
 
 func (x *ArchivePart) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_archive_proto_msgTypes[1]
+	mi := &file_picket_wire_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +382,7 @@ func (x *ArchivePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePart.ProtoReflect.Descriptor instead.
 func (*ArchivePart) Descriptor() ([]byte, []int) {
-	return file_picket_wire_archive_proto_rawDescGZIP(), []int{1}
+	return file_picket_wire_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ArchivePart) GetPermissions() []*Change {
@@ -340,7 +410,7 @@ var File_picket_wire_archive_proto protoreflect.FileDescriptor
 
 const file_picket_wire_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/archive.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xba\x05\n" +
+	"\x19picket/wire/archive.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xf1\x05\n" +
 	"\fArchiveEntry\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.picket.wire.ArchiveEntry.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -361,14 +431,20 @@ const file_picket_wire_archive_proto_rawDesc = "" +
 	"\n" +
 	"owed_parts\x18\x10 \x03(\tR\towedParts\x12,\n" +
 	"\x12keep_superseded_ms\x18\x11 \x01(\x04R\x10keepSupersededMs\x12\x16\n" +
-	"\x06format\x18\x12 \x01(\rR\x06format\"K\n" +
+	"\x06format\x18\x12 \x01(\rR\x06format\x125\n" +
+	"\aperiods\x18\x13 \x01(\v2\x1b.picket.wire.ArchivePeriodsR\aperiods\"K\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_CHANGES\x10\x00\x12\x0e\n" +
 	"\n" +
 	"KIND_START\x10\x01\x12\x0e\n" +
 	"\n" +
 	"KIND_CLAIM\x10\x02\x12\x11\n" +
-	"\rKIND_SNAPSHOT\x10\x03\"\x8b\x01\n" +
+	"\rKIND_SNAPSHOT\x10\x03\"l\n" +
+	"\x0eArchivePeriods\x12\x12\n" +
+	"\x04keep\x18\x01 \x01(\x03R\x04keep\x12%\n" +
+	"\x0esnapshot_every\x18\x02 \x01(\x03R\rsnapshotEvery\x12\x1f\n" +
+	"\vlocal_trail\x18\x03 \x01(\x03R\n" +
+	"localTrail\"\x8b\x01\n" +
 	"\vArchivePart\x125\n" +
 	"\vpermissions\x18\x01 \x03(\v2\x13.picket.wire.ChangeR\vpermissions\x12/\n" +
 	"\bversions\x18\x02 \x03(\v2\x13.picket.wire.ChangeR\bversions\x12\x14\n" +
@@ -387,29 +463,31 @@ func file_picket_wire_archive_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_wire_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_picket_wire_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_picket_wire_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_picket_wire_archive_proto_goTypes = []any{
 	(ArchiveEntry_Kind)(0), // 0: picket.wire.ArchiveEntry.Kind
 	(*ArchiveEntry)(nil),   // 1: picket.wire.ArchiveEntry
-	(*ArchivePart)(nil),    // 2: picket.wire.ArchivePart
-	(*Point)(nil),          // 3: picket.wire.Point
-	(*Change)(nil),         // 4: picket.wire.Change
-	(*Op)(nil),             // 5: picket.wire.Op
+	(*ArchivePeriods)(nil), // 2: picket.wire.ArchivePeriods
+	(*ArchivePart)(nil),    // 3: picket.wire.ArchivePart
+	(*Point)(nil),          // 4: picket.wire.Point
+	(*Change)(nil),         // 5: picket.wire.Change
+	(*Op)(nil),             // 6: picket.wire.Op
 }
 var file_picket_wire_archive_proto_depIdxs = []int32{
 	0, // 0: picket.wire.ArchiveEntry.kind:type_name -> picket.wire.ArchiveEntry.Kind
-	3, // 1: picket.wire.ArchiveEntry.after:type_name -> picket.wire.Point
-	3, // 2: picket.wire.ArchiveEntry.pair:type_name -> picket.wire.Point
-	4, // 3: picket.wire.ArchiveEntry.last_changes:type_name -> picket.wire.Change
-	5, // 4: picket.wire.ArchiveEntry.owed:type_name -> picket.wire.Op
-	2, // 5: picket.wire.ArchiveEntry.rest:type_name -> picket.wire.ArchivePart
-	4, // 6: picket.wire.ArchivePart.permissions:type_name -> picket.wire.Change
-	4, // 7: picket.wire.ArchivePart.versions:type_name -> picket.wire.Change
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4, // 1: picket.wire.ArchiveEntry.after:type_name -> picket.wire.Point
+	4, // 2: picket.wire.ArchiveEntry.pair:type_name -> picket.wire.Point
+	5, // 3: picket.wire.ArchiveEntry.last_changes:type_name -> picket.wire.Change
+	6, // 4: picket.wire.ArchiveEntry.owed:type_name -> picket.wire.Op
+	3, // 5: picket.wire.ArchiveEntry.rest:type_name -> picket.wire.ArchivePart
+	2, // 6: picket.wire.ArchiveEntry.periods:type_name -> picket.wire.ArchivePeriods
+	5, // 7: picket.wire.ArchivePart.permissions:type_name -> picket.wire.Change
+	5, // 8: picket.wire.ArchivePart.versions:type_name -> picket.wire.Change
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_archive_proto_init() }
@@ -424,7 +502,7 @@ func file_picket_wire_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_archive_proto_rawDesc), len(file_picket_wire_archive_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

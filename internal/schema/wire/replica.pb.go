@@ -1284,7 +1284,7 @@ type LogEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Command, if any.
 	Command []byte `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
-	// The leader's wall clock, in microseconds since 1970.
+	// Its date, in microseconds since 1970: see WriteRequest.date. Leaders of protocol 7 and before gave their own clock.
 	Time int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	// For how long the leader had led since its previous entry, by its ticks.
 	ElapsedMs uint64 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
@@ -1414,7 +1414,9 @@ type Fork struct {
 	// The history of the point that was lost, if a witness named one.
 	Lost uint64 `protobuf:"fixed64,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	// How the loss was found, for the operator.
-	Evidence      string `protobuf:"bytes,4,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Evidence string `protobuf:"bytes,4,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// Since protocol 8, the leader's wall clock, which counters jump past. The entry then has the store's time floor as its date.
+	Clock         int64 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1475,6 +1477,13 @@ func (x *Fork) GetEvidence() string {
 		return x.Evidence
 	}
 	return ""
+}
+
+func (x *Fork) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
 }
 
 // Which log a state is the sum of.
@@ -2065,12 +2074,13 @@ const file_picket_wire_replica_proto_rawDesc = "" +
 	"\x05heard\x18\b \x01(\bR\x05heard\x12#\n" +
 	"\rmint_protocol\x18\t \x01(\rR\fmintProtocol\x121\n" +
 	"\averdict\x18\n" +
-	" \x01(\v2\x17.picket.wire.ComparisonR\averdict\"Z\n" +
+	" \x01(\v2\x17.picket.wire.ComparisonR\averdict\"p\n" +
 	"\x04Fork\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\x06R\x04lost\x12\x1a\n" +
-	"\bevidence\x18\x04 \x01(\tR\bevidence\"\xaa\x01\n" +
+	"\bevidence\x18\x04 \x01(\tR\bevidence\x12\x14\n" +
+	"\x05clock\x18\x05 \x01(\x03R\x05clock\"\xaa\x01\n" +
 	"\aLineage\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12*\n" +
 	"\x05terms\x18\x02 \x03(\v2\x14.picket.wire.EntryIDR\x05terms\x12\x19\n" +

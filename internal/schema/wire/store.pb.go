@@ -396,7 +396,10 @@ type WriteRequest struct {
 	Command []byte       `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
 	Poll    *PollRequest `protobuf:"bytes,2,opt,name=poll,proto3" json:"poll,omitempty"`
 	// If set, the receiver passes the request on to this replica, counted from 1, which the client can't reach.
-	RelayTo       uint32 `protobuf:"varint,3,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	RelayTo uint32 `protobuf:"varint,3,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	// A time that the clocks of the sender and of a majority of the store had reached when this was sent, in microseconds
+	// since 1970. It dates the entry, and raises no floor.
+	Date          int64 `protobuf:"varint,4,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +451,13 @@ func (x *WriteRequest) GetPoll() *PollRequest {
 func (x *WriteRequest) GetRelayTo() uint32 {
 	if x != nil {
 		return x.RelayTo
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetDate() int64 {
+	if x != nil {
+		return x.Date
 	}
 	return 0
 }
@@ -590,7 +600,7 @@ type Change struct {
 	// As in Command.
 	Stamp *Point `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Ops   []*Op  `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`
-	// The leader's clock, in microseconds since 1970, and the author. Only where
+	// Its entry's date, in microseconds since 1970, and the author. Only where
 	// a reader asks for the audit details.
 	Time   int64  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
 	Author string `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
@@ -1734,11 +1744,12 @@ const file_picket_wire_store_proto_rawDesc = "" +
 	"\x05point\x18\x01 \x01(\v2\x12.picket.wire.PointR\x05point\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06signer\x18< \x01(\x06R\x06signer\"q\n" +
+	"\x06signer\x18< \x01(\x06R\x06signer\"\x85\x01\n" +
 	"\fWriteRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12,\n" +
 	"\x04poll\x18\x02 \x01(\v2\x18.picket.wire.PollRequestR\x04poll\x12\x19\n" +
-	"\brelay_to\x18\x03 \x01(\rR\arelayTo\"t\n" +
+	"\brelay_to\x18\x03 \x01(\rR\arelayTo\x12\x12\n" +
+	"\x04date\x18\x04 \x01(\x03R\x04date\"t\n" +
 	"\rWriteResponse\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x14.picket.wire.OutcomeR\aoutcome\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.picket.wire.PollResponseR\aapplied\"r\n" +

@@ -399,6 +399,11 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Date != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Date))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RelayTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayTo))
 		i--
@@ -1700,6 +1705,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	}
 	if m.RelayTo != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayTo))
+	}
+	if m.Date != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Date))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3193,6 +3201,25 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RelayTo |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Date", wireType)
+			}
+			m.Date = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Date |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -33,6 +33,9 @@ var ErrOverload = refusal.Overloaded("the store has too many writes waiting: ret
 type Write struct {
 	encoded       []byte
 	stamped, bulk bool
+	// date is the one that its sender gave, or 0. It was true when the host's Elapsed was arrived.
+	date    int64
+	arrived time.Duration
 	// request has only what a receipt is found and checked by.
 	request *wire.Command
 	// reply runs once, on any goroutine. An outcome is not yet an
@@ -41,15 +44,24 @@ type Write struct {
 	index uint64 // once proposed
 }
 
-// NewWrite prepares an encoded wire.Command. It needn't run on the loop.
-func NewWrite(encoded []byte, reply func(*wire.Outcome, error)) (*Write, error) {
+// NewWrite prepares an encoded wire.Command, and its wire.WriteRequest's date or 0. It needn't run on the loop.
+func NewWrite(encoded []byte, date int64, reply func(*wire.Outcome, error)) (*Write, error) {
 	var command wire.Command
 	if err := command.UnmarshalVT(encoded); err != nil || len(encoded) == 0 {
 		return nil, refusal.Invalid("malformed or empty command")
 	}
 	request := &wire.Command{RequestId: command.RequestId, Author: command.Author, Fingerprint: command.Fingerprint}
 	bulk := command.Bulk || len(encoded) > mostSmallBytes
-	return &Write{encoded: encoded, stamped: command.Stamp != nil, bulk: bulk, request: request, reply: reply}, nil
+	date = max(date, command.PastTime) // gateways of protocol 7 send only the second
+	return &Write{encoded: encoded, stamped: command.Stamp != nil, bulk: bulk, date: date, request: request, reply: reply}, nil
+}
+
+// dateAt returns the write's date with its wait added, or 0 if it has none.
+func (w *Write) dateAt(now time.Duration) int64 {
+	if w.date == 0 {
+		return 0
+	}
+	return w.date + (now - w.arrived).Microseconds()
 }
 
 // Bulk reports whether the write gives way to others.
@@ -75,6 +87,7 @@ type admission struct {
 
 // Write queues a write.
 func (r *Replica) Write(w *Write) {
+	w.arrived = r.cfg.Host.Elapsed()
 	switch {
 	case r.leading == 0 || r.node == nil || r.stopAsked:
 		w.reply(nil, ErrNotLeader)
@@ -118,7 +131,8 @@ func (r *Replica) admit() {
 	}
 	entries := make([]*wire.LogEntry, len(writes))
 	for i, w := range writes {
-		entries[i], w.index = &wire.LogEntry{Command: w.encoded}, r.log.Last().Index+uint64(i)+1
+		entries[i] = &wire.LogEntry{Command: w.encoded, Time: w.dateAt(r.cfg.Host.Elapsed())}
+		w.index = r.log.Last().Index + uint64(i) + 1
 	}
 	r.proposed = append(r.proposed, writes...)
 	r.batches++
@@ -201,10 +215,11 @@ func (r *Replica) hasRoomFor(next *Write) bool {
 }
 
 // propose appends entries to a leader's log, and reports whether Raft took them.
+// Each has the date that its write carries, or none.
 func (r *Replica) propose(entries ...*wire.LogEntry) bool {
 	m := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(raftID(r.cfg.Self))}
 	for _, entry := range entries {
-		entry.Time = r.cfg.Host.Now().UnixMicro()
+		r.dateEntry(entry)
 		entry.ElapsedMs, r.elapsed = uint64(r.elapsed.Milliseconds()), 0
 		entry.Protocol = r.state.Load().Protocol()
 		data, err := entry.MarshalVT()

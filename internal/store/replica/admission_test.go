@@ -19,7 +19,7 @@ func (s *script) write(command *wire.Command) *result {
 	command.Author = "script"
 	encoded, _ := command.MarshalVT()
 	r := new(result)
-	w, err := NewWrite(encoded, func(outcome *wire.Outcome, err error) { *r = result{outcome.GetPoint().GetRevision(), err} })
+	w, err := NewWrite(encoded, 0, func(outcome *wire.Outcome, err error) { *r = result{outcome.GetPoint().GetRevision(), err} })
 	require.NoError(s.t, err)
 	s.Write(w)
 	return r

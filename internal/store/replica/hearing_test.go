@@ -111,7 +111,7 @@ func TestNoWriteEntersTheLogBeforeTheHearingHasEnded(t *testing.T) {
 	s.tick(aLongTime)
 	encoded, _ := (&wire.Command{Stamp: &wire.Point{}}).MarshalVT()
 	var written *wire.Point
-	write, err := NewWrite(encoded, func(outcome *wire.Outcome, _ error) { written = outcome.GetPoint() })
+	write, err := NewWrite(encoded, 0, func(outcome *wire.Outcome, _ error) { written = outcome.GetPoint() })
 	require.NoError(t, err)
 	s.Write(write)
 	s.tick(aLongTime)

@@ -18,7 +18,7 @@ func TestAPowerLossLeavesLittleToReplay(t *testing.T) {
 			s.tick(1)
 			encoded, _ := (&wire.Command{Stamp: &wire.Point{}, Body: make([]byte, load.bytes)}).MarshalVT()
 			for range load.writes {
-				w, err := NewWrite(encoded, func(*wire.Outcome, error) {})
+				w, err := NewWrite(encoded, 0, func(*wire.Outcome, error) {})
 				require.NoError(t, err)
 				s.Write(w)
 			}

@@ -35,6 +35,8 @@ type Host interface {
 	Go(work, done func())
 	// Now is the wall clock, which is reported and never relied on. Any goroutine may call it.
 	Now() time.Time
+	// Elapsed is a monotonic clock, from any origin.
+	Elapsed() time.Duration
 }
 
 // Config describes a replica.
@@ -81,6 +83,7 @@ type Replica struct {
 	admission
 	applier
 	transfers
+	dater      dater
 	rehearser  rehearser
 	backfill   backfill
 	comparison comparison
@@ -288,6 +291,7 @@ func (r *Replica) Tick() {
 	}
 	r.ticks++
 	r.feed.Tick()
+	r.noteTimeFloor()
 	r.feed.SetWhyNotServing(r.whyNotServing())
 	r.greetAll()
 	r.askAboutNote()

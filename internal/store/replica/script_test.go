@@ -66,6 +66,8 @@ func (s *script) synced() *vfs.MemFS { return s.fs.CrashClone(vfs.CrashCloneCfg{
 
 func (s *script) Now() time.Time { return time.Unix(0, 0) }
 
+func (s *script) Elapsed() time.Duration { return 0 }
+
 func (s *script) Go(work, done func()) { s.jobs = append(s.jobs, work, done) }
 
 func (s *script) Send(to int, m *wire.Envelope) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sort"
@@ -108,7 +109,7 @@ func (s *State) moveTo(
 
 // fork begins a new history, on hold. Both happen in one entry, so no reader gets one without the other.
 func (s *State) fork(machine Machine, batch *pebble.Batch, entry *wire.LogEntry) (*wire.Change, error) {
-	fork, point, now := entry.Fork, s.header.Position.Point, time.UnixMicro(entry.Time).UTC()
+	fork, point, now := entry.Fork, s.header.Position.Point, time.UnixMicro(cmp.Or(entry.Fork.Clock, entry.Time)).UTC()
 	point.History = fork.To
 	tx := newTxn(s.db, &guard{protocol: entry.Protocol})
 	err := tx.Set(keys.LossKey, keys.LossValue(now, point.Revision, fork.Evidence))

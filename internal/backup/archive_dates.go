@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"larkmoor.example/picket/internal/consistency/fence"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// Since rulesFormat, a majority's clocks have checked every date in an archive. Release 0.3.1 had them check only an
+// entry's own, and gave each change its leader's clock. Release 0.3.0 gives no format, and dated entries by one gateway's.
+
+// isUndated reports whether one clock alone says until when an entry or a snapshot is complete. Under 0.3.1 that was
+// so for a part of a backlog, which took the date of its last change.
+func isUndated(e *wire.ArchiveEntry) bool {
+	datesIt := func(c *wire.Change) bool { return c.Time == e.CompleteUntil }
+	return e.Format == 0 || e.Format < rulesFormat && slices.ContainsFunc(e.LastChanges, datesIt)
+}
+
+// hasOnlyOwnDateChecked reports whether an entry's date is better evidence than those of its changes.
+func hasOnlyOwnDateChecked(e *wire.ArchiveEntry) bool { return e.Format != 0 && e.Format < rulesFormat }
+
+// cutCompleteUntil returns the time before which a replay has every write, if pairAt has cut the entry after a place.
+// A change that is dated after its own entry may have been cut although it was made before the time.
+func cutCompleteUntil(before logPlace, e *wire.ArchiveEntry, to time.Time) int64 {
+	isMisdated := func(c *wire.Change) bool { return c.Time > e.Written+fence.MaxUncertainty.Microseconds() }
+	if e.Format != 0 && slices.ContainsFunc(e.LastChanges, isMisdated) {
+		return before.CompleteUntil
+	}
+	return max(before.CompleteUntil, min(e.CompleteUntil, to.UnixMicro()))
+}
+
+// pairAt returns the last closed pair within an entry that has no change made after a time, which may be unset.
+func (l archiveLog) pairAt(ctx context.Context, e *wire.ArchiveEntry, to time.Time) (token.Pair, error) {
+	isLater := func(c *wire.Change) bool { return c.Time > to.UnixMicro() }
+	if to.IsZero() || hasOnlyOwnDateChecked(e) && e.Written <= to.UnixMicro() || !slices.ContainsFunc(e.LastChanges, isLater) {
+		return pairOf(e.Pair), nil
+	}
+	var changes [2][]*wire.Change
+	err := l.eachPart(ctx, e, func(part *wire.ArchivePart) error {
+		for _, of := range token.Stores {
+			changes[of] = append(changes[of], *changesOf(part, of)...)
+		}
+		return nil
+	})
+	return closedBefore(pairOf(e.Pair), changes, isLater), err
+}
+
+// closedBefore goes back from a closed pair until it has no unwanted change, and none that depends on one that it lacks.
+// Dates are only good to half a second, so they alone would not give a closed pair.
+func closedBefore(end token.Pair, changes [2][]*wire.Change, isUnwanted func(*wire.Change) bool) token.Pair {
+	pair := end
+	for cut := true; cut; {
+		cut = false
+		for _, of := range token.Stores {
+			for _, c := range changes[of] {
+				needs := end[of.Other()].Revision // all that is known of a write that went in unstamped
+				if c.Stamp != nil {
+					needs = c.Stamp.Revision
+				}
+				if c.Revision > 0 && c.Revision <= pair[of].Revision && (isUnwanted(c) || needs > pair[of.Other()].Revision) {
+					pair[of].Revision, cut = c.Revision-1, true
+				}
+			}
+		}
+	}
+	return pair
+}

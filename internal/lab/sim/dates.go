@@ -1,0 +1,27 @@
+package sim
+
+import (
+	"time"
+
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// checkDates takes the writes after a revision, which this replica is the first to show, so none is acknowledged yet.
+// Each must be dated between half a second before its sending and now, whatever the clocks of its leader and gateway say.
+func (n *node) checkDates(history, after uint64) {
+	w := n.w
+	batch, err := n.replica.Changes(&wire.FollowRequest{After: &wire.Point{History: history, Revision: after}, Audit: true})
+	w.must(err)
+	for _, change := range batch.Changes {
+		wr := w.writeOf(change)
+		if wr == nil {
+			continue
+		}
+		if late := time.Duration(change.Time-w.trueTime()) * time.Microsecond; late > 0 {
+			w.violate("dates: write %d is dated %v after it took effect", wr.number, late)
+		}
+		if early := time.Duration(wr.sentAt-change.Time) * time.Microsecond; early > 500*time.Millisecond {
+			w.violate("dates: write %d is dated %v before it was sent", wr.number, early)
+		}
+	}
+}

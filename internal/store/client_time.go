@@ -1,0 +1,25 @@
+package store
+
+import "larkmoor.example/picket/internal/base/clock"
+
+// A voucher is a gateway's knowledge of the time.
+type voucher struct {
+	wall     clock.Clock
+	pastTime func() int64
+}
+
+// VouchForTime names the sender's clock, and has every command carry what pastTime returns, for the store's time floor.
+func (c *Client) VouchForTime(wall clock.Clock, pastTime func() int64) {
+	c.voucher.Store(&voucher{wall, pastTime})
+}
+
+// Past is Clocks.Past, by the replies that this client has had.
+func (c *Client) Past(own clock.Clock) int64 { return c.clocks.Past(own.Now().UnixMicro(), elapsed()) }
+
+// date returns that of a write which is sent now.
+func (c *Client) date() int64 {
+	if v := c.voucher.Load(); v != nil {
+		return c.Past(v.wall)
+	}
+	return c.Past(clock.Clock{})
+}
