@@ -115,9 +115,13 @@ func readEdits(db *pebble.DB, space []byte, owners [][]byte, within Span, each f
 				continue
 			}
 			key = append(append(key[:0], owner...), stem[len(prefix)+2:]...)
-			e := Edit{Key: key, Revision: revision, Existed: len(iter.Value()) > 0}
+			value, err := iter.ValueAndErr()
+			if err != nil { // the next seek would forget it
+				return errors.Join(err, iter.Close())
+			}
+			e := Edit{Key: key, Revision: revision, Existed: len(value) > 0}
 			if e.Existed {
-				e.Old = iter.Value()[1:]
+				e.Old = value[1:]
 			}
 			if each(e); revision > within.Last {
 				skipTo(math.MaxUint64)

@@ -79,14 +79,21 @@ func (l *Log) load() (err error) {
 	}
 	defer func() { err = errors.Join(err, iter.Close()) }()
 	for iter.First(); iter.Valid(); iter.Next() {
+		value, err := iter.ValueAndErr()
+		if err != nil {
+			return err
+		}
 		entry := new(raftpb.Entry)
-		if proto.Unmarshal(iter.Value(), entry) != nil || entry.GetIndex() != l.Last().Index+1 {
+		if proto.Unmarshal(value, entry) != nil || entry.GetIndex() != l.Last().Index+1 {
 			return disk.Damaged("the log breaks off after entry %d", l.Last().Index)
 		}
 		l.count(entry)
 		if err := l.Append([]*raftpb.Entry{entry}); err != nil {
 			return err
 		}
+	}
+	if err := iter.Error(); err != nil { // a table that can't be opened ends the walk early, and is no damage
+		return err
 	}
 	if l.header.Commit > l.Last().Index {
 		return disk.Damaged("the log ends at %d, before its commit position %d", l.Last().Index, l.header.Commit)

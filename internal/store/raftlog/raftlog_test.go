@@ -4,11 +4,15 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -114,4 +118,32 @@ func TestTruncatedEntriesLeaveTheDisk(t *testing.T) {
 	}
 	require.NoError(t, l.db.Flush())
 	require.Eventually(t, func() bool { return l.db.Metrics().Table.Local.LiveSize < entries*size/2 }, 30*time.Second, 10*time.Millisecond)
+}
+
+// Each start puts the latest entries in a table. Then each table in turn has the wrong mode.
+func TestATableThatCannotBeOpenedIsNoDamage(t *testing.T) {
+	mem := vfs.NewMem()
+	for index := uint64(1); index <= 3; index++ {
+		l, err := open(mem)
+		require.NoError(t, err)
+		require.NoError(t, l.Save(&raftpb.HardState{Term: new(uint64(1)), Commit: new(index)}, []*raftpb.Entry{{Term: new(uint64(1)), Index: new(index)}}))
+		require.NoError(t, l.Close())
+	}
+	names, err := mem.List("/" + disk.LogName)
+	require.NoError(t, err)
+	tables := slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+	require.NotEmpty(t, tables)
+	for _, table := range tables {
+		copied := vfs.NewMem()
+		_, err := vfs.Clone(mem, copied, "/"+disk.LogName, "/"+disk.LogName)
+		require.NoError(t, err)
+		_, err = open(errorfs.Wrap(copied, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, table) {
+				return os.ErrPermission
+			}
+			return nil
+		})))
+		require.ErrorIs(t, err, os.ErrPermission, table)
+		require.False(t, disk.IsDamage(err), "%s: %v", table, err)
+	}
 }
