@@ -74,7 +74,8 @@ func (s *server) live(ctx context.Context) (err error) {
 }
 
 func (l *incarnation) loop(ctx context.Context) error {
-	ticker := time.NewTicker(replica.TickEvery)
+	tickEvery := replica.TickEvery
+	ticker := time.NewTicker(tickEvery)
 	defer ticker.Stop()
 	defer l.startWorker()()
 	for stop := ctx.Done(); !l.replica.Stopped(); {
@@ -85,6 +86,10 @@ func (l *incarnation) loop(ctx context.Context) error {
 			l.replica.Tick()
 			l.report()
 			l.server.cursors.expire()
+			if due := l.server.tickEvery(); due != tickEvery {
+				tickEvery = due
+				ticker.Reset(due)
+			}
 		case <-stop:
 			stop = nil
 			l.replica.Stop()

@@ -80,6 +80,8 @@ type server struct {
 	unreported []atomic.Uint64
 	// slowDisk says how much slower the disk is than a peer's, or is nil: see slow_disk.go.
 	slowDisk atomic.Pointer[string]
+	// probedSync is how long the disk took for its latest probe, as a time.Duration.
+	probedSync atomic.Int64
 }
 
 // Run serves as one replica until ctx ends, and then stops cleanly. A replica

@@ -12,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/replica"
 )
 
 // Every write waits for the leader's disk, and for no particular follower's. So a leader with a slow disk hands over.
@@ -19,6 +20,10 @@ import (
 // A slow sync proves little: the write may have been large, or the machine busy. It only begins a comparison, in which
 // this replica and its peers all sync one block at the same moment, once a second. What slows them all gives no
 // evidence. A replica whose syncs are quick does none of this.
+//
+// A replica syncs on the loop that counts its ticks, so on slow disks a lease could end within one sync, and no election
+// would finish. So a tick lasts at least a third of the latest such probe. One slow sync stretches nothing, since the
+// probe after it is quick.
 
 const (
 	compareDisksEvery = time.Second
@@ -31,6 +36,9 @@ const (
 	enoughEvidence = 8
 	acquittal      = 2
 	askSyncTimeout = time.Second
+	// ticksPerSync is the most ticks that one sync may take, and longestTick keeps a slow disk from passing for a Standstill.
+	ticksPerSync = 3
+	longestTick  = Standstill / 2
 	// handOverEvery spaces the tries within one term, since writes wait during each.
 	handOverEvery = 30 * time.Second
 	// probeName is the file that is synced. Nothing reads it.
@@ -89,10 +97,12 @@ func (s *server) watchDisk(ctx context.Context) {
 	var triedTerm uint64
 	var triedAt time.Time
 	clock.Every(ctx, compareDisksEvery, func() {
-		if s.fs.TakeSlowestSync() < slowSync && !comparisons.underWay() || len(comparisons) == 1 {
+		isQuick := s.fs.TakeSlowestSync() < slowSync && s.tickEvery() == replica.TickEvery
+		if isQuick && !comparisons.underWay() || len(comparisons) == 1 {
 			return
 		}
 		times := s.timeAllSyncs(ctx)
+		s.probedSync.Store(int64(times[s.self]))
 		for i := range comparisons {
 			comparisons[i].add(times[s.self], times[i])
 		}
@@ -111,6 +121,11 @@ func (s *server) watchDisk(ctx context.Context) {
 			l.post(func() { l.replica.HandOver(heir) })
 		}
 	})
+}
+
+// tickEvery returns the time between the replica's ticks, as its disk is now.
+func (s *server) tickEvery() time.Duration {
+	return min(max(replica.TickEvery, time.Duration(s.probedSync.Load())/ticksPerSync), longestTick)
 }
 
 // timeAllSyncs returns each voter's time for a sync, or 0 if it gave none.

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,14 +17,14 @@ import (
 )
 
 // startSlowable starts a group, and returns a switch for each replica that delays its syncs.
-func startSlowable(t *testing.T) (*group, []atomic.Bool) {
+func startSlowable(t *testing.T, delay time.Duration) (*group, []atomic.Bool) {
 	g := newGroup(t, 3, 0)
 	slow := make([]atomic.Bool, len(g.names))
 	for i := range slow {
 		// The files are in memory, so that a busy machine's real disk is no part of the comparison.
 		g.member(i).fs = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if slow[i].Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
-				time.Sleep(200 * time.Millisecond)
+				time.Sleep(delay)
 			}
 			return nil
 		}))
@@ -38,7 +39,7 @@ func hasSlowDisk(status *wire.NodeStatus) bool {
 
 func TestALeaderWithASlowDiskHandsOverToTheSoundFollower(t *testing.T) {
 	t.Parallel()
-	g, slow := startSlowable(t)
+	g, slow := startSlowable(t, 200*time.Millisecond)
 	first := g.leader()
 	sound := (first + 2) % 3
 	slow[first].Store(true)
@@ -62,7 +63,7 @@ func TestALeaderWithASlowDiskHandsOverToTheSoundFollower(t *testing.T) {
 
 func TestNoDiskIsBlamedWhenAllAreSlow(t *testing.T) {
 	t.Parallel()
-	g, slow := startSlowable(t)
+	g, slow := startSlowable(t, 200*time.Millisecond)
 	for i := range slow {
 		slow[i].Store(true)
 	}
@@ -71,5 +72,25 @@ func TestNoDiskIsBlamedWhenAllAreSlow(t *testing.T) {
 		for i := range slow {
 			require.False(t, hasSlowDisk(g.status(i)), g.status(i))
 		}
+	}
+}
+
+// Every sync takes longer than a lease, so the store loses its leader. It must elect another.
+func TestAStoreWhoseDisksAreAllVerySlowSavesWrites(t *testing.T) {
+	t.Parallel()
+	g, slow := startSlowable(t, 1200*time.Millisecond)
+	g.write(set("a", "quick"))
+	for i := range slow {
+		slow[i].Store(true)
+		defer slow[i].Store(false)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	defer cancel()
+	for saved := 0; saved < 3; {
+		_, err := g.client.Write(ctx, command(set("a", "slow")))
+		if err == nil {
+			saved++
+		}
+		require.NoError(t, ctx.Err(), "%d writes were saved, and then: %v", saved, err)
 	}
 }
