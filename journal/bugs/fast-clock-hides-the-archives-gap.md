@@ -1,3 +1,5 @@
+Outdated by [who dates the log](../dating-the-log.md).
+
 # A gateway's fast clock hid the archive's gap
 
 - **Found by** an independent check of the operator's tools, run by a model.

@@ -1,3 +1,5 @@
+Outdated by [who dates the log](../dating-the-log.md).
+
 # What 0.3.0 archived with a fast clock keeps its dates
 
 Open. It is the rest of [a mended bug](fast-clock-hides-the-archives-gap.md), and ends once the retention has deleted those entries.
