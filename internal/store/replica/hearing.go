@@ -247,6 +247,9 @@ func (r *Replica) unheard() []string {
 // hearingProgress says how far the leader is with a hearing that is due. A follower has that from its greetings.
 func (r *Replica) hearingProgress() string {
 	unheard := r.unheard()
+	if r.holdsElectionForHearing() {
+		unheard = (&hearing{testimonies: r.testified}).missing(r.listWitnesses())
+	}
 	if leader := r.peer(r.leader); leader != nil {
 		unheard = leader.answer.GetUnheard()
 	}

@@ -44,7 +44,7 @@ func (r *Replica) readNote() {
 	}
 	r.lastOnMachine, r.recalledGateways, r.knownGateways = note.Incarnation, note.Gateways, note.Gateways
 	if note = cmp.Or(note.BesideProof, note); note.Roster != nil && r.diskHas(note) {
-		r.inherited, r.noteCheck = note, noteCheck{map[string]*wire.Testimony{}, firstWordTicks}
+		r.inherited, r.noteCheck = note, noteCheck{testified: map[string]*wire.Testimony{}, waitsUntil: firstWordTicks}
 	}
 }
 

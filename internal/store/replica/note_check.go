@@ -12,7 +12,9 @@ import (
 // peer that missed the writes since then vouches for it. So a replica that starts on a note also asks the witnesses,
 // and backs no candidate that lacks what one of them has seen, as long as another voter may have that.
 //
-// If nothing is lost, such a candidate could not win anyway. A silent witness only delays the first election.
+// If nothing is lost, such a candidate could not win anyway. A silent witness only delays the first election, unless
+// the store must hear every gateway before it serves. Then an election could wait as long at no cost, so it does: a new
+// leader would overwrite the very write that the hearing goes on to miss.
 
 // A replica votes without the word of every gateway from firstWordTicks after its start, or lastWordTicks after a gateway's answer.
 const firstWordTicks, lastWordTicks = 20, 4
@@ -21,6 +23,8 @@ type noteCheck struct {
 	testified map[string]*wire.Testimony
 	// waitsUntil is the tick from which it does without the silent gateways.
 	waitsUntil int
+	// needsAll says that its start has brought a hearing of every gateway, so that it does without none.
+	needsAll bool
 }
 
 // checksNote is false once the replica has caught up, since it then has all that was committed before its start.
@@ -49,8 +53,17 @@ func (r *Replica) backs(last *wire.EntryID) bool {
 }
 
 func (r *Replica) awaitsGateways() bool {
-	return r.checksNote() && r.ticks < r.waitsUntil &&
-		slices.ContainsFunc(r.listWitnesses().Gateways, func(name string) bool { return r.testified[name] == nil })
+	return r.checksNote() && (r.ticks < r.waitsUntil || r.needsAll && r.hearingDue()) && len(r.untestified()) > 0
+}
+
+// untestified returns the gateways that have yet to say what they have seen.
+func (r *Replica) untestified() []string {
+	return slices.DeleteFunc(r.listWitnesses().Gateways, func(name string) bool { return r.testified[name] != nil })
+}
+
+// holdsElectionForHearing reports whether the replica waits for gateways in place of a leader that would.
+func (r *Replica) holdsElectionForHearing() bool {
+	return r.leader == raft.None && r.needsAll && r.hearingDue() && r.awaitsGateways()
 }
 
 // lacksWitnessed passes over a point that every voter is known to lack. The store must then go on, and finds the loss.

@@ -9,7 +9,10 @@ import (
 )
 
 // joinedByNote returns a replica whose log has one entry, and for whose note voter 2 has vouched. Voter 1 is silent.
-func joinedByNote(t *testing.T) (*script, *scriptedWitnesses) {
+func joinedByNote(t *testing.T) (*script, *scriptedWitnesses) { return joinedBeside(t, false) }
+
+// joinedBeside is joinedByNote, where voter 2 may have just started too.
+func joinedBeside(t *testing.T, isBehind bool) (*script, *scriptedWitnesses) {
 	s := newScript(t, 3)
 	s.notepad = new(memory)
 	s.startOn(s.synced())
@@ -17,7 +20,14 @@ func joinedByNote(t *testing.T) (*script, *scriptedWitnesses) {
 	s.appendFirst()
 	require.NoError(t, s.Flush())
 	w := s.startAmongWitnesses(s.synced())
-	s.greetAs(2, 1, &wire.Greeting{History: 7, VouchesFor: s.predecessor, Term: 1, Last: place(1, 1)})
+	greeting := func() *wire.Greeting {
+		return &wire.Greeting{History: 7, VouchesFor: s.predecessor, Term: 1, Last: place(1, 1), Behind: isBehind}
+	}
+	s.greetAs(2, 1, greeting())
+	for tick := 0; tick <= hesitationTicks && s.Status().Starting; tick++ {
+		s.Tick()
+		s.greetAs(2, 1, greeting())
+	}
 	require.False(t, s.Status().Starting)
 	return s, w
 }
@@ -52,4 +62,21 @@ func TestASoundNoteNeedsNoWitness(t *testing.T) {
 		w.boot(seen, "g0")
 		require.True(t, s.stands())
 	}
+}
+
+// A resumed machine and a replica that missed a write start together, while every witness of that write is down.
+func TestAMajorityThatMustHearEveryGatewayElectsNobodyBefore(t *testing.T) {
+	s, w := joinedBeside(t, true)
+	w.boot(&wire.Point{History: 7, Term: 1, Revision: 1}, "g0")
+	require.False(t, s.stands())
+	require.Contains(t, s.Status().Problem, "waiting to hear from g1")
+
+	w.boot(&wire.Point{History: 7, Term: 1, Revision: 2}, "g1")
+	require.False(t, s.stands())
+	s.greetAs(1, 1, &wire.Greeting{History: 7, Term: 1, Last: place(1, 2)})
+	require.True(t, s.votesFor(1, s.log.Header().Term+1, place(1, 2)))
+
+	s, w = joinedBeside(t, true)
+	w.boot(&wire.Point{History: 7, Term: 1, Revision: 1}, "g0", "g1")
+	require.True(t, s.stands(), "nothing is lost")
 }

@@ -284,6 +284,7 @@ func (r *Replica) join() {
 	coldStart := r.mayHaveGoneBack()
 	if coldStart {
 		r.requireHearing(term + 1)
+		r.needsAll = r.seal == nil // a sealed store may do with most
 	}
 	if coldStart || r.pendingDoubt() > term {
 		// The whole majority may have forgotten later terms. A random jump keeps a term the name of one leader's log.

@@ -68,6 +68,8 @@ func (r *Replica) problem() string {
 	case r.incoming != nil:
 		return fmt.Sprintf("copying the state from %s (%d MiB so far)",
 			r.cfg.Voters[r.incoming.from.index], r.incoming.bytes>>20)
+	case r.holdsElectionForHearing():
+		return r.hearingProblem()
 	case r.leader == raft.None:
 		return r.electionProblem()
 	case !r.serving && r.pendingDoubt() != 0 && r.applied >= r.committed:
@@ -85,7 +87,7 @@ func (r *Replica) whyNotServing() error {
 	switch {
 	case r.starting && r.emptyMajority():
 		return feed.ErrWentBack
-	case !r.serving && r.leader != raft.None && r.hearingDue():
+	case !r.serving && r.leader != raft.None && r.hearingDue(), r.holdsElectionForHearing():
 		return refusal.Unavailable(quorum.AwaitingWitnesses, "%s", r.hearingProgress())
 	}
 	return nil
