@@ -89,6 +89,7 @@ func Run(ctx context.Context, cfg view.Config) error {
 	g.metrics = newMetrics(g)
 	cfg.Server.Handle(wire.MethodStatus, transport.Handler(g.status))
 	cfg.Server.Handle(wire.MethodShardReach, transport.Handler(g.tellShardReach(ctx)))
+	cfg.Server.Handle(wire.MethodReloadMirror, transport.Handler(g.reloadMirror(ctx)))
 	if cfg.OnStart != nil {
 		cfg.OnStart(g.isReady)
 	}

@@ -2,8 +2,6 @@ package store
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
 
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -50,17 +48,5 @@ func (s *server) giveUpDamaged(ctx context.Context) bool {
 // AcceptLoss lets a store go on, on hold, although a majority of its disks are empty.
 // It reports whether any replica was waiting for that.
 func (c *Client) AcceptLoss(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	var accepted atomic.Bool
-	var calls sync.WaitGroup
-	for _, peer := range c.quick {
-		calls.Go(func() {
-			if peer.Call(ctx, wire.MethodAcceptLoss, &wire.Empty{}, &wire.Empty{}) == nil {
-				accepted.Store(true)
-			}
-		})
-	}
-	calls.Wait()
-	return accepted.Load()
+	return c.anyAccepts(ctx, wire.MethodAcceptLoss)
 }

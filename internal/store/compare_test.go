@@ -68,3 +68,27 @@ func TestAReplicaThatHasComeToDifferIsRepairedByTheOthers(t *testing.T) {
 		})
 	}
 }
+
+// No scrub is due, and the store is idle. It must not be called alike before its odd replica is repaired.
+func TestReplicasCompareThemselvesOnDemand(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, 0)
+	g.scrubPause = time.Hour
+	for i, mark := range []string{"odd", "usual", "usual"} {
+		g.machine = signingMachine{mark}
+		g.start(i)
+	}
+	signed := g.write(set("a", string(make([]byte, 300<<10))))
+	for i := range g.names {
+		require.NotEmpty(t, g.read(i, signed, "mark"))
+	}
+	for i := range g.names {
+		require.NoError(t, g.stop(i))
+	}
+	g.machine = opsMachine{}
+	g.startAll()
+	require.Eventually(t, func() bool { return g.client.AreAlike(t.Context()) }, 3*patience, 50*time.Millisecond)
+	for i := range g.names {
+		require.Equal(t, "usual", g.read(i, signed, "mark"))
+	}
+}

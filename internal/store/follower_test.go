@@ -3,6 +3,8 @@ package store_test
 import (
 	"context"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -42,4 +44,35 @@ func TestFencesGoOnWhileTheMirrorIsLocked(t *testing.T) {
 		}
 		require.Less(t, time.Since(began), patience)
 	}
+}
+
+// A mirror has a row from a replica that gave an entry another effect, and has been saved with it.
+func TestAReloadEndsARowThatNoReplicaHas(t *testing.T) {
+	permissions, versions := fillStores(t, 1, 1)
+	follower := mirror.NewFollower([2]*store.Client{permissions.client, versions.client}, clock.Clock{}, slog.New(slog.DiscardHandler))
+	follower.File = filepath.Join(t.TempDir(), mirror.FileName)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { follower.Run(ctx) })
+	var m *mirror.Mirror
+	require.Eventually(t, func() bool {
+		m, _ = follower.Mirror()
+		return m != nil
+	}, patience, 10*time.Millisecond)
+
+	key, at := keys.Control.Key("odd"), m.Progress().Received[token.Permissions]
+	odd := &wire.Change{Revision: at.Revision + 1, Stamp: &wire.Point{}, Ops: []*wire.Op{{Key: key, Value: []byte{1}}}}
+	m.Offer(token.Permissions, &wire.Batch{History: at.History, After: at.Revision, Through: odd.Revision, Changes: []*wire.Change{odd}})
+	permissions.write(&wire.Op{Key: keys.Control.Key("usual")})
+	require.NoError(t, os.WriteFile(follower.File, []byte("the saved mirror"), 0o600))
+	require.NotNil(t, m.Control(token.Permissions, key))
+
+	require.NoError(t, follower.Reload(ctx))
+	m, err := follower.Mirror()
+	require.NoError(t, err)
+	require.Nil(t, m.Control(token.Permissions, key))
+	saved, _ := os.ReadFile(follower.File) // the new mirror may have been saved since
+	require.NotEqual(t, "the saved mirror", string(saved))
 }

@@ -39,6 +39,7 @@ func (s *server) register() {
 	s.cfg.Server.Handle(wire.MethodUndelivered, transport.Handler(s.hearUndelivered))
 	s.cfg.Server.Handle(wire.MethodTimeSync, transport.Handler(s.tellSyncTime))
 	s.cfg.Server.Handle(wire.MethodAcceptLoss, transport.Handler(s.acceptLoss))
+	s.cfg.Server.Handle(wire.MethodCompare, transport.Handler(s.compare))
 	s.cfg.Server.Handle(wire.MethodStoreProtocol, transport.Handler(s.tellProtocol))
 	s.cfg.Server.Handle(wire.MethodStatus, transport.Handler(s.status))
 }

@@ -140,6 +140,11 @@ func Finalize(ctx context.Context, s *operator.Session) error {
 	if err != nil {
 		return err
 	}
+	if current < wire.RulesProtocol && next >= wire.RulesProtocol { // before the raise, so that an interrupted run is made up for
+		if err := renewMirrors(ctx, s); err != nil {
+			return fmt.Errorf("the protocol is as it was, so run this again: %w", err)
+		}
+	}
 	if next > current {
 		if err := raise(ctx, s, next); err != nil {
 			return fmt.Errorf("the upgrade is unfinished, so see picket upgrade status and run this again: %w", err)

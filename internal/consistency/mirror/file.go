@@ -70,7 +70,7 @@ func (f *Follower) keepSaved(ctx context.Context) {
 		}
 		err := f.save(ctx, m, unfinished)
 		if err == nil {
-			err = os.Rename(unfinished, f.File) // if a crash undoes this, the older file serves
+			err = f.replaceSaved(m, unfinished)
 		}
 		if rest += saveRest * time.Since(began); err == nil {
 			f.log.Debug("saved the mirror", "took", time.Since(began))

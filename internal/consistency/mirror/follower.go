@@ -42,6 +42,8 @@ type Follower struct {
 	// polled holds the replies that have news for a mirror.
 	polled     [2]chan polled
 	announcers [2]announcer
+	// replacing is held while File is replaced or removed.
+	replacing sync.Mutex
 }
 
 type polled struct {

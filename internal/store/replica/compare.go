@@ -26,6 +26,9 @@ const mostVerdictBytes = 256
 // comparedPerTick is about the rate of a scrub, in bytes.
 const comparedPerTick = 256 << 10
 
+// hurryTicks is how long after a call of AreAlike a replica reads without pauses.
+const hurryTicks = 40
+
 type comparison struct {
 	// term tells this revision from one of the same number in a store that has gone back.
 	revision, term uint64
@@ -47,6 +50,33 @@ func (r *Replica) Compare() {
 			r.greet(p, 0, true)
 		}
 	}
+}
+
+// AreAlike reports whether this replica leads, and has found every replica to have the same digest. If that isn't yet known,
+// a leader sees to it that a comparison is under way.
+func (r *Replica) AreAlike() bool {
+	r.hurriesUntil = r.ticks + hurryTicks
+	if r.leading == 0 || !r.serving || r.node == nil || r.err != nil {
+		return false
+	}
+	c := &r.comparison
+	isAlike := func(p *peer) bool { return c.digest != nil && bytes.Equal(c.digestOf(p), c.digest) }
+	if r.countPeers(isAlike) == len(r.peers) {
+		return true
+	}
+	isReading := func(p *peer) bool {
+		theirs := p.answer.GetComparison()
+		return r.alive(p) && theirs.GetTerm() != 0 && len(theirs.GetDigest()) == 0
+	}
+	awaitsVerdict := c.digest != nil && !c.judged && slices.ContainsFunc(r.peers, c.differsFrom) && r.prevailingDigest() != nil
+	if r.ticks >= r.comparesAgainAt && c.view == nil && r.countPeers(isReading) == 0 && !awaitsVerdict {
+		// A peer may have missed the last revision, or been repaired since, and an idle store has no later one.
+		r.comparesAgainAt = r.ticks + hurryTicks
+		r.propose(&wire.LogEntry{})
+		r.drain()
+		r.Compare()
+	}
+	return false
 }
 
 func (r *Replica) compareAt(revision uint64) {
@@ -104,6 +134,8 @@ func (r *Replica) digestPage(c *comparison) {
 			if c.view = nil; !replaced {
 				c.digest = c.sum.Sum(nil)
 			}
+		} else if r.ticks < r.hurriesUntil {
+			r.tickComparison()
 		}
 	})
 }

@@ -87,6 +87,8 @@ type Replica struct {
 	rehearser  rehearser
 	backfill   backfill
 	comparison comparison
+	// hurriesUntil and comparesAgainAt are ticks, and pace what AreAlike sets off.
+	hurriesUntil, comparesAgainAt int
 	// historyLost says that every peer lacks the newest gap too.
 	historyLost bool
 	// historyAway says that each lacks it or is silent. Readers share it.
