@@ -2,7 +2,9 @@ package write
 
 import (
 	"context"
+	"slices"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/calls"
 	"larkmoor.example/picket/internal/gateway/credential"
@@ -39,4 +41,15 @@ func (w *write) idCheck(ctx context.Context) *store.IDCheck {
 		return check
 	}
 	return w.Stores[w.store.Other()].CheckID(w.command.Author, w.command.RequestId)
+}
+
+// onlyOpens reports whether a request can close nothing, whatever the store holds. Only such a write may wait for the
+// other store. A membership or a parent may bring walls, and a put replaces text.
+func onlyOpens(req writeRequest) bool {
+	permissions, ok := req.(*picketv1.WritePermissionsRequest)
+	return ok && !slices.ContainsFunc(permissions.Changes, func(change *picketv1.PermissionChange) bool {
+		grants := change.GetAdd().GetRelation() == "viewer" && change.GetAdd().GetUntil() == nil
+		lifts := slices.Contains([]string{"blocked", "requires", "inherit"}, change.GetRemove().GetRelation())
+		return !grants && !lifts && change.GetResume() == ""
+	})
 }

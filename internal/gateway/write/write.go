@@ -78,7 +78,11 @@ func (svc *Service) newWrite(ctx context.Context, s token.Store, req writeReques
 		return nil, err
 	}
 	w.takeStamp(brief)
-	if used := check.Refusal(brief); used != nil {
+	used := check.Refusal(brief)
+	if used == nil && onlyOpens(req) {
+		used = check.Certain(ctx)
+	}
+	if used != nil {
 		// Both stores may have served the id, if one was silent. Then this store's receipt decides.
 		if own, err := w.hasReceipt(ctx); !own {
 			return nil, cmp.Or(err, used)
