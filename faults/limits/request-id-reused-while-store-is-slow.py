@@ -1,24 +1,26 @@
-"""W2 (contract, Errors): a request_id "with another body is invalid_argument". A retraction uses an id. While the
-version store pauses for a moment, a grant with the same id and key is accepted and applied. CONTROL=1 pauses nothing.
+"""A retraction uses a `request_id`. While the version store is silent, a revocation with the same id is applied, and not refused.
+
+Only the silent store knows the id, and a revocation may not wait for it. CONTROL=1 pauses nothing.
 """
 
 import os
 import time
 
-from lib import Cluster, add, doc, finish, port
+from lib import Cluster, add, doc, finish, port, remove
 
 c = Cluster(port(32060), "--shards", "1", "--replicas", "1", "--gateways", "1")
 c.put(doc("a", "first file"), doc("b", "second file"))
+c.perms(add("doc:b", "viewer", "user:ana"))
 c.call("DocumentService/RetractDocuments", {"request_id": "job-17", "retractions": [{"document_id": "a"}]})
 slow = [] if os.environ.get("CONTROL") else c.names("versions")
 c.pause(*slow)
 began = time.time()
 r = c.call(
     "PermissionService/WritePermissions",
-    {"request_id": "job-17", "changes": [add("doc:b", "viewer", "user:ana")]},
+    {"request_id": "job-17", "changes": [remove("doc:b", "viewer", "user:ana")]},
     check=False,
 )
 c.resume(*slow)
 took = time.time() - began
 c.healthy()
-finish(c.sees("ana", "b"), f"the second write, during a pause of {took:.2f} s, got {str(r)[:120]}")
+finish(not c.sees("ana", "b"), f"the second write, during a pause of {took:.2f} s, got {str(r)[:120]}")

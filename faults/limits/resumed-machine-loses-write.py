@@ -1,8 +1,8 @@
 """One replica's machine goes back to a snapshot that has its memory, while every other node that has seen a write is
 down. The store loses that write, and goes on hold.
 
-Promise 6. Cause: its disk and its note agree, the third replica missed the write, and no witness answers. To those
-two, it is a plain crash beside a dead peer (store/replica/note_check.go). CONTROL=1 leaves the witnesses running.
+Its disk and its note agree, and the third replica ran on without hearing of the write. To those two, it is a plain crash
+beside dead peers and gateways (store/replica/note_check.go). CONTROL=1 leaves the witnesses running.
 """
 
 import atexit
@@ -30,7 +30,8 @@ c.healthy()
 c.put(doc("claim", "The claim file."))
 c.perms(add("doc:claim", "viewer", "user:ana"))
 resumed, other, behind = c.names("permissions")
-c.kill(behind)
+c.pause(behind)
+time.sleep(12)  # until its peers have given up their connections, so that it is sent nothing
 parts = [c.data(resumed), f"{memory}/{resumed}"]
 c.pause(resumed)
 for i, part in enumerate(parts):
@@ -42,7 +43,8 @@ c.kill(resumed, other, *witnesses)
 for i, part in enumerate(parts):
     shutil.rmtree(part)
     shutil.copytree(f"{ROOT}/image-{i}", part, symlinks=True)
-start(resumed, behind)
+c.resume(behind)
+start(resumed)
 time.sleep(10)
 start(other, *witnesses)
 c.cli("status", "--wait", "15s", check=False)

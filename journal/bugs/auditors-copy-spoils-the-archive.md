@@ -1,3 +1,5 @@
+Outdated by [the archive acts on nothing that is missing](../archive-and-absence.md).
+
 # An auditor's copy spoils the archive
 
 **Open.** Found by an independent check of the operator's tools, run by a model.

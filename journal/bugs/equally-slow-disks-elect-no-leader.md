@@ -1,3 +1,5 @@
+Outdated by [ticks on slow disks](../ticks-on-slow-disks.md).
+
 # A store whose disks are all slow elects no leader
 
 **Open.** Found by an independent check of the core, run by a model.

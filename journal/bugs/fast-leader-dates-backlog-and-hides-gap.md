@@ -1,3 +1,5 @@
+Outdated by [who dates the log](../dating-the-log.md).
+
 # A fast leader dates a backlog, and hides part of an archive's gap
 
 **Open.** Found by an independent check of the fixes, run by a model.

@@ -1,3 +1,5 @@
+Outdated by [who dates the log](../dating-the-log.md).
+
 # A fast leader hides part of the gap of a store that went back
 
 **Open.** Found by an independent check of the fixes, run by a model.

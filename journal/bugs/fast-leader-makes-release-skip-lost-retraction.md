@@ -1,3 +1,5 @@
+Outdated by [who dates the log](../dating-the-log.md).
+
 # A fast leader makes a release skip lost retractions
 
 **Open.** Found by an independent check of the fixes, run by a model.

@@ -1,3 +1,5 @@
+Outdated by [who dates the log](../dating-the-log.md).
+
 # A leader's fast clock misdates the history
 
 Mended for `restore --to`, and open for the audit.

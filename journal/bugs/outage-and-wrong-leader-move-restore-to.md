@@ -1,3 +1,5 @@
+Outdated by [who dates the log](../dating-the-log.md).
+
 # A wrong leader's clock moves `restore --to` within an outage
 
 **Open.** Found by an independent check of the fixes, run by a model.

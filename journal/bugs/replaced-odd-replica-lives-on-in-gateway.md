@@ -1,3 +1,5 @@
+Outdated by [its fix](../bugs/odd-replica-outlived-by-a-mirror.md).
+
 # A gateway keeps the rows of a replica that was replaced uncompared (open)
 
 - **Found by** reading [the fix for a repaired replica](repaired-replica-lives-on-in-gateway.md). The script now shows it.

@@ -1,3 +1,5 @@
+Outdated by [what no system can tell](../what-no-system-can-tell.md).
+
 # A request id was reused while the other store was slow
 
 Open.

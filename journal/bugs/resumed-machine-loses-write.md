@@ -1,3 +1,5 @@
+Outdated by [what no system can tell](../what-no-system-can-tell.md).
+
 # A machine that resumes with its memory can lose a write (narrowed)
 
 - **Found by** [the model check of the start-up rule](../starting-with-a-majority.md#counterexamples-that-no-rule-mends), and then shown on real processes. The loss is noticed, and the store goes on hold.

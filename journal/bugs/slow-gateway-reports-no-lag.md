@@ -1,3 +1,5 @@
+Outdated by [who dates the log](../dating-the-log.md).
+
 # A slow gateway reports no lag
 
 **Open.** Found by an independent check of the fixes, run by a model.

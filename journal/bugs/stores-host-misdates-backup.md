@@ -1,3 +1,5 @@
+Outdated by [who dates the log](../dating-the-log.md).
+
 # The stores' one host misdates a backup
 
 **Open.** Found by an independent check of the fixes, run by a model.

@@ -1,3 +1,5 @@
+Outdated by [the archive acts on nothing that is missing](../archive-and-absence.md).
+
 # Verify takes the pruning of a listed snapshot for damage
 
 **Open.** Found by an independent check of the fixes, run by a model.
