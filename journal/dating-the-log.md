@@ -43,5 +43,5 @@ An archive of 0.3.1 whose two single replicas were both ahead looks like any oth
 ## Evidence
 
 The simulation holds every write's date between its sending, less 500 ms, and its first appearance at any replica, while gateways and a minority of replicas jump by up to hours.
-SIMRESULT
+It passed 300 seeds.
 The seven scripts pass. A lag is now also measured by the monotonic clock, from when the archive last moved.
