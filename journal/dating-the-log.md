@@ -43,5 +43,6 @@ An archive of 0.3.1 whose two single replicas were both ahead looks like any oth
 ## Evidence
 
 The simulation holds every write's date between its sending, less 500 ms, and its first appearance at any replica, while gateways and a minority of replicas jump by up to hours.
-It passed 300 seeds.
+It passed 300 seeds, and then failed one once other changes had reshuffled them: a gateway 11 minutes behind wrote to a new store, which had no floor to convict it by.
+So for a write, most of three or more replicas now outvote a slow sender. A backup keeps the sender's cap, since a host with every replica must not date it late. 900 seeds then passed.
 The seven scripts pass. A lag is now also measured by the monotonic clock, from when the archive last moved.

@@ -18,8 +18,9 @@ func (c *Client) Past(own clock.Clock) int64 { return c.clocks.Past(own.Now().Un
 
 // date returns that of a write which is sent now.
 func (c *Client) date() int64 {
+	var wall clock.Clock
 	if v := c.voucher.Load(); v != nil {
-		return c.Past(v.wall)
+		wall = v.wall
 	}
-	return c.Past(clock.Clock{})
+	return c.clocks.Date(wall.Now().UnixMicro(), elapsed())
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,9 @@ type clockReading struct {
 	lead      int64
 	timeFloor int64
 }
+
+// outvoteBeyond leaves the other half of replica.DateTolerance for the delay of replies.
+const outvoteBeyond = replica.DateTolerance / 2
 
 // origin is that of the process's monotonic clock.
 var origin = time.Now()
@@ -65,6 +69,16 @@ func (c *Clocks) Past(own int64, now time.Duration) int64 {
 		return past
 	}
 	return min(own, past)
+}
+
+// Date is Past for a write, which must not be dated early either: a restore to an earlier time would have it.
+// So most of three or more replicas outvote a sender that is behind.
+func (c *Clocks) Date(own int64, now time.Duration) int64 {
+	past, theirs := c.Past(own, now), c.Past(math.MaxInt64, now)
+	if len(c.readings) > 1 && theirs-past > outvoteBeyond.Microseconds() {
+		return theirs
+	}
+	return past
 }
 
 // read returns the clocks that have been heard, earliest first, and the store's time floor.

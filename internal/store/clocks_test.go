@@ -42,6 +42,11 @@ func TestAHostWithEveryReplicaCannotMakeTheTimeLate(t *testing.T) {
 	require.Equal(t, trueTime, hear(3, trueTime+hour, 0, 0, 0).Past(trueTime, 0), "nor can a floor that is yet to be reset")
 }
 
+func TestThreeReplicasOutvoteASlowSenderOfAWriteAndOneDoesNot(t *testing.T) {
+	require.Equal(t, trueTime, hear(3, 0, 0, 0).Date(trueTime-hour, 0))
+	require.Equal(t, trueTime, hear(1, 0, hour).Date(trueTime, 0))
+}
+
 func TestAMinorityTellsNoTime(t *testing.T) { require.Zero(t, hear(3, 0, 0).Past(trueTime, 0)) }
 
 func TestASlowReplyDoesNotSetTheTimeBack(t *testing.T) {

@@ -176,7 +176,7 @@ func (g *gateway) offerWrite(wr *write, encoded []byte, replicas *store.Ahead, p
 	retry := func() {
 		g.after(pause, func() { g.offerWrite(wr, encoded, replicas, min(2*pause, time.Second)) })
 	}
-	date := g.clocks[wr.store].Past(g.Now().UnixMicro(), w.now)
+	date := g.clocks[wr.store].Date(g.Now().UnixMicro(), w.now)
 	if date == 0 { // a store.Client finds the leader by a fence, and so has heard a majority
 		retry()
 		return
