@@ -8,6 +8,6 @@
 An independent check of that, run by a model, cut the ruled row "Not Covered | 2025 2026" into one that says "Covered | 2026", which is worse than the bug.
 Asking whether the next word would have fitted doesn't help: a table's columns are as wide as their lines.
 
-**Fix.** [Both are left out, with a warning.](../readers-do-not-guess.md)
+**Fix.** [Both show where their lines end.](../readers-do-not-guess.md)
 
-**Test.** `TestPDFLeavesOutTwoLinesThatMayBeOneRowOrTwo`.
+**Test.** `TestPDFShowsTheLinesOfWhatMayBeOneRowOrTwo`.

@@ -24,7 +24,6 @@ const (
 	formAnswer    = "an answer in a form"
 	listNumber    = "the number of a clause"
 	unclearJoin   = "a sentence in which a tracked change joins either two paragraphs or one term"
-	unclearRows   = "text that may be either one row of a table or two"
 	largePicture  = "a large picture, which needs OCR if it is a scan,"
 )
 

@@ -23,6 +23,8 @@ type layout struct {
 	spelled map[string]bool
 	// lines is the open paragraph.
 	lines [][]word
+	// showsLineEnds is set within a cell whose lines may be rows of their own.
+	showsLineEnds bool
 	// carried has the columns of the last table on the page before, until this page has one.
 	carried []image.Rectangle
 }
@@ -262,20 +264,29 @@ func (l *layout) endLines() {
 			if w.id > 0 {
 				l.cite(w.id)
 			}
-			switch room := right - w.box().Max.X; {
+			switch {
 			case w.joinsNext && j+1 < len(line):
 				l.write(w.text())
 			case j+1 < len(line) || i+1 == len(l.lines):
 				l.write(strings.ReplaceAll(w.text(), brokenWord, "-") + " ")
-			case !l.asPrevious && l.isBrokenOff(w, l.lines[i+1][0], room):
-				l.write(w.text() + "\n")
+			case l.showsLineEnds:
+				l.write(withLineEnd(w, l.beforeNextLine(w, l.lines[i+1][0], right)))
 			default:
-				l.write(l.atLineEnd(w.text(), l.lines[i+1][0].text(), room < 2*l.height))
+				l.write(l.beforeNextLine(w, l.lines[i+1][0], right))
 			}
 		}
 	}
 	l.lines = nil
 	l.endParagraph()
+}
+
+// beforeNextLine returns a line's last word, and what joins it to the next line. right is the paragraph's edge.
+func (l *layout) beforeNextLine(last, next word, right int) string {
+	room := right - last.box().Max.X
+	if !l.asPrevious && l.isBrokenOff(last, next, room) {
+		return last.text() + "\n"
+	}
+	return l.atLineEnd(last.text(), next.text(), room < 2*l.height)
 }
 
 // isBrokenOff reports whether a line was ended on purpose, as a heading or a label is: the next begins with a capital,

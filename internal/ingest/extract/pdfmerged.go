@@ -172,21 +172,26 @@ func (l *layout) writeRuled(t ruledTable) {
 	}
 	ownCells := make([][]group, len(t.tops))
 	for _, c := range t.cells {
-		place, text := t.placeOf(c), l.cellOf(c.group)
+		if place := t.placeOf(c); place.Dy() == 1 {
+			ownCells[place.Min.Y] = append(ownCells[place.Min.Y], c.group)
+		}
+	}
+	mayBeTwo := make([]bool, len(t.tops))
+	for y, own := range ownCells {
+		mayBeTwo[y] = l.mayBeTwoRows(own)
+	}
+	for _, c := range t.cells {
+		place := t.placeOf(c)
+		text := l.cellOf(c.group, place.Dy() == 1 && mayBeTwo[place.Min.Y])
 		for y := place.Min.Y; y < place.Max.Y; y++ {
 			rows[y][place.Min.X], text = text, text.repeated()
-		}
-		if place.Dy() == 1 {
-			ownCells[place.Min.Y] = append(ownCells[place.Min.Y], c.group)
 		}
 		if place.Dx() == 1 {
 			columns[place.Min.X] = columns[place.Min.X].Union(c.box)
 		}
 	}
-	for y, cells := range rows {
-		if !l.mayFuseRows(ownCells[y]) {
-			l.addRow(cells, false)
-		}
+	for _, cells := range rows {
+		l.addRow(cells, false)
 	}
 	l.carried, l.lastColumns = nil, slices.DeleteFunc(columns, image.Rectangle.Empty)
 }

@@ -94,17 +94,29 @@ func isListOfRows(band group) truth {
 	return min(hasTerseColumn, truthOf(len(across) > 1 && 2*len(across) >= len(lines)))
 }
 
-// mayFuseRows reports whether some cells, if read as one row, might pair the wrong values. It then gives a doubt.
-func (l *layout) mayFuseRows(stacks []group) bool {
+// lineEndSign shows where a cell's line ends. Searches and fingerprints pass over it, as over punctuation.
+const lineEndSign = "↵"
+
+// mayBeTwoRows reports whether some cells may as well be two rows as one. Their text then shows its lines, and so
+// claims neither.
+func (l *layout) mayBeTwoRows(stacks []group) bool {
 	var all group
 	for _, stack := range stacks {
 		all = all.with(stack)
 	}
-	if len(all.segments) <= 2 || isListOfRows(all) != maybe || !l.rewords() {
-		return false
+	return len(all.segments) > 2 && isListOfRows(all) == maybe && l.rewords()
+}
+
+// withLineEnd takes a line's last word with what joins it to the next line. A broken word stays whole.
+func withLineEnd(last word, joined string) string {
+	bare := strings.TrimRight(joined, " \n")
+	switch {
+	case bare != joined:
+		return bare + " " + lineEndSign + joined[len(bare):]
+	case strings.HasSuffix(last.text(), brokenWord), strings.HasSuffix(bare, "-"):
+		return joined
 	}
-	l.doubt(unclearRows)
-	return true
+	return joined + lineEndSign
 }
 
 // columnsOf returns the areas that some segments take, from left to right. No segment crosses from one to another.
@@ -310,10 +322,12 @@ func (l *layout) writeGrid(g grid) {
 // mostInCell is in lines. More are a column of the page.
 const mostInCell = 15
 
-func (l *layout) cellOf(stack group) cell {
+func (l *layout) cellOf(stack group, showsLineEnds bool) cell {
 	return l.captureCell(func() {
+		l.showsLineEnds = showsLineEnds
 		l.addLines(stack.segments)
 		l.endLines()
+		l.showsLineEnds = false
 	})
 }
 
@@ -331,11 +345,10 @@ func (l *layout) writeRow(r row, g grid, isOnlyRow bool) {
 			l.isContinuation = i > 0 && prose == yes && unicode.IsLower(firstLetter(column.segments[0].text()))
 			l.writeSegments(column.segments)
 		}
-	case l.mayFuseRows(stacks):
 	default:
-		cells := make([]cell, len(r))
+		cells, mayBeTwo := make([]cell, len(r)), l.mayBeTwoRows(stacks)
 		for i, stack := range r {
-			cells[i] = l.cellOf(stack)
+			cells[i] = l.cellOf(stack, mayBeTwo)
 		}
 		l.addRow(cells, false)
 	}

@@ -2,7 +2,6 @@ package extract
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -42,19 +41,10 @@ func TestWhatIsLeftOfARetractedChunkStaysHeldBackWhenAGuessIsLeftOut(t *testing.
 	joined := "<w:p><w:pPr><w:rPr><w:del/></w:rPr></w:pPr>" + run("", "Tern lied. The balance is -") + "</w:p>" + para("500 pounds. So did Quill.")
 	word, err := Word(wordFileOf(t, joined, ""))
 	require.NoError(t, err)
-	table, err := readPages(put(72, 600, "Tern lied.") + framed([]string{"Roof", "Wall"}, []string{"10", "20"}))
-	require.NoError(t, err)
-	for asOf031, now := range map[string]Text{
-		"Tern lied. The balance is -\t500 pounds. So did Quill.": word, "Tern lied.\n\nItem | Sum\n\nRoof Wall | 10 20": table,
-	} {
-		require.NotEmpty(t, now.Doubts)
-		var left []string
-		for _, p := range now.Paragraphs {
-			left = append(left, p.Text)
-		}
-		found, _ := fingerprint.Mark([]*picketv1.Chunk{{Text: asOf031}}, nil).Find([]*picketv1.Chunk{{Text: strings.Join(left, "\n\n")}})
-		assert.NotEmpty(t, found, left)
-	}
+	require.NotEmpty(t, word.Doubts)
+	asOf031 := []*picketv1.Chunk{{Text: "Tern lied. The balance is -\t500 pounds. So did Quill."}}
+	found, _ := fingerprint.Mark(asOf031, nil).Find([]*picketv1.Chunk{{Text: word.Paragraphs[0].Text}})
+	assert.NotEmpty(t, found)
 }
 
 func TestASentenceThatATrackedChangeJoinsToAHeadingKeepsItsRetraction(t *testing.T) {

@@ -30,10 +30,8 @@ type loader struct {
 	endDoubt bool
 	// onlyExpiries is set once the import has failed, and may do no more than restrict.
 	onlyExpiries bool
-	// movesRefused is set if the cluster takes no moves yet. The import then only closes access.
-	movesRefused error
-	// takesMoves says that every gateway knows of ended ids.
-	takesMoves bool
+	// ambiguous is set if the feeds' moves are refused. The import then only closes access.
+	ambiguous error
 	// done is by the items' order. Each batch touches only its own.
 	done []bool
 
@@ -42,6 +40,8 @@ type loader struct {
 
 	mu     sync.Mutex
 	report Report
+	// queue has the documents that the present pass has left to be put in order.
+	queue []queued
 }
 
 // A selection says which documents a pass deals with.
@@ -99,6 +99,7 @@ func (l *loader) putDocuments(ctx context.Context, stage string, which selection
 	}
 	advance := l.progress.begin(stage, len(l.input.ids))
 	var seen atomic.Int64
+	l.queue = nil
 	err := eachBatch(ctx, l.input.sources, parallelPuts, func(b batch) error {
 		defer advance(len(b.items))
 		seen.Add(int64(len(b.items)))
@@ -113,7 +114,7 @@ func (l *loader) putDocuments(ctx context.Context, stage string, which selection
 	} else if int(seen.Load()) != len(l.input.ids) {
 		return errFileChanged
 	}
-	return nil
+	return l.putInOrder(ctx, l.queue)
 }
 
 // putByKind makes one request of each run of entries that can share a load.
@@ -172,7 +173,12 @@ func (l *loader) entriesOf(ctx context.Context, b batch, which selection) (entri
 		if id == "" || l.done[ordinal] || l.stranded[id] || l.foreign[id] || l.input.waiting[id] {
 			continue
 		}
-		if isForLater {
+		if turn, ok := l.turns[id]; ok && !l.onlyExpiries && !l.isTextFile(ordinal) {
+			l.mu.Lock()
+			l.queue = append(l.queue, queued{turn: turn, ordinal: ordinal, size: item.Size, isDue: !isForLater})
+			l.mu.Unlock()
+			continue
+		} else if isForLater {
 			continue
 		}
 		e, err := l.entryOf(ctx, ordinal, item)
@@ -218,7 +224,7 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 		RequestId: rand.Text(),
 		Load: &picketv1.Load{
 			Source: l.sourceName(), Files: kind.files, Stale: kind.stale, OnlyExpiries: l.onlyExpiries,
-			HistoryDigest: []byte(kind.historyDigest), Rerunnable: true, ReportsEnded: l.takesMoves,
+			HistoryDigest: []byte(kind.historyDigest), Rerunnable: true,
 		},
 	}
 	if l.reinstate {
@@ -234,11 +240,13 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 		if !kind.files && !l.onlyExpiries && (len(e.doc.GetMovedFrom()) > 0 || e.doc.GetMovedAt() != nil) {
 			req.Load.RestrictionsCopied = true
 		}
-		if l.onlyExpiries && !kind.files { // no text moves, and the moves may be refused
+		if l.onlyExpiries && !kind.files { // no text moves, and the moves may be ambiguous
 			e.doc.MovedFrom, e.doc.MovedAt = nil, nil
 		}
-		if !kind.files {
-			e.doc.TextFrom = l.textGiversOf(e.doc)
+		for _, id := range l.unnamed[e.doc.GetId()] {
+			if !slices.Contains(e.doc.TextFrom, id) {
+				e.doc.TextFrom = append(e.doc.TextFrom, id)
+			}
 		}
 		req.Documents = append(req.Documents, e.doc)
 	}
@@ -266,9 +274,6 @@ func (l *loader) count(entries []entry, outcomes []*picketv1.LoadOutcome) {
 		case kind == picketv1.LoadOutcome_KIND_REPLACED:
 			l.report.Replaced++
 			l.report.Chunks += written
-		case kind == picketv1.LoadOutcome_KIND_ID_ENDED:
-			l.report.Ended = append(l.report.Ended, e.doc.GetId())
-			continue
 		case kind == picketv1.LoadOutcome_KIND_OUTDATED:
 			l.report.Outdated++
 			continue
