@@ -308,6 +308,12 @@ func TestAClusterThatEmbedsThroughAnEndpoint(t *testing.T) {
 		stored := s.get("ana", "memo").Document.Chunks
 		require.InDelta(t, 1, cosine(embedtest.Vector("parking", dimensions), stored[0].Vector), 0.001)
 		require.Equal(t, edited.Chunks[1].Vector, stored[1].Vector)
+
+		rebuilt := doc("memo", "permits", "heading") // by a client that knows only text and vector
+		rebuilt.Chunks[0].Vector, rebuilt.Chunks[1].Vector = stored[0].Vector, stored[1].Vector
+		s.requireVersions([]uint64{3}, rebuilt)
+		require.Equal(t, []string{"permits"}, inputsOf(service.TakeCalls()))
+		require.InDelta(t, 1, cosine(embedtest.Vector("permits", dimensions), s.get("ana", "memo").Document.Chunks[0].Vector), 0.001)
 	})
 
 	t.Run("a chunk that the model can't embed is named, and a load stores the rest", func(t *testing.T) {

@@ -16,7 +16,9 @@ found the chunk at 1.00.
 | Compare each put with the stored version | A fetch for each put; misses a copy to another id, and one of an older version |
 | **`Chunk.vector_of`, hashes of the vector and the text, set by reads** | Chosen. It stores nothing, so it covers old data, exports and copies |
 
-A client that builds a new chunk from the old vector, drops the field or rounds the numbers has sent a vector of its own, and keeps it.
+That alone failed a client that rebuilds each chunk from the fields that it knows: in a review, the removed sentence still found the chunk at 1.00. So a put
+that brings vectors to a cluster with an endpoint is also compared with the stored version, and with those that it comes from, at the cost of a fetch.
+What remains is a client that drops the field and also rounds the numbers, or puts a copy of an older version or of another document.
 
 ## Another model at the URL
 

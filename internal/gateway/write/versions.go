@@ -48,6 +48,11 @@ func (svc *Service) PutDocuments(ctx context.Context, req *picketv1.PutDocuments
 		return nil, err
 	}
 	w.command.Bulk = len(req.Documents) >= bulkItems
+	if svc.Endpoint != nil { // after newWrite, which knows a repeat by what was sent
+		if err := svc.loadingSinceArrival().DropStaleVectors(ctx, req.Documents); err != nil {
+			return nil, err
+		}
+	}
 	embedder.resume(ctx, req)
 	resp, err := restage(ctx, svc, func(replanned bool) (*picketv1.PutDocumentsResponse, error) {
 		return svc.tryPut(ctx, w, embedder, req, replanned)

@@ -187,8 +187,8 @@ func TestAFileThatTakesAnothersNamePassesNothingToThatOne(t *testing.T) {
 	}
 }
 
-func TestActsFollowAFeedsMovedFromInProtocol7(t *testing.T) {
-	a := newEarlierArchive(t)
+func TestActsFollowAFeedsMovedFrom(t *testing.T) {
+	a := newArchive(t)
 	text := a.text(2)
 	a.feed("old", text)
 	a.feed("new", text, "old")
@@ -212,8 +212,8 @@ func TestActsFollowAFeedsMovedFromInProtocol7(t *testing.T) {
 	require.Equal(t, []string{"new"}, a.reach(purgeOf("new")))
 }
 
-func TestAFeedMayGiveAnOldIDToAnotherOfItsDocumentsInProtocol7(t *testing.T) {
-	a := newEarlierArchive(t)
+func TestAFeedMayGiveAnOldIDToAnotherOfItsDocuments(t *testing.T) {
+	a := newArchive(t)
 	first, second := a.text(2), a.text(2)
 	a.feed("1", first)
 	a.feed("2", second)

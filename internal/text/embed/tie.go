@@ -37,6 +37,23 @@ func DropStaleVectors(doc *picketv1.Document) {
 	}
 }
 
+// TieAsStored gives a document the ties that a client has dropped: those of the stored document's vectors that it has
+// with another text.
+func TieAsStored(doc, stored *picketv1.Document) {
+	ties, isStored := map[string][]byte{}, map[string]bool{}
+	for _, chunk := range stored.GetChunks() {
+		if len(chunk.GetVector()) > 0 && HasWords(chunk.GetText()) {
+			tie := tieOf(chunk)
+			ties[string(tie[:1+tieHashSize])], isStored[string(tie)] = tie, true
+		}
+	}
+	for _, chunk := range doc.GetChunks() {
+		if tie := tieOf(chunk); !isStored[string(tie)] {
+			chunk.VectorOf = ties[string(tie[:1+tieHashSize])]
+		}
+	}
+}
+
 func tieOf(chunk *picketv1.Chunk) []byte {
 	numbers, _ := binary.Append(nil, binary.LittleEndian, chunk.Vector) // floats always encode
 	vector, text := sha256.Sum256(numbers), sha256.Sum256([]byte(chunk.Text))

@@ -13,7 +13,6 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/permissions"
@@ -73,7 +72,7 @@ func (s Service) readQueue(ctx context.Context) (*queue, error) {
 	if err := s.Backend.Scan(ctx, token.Versions, keys.NewSet(keys.Provisional), q.addVersion); err != nil {
 		return nil, err
 	}
-	err = s.findMoved(ctx, q)
+	err = cmp.Or(s.findMoved(ctx, q), s.addOldIDs(ctx, q))
 	q.indexHops()
 	return q, err
 }
@@ -169,8 +168,7 @@ func (s Service) findMoved(ctx context.Context, q *queue) error {
 	records, err := s.readVersions(ctx, ids)
 	for _, id := range slices.Sorted(maps.Keys(records)) {
 		v, old := records[id], "doc:"+id
-		hasLeft := v.MovedTo != "" || feedmoves.StandingOf(v).HasEnded()
-		if q.moved[old] = v.Retracted && hasLeft && !awaited[old]; q.moved[old] && v.MovedTo != "" && len(v.AlsoMovedTo) == 0 {
+		if q.moved[old] = v.Retracted && v.MovedTo != "" && !awaited[old]; q.moved[old] && len(v.AlsoMovedTo) == 0 {
 			q.renamedFrom["doc:"+v.MovedTo] = append(q.renamedFrom["doc:"+v.MovedTo], old)
 		}
 	}
