@@ -102,7 +102,7 @@ func (r *Rig) host(config *cluster.Config, listed cluster.Node) (n *node, isNew 
 // install gives a node a new directory, with its bundle. It needs r.following.
 func (r *Rig) install(config *cluster.Config, listed cluster.Node, n *node) error {
 	dir := r.newDir(listed.Name)
-	if err := config.Bundle(dir, []cluster.Node{listed}, false); err != nil {
+	if err := r.bundle(config, listed, dir); err != nil {
 		return err
 	}
 	own, err := cluster.Load(dir)

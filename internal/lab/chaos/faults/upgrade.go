@@ -71,6 +71,17 @@ func (s Shape) hostsFile() string {
 	return lines.String()
 }
 
+// bundle writes a host's directory. While its node may go back, the earlier build does, since that may lack a file otherwise.
+func (r *Rig) bundle(config *cluster.Config, listed cluster.Node, dir string) error {
+	if r.earlierBinary == "" || r.finalizing.Load() {
+		return config.Bundle(dir, []cluster.Node{listed}, false)
+	}
+	earlier := r.picket
+	earlier.Binary = r.earlierBinary
+	_, err := earlier.Run(r.ctx, "bundle", "--name", listed.ProcessName(), "--out", dir)
+	return err
+}
+
 // binary returns the build that the node runs from its next start.
 func (n *node) binary() string {
 	if n.rig.earlierBinary != "" && !n.upgraded.Load() && !n.rig.finalizing.Load() {
