@@ -7,6 +7,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -42,7 +43,9 @@ func (svc *Service) writePermissions(
 	}
 	w.command.Bulk = isBulk(req.Changes)
 	cmd := &wire.PermissionCommand{MayLift: credential.Of(ctx).Has(credential.Lift), Raw: records}
-	cmd.PastTime = svc.Follower.Fencer.PastTime()
+	if protocol.InForce(wire.RulesProtocol) { // a replica of release 0.3.1 stops at this field
+		cmd.PastTime = svc.Follower.Fencer.PastTime()
+	}
 	if own := credential.Of(ctx).Confinement; own != nil {
 		cmd.Confined, cmd.OwnPrefixes = true, own.Prefixes
 	}
