@@ -62,6 +62,7 @@ var upgradeMarks = []struct {
 }{
 	{loadsFormat, token.Permissions, permissions.FirstJudgedKey},
 	{loadsFormat, token.Versions, keys.PresentIDsKey},
+	{rulesFormat, token.Versions, keys.EndedIDsKey},
 }
 
 // upgradeAgain takes back the marks of later formats than that of the overlay's records.

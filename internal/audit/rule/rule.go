@@ -143,7 +143,7 @@ func (a *Asker) Judge(doc string, version *wire.Version) Verdict {
 	v := a.judgePermissions(doc)
 	v.version = version
 	for _, present := range version.GetPresentIds() {
-		if len(a.judgePermissions(present).Denials) > 0 {
+		if version.LeftAt != 0 || len(a.judgePermissions(present).Denials) > 0 { // from protocol 8 on, nobody reads it
 			v.closedIDs = append(v.closedIDs, present)
 		}
 	}

@@ -58,7 +58,7 @@ func (f *Frozen) CanSee(user string) (found []Visible) {
 			above = snap.folderChain(id(d.parent), 1)
 			folders[d.parent] = above
 		}
-		if access.Admits(&snap.user, snap.withPresentIDs(snap.withRule(above, documentOwner(i), &d.rule, in), i, d)) {
+		if access.Admits(&snap.user, snap.withRule(above, documentOwner(i), &d.rule, in)) {
 			if chunks := f.heldChunks(i, d); chunks > 0 {
 				found = append(found, Visible{ID: f.state.documents.name(i), Version: f.state.record(i, d).number, Chunks: chunks})
 			}
@@ -70,7 +70,7 @@ func (f *Frozen) CanSee(user string) (found []Visible) {
 
 // heldChunks counts those that the version store's half of the rule allows.
 func (f *Frozen) heldChunks(i id, d *document) uint32 {
-	latest := f.state.version(i, d)
+	latest := f.state.servedVersion(i, d)
 	if !latest.Holds(latest.FirstUnretracted(), f.Token.Time) {
 		return 0
 	}

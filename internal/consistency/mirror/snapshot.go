@@ -114,20 +114,12 @@ func (s *Snapshot) Document(doc string) (latest Version, visible []bool, ok bool
 func (s *Snapshot) load(doc string) (Version, access.Chain) {
 	i := s.state.document(doc)
 	d, _ := s.state.documents.row(i)
-	return s.state.version(i, d), s.withPresentIDs(s.documentChain(i), i, d)
+	return s.state.servedVersion(i, d), s.documentChain(i)
 }
 
 func (s *Snapshot) documentChain(i id) access.Chain {
 	d, in := s.state.documents.row(i)
 	return s.withRule(s.folderChain(id(d.parent), 1), documentOwner(i), &d.rule, in)
-}
-
-// withPresentIDs keeps from a feed's old id whoever may not read its document where that is now.
-func (s *Snapshot) withPresentIDs(chain access.Chain, i id, d *document) access.Chain {
-	for _, present := range s.state.presentIDs(i, d) {
-		chain = chain.WithPresentID(&s.user, s.documentChain(s.state.document(present)))
-	}
-	return chain
 }
 
 func (s *state) version(i id, d *document) Version {

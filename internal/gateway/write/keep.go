@@ -161,7 +161,7 @@ func (svc *Service) addHeirs(ctx context.Context, cmd *wire.VersionCommand, held
 	if !versions.MakesLinks(cmd) {
 		return nil
 	}
-	probe := &wire.VersionCommand{Notes: cmd.Notes}
+	probe := &wire.VersionCommand{Notes: cmd.Notes, Moves: cmd.Moves, Screened: cmd.Screened}
 	for _, put := range cmd.Puts {
 		put = proto.CloneOf(put)
 		put.BasedOn, put.ExpectedVersion = nil, nil // a dry run has no revision to compare them with

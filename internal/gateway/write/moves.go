@@ -13,28 +13,32 @@ import (
 // carryRestrictions gives the new ids of a put's moves what closed their old ones, as an import without rows does.
 // It comes before the put, which records the moves as applied, so that no later load makes up for it.
 func (svc *Service) carryRestrictions(ctx context.Context, put *write, req *picketv1.PutDocumentsRequest, plan *loading.Plan) error {
-	writes, err := svc.Loading().Copies(ctx, req, plan)
-	if err != nil {
+	saved, err := svc.copyRestrictions(ctx, cmp.Or(req.GetLoad().GetSource(), keys.DefaultSource), plan.Copies())
+	if saved == "" || err != nil {
 		return err
 	}
-	var last string // each write is based on the one before, which would otherwise make it seem late
+	// No snapshot may have the text without its restrictions, so the put's stamp must not be older than they are.
+	copied, err := (&write{Service: svc, store: put.store.Other()}).basedOn(saved)
+	put.command.Stamp = copied.Wire()
+	return err
+}
+
+// copyRestrictions returns the token of the last of some writes, if there is one.
+func (svc *Service) copyRestrictions(ctx context.Context, source string, writes [][]*picketv1.PermissionChange) (last string, _ error) {
 	send := func(changes []*picketv1.PermissionChange) error {
 		resp, err := svc.WritePermissions(ctx, &picketv1.WritePermissionsRequest{
-			Changes: changes, Source: cmp.Or(req.Load.Source, keys.DefaultSource), AllowUnknown: true, KeepPins: true, BasedOn: last,
+			Changes: changes, Source: source, AllowUnknown: true, KeepPins: true,
+			BasedOn: last, // the write before would otherwise make this one seem late
 		})
-		if err != nil {
-			return err
+		if err == nil {
+			last = resp.Token
 		}
-		last = resp.Token
-		// No snapshot may have the text without its restrictions, so the put's stamp must not be older than they are.
-		copied, err := (&write{Service: svc, store: put.store.Other()}).basedOn(resp.Token)
-		put.command.Stamp = copied.Wire()
 		return err
 	}
 	for _, changes := range writes {
 		if err := refusal.InHalves(changes, send); err != nil {
-			return err
+			return "", err
 		}
 	}
-	return nil
+	return last, nil
 }

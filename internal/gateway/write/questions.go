@@ -10,6 +10,7 @@ import (
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/read/export"
 	"larkmoor.example/picket/internal/gateway/write/questions"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -70,6 +71,11 @@ func (b questionsBackend) Answer(
 		return w.commit(ctx, &wire.VersionCommand{Answer: answer}, &wire.VersionResult{})
 	}
 	return w.commit(ctx, &wire.PermissionCommand{Answer: answer, MayLift: b.MayLift(ctx)}, &wire.PermissionResult{})
+}
+
+func (b questionsBackend) Restrict(ctx context.Context, copies []*picketv1.CopyRestrictions) error {
+	_, err := b.svc.copyRestrictions(ctx, keys.DefaultSource, feedmoves.Writes(copies))
+	return err
 }
 
 func (b questionsBackend) Swap(ctx context.Context, key, old, value []byte) {

@@ -81,15 +81,16 @@ func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 			return nil, err
 		}
 		for _, move := range stored.GetMoves() {
-			moved[move.GetFrom()] = moved[move.GetFrom()] || move.GetUntil() == 0 && move.GetTo() != move.GetFrom()
-			if at := l.input.movedAt[move.GetTo()]; at == move.GetAt() || at == feedmoves.Undated {
+			moved[move.GetFrom()] = moved[move.GetFrom()] || !stored.GetTakesMoves() && move.GetUntil() == 0
+			if at := l.input.movedAt[move.GetTo()]; feedmoves.IsRepeat(at, move.GetAt()) {
 				delete(takers[move.GetFrom()], move.GetTo()) // a repeat says nothing of the document that may have the id by now
 			}
 		}
 		req, known := &picketv1.RetractDocumentsRequest{RequestId: keys.FeedRequestID(l.sourceName(), rand.Text())}, map[string]bool{}
 		for _, doc := range stored.GetDocuments() {
 			id, isServed := doc.GetId(), !doc.GetRetracted() && !doc.GetWithdrawn()
-			moved[id] = moved[id] || len(takers[id]) > 0
+			standing := feedmoves.Standing{LeftAt: doc.GetLeftAt(), LineAt: doc.GetLineAt(), Stays: doc.GetStays()}
+			moved[id] = moved[id] || standing.HasEnded() || len(takers[id]) > 0
 			switch known[id] = doc.GetVersion() > 0; {
 			case !known[id]:
 				continue

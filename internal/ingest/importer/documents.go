@@ -30,8 +30,10 @@ type loader struct {
 	endDoubt bool
 	// onlyExpiries is set once the import has failed, and may do no more than restrict.
 	onlyExpiries bool
-	// ambiguous is set if the feeds' moves are refused. The import then only closes access.
-	ambiguous error
+	// movesRefused is set if the cluster takes no moves yet. The import then only closes access.
+	movesRefused error
+	// takesMoves says that every gateway knows of ended ids.
+	takesMoves bool
 	// done is by the items' order. Each batch touches only its own.
 	done []bool
 
@@ -40,8 +42,6 @@ type loader struct {
 
 	mu     sync.Mutex
 	report Report
-	// queue has the documents that the present pass has left to be put in order.
-	queue []queued
 }
 
 // A selection says which documents a pass deals with.
@@ -99,7 +99,6 @@ func (l *loader) putDocuments(ctx context.Context, stage string, which selection
 	}
 	advance := l.progress.begin(stage, len(l.input.ids))
 	var seen atomic.Int64
-	l.queue = nil
 	err := eachBatch(ctx, l.input.sources, parallelPuts, func(b batch) error {
 		defer advance(len(b.items))
 		seen.Add(int64(len(b.items)))
@@ -114,7 +113,7 @@ func (l *loader) putDocuments(ctx context.Context, stage string, which selection
 	} else if int(seen.Load()) != len(l.input.ids) {
 		return errFileChanged
 	}
-	return l.putInOrder(ctx, l.queue)
+	return nil
 }
 
 // putByKind makes one request of each run of entries that can share a load.
@@ -173,12 +172,7 @@ func (l *loader) entriesOf(ctx context.Context, b batch, which selection) (entri
 		if id == "" || l.done[ordinal] || l.stranded[id] || l.foreign[id] || l.input.waiting[id] {
 			continue
 		}
-		if turn, ok := l.turns[id]; ok && !l.onlyExpiries && !l.isTextFile(ordinal) {
-			l.mu.Lock()
-			l.queue = append(l.queue, queued{turn: turn, ordinal: ordinal, size: item.Size, isDue: !isForLater})
-			l.mu.Unlock()
-			continue
-		} else if isForLater {
+		if isForLater {
 			continue
 		}
 		e, err := l.entryOf(ctx, ordinal, item)
@@ -224,7 +218,7 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 		RequestId: rand.Text(),
 		Load: &picketv1.Load{
 			Source: l.sourceName(), Files: kind.files, Stale: kind.stale, OnlyExpiries: l.onlyExpiries,
-			HistoryDigest: []byte(kind.historyDigest), Rerunnable: true,
+			HistoryDigest: []byte(kind.historyDigest), Rerunnable: true, ReportsEnded: l.takesMoves,
 		},
 	}
 	if l.reinstate {
@@ -240,13 +234,11 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 		if !kind.files && !l.onlyExpiries && (len(e.doc.GetMovedFrom()) > 0 || e.doc.GetMovedAt() != nil) {
 			req.Load.RestrictionsCopied = true
 		}
-		if l.onlyExpiries && !kind.files { // no text moves, and the moves may be ambiguous
+		if l.onlyExpiries && !kind.files { // no text moves, and the moves may be refused
 			e.doc.MovedFrom, e.doc.MovedAt = nil, nil
 		}
-		for _, id := range l.unnamed[e.doc.GetId()] {
-			if !slices.Contains(e.doc.TextFrom, id) {
-				e.doc.TextFrom = append(e.doc.TextFrom, id)
-			}
+		if !kind.files {
+			e.doc.TextFrom = l.textGiversOf(e.doc)
 		}
 		req.Documents = append(req.Documents, e.doc)
 	}
@@ -274,6 +266,9 @@ func (l *loader) count(entries []entry, outcomes []*picketv1.LoadOutcome) {
 		case kind == picketv1.LoadOutcome_KIND_REPLACED:
 			l.report.Replaced++
 			l.report.Chunks += written
+		case kind == picketv1.LoadOutcome_KIND_ID_ENDED:
+			l.report.Ended = append(l.report.Ended, e.doc.GetId())
+			continue
 		case kind == picketv1.LoadOutcome_KIND_OUTDATED:
 			l.report.Outdated++
 			continue

@@ -18,6 +18,7 @@ func TestMergesInAnyOrderChain(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, s := rand.New(rand.NewPCG(seed, 0)), newSite(t)
+			s.sendsEndedIDs = true
 			times, way, isNew := seed%3, int(seed/3%5), r.IntN(3) == 0
 			rows := folderViewers + "doc:0,parent,folder:" + map[bool]string{true: "legal", false: "intranet"}[way == 4] + "\n"
 			stored, text := []record{{id: "0", text: list("secret")}}, list("secret")
@@ -29,6 +30,9 @@ func TestMergesInAnyOrderChain(t *testing.T) {
 				}
 				text = slices.Concat(text, own.text)
 				lines = append(lines, record{id: own.id, text: text, from: list(fmt.Sprint(i - 1)), day: []int{0, i, 9 - i}[times]})
+				if times == 2 {
+					lines[i-1].from = append(lines[i-1].from, own.id) // or else the id, which text has left, is refused
+				}
 				if times == 2 && i == 1 {
 					text = own.text
 				}
@@ -77,46 +81,10 @@ func (s *site) releaseDocument(id string) {
 	require.NoError(s.t, err)
 }
 
-// The policy of "4 Mill Lane" is renamed. That of "4 Mill Lane, flat 2" takes its old id without saying so, and is closed.
-func TestWhatClosesAnOldIDIsListedAndOneReleaseEndsIt(t *testing.T) {
-	const form = "This policy covers the building against fire, flood and storm. Premises: 4 Mill Lane"
-	moved, newcomer := feedLine("new", form, "old"), feedLine("old", form+", flat 2")
-	lapsed := `{"expires_at": "2020-01-01", ` + newcomer[1:]
-	for name, closeOldID := range map[string]func(*site){
-		"a load's expiry":         func(s *site) { s.loadLines(lapsed) },
-		"an expiry beside a move": func(s *site) { s.loadLines(lapsed, moved) },
-		"a person's expiry":       func(s *site) { s.closeSomehow(1, "old") },
-		"a retraction":            func(s *site) { s.closeSomehow(0, "old") },
-		"a wall":                  func(s *site) { s.closeSomehow(2, "old") },
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newSite(t)
-			s.loadLines(feedLine("old", form))
-			if name != "an expiry beside a move" {
-				s.loadLines(moved)
-				s.loadLines(newcomer, moved)
-			}
-			closeOldID(s)
-			require.Len(t, s.closings()["new"], 1)
-			require.Equal(t, map[string][]string{"doc:old": {"doc:new"}}, s.heldByGiver())
-
-			s.releaseDocument("new")
-			for range 2 {
-				s.loadLines(lapsed, moved)
-				require.Empty(t, s.closings()["new"])
-				require.NotEmpty(t, s.closings()["old"])
-				require.Contains(t, s.live(), "new")
-				require.Empty(t, s.heldByGiver())
-				closeOldID(s)
-			}
-		})
-	}
-}
-
-func TestAnIDThatIsReusedWithATimeClosesNothingElse(t *testing.T) {
+func TestAnIDThatIsInServiceAgainClosesNothingElse(t *testing.T) {
 	for way := range 3 {
-		for _, newcomer := range []record{{id: "intake", day: 2}, {id: "intake", from: list("a"), day: 2}} {
-			s, claim := newSite(t), record{id: "claim", text: list("form", "flood"), from: list("intake")}
+		for _, newcomer := range []record{{id: "intake", from: list("intake"), day: 2}, {id: "intake", from: list("a", "intake"), day: 2}} {
+			s, claim := newSite(t), record{id: "claim", text: list("form", "flood"), from: list("intake"), day: 1}
 			s.importRecords("doc:a,viewer,user:lee\ndoc:intake,viewer,user:lee\ndoc:claim,viewer,user:ana\n",
 				record{id: "intake", text: claim.text}, record{id: "a", text: list("form", "theft")})
 			s.importRecords("", claim)
@@ -135,31 +103,11 @@ func TestWhatAMoveItselfCarriesIsNoQuestion(t *testing.T) {
 		s := newSite(t)
 		s.importRecords("", record{id: "old", text: list("first")})
 		s.importRecords("", record{id: "new", text: list("first"), from: list("old"), day: 1})
-		s.importRecords("", record{id: "old", text: list("second"), day: 2})
+		s.importRecords("", record{id: "old", text: list("second"), from: list("old"), day: 2})
 		s.closeSomehow(way, "old")
 		s.importRecords("", record{id: "third", text: list("second"), from: list("old"), day: 3})
 		require.Empty(t, s.closings()["new"])
 		require.Len(t, s.closings()["third"], 1)
 		require.Empty(t, s.heldByGiver(), way)
-	}
-}
-
-// A leaflet has a part of a bundle that fewer may read. An edit that names the bundle again may bring it the rest.
-func TestAnUndatedRepeatOpensNoMoreOfItsOldID(t *testing.T) {
-	for viewer, isRefused := range map[string]bool{"ana": true, "lee": false} {
-		s := newSite(t)
-		s.syncRows("doc:bundle,viewer,user:lee\ndoc:leaflet,viewer,user:" + viewer + "\n")
-		s.importRecords("", record{id: "bundle", text: list("public", "advice")})
-		leaflet := record{id: "leaflet", text: list("public"), from: list("bundle")}
-		for range 2 {
-			s.importRecords("", leaflet)
-		}
-		leaflet.text = list("public", "advice")
-		err := s.tryRecords(leaflet)
-		require.Equal(t, isRefused, err != nil, err)
-		require.Equal(t, !isRefused, slices.Contains(s.paragraphs(), "leaflet advice"))
-		leaflet.day = 1
-		s.importRecords("", leaflet)
-		require.NotContains(t, s.readersOf("leaflet"), "ana")
 	}
 }

@@ -2,110 +2,209 @@ package importer
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/ingest/rules"
+	"larkmoor.example/picket/internal/ingest/tree"
 	"larkmoor.example/picket/internal/schema/feedmoves"
-	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
-// Package feedmoves has the rule for a feed's moved_from and moved_at. This file gives it the input, and what the cluster knows.
+// Package feedmoves has the rules for a feed's moved_from and moved_at. An import writes what its moves close before all that
+// opens: first the permission store's copies, and then the moves without their text. The lines may then come in any order.
 
-func (l *loader) readMoves(ctx context.Context) (*feedmoves.Declared, error) {
-	named := map[string]bool{}
-	for id := range l.input.digests {
-		named[id] = true
-		for _, from := range l.input.giversOf(id) {
+var errMovesRefused = errors.New("no document was loaded and nothing was opened, but the load's other restrictions apply")
+
+// readMoves finds what the input's moves come to. It sets l.movesRefused if the cluster doesn't take them yet.
+func (l *loader) readMoves(ctx context.Context) error {
+	named, lines := map[string]bool{}, map[string]feedmoves.Line{}
+	for _, id := range slices.Concat(slices.Collect(maps.Keys(l.input.movedFrom)), slices.Collect(maps.Keys(l.input.movedAt))) {
+		if l.foreign[id] {
+			continue
+		}
+		named[id], lines[id] = true, feedmoves.Line{From: l.input.movedFrom[id], At: l.input.movedAt[id], Digest: l.input.digests[id]}
+		for _, from := range l.input.movedFrom[id] {
 			named[from] = true
 		}
 	}
-	stored, applied, err := feedmoves.Describe(named, func(req *picketv1.DescribeDocumentsRequest) (*picketv1.DescribeDocumentsResponse, error) {
-		return patiently(ctx, l.cluster.DescribeDocuments, req)
+	asked := maps.Clone(named)
+	if i := slices.IndexFunc(l.input.ids, func(id string) bool { return id != "" && !l.foreign[id] }); i >= 0 {
+		asked[l.input.ids[i]] = true // the answer says whether the cluster takes moves
+	}
+	records, stored, err := feedmoves.Describe(asked, func(req *picketv1.DescribeDocumentsRequest) (*picketv1.DescribeDocumentsResponse, error) {
+		resp, err := patiently(ctx, l.cluster.DescribeDocuments, req)
+		l.takesMoves = resp.GetTakesMoves()
+		return resp, err
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	digests, err := l.digestsOfOldIDs(ctx, applied)
-	if err != nil {
-		return nil, err
+	if !l.takesMoves && len(lines) > 0 {
+		l.movesRefused = fmt.Errorf("%s; %w", refusal.Message(feedmoves.UnfinalizedError()), errMovesRefused)
+		return nil
 	}
-	maps.Copy(digests, l.input.digests)
-	lines := map[string]feedmoves.Line{}
 	for _, id := range l.input.ids {
-		if doc := stored[id]; named[id] || doc != nil {
-			lines[id] = feedmoves.Line{From: l.input.movedFrom[id], At: l.input.movedAt[id], Changes: feedmoves.Changes(doc, digests[id])}
+		if _, hasMove := lines[id]; !hasMove && (named[id] || records[id] != nil) {
+			lines[id] = feedmoves.Line{}
 		}
 	}
-	return feedmoves.Declare(lines, stored, applied), nil
+	l.feed = feedmoves.NewLoad(lines, records, stored)
+	l.renumbered = l.feed.Renumberings(l.setting(named))
+	return nil
 }
 
-// digestsOfOldIDs reads the input again if it repeats a move without a time, since it then matters whether the old id changes.
-func (l *loader) digestsOfOldIDs(ctx context.Context, applied []*picketv1.Move) (map[string][]byte, error) {
-	digests, wanted := map[string][]byte{}, map[string]bool{}
-	for _, m := range applied {
-		if l.input.movedAt[m.GetTo()] == feedmoves.Undated && len(l.input.movedFrom[m.GetTo()]) > 0 && l.input.digests[m.GetFrom()] == nil {
-			wanted[m.GetFrom()] = true
+func (l *loader) setting(named map[string]bool) feedmoves.Setting {
+	s := feedmoves.Setting{HasOtherText: map[string]bool{}, HasRows: l.input.rules.Len() > 0, Placed: map[string]bool{}}
+	for id := range l.input.textFrom {
+		s.HasOtherText[id] = true
+	}
+	if len(named) == 0 {
+		return s
+	}
+	for row := range l.input.rules.All() {
+		if id, ok := strings.CutPrefix(row.Object, "doc:"); ok && named[id] && (row.Relation == rules.Parent || row.Relation == rules.Viewer) {
+			s.Placed[id] = true
 		}
 	}
-	return digests, l.rereadLines(ctx, wanted, func(doc *picketv1.Document, digest []byte) { digests[doc.GetId()] = digest })
+	return s
 }
 
-// rereadLines gives the input's documents with some ids to a function, one at a time.
-func (l *loader) rereadLines(ctx context.Context, wanted map[string]bool, take func(doc *picketv1.Document, digest []byte)) error {
-	if !slices.ContainsFunc(l.input.ids, func(id string) bool { return wanted[id] }) {
+// endOldIDs records the input's moves without their text. It follows the permission store's copies.
+func (l *loader) endOldIDs(ctx context.Context) error {
+	var docs []*picketv1.Document
+	for _, id := range slices.Sorted(maps.Keys(l.input.movedFrom)) {
+		doc := &picketv1.Document{Id: id}
+		for _, m := range l.feed.Due(id) {
+			if !l.feed.OnlyDates(m) { // only its line shows that
+				doc.MovedFrom = append(doc.MovedFrom, m.GetFrom())
+			}
+		}
+		if at := l.input.movedAt[id]; at != feedmoves.Undated {
+			doc.MovedAt = timestamppb.New(time.UnixMicro(at))
+		}
+		if len(doc.MovedFrom) > 0 && !l.stranded[id] {
+			docs = append(docs, doc)
+		}
+	}
+	for some := range slices.Chunk(docs, batchItems) {
+		_, err := patiently(ctx, l.cluster.PutDocuments, &picketv1.PutDocumentsRequest{
+			Documents: some, RequestId: rand.Text(),
+			Load: &picketv1.Load{Source: l.sourceName(), OnlyMoves: true, RestrictionsCopied: true, Rerunnable: true},
+		})
+		if l.noteWrite(err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// textGiversOf returns a feed's document's text_from. Its givers may be put after it, so it names theirs too.
+func (l *loader) textGiversOf(doc *picketv1.Document) []string {
+	all := slices.Concat(feedmoves.TextGivers(doc.GetTextFrom(), l.input.giversOf), l.feed.Unnamed(doc.GetId()))
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(all))), func(id string) bool { return id == doc.GetId() })
+}
+
+// endedError is nil unless a line was refused for its id.
+func (l *loader) endedError() error {
+	if len(l.report.Ended) == 0 {
 		return nil
 	}
-	var mu sync.Mutex
-	return eachBatch(ctx, l.input.sources, parallelPuts, func(b batch) error {
-		for i, item := range b.items {
-			if b.first+i >= len(l.input.ids) {
-				return item.At.Wrap(errFileChanged)
-			}
-			if !wanted[l.input.ids[b.first+i]] {
-				continue
-			}
-			doc, err := l.decode(ctx, item)
-			if err != nil {
-				return err
-			}
-			digest := fingerprint.Digest(doc)
-			mu.Lock()
-			take(doc, digest)
-			mu.Unlock()
-		}
-		return nil
-	})
+	var quoted []string
+	for _, id := range l.report.Ended {
+		quoted = append(quoted, strconv.Quote(id))
+	}
+	return errors.New(feedmoves.EndedMessage(quoted) + ". All else is loaded")
 }
 
-// checkReaders refuses a repeat that may bring more of an old id's text to viewers whom that id lacks. Only a new move takes
-// them away. An old id without any viewer is left out, since its feed has gone over to the new one.
-func (l *loader) checkReaders(ctx context.Context, d *feedmoves.Declared) (ambiguous, _ error) {
-	var objects []string
-	for to := range l.input.movedFrom {
-		for _, from := range d.MayBringMore(to) {
-			objects = append(objects, "doc:"+from, "doc:"+to)
+// closeHostsOfRefiled follows the rows that restrict, among which are all changes of folders, and comes before any text.
+func (l *loader) closeHostsOfRefiled(ctx context.Context) error {
+	var copies []*picketv1.CopyRestrictions
+	for i := range l.renumbered {
+		if r := &l.renumbered[i]; r.AwaitsRefiling && !l.stranded[r.To] {
+			r.AwaitsRefiling = false
+			copies = append(copies, r.Copy(false))
 		}
 	}
-	access, err := catalog{l.session}.Access(ctx, objects, nil)
-	if err != nil {
+	return l.closeHosts(ctx, copies)
+}
+
+// placeNewOldIDs writes the rows that moves await, which show nothing since those ids have no documents yet. So their
+// hosts are closed before they get the text. It returns the other steps.
+func (l *loader) placeNewOldIDs(ctx context.Context, steps []rules.Step) (rest []rules.Step, err error) {
+	awaited := map[string]bool{}
+	for _, r := range l.renumbered {
+		if r.AwaitsRows {
+			awaited["doc:"+r.From] = true
+		}
+	}
+	if len(awaited) == 0 {
+		return steps, nil
+	}
+	var early []rules.Step
+	for _, step := range steps {
+		if awaited[step.Object] && !step.IsHold() {
+			early = append(early, step)
+		} else {
+			rest = append(rest, step)
+		}
+	}
+	if err := l.applyPlanned(ctx, "grants", early); err != nil {
 		return nil, err
 	}
-	var widening []string
-	for i := 0; i < len(objects); i += 2 {
-		old, next := access[objects[i]], access[objects[i+1]]
-		isNew := func(viewer string) bool { return !slices.Contains(old.Viewers, viewer) }
-		if old.Hidden || len(old.Viewers) > 0 && slices.ContainsFunc(next.Viewers, isNew) {
-			widening = append(widening, fmt.Sprintf("%q to %q", objects[i][len("doc:"):], objects[i+1][len("doc:"):]))
+	return rest, l.closeWaitingHosts(ctx)
+}
+
+// closeWaitingHosts names the moves that have awaited rows.
+func (l *loader) closeWaitingHosts(ctx context.Context) error {
+	var copies []*picketv1.CopyRestrictions
+	for i := range l.renumbered {
+		if r := &l.renumbered[i]; r.AwaitsRows && !l.stranded[r.To] {
+			r.AwaitsRows, r.BringsText = false, true
+			copies = append(copies, r.Copy(true))
 		}
 	}
-	if slices.Sort(widening); len(widening) > 0 {
-		ambiguous = &feedmoves.AmbiguousError{Why: "these moves have been loaded before, and their documents change, which may bring more " +
-			"of the old id's text to viewers whom that id lacks: " + refusal.List(widening) +
-			". Give each a moved_at if it does, and leave out its moved_from if it does not"}
+	return l.closeHosts(ctx, copies)
+}
+
+func (l *loader) closeHosts(ctx context.Context, copies []*picketv1.CopyRestrictions) error {
+	changed, err := l.copyRestrictions(ctx, copies)
+	var closed []string
+	for i, c := range copies[:len(changed)] {
+		if changed[i] {
+			closed = append(closed, strings.TrimPrefix(c.GetTo(), "doc:"))
+		}
 	}
-	return ambiguous, nil
+	l.warnOfClosedHosts(closed)
+	return err
+}
+
+// warnOfRenumbered names the documents in service that a feed's moves have closed to anybody, and the moves that are guessed.
+func (l *loader) warnOfRenumbered() {
+	var closed, guessed []string
+	for _, r := range l.renumbered {
+		if r.IsUnnamed {
+			guessed = append(guessed, r.To+" (from "+r.From+")")
+		}
+		if r.IsHost && l.closed[tree.Move{From: "doc:" + r.From, To: "doc:" + r.To}] {
+			closed = append(closed, r.To)
+		}
+	}
+	l.warn("these documents name an id that has since moved to another, and get that one's walls, level, holds, expiry and "+
+		"retracted text too; picket revoke takes a wall down, and picket expire changes a date", guessed)
+	l.warnOfClosedHosts(closed)
+}
+
+func (l *loader) warnOfClosedHosts(closed []string) {
+	l.warn("these documents were in service, and are now closed as far as the ids in their moved_from; "+
+		"picket lift lists the grants that they have lost", slices.Compact(slices.Sorted(slices.Values(closed))))
 }

@@ -37,22 +37,7 @@ func TestAMoveAtTheTimeOfAnIDsFirstDocumentTakesThat(t *testing.T) {
 			s.closeSomehow(way%3, "b")
 		}
 		require.Len(t, s.closings()["c"], 1, way)
-		require.Equal(t, way >= 3, len(s.heldByGiver()) > 0, way)
-	}
-}
-
-// A release has freed a document of the retraction of the newcomer at its old id. Then the newcomer's text moves to it.
-func TestAReleaseCoversNoLaterMoveOfRetractedText(t *testing.T) {
-	for day := range 2 {
-		s := newSite(t)
-		s.importRecords("", record{id: "old", text: list("first")})
-		s.importRecords("", record{id: "new", text: list("first"), from: list("old")})
-		s.importRecords("", record{id: "old", text: list("advice")})
-		s.closeSomehow(0, "old")
-		s.releaseDocument("new")
-		err := s.tryRecords(record{id: "new", text: list("advice"), from: list("old"), day: day})
-		require.Equal(t, day == 0, err != nil, err)
-		require.NotContains(t, s.paragraphs(), "new advice")
+		require.Empty(t, s.heldByGiver(), way)
 	}
 }
 

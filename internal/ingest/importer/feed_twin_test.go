@@ -1,7 +1,6 @@
 package importer_test
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,396 +9,328 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/ingest/importer"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 )
 
-// A tenancy is the time for which an id stands for one document. next has, by day, those that the document has moved to.
-type tenancy struct {
-	id   string
-	next map[int][]*tenancy
-	// texts has, by day, the text that a line has given it. splitOn is the last day on which it kept its line beside a move.
-	texts   map[int][]string
-	splitOn int
-	// stayedOn is the last day on which its line named its own id. What has left by then no longer judges it.
-	stayedOn int
+// A trueDocument is what a feed's own system has under an id.
+type trueDocument struct {
+	record
+	// past has the ids that any of its text has had. isTainted says that somebody has closed one of those, or the document.
+	past      []string
+	isTainted bool
 }
 
-func newTenancy(id string) *tenancy {
-	return &tenancy{id: id, next: map[int][]*tenancy{}, texts: map[int][]string{}}
-}
-
-// textOn returns what a tenancy had at the end of a day.
-func (t *tenancy) textOn(day int) []string {
-	for day > 0 && t.texts[day] == nil {
-		day--
-	}
-	return t.texts[day]
-}
-
-// ends returns the ids that judge an old id for what has left a tenancy since some day. Those are the last on each way,
-// and any on the way that may have kept some of it.
-func (f *naiveFeed) ends(t *tenancy, since int) (ids []string) {
-	for day, later := range t.next {
-		for _, next := range later {
-			if day <= since {
-				continue
-			}
-			further := f.ends(next, day)
-			if ids = append(ids, further...); len(further) == 0 || f.tenant[next.id] == next && next.mayBeRest(day) {
-				ids = append(ids, next.id)
-			}
-		}
-	}
-	return slices.Compact(slices.Sorted(slices.Values(ids)))
-}
-
-// mayBeRest reports whether a tenancy has been split after some day, or was changed and then moved with other text.
-func (t *tenancy) mayBeRest(since int) bool {
-	for day, later := range t.next {
-		left := t.textOn(day - 1)
-		isOther := func(next *tenancy) bool { return !slices.Equal(next.textOn(day), left) }
-		if day > since && !slices.Equal(left, t.textOn(since)) && slices.ContainsFunc(later, isOther) {
-			return true
-		}
-	}
-	return t.splitOn > since
-}
-
-// leadsTo reports whether what a tenancy has had since some day has moved to another.
-func (t *tenancy) leadsTo(other *tenancy, since int) bool {
-	for day, later := range t.next {
-		if day > since && slices.ContainsFunc(later, func(next *tenancy) bool { return next == other || next.leadsTo(other, day) }) {
-			return true
-		}
-	}
-	return false
-}
-
-// A naiveFeed is the twin. It knows what has happened at the source, in the true order, and never looks at a text.
+// A naiveFeed knows where each paragraph is, and what has been done to it. It knows nothing of Picket's rules.
 type naiveFeed struct {
-	r *rand.Rand
-	// lines has the feed's present line for each id, and former the ids that it has dropped.
-	lines  map[string]record
-	former []string
-	// closed has each id's restrictions, by names such as "wall u3".
-	closed map[string]map[string]bool
-	// fromNewIDs has the walls and levels that an id has only for a document that has left it. Those pass to no other.
-	fromNewIDs map[string]map[string]bool
-	tenant     map[string]*tenancy
-	day, ids   int
-	// hasSplit says that the feed must send all its lines, since a part that is left out may be where the whole has gone.
-	hasSplit bool
+	*site
+	r         *rand.Rand
+	documents map[string]*trueDocument
+	day, made int
+	// reuses says that the feed gives ids to other documents.
+	reuses bool
+	// had has the paragraphs that each id has served last, and closed what people have done to each paragraph.
+	had, closed map[string][]string
 }
 
-func newNaiveFeed(seed uint64) *naiveFeed {
-	f := &naiveFeed{
-		r: rand.New(rand.NewPCG(seed, 37)), lines: map[string]record{}, closed: map[string]map[string]bool{}, tenant: map[string]*tenancy{},
-		fromNewIDs: map[string]map[string]bool{},
+func (f *naiveFeed) fresh(kind string) string {
+	f.made++
+	return fmt.Sprint(kind, f.made)
+}
+
+func (f *naiveFeed) add(id string) {
+	f.documents[id] = &trueDocument{record: record{id: id, text: list(f.fresh("p"), f.fresh("p"))}, past: list(id)}
+}
+
+// move makes a document of the text of some others, which keep their ids only if it is one of theirs.
+func (f *naiveFeed) move(id string, text []string, from ...*trueDocument) {
+	next := &trueDocument{record: record{id: id, text: text, day: f.day}, past: list(id)}
+	for _, d := range from {
+		next.from, next.past, next.isTainted = append(next.from, d.id), append(next.past, d.past...), next.isTainted || d.isTainted
 	}
-	for range 6 {
-		id := f.newID()
-		f.lines[id] = record{id: id, text: list("first" + id)}
-	}
-	return f
+	f.documents[id] = next
 }
 
-func (f *naiveFeed) newID() string {
-	f.ids++
-	id := fmt.Sprint("r", f.ids)
-	f.closed[id], f.fromNewIDs[id], f.tenant[id] = map[string]bool{}, map[string]bool{}, newTenancy(id)
-	return id
-}
-
-func (f *naiveFeed) present() []string { return slices.Sorted(maps.Keys(f.lines)) }
-
-func (f *naiveFeed) all() []record {
-	var lines []record
-	for _, id := range f.present() {
-		lines = append(lines, f.lines[id])
-	}
-	f.r.Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
-	return lines
-}
-
-// nextDay makes some simultaneous moves, and returns their lines.
-func (f *naiveFeed) nextDay() (lines []record) {
+// night changes up to two pairs of documents, and returns the lines of those, or of all.
+func (f *naiveFeed) night() (lines []record) {
 	f.day++
-	ids := f.present()
+	before, ids := maps.Clone(f.documents), slices.Sorted(maps.Keys(f.documents))
 	f.r.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-	move := func(from, to string, own ...string) {
-		lines = append(lines, record{id: to, from: list(from), text: slices.Concat(own, f.lines[from].text), day: f.day})
+	for i := 0; i+1 < min(len(ids), 4); i += 2 {
+		f.change(before[ids[i]], before[ids[i+1]], before)
 	}
-	newcomer := func(id string) {
-		lines = append(lines, record{id: id, text: list(fmt.Sprint("new", f.day)), day: f.day})
+	if len(f.documents) < 4 {
+		f.add(f.fresh("d"))
 	}
-	n := 2 + f.r.IntN(min(len(ids), 5)-1)
-	switch kind := f.r.IntN(7); {
-	case kind == 0: // a shift
-		for i := range n - 1 {
-			move(ids[i], ids[i+1])
+	isWhole := f.r.IntN(2) == 0
+	for _, id := range slices.Sorted(maps.Keys(f.documents)) {
+		if isWhole || f.documents[id] != before[id] {
+			lines = append(lines, f.documents[id].record)
 		}
-		move(ids[n-1], f.newID())
-		newcomer(ids[0])
-	case kind == 1: // a swap, or a longer ring
-		for i := range n {
-			move(ids[i], ids[(i+1)%n])
-		}
-	case kind == 2 && len(ids) > 3: // a merge
-		move(ids[0], ids[1], f.lines[ids[1]].text...)
-		lines[0].from = append(lines[0].from, ids[1])
-		f.drop(ids[0])
-	case kind == 3: // a split, whose old id stays
-		move(ids[0], f.newID())
-		f.hasSplit, f.tenant[ids[0]].splitOn = true, f.day
-	case kind == 4 && len(f.former) > 0: // an id is used again
-		newcomer(f.former[0])
-		f.former = f.former[1:]
-	case kind == 5 && len(f.former) > 0:
-		move(ids[0], f.former[0])
-		f.former = f.former[1:]
-		defer f.drop(ids[0])
-	default:
-		move(ids[0], f.newID())
-		defer f.drop(ids[0])
 	}
-	f.apply(lines)
 	return lines
 }
 
-func (f *naiveFeed) drop(id string) {
-	delete(f.lines, id)
-	f.former = append(f.former, id)
+func (f *naiveFeed) change(a, b *trueDocument, before map[string]*trueDocument) {
+	kinds := list("edit", "rename", "rename", "split", "split in place", "merge", "merge in place", "return")
+	if f.reuses {
+		kinds = append(kinds, "swap", "newcomer", "shift")
+	}
+	half, both := len(a.text)/2, slices.Concat(a.text, b.text)
+	free := slices.DeleteFunc(slices.Clone(a.past), func(id string) bool { return before[id] != nil || f.documents[id] != nil })
+	delete(f.documents, a.id)
+	switch kind := kinds[f.r.IntN(len(kinds))]; {
+	case kind == "rename":
+		f.move(f.fresh("d"), a.text, a)
+	case kind == "return" && len(free) > 0:
+		f.move(free[f.r.IntN(len(free))], a.text, a)
+	case kind == "split" && half > 0:
+		f.move(f.fresh("d"), a.text[:half], a)
+		f.move(f.fresh("d"), a.text[half:], a)
+	case kind == "split in place" && half > 0:
+		f.move(a.id, a.text[:half], a)
+		f.move(f.fresh("d"), a.text[half:], a)
+	case kind == "merge":
+		delete(f.documents, b.id)
+		f.move(f.fresh("d"), both, a, b)
+	case kind == "merge in place":
+		f.move(b.id, both, a, b)
+	case kind == "swap":
+		f.move(a.id, b.text, b)
+		f.move(b.id, a.text, a)
+	case kind == "shift":
+		f.move(f.fresh("d"), b.text, b)
+		f.move(b.id, a.text, a)
+	case kind == "newcomer":
+		f.move(f.fresh("d"), a.text, a)
+		f.add(a.id)
+		f.documents[a.id].day = f.day
+	default:
+		edited := *a
+		edited.text = append(slices.Clone(a.text), f.fresh("p"))
+		f.documents[a.id] = &edited
+	}
 }
 
-// apply is the rule: each new id gets what its old ids had before any of the moves, and keeps what it had.
-func (f *naiveFeed) apply(lines []record) {
-	before, left := map[string]map[string]bool{}, maps.Clone(f.tenant)
-	gives := map[string]bool{}
-	for _, line := range lines {
-		for _, from := range line.from {
-			before[from], gives[from] = maps.Clone(f.closed[from]), gives[from] || from != line.id
-		}
-	}
-	for _, line := range lines {
-		if f.lines[line.id] = line; !slices.Contains(line.from, line.id) && (gives[line.id] || len(f.tenant[line.id].next) > 0) {
-			f.tenant[line.id] = newTenancy(line.id)
-		}
-		for _, from := range line.from {
-			if from == line.id {
-				left[from].stayedOn = f.day
-			} else {
-				left[from].next[f.day] = append(left[from].next[f.day], f.tenant[line.id])
-				maps.Copy(f.closed[line.id], before[from])
+// served returns the paragraphs under each id, also if it has expired.
+func (f *naiveFeed) served() map[string][]string {
+	all := map[string][]string{}
+	for id, doc := range f.live() {
+		all[id] = []string{}
+		for _, chunk := range doc.GetContent().GetChunks() {
+			if name, _, ok := strings.Cut(chunk.GetText(), " "); ok {
+				all[id] = append(all[id], name)
 			}
 		}
 	}
+	maps.Copy(f.had, all)
+	return all
 }
 
-// close restricts the ids that now have what a tenancy has had since some day.
-func (f *naiveFeed) close(t *tenancy, since int, how string) {
-	if f.tenant[t.id] == t {
-		f.closed[t.id][how] = true
-	}
-	for day, later := range t.next {
-		for _, next := range later {
-			if day > since {
-				f.close(next, day, how)
-			}
-		}
-	}
-}
-
-// restrict closes an id in some way, at the site and in the twin.
-func (f *naiveFeed) restrict(s *site, id string) (how string) {
-	switch how = list("wall", "wall", "level", "expired", "retracted", "held")[f.r.IntN(6)]; how {
-	case "wall":
-		user := fmt.Sprint("u", f.r.IntN(1000))
-		s.relate("doc:"+id, "blocked", "user:"+user)
-		how += " " + user
-	case "level":
-		level := &picketv1.PermissionChange_SetLevel{SetLevel: &picketv1.Level{Object: "doc:" + id, Level: new(uint32(2))}}
-		_, err := s.permissions.WritePermissions(s.t.Context(),
-			&picketv1.WritePermissionsRequest{Changes: []*picketv1.PermissionChange{{Change: level}}, AllowUnknown: true})
-		require.NoError(s.t, err)
+// close has a person restrict an id, which may have ended.
+func (f *naiveFeed) close() {
+	served, ids := f.served(), slices.Sorted(maps.Keys(f.had))
+	id, how := ids[f.r.IntN(len(ids))], list("wall ben", "wall ben", "expired", "held", "retracted", "chunk")[f.r.IntN(6)]
+	text := f.had[id]
+	f.t.Log("a person closes", id, "by", how)
+	switch how {
+	case "wall ben":
+		f.closeSomehow(2, id)
 	case "expired":
-		require.NoError(s.t, s.SetExpiry(id, new(int64(1))))
-	case "retracted":
-		require.NoError(s.t, s.Retract(id))
+		f.closeSomehow(1, id)
 	case "held":
-		require.NoError(s.t, s.Hold(id))
-	}
-	s.t.Log("day", f.day, id, how)
-	f.close(f.tenant[id], 0, how)
-	for _, old := range f.former {
-		if (how == "level" || strings.HasPrefix(how, "wall")) && f.tenant[old].leadsTo(f.tenant[id], 0) {
-			f.fromNewIDs[old][how] = true
+		require.NoError(f.t, f.Hold(id))
+	case "retracted":
+		f.closeSomehow(0, id)
+	case "chunk":
+		if doc := f.live()[id]; doc == nil || len(doc.GetRetractedChunks()) > 0 {
+			return
 		}
+		f.closeSomehow(3, id)
+		text = text[:1]
 	}
-	return how
+	for _, paragraph := range text {
+		f.closed[paragraph] = append(f.closed[paragraph], how)
+	}
+	for _, d := range f.documents {
+		d.isTainted = d.isTainted || d.id == id || served[id] == nil && slices.Contains(d.past, id)
+	}
 }
 
-// closings returns each id's restrictions, by the twin's names for them.
-func (s *site) closings() map[string][]string {
-	found := map[string][]string{}
-	for _, row := range s.rows() {
-		fields := strings.Split(strings.TrimPrefix(row, "doc:"), ",")
-		if user, ok := strings.CutPrefix(fields[2], "user:"); ok && fields[1] == "blocked" {
-			found[fields[0]] = append(found[fields[0]], "wall "+user)
-		} else if fields[1] == "level" {
-			found[fields[0]] = append(found[fields[0]], "level")
+func (f *naiveFeed) requireNoLeak() {
+	closings := f.closings()
+	for id, text := range f.served() {
+		for _, paragraph := range text {
+			require.Subset(f.t, closings[id], f.closed[paragraph], "%s serves %s", id, paragraph)
 		}
 	}
-	listed, err := s.ListDocuments(s.t.Context(), nil)
-	require.NoError(s.t, err)
-	for _, doc := range listed.GetDocuments() {
-		id := doc.GetId()
-		for how, is := range map[string]bool{"expired": doc.GetExpiresAt() != nil, "retracted": doc.GetRetracted(), "held": s.IsHeld(id)} {
-			if is {
-				found[id] = append(found[id], how)
-			}
+}
+
+// requireServed checks that nothing but the feed's documents is served, and all of each that nobody has closed.
+// A move that comes late is compared as a merge is, so it may leave a document withheld, as a question.
+func (f *naiveFeed) requireServed(mayAsk bool) {
+	served, closings, asked := f.served(), f.closings(), slices.Concat(slices.Collect(maps.Values(f.heldByGiver()))...)
+	for id := range served {
+		require.Contains(f.t, f.documents, id)
+	}
+	for id, d := range f.documents {
+		if !d.isTainted {
+			require.Equal(f.t, d.text, served[id], id)
+			require.Empty(f.t, closings[id], id)
+			isAsked := slices.Contains(asked, "doc:"+id)
+			require.Equal(f.t, !isAsked, f.reads("ana", id), id)
+			require.True(f.t, mayAsk || !isAsked, id)
 		}
 	}
-	return found
 }
 
-func (s *site) tryRecords(lines ...record) error {
-	var feed []byte
-	for _, r := range lines {
-		line, err := protojson.Marshal(r.document())
-		require.NoError(s.t, err)
-		feed = append(append(feed, line...), '\n')
-	}
-	s.writeText("feed.jsonl", string(feed))
-	_, err := s.try(importer.Options{}, "feed.jsonl")
-	return err
-}
-
-// deliver imports some lines whole, or in parts, or after an import that ends at one of its writes.
-func (f *naiveFeed) deliver(s *site, lines []record, afterWrite func()) {
-	s.t.Log("day", f.day, "lines", lines)
-	writes := 1 + f.r.IntN(8)
-	s.around = func(write func() error) error {
+// deliver loads some lines by an import or as a program does. A first attempt may end at any write to either store.
+func (f *naiveFeed) deliver(lines []record, afterWrite func()) {
+	lines = slices.Clone(lines)
+	f.r.Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+	writes, size := 1+f.r.IntN(12), f.r.IntN(2)*(1+f.r.IntN(len(lines)))
+	f.t.Log("lines", lines, "in batches of", size)
+	f.around = func(write func() error) error {
 		err := write()
 		if afterWrite(); err == nil {
 			if writes--; writes == 0 {
-				return errors.New("interrupted")
+				return errInterrupted
 			}
 		}
 		return err
 	}
-	if err := s.tryRecords(lines...); err != nil {
-		require.ErrorContains(s.t, err, "interrupted")
-		require.NoError(s.t, s.tryRecords(lines...))
+	send := func() error { return f.tryRecords(lines...) }
+	if size > 0 {
+		send = func() error { return f.putInBatches(lines, size) }
 	}
-	s.around = nil
+	if err := send(); err != nil {
+		require.ErrorContains(f.t, err, errInterrupted.Error())
+		require.NoError(f.t, send())
+	}
+	f.around = nil
 }
 
-// A feed sends its changes, or all its lines with the moves that they have had last. People restrict present and former ids.
-// Each id has just the twin's restrictions, and no write of an import serves a text before they are there.
-func TestDeclaredMovesCarryJustTheTwinsRestrictions(t *testing.T) {
-	for seed := range uint64(60) {
+func (f *naiveFeed) putInBatches(lines []record, size int) error {
+	for batch := range slices.Chunk(lines, size) {
+		req := &picketv1.PutDocumentsRequest{Load: &picketv1.Load{}}
+		for _, line := range batch {
+			req.Documents = append(req.Documents, line.document())
+		}
+		_, err := f.PutDocuments(f.t.Context(), req)
+		if err != nil && (!f.sendsEndedIDs || refusal.ReasonOf(err) != feedmoves.Ended) {
+			return err
+		}
+	}
+	return nil
+}
+
+// place gives new ids their rows, before their lines come.
+func (f *naiveFeed) place() {
+	rows := fmt.Sprintf("folder:claims,viewer,user:ana\nfolder:claims,viewer,user:clerk%d\n", f.day) // or a return makes the file stale
+	for id := range f.documents {
+		rows += "doc:" + id + ",parent,folder:claims\n"
+	}
+	f.syncRows(rows)
+}
+
+func eachNaiveFeed(t *testing.T, seeds uint64, run func(f *naiveFeed)) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			f, s := newNaiveFeed(seed), newSite(t)
-			require.NoError(t, s.tryRecords(f.all()...))
-			check := func() {
-				for id, line := range f.lines {
-					f.tenant[id].texts[f.day] = line.text
-				}
-				got, presentIDs, served := s.closings(), s.presentIDs(), s.live()
-				for id, own := range f.closed {
-					require.ElementsMatch(t, slices.Collect(maps.Keys(own)), got[id], "day %d, %s", f.day, id)
-					if len(f.tenant[id].next) == 0 { // nothing has left it since it was last given to a document
-						clear(f.fromNewIDs[id])
-						require.Empty(t, presentIDs[id], "day %d, %s", f.day, id)
-					}
-					if served[id] == nil {
-						continue
-					}
-					var fromPresent []string
-					for _, present := range presentIDs[id] {
-						fromPresent = append(fromPresent, got[present]...)
-					}
-					require.Subset(t, fromPresent, slices.Collect(maps.Keys(f.fromNewIDs[id])), "day %d, %s", f.day, id)
-					ends := slices.DeleteFunc(f.ends(f.tenant[id], f.tenant[id].stayedOn), func(end string) bool { return end == id })
-					require.ElementsMatch(t, ends, presentIDs[id], "day %d, %s", f.day, id)
-				}
+			f := &naiveFeed{
+				site: newSite(t), r: rand.New(rand.NewPCG(seed, 8)),
+				documents: map[string]*trueDocument{}, had: map[string][]string{}, closed: map[string][]string{},
 			}
-			for range 8 {
-				ids := append(f.present(), f.former...)
-				f.restrict(s, ids[f.r.IntN(len(ids))])
-				check()
-				lines := f.nextDay()
-				if f.r.IntN(2) == 0 || f.hasSplit {
-					edited := f.lines[f.present()[0]]
-					edited.text = append(slices.Clone(edited.text), fmt.Sprint("edit", f.day))
-					f.lines[edited.id] = edited
-					lines = f.all()
-				}
-				versions := s.live()
-				f.deliver(s, lines, func() {
-					got := s.closings()
-					for id, doc := range s.live() {
-						if doc.GetVersion() != versions[id].GetVersion() {
-							require.Subset(t, got[id], slices.Collect(maps.Keys(f.closed[id])), "day %d, %s, halfway", f.day, id)
-						}
-					}
-				})
-				check()
+			f.Carry = f.WritePermissions
+			var lines []record
+			for range 4 {
+				id := f.fresh("d")
+				f.add(id)
+				lines = append(lines, f.documents[id].record)
 			}
+			f.place()
+			f.importRecords("", lines...)
+			f.served()
+			run(f)
 		})
 	}
 }
 
-// The days' moves come in any order, and some a line at a time. In the end no text lacks a restriction of its first id,
-// and an id that no move has led to has no other.
-func TestMovesThatComeLateAreForwarded(t *testing.T) {
-	for seed := range uint64(120) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			f, s := newNaiveFeed(seed), newSite(t)
-			require.NoError(t, s.tryRecords(f.all()...))
-			origins := map[string]string{}
-			for _, id := range f.present() {
-				origins["first"+id] = f.restrict(s, id)
+// A feed renames, splits, merges and takes back ids, and its nights come in order. No line is refused, no write shows
+// closed text, and no other document is hidden or asked about.
+func TestHonestNightsLeakNothingAndNeedNoOperator(t *testing.T) {
+	eachNaiveFeed(t, 60, func(f *naiveFeed) {
+		for range 7 {
+			if f.r.IntN(2) == 0 {
+				f.close()
+				f.requireNoLeak()
 			}
-			var loads [][]record
-			involved := map[string]bool{}
-			for range 2 + seed%4 {
-				lines := f.nextDay()
-				for _, line := range lines {
-					involved[line.id] = true
-				}
-				if f.r.IntN(3) == 0 {
-					loads = slices.AppendSeq(loads, slices.Chunk(lines, 1))
-				} else {
-					loads = append(loads, lines)
-				}
+			lines := f.night()
+			isSyncedFirst := f.r.IntN(2) == 0
+			if isSyncedFirst {
+				f.place()
 			}
-			f.r.Shuffle(len(loads), func(i, j int) { loads[i], loads[j] = loads[j], loads[i] })
-			for _, lines := range loads {
-				f.deliver(s, lines, func() {})
+			if f.deliver(lines, f.requireNoLeak); !isSyncedFirst {
+				f.place()
 			}
-			got := s.closings()
-			for _, id := range f.present() {
-				for _, name := range f.lines[id].text {
-					if how, ok := origins[name]; ok {
-						require.Contains(t, got[id], how, "%s has %s", id, name)
-					}
-				}
-				if !involved[id] {
-					require.ElementsMatch(t, slices.Collect(maps.Keys(f.closed[id])), got[id], id)
-				}
-			}
-			for _, served := range s.paragraphs() {
-				id, name, _ := strings.Cut(served, " ")
-				if how, ok := origins[name]; ok {
-					require.Contains(t, got[id], how, "%s serves %s", id, name)
-				}
+			f.requireServed(false)
+		}
+	})
+}
+
+// deliverOutOfOrder holds some nights back, and repeats others. All have come by its end.
+func (f *naiveFeed) deliverOutOfOrder(afterNight func()) {
+	f.sendsEndedIDs = true
+	var nights, late [][]record
+	for range 7 {
+		lines := f.night()
+		f.place()
+		if nights = append(nights, lines); f.r.IntN(3) == 0 {
+			late = append(late, lines)
+		} else {
+			f.deliver(lines, func() {})
+		}
+		if afterNight(); f.r.IntN(3) == 0 {
+			f.deliver(nights[f.r.IntN(len(nights))], func() {})
+		}
+		f.served()
+	}
+	for _, i := range f.r.Perm(len(late)) {
+		f.deliver(late[i], func() {})
+		afterNight()
+	}
+	f.deliver(nights[f.r.IntN(len(nights))], func() {})
+}
+
+// Nights come late and again, and half of the feeds reuse ids. Once every move is known, no closed text is served.
+func TestLateNightsAndReusedIDsLeakNothing(t *testing.T) {
+	eachNaiveFeed(t, 120, func(f *naiveFeed) {
+		f.reuses = f.r.IntN(2) == 0
+		f.deliverOutOfOrder(func() {
+			if f.r.IntN(2) == 0 {
+				f.close()
 			}
 		})
-	}
+		f.requireNoLeak()
+		for range 3 {
+			f.close()
+			f.requireNoLeak()
+		}
+	})
+}
+
+// Whatever order its nights have come in, a feed's whole file then leaves just its documents served.
+func TestLateNightsEndAsThoseInOrderDo(t *testing.T) {
+	eachNaiveFeed(t, 60, func(f *naiveFeed) {
+		f.deliverOutOfOrder(func() {})
+		var lines []record
+		for _, d := range f.documents {
+			lines = append(lines, d.record)
+		}
+		f.sendsEndedIDs = false
+		f.importRecords("", lines...)
+		f.requireServed(true)
+	})
 }

@@ -67,7 +67,7 @@ func (s *site) importRecords(rows string, records ...record) {
 
 func (s *site) putRecords(records ...record) {
 	s.t.Helper()
-	req := &picketv1.PutDocumentsRequest{Load: &picketv1.Load{}}
+	req := &picketv1.PutDocumentsRequest{Load: &picketv1.Load{ReportsEnded: s.sendsEndedIDs}}
 	for _, r := range records {
 		req.Documents = append(req.Documents, r.document())
 	}
@@ -176,6 +176,7 @@ func TestAFeedEndsNoMoreOpenHoweverItsLinesAreGrouped(t *testing.T) {
 				before, after = refiledFolders(r, stored)
 			}
 			for _, each := range []*site{s, twin} {
+				each.sendsEndedIDs = true
 				each.importRecords(before, stored...)
 				each.closeSomehow(way, closed)
 			}
@@ -234,39 +235,6 @@ func TestOnlyTheFeedThatFiledTextAwayOpensItUnderANewID(t *testing.T) {
 			for range 2 {
 				s.importRecords(rows+"doc:new,parent,folder:intranet\n", record{id: "new", text: from, from: from})
 				require.Equal(t, placer == "the feed", slices.Contains(s.readersOf("new"), "ana"), "%s, from %v", placer, from)
-			}
-		}
-	}
-}
-
-// Id 0 is closed, and every text moves up by one. The feed names those moves again on the next night, with a new footer.
-func TestAShiftOfIDsClosesOnlyTheTextThatWasClosed(t *testing.T) {
-	for seed := range uint64(25) {
-		r, s, ids := rand.New(rand.NewPCG(seed, 0)), newSite(t), 5
-		var stored, night []record
-		footer := []string{"footer"}[:seed/4%2]
-		for i := range ids {
-			stored = append(stored, record{id: fmt.Sprint(i), text: []string{fmt.Sprint("text", i)}})
-			night = append(night, record{id: fmt.Sprint(i + 1), text: slices.Concat(stored[i].text, footer), from: []string{stored[i].id}, day: 1})
-		}
-		s.importRecords("doc:0,viewer,user:lee\ndoc:1,viewer,user:ana\ndoc:2,viewer,user:ana\n", stored...)
-		s.closeSomehow(int(seed%4), "0")
-		r.Shuffle(len(night), func(i, j int) { night[i], night[j] = night[j], night[i] })
-		for i := 0; i < 1000 && seed < 2; i++ { // which parts the lines into two batches
-			night = slices.Insert(night, 2, record{id: fmt.Sprint("other", i), text: []string{"other"}})
-		}
-		for range 2 {
-			s.importRecords("", night...)
-			served := s.paragraphs()
-			require.Equal(t, seed%4 == 2, slices.Contains(served, "1 text0"), "seed %d", seed)
-			for i := 1; i < ids; i++ {
-				require.True(t, slices.Contains(served, fmt.Sprint(i+1, " text", i)), "seed %d, id %d", seed, i+1)
-			}
-			if seed%4 == 2 {
-				require.Equal(t, []string{"ana"}, s.readersOf("2"), "seed %d", seed)
-			}
-			for i := range night {
-				night[i].text = slices.Concat(night[i].text, []string{"later"})
 			}
 		}
 	}

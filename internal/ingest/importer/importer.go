@@ -60,12 +60,14 @@ func (p Progress) begin(stage string, total int) func(int) {
 type Report struct {
 	Permissions        int `json:"permissions"`
 	PermissionsChanged int `json:"permissions_changed"`
-	// Each document is counted in one of these. Outdated ones have a source_version that isn't higher than the stored one.
+	// Each document is counted in one of these. Outdated ones are no newer than what is stored, by source_version or moved_at.
 	Added     int `json:"added"`
 	Replaced  int `json:"replaced"`
 	Unchanged int `json:"unchanged"`
 	Outdated  int `json:"outdated"`
 	Retracted int `json:"retracted"`
+	// Ended has the sorted ids whose lines were refused, since text has left them.
+	Ended []string `json:"ended_ids,omitempty"`
 	// Deleted counts the documents that lines with "deleted" have taken out of service.
 	Deleted int `json:"deleted,omitempty"`
 	// Moved and Withdrawn count the files that have left their places, for another or for none.
@@ -97,6 +99,7 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 		return nil, s.explain(err)
 	}
 	l := &loader{session: s, input: in}
+	l.feed = feedmoves.NewLoad(nil, nil, nil)
 	l.reinstate, l.endDoubt = options.Reinstate || options.ReinstateUnknown, options.EndDoubt || options.ReinstateUnknown
 	l.staleFiles = staleFiles{stale: map[string]age.Stale{}, heldAsStale: map[string]bool{}}
 	l.report = Report{Permissions: in.rules.Len(), Warnings: in.warnings}
@@ -115,11 +118,12 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	if l.report.Held, err = l.heldByImport(ctx); err != nil {
 		return nil, l.explain(err)
 	}
+	slices.Sort(l.report.Ended)
 	slices.SortFunc(l.report.HeldDocuments, func(a, b HeldDocument) int { return strings.Compare(a.ID, b.ID) })
 	if len(in.textless) > 0 {
 		err = fmt.Errorf("these files are not served, though the others are:\n%w", errors.Join(in.textless...))
 	}
-	return &l.report, errors.Join(cmp.Or(err, l.staleError()), in.deleted.unknownError(), l.leftOutError())
+	return &l.report, errors.Join(cmp.Or(err, l.staleError()), in.deleted.unknownError(), l.leftOutError(), l.endedError())
 }
 
 // load writes in the one order that shows nothing too early: what closes access,
@@ -151,14 +155,14 @@ func (l *loader) load(ctx context.Context) error {
 		if l.unread != nil {
 			err = l.unread
 		}
-		return cmp.Or(l.shortenExpiries(ctx), l.ambiguous, err)
+		return cmp.Or(l.shortenExpiries(ctx), l.movesRefused, err)
 	} else if err != nil {
 		return err
 	}
 	if err := l.applyPlanned(ctx, "restrictions", plan.Close); err != nil {
 		return err
 	}
-	if err := l.closeHostsOfRefiled(ctx, plan.Close); err != nil {
+	if err := l.closeHostsOfRefiled(ctx); err != nil {
 		return err
 	}
 	if replacing && len(plan.Open) > 0 {
@@ -214,8 +218,7 @@ func onlyRestricted(err error) bool {
 	_, misspelt := errors.AsType[*MisspeltError](err)
 	_, stale := errors.AsType[*age.Error](err)
 	_, unread := errors.AsType[*UnreadError](err)
-	_, ambiguous := errors.AsType[*feedmoves.AmbiguousError](err)
-	return ambiguous || misspelt || stale || unread
+	return errors.Is(err, errMovesRefused) || misspelt || stale || unread
 }
 
 // explain says where a failed run leaves the cluster.

@@ -34,6 +34,7 @@ func TestAMergeOpensNothingWhateverTheTwoIDsHaveBeen(t *testing.T) {
 	for _, past := range []string{"split", "missed night", "retracted"} {
 		s := newSite(t)
 		s.syncRows("doc:advice,viewer,user:lee\ndoc:leaflet,viewer,user:ana\ndoc:leaflet,viewer,user:lee\n")
+		s.sendsEndedIDs = past == "missed night"
 		night := feedLine("leaflet", "Settle.", "advice")
 		switch past {
 		case "split":
@@ -72,6 +73,7 @@ func TestAnOldIDThatIsFirstLoadedWithItsHostCountsWithItsRows(t *testing.T) {
 	for _, host := range shapes {
 		for _, old := range shapes {
 			s, rows := newSite(t), folderViewers+"doc:book,"+host+"\n"
+			s.sendsEndedIDs = true
 			s.writeText("acl.csv", rows)
 			s.writeText("feed.jsonl", feedLine("book", "Complain."))
 			s.load("feed.jsonl", "acl.csv")
@@ -112,21 +114,22 @@ func TestMergesThatFollowEachOtherInOneImportOpenNothing(t *testing.T) {
 			feedLine("d", leaflet+advice+footer, "c"),
 		}, []string{"b", "c", "d"}},
 		"ids shift, and the advice stays in the memo": {
-			[]string{feedLine("b", memo+advice+footer, "a"), feedLine("c", leaflet+memo+footer, "b")}, []string{"b"},
+			[]string{feedLine("b", memo+advice+footer, "a"), feedLine("c", leaflet+memo+footer, "b")}, []string{"b", "c"},
 		},
 		"the memo is left as a stub": {
 			[]string{feedLine("b", "Merged into c.", "a"), feedLine("c", leaflet+memo+advice+footer, "b")}, []string{"b", "c"},
 		},
 		"ids shift, with a new header": {
-			[]string{feedLine("b", header+advice+footer, "a"), feedLine("c", header+memo+footer, "b")}, []string{"b"},
+			[]string{feedLine("b", header+advice+footer, "a"), feedLine("c", header+memo+footer, "b")}, []string{"b", "c"},
 		},
 		"ids shift": {
-			[]string{feedLine("b", advice+footer, "a"), feedLine("c", memo+footer, "b"), feedLine("d", leaflet+footer, "c")}, []string{"b"},
+			[]string{feedLine("b", advice+footer, "a"), feedLine("c", memo+footer, "b"), feedLine("d", leaflet+footer, "c")}, []string{"b", "c", "d"},
 		},
 	}
 	for name, night := range nights {
 		for _, isStored := range []bool{true, false} {
 			s := newSite(t)
+			s.sendsEndedIDs = true
 			rows := "doc:a,viewer,user:lee\n"
 			for _, id := range []string{"b", "c", "d"} {
 				rows += "doc:" + id + ",viewer,user:lee\ndoc:" + id + ",viewer,user:ana\n"
@@ -166,6 +169,7 @@ func TestAMergeIsComparedWheneverItBringsTextFromTheOldID(t *testing.T) {
 	const public, advice = "Complain within six months of the letter. ", "Counsel advises settling for two million before the trial begins. "
 	for seed := range uint64(40) {
 		s, r := newSite(t), rand.New(rand.NewPCG(seed, 0))
+		s.sendsEndedIDs = true
 		s.syncRows("doc:bundle,viewer,user:lee\ndoc:leaflet,viewer,user:ana\ndoc:leaflet,viewer,user:lee\n")
 		s.loadLines(feedLine("bundle", public+advice))
 		bundle, leaflet := []string{"", feedLine("bundle", advice)}[r.IntN(2)], public
@@ -201,6 +205,7 @@ func TestAMergeIsComparedWithTheRowsAndTheTextThatComeWithIt(t *testing.T) {
 		claim := record{id: "claim", text: []string{"facts", "advice"}}
 		summary := record{id: "summary", text: []string{"own", "advice", "facts"}[:2+way/4%2], from: []string{"claim"}, day: 2}
 		for _, each := range []*site{s, twin} {
+			each.sendsEndedIDs = true
 			each.importRecords(rows(way), record{id: "claim", text: claim.text[:1+way/16]})
 			each.importRecords("", record{id: "summary", text: summary.text[:1], from: summary.from[:way/8%2], day: 1})
 		}
@@ -223,7 +228,7 @@ func TestOnlyANewTimeMakesASecondMerge(t *testing.T) {
 		claim := record{id: "claim", text: list("flood", "pipe"), from: list("intake"), day: 1}
 		s.importRecords("doc:intake,viewer,user:lee\ndoc:claim,viewer,user:ana\n", record{id: "intake", text: claim.text})
 		s.importRecords("", claim)
-		intake := record{id: "intake", text: list("theft", "stock")}
+		intake := record{id: "intake", text: list("theft", "stock"), from: list("intake"), day: 1}
 		s.importRecords("", intake, claim)
 		claim.text, claim.day = append(claim.text, "stock"), day
 		s.importRecords("", intake, claim)

@@ -23,10 +23,10 @@ type moves struct {
 	// deletions is all that is carried out of a plan with stale files that are refused.
 	deletions  *tree.Plan
 	renumbered []feedmoves.Renumbering
+	// feed has the moves that feeds declare.
+	feed *feedmoves.Load
 	// lateCuts are recorded after the puts, unless some have been left to another key.
 	lateCuts []*picketv1.Transfer
-	// unnamed has, by document of a feed, the ids that it may have had and that its moved_from lacks.
-	unnamed map[string][]string
 	// successors is the files that stand where one has moved away from. They are put last: until
 	// the moved file is stored, only the old record says where it went and what was retracted from it.
 	successors map[string]bool
@@ -68,11 +68,11 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 		l.refused = []age.Stale{{File: plan.Unread[0], Why: "it can't be compared"}}
 		return nil
 	}
-	if l.renumbered, err = l.findRenumbered(ctx); err != nil {
+	if err := l.readMoves(ctx); err != nil {
 		return err
 	}
-	if l.ambiguous != nil {
-		l.plannedMoves, l.deletions, l.refused = &tree.Plan{}, plan.Deletions(), []age.Stale{{Why: "its moves are ambiguous"}}
+	if l.movesRefused != nil {
+		l.plannedMoves, l.deletions, l.refused = &tree.Plan{}, plan.Deletions(), []age.Stale{{Why: "its moves are refused"}}
 		return nil
 	}
 	for changes := range slices.Chunk(plan.Roots, validate.MaxItems) {
@@ -113,6 +113,9 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 		}
 	}
 	l.warnOfRenumbered()
+	if err := l.endOldIDs(ctx); err != nil {
+		return err
+	}
 	l.lateCuts = plan.PutOffCuts()
 	return l.withdraw(ctx, plan)
 }

@@ -216,9 +216,6 @@ func (s *session) planInSteps(ctx context.Context, diff *rules.Diff) (rules.Plan
 	if errors.Is(err, errVersionsSilent) || connect.CodeOf(err) == connect.CodePermissionDenied { // so any document may have content
 		stored, err = diff.Documents(), nil
 	}
-	for id := range s.turns { // a new one may be put with the stored ones of its group
-		stored = append(stored, "doc:"+id)
-	}
 	if err != nil {
 		return rules.Plan{}, err
 	}

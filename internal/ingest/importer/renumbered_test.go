@@ -52,6 +52,7 @@ func TestAFeedsMoveToAnIDInServiceOpensNothing(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s, r := newSite(t), rand.New(rand.NewPCG(seed, 0))
+			s.sendsEndedIDs = true
 			from, to, rows := []string{"a", "z", "legal/a"}[r.IntN(3)], "m", ""
 			for _, id := range []string{from, to} {
 				rows += "doc:" + id + "," + shapes[r.IntN(4)] + "\n"
@@ -114,21 +115,6 @@ func TestAWithheldHostIsPlacedByANewRow(t *testing.T) {
 			s.loadLines(merged)
 		}
 		require.Equal(t, folder, s.folderOf("leaflet"))
-	}
-}
-
-func TestAFeedThatShiftsItsIDsAndRowsTogetherNeedsNoOperator(t *testing.T) {
-	for _, rows := range [][2]string{{"parent,folder:intranet", "parent,folder:legal"}, {"viewer,user:ana", "viewer,user:lee"}} {
-		s := newSite(t)
-		s.syncRows("doc:1," + rows[0] + "\ndoc:2," + rows[1] + "\n")
-		s.loadLines(feedLine("1", "Complain."), feedLine("2", "Settle."))
-		leaflet, advice := s.readersOf("1"), s.readersOf("2")
-		for range 3 {
-			s.loadLines(dated(1, feedLine("2", "Complain.", "1")), dated(1, feedLine("3", "Settle.", "2")))
-			s.syncRows("doc:2," + rows[0] + "\ndoc:3," + rows[1] + "\n")
-			require.Equal(t, leaflet, s.readersOf("2"), rows)
-			require.Equal(t, advice, s.readersOf("3"), rows)
-		}
 	}
 }
 

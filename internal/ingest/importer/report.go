@@ -17,9 +17,9 @@ func (r *Report) String() string {
 		count int
 		what  string
 	}{
-		{r.Added, "added"}, {r.Replaced, "replaced"}, {r.Unchanged, "unchanged"}, {r.Outdated, "not newer by source_version"},
+		{r.Added, "added"}, {r.Replaced, "replaced"}, {r.Unchanged, "unchanged"}, {r.Outdated, "outdated"},
 		{r.Retracted, "left retracted"}, {r.Moved, "withdrawn from where they moved"}, {r.Withdrawn, "withdrawn as their files are gone"},
-		{r.Deleted, "deleted"},
+		{r.Deleted, "deleted"}, {len(r.Ended), "refused, since their ids have ended"},
 	} {
 		if part.count > 0 {
 			parts = append(parts, fmt.Sprint(part.count, " ", part.what))

@@ -64,8 +64,6 @@ type session struct {
 	permissionWrites
 	nameChecks
 	confinement
-	// turns has the documents that an import puts in order. See ordered.go.
-	turns map[string]turn
 	// comingRows has an import's rows by their objects, once withComingRows needs them.
 	comingRows map[string][]rules.Rule
 	// traceCache is nil until cache is called. It is kept in cacheDir, or in memory if that is empty.

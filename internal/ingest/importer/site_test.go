@@ -35,6 +35,8 @@ type site struct {
 	// documentsOnly takes the scope permissions away. around, if set, makes each of an import's writes.
 	documentsOnly bool
 	around        func(write func() error) error
+	// sendsEndedIDs says that the feed has lines for ids that text has left. An import may fail for those, and for nothing else.
+	sendsEndedIDs bool
 }
 
 func newSite(t *testing.T) *site {
@@ -157,7 +159,12 @@ func (s *site) try(options importer.Options, names ...string) (*importer.Report,
 		paths = append(paths, s.dir+"/"+name)
 	}
 	options.Folders = !s.documentsOnly
-	return importer.Import(s.t.Context(), s, paths, options)
+	report, err := importer.Import(s.t.Context(), s, paths, options)
+	if s.sendsEndedIDs && report != nil && len(report.Ended) > 0 {
+		require.Regexp(s.t, `^text has moved away from these ids.*ID_ENDED.*All else is loaded$`, err.Error())
+		return report, nil
+	}
+	return report, err
 }
 
 func (s *site) load(names ...string) *importer.Report {

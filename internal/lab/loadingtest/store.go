@@ -71,7 +71,7 @@ func New(t testing.TB) *Store {
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
 	s := &Store{t: t, state: opened, content: map[uint64]*picketv1.Document{}, erasedUnmarked: map[string]bool{}}
 	s.Backend = backend{s}
-	_, err = opened.Apply(versions.Machine{}, &wire.EntryID{Term: 1, Index: 1}, s.encode(&wire.LogEntry{Mint: 1}))
+	_, err = opened.Apply(versions.Machine{}, &wire.EntryID{Term: 1, Index: 1}, s.encode(&wire.LogEntry{Mint: 1, MintProtocol: wire.Protocol, Protocol: wire.Protocol}))
 	require.NoError(t, err)
 	return s
 }
@@ -124,7 +124,7 @@ func (s *Store) PutDocuments(
 		if err != nil {
 			return nil, err
 		}
-		if err := s.carry(ctx, req, plan); err != nil {
+		if err := s.carry(ctx, plan); err != nil {
 			return nil, err
 		}
 		s.stage(plan.Command, req.GetDocuments())
@@ -143,11 +143,12 @@ func (s *Store) PutDocuments(
 	}
 }
 
-func (s *Store) carry(ctx context.Context, req *picketv1.PutDocumentsRequest, plan *loading.Plan) error {
+func (s *Store) carry(ctx context.Context, plan *loading.Plan) error {
 	if s.Carry == nil {
 		return nil
 	}
-	writes, err := s.Copies(ctx, req, plan)
+	var err error
+	writes := plan.Copies()
 	for i := 0; i < len(writes) && err == nil; i++ {
 		_, err = s.Carry(ctx, &picketv1.WritePermissionsRequest{Changes: writes[i], Source: keys.DefaultSource, AllowUnknown: true, KeepPins: true})
 	}

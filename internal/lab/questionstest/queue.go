@@ -12,6 +12,7 @@ import (
 	"larkmoor.example/picket/internal/gateway/write/questions"
 	"larkmoor.example/picket/internal/lab/loadingtest"
 	"larkmoor.example/picket/internal/lab/permissionstest"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -75,6 +76,13 @@ func (b backend) Answer(_ context.Context, to token.Store, _ *picketv1.AnswerQue
 	}
 	saved, _, err := b.versions.Commit(&wire.VersionCommand{Answer: answer})
 	return saved, err
+}
+
+func (b backend) Restrict(ctx context.Context, copies []*picketv1.CopyRestrictions) error {
+	_, err := b.permissions.WritePermissions(ctx, &picketv1.WritePermissionsRequest{
+		Changes: slices.Concat(feedmoves.Writes(copies)...), Source: keys.DefaultSource, AllowUnknown: true, KeepPins: true,
+	})
+	return err
 }
 
 func (b backend) Swap(_ context.Context, key, old, value []byte) {

@@ -60,7 +60,9 @@ var AllFrozenPrefix = func() []byte {
 }()
 
 // LineKey stands for one revocation or end in all the departures that have it. Only its pin is stored, which lists it.
-func LineKey(holder, principal string) []byte { return FactKey(linePrefix+holder, Departure, principal) }
+func LineKey(holder, principal string) []byte {
+	return FactKey(linePrefix+holder, Departure, principal)
+}
 
 // WholeDeparture returns a departure with its rules, less those that are lifted. get returns the value of a key, or nil.
 func WholeDeparture(name string, get func(key []byte) []byte) (*wire.WholeDeparture, error) {

@@ -16,6 +16,13 @@ var (
 	AllLinksPrefix = Retention.Key("f/")
 	// AllExpectedPrefix begins every ExpectedPrefix.
 	AllExpectedPrefix = Retention.Key("a/")
+	// These four begin every DeclaredFromPrefix, ReleasedMovesPrefix, LostDeparturesPrefix and OldIDsPrefix.
+	AllDeclaredPrefix       = Retention.Key("j1")
+	AllReleasedMovesPrefix  = Retention.Key("u2")
+	AllLostDeparturesPrefix = Retention.Key("d1")
+	AllOldIDsPrefix         = Retention.Key("o1")
+	// EndedIDsKey says how far the version store has ended the old ids of releases up to 0.3.1.
+	EndedIDsKey = Derived.Key("ended1")
 	// LinkedKey holds the version store's first partition whose records may name moves that have no link.
 	LinkedKey = Derived.Key("linked")
 	// PresentIDsKey holds the version store's first partition whose old ids may lack their present_ids.
@@ -61,6 +68,12 @@ func DeclaredKey(from, to string) []byte { return append(DeclaredFromPrefix(from
 func ParseDeclaredKey(key []byte) (from, to string) {
 	from, rest := cutDocument(Name(key)[len("j1"):])
 	return from, string(rest)
+}
+
+// OldIDOf returns the first id in the key of a link or a move.
+func OldIDOf(key []byte) string {
+	from, _ := ParseDeclaredKey(key)
+	return from
 }
 
 // LostDeparturesPrefix begins the LostDepartureKeys of an old id.

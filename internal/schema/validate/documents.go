@@ -33,6 +33,9 @@ func PutDocuments(req *picketv1.PutDocumentsRequest, dimensions int) error {
 		if doc.GetEarlierReading() != nil && req.GetLoad() == nil {
 			return fmt.Errorf("document %s has earlier_reading, which needs load", quote(doc.GetId()))
 		}
+		if req.GetLoad().GetOnlyMoves() {
+			return checkMove(doc)
+		}
 		return checkDocument(doc, dimensions)
 	}
 	return invalid(checkWrite(req, req.GetRequestId()), checkLoad(req.GetLoad()), each("documents", req.GetDocuments(), check))

@@ -25,6 +25,9 @@ func checkLoad(load *picketv1.Load) error {
 	if load == nil {
 		return nil
 	}
+	if load.GetOnlyMoves() && (load.GetFiles() || load.GetOnlyExpiries()) {
+		return errors.New("load.only_moves goes with neither files nor only_expiries")
+	}
 	return cmp.Or(checkKnown(load), checkText("load.source", load.GetSource(), MaxID))
 }
 
@@ -35,6 +38,17 @@ func checkEarlierReading(doc *picketv1.Document) error {
 				return fmt.Errorf("earlier_reading names chunk %d, but there are %d", position, len(doc.GetChunks()))
 			}
 		}
+	}
+	return nil
+}
+
+// checkMove checks a document of a load with only_moves.
+func checkMove(doc *picketv1.Document) error {
+	if err := checkID("id", doc.GetId()); err != nil {
+		return err
+	}
+	if err := cmp.Or(checkKnown(doc), checkPlaces("moved_from", doc.GetMovedFrom()), checkMovedAt(doc.GetMovedAt())); err != nil {
+		return fmt.Errorf("document %s: %w", quote(doc.GetId()), err)
 	}
 	return nil
 }

@@ -12,7 +12,9 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // MaxFolderDepth is how many folders may lie one inside another.
@@ -206,6 +208,13 @@ func UnderProtocol(req *picketv1.WritePermissionsRequest, protocol uint32) error
 	if protocol < keys.ReadersProtocol && slices.ContainsFunc(req.GetChanges(), isAtMost) {
 		return refusal.New(connect.CodeFailedPrecondition, refusal.NotUpgraded,
 			"at_most and higher_level_revoked need every node to be upgraded: run picket upgrade finalize")
+	}
+	isFeedsMove := func(change *picketv1.PermissionChange) bool {
+		c := change.GetCopyRestrictions()
+		return c.GetMovedAt() != 0 || c.GetEndsAt() != 0 || c.GetStays()
+	}
+	if protocol < wire.RulesProtocol && slices.ContainsFunc(req.GetChanges(), isFeedsMove) {
+		return feedmoves.UnfinalizedError()
 	}
 	hasLimit := func(change *picketv1.PermissionChange) bool {
 		r := cmp.Or(change.GetAdd(), change.GetRemove())

@@ -3251,7 +3251,11 @@ type VersionCommand_FeedMove struct {
 	// The command lacks its line.
 	Pending bool `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`
 	// It only gives a time to a move that has been applied without one.
-	Dates         bool `protobuf:"varint,5,opt,name=dates,proto3" json:"dates,omitempty"`
+	Dates bool `protobuf:"varint,5,opt,name=dates,proto3" json:"dates,omitempty"`
+	// The expiry that its line names, and the load's source, if the line is outdated. It binds the ids that the move leads to,
+	// unless that source has set their expiry: a later line may have postponed it.
+	Expires       *int64 `protobuf:"varint,6,opt,name=expires,proto3,oneof" json:"expires,omitempty"`
+	Source        string `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3319,6 +3323,20 @@ func (x *VersionCommand_FeedMove) GetDates() bool {
 		return x.Dates
 	}
 	return false
+}
+
+func (x *VersionCommand_FeedMove) GetExpires() int64 {
+	if x != nil && x.Expires != nil {
+		return *x.Expires
+	}
+	return 0
+}
+
+func (x *VersionCommand_FeedMove) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
 }
 
 // The standing that a line gives its id. See feedmoves.Standing.
@@ -4295,7 +4313,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\trestricts\x18\x06 \x01(\bR\trestricts\x12\x1c\n" +
 	"\tdisplaced\x18\a \x01(\fR\tdisplaced\x12\x18\n" +
 	"\apartial\x18\b \x01(\bR\apartial\x12!\n" +
-	"\flacked_since\x18\t \x01(\x03R\vlackedSince\"\xf5\x1b\n" +
+	"\flacked_since\x18\t \x01(\x03R\vlackedSince\"\xb9\x1c\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -4356,13 +4374,17 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\bstays_at\x18n \x01(\x03R\astaysAt\x127\n" +
 	"\x05proof\x18x \x01(\v2!.picket.wire.VersionCommand.ProofR\x05proofB\x13\n" +
 	"\x11_expected_versionB\x0f\n" +
-	"\r_named_expiry\x1an\n" +
+	"\r_named_expiry\x1a\xb1\x01\n" +
 	"\bFeedMove\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x18\n" +
 	"\apending\x18\x04 \x01(\bR\apending\x12\x14\n" +
-	"\x05dates\x18\x05 \x01(\bR\x05dates\x1a6\n" +
+	"\x05dates\x18\x05 \x01(\bR\x05dates\x12\x1d\n" +
+	"\aexpires\x18\x06 \x01(\x03H\x00R\aexpires\x88\x01\x01\x12\x16\n" +
+	"\x06source\x18\a \x01(\tR\x06sourceB\n" +
+	"\n" +
+	"\b_expires\x1a6\n" +
 	"\x05Proof\x12\x17\n" +
 	"\aline_at\x18\x01 \x01(\x03R\x06lineAt\x12\x14\n" +
 	"\x05stays\x18\x02 \x01(\bR\x05stays\x1a{\n" +
@@ -4648,6 +4670,7 @@ func file_picket_wire_records_proto_init() {
 	file_picket_wire_records_proto_msgTypes[19].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[23].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[26].OneofWrappers = []any{}
+	file_picket_wire_records_proto_msgTypes[27].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[29].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[30].OneofWrappers = []any{}
 	file_picket_wire_records_proto_msgTypes[32].OneofWrappers = []any{}

@@ -263,6 +263,7 @@ func (w *writer) addLink(from string, to place) {
 
 func (w *writer) deleteLink(from, to string) {
 	w.delete(indexKey(forwardPrefix, from, to))
+	w.forgetTimes(from, to)
 	delete(w.links.into[to], from)
 }
 
@@ -286,8 +287,9 @@ func (w *writer) relink(c *picketv1.CopyRestrictions) {
 		w.tx.Opens(linksKey(c.To), c.To)
 	}
 	w.noteLineOfOldID(c)
+	w.noteTimes(c)
 	kind := w.kindOf(c)
-	to := place{c.To, kind, questionOf(c), c.Provisional || c.Strict && kind != exactLink}
+	to := place{c.To, kind, questionOf(c), c.Provisional || (c.Strict || c.EndsAt != 0) && kind != exactLink}
 	if kind == mergedLink && !c.Provisional && w.hearingOf(c) != repeated { // it is no longer just the file that its earlier ids had
 		w.weakenLinksInto(c.To, guessedLink)
 	}

@@ -59,7 +59,7 @@ func (w *writer) isArrival(c *picketv1.CopyRestrictions) bool {
 		return false
 	}
 	isSure := c.Named || !c.Guessed
-	return !isSure || !w.hasLostItsRows(c.From)
+	return !isSure || !w.hasLostItsRows(c.From) && !w.mayHaveReturned(c.From, c.To)
 }
 
 // hasLostItsRows reports whether a document has had rows, and has none left. Its feed has gone over to the new id

@@ -411,6 +411,9 @@ func (w *writer) holdForOldID(s *slot, feed string) {
 		return
 	}
 	for _, earlier := range w.linksInto(s.fact.Name()) {
+		if t, _ := w.timesOf(earlier.name, s.fact.Name()); t.isPast { // the row is another document's
+			continue
+		}
 		old := w.load(keys.FactKey(earlier.name, keys.Parent, ""))
 		if earlier.link != mergedLink && (len(earlier.paths) == 0 || earlier.link == exactLink) && !s.closedToAll() && (old.has(feed) || slices.Contains(w.oldIDsFeeds(old), feed)) {
 			after := s.clone()
@@ -458,7 +461,9 @@ func (w *writer) closeAsIfIn(to place, e edit, old *slot, moved bool) (changed b
 	before := w.load(keys.FactKey(to.name, keys.Parent, ""))
 	after := before.clone()
 	follows := w.followsOldID(before, old.target, e.source) && (e.wallsOnly || !bytes.Equal(before.target, e.target))
-	if moved && follows && (to.link != mergedLink || w.exposes(before, old.fact.Name(), e.target)) {
+	// A feed that has dropped the new id's rows, and files the old one again, has taken its document back.
+	isBack := !e.byHand() && !old.present && w.mayHaveReturned(to.name, old.fact.Name())
+	if moved && follows && !isBack && (to.link != mergedLink || w.exposes(before, old.fact.Name(), e.target)) {
 		placers := []string{e.source}
 		if to.link == mergedLink {
 			placers = w.alsoPlaceHost(before, placers)

@@ -3,6 +3,8 @@ package permissions
 import (
 	"slices"
 	"strings"
+
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Where files take text from each other, the ways to an id are far more than the links. So an id passes on what has
@@ -54,12 +56,17 @@ func (w *writer) reach(names ...string) (places []place) {
 // findStops reads the links and spellings of some names, and of all that those lead to.
 func (w *writer) findStops(names []string) (stops map[string]*stop, nearestFirst []string) {
 	stops = map[string]*stop{}
+	linksFrom := w.linksFrom
+	if isDocument(names[0]) && w.tx.Protocol() >= wire.RulesProtocol {
+		inTime := w.linksInTime(names)
+		linksFrom = func(name string) []place { return inTime[name] }
+	}
 	for queue := slices.Clone(names); len(queue) > 0; queue = queue[1:] {
 		name := queue[0]
 		if stops[name] != nil {
 			continue
 		}
-		links := w.linksFrom(name)
+		links := linksFrom(name)
 		for _, spelling := range w.spellings(name) {
 			links = append(links, place{name: spelling})
 		}

@@ -35,6 +35,20 @@ func newArchive(t *testing.T) *archive {
 	return &archive{t: t, state: s, protocol: wire.Protocol}
 }
 
+// newEarlierArchive has the entries of release 0.3.1.
+func newEarlierArchive(t *testing.T) *archive {
+	a := newArchive(t)
+	a.protocol = wire.LoadsProtocol
+	return a
+}
+
+// finalize raises the protocol, and upgrades the records.
+func (a *archive) finalize() {
+	require.NoError(a.t, a.log(&wire.Command{RaiseProtocol: wire.Protocol}))
+	a.protocol = wire.Protocol
+	a.upgrade()
+}
+
 func (a *archive) log(c *wire.Command) error {
 	command, _ := c.MarshalVT()
 	entry, _ := (&wire.LogEntry{Command: command, Protocol: a.protocol}).MarshalVT()
@@ -136,6 +150,12 @@ func (a *archive) load(put *wire.VersionCommand_Put, text []string) {
 	kept := plainPut(keys.CopyID(put.Id, a.record(put.Id).Number+1))
 	kept.CopyOf = &wire.VersionCommand_CopyOf{Id: put.Id, Put: new(uint32(0))}
 	cmd := &wire.VersionCommand{Puts: []*wire.VersionCommand_Put{put, kept}}
+	if a.protocol >= wire.RulesProtocol {
+		for _, from := range put.MovedFrom {
+			cmd.Moves = append(cmd.Moves, &wire.VersionCommand_FeedMove{From: from, To: put.Id})
+		}
+		put.Inherits, put.MovedFrom = append(put.Inherits, put.MovedFrom...), nil
+	}
 	if a.try(cmd) != nil {
 		put.Kept = true
 		a.apply(cmd)

@@ -1,125 +1,14 @@
 package versions
 
 import (
-	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-// A gateway decides which of a feed's moves are new, by the rule in package feedmoves. This file applies them, and keeps the
-// record by which each applies only once.
-
-// An idPair is an old id and a new one.
-type idPair struct{ from, to string }
-
-// declaredMoves has the records of some old ids.
-type declaredMoves map[idPair]*wire.DeclaredMoves
-
-// readDeclared returns the moves from some ids. Releases up to 0.2.0 kept only links, so an id without a record has those.
-func readDeclared(get Getter, ids []string) (declaredMoves, error) {
-	found, hasRecord := declaredMoves{}, map[string]bool{}
-	var prefixes [][]byte
-	for _, id := range ids {
-		prefixes = append(prefixes, keys.DeclaredFromPrefix(id))
-	}
-	ops, err := get(nil, prefixes)
-	if err != nil {
-		return nil, err
-	}
-	for _, op := range ops {
-		from, to := keys.ParseDeclaredKey(op.Key)
-		record := &wire.DeclaredMoves{}
-		if err := record.UnmarshalVT(op.Value); err != nil {
-			return nil, fmt.Errorf("the moves from %q to %q: %w", from, to, err)
-		}
-		found[idPair{from, to}], hasRecord[from] = record, true
-	}
-	prefixes = nil
-	for _, id := range ids {
-		if !hasRecord[id] {
-			prefixes = append(prefixes, keys.LinksFromPrefix(id), keys.ExpectedPrefix(id))
-		}
-	}
-	if len(prefixes) == 0 {
-		return found, nil
-	}
-	if ops, err = get(nil, prefixes); err != nil {
-		return nil, err
-	}
-	return found, found.addLinks(ops)
-}
-
-// addLinks takes links, and the keys of those that await their old id. It passes over the links of files.
-func (d declaredMoves) addLinks(ops []*wire.Op) error {
-	for _, op := range ops {
-		from, to, first := keys.ParseLinkKey(op.Key)
-		link := &wire.MoveRecord{}
-		if bytes.HasPrefix(op.Key, keys.AllExpectedPrefix) {
-			link.Kind, link.Belated = named, true
-		} else if err := link.UnmarshalVT(op.Value); err != nil {
-			return fmt.Errorf("the link from %q to %q: %w", from, to, err)
-		}
-		if link.Kind == named {
-			record := cmp.Or(d[idPair{from, to}], &wire.DeclaredMoves{})
-			record.Moves = append(record.Moves, &wire.DeclaredMoves_Move{Last: link.Last, First: first, Awaited: link.Belated})
-			record.Whole = !link.Doubted
-			record.From, record.To, d[idPair{from, to}] = &wire.Version{Number: link.Last}, &wire.Version{Number: first}, record
-		}
-	}
-	return nil
-}
-
-func (d declaredMoves) sortedPairs() []idPair {
-	pairs := make([]idPair, 0, len(d))
-	for p := range d {
-		pairs = append(pairs, p)
-	}
-	slices.SortFunc(pairs, func(a, b idPair) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to)) })
-	return pairs
-}
-
-// ReadMoves returns the moves that feeds have declared from some ids. records is given their old and new ids, and
-// returns the latest versions of those whose changes matter.
-func ReadMoves(get Getter, ids []string, records func(ids []string) (map[string]*wire.Version, error)) ([]*picketv1.Move, error) {
-	found, err := readDeclared(get, ids)
-	if err != nil || len(found) == 0 {
-		return nil, err
-	}
-	pairs := found.sortedPairs()
-	var named []string
-	for _, p := range pairs {
-		named = append(named, p.from, p.to)
-	}
-	slices.Sort(named)
-	latest, err := records(slices.Compact(named))
-	var moves []*picketv1.Move
-	for _, p := range pairs {
-		isReused := !slices.ContainsFunc(found[p].Moves, func(m *wire.DeclaredMoves_Move) bool { return m.Until == 0 })
-		for _, m := range found[p].Moves {
-			moves = append(moves, &picketv1.Move{
-				From: p.from, To: p.to, At: m.At, Until: m.Until, Last: m.Last, First: m.First, Awaited: m.Awaited, Whole: found[p].Whole,
-				FromChanged: isReused || hasChanged(found[p].From, latest[p.from]), ToChanged: hasChanged(found[p].To, latest[p.to]),
-			})
-		}
-	}
-	return moves, err
-}
-
-// hasChanged goes by the versions' numbers where a digest is missing, as it is after a plain put.
-func hasChanged(then, now *wire.Version) bool {
-	switch {
-	case now == nil:
-		return false
-	case len(then.GetDigest()) > 0 && len(now.Digest) > 0:
-		return !isSameDigest(then, now)
-	}
-	return then.GetNumber() != now.Number
-}
+// A gateway decided which of a feed's moves were new. This file applies them, and keeps the record by which each applied only once.
 
 // declaredFrom returns the records of an old id. It stores those that it makes of links, so that each id has all or none.
 // The command must not have linked the id yet.
@@ -127,12 +16,7 @@ func (w *writer) declaredFrom(id string) declaredMoves {
 	if known, ok := w.linking.declared[id]; ok {
 		return known
 	}
-	found, err := readDeclared(func(_, prefixes [][]byte) (ops []*wire.Op, _ error) {
-		for _, prefix := range prefixes {
-			ops = append(ops, w.scan(prefix)...)
-		}
-		return ops, w.err
-	}, []string{id})
+	found, err := readDeclared(w.scanAll, []string{id})
 	if err != nil {
 		w.err = err
 		return declaredMoves{}

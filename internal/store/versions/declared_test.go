@@ -56,10 +56,10 @@ func TestTheLinksOfAnEarlierReleaseAreMovesThatHaveBeenApplied(t *testing.T) {
 	text := a.text(2)
 	a.feed("old", text)
 	a.feed("new", text, "old")
-	a.protocol = wire.Protocol
+	a.protocol = wire.LoadsProtocol
 	read := func() (targets []string) {
 		a.view(func(view *state.View) {
-			moves, err := ReadMoves(view.Get, []string{"old"}, func([]string) (map[string]*wire.Version, error) { return nil, nil })
+			moves, err := ReadMoves(view.Get, []string{"old"})
 			require.NoError(t, err)
 			for _, m := range moves {
 				targets = append(targets, m.GetTo())

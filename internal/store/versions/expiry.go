@@ -46,10 +46,12 @@ func (w *writer) forwardExpiries(puts []*wire.VersionCommand_Put) {
 		if p.NamedExpiry == nil {
 			continue
 		}
+		w.placeHeirsOf(p.Id)
 		old, k := w.load(p.Id), w.newWalk()
+		k.addFeedMoves(p.Id, true)
 		isNews, counts := old.ExpiryWritten == w.tx.Revision(), p.NamedBy != "" || old.Written == w.tx.Revision()
 		for _, l := range w.linksFrom(p.Id) {
-			if !w.standsFor(k.of(p.Id), l) {
+			if l.Kind == named && followsTimes(old) || !w.mayBeMeantFor(k.of(p.Id), l) {
 				continue
 			}
 			if k.follow(l, true); counts && isNews && (l.Kind == named || !w.hasMovedText(old, l)) {
@@ -75,9 +77,9 @@ func (w *writer) askAboutOldID(l link) {
 	w.ask(&picketv1.Suspicion{Giver: "doc:" + l.from, Taker: "doc:" + l.to, Reason: picketv1.Suspicion_REASON_OLD_ID})
 }
 
-// standsFor reports whether a date on an old id may be meant for the document that has left it by a link.
+// mayBeMeantFor reports whether a date on an old id may be meant for the document that has left it by a link.
 // A file's name stands for the file that has it, which an import follows by its text.
-func (w *writer) standsFor(old *history, l link) bool {
+func (w *writer) mayBeMeantFor(old *history, l link) bool {
 	mayBeSame := l.Last >= old.startOf(old.Number)
 	if l.Kind == named {
 		return mayBeSame
@@ -138,7 +140,7 @@ func (w *writer) keepNamedMoves(p *wire.VersionCommand_Put, latest *wire.Version
 		p.Version.ExpiryWritten = w.tx.Revision() // for forwardExpiries
 	}
 	for _, l := range links {
-		if l.Kind != named || l.Last != latest.Number || len(p.MovedFrom) > 0 || p.ReusesAt != 0 {
+		if !w.protocol7 || l.Kind != named || l.Last != latest.Number || len(p.MovedFrom) > 0 || p.ReusesAt != 0 {
 			continue
 		}
 		wasPlainPut := len(latest.Digest) == 0 && !p.Patch

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A claim is a feed's document. Its ids are in the order that it had them.
@@ -28,6 +29,8 @@ type register struct {
 	// at has the claim whose text each id serves.
 	at  map[string]*claim
 	ids int
+	// isFresh says that no id is used twice, as from protocol 8 on.
+	isFresh bool
 }
 
 func (r *register) put(c *claim, movedFrom ...string) {
@@ -49,6 +52,10 @@ func (r *register) newID() string {
 // night renumbers a claim, which may be edited too. Its old id may get another claim, in an earlier batch or a later one.
 func (r *register) night(edits bool) {
 	c, refill := r.claims[r.rand.IntN(len(r.claims))], r.rand.IntN(3)
+	if r.isFresh {
+		refill = 2
+		r.add(r.newID())
+	}
 	old, movedFrom := c.id(), c.ids
 	if r.rand.IntN(2) == 0 {
 		movedFrom = []string{old}
@@ -68,7 +75,10 @@ func TestAPurgeOfAFeedsDocumentErasesItAndNoOther(t *testing.T) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := &register{archive: newArchive(t), rand: rand.New(rand.NewPCG(seed, 0)), at: map[string]*claim{}}
+			r := &register{archive: newEarlierArchive(t), rand: rand.New(rand.NewPCG(seed, 0)), at: map[string]*claim{}}
+			if r.isFresh = seed%3 == 0; r.isFresh {
+				r.protocol = wire.Protocol
+			}
 			r.add(r.newID())
 			edits := seed%2 == 0
 			for range 8 {

@@ -46,6 +46,10 @@ type linking struct {
 	movedLate []lateMove
 	// changed is explained in present_ids.go.
 	changed relinking
+	// movedFrom has, by new id, the old ids of the command's moves.
+	movedFrom map[string][]string
+	// ended has the ids that convertID has looked at.
+	ended map[string]bool
 	// hasLinked says that the command has saved a link of any kind.
 	hasLinked bool
 }
@@ -76,7 +80,7 @@ func (w *writer) followLinks(cmd *wire.VersionCommand) {
 func (w *writer) followRetractions(cmd *wire.VersionCommand) []*wire.VersionCommand_Retract {
 	implied := w.laterRetractions(cmd.Retracts, cmd.Spare)
 	others := w.othersClosed(cmd.Retracts, implied)
-	if !w.protocol6 {
+	if w.isProtocol7() {
 		w.linking.oldIDs = w.oldIDsOfRetracted(cmd.Retracts, cmd.Spare)
 	}
 	if cmd.Retention.GetPurge() != nil {
@@ -134,7 +138,7 @@ func (w *writer) recordLinks(cmd *wire.VersionCommand) {
 		if p.ReusesAt != 0 {
 			w.endMoves(p)
 		}
-		if p.Version != nil && p.CopyOf == nil {
+		if p.Version != nil && p.CopyOf == nil && w.protocol7 {
 			w.linkBelated(p)
 		}
 	}
@@ -209,7 +213,7 @@ func (w *writer) linkTransfer(from string, transfer *wire.Transfer) {
 
 // MakesLinks reports whether a load names any giver, whose holds would then pass to other documents.
 func MakesLinks(cmd *wire.VersionCommand) bool {
-	return slices.ContainsFunc(cmd.Puts, namesGivers) || slices.ContainsFunc(cmd.Notes, namesGivers)
+	return len(cmd.Moves) > 0 || slices.ContainsFunc(cmd.Puts, namesGivers) || slices.ContainsFunc(cmd.Notes, namesGivers)
 }
 
 func namesGivers[T taker](t T) bool {
@@ -234,7 +238,7 @@ func (w *writer) noteSkipped(t taker) {
 	if len(t.GetTextFrom()) == 0 {
 		return
 	}
-	later := w.laterIDs(t.GetMovedFrom(), t.GetId())
+	later := w.laterIDs(slices.Concat(t.GetMovedFrom(), w.linking.movedFrom[t.GetId()]), t.GetId())
 	for _, from := range t.GetTextFrom() {
 		if later[from] {
 			for _, l := range w.linksBetween(from, t.GetId()) {

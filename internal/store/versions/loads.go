@@ -186,6 +186,7 @@ func (w *writer) withdraw(file *wire.VersionCommand_Withdraw) (moved bool) {
 	if !w.protocol6 && file.SourceVersion != nil {
 		v.SourceVersion = new(max(v.GetSourceVersion(), *file.SourceVersion))
 	}
+	w.noteDeletion(file, v)
 	if v.Written = w.tx.Revision(); file.MovedTo == "" {
 		w.save(file.Id, v)
 		return false

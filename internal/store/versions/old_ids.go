@@ -184,7 +184,7 @@ type lateMove struct {
 // noteLateMove comes before a put, after which the id's own retractions can't be told from those that it inherits.
 func (w *writer) noteLateMove(p *wire.VersionCommand_Put, latest *wire.Version) {
 	isNew := func(m *wire.VersionCommand_Move) bool { return !m.Dates && w.load(m.From).Number > 0 }
-	if !w.protocol6 && retracted(latest) && slices.ContainsFunc(p.Moves, isNew) {
+	if w.isProtocol7() && retracted(latest) && slices.ContainsFunc(p.Moves, isNew) {
 		w.linking.movedLate = append(w.linking.movedLate, lateMove{p.Id, latest.RetractedAt})
 	}
 }
@@ -215,7 +215,7 @@ func (w *writer) noteStay(p *wire.VersionCommand_Put, latest *wire.Version) {
 
 // withdrawOldIDs follows a command's puts, retractions and expiries.
 func (w *writer) withdrawOldIDs(cmd *wire.VersionCommand, r *review) {
-	if w.protocol6 || w.err != nil {
+	if !w.isProtocol7() || w.err != nil {
 		return
 	}
 	for _, old := range slices.Concat(w.linking.oldIDs, w.oldIDsOfLateLines(cmd.Puts), w.oldIDsOfLateMoves(), w.oldIDsOfExpiring(cmd)) {
@@ -239,20 +239,4 @@ func (w *writer) part(id string) {
 		admitSameSourceVersion(v)
 		w.save(id, v)
 	}
-}
-
-// isDeletion reports whether a withdrawal is a feed's word that an old id is deleted. A file that has gone may return.
-func (w *writer) isDeletion(file *wire.VersionCommand_Withdraw) bool {
-	if w.protocol6 || file.MovedTo != "" {
-		return false
-	}
-	v := w.load(file.Id)
-	return v.Number == file.Number && v.Origin == wire.Version_ORIGIN_NAMED
-}
-
-// OthersReached returns the served documents that some retractions would close besides those that they name.
-func (t *Tracer) OthersReached(retracts []*wire.VersionCommand_Retract, spared []string) []string {
-	cmd := &wire.VersionCommand{Retracts: retracts, Spare: spared}
-	t.w.followRetractions(cmd)
-	return t.w.linking.others
 }

@@ -42,6 +42,8 @@ type step struct {
 	sure    bool
 	// isFile says that a file's link led here. Nothing tells an edit of it from another file that is saved over it.
 	isFile bool
+	// byFeed says that addFeedMoves has added it, with all that feeds' moves lead to from there.
+	byFeed bool
 	// over is the link that led here, if the text may have come only with the next version.
 	over *wire.MoveRecord
 	from string
@@ -96,6 +98,7 @@ func (k *walk) isSure(l link) bool {
 // later returns the places that the file of a document has had since, but for those that this walk has returned before.
 func (k *walk) later(id string) []place {
 	h := k.of(id)
+	k.addFeedMoves(id, true)
 	for _, l := range k.waysFrom(id) {
 		switch {
 		case l.Last == h.Number:
@@ -109,6 +112,9 @@ func (k *walk) later(id string) []place {
 }
 
 func (k *walk) follow(l link, sure bool) {
+	if l.Kind == named && followsTimes(k.of(l.from).Version) {
+		return
+	}
 	if (l.Kind != part || k.parts && (!k.undoubted || !l.Doubted)) && !k.isCopy(l, k.of(l.from)) {
 		if k.cross(l, sure); !l.isMove() {
 			k.partsFollowed = append(k.partsFollowed, l)
@@ -134,6 +140,9 @@ func (k *walk) onward() (places []place) {
 		}
 		p.sure = s.sure && (!s.isFile || p.last <= p.first)
 		places = append(places, p)
+		if !s.byFeed && p.isPresent() {
+			k.addFeedMoves(s.id, p.sure)
+		}
 		for _, l := range k.waysFrom(s.id) {
 			if p.first <= l.Last && l.Last <= p.last {
 				k.follow(l, p.sure)
@@ -141,7 +150,7 @@ func (k *walk) onward() (places []place) {
 		}
 		switch awaited := s.over != nil; {
 		case h.after[p.last] == maybeSame, awaited && p.last == p.first && p.last < h.Number:
-			k.add(step{id: s.id, number: p.last + 1})
+			k.add(step{id: s.id, number: p.last + 1, byFeed: s.byFeed})
 		case awaited && p.isPending() && h.MovedTo != "" && !k.awaitsOtherFile(link{s.from, s.id, s.over}):
 			k.add(step{id: s.id, number: h.Number}) // it may have joined the file that has since left this id
 		}

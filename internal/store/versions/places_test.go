@@ -187,8 +187,8 @@ func TestAFileThatTakesAnothersNamePassesNothingToThatOne(t *testing.T) {
 	}
 }
 
-func TestActsFollowAFeedsMovedFrom(t *testing.T) {
-	a := newArchive(t)
+func TestActsFollowAFeedsMovedFromInProtocol7(t *testing.T) {
+	a := newEarlierArchive(t)
 	text := a.text(2)
 	a.feed("old", text)
 	a.feed("new", text, "old")
@@ -212,8 +212,8 @@ func TestActsFollowAFeedsMovedFrom(t *testing.T) {
 	require.Equal(t, []string{"new"}, a.reach(purgeOf("new")))
 }
 
-func TestAFeedMayGiveAnOldIDToAnotherOfItsDocuments(t *testing.T) {
-	a := newArchive(t)
+func TestAFeedMayGiveAnOldIDToAnotherOfItsDocumentsInProtocol7(t *testing.T) {
+	a := newEarlierArchive(t)
 	first, second := a.text(2), a.text(2)
 	a.feed("1", first)
 	a.feed("2", second)

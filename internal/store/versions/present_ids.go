@@ -226,7 +226,7 @@ func (k *locator) affectedBy(changed relinking) []string {
 
 // locateOldIDs comes after all of a command's other work.
 func (w *writer) locateOldIDs(puts []*wire.VersionCommand_Put) {
-	if w.protocol6 || w.verdict() != nil {
+	if !w.isProtocol7() || w.verdict() != nil {
 		return
 	}
 	k, hasLine := w.newLocator(), map[string]bool{}
@@ -259,7 +259,7 @@ func (w *writer) noteLine(id string) {
 
 // answerOldIDs applies a person's word on whether some old ids have documents of their own.
 func (w *writer) answerOldIDs(a *wire.Answer) {
-	if w.protocol6 {
+	if !w.isProtocol7() {
 		return
 	}
 	answered := map[string][]string{}

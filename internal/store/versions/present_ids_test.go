@@ -27,7 +27,7 @@ func (a *archive) presentIDs(id string) []string {
 }
 
 func TestTheLastReleasesOldIDsGetTheirPresentOnesOnceAnUpgradeIsFinal(t *testing.T) {
-	a := newArchive(t)
+	a := newEarlierArchive(t)
 	a.protocol = wire.LoadsProtocol - 1
 	for _, line := range []*wire.VersionCommand{feedsLine("a"), feedsLine("x"), feedsLine("b", "a"), feedsLine("c", "b", "x"), feedsLine("y")} {
 		a.apply(line)
@@ -62,7 +62,7 @@ func (c *scanCounter) Scan(prefix []byte, visit func(key, value []byte)) error {
 
 func TestARenameReadsEachOldIDInServiceOnce(t *testing.T) {
 	const renames = 100
-	a := newArchive(t)
+	a := newEarlierArchive(t)
 	a.apply(feedsLine("0"))
 	for i := range renames {
 		a.apply(feedsLine(fmt.Sprint(i+1), fmt.Sprint(i)))
@@ -79,7 +79,7 @@ func TestARenameReadsEachOldIDInServiceOnce(t *testing.T) {
 
 func TestAMergeAndThenASplitWriteNoKeyForEachPairOfIDs(t *testing.T) {
 	const many = 100
-	a, split := newArchive(t), &wire.VersionCommand{}
+	a, split := newEarlierArchive(t), &wire.VersionCommand{}
 	var letters []string
 	for i := range many {
 		letters, split.Puts = append(letters, fmt.Sprint("letter", i)), append(split.Puts, feedsLine(fmt.Sprint("part", i), "all").Puts...)
@@ -93,7 +93,7 @@ func TestAMergeAndThenASplitWriteNoKeyForEachPairOfIDs(t *testing.T) {
 
 // Release 0.3.0 stored the rest of a split as it did any other line of an old id.
 func TestTheLastReleasesRestOfASplitIsListedUntilItsLineComesAgain(t *testing.T) {
-	a, part := newArchive(t), feedsLine("annex", "claim")
+	a, part := newEarlierArchive(t), feedsLine("annex", "claim")
 	a.protocol = wire.LoadsProtocol - 1
 	part.Puts[0].Version.Digest, part.Puts[0].Moves[0].At = []byte("annex"), 1
 	for _, line := range []*wire.VersionCommand{feedsLine("claim"), part, feedsLine("claim")} {

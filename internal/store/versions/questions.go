@@ -243,12 +243,15 @@ func (w *writer) answerDocument(a provisional.Answer, id string) {
 	}
 	record.Restrictions = standing
 	w.saveRestrictions(id, record)
+	if len(endedWaits) > 0 {
+		w.answerListedOldID(id, a.Release)
+	}
 	if !a.Release {
 		w.tx.Closes(keys.ProvisionalVersionKey(id))
 		return
 	}
 	w.tx.Opens(keys.ProvisionalVersionKey(id), id)
-	if len(endedWaits) > 0 {
+	if len(endedWaits) > 0 && w.protocol7 {
 		w.part(id)
 	}
 	v := w.load(id)

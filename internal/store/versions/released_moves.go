@@ -14,7 +14,7 @@ import (
 // noteReleased follows the deletion of a link. If the old id had other text than arrived, it may be another document's,
 // which is a question of its own.
 func (w *writer) noteReleased(l link) {
-	if w.noteRelinked(l); w.protocol6 || l.Kind != named {
+	if w.noteRelinked(l); !w.isProtocol7() || l.Kind != named {
 		return
 	}
 	for _, key := range keys.ReleasedMoveKeys(l.from, l.to, l.MoveRecord) {

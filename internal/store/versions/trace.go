@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
 )
@@ -64,6 +65,11 @@ func (t *Tracer) Places(id string, number uint64) []Place {
 	k := t.w.newWalk()
 	k.add(step{id: id, number: number, sure: true})
 	return k.present(k.onward())
+}
+
+// StandsFor returns the sorted ids that whatever closes an ended id also closes.
+func (t *Tracer) StandsFor(id string) []string {
+	return feedmoves.IDsOf(t.w.standsFor(id, t.w.load(id)), id)
 }
 
 // An OldID is a document in service that a feed has moved to another id.
@@ -183,3 +189,10 @@ func (o *overlay) Set(key, value []byte) error {
 
 // Delete is only ever for a move that has been converted, which the walk doesn't read again.
 func (*overlay) Delete([]byte) error { return nil }
+
+// OthersReached returns the served documents that some retractions would close besides those that they name.
+func (t *Tracer) OthersReached(retracts []*wire.VersionCommand_Retract, spared []string) []string {
+	cmd := &wire.VersionCommand{Retracts: retracts, Spare: spared}
+	t.w.followRetractions(cmd)
+	return t.w.linking.others
+}

@@ -26,6 +26,9 @@ func (Machine) NeedsUpgrade(view *state.View) (bool, error) {
 	if len(found) > 0 && keys.BucketOf(found[0].Value) < keys.Partitions {
 		return true, nil
 	} else if len(found) > 0 {
+		if view.Position.ProtocolInForce() >= wire.RulesProtocol {
+			return needsEndedIDs(view)
+		}
 		return needsPresentIDs(view)
 	}
 	documents, _, err := view.Scan(keys.Through(keys.Partitions-1), nil, 1)
@@ -34,9 +37,14 @@ func (Machine) NeedsUpgrade(view *state.View) (bool, error) {
 
 // Upgrade implements state.Upgrader. It does nothing if a restore has begun since it was proposed.
 func (Machine) Upgrade(tx state.Txn) error {
-	w := writer{tx: tx, protocol6: tx.Protocol() < wire.LoadsProtocol}
-	if _, restoring := w.get(keys.RestoringKey); !restoring && w.convertSome() && !w.protocol6 {
+	w := writer{tx: tx, protocol6: tx.Protocol() < wire.LoadsProtocol, protocol7: tx.Protocol() < wire.RulesProtocol}
+	_, restoring := w.get(keys.RestoringKey)
+	switch {
+	case restoring || !w.convertSome() || w.protocol6:
+	case w.protocol7:
 		w.locateSome()
+	default:
+		w.endSome()
 	}
 	return w.err
 }

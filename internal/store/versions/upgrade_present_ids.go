@@ -25,7 +25,7 @@ func needsPresentIDs(view *state.View) (bool, error) {
 
 // noteFirstLink comes before a link is saved or changed. A store that has had none needs no step.
 func (w *writer) noteFirstLink() {
-	if w.protocol6 || w.linking.hasLinked {
+	if !w.isProtocol7() || w.linking.hasLinked {
 		return
 	}
 	w.linking.hasLinked = true

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
@@ -32,10 +33,12 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	watched := &linkWatch{Txn: tx}
 	w := writer{tx: watched, err: raw.Apply(tx, cmd.Raw), protocol2: tx.Protocol() < 3, protocol3: tx.Protocol() < 4}
 	w.protocol4, w.protocol6 = tx.Protocol() < 5, tx.Protocol() < wire.LoadsProtocol
+	w.protocol7 = tx.Protocol() < wire.RulesProtocol
 	result := wire.VersionResult{Versions: make([]uint64, len(cmd.Puts)), Outcomes: cmd.Outcomes, Refusal: cmd.Refusal}
 	if len(cmd.Puts) > 0 && w.err == nil {
 		w.usedThrough, w.err = readNumber(tx, keys.VersionsUsedKey)
 	}
+	w.requireEndedIDs(&cmd)
 	w.prefetch(cmd.Puts)
 	for _, seen := range cmd.Seen {
 		if w.checkSeen(seen); seen.Confirms {
@@ -44,6 +47,9 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	}
 	w.followPatches(cmd.Withdrawals)
 	review := w.beginReview(&cmd)
+	moves := w.beginMoves(&cmd)
+	w.placeClosings(&cmd)
+	learners := w.redirectChunks(&cmd)
 	w.followLinks(&cmd)
 	result.OtherDocuments = w.linking.others
 	if len(cmd.Puts) > 0 && !w.protocol3 {
@@ -66,9 +72,12 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	}
 	w.expectGivers(&cmd)
 	w.finishMoves(cmd.Puts)
+	moves.finish()
 	w.markProvisional(&cmd, result.Versions)
 	retractions := w.retractAll(cmd.Retracts)
 	w.noteAll(cmd.Notes)
+	w.learnMarks(learners)
+	w.withdrawListedOldIDs(cmd.Retracts)
 	result.HadNoHold = !w.protocol3 && w.releasesNothing(cmd.Retention)
 	if w.retain(cmd.Retention); !w.protocol3 {
 		result.Purge, result.PartlyErased = cmd.Retention.GetPurge(), w.isPartlyErased(cmd.Retention)
@@ -128,6 +137,8 @@ type writer struct {
 	missing, conflicts, positions []string
 	// unseen lists the documents whose records aren't as the gateway took them to be.
 	unseen []string
+	// ended lists those that are put under an id which text has left.
+	ended []string
 	// usedThrough is the value of keys.VersionsUsedKey.
 	usedThrough uint64
 	// covered lists the versions that the command needs copies of. See holds.go.
@@ -149,7 +160,12 @@ type writer struct {
 	protocol4 bool
 	// protocol6 says the same of release 0.3.0 or an earlier one.
 	protocol6 bool
+	// protocol7 says the same of release 0.3.1 or an earlier one.
+	protocol7 bool
 }
+
+// isProtocol7 is true only for the entries of release 0.3.1.
+func (w *writer) isProtocol7() bool { return w.protocol7 && !w.protocol6 }
 
 // prefetch reads the records that the puts will need, which the transaction then remembers.
 // In the order of their keys, that takes much less time than in the order of the puts.
@@ -172,6 +188,8 @@ func (w *writer) verdict() error {
 		return w.err
 	case len(w.unseen) > 0:
 		return refusal.Unavailable(Replan, "other writes to %s got in first; send the request again", refusal.List(w.unseen))
+	case len(w.ended) > 0:
+		return feedmoves.EndedError(w.ended)
 	case len(w.missing) > 0:
 		return refusal.New(connect.CodeNotFound, refusal.Unknown, "no such document: %s", refusal.List(w.missing))
 	case len(w.conflicts) > 0:
@@ -202,11 +220,14 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 	switch {
 	case next == nil:
 		w.noteStay(p, latest)
+		w.noteProof(p, latest)
 	case !w.expect(p.Id, latest, p.ExpectedVersion):
 	case latest.SourceVersion != nil && next.SourceVersion == nil:
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q has a source_version, so a put must bring one", p.Id))
 	case w.isOutdated(p, latest):
 		w.confirm(p.Id)
+	case !w.standAfter(p, latest):
+		w.ended = append(w.ended, strconv.Quote(p.Id))
 	case retracted(latest) && !p.Reinstate:
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q is retracted, wholly or in part, so a put needs reinstate", p.Id))
 	case p.Unscreened && keys.HasRetractions(latest), p.Debts > w.debts(p, latest),
@@ -226,6 +247,9 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		if !w.protocol6 {
 			next.StayedAt, next.PartedAt = max(latest.StayedAt, p.StaysAt), latest.PartedAt
 			next.PresentIds = latest.PresentIds
+		}
+		if !w.protocol7 && !p.Patch {
+			w.forgetPresentIDs(p.Id, next)
 		}
 		if latest.Withdrawn && latest.Origin != wire.Version_ORIGIN_FILE {
 			w.linking.putLate = append(w.linking.putLate, p.Id)
@@ -309,7 +333,9 @@ func (w *writer) retractAll(retracts []*wire.VersionCommand_Retract) (made []*wi
 }
 
 func (w *writer) checkPositions(r *wire.VersionCommand_Retract, v *wire.Version) {
-	w.refuseMoved(r.Id, v)
+	if w.protocol7 || !r.Implied { // or else the command may have just ended the id
+		w.refuseMoved(r.Id, v)
+	}
 	if last := slices.Max(r.Chunks); last >= v.Chunks {
 		w.positions = append(w.positions, fmt.Sprintf("%q has %d chunks, so none at position %d", r.Id, v.Chunks, last))
 	}

@@ -11,10 +11,12 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/gateway/read/export"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/traceset"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/text/fingerprint"
 	"larkmoor.example/picket/internal/text/traces"
 )
@@ -59,7 +61,8 @@ func (s Service) DescribeDocuments(
 		return nil, err
 	}
 	if req.GetMoves() && len(req.GetDocumentIds()) > 0 {
-		if resp.Moves, err = s.describeMoves(ctx, req.GetDocumentIds()); err != nil {
+		resp.TakesMoves = found.endsIDs
+		if resp.Moves, err = versions.ReadMoves(s.getter(ctx), req.GetDocumentIds()); err != nil {
 			return nil, err
 		}
 	}
@@ -103,13 +106,8 @@ func describe(id string, v *wire.Version) *picketv1.StoredDocument {
 	if !v.Retracted || v.Withdrawn && v.Origin != wire.Version_ORIGIN_FILE {
 		doc.Digest = v.Digest
 	}
-	if v.MovedAt != 0 {
-		doc.MovedAt, doc.FirstUsedThen = timestamppb.New(time.UnixMicro(v.MovedAt)), v.MovedOver == 0
-	}
-	doc.Released = isReleased(v)
-	if v.StayedAt != 0 {
-		doc.StayedAt = timestamppb.New(time.UnixMicro(v.StayedAt))
-	}
+	standing := feedmoves.StandingOf(v)
+	doc.LeftAt, doc.LineAt, doc.Stays, doc.Placeholder = standing.LeftAt, standing.LineAt, standing.Stays, v.Placeholder
 	for _, t := range v.Transfers {
 		transfer := &picketv1.Transfer{
 			From: id, To: t.To, Passages: t.Passages, HighBits: t.HighBits, Left: t.Left, Outright: t.Outright, LastVersion: t.Last,

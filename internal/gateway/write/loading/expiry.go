@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -53,13 +54,8 @@ func (l *load) inheritExpiry() (kept bool) {
 // It is a source's to postpone only if all their dates are.
 func (l *load) joinedExpiry(own *wire.Version) *wire.Version {
 	joined := cmp.Or(own, &wire.Version{})
-	var givers []*wire.Version
 	for _, id := range slices.Concat(l.movedFrom, l.skipped) {
-		if givers = append(givers, l.stored.of[id]); l.first[id] != nil {
-			givers = append(givers, l.first[id].next)
-		}
-	}
-	for _, v := range givers {
+		v := l.stored.of[id]
 		switch {
 		case v == nil || v.Expires == nil:
 		case joined.Expires == nil:
@@ -89,10 +85,11 @@ func (l *load) shorten() step {
 	return s
 }
 
-// isOlder reports whether the document's source_version is lower than the stored one, or its id is another's by now.
-// Only then does its expiry not count.
+// isOlder reports whether the document's source_version is lower than the stored one, or its line is from before a move,
+// or is a refused newcomer's. Only then does its expiry not count.
 func (l *load) isOlder() bool {
-	return l.hasMovedOn || l.isOutdated() && !equal(l.latest.SourceVersion, l.doc.SourceVersion)
+	isNewcomer := l.verdict == feedmoves.Refused && l.doc.GetMovedAt() != nil && len(l.doc.GetMovedFrom()) == 0
+	return isNewcomer || l.verdict == feedmoves.Outdated || l.isOutdated() && !equal(l.latest.SourceVersion, l.doc.SourceVersion)
 }
 
 // expiryNotes records what a load that makes no version has said of the expiry: an earlier date, or who stands behind it.

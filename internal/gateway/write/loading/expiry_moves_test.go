@@ -1,52 +1,109 @@
 package loading_test
 
 import (
+	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 )
 
-// reusing gives a document the moved_at with which it takes over its id.
+// reusing gives a document the moved_at with which it comes to its id.
 func reusing(year int, doc *picketv1.Document) *picketv1.Document {
 	doc.MovedAt = inYear(year)
 	return doc
 }
 
-func TestADateOnAnOldIDFollowsUntilTheIDIsReused(t *testing.T) {
-	for _, plain := range []bool{true, false} {
-		for _, text := range []string{flood, fire} {
-			for isReused, want := range map[bool]int{false: 2020, true: never} {
-				f := newFeed(t)
-				if plain {
-					f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{document("old", flood)}})
-				} else {
-					f.load(document("old", flood))
+// A document is renumbered, with or without edits. Feeds and programs go on writing to its old ids: its text, or quite
+// another. None of that is served. The twin keeps the earliest date of a load, and a program is told that it did nothing.
+func TestADateOnAnEndedIDReachesTheDocument(t *testing.T) {
+	for seed := range uint64(150) {
+		f, r := newFeed(t), rand.New(rand.NewPCG(seed, 1))
+		ids, texts, want := []string{"0"}, map[string][]string{"0": {flood, theft}}, never
+		if seed%2 == 0 {
+			f.load(document("0", texts["0"]...))
+		} else {
+			f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{document("0", texts["0"]...)}})
+		}
+		for step := 1; step < 14; step++ {
+			present := ids[len(ids)-1]
+			if step == 1 || r.IntN(6) == 0 {
+				next := fmt.Sprint(step)
+				if ids, texts[next] = append(ids, next), texts[present]; r.IntN(2) == 0 {
+					texts[next] = []string{fmt.Sprint("Edition ", step, "."), flood}
 				}
-				f.load(renamed("old", document("new", flood)))
-				doc := expiring("old", 2020, text)
-				if doc.Title = "Expired"; isReused {
-					reusing(2026, doc)
-				}
-				f.send(loadOf("retention", doc))
-				require.Equal(t, want, f.year("new"), "plain %v: %s", plain, text)
+				f.send(loadOf("policies", renamed(present, document(next, texts[next]...))))
+				continue
 			}
+			old := ids[r.IntN(len(ids)-1)]
+			doc := document(old, [][]string{texts[old], {fmt.Sprint(fire, step)}}[r.IntN(2)]...)
+			if r.IntN(2) == 0 {
+				doc.ExpiresAt = inYear(2060 - step)
+			}
+			if source := []string{"", "policies", "retention"}[r.IntN(3)]; source == "" {
+				_, err := f.PutDocuments(t.Context(), &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{doc}})
+				require.Equal(t, feedmoves.Ended, refusal.ReasonOf(err))
+			} else if f.send(loadOf(source, doc)); doc.ExpiresAt != nil {
+				want = 2060 - step
+			}
+			require.Equal(t, want, f.year(present), "seed %d, step %d", seed, step)
+			require.True(t, f.stored(old).Withdrawn)
 		}
 	}
 }
 
-func TestADatePassesANewcomerOnItsWay(t *testing.T) {
+func TestARefusedNewcomersDateIsNotTheMovedDocuments(t *testing.T) {
 	f := newFeed(t)
 	f.load(document("a", flood))
 	f.load(renamed("a", document("b", flood)))
 	f.load(renamed("b", document("c", flood)))
-	f.load(reusing(2026, document("b", fire)))
+	require.Equal(t, picketv1.LoadOutcome_KIND_ID_ENDED, f.load(reusing(2026, expiring("b", 2021, fire))).Kind)
+	require.Equal(t, never, f.year("c"))
 	f.send(loadOf("retention", expiring("a", 2020, flood)))
-	require.Equal(t, never, f.year("b"))
+	require.Equal(t, []int{2020, 2020}, []int{f.year("b"), f.year("c")})
+}
+
+// A feed renames a to b with an expiry, and the next night merges c into b and postpones that. The first night comes late.
+func TestAnOutdatedLinesExpiryYieldsToItsSourcesLaterOne(t *testing.T) {
+	f := newFeed(t)
+	f.send(loadOf("feed", document("a", flood), document("c", fire)))
+	f.load(reusing(2003, keeping(renamed("c", expiring("b", 2099, flood, fire)))))
+	require.Equal(t, picketv1.LoadOutcome_KIND_OUTDATED, f.load(reusing(2002, renamed("a", expiring("b", 2020, flood)))).Kind)
+	require.Equal(t, 2099, f.year("b"))
+	require.True(t, f.stored("a").Withdrawn)
+}
+
+func TestAnOutdatedLinesExpiryBindsALaterIDThatNamesNone(t *testing.T) {
+	f, late := newFeed(t), reusing(2002, renamed("a", expiring("b", 2020, flood)))
+	f.load(document("a", flood))
+	f.load(reusing(2003, renamed("b", document("c", flood))))
+	f.load(late)
 	require.Equal(t, 2020, f.year("c"))
+	require.NoError(t, f.SetExpiry("c", nil))
+	f.load(late)
+	require.Equal(t, never, f.year("c"), "a repeat is no news")
+}
+
+// keeping has a line name its own id.
+func keeping(doc *picketv1.Document) *picketv1.Document {
+	doc.MovedFrom = append(doc.MovedFrom, doc.Id)
+	return doc
+}
+
+func TestOnlyANewTimeMakesASecondMerge(t *testing.T) {
+	for year, want := range map[int]int{2024: never, 2026: 2020} {
+		f := newFeed(t)
+		f.load(document("old", flood))
+		f.load(reusing(2024, renamed("old", document("new", flood))))
+		f.load(reusing(2025, keeping(document("old", fire))))
+		f.load(reusing(year, renamed("old", document("new", flood, fire))))
+		require.NoError(t, f.SetExpiry("old", new(inYear(2020).AsTime().UnixMicro())))
+		require.Equal(t, want, f.year("new"), year)
+	}
 }
 
 func TestADatedCorrectionThatNeverMovedNeedsNoShard(t *testing.T) {
@@ -55,37 +112,4 @@ func TestADatedCorrectionThatNeverMovedNeedsNoShard(t *testing.T) {
 	f.IndexDown = true
 	f.load(expiring("a", 2029, fire))
 	require.Equal(t, 2029, f.year("a"))
-}
-
-// A claim on a form is renumbered. Feeds and programs then correct its words under the old id, until another claim on the
-// same form takes that, and says so. The twin keeps the earliest date that came with the first claim.
-func TestADateFollowsAnEditOfAnOldIDButNoOtherClaimOnItsForm(t *testing.T) {
-	for seed := range uint64(150) {
-		f, r := newFeed(t), rand.New(rand.NewPCG(seed, 3))
-		words := strings.Fields("the policyholder was examined at home by our own doctor, who found that no more treatment is needed for now.")
-		claims := []string{"Claim 17 of Ann Lee: ", "Claim 18 of Ann Lee: ", "Claim 17 of Bo Lee: ", "Claim 17 of Ann Lee ann@b.example: "}
-		r.Shuffle(len(claims), func(i, j int) { claims[i], claims[j] = claims[j], claims[i] })
-		claim, want := claims[0], never
-		f.load(document("old", claim+strings.Join(words, " ")))
-		f.load(renamed("old", document("new", []string{claim, "Claim 99: "}[r.IntN(2)]+strings.Join(words, " "))))
-		for step := range 8 {
-			if r.IntN(8) == 0 {
-				claim = claims[1]
-				f.load(reusing(2026, document("old", claim)))
-			}
-			if r.IntN(4) > 0 {
-				i := r.IntN(len(words))
-				words[i] = "re" + words[i]
-			}
-			doc := document("old", claim+strings.Join(words, " "))
-			if r.IntN(2) == 0 {
-				if doc.ExpiresAt = inYear(2060 - step); claim == claims[0] {
-					want = 2060 - step
-				}
-			}
-			load := []*picketv1.Load{nil, {Source: "feed"}, {Source: "retention"}}[r.IntN(3)]
-			f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{doc}, Load: load})
-			require.Equal(t, want, f.year("new"), "seed %d, step %d", seed, step)
-		}
-	}
 }

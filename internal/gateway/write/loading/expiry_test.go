@@ -82,7 +82,9 @@ func TestNoSourcePostponesAnExpiryPastAnothersDate(t *testing.T) {
 }
 
 // unloaded is the outcomes that are reported by themselves, whatever became of the expiry.
-var unloaded = []picketv1.LoadOutcome_Kind{picketv1.LoadOutcome_KIND_OUTDATED, picketv1.LoadOutcome_KIND_RETRACTED}
+var unloaded = []picketv1.LoadOutcome_Kind{
+	picketv1.LoadOutcome_KIND_OUTDATED, picketv1.LoadOutcome_KIND_RETRACTED, picketv1.LoadOutcome_KIND_ID_ENDED,
+}
 
 func renamed(from string, doc *picketv1.Document) *picketv1.Document {
 	doc.MovedFrom = []string{from}

@@ -32,7 +32,7 @@ func document(id string, texts ...string) *picketv1.Document {
 }
 
 func loadOf(source string, docs ...*picketv1.Document) *picketv1.PutDocumentsRequest {
-	return &picketv1.PutDocumentsRequest{Documents: docs, Load: &picketv1.Load{Source: source}}
+	return &picketv1.PutDocumentsRequest{Documents: docs, Load: &picketv1.Load{Source: source, ReportsEnded: true}}
 }
 
 func (f feed) send(req *picketv1.PutDocumentsRequest) *picketv1.PutDocumentsResponse {

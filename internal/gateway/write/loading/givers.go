@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -27,7 +28,7 @@ func (s Service) readLinks(ctx context.Context, load *picketv1.Load, docs []*pic
 	req := &wire.GetRequest{}
 	for _, doc := range docs {
 		for _, from := range giversOf(doc) {
-			// A feed's moves have a record of their own, and their links matter only to retractedSince.
+			// A feed's moves have a record of their own, and their links matter only to takeFromNewcomers.
 			matters := load.GetFiles() || stored.hasRetractions(from) || slices.Contains(doc.GetTextFrom(), from)
 			if stored.of[doc.GetId()] != nil && stored.of[from] != nil && matters {
 				req.Prefixes = append(req.Prefixes, keys.LinksBetweenPrefix(from, doc.GetId()))
@@ -62,42 +63,32 @@ func (l *load) findGivers() {
 			linked := slices.ContainsFunc(l.stored.links[pair{from, id}], func(link *wire.MoveRecord) bool {
 				return saysAsMuch(link.Kind) && !link.Belated
 			})
-			if l.giver(from) != nil && !taken[from] && (!linked || !unchanged) {
+			if l.stored.of[from] != nil && !taken[from] && (!linked || !unchanged) {
 				counted, taken[from] = append(counted, from), true
 			}
 		}
 		return counted
 	}
+	textFrom := l.doc.GetTextFrom()
 	if l.GetFiles() {
 		l.put.MadeFrom = take(l.doc.GetMovedFrom(), func(kind wire.MoveRecord_Kind) bool { return kind != wire.MoveRecord_KIND_PART })
+		l.movedFrom = l.put.MadeFrom
 	} else {
-		l.put.MovedFrom = take(l.planMoves(), func(wire.MoveRecord_Kind) bool { return false })
+		l.movedFrom = take(l.stored.moves.givers[id], func(wire.MoveRecord_Kind) bool { return false })
+		textFrom = feedmoves.TextGivers(textFrom, func(from string) []string { return l.stored.moves.named[from] })
+		if !l.GetRestrictionsCopied() { // or else the caller, which knows all its input, has added them
+			textFrom = append(textFrom, l.stored.moves.Unnamed(id)...)
+		}
 	}
-	l.put.TextFrom = take(l.doc.GetTextFrom(), func(wire.MoveRecord_Kind) bool { return true })
-	l.movedFrom = slices.Concat(l.put.MovedFrom, l.put.MadeFrom)
+	l.put.TextFrom = take(textFrom, func(wire.MoveRecord_Kind) bool { return true })
 	l.put.Inherits = slices.Concat(l.movedFrom, l.put.TextFrom)
-	for _, from := range l.put.Inherits {
-		if giver := l.first[from]; giver != nil {
-			l.put.GiversPutFirst = append(l.put.GiversPutFirst, from)
-			for _, earlier := range giver.ids {
-				if !taken[earlier] && l.stored.hasRetractions(earlier) {
-					l.put.Inherits, taken[earlier] = append(l.put.Inherits, earlier), true
-				}
-			}
-		}
-	}
-	for _, from := range l.retractedSince() {
-		if !unchanged && !taken[from] {
-			l.put.Inherits = append(l.put.Inherits, from)
-		}
-	}
 	l.ids = append([]string{id}, l.put.Inherits...)
 }
 
 // findSkipped finds the givers of text whose expiry comes with it. Between files all do, and in a feed those to which
 // one of the document's old ids has moved.
 func (l *load) findSkipped(ctx context.Context) error {
-	expiring := slices.DeleteFunc(slices.Clone(l.put.TextFrom), func(from string) bool { return l.giver(from).Expires == nil })
+	expiring := slices.DeleteFunc(slices.Clone(l.put.TextFrom), func(from string) bool { return l.stored.of[from].Expires == nil })
 	if l.GetFiles() || len(expiring) == 0 {
 		l.skipped = expiring
 		return nil
@@ -106,14 +97,6 @@ func (l *load) findSkipped(ctx context.Context) error {
 	later := tracer.LaterIDs(l.doc.GetMovedFrom(), l.doc.GetId())
 	l.skipped = slices.DeleteFunc(expiring, func(from string) bool { return !later[from] })
 	return tracer.Err()
-}
-
-// giver returns the record that a giver has by the time that the document is put, or nil.
-func (l *load) giver(id string) *wire.Version {
-	if first := l.first[id]; first != nil && first.writes {
-		return first.next
-	}
-	return l.stored.of[id]
 }
 
 // named returns the documents whose records the load depends on. A giver that isn't stored might be by its commit.

@@ -1,6 +1,7 @@
 package loading_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,13 +53,18 @@ func TestACommandNamesEveryStoredGiver(t *testing.T) {
 		}
 		plan, err := f.Plan(t.Context(), req, false)
 		require.NoError(t, err)
-		moved, made := []string{"a"}, []string(nil)
+		moved, made := []string{"a", "absent"}, []string(nil)
 		if files {
-			moved, made = made, moved
+			moved, made = nil, []string{"a"}
 		}
-		want, put, note := [][]string{{"a", "b"}, moved, made, {"b"}}, plan.Command.Puts[0], plan.Command.Notes[0]
-		require.Equal(t, want, [][]string{put.Inherits, put.MovedFrom, put.MadeFrom, put.TextFrom})
-		require.Equal(t, want, [][]string{note.Inherits, note.MovedFrom, note.MadeFrom, note.TextFrom})
+		want, put, note := [][]string{{"a", "b"}, made, {"b"}}, plan.Command.Puts[0], plan.Command.Notes[0]
+		require.Equal(t, want, [][]string{put.Inherits, put.MadeFrom, put.TextFrom})
+		require.Equal(t, want, [][]string{note.Inherits, note.MadeFrom, note.TextFrom})
+		var from []string
+		for _, move := range plan.Command.Moves {
+			from = append(from, move.From)
+		}
+		require.Equal(t, slices.Concat(moved, moved), from)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -22,8 +23,6 @@ type load struct {
 	doc    *picketv1.Document
 	put    *wire.VersionCommand_Put
 	stored records
-	// first has the plans of its givers that the request puts first. See together.go.
-	first map[string]*load
 
 	// latest is the document's record, or nil. next is the record that the load would give it.
 	latest, next *wire.Version
@@ -45,25 +44,20 @@ type load struct {
 	asked []*picketv1.Suspicion
 	// writes says that the plan makes a version.
 	writes bool
-	// arrivedIn is set for a move that comes late. It is the first version from which the document has moved on.
-	arrivedIn *uint64
-	// hasMovedOn says that the id has been given to another document since.
-	hasMovedOn bool
-	// isSuperseded says that the stored text is from a later merge or split of the line's document.
-	isSuperseded bool
+	// verdict is what judge has found.
+	verdict feedmoves.Verdict
 }
 
 func (l *load) plan(ctx context.Context) (step, error) {
 	l.latest, l.next = l.stored.of[l.doc.GetId()], l.put.Version
 	l.outcome, l.next.Digest = &picketv1.LoadOutcome{}, fingerprint.Digest(l.doc)
+	if l.GetOnlyMoves() {
+		l.outcome.Kind = picketv1.LoadOutcome_KIND_UNCHANGED
+		return step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, outcome: l.outcome}, nil
+	}
+	l.judge()
 	l.findGivers()
 	if err := l.findSkipped(ctx); err != nil {
-		return step{}, err
-	}
-	if err := l.checkLostDepartures(ctx); err != nil {
-		return step{}, err
-	}
-	if err := l.checkReplay(ctx); err != nil {
 		return step{}, err
 	}
 	if err := l.takeFromNewcomers(ctx); err != nil {
@@ -73,6 +67,9 @@ func (l *load) plan(ctx context.Context) (step, error) {
 	if l.GetOnlyExpiries() {
 		return l.shorten(), nil
 	}
+	if l.verdict != feedmoves.Loads {
+		return l.turnAway(), nil
+	}
 	if err := l.inheritRetractions(ctx); err != nil {
 		return step{}, err
 	}
@@ -80,35 +77,23 @@ func (l *load) plan(ctx context.Context) (step, error) {
 	if err == nil {
 		err = l.noteCut(ctx, &planned)
 	}
-	if err == nil {
-		err = l.findLaterPlaces(ctx, &planned)
-	}
 	return planned, err
 }
 
-// decide makes a version, or says why not. A document that takes over an id always gets one, at which the id's past ends.
+// decide makes a version, or says why not.
 func (l *load) decide(ctx context.Context) (step, error) {
-	if l.isSuperseded {
-		outdated := l.skip(picketv1.LoadOutcome_KIND_OUTDATED)
-		outdated.put.ReusesAt = l.put.ReusesAt
-		return outdated, nil
-	}
-	reuses := l.put.ReusesAt != 0
-	if l.next.Retracted && keys.WhollyRetracted(l.latest) && !reuses && !l.hasMovedOn {
+	if l.next.Retracted && keys.WhollyRetracted(l.latest) {
 		l.outcome.ExpiryKept = false
 		return l.skip(picketv1.LoadOutcome_KIND_RETRACTED), nil
 	}
 	switch same, err := l.unchanged(ctx); {
 	case err != nil:
 		return step{}, err
-	case same && !reuses && !l.hasMovedOn:
+	case same:
 		return l.skip(picketv1.LoadOutcome_KIND_UNCHANGED), nil
-	case l.hasMovedOn, l.isOutdated() && !l.mendsStoredVersion():
+	case l.isOutdated() && !l.mendsStoredVersion() && !l.servesAgain():
 		l.outcome.ExpiryKept = false
 		return l.skip(picketv1.LoadOutcome_KIND_OUTDATED), nil
-	}
-	if revives, err := l.revivesDeletedID(ctx); err != nil || revives {
-		return l.skip(picketv1.LoadOutcome_KIND_RETRACTED), err
 	}
 	return l.write(), nil
 }
@@ -128,7 +113,7 @@ func (l *load) mendsStoredVersion() bool {
 	if keys.WhollyRetracted(latest) || len(l.put.Lifted) > 0 && l.reinstates || l.put.LiftsForgotten {
 		return true
 	}
-	return bytes.Equal(latest.Digest, next.Digest) && (len(l.ids) > 1 || l.put.ReusesAt != 0 || l.holdsBackOtherwise())
+	return bytes.Equal(latest.Digest, next.Digest) && (len(l.ids) > 1 || l.holdsBackOtherwise())
 }
 
 // holdsBackOtherwise reports whether the next version would withhold other text than the latest does.
@@ -164,9 +149,6 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 		if v.RetractedAt >= next.RetractedAt {
 			next.RetractedAt, next.RetractedSketch = v.RetractedAt, v.RetractedSketch
 		}
-	}
-	for _, id := range l.movedFrom {
-		next.Retracted = next.Retracted || l.first[id] != nil && l.first[id].next.Retracted && !l.staysItself()
 	}
 	l.past = l.recall(ctx, l.stored, l.ids)
 	l.put.Debts = l.past.debts()
@@ -244,7 +226,7 @@ func (l *load) coversRetractions(text string) (bool, error) {
 func (l *load) unchanged(ctx context.Context) (bool, error) {
 	latest, next := l.latest, l.next
 	switch {
-	case latest == nil, latest.Retracted, next.Retracted, latest.Chunks != next.Chunks, len(l.put.Lifted) > 0, l.put.LiftsForgotten,
+	case latest == nil, latest.Retracted, len(latest.PresentIds) > 0, next.Retracted, latest.Chunks != next.Chunks, len(l.put.Lifted) > 0, l.put.LiftsForgotten,
 		l.holdsBackOtherwise(), !equal(latest.Expires, next.Expires),
 		next.SourceVersion != nil && !equal(latest.SourceVersion, next.SourceVersion):
 		return false, nil
@@ -276,16 +258,10 @@ func (l *load) skip(kind picketv1.LoadOutcome_Kind) step {
 	latest, next := l.latest, l.next
 	l.outcome.Kind, l.outcome.HeldChunks = kind, latest.RetractedChunks
 	skipped := l.confirm()
-	skipped.notes = slices.Concat(l.past.notes, l.expiryNotes())
+	skipped.notes, skipped.put.Proof = slices.Concat(l.past.notes, l.expiryNotes()), l.newProof()
 	if kind == picketv1.LoadOutcome_KIND_OUTDATED {
 		l.outcome.DoubtedChunks = nil // they aren't the stored version's
-		if len(l.put.MovedFrom) > 0 {
-			skipped.notes = append(skipped.notes, &wire.VersionCommand_Note{Id: l.doc.GetId(), MovedFrom: l.put.MovedFrom})
-		}
 		return skipped
-	}
-	if kind == picketv1.LoadOutcome_KIND_UNCHANGED {
-		skipped.put.StaysAt = l.put.StaysAt
 	}
 	complete := bytes.Equal(latest.Digest, next.Digest) && latest.MovedTo == "" && latest.FileIdentity == l.fileIdentity() &&
 		(!l.GetFiles() || latest.Origin == wire.Version_ORIGIN_FILE) && len(l.put.Inherits)+len(next.Marks) == 0
@@ -294,7 +270,7 @@ func (l *load) skip(kind picketv1.LoadOutcome_Kind) step {
 	}
 	l.identify()
 	note := l.note(&wire.Version{Origin: next.Origin, Digest: next.Digest, Sketch: next.Sketch, Marks: next.Marks, FileIdentity: next.FileIdentity})
-	note.Inherits, note.MovedFrom, note.MadeFrom, note.TextFrom = l.put.Inherits, l.put.MovedFrom, l.put.MadeFrom, l.put.TextFrom
+	note.Inherits, note.MadeFrom, note.TextFrom = l.put.Inherits, l.put.MadeFrom, l.put.TextFrom
 	skipped.notes = append(skipped.notes, note)
 	return skipped
 }
@@ -309,15 +285,7 @@ func (l *load) confirm() step {
 			seen.BasedOn = l.put.BasedOn
 		}
 	}
-	put := &wire.VersionCommand_Put{
-		Id: l.doc.GetId(), NamedExpiry: l.put.NamedExpiry, NamedBy: l.put.NamedBy, Cores: l.put.Cores,
-		GiversPutFirst: l.put.GiversPutFirst, AbsentGivers: l.put.AbsentGivers,
-	}
-	if !l.GetOnlyExpiries() {
-		put.Moves = l.put.Moves
-	} else {
-		put.AbsentGivers, l.put.Moves = nil, nil
-	}
+	put := &wire.VersionCommand_Put{Id: l.doc.GetId(), NamedExpiry: l.put.NamedExpiry, NamedBy: l.put.NamedBy, Cores: l.put.Cores}
 	return step{put: put, outcome: l.outcome, read: l.named(), confirmed: seen}
 }
 
@@ -359,13 +327,13 @@ func (l *load) write() step {
 	l.next.FirstId, l.writes = l.latest.GetFirstId(), true
 	switch {
 	case len(l.movedFrom) == 0 || l.staysItself():
-	case l.isPartOf(l.giver(l.movedFrom[0])), l.hasLittleOf(l.giver(l.movedFrom[0])):
+	case l.isPartOf(l.stored.of[l.movedFrom[0]]), l.hasLittleOf(l.stored.of[l.movedFrom[0]]):
 		l.next.RetractedSketch = nil // that of the whole would match the other parts
 	default:
-		l.next.FirstId = cmp.Or(l.giver(l.movedFrom[0]).GetFirstId(), l.movedFrom[0])
+		l.next.FirstId = cmp.Or(l.stored.of[l.movedFrom[0]].GetFirstId(), l.movedFrom[0])
 	}
 	l.put.WholeRecord, l.put.Reinstate = true, true
-	if l.doc.GetExpectedVersion() == l.latest.GetNumber() {
+	if l.doc.GetExpectedVersion() == l.latest.GetNumber() || l.doc.GetExpectedVersion() == 0 && l.latest.GetPlaceholder() {
 		l.put.ExpectedVersion = nil // the store checks more than that: all that was read
 	}
 	switch l.outcome.HeldChunks = l.next.RetractedChunks; {

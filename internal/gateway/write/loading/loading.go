@@ -17,10 +17,8 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/store/versions"
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
@@ -76,11 +74,9 @@ type records struct {
 	// links has what readLinks found.
 	links links
 	// moves has those of a feed's request.
-	moves *feedmoves.Load
-	// departures has what readDepartures found.
-	departures map[string]versions.Departures
-	// lostDepartures has what readLostDepartures found.
-	lostDepartures map[string][]*wire.LostDeparture
+	moves requestMoves
+	// endsIDs says that the store's protocol is one in which moves end ids.
+	endsIDs bool
 }
 
 // keysOf returns the keys in their own order, in which a store reads them fastest.
@@ -105,6 +101,7 @@ func (s Service) readRecords(ctx context.Context, req *wire.GetRequest) (records
 	found := records{
 		of: make(map[string]*wire.Version, len(resp.GetOps())),
 		at: token.PointOf(resp.GetPosition().GetPoint()), marksRead: map[string]bool{},
+		endsIDs: resp.GetPosition().ProtocolInForce() >= wire.RulesProtocol,
 	}
 	for _, op := range resp.GetOps() {
 		id, v := string(keys.Name(op.GetKey())), &wire.Version{}

@@ -12,6 +12,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/admission"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/fingerprint"
@@ -37,7 +38,9 @@ func (s Service) MarkRetracted(
 		return nil
 	}
 	for _, r := range retractions {
-		if v := stored.of[r.GetDocumentId()]; v != nil && (r.ExpectedVersion == nil || *r.ExpectedVersion == v.Number) {
+		v := stored.of[r.GetDocumentId()]
+		isRedirected := len(r.GetChunks()) > 0 && v.GetWithdrawn() && feedmoves.StandingOf(v).HasEnded() // to the ids that have the text
+		if v != nil && !isRedirected && (r.ExpectedVersion == nil || *r.ExpectedVersion == v.Number) {
 			keys.Retract(v, r.GetChunks())
 		}
 	}

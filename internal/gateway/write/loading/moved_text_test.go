@@ -2,60 +2,12 @@ package loading_test
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/schema/wire"
 )
-
-// A document is renumbered, with or without edits. Feeds and programs go on writing to its old ids: its text under
-// other titles and in other chunks, or quite another. The twin keeps the earliest date.
-func TestADateOnAnOldIDReachesTheDocumentByAnyWrite(t *testing.T) {
-	for seed := range uint64(300) {
-		f, r := newFeed(t), rand.New(rand.NewPCG(seed, 1))
-		write := func(doc *picketv1.Document) {
-			doc.Title = fmt.Sprint("Title ", r.IntN(3))
-			if source := []string{"", "policies", "retention"}[r.IntN(3)]; source == "" {
-				f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{doc}})
-			} else {
-				f.send(loadOf(source, doc))
-			}
-		}
-		ids, texts, want := []string{"0"}, map[string][]string{"0": {flood, theft}}, never
-		write(document("0", texts["0"]...))
-		if seed%3 == 0 { // as release 0.1.2 stored it
-			f.Rewrite("0", func(v *wire.Version) { v.TextDigest = nil })
-		}
-		for step := 1; step < 14; step++ {
-			present := ids[len(ids)-1]
-			if step == 1 || r.IntN(6) == 0 {
-				next := fmt.Sprint(step)
-				if ids, texts[next] = append(ids, next), texts[present]; r.IntN(2) == 0 {
-					texts[next] = []string{fmt.Sprint("Edition ", step, "."), flood}
-				}
-				f.send(loadOf("policies", renamed(present, document(next, texts[next]...))))
-				continue
-			}
-			old := ids[r.IntN(len(ids)-1)]
-			text, isOther := texts[old], r.IntN(4) == 0
-			if isOther {
-				text = []string{fmt.Sprint(fire, step)}
-			} else if r.IntN(3) == 0 {
-				text = []string{strings.Join(text, "\n")}
-			}
-			doc := document(old, text...)
-			if r.IntN(2) == 0 {
-				doc, want = expiring(old, 2060-step, text...), 2060-step
-			}
-			write(doc)
-			require.Equal(t, want, f.year(present), "seed %d, step %d", seed, step)
-		}
-	}
-}
 
 func TestAPutThatItsSourceVersionKeepsOutForwardsNoDate(t *testing.T) {
 	f := newFeed(t)
@@ -77,27 +29,6 @@ func TestAnOldIDThatANewcomerTookFirstForwardsADateOnceItsTextIsBack(t *testing.
 	f.load(document("new", flood, theft))
 	f.send(loadOf("retention", expiring("old", 2030, flood)))
 	require.Equal(t, 2030, f.year("new"))
-}
-
-func TestADateWithANoteReachesTheNewID(t *testing.T) {
-	const note = "Retention has ended."
-	for _, c := range []struct {
-		texts []string
-		want  int
-	}{
-		{[]string{flood, theft, note}, 2020},
-		{[]string{flood, theft + " " + note, note}, 2020},
-		{[]string{"Expired", flood, theft}, 2020},
-		{[]string{flood, fire, note}, 2020},
-	} {
-		for _, load := range []*picketv1.Load{nil, {Source: "feed"}} {
-			f := newFeed(t)
-			f.load(document("old", flood, theft))
-			f.load(renamed("old", document("new", flood, theft)))
-			f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{expiring("old", 2020, c.texts...)}, Load: load})
-			require.Equal(t, c.want, f.year("new"), c.texts)
-		}
-	}
 }
 
 func TestOnlyAnEarlierDateOnALapsedIDOverridesItsSourcesWordOnTheRenewal(t *testing.T) {
@@ -125,7 +56,9 @@ func TestAnEditTakesFromAnOldIDOnlyWhatIsNew(t *testing.T) {
 		require.False(t, f.stored("new").Retracted)
 		require.Equal(t, never, f.year("new"))
 	}
-	f.send(&picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{{Id: "old", Reinstate: true, Chunks: document("", theft).Chunks}}})
+	req = loadOf("feed", reusing(2025, keeping(document("old", theft))))
+	_, req.Load.ReinstateThrough = f.now()
+	f.send(req)
 	f.load(reusing(2026, renamed("old", document("new", fire, theft))))
 	require.Equal(t, 2020, f.year("new"), "the old id has given more text")
 }

@@ -2,6 +2,7 @@ package loading
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -14,7 +15,14 @@ import (
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
-// Package feedmoves has the rule for a feed's moved_from and moved_at. This file gives it a request, and plans what it decides.
+// Package feedmoves has the rules for a feed's moved_from and moved_at. This file gives it a request, and plans what it decides.
+
+// requestMoves is what a request's moves come to.
+type requestMoves struct {
+	*feedmoves.Load
+	// givers is the Load's, and named has the ids that each line names in moved_from or text_from.
+	givers, named map[string][]string
+}
 
 func isFeed(load *picketv1.Load) bool { return load != nil && !load.GetFiles() }
 
@@ -22,189 +30,120 @@ func declaresMove(doc *picketv1.Document) bool {
 	return len(doc.GetMovedFrom()) > 0 || doc.GetMovedAt() != nil
 }
 
-// readMoves returns a request's moves, beside those that have been applied. It reads nothing if there are none.
-func (s Service) readMoves(ctx context.Context, req *picketv1.PutDocumentsRequest, stored records) (*feedmoves.Load, error) {
-	ids, lines := map[string]feedmoves.ID{}, map[string]feedmoves.Line{}
-	var wanted []string
+// declaring returns the lines whose moves count.
+func declaring(req *picketv1.PutDocumentsRequest) []*picketv1.Document {
+	if !isFeed(req.GetLoad()) || req.GetLoad().GetOnlyExpiries() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(req.GetDocuments()), func(doc *picketv1.Document) bool { return !declaresMove(doc) })
+}
+
+// readMoves returns the ids that a request's moves name and all that follow those, as described, and the moves from them.
+func (s Service) readMoves(ctx context.Context, req *picketv1.PutDocumentsRequest) (map[string]*picketv1.StoredDocument, []*picketv1.Move, error) {
+	named := map[string]bool{}
+	for _, doc := range declaring(req) {
+		for _, id := range append([]string{doc.GetId()}, doc.GetMovedFrom()...) {
+			named[id] = true
+		}
+	}
+	return feedmoves.Describe(named, func(req *picketv1.DescribeDocumentsRequest) (*picketv1.DescribeDocumentsResponse, error) {
+		return s.DescribeDocuments(ctx, req)
+	})
+}
+
+// newRequestMoves goes by the records that the command will depend on. It takes only skipped_by from those that are told.
+func newRequestMoves(req *picketv1.PutDocumentsRequest, stored records, told map[string]*picketv1.StoredDocument, moves []*picketv1.Move) requestMoves {
+	lines, described, named := map[string]feedmoves.Line{}, map[string]*picketv1.StoredDocument{}, map[string][]string{}
 	for _, doc := range req.GetDocuments() {
-		if isFeed(req.GetLoad()) && declaresMove(doc) {
-			wanted = append(append(wanted, doc.GetId()), doc.GetMovedFrom()...)
-		} else if stored.of[doc.GetId()] == nil && slices.ContainsFunc(giversOf(doc), stored.hasRetractions) {
-			wanted = append(wanted, doc.GetId()) // a feed may have named it before it had a document
+		if lines[doc.GetId()] = (feedmoves.Line{}); isFeed(req.GetLoad()) {
+			named[doc.GetId()] = giversOf(doc)
 		}
 	}
-	if len(wanted) == 0 {
-		return feedmoves.New(nil, nil, nil), nil
+	for _, doc := range declaring(req) {
+		line := feedmoves.Line{From: doc.GetMovedFrom(), At: feedmoves.TimeOf(doc.GetMovedAt())}
+		if !req.GetLoad().GetOnlyMoves() {
+			line.Digest = fingerprint.Digest(doc)
+		}
+		lines[doc.GetId()] = line
 	}
-	wanted = slices.Compact(slices.Sorted(slices.Values(wanted)))
-	for _, id := range wanted {
-		v := stored.of[id]
-		ids[id] = feedmoves.ID{Version: v.GetNumber(), MovedAt: v.GetMovedAt(), FirstUsedThen: v.GetMovedOver() == 0, StayedAt: v.GetStayedAt()}
-	}
-	for _, doc := range req.GetDocuments() {
-		if _, isWanted := ids[doc.GetId()]; isWanted && isFeed(req.GetLoad()) {
-			v := stored.of[doc.GetId()]
-			lines[doc.GetId()] = feedmoves.Line{
-				From: doc.GetMovedFrom(), At: feedmoves.TimeOf(doc.GetMovedAt()),
-				Changes: !keys.WhollyRetracted(v) && !bytes.Equal(v.GetDigest(), fingerprint.Digest(doc)),
-			}
+	for id, v := range stored.of {
+		s := feedmoves.StandingOf(v)
+		described[id] = &picketv1.StoredDocument{
+			LeftAt: s.LeftAt, LineAt: s.LineAt, Stays: s.Stays, Placeholder: v.Placeholder, Digest: v.Digest, SkippedBy: told[id].GetSkippedBy(),
 		}
 	}
-	// Only a line whose document has moved on needs the moves from further ids.
-	var applied []*picketv1.Move
-	for asked := map[string]bool{}; ; {
-		found, err := versions.ReadMoves(s.getter(ctx), wanted, func([]string) (map[string]*wire.Version, error) { return stored.of, nil })
-		if err != nil {
-			return nil, err
+	load := feedmoves.NewLoad(lines, described, moves)
+	return requestMoves{load, load.Givers(), named}
+}
+
+// endUnconverted is for a cluster whose upgrade isn't finalized, and whose records don't say yet that text has left them.
+// It has every id with a move count as ended.
+func (s Service) endUnconverted(ctx context.Context, stored records) error {
+	var ids []string
+	for id, v := range stored.of {
+		if v.MovedOver != 0 || v.StayedAt != 0 || len(v.PresentIds) > 0 || v.Withdrawn && v.Origin != wire.Version_ORIGIN_FILE {
+			ids = append(ids, id)
 		}
-		for _, id := range wanted {
-			asked[id] = true
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	moves, err := versions.ReadMoves(s.getter(ctx), ids)
+	for _, m := range moves {
+		stored.of[m.From].LeftAt = max(stored.of[m.From].LeftAt, m.EndsAt)
+	}
+	return err
+}
+
+// dueMoves returns the line's moves that no line has brought before.
+func (l *load) dueMoves() (due []*wire.VersionCommand_FeedMove) {
+	for _, m := range l.stored.moves.Due(l.doc.GetId()) {
+		move := &wire.VersionCommand_FeedMove{From: m.From, To: m.To, At: m.At, Pending: l.GetOnlyMoves(), Dates: l.stored.moves.OnlyDates(m)}
+		if l.verdict == feedmoves.Outdated {
+			move.Expires, move.Source = Micros(l.doc.GetExpiresAt()), cmp.Or(l.GetSource(), keys.DefaultSource)
 		}
-		applied, wanted = append(applied, found...), nil
-		moves := feedmoves.New(lines, ids, applied)
-		for _, doc := range req.GetDocuments() {
-			wanted = append(wanted, slices.DeleteFunc(laterIDs(moves, doc), func(id string) bool { return asked[id] })...)
-		}
-		if wanted = slices.Compact(slices.Sorted(slices.Values(wanted))); len(wanted) == 0 {
-			return moves, nil
-		}
+		due = append(due, move)
+	}
+	return due
+}
+
+// judge applies rule 1 to the line.
+func (l *load) judge() {
+	var after feedmoves.Standing
+	l.verdict, after = l.stored.moves.Judge(l.doc.GetId(), l.isNewer())
+	if l.verdict == feedmoves.Loads && after.LineAt != 0 && l.stored.endsIDs {
+		l.put.Proof = &wire.VersionCommand_Proof{LineAt: after.LineAt, Stays: after.Stays}
 	}
 }
 
-// laterIDs returns the ids that a document has moved on to, if it brings something that they may lack.
-func laterIDs(moves *feedmoves.Load, doc *picketv1.Document) []string {
-	id := doc.GetId()
-	next, _ := moves.MovedOn(id)
-	isAwaited := slices.ContainsFunc(next, func(m *picketv1.Move) bool { return m.GetLast() == 0 && m.GetUntil() == 0 })
-	if len(next) > 0 && len(moves.UnappliedFrom(id)) > 0 || isAwaited && len(giversOf(doc)) > 0 {
-		return moves.Onward(id)
+// turnAway makes no version of a line that rule 1 keeps out. One that is known to bring nothing new needs nobody's attention.
+func (l *load) turnAway() step {
+	s := l.confirm()
+	s.notes, l.outcome.ExpiryKept, l.outcome.Stale = l.expiryNotes(), false, false
+	isStored := bytes.Equal(l.next.Digest, l.latest.GetDigest()) && feedmoves.TimeOf(l.doc.GetMovedAt()) <= feedmoves.StandingOf(l.latest).LineAt
+	if l.outcome.Kind = picketv1.LoadOutcome_KIND_ID_ENDED; l.verdict == feedmoves.Outdated || isStored || l.isOutdated() {
+		l.outcome.Kind = picketv1.LoadOutcome_KIND_OUTDATED
+	}
+	return s
+}
+
+// servesAgain reports whether the line brings an ended id back into service. It may have the stored source_version.
+func (l *load) servesAgain() bool {
+	return l.stored.moves.StandingOf(l.doc.GetId()).HasEnded() && equal(l.latest.SourceVersion, l.next.SourceVersion)
+}
+
+// newProof returns the line's proof, for a step that makes no version, if the record lacks it.
+func (l *load) newProof() *wire.VersionCommand_Proof {
+	stored, proof := feedmoves.StandingOf(l.latest), l.put.Proof
+	if proof.GetLineAt() > stored.LineAt || proof.GetStays() && !stored.Stays {
+		return proof
 	}
 	return nil
 }
 
-// withoutMoves returns the request that stands in for one whose moves are refused. It only brings expiries forward.
-func withoutMoves(req *picketv1.PutDocumentsRequest) *picketv1.PutDocumentsRequest {
-	restricting := &picketv1.PutDocumentsRequest{
-		Load: &picketv1.Load{Source: req.GetLoad().GetSource(), OnlyExpiries: true, Rerunnable: true},
-	}
-	for _, doc := range req.GetDocuments() {
-		restricting.Documents = append(restricting.Documents, &picketv1.Document{
-			Id: doc.GetId(), ExpiresAt: doc.GetExpiresAt(), SourceVersion: doc.SourceVersion,
-		})
-	}
-	return restricting
-}
-
-// planMoves says which of a feed's moves the put applies. It returns their old ids that have a document to take from.
-func (l *load) planMoves() (givers []string) {
-	id, at, moves := l.doc.GetId(), feedmoves.TimeOf(l.doc.GetMovedAt()), l.stored.moves
-	if !declaresMove(l.doc) {
-		return nil
-	}
-	if moves.Reuses(id) {
-		l.put.ReusesAt = at
-	} else if slices.Contains(l.doc.GetMovedFrom(), id) {
-		l.put.StaysAt = at
-	}
-	if moves.PrecedesStay(id) {
-		if l.isSuperseded = !l.isNewer(); !l.isSuperseded {
-			l.put.ReusesAt = 0 // by its source_version it is an edit of the document that has stayed
-		}
-	}
-	var next []*picketv1.Move
-	next, l.hasMovedOn = moves.MovedOn(id)
-	if at != feedmoves.Undated && at < l.latest.GetMovedAt() { // it may yet turn out to have left when the id was reused
-		l.arrivedIn = new(l.latest.MovedOver)
-		l.hasMovedOn = l.hasMovedOn || moves.TellsOfMove(id) && !l.isNewer()
-	}
-	for _, m := range next {
-		if l.latest != nil && (l.arrivedIn == nil || m.GetLast() < *l.arrivedIn) {
-			l.arrivedIn = new(m.GetLast())
-		}
-	}
-	for _, from := range moves.OldIDs(id) {
-		status := moves.StatusOf(from, id)
-		if status == feedmoves.Applied {
-			continue
-		}
-		move := &wire.VersionCommand_Move{From: from, At: at, Until: moves.ReusedAt(from, at), Dates: status == feedmoves.AppliedUndated}
-		l.put.Moves = append(l.put.Moves, move)
-		switch {
-		case move.Dates:
-		case l.giver(from) != nil:
-			givers = append(givers, from)
-		case move.Until == 0:
-			l.put.AbsentGivers = append(l.put.AbsentGivers, from)
-		}
-	}
-	return givers
-}
-
-// revivesDeletedID reports whether the id was deleted, or its document retracted, after that moved on, and nothing shows
-// this line to be later. Such an id is only withdrawn, since a retraction would follow the move.
-func (l *load) revivesDeletedID(ctx context.Context) (bool, error) {
-	isLater := l.reinstates || l.isNewer() || l.put.ReusesAt != 0 || len(l.put.Moves) > 0 || isReleased(l.latest)
-	if isLater || l.GetFiles() || !l.latest.GetWithdrawn() || l.latest.GetOrigin() == wire.Version_ORIGIN_FILE {
-		return false, nil
-	}
-	moves, err := l.describeMoves(ctx, []string{l.doc.GetId()})
-	if !slices.ContainsFunc(moves, func(m *picketv1.Move) bool { return m.GetUntil() == 0 && m.GetTo() != m.GetFrom() }) || err != nil {
-		return false, err
-	}
-	isAwaited, err := l.isAwaitedEdit(ctx)
-	return !isAwaited, err
-}
-
-// isAwaitedEdit reports whether a catch-up has withdrawn the id only for want of a later version, which the line may be.
-func (l *load) isAwaitedEdit(ctx context.Context) (bool, error) {
-	if mayBeReplay(l.doc, l.latest) {
-		return false, nil
-	}
-	lacked, err := l.readLacking(ctx, l.doc.GetId())
-	return lacked.Written != 0 && lacked.Written == l.latest.Written && lacked.Number == l.latest.Number, err
-}
-
-// isReleased reports whether a person has said, since an old id was withdrawn, that it has a document of its own.
-func isReleased(v *wire.Version) bool { return v.GetPartedAt() > v.GetWritten() }
-
-// retractedSince returns the old ids of repeated moves that still stand for the document, and have had chunks retracted
-// since it last took their marks. That reaches only a later id that has the same chunks, and an edit may bring the text.
-func (l *load) retractedSince() (givers []string) {
-	id := l.doc.GetId()
-	for _, from := range l.stored.moves.OldIDs(id) {
-		isLinked := slices.ContainsFunc(l.stored.links[pair{from, id}], func(link *wire.MoveRecord) bool {
-			return link.Kind == wire.MoveRecord_KIND_NAMED
-		})
-		if isLinked && l.stored.moves.StandsFor(from, id) && l.isRetractedSinceTaken(from) {
-			givers = append(givers, from)
-		}
-	}
-	return givers
-}
-
-// isRetractedSinceTaken reports whether an old id has lost text since the document last took its marks.
-func (l *load) isRetractedSinceTaken(from string) bool {
-	var inherited uint64
-	for _, link := range l.stored.links[pair{from, l.doc.GetId()}] {
-		inherited = max(inherited, link.Inherited)
-	}
-	return l.stored.of[from].GetRetractedAt() > inherited
-}
-
-// suspicions makes a question of whatever later reaches the document from an old id, which may be another's by then.
+// suspicions returns the questions that the line raises.
 func (l *load) suspicions() (encoded [][]byte, _ error) {
-	all := slices.Clone(l.asked)
-	for _, m := range l.put.Moves {
-		if m.Until != 0 {
-			continue
-		}
-		suspicion := &picketv1.Suspicion{Giver: "doc:" + m.From, Taker: "doc:" + l.doc.GetId(), Reason: picketv1.Suspicion_REASON_OLD_ID}
-		if l.stored.moves.HasMovedBefore(m.From, l.doc.GetId()) { // an answer about an earlier move doesn't cover this one
-			suspicion.Traces = []*picketv1.SharedTrace{{Hash: uint64(m.At)}}
-		}
-		all = append(all, suspicion)
-	}
-	for _, suspicion := range all {
+	for _, suspicion := range l.asked {
 		value, err := suspicion.MarshalVT()
 		if err != nil {
 			return nil, err
@@ -248,10 +187,13 @@ func (s Service) addNamedMoves(ctx context.Context, found records) (skippedBy ma
 	return skippedBy, err
 }
 
-// describeMoves returns the moves that feeds have declared from some ids.
-func (s Service) describeMoves(ctx context.Context, ids []string) ([]*picketv1.Move, error) {
-	return versions.ReadMoves(s.getter(ctx), ids, func(named []string) (map[string]*wire.Version, error) {
-		found, err := s.readDocuments(ctx, named)
-		return found.of, err
-	})
+func (s Service) tracer(ctx context.Context) *versions.Tracer {
+	return versions.NewTracer(s.getter(ctx))
+}
+
+func (s Service) getter(ctx context.Context) versions.Getter {
+	return func(keys, prefixes [][]byte) ([]*wire.Op, error) {
+		resp, err := s.Backend.Read(ctx, &wire.GetRequest{Keys: keys, Prefixes: prefixes})
+		return resp.GetOps(), err
+	}
 }

@@ -7,27 +7,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 )
 
-func TestAnAmbiguousRequestOnlyBringsExpiriesForward(t *testing.T) {
+// Without times, a shift can't be told from a chain. Its middle id gets no text, and its last gets all that closes either.
+func TestARequestWithAnEndedIDFailsButLoadsTheRest(t *testing.T) {
 	f := newFeed(t)
 	f.send(loadOf("feed", expiring("a", 2020, flood), expiring("b", 2030, fire), expiring("other", 2030, theft)))
 	req := loadOf("feed", renamed("a", expiring("b", 2040, flood)), renamed("b", document("c", fire)), expiring("other", 2025, flood))
-	req.RequestId = "night"
-	refuses := func() {
+	req.RequestId, req.Load.ReportsEnded = "night", false
+	for range 2 {
 		_, err := f.PutDocuments(t.Context(), req)
 		require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err))
+		require.Equal(t, feedmoves.Ended, refusal.ReasonOf(err))
 		require.ErrorContains(t, err, `"b"`)
-		require.ErrorContains(t, err, "moved_at")
+		require.ErrorContains(t, err, "fresh id")
 	}
-	refuses()
-	require.Equal(t, []int{2020, 2030, 2025}, []int{f.year("a"), f.year("b"), f.year("other")})
-	require.Equal(t, []uint64{1, 1}, []uint64{f.stored("b").Version, f.stored("other").Version})
-
-	f.load(renamed("a", document("b", flood)))
-	f.load(renamed("b", document("c", fire)))
-	refuses() // it is no longer ambiguous, but the request has had its answer
+	require.Equal(t, []int{2020, 2020, 2025}, []int{f.year("b"), f.year("c"), f.year("other")})
+	require.Equal(t, []uint64{1, 2}, []uint64{f.stored("b").Version, f.stored("other").Version})
+	require.Equal(t, []bool{true, true, false}, []bool{f.stored("a").Withdrawn, f.stored("b").Withdrawn, f.stored("c").Withdrawn})
 }
 
 func TestMovedAtNeedsAFeedAndATime(t *testing.T) {
@@ -54,28 +53,32 @@ func TestALineThatItsSourceVersionKeepsOutStillMoves(t *testing.T) {
 	require.Equal(t, []uint32{0}, f.stored("b").RetractedChunks)
 }
 
-func TestAnEditTakesTheChunksThatItsOldIDHasLostSince(t *testing.T) {
+func TestAnEndedIDsChunksAreRetractedOnlyWhereTheTextIsTheSame(t *testing.T) {
 	f := newFeed(t)
-	f.load(document("old", flood, fire))
-	f.load(renamed("old", document("new", flood, theft)))
-	_, _, err := f.Commit(&wire.VersionCommand{
-		Retracts: []*wire.VersionCommand_Retract{{Id: "old", Chunks: []uint32{1}}, {Id: "new", Chunks: []uint32{1}}},
-	})
-	require.NoError(t, err)
-	require.Equal(t, []uint32{1}, f.load(renamed("old", document("new", flood, fire))).HeldChunks)
+	f.send(loadOf("feed", document("old", flood, fire), document("draft", flood, fire)))
+	f.send(loadOf("feed", renamed("old", document("new", flood, fire)), renamed("draft", document("final", flood, theft))))
+	require.ErrorContains(t, f.Retract("draft", 1), `"draft" has become "final"`)
+	require.Empty(t, f.stored("final").RetractedChunks)
+
+	require.NoError(t, f.Retract("old", 1))
+	require.Equal(t, []uint32{1}, f.stored("new").RetractedChunks)
+	f.PayDebts("new", "old")
+	require.Equal(t, []uint32{0}, f.load(reusing(2026, keeping(document("old", fire, theft)))).HeldChunks, "the id sheds nothing")
+	require.Equal(t, []uint32{2}, f.load(document("new", flood, theft, fire)).HeldChunks)
 }
 
+// A feed has split a document without a time, and so the rest was refused. It then gives both lines one.
 func TestATimeForAMoveThatHasBeenAppliedMovesNothing(t *testing.T) {
 	f := newFeed(t)
-	f.send(loadOf("feed", document("a", flood), document("b", fire)))
-	f.load(renamed("b", document("c", fire)))
-	f.load(renamed("a", document("b", flood)))
-	require.NoError(t, f.SetExpiry("b", new(inYear(2020).AsTime().UnixMicro())))
-	require.NoError(t, f.SetExpiry("c", nil))
+	f.load(expiring("a", 2020, flood, fire))
+	resp := f.send(loadOf("feed", keeping(document("a", flood)), renamed("a", document("b", fire))))
+	require.Equal(t, picketv1.LoadOutcome_KIND_ID_ENDED, resp.Outcomes[0].Kind)
+	require.NoError(t, f.SetExpiry("b", nil))
 	for _, text := range []string{fire, theft} {
-		f.send(loadOf("feed", reusing(2026, renamed("a", document("b", flood))), reusing(2026, renamed("b", document("c", text)))))
-		require.Equal(t, never, f.year("c"))
+		f.send(loadOf("feed", reusing(2026, keeping(document("a", flood))), reusing(2026, renamed("a", document("b", text)))))
+		require.Equal(t, never, f.year("b"))
 	}
-	require.NoError(t, f.SetExpiry("b", new(inYear(2019).AsTime().UnixMicro())))
-	require.Equal(t, never, f.year("c"))
+	require.False(t, f.stored("a").Withdrawn)
+	require.NoError(t, f.SetExpiry("a", new(inYear(2019).AsTime().UnixMicro())))
+	require.Equal(t, never, f.year("b"))
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/traceset"
@@ -16,13 +17,14 @@ import (
 	"larkmoor.example/picket/internal/text/traces"
 )
 
-// A line may repeat a move whose old id has since been given to another document, the newcomer. If it gains some of that
-// one's text, the text may have moved under the old time. That is a question.
+// A line may repeat a move whose old id a release up to 0.3.1 has given to another document, the newcomer. If it gains some
+// of that one's text, the text may have moved under the old time. That is a question. So it is if the move has no time, and
+// its old id is in service again.
 
 // mayGainText reports whether the line may serve text that the stored version lacks.
 func (l *load) mayGainText() bool {
 	isChanged := !bytes.Equal(l.next.Digest, l.latest.GetDigest())
-	return isChanged && !l.GetOnlyExpiries() && !l.hasMovedOn && !l.isSuperseded && !l.isOutdated() && !keys.WhollyRetracted(l.latest)
+	return isChanged && !l.GetOnlyExpiries() && l.verdict == feedmoves.Loads && !l.isOutdated() && !keys.WhollyRetracted(l.latest)
 }
 
 // takeFromNewcomers has the document inherit from each newcomer whose text it gains.
@@ -32,7 +34,7 @@ func (l *load) takeFromNewcomers(ctx context.Context) error {
 		return nil
 	}
 	for _, from := range l.stored.moves.OldIDs(id) {
-		if l.stored.of[from] == nil || slices.Contains(l.ids, from) || l.stored.moves.StandsFor(from, id) {
+		if l.stored.of[from] == nil || slices.Contains(l.ids, from) || !l.mayHaveNewcomer(from) {
 			continue
 		}
 		gained, err := l.gainsFrom(ctx, from)
@@ -44,6 +46,22 @@ func (l *load) takeFromNewcomers(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (l *load) mayHaveNewcomer(from string) bool {
+	isServed := !feedmoves.StandingOf(l.stored.of[from]).HasEnded()
+	return slices.ContainsFunc(l.stored.moves.MovesFrom(from), func(m *picketv1.Move) bool {
+		return m.To == l.doc.GetId() && (m.Until != feedmoves.Undated || isServed && l.doc.GetMovedAt() == nil)
+	})
+}
+
+// isRetractedSinceTaken reports whether an old id has lost text since the document last took its marks.
+func (l *load) isRetractedSinceTaken(from string) bool {
+	var inherited uint64
+	for _, link := range l.stored.links[pair{from, l.doc.GetId()}] {
+		inherited = max(inherited, link.Inherited)
+	}
+	return l.stored.of[from].GetRetractedAt() > inherited
 }
 
 // takeInDoubt has the document inherit from another as a question, unless a person has released that.
@@ -131,7 +149,7 @@ func (l *load) servedChunks(ctx context.Context) ([]*picketv1.Chunk, error) {
 
 // noteCut records the sentences that a new version takes from a newcomer. Its old text isn't kept, and a later line may gain them.
 func (l *load) noteCut(ctx context.Context, planned *step) error {
-	if !l.writes || l.GetFiles() || l.latest.GetMovedOver() == 0 || l.put.ReusesAt != 0 {
+	if !l.writes || l.GetFiles() || l.latest.GetMovedOver() == 0 {
 		return nil
 	}
 	served, err := l.servedChunks(ctx)

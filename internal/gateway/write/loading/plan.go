@@ -3,7 +3,9 @@ package loading
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"strconv"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -12,10 +14,10 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/admission"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/markset"
 	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/store/versions"
 )
 
 // A Plan is how one PutDocumentsRequest is to be written.
@@ -25,17 +27,17 @@ type Plan struct {
 	Command *wire.VersionCommand
 	// documents counts those puts. Copies may be added after them.
 	documents int
-	// conflicts is set only for a load that declares a move.
-	conflicts []string
-	// inDoubt is explained in newcomers.go and replays.go.
+	// inDoubt is explained in newcomers.go.
 	inDoubt []*picketv1.CopyRestrictions
+	// renumberings is what the permission store must learn of the moves.
+	renumberings []feedmoves.Renumbering
 }
 
 // Response takes the token and the result of the plan's command. A repeat's result is that of the first request,
 // whatever its own plan has found.
 func (p *Plan) Response(token string, result *wire.VersionResult) (*picketv1.PutDocumentsResponse, error) {
 	if result.Refusal != "" {
-		return nil, refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "%s", result.Refusal)
+		return nil, refusal.New(connect.CodeFailedPrecondition, feedmoves.Ended, "%s", result.Refusal)
 	}
 	resp := &picketv1.PutDocumentsResponse{Token: token, Versions: result.Versions[:p.documents]}
 	if len(result.Outcomes) > 0 {
@@ -62,9 +64,8 @@ type step struct {
 	read []string
 	// confirmed is set if a load makes no version. It is the document's own record, with the request's conditions.
 	confirmed *wire.VersionCommand_Seen
-	// load is nil for a plain put. takers is what its findLaterPlaces has found.
-	load   *load
-	takers []versions.Place
+	// load is nil for a plain put.
+	load *load
 }
 
 // Plan works out a validated request. Most documents have no retractions, so a plain put is
@@ -72,52 +73,21 @@ type step struct {
 func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, again bool) (*Plan, error) {
 	docs := req.GetDocuments()
 	var stored records
+	var err error
 	readsFirst := s.ReadsFirst != nil && slices.ContainsFunc(docs, s.ReadsFirst)
 	if req.GetLoad() != nil || again || readsFirst || slices.ContainsFunc(docs, (*picketv1.Document).GetReinstate) {
-		var ids []string
-		for _, doc := range docs {
-			ids = append(append(ids, doc.GetId()), giversOf(doc)...)
-		}
-		var err error
-		slices.Sort(ids) // the parts of a split all name one giver
-		if stored, err = s.readDocuments(ctx, slices.Compact(ids)); err != nil {
+		if stored, err = s.readFor(ctx, req); err != nil {
 			return nil, err
 		}
-		if err := s.readMarks(ctx, stored, needsMarks(req)); err != nil {
-			return nil, err
-		}
-		if stored.links, err = s.readLinks(ctx, req.GetLoad(), docs, stored); err != nil {
-			return nil, err
-		}
-	}
-	var err error
-	if stored.moves, err = s.readMoves(ctx, req, stored); err != nil {
-		return nil, err
-	}
-	if ambiguous := stored.moves.Check(); ambiguous != nil {
-		plan, err := s.Plan(ctx, withoutMoves(req), again)
-		if err == nil {
-			plan.Command.Refusal = ambiguous.Error()
-		}
-		return plan, err
-	}
-	if stored.departures, err = s.readDepartures(ctx, req, stored); err != nil {
-		return nil, err
-	}
-	if stored.lostDepartures, err = s.readLostDepartures(ctx, req, stored); err != nil {
-		return nil, err
 	}
 	overtaken, err := s.isOvertaken(ctx, req)
 	if err != nil {
 		return nil, err
 	}
 	stored.stale = overtaken || req.GetLoad().GetStale()
-	first := giversPutFirst(req, stored.moves)
-	steps := make([]step, len(docs))
-	for _, round := range inRounds(len(docs), first) {
-		if err := s.planRound(ctx, req, stored, round, first, steps); err != nil {
-			return nil, err
-		}
+	steps, err := s.planAll(ctx, req, stored)
+	if err != nil {
+		return nil, err
 	}
 	if readsFirst {
 		keepOutUnwritten(steps, stored)
@@ -126,41 +96,83 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 	if err != nil {
 		return nil, err
 	}
-	if plan.inDoubt = copiesInDoubt(steps); req.GetLoad() != nil && slices.ContainsFunc(docs, declaresMove) {
-		plan.conflicts = foreseenConflicts(steps, stored)
-	}
 	askAboutDoubts(steps, plan.Command)
-	return plan, retractFromTakers(ctx, steps, plan.Command)
+	if req.GetLoad() == nil {
+		return plan, nil
+	}
+	plan.inDoubt = copiesInDoubt(steps)
+	if !req.GetLoad().GetRestrictionsCopied() && len(declaring(req)) > 0 {
+		if plan.renumberings, err = renumberingsOf(req, steps, stored); err != nil {
+			return nil, err
+		}
+	}
+	if !req.GetLoad().GetReportsEnded() {
+		plan.Command.Refusal = endedAmong(steps)
+	}
+	return plan, s.screenTakers(ctx, stored, plan.Command)
 }
 
-// planRound fills in the steps at some positions.
-func (s Service) planRound(
-	ctx context.Context, req *picketv1.PutDocumentsRequest, stored records, round []int, first map[int][]int, steps []step,
-) error {
-	docs, givers := req.GetDocuments(), make([]map[string]*load, len(round))
-	for n, i := range round {
-		if len(first[i]) > 0 {
-			givers[n] = map[string]*load{}
-		}
-		for _, j := range first[i] {
-			givers[n][docs[j].GetId()] = steps[j].load
+// readFor reads a request's documents, their givers, and the ids that its moves lead to.
+func (s Service) readFor(ctx context.Context, req *picketv1.PutDocumentsRequest) (stored records, _ error) {
+	told, moves, err := s.readMoves(ctx, req)
+	if err != nil {
+		return stored, err
+	}
+	ids := slices.Collect(maps.Keys(told))
+	for _, doc := range req.GetDocuments() {
+		ids = append(append(ids, doc.GetId()), giversOf(doc)...)
+	}
+	slices.Sort(ids) // the parts of a split all name one giver
+	if stored, err = s.readDocuments(ctx, slices.Compact(ids)); err != nil {
+		return stored, err
+	}
+	if !stored.endsIDs && len(declaring(req)) > 0 {
+		return stored, feedmoves.UnfinalizedError()
+	} else if !stored.endsIDs && isFeed(req.GetLoad()) {
+		if err := s.endUnconverted(ctx, stored); err != nil {
+			return stored, err
 		}
 	}
+	if err := s.readMarks(ctx, stored, needsMarks(req)); err != nil {
+		return stored, err
+	}
+	stored.moves = newRequestMoves(req, stored, told, moves)
+	stored.links, err = s.readLinks(ctx, req.GetLoad(), req.GetDocuments(), stored)
+	return stored, err
+}
+
+// endedAmong returns the refusal of the documents whose ids have ended, or "".
+func endedAmong(steps []step) string {
+	var quoted []string
+	for _, s := range steps {
+		if s.outcome.GetKind() == picketv1.LoadOutcome_KIND_ID_ENDED {
+			quoted = append(quoted, strconv.Quote(s.put.Id))
+		}
+	}
+	if len(quoted) == 0 {
+		return ""
+	}
+	return feedmoves.EndedMessage(quoted) + ". All else is loaded"
+}
+
+// planAll returns a step for each document.
+func (s Service) planAll(ctx context.Context, req *picketv1.PutDocumentsRequest, stored records) ([]step, error) {
+	docs := req.GetDocuments()
+	steps := make([]step, len(docs))
 	defer admission.Pause(ctx)(0)
 	group, ctx := errgroup.WithContext(ctx)
-	for worker := range min(parallelDocuments, len(round)) {
+	for worker := range min(parallelDocuments, len(docs)) {
 		group.Go(func() (err error) {
-			for n := worker; n < len(round) && err == nil; n += parallelDocuments {
-				doc := docs[round[n]]
-				err = admission.Compute(ctx, doc.SizeVT()+len(stored.of[doc.GetId()].GetMarks()), func(ctx context.Context) (err error) {
-					steps[round[n]], err = s.planDocument(ctx, req, doc, stored, givers[n])
+			for i := worker; i < len(docs) && err == nil; i += parallelDocuments {
+				err = admission.Compute(ctx, docs[i].SizeVT()+len(stored.of[docs[i].GetId()].GetMarks()), func(ctx context.Context) (err error) {
+					steps[i], err = s.planDocument(ctx, req, docs[i], stored)
 					return err
 				})
 			}
 			return err
 		})
 	}
-	return group.Wait()
+	return steps, group.Wait()
 }
 
 // manyPages is how many retractions a document may have had before a plain put stops reading its marks.
@@ -188,7 +200,7 @@ func labelMayRepeat(doc *picketv1.Document) bool {
 }
 
 func (s Service) planDocument(
-	ctx context.Context, req *picketv1.PutDocumentsRequest, doc *picketv1.Document, stored records, first map[string]*load,
+	ctx context.Context, req *picketv1.PutDocumentsRequest, doc *picketv1.Document, stored records,
 ) (step, error) {
 	put := &wire.VersionCommand_Put{
 		Id:              doc.GetId(),
@@ -208,7 +220,7 @@ func (s Service) planDocument(
 		put.BasedOn = basis.Wire()
 	}
 	if req.GetLoad() != nil {
-		l := &load{Service: s, Load: req.GetLoad(), doc: doc, put: put, stored: stored, first: first}
+		l := &load{Service: s, Load: req.GetLoad(), doc: doc, put: put, stored: stored}
 		planned, err := l.plan(ctx)
 		planned.load = l
 		return planned, err
@@ -247,23 +259,18 @@ func assemble(steps []step, stored records) (_ *Plan, err error) {
 		if step.outcome != nil {
 			answer.Outcomes = append(answer.Outcomes, step.outcome)
 		}
-		read := stored
 		if step.load != nil {
-			read = step.load.stored // it may have more
 			suspicions, err := step.load.suspicions()
 			if err != nil {
 				return nil, err
 			}
-			cmd.Suspicions = append(cmd.Suspicions, suspicions...)
-		}
-		for _, p := range step.takers {
-			cmd.Seen = append(cmd.Seen, keys.AsSeen(p.ID, p.Record))
+			cmd.Suspicions, cmd.Moves = append(cmd.Suspicions, suspicions...), append(cmd.Moves, step.load.dueMoves()...)
 		}
 		for _, id := range step.read {
 			if id == step.confirmed.GetId() {
 				cmd.Seen = append(cmd.Seen, step.confirmed)
 			} else {
-				cmd.Seen = append(cmd.Seen, read.seen(id))
+				cmd.Seen = append(cmd.Seen, stored.seen(id))
 			}
 		}
 	}

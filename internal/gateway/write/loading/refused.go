@@ -34,6 +34,9 @@ func keepOutUnwritten(steps []step, stored records) {
 // foreseenConflicts returns the reasons for which the store is going to refuse a command.
 func foreseenConflicts(steps []step, stored records) (conflicts []string) {
 	for _, s := range steps {
+		if expected, number := s.confirmed, stored.of[s.put.Id].GetNumber(); expected != nil && expected.ExpectedVersion != nil && *expected.ExpectedVersion != number {
+			conflicts = append(conflicts, fmt.Sprintf("%q is at version %d, not %d", s.put.Id, number, *expected.ExpectedVersion))
+		}
 		if s.put.Version == nil {
 			continue
 		}

@@ -3,62 +3,47 @@ package questions
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
-	"maps"
 	"slices"
+	"strings"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/store/provisional"
+	"larkmoor.example/picket/internal/store/versions"
 )
 
-// Reads keep from a feed's old id whoever may not read its document where that is now. That is a question only if the id may
-// have a document of its own: the feed has had a line for it with or since the move.
-
-// addOldIDs lists what the present ids of such an id close, and its own rules don't.
-func (s Service) addOldIDs(ctx context.Context, q *queue) error {
-	hops, err := s.doubtedOldIDs(ctx)
-	if err != nil {
+// restrictOldIDs comes before a release. An old id that the upgrade has listed may have the text that moved, so it first
+// gets the restrictions of every id that this went to.
+func (s Service) restrictOldIDs(ctx context.Context, answer *wire.Answer) error {
+	var ids []string
+	for _, hop := range answer.Hops {
+		if hop.Kind == wire.Hop_KIND_NEW_ID && answer.Release {
+			ids = append(ids, strings.TrimPrefix(hop.Taker, "doc:"))
+		}
+	}
+	tracer := versions.NewTracer(func(keys, prefixes [][]byte) ([]*wire.Op, error) {
+		return s.Backend.Get(ctx, token.Versions, &wire.GetRequest{Keys: keys, Prefixes: prefixes})
+	})
+	var copies []*picketv1.CopyRestrictions
+	for _, id := range distinct(ids) {
+		standing := feedmoves.StandingOf(tracer.Record(id))
+		if !standing.HasEnded() {
+			continue
+		}
+		copies = append(copies, feedmoves.Renumbering{From: id, To: id, EndsAt: standing.LeftAt, Stays: true}.Copy(true))
+		for _, later := range tracer.StandsFor(id) {
+			copies = append(copies, &picketv1.CopyRestrictions{
+				From: "doc:" + later, To: "doc:" + id, Placed: true, Guessed: true, Declared: true, KeepsLinks: true,
+			})
+		}
+	}
+	if err := tracer.Err(); err != nil || len(copies) == 0 {
 		return err
 	}
-	var objects []string
-	for _, hop := range hops {
-		objects = append(objects, hop.Giver, hop.Taker)
-	}
-	facts, err := s.readChains(ctx, objects)
-	for _, hop := range hops {
-		for _, e := range facts.chainOf(hop.Giver).closesBeyond(facts.chainOf(hop.Taker)) {
-			e.Restriction, e.object, e.inEffect = provisional.Passed(e.Restriction, hop), hop.Taker, true
-			q.entries = append(q.entries, e)
-		}
-	}
-	return err
-}
-
-// doubtedOldIDs returns a hop to each from each of its present ids.
-func (s Service) doubtedOldIDs(ctx context.Context) (hops []provisional.Hop, _ error) {
-	confirmed := map[string]uint64{}
-	for _, of := range []token.Store{token.Permissions, token.Versions} {
-		found, err := s.Backend.Get(ctx, of, &wire.GetRequest{Prefixes: [][]byte{keys.OldIDLinePrefix}})
-		if err != nil {
-			return nil, err
-		}
-		for _, op := range found {
-			confirmed[string(op.Key[len(keys.OldIDLinePrefix):])], _ = binary.Uvarint(op.Value)
-		}
-	}
-	ids := slices.Sorted(maps.Keys(confirmed))
-	olds, err := s.readVersions(ctx, ids)
-	for _, id := range ids {
-		for _, present := range olds[id].GetPresentIds() {
-			if olds[id].Number != confirmed[id] {
-				hops = append(hops, provisional.Hop{Giver: "doc:" + present, Taker: "doc:" + id, Kind: wire.Hop_KIND_NEW_ID})
-			}
-		}
-	}
-	return hops, err
+	return s.Backend.Restrict(ctx, copies)
 }
 
 // readVersions returns the records of those documents that have one.

@@ -13,6 +13,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/permissions"
@@ -72,7 +73,7 @@ func (s Service) readQueue(ctx context.Context) (*queue, error) {
 	if err := s.Backend.Scan(ctx, token.Versions, keys.NewSet(keys.Provisional), q.addVersion); err != nil {
 		return nil, err
 	}
-	err = cmp.Or(s.findMoved(ctx, q), s.addOldIDs(ctx, q))
+	err = s.findMoved(ctx, q)
 	q.indexHops()
 	return q, err
 }
@@ -168,7 +169,8 @@ func (s Service) findMoved(ctx context.Context, q *queue) error {
 	records, err := s.readVersions(ctx, ids)
 	for _, id := range slices.Sorted(maps.Keys(records)) {
 		v, old := records[id], "doc:"+id
-		if q.moved[old] = v.Retracted && v.MovedTo != "" && !awaited[old]; q.moved[old] && len(v.AlsoMovedTo) == 0 {
+		hasLeft := v.MovedTo != "" || feedmoves.StandingOf(v).HasEnded()
+		if q.moved[old] = v.Retracted && hasLeft && !awaited[old]; q.moved[old] && v.MovedTo != "" && len(v.AlsoMovedTo) == 0 {
 			q.renamedFrom["doc:"+v.MovedTo] = append(q.renamedFrom["doc:"+v.MovedTo], old)
 		}
 	}

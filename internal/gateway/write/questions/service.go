@@ -37,6 +37,8 @@ type Backend interface {
 	Ask(ctx context.Context, req *picketv1.AskRequest, cmd *wire.VersionCommand) (string, *wire.VersionResult, error)
 	// Answer commits a client's answer to one store, and returns its token.
 	Answer(ctx context.Context, to token.Store, req *picketv1.AnswerQuestionRequest, answer *wire.Answer) (string, error)
+	// Restrict makes some copies in the permission store.
+	Restrict(ctx context.Context, copies []*picketv1.CopyRestrictions) error
 	// Swap changes a record of the version store, unless that has changed or can't be written now.
 	Swap(ctx context.Context, key, old, value []byte)
 	// Caller returns the name of the caller's credential.
@@ -151,6 +153,9 @@ func (s Service) AnswerQuestion(ctx context.Context, req *picketv1.AnswerQuestio
 		if answer.PassedOn, err = passedOn(resp.Answered); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.restrictOldIDs(ctx, answer); err != nil {
+		return nil, err
 	}
 	// The version store is first, since it tells imports of the answer. Until the other has it too, the walls stay listed.
 	for _, to := range []token.Store{token.Versions, token.Permissions} {
