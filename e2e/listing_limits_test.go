@@ -35,25 +35,33 @@ func (s session) strikeSecondChunks(ids ...string) {
 
 func TestWhatAStaleShardStillAllowsCausesNoRefusalForCost(t *testing.T) {
 	c, s := start(t, oneLoneShard)
-	costly := slices.Repeat([]string{"insurance"}, 5000)
-	s.texts("ana", s.share("ana", doc("revoked", costly...), doc("struck", append(costly, "hail")...), doc("kept", "the insurer of the roof"))...)
-	const text = `insurer -"insurance"`
+	costly, documents := slices.Repeat([]string{"insurance"}, 8500), []*pb.Document{doc("kept", "the insurer of the roof")}
+	revoked, struck := each(4, "revoked%d"), each(4, "struck%d") // either are too many
+	for _, id := range slices.Concat(revoked, struck) {
+		documents = append(documents, doc(id, append(costly, "hail")...))
+	}
+	s.texts("ana", s.share("ana", documents...)...)
+	const text = `insurer -insura*`
 	requests := []*pb.SearchRequest{{User: "ana", Text: text}, {User: "ana", Text: "roof " + text, Count: true}, {User: "ana", Text: text, Sort: "opened:asc"}}
 	for _, req := range requests {
 		refused(t, errorOf(s.Search(s.ctx(), req)), connect.CodeInvalidArgument, "too many chunks")
 	}
 
 	c.Cut(c.Role(cluster.Index), storeNodes(c))
-	s.permit("-doc:revoked viewer user:ana")
+	for _, id := range revoked {
+		s.permit("-doc:" + id + " viewer user:ana")
+	}
 	for _, req := range requests {
 		refused(t, errorOf(s.Search(s.ctx(), req)), connect.CodeInvalidArgument, "too many chunks")
 	}
 
-	struck := &pb.Retraction{DocumentId: "struck", ExpectedVersion: new(uint64(1))}
-	for i := range costly {
-		struck.Chunks = append(struck.Chunks, uint32(i))
+	for _, id := range struck {
+		r := &pb.Retraction{DocumentId: id, ExpectedVersion: new(uint64(1))}
+		for i := range costly {
+			r.Chunks = append(r.Chunks, uint32(i))
+		}
+		require.NoError(t, errorOf(s.RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{Retractions: []*pb.Retraction{r}})))
 	}
-	require.NoError(t, errorOf(s.RetractDocuments(s.ctx(), &pb.RetractDocumentsRequest{Retractions: []*pb.Retraction{struck}})))
 	for _, req := range requests {
 		require.Equal(t, []string{"kept"}, idsFound(s.search(req)))
 	}

@@ -145,15 +145,6 @@ func TestOperatorsAgreeWithANaiveTwin(t *testing.T) {
 		require.Equal(t, []string{"p"}, idsFound(found))
 	})
 
-	t.Run("a search that would read every chunk is refused", func(t *testing.T) {
-		s := s.in(t)
-		s.texts("cy", s.share("cy", doc("long", slices.Repeat([]string{"insurance"}, 5000)...))...)
-		for _, sort := range []string{"", "opened:desc"} {
-			_, err := s.Search(s.ctx(), &pb.SearchRequest{User: "cy", Text: `insurer -"insurance"`, Sort: sort})
-			refused(t, err, connect.CodeInvalidArgument, "too many chunks")
-		}
-	})
-
 	t.Run("in the console", func(t *testing.T) {
 		b := openTab(t, findBrowser(t))
 		b.visit(consoleLink(t, c) + "&user=bo&q=" + url.QueryEscape("flo* -cargo claimant:Kowalski"))

@@ -71,8 +71,8 @@ func TestSynonyms(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{"b"}, idsFound(s.search(&pb.SearchRequest{User: "ana", Text: "vehicle AND wall"})))
-	require.Equal(t, "Nothing matches vehicels, so it was searched as vehicles. Also searched for car, in place of vehicles.",
-		s.search(&pb.SearchRequest{User: "ana", Text: "vehicels"}).Interpreted)
+	require.Equal(t, "Nothing matches vehciles, so it was searched as vehicles. Also searched for car, in place of vehicles.",
+		s.search(&pb.SearchRequest{User: "ana", Text: "vehciles"}).Interpreted)
 
 	require.Regexp(t, "Vehicles, vehicles.*Also searched for vehicle", askAssistant(t, c, "car"))
 

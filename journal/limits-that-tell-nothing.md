@@ -1,5 +1,7 @@
 # Limits that tell nothing
 
+The cost of operators is now [counted before a search](a-census-of-cost.md), and the 64 words of names [tell nothing any more](one-overlay.md).
+
 **The problem.** A refusal is an answer. If hidden content can take a search past a limit, then a query that is tuned to just under it asks about that content.
 
 | limit | what counted | now |

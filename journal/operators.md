@@ -1,5 +1,7 @@
 # Operators
 
+[A census](a-census-of-cost.md) has replaced the bound on the cost that is described here.
+
 **The problem.** `insurance -liability` put the excluded word first, and `"a" OR "b"` required both. The answer said that operators weren't supported, and that was all.
 
 ## What a space means

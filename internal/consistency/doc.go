@@ -389,6 +389,7 @@
 //	consistency/mirror/old_ids.go           lists the old ids that shards should skip
 //	consistency/mirror/due.go               lists the expiries and ends whose time has come
 //	consistency/mirror/relabelled.go        lists the documents that a shard may have yet to index again
+//	consistency/mirror/withheld_values.go   lists those that have lost values, which shards are told of, and erase
 //	consistency/mirror/visible_planted.go   skips the recheck, in builds that test the checkers
 //	consistency/token/seal.go               hides what a page token lists
 //	consistency/mirror/within.go            says whether a document is below a folder, for a search's filter

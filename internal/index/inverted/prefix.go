@@ -33,6 +33,9 @@ func (p *prefixList) list() list {
 // gatherPrefix fills a list for the runs, and reports whether the index has any word with the prefix.
 func (v *Sieve) gatherPrefix(p *prefixList, runs []Run) bool {
 	words, groups := v.index.withPrefix(p.of), groupsOf(v.index.Rows())
+	if v.isCensus {
+		words = p.of.AnyStems(words)
+	}
 	if p.uncovered = nil; len(words) == 0 {
 		return false
 	}
@@ -90,7 +93,7 @@ func (v *Sieve) dropOtherForms(p *prefixList, group uint32, rows uint64) {
 	for rest := p.onlyUncovered(group, rows); rest != 0; rest &= rest - 1 {
 		row := group*groupRows + uint32(bits.TrailingZeros64(rest))
 		v.effort.Spend(wordingEffort + 4*len(p.uncovered))
-		if readWording(v.index, row, func(wording keyword.Wording) bool {
+		if !readWording(v.index, row, func(wording keyword.Wording) bool {
 			for i := range p.uncovered {
 				if w := &p.uncovered[i]; w.at(row) != 0 && p.of.MayHaveWord(wording, &w.Word) {
 					return true
@@ -98,8 +101,6 @@ func (v *Sieve) dropOtherForms(p *prefixList, group uint32, rows uint64) {
 			}
 			return false
 		}) {
-			v.NoteWording(row)
-		} else {
 			lacking |= rest & -rest
 		}
 	}

@@ -32,6 +32,8 @@ type Sieve struct {
 	prefixes  []prefixList
 	// isSimilar says that the rows are taken to meet every part with OrSimilar.
 	isSimilar bool
+	// checksWordings says that the condition has a phrase, or a term of the title.
+	checksWordings bool
 
 	batch
 	// stack has the masks of the conditions that are being judged.
@@ -51,8 +53,8 @@ type Facts struct {
 	Proves func(phrase *keyword.Condition, row uint32) bool
 	// HasExcluded is asked whether a row surely has a phrase that would rule it out, once its wording has that.
 	HasExcluded func(v *Sieve, phrase *keyword.Condition, row uint32) bool
-	// NoteWording is told of each row whose wording is read, unless only some other row's word led to it.
-	NoteWording func(row uint32)
+	// isCensus says that the sieve only counts work (census.go).
+	isCensus bool
 }
 
 var sieves = sync.Pool{New: func() any {
@@ -66,7 +68,9 @@ var sieves = sync.Pool{New: func() any {
 func NewSieve(x *Index, c *keyword.Condition, runs []Run, facts Facts, effort *Effort) *Sieve {
 	v := sieves.Get().(*Sieve)
 	v.Facts, v.index, v.root, v.effort, v.isSimilar = facts, x, c, effort, false
+	v.checksWordings = false
 	for part := range c.All() {
+		v.checksWordings = v.checksWordings || checksWording(part)
 		switch _, known := v.lists[part.Term]; {
 		case part.Test == keyword.HasValue:
 			v.rows[part] = facts.RowsMeeting(part.Clause)
@@ -127,7 +131,7 @@ func (v *Sieve) keepPossibleInBatch() {
 			v.dropOtherForms(&v.prefixes[i], group, masks[j])
 		}
 	}
-	if v.hasPrefixes() { // a row that only another's word has brought here must go before any wording is noted
+	if v.checksWordings { // so that it checks no more of them than a census counts
 		v.keep(v.root, masks, standard{byPostings: true})
 	}
 	v.keep(v.root, masks, standard{})
@@ -256,23 +260,33 @@ func (v *Sieve) keepLeaf(c *keyword.Condition, masks []uint64, by standard) {
 }
 
 func (v *Sieve) keepPhrase(c *keyword.Condition, masks []uint64, by standard) {
-	if len(masks) > 1 {
-		v.masks = masks
-		for _, hash := range c.Pairs() {
-			v.keepPair(v.index, hash)
-			v.index.verifyPairs(hash, &v.batch)
+	if v.isCensus { // it is taken to rule no row out
+		if by.negated {
+			clear(masks)
 		}
+		return
+	}
+	if len(masks) > 1 {
+		v.keepPairs(c, masks)
 	}
 	switch {
 	case !by.surely:
 		v.keepByWording(c, masks, keyword.Unknown)
 	case by.negated:
-		v.keepByWording(c, masks, keyword.Compelling)
+		v.keepByWording(c, masks, keyword.Likely)
 		v.keepRows(masks, func(row uint32) bool { return v.effort.stopped || v.HasExcluded(v, c, row) })
 	case v.Hopeful:
 		v.keepByWording(c, masks, keyword.Likely)
 	default:
 		v.keepRows(masks, func(row uint32) bool { return v.Proves(c, row) })
+	}
+}
+
+func (v *Sieve) keepPairs(phrase *keyword.Condition, masks []uint64) {
+	v.masks = masks
+	for _, hash := range phrase.Pairs() {
+		v.keepPair(v.index, hash)
+		v.index.verifyPairs(hash, &v.batch)
 	}
 }
 
@@ -303,7 +317,6 @@ func (v *Sieve) ProvesPhrase(p *keyword.Proof, row uint32) bool {
 func (v *Sieve) keepByWording(c *keyword.Condition, masks []uint64, least keyword.Evidence) {
 	v.keepRows(masks, func(row uint32) bool {
 		v.effort.Spend(wordingEffort)
-		v.NoteWording(row)
 		return readWording(v.index, row, c.Evidence) >= least
 	})
 }

@@ -68,7 +68,7 @@ type wordSearch struct {
 func (q *searcher) searchWords(keywords *wire.Keywords, yield func() bool) []Hit {
 	w := q.newWordSearch(keywords, yield)
 	switch {
-	case w.scorer == nil:
+	case w.scorer == nil || w.givesUp():
 		return nil
 	case len(q.req.Vector) > 0:
 		return w.searchFused()

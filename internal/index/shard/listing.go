@@ -52,6 +52,9 @@ func (s *Shard) List(req *wire.ShardSearchRequest, turn Turn, read ReadValues) *
 func (q *searcher) list(scorer *keyword.Scorer, read ReadValues) *wire.Listing {
 	out, l := &wire.Listing{}, &lister{wordSearch: wordSearch{scorer: scorer, proofs: phraseProofs{}}}
 	l.searcher, l.postings, l.effort = q, q.wordSearcher(), &inverted.Effort{Yield: l.wantsMore}
+	if scorer != nil && l.givesUp() {
+		return out
+	}
 	var documents []listed
 	if limit := max(1, int(q.req.Limit)); q.req.Listing.Order != nil {
 		documents = newSorter(l, limit, read).first(out)

@@ -106,8 +106,5 @@ func (m *matcher) readDoubts() {
 // read reports whether a row's text matches.
 func (m *matcher) read(row uint32) bool {
 	_, matches := m.scoreText(row)
-	if !matches && m.scorer.Condition != nil {
-		m.addReading(row, chunkReading)
-	}
 	return matches
 }

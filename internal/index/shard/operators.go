@@ -3,62 +3,12 @@ package shard
 import (
 	"larkmoor.example/picket/internal/index/inverted"
 	"larkmoor.example/picket/internal/index/sets"
-	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/keyword"
 	"larkmoor.example/picket/internal/text/metadata"
 )
 
-// Postings cost a query no more than its terms' lists, but its operators may have wordings and text read for every row. So
-// mostReading bounds that, at under half a second. A wording counts 1, and a chunk that proves not to match chunkReading.
-// Only rows that the user may see count, so that a refusal tells nothing of the others. A stale shard may be wrong about that, so
-// one that gives up names the documents that it counted, for the gateway to recheck.
-const mostReading, chunkReading = 1 << 20, 256
-
-// GaveUp reports whether a search has been abandoned for its cost. The keywords may be nil.
-func GaveUp(keywords *wire.Keywords) bool { return keywords.GetReading() >= mostReading }
-
-// addReading charges the search for a row that the user may see, unless something is withheld of its document.
-func (w wordSearch) addReading(row, reading uint32) {
-	keywords := w.req.Keywords
-	if GaveUp(keywords) || w.toldWithheld(row) != nil {
-		return
-	}
-	if d := (chargedDocument{w.part, w.part.SlotOf(row)}); len(w.charged) == 0 || w.charged[len(w.charged)-1] != d {
-		w.charged = append(w.charged, d)
-	}
-	if keywords.Reading += reading; GaveUp(keywords) {
-		keywords.Charged = describeCharged(w.charged)
-		w.effort.Stop()
-	}
-}
-
-type chargedDocument struct {
-	part *part
-	slot uint32
-}
-
-func describeCharged(charged []chargedDocument) *wire.Listing {
-	var documents []listed
-	seen := map[chargedDocument]bool{}
-	for _, d := range charged {
-		if !seen[d] {
-			seen[d] = true
-			documents = append(documents, listed{Key: d.part.Key(d.slot), part: d.part, slot: d.slot, row: d.part.RowsOf(d.slot).Start})
-		}
-	}
-	out := &wire.Listing{}
-	describeDocuments(out, documents)
-	return out
-}
-
-func (w wordSearch) noteWording(row uint32) {
-	if w.allows(row) {
-		w.addReading(row, 1)
-	}
-}
-
 // hasExcluded makes sure that a row has an excluded phrase which its wording has. Nearly always a proof shows that. The other
-// rows are read, which is not charged for, since a hidden word may be why the proof failed.
+// rows are read. No census counts that, since a hidden word may be why the proof failed.
 func (w wordSearch) hasExcluded(sieve *inverted.Sieve, phrase *keyword.Condition, row uint32) bool {
 	p := w.excluded[phrase]
 	if p != nil && p.entered != w.part {
@@ -105,16 +55,13 @@ func (w wordSearch) settle(row uint32) (points keyword.Points, matches bool) {
 	if !w.allows(row) {
 		return 0, false
 	}
-	if points, matches = w.scoreText(row); !matches {
-		w.addReading(row, chunkReading)
-	}
-	return points, matches
+	return w.scoreText(row)
 }
 
 func (w wordSearch) newSieve(x *inverted.Index, runs []sets.Run) *inverted.Sieve {
 	return inverted.NewSieve(x, w.scorer.Condition, runs, inverted.Facts{
 		Documents: w.part.Catalog, RowsMeeting: w.rowsWithValue, Doubted: w.rowsToldWithheld(),
-		Hopeful: w.req.Listing == nil && !w.req.Keywords.ReadText, Proves: w.proves, HasExcluded: w.hasExcluded, NoteWording: w.noteWording,
+		Hopeful: w.req.Listing == nil && !w.req.Keywords.ReadText, Proves: w.proves, HasExcluded: w.hasExcluded,
 	}, w.effort)
 }
 

@@ -228,18 +228,6 @@ func TestPostingsOfTheLastFormatServeUntilTheyAreUpgraded(t *testing.T) {
 	}
 }
 
-func TestASearchThatWouldReadEveryChunkGivesUp(t *testing.T) {
-	w := newTwin(t, 1, finalized(defaultTuning))
-	w.putWritten(&picketv1.Document{Id: "a", Chunks: slices.Repeat([]*picketv1.Chunk{{Text: "insurance"}}, 2*mostReading/chunkReading)})
-	for text, givesUp := range map[string]bool{`insurer -"insurance"`: true, "insurer -insurance": false, "insura*": false} {
-		q, _ := w.withOperators(text, 10)
-		q.Vector = nil
-		w.shard.Search(q.ShardSearchRequest)
-		require.Equal(t, givesUp, GaveUp(q.Keywords), text)
-		require.Less(t, int(q.Keywords.Reading), mostReading+chunkReading)
-	}
-}
-
 func withTexts(id string, texts ...string) *picketv1.Document {
 	d := &picketv1.Document{Id: id}
 	for _, text := range texts {
@@ -274,22 +262,6 @@ func TestAnErasedWordDoesNotStayForAnotherWithItsCode(t *testing.T) {
 	w.update(Update{"c", nil})
 	w.purge()
 	require.False(t, w.isInPostings("relatedly"))
-}
-
-func TestAHiddenWordAddsNothingToTheCostOfAPrefix(t *testing.T) {
-	cost := func(hidden, text string) uint32 {
-		w := newTwin(t, 1, finalized(defaultTuning))
-		w.putWritten(withTexts("a", slices.Repeat([]string{"the insurer of the roof"}, 100)...), withTexts("hidden", hidden))
-		w.set("doc:hidden", keys.Viewer, "user:ana", false)
-		w.flush()
-		q, _ := w.withOperators(text, 10)
-		q.Vector = nil
-		require.Empty(t, w.shard.Search(q.ShardSearchRequest))
-		return q.Keywords.Reading
-	}
-	for _, text := range []string{"insura*", `-"of the" AND insura*`} {
-		require.Equal(t, cost("hail", text), cost("insurance", text), text)
-	}
 }
 
 func TestAShardSortsWithoutTheValuesThatItIsToldAreWithheld(t *testing.T) {
@@ -335,7 +307,7 @@ func TestAKeyWithASignReadsNoChunk(t *testing.T) {
 		q, _ := w.withOperators(text, 10)
 		q.Vector = nil
 		require.Len(t, w.shard.Search(q.ShardSearchRequest), 1, text)
-		require.Zero(t, q.Keywords.Reading, text)
+		require.Zero(t, w.workOf(text), text)
 	}
 }
 

@@ -105,8 +105,7 @@ type searcher struct {
 	skipped  sets.HashSet
 	withheld wire.WithheldLabels // nil for nearly all searches
 
-	// These are for a query with operators. A document may have been charged for more than once.
-	charged  []chargedDocument
+	// excluded is for a query with operators.
 	excluded phraseProofs
 
 	// What the search wants of that. Conditions and their numbers belong to the part.
@@ -173,7 +172,6 @@ func (q *searcher) finish() {
 	q.view, q.req, q.part, q.filter.Runs, q.tooHigh = nil, nil, nil, nil, nil
 	clear(q.lists[:cap(q.lists)])
 	clear(q.excluded)
-	q.charged = nil
 	clear(q.conditions[:cap(q.conditions)])
 	q.exclusions, q.withheld = nil, nil
 	q.full, q.window, q.turn, q.abandoned = nil, window{}, onlyTurn{}, false

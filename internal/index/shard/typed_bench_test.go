@@ -108,7 +108,7 @@ func BenchmarkCostliestOperators(b *testing.B) {
 			req := c.typedSearch(s, q, 1).req
 			for req.Vector = nil; b.Loop(); req.Keywords.Reading = 0 {
 				s.Search(req)
-				b.ReportMetric(float64(req.Keywords.Reading)/mostReading, "budgets")
+				b.ReportMetric(float64(req.Keywords.Reading)/mostWork, "refused")
 			}
 		})
 	}

@@ -16,7 +16,7 @@ import (
 // rowsWithNames returns those rows of the current part that lie in some runs. mayMatter is given a chunk with only the metadata.
 func (q *searcher) rowsWithNames(runs []sets.Run, mayMatter func(*keyword.Reader) bool) (rows []uint32) {
 	for _, told := range q.rowsToldWithheld() {
-		slot, matters := uint32(noSlot), false
+		slot, matters := noSlot, false
 		for row := told.Start; row < told.End; row++ {
 			if runs = nearest.SkipTo(runs, row); len(runs) == 0 || row < runs[0].Start || q.toldWithheld(row).AllValues || !q.allows(row) {
 				continue

@@ -51,7 +51,7 @@ func (w wordSearch) rankWithHelpers(r *ranking, part uint32, runs []sets.Run) bo
 }
 
 // isWorthSplitting is false for the later passes of a search, since a helper knows only the request. So it is for a
-// query with operators, which counts its reads in that request.
+// query with operators, whose proofs belong to one searcher.
 func (w wordSearch) isWorthSplitting(runs []sets.Run) bool {
 	shareRows := w.shard.tuning.shareRows
 	isPlain := len(w.req.Vector) == 0 && w.scorer.Condition == nil && len(w.full) == 0 && w.window.part == nil

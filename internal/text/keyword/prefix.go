@@ -103,12 +103,14 @@ func (c *Condition) MayBegin(w *Word) bool {
 	return string(w.head[:n]) == c.Prefix[:n]
 }
 
+// addedByStemming has the letters that stemming may put in place of an ending.
+const addedByStemming = "eily"
+
 // Covers reports whether the prefix matches wherever the term of a word that begins with it stands. subsid* covers the term of
 // "subsidence". But insura* doesn't cover that of "insurance", which is also that of "insurer".
 //
 // Stemming keeps the beginning of a word, and may then add one of a few letters. So it looks for the stem among those.
 func (c *Condition) Covers(w *Word) bool {
-	const added = "eily"
 	if c.InTitle {
 		return false
 	}
@@ -116,15 +118,30 @@ func (c *Condition) Covers(w *Word) bool {
 	for kept := len(c.Prefix); kept <= len(w.head) && w.head[kept-1] != 0; kept++ {
 		copy(stem[:], w.head[:kept])
 		if Term(xxh3.Hash(stem[:kept])) == w.Term {
-			return kept > len(c.Prefix) || strings.IndexByte(added, stem[kept-1]) < 0
+			return kept > len(c.Prefix) || strings.IndexByte(addedByStemming, stem[kept-1]) < 0
 		}
-		for _, stem[kept] = range []byte(added) {
+		for _, stem[kept] = range []byte(addedByStemming) {
 			if Term(xxh3.Hash(stem[:kept+1])) == w.Term {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// AnyStems takes some listed words with the condition's prefix, and returns others in their place whose terms don't depend on which
+// forms an index happens to list: those whose every form has the prefix, and one for each stem that is shorter than the prefix.
+func (c *Condition) AnyStems(listed []Word) []Word {
+	anywhere := &Condition{Prefix: c.Prefix}
+	words := slices.DeleteFunc(listed, func(w Word) bool { return !anywhere.Covers(&w) })
+	for kept := shortestPrefix; kept <= len(c.Prefix); kept++ {
+		for _, ending := range append(strings.Split(addedByStemming, ""), "") {
+			if stem := c.Prefix[:kept] + ending; stopWords[stem] == 0 && (kept < len(c.Prefix) || ending == "") {
+				words = append(words, Word{Term: Term(xxh3.HashString(stem))})
+			}
+		}
+	}
+	return words
 }
 
 // MayHaveWord reports false if a chunk with the wording lacks a word where the condition wants it.

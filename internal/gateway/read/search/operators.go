@@ -91,8 +91,8 @@ func (s *search) lacksPostings() bool {
 // checkCost refuses a search that some shard has given up.
 func (s *search) checkCost() error {
 	if s.found.IsTooCostly() || s.tally != nil && s.tally.Listing != nil && s.tally.IsTooCostly() {
-		return refusal.Invalid("the query's operators would need too many chunks to be read, as when one form of a common word " +
-			"is excluded: exclude the word without quotation marks or a star, or narrow the search")
+		return refusal.Invalid("the query's operators would need too many chunks to be read, as when a phrase is very common, or a prefix " +
+			"excludes only some forms of a common word: write the words out, or narrow the search")
 	}
 	return nil
 }
