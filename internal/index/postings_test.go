@@ -2,6 +2,7 @@ package index
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -69,11 +70,19 @@ func TestANodeWithoutPostingsSearchesByVectorAndRefusesWords(t *testing.T) {
 	require.FileExists(t, saved[0])
 }
 
+// Nodes write that format only in a process that speaks an older protocol, so the test runs in one of its own.
 func TestPostingsOfTheLastFormatSaySo(t *testing.T) {
-	own := protocol.Own
-	protocol.Own.Oldest = wire.PostingsProtocol - 1 // so that the nodes write that format
-	t.Cleanup(func() { protocol.Own = own })
-	w := newWorldAlone(t)
+	const inChild = "PICKET_TEST_OLD_POSTINGS"
+	if os.Getenv(inChild) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
+		child.Env = append(os.Environ(), inChild+"=1")
+		output, err := child.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Contains(t, string(output), "--- PASS")
+		return
+	}
+	protocol.Own.Oldest = wire.PostingsProtocol - 1
+	w := newWorld(t)
 	blob := sealer.Encode(1, &picketv1.Document{Id: "a", Chunks: []*picketv1.Chunk{{Text: "text"}}})
 	w.send(blob, shard0...)
 	w.save("a", &wire.Version{Number: 1, Content: 1, Chunks: 1})

@@ -47,11 +47,6 @@ var (
 // newWorld gives every partition to shard 0, and lets ana see the folder "all".
 func newWorld(t *testing.T) *world {
 	t.Parallel()
-	return newWorldAlone(t)
-}
-
-// newWorldAlone is newWorld for a test that no other may run beside.
-func newWorldAlone(t *testing.T) *world {
 	options := cluster.Options{Shards: 2, Replicas: 2, StoreReplicas: 1, Gateways: 1, Settings: cluster.Settings{StagingEpoch: sweepEvery}}
 	var err error
 	options.BasePort, err = cluster.FreeBasePort(options.Ports())
