@@ -75,7 +75,7 @@ func TestAConfinedFeedSplitsAndMovesItsDocuments(t *testing.T) {
 		require.Nil(t, admin.get("bo", "marine/b"))
 
 		admin.permit("doc:marine/b parent folder:legal")
-		night(line("marine/a", "", rest, `{"text": "Storm damage to a fence is not covered at all."}`))
+		night(line("marine/a", split, rest, `{"text": "Storm damage to a fence is not covered at all."}`))
 		require.Contains(t, admin.get("ana", "marine/a").String(), "Storm")
 		night(line("marine/c", `"moved_from": ["marine/a"], "moved_at": "2026-01-03T02:00:00Z", `, rest))
 		require.NotNil(t, admin.get("ana", "marine/c"))

@@ -31,8 +31,10 @@ func TestAHoldFollowsEveryGiverThatALoadNames(t *testing.T) {
 	load(true, "part", "first of part", nil, held)
 	load(false, "unchanged", "first of unchanged", held, nil)
 	load(false, "edited", "second of edited", held, nil)
-	load(false, "renumbered", "first of renumbered", held, nil)
-	for _, id := range []string{"new", "file", "part", "unchanged", "edited", "renumbered", "renumbered again"} {
+	late := docs(doc("renumbered", "first of renumbered"))
+	late.Load, late.Documents[0].MovedFrom = &pb.Load{ReportsEnded: true}, held
+	require.NoError(t, errorOf(s.PutDocuments(s.ctx(), late)))
+	for _, id := range []string{"new", "file", "part", "unchanged", "edited", "renumbered again"} {
 		s.put(doc(id, "rewritten"))
 		require.Equal(t, "first of "+id, s.kept(id, 1))
 	}

@@ -157,7 +157,7 @@ func TestJSONLinesDelete(t *testing.T) {
 		`{"id": "gone", "deleted": true}`, `{"id": "newer", "deleted": true, "source_version": 4}`,
 		`{"id": "older", "deleted": true}`, `{"id": "old", "deleted": true}`, `{"id": "new", "moved_from": ["old"], "chunks": [{"text": "old"}]}`,
 	}
-	for _, want := range []string{"3 deleted", "4 unchanged"} {
+	for _, want := range []string{"2 deleted", "4 unchanged"} {
 		out, err := importLines(t, c, deletions...)
 		require.NoError(t, err)
 		require.Contains(t, out, want)
@@ -186,8 +186,9 @@ func TestADeletionIsNeitherMisspeltNorUndoneUnnoticed(t *testing.T) {
 	require.Equal(t, []string{"new"}, provisioner{session: s}.reads("ana", ids...))
 
 	file := filepath.Join(t.TempDir(), "feed.jsonl")
-	require.NoError(t, os.WriteFile(file, []byte(line("old")+"\n"+`{"id": "misspelt", "deleted": true}`+"\n"), 0o644))
-	mustRun(t, "import", "--dir", c.Dir, "--reinstate", "--allow-unknown", file)
+	kept := `{"moved_from": ["old"], "moved_at": "2026-01-01", ` + line("old")[1:]
+	require.NoError(t, os.WriteFile(file, []byte(kept+"\n"+`{"id": "misspelt", "deleted": true}`+"\n"), 0o644))
+	mustRun(t, "import", "--dir", c.Dir, "--allow-unknown", file)
 	require.Equal(t, []string{"new", "old"}, provisioner{session: s}.reads("ana", ids...))
 }
 
@@ -229,24 +230,18 @@ func TestRetractByFolderOrFilter(t *testing.T) {
 	require.Equal(t, []string{"claim-0000", "claim-0001", "withheld"}, listed)
 	require.NoError(t, errorOf(retract("emptied")))
 
-	t.Log("one document is renamed out of the folder, one is missing, and a question keeps one retracted")
-	s.put(doc("former", "text"))
-	s.permit("doc:asked parent folder:claims", "doc:renamed parent folder:elsewhere")
-	require.NoError(t, errorOf(importLines(t, c, `{"id": "asked", "moved_from": ["former"], "chunks": [{"text": "text"}]}`,
-		`{"id": "renamed", "moved_from": ["claim-0000"], "chunks": [{"text": "text"}]}`)))
-	require.NoError(t, errorOf(retract("former")))
-	require.ErrorContains(t, errorOf(retract("--folder=claims --where=age!=0 --where=age!=1")), `"asked"`)
+	t.Log("one document is renamed out of the folder, and one is missing")
+	s.permit("doc:renamed parent folder:elsewhere")
+	require.NoError(t, errorOf(importLines(t, c, `{"id": "renamed", "moved_from": ["claim-0000"], "chunks": [{"text": "text"}]}`)))
 	require.NoError(t, s.withdrawFiles(&pb.WithdrawFilesRequest_File{DocumentId: "claim-0001", Version: 1}))
-	require.ErrorContains(t, errorOf(retract("--folder=claims --preview")), `["claim-0000"]`)
-	listed, err = retract("--folder=claims --spare=claim-0000 --preview")
+	listed, err = retract("--folder=claims --preview")
 	require.NoError(t, err)
-	require.Equal(t, slices.Concat([]string{"asked"}, each(many, "claim-%04d")[1:], []string{"withheld"}), listed)
-	require.ErrorContains(t, errorOf(retract("--folder=claims")), `["claim-0000"]`)
+	require.Equal(t, append(each(many, "claim-%04d")[1:], "withheld"), listed)
+	require.NoError(t, errorOf(retract("--folder=claims")))
 	for stored, err := range s.Documents(s.ctx(), &pb.ListDocumentsRequest{}) {
 		require.NoError(t, err)
 		require.Equal(t, !slices.Contains([]string{"other", "claim-0000", "renamed"}, stored.Id), stored.Retracted, stored.Id)
 	}
-	require.NotContains(t, openQuestions(t, c), "doc:former")
 }
 
 func TestRetractByFolderSparesADocumentThatHasLeft(t *testing.T) {
@@ -256,10 +251,10 @@ func TestRetractByFolderSparesADocumentThatHasLeft(t *testing.T) {
 	require.NoError(t, errorOf(importLines(t, c, `{"id": "kept", "moved_from": ["left"], "chunks": [{"text": "text"}]}`,
 		`{"id": "left", "deleted": true}`, `{"id": "edited", "moved_from": ["asked"], "chunks": [{"text": "other"}]}`)))
 	require.NoError(t, errorOf(rig.Run(t, "retract", "edited", "--dir", c.Dir)))
-	require.NoError(t, errorOf(rig.Run(t, "retract", "--folder=claims", "--dir", c.Dir)))
+	require.ErrorContains(t, errorOf(rig.Run(t, "retract", "--folder=claims", "--dir", c.Dir)), "no document matches")
 	for stored, err := range s.Documents(s.ctx(), &pb.ListDocumentsRequest{}) {
 		require.NoError(t, err)
-		require.Equal(t, stored.Id == "asked" || stored.Id == "edited", stored.Retracted, stored.Id)
+		require.Equal(t, stored.Id == "edited", stored.Retracted, stored.Id)
 	}
 }
 
@@ -274,11 +269,10 @@ func TestARetractionByConditionDoesNotGoByAnOldIDsMetadata(t *testing.T) {
 	load("closed", `"id": "first"`)
 	load("closed", `"id": "second", "moved_from": ["first"]`)
 	load("open", `"id": "third", "moved_from": ["second"]`)
-	require.ErrorContains(t, errorOf(rig.Run(t, "retract", "--where=status=closed", "--preview", "--dir", c.Dir)), `["first" "second"]`)
-	require.NoError(t, errorOf(rig.Run(t, "retract", "--where=status=closed", "--spare=first", "--spare=second", "--dir", c.Dir)))
+	require.NoError(t, errorOf(rig.Run(t, "retract", "--where=status=closed", "--dir", c.Dir)))
 	for stored, err := range s.Documents(s.ctx(), &pb.ListDocumentsRequest{}) {
 		require.NoError(t, err)
-		require.Equal(t, stored.Id == "paid" || stored.Id == "filed", stored.Retracted, stored.Id)
+		require.Equal(t, stored.Id == "filed", stored.Retracted, stored.Id)
 	}
 }
 
@@ -293,9 +287,9 @@ func TestARetractionBySelectionCoversOrNamesWhatAnImportWouldServeAgain(t *testi
 	s.put(doc("second", "text"))
 	require.NoError(t, run("retract --folder=claims --where=status!=open --spare=missing"))
 
-	require.NoError(t, errorOf(importLines(t, c, `{"id": "part", "moved_from": ["rest"], "chunks": [{"text": "other"}]}`)))
+	const split = `{"id": %q, "moved_from": ["rest"], "moved_at": "2026-01-01", "chunks": [{"text": %[1]q}]}`
+	require.NoError(t, errorOf(importLines(t, c, fmt.Sprintf(split, "part"), fmt.Sprintf(split, "rest"))))
 	require.NoError(t, run("retract part"))
-	require.NoError(t, run("review --release doc:rest"))
 	require.NoError(t, run("retract --folder=split"))
 	for stored, err := range s.Documents(s.ctx(), &pb.ListDocumentsRequest{}) {
 		require.NoError(t, err)

@@ -40,33 +40,19 @@ func TestAPutsMoveCarriesWallsToItsDocumentAndNoOther(t *testing.T) {
 	refused(t, load(line("spare", "arson", 1, "a"), doc("c", "gale")), connect.CodeFailedPrecondition, "source_version")
 	require.NotNil(t, s.get("ben", "spare"), "nor does one that is refused for another line")
 
-	require.NoError(t, load(line("b", "arson", 2, "a"), line("y", "fraud", 2, "x"), line("x", "flood", 2, "y")))
+	swap := load(line("b", "arson", 2, "a"), line("y", "fraud", 2, "x"), line("x", "flood", 2, "y"))
+	refused(t, swap, connect.CodeFailedPrecondition, "ID_ENDED")
+	refused(t, errorOf(s.PutDocuments(s.ctx(), docs(doc("y", "fraud")))), connect.CodeFailedPrecondition, "ID_ENDED")
+	require.Equal(t, []string{"b"}, provisioner{session: s}.reads("ana", "a", "b", "x", "y"))
+	require.NoError(t, load(line("y", "fraud", 2, "x", "y")))
 	for _, id := range []string{"b", "y"} {
 		require.NotNil(t, s.get("ana", id), id)
 		require.Nil(t, s.get("ben", id), id)
 	}
 
-	require.NoError(t, load(line("a", "theft", 3)))
+	require.NoError(t, load(line("a", "theft", 3, "a")))
 	s.permit("doc:a blocked user:ana")
-	require.NotNil(t, s.get("ana", "b"), "the old id is another document's now")
-}
-
-func TestAWallOnANewFolderClosesAnOldIDAndExplainSaysSo(t *testing.T) {
-	_, s := start(t, smallClusterWith(cluster.Embedding{}))
-	s.permit("folder:claims viewer user:ana", "folder:fraud viewer user:ana", "doc:a parent folder:claims", "doc:b parent folder:fraud")
-	renamed := doc("b", "arson")
-	renamed.MovedFrom = []string{"a"}
-	for _, line := range []*pb.Document{doc("a", "arson"), renamed} {
-		req := docs(line)
-		req.Load = &pb.Load{Source: "claims"}
-		require.NoError(t, errorOf(s.PutDocuments(s.ctx(), req)))
-	}
-	s.permit("doc:b parent folder:fraud")
-	require.NotNil(t, s.get("ana", "a"))
-
-	s.permit("folder:fraud blocked user:ana")
-	require.Nil(t, s.get("ana", "a"))
-	why := s.explain("ana", "a", "")
-	require.Len(t, why.Denials, 1)
-	require.Equal(t, pb.Denial_KIND_OLD_ID, why.Denials[0].Kind)
+	require.NotNil(t, s.get("ana", "b"), "the old id is in service again")
+	s.permit("doc:x blocked user:ana")
+	require.Nil(t, s.get("ana", "y"), "that one is not")
 }

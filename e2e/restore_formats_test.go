@@ -17,13 +17,26 @@ import (
 )
 
 // loadRename gives ana the documents old-N and new-N, of which a feed has renamed the first to the second.
+// Before the upgrade is finalized only an earlier release's gateway takes a move, so it then sends that one's command.
 func loadRename(t *testing.T, c *rig.Cluster, s session, n int) {
-	s.permit("folder:claims viewer user:ana", fmt.Sprintf("doc:old-%d parent folder:claims", n), fmt.Sprintf("doc:new-%d parent folder:claims", n))
-	for _, line := range []string{`"id":"old-%d"`, `"id":"new-%d","moved_from":["old-%[1]d"],"moved_at":"2026-01-01T02:00:00Z"`} {
-		feed := filepath.Join(t.TempDir(), "feed.jsonl")
-		require.NoError(t, os.WriteFile(feed, fmt.Appendf(nil, "{"+line+`,"chunks":[{"text":"Claim %[1]d"}]}`+"\n", n), 0o600))
-		mustRun(t, "import", "--dir", c.Dir, feed)
+	old, next := fmt.Sprint("old-", n), fmt.Sprint("new-", n)
+	s.permit("folder:claims viewer user:ana", "doc:"+old+" parent folder:claims", "doc:"+next+" parent folder:claims")
+	line := func(id, move string) string {
+		return fmt.Sprintf(`{"id": %q, %s"chunks": [{"text": "Claim %d"}]}`, id, move, n)
 	}
+	require.NoError(t, errorOf(importLines(t, c, line(old, ""))))
+	_, err := importLines(t, c, line(next, `"moved_from": ["`+old+`"], "moved_at": "2026-01-01T02:00:00Z", `))
+	if err == nil {
+		return
+	}
+	require.ErrorContains(t, err, "run picket upgrade finalize")
+	require.Nil(t, s.get("ana", next))
+	require.NoError(t, errorOf(importLines(t, c, line(next, ""))))
+	_, err = operate(t, c).Send(t.Context(), token.Versions, operator.Write{Author: "admin"}, &wire.VersionCommand{
+		Puts:  []*wire.VersionCommand_Put{{Id: next, Moves: []*wire.VersionCommand_Move{{From: old, At: 1}}}},
+		Notes: []*wire.VersionCommand_Note{{Id: next, MovedFrom: []string{old}}},
+	})
+	require.NoError(t, err)
 }
 
 func TestRecordsAreRestoredOnlyUnderAProtocolThatKnowsThem(t *testing.T) {
@@ -45,7 +58,8 @@ func TestRecordsAreRestoredOnlyUnderAProtocolThatKnowsThem(t *testing.T) {
 	s.permit("doc:new-2 blocked user:ana")
 	awaitArchive(t, old)
 	serveUnfenced(t, restored)
-	there.sees("ana", "old-1", true)
+	there.sees("ana", "new-1", true)
+	there.sees("ana", "old-1", false)
 	there.sees("ana", "old-2", false)
 
 	t.Log("what a finalized cluster has written comes into no other")
@@ -65,7 +79,7 @@ func TestRecordsAreRestoredOnlyUnderAProtocolThatKnowsThem(t *testing.T) {
 	mustRun(t, "upgrade", "finalize", "--dir", standby.Dir)
 	mustRun(t, "release", "--dir", standby.Dir)
 	standby.WaitReady()
-	require.ElementsMatch(t, []string{"Claim 1", "Claim 1"}, open(t, standby).texts("ana"))
+	require.ElementsMatch(t, []string{"Claim 1"}, open(t, standby).texts("ana"))
 }
 
 func TestRecordsOfTheNewestProtocolComeIntoNoClusterOfTheLast(t *testing.T) {
@@ -111,9 +125,9 @@ func TestAStandbysReleaseWaitsUntilItsRecordsAreUpgraded(t *testing.T) {
 	}
 
 	mustRun(t, "release", "--dir", standby.Dir)
-	marks, err := o.Read(t.Context(), token.Versions, &wire.GetRequest{Keys: [][]byte{keys.PresentIDsKey}})
+	marks, err := o.Read(t.Context(), token.Versions, &wire.GetRequest{Keys: [][]byte{keys.EndedIDsKey}})
 	require.NoError(t, err)
-	require.Equal(t, keys.Bucket(keys.Partitions).Key(""), marks.Values[string(keys.PresentIDsKey)], "the upgrade's last step")
+	require.Equal(t, []byte{1}, marks.Values[string(keys.EndedIDsKey)], "the upgrade's last step")
 	standby.WaitReady()
 	require.Empty(t, there.texts("ana"))
 }

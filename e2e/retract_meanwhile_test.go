@@ -135,19 +135,15 @@ func TestAFoldersRetractionFollowsNoOldIDOutOfIt(t *testing.T) {
 			load(name+"3", `"`+name+`2"`, name)
 		}
 	}
-	s.put(doc("b1", "a line since the move"), doc("d1", "a line since the move"))
 	leads := map[string][]string{}
 	for stored, err := range s.Documents(s.ctx(), &pb.ListDocumentsRequest{Folders: []string{"closed"}}) {
 		require.NoError(t, err)
 		leads[stored.Id] = stored.LeadsTo
 	}
-	require.Equal(t, map[string][]string{"a1": {"a2", "a3"}, "a2": {"a3"}, "b1": {"b2"}, "c3": nil, "d2": {"d3"}, "d3": nil}, leads)
+	require.Equal(t, map[string][]string{"a1": {"a3"}, "a2": {"a3"}, "b1": {"b2"}, "c3": nil, "d2": {"d3"}, "d3": nil}, leads)
 	out, err := commandWith(t, c, createKey(t, c, "--scope=documents", "officer"), "retract", "--folder=closed").CombinedOutput()
-	require.Error(t, err)
-	require.Contains(t, string(out), `["a1" "a2" "b1"]`)
-	require.Subset(t, unretracted(s), []string{"a1", "a2", "a3", "b1", "b2"})
-	require.NotContains(t, unretracted(s), "c3")
-	require.NotContains(t, unretracted(s), "d3")
+	require.NoError(t, err, string(out))
+	require.ElementsMatch(t, []string{"a1", "a2", "a3", "b1", "b2", "c1", "c2", "d1", "d2"}, unretracted(s))
 }
 
 func unretracted(s session) (ids []string) {

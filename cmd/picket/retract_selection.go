@@ -16,6 +16,7 @@ import (
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster/display"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/validate"
 )
 
@@ -104,7 +105,7 @@ func (s *retractionSelection) list(
 }
 
 // withoutDeletedOldIDs leaves out the withdrawn ids that a feed's document has left.
-// One that is in question may have a document of its own, which a release would serve. One that has been released has.
+// One that is in question may have a document of its own, which a release would serve.
 func withoutDeletedOldIDs(cmd *cobra.Command, c *client.Client, found []*picketv1.StoredDocument) ([]*picketv1.StoredDocument, error) {
 	told, err := describeAll(cmd, c, idsOf(found, (*picketv1.StoredDocument).GetWithdrawn))
 	if err != nil || len(told) == 0 {
@@ -113,7 +114,9 @@ func withoutDeletedOldIDs(cmd *cobra.Command, c *client.Client, found []*picketv
 	held, err := heldInQuestion(cmd, c)
 	return slices.DeleteFunc(found, func(doc *picketv1.StoredDocument) bool {
 		_, isHeld := held["doc:"+doc.Id]
-		return told[doc.Id].GetMovedTo() != "" && !told[doc.Id].Released && !isHeld
+		record := told[doc.Id]
+		isEarlier := record.GetLeftAt() == 0 && record.GetMovedTo() != "" // the upgrade has yet to end it
+		return (isEarlier || feedmoves.StandingIn(record).HasEnded()) && !isHeld
 	}), err
 }
 

@@ -89,8 +89,7 @@ func (l *loader) retractDeleted(ctx context.Context) (*tree.Plan, error) {
 		req, known := &picketv1.RetractDocumentsRequest{RequestId: keys.FeedRequestID(l.sourceName(), rand.Text())}, map[string]bool{}
 		for _, doc := range stored.GetDocuments() {
 			id, isServed := doc.GetId(), !doc.GetRetracted() && !doc.GetWithdrawn()
-			standing := feedmoves.Standing{LeftAt: doc.GetLeftAt(), LineAt: doc.GetLineAt(), Stays: doc.GetStays()}
-			moved[id] = moved[id] || standing.HasEnded() || len(takers[id]) > 0
+			moved[id] = moved[id] || feedmoves.StandingIn(doc).HasEnded() || len(takers[id]) > 0
 			switch known[id] = doc.GetVersion() > 0; {
 			case !known[id]:
 				continue

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -40,6 +41,11 @@ type Standing struct {
 // StandingOf takes a record of any release, or nil.
 func StandingOf(v *wire.Version) Standing {
 	return Standing{LeftAt: v.GetLeftAt(), LineAt: max(v.GetLineAt(), v.GetMovedAt(), v.GetStayedAt()), Stays: v.GetStays()}
+}
+
+// StandingIn takes a record from DescribeDocuments, or nil.
+func StandingIn(record *picketv1.StoredDocument) Standing {
+	return Standing{LeftAt: record.GetLeftAt(), LineAt: record.GetLineAt(), Stays: record.GetStays()}
 }
 
 // HasEnded reports whether text has left the id, and its stored version may have that text.

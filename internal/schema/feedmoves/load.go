@@ -102,10 +102,7 @@ func (l *Load) OnlyDates(m *picketv1.Move) bool { return l.dating[m] }
 // Onward returns the ids that a move's text goes to, its new id included.
 func (l *Load) Onward(m *picketv1.Move) []string { return IDsOf(Graph(l.MovesFrom).Follow(m), m.From) }
 
-func (l *Load) stored(id string) Standing {
-	record := l.records[id]
-	return Standing{LeftAt: record.GetLeftAt(), LineAt: record.GetLineAt(), Stays: record.GetStays()}
-}
+func (l *Load) stored(id string) Standing { return StandingIn(l.records[id]) }
 
 // StandingOf returns an id's standing after the load's moves, and before its own line.
 func (l *Load) StandingOf(id string) Standing {

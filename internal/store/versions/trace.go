@@ -187,6 +187,9 @@ func (o *overlay) Set(key, value []byte) error {
 	return nil
 }
 
+// Revision is that of no write.
+func (*overlay) Revision() uint64 { return 0 }
+
 // Delete is only ever for a move that has been converted, which the walk doesn't read again.
 func (*overlay) Delete([]byte) error { return nil }
 

@@ -18,7 +18,7 @@ import (
 //
 //	the id                                                     becomes
 //	was reused, said that it stays, or was released as its own  a rest: in service, and closed to lines from before
-//	has just what one of its moves took                         ended and withdrawn
+//	has no text but what its moves took                         ended and withdrawn
 //	any other                                                   ended and listed. It keeps its text, and its present_ids keep that from readers
 //
 // Nothing opens. An id is converted once, which its left_at shows.
@@ -190,7 +190,7 @@ func (e earlierID) convert() {
 			}
 			if m.Until == feedmoves.Undated && !e.hasStayed(ids, m) {
 				standing, takers = append(standing, m), append(takers, ids.to)
-				isSure = isSure || record.Whole && !hasChanged(record.From, e.record)
+				isSure = isSure || !hasChanged(record.From, e.record) && (record.Whole || e.hasOnlyItsFirstLine(m))
 				continue
 			}
 			m.EndsAt = max(m.At, 1)
@@ -232,6 +232,13 @@ func (e earlierID) hasAnotherDocument(ids idPair, m *wire.DeclaredMoves_Move) bo
 	isBack := func(a feedmoves.Arrival) bool { return a.To == e.id && a.First > m.Last }
 	return m.Last < e.history(e.id).startOf(e.record.Number) ||
 		slices.ContainsFunc(e.feedGraph().Follow(&picketv1.Move{From: ids.from, To: ids.to, First: m.First}), isBack)
+}
+
+// hasOnlyItsFirstLine reports whether the id was loaded once, before a move, and has had no line with or since that.
+// Any edit may have been the rest of a split.
+func (e earlierID) hasOnlyItsFirstLine(m *wire.DeclaredMoves_Move) bool {
+	_, hasLine := e.get(keys.Under(keys.OldIDLinePrefix, e.id))
+	return e.record.Number == 1 && !m.Awaited && !m.Pending && !hasLine
 }
 
 // hasStayed reports whether the id's own line, or a person, has said that a move left a document of its own there.
