@@ -192,7 +192,7 @@ type Version struct {
 	// About how many pages of fingerprint.Marks it has, for the text retracted from this and earlier versions.
 	// It is 0 only if there are none.
 	MarkPages uint32 `protobuf:"varint,27,opt,name=mark_pages,json=markPages,proto3" json:"mark_pages,omitempty"`
-	// Its put said reinstate, and didn't read those pages. The next put that does lifts the text that this one serves.
+	// Its put said reinstate, and didn't read those pages, or some were still owed. The next put that reads them lifts the text that this one serves.
 	LiftPending bool `protobuf:"varint,30,opt,name=lift_pending,json=liftPending,proto3" json:"lift_pending,omitempty"`
 	// More such marks. Any write moves them to a page, so only the last release's records have them.
 	Marks []byte `protobuf:"bytes,16,opt,name=marks,proto3" json:"marks,omitempty"`

@@ -94,7 +94,9 @@ func (w *writer) note(n *wire.VersionCommand_Note) {
 		w.convertMoves(n.Id) // before learn forgets them
 	}
 	for _, from := range n.Inherits {
+		isReinstated := w.hasReinstatedDebt(v, from)
 		w.inherit(n.Id, v, from)
+		v.LiftPending = v.LiftPending || isReinstated
 	}
 	if n.Transfer != nil {
 		keys.AddTransfer(v, n.Transfer)

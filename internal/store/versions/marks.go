@@ -64,6 +64,14 @@ func (w *writer) inherit(id string, v *wire.Version, fromID string) {
 	}
 }
 
+// hasReinstatedDebt reports whether a record's text was reinstated while it shared another document's debt, and neither has had
+// a retraction since. The marks that pay the debt then don't count against that text.
+func (w *writer) hasReinstatedDebt(v *wire.Version, fromID string) bool {
+	shares := slices.ContainsFunc(v.Debts, func(debt *wire.Debt) bool { return debt.Id == fromID })
+	return w.tx.Protocol() >= wire.RulesProtocol && v.LiftPending && shares &&
+		w.load(fromID).RetractedAt <= v.RetractedAt && v.RetractedAt < v.Written
+}
+
 // debts counts those that a put's version would take over.
 func (w *writer) debts(p *wire.VersionCommand_Put, latest *wire.Version) uint32 {
 	n := keys.Debts(latest)

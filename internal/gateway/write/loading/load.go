@@ -172,6 +172,7 @@ func (l *load) inheritRetractions(ctx context.Context) error {
 		return err
 	}
 	next.Marked, l.put.Lifted = keys.RetractedExtent(next), l.past.lifted
+	next.LiftPending = l.past.inDebt && (l.reinstates || l.latest.GetLiftPending()) // any other load serves no new text meanwhile
 	l.screenTitle(ctx, l.reinstates)
 	next.WithheldValues = l.withheldValues()
 	return nil

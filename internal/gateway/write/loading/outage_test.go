@@ -45,13 +45,15 @@ func (c *claimFeed) move(texts ...string) {
 func (c *claimFeed) do(step string) {
 	switch step {
 	case "down", "up":
-		c.IndexDown = step == "down"
+		c.IndexDown, c.Unreachable = step == "down", nil
 	case "retract":
 		require.NoError(c.t, c.Retract(c.id, 1))
 	case "retract another":
 		require.NoError(c.t, c.Retract(c.id, 2))
 	case "retract all":
 		require.NoError(c.t, c.Retract(c.id))
+	case "retract the old id":
+		require.NoError(c.t, c.Retract(c.ids[0]))
 	case "withdraw":
 		files := []*picketv1.WithdrawFilesRequest_File{{DocumentId: c.id, Version: c.record(c.id).Number}}
 		_, err := c.WithdrawFiles(c.t.Context(), &picketv1.WithdrawFilesRequest{Files: files})
@@ -70,6 +72,10 @@ func (c *claimFeed) do(step string) {
 		c.put(document(c.id, flood))
 	case "reinstate":
 		c.put(c.edition(theft, diagnosis))
+	case "reinstate by load":
+		req := &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{c.edition(theft, diagnosis, fire)}, Load: &picketv1.Load{}}
+		_, req.Load.ReinstateThrough = c.now()
+		c.send(req)
 	case "pay":
 		for range 2 { // a title waits for the round after its inherited debts
 			c.PayDebts(c.ids...)
@@ -160,5 +166,43 @@ func TestAMoveOntoADocumentInDebtBringsBackNoneOfItsRetractedText(t *testing.T) 
 		f.PayDebts("draft", "policy")
 		f.load(document("policy", theft, diagnosis, fire, "Hail is covered."))
 		require.Equal(t, []uint32{1, 2}, f.record("policy").RetractedChunks, "outage: %t", outage)
+	}
+}
+
+// A chunk is retracted, its document moves, and a person reinstates the text, all before anybody can read what was retracted.
+func TestAnOutageChangesNoFateOfReinstatedText(t *testing.T) {
+	for isHeld, histories := range map[bool][][]string{
+		false: {
+			{"retract", "move", "reinstate", "up"},
+			{"retract", "move", "move", "reinstate", "up"},
+			{"retract", "move", "reinstate", "reload", "up"},
+			{"retract", "move", "reinstate by load", "up"},
+		},
+		true: {
+			{"retract", "move", "up"},
+			{"retract", "move", "correct", "up"},
+			{"retract", "move", "reinstate", "retract", "up"},
+			{"retract", "move", "reinstate", "up", "pay", "retract"},
+			{"retract", "move", "reinstate", "retract the old id", "up"},
+		},
+	} {
+		for _, history := range histories {
+			t.Run(fmt.Sprint(history), func(t *testing.T) {
+				for _, outage := range []bool{false, true} {
+					c := &claimFeed{feed: newFeed(t), id: "claim", title: innocentLabel, ids: []string{"claim"}}
+					c.do("reload")
+					c.Unreachable = map[uint64]bool{c.record("claim").Content: outage}
+					for _, step := range history {
+						c.do(step)
+					}
+					c.do("pay")
+					for _, added := range []string{"Hail is covered.", "Frost is covered too."} {
+						c.load(c.edition(theft, diagnosis, added))
+						v := c.record(c.id)
+						require.Equal(t, isHeld, v.Retracted || slices.Contains(v.RetractedChunks, 1), "outage: %t", outage)
+					}
+				}
+			})
+		}
 	}
 }

@@ -240,7 +240,8 @@ func (s Service) planPut(
 	}
 	p := s.recall(ctx, stored, ids)
 	put.Debts, put.Revives = p.debts(), p.reinstate(doc.GetChunks())
-	put.Lifted, put.Version.LiftPending = p.lifted, latest.MarkPages > 0 && !stored.marksRead[doc.GetId()]
+	hasUnreadMarks := latest.MarkPages > 0 && !stored.marksRead[doc.GetId()]
+	put.Lifted, put.Version.LiftPending = p.lifted, hasUnreadMarks || p.inDebt && doc.GetReinstate()
 	if !doc.GetReinstate() && !put.Revives {
 		suspects, err := p.suspects(ctx, doc, nil)
 		put.Revives = err != nil || len(suspects) > 0 || p.mayHaveUnmarkedParts(ctx, doc)
