@@ -1,4 +1,5 @@
-"""A retraction uses a `request_id`. While the version store is silent, a revocation with the same id is applied, and not refused.
+"""A retraction uses a `request_id`. While the version store is silent, a revocation with the same id
+is applied, and not refused.
 
 Only the silent store knows the id, and a revocation may not wait for it. CONTROL=1 pauses nothing.
 """

@@ -1,8 +1,8 @@
 """One replica's machine goes back to a snapshot that has its memory, while every other node that has seen a write is
 down. The store loses that write, and goes on hold.
 
-Its disk and its note agree, and the third replica ran on without hearing of the write. To those two, it is a plain crash
-beside dead peers and gateways (store/replica/note_check.go). CONTROL=1 leaves the witnesses running.
+Its disk and its note agree, and the third replica ran on without hearing of the write. To those two, it is a plain
+crash beside dead peers and gateways (store/replica/note_check.go). CONTROL=1 leaves the witnesses running.
 """
 
 import atexit
