@@ -46,11 +46,12 @@ func (d *dater) date(carried int64, wall time.Time, now time.Duration) int64 {
 	if carried == 0 && count == 0 { // a new store's first entries
 		return wall.UnixMicro()
 	}
-	if carried > count-DateTolerance.Microseconds() && carried != 0 { // also if earlier, so that the count can't drift ahead
+	own := min(count, wall.UnixMicro())
+	if carried != 0 && carried > own-DateTolerance.Microseconds() { // also if earlier, so that the count can't stay ahead
 		d.vouched, d.at = carried, now
 		return carried
 	}
-	return max(carried, min(count, wall.UnixMicro()))
+	return own
 }
 
 func (r *Replica) noteTimeFloor() {
