@@ -11,7 +11,7 @@ Three bugs had one cause: something that wasn't there was taken for a fact.
 ## Rejected
 
 - **The periods in each snapshot.** A longer `--keep` would be lost with the site for up to a day, and the shorter one would then prune. In each entry they cost 26 bytes.
-- **An earlier entry's periods, if the last has none.** They may be shorter.
+- **Any earlier entry's periods, if the last has none.** They may be shorter. Taking none at all was too strict, as the test of a damaged last entry showed. So `start` waits until two entries have a change, and one may be passed over.
 - **A flag for auditors' copies** that turns archiving off. Whoever forgets it needs the rule anyway, and `archive stop` before retiring a cluster does the same.
 - **`archive start` alone as the operator's word.** It is also how credentials are renewed, often by a timer.
 

@@ -85,6 +85,20 @@ func TestNoLostObjectShortensTheRetention(t *testing.T) {
 	}
 }
 
+func TestAClaimAfterADamagedEntryKeepsTheRetentionUnlessTwoAreLost(t *testing.T) {
+	ctx, year := t.Context(), archive.Periods{Keep: 8760 * time.Hour}
+	log := fillLog(t, func(uint64) *wire.ArchivePeriods { return periodsToWire(year) })
+	require.NoError(t, log.Delete(ctx, objectName(logFolder, 9)))
+	require.NoError(t, log.write(ctx, logFolder, claimAfter(&wire.ArchiveEntry{Number: 9}, 1)))
+	settled, err := log.settlePeriods(ctx, archive.Periods{}, archive.Periods{})
+	require.NoError(t, err)
+	require.Equal(t, year.Keep, settled.Keep)
+
+	require.NoError(t, log.Delete(ctx, objectName(logFolder, 8)))
+	_, err = log.settlePeriods(ctx, archive.Periods{}, archive.Periods{})
+	require.ErrorContains(t, err, "pass --keep")
+}
+
 func TestAnEarlierReleasesArchiveGetsNoDefaultRetention(t *testing.T) {
 	ctx, none, month := t.Context(), archive.Periods{}, archive.Periods{Keep: 720 * time.Hour}
 	log := fillLog(t, noPeriods)

@@ -123,7 +123,7 @@ func StartArchive(ctx context.Context, s *operator.Session, url, keyFile string,
 		s.Say("These credentials are temporary. Run this command again with new ones before they expire.")
 	}
 	err = log.awaitRestorable(ctx, s, func(head *wire.ArchiveEntry) bool {
-		return hasVersions(at)(head) && (head.Periods == nil || periodsOf(head) == settings.Periods) // a gateway of 0.3.1 gives none
+		return hasVersions(at)(head) && log.hasRecorded(ctx, head, settings.Periods)
 	})
 	if err == nil {
 		s.Say("The gateways keep the archive at %s, with a snapshot every %v, for %v.", log.URL, settings.SnapshotEvery, settings.Keep)

@@ -47,9 +47,9 @@ func (l archiveLog) settlePeriods(ctx context.Context, given, own archive.Period
 
 // savedPeriods returns the archive's latest, or zeros if they are lost. An earlier setting may be shorter, so none stands in.
 func (l archiveLog) savedPeriods(ctx context.Context) (saved archive.Periods, _ error) {
-	head, err := l.head(ctx, nil)
-	if err != nil || head.Periods != nil {
-		return periodsOf(head), err
+	last, err := l.lastWithPeriods(ctx)
+	if err != nil || last.GetPeriods() != nil {
+		return periodsOf(last), err
 	}
 	snapshots, damage, err := l.snapshots(ctx)
 	if err != nil || damage != nil || slices.ContainsFunc(snapshots, func(e *wire.ArchiveEntry) bool { return e.Periods != nil }) {
@@ -67,4 +67,33 @@ func (l archiveLog) savedPeriods(ctx context.Context) (saved archive.Periods, _ 
 	}
 	err = json.Unmarshal(data, &saved)
 	return saved, err
+}
+
+// lastWithPeriods returns the head, unless that is a claim which followed a damaged entry. It then passes over claims
+// and that one entry, which is safe since a change of the periods is in two: see hasRecorded. It may return nil.
+func (l archiveLog) lastWithPeriods(ctx context.Context) (*wire.ArchiveEntry, error) {
+	e, err := l.head(ctx, nil)
+	for mayPass := true; err == nil && e.Periods == nil && e.Kind == wire.ArchiveEntry_KIND_CLAIM && e.Number > 1; {
+		before := e.Number - 1
+		e, err = l.read(ctx, logFolder, before)
+		if isLost(err) && mayPass {
+			mayPass = false
+			e, err = l.read(ctx, logFolder, before-1)
+		}
+		if isLost(err) {
+			return nil, nil
+		}
+	}
+	return e, err
+}
+
+// hasRecorded reports whether neither the head nor the entry before it has other periods, so that the loss of one
+// brings no earlier setting back. A gateway of release 0.3.1 records none.
+func (l archiveLog) hasRecorded(ctx context.Context, head *wire.ArchiveEntry, periods archive.Periods) bool {
+	agrees := func(e *wire.ArchiveEntry) bool { return e.Periods == nil || periodsOf(e) == periods }
+	if !agrees(head) {
+		return false
+	}
+	before, err := l.read(ctx, logFolder, head.Number-1)
+	return isLost(err) || err == nil && agrees(before)
 }
