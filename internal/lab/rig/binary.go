@@ -7,7 +7,9 @@ package rig
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	_ "embed" // for lastFields
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -82,6 +84,26 @@ func BinaryBehind(t testing.TB) string {
 	return buildEdited(t, edit{protocolFile, "const Protocol = ", "-1 + "})
 }
 
+//go:embed last_fields.txt
+var lastFields string
+
+// BinaryOfLastFields is BinaryBehind, but like the last release it refuses a command with a field that has been added since.
+func BinaryOfLastFields(t testing.TB) string {
+	known := map[string]bool{}
+	for line := range strings.Lines(lastFields) {
+		words := strings.Fields(line)
+		known[words[0]] = true
+		for _, number := range words[1:] {
+			known[words[0]+" "+number] = true
+		}
+	}
+	const isNew = `lastFields[string(message.FullName())] && !lastFields[fmt.Sprintf("%s %d", message.FullName(), number)] || `
+	return buildEdited(t,
+		edit{protocolFile, "const Protocol = ", "-1 + "},
+		edit{protocolFile, "ByNumber(number)\n\t\tif ", isNew},
+		edit{protocolFile, "protoreflect\"\n)\n", fmt.Sprintf("var lastFields = %#v\n", known)})
+}
+
 // BinaryAt builds a picket that founds its stores with a protocol older than the last release's, and takes writes under
 // it. Its records are thus that protocol's.
 func BinaryAt(t testing.TB, protocol int) string {
@@ -90,7 +112,7 @@ func BinaryAt(t testing.TB, protocol int) string {
 		edit{replicaFile, "cfg.Protocol = ", fmt.Sprintf("%d - wire.Protocol + ", protocol)})
 }
 
-// An edit puts a term before a value in a file of the source.
+// An edit inserts a term after some text, in a file of the source.
 type edit struct{ file, after, term string }
 
 // buildEdited gives the compiler other copies of some files, so the product has no switch for this.
@@ -101,7 +123,7 @@ func buildEdited(t testing.TB, edits ...edit) string {
 	dir, copies := t.TempDir(), map[string]string{}
 	for _, e := range edits {
 		original, edited := filepath.Join(root, e.file), filepath.Join(dir, filepath.Base(e.file))
-		source, err := os.ReadFile(original)
+		source, err := os.ReadFile(cmp.Or(copies[original], original))
 		require.NoError(t, err)
 		require.Equal(t, 1, bytes.Count(source, []byte(e.after)), "%q in %s", e.after, e.file)
 		require.NoError(t, os.WriteFile(edited, bytes.Replace(source, []byte(e.after), []byte(e.after+e.term), 1), 0o600))
