@@ -35,3 +35,13 @@ migrations keep their assertions. The simulation's earlier build now differs onl
 A copy of 0.3.1 recorded every entry that its state machines applied, in the tests of the stores, writes, SCIM and the importer, and in some of `e2e`. Of 13,983 logs, each cut at
 200 KB, 1,872 are kept: the 357 that each added coverage when taken smallest first, and a random sample. They reach 85% of the statements of both state machines, and replay in 10 s.
 Each digest is that of a replay by 0.3.1, made twice.
+
+## Real upgrades
+
+`picket chaos --upgrade-from` with 0.3.1's binary passed at first, and twice failed as other work of this release arrived. The suite had seen neither failure.
+
+- A new gateway put a new field in every permission command. The field had no effect under protocol 7, but a replica of 0.3.1 stops at any field that it doesn't know.
+  `rig.BinaryBehind` can't show that, since it has today's messages. `rig.BinaryOfLastFields` now refuses what 0.3.1 would, and a test runs the usual writes against it.
+- The rig made every host's bundle with the new build, and a gateway of 0.3.1 can't start from one. The earlier build now makes them, as on a real cluster, and the manual names that limit of going back.
+
+A cluster of 0.3.0 with three replicas of each store was also killed and started with this build. It served reads, refused a revocation with the remedy, and took it after `finalize`.

@@ -26,7 +26,7 @@ An index may lag, so a test must wait before it expects a result. But a test tha
 
 `session.search` does this whenever it has no token, and `texts` and `sees` use it. It costs a second reading, so a test that counts readings calls `searchOnce`.
 It does not wait between a fault and the next `WaitReady`, since the index may then never catch up. Nor does it cover a search by the command line or by plain HTTP.
-[An earlier hunt](bugs/tests-race-with-the-index-and-the-client.md) with a lagging build went through those.
+So 164 tests that search by those ways or beside a fault were run on a build whose shards take each change 300 ms late. One failed, which had asked to wait and given no token.
 
 ## Failures that can be read
 
