@@ -40,10 +40,13 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Stores and clusters
 
+- [A simpler start-up rule, rejected](a-simpler-start-up-rule.md)
 - [What a write and an idle node cost](background-and-messages.md)
 - [Bugs found by the tests against real processes](bugs-e2e.md)
 - [Checking the promises under faults, after zones, the time floor and relayed writes](checking-the-promises-under-faults.md)
+- [Who dates the log](dating-the-log.md)
 - [Telling a dead connection from a slow call](dead-connections.md)
+- [Dropping the gates of earlier releases](dropping-old-gates.md)
 - [Failing disks: one filesystem wrapper, and repair only with the peers' word](failing-disks.md)
 - [A third of the packets](fewer-packets.md)
 - [Hearing the witnesses](hearing-the-witnesses.md)
@@ -70,6 +73,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Permissions
 
+- [A revoked row stays out for 30 days after it has gone](a-revoked-row-waits-thirty-days.md)
 - [What does a sync do with a row that it can't read?](bad-rows.md)
 - [What holds up a store's small writes](bulk-beside-revocations.md)
 - [Only a person or `lift` ends another source's claim](claims-of-sources.md)
@@ -83,6 +87,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [What a stale file closes stays closed to older files](stale-files-that-close.md)
 - [Which file is stale?](stale-files.md)
 - [Who ends a feed's suspension of a user with several names?](suspensions-across-names.md)
+- [Ticks on slow disks](ticks-on-slow-disks.md)
 - [What a revocation waits for](write-path.md)
 
 ## Feeds and moves
@@ -92,6 +97,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Catching up late](catching-up-late.md)
 - [Loads of documents: retracted text, identity and moves](document-loads.md)
 - [Feeds declare their moves](feeds-declare-moves.md)
+- [When a move is late](late-moves.md)
 - [Leads that were traced for 0.3.1](leads-of-0.3.1.md)
 - [Leads about the gateway, feeds and readers](leads-of-the-gateway.md)
 - [Links between versions](links-between-versions.md)
@@ -115,13 +121,17 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Marks of parts, and values during a debt](marks-of-parts.md)
 - [Old editions](old-editions.md)
 - [How often the importer asks, on real histories](rates-of-questions.md)
+- [What a reader would have to guess is left out](readers-do-not-guess.md)
 - [Titles that repeat retracted text](retracted-titles.md)
 - [Retractions as debts, and marks without end](retractions-as-debts.md)
 - [The review queue: one answer undoes what a question added](review-queue.md)
+- [A suspect that can't be loaded yet keeps its suspicion in the register](suspects-that-cannot-be-loaded-yet.md)
 - [Text that may be retracted text](text-in-doubt.md)
+- [Titles "withheld without cause"](titles-withheld-without-cause.md)
 - [Traces of lost writes](traces-of-lost-writes.md)
 - [Four exact rules in place of guesses](traces.md)
 - [What the rules of traces make of earlier releases' guesses](upgrade-to-traces.md)
+- [What an answer to the review queue covers](what-an-answer-covers.md)
 
 ## Reading files
 
@@ -131,6 +141,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Search by words
 
+- [A census of cost](a-census-of-cost.md)
 - [What a search by words costs a gateway: a small gain, and a miss](a-gateways-cost-of-words.md)
 - [Bounds for blocks of rows](bounds-for-blocks.md)
 - [Making counts, sorts and typos cheap](cheap-counts.md)
@@ -164,6 +175,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Vectors with a common mean](centring.md)
 - [What the fixes to leaks cost the main job](cost-of-the-leak-fixes.md)
 - [The embedding endpoint](embedding-endpoint.md)
+- [Vectors that belong to their text and their model](embedding-faithfully.md)
 - [The hashed embedding](embedding.md)
 - [Trying to halve a search on uniform vectors](global-bar.md)
 - [Hybrid search cost far more than its two halves, and waited for the disk in its turn](hybrid-cost.md)
@@ -187,6 +199,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [What churn costs when nobody searches](cost-of-churn.md)
 - [Counts, facets and sorting without a leak](counts-and-sorting.md)
 - [Erasing retracted text in place](erasing-in-place.md)
+- [Erasing a value from a chunk's own metadata](erasing-values-in-chunks.md)
 - [Nodes that are up, and worse than their peers](grey-failures.md)
 - [More threads than cores on an index node](index-threads.md)
 - [The layout](layout.md)
@@ -196,6 +209,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Moving less text, and reading it from a cold disk](moving-text.md)
 - [Scanning what is both near and visible](near-and-visible.md)
 - [Waiting for nothing on a clock](no-clocks.md)
+- [One overlay for patched and withheld values](one-overlay.md)
 - [Probes, and a load balancer's name](probes-and-load-balancers.md)
 - [When an index node may delete content](reclaiming-content.md)
 - [The new shape on the reference cluster](reference-cluster.md)
@@ -234,6 +248,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Backups and recovery
 
+- [The archive acts on nothing that is missing](archive-and-absence.md)
 - [A restore to a time keeps every later restriction, and not only those that still stand](archive-check.md)
 - [The archive: a log of closed pairs, whose next number is the election and the fence](archive.md)
 - [The caps of catch-up](caps-of-catch-up.md)
@@ -250,6 +265,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Verify: freshness without clocks, and the past without the whole state](audit-verify.md)
 - [Bugs found by the final check](bugs-final-check.md)
 - [Explain at an old snapshot](explain-the-past.md)
+- [A catch-up keeps the order of a document's holds and purges](holds-and-purges-keep-their-order-in-a-catch-up.md)
 - [Keeping text for auditors, and erasing it for good](legal-hold-and-purge.md)
 - [What a purge's receipt waits for](receipts-and-unnamed-content.md)
 - [The trail's second copy](trail-second-copy.md)
@@ -279,3 +295,5 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Scripts of the open bugs](scripts-of-open-bugs.md)
 - [The simulation](simulation.md)
 - [A twin for promise 9](twin-of-promise-9.md)
+- [What no system can tell](what-no-system-can-tell.md)
+- [Mending the causes of CI's failures](why-ci-refused.md)

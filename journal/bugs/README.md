@@ -106,6 +106,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A move gave one zone every voter](move-after-repair-gives-zone-every-voter.md)
 - [A new gateway sent fields that old stores lack](new-gateway-sends-fields-that-old-stores-lack.md)
 - [A gateway with an empty disk asked for `upgrade finalize`](new-gateway-serves-under-oldest-protocol.md)
+- [A mirror outlived the odd replica that it came from](odd-replica-outlived-by-a-mirror.md)
 - [One setting undid the others](old-directory-undoes-other-settings.md)
 - [Release 0.2.0 opened upgraded data](old-release-opens-upgraded-data.md)
 - [A wrong leader's clock moves `restore --to` within an outage](outage-and-wrong-leader-move-restore-to.md)
@@ -708,7 +709,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [wall-on-old-id-wedges-store](wall-on-old-id-wedges-store.md)
 - [A wall on one part closed the rest of a split](wall-on-part-closes-rest-of-split.md)
 - [`audit who` missed a renamed file](who-saw-misses-a-renamed-file.md)
-- [A Word box that is placed off the page from its column is served](word-box-off-page-from-column-is-served.md)
+- [A Word box that was placed off the page from its column was served](word-box-off-page-from-column-is-served.md)
 
 ## Imports and review
 
@@ -755,7 +756,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A merge that was named late closed a taker with the same footer](late-named-merge-closes-taker-with-same-footer.md)
 - [A late put served a singly imported file that had been emptied](late-put-serves-emptied-single-file.md)
 - [A late withdrawal removed a file that had returned](late-withdrawal-removes-returned-file.md)
-- [Later files wait beside one that waits](later-files-wait-beside-one-that-waits.md)
+- [Later files waited beside one that waited](later-files-wait-beside-one-that-waits.md)
 - [later-import-revives-overtaken-import](later-import-revives-overtaken-import.md)
 - [load-beside-fingerprinting-serves-retracted-value](load-beside-fingerprinting-serves-retracted-value.md)
 - [A renamed and purged file returned if its trace was lost](lost-trace-lets-purged-file-return.md)
@@ -848,7 +849,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A withheld excerpt returned](withheld-excerpt-returns.md)
 - [withheld-title-served-as-metadata](withheld-title-served-as-metadata.md)
 - [withheld-title-served-in-url](withheld-title-served-in-url.md)
-- [A tracked join in Word can cut a term](word-join-cuts-a-term.md)
+- [A tracked join in Word could cut a term](word-join-cuts-a-term.md)
 - [Word text that was squeezed flat or thin was served](word-squeezed-text-is-served.md)
 - [Transparent letters, and those that a table's style strikes out, were served](word-transparent-text-is-served.md)
 
@@ -918,7 +919,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A raised digit of full size joined its number](pdf-raised-digit-joins-its-number.md)
 - [Red on green was dropped](pdf-red-on-green-is-dropped.md)
 - [Brackets in a PDF's right-to-left text were mirrored](pdf-right-to-left-brackets-are-mirrored.md)
-- [Two rows in one frame of a PDF are served as one](pdf-rows-in-one-frame-are-fused.md)
+- [Two rows in one frame of a PDF were served as one](pdf-rows-in-one-frame-are-fused.md)
 - [A slanting line struck out only part of a clause](pdf-slanted-strike-serves-part-of-clause.md)
 - [A PDF's spaced letters were served one by one](pdf-spaced-letters.md)
 - [pdf-struck-clause-is-served](pdf-struck-clause-is-served.md)
@@ -1097,7 +1098,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A clause beside a wordier cell shed its restrictions](clause-beside-wordier-cell-sheds-restrictions.md)
 - [A clause pasted under a label shed its restrictions](clause-pasted-under-label-sheds-restrictions.md)
 - [A confined key shed another's level under a folder of its own](confined-key-sheds-level-under-own-folder.md)
-- [An empty replacement sheds a retraction](empty-replacement-sheds-retraction.md)
+- [An empty replacement shed a retraction](empty-replacement-sheds-retraction.md)
 - [A locked file that moved with its folder shed its own end](locked-file-sheds-end.md)
 - [Many keys of metadata took memory that no lane counted](metadata-keys-are-not-charged.md)
 - [A note after the word "building" shed an expiry](note-after-word-building-sheds-expiry.md)
@@ -1344,6 +1345,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [The console's preview of a move said that nobody would gain](console-preview-keeps-walls.md)
 - [A release in the console said "nothing was done" after it had lifted a retraction](console-release-is-half-done.md)
 - [A tab that showed the sign-in form was still signed in](console-reload-seems-signed-out.md)
+- [The console said more, or less, than had happened](console-says-what-it-did.md)
 - [Signing out left results on the screen](console-sign-out-waits.md)
 - [Small untruths of the console](console-small-untruths.md)
 - [A test of the console failed on a host whose disk was 80% full](console-test-needs-an-empty-disk.md)
