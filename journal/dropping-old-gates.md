@@ -45,3 +45,6 @@ Each digest is that of a replay by 0.3.1, made twice.
 - The rig made every host's bundle with the new build, and a gateway of 0.3.1 can't start from one. The earlier build now makes them, as on a real cluster, and the manual names that limit of going back.
 
 A cluster of 0.3.0 with three replicas of each store was also killed and started with this build. It served reads, refused a revocation with the remedy, and took it after `finalize`.
+
+With both mended, a run with every fault got through the upgrade. It failed minutes later, for a cause that I did not find: just after a gateway had lost its disk, one `WhoSaw` listed five of
+its responses with snapshots that the checker didn't accept. In the one that I compared, only the signature differed. The secret had been rotated earlier.
