@@ -24,6 +24,9 @@ The other way to make them agree was to narrow the answer to the holder's own ro
 
 A release is refused if the key has been shown some of what it would lift, and not all. A key that has never listed the thing has read nothing that could be stale, so its release is its own word.
 
+The restrictions' times weren't enough. In a review with real imports, more text came to a listed file, from the same giver or from a second with the same wall. That
+added no restriction, so the release opened text that nobody had been shown. A pair's record now says when it last gained evidence, and that time counts too.
+
 Its limits: people who share a key share its last look, and `--seen` is for them. A restriction whose entry is dated before the newest one that was listed counts as shown, which needs the two writes and the
 listing to fall within the clocks' half second. The note is housekeeping, so a listing succeeds even if the note can't be written.
 

@@ -555,6 +555,8 @@ type PairRecord struct {
 	ReleasedGiver uint64 `protobuf:"varint,6,opt,name=released_giver,json=releasedGiver,proto3" json:"released_giver,omitempty"`
 	ReleasedTaker uint64 `protobuf:"varint,8,opt,name=released_taker,json=releasedTaker,proto3" json:"released_taker,omitempty"`
 	ReleasedAt    uint64 `protobuf:"varint,7,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
+	// When the suspicion was opened or last gained evidence, in microseconds since 1970. It is 0 before protocol 8.
+	GrewAt        int64 `protobuf:"varint,9,opt,name=grew_at,json=grewAt,proto3" json:"grew_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +643,13 @@ func (x *PairRecord) GetReleasedTaker() uint64 {
 func (x *PairRecord) GetReleasedAt() uint64 {
 	if x != nil {
 		return x.ReleasedAt
+	}
+	return 0
+}
+
+func (x *PairRecord) GetGrewAt() int64 {
+	if x != nil {
+		return x.GrewAt
 	}
 	return 0
 }
@@ -806,7 +815,7 @@ const file_picket_wire_review_proto_rawDesc = "" +
 	"\x12ProvisionalVersion\x12<\n" +
 	"\frestrictions\x18\x01 \x03(\v2\x18.picket.wire.RestrictionR\frestrictions\x12#\n" +
 	"\rexpiry_source\x18\x02 \x01(\tR\fexpirySource\x12)\n" +
-	"\x10expiry_shortened\x18\x03 \x01(\bR\x0fexpiryShortened\"\xfd\x01\n" +
+	"\x10expiry_shortened\x18\x03 \x01(\bR\x0fexpiryShortened\"\x96\x02\n" +
 	"\n" +
 	"PairRecord\x12\x1c\n" +
 	"\tsuspicion\x18\x01 \x01(\fR\tsuspicion\x12\x18\n" +
@@ -817,7 +826,8 @@ const file_picket_wire_review_proto_rawDesc = "" +
 	"\x0ereleased_giver\x18\x06 \x01(\x04R\rreleasedGiver\x12%\n" +
 	"\x0ereleased_taker\x18\b \x01(\x04R\rreleasedTaker\x12\x1f\n" +
 	"\vreleased_at\x18\a \x01(\x04R\n" +
-	"releasedAt\"\xdf\x01\n" +
+	"releasedAt\x12\x17\n" +
+	"\agrew_at\x18\t \x01(\x03R\x06grewAt\"\xdf\x01\n" +
 	"\x06Answer\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\bR\arelease\x12$\n" +
 	"\x04hops\x18\x02 \x03(\v2\x10.picket.wire.HopR\x04hops\x12\x18\n" +

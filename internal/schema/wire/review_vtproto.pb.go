@@ -395,6 +395,11 @@ func (m *PairRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GrewAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrewAt))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.ReleasedTaker != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedTaker))
 		i--
@@ -716,6 +721,9 @@ func (m *PairRecord) SizeVT() (n int) {
 	}
 	if m.ReleasedTaker != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedTaker))
+	}
+	if m.GrewAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GrewAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1828,6 +1836,25 @@ func (m *PairRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReleasedTaker |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrewAt", wireType)
+			}
+			m.GrewAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrewAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -37,6 +37,15 @@ func evidenceOf(s *picketv1.Suspicion) (evidence []uint64) {
 	return evidence
 }
 
+// HasMoreEvidence reports whether a suspicion goes by anything that an earlier one didn't.
+func HasMoreEvidence(s, earlier *picketv1.Suspicion) bool {
+	known := slices.Sorted(slices.Values(evidenceOf(earlier)))
+	return slices.ContainsFunc(evidenceOf(s), func(hash uint64) bool {
+		_, isKnown := slices.BinarySearch(known, hash)
+		return !isKnown
+	})
+}
+
 // VerdictOn returns the answer that covers all of a suspicion's evidence, if any does.
 func VerdictOn(record *wire.PairRecord, s *picketv1.Suspicion) picketv1.Verdict {
 	isIn := func(answered []uint64, hash uint64) bool {

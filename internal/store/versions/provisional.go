@@ -167,7 +167,7 @@ func (w *writer) beginReview(cmd *wire.VersionCommand) *review {
 	}
 	for i, s := range r.suspicions {
 		if s.Reason != picketv1.Suspicion_REASON_OLD_ID {
-			r.verdicts[i] = uint32(w.ask(s))
+			r.verdicts[i] = uint32(w.askAt(s, cmd.Time))
 			r.noteQuestion(s, picketv1.Verdict(r.verdicts[i]))
 		}
 	}

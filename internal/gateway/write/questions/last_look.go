@@ -18,9 +18,10 @@ import (
 )
 
 // A release that names no state is held to what its credential was last shown, at any gateway. If the credential has seen
-// some of the restrictions that the release would lift, it must have seen them all. See journal/what-an-answer-covers.md.
+// some of the restrictions that the release would lift, it must have seen them all, and all their evidence.
+// See journal/what-an-answer-covers.md.
 
-// A lastLook has, for each name that a credential has listed, the time of the queue's newest restriction then. The empty
+// A lastLook has, for each name that a credential has listed, the time of the newest restriction or evidence then. The empty
 // name stands for the whole queue. This is a stored format.
 type lastLook map[string]int64
 
@@ -50,6 +51,9 @@ func (s Service) noteLook(ctx context.Context, q *queue, name string) error {
 	for _, e := range q.entries {
 		newest = max(newest, e.Since)
 	}
+	for _, at := range q.grewAt {
+		newest = max(newest, at)
+	}
 	if err != nil || newest <= max(look[""], look[name]) {
 		return err
 	}
@@ -67,13 +71,13 @@ func (s Service) noteLook(ctx context.Context, q *queue, name string) error {
 	return err
 }
 
-// hasShown reports whether a listing had a restriction, which came by a path.
-func (l lastLook) hasShown(e entry, path []provisional.Hop) bool {
+// hasShown reports whether a listing had what came by a path at some time.
+func (l lastLook) hasShown(path []provisional.Hop, at int64) bool {
 	newest := l[""]
 	for _, hop := range path {
 		newest = max(newest, l[hop.Taker], l[nameOfHop(hop)])
 	}
-	return newest > 0 && e.Since <= newest
+	return newest > 0 && at <= newest
 }
 
 // checkLastLook refuses a release of more than its credential was shown.
@@ -89,16 +93,18 @@ func (s Service) checkLastLook(ctx context.Context, q *queue, answer *wire.Answe
 	var hasSeenSome bool
 	var unseen []string
 	for e, path := range q.pathsOver(hops) {
-		switch {
-		case look.hasShown(e, path):
-			hasSeenSome = true
-		case e.inEffect && !q.moved[e.object]:
+		latest := e.Since
+		for _, hop := range path {
+			latest = max(latest, q.grewAt[hop])
+		}
+		hasSeenSome = hasSeenSome || look.hasShown(path, e.Since)
+		if !look.hasShown(path, latest) && e.inEffect && !q.moved[e.object] {
 			unseen = append(unseen, strconv.Quote(e.object))
 		}
 	}
 	if !hasSeenSome || len(unseen) == 0 {
 		return nil
 	}
-	return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "the release would also lift restrictions of %s that have come "+
+	return refusal.New(connect.CodeFailedPrecondition, refusal.Conflict, "the release would also lift restrictions of %s that have come or grown "+
 		"since this key listed %q, so nothing was done; look at it again with picket review %[2]q", refusal.List(distinct(unseen)), answer.Name)
 }

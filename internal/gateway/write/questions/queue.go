@@ -30,6 +30,8 @@ type queue struct {
 	// byHop has the entries that have come over each hop, and hopsInto those hops by their takers.
 	byHop    map[provisional.Hop][]entry
 	hopsInto map[string][]provisional.Hop
+	// grewAt says when each hop last gained evidence, for those whose suspicions have been read.
+	grewAt map[provisional.Hop]int64
 }
 
 // An entry is one restriction of one document or folder.
@@ -46,7 +48,7 @@ type entry struct {
 }
 
 func (s Service) readQueue(ctx context.Context) (*queue, error) {
-	q := &queue{moved: map[string]bool{}, renamedFrom: map[string][]string{}}
+	q := &queue{moved: map[string]bool{}, renamedFrom: map[string][]string{}, grewAt: map[provisional.Hop]int64{}}
 	pins := map[string][]entry{} // the guesses in each
 	note := func(key, pin []byte) (err error) {
 		pins[string(key)], err = guessIn(key, pin)
@@ -284,7 +286,7 @@ func (e entry) addTo(held *picketv1.HeldItem) {
 }
 
 // addSuspicions replaces those that were asked with what the version store has of them.
-func (s Service) addSuspicions(ctx context.Context, questions []*picketv1.Question) error {
+func (s Service) addSuspicions(ctx context.Context, q *queue, questions []*picketv1.Question) error {
 	asked := map[string][]*picketv1.HeldItem{}
 	for _, question := range questions {
 		for _, held := range question.Held {
@@ -305,6 +307,7 @@ func (s Service) addSuspicions(ctx context.Context, questions []*picketv1.Questi
 			record, suspicion := &wire.PairRecord{}, &picketv1.Suspicion{}
 			err = cmp.Or(err, record.UnmarshalVT(op.Value), suspicion.UnmarshalVT(record.Suspicion))
 			slices.SortStableFunc(suspicion.Traces, func(a, b *picketv1.SharedTrace) int { return cmp.Compare(a.Files, b.Files) })
+			q.grewAt[provisional.HopFor(suspicion)] = record.GrewAt
 			for _, held := range asked[string(op.Key)] {
 				held.Suspicion = suspicion
 			}

@@ -91,6 +91,33 @@ func TestAReleaseLiftsNoWallThatCameAfterItsListing(t *testing.T) {
 	}
 }
 
+// A person reads the question about a file. More text then comes to that file, under the wall that it has already.
+func TestAReleaseOpensNoTextThatCameAfterItsListing(t *testing.T) {
+	for story, more := range map[string]func(*cluster){
+		"from the same giver": func(c *cluster) { c.ask(suspicion("doc:hr", "doc:a", 2)) },
+		"from another":        func(c *cluster) { c.suspect("doc:pay", "doc:a") },
+	} {
+		for name, look := range releasesOfOne {
+			t.Run(story+", "+name, func(t *testing.T) {
+				c := newCluster(t)
+				c.write("", "doc:hr blocked user:ana", "doc:pay blocked user:ana")
+				c.suspect("doc:hr", "doc:a")
+				stale := look(c)
+				more(c)
+				if _, err := c.AnswerQuestion(t.Context(), stale); stale.Holder == "" || err != nil { // a row answers one giver
+					require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err))
+				}
+				c.has("doc:a", "blocked user:ana")
+
+				c.list()
+				more(c) // the next import finds nothing new
+				c.answer("doc:a", release)
+				c.has("doc:a")
+			})
+		}
+	}
+}
+
 func TestAReleaseUnderAnOldNameSaysThatTheFileHasMoved(t *testing.T) {
 	c := newCluster(t)
 	c.load(&picketv1.Document{Id: "a"}, clause)

@@ -102,7 +102,7 @@ func (s Service) ListQuestions(ctx context.Context, req *picketv1.ListQuestionsR
 		resp.Questions = nil
 		return resp, nil
 	}
-	if err := s.addSuspicions(ctx, resp.Questions); err != nil {
+	if err := s.addSuspicions(ctx, q, resp.Questions); err != nil {
 		return nil, err
 	}
 	if state := q.setStates(resp.Questions); req.Name != "" {
@@ -193,7 +193,7 @@ func (s Service) findAnswered(ctx context.Context, req *picketv1.AnswerQuestionR
 	} else if open, answer, err = q.answerForHolder(req.Name, req.Holder); err != nil {
 		return nil, nil, err
 	}
-	if err := s.addSuspicions(ctx, open); err != nil {
+	if err := s.addSuspicions(ctx, q, open); err != nil {
 		return nil, nil, err
 	}
 	if req.ExpectedState != "" && len(open) == 0 {
