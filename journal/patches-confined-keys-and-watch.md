@@ -1,5 +1,7 @@
 # Patches, confined keys and watch
 
+*Outdated for keys: they are now [confined by prefix alone](keys-by-prefix.md).*
+
 ## A patch is a new version
 
 | option | verdict |

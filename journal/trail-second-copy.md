@@ -1,5 +1,7 @@
 # The trail's second copy
 
+*Outdated: [a response now waits for its copy](trail-waits-for-its-copy.md).*
+
 **Problem.** A gateway that could not anchor served on for 30 s, and then lost its disk. About 250 showings vanished,
 `audit who` said that nobody had seen the document, and `audit verify` passed.
 

@@ -1,5 +1,7 @@
 # A confined key confirms a guess at another's file
 
+*Outdated: ended by [keys that are confined by prefix](../keys-by-prefix.md).*
+
 Open for files.
 
 **Found by** an independent check of keys, run by a model. `DescribeDocuments` gives a confined key the hashes of any document's sentences, which it can compare with those of guesses.

@@ -1,5 +1,7 @@
 # Text that crosses a confined key's root waits for another key
 
+*Outdated: ended by [keys that are confined by prefix](../keys-by-prefix.md).*
+
 Open, and only read, with no attempt at a fix.
 
 **Found by** an independent check of confined keys, run by a model. A sentence left the key's file for another root's, and the key's import left its file as it was stored.

@@ -1,5 +1,7 @@
 # A folder key's write in flight outruns a move
 
+*Outdated: ended by [keys that are confined by prefix](../keys-by-prefix.md).*
+
 Open. One fix was built and dropped.
 
 **Found by** an independent check of confined keys, run by a model. An expiry that was delayed on its way to the version store landed after the document had been moved out.

@@ -1,5 +1,7 @@
 # A removed gateway's key passes for the load balancer
 
+*Outdated: mended by [what a bundle holds](../what-a-bundle-holds.md).*
+
 - **Found by:** An independent check of membership and repair, run by a model.
 - **How it showed:** A client sent the new admin key to its holder.
 - **Cause:** Every gateway's API certificate has the balancer's name, and clients have only the CA's certificate.

@@ -121,9 +121,10 @@ func (f *feeder) report(copied progress) {
 func (f *feeder) finishSegment(finished trail.Segment) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	kept, extra := f.keeperRank, keeperRank{}
+	kept := f.keeperRank
 	if other, ok := f.whole[f.segment]; ok && other.name != f.name && f.feederOf(other.name) != nil {
-		if extra = other; other.compare(kept) < 0 {
+		extra := other
+		if other.compare(kept) < 0 {
 			kept, extra = other, kept
 		}
 		go f.prune(extra.name, finished)
