@@ -50,7 +50,7 @@ func TestAConfinedKeyImportsNoFiles(t *testing.T) {
 	})
 }
 
-// A document is split, and a person files one part in another's folder. The key goes on editing the rest, and moves it.
+// A document is split, and a person files one part in another's folder. The key gives the rest its footer back, and moves it.
 func TestAConfinedFeedSplitsAndMovesItsDocuments(t *testing.T) {
 	withConfinedKey(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
 		const (
@@ -75,8 +75,8 @@ func TestAConfinedFeedSplitsAndMovesItsDocuments(t *testing.T) {
 		require.Nil(t, admin.get("bo", "marine/b"))
 
 		admin.permit("doc:marine/b parent folder:legal")
-		night(line("marine/a", split, rest, `{"text": "Storm damage to a fence is not covered at all."}`))
-		require.Contains(t, admin.get("ana", "marine/a").String(), "Storm")
+		night(line("marine/a", split, rest, footer))
+		require.Contains(t, admin.get("ana", "marine/a").String(), "authorised")
 		night(line("marine/c", `"moved_from": ["marine/a"], "moved_at": "2026-01-03T02:00:00Z", `, rest))
 		require.NotNil(t, admin.get("ana", "marine/c"))
 		require.Nil(t, admin.get("bo", "marine/c"))

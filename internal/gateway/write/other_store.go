@@ -44,10 +44,10 @@ func (w *write) idCheck(ctx context.Context) *store.IDCheck {
 }
 
 // onlyOpens reports whether a request can close nothing, whatever the store holds. Only such a write may wait for the
-// other store. A membership or a parent may bring walls, and a put replaces text.
+// other store. A membership or a parent may bring walls, and a put replaces text. A load saves its note before its restrictions.
 func onlyOpens(req writeRequest) bool {
 	permissions, ok := req.(*picketv1.WritePermissionsRequest)
-	return ok && !slices.ContainsFunc(permissions.Changes, func(change *picketv1.PermissionChange) bool {
+	return ok && len(permissions.SourceNote) == 0 && !slices.ContainsFunc(permissions.Changes, func(change *picketv1.PermissionChange) bool {
 		grants := change.GetAdd().GetRelation() == "viewer" && change.GetAdd().GetUntil() == nil
 		lifts := slices.Contains([]string{"blocked", "requires", "inherit"}, change.GetRemove().GetRelation())
 		return !grants && !lifts && change.GetResume() == ""
