@@ -79,7 +79,13 @@ func (d *Diff) Plan(stored []string) Plan {
 		hold, lift = append(hold, Step{Rule: r}), append(lift, Step{Rule: r, Remove: true})
 	}
 	var phases phaser
-	closeSteps := [][]Step{phases.of(closing), hold, leaving}
+	firstPlaces, departures := d.announce(moves)
+	for _, s := range slices.Concat(firstPlaces, departures) {
+		lift = append(lift, Step{Rule: s.Rule, Remove: true})
+	}
+	// A departure has the load's ends and revocations, and the viewers and members that the load only lacks.
+	lacking, closing := split(closing, func(s Step) bool { return s.Missing && len(departures) > 0 })
+	closeSteps := [][]Step{phases.of(firstPlaces), phases.of(closing), phases.of(departures), phases.of(lacking), hold, leaving}
 	for _, sameDepth := range d.byDepth(moves) {
 		closeSteps = append(closeSteps, phases.of(sameDepth))
 	}

@@ -32,10 +32,13 @@ const (
 	// unless there is no grant.
 	ViewerEnd
 	MemberEnd
+	// Departure is in no file. Its row is listed for a revocation or an end that holds for things which have moved.
+	Departure
 )
 
 var relationNames = []string{
 	"member", "viewer", "blocked", "parent", "level", "suspended", "known", "requires", "inherit", keys.ViewerUntil, keys.MemberUntil,
+	keys.DepartureRelation,
 }
 
 func (r Relation) String() string { return relationNames[r] }

@@ -53,6 +53,9 @@ func (w Wish) Why() string {
 	case picketv1.HeldChange_REASON_LOWER_LEVEL:
 		return "the level is lower"
 	case picketv1.HeldChange_REASON_KEPT:
+		if w.Relation == Departure {
+			return "this revocation or end still holds for what has moved"
+		}
 		return "kept from a group or folder"
 	case picketv1.HeldChange_REASON_NO_RIGHT:
 		return "the key lacks the scope lift"

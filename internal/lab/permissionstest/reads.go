@@ -8,13 +8,16 @@ import (
 )
 
 // Rules is a listing of permissions. It answers who reads what naively, by the contract's words, and shares no code with the store.
-type Rules []*picketv1.PermissionChange
+type Rules struct {
+	rows []*picketv1.PermissionChange
+	departures
+}
 
 // Rules returns those that the store has now.
 func (s *Store) Rules() Rules {
 	page, err := s.ListPermissions(s.t.Context(), &picketv1.ListPermissionsRequest{})
 	require.NoError(s.t, err)
-	return page.Permissions
+	return Rules{page.Permissions, s.departures()}
 }
 
 // Reads reports whether a user may read a document at a time, which is in microseconds. Names are written "type:id".
@@ -28,8 +31,12 @@ func (r Rules) Reads(user, doc string, at int64) bool {
 		if r.level(object) > r.level(user) {
 			return false
 		}
-		parent, passesOn := "", inherits
-		for _, change := range r {
+		isKeptOut := r.keepOut(object, walled, granted, at)
+		if isKeptOut && object == doc {
+			return false
+		}
+		parent, passesOn := "", inherits && !isKeptOut
+		for _, change := range r.rows {
 			switch row := change.GetAdd(); {
 			case row.GetObject() != object:
 			case row.Relation == "blocked" && walled[row.Subject], row.Relation == "requires" && !granted[row.Subject]:
@@ -54,7 +61,7 @@ func (r Rules) groupsOf(user string, at int64) (walled, granted map[string]bool)
 	walled, granted = map[string]bool{user: true}, map[string]bool{user: true}
 	for found := 0; found < len(walled)+len(granted); {
 		found = len(walled) + len(granted)
-		for _, change := range r {
+		for _, change := range r.rows {
 			row := change.GetAdd()
 			if walled[row.GetSubject()] && (row.Relation == "member" || row.Relation == keys.MemberWalls) {
 				walled[row.Object] = true
@@ -72,7 +79,7 @@ func hasEnded(grant *picketv1.Relationship, at int64) bool {
 }
 
 func (r Rules) level(name string) uint32 {
-	for _, change := range r {
+	for _, change := range r.rows {
 		if change.GetSetLevel().GetObject() == name {
 			return change.GetSetLevel().GetLevel()
 		}
@@ -81,7 +88,7 @@ func (r Rules) level(name string) uint32 {
 }
 
 func (r Rules) isSuspended(user string) bool {
-	for _, change := range r {
+	for _, change := range r.rows {
 		if change.GetSuspend() == user {
 			return true
 		}

@@ -154,6 +154,9 @@ func checkChange(change *picketv1.PermissionChange) error {
 		}
 		return cmp.Or(checkRelationship(c.Add), checkEnd(c.Add), checkSpelling(c.Add.GetObject(), c.Add.GetSubject()))
 	case *picketv1.PermissionChange_Remove:
+		if c.Remove.GetRelation() == keys.DepartureRelation {
+			return checkDeparture(c.Remove)
+		}
 		return checkRelationship(c.Remove)
 	case *picketv1.PermissionChange_SetLevel:
 		return checkLevel(c.SetLevel)
@@ -188,6 +191,15 @@ func checkRelationship(r *picketv1.Relationship) error {
 	return checkKnown(r)
 }
 
+// checkDeparture is for the removal of a row that picket lift lists. None can be added.
+func checkDeparture(r *picketv1.Relationship) error {
+	var subjectErr error
+	if !keys.IsFrozenName(r.GetSubject()) {
+		subjectErr = checkName("subject", r.GetSubject(), principals)
+	}
+	return cmp.Or(checkName("object", r.GetObject(), resources), subjectErr, checkKnown(r))
+}
+
 // checkEnd is for a relationship that is added.
 func checkEnd(r *picketv1.Relationship) error {
 	switch until := r.GetUntil(); {
@@ -215,6 +227,12 @@ func UnderProtocol(req *picketv1.WritePermissionsRequest, protocol uint32) error
 	}
 	if protocol < wire.RulesProtocol && slices.ContainsFunc(req.GetChanges(), isFeedsMove) {
 		return feedmoves.UnfinalizedError()
+	}
+	isDeparture := func(change *picketv1.PermissionChange) bool {
+		return change.GetRemove().GetRelation() == keys.DepartureRelation
+	}
+	if protocol < wire.RulesProtocol && slices.ContainsFunc(req.GetChanges(), isDeparture) {
+		return refusal.New(connect.CodeFailedPrecondition, refusal.NotUpgraded, "departures need every node to be upgraded: run picket upgrade finalize")
 	}
 	hasLimit := func(change *picketv1.PermissionChange) bool {
 		r := cmp.Or(change.GetAdd(), change.GetRemove())

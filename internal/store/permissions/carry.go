@@ -56,7 +56,7 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 		return changed
 	}
 	withheld, isAsked := w.withholdLeaver(c, heard)
-	return w.judgeCopy(c, isAsked, source) || withheld || changed
+	return w.followCopy(notedCopy{c, heard, isAsked}, source) || withheld || changed
 }
 
 // copyForGood writes the old id's restrictions into the new id's own slots.
@@ -147,6 +147,9 @@ func (w *writer) notePin(key []byte) {
 
 // carry closes a name at least as far as the restrictions closed theirs.
 func (w *writer) carry(r restrictions, to, source string) (changed bool) {
+	if w.departer != nil && isPrincipal(to) {
+		w.departer.renames[to] = append(w.departer.renames[to], r.name)
+	}
 	for _, s := range r.own {
 		key := s.keyAt(to)
 		if s.fact.Relation == keys.Parent && !w.protocol3 {

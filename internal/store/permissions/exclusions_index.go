@@ -133,7 +133,9 @@ func (w *writer) updateIndex(before, after *slot) {
 	if !w.comparesEnds() {
 		return
 	}
-	w.noteNewcomer(before, after)
+	if w.departer == nil || w.isUsed(originKeys) {
+		w.noteNewcomer(before, after)
+	}
 	w.stopAwaiting(before, after)
 	switch {
 	case after.excludes() && !before.excludes():

@@ -203,7 +203,7 @@ func (w *writer) restrictInPlace(s *slot, wanted []byte, source string) {
 	w.noteUnknownLevel(object)
 	w.keep(object, w.restrictionsLost(object, w.tree.folder(wanted), w.tree.folder(s.target)), source)
 	w.noteKeptLevels(object, w.tree.folder(wanted), w.tree.folder(s.target))
-	w.judgeAsIfIn(object, w.tree.folder(wanted), nil, source)
+	w.keepEndsOf(object, w.tree.folder(wanted), nil, source)
 }
 
 // inherited is the restrictions that folders pass down.

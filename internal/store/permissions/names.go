@@ -35,7 +35,7 @@ func restrictedAtOnce(change *picketv1.PermissionChange) []string {
 }
 
 func namesIn(r *picketv1.Relationship) []string {
-	if r.Relation == "inherit" {
+	if r.Relation == "inherit" || r.Relation == keys.DepartureRelation {
 		return []string{r.Object}
 	}
 	return []string{r.Object, r.Subject}

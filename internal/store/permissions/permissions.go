@@ -51,7 +51,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err == nil && req.ExportId != "" {
 		overtaken, err = followExport(tx, &req)
 	}
-	if err != nil || len(req.Changes) == 0 && cmd.Answer == nil && !hasLateMoves(&cmd) {
+	if err != nil || len(req.Changes) == 0 && cmd.Answer == nil && !hasLateMoves(&cmd) && !givesDepartures(&cmd) {
 		return nil, err
 	}
 	k := newRecords(tx, cmd.KnownDocuments)
@@ -78,7 +78,7 @@ func checkAllowed(tx store.Txn, cmd *wire.PermissionCommand, req *picketv1.Write
 	if err := validate.UnderProtocol(req, tx.Protocol()); err != nil {
 		return err
 	}
-	if hasLateMoves(cmd) && tx.Protocol() < keys.ReadersProtocol {
+	if hasLateMoves(cmd) && tx.Protocol() < keys.ReadersProtocol || givesDepartures(cmd) && tx.Protocol() < wire.RulesProtocol {
 		return refusal.New(connect.CodeFailedPrecondition, refusal.NotUpgraded, "this needs every node to be upgraded: run picket upgrade finalize")
 	}
 	if req.Authoritative && !cmd.MayLift {
@@ -114,8 +114,9 @@ type writer struct {
 	// copying is the copy whose new id is being closed, if any.
 	copying *picketv1.CopyRestrictions
 
-	tree  *tree
-	walls *wallIndex
+	tree     *tree
+	walls    *wallIndex
+	departer *departer
 	// wallsLeft counts the walls of the groups and folders that have been left, and leavers has what left them.
 	wallsLeft int
 	leavers   map[string]bool
@@ -158,6 +159,9 @@ func (w *writer) write(cmd *wire.PermissionCommand) ([]byte, error) {
 	w.walls = openIndexes(w.records)
 	w.indexOlderExclusions(indexStep)
 	w.leavers, w.closings, w.shed = map[string]bool{}, map[string][]keys.Fact{}, map[string]bool{}
+	if w.departer = newDeparter(w); w.departer != nil {
+		w.departer.begin()
+	}
 	w.prefetch(w.req.Changes)
 	for _, change := range w.req.Changes {
 		if c := change.GetCopyRestrictions(); c.GetProvisional() {
@@ -188,6 +192,9 @@ func (w *writer) write(cmd *wire.PermissionCommand) ([]byte, error) {
 	w.judgeTransitsAgain()
 	w.noteAwaitedGrants()
 	w.wallNewNames()
+	if w.departer != nil {
+		w.departer.finish(cmd, result.Changed)
+	}
 	w.tree.save()
 	if w.req.CheckEffect {
 		w.details.StillAllowed = w.stillAllowed(w.req.Changes[0].GetRemove())
@@ -208,6 +215,11 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	source := w.sourceOf(change)
 	if c := change.GetCopyRestrictions(); c != nil {
 		return w.copyRestrictions(c, source)
+	}
+	if r := change.GetRemove(); w.departer != nil && r.GetRelation() == keys.DepartureRelation {
+		if changed, isDone := w.departer.applyRemoval(r, source); isDone {
+			return changed
+		}
 	}
 	w.checkNames(change)
 	key, target, _ := factOf(change)
@@ -304,12 +316,13 @@ func (w *writer) save(before, after *slot, source string) (saved bool) {
 	case relation == keys.Parent:
 		w.guardLostGrants(before, after, source)
 		w.move(before, after, source)
-		w.judgeMove(before, after, source)
+		w.followMove(before, after, source)
 	case relation == keys.MemberOf:
 		w.changeMembership(before, after, source)
 	default:
-		if w.store(before, after); before.isTempWall() && !after.present {
-			w.judgeBehindTempWall(after.fact.Name(), source)
+		w.store(before, after)
+		if before.isTempWall() {
+			w.followTempWall(after, source)
 		}
 	}
 	if relation := after.fact.Relation; relation.IsEnd() || after.grants() && !after.fact.Restricts() && (relation != keys.Parent || !isDocument(after.fact.Name())) {

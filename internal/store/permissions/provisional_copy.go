@@ -293,6 +293,6 @@ func (w *writer) forwardParentProvisionally(before, after *slot, e edit, to plac
 	case !e.present && !e.missing && !after.present && isMoved:
 		return w.restrict(parentKey(to.name), provisional.With(withheldOutside(nil), paths))
 	}
-	changed = e.present && w.judgeAsIfIn(to.name, w.tree.folder(e.target), paths, e.source) || changed
+	changed = e.present && w.keepEndsOf(to.name, w.tree.folder(e.target), paths, e.source) || changed
 	return e.present && w.restrictAsIfIn(to.name, w.tree.folder(e.target), paths) || changed
 }

@@ -186,6 +186,8 @@ func relationshipKey(r *picketv1.Relationship) (key, target []byte) {
 		return keys.FactKey(r.Object, keys.Requires, r.Subject), nil
 	case "inherit":
 		return noInheritKey(r.Object), nil
+	case keys.DepartureRelation:
+		return keys.FactKey(r.Object, keys.Departure, r.Subject), nil
 	case keys.ViewerUntil:
 		return keys.FactKey(r.Object, keys.ViewerEnd, r.Subject), endValue(r)
 	case keys.MemberUntil:
@@ -195,6 +197,8 @@ func relationshipKey(r *picketv1.Relationship) (key, target []byte) {
 }
 
 func isDocument(name string) bool { return strings.HasPrefix(name, "doc:") }
+
+func isFolder(name string) bool { return strings.HasPrefix(name, "folder:") }
 
 func isUser(name string) bool { return strings.HasPrefix(name, "user:") }
 

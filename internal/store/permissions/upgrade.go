@@ -2,8 +2,10 @@ package permissions
 
 import (
 	"bytes"
+	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/state"
 )
 
@@ -17,6 +19,10 @@ func (Machine) NeedsUpgrade(view *state.View) (bool, error) {
 	found, err := view.Get(append([][]byte{built, named}, upgradeWaitsFor...), nil)
 	if err != nil {
 		return false, err
+	}
+	isWaiting := slices.ContainsFunc(found, func(op *wire.Op) bool { return keys.BucketOf(op.Key) == keys.Control })
+	if has, err := hasOrigins(view); err != nil || has && !isWaiting {
+		return has, err
 	}
 	subject := keys.Seen
 	for _, op := range found {
@@ -40,6 +46,9 @@ func (Machine) Upgrade(tx state.Txn) error {
 		if k.has(key) {
 			return k.err
 		}
+	}
+	if upgradeOrigins(k) {
+		return k.err
 	}
 	if built, _ := k.get(keys.Derived.Key(builtKey)); len(built) > 0 && keys.BucketOf(built) > keys.Folders && tx.Protocol() >= 4 {
 		return upgradeNames(tx)

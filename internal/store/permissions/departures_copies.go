@@ -1,0 +1,136 @@
+package permissions
+
+import (
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/provisional"
+)
+
+// A load sends each copy to a new id twice: before its rows, and once the new id is in its folder. The old path is
+// frozen at the first. An import of files has other ways to deal with some revocations, and says which only at the second,
+// so its departures wait for that. The departures that the old id has already are carried as any restriction is.
+
+// These, an old id and a new one, in the bucket keys.Derived, hold a wire.Leaving. The digit is the format's version.
+const copiedPrefix, suspectedPrefix = "Copied1/", "Suspected1/"
+
+type notedCopy struct {
+	*picketv1.CopyRestrictions
+	heard hearing
+	// isAsked says that the folders' revocations have become questions, whose release must leave nothing behind.
+	isAsked bool
+}
+
+// departToNewID takes the departures that objects have been given in this request, and adds to them.
+func (d *departer) departToNewID(c notedCopy, fresh map[string][]*wire.DraftDeparture) {
+	if c.Guessed && !isDocument(c.To) { // it only takes in another folder's files, each of which has a copy of its own
+		return
+	}
+	prefix := copiedPrefix
+	if c.Provisional {
+		prefix = suspectedPrefix
+	}
+	leaving, covered := d.readLeaving(prefix, c.From, c.To)
+	if leaving.Arrived && c.heard == repeated && !c.Anew {
+		return
+	}
+	if leaving.Arrived || len(leaving.Path) == 0 {
+		leaving, covered = &wire.Leaving{Path: d.old.pathOf(c.From)}, coverage{}
+		d.forgetArrivalsFrom(c.To)
+	}
+	_, onItsWay := d.readLeaving(leavingPrefix, c.From, "")
+	for holder, names := range onItsWay {
+		covered[holder] = append(covered[holder], names...)
+	}
+	path := d.old.pathOf(c.From)
+	leaving.Drafts = slices.Concat(leaving.Drafts, d.old.freeze(path, everyHolder, scope{}, covered), d.old.inherit(path, scope{}, &leaving.Inherited))
+	drafts := fresh[c.From]
+	if c.Placed || c.Declared || c.Named {
+		drafts, leaving.Drafts = slices.Concat(drafts, d.dueAtNewID(c, leaving.Path, leaving.Drafts)), nil
+	}
+	if c.Provisional {
+		drafts = underQuestions(drafts, questionOf(c.CopyRestrictions))
+	} else {
+		d.coverFirstPlace(c.To, covered[c.From])
+	}
+	for _, draft := range drafts {
+		if d.give(c.To, draft) {
+			put(&d.closedIDs, c.To, true)
+		}
+	}
+	fresh[c.To] = append(fresh[c.To], drafts...)
+	if c.Placed {
+		leaving, covered = &wire.Leaving{Arrived: c.heard != unrecorded}, nil
+	}
+	d.saveLeaving(prefix, c.From, c.To, leaving, covered)
+}
+
+// forgetArrivalsFrom is for an id that text comes to. If that goes where earlier text went, it is no repeat.
+func (d *departer) forgetArrivalsFrom(id string) {
+	for _, prefix := range []string{copiedPrefix, suspectedPrefix} {
+		if !d.w.isUsed(indexKey(prefix, id, "")) {
+			continue
+		}
+		for _, to := range d.w.suffixes(indexKey(prefix, id, "")) {
+			if leaving, _ := d.readLeaving(prefix, id, to); leaving.Arrived {
+				d.w.delete(indexKey(prefix, id, to))
+			}
+		}
+	}
+}
+
+// coverFirstPlace keeps a new id's first parent from being a further move from under the exclusions that it was given.
+func (d *departer) coverFirstPlace(id string, names []string) {
+	if len(names) > 0 && d.w.folderOf(id) == nil {
+		leaving, covered := d.readLeaving(leavingPrefix, id, "")
+		covered[id] = append(covered[id], names...)
+		d.saveLeaving(leavingPrefix, id, "", leaving, covered)
+	}
+}
+
+// dueAtNewID leaves out of the departures of a file's old path what the rules of an import of files answer for.
+func (d *departer) dueAtNewID(c notedCopy, path []string, drafts []*wire.DraftDeparture) []*wire.DraftDeparture {
+	if len(drafts) == 0 || c.Declared || c.Named {
+		return drafts
+	}
+	w, to := d.w, d.w.folderOf(c.To)
+	hasViewers := len(w.ownViewers(c.To).until) > 0
+	isOfFolder := func(rules *wire.FrozenRules) bool { return rules.Holder != c.From }
+	switch {
+	case !hasViewers && to != nil && len(path) > 1 && w.isSameFolder(path[1], to.name):
+		// It has stayed in its folder, or come along with that, which has departed for all that is above.
+		drafts = slices.DeleteFunc(drafts, (*wire.DraftDeparture).GetInherited)
+		return d.without(drafts, isOfFolder)
+	case c.Unchanged && !c.Strict, c.isAsked && !hasViewers: // a root that is imported by path leaves served what was served
+		drafts = d.without(drafts, func(rules *wire.FrozenRules) bool { return !isDocument(rules.Holder) && areRevocations(rules) })
+	}
+	if c.Provisional && !hasViewers && to != nil && !w.hasOtherReaders(folderID(to.name), w.readersOf(path[:d.old.endOfStretch(path, 0)]...)) {
+		// Nobody gains, so the folders that are above both places are worth no question.
+		above := w.grantPath(to)
+		return d.without(drafts, func(rules *wire.FrozenRules) bool { return slices.Contains(above, rules.Holder) })
+	}
+	return drafts
+}
+
+// areRevocations tells a holder's frozen revocations from its frozen ends.
+func areRevocations(rules *wire.FrozenRules) bool { return rules.Rules[0].Until == 0 }
+
+// without takes some exclusions out of the drafts that are not inherited, and drops the drafts that have no others.
+func (d *departer) without(drafts []*wire.DraftDeparture, isDropped func(*wire.FrozenRules) bool) []*wire.DraftDeparture {
+	return slices.DeleteFunc(drafts, func(draft *wire.DraftDeparture) bool {
+		draft.Departure.Exclusions = slices.DeleteFunc(slices.Clone(draft.Departure.Exclusions), func(name string) bool {
+			return !draft.Inherited && len(d.rules(name).GetRules()) > 0 && isDropped(d.rules(name))
+		})
+		return len(draft.Departure.Exclusions) == 0
+	})
+}
+
+// underQuestions returns the departures of a move that is only suspected. With no questions, it changes nothing.
+func underQuestions(drafts []*wire.DraftDeparture, questions provisional.Paths) (asked []*wire.DraftDeparture) {
+	for _, draft := range drafts {
+		paths := provisional.Paths(draft.Paths).Along(questions)
+		asked = append(asked, &wire.DraftDeparture{Departure: draft.Departure, Paths: paths, Giver: draft.Giver, Inherited: draft.Inherited})
+	}
+	return asked
+}

@@ -1,0 +1,84 @@
+package permissions
+
+import (
+	"maps"
+	"slices"
+
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// Whoever may postpone an end also postpones it in the departures at and below its holder. Those of what has left the
+// holder stay as they are.
+
+func (d *departer) postpone() {
+	if len(d.postponed) == 0 || !d.w.isUsed(bearerKeys) {
+		return
+	}
+	// below has, by an object, the departures at and below it that have an end.
+	below, hasEnd := map[string][]*bearing{}, map[string]bool{}
+	for _, name := range d.all() {
+		if !slices.ContainsFunc(d.record(name).GetDeparture().GetViewers(), func(viewers string) bool {
+			return memo(&hasEnd, viewers, func() bool {
+				return slices.ContainsFunc(d.rules(viewers).GetRules(), func(rule *wire.FrozenRule) bool { return rule.Until < noEnd })
+			})
+		}) {
+			continue
+		}
+		for _, object := range d.w.suffixes(indexKey(bearerPrefix, name, "")) {
+			b := &bearing{object, name}
+			below[object] = append(below[object], b)
+			for above := range d.w.tree.chain(d.w.folderOf(object)) {
+				below[above.name] = append(below[above.name], b)
+			}
+		}
+	}
+	for _, holder := range slices.Sorted(maps.Keys(d.postponed)) {
+		later := map[string]string{}
+		for _, b := range below[holder] {
+			if name := memo(&later, b.departure, func() string { return d.postponeIn(b.departure, holder) }); name != b.departure {
+				d.replace(b, name)
+			}
+		}
+	}
+}
+
+// A bearing is one departure of one object.
+type bearing struct{ object, departure string }
+
+// postponeIn returns the name of a departure that admits a holder's viewers until their new ends. An end in the
+// departure is the holder's if it has the same time, which it keeps under a new id, or if it names the holder.
+func (d *departer) postponeIn(name, holder string) string {
+	departure, until := d.record(name).Departure, map[string]int64{}
+	for _, viewer := range slices.Sorted(maps.Keys(d.postponed[holder])) {
+		isOwn := slices.ContainsFunc(departure.Exclusions, func(exclusions string) bool {
+			return d.rules(exclusions).GetHolder() == holder && d.rules(exclusions).Find(viewer) != nil
+		})
+		was, is := d.postponed[holder][viewer], d.w.ownViewers(holder).until[viewer]
+		if slices.ContainsFunc(departure.Viewers, func(viewers string) bool {
+			frozen := d.rules(viewers).Find(viewer).GetUntil()
+			return frozen < is && (frozen == was || frozen > was && isOwn)
+		}) {
+			until[viewer] = is
+		}
+	}
+	if len(until) > 0 {
+		name, _ = d.put(&wire.Frozen{Departure: d.withViewers(name, []string{d.putViewers(until)})})
+	}
+	return name
+}
+
+func (d *departer) replace(b *bearing, name string) {
+	old, before := d.w.load(keys.FactKey(b.object, keys.Departure, b.departure)), d.w.load(keys.FactKey(b.object, keys.Departure, name))
+	after := before.clone()
+	if old.present && !after.present {
+		after.put(nil, old.sources...)
+		after.pin = old.pin
+	}
+	for _, r := range old.provisional {
+		after.provisional = after.provisional.Add(r, d.w.now)
+	}
+	d.w.store(before, after)
+	d.w.store(old, &slot{key: old.key, fact: old.fact})
+	b.departure = name
+}
