@@ -74,12 +74,12 @@ var readAt = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // visible returns each "user document" that the contract's rule allows.
 func (f firm) visible() (allowed []string) {
-	req, page := &picketv1.ListPermissionsRequest{}, &picketv1.ListPermissionsResponse{}
+	req := &picketv1.ListPermissionsRequest{}
 	ops := slices.SortedFunc(maps.Values(f.recordsIn(export.PermissionBuckets(req))), func(a, b *wire.Op) int { return bytes.Compare(a.Key, b.Key) })
-	require.NoError(f.t, export.AddPermissions(page, req, ops))
+	stored := permissionstest.RulesIn(f.t, ops)
 	for i := range size * size {
 		user, doc := fmt.Sprint("user:", i/size), fmt.Sprint("doc:", i%size)
-		if permissionstest.Rules(page.Permissions).Reads(user, doc, readAt.UnixMicro()) {
+		if stored.Reads(user, doc, readAt.UnixMicro()) {
 			allowed = append(allowed, user+" "+doc)
 		}
 	}

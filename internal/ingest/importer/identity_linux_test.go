@@ -10,8 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
-	"larkmoor.example/picket/internal/lab/permissionstest"
 )
 
 func newSiteWithBirths(t *testing.T) *site {
@@ -136,8 +134,6 @@ func TestAPrivateFolderGetsNoViewerOfOneThatHadItsName(t *testing.T) {
 		s.load("hb")
 		s.move("hb/hr", "hb/reports")
 		s.load("hb")
-		listed, err := s.ListPermissions(t.Context(), &picketv1.ListPermissionsRequest{})
-		require.NoError(t, err)
-		require.False(t, permissionstest.Rules(listed.Permissions).Reads("user:bob", "doc:hb/reports/quill.md", 0))
+		require.False(t, s.permissions.Rules().Reads("user:bob", "doc:hb/reports/quill.md", 0))
 	}
 }

@@ -1,6 +1,8 @@
 package permissionstest
 
 import (
+	"testing"
+
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/schema/keys"
@@ -19,21 +21,20 @@ type departure struct {
 	epoch int64
 }
 
-func (s *Store) departures() departures {
+func departuresIn(t testing.TB, ops []*wire.Op) departures {
 	d, values := departures{map[string][]departure{}, map[string]map[string]int64{}}, map[string][]byte{}
-	ops := s.Keys(keys.Through(keys.Principals))
 	for _, op := range ops {
 		values[string(op.Key)] = op.Value
 	}
 	for _, op := range ops {
 		fact, err := keys.ParseFact(op.Key, op.Value)
-		require.NoError(s.t, err)
+		require.NoError(t, err)
 		switch owner, target := fact.Name(), string(fact.Target); {
 		case fact.Relation == keys.Departure:
 			whole, err := keys.WholeDeparture(target, func(key []byte) []byte { return values[string(key)] })
-			require.NoError(s.t, err)
+			require.NoError(t, err)
 			var record wire.Frozen
-			require.NoError(s.t, record.UnmarshalVT(values[string(keys.FrozenKey(target))]))
+			require.NoError(t, record.UnmarshalVT(values[string(keys.FrozenKey(target))]))
 			d.taken[owner] = append(d.taken[owner], departure{whole, record.Departure.Epoch})
 		case fact.Relation == keys.Leaver && d.left[owner] == nil:
 			d.left[owner] = map[string]int64{target: fact.Until}

@@ -1,10 +1,14 @@
 package permissionstest
 
 import (
+	"testing"
+
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/gateway/read/export"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // Rules is a listing of permissions. It answers who reads what naively, by the contract's words, and shares no code with the store.
@@ -14,10 +18,13 @@ type Rules struct {
 }
 
 // Rules returns those that the store has now.
-func (s *Store) Rules() Rules {
-	page, err := s.ListPermissions(s.t.Context(), &picketv1.ListPermissionsRequest{})
-	require.NoError(s.t, err)
-	return Rules{page.Permissions, s.departures()}
+func (s *Store) Rules() Rules { return RulesIn(s.t, s.Keys(keys.Through(keys.Principals))) }
+
+// RulesIn takes the keys of a store's facts, in order.
+func RulesIn(t testing.TB, facts []*wire.Op) Rules {
+	page := &picketv1.ListPermissionsResponse{}
+	require.NoError(t, export.AddPermissions(page, &picketv1.ListPermissionsRequest{}, facts))
+	return Rules{page.Permissions, departuresIn(t, facts)}
 }
 
 // Reads reports whether a user may read a document at a time, which is in microseconds. Names are written "type:id".

@@ -78,12 +78,12 @@ func (u *undone) changedUnder(prefix []byte) []string {
 	return u.sorted[first:end]
 }
 
-func (u *undone) HasPrefix(prefix []byte) (found bool, err error) {
-	if len(u.changedUnder(prefix)) == 0 {
-		return u.Txn.HasPrefix(prefix)
+// HasPrefix is also true of a prefix that only the request has used. Its callers only spare themselves reads by it.
+func (u *undone) HasPrefix(prefix []byte) (bool, error) {
+	if len(u.changedUnder(prefix)) > 0 {
+		return true, nil
 	}
-	err = u.Scan(prefix, func(_, _ []byte) { found = true })
-	return found, err
+	return u.Txn.HasPrefix(prefix)
 }
 
 func (u *undone) Scan(prefix []byte, visit func(key, value []byte)) error {

@@ -88,7 +88,7 @@ func TestARenameAboveAFileLiftsNoWallThatItKept(t *testing.T) {
 			rename("folder:pay2", "folder:pay", "hr")
 		}
 		rename("doc:2", "doc:0", "pay")
-		assert.NotContains(t, f.rows(), "doc:0,blocked,user:ana", withFolder)
+		assert.NotContains(t, f.whoReads("doc:0"), "ana", withFolder)
 	}
 }
 
@@ -141,14 +141,14 @@ func TestTheWallForAThingsOwnRevocationOutlastsAReturnThatPutsItUnderOtherFolder
 	}
 }
 
-func TestAPlainReturnEndsTheWallAgainstAThingsOwnRevokedGroup(t *testing.T) {
+func TestAMemberOfARevokedGroupWhoReadsEveryPlaceGoesOnReading(t *testing.T) {
 	for object, home := range map[string]string{"doc:d": "folder:job", "folder:job": "folder:top"} {
 		f := newFixture(t)
 		f.feed("doc:d,parent,folder:job", "folder:job,parent,folder:top", "doc:d,viewer,group:temps", "group:temps,member,user:ana",
 			"group:seniors,member,user:ana", "folder:top,viewer,group:seniors", "folder:open,viewer,group:seniors", "folder:open,viewer,group:staff")
 		f.write(&request{}, "-doc:d,viewer,group:temps")
 		f.feed(object + ",parent,folder:open")
-		assert.Contains(t, f.rows(), "doc:d,blocked,group:temps", object)
+		assert.True(t, f.reads("ana", "doc:d"), object)
 		f.feed(object + ",parent," + home)
 		assert.True(t, f.reads("ana", "doc:d"), object)
 	}
@@ -198,14 +198,21 @@ func TestAViewerWhomAFolderGetsInTheWriteThatLeavesItNeverReadThere(t *testing.T
 	}
 }
 
-func TestAGrantAboveBothPlacesOfAMoveMakesNoWall(t *testing.T) {
-	f := newRevokedGroup(t)
-	f.feed("folder:empty,parent,folder:current")
-	f.feed("folder:current,viewer,group:seniors", "doc:d,parent,folder:empty")
-	assert.True(t, f.reads("ana", "doc:d"))
+func TestAGrantThatComesWithAMoveLetsInOnlyAfterALift(t *testing.T) {
+	for _, revoked := range []string{"doc:d", "folder:top"} {
+		f := newFixture(t)
+		f.feed("doc:d,parent,folder:old", "folder:old,parent,folder:top", "folder:new,parent,folder:top", revoked+",viewer,group:temps",
+			"group:temps,member,user:ana", "group:audit,member,user:ana")
+		f.write(&request{}, "-"+revoked+",viewer,group:temps")
+		f.feed("folder:top,viewer,group:audit", "doc:d,parent,folder:new")
+		assert.False(t, f.reads("ana", "doc:d"), revoked)
+		assert.Equal(t, []string{revoked + ",departure,group:temps"}, f.lines())
+		f.liftListed("hr")
+		assert.True(t, f.reads("ana", "doc:d"), revoked)
+	}
 }
 
-func TestALargeLoadsGrantAboveBothPlacesMakesNoWallUnlessTheOldOneCameThereWithIt(t *testing.T) {
+func TestALargeLoadsGrantAboveBothPlacesLetsInOnlyAfterALift(t *testing.T) {
 	for _, revoked := range []string{"doc:d", "folder:top"} {
 		for _, hasCome := range []bool{false, true} {
 			f := newFixture(t)
@@ -223,8 +230,10 @@ func TestALargeLoadsGrantAboveBothPlacesMakesNoWallUnlessTheOldOneCameThereWithI
 				f.feed(rows...)
 			}
 			if !hasCome || revoked == "doc:d" {
-				assert.Equal(t, !hasCome, f.reads("ana", "doc:d"), "%s, %v", revoked, hasCome)
+				assert.False(t, f.reads("ana", "doc:d"), "%s, %v", revoked, hasCome)
 			}
+			f.liftListed("hr")
+			assert.True(t, f.reads("ana", "doc:d"), "%s, %v", revoked, hasCome)
 		}
 	}
 }
@@ -340,7 +349,7 @@ func TestAReturnToAFolderThatHasMovedUnderAnotherViewerEndsNoWall(t *testing.T) 
 	}
 }
 
-func TestARevokedGroupGetsOneWallForEachFileThatMoves(t *testing.T) {
+func TestARevokedGroupGetsOneLineAndNoWalls(t *testing.T) {
 	f := newFixture(t)
 	rows := []string{"doc:d,parent,folder:new", "folder:new,viewer,group:everyone", "folder:settled,viewer,group:seniors"}
 	for i := range 40 {
@@ -350,7 +359,8 @@ func TestARevokedGroupGetsOneWallForEachFileThatMoves(t *testing.T) {
 	f.write(&request{}, "-folder:new,viewer,group:everyone")
 	f.feed("doc:d,parent,folder:settled")
 	walls := slices.DeleteFunc(f.rows(), func(row string) bool { return !strings.HasPrefix(row, "doc:d,blocked,") })
-	assert.Equal(t, []string{"doc:d,blocked,group:everyone"}, walls)
+	assert.Empty(t, walls)
+	assert.Equal(t, []string{"folder:new,departure,group:everyone"}, f.lines())
 	f.feed("group:seniors,member,user:late")
 	for user, reads := range map[string]bool{"u0": false, "late": false, "cy": true} {
 		assert.Equal(t, reads, f.reads(user, "doc:d"), user)

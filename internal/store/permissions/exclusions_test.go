@@ -164,25 +164,34 @@ func newJob(t *testing.T, protocol uint32) fixture {
 	return f
 }
 
-func TestTheWallForAnEndIsListedAndGoesWhenTheTextReturns(t *testing.T) {
+func TestAnEndThatHasDepartedIsListedOnceAndHoldsUntilItIsLifted(t *testing.T) {
 	for object, home := range map[string]string{"doc:a": "job", "folder:job": "live"} {
 		f := newJob(t, wire.Protocol)
 		before := f.rows()
-		if object == "doc:a" {
-			f.feed("doc:a,parent,folder:staging")
-			require.Empty(t, f.state().Wishes)
+		for _, folder := range []string{"staging", "open", home} {
+			f.feed(object + ",parent,folder:" + folder)
+			require.False(t, f.reads("carl", "doc:a"))
+			require.Equal(t, []string{"folder:job,departure,user:carl"}, f.lines())
 		}
-		f.feed(object + ",parent,folder:open")
-		require.False(t, f.reads("carl", "doc:a"))
-		f.feed(object + ",parent,folder:" + home)
 		require.Equal(t, before, f.rows())
-		require.Empty(t, f.state().Wishes)
+		require.True(t, f.Rules().Reads("user:carl", "doc:a", 4), "his grant has not ended yet")
 
 		f.feed(object + ",parent,folder:open")
 		f.liftListed("hr")
+		require.Empty(t, f.lines())
 		f.feed("folder:next,viewer,user:carl", object+",parent,folder:next")
 		require.True(t, f.reads("carl", "doc:a"), "a person has let him in")
 	}
+}
+
+// lines returns the rows that picket lift lists.
+func (f fixture) lines() (rows []string) {
+	for _, wish := range f.state().Wishes {
+		if wish.Reason != picketv1.HeldChange_REASON_UNSPECIFIED {
+			rows = append(rows, wish.Rule.String())
+		}
+	}
+	return rows
 }
 
 func TestAnEndOfTheLastReleaseHoldsWhenAFolderAboveItMoves(t *testing.T) {
@@ -286,19 +295,22 @@ func TestAFoldersMoveReadsNoEndThatLiesElsewhere(t *testing.T) {
 	require.Equal(t, reads(1), reads(300))
 }
 
-func TestAFolderWithTooManyEndsToJudgeMovesAsAPrivateOne(t *testing.T) {
+func TestAFolderWithVeryManyEndsInsideTakesNoNewViewer(t *testing.T) {
 	f := newJob(t, wire.Protocol)
 	var rows []string
 	for i := range 5001 {
 		rows = append(rows, fmt.Sprint("doc:", i, ",parent,folder:job"))
 	}
 	f.feed(rows...)
+	f.feed("folder:live,viewer,user:boss")
 	f.endMany("doc:%d,viewer,user:ana", len(rows))
 	f.feed("folder:job,parent,folder:open")
 	require.False(t, f.reads("ana", "doc:7"))
-	require.Contains(t, f.rows(), "folder:job,inherit,false")
-	f.feed("folder:job,parent,folder:live")
-	require.Empty(t, f.state().Wishes)
+	require.False(t, f.reads("carl", "doc:7"))
+	require.Equal(t, []string{"folder:job,departure,user:*"}, f.lines())
+	f.feed("folder:job,parent,folder:live", "doc:8,parent,folder:open")
+	require.True(t, f.reads("boss", "doc:7"))
+	require.False(t, f.reads("ana", "doc:8"))
 }
 
 func TestACopyWhoseOriginalLeavesLaterKeepsOutTheRevoked(t *testing.T) {
@@ -377,7 +389,7 @@ func TestASuspectedRevocationHoldsWhenItsFileMovesOn(t *testing.T) {
 	}
 }
 
-func TestTheWallForAThingsOwnEndGoesWhereThatEndIsEnough(t *testing.T) {
+func TestAThingsOwnEndHoldsWhereverItGoes(t *testing.T) {
 	for _, holder := range []string{"folder:job", "doc:a"} {
 		f := newFixture(t)
 		f.feed("doc:a,parent,folder:job", "folder:job,parent,folder:live", "folder:open,viewer,user:carl", "folder:next,viewer,user:carl")
@@ -389,7 +401,7 @@ func TestTheWallForAThingsOwnEndGoesWhereThatEndIsEnough(t *testing.T) {
 		}
 		f.feed("folder:job,parent,folder:live")
 		require.Equal(t, before, f.rows(), holder)
-		require.Empty(t, f.state().Wishes, holder)
+		require.True(t, f.Rules().Reads("user:carl", "doc:a", 98), holder)
 
 		f.feed("folder:job,parent,folder:open")
 		wall := "folder:job,blocked," + keys.HoldPrefix + "1-moves"

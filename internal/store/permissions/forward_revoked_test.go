@@ -14,22 +14,9 @@ import (
 
 // whoReads applies the contract's rule naively, to a store without levels or walls-only links.
 func (f fixture) whoReads(doc string) (users []string) {
-	rows := f.rows()
-	follow := func(names []string, relation string, from, to int) (found []string) {
-		for _, row := range rows {
-			if cells := strings.Split(row, ","); cells[1] == relation && slices.Contains(names, cells[from]) {
-				found = append(found, cells[to])
-			}
-		}
-		return found
-	}
+	stored := f.Rules()
 	for _, user := range []string{"ana", "ben", "cy"} {
-		chain, principals := []string{doc}, []string{"user:" + user}
-		for range 4 {
-			chain, principals = append(chain, follow(chain, "parent", 0, 2)...), append(principals, follow(principals, "member", 2, 0)...)
-		}
-		names := func(p string) bool { return slices.Contains(principals, p) }
-		if slices.ContainsFunc(follow(chain, "viewer", 0, 2), names) && !slices.ContainsFunc(follow(chain, "blocked", 0, 2), names) {
+		if stored.Reads("user:"+user, doc, afterEnds) {
 			users = append(users, user)
 		}
 	}

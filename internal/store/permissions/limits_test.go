@@ -280,15 +280,16 @@ func TestWhatLeavesAPrivateFolderStaysPrivateUntilItIsBack(t *testing.T) {
 }
 
 func TestAMoveOutlastsNoEndOfItsFolder(t *testing.T) {
-	for row, isWalled := range map[string]bool{
-		"folder:next,viewer,user:carl,5": false, "folder:next,viewer,user:ana,never": false,
+	for row, viewsNext := range map[string]bool{
+		"folder:next,viewer,user:carl,5": true, "folder:next,viewer,user:ana,never": false,
 		"folder:next,viewer,user:carl,6": true, "folder:next,viewer,group:all,never": true,
 	} {
 		f := newFixture(t, "group:all,member,user:carl")
 		f.writeTimed("hr", "folder:job,viewer,user:carl,5")
 		f.writeTimed("hr", row)
 		f.feed("doc:a,parent,folder:job", "doc:a,parent,folder:next")
-		require.Equal(t, isWalled, slices.Contains(f.rows(), "doc:a,blocked,user:carl"), row)
+		require.Equal(t, viewsNext, f.Rules().Reads("user:carl", "doc:a", 4), row)
+		require.False(t, f.Rules().Reads("user:carl", "doc:a", 5), row)
 	}
 }
 
