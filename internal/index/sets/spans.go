@@ -24,3 +24,21 @@ func Covers(spans []Span, number uint32) bool {
 	}
 	return spans[at].Start <= number && number < spans[at].End
 }
+
+// AppendDifference appends the parts of some sorted, disjoint spans that lie outside some others.
+func AppendDifference(to, spans, others []Span) []Span {
+	for _, rest := range spans {
+		for ; len(others) > 0 && others[0].Start < rest.End; others = others[1:] {
+			if rest.Start < others[0].Start {
+				to = append(to, Span{Start: rest.Start, End: others[0].Start})
+			}
+			if rest.Start = max(rest.Start, others[0].End); rest.Start >= rest.End {
+				break
+			}
+		}
+		if rest.Start < rest.End {
+			to = append(to, rest)
+		}
+	}
+	return to
+}

@@ -66,9 +66,37 @@ func (q *searcher) applyRules() {
 	}
 	q.granted.Reset(t)
 	q.granted.Add(t, q.grants)
+	if len(q.closed.Members) > 0 {
+		q.cutAtClosedFolders()
+	}
 	q.walled.Reset(t)
 	q.walled.Add(t, q.walls)
 	q.wallWidestLimits()
+}
+
+// cutAtClosedFolders lets no grant from above reach into a closed folder. A folder's departure closes it in that way for
+// as long as it stands, and the shard knows nothing of departures. The grants inside still count.
+func (q *searcher) cutAtClosedFolders() {
+	t := q.view.tree
+	outside := func(s *access.Subtrees) func(access.FolderID) bool {
+		return func(folder access.FolderID) bool { return !s.Has(t.Position(folder)) }
+	}
+	grants, closed := slices.Clone(q.grants), slices.Collect(t.WithKeys(&q.closed))
+	var open []sets.Span
+	var below, cut access.Subtrees
+	for range len(closed) + 1 { // each round goes past the highest of the closed folders
+		below.Reset(t)
+		below.Add(t, grants)
+		closed = slices.DeleteFunc(closed, outside(&below))
+		cut.Reset(t)
+		cut.Add(t, closed)
+		open = sets.AppendDifference(open, below.Spans, cut.Spans)
+		if grants = slices.DeleteFunc(grants, outside(&cut)); len(grants) == 0 {
+			break
+		}
+	}
+	q.granted.Spans = append(q.granted.Spans[:0], open...)
+	q.granted.Normalize(t.Size())
 }
 
 // wallsOnlyAmong returns the groups that are hinted at as walls-only. With their hint, they are no principal's name.

@@ -281,7 +281,7 @@ func (w *twin) permits(q *query, doc string) (viewer bool) {
 				return false
 			}
 		}
-		if w.facts[string(keys.FactKey(object, keys.NoInherit, keys.InheritSubject))] != nil {
+		if w.facts[string(keys.FactKey(object, keys.NoInherit, keys.InheritSubject))] != nil || slices.Contains(q.closed, object) {
 			granting = min(granting, i+1)
 		}
 		for _, name := range q.names {

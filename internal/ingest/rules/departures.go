@@ -20,6 +20,9 @@ func (d *Diff) announce(moves []Step) (firstPlaces, others []Step) {
 			parents[r.Object] = []string{r.Subject}
 		}
 	}
+	for _, s := range moves { // what leaves such a folder must not be taken to have lain below its new parent
+		holders = append(holders, parents[s.Object]...)
+	}
 	aboveHolders := reach(holders, parents)
 	for _, s := range moves {
 		wall := Step{Rule: Rule{Object: s.Object, Relation: Blocked, Subject: d.holdName + keys.LeavingSuffix}}

@@ -41,7 +41,7 @@ type ShardSearchRequest struct {
 	SkipChunks []*ChunkRef `protobuf:"bytes,9,rep,name=skip_chunks,json=skipChunks,proto3" json:"skip_chunks,omitempty"`
 	// This many of the best candidates bring their passage, if it is under 8 KiB.
 	Passages uint32 `protobuf:"varint,10,opt,name=passages,proto3" json:"passages,omitempty"`
-	// The ids of folders whose viewers no longer include the user.
+	// The ids of folders that don't admit the user, by a grant of their own or from above.
 	ClosedFolders [][]byte `protobuf:"bytes,17,rep,name=closed_folders,json=closedFolders,proto3" json:"closed_folders,omitempty"`
 	// The caller understands Candidate.like.
 	Brief bool `protobuf:"varint,13,opt,name=brief,proto3" json:"brief,omitempty"`

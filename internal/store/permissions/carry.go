@@ -47,6 +47,8 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 		w.mark(c.To)
 		return false
 	}
+	w.hasSetOut = w.departer != nil && w.departer.hasSetOut(c, heard)
+	defer func() { w.hasSetOut = false }()
 	if c.Provisional {
 		changed = w.copyProvisionally(c)
 	} else {
@@ -56,7 +58,7 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 		return changed
 	}
 	withheld, isAsked := w.withholdLeaver(c, heard)
-	return w.followCopy(notedCopy{c, heard, isAsked}, source) || withheld || changed
+	return w.followCopy(notedCopy{c, heard, isAsked, w.hasSetOut}, source) || withheld || changed
 }
 
 // copyForGood writes the old id's restrictions into the new id's own slots.
@@ -98,7 +100,9 @@ func (w *writer) restrictionsOf(name string) restrictions {
 		}
 		slices.Sort(suffixes)
 		for _, suffix := range slices.Compact(suffixes) {
-			r.own = append(r.own, w.load(slices.Concat(prefix, []byte(suffix))))
+			if !w.hasSetOut || keys.Relation(suffix[0]) != keys.Departure {
+				r.own = append(r.own, w.load(slices.Concat(prefix, []byte(suffix))))
+			}
 		}
 	}
 	if !isUser(name) && !isGroup(name) {

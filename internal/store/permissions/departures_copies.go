@@ -1,9 +1,11 @@
 package permissions
 
 import (
+	"maps"
 	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/provisional"
 )
@@ -19,7 +21,22 @@ type notedCopy struct {
 	*picketv1.CopyRestrictions
 	heard hearing
 	// isAsked says that the folders' revocations have become questions, whose release must leave nothing behind.
-	isAsked bool
+	isAsked   bool
+	hasSetOut bool
+}
+
+func prefixOf(c *picketv1.CopyRestrictions) string {
+	if c.Provisional {
+		return suspectedPrefix
+	}
+	return copiedPrefix
+}
+
+// hasSetOut reports whether a copy only goes on with, or repeats, one that the store has had. The departures that
+// the old id has taken since are then none of the text's.
+func (d *departer) hasSetOut(c *picketv1.CopyRestrictions, heard hearing) bool {
+	leaving, _ := d.readLeaving(prefixOf(c), c.From, c.To)
+	return len(leaving.Path) > 0 && c.Placed || leaving.Arrived && heard == repeated && !c.Anew
 }
 
 // departToNewID takes the departures that objects have been given in this request, and adds to them.
@@ -27,24 +44,22 @@ func (d *departer) departToNewID(c notedCopy, fresh map[string][]*wire.DraftDepa
 	if c.Guessed && !isDocument(c.To) { // it only takes in another folder's files, each of which has a copy of its own
 		return
 	}
-	prefix := copiedPrefix
-	if c.Provisional {
-		prefix = suspectedPrefix
-	}
+	prefix, path := prefixOf(c.CopyRestrictions), d.old.pathOf(c.From)
 	leaving, covered := d.readLeaving(prefix, c.From, c.To)
-	if leaving.Arrived && c.heard == repeated && !c.Anew {
+	if c.hasSetOut && leaving.Arrived {
 		return
 	}
-	if leaving.Arrived || len(leaving.Path) == 0 {
-		leaving, covered = &wire.Leaving{Path: d.old.pathOf(c.From)}, coverage{}
-		d.forgetArrivalsFrom(c.To)
+	if len(leaving.Path) == 0 {
+		leaving, covered = &wire.Leaving{Path: path}, coverage{}
+		d.forget(c.To, (*wire.Leaving).GetArrived) // if this text goes where earlier text went, that is no repeat
+		_, onItsWay := d.readLeaving(leavingPrefix, c.From, "")
+		maps.Copy(covered, onItsWay)
 	}
-	_, onItsWay := d.readLeaving(leavingPrefix, c.From, "")
-	for holder, names := range onItsWay {
-		covered[holder] = append(covered[holder], names...)
-	}
-	path := d.old.pathOf(c.From)
-	leaving.Drafts = slices.Concat(leaving.Drafts, d.old.freeze(path, everyHolder, scope{}, covered), d.old.inherit(path, scope{}, &leaving.Inherited))
+	inherited := slices.DeleteFunc(d.old.inherit(path, scope{}, &leaving.Inherited), func(draft *wire.DraftDeparture) bool {
+		return c.hasSetOut && d.isCovered(draft.Departure, covered) // its folder has moved in the same load
+	})
+	leaving.Drafts = slices.Concat(leaving.Drafts, inherited,
+		d.old.freeze(leaving.Path, everyHolder, scope{}, covered), d.old.freeze(path, everyHolder, scope{}, covered))
 	drafts := fresh[c.From]
 	if c.Placed || c.Declared || c.Named {
 		drafts, leaving.Drafts = slices.Concat(drafts, d.dueAtNewID(c, leaving.Path, leaving.Drafts)), nil
@@ -66,14 +81,18 @@ func (d *departer) departToNewID(c notedCopy, fresh map[string][]*wire.DraftDepa
 	d.saveLeaving(prefix, c.From, c.To, leaving, covered)
 }
 
-// forgetArrivalsFrom is for an id that text comes to. If that goes where earlier text went, it is no repeat.
-func (d *departer) forgetArrivalsFrom(id string) {
+func (d *departer) isCovered(departure *wire.Departure, covered coverage) bool {
+	return !slices.ContainsFunc(departure.Exclusions, func(name string) bool { return d.old.uncovered(name, covered[d.rules(name).GetHolder()]) != "" })
+}
+
+// forget deletes some of the records of the copies from an id.
+func (d *departer) forget(id string, isStale func(*wire.Leaving) bool) {
 	for _, prefix := range []string{copiedPrefix, suspectedPrefix} {
-		if !d.w.isUsed(indexKey(prefix, id, "")) {
+		if !d.w.isUsed(keys.Derived.Key(prefix)) {
 			continue
 		}
 		for _, to := range d.w.suffixes(indexKey(prefix, id, "")) {
-			if leaving, _ := d.readLeaving(prefix, id, to); leaving.Arrived {
+			if leaving, _ := d.readLeaving(prefix, id, to); isStale(leaving) {
 				d.w.delete(indexKey(prefix, id, to))
 			}
 		}

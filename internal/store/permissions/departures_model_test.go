@@ -92,7 +92,9 @@ type exclusion struct {
 
 func (l listing) exclusions(holders ...string) (all []exclusion) {
 	for p, end := range l.ends {
-		all = append(all, exclusion{p, end})
+		if !l.revoked[p] {
+			all = append(all, exclusion{p, end})
+		}
 	}
 	for p := range l.revoked {
 		all = append(all, exclusion{p, 0})
@@ -134,8 +136,8 @@ type model struct {
 	serial int
 }
 
-func (m *model) freeze(l listing, object, mover string, holders []string) {
-	d := modelDeparture{spared: l.grants(l.path(object)...), serial: m.serial}
+func (m *model) freeze(l listing, path []string, mover string, holders []string) {
+	object, d := path[0], modelDeparture{spared: l.grants(path...), serial: m.serial}
 	for _, e := range l.exclusions(holders...) {
 		if slices.ContainsFunc(m.covered[mover], func(c exclusion) bool { return c.pair == e.pair && c.from <= e.from }) {
 			continue
@@ -164,11 +166,18 @@ func (m *model) inherited(l listing, name string) (copies []modelDeparture) {
 
 // rename takes the listing before the load that gives a text a new id.
 func (m *model) rename(l listing, old, next string) {
-	m.freeze(l, old, old, l.path(old))
+	m.freeze(l, l.path(old), old, l.path(old))
 	m.departures[next] = slices.Concat(m.departures[old], m.inherited(l, old))
 	for _, e := range l.exclusions(old) {
 		m.covered[next] = append(m.covered[next], exclusion{pair{next, e.principal}, e.from})
 	}
+}
+
+// arrive follows that load, and adds the ends that it has brought.
+func (m *model) arrive(l listing, oldPath []string, next string) {
+	had := len(m.departures[oldPath[0]])
+	m.freeze(l, oldPath, oldPath[0], oldPath)
+	m.departures[next] = append(m.departures[next], m.departures[oldPath[0]][had:]...)
 }
 
 func (m *model) sync(before, after listing, objects, members []string) {
@@ -182,10 +191,10 @@ func (m *model) sync(before, after listing, objects, members []string) {
 		if before.parents[mover] == "" {
 			l = before
 		}
-		m.freeze(l, mover, mover, l.path(mover))
+		m.freeze(l, l.path(mover), mover, l.path(mover))
 		for _, holder := range objects {
 			if slices.Contains(l.path(holder)[1:], mover) {
-				m.freeze(l, holder, mover, []string{holder})
+				m.freeze(l, l.path(holder), mover, []string{holder})
 			}
 		}
 		m.departures[mover] = append(m.departures[mover], inherited[mover]...)

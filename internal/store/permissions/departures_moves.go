@@ -99,6 +99,7 @@ func (d *departer) depart(m *move) (due []dueDeparture) {
 		leaving = &wire.Leaving{}
 	default:
 		leaving, covered = &wire.Leaving{}, nil
+		d.forget(m.object, func(copied *wire.Leaving) bool { return !copied.Arrived }) // so that they start again, with this departure
 	}
 	d.saveLeaving(leavingPrefix, m.object, "", leaving, covered)
 	return due

@@ -141,7 +141,7 @@ func (n *nights) rename(i int) *copying {
 		}
 	}
 	n.docs[i], n.story = next, append(n.story, old+" becomes "+next)
-	return &copying{From: old, To: next, Vacated: true, Declared: true}
+	return &copying{From: old, To: next, Vacated: true, Guessed: true, Declared: true}
 }
 
 func (n *nights) person() {
@@ -187,6 +187,9 @@ func (n *nights) pass() {
 	}
 	after := n.listing()
 	n.model.sync(before, after, slices.Concat(n.docs, nightFolders), slices.Concat(nightUsers, nightGroups))
+	if copied != nil {
+		n.model.arrive(after, start.path(copied.From), copied.To)
+	}
 	for p, was := range before.ends {
 		if after.ends[p] > was {
 			clear(n.owed)

@@ -113,6 +113,8 @@ type writer struct {
 	carrying bool
 	// copying is the copy whose new id is being closed, if any.
 	copying *picketv1.CopyRestrictions
+	// hasSetOut says that the copy under way has had its old id's departures already.
+	hasSetOut bool
 
 	tree     *tree
 	walls    *wallIndex
