@@ -10,9 +10,9 @@ import (
 
 func TestAShardThatProposesManyOldIDsIsToldOfAllThatAreClosed(t *testing.T) {
 	c, listings := &Candidate{document: &document{source: &source{}}}, 0
-	for i := range 3 * manyOldIDs {
-		require.Equal(t, min(1, i/manyOldIDs), listings)
-		c.NoteOldID(listings > 0, func() []uint64 { listings++; return []uint64{7, 8} })
+	for i := range 3 * manyUnhinted {
+		require.Equal(t, min(1, i/manyUnhinted), listings)
+		c.NoteUnhinted(listings > 0, func() []uint64 { listings++; return []uint64{7, 8} })
 	}
 	var req wire.ShardSearchRequest
 	c.source.tell(&req)
@@ -21,7 +21,7 @@ func TestAShardThatProposesManyOldIDsIsToldOfAllThatAreClosed(t *testing.T) {
 
 func TestOldIDsThatHaveBeenListedAreToldToTheNextShardAtOnce(t *testing.T) {
 	c := &Candidate{document: &document{source: &source{}}}
-	c.NoteOldID(true, func() []uint64 { return []uint64{7, 8} })
+	c.NoteUnhinted(true, func() []uint64 { return []uint64{7, 8} })
 	var req wire.ShardSearchRequest
 	c.source.tell(&req)
 	require.Equal(t, []uint64{7, 8}, req.Skip)

@@ -37,9 +37,9 @@ type skip struct {
 	order              map[mistake]int
 	told, toldWithheld int
 	since              time.Time
-	// oldIDs counts the candidates that were dropped under a feed's old ids, and hasOldIDs says that it has all that are closed.
-	oldIDs    int
-	hasOldIDs bool
+	// unhinted counts the candidates that were closed by what no shard knows of, and hasUnhinted says that it has all that are closed.
+	unhinted    int
+	hasUnhinted bool
 }
 
 // A mistake is one entry of a skip.
@@ -131,16 +131,16 @@ func (s *skip) addFolder(id []byte) (isNew bool) {
 	return isNew
 }
 
-// manyOldIDs is how many of a shard's candidates must fail under old ids before it is worth listing them all.
-const manyOldIDs = 100
+// manyUnhinted is how many of a shard's candidates must fail in that way before it is worth listing them all.
+const manyUnhinted = 100
 
-// NoteOldID is for a candidate that was dropped under a feed's old id. No shard ever learns who may read those, so
+// NoteUnhinted is for a candidate that a departure, or an old id's present one, has closed. No shard ever learns of those, so
 // one that proposes many is told at once of all that are closed, and not round by round. If they have been listed
 // already, for another shard or another step of the search, one is enough.
-func (c *Candidate) NoteOldID(isListed bool, closed func() []uint64) {
+func (c *Candidate) NoteUnhinted(isListed bool, closed func() []uint64) {
 	s := c.source.mistakes()
-	if s.oldIDs++; !s.hasOldIDs && (isListed || s.oldIDs == manyOldIDs) {
-		s.hasOldIDs = true
+	if s.unhinted++; !s.hasUnhinted && (isListed || s.unhinted == manyUnhinted) {
+		s.hasUnhinted = true
 		for _, id := range closed() {
 			s.addContent(id)
 		}

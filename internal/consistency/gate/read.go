@@ -16,8 +16,8 @@ const aheadTimeout = 100 * time.Millisecond
 
 // A Read chooses the snapshots of one request, on behalf of one user. One goroutine uses it at a time.
 type Read struct {
-	compared     comparisons
-	closedOldIDs closedOldIDs
+	compared comparisons
+	unhinted unhinted
 
 	gate *Gate
 	user string
@@ -135,7 +135,7 @@ func (r *Read) At(ctx context.Context, judge func(*Snapshot)) error {
 		return err
 	}
 	return r.gate.source.AtSnapshot(ctx, r.bound, r.user, func(state *mirror.Snapshot) {
-		snap := &Snapshot{gate: r.gate, state: state, token: state.Token, compared: &r.compared, closedOldIDs: &r.closedOldIDs}
+		snap := &Snapshot{gate: r.gate, state: state, token: state.Token, compared: &r.compared, unhinted: &r.unhinted}
 		judge(snap)
 		snap.state = nil
 	})

@@ -16,8 +16,8 @@ type Snapshot struct {
 	token token.Token
 
 	// These are the read's.
-	compared     *comparisons
-	closedOldIDs *closedOldIDs
+	compared *comparisons
+	unhinted *unhinted
 }
 
 // Token names the snapshot.
@@ -91,26 +91,28 @@ func (s *Snapshot) ClosedFolders(doc string, yield func(folder []byte) bool) {
 	s.state.ClosedFolders(doc, yield)
 }
 
-// IsOldID is [mirror.Snapshot.IsOldID].
-func (s *Snapshot) IsOldID(doc string) bool { return s.state.IsOldID(doc) }
+// IsUnhinted reports whether something that no shard knows of may close a document: a departure, or the present id of an old one.
+func (s *Snapshot) IsUnhinted(doc string) bool {
+	return s.state.HasDeparted(doc) || s.state.IsOldID(doc)
+}
 
-// closedOldIDs is empty until a read has listed them.
-type closedOldIDs struct {
+// unhinted is empty until a read has listed them.
+type unhinted struct {
 	isListed bool
 	contents []uint64
 }
 
-// ClosedOldIDs is [mirror.Snapshot.ClosedOldIDs] at the first of the read's snapshots that was asked. So each was closed at some
+// Unhinted returns the content of all such closed documents, at the first of the read's snapshots that was asked. So each was closed at some
 // time during the read, as is any other document that it sets aside.
-func (s *Snapshot) ClosedOldIDs() []uint64 {
-	if !s.closedOldIDs.isListed {
-		*s.closedOldIDs = closedOldIDs{isListed: true, contents: s.state.ClosedOldIDs()}
+func (s *Snapshot) Unhinted() []uint64 {
+	if !s.unhinted.isListed {
+		*s.unhinted = unhinted{isListed: true, contents: append(s.state.DepartedContents(), s.state.ClosedOldIDs()...)}
 	}
-	return s.closedOldIDs.contents
+	return s.unhinted.contents
 }
 
-// HasListedOldIDs reports whether ClosedOldIDs has its answer already.
-func (s *Snapshot) HasListedOldIDs() bool { return s.closedOldIDs.isListed }
+// HasListedUnhinted reports whether Unhinted has its answer already.
+func (s *Snapshot) HasListedUnhinted() bool { return s.unhinted.isListed }
 
 // LiesIn is [mirror.Snapshot.LiesIn].
 func (s *Snapshot) LiesIn(doc string, folders map[string]bool) bool {

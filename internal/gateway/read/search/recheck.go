@@ -122,8 +122,8 @@ func (s *search) drop(snap *gate.Snapshot, c *fanout.Candidate) {
 func dropDocument(snap *gate.Snapshot, c *fanout.Candidate) {
 	c.DropDocument()
 	snap.ClosedFolders(c.Doc, c.CloseFolder)
-	if snap.IsOldID(c.Doc) {
-		c.NoteOldID(snap.HasListedOldIDs(), snap.ClosedOldIDs)
+	if snap.IsUnhinted(c.Doc) {
+		c.NoteUnhinted(snap.HasListedUnhinted(), snap.Unhinted)
 	}
 }
 
