@@ -9,6 +9,10 @@ import (
 
 // UpgradeStep takes a step of the upgrade as a leader does, and reports whether there was one.
 func (s *Store) UpgradeStep() bool {
+	at, _ := s.state.Applied()
+	raise := &wire.LogEntry{Command: s.encode(&wire.Command{RaiseProtocol: s.Protocol}), Protocol: s.Protocol}
+	_, err := s.state.Apply(permissions.Machine{}, &wire.EntryID{Term: 1, Index: at.Index + 1}, s.encode(raise))
+	require.NoError(s.t, err)
 	view, err := s.state.View()
 	require.NoError(s.t, err)
 	needed, err := permissions.Machine{}.NeedsUpgrade(view)
@@ -17,7 +21,7 @@ func (s *Store) UpgradeStep() bool {
 	if !needed {
 		return false
 	}
-	at, _ := s.state.Applied()
+	at, _ = s.state.Applied()
 	entry := &wire.LogEntry{Command: s.encode(&wire.Command{Upgrade: true}), Protocol: s.Protocol}
 	effect, err := s.state.Apply(permissions.Machine{}, &wire.EntryID{Term: 1, Index: at.Index + 1}, s.encode(entry))
 	require.NoError(s.t, err)

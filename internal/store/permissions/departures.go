@@ -39,6 +39,8 @@ type departer struct {
 	// newHolders is newHoldersInside's, and closedIDs has the new ids that have been given a departure.
 	newHolders map[string][]string
 	closedIDs  map[string]bool
+	// served has the ids that were withheld, and have got a parent that grants.
+	served map[string]bool
 }
 
 // A move is a change of an object's parent, or a load's announcement of one.
@@ -137,6 +139,8 @@ func (d *departer) noteSlot(before, after *slot) {
 	switch relation := after.fact.Relation; {
 	case relation == keys.Departure:
 		d.noteBearer(before, after)
+	case relation == keys.Parent && after.grants() && !before.grants() && d.w.isUsed(keys.Derived.Key(withheldPrefix)):
+		put(&d.served, name, true)
 	case relation == keys.MemberOf && before.present && !after.present && !before.isTempWall():
 		d.leavers[name] = true
 	case relation == keys.ViewerEnd && after.strength() < before.strength():
@@ -163,6 +167,7 @@ func (d *departer) finish(cmd *wire.PermissionCommand, changed []bool) {
 		d.give(one.object, one.draft)
 		fresh[one.object] = append(fresh[one.object], one.draft)
 	}
+	d.endWaiting()
 	for _, c := range d.copies {
 		d.departToNewID(c, fresh)
 	}

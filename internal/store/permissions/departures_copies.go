@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -20,7 +22,7 @@ const copiedPrefix, suspectedPrefix = "Copied1/", "Suspected1/"
 type notedCopy struct {
 	*picketv1.CopyRestrictions
 	heard hearing
-	// isAsked says that the folders' revocations have become questions, whose release must leave nothing behind.
+	// isAsked says that the folders' revocations are a question, or have been.
 	isAsked   bool
 	hasSetOut bool
 }
@@ -60,14 +62,20 @@ func (d *departer) departToNewID(c notedCopy, fresh map[string][]*wire.DraftDepa
 	})
 	leaving.Drafts = slices.Concat(leaving.Drafts, inherited,
 		d.old.freeze(leaving.Path, everyHolder, scope{}, covered), d.old.freeze(path, everyHolder, scope{}, covered))
-	drafts := fresh[c.From]
-	if c.Placed || c.Declared || c.Named {
-		drafts, leaving.Drafts = slices.Concat(drafts, d.dueAtNewID(c, leaving.Path, leaving.Drafts)), nil
+	var drafts, waiting []*wire.DraftDeparture
+	isDue := c.Placed || c.Declared || c.Named
+	if isDue {
+		drafts, waiting = d.dueAtNewID(c, leaving.Path, leaving.Drafts)
+		leaving.Drafts = nil
 	}
+	drafts = append(drafts, fresh[c.From]...)
 	if c.Provisional {
 		drafts = underQuestions(drafts, questionOf(c.CopyRestrictions))
 	} else {
 		d.coverFirstPlace(c.To, covered[c.From])
+	}
+	if isDue {
+		drafts = append(drafts, d.passWaiting(c, slices.Concat(waiting, d.waitingAt(c.From)))...)
 	}
 	for _, draft := range drafts {
 		if d.give(c.To, draft) {
@@ -109,40 +117,49 @@ func (d *departer) coverFirstPlace(id string, names []string) {
 }
 
 // dueAtNewID leaves out of the departures of a file's old path what the rules of an import of files answer for.
-func (d *departer) dueAtNewID(c notedCopy, path []string, drafts []*wire.DraftDeparture) []*wire.DraftDeparture {
+// It returns apart those that wait while the file is withheld.
+func (d *departer) dueAtNewID(c notedCopy, path []string, drafts []*wire.DraftDeparture) (due, waiting []*wire.DraftDeparture) {
 	if len(drafts) == 0 || c.Declared || c.Named {
-		return drafts
+		return drafts, nil
 	}
 	w, to := d.w, d.w.folderOf(c.To)
 	hasViewers := len(w.ownViewers(c.To).until) > 0
-	isOfFolder := func(rules *wire.FrozenRules) bool { return rules.Holder != c.From }
+	areFoldersRevocations := func(rules *wire.FrozenRules) bool { return !isDocument(rules.Holder) && areRevocations(rules) }
+	inherited := slices.DeleteFunc(slices.Clone(drafts), func(draft *wire.DraftDeparture) bool { return !draft.Inherited })
+	drafts = slices.DeleteFunc(drafts, (*wire.DraftDeparture).GetInherited)
 	switch {
 	case !hasViewers && to != nil && len(path) > 1 && w.isSameFolder(path[1], to.name):
 		// It has stayed in its folder, or come along with that, which has departed for all that is above.
-		drafts = slices.DeleteFunc(drafts, (*wire.DraftDeparture).GetInherited)
-		return d.without(drafts, isOfFolder)
-	case c.Unchanged && !c.Strict, c.isAsked && !hasViewers: // a root that is imported by path leaves served what was served
-		drafts = d.without(drafts, func(rules *wire.FrozenRules) bool { return !isDocument(rules.Holder) && areRevocations(rules) })
+		return d.without(drafts, func(rules *wire.FrozenRules) bool { return rules.Holder != c.From }), nil
+	case !hasViewers && w.isWithheld(c.To):
+		waiting = d.without(drafts, func(rules *wire.FrozenRules) bool { return !areFoldersRevocations(rules) })
+		drafts = d.without(drafts, areFoldersRevocations)
+	case c.Unchanged && !c.Strict, c.isAsked && !hasViewers: // it was served already, or a person has released it
+		drafts = d.without(drafts, areFoldersRevocations)
 	}
 	if c.Provisional && !hasViewers && to != nil && !w.hasOtherReaders(folderID(to.name), w.readersOf(path[:d.old.endOfStretch(path, 0)]...)) {
 		// Nobody gains, so the folders that are above both places are worth no question.
 		above := w.grantPath(to)
-		return d.without(drafts, func(rules *wire.FrozenRules) bool { return slices.Contains(above, rules.Holder) })
+		drafts = d.without(drafts, func(rules *wire.FrozenRules) bool { return slices.Contains(above, rules.Holder) })
 	}
-	return drafts
+	return slices.Concat(drafts, inherited), waiting
 }
 
 // areRevocations tells a holder's frozen revocations from its frozen ends.
 func areRevocations(rules *wire.FrozenRules) bool { return rules.Rules[0].Until == 0 }
 
-// without takes some exclusions out of the drafts that are not inherited, and drops the drafts that have no others.
-func (d *departer) without(drafts []*wire.DraftDeparture, isDropped func(*wire.FrozenRules) bool) []*wire.DraftDeparture {
-	return slices.DeleteFunc(drafts, func(draft *wire.DraftDeparture) bool {
-		draft.Departure.Exclusions = slices.DeleteFunc(slices.Clone(draft.Departure.Exclusions), func(name string) bool {
-			return !draft.Inherited && len(d.rules(name).GetRules()) > 0 && isDropped(d.rules(name))
+// without returns some drafts less some of their exclusions, and less the drafts that have no others.
+func (d *departer) without(drafts []*wire.DraftDeparture, isDropped func(*wire.FrozenRules) bool) (rest []*wire.DraftDeparture) {
+	for _, draft := range drafts {
+		draft = proto.CloneOf(draft)
+		draft.Departure.Exclusions = slices.DeleteFunc(draft.Departure.Exclusions, func(name string) bool {
+			return len(d.rules(name).GetRules()) > 0 && isDropped(d.rules(name))
 		})
-		return len(draft.Departure.Exclusions) == 0
-	})
+		if len(draft.Departure.Exclusions) > 0 {
+			rest = append(rest, draft)
+		}
+	}
+	return rest
 }
 
 // underQuestions returns the departures of a move that is only suspected. With no questions, it changes nothing.

@@ -206,6 +206,9 @@ func (f *freezer) viewersOf(objects []string, in scope) (names []string) {
 	for _, object := range objects {
 		names = append(names, memo(&f.viewers, reading{object, in}, func() string {
 			until := maps.Clone(f.view.ownViewers(object).until)
+			if len(until) == 0 && isFolder(object) {
+				f.addViewersOfLaterNames(until, object)
+			}
 			if in.withNew && len(until) > 0 {
 				for viewer, end := range f.live.exclusionsOf(object).until {
 					until[viewer] = min(until[viewer], end)
@@ -215,6 +218,15 @@ func (f *freezer) viewersOf(objects []string, in scope) (names []string) {
 		}))
 	}
 	return nameSet(names)
+}
+
+// addViewersOfLaterNames is for a folder with no viewer left. A feed may move its rows to the folder's new name before the files follow.
+func (f *freezer) addViewersOfLaterNames(until map[string]int64, folder string) {
+	for _, later := range f.live.reach(folder)[1:] {
+		if later.isSame() {
+			maps.Copy(until, f.view.ownViewers(later.name).until)
+		}
+	}
 }
 
 // nameSet sorts some names, and leaves out repeats and "".

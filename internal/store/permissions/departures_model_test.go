@@ -240,7 +240,9 @@ func (m *model) lift(p pair) {
 		n.isLifted = n.isLifted || n.pair == p
 	}
 	for name, covered := range m.covered {
-		m.covered[name] = slices.DeleteFunc(covered, func(e exclusion) bool { return e.principal == p.principal && (e.object == p.object || e.object == name) })
+		m.covered[name] = slices.DeleteFunc(covered, func(e exclusion) bool {
+			return e.principal == p.principal && (e.object == p.object || e.object == name)
+		})
 	}
 }
 

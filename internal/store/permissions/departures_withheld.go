@@ -1,0 +1,71 @@
+package permissions
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// A file that an import takes out of a folder with a revocation is withheld from everyone, and one release serves it to
+// all of its new folder's viewers. So the departure for that folder's revocations waits. It is dropped by the release,
+// and is given if the file comes to be served in any other way.
+
+// withheldPrefix and an id, in the bucket keys.Derived, hold a wire.Leaving with only drafts. The digit is the format's version.
+const withheldPrefix = "Withheld1/"
+
+func (w *writer) isWithheld(object string) bool { return w.load(parentKey(object)).shown().isRevoked() }
+
+func (d *departer) waitingAt(id string) []*wire.DraftDeparture {
+	waiting, _ := d.readLeaving(withheldPrefix, id, "")
+	return waiting.Drafts
+}
+
+func (d *departer) setWaiting(id string, drafts []*wire.DraftDeparture) {
+	var distinct []*wire.DraftDeparture
+	for _, draft := range drafts {
+		if !slices.ContainsFunc(distinct, func(other *wire.DraftDeparture) bool { return proto.Equal(draft, other) }) {
+			distinct = append(distinct, draft)
+		}
+	}
+	d.saveLeaving(withheldPrefix, id, "", &wire.Leaving{Drafts: distinct}, nil)
+}
+
+// endWaiting follows a request that has given some ids a parent that grants.
+func (d *departer) endWaiting() {
+	w := d.w
+	hasSource := func(change *picketv1.PermissionChange) bool { return w.sourceOf(change) != keys.ByHand }
+	isRelease := w.req.Lift || !w.keepsWalls(keys.ByHand) && !slices.ContainsFunc(w.req.Changes, hasSource)
+	for _, id := range slices.Sorted(maps.Keys(d.served)) {
+		if w.isWithheld(id) {
+			continue
+		}
+		for _, draft := range d.waitingAt(id) {
+			if !isRelease {
+				d.give(id, draft)
+			}
+		}
+		d.setWaiting(id, nil)
+	}
+}
+
+// passWaiting is for a file that moves on while it is withheld. Back below a folder, it owes that one nothing.
+func (d *departer) passWaiting(c notedCopy, drafts []*wire.DraftDeparture) (due []*wire.DraftDeparture) {
+	w := d.w
+	if c.Provisional {
+		drafts = underQuestions(drafts, questionOf(c.CopyRestrictions))
+	}
+	if len(drafts) == 0 || len(w.ownViewers(c.To).until) > 0 {
+		return drafts
+	}
+	if w.isWithheld(c.To) {
+		d.setWaiting(c.To, slices.Concat(d.waitingAt(c.To), drafts))
+		return nil
+	}
+	above := slices.Concat([]string{c.To}, w.grantPath(w.folderOf(c.To)))
+	return d.without(drafts, func(rules *wire.FrozenRules) bool { return slices.Contains(above, rules.Holder) })
+}
