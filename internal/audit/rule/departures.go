@@ -30,6 +30,15 @@ func (e exclusion) String() string {
 		e.object.Name, cause, e.holder, keys.DepartureRelation, e.rule.Principal)
 }
 
+// addGrant counts apart one that lies above a departure which keeps the user out.
+func (v *Verdict) addGrant(grant meeting) {
+	if v.exclusions != nil {
+		v.cutGrants++
+	} else {
+		v.grants = append(v.grants, grant)
+	}
+}
+
 // exclusionsAt returns all by which an object's departures keep the user out.
 func (a *Asker) exclusionsAt(object *past.Object) (found []exclusion) {
 	for _, f := range object.Facts {

@@ -198,10 +198,8 @@ func (v *Verdict) climb(object *past.Object) (parent *past.Object) {
 			v.uninherited = v.uninherited || v.asker.hasGrantsOf(f.Target)
 		case f.Relation == keys.Viewer && hasEnded && v.asker.is(f.Target):
 			v.ended = append(v.ended, ending{object, f.Target, until})
-		case f.Relation == keys.Viewer && grants && v.exclusions != nil && v.asker.hasGrantsOf(f.Target):
-			v.cutGrants++
 		case f.Relation == keys.Viewer && grants && v.asker.hasGrantsOf(f.Target):
-			v.grants = append(v.grants, meeting{f.Target, depth})
+			v.addGrant(meeting{f.Target, depth})
 		case f.Relation == keys.Viewer && v.asker.is(f.Target):
 			v.ungranted = f.Target
 		case f.Relation == keys.Blocked && v.asker.is(f.Target):

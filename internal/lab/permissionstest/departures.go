@@ -32,10 +32,12 @@ func departuresIn(t testing.TB, ops []*wire.Op) departures {
 		switch owner, target := fact.Name(), string(fact.Target); {
 		case fact.Relation == keys.Departure:
 			whole, err := keys.WholeDeparture(target, func(key []byte) []byte { return values[string(key)] })
-			require.NoError(t, err)
+			if err != nil { // a departure that lacks a record keeps out everyone
+				whole = &wire.WholeDeparture{Exclusions: []*wire.FrozenRules{{Rules: []*wire.FrozenRule{{Principal: keys.Everyone}}}}}
+			}
 			var record wire.Frozen
 			require.NoError(t, record.UnmarshalVT(values[string(keys.FrozenKey(target))]))
-			d.taken[owner] = append(d.taken[owner], departure{whole, record.Departure.Epoch})
+			d.taken[owner] = append(d.taken[owner], departure{whole, record.GetDeparture().GetEpoch()})
 		case fact.Relation == keys.Leaver && d.left[owner] == nil:
 			d.left[owner] = map[string]int64{target: fact.Until}
 		case fact.Relation == keys.Leaver:

@@ -88,7 +88,7 @@ func (d *departer) begin() {
 		d.w.indexOlderExclusions(allFacts)
 	}
 	d.convertOriginsFor(movesAny)
-	d.journal = &journal{Txn: d.w.tx}
+	d.journal = &journal{Txn: d.w.tx, onlyPrincipals: !movesAny}
 	d.w.tx = d.journal
 }
 

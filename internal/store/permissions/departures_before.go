@@ -15,7 +15,8 @@ import (
 type journal struct {
 	store.Txn
 	earlier map[string]earlierValue
-	isEnded bool
+	// onlyPrincipals is for a request that moves nothing.
+	onlyPrincipals, isEnded bool
 }
 
 type earlierValue struct {
@@ -28,6 +29,9 @@ var belowKeys = keys.Derived.Key(belowPrefix)
 func (j *journal) remember(key []byte) error {
 	bucket := keys.BucketOf(key)
 	isRead := bucket.HoldsFacts() || bucket == keys.Pinned || bucket == keys.Provisional || bytes.HasPrefix(key, belowKeys)
+	if j.onlyPrincipals {
+		isRead = bucket == keys.Principals
+	}
 	if _, isKnown := j.earlier[string(key)]; isKnown || !isRead || j.isEnded {
 		return nil
 	}

@@ -115,14 +115,14 @@ func (c *cluster) list() []*picketv1.Question {
 	return resp.Questions
 }
 
-// facts returns an object's, as readers get them.
+// facts returns an object's, as readers get them, but for its departures.
 func (c *cluster) facts(object string) (rows []string) {
 	for _, op := range c.permissions.Keys(keys.Through(keys.Folders)) {
 		fact, err := keys.ParseFact(op.Key, op.Value)
 		require.NoError(c.t, err)
 		if fact.Name() == object && fact.Relation == keys.Level {
 			rows = append(rows, "level "+string('0'+fact.Level()))
-		} else if fact.Name() == object {
+		} else if fact.Name() == object && fact.Relation != keys.Departure {
 			rows = append(rows, fact.Relationship().Relation+" "+fact.Relationship().Subject)
 		}
 	}
