@@ -93,6 +93,7 @@ var keyKinds = []struct {
 	{"Folders Principals FactPrefix FactKey HoldPrefix", token.Permissions, keys.FactPrefix("user:u"), fate{true, "listFacts"}},
 	{"Pinned PinKey", token.Permissions, keys.PinKey(nil), asRecord},
 	{"Seen", token.Permissions, keys.Seen.Key("user:u"), onlyReplayed},
+	{"FrozenKey AllFrozenPrefix LineKey", token.Permissions, keys.AllFrozenPrefix, fate{true, "the store, from the departures that it is given"}},
 	{"Derived", token.Permissions, keys.Derived.Key(""), fate{true, "the store"}},
 	{"Directory DirectoryRecordKey DirectoryLeaverKey DirectoryHolderKey DirectoryFormKey", token.Permissions, keys.Directory.Key(""), asRecord},
 	{"NotePrefix", token.Permissions, keys.NotePrefix, asRecord},
