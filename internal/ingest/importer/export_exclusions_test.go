@@ -73,7 +73,7 @@ func TestAnImportedEndWithoutAGrantHoldsUnderALaterFirstParent(t *testing.T) {
 	w, rows := newWorld(t), list("doc:d,parent,folder:job,", "folder:open,viewer,user:carl,")
 	w.accepts("import", w.fileWithUntil(append(list("folder:job,viewer_until,user:carl,2020-01-01"), rows...)...)...)
 	w.accepts("sync", w.fileWithUntil(append(list("folder:job,parent,folder:open,"), rows...)...)...)
-	require.False(t, w.Rules().Reads("user:carl", "doc:d", time.Now().UnixMicro()))
+	require.False(t, w.store.Rules().Reads("user:carl", "doc:d", time.Now().UnixMicro()))
 }
 
 func TestAFeedPostponesNoExportedEndThatAPersonSet(t *testing.T) {
