@@ -17,7 +17,8 @@ func liftCommand() *cobra.Command {
 		Short: "List or apply the changes that loads have held back",
 		Long: `List or apply the changes that were held back because they would open access:
 rows that a person or another source has closed, walls, levels and suspensions whose rows
-are missing or lower, those that were kept on leaving a group or folder, and what was closed
+are missing or lower, those that were kept on leaving a group or folder, the revocations
+and ends that still hold for what has moved (relation departure), and what was closed
 because a file seems to be, or to have text of, another.
 
 With no arguments it lists them. Given a row, a name or --all, it applies that row, the rows

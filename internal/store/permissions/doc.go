@@ -64,8 +64,8 @@
 // A temporary wall, which a large load puts up while it writes, has no pin: its source takes it down.
 // One that was abandoned is listed, and one that was kept is an ordinary wall.
 //
-// An end or a standing revocation is an exclusion (exclusions.go). What moves gets a kept wall against whoever its new
-// place would let past one (exclusions_moves.go). readers.go is the one comparison of who reads two places.
+// An end or a standing revocation is an exclusion (exclusions.go). What moves from under one takes a departure, a frozen
+// copy of its old path, by which readers decide (departures.go). readers.go is the one comparison of who reads two places.
 //
 // # New names
 //
@@ -85,4 +85,5 @@
 //
 // twin_test.go checks the table against a naive twin, and claims_test.go the facts with a value. carry_test.go and
 // forward_parent_test.go check a renamed store against one that is not, and forward_links_test.go where closings go.
+// departures_twin_test.go checks loads of any size against a model of departures.
 package permissions

@@ -11,7 +11,7 @@ import (
 //   - a required group, unless the new place requires it too;
 //   - "inherit false", unless the new place is the same private folder under another name, or another with no new reader.
 //
-// A viewer's end is an exclusion, and is kept as exclusions_moves.go says.
+// A viewer's end is an exclusion, and is kept as departures.go says.
 // A kept wall or required group changes nothing once its object is back where it came from. A kept "inherit false" would
 // keep out that folder's own viewers, so it ends then.
 
