@@ -52,6 +52,7 @@
 // version, and neither retracted nor expired. If a feed has moved the document, each id that it has now must admit the user too.
 //
 //	consistency/access/access.go     the rule, a pure function
+//	consistency/access/departure.go  whom a departure keeps out
 //	consistency/access/set.go        a user's principals
 //	consistency/mirror/snapshot.go   what the rule is given
 //	consistency/mirror/visible.go    its call
@@ -121,6 +122,7 @@
 //	consistency/mirror/table.go                  names and their numbers
 //	consistency/mirror/sets.go                   viewers, walls and memberships
 //	consistency/mirror/limits.go                 required groups, and which grants still last
+//	consistency/mirror/departures.go             departures, and who has left their groups
 //
 // # A read: the saved mirror
 //
@@ -371,6 +373,7 @@
 //
 //	consistency/mirror/freeze.go     the copy
 //	consistency/mirror/audience.go   the rule, for many users at once
+//	consistency/mirror/departures_audience.go  the same for departures
 //	consistency/mirror/members.go    the users at or below a group
 //	consistency/mirror/listing.go    who may see a document, and what a user may see
 //	consistency/mirror/impact.go     what some changes would do

@@ -445,8 +445,10 @@ type Leaving struct {
 	// The thing and the folders above it, when it set out.
 	Path []string `protobuf:"bytes,3,rep,name=path,proto3" json:"path,omitempty"`
 	// Of a new id: those that wait until it is in its folder, and whether it has been.
-	Drafts        []*DraftDeparture `protobuf:"bytes,4,rep,name=drafts,proto3" json:"drafts,omitempty"`
-	Arrived       bool              `protobuf:"varint,5,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	Drafts  []*DraftDeparture `protobuf:"bytes,4,rep,name=drafts,proto3" json:"drafts,omitempty"`
+	Arrived bool              `protobuf:"varint,5,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	// The time of the feed's move that has arrived, or 0. A later one between the same ids is no repeat.
+	MovedAt       int64 `protobuf:"varint,6,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +516,13 @@ func (x *Leaving) GetArrived() bool {
 		return x.Arrived
 	}
 	return false
+}
+
+func (x *Leaving) GetMovedAt() int64 {
+	if x != nil {
+		return x.MovedAt
+	}
+	return 0
 }
 
 // A departure that nothing has been given yet.
@@ -673,13 +682,14 @@ const file_picket_wire_departures_proto_rawDesc = "" +
 	"\x05whole\x18\x02 \x01(\v2\x1b.picket.wire.WholeDepartureR\x05whole\"6\n" +
 	"\x06Leaver\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\tR\x05group\"\xfb\x01\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\"\x96\x02\n" +
 	"\aLeaving\x126\n" +
 	"\acovered\x18\x01 \x03(\v2\x1c.picket.wire.Leaving.CoveredR\acovered\x12\x1c\n" +
 	"\tinherited\x18\x02 \x03(\tR\tinherited\x12\x12\n" +
 	"\x04path\x18\x03 \x03(\tR\x04path\x123\n" +
 	"\x06drafts\x18\x04 \x03(\v2\x1b.picket.wire.DraftDepartureR\x06drafts\x12\x18\n" +
-	"\aarrived\x18\x05 \x01(\bR\aarrived\x1a7\n" +
+	"\aarrived\x18\x05 \x01(\bR\aarrived\x12\x19\n" +
+	"\bmoved_at\x18\x06 \x01(\x03R\amovedAt\x1a7\n" +
 	"\aCovered\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05rules\x18\x02 \x01(\tR\x05rules\"\xa3\x01\n" +

@@ -482,6 +482,11 @@ func (m *Leaving) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MovedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovedAt))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Arrived {
 		i--
 		if m.Arrived {
@@ -809,6 +814,9 @@ func (m *Leaving) SizeVT() (n int) {
 	}
 	if m.Arrived {
 		n += 2
+	}
+	if m.MovedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MovedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2039,6 +2047,25 @@ func (m *Leaving) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Arrived = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedAt", wireType)
+			}
+			m.MovedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MovedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,7 +38,7 @@ func prefixOf(c *picketv1.CopyRestrictions) string {
 // the old id has taken since are then none of the text's.
 func (d *departer) hasSetOut(c *picketv1.CopyRestrictions, heard hearing) bool {
 	leaving, _ := d.readLeaving(prefixOf(c), c.From, c.To)
-	return len(leaving.Path) > 0 && c.Placed || leaving.Arrived && heard == repeated && !c.Anew
+	return len(leaving.Path) > 0 && c.Placed || leaving.Arrived && heard == repeated && !c.Anew && c.EndsAt <= leaving.MovedAt
 }
 
 // departToNewID takes the departures that objects have been given in this request, and adds to them.
@@ -72,7 +72,7 @@ func (d *departer) departToNewID(c notedCopy, fresh map[string][]*wire.DraftDepa
 	if c.Provisional {
 		drafts = underQuestions(drafts, questionOf(c.CopyRestrictions))
 	} else {
-		d.coverFirstPlace(c.To, covered[c.From])
+		d.coverFirstPlace(c, leaving, covered)
 	}
 	if isDue {
 		drafts = append(drafts, d.passWaiting(c, slices.Concat(waiting, d.waitingAt(c.From)))...)
@@ -84,7 +84,10 @@ func (d *departer) departToNewID(c notedCopy, fresh map[string][]*wire.DraftDepa
 	}
 	fresh[c.To] = append(fresh[c.To], drafts...)
 	if c.Placed {
-		leaving, covered = &wire.Leaving{Arrived: c.heard != unrecorded}, nil
+		leaving, covered = &wire.Leaving{}, nil
+	}
+	if c.Placed && c.heard != unrecorded {
+		leaving.Arrived, leaving.MovedAt = true, c.EndsAt
 	}
 	d.saveLeaving(prefix, c.From, c.To, leaving, covered)
 }
@@ -107,13 +110,23 @@ func (d *departer) forget(id string, isStale func(*wire.Leaving) bool) {
 	}
 }
 
-// coverFirstPlace keeps a new id's first parent from being a further move from under the exclusions that it was given.
-func (d *departer) coverFirstPlace(id string, names []string) {
-	if len(names) > 0 && d.w.folderOf(id) == nil {
-		leaving, covered := d.readLeaving(leavingPrefix, id, "")
-		covered[id] = append(covered[id], names...)
-		d.saveLeaving(leavingPrefix, id, "", leaving, covered)
+// coverFirstPlace keeps a new id's way to its folder from being a further move from under the same exclusions.
+// Until its load has placed it, it lies in no folder, or in the old id's.
+func (d *departer) coverFirstPlace(c notedCopy, copied *wire.Leaving, departed coverage) {
+	leaving, covered := d.readLeaving(leavingPrefix, c.To, "")
+	switch hasFolder := d.w.folderOf(c.To) != nil; {
+	case !hasFolder || !c.Placed && d.old.view.folderOf(c.To) == nil:
+		for holder, names := range departed {
+			if holder == c.From {
+				holder = c.To
+			}
+			covered[holder] = append(covered[holder], names...)
+		}
+		leaving.Inherited = nameSet(leaving.Inherited, copied.Inherited)
+	case c.Placed && len(leaving.Path) == 0:
+		leaving, covered = &wire.Leaving{}, nil
 	}
+	d.saveLeaving(leavingPrefix, c.To, "", leaving, covered)
 }
 
 // dueAtNewID leaves out of the departures of a file's old path what the rules of an import of files answer for.

@@ -134,6 +134,8 @@ type model struct {
 	former map[pair]int
 	all    []*named
 	serial int
+	// renamed is a new id until its load is over.
+	renamed string
 }
 
 func (m *model) freeze(l listing, path []string, mover string, holders []string) {
@@ -167,14 +169,21 @@ func (m *model) inherited(l listing, name string) (copies []modelDeparture) {
 // rename takes the listing before the load that gives a text a new id.
 func (m *model) rename(l listing, old, next string) {
 	m.freeze(l, l.path(old), old, l.path(old))
-	m.departures[next] = slices.Concat(m.departures[old], m.inherited(l, old))
-	for _, e := range l.exclusions(old) {
-		m.covered[next] = append(m.covered[next], exclusion{pair{next, e.principal}, e.from})
+	m.renamed, m.departures[next] = next, slices.Concat(m.departures[old], m.inherited(l, old))
+	for _, e := range m.covered[old] {
+		if e.object == old {
+			e.object = next
+		}
+		m.covered[next] = append(m.covered[next], e)
 	}
 }
 
 // arrive follows that load, and adds the ends that it has brought.
 func (m *model) arrive(l listing, oldPath []string, next string) {
+	if l.parents[next] != "" {
+		delete(m.covered, next)
+	}
+	m.renamed = ""
 	had := len(m.departures[oldPath[0]])
 	m.freeze(l, oldPath, oldPath[0], oldPath)
 	m.departures[next] = append(m.departures[next], m.departures[oldPath[0]][had:]...)
@@ -184,7 +193,9 @@ func (m *model) sync(before, after listing, objects, members []string) {
 	inherited, ended := map[string][]modelDeparture{}, before.withEndsOf(after)
 	movers := slices.DeleteFunc(slices.Clone(objects), func(name string) bool { return before.parents[name] == after.parents[name] })
 	for _, mover := range movers {
-		inherited[mover] = m.inherited(ended, mover)
+		if mover != m.renamed {
+			inherited[mover] = m.inherited(ended, mover)
+		}
 	}
 	for _, mover := range movers {
 		l := ended

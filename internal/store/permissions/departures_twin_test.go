@@ -141,7 +141,7 @@ func (n *nights) rename(i int) *copying {
 		}
 	}
 	n.docs[i], n.story = next, append(n.story, old+" becomes "+next)
-	return &copying{From: old, To: next, Vacated: true, Guessed: true, Declared: true}
+	return &copying{From: old, To: next, Vacated: true, Guessed: n.r.IntN(2) == 0, Declared: true}
 }
 
 func (n *nights) person() {
@@ -159,7 +159,8 @@ func (n *nights) person() {
 	}
 }
 
-func (n *nights) pass() {
+// pass reports false once a new id has been withheld, which the model doesn't know of.
+func (n *nights) pass() bool {
 	n.person()
 	start := n.listing()
 	for range 1 + n.r.IntN(6) {
@@ -185,6 +186,9 @@ func (n *nights) pass() {
 		_, err := n.tryLinks("hr", copied)
 		require.NoError(n.t, err)
 	}
+	if slices.ContainsFunc(n.rows(), func(row string) bool { return strings.Contains(row, keys.ParentWalls) }) {
+		return false
+	}
 	after := n.listing()
 	n.model.sync(before, after, slices.Concat(n.docs, nightFolders), slices.Concat(nightUsers, nightGroups))
 	if copied != nil {
@@ -196,6 +200,7 @@ func (n *nights) pass() {
 		}
 	}
 	n.check(after)
+	return true
 }
 
 func (n *nights) noteOwed(l listing, doc string) {
@@ -277,7 +282,7 @@ func objectsOf(t *testing.T, facts []*wire.Op, names []string) past.Objects {
 	for _, op := range facts {
 		stored, err := keys.ParseFact(op.Key, op.Value)
 		require.NoError(t, err)
-		f := past.Fact{Span: past.Span{Last: 2}, Relation: stored.Relation, Until: stored.Until, Target: object(string(stored.Target)), Record: &wire.Frozen{}}
+		f := past.Fact{Span: past.Span{Last: 2}, Relation: stored.Relation, Until: stored.Until, WallsOnly: stored.WallsOnly, Target: object(string(stored.Target)), Record: &wire.Frozen{}}
 		if stored.Relation == keys.Parent {
 			f.Target = object("folder:" + string(stored.Target))
 		}
@@ -303,8 +308,8 @@ func TestLoadsOfAnySizeTakeTheDeparturesThatTheModelDoes(t *testing.T) {
 				for range 25 {
 					n.edit()
 				}
-				for range 8 {
-					n.pass()
+				for night := 0; night < 8 && n.pass(); night++ {
+					counted["nights"]++
 				}
 				if stepsAtOnce == 0 && seed%4 == 0 {
 					n.checkReaders()
@@ -312,6 +317,7 @@ func TestLoadsOfAnySizeTakeTheDeparturesThatTheModelDoes(t *testing.T) {
 			})
 		}
 	}
+	require.Greater(t, counted["nights"], 3000)
 	require.Greater(t, counted["kept out"], 200)
 	require.Greater(t, counted["explained"], 20)
 }
