@@ -240,7 +240,7 @@ var twinDocs = []string{"doc:1", "doc:2"}
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 
 func randomAction(r *rand.Rand, row rules.Rule) action {
-	a := action{row: row, by: pick(r, "hr", "legal", hand), inDoubt: r.IntN(4) == 0, mayLift: r.IntN(4) > 0, complete: r.IntN(2) == 0}
+	a := action{row: row, by: pick(r, "hr", "legal", hand), inDoubt: r.IntN(4) == 0, mayLift: r.IntN(4) > 0}
 	for a.verb == "" || a.verb == "lacks" && a.by == hand {
 		a.verb = pick(r, "has", "has", "has", "lacks", "lacks", "removes", "removes", "lifts")
 	}
@@ -261,6 +261,7 @@ func TestTheStoreFollowsItsTable(t *testing.T) {
 				rules.Rule{Object: pick(r, twinDocs...), Relation: rules.Blocked, Subject: "user:a"},
 				rules.Rule{Object: "user:a", Relation: rules.Suspended, Value: 1},
 			))
+			a.complete = r.IntN(2) == 0
 			if r.IntN(8) == 0 && a.by != hand {
 				a.by = "vetting"
 			}
