@@ -204,6 +204,7 @@ func (s *Service) askWhoSaw(
 		peer, resp := s.Dial(gateway), &picketv1.WhoSawResponse{}
 		defer peer.Close() // which ends its scan
 		if peer.Call(ctx, wire.MethodWhoSaw, req, resp) == nil {
+			s.signAgain(resp.Showings)
 			return resp
 		}
 	}
@@ -216,6 +217,15 @@ func (s *Service) askWhoSaw(
 		return &picketv1.WhoSawResponse{Problems: []*picketv1.TrailProblem{problem}}
 	}
 	return resp
+}
+
+// signAgain gives another gateway's snapshots this one's signature. One that has just started may not know of a rotation yet.
+func (s *Service) signAgain(showings []*picketv1.Showing) {
+	for _, showing := range showings {
+		if snapshot, err := s.Tokens.Decode(showing.Snapshot); err == nil {
+			showing.Snapshot = s.Tokens.Encode(snapshot)
+		}
+	}
 }
 
 // whoSawHere serves wire.MethodWhoSaw from this gateway's own trail.

@@ -35,7 +35,7 @@ func Serve(ctx context.Context, req connect.AnyRequest, next connect.UnaryFunc, 
 		return s.listRoots(asked, run)
 	case *picketv1.DescribeDocumentsRequest:
 		if s.leavesNone(&asked.DocumentIds) {
-			return connect.NewResponse(&picketv1.DescribeDocumentsResponse{}), nil
+			return s.describeNone(asked, run)
 		}
 		resp, err = run()
 	case *picketv1.ListDocumentsRequest:
@@ -63,6 +63,18 @@ func (s scope) leavesNone(ids *[]string) bool {
 	had := len(*ids)
 	*ids = s.ownIDs(*ids)
 	return had > 0 && len(*ids) == 0
+}
+
+// describeNone asks about one of the key's own ids, since an answer without documents still says what the store supports.
+func (s scope) describeNone(req *picketv1.DescribeDocumentsRequest, run call) (connect.AnyResponse, error) {
+	req.DocumentIds = []string{s.Prefixes[0]}
+	resp, err := run()
+	if err != nil {
+		return nil, err
+	}
+	told := resp.Any().(*picketv1.DescribeDocumentsResponse)
+	told.Documents, told.Moves = nil, nil
+	return resp, nil
 }
 
 // narrow leaves in the records of the key's own ids what others have linked to them: a parent, or the other end of a move.
@@ -170,7 +182,11 @@ func (s scope) listQuestions(req *picketv1.ListQuestionsRequest, run call) (conn
 		if len(q.Held) == 0 || !s.has(q.Giver) {
 			continue
 		}
-		if own.Total++; own.Total == 1 {
+		for _, item := range q.Held {
+			item.PassedTo, item.State = keep(item.PassedTo, s.has), ""
+		}
+		own.Total++
+		if own.Total == 1 {
 			own.Oldest = q.Opened
 		}
 		if !totalsOnly {
