@@ -12,9 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
-	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/lab/rig"
@@ -194,36 +192,4 @@ func TestAStandbyWhoseArchiveHasLostItsLogIsReleasedOnlyWithoutAFence(t *testing
 	mustRun(t, "release", "--accept-gap", "--no-fence", "--dir", c.Dir)
 	c.WaitReady()
 	require.Equal(t, []string{"Quill has been ill."}, s.texts("ana", s.allWrites()))
-}
-
-func TestAnOldIDIsJudgedByTheIDThatItsDocumentTookInALostSwap(t *testing.T) {
-	t.Parallel()
-	a := newArchive(t)
-	old, s := startSite(t, smallClusterWith(cluster.Embedding{}))
-	night := func(s session) {
-		s.loadAt(0, "b", "the menu")
-		s.loadAt(0, "c", "the claim")
-	}
-	const rows = "object,relation,subject\ndoc:b,parent,folder:first\ndoc:c,parent,folder:second\nfolder:first,viewer,user:ana\nfolder:second,viewer,user:ana\n"
-	mustRun(t, "import", "--dir", old.Dir, "--allow-unknown", inputFile(t, "acl.csv", rows))
-	night(s)
-	mustRun(t, a.start(old)...)
-	then := time.Now().Format(time.RFC3339Nano)
-	awaitArchive(t, old)
-	swap := docs(doc("b", "the claim"), doc("c", "the menu"))
-	swap.Load = &pb.Load{}
-	for i, from := range []string{"c", "b"} {
-		swap.Documents[i].MovedFrom, swap.Documents[i].MovedAt = []string{from}, timestamppb.New(time.Date(2026, 1, 2, 0, 0, 0, 0, time.UTC))
-	}
-	_, err := s.PutDocuments(s.ctx(), swap)
-	require.NoError(t, err)
-	s.permit("-folder:first viewer user:ana")
-	awaitArchive(t, old)
-	old.Kill(old.All()...)
-
-	c, s := startSite(t, smallClusterWith(cluster.Embedding{}))
-	mustRun(t, a.restore(c, "--to", then)...)
-	serveUnfenced(t, c)
-	night(s)
-	require.NotContains(t, s.texts("ana", s.allWrites()), "the claim")
 }

@@ -1,13 +1,15 @@
 package e2e
 
 import (
-	"os"
-	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
+	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
@@ -20,266 +22,158 @@ func (s session) fileForAna(folder string, ids ...string) {
 	}
 }
 
-func TestAReplayAfterALateCatchUpShedsNoWallOfADocumentThatLeftItsID(t *testing.T) {
+// offerAt sends one line of a feed, with a moved_at on a day of 2026, or none for day 0.
+func (s session) offerAt(day int, id, text string, movedFrom ...string) error {
+	req := docs(doc(id, text))
+	req.Load, req.Documents[0].MovedFrom = &pb.Load{}, movedFrom
+	if day > 0 {
+		req.Documents[0].MovedAt = timestamppb.New(time.Date(2026, 1, day, 0, 0, 0, 0, time.UTC))
+	}
+	return errorOf(s.PutDocuments(s.ctx(), req))
+}
+
+func (s session) loadAt(day int, id, text string, movedFrom ...string) {
+	s.t.Helper()
+	require.NoError(s.t, s.offerAt(day, id, text, movedFrom...))
+}
+
+// replayAt sends a line that may be refused for its id.
+func (s session) replayAt(day int, id, text string, movedFrom ...string) {
+	s.t.Helper()
+	if err := s.offerAt(day, id, text, movedFrom...); err != nil {
+		require.ErrorContains(s.t, err, "ID_ENDED")
+	}
+}
+
+// closings are the ways to keep Ana from an id.
+var closings = map[string]func(s session, id string){
+	"none":      func(session, string) {},
+	"walled":    func(s session, id string) { s.permit("doc:" + id + " blocked user:ana") },
+	"levelled":  func(s session, id string) { s.permit("doc:" + id + " level 2") },
+	"private":   func(s session, id string) { s.permit("doc:" + id + " inherit false") },
+	"shut":      func(s session, id string) { s.permit("doc:" + id + " parent folder:shut") },
+	"retracted": func(s session, id string) { s.retract(id) },
+	"expired":   func(s session, id string) { s.expire(time.Unix(1e9, 0), id) },
+}
+
+// After the backup a feed splits b from a, edits the rest, and renames b as c, which a person closes.
+// The restored cluster catches up late, and the feed then repeats all its nights, and its first line once more.
+func TestOnlyTheNewestLinesServeAfterALateCatchUp(t *testing.T) {
 	t.Parallel()
-	names := []string{"first", "draft", "last"}
+	nights := []func(s session, name string){
+		func(s session, name string) { s.replayAt(0, name+"-a", "the claim and the rest of "+name) },
+		func(s session, name string) { s.replayAt(1, name+"-b", "the claim of "+name, name+"-a") },
+		func(s session, name string) { s.replayAt(1, name+"-a", "the rest of "+name, name+"-a") },
+		func(s session, name string) { s.replayAt(2, name+"-c", "the claim of "+name, name+"-b") },
+	}
 	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
-		for _, name := range names {
-			s.fileForAna("claims", name+"-a", name+"-b")
-			s.loadAt(0, name+"-a", "the first claim")
+		for name := range closings {
+			s.fileForAna("claims", name+"-a", name+"-b", name+"-c")
+			nights[0](s, name)
 		}
-		s.fileForAna("claims", "split-a", "split-b")
-		s.loadAt(0, "split-a", "the claim and the rest")
 	}, func(_ *rig.Cluster, s session) {
-		for _, name := range names {
-			for _, version := range []string{"draft", "next", "last"} {
-				s.loadAt(0, name+"-a", "the "+version+" claim")
+		for name, closeID := range closings {
+			for _, night := range nights[1:] {
+				night(s, name)
 			}
-			s.loadAt(1, name+"-b", "the last claim", name+"-a")
-			s.loadAt(1, name+"-a", "soup")
-			s.permit("doc:" + name + "-b blocked user:ana")
+			closeID(s, name+"-c")
 		}
-		s.loadAt(1, "split-b", "the claim", "split-a")
-		s.loadAt(1, "split-a", "the rest", "split-a")
-		s.permit("doc:split-b blocked user:ana")
 	})
 	mustRun(t, "catch-up", "--dir", c.Dir, "--allow-unrecovered", old)
-	for _, name := range names {
-		s.loadAt(0, name+"-a", "the "+name+" claim")
-	}
-	s.loadAt(0, "split-a", "the claim and the rest")
 	require.Empty(t, s.texts("ana"))
-
-	s.loadAt(1, "first-a", "soup")
-	s.loadAt(0, "last-a", "soup")
-	s.loadAt(1, "split-a", "the rest", "split-a")
-	require.Equal(t, []string{"soup", "soup", "the rest"}, s.texts("ana", s.allWrites()))
-	s.loadAt(0, "first-a", "the first claim")
-	s.loadAt(0, "last-a", "fish")
-	require.Equal(t, []string{"fish", "soup", "the rest"}, s.texts("ana", s.allWrites()), "a newcomer is edited without its time, and no replay replaces it")
-
-	mustRun(t, "review", "--dir", c.Dir, "--release", "doc:draft-a")
-	require.Contains(t, s.texts("ana", s.allWrites()), "the draft claim", "a version that nothing knows is only a question")
-}
-
-func TestALateCatchUpKeepsARestWhoseOtherPartMovedOnAndJudgesItByThat(t *testing.T) {
-	t.Parallel()
-	names := []string{"renamed", "refiled", "walled", "shut", "retracted"}
-	for when, isInBackup := range map[string]bool{"split before the backup": true, "split in both clusters": false} {
-		t.Run(when, func(t *testing.T) {
-			t.Parallel()
-			split := func(s session) {
-				for _, name := range names {
-					s.loadAt(0, name+"-a", "the rest of "+name)
-					s.loadAt(1, name+"-b", "a part of "+name, name+"-a")
-				}
-			}
-			c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
-				for _, name := range names {
-					s.fileForAna("claims", name+"-a", name+"-b")
-					s.loadAt(0, name+"-a", "the whole of "+name)
-				}
-				s.fileForAna("claims", "renamed-c", "walled-c", "retracted-c")
-				s.fileForAna("archive", "refiled-c")
-				s.permit("doc:shut-c parent folder:shut")
-				if isInBackup {
-					split(s)
-				}
-			}, func(_ *rig.Cluster, s session) {
-				split(s)
-				for _, name := range names {
-					s.loadAt(2, name+"-c", "a part of "+name, name+"-b")
-				}
-				s.permit("doc:walled-c blocked user:ana")
-				s.retract("retracted-c")
-			})
-			split(s)
-			catchUpWithoutChecks(t, c, old)
-			assert.Subset(t, s.texts("ana", s.allWrites()), []string{"the rest of refiled", "the rest of renamed"})
-			assert.NotRegexp(t, "walled|shut|retracted", s.texts("ana"))
-
-			s.permit("doc:refiled-c blocked user:ana")
-			assert.NotRegexp(t, "refiled", s.texts("ana"))
-			s.loadAt(0, "refiled-a", "an edit of refiled")
-			assert.NotRegexp(t, "refiled", s.texts("ana"))
-		})
+	var rests []string
+	for name := range closings {
+		rests = append(rests, "the rest of "+name)
 	}
-}
-
-func TestALostMoveClosesItsOldIDWhateverElseHasLeftItsNewOne(t *testing.T) {
-	t.Parallel()
-	names := []string{"reused", "vacant", "split"}
-	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
-		for _, name := range names {
-			s.fileForAna("claims", name+"-a", name+"-c")
-			s.fileForAna("shut", name+"-b")
-			s.loadAt(0, name+"-a", "the claim of "+name)
+	for i, want := range [][]string{nil, nil, rests, append(rests, "the claim of none"), append(rests, "the claim of none")} {
+		for name := range closings {
+			nights[i%len(nights)](s, name)
 		}
-		for _, name := range names[:2] {
-			s.loadAt(0, name+"-b", "soup")
-			s.loadAt(1, name+"-c", "soup", name+"-b")
-		}
-		s.loadAt(1, "reused-b", "fish")
-	}, func(_ *rig.Cluster, s session) {
-		for _, name := range names {
-			s.loadAt(2, name+"-b", "the claim of "+name, name+"-a")
-		}
-		s.loadAt(3, "split-c", "a footnote", "split-b")
-		s.loadAt(3, "split-b", "the rest of the claim", "split-b")
-		s.permit("-folder:shut viewer user:ana")
-		require.NotRegexp(t, "claim", s.texts("ana"))
-	})
-	mustRun(t, "catch-up", "--dir", c.Dir, "--allow-unrecovered", old)
-	for _, name := range names {
-		s.loadAt(0, name+"-a", "the claim of "+name)
+		require.ElementsMatch(t, want, s.texts("ana", s.allWrites()), "after line %d", i)
 	}
-	require.NotRegexp(t, "claim", s.texts("ana"))
+	s.permit("doc:none-b blocked user:ana")
+	require.ElementsMatch(t, rests, s.texts("ana"), "an ended id closes its successor, and not the rest")
 }
 
-func TestALateCatchUpJudgesAnIDThatWasLoadedHereByItsLostMove(t *testing.T) {
+// The lost nights split b from a, and then merge the rest into b, which is walled. The feed repeats only the split.
+func TestTheRepeatOfALostSplitServesNoRestThatWasMergedLater(t *testing.T) {
 	t.Parallel()
-	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
-		s.fileForAna("claims", "shut-a", "open-a")
-		s.fileForAna("archive", "open-b")
-		s.permit("doc:shut-b parent folder:shut")
-	}, func(_ *rig.Cluster, s session) {
-		for _, name := range []string{"shut", "open"} {
-			s.loadAt(0, name+"-a", name)
-			s.loadAt(1, name+"-b", name, name+"-a")
-		}
-	})
-	s.loadAt(0, "shut-a", "shut")
-	s.loadAt(0, "open-a", "open")
-	catchUpWithoutChecks(t, c, old)
-	require.Equal(t, []string{"open"}, s.texts("ana", s.allWrites()))
-}
-
-func TestARestThatWasEditedAfterTheBackupIsPutAgainUnlessItIsClosedMeanwhile(t *testing.T) {
-	t.Parallel()
-	names := []string{"implied", "named", "deleted", "retracted", "walled"}
-	putRest := func(s session, name, text string) {
-		if name == "named" {
-			s.loadAt(1, name+"-a", text, name+"-a")
-		} else {
-			s.loadAt(0, name+"-a", text)
-		}
+	split := func(s session) {
+		s.loadAt(1, "b", "a note", "a")
+		s.loadAt(1, "a", "the claim", "a")
 	}
-	edit := func(s session) {
-		for _, name := range names {
-			putRest(s, name, "an edit of "+name)
-		}
-	}
-	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
-		for _, name := range names {
-			s.fileForAna("claims", name+"-a", name+"-b")
-			s.loadAt(0, name+"-a", "the whole of "+name)
-			putRest(s, name, "the rest of "+name)
-			s.loadAt(1, name+"-b", "a part", name+"-a")
-		}
-	}, func(_ *rig.Cluster, s session) {
-		edit(s)
-		s.permit("doc:walled-b blocked user:ana")
-	})
-	mustRun(t, "catch-up", "--dir", c.Dir, "--allow-unrecovered", old)
-	s.loadAt(0, "named-a", "the whole of named")
-	require.NotRegexp(t, " of ", s.texts("ana"))
-
-	deletion := filepath.Join(t.TempDir(), "feed.jsonl")
-	require.NoError(t, os.WriteFile(deletion, []byte(`{"id":"deleted-a","deleted":true}`+"\n"), 0o600))
-	mustRun(t, "import", "--dir", c.Dir, deletion)
-	s.retract("retracted-b")
-	edit(s)
-	require.Equal(t, []string{"a part", "a part", "a part", "an edit of implied", "an edit of named"}, s.texts("ana", s.allWrites()))
-}
-
-func TestALateCatchUpWithdrawsAVersionThatWasLoadedHereAndLeftItsIDThere(t *testing.T) {
-	t.Parallel()
 	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
 		s.fileForAna("claims", "a", "b")
-		s.loadAt(0, "a", "a draft")
+		s.loadAt(0, "a", "a note and the claim")
 	}, func(_ *rig.Cluster, s session) {
-		s.loadAt(0, "a", "the claim")
-		s.loadAt(1, "b", "the claim", "a")
-		s.loadAt(1, "a", "soup")
+		split(s)
+		s.loadAt(2, "b", "a note and the claim", "b", "a")
 		s.permit("doc:b blocked user:ana")
 	})
-	s.loadAt(0, "a", "the claim")
-	catchUpWithoutChecks(t, c, old)
-	require.Empty(t, s.texts("ana"))
-	s.loadAt(0, "a", "the claim")
-	require.Empty(t, s.texts("ana"))
-	s.loadAt(1, "a", "soup")
-	require.Equal(t, []string{"soup"}, s.texts("ana", s.allWrites()))
+	mustRun(t, "catch-up", "--dir", c.Dir, "--allow-unrecovered", old)
+	split(s)
+	require.Empty(t, s.texts("ana", s.allWrites()))
 }
 
-func TestTheRepeatOfOneLostMoveLeavesItsOldIDJudgedByTheNext(t *testing.T) {
+// The old cluster closes the rest of a split, and refuses a newcomer to an ended id. Neither closes the part that left.
+func TestWhatClosedOnlyTheRestOfALostSplitSparesItsPart(t *testing.T) {
 	t.Parallel()
-	names := []string{"shut", "open"}
-	firstNights := func(s session) {
-		for _, name := range names {
-			s.loadAt(0, name+"-a", name)
-			s.loadAt(1, name+"-b", name, name+"-a")
+	night := func(s session) {
+		for name := range closings {
+			s.loadAt(1, name+"-b", "a part", name+"-a")
+			s.loadAt(1, name+"-a", "the rest of "+name, name+"-a")
 		}
+		s.loadAt(1, "reused-b", "a part", "reused-a")
+		require.ErrorContains(s.t, s.offerAt(1, "reused-a", "a newcomer"), "ID_ENDED")
 	}
 	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
-		s.fileForAna("claims", "shut-a", "shut-b", "open-a", "open-b")
-		s.fileForAna("archive", "open-c")
-		s.permit("doc:shut-c parent folder:shut")
-		for _, name := range names {
-			s.loadAt(0, name+"-a", "a draft")
-		}
-	}, func(_ *rig.Cluster, s session) {
-		firstNights(s)
-		for _, name := range names {
-			s.loadAt(2, name+"-c", name, name+"-b")
-		}
-	})
-	mustRun(t, "catch-up", "--dir", c.Dir, "--allow-unrecovered", old)
-	firstNights(s)
-	require.Equal(t, []string{"open", "open"}, s.texts("ana", s.allWrites()))
-	s.retract("open-c")
-	require.Empty(t, s.texts("ana", s.allWrites()))
-}
-
-func TestARepeatOfALostMoveThatBringsNoTextLetsNoReplayIn(t *testing.T) {
-	t.Parallel()
-	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
-		s.fileForAna("claims", "a", "b", "c")
-		s.loadAt(0, "a", "the claim")
-	}, func(_ *rig.Cluster, s session) {
-		s.loadAt(1, "b", "the claim", "a")
-		s.loadAt(1, "a", "soup")
-		s.loadAt(1, "a", "fish")
-		s.loadAt(2, "c", "the claim", "b")
-		s.loadAt(2, "b", "a rota")
-		s.permit("doc:c blocked user:ana")
-	})
-	mustRun(t, "catch-up", "--dir", c.Dir, "--allow-unrecovered", old)
-	s.loadAt(1, "b", "the claim", "a")
-	s.loadAt(0, "a", "the claim")
-	require.Empty(t, s.texts("ana", s.allWrites()))
-	s.loadAt(1, "a", "fish")
-	require.Equal(t, []string{"fish"}, s.texts("ana", s.allWrites()))
-}
-
-func TestAReplayShedsNoWallOfAPartThatACatchUpHasWithdrawn(t *testing.T) {
-	t.Parallel()
-	names := []string{"replayed", "edited"}
-	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
-		for _, name := range names {
+		for name := range closings {
 			s.fileForAna("claims", name+"-a", name+"-b")
-			s.loadAt(0, name+"-a", "the claim and the rest")
-			s.loadAt(1, name+"-b", "the claim", name+"-a")
-			s.loadAt(1, name+"-a", "the rest", name+"-a")
-			s.permit("doc:" + name + "-b blocked user:ana")
+			s.loadAt(0, name+"-a", "the whole")
 		}
+		s.fileForAna("claims", "reused-a", "reused-b")
+		s.loadAt(0, "reused-a", "a part")
 	}, func(_ *rig.Cluster, s session) {
-		for _, name := range names {
-			s.loadAt(1, name+"-b", "the edited claim", name+"-a")
+		night(s)
+		for name, closeID := range closings {
+			closeID(s, name+"-a")
 		}
 	})
 	mustRun(t, "catch-up", "--dir", c.Dir, "--allow-unrecovered", old)
-	s.loadAt(0, "replayed-a", "the claim and the rest")
-	s.loadAt(1, "edited-a", "the edited rest", "edited-a")
-	require.Equal(t, []string{"the edited rest"}, s.texts("ana", s.allWrites()))
+	night(s)
+	parts := strings.Split(strings.Repeat("a part,", len(closings)+1)+"the rest of none", ",")
+	require.Equal(t, parts, s.texts("ana", s.allWrites()))
+}
+
+// The old cluster closes a document. Here a feed has split it, or has loaded a line that had left its id there.
+func TestWhatTheOldClusterClosedReachesThePartsThatItWasSplitIntoHere(t *testing.T) {
+	t.Parallel()
+	c, s, old := afterALoss(t, func(_ *rig.Cluster, s session) {
+		for name := range closings {
+			s.fileForAna("claims", name+"-a", name+"-b")
+			s.loadAt(0, name+"-a", "the whole")
+		}
+		s.fileForAna("claims", "moved-a", "moved-b", "held-a", "held-b")
+		s.loadAt(0, "held-a", "evidence")
+	}, func(_ *rig.Cluster, s session) {
+		for name, closeID := range closings {
+			if name != "shut" { // a feed's own row places a part
+				closeID(s, name+"-a")
+			}
+		}
+		s.hold("held-a", "matter")
+		s.loadAt(0, "moved-a", "moved")
+		s.loadAt(1, "moved-b", "moved", "moved-a")
+	})
+	for name := range closings {
+		s.loadAt(1, name+"-b", "a part of "+name, name+"-a")
+		s.loadAt(1, name+"-a", "the rest of "+name, name+"-a")
+	}
+	s.loadAt(1, "held-b", "evidence", "held-a")
+	s.loadAt(1, "held-a", "a cover", "held-a")
+	s.loadAt(0, "moved-a", "moved")
+	_, left := catchUpAndApply(t, c, old, ".")
+	assert.Empty(t, left)
+	assert.Equal(t, []string{"a cover", "a part of none", "a part of shut", "evidence", "the rest of none", "the rest of shut"}, s.texts("ana", s.allWrites()))
+	assert.Len(t, holdsOf(s), 2)
 }

@@ -2,10 +2,11 @@ package e2e
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +14,6 @@ import (
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
-// feedLine names no move if from is empty.
 func feedLine(id, text, from string) string {
 	move := ""
 	if from != "" {
@@ -28,40 +28,38 @@ func importFeed(t *testing.T, c *rig.Cluster, lines string) {
 	mustRun(t, "import", "--dir", c.Dir, path)
 }
 
-// A feed renames documents, whose old ids are then closed. After the backup, people answer some of those questions.
+// A paragraph moves out of each of some closed files, which raises a question. After the backup, people answer some of those.
 // A catch-up must open none of them, and a release of all that is listed must open just those that nobody had closed for good.
 func TestACatchUpLeavesEachQuestionAsReleasableAsItWas(t *testing.T) {
 	t.Parallel()
-	closings := map[string]func(s session, id string){
-		"wall":       func(s session, id string) { s.permit("doc:" + id + " blocked user:ana") },
-		"revocation": func(s session, id string) { s.permit("-doc:" + id + " viewer user:ana") },
-		"retraction": func(s session, id string) { s.retract(id) },
-		"expiry":     func(s session, id string) { s.expire(time.Unix(1e9, 0), id) },
-	}
+	ways := []string{"walled", "levelled", "expired"}
 	isReleasable := map[string]bool{"open": true, "released": true, "asked later": true, "kept": false, "closed by hand": false}
-	var before, after string
+	shelf, r := filepath.Join(t.TempDir(), "shelf"), rand.New(rand.NewPCG(23, 24))
+	before, after := map[string]string{}, map[string]string{}
 	each := func(do func(fate, how, id string)) {
 		for fate := range isReleasable {
-			for how := range closings {
-				do(fate, how, fmt.Sprintf("%.4s-%s", fate, how))
+			for _, how := range ways {
+				do(fate, how, fmt.Sprintf("shelf/%.4s-%s.md", fate, how))
 			}
 		}
 	}
+	giverOf := func(id string) string { return strings.Replace(id, "/", "/giver-", 1) }
 	each(func(_, _, id string) {
-		before, after = before+feedLine("old-"+id, "Text of "+id, ""), after+feedLine(id, "Text of "+id, "old-"+id)
+		stays, moves, giver := randomParagraph(r)+"\n\n"+randomParagraph(r), randomParagraph(r), filepath.Base(giverOf(id))
+		before[giver], after[giver], after[filepath.Base(id)] = stays+"\n\n"+moves, stays, randomParagraph(r)+"\n\n"+moves
 	})
 	backup, old := filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	require.True(t, t.Run("the old cluster", func(t *testing.T) {
 		c := rig.Start(t, smallClusterWith(cluster.Embedding{}))
 		s := open(t, c)
-		importFeed(t, c, before)
-		each(func(_, _, id string) { s.permit("doc:"+id+" viewer user:ana", "doc:old-"+id+" viewer user:ana") })
-		importFeed(t, c, after)
+		loadTexts(t, c, shelf, before)
+		s.permit("folder:shelf viewer user:ana")
 		each(func(fate, how, id string) {
 			if fate != "asked later" {
-				closings[how](s, "old-"+id)
+				closings[how](s, giverOf(id))
 			}
 		})
+		loadTexts(t, c, shelf, after)
 		mustRun(t, "backup", "--dir", c.Dir, backup)
 		each(func(fate, how, id string) {
 			switch fate {
@@ -72,7 +70,7 @@ func TestACatchUpLeavesEachQuestionAsReleasableAsItWas(t *testing.T) {
 			case "closed by hand":
 				closings[how](s, id)
 			case "asked later":
-				closings[how](s, "old-"+id)
+				closings[how](s, giverOf(id))
 			}
 		})
 		c.Kill(c.All()...)
@@ -87,12 +85,12 @@ func TestACatchUpLeavesEachQuestionAsReleasableAsItWas(t *testing.T) {
 			}
 			catchUpAndApply(t, c, old, ".")
 			serveAgain(t, c)
-			importFeed(t, c, after)
+			loadTexts(t, c, shelf, after)
 			each(func(fate, _, id string) { require.True(t, fate == "released" || s.get("ana", id) == nil, id) })
 			for _, name := range openQuestions(t, c) {
 				mustRun(t, "review", "--dir", c.Dir, "--release", name)
 			}
-			importFeed(t, c, after)
+			loadTexts(t, c, shelf, after)
 			each(func(fate, how, id string) {
 				isPermanent := isWritten && fate == "asked later" // as docs/review.md says
 				require.Equal(t, isReleasable[fate] && !isPermanent, s.get("ana", id) != nil, id)

@@ -94,7 +94,7 @@ func TestRecordsOfTheNewestProtocolComeIntoNoClusterOfTheLast(t *testing.T) {
 
 	_, err := rig.Run(t, "restore", "--dir", other.Dir, after)
 	require.ErrorContains(t, err, "run picket upgrade finalize here first")
-	mustRun(t, "restore", "--dir", other.Dir, before)
+	require.NotContains(t, mustRun(t, "restore", "--dir", other.Dir, before), "doesn't hold when the thing moves again")
 }
 
 func TestAStandbysReleaseWaitsUntilItsRecordsAreUpgraded(t *testing.T) {
@@ -105,7 +105,7 @@ func TestAStandbysReleaseWaitsUntilItsRecordsAreUpgraded(t *testing.T) {
 	loadRename(t, old, s, 1)
 	s.permit("doc:new-1 blocked user:ana")
 	standby, there := startSite(t, rig.Options{Options: releaseShape})
-	mustRun(t, a.restore(standby, "--standby")...)
+	require.Contains(t, mustRun(t, a.restore(standby, "--standby")...), "doesn't hold when the thing moves again")
 	mustRun(t, "archive", "hand-over", "--dir", old.Dir)
 
 	t.Log("a standby takes no step of the upgrade, and moves as 0.1.2 recorded them leave it several")

@@ -46,9 +46,7 @@ func TestALateCatchUpWallsOffWhatCameAndLeft(t *testing.T) {
 	s.permit("doc:d parent folder:deal", "doc:menu parent folder:done")
 	s.permit("doc:d parent folder:done")
 
-	picketFails(t, "doc:d parent folder:deal", "catch-up", "--dir", c.Dir, disks)
-	mustRun(t, "catch-up", "--dir", c.Dir, "--apply", inputFile(t, "settled.jsonl", `{"picket_restrictions":1}`))
-	serveAgain(t, c)
+	mustRun(t, "catch-up", "--dir", c.Dir, disks)
 	require.Equal(t, []string{"soup"}, s.texts("ana"))
 }
 

@@ -1,50 +1,76 @@
 package e2e
 
 import (
-	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/lab/rig"
 )
 
-func TestAnOldIDThatIsPutAgainAfterARestoreKeepsItsNewIDsRestrictions(t *testing.T) {
-	t.Parallel()
-	feed := func(suffix string, move func(id string) string) []string {
-		var lines []byte
-		rows := []byte("object,relation,subject\n")
-		for _, id := range []string{"wall", "level", "expiry", "folder", "none"} {
-			lines = fmt.Appendf(lines, `{"id":%q,"chunks":[{"text":%q}]%s}`+"\n", id+suffix, id, move(id))
-			rows = fmt.Appendf(rows, "doc:%s,parent,folder:claims\n", id+suffix)
-		}
-		files := []string{filepath.Join(t.TempDir(), "feed.jsonl"), filepath.Join(t.TempDir(), "rows.csv")}
-		require.NoError(t, os.WriteFile(files[0], lines, 0o600))
-		require.NoError(t, os.WriteFile(files[1], rows, 0o600))
-		return append([]string{"import", "--source", "claims"}, files...)
-	}
+// restoredToBefore returns a released restore of an archive, to a time between two steps.
+func restoredToBefore(t *testing.T, earlier, later func(session)) (*rig.Cluster, session) {
 	a := newArchive(t)
 	old, s := startSmallSite(t)
-	monday := feed("", func(string) string { return "" })
-	mustRun(t, append(monday, "--dir", old.Dir)...)
-	s.permit("folder:claims viewer user:ana", "folder:claims viewer user:bo", "folder:board viewer user:cy")
+	earlier(s)
 	mustRun(t, a.start(old)...)
 	to := time.Now().UTC().Format(time.RFC3339Nano)
-	tuesday := feed("-new", func(id string) string { return fmt.Sprintf(`,"moved_from":[%q],"moved_at":%q`, id, to) })
-	mustRun(t, append(tuesday, "--dir", old.Dir)...)
-	s.permit("doc:wall-new blocked user:ana", "doc:level-new level 2", "doc:folder-new parent folder:board")
-	mustRun(t, "expire", "--dir", old.Dir, "expiry-new", "--at", "2020-01-01T00:00:00Z")
+	later(s)
 	awaitArchive(t, old)
 	old.Kill(old.All()...)
-
 	c, s := startSmallSite(t)
 	mustRun(t, a.restore(c, "--to", to)...)
 	serveAgain(t, c)
-	mustRun(t, append(monday, "--dir", c.Dir)...)
-	assert.ElementsMatch(t, []string{"none"}, s.texts("ana"))
-	assert.ElementsMatch(t, []string{"none", "wall"}, s.texts("bo"))
-	mustRun(t, "review", "--dir", c.Dir, "--release", "doc:folder")
-	assert.ElementsMatch(t, []string{"none", "folder"}, s.texts("ana"))
+	return c, s
+}
+
+// A feed renames a as b before the time, and b as c after it. A person then closes c.
+func TestARestoreToATimeServesOnlyTheLastIDOfWhatMovedLater(t *testing.T) {
+	t.Parallel()
+	nights := func(s session, days ...int) {
+		for name := range closings {
+			for _, day := range days {
+				ids := []string{name + "-a", name + "-b", name + "-c"}
+				s.replayAt(day, ids[day], name, ids[max(day-1, 0):day]...)
+			}
+		}
+	}
+	_, s := restoredToBefore(t, func(s session) {
+		for name := range closings {
+			s.fileForAna("claims", name+"-a", name+"-b", name+"-c")
+		}
+		nights(s, 0, 1)
+		s.fileForAna("claims", "edited")
+		s.loadAt(1, "edited", "a first wording")
+	}, func(s session) {
+		nights(s, 2)
+		for name, closeID := range closings {
+			closeID(s, name+"-c")
+		}
+		s.loadAt(2, "edited", "a second wording")
+	})
+	nights(s, 0, 1)
+	require.Equal(t, []string{"a first wording"}, s.texts("ana", s.allWrites()))
+	nights(s, 2)
+	require.Equal(t, []string{"a first wording", "none"}, s.texts("ana", s.allWrites()))
+}
+
+func TestARestoreToATimeServesNeitherIDOfALaterSwap(t *testing.T) {
+	t.Parallel()
+	night := func(s session) {
+		s.replayAt(0, "b", "the menu")
+		s.replayAt(0, "c", "the claim")
+	}
+	_, s := restoredToBefore(t, func(s session) {
+		s.fileForAna("first", "b")
+		s.fileForAna("second", "c")
+		night(s)
+	}, func(s session) {
+		s.loadAt(2, "b", "the claim", "c")
+		s.replayAt(2, "c", "the menu", "b")
+		s.permit("-folder:first viewer user:ana")
+	})
+	night(s)
+	require.Empty(t, s.texts("ana", s.allWrites()))
 }

@@ -238,7 +238,7 @@ func (c *catchUp) list(ctx context.Context, survivors []*survivor) error {
 		}
 		if all = append(all, n); !c.isNews(old) && (o.Unapplied == "" || old.end.Index <= n.since) {
 			c.Say("What survives of the %s has nothing newer than this cluster has.", old.of)
-		} else if err := l.take(n); err != nil {
+		} else if err := l.take(ctx, n); err != nil {
 			return err
 		}
 	}

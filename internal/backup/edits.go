@@ -124,14 +124,14 @@ func (e *edits) base(p pair) *wire.Op {
 	return p.ours
 }
 
-// takers has, for each document, those to which clients have moved some of its text.
+// takers has, for each document, those to which clients have moved some of its text, other than by a feed's declared move.
 func (e *edits) takers() map[string][]string {
 	takers := map[string][]string{}
 	for _, key := range slices.Sorted(maps.Keys(e.clients)) {
 		if !hasAnyPrefix([]byte(key), linkPrefixes...) {
 			continue
 		}
-		if from, to, _ := keys.ParseLinkKey([]byte(key)); to != "" && to != from {
+		if from, to, _ := keys.ParseLinkKey([]byte(key)); to != "" && to != from && !e.clients[string(keys.DeclaredKey(from, to))] {
 			takers[from] = append(takers[from], to)
 		}
 	}

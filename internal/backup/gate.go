@@ -45,7 +45,7 @@ func write(ctx context.Context, s *operator.Session, to token.Store, w operator.
 }
 
 // readRecord returns "" for an absent record.
-func readRecord(ctx context.Context, s stores, of token.Store, key []byte) (string, error) {
+func readRecord(ctx context.Context, s recordSource, of token.Store, key []byte) (string, error) {
 	found, err := s.Read(ctx, of, &wire.GetRequest{Keys: [][]byte{key}})
 	return string(found.Values[string(key)]), err
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -73,6 +75,26 @@ func (f firm) pairsWith(theirs firm, buckets keys.Set) (pairs []pair) {
 
 func (f firm) restrictLike(theirs firm) { f.restrictSince(f.recordsIn(nil), theirs, true) }
 
+// firmStores only reads permissions.
+type firmStores struct {
+	stores
+	firm firm
+}
+
+func (s firmStores) ScanAll(_ context.Context, _ token.Store, take func([]*wire.Op) error) error {
+	return take(slices.Collect(maps.Values(s.firm.recordsIn(nil))))
+}
+
+func (s firmStores) Read(_ context.Context, _ token.Store, req *wire.GetRequest) (operator.Records, error) {
+	found, records := operator.Records{Values: map[string][]byte{}}, s.firm.recordsIn(nil)
+	for _, key := range req.Keys {
+		if op := records[string(key)]; op != nil {
+			found.Values[string(key)] = op.Value
+		}
+	}
+	return found, nil
+}
+
 // restrictSince lists and applies their restrictions. What differs here from the base was written by clients, or else by
 // a catch-up with a later history. It reports whether the store took them all.
 func (f firm) restrictSince(base map[string]*wire.Op, theirs firm, byClients bool) (isApplied bool) {
@@ -83,13 +105,14 @@ func (f firm) restrictSince(base map[string]*wire.Op, theirs firm, byClients boo
 			edited.before[key], edited.clients[key] = base[key], byClients
 		}
 	}
-	l := &lister{edits: [2]*edits{edited}}
+	l := &lister{stores: firmStores{firm: f}, edits: [2]*edits{edited, {}}}
 	n := l.newNews(token.Permissions, 0)
 	n.isOutlasted = !byClients
 	for _, p := range f.pairsWith(theirs, nil) {
 		n.add(p)
 	}
-	require.NoError(f.t, l.take(n))
+	require.NoError(f.t, l.take(f.t.Context(), n))
+	require.NoError(f.t, l.repeatOurMoves(f.t.Context()))
 	slices.SortStableFunc(l.list, func(a, b restriction) int { return slices.Index(kinds, a.Kind) - slices.Index(kinds, b.Kind) })
 	isApplied = true
 	for _, r := range l.list {

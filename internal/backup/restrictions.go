@@ -11,10 +11,13 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"larkmoor.example/picket/internal/cluster/transport"
+	"google.golang.org/protobuf/proto"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/permissions"
@@ -36,10 +39,15 @@ const (
 	kindLeave     kind = "revoke-again"
 	kindOwnLink   kind = "own-walls-only"
 	kindRecord    kind = "record"
-	// kindKeepOut has the store judge a move that was made here, by an exclusion that only the old cluster knew then.
+	// kindKeepOut and kindOrigin are for what release 0.3.1 has listed or stored: see restrictions_earlier.go.
 	kindKeepOut kind = "keep-out"
-	// kindOrigin has later moves judged by the exclusions of a folder that something left in the old cluster.
-	kindOrigin   kind = "origin"
+	kindOrigin  kind = "origin"
+	// kindDeparture gives a document or folder one, and kindLeaver has departures go on naming a group's former member.
+	kindDeparture kind = "departure"
+	kindLeaver    kind = "leaver"
+	// kindMove repeats a feed's move without its text, and kindStay says that an id has stayed in service through its moves.
+	kindMove     kind = "move"
+	kindStay     kind = "stay"
 	kindUnknown  kind = "remember-document"
 	kindSameFile kind = "same-file"
 	kindHold     kind = "hold"
@@ -60,7 +68,7 @@ const (
 // text out of service.
 var kinds = []kind{
 	kindCredential, kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink, kindRecord, kindOrigin, kindKeepOut,
-	kindUnknown, kindEndHold, kindDropKept, kindPurge, kindHold, kindSameFile, kindDocument, kindVacate, kindRetract, kindCheck,
+	kindDeparture, kindLeaver, kindMove, kindStay, kindUnknown, kindEndHold, kindDropKept, kindPurge, kindHold, kindSameFile, kindDocument, kindVacate, kindRetract, kindCheck,
 }
 
 // A restriction is one line of a list: a write of the old cluster's that this one lacks, and that opens nothing. It is
@@ -79,6 +87,10 @@ type restriction struct {
 	Replaces []byte `json:"replaces,omitempty"`
 	// Adds says that the record is to exist even with no value, or that a link begins.
 	Adds bool `json:"adds,omitempty"`
+	// AfterMoves says that a line about permissions must not pass along the list's moves, and so follows them.
+	AfterMoves bool `json:"after_moves,omitempty"`
+	// Lacked says that a removal is no person's: the row's feeds have dropped it.
+	Lacked bool `json:"lacked,omitempty"`
 	// Revision is the old store's, for the lines that are applied in its order.
 	Revision uint64 `json:"revision,omitempty"`
 	// Folder or Group is the one that only feeds had taken a pin's object or member out of.
@@ -106,7 +118,10 @@ type restriction struct {
 	// MovedTo and AlsoMovedTo are this cluster's ids for the file.
 	MovedTo     string   `json:"moved_to,omitempty"`
 	AlsoMovedTo []string `json:"also_moved_to,omitempty"`
-	// PresentIDs are further ones by which reads are to judge it, if it is in service.
+	// MovedFrom and MovedAt are as in a feed's line.
+	MovedFrom []string `json:"moved_from,omitempty"`
+	MovedAt   int64    `json:"moved_at,omitempty"`
+	// PresentIDs is only in the lists of release 0.3.1.
 	PresentIDs []string `json:"present_ids,omitempty"`
 }
 
@@ -125,8 +140,8 @@ type news struct {
 	onlyHere map[string]pair
 	// dropped has the records of kept versions that this cluster has deleted, and that are as in the backup there.
 	dropped map[string]difference
-	// matched has the facts and pins that both clusters have changed in the same way.
-	matched []difference
+	// written has the old cluster's value of every record that it has changed, even if this one has the same. It is nil for a deletion.
+	written map[string]*wire.Op
 	edits   *edits
 	// repeated is as in a lister.
 	repeated []string
@@ -154,15 +169,13 @@ func (n *news) add(p pair) {
 		}
 		return
 	}
+	n.written[string(p.key)] = proto.CloneOf(p.theirs)
 	if isSameRecord(n.of, p) {
 		if f, ok := permissions.ParseForward(p.key); ok && p.theirs != nil {
 			n.sameRenames[f] = true
 		}
 		if fact, err := keys.ParseFact(p.key, nil); err == nil && n.of == token.Permissions && n.edits.clients[string(p.key)] {
 			n.repeated = append(n.repeated, fact.Name())
-		}
-		if n.of == token.Permissions && isFactOrPin(p.key) {
-			n.matched = append(n.matched, difference{p.clone(), d.base})
 		}
 		return
 	}
@@ -195,21 +208,8 @@ func (n *news) under(wanted func(key []byte) bool) (found []difference) {
 	return found
 }
 
-func isFactOrPin(key []byte) bool {
-	return keys.BucketOf(key).HoldsFacts() || keys.BucketOf(key) == keys.Pinned
-}
-
 func hasPrefix(prefixes ...[]byte) func([]byte) bool {
 	return func(key []byte) bool { return hasAnyPrefix(key, prefixes...) }
-}
-
-// stores are a restored cluster's, as an operator.Session reaches them.
-type stores interface {
-	Fence(context.Context, token.Store) (*wire.Point, error)
-	Read(context.Context, token.Store, *wire.GetRequest) (operator.Records, error)
-	Write(context.Context, token.Store, operator.Write) (*wire.Point, error)
-	Send(context.Context, token.Store, operator.Write, transport.Message) (*wire.Point, error)
-	Say(format string, args ...any)
 }
 
 // A lister works out the restrictions that a cluster lacks, where a replay would overwrite its own work, or could open
@@ -227,16 +227,14 @@ type lister struct {
 	// renamed has the new ids of the documents that have moved whole here, and have given no text away there.
 	renamed    map[string]string
 	movedTwice []movedTwice
-	movedAway  []movedAway
-	theirFacts map[string][]pair
-	// theirChanges has, by key, the facts and pins that the old cluster has changed, even if this one has too.
-	theirChanges map[string]difference
-	// outdated are the documents that have lost text there, to a retraction or to another id, in a way that the list can't repeat.
-	outdated  []string
-	onlyMoved map[string]onlyMoved
-	followers []follower
-	// retractedThere are the documents that may have lost text to a retraction there, under their own id or a taker's.
-	retractedThere []string
+	// ourMoves and theirMoves are the feeds' moves that only one of the clusters has.
+	ourMoves, theirMoves []*picketv1.Move
+	// heirs has, for each old id of ourMoves, all the ids that its text has gone to by those.
+	heirs map[string][]string
+	// theirStandings has those of the ids that text has left in the old cluster, if their records have changed there.
+	theirStandings map[string]feedmoves.Standing
+	// permissions has the news of each history of the old permission store.
+	permissions []*news
 	// lacksPermissions says that the old permission store may have had more than is listed.
 	lacksPermissions bool
 	// repeated are the owners of its restrictions that clients have made here too, perhaps only after something moved.
@@ -249,7 +247,7 @@ type lister struct {
 }
 
 func newLister(ctx context.Context, s *operator.Session, o *origin) (l *lister, err error) {
-	l = &lister{stores: s, origin: o, renamed: map[string]string{}}
+	l = &lister{stores: sessionStores{s}, origin: o, renamed: map[string]string{}}
 	for _, of := range token.Stores {
 		if l.edits[of], err = o.readEdits(ctx, s, of); err != nil {
 			break
@@ -262,7 +260,7 @@ func (l *lister) newNews(of token.Store, since uint64) *news {
 	return &news{
 		of: of, history: l.origin.backupsHistory(of), edits: l.edits[of], since: since,
 		changed: map[string]difference{}, dropped: map[string]difference{},
-		onlyHere: map[string]pair{}, sameRenames: map[permissions.Forward]bool{},
+		onlyHere: map[string]pair{}, written: map[string]*wire.Op{}, sameRenames: map[permissions.Forward]bool{},
 	}
 }
 
@@ -272,24 +270,26 @@ func (l *lister) add(r restriction, format string, args ...any) {
 }
 
 // take lists one history's restrictions.
-func (l *lister) take(n *news) error {
+func (l *lister) take(ctx context.Context, n *news) error {
 	l.hasNews = l.hasNews || len(n.changed)+len(n.repeated) > 0
 	if n.of == token.Permissions {
-		l.noteTheirFacts(n)
+		l.permissions = append(l.permissions, n)
 		l.listOrigins(n)
 		l.repeated = slices.Concat(l.repeated, n.repeated, l.dropRenamesOfOurNames(n))
 		return errors.Join(l.listFacts(n), l.listRecords(n), l.listUnsettled(n.changed[string(keys.UnsettledKey)].theirs.GetValue()))
 	}
-	return errors.Join(l.listDocuments(n), l.noteMovedAway(n), l.listRetention(n), l.listRecords(n))
+	return errors.Join(l.listMoves(ctx, n), l.listDocuments(n), l.listRetention(n), l.listRecords(n))
 }
 
 // finish adds the lines that depend on both stores' news.
 func (l *lister) finish(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{l.listCovered, l.dropMadePurges, l.listListedHolds, l.listMovedAway, l.listOldIDs, l.listLostIDs, l.listChecks} {
+	steps := []func(context.Context) error{l.listCovered, l.dropMadePurges, l.listListedHolds, l.listLostIDs, l.repeatOurMoves, l.listChecks}
+	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return err
 		}
 	}
+	l.orderAroundMoves()
 	return nil
 }
 
@@ -366,7 +366,7 @@ func (src *source) restrictThrough(ctx context.Context, s *operator.Session, o *
 	read := func(of token.Store, ops []*wire.Op) ([]*wire.Op, error) {
 		return readEach(ctx, s, of, ops, (*wire.Op).GetKey)
 	}
-	n, err := l.listLater(later, between, o.pair(), read)
+	n, err := l.listLater(ctx, later, between, o.pair(), read)
 	if err == nil && src.HeldAfter != nil {
 		n, err = l.withPutOff(ctx, n, log, *src.HeldAfter, head, read)
 	}
@@ -433,7 +433,7 @@ func (l *lister) withPutOff(ctx context.Context, n *news, log archiveLog, from l
 type recordReader func(token.Store, []*wire.Op) ([]*wire.Op, error)
 
 // listLater lists the restrictions of the changes after a pair, and returns the version store's news.
-func (l *lister) listLater(last *overlay, between interim, since token.Pair, read recordReader) (n *news, _ error) {
+func (l *lister) listLater(ctx context.Context, last *overlay, between interim, since token.Pair, read recordReader) (n *news, _ error) {
 	if err := l.listInterim(between, last, since, read); err != nil {
 		return nil, err
 	}
@@ -442,7 +442,7 @@ func (l *lister) listLater(last *overlay, between interim, since token.Pair, rea
 		if err := last.compare(read, n); err != nil {
 			return nil, err
 		}
-		if err := l.take(n); err != nil {
+		if err := l.take(ctx, n); err != nil {
 			return nil, err
 		}
 	}
@@ -450,7 +450,7 @@ func (l *lister) listLater(last *overlay, between interim, since token.Pair, rea
 }
 
 // readEach returns the record of each item's key, or nil where there is none.
-func readEach[T any](ctx context.Context, s stores, of token.Store, items []T, key func(T) []byte) ([]*wire.Op, error) {
+func readEach[T any](ctx context.Context, s recordSource, of token.Store, items []T, key func(T) []byte) ([]*wire.Op, error) {
 	req := &wire.GetRequest{}
 	for _, item := range items {
 		req.Keys = append(req.Keys, key(item))

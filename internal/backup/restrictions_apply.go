@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,7 +28,9 @@ import (
 const (
 	// listFile, in the cluster's directory, has a line of JSON for each restriction, after listHeading.
 	listFile    = "missing-restrictions.jsonl"
-	listHeading = `{"picket_restrictions":1}`
+	listHeading = `{"picket_restrictions":2}`
+	// earlierHeading is that of releases up to 0.3.1.
+	earlierHeading = `{"picket_restrictions":1}`
 )
 
 func (r restriction) line() string {
@@ -62,7 +65,7 @@ func readList(file string) (list []restriction, _ error) {
 		return nil, err
 	}
 	lines := strings.Split(string(text), "\n")
-	if strings.TrimSpace(lines[0]) != listHeading {
+	if heading := strings.TrimSpace(lines[0]); heading != listHeading && heading != earlierHeading {
 		return nil, fmt.Errorf("%s is not a list of restrictions of this release's: its first line must be %s", file, listHeading)
 	}
 	for i, line := range lines[1:] {
@@ -73,7 +76,7 @@ func readList(file string) (list []restriction, _ error) {
 		if err := json.Unmarshal([]byte(line), &r); err != nil || !r.isWellFormed() {
 			return nil, fmt.Errorf("line %d of %s is malformed, so nothing was applied: lines may be deleted, but not edited", i+2, file)
 		}
-		list = append(list, r)
+		list = append(list, r.upgraded()...)
 	}
 	return list, nil
 }
@@ -82,7 +85,7 @@ func (r restriction) isWellFormed() bool {
 	switch order := slices.Index(kinds, r.Kind); {
 	case order < 0 || !slices.Contains(token.Stores[:], r.Store):
 		return false
-	case order <= slices.Index(kinds, kindKeepOut):
+	case order <= slices.Index(kinds, kindLeaver):
 		return len(r.Key) > 2
 	}
 	return r.Document != "" || r.Kind == kindCheck
@@ -111,7 +114,7 @@ func (o *origin) applyList(ctx context.Context, s *operator.Session, file string
 	if err != nil {
 		return err
 	}
-	a := &applier{stores: s, origin: o, byOperator: byOperator, api: services{
+	a := &applier{stores: sessionStores{s}, origin: o, byOperator: byOperator, api: services{
 		api, client.Service(api, picketv1connect.NewLoadServiceClient), client.Service(api, picketv1connect.NewRetentionServiceClient),
 	}}
 	ours, err := s.Fence(ctx, token.Permissions)
@@ -152,10 +155,17 @@ func withoutStepsBefore(batches [][]restriction, revision uint64) [][]restrictio
 
 // rank orders the lines of a list. Of one revision's links, those that end come first.
 func (r restriction) rank() []uint64 {
+	order, adds := uint64(slices.Index(kinds, r.Kind)), uint64(0)
 	if r.Kind == kindRelink && r.Adds {
-		return []uint64{uint64(slices.Index(kinds, r.Kind)), r.Revision, 1}
+		adds = 1
 	}
-	return []uint64{uint64(slices.Index(kinds, r.Kind)), r.Revision, 0}
+	if r.Kind == kindPurge && r.Revision == 0 { // an id that a purge has only covered follows that, which may cover it here too
+		return []uint64{order, math.MaxUint64, 0}
+	}
+	if r.AfterMoves {
+		return []uint64{uint64(slices.Index(kinds, kindStay)), 1 + order, 0}
+	}
+	return []uint64{order, r.Revision, adds}
 }
 
 // batchesInOrder returns batches of one rank each. None has a record twice, since each write expects the record as it was read.
@@ -192,6 +202,8 @@ func newRequestID() string { return keys.CatchUpRequest + rand.Text() }
 
 // gateway has the calls that a list makes as a client, since they need the documents' text.
 type gateway interface {
+	DescribeDocuments(context.Context, *picketv1.DescribeDocumentsRequest) (*picketv1.DescribeDocumentsResponse, error)
+	PutDocuments(context.Context, *picketv1.PutDocumentsRequest) (*picketv1.PutDocumentsResponse, error)
 	RetractDocuments(context.Context, *picketv1.RetractDocumentsRequest) (*picketv1.RetractDocumentsResponse, error)
 	WithdrawFiles(context.Context, *picketv1.WithdrawFilesRequest) (*picketv1.WithdrawFilesResponse, error)
 	Hold(context.Context, *picketv1.HoldRequest) (*picketv1.HoldResponse, error)
@@ -236,8 +248,12 @@ func (a *applier) applyAtOnce(ctx context.Context, batch []restriction) error {
 		return errors.New("it would undo a write here: keep the line to have it applied")
 	}
 	switch batch[0].Kind {
-	case kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink, kindOrigin, kindKeepOut:
+	case kindRemove, kindRestrict, kindRelink, kindWallsOnly, kindLeave, kindOwnLink, kindOrigin, kindKeepOut, kindDeparture, kindLeaver:
 		return a.applyFacts(ctx, batch)
+	case kindMove:
+		return a.applyFeedMoves(ctx, batch)
+	case kindStay:
+		return a.applyStays(ctx, batch)
 	case kindCredential, kindRecord:
 		return a.applyRecords(ctx, batch)
 	case kindUnknown, kindDocument:

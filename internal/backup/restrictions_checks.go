@@ -12,8 +12,8 @@ import (
 	"larkmoor.example/picket/internal/store/permissions"
 )
 
-// listChecks adds what only a person can settle. A restriction that is repeated now doesn't reach what has moved away
-// from its place meanwhile, in either cluster. So each such move that a restriction may bear on is named.
+// listChecks adds what only a person can settle. Nothing says all the places that a file's text or a user has gone to,
+// in either cluster. So each such move that a restriction may bear on is named.
 func (l *lister) listChecks(ctx context.Context) error {
 	if !l.hasNews {
 		return nil
@@ -44,7 +44,7 @@ func (l *lister) listChecks(ctx context.Context) error {
 			changedHere[forward.From] = true
 		} else if fact, err := keys.ParseFact([]byte(key), nil); err == nil {
 			changedHere[fact.Name()], changedHere[string(fact.Target)] = true, true
-			if facts.formerLinks[key] != nil {
+			if facts.formerLinks[key] != nil && fact.Relation == keys.MemberOf {
 				links = append(links, []byte(key))
 			}
 		}
@@ -60,11 +60,7 @@ func (l *lister) listChecks(ctx context.Context) error {
 			l.add(check, "both clusters have changed %q: if either renamed that user, repeat any restriction under the new name", user)
 		}
 	}
-	ended, err := l.checkLeavers(ctx, links, restricted)
-	if err != nil {
-		return err
-	}
-	return l.listCarried(ctx, takers, ended)
+	return l.checkLeavers(ctx, links, restricted)
 }
 
 // isOnlyRenamed reports whether all of a document's text is under one new id. Its retractions, expiry and holds then reach that.
@@ -90,6 +86,9 @@ func (l *lister) restrictedNames() (names, inPlace map[string]bool) {
 		inPlace[name] = true
 	}
 	for _, r := range l.list {
+		if r.Kind == kindMove || r.Kind == kindStay {
+			continue
+		}
 		if r.Document != "" {
 			if note("doc:" + r.Document); r.Kind == kindPurge {
 				inPlace["doc:"+r.Document] = true
@@ -104,25 +103,20 @@ func (l *lister) restrictedNames() (names, inPlace map[string]bool) {
 	return names, inPlace
 }
 
-// checkLeavers takes the keys of the memberships and parents that clients have changed, and returns those that it names.
-func (l *lister) checkLeavers(ctx context.Context, links [][]byte, restricted map[string]bool) (ended []keys.Fact, _ error) {
+// checkLeavers takes the keys of the memberships that clients have changed.
+func (l *lister) checkLeavers(ctx context.Context, links [][]byte, restricted map[string]bool) error {
 	for batch := range slices.Chunk(links, batchRecords) {
 		ours, err := readEach(ctx, l, token.Permissions, batch, bytes.Clone)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for i, key := range batch {
-			for _, value := range slices.SortedFunc(maps.Values(l.edits[token.Permissions].formerLinks[string(key)]), bytes.Compare) {
-				was, _ := keys.ParseFact(key, value) // the key has been parsed before
-				is, _ := keys.ParseFact(key, ours[i].GetValue())
-				around := map[keys.Relation]string{keys.Parent: anyFolder, keys.MemberOf: anyGroup}[was.Relation]
-				if (ours[i] == nil || !bytes.Equal(was.Target, is.Target)) && (restricted[around] || restricted[was.Name()]) {
-					l.add(restriction{Kind: kindCheck}, "%s has ended here: give %q, under any new name, the restrictions that it would have got",
-						quoteRow(was), was.Name())
-					ended = append(ended, was)
-				}
+			was, _ := keys.ParseFact(key, nil) // the key has been parsed before
+			if ours[i] == nil && (restricted[anyGroup] || restricted[was.Name()]) {
+				l.add(restriction{Kind: kindCheck}, "%s has ended here: give %q, under any new name, the restrictions that it would have got",
+					quoteRow(was), was.Name())
 			}
 		}
 	}
-	return ended, nil
+	return nil
 }

@@ -1,14 +1,15 @@
 package backup
 
 import (
+	"bytes"
 	"math"
-	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -33,7 +34,10 @@ func (l *lister) listDocuments(n *news) error {
 			}
 			marks[doc] = append(marks[doc], page)
 		} else if from, to, _ := keys.ParseLinkKey(d.key); to != "" && to != from {
-			takers[from], l.theirGivers = append(takers[from], to), append(l.theirGivers, from)
+			takers[from] = append(takers[from], to)
+			if !isFeedsLink(d) {
+				l.theirGivers = append(l.theirGivers, from)
+			}
 		}
 	}
 	ourTakers := n.edits.takers()
@@ -54,11 +58,18 @@ func (l *lister) listDocuments(n *news) error {
 			l.renamed[c.id] = c.ours.MovedTo
 		}
 		if d.theirs != nil {
+			l.noteStanding(c)
 			l.listDocument(c)
-			l.listOurTakers(c, reachable(c.id, ourTakers)[1:])
+			l.listOurTakers(c, reachable(c.id, ourTakers)[1:], false)
+			l.listOurTakers(c, l.heirs[c.id], true)
 		}
 	}
 	return nil
+}
+
+func isFeedsLink(d difference) bool {
+	_, record, err := parsePair[wire.MoveRecord](d.pair)
+	return err == nil && record.Kind == wire.MoveRecord_KIND_NAMED
 }
 
 // reachable returns a document, and all that links lead to from it.
@@ -112,31 +123,17 @@ func (c documentChange) expiresSooner() bool {
 	return isNew && addExpiry(proto.CloneOf(c.ours), c.theirs)
 }
 
-// hasMovedOnlyThere reports whether a feed has moved what we serve to an id of whose rules no read here would know.
-func (c documentChange) hasMovedOnlyThere() bool {
-	return !c.ours.Retracted && !c.theirs.Retracted && c.ours.Content == c.base.Content && slices.ContainsFunc(c.theirs.PresentIds, func(id string) bool {
-		return !slices.Contains(c.ours.PresentIds, id) && !slices.Contains(c.base.PresentIds, id)
-	})
-}
-
-// hasOnlyFollowed reports whether the old cluster serves our version, and only its present ids are others.
-func (c documentChange) hasOnlyFollowed() bool {
-	return c.hasMovedOnlyThere() && serves(c.theirs, c.ours)
-}
-
-// isOnlyEdited reports whether the old cluster serves the same document at the id, and judges it by the same present ids.
+// isOnlyEdited reports whether the old cluster serves the same document at the id.
 func (c documentChange) isOnlyEdited() bool {
-	return !c.theirs.Retracted && c.theirs.MovedAt == c.ours.MovedAt && slices.Equal(c.theirs.PresentIds, c.ours.PresentIds)
+	return !c.theirs.Retracted && c.theirs.MovedAt == c.ours.MovedAt
 }
 
 // mustWithdraw reports whether our text may not stay in service. wantsEarlier says that the operator asked for old versions.
 func (c documentChange) mustWithdraw(wantsEarlier bool) bool {
 	switch {
-	case c.hasMovedOnlyThere():
-		return true
 	case c.ours.Retracted || serves(c.theirs, c.ours) || keys.WhollyRetracted(c.theirs):
 		return false
-	case c.isRetractedSince():
+	case c.isRetractedSince(), c.hasNewerLine() && (!wantsEarlier || c.hasGiven):
 		return true
 	case c.ours.Content != c.base.Content || c.theirs.Number < c.ours.Number: // ours is the later
 		return false
@@ -144,17 +141,10 @@ func (c documentChange) mustWithdraw(wantsEarlier bool) bool {
 	return !wantsEarlier || c.hasGiven
 }
 
-// outdatesOldIDs reports whether its old ids here may have text that has been closed there, and that no listed retraction reaches.
-func (c documentChange) outdatesOldIDs(wantsEarlier bool) bool {
-	if c.ours.Retracted {
-		return c.isRetractedSince() && !keys.WhollyRetracted(c.theirs)
-	}
-	return c.mustWithdraw(wantsEarlier) && (c.isRetractedSince() || c.hasGiven)
-}
-
 func (l *lister) listUnknown(c documentChange) {
 	theirs := proto.CloneOf(c.theirs)
 	forgetRevisions(theirs)
+	theirs.PresentIds = nil
 	r := restriction{Kind: kindUnknown, Document: c.id, Marks: c.marks, Value: (&document{version: theirs}).entry().Value}
 	l.add(r, "remember %q, which was put later, with any retractions and expiry, and without its text", c.id)
 }
@@ -162,9 +152,13 @@ func (l *lister) listUnknown(c documentChange) {
 func (l *lister) listDocument(c documentChange) {
 	theirs := proto.CloneOf(c.theirs)
 	forgetRevisions(theirs)
+	theirs.PresentIds = nil
+	if l.origin.Earlier && !c.hasGiven { // the operator may want to load earlier lines
+		theirs.LineAt, theirs.Stays = c.ours.LineAt, c.ours.Stays
+	}
 	r := restriction{Kind: kindDocument, Document: c.id, Marks: c.marks}
 	if c.ours.Number == 0 {
-		if !l.origin.Earlier || c.isRetractedSince() || theirs.Expires != nil || theirs.Held {
+		if !l.origin.Earlier || c.theirs.LeftAt != 0 || c.isRetractedSince() || theirs.Expires != nil || theirs.Held {
 			l.listUnknown(c)
 		}
 		return
@@ -177,18 +171,18 @@ func (l *lister) listDocument(c documentChange) {
 		// Their record tells an import that a move is done. Without it, the import finds the move and copies the permissions itself.
 		r.Adopts = !l.lacksPermissions && !l.edits[token.Versions].clients[string(keys.VersionKey(c.id))] && theirs.Number >= c.ours.Number
 		r.OnlyEdited = c.isOnlyEdited()
-		if c.ours.MovedTo != "" || len(c.ours.PresentIds) > 0 { // only a newcomer's line that is news ends this cluster's moves from the id
+		if c.ours.MovedTo != "" { // only a newcomer's line that is news ends this cluster's moves from the id
 			theirs.MovedAt, theirs.MovedOver = c.ours.MovedAt, c.ours.MovedOver
 		}
 	}
-	if c.outdatesOldIDs(l.origin.Earlier) {
-		l.outdated = append(l.outdated, c.id)
+	if len(effects) == 0 && ((documentChange{ours: c.ours, theirs: theirs}).hasNewerLine() || theirs.LeftAt > c.ours.LeftAt) {
+		effects = append(effects, "skip its lines from before its last move")
 	}
-	if c.ours.Retracted && !theirs.Retracted && theirs.Content != c.ours.Content && !l.hasPurged(c.id) {
+	isEndedHere := feedmoves.StandingOf(c.ours).HasEnded() && !feedmoves.StandingOf(theirs).Outlasts(c.ours.LeftAt)
+	if c.ours.Retracted && !theirs.Retracted && theirs.Content != c.ours.Content && !l.hasPurged(c.id) && !isEndedHere {
 		r.Version, effects = c.ours.Number, append(effects, "note that it lacks a later version")
 	}
 	if c.isRetractedSince() {
-		l.retractedThere = append(l.retractedThere, c.id)
 		effects = append(effects, "keep its retracted text out of later versions")
 	}
 	if c.expiresSooner() {
@@ -198,9 +192,6 @@ func (l *lister) listDocument(c documentChange) {
 	}
 	if r.Value = (&document{version: theirs}).entry().Value; len(effects) > 0 {
 		l.add(r, "%q: %s", c.id, strings.Join(effects, "; "))
-	}
-	if len(effects) == 1 && c.hasOnlyFollowed() {
-		l.followers = append(l.followers, follower{c, l.list[len(l.list)-1].line()})
 	}
 	l.listRetraction(c, r)
 }
@@ -222,21 +213,30 @@ func (l *lister) listRetraction(c documentChange, r restriction) {
 	}
 }
 
-// listOurTakers withdraws the documents that have taken text here from one with retracted text, and has the new place of
-// a file that has moved expire with it. A retraction of chunks or an expiry doesn't follow an old id by itself.
-func (l *lister) listOurTakers(c documentChange, takers []string) {
+// listOurTakers gives the documents that have taken a document's text here what closes that in the old cluster.
+// Those of a feed's move take all of it. A file's take only what doesn't follow the store's links by itself.
+func (l *lister) listOurTakers(c documentChange, takers []string, byFeed bool) {
+	isRetracted := keys.WhollyRetracted(c.theirs) && c.isRetractedSince()
 	for _, taker := range takers {
-		if len(c.marks) > 0 && !keys.WhollyRetracted(c.theirs) {
-			r := restriction{Kind: kindDocument, Document: taker, Marks: c.marks, Version: anyVersion}
+		if len(c.marks) > 0 && (byFeed || !keys.WhollyRetracted(c.theirs)) || byFeed && c.isRetractedSince() {
+			closing := &wire.Version{}
+			if byFeed {
+				keys.Inherit(taker, closing, c.id, c.theirs)
+				forgetRevisions(closing)
+			}
+			r := restriction{Kind: kindDocument, Document: taker, Marks: c.marks, Version: anyVersion, Value: (&document{version: closing}).entry().Value}
 			l.add(r, "%q: withdraw it until it is put again, since it may have text that was retracted from %q", taker, c.id)
 		}
-		if c.ours.MovedTo != "" && c.expiresSooner() {
+		if byFeed && isRetracted {
+			l.add(restriction{Kind: kindRetract, Document: taker}, "retract %q with %q", taker, c.id)
+		}
+		if (byFeed || c.ours.MovedTo != "") && c.expiresSooner() {
 			l.add(c.expiryFor(taker), "%q: expire it with %q", taker, c.id)
 		}
 	}
 }
 
-// anyVersion, in a restriction with marks, withdraws whichever is in service.
+// anyVersion, in a restriction, withdraws whichever is in service.
 const anyVersion = math.MaxInt32
 
 // addExpiry gives a record the expiry of another, if that is earlier or harder to lift, and reports whether it did.
@@ -258,12 +258,24 @@ func (r restriction) documentEntries(stored *wire.Op, revision uint64) (entries 
 	if err != nil {
 		return nil, err
 	}
-	isMeant := stored == nil || r.Version > 0 && (v.Number == r.Version || len(r.Marks) > 0) // a later put may have retracted text
+	if stored == nil && theirs.Number == 0 { // the id has had no document in either cluster, and its moves pass on the rest
+		return nil, nil
+	}
+	isUnknown := stored == nil || r.Kind == kindUnknown && v.Placeholder
+	isMeant := isUnknown || r.Version == anyVersion || r.Version > 0 && (v.Number == r.Version || len(r.Marks) > 0) // a later put may have retracted text
 	isLacking := isMeant && (!theirs.Retracted || stored != nil && theirs.MovedTo != "")
 	other, sent := theirs, theirs.GetSourceVersion()
-	if stored == nil || r.Adopts && v.Number == r.Version && !v.Retracted {
+	if isUnknown || r.Adopts && v.Number == r.Version && !v.Retracted {
 		v, other = theirs, v
-		v.Held, v.Shard = other.Held, other.Shard
+		v.Held, v.Shard, v.Number = other.Held, other.Shard, max(v.Number, other.Number)
+		if keys.WhollyRetracted(other) && !keys.WhollyRetracted(v) { // a move has brought that to the placeholder
+			keys.Retract(v, nil)
+			v.Marked = keys.RetractedExtent(v)
+		}
+	}
+	// A proof belongs to its text, so ours is not served under theirs.
+	if isOthers := joinStanding(v, other); isOthers && !bytes.Equal(v.Digest, other.Digest) || feedmoves.StandingOf(v).HasEnded() {
+		isMeant = true
 	}
 	if addExpiry(v, other) {
 		v.ExpiryWritten = revision
@@ -278,12 +290,9 @@ func (r restriction) documentEntries(stored *wire.Op, revision uint64) (entries 
 	}
 	if isMeant && !v.Retracted {
 		d.withdraw()
-		if sent > v.GetSourceVersion() { // the source may send that again, but no earlier one
-			v.SourceVersion = new(sent - 1)
-		}
 	}
-	if !v.Retracted {
-		entries = append(entries, addPresentIDs(r.Document, v, r.PresentIDs)...)
+	if isMeant && v.Withdrawn && sent > v.GetSourceVersion() { // the source may send that again, but no earlier one
+		v.SourceVersion = new(sent - 1)
 	}
 	for _, page := range r.Marks {
 		key, value := keys.MarksPage(r.Document, page)

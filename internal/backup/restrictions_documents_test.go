@@ -3,12 +3,16 @@ package backup
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -134,4 +138,42 @@ func TestAKeptVersionThatWasDroppedHereIsWantedOnlyForAHoldThatIsNewThere(t *tes
 		require.Equal(t, isWanted, len(n.laterKept()) == 1)
 		require.Equal(t, isWanted, n.keptThere("memo", copied.Key).theirs != nil)
 	}
+}
+
+// Release 0.3.1 listed that reads were to judge an old id by a new one. No read does that any more.
+func TestAListOfTheLastReleaseEndsTheIDsThatItHadJudgedByOthers(t *testing.T) {
+	old := newSite(t)
+	old.hasText = true
+	put := func(s *site, id string) error {
+		doc := &picketv1.Document{Id: id, Chunks: []*picketv1.Chunk{{Text: "The reserve is nine hundred."}}}
+		_, err := s.PutDocuments(t.Context(), &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{doc}})
+		return err
+	}
+	ids := []string{"judged", "lost", "departed"}
+	for _, id := range append(ids, "other") {
+		require.NoError(t, put(old, id))
+	}
+	here, file := old.restored(), filepath.Join(t.TempDir(), listFile)
+	link, departure := &wire.MoveRecord{Kind: wire.MoveRecord_KIND_NAMED, Lost: true}, &wire.LostDeparture{From: "departed", To: "new", At: 5e14}
+	value, err := departure.MarshalVT()
+	require.NoError(t, err)
+	lines := []string{earlierHeading}
+	for _, r := range []restriction{
+		{Kind: kindDocument, Document: "judged", PresentIDs: []string{"present"}},
+		{Kind: kindRecord, Store: token.Versions, Key: keys.ReleasedMoveKeys("lost", "next", link)[0], Adds: true},
+		{Kind: kindRecord, Store: token.Versions, Key: keys.ReleasedMoveKeys("lost", "next", link)[1], Adds: true},
+		{Kind: kindRecord, Store: token.Versions, Key: keys.LostDepartureKey(departure), Value: value, Adds: true},
+		{Kind: kindKeepOut, Key: keys.FactKey("folder:deal", keys.Viewer, "user:ana"), Leaver: "doc:other", Path: []string{"doc:other", "folder:deal"}},
+	} {
+		lines = append(lines, r.line())
+	}
+	require.NoError(t, os.WriteFile(file, []byte(strings.Join(lines, "\n")), 0o600))
+	list, err := readList(file)
+	require.NoError(t, err)
+	require.Empty(t, here.apply(list, true))
+	for _, id := range ids {
+		require.True(t, here.version(id).Retracted, id)
+		require.ErrorContains(t, put(here, id), "ID_ENDED")
+	}
+	require.False(t, here.version("other").Retracted)
 }

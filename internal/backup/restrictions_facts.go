@@ -20,7 +20,7 @@ import (
 // Most facts simply go the stricter way. A membership or a parent brings both grants and walls, so where the two
 // sides differ, ours is removed, for which the store keeps its walls, and theirs is added as walls-only.
 func (l *lister) listFacts(n *news) error {
-	for _, d := range n.under(func(key []byte) bool { return keys.BucketOf(key).HoldsFacts() }) {
+	for _, d := range n.under(func(key []byte) bool { return keys.BucketOf(key).HoldsFacts() && !isOfDepartures(key) }) {
 		ours, err := keys.ParseFact(d.key, d.ours.GetValue())
 		if err != nil {
 			return err
@@ -49,6 +49,9 @@ func (l *lister) listFacts(n *news) error {
 // revoked. Only its pin tells, and a feed may have opened it here.
 func (l *lister) listPinned(n *news) error {
 	for _, d := range n.under(hasPrefix(keys.Pinned.Key(""))) {
+		if isOfDepartures(d.key) {
+			continue
+		}
 		key := keys.Name(d.key)
 		before, isEdited := n.edits.before[string(key)]
 		stricter, err := theirPinIsStricter(d.pair)
@@ -207,8 +210,12 @@ func isByHand(f keys.Fact) bool { return slices.Contains(sourcesOf(f), keys.ByHa
 // factCommand returns the command that applies restrictions of one kind, given our records of their keys. It is that of
 // a person without the right to lift any, so that later loads respect them.
 func factCommand(list []restriction, ours []*wire.Op) (*wire.PermissionCommand, error) {
-	if list[0].Kind == kindOrigin || list[0].Kind == kindKeepOut {
+	switch list[0].Kind {
+	case kindOrigin, kindKeepOut:
 		return lateMovesCommand(list), nil
+	case kindDeparture, kindLeaver:
+		return departuresCommand(list)
+	default:
 	}
 	req := &picketv1.WritePermissionsRequest{AllowUnknown: true, KeepWalls: true}
 	// A walls-only membership in place of one that grants there must end no grant under the user's other names.
@@ -219,6 +226,12 @@ func factCommand(list []restriction, ours []*wire.Op) (*wire.PermissionCommand, 
 			return nil, err
 		}
 		switch p := (pair{key: r.Key, ours: ours[i], theirs: &wire.Op{Value: r.Value}}); {
+		case r.Lacked:
+			for _, source := range sourcesOf(fact) {
+				change := fact.Change(false)
+				change.Source, change.Missing = source, true
+				req.Changes = append(req.Changes, change)
+			}
 		case r.Kind == kindRemove || r.Kind == kindLeave || r.Kind == kindRelink && !r.Adds:
 			req.Changes = append(req.Changes, fact.Change(false))
 		case r.Kind != kindRestrict:

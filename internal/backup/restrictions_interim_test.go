@@ -130,7 +130,7 @@ func (f firm) listAfter(part *wire.ArchivePart, since token.Pair) []restriction 
 	last.add(part, all)
 	between.add(part, all)
 	l := &lister{origin: &origin{Earlier: true}, edits: [2]*edits{{}, {}}}
-	_, err := l.listLater(last, between, since, f.readEach)
+	_, err := l.listLater(f.t.Context(), last, between, since, f.readEach)
 	require.NoError(f.t, err)
 	return l.list
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
@@ -148,7 +149,7 @@ func (l *lister) commitCopy(ctx context.Context, c heldCopy, d *document, epoch 
 	used, _ := binary.Uvarint([]byte(stored))
 	raise := &wire.RawWrite_Entry{Key: keys.VersionsUsedKey, Value: binary.AppendUvarint(nil, max(used, keys.KeptNumber(c.keptKey)))}
 	unpurged := swap(keys.PurgedHereKey(keys.KeptDocument(c.keptKey)), string(c.purgedHere), string(c.purgedHere))
-	entries := append(unpurged, d.entry(), &wire.RawWrite_Entry{Key: c.keptKey, Value: kept}, raise)
+	entries := slices.Concat(unpurged, []*wire.RawWrite_Entry{d.entry(), {Key: c.keptKey, Value: kept}, raise})
 	_, err = l.Write(ctx, token.Versions, operator.Write{Author: listAuthor, Epoch: epoch, Entries: entries})
 	return err
 }

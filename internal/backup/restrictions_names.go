@@ -22,9 +22,9 @@ type movedTwice struct {
 	lost []documentChange
 }
 
-// theirMoves returns the old cluster's later moves by their old ids, each id's in order. Links tell them where records
-// don't, since another file may have taken the id, and a feed leaves its old id in service.
-func (n *news) theirMoves() (map[string][]versions.Link, error) {
+// theirFileMoves returns the old cluster's later moves of files by their old ids, each id's in order. Links tell them where
+// records don't, since another file may have taken the id.
+func (n *news) theirFileMoves() (map[string][]versions.Link, error) {
 	moves := map[string][]versions.Link{}
 	for _, d := range n.under(hasPrefix(keys.AllLinksPrefix)) {
 		_, record, err := parsePair[wire.MoveRecord](d.pair)
@@ -32,7 +32,7 @@ func (n *news) theirMoves() (map[string][]versions.Link, error) {
 			return nil, err
 		}
 		from, to, _ := keys.ParseLinkKey(d.key)
-		if link := (versions.Link{From: from, To: to, MoveRecord: record}); d.theirs != nil && link.IsMove() {
+		if link := (versions.Link{From: from, To: to, MoveRecord: record}); d.theirs != nil && link.IsMove() && record.Kind != wire.MoveRecord_KIND_NAMED {
 			moves[from] = append(moves[from], link)
 		}
 	}
@@ -43,7 +43,7 @@ func (n *news) theirMoves() (map[string][]versions.Link, error) {
 }
 
 func (l *lister) noteMovedTwice(n *news, ourTakers map[string][]string) error {
-	moves, err := n.theirMoves()
+	moves, err := n.theirFileMoves()
 	for _, id := range slices.Sorted(maps.Keys(moves)) {
 		if len(ourTakers[id]) == 0 && n.edits.before != nil {
 			continue
@@ -58,9 +58,9 @@ func (l *lister) noteMovedTwice(n *news, ourTakers map[string][]string) error {
 	return err
 }
 
-// isRefilled takes the moves by which a file left an id, and that id's latest version. A feed may go on with both ids.
+// isRefilled takes the moves by which a file left an id, and that id's latest version.
 func isRefilled(moves []versions.Link, latest uint64) bool {
-	return len(moves) > 0 && moves[0].Last < latest && moves[0].Kind != wire.MoveRecord_KIND_NAMED
+	return len(moves) > 0 && moves[0].Last < latest
 }
 
 // movesOfVersion returns those of an id's moves that took the file of a version.
@@ -98,7 +98,7 @@ func (n *news) lostIDs(first string, moves map[string][]versions.Link) (lost []d
 // listLostIDs makes old ids, in both stores, of those that only the old cluster gave a document which both have moved.
 // A later restriction under one would otherwise be acknowledged, and miss the document.
 func (l *lister) listLostIDs(ctx context.Context) error {
-	tracer := l.newTracer(ctx)
+	tracer := versions.NewTracer(l.getter(ctx))
 	misleading := map[string]bool{}
 	for _, doc := range l.movedTwice {
 		var ours []string
@@ -115,6 +115,7 @@ func (l *lister) listLostIDs(ctx context.Context) error {
 		for _, lost := range doc.lost {
 			r := restriction{Kind: kindSameFile, Document: lost.id, Version: lost.theirs.Number, MovedTo: ours[0], AlsoMovedTo: ours[1:]}
 			l.add(r, "note that the old cluster's %q is %q here", lost.id, ours[0])
+			l.heirs[lost.id] = slices.Concat(l.heirs[lost.id], ours)
 			for _, id := range ours {
 				l.listForward(permissions.Forward{From: "doc:" + lost.id, To: "doc:" + id}, nil)
 			}
@@ -124,14 +125,4 @@ func (l *lister) listLostIDs(ctx context.Context) error {
 	}
 	l.list = slices.DeleteFunc(l.list, func(r restriction) bool { return misleading[string(r.Key)] })
 	return tracer.Err()
-}
-
-func (l *lister) newTracer(ctx context.Context) *versions.Tracer {
-	return versions.NewTracer(func(wanted, prefixes [][]byte) (ops []*wire.Op, _ error) {
-		found, err := l.Read(ctx, token.Versions, &wire.GetRequest{Keys: wanted, Prefixes: prefixes})
-		for _, key := range slices.Sorted(maps.Keys(found.Values)) {
-			ops = append(ops, &wire.Op{Key: []byte(key), Value: found.Values[key]})
-		}
-		return ops, err
-	})
 }

@@ -33,6 +33,9 @@ func (l *lister) listRecords(n *news) error {
 		hasImported = hasImported || strings.HasPrefix(key, string(keys.ImportedPrefix))
 	}
 	for _, d := range n.under(hasPrefix(carried[n.of]...)) {
+		if n.of == token.Permissions && isOfDepartures(d.key) {
+			continue
+		}
 		r := restriction{Kind: kindRecord, Store: n.of, Key: d.key, Value: d.theirs.GetValue(), Replaces: d.base.GetValue()}
 		if keys.BucketOf(d.key) == keys.Directory && !n.edits.clients[string(d.key)] { // an earlier list may have changed it
 			r.Replaces = d.ours.GetValue()

@@ -17,7 +17,7 @@ func (l *lister) dropRenamesOfOurNames(n *news) (users []string) {
 	isOurs, ourFacts, ourRenames := n.ourNames()
 	renamed := map[string][]string{}
 	isRestricted, groups := map[string]bool{}, map[string][]string{}
-	denials := map[string][]restriction{}
+	walls := map[string][]restriction{}
 	for _, d := range n.under(func([]byte) bool { return true }) {
 		f, isForward := permissions.ParseForward(d.key)
 		switch fact, err := keys.ParseFact(d.key, d.theirs.GetValue()); {
@@ -28,7 +28,7 @@ func (l *lister) dropRenamesOfOurNames(n *news) (users []string) {
 		case fact.Relation == keys.MemberOf && !fact.WallsOnly:
 			groups[fact.Name()] = append(groups[fact.Name()], string(fact.Target))
 		case fact.Relation == keys.Blocked:
-			denials[string(fact.Target)] = append(denials[string(fact.Target)], restriction{Key: d.key, Value: d.theirs.Value})
+			walls[string(fact.Target)] = append(walls[string(fact.Target)], restriction{Key: d.key, Value: d.theirs.Value})
 		case fact.Relation != keys.Viewer && fact.Relation != keys.Level:
 			isRestricted[fact.Name()], isRestricted[string(fact.Target)] = true, true
 		}
@@ -55,7 +55,10 @@ func (l *lister) dropRenamesOfOurNames(n *news) (users []string) {
 			continue
 		}
 		users = append(users, user)
-		l.listDenialsFor(user, denials[last])
+		for _, wall := range walls[last] {
+			fact, _ := keys.ParseFact(wall.Key, nil) // the key has been parsed before
+			l.addFact(kindRestrict, keys.FactKey(fact.Name(), keys.Blocked, user), wall.Value)
+		}
 		clearance := n.changed[string(keys.FactKey(last, keys.Level, ""))].theirs
 		l.addFact(kindRestrict, keys.FactKey(user, keys.Level, ""), clearance.GetValue())
 		delete(n.changed, string(permissions.Forward{From: user, To: next[0]}.Key()))

@@ -35,6 +35,9 @@ func (l *lister) listRetention(n *news) error {
 		for _, hold := range holdsOnlyIn(theirs, base) {
 			l.add(restriction{Kind: kindHold, Document: doc, Reason: hold.Reason}, "hold %q for %q, as %s did at %s",
 				doc, hold.Reason, hold.Author, trail.FormatTime(hold.Time))
+			for _, heir := range l.heirs[doc] {
+				l.add(restriction{Kind: kindHold, Document: heir, Reason: hold.Reason}, "hold %q for %q, with %q", heir, hold.Reason, doc)
+			}
 		}
 		if purge, isPurged := purged[doc]; isPurged {
 			l.listReleases(doc, holdsOnlyIn(base, theirs), purge)
@@ -89,7 +92,7 @@ func (r restriction) oldPurge() keys.OldPurge {
 
 // isPurgeMade reports whether the purge that a line makes, or makes way for, has been repeated already. Another would
 // drop what has been kept since.
-func (r restriction) isPurgeMade(ctx context.Context, s stores) (bool, error) {
+func (r restriction) isPurgeMade(ctx context.Context, s recordSource) (bool, error) {
 	if r.Revision == 0 {
 		return false, nil
 	}

@@ -212,3 +212,8 @@ func TestTheStoreRefusesACopyThatAPurgeHereHasOvertaken(t *testing.T) {
 	require.Contains(t, here.copyHeld(l, n)[0], "purged here")
 	require.Empty(t, here.keptTexts("memo"))
 }
+
+func TestAPurgeComesBeforeThoseOfTheIDsThatItCovered(t *testing.T) {
+	batches := batchesInOrder([]restriction{{Kind: kindPurge, Document: "former"}, {Kind: kindPurge, Document: "named", Revision: 9}})
+	require.Equal(t, "named", batches[0][0].Document)
+}

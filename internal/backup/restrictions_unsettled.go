@@ -61,7 +61,7 @@ func (o *origin) requireSettled(ctx context.Context, s *operator.Session) error 
 	case o.Unapplied != "":
 		return errUnapplied(o.Unapplied, nil)
 	}
-	l := &lister{stores: s, origin: o}
+	l := &lister{stores: sessionStores{s}, origin: o}
 	record, err := readRecord(ctx, s, token.Permissions, keys.UnsettledKey)
 	if err = cmp.Or(err, l.listUnsettled([]byte(record))); err != nil {
 		return err

@@ -126,7 +126,7 @@ func (s *site) listFrom(old *site) (l *lister, n *news) {
 				n.add(pair{key: []byte(key)})
 			}
 		}
-		require.NoError(s.t, l.take(n))
+		require.NoError(s.t, l.take(s.t.Context(), n))
 	}
 	require.NoError(s.t, l.finish(s.t.Context()))
 	return l, n
@@ -140,7 +140,7 @@ func (s *site) listLater(part *wire.ArchivePart, since token.Pair) (*lister, *ne
 	if s.origin.Earlier {
 		between.add(part, all)
 	}
-	n, err := l.listLater(last, between, since, func(of token.Store, ops []*wire.Op) ([]*wire.Op, error) {
+	n, err := l.listLater(s.t.Context(), last, between, since, func(of token.Store, ops []*wire.Op) ([]*wire.Op, error) {
 		return readEach(s.t.Context(), s, of, ops, (*wire.Op).GetKey)
 	})
 	require.NoError(s.t, err)
@@ -158,6 +158,18 @@ func (s *site) apply(list []restriction, byOperator bool) (reasons []string) {
 	})
 	s.unapplied = a.left
 	return a.reasons
+}
+
+func (s *site) ScanAll(_ context.Context, of token.Store, take func([]*wire.Op) error) error {
+	return take(slices.Collect(maps.Values(s.records(of))))
+}
+
+func (s *site) DescribeDocuments(ctx context.Context, req *picketv1.DescribeDocumentsRequest) (*picketv1.DescribeDocumentsResponse, error) {
+	return s.versions.DescribeDocuments(ctx, req)
+}
+
+func (s *site) PutDocuments(ctx context.Context, req *picketv1.PutDocumentsRequest) (*picketv1.PutDocumentsResponse, error) {
+	return s.versions.PutDocuments(ctx, req)
 }
 
 func (*site) Say(string, ...any) {}
@@ -231,6 +243,9 @@ func keepingPut(of *wire.VersionCommand_CopyOf, content uint64) *wire.VersionCom
 }
 
 func (s *site) Hold(ctx context.Context, req *picketv1.HoldRequest) (*picketv1.HoldResponse, error) {
+	if s.hasText {
+		return nil, s.versions.Hold(req.DocumentId)
+	}
 	at, _ := s.Fence(ctx, token.Versions)
 	hold := &wire.HoldRecord{Reason: req.Reason, Time: int64(at.Revision)}
 	cmd := &wire.VersionCommand{Retention: &wire.VersionCommand_Retention{Id: req.DocumentId, Hold: hold}}

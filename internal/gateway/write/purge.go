@@ -15,6 +15,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/gateway/view"
@@ -53,7 +54,7 @@ func (svc *Service) Purge(ctx context.Context, req *picketv1.PurgeRequest) (*pic
 	if err != nil {
 		return nil, err
 	}
-	if w.command.Source == keys.CatchUpSource {
+	if w.command.Source == keys.CatchUpSource && protocol.InForce(wire.RulesProtocol) {
 		old := keys.OldPurgeIn(req.RequestId)
 		record.RepeatsHistory, record.RepeatsRevision = old.History, old.Revision
 	}

@@ -1,7 +1,7 @@
 """What 0.3.0 moved to a staging folder before a backup sheds that move's end when it moves on in the restored cluster.
 
 Cause: 0.3.0 noted such a move only in the store's history (migrate/origins.go), which a backup lacks, and which
-lasts for history_keep. CONTROL=1 makes the move after the restore. PREVIOUS is 0.3.0.
+lasts for history_keep. The restore says so. CONTROL=1 makes the move after the restore. PREVIOUS is 0.3.0.
 """
 
 import os
@@ -32,7 +32,7 @@ if not os.environ.get("CONTROL"):
 old.cli("backup", ROOT + "/backup")
 lib.PICKET = PICKET
 new = Cluster(port(7400) + 50, *SMALL, name="new")
-new.cli("restore", ROOT + "/backup")
+assert "before the release" in new.cli("restore", ROOT + "/backup").text
 new.cli("release", "--accept-gap")
 new.healthy()
 place(new, "shelf")

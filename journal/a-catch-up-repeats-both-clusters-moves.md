@@ -1,0 +1,51 @@
+# A late catch-up repeats each cluster's moves on the other
+
+## The problem
+
+A list of restrictions repeated none of a feed's moves. It imitated what they would have done, in four files: copies of a new id's walls on the old id, records by which reads judged one id by another,
+digests of outdated lines, and walls for whatever had left a folder here. Each covered some orders of a feed's repeated nights. Three scripts showed others: the rest of a split was served past the wall of a later merge,
+and walls reached documents that had only shared an id.
+
+## The rule
+
+A move now only closes, and may come in any order. So each cluster's moves are made on the other's state, without their text, and this cluster then takes all that closes either.
+
+| whose moves | how |
+| --- | --- |
+| The old cluster's | A line of the list for each, applied as a load applies it. The records' lines then bring the proof of each id's newest line |
+| Ours, on its permissions | On a shadow: its records in memory, under the real state machine. The walls, limits, departures and leavers that result are listed |
+| Ours, on its documents | Directly: its retractions, expiries and holds of an id are listed for each id that our moves lead to |
+
+## Options for our moves
+
+| option | verdict |
+| --- | --- |
+| Keep walking the folders in the lister | That is a second copy of the store's rules for moves, and would have needed a third for departures |
+| A transaction that reads our store key by key | One round trip for each read of the state machine |
+| Run on the old disks | An archive has no state to run on |
+| **Load a shadow** | Chosen. It costs a scan and the permissions' size in memory, twice, and only if something has moved or departed |
+
+The second shadow is of the backup. Without it, the list would bring back every kept wall that a person had lifted here, and undo each move by hand that was meant to shed one.
+A version store's shadow was not worth it: what passes along a move there is three fields.
+
+## What the model didn't have
+
+- **Order within the list.** The model sets walls on ids directly. The store forwards them, so a wall on the rest of a split reached the part if it came before the move. Those lines now follow the moves, and a line that says that the id stays.
+- **Rows that a feed dropped.** A list revokes as a person does. For an ended id that would pin the same viewer on the new id, so such a row is removed as its feed would.
+- **Moves that differ.** If an id had ended there when a feed sent it elsewhere here, nothing joins the two new ids. I first wrote a `check` line for that. An existing test wanted a later wall under the lost id to arrive, so the lost id ends too, by a move to ours.
+- **Lists of release 0.3.1** have records that had reads judge an old id by a new one. Nothing reads those now, so each becomes the move itself.
+
+A parent that moved here needs no `check` line any more. Files and users keep theirs, since nothing says all the places that they went to.
+
+An archive is read in rounds, and a later round's shadow lacks the moves that the old cluster made in earlier ones. Their restrictions are here by then, but a folder's new revocation misses what both clusters had moved before it.
+
+## The twin
+
+`internal/backup/twin_test.go` ports the design's fuzzer and judge to the real importer, planner and state machines. It adds expiry, holds, retracted chunks, and commands that are killed between two writes.
+
+TWIN
+
+## What no restore can mend
+
+Release 0.3.0 noted that something had left a folder only in the store's history, which a backup lacks. Take two clusters: in one a document went from a folder with an end to a shelf, and in the other it was always on the shelf.
+Their backups are equal. The second must let the shelf's next move open the document, so the first does too. The only other way is to hold every end and revocation against every document for good. The restore says so before the release.
