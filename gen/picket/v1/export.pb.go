@@ -87,9 +87,11 @@ type ListPermissionsRequest struct {
 	// Asks only for held and source_notes.
 	OnlyHeld bool `protobuf:"varint,3,opt,name=only_held,json=onlyHeld,proto3" json:"only_held,omitempty"`
 	// Asks only for source_notes.
-	OnlyNotes     bool `protobuf:"varint,4,opt,name=only_notes,json=onlyNotes,proto3" json:"only_notes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OnlyNotes bool `protobuf:"varint,4,opt,name=only_notes,json=onlyNotes,proto3" json:"only_notes,omitempty"`
+	// Asks only for departures.
+	OnlyDepartures bool `protobuf:"varint,5,opt,name=only_departures,json=onlyDepartures,proto3" json:"only_departures,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListPermissionsRequest) Reset() {
@@ -150,6 +152,13 @@ func (x *ListPermissionsRequest) GetOnlyNotes() bool {
 	return false
 }
 
+func (x *ListPermissionsRequest) GetOnlyDepartures() bool {
+	if x != nil {
+		return x.OnlyDepartures
+	}
+	return false
+}
+
 type ListPermissionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The adds, levels and suspensions that would rebuild the store, in no useful order.
@@ -171,7 +180,8 @@ type ListPermissionsResponse struct {
 	// A parent that was revoked is here while a source still has a row for it, with that row's folder.
 	Revoked []*PermissionChange `protobuf:"bytes,8,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// False until an upgrade from release 0.3.1 is finalized. A missing row then ends its pin at once, and complete is unknown.
-	DatesMissingRows bool `protobuf:"varint,20,opt,name=dates_missing_rows,json=datesMissingRows,proto3" json:"dates_missing_rows,omitempty"`
+	DatesMissingRows bool        `protobuf:"varint,20,opt,name=dates_missing_rows,json=datesMissingRows,proto3" json:"dates_missing_rows,omitempty"`
+	Departures       *Departures `protobuf:"bytes,21,opt,name=departures,proto3" json:"departures,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -267,6 +277,13 @@ func (x *ListPermissionsResponse) GetDatesMissingRows() bool {
 		return x.DatesMissingRows
 	}
 	return false
+}
+
+func (x *ListPermissionsResponse) GetDepartures() *Departures {
+	if x != nil {
+		return x.Departures
+	}
+	return nil
 }
 
 type ListDocumentsRequest struct {
@@ -949,14 +966,15 @@ var File_picket_v1_export_proto protoreflect.FileDescriptor
 
 const file_picket_v1_export_proto_rawDesc = "" +
 	"\n" +
-	"\x16picket/v1/export.proto\x12\tpicket.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16picket/v1/picket.proto\"\x96\x01\n" +
+	"\x16picket/v1/export.proto\x12\tpicket.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16picket/v1/picket.proto\"\xbf\x01\n" +
 	"\x16ListPermissionsRequest\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x01 \x01(\tR\tpageToken\x12!\n" +
 	"\fwith_sources\x18\x02 \x01(\bR\vwithSources\x12\x1b\n" +
 	"\tonly_held\x18\x03 \x01(\bR\bonlyHeld\x12\x1d\n" +
 	"\n" +
-	"only_notes\x18\x04 \x01(\bR\tonlyNotes\"\x8d\x04\n" +
+	"only_notes\x18\x04 \x01(\bR\tonlyNotes\x12'\n" +
+	"\x0fonly_departures\x18\x05 \x01(\bR\x0eonlyDepartures\"\xc4\x04\n" +
 	"\x17ListPermissionsResponse\x12=\n" +
 	"\vpermissions\x18\x01 \x03(\v2\x1b.picket.v1.PermissionChangeR\vpermissions\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
@@ -966,7 +984,10 @@ const file_picket_v1_export_proto_rawDesc = "" +
 	"\x06pinned\x18\x06 \x03(\v2\x1b.picket.v1.PermissionChangeR\x06pinned\x12V\n" +
 	"\fsource_notes\x18\a \x03(\v23.picket.v1.ListPermissionsResponse.SourceNotesEntryR\vsourceNotes\x125\n" +
 	"\arevoked\x18\b \x03(\v2\x1b.picket.v1.PermissionChangeR\arevoked\x12,\n" +
-	"\x12dates_missing_rows\x18\x14 \x01(\bR\x10datesMissingRows\x1a>\n" +
+	"\x12dates_missing_rows\x18\x14 \x01(\bR\x10datesMissingRows\x125\n" +
+	"\n" +
+	"departures\x18\x15 \x01(\v2\x15.picket.v1.DeparturesR\n" +
+	"departures\x1a>\n" +
 	"\x10SourceNotesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x84\x03\n" +
@@ -1078,9 +1099,10 @@ var file_picket_v1_export_proto_goTypes = []any{
 	nil,                             // 11: picket.v1.ListDocumentsRequest.WhereEntry
 	(*PermissionChange)(nil),        // 12: picket.v1.PermissionChange
 	(*HeldChange)(nil),              // 13: picket.v1.HeldChange
-	(*timestamppb.Timestamp)(nil),   // 14: google.protobuf.Timestamp
-	(*Document)(nil),                // 15: picket.v1.Document
-	(*Condition)(nil),               // 16: picket.v1.Condition
+	(*Departures)(nil),              // 14: picket.v1.Departures
+	(*timestamppb.Timestamp)(nil),   // 15: google.protobuf.Timestamp
+	(*Document)(nil),                // 16: picket.v1.Document
+	(*Condition)(nil),               // 17: picket.v1.Condition
 }
 var file_picket_v1_export_proto_depIdxs = []int32{
 	12, // 0: picket.v1.ListPermissionsResponse.permissions:type_name -> picket.v1.PermissionChange
@@ -1088,29 +1110,30 @@ var file_picket_v1_export_proto_depIdxs = []int32{
 	12, // 2: picket.v1.ListPermissionsResponse.pinned:type_name -> picket.v1.PermissionChange
 	9,  // 3: picket.v1.ListPermissionsResponse.source_notes:type_name -> picket.v1.ListPermissionsResponse.SourceNotesEntry
 	12, // 4: picket.v1.ListPermissionsResponse.revoked:type_name -> picket.v1.PermissionChange
-	10, // 5: picket.v1.ListDocumentsRequest.filter:type_name -> picket.v1.ListDocumentsRequest.FilterEntry
-	11, // 6: picket.v1.ListDocumentsRequest.where:type_name -> picket.v1.ListDocumentsRequest.WhereEntry
-	7,  // 7: picket.v1.ListDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	7,  // 8: picket.v1.FetchDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
-	14, // 9: picket.v1.StoredDocument.expires_at:type_name -> google.protobuf.Timestamp
-	15, // 10: picket.v1.StoredDocument.content:type_name -> picket.v1.Document
-	0,  // 11: picket.v1.StoredDocument.origin:type_name -> picket.v1.Origin
-	8,  // 12: picket.v1.StoredDocument.transfers:type_name -> picket.v1.Transfer
-	14, // 13: picket.v1.StoredDocument.moved_at:type_name -> google.protobuf.Timestamp
-	14, // 14: picket.v1.StoredDocument.stayed_at:type_name -> google.protobuf.Timestamp
-	14, // 15: picket.v1.Transfer.lost_at:type_name -> google.protobuf.Timestamp
-	16, // 16: picket.v1.ListDocumentsRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	1,  // 17: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
-	3,  // 18: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
-	5,  // 19: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
-	2,  // 20: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
-	4,  // 21: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
-	6,  // 22: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
-	20, // [20:23] is the sub-list for method output_type
-	17, // [17:20] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 5: picket.v1.ListPermissionsResponse.departures:type_name -> picket.v1.Departures
+	10, // 6: picket.v1.ListDocumentsRequest.filter:type_name -> picket.v1.ListDocumentsRequest.FilterEntry
+	11, // 7: picket.v1.ListDocumentsRequest.where:type_name -> picket.v1.ListDocumentsRequest.WhereEntry
+	7,  // 8: picket.v1.ListDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
+	7,  // 9: picket.v1.FetchDocumentsResponse.documents:type_name -> picket.v1.StoredDocument
+	15, // 10: picket.v1.StoredDocument.expires_at:type_name -> google.protobuf.Timestamp
+	16, // 11: picket.v1.StoredDocument.content:type_name -> picket.v1.Document
+	0,  // 12: picket.v1.StoredDocument.origin:type_name -> picket.v1.Origin
+	8,  // 13: picket.v1.StoredDocument.transfers:type_name -> picket.v1.Transfer
+	15, // 14: picket.v1.StoredDocument.moved_at:type_name -> google.protobuf.Timestamp
+	15, // 15: picket.v1.StoredDocument.stayed_at:type_name -> google.protobuf.Timestamp
+	15, // 16: picket.v1.Transfer.lost_at:type_name -> google.protobuf.Timestamp
+	17, // 17: picket.v1.ListDocumentsRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	1,  // 18: picket.v1.ExportService.ListPermissions:input_type -> picket.v1.ListPermissionsRequest
+	3,  // 19: picket.v1.ExportService.ListDocuments:input_type -> picket.v1.ListDocumentsRequest
+	5,  // 20: picket.v1.ExportService.FetchDocuments:input_type -> picket.v1.FetchDocumentsRequest
+	2,  // 21: picket.v1.ExportService.ListPermissions:output_type -> picket.v1.ListPermissionsResponse
+	4,  // 22: picket.v1.ExportService.ListDocuments:output_type -> picket.v1.ListDocumentsResponse
+	6,  // 23: picket.v1.ExportService.FetchDocuments:output_type -> picket.v1.FetchDocumentsResponse
+	21, // [21:24] is the sub-list for method output_type
+	18, // [18:21] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_export_proto_init() }

@@ -144,7 +144,7 @@ func (x HeldChange_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HeldChange_Reason.Descriptor instead.
 func (HeldChange_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{3, 0}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type LoadOutcome_Kind int32
@@ -208,7 +208,7 @@ func (x LoadOutcome_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LoadOutcome_Kind.Descriptor instead.
 func (LoadOutcome_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{12, 0}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type WritePermissionsRequest struct {
@@ -253,7 +253,11 @@ type WritePermissionsRequest struct {
 	// the scope lift, and has no effect with keep_pins.
 	Authoritative bool `protobuf:"varint,13,opt,name=authoritative,proto3" json:"authoritative,omitempty"`
 	// The load's files are declared whole, so a missing row ends its pin for the source at once, and not after 30 days.
-	Complete      bool `protobuf:"varint,14,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete bool `protobuf:"varint,14,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The load's rows are an export's, and so may move or end a parent that an earlier export has relayed.
+	Exported bool `protobuf:"varint,15,opt,name=exported,proto3" json:"exported,omitempty"`
+	// Another cluster's, as ListPermissions gives them. They only close. With these, changes may be empty.
+	Departures    *Departures `protobuf:"bytes,16,opt,name=departures,proto3" json:"departures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,8 +390,87 @@ func (x *WritePermissionsRequest) GetComplete() bool {
 	return false
 }
 
+func (x *WritePermissionsRequest) GetExported() bool {
+	if x != nil {
+		return x.Exported
+	}
+	return false
+}
+
+func (x *WritePermissionsRequest) GetDepartures() *Departures {
+	if x != nil {
+		return x.Departures
+	}
+	return nil
+}
+
+// What revocations and ends have left on the things that moved from under them.
+type Departures struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Taken []*Departures_Taken    `protobuf:"bytes,1,rep,name=taken,proto3" json:"taken,omitempty"`
+	// Whom each keeps out, in a form that only Picket reads.
+	Rules         map[string][]byte    `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Leavers       []*Departures_Leaver `protobuf:"bytes,3,rep,name=leavers,proto3" json:"leavers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Departures) Reset() {
+	*x = Departures{}
+	mi := &file_picket_v1_picket_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Departures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Departures) ProtoMessage() {}
+
+func (x *Departures) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Departures.ProtoReflect.Descriptor instead.
+func (*Departures) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Departures) GetTaken() []*Departures_Taken {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
+func (x *Departures) GetRules() map[string][]byte {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *Departures) GetLeavers() []*Departures_Leaver {
+	if x != nil {
+		return x.Leavers
+	}
+	return nil
+}
+
 type PermissionChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// A load's parent relays a person's word from another cluster. An added one is then held against feeds as theirs would be.
+	// A removed one says that the source's row for that folder was held back there, and brought no walls.
+	Relayed bool `protobuf:"varint,30,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*PermissionChange_Add
@@ -408,7 +491,7 @@ type PermissionChange struct {
 
 func (x *PermissionChange) Reset() {
 	*x = PermissionChange{}
-	mi := &file_picket_v1_picket_proto_msgTypes[1]
+	mi := &file_picket_v1_picket_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +503,7 @@ func (x *PermissionChange) String() string {
 func (*PermissionChange) ProtoMessage() {}
 
 func (x *PermissionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[1]
+	mi := &file_picket_v1_picket_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +516,14 @@ func (x *PermissionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermissionChange.ProtoReflect.Descriptor instead.
 func (*PermissionChange) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{1}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PermissionChange) GetRelayed() bool {
+	if x != nil {
+		return x.Relayed
+	}
+	return false
 }
 
 func (x *PermissionChange) GetChange() isPermissionChange_Change {
@@ -616,7 +706,7 @@ type CopyRestrictions struct {
 
 func (x *CopyRestrictions) Reset() {
 	*x = CopyRestrictions{}
-	mi := &file_picket_v1_picket_proto_msgTypes[2]
+	mi := &file_picket_v1_picket_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +718,7 @@ func (x *CopyRestrictions) String() string {
 func (*CopyRestrictions) ProtoMessage() {}
 
 func (x *CopyRestrictions) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[2]
+	mi := &file_picket_v1_picket_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +731,7 @@ func (x *CopyRestrictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRestrictions.ProtoReflect.Descriptor instead.
 func (*CopyRestrictions) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{2}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CopyRestrictions) GetFrom() string {
@@ -805,14 +895,16 @@ type HeldChange struct {
 	Change *PermissionChange `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	Reason HeldChange_Reason `protobuf:"varint,2,opt,name=reason,proto3,enum=picket.v1.HeldChange_Reason" json:"reason,omitempty"`
 	// Of a guessed parent: some of the document's text has not come from that folder, so it could get new readers there.
-	Partial       bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Of a parent: the thing gets the folder's walls and level whenever the source asks again.
+	BringsWalls   bool `protobuf:"varint,4,opt,name=brings_walls,json=bringsWalls,proto3" json:"brings_walls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeldChange) Reset() {
 	*x = HeldChange{}
-	mi := &file_picket_v1_picket_proto_msgTypes[3]
+	mi := &file_picket_v1_picket_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +916,7 @@ func (x *HeldChange) String() string {
 func (*HeldChange) ProtoMessage() {}
 
 func (x *HeldChange) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[3]
+	mi := &file_picket_v1_picket_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +929,7 @@ func (x *HeldChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldChange.ProtoReflect.Descriptor instead.
 func (*HeldChange) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{3}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HeldChange) GetChange() *PermissionChange {
@@ -861,6 +953,13 @@ func (x *HeldChange) GetPartial() bool {
 	return false
 }
 
+func (x *HeldChange) GetBringsWalls() bool {
+	if x != nil {
+		return x.BringsWalls
+	}
+	return false
+}
+
 type CheckNamesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 10,000, each written "type:id".
@@ -873,7 +972,7 @@ type CheckNamesRequest struct {
 
 func (x *CheckNamesRequest) Reset() {
 	*x = CheckNamesRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[4]
+	mi := &file_picket_v1_picket_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +984,7 @@ func (x *CheckNamesRequest) String() string {
 func (*CheckNamesRequest) ProtoMessage() {}
 
 func (x *CheckNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[4]
+	mi := &file_picket_v1_picket_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +997,7 @@ func (x *CheckNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckNamesRequest.ProtoReflect.Descriptor instead.
 func (*CheckNamesRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{4}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckNamesRequest) GetNames() []string {
@@ -926,7 +1025,7 @@ type CheckNamesResponse struct {
 
 func (x *CheckNamesResponse) Reset() {
 	*x = CheckNamesResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[5]
+	mi := &file_picket_v1_picket_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1037,7 @@ func (x *CheckNamesResponse) String() string {
 func (*CheckNamesResponse) ProtoMessage() {}
 
 func (x *CheckNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[5]
+	mi := &file_picket_v1_picket_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1050,7 @@ func (x *CheckNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckNamesResponse.ProtoReflect.Descriptor instead.
 func (*CheckNamesResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{5}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckNamesResponse) GetUnknown() []*UnknownName {
@@ -979,7 +1078,7 @@ type UnknownName struct {
 
 func (x *UnknownName) Reset() {
 	*x = UnknownName{}
-	mi := &file_picket_v1_picket_proto_msgTypes[6]
+	mi := &file_picket_v1_picket_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1090,7 @@ func (x *UnknownName) String() string {
 func (*UnknownName) ProtoMessage() {}
 
 func (x *UnknownName) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[6]
+	mi := &file_picket_v1_picket_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1103,7 @@ func (x *UnknownName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownName.ProtoReflect.Descriptor instead.
 func (*UnknownName) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{6}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UnknownName) GetName() string {
@@ -1051,7 +1150,7 @@ type Relationship struct {
 
 func (x *Relationship) Reset() {
 	*x = Relationship{}
-	mi := &file_picket_v1_picket_proto_msgTypes[7]
+	mi := &file_picket_v1_picket_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1162,7 @@ func (x *Relationship) String() string {
 func (*Relationship) ProtoMessage() {}
 
 func (x *Relationship) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[7]
+	mi := &file_picket_v1_picket_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1175,7 @@ func (x *Relationship) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relationship.ProtoReflect.Descriptor instead.
 func (*Relationship) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{7}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Relationship) GetObject() string {
@@ -1129,7 +1228,7 @@ type Level struct {
 
 func (x *Level) Reset() {
 	*x = Level{}
-	mi := &file_picket_v1_picket_proto_msgTypes[8]
+	mi := &file_picket_v1_picket_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1240,7 @@ func (x *Level) String() string {
 func (*Level) ProtoMessage() {}
 
 func (x *Level) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[8]
+	mi := &file_picket_v1_picket_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1253,7 @@ func (x *Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Level.ProtoReflect.Descriptor instead.
 func (*Level) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{8}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Level) GetObject() string {
@@ -1200,7 +1299,7 @@ type WritePermissionsResponse struct {
 
 func (x *WritePermissionsResponse) Reset() {
 	*x = WritePermissionsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[9]
+	mi := &file_picket_v1_picket_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1311,7 @@ func (x *WritePermissionsResponse) String() string {
 func (*WritePermissionsResponse) ProtoMessage() {}
 
 func (x *WritePermissionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[9]
+	mi := &file_picket_v1_picket_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1324,7 @@ func (x *WritePermissionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WritePermissionsResponse.ProtoReflect.Descriptor instead.
 func (*WritePermissionsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{9}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WritePermissionsResponse) GetToken() string {
@@ -1291,7 +1390,7 @@ type PutDocumentsRequest struct {
 
 func (x *PutDocumentsRequest) Reset() {
 	*x = PutDocumentsRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[10]
+	mi := &file_picket_v1_picket_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1402,7 @@ func (x *PutDocumentsRequest) String() string {
 func (*PutDocumentsRequest) ProtoMessage() {}
 
 func (x *PutDocumentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[10]
+	mi := &file_picket_v1_picket_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1415,7 @@ func (x *PutDocumentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutDocumentsRequest.ProtoReflect.Descriptor instead.
 func (*PutDocumentsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{10}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PutDocumentsRequest) GetDocuments() []*Document {
@@ -1386,7 +1485,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_picket_v1_picket_proto_msgTypes[11]
+	mi := &file_picket_v1_picket_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1497,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[11]
+	mi := &file_picket_v1_picket_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1510,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{11}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Load) GetSource() string {
@@ -1520,7 +1619,7 @@ type LoadOutcome struct {
 
 func (x *LoadOutcome) Reset() {
 	*x = LoadOutcome{}
-	mi := &file_picket_v1_picket_proto_msgTypes[12]
+	mi := &file_picket_v1_picket_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1631,7 @@ func (x *LoadOutcome) String() string {
 func (*LoadOutcome) ProtoMessage() {}
 
 func (x *LoadOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[12]
+	mi := &file_picket_v1_picket_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1644,7 @@ func (x *LoadOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadOutcome.ProtoReflect.Descriptor instead.
 func (*LoadOutcome) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{12}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LoadOutcome) GetKind() LoadOutcome_Kind {
@@ -1640,7 +1739,7 @@ type Document struct {
 
 func (x *Document) Reset() {
 	*x = Document{}
-	mi := &file_picket_v1_picket_proto_msgTypes[13]
+	mi := &file_picket_v1_picket_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1751,7 @@ func (x *Document) String() string {
 func (*Document) ProtoMessage() {}
 
 func (x *Document) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[13]
+	mi := &file_picket_v1_picket_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1764,7 @@ func (x *Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Document.ProtoReflect.Descriptor instead.
 func (*Document) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{13}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Document) GetId() string {
@@ -1799,7 +1898,7 @@ type EarlierReading struct {
 
 func (x *EarlierReading) Reset() {
 	*x = EarlierReading{}
-	mi := &file_picket_v1_picket_proto_msgTypes[14]
+	mi := &file_picket_v1_picket_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1910,7 @@ func (x *EarlierReading) String() string {
 func (*EarlierReading) ProtoMessage() {}
 
 func (x *EarlierReading) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[14]
+	mi := &file_picket_v1_picket_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1923,7 @@ func (x *EarlierReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierReading.ProtoReflect.Descriptor instead.
 func (*EarlierReading) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{14}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EarlierReading) GetTitle() string {
@@ -1857,7 +1956,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_picket_v1_picket_proto_msgTypes[15]
+	mi := &file_picket_v1_picket_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1968,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[15]
+	mi := &file_picket_v1_picket_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1981,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{15}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Chunk) GetText() string {
@@ -1927,7 +2026,7 @@ type PutDocumentsResponse struct {
 
 func (x *PutDocumentsResponse) Reset() {
 	*x = PutDocumentsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[16]
+	mi := &file_picket_v1_picket_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2038,7 @@ func (x *PutDocumentsResponse) String() string {
 func (*PutDocumentsResponse) ProtoMessage() {}
 
 func (x *PutDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[16]
+	mi := &file_picket_v1_picket_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2051,7 @@ func (x *PutDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*PutDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{16}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PutDocumentsResponse) GetToken() string {
@@ -1987,7 +2086,7 @@ type PatchDocumentsRequest struct {
 
 func (x *PatchDocumentsRequest) Reset() {
 	*x = PatchDocumentsRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[17]
+	mi := &file_picket_v1_picket_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2098,7 @@ func (x *PatchDocumentsRequest) String() string {
 func (*PatchDocumentsRequest) ProtoMessage() {}
 
 func (x *PatchDocumentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[17]
+	mi := &file_picket_v1_picket_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2111,7 @@ func (x *PatchDocumentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchDocumentsRequest.ProtoReflect.Descriptor instead.
 func (*PatchDocumentsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{17}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PatchDocumentsRequest) GetPatches() []*Patch {
@@ -2046,7 +2145,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_picket_v1_picket_proto_msgTypes[18]
+	mi := &file_picket_v1_picket_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2157,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[18]
+	mi := &file_picket_v1_picket_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2170,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{18}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Patch) GetDocumentId() string {
@@ -2120,7 +2219,7 @@ type PatchDocumentsResponse struct {
 
 func (x *PatchDocumentsResponse) Reset() {
 	*x = PatchDocumentsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[19]
+	mi := &file_picket_v1_picket_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2231,7 @@ func (x *PatchDocumentsResponse) String() string {
 func (*PatchDocumentsResponse) ProtoMessage() {}
 
 func (x *PatchDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[19]
+	mi := &file_picket_v1_picket_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2244,7 @@ func (x *PatchDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*PatchDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{19}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PatchDocumentsResponse) GetToken() string {
@@ -2176,7 +2275,7 @@ type RetractDocumentsRequest struct {
 
 func (x *RetractDocumentsRequest) Reset() {
 	*x = RetractDocumentsRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[20]
+	mi := &file_picket_v1_picket_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2287,7 @@ func (x *RetractDocumentsRequest) String() string {
 func (*RetractDocumentsRequest) ProtoMessage() {}
 
 func (x *RetractDocumentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[20]
+	mi := &file_picket_v1_picket_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2300,7 @@ func (x *RetractDocumentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractDocumentsRequest.ProtoReflect.Descriptor instead.
 func (*RetractDocumentsRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{20}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetractDocumentsRequest) GetRetractions() []*Retraction {
@@ -2248,7 +2347,7 @@ type Retraction struct {
 
 func (x *Retraction) Reset() {
 	*x = Retraction{}
-	mi := &file_picket_v1_picket_proto_msgTypes[21]
+	mi := &file_picket_v1_picket_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2359,7 @@ func (x *Retraction) String() string {
 func (*Retraction) ProtoMessage() {}
 
 func (x *Retraction) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[21]
+	mi := &file_picket_v1_picket_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2372,7 @@ func (x *Retraction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retraction.ProtoReflect.Descriptor instead.
 func (*Retraction) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{21}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Retraction) GetDocumentId() string {
@@ -2315,7 +2414,7 @@ type RetractDocumentsResponse struct {
 
 func (x *RetractDocumentsResponse) Reset() {
 	*x = RetractDocumentsResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[22]
+	mi := &file_picket_v1_picket_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2426,7 @@ func (x *RetractDocumentsResponse) String() string {
 func (*RetractDocumentsResponse) ProtoMessage() {}
 
 func (x *RetractDocumentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[22]
+	mi := &file_picket_v1_picket_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2439,7 @@ func (x *RetractDocumentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractDocumentsResponse.ProtoReflect.Descriptor instead.
 func (*RetractDocumentsResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{22}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RetractDocumentsResponse) GetToken() string {
@@ -2372,7 +2471,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	mi := &file_picket_v1_picket_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2483,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[23]
+	mi := &file_picket_v1_picket_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2496,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{23}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetExpiryRequest) GetDocumentIds() []string {
@@ -2444,7 +2543,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[24]
+	mi := &file_picket_v1_picket_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2555,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[24]
+	mi := &file_picket_v1_picket_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2568,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{24}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetExpiryResponse) GetToken() string {
@@ -2541,7 +2640,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[25]
+	mi := &file_picket_v1_picket_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2652,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[25]
+	mi := &file_picket_v1_picket_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2665,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{25}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SearchRequest) GetUser() string {
@@ -2735,7 +2834,7 @@ type Recency struct {
 
 func (x *Recency) Reset() {
 	*x = Recency{}
-	mi := &file_picket_v1_picket_proto_msgTypes[26]
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2846,7 @@ func (x *Recency) String() string {
 func (*Recency) ProtoMessage() {}
 
 func (x *Recency) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[26]
+	mi := &file_picket_v1_picket_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2859,7 @@ func (x *Recency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recency.ProtoReflect.Descriptor instead.
 func (*Recency) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{26}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Recency) GetKey() string {
@@ -2801,7 +2900,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2912,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[27]
+	mi := &file_picket_v1_picket_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2925,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{27}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Condition) GetEq() *structpb.Value {
@@ -2898,7 +2997,7 @@ type Within struct {
 
 func (x *Within) Reset() {
 	*x = Within{}
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2910,7 +3009,7 @@ func (x *Within) String() string {
 func (*Within) ProtoMessage() {}
 
 func (x *Within) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[28]
+	mi := &file_picket_v1_picket_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2923,7 +3022,7 @@ func (x *Within) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Within.ProtoReflect.Descriptor instead.
 func (*Within) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{28}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Within) GetFolders() []string {
@@ -2952,7 +3051,7 @@ type Match struct {
 
 func (x *Match) Reset() {
 	*x = Match{}
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3063,7 @@ func (x *Match) String() string {
 func (*Match) ProtoMessage() {}
 
 func (x *Match) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[29]
+	mi := &file_picket_v1_picket_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3076,7 @@ func (x *Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Match.ProtoReflect.Descriptor instead.
 func (*Match) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{29}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Match) GetStart() uint32 {
@@ -3028,7 +3127,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3139,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[30]
+	mi := &file_picket_v1_picket_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3152,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{30}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SearchResponse) GetResults() []*Result {
@@ -3160,7 +3259,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3271,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[31]
+	mi := &file_picket_v1_picket_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3284,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{31}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Stage) GetName() string {
@@ -3222,7 +3321,7 @@ type Correction struct {
 
 func (x *Correction) Reset() {
 	*x = Correction{}
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3333,7 @@ func (x *Correction) String() string {
 func (*Correction) ProtoMessage() {}
 
 func (x *Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[32]
+	mi := &file_picket_v1_picket_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3346,7 @@ func (x *Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Correction.ProtoReflect.Descriptor instead.
 func (*Correction) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{32}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Correction) GetTyped() string {
@@ -3281,7 +3380,7 @@ type Facet struct {
 
 func (x *Facet) Reset() {
 	*x = Facet{}
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3392,7 @@ func (x *Facet) String() string {
 func (*Facet) ProtoMessage() {}
 
 func (x *Facet) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[33]
+	mi := &file_picket_v1_picket_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3405,7 @@ func (x *Facet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facet.ProtoReflect.Descriptor instead.
 func (*Facet) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{33}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Facet) GetKey() string {
@@ -3347,7 +3446,7 @@ type FacetValue struct {
 
 func (x *FacetValue) Reset() {
 	*x = FacetValue{}
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3359,7 +3458,7 @@ func (x *FacetValue) String() string {
 func (*FacetValue) ProtoMessage() {}
 
 func (x *FacetValue) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[34]
+	mi := &file_picket_v1_picket_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3372,7 +3471,7 @@ func (x *FacetValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FacetValue.ProtoReflect.Descriptor instead.
 func (*FacetValue) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{34}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FacetValue) GetValue() string {
@@ -3416,7 +3515,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3527,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[35]
+	mi := &file_picket_v1_picket_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3540,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{35}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Result) GetDocumentId() string {
@@ -3547,7 +3646,7 @@ type ContextChunk struct {
 
 func (x *ContextChunk) Reset() {
 	*x = ContextChunk{}
-	mi := &file_picket_v1_picket_proto_msgTypes[36]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3658,7 @@ func (x *ContextChunk) String() string {
 func (*ContextChunk) ProtoMessage() {}
 
 func (x *ContextChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[36]
+	mi := &file_picket_v1_picket_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3671,7 @@ func (x *ContextChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextChunk.ProtoReflect.Descriptor instead.
 func (*ContextChunk) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{36}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ContextChunk) GetChunk() uint32 {
@@ -3608,7 +3707,7 @@ type Citation struct {
 
 func (x *Citation) Reset() {
 	*x = Citation{}
-	mi := &file_picket_v1_picket_proto_msgTypes[37]
+	mi := &file_picket_v1_picket_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3620,7 +3719,7 @@ func (x *Citation) String() string {
 func (*Citation) ProtoMessage() {}
 
 func (x *Citation) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[37]
+	mi := &file_picket_v1_picket_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3633,7 +3732,7 @@ func (x *Citation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Citation.ProtoReflect.Descriptor instead.
 func (*Citation) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{37}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Citation) GetDocumentId() string {
@@ -3669,7 +3768,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[38]
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3681,7 +3780,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[38]
+	mi := &file_picket_v1_picket_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3694,7 +3793,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{38}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CheckRequest) GetUser() string {
@@ -3733,7 +3832,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	mi := &file_picket_v1_picket_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3745,7 +3844,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[39]
+	mi := &file_picket_v1_picket_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3758,7 +3857,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{39}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CheckResponse) GetAllowed() []bool {
@@ -3793,7 +3892,7 @@ type GetDocumentRequest struct {
 
 func (x *GetDocumentRequest) Reset() {
 	*x = GetDocumentRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[40]
+	mi := &file_picket_v1_picket_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +3904,7 @@ func (x *GetDocumentRequest) String() string {
 func (*GetDocumentRequest) ProtoMessage() {}
 
 func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[40]
+	mi := &file_picket_v1_picket_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +3917,7 @@ func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentRequest.ProtoReflect.Descriptor instead.
 func (*GetDocumentRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{40}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetDocumentRequest) GetUser() string {
@@ -3858,7 +3957,7 @@ type GetDocumentResponse struct {
 
 func (x *GetDocumentResponse) Reset() {
 	*x = GetDocumentResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[41]
+	mi := &file_picket_v1_picket_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3870,7 +3969,7 @@ func (x *GetDocumentResponse) String() string {
 func (*GetDocumentResponse) ProtoMessage() {}
 
 func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[41]
+	mi := &file_picket_v1_picket_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3883,7 +3982,7 @@ func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDocumentResponse.ProtoReflect.Descriptor instead.
 func (*GetDocumentResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{41}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetDocumentResponse) GetDocument() *Document {
@@ -3930,7 +4029,7 @@ type DecodeTokenRequest struct {
 
 func (x *DecodeTokenRequest) Reset() {
 	*x = DecodeTokenRequest{}
-	mi := &file_picket_v1_picket_proto_msgTypes[42]
+	mi := &file_picket_v1_picket_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3942,7 +4041,7 @@ func (x *DecodeTokenRequest) String() string {
 func (*DecodeTokenRequest) ProtoMessage() {}
 
 func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[42]
+	mi := &file_picket_v1_picket_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3955,7 +4054,7 @@ func (x *DecodeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenRequest.ProtoReflect.Descriptor instead.
 func (*DecodeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{42}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DecodeTokenRequest) GetToken() string {
@@ -3978,7 +4077,7 @@ type DecodeTokenResponse struct {
 
 func (x *DecodeTokenResponse) Reset() {
 	*x = DecodeTokenResponse{}
-	mi := &file_picket_v1_picket_proto_msgTypes[43]
+	mi := &file_picket_v1_picket_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3990,7 +4089,7 @@ func (x *DecodeTokenResponse) String() string {
 func (*DecodeTokenResponse) ProtoMessage() {}
 
 func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[43]
+	mi := &file_picket_v1_picket_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4003,7 +4102,7 @@ func (x *DecodeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeTokenResponse.ProtoReflect.Descriptor instead.
 func (*DecodeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{43}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DecodeTokenResponse) GetPermissionRevision() uint64 {
@@ -4027,6 +4126,113 @@ func (x *DecodeTokenResponse) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+type Departures_Taken struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A document or folder, as "type:id".
+	Object string `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	// A key of rules.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Departures_Taken) Reset() {
+	*x = Departures_Taken{}
+	mi := &file_picket_v1_picket_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Departures_Taken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Departures_Taken) ProtoMessage() {}
+
+func (x *Departures_Taken) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Departures_Taken.ProtoReflect.Descriptor instead.
+func (*Departures_Taken) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *Departures_Taken) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
+func (x *Departures_Taken) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// A user or group that departures still count as a member of a group.
+type Departures_Leaver struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Departures_Leaver) Reset() {
+	*x = Departures_Leaver{}
+	mi := &file_picket_v1_picket_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Departures_Leaver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Departures_Leaver) ProtoMessage() {}
+
+func (x *Departures_Leaver) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_v1_picket_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Departures_Leaver.ProtoReflect.Descriptor instead.
+func (*Departures_Leaver) Descriptor() ([]byte, []int) {
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{1, 1}
+}
+
+func (x *Departures_Leaver) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *Departures_Leaver) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
 // A chunk as it was read then.
 type EarlierReading_Passage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4039,7 +4245,7 @@ type EarlierReading_Passage struct {
 
 func (x *EarlierReading_Passage) Reset() {
 	*x = EarlierReading_Passage{}
-	mi := &file_picket_v1_picket_proto_msgTypes[47]
+	mi := &file_picket_v1_picket_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4051,7 +4257,7 @@ func (x *EarlierReading_Passage) String() string {
 func (*EarlierReading_Passage) ProtoMessage() {}
 
 func (x *EarlierReading_Passage) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_v1_picket_proto_msgTypes[47]
+	mi := &file_picket_v1_picket_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4064,7 +4270,7 @@ func (x *EarlierReading_Passage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierReading_Passage.ProtoReflect.Descriptor instead.
 func (*EarlierReading_Passage) Descriptor() ([]byte, []int) {
-	return file_picket_v1_picket_proto_rawDescGZIP(), []int{14, 0}
+	return file_picket_v1_picket_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *EarlierReading_Passage) GetText() string {
@@ -4085,7 +4291,7 @@ var File_picket_v1_picket_proto protoreflect.FileDescriptor
 
 const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
-	"\x16picket/v1/picket.proto\x12\tpicket.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8a\x04\n" +
+	"\x16picket/v1/picket.proto\x12\tpicket.v1\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdd\x04\n" +
 	"\x17WritePermissionsRequest\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.picket.v1.PermissionChangeR\achanges\x12\x1d\n" +
 	"\n" +
@@ -4104,9 +4310,29 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x14expected_source_note\x18\v \x01(\fH\x00R\x12expectedSourceNote\x88\x01\x01\x12\x1b\n" +
 	"\texport_id\x18\f \x01(\tR\bexportId\x12$\n" +
 	"\rauthoritative\x18\r \x01(\bR\rauthoritative\x12\x1a\n" +
-	"\bcomplete\x18\x0e \x01(\bR\bcompleteB\x17\n" +
-	"\x15_expected_source_note\"\xe1\x02\n" +
-	"\x10PermissionChange\x12+\n" +
+	"\bcomplete\x18\x0e \x01(\bR\bcomplete\x12\x1a\n" +
+	"\bexported\x18\x0f \x01(\bR\bexported\x125\n" +
+	"\n" +
+	"departures\x18\x10 \x01(\v2\x15.picket.v1.DeparturesR\n" +
+	"departuresB\x17\n" +
+	"\x15_expected_source_note\"\xd6\x02\n" +
+	"\n" +
+	"Departures\x121\n" +
+	"\x05taken\x18\x01 \x03(\v2\x1b.picket.v1.Departures.TakenR\x05taken\x126\n" +
+	"\x05rules\x18\x02 \x03(\v2 .picket.v1.Departures.RulesEntryR\x05rules\x126\n" +
+	"\aleavers\x18\x03 \x03(\v2\x1c.picket.v1.Departures.LeaverR\aleavers\x1a3\n" +
+	"\x05Taken\x12\x16\n" +
+	"\x06object\x18\x01 \x01(\tR\x06object\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x1a6\n" +
+	"\x06Leaver\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x1a8\n" +
+	"\n" +
+	"RulesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xfb\x02\n" +
+	"\x10PermissionChange\x12\x18\n" +
+	"\arelayed\x18\x1e \x01(\bR\arelayed\x12+\n" +
 	"\x03add\x18\x01 \x01(\v2\x17.picket.v1.RelationshipH\x00R\x03add\x121\n" +
 	"\x06remove\x18\x02 \x01(\v2\x17.picket.v1.RelationshipH\x00R\x06remove\x12/\n" +
 	"\tset_level\x18\x03 \x01(\v2\x10.picket.v1.LevelH\x00R\bsetLevel\x12\x1a\n" +
@@ -4139,12 +4365,13 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x04late\x18* \x01(\bR\x04late\x12\x19\n" +
 	"\bmoved_at\x18x \x01(\x03R\amovedAt\x12\x17\n" +
 	"\aends_at\x18y \x01(\x03R\x06endsAt\x12\x14\n" +
-	"\x05stays\x18z \x01(\bR\x05stays\"\xb1\x02\n" +
+	"\x05stays\x18z \x01(\bR\x05stays\"\xd4\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1c.picket.v1.HeldChange.ReasonR\x06reason\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\"\x9d\x01\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\x12!\n" +
+	"\fbrings_walls\x18\x04 \x01(\bR\vbringsWalls\"\x9d\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_PINNED\x10\x01\x12\x16\n" +
@@ -4502,161 +4729,169 @@ func file_picket_v1_picket_proto_rawDescGZIP() []byte {
 }
 
 var file_picket_v1_picket_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_picket_v1_picket_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_picket_v1_picket_proto_goTypes = []any{
 	(SearchMode)(0),                  // 0: picket.v1.SearchMode
 	(HeldChange_Reason)(0),           // 1: picket.v1.HeldChange.Reason
 	(LoadOutcome_Kind)(0),            // 2: picket.v1.LoadOutcome.Kind
 	(*WritePermissionsRequest)(nil),  // 3: picket.v1.WritePermissionsRequest
-	(*PermissionChange)(nil),         // 4: picket.v1.PermissionChange
-	(*CopyRestrictions)(nil),         // 5: picket.v1.CopyRestrictions
-	(*HeldChange)(nil),               // 6: picket.v1.HeldChange
-	(*CheckNamesRequest)(nil),        // 7: picket.v1.CheckNamesRequest
-	(*CheckNamesResponse)(nil),       // 8: picket.v1.CheckNamesResponse
-	(*UnknownName)(nil),              // 9: picket.v1.UnknownName
-	(*Relationship)(nil),             // 10: picket.v1.Relationship
-	(*Level)(nil),                    // 11: picket.v1.Level
-	(*WritePermissionsResponse)(nil), // 12: picket.v1.WritePermissionsResponse
-	(*PutDocumentsRequest)(nil),      // 13: picket.v1.PutDocumentsRequest
-	(*Load)(nil),                     // 14: picket.v1.Load
-	(*LoadOutcome)(nil),              // 15: picket.v1.LoadOutcome
-	(*Document)(nil),                 // 16: picket.v1.Document
-	(*EarlierReading)(nil),           // 17: picket.v1.EarlierReading
-	(*Chunk)(nil),                    // 18: picket.v1.Chunk
-	(*PutDocumentsResponse)(nil),     // 19: picket.v1.PutDocumentsResponse
-	(*PatchDocumentsRequest)(nil),    // 20: picket.v1.PatchDocumentsRequest
-	(*Patch)(nil),                    // 21: picket.v1.Patch
-	(*PatchDocumentsResponse)(nil),   // 22: picket.v1.PatchDocumentsResponse
-	(*RetractDocumentsRequest)(nil),  // 23: picket.v1.RetractDocumentsRequest
-	(*Retraction)(nil),               // 24: picket.v1.Retraction
-	(*RetractDocumentsResponse)(nil), // 25: picket.v1.RetractDocumentsResponse
-	(*SetExpiryRequest)(nil),         // 26: picket.v1.SetExpiryRequest
-	(*SetExpiryResponse)(nil),        // 27: picket.v1.SetExpiryResponse
-	(*SearchRequest)(nil),            // 28: picket.v1.SearchRequest
-	(*Recency)(nil),                  // 29: picket.v1.Recency
-	(*Condition)(nil),                // 30: picket.v1.Condition
-	(*Within)(nil),                   // 31: picket.v1.Within
-	(*Match)(nil),                    // 32: picket.v1.Match
-	(*SearchResponse)(nil),           // 33: picket.v1.SearchResponse
-	(*Stage)(nil),                    // 34: picket.v1.Stage
-	(*Correction)(nil),               // 35: picket.v1.Correction
-	(*Facet)(nil),                    // 36: picket.v1.Facet
-	(*FacetValue)(nil),               // 37: picket.v1.FacetValue
-	(*Result)(nil),                   // 38: picket.v1.Result
-	(*ContextChunk)(nil),             // 39: picket.v1.ContextChunk
-	(*Citation)(nil),                 // 40: picket.v1.Citation
-	(*CheckRequest)(nil),             // 41: picket.v1.CheckRequest
-	(*CheckResponse)(nil),            // 42: picket.v1.CheckResponse
-	(*GetDocumentRequest)(nil),       // 43: picket.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),      // 44: picket.v1.GetDocumentResponse
-	(*DecodeTokenRequest)(nil),       // 45: picket.v1.DecodeTokenRequest
-	(*DecodeTokenResponse)(nil),      // 46: picket.v1.DecodeTokenResponse
-	nil,                              // 47: picket.v1.CheckNamesResponse.LongerEntry
-	nil,                              // 48: picket.v1.Document.MetadataEntry
-	nil,                              // 49: picket.v1.Document.MetadataListsEntry
-	(*EarlierReading_Passage)(nil),   // 50: picket.v1.EarlierReading.Passage
-	nil,                              // 51: picket.v1.Chunk.MetadataEntry
-	nil,                              // 52: picket.v1.Patch.MetadataEntry
-	nil,                              // 53: picket.v1.Patch.MetadataListsEntry
-	nil,                              // 54: picket.v1.SearchRequest.FilterEntry
-	nil,                              // 55: picket.v1.SearchRequest.WhereEntry
-	nil,                              // 56: picket.v1.Result.MetadataEntry
-	nil,                              // 57: picket.v1.Result.MetadataListsEntry
-	nil,                              // 58: picket.v1.Result.ChunkMetadataEntry
-	nil,                              // 59: picket.v1.ContextChunk.MetadataEntry
-	(*timestamppb.Timestamp)(nil),    // 60: google.protobuf.Timestamp
-	(*structpb.Value)(nil),           // 61: google.protobuf.Value
-	(*structpb.ListValue)(nil),       // 62: google.protobuf.ListValue
+	(*Departures)(nil),               // 4: picket.v1.Departures
+	(*PermissionChange)(nil),         // 5: picket.v1.PermissionChange
+	(*CopyRestrictions)(nil),         // 6: picket.v1.CopyRestrictions
+	(*HeldChange)(nil),               // 7: picket.v1.HeldChange
+	(*CheckNamesRequest)(nil),        // 8: picket.v1.CheckNamesRequest
+	(*CheckNamesResponse)(nil),       // 9: picket.v1.CheckNamesResponse
+	(*UnknownName)(nil),              // 10: picket.v1.UnknownName
+	(*Relationship)(nil),             // 11: picket.v1.Relationship
+	(*Level)(nil),                    // 12: picket.v1.Level
+	(*WritePermissionsResponse)(nil), // 13: picket.v1.WritePermissionsResponse
+	(*PutDocumentsRequest)(nil),      // 14: picket.v1.PutDocumentsRequest
+	(*Load)(nil),                     // 15: picket.v1.Load
+	(*LoadOutcome)(nil),              // 16: picket.v1.LoadOutcome
+	(*Document)(nil),                 // 17: picket.v1.Document
+	(*EarlierReading)(nil),           // 18: picket.v1.EarlierReading
+	(*Chunk)(nil),                    // 19: picket.v1.Chunk
+	(*PutDocumentsResponse)(nil),     // 20: picket.v1.PutDocumentsResponse
+	(*PatchDocumentsRequest)(nil),    // 21: picket.v1.PatchDocumentsRequest
+	(*Patch)(nil),                    // 22: picket.v1.Patch
+	(*PatchDocumentsResponse)(nil),   // 23: picket.v1.PatchDocumentsResponse
+	(*RetractDocumentsRequest)(nil),  // 24: picket.v1.RetractDocumentsRequest
+	(*Retraction)(nil),               // 25: picket.v1.Retraction
+	(*RetractDocumentsResponse)(nil), // 26: picket.v1.RetractDocumentsResponse
+	(*SetExpiryRequest)(nil),         // 27: picket.v1.SetExpiryRequest
+	(*SetExpiryResponse)(nil),        // 28: picket.v1.SetExpiryResponse
+	(*SearchRequest)(nil),            // 29: picket.v1.SearchRequest
+	(*Recency)(nil),                  // 30: picket.v1.Recency
+	(*Condition)(nil),                // 31: picket.v1.Condition
+	(*Within)(nil),                   // 32: picket.v1.Within
+	(*Match)(nil),                    // 33: picket.v1.Match
+	(*SearchResponse)(nil),           // 34: picket.v1.SearchResponse
+	(*Stage)(nil),                    // 35: picket.v1.Stage
+	(*Correction)(nil),               // 36: picket.v1.Correction
+	(*Facet)(nil),                    // 37: picket.v1.Facet
+	(*FacetValue)(nil),               // 38: picket.v1.FacetValue
+	(*Result)(nil),                   // 39: picket.v1.Result
+	(*ContextChunk)(nil),             // 40: picket.v1.ContextChunk
+	(*Citation)(nil),                 // 41: picket.v1.Citation
+	(*CheckRequest)(nil),             // 42: picket.v1.CheckRequest
+	(*CheckResponse)(nil),            // 43: picket.v1.CheckResponse
+	(*GetDocumentRequest)(nil),       // 44: picket.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),      // 45: picket.v1.GetDocumentResponse
+	(*DecodeTokenRequest)(nil),       // 46: picket.v1.DecodeTokenRequest
+	(*DecodeTokenResponse)(nil),      // 47: picket.v1.DecodeTokenResponse
+	(*Departures_Taken)(nil),         // 48: picket.v1.Departures.Taken
+	(*Departures_Leaver)(nil),        // 49: picket.v1.Departures.Leaver
+	nil,                              // 50: picket.v1.Departures.RulesEntry
+	nil,                              // 51: picket.v1.CheckNamesResponse.LongerEntry
+	nil,                              // 52: picket.v1.Document.MetadataEntry
+	nil,                              // 53: picket.v1.Document.MetadataListsEntry
+	(*EarlierReading_Passage)(nil),   // 54: picket.v1.EarlierReading.Passage
+	nil,                              // 55: picket.v1.Chunk.MetadataEntry
+	nil,                              // 56: picket.v1.Patch.MetadataEntry
+	nil,                              // 57: picket.v1.Patch.MetadataListsEntry
+	nil,                              // 58: picket.v1.SearchRequest.FilterEntry
+	nil,                              // 59: picket.v1.SearchRequest.WhereEntry
+	nil,                              // 60: picket.v1.Result.MetadataEntry
+	nil,                              // 61: picket.v1.Result.MetadataListsEntry
+	nil,                              // 62: picket.v1.Result.ChunkMetadataEntry
+	nil,                              // 63: picket.v1.ContextChunk.MetadataEntry
+	(*timestamppb.Timestamp)(nil),    // 64: google.protobuf.Timestamp
+	(*structpb.Value)(nil),           // 65: google.protobuf.Value
+	(*structpb.ListValue)(nil),       // 66: google.protobuf.ListValue
 }
 var file_picket_v1_picket_proto_depIdxs = []int32{
-	4,  // 0: picket.v1.WritePermissionsRequest.changes:type_name -> picket.v1.PermissionChange
-	10, // 1: picket.v1.PermissionChange.add:type_name -> picket.v1.Relationship
-	10, // 2: picket.v1.PermissionChange.remove:type_name -> picket.v1.Relationship
-	11, // 3: picket.v1.PermissionChange.set_level:type_name -> picket.v1.Level
-	5,  // 4: picket.v1.PermissionChange.copy_restrictions:type_name -> picket.v1.CopyRestrictions
-	4,  // 5: picket.v1.HeldChange.change:type_name -> picket.v1.PermissionChange
-	1,  // 6: picket.v1.HeldChange.reason:type_name -> picket.v1.HeldChange.Reason
-	9,  // 7: picket.v1.CheckNamesResponse.unknown:type_name -> picket.v1.UnknownName
-	47, // 8: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
-	60, // 9: picket.v1.Relationship.until:type_name -> google.protobuf.Timestamp
-	6,  // 10: picket.v1.WritePermissionsResponse.held:type_name -> picket.v1.HeldChange
-	10, // 11: picket.v1.WritePermissionsResponse.still_allowed:type_name -> picket.v1.Relationship
-	60, // 12: picket.v1.WritePermissionsResponse.removed_until:type_name -> google.protobuf.Timestamp
-	60, // 13: picket.v1.WritePermissionsResponse.until:type_name -> google.protobuf.Timestamp
-	16, // 14: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
-	14, // 15: picket.v1.PutDocumentsRequest.load:type_name -> picket.v1.Load
-	2,  // 16: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
-	48, // 17: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
-	18, // 18: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
-	60, // 19: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
-	60, // 20: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
-	49, // 21: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
-	17, // 22: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
-	50, // 23: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
-	51, // 24: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
-	15, // 25: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
-	21, // 26: picket.v1.PatchDocumentsRequest.patches:type_name -> picket.v1.Patch
-	52, // 27: picket.v1.Patch.metadata:type_name -> picket.v1.Patch.MetadataEntry
-	53, // 28: picket.v1.Patch.metadata_lists:type_name -> picket.v1.Patch.MetadataListsEntry
-	24, // 29: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
-	60, // 30: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
-	54, // 31: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
-	0,  // 32: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
-	55, // 33: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
-	31, // 34: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
-	29, // 35: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
-	61, // 36: picket.v1.Condition.eq:type_name -> google.protobuf.Value
-	62, // 37: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
-	61, // 38: picket.v1.Condition.gt:type_name -> google.protobuf.Value
-	61, // 39: picket.v1.Condition.gte:type_name -> google.protobuf.Value
-	61, // 40: picket.v1.Condition.lt:type_name -> google.protobuf.Value
-	61, // 41: picket.v1.Condition.lte:type_name -> google.protobuf.Value
-	30, // 42: picket.v1.Condition.not:type_name -> picket.v1.Condition
-	38, // 43: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
-	0,  // 44: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
-	36, // 45: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
-	35, // 46: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
-	34, // 47: picket.v1.SearchResponse.profile:type_name -> picket.v1.Stage
-	37, // 48: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
-	56, // 49: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
-	32, // 50: picket.v1.Result.matches:type_name -> picket.v1.Match
-	32, // 51: picket.v1.Result.title_matches:type_name -> picket.v1.Match
-	57, // 52: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
-	58, // 53: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
-	39, // 54: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
-	59, // 55: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
-	40, // 56: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
-	16, // 57: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
-	60, // 58: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
-	62, // 59: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	62, // 60: picket.v1.Patch.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	30, // 61: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
-	62, // 62: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
-	3,  // 63: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
-	7,  // 64: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
-	13, // 65: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
-	20, // 66: picket.v1.DocumentService.PatchDocuments:input_type -> picket.v1.PatchDocumentsRequest
-	23, // 67: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
-	26, // 68: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
-	28, // 69: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
-	43, // 70: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
-	41, // 71: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
-	45, // 72: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
-	12, // 73: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
-	8,  // 74: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
-	19, // 75: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
-	22, // 76: picket.v1.DocumentService.PatchDocuments:output_type -> picket.v1.PatchDocumentsResponse
-	25, // 77: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
-	27, // 78: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
-	33, // 79: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
-	44, // 80: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
-	42, // 81: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
-	46, // 82: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
-	73, // [73:83] is the sub-list for method output_type
-	63, // [63:73] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	5,  // 0: picket.v1.WritePermissionsRequest.changes:type_name -> picket.v1.PermissionChange
+	4,  // 1: picket.v1.WritePermissionsRequest.departures:type_name -> picket.v1.Departures
+	48, // 2: picket.v1.Departures.taken:type_name -> picket.v1.Departures.Taken
+	50, // 3: picket.v1.Departures.rules:type_name -> picket.v1.Departures.RulesEntry
+	49, // 4: picket.v1.Departures.leavers:type_name -> picket.v1.Departures.Leaver
+	11, // 5: picket.v1.PermissionChange.add:type_name -> picket.v1.Relationship
+	11, // 6: picket.v1.PermissionChange.remove:type_name -> picket.v1.Relationship
+	12, // 7: picket.v1.PermissionChange.set_level:type_name -> picket.v1.Level
+	6,  // 8: picket.v1.PermissionChange.copy_restrictions:type_name -> picket.v1.CopyRestrictions
+	5,  // 9: picket.v1.HeldChange.change:type_name -> picket.v1.PermissionChange
+	1,  // 10: picket.v1.HeldChange.reason:type_name -> picket.v1.HeldChange.Reason
+	10, // 11: picket.v1.CheckNamesResponse.unknown:type_name -> picket.v1.UnknownName
+	51, // 12: picket.v1.CheckNamesResponse.longer:type_name -> picket.v1.CheckNamesResponse.LongerEntry
+	64, // 13: picket.v1.Relationship.until:type_name -> google.protobuf.Timestamp
+	7,  // 14: picket.v1.WritePermissionsResponse.held:type_name -> picket.v1.HeldChange
+	11, // 15: picket.v1.WritePermissionsResponse.still_allowed:type_name -> picket.v1.Relationship
+	64, // 16: picket.v1.WritePermissionsResponse.removed_until:type_name -> google.protobuf.Timestamp
+	64, // 17: picket.v1.WritePermissionsResponse.until:type_name -> google.protobuf.Timestamp
+	17, // 18: picket.v1.PutDocumentsRequest.documents:type_name -> picket.v1.Document
+	15, // 19: picket.v1.PutDocumentsRequest.load:type_name -> picket.v1.Load
+	2,  // 20: picket.v1.LoadOutcome.kind:type_name -> picket.v1.LoadOutcome.Kind
+	52, // 21: picket.v1.Document.metadata:type_name -> picket.v1.Document.MetadataEntry
+	19, // 22: picket.v1.Document.chunks:type_name -> picket.v1.Chunk
+	64, // 23: picket.v1.Document.expires_at:type_name -> google.protobuf.Timestamp
+	64, // 24: picket.v1.Document.moved_at:type_name -> google.protobuf.Timestamp
+	53, // 25: picket.v1.Document.metadata_lists:type_name -> picket.v1.Document.MetadataListsEntry
+	18, // 26: picket.v1.Document.earlier_reading:type_name -> picket.v1.EarlierReading
+	54, // 27: picket.v1.EarlierReading.passages:type_name -> picket.v1.EarlierReading.Passage
+	55, // 28: picket.v1.Chunk.metadata:type_name -> picket.v1.Chunk.MetadataEntry
+	16, // 29: picket.v1.PutDocumentsResponse.outcomes:type_name -> picket.v1.LoadOutcome
+	22, // 30: picket.v1.PatchDocumentsRequest.patches:type_name -> picket.v1.Patch
+	56, // 31: picket.v1.Patch.metadata:type_name -> picket.v1.Patch.MetadataEntry
+	57, // 32: picket.v1.Patch.metadata_lists:type_name -> picket.v1.Patch.MetadataListsEntry
+	25, // 33: picket.v1.RetractDocumentsRequest.retractions:type_name -> picket.v1.Retraction
+	64, // 34: picket.v1.SetExpiryRequest.expires_at:type_name -> google.protobuf.Timestamp
+	58, // 35: picket.v1.SearchRequest.filter:type_name -> picket.v1.SearchRequest.FilterEntry
+	0,  // 36: picket.v1.SearchRequest.mode:type_name -> picket.v1.SearchMode
+	59, // 37: picket.v1.SearchRequest.where:type_name -> picket.v1.SearchRequest.WhereEntry
+	32, // 38: picket.v1.SearchRequest.within:type_name -> picket.v1.Within
+	30, // 39: picket.v1.SearchRequest.prefer_recent:type_name -> picket.v1.Recency
+	65, // 40: picket.v1.Condition.eq:type_name -> google.protobuf.Value
+	66, // 41: picket.v1.Condition.one_of:type_name -> google.protobuf.ListValue
+	65, // 42: picket.v1.Condition.gt:type_name -> google.protobuf.Value
+	65, // 43: picket.v1.Condition.gte:type_name -> google.protobuf.Value
+	65, // 44: picket.v1.Condition.lt:type_name -> google.protobuf.Value
+	65, // 45: picket.v1.Condition.lte:type_name -> google.protobuf.Value
+	31, // 46: picket.v1.Condition.not:type_name -> picket.v1.Condition
+	39, // 47: picket.v1.SearchResponse.results:type_name -> picket.v1.Result
+	0,  // 48: picket.v1.SearchResponse.mode:type_name -> picket.v1.SearchMode
+	37, // 49: picket.v1.SearchResponse.facets:type_name -> picket.v1.Facet
+	36, // 50: picket.v1.SearchResponse.corrections:type_name -> picket.v1.Correction
+	35, // 51: picket.v1.SearchResponse.profile:type_name -> picket.v1.Stage
+	38, // 52: picket.v1.Facet.values:type_name -> picket.v1.FacetValue
+	60, // 53: picket.v1.Result.metadata:type_name -> picket.v1.Result.MetadataEntry
+	33, // 54: picket.v1.Result.matches:type_name -> picket.v1.Match
+	33, // 55: picket.v1.Result.title_matches:type_name -> picket.v1.Match
+	61, // 56: picket.v1.Result.metadata_lists:type_name -> picket.v1.Result.MetadataListsEntry
+	62, // 57: picket.v1.Result.chunk_metadata:type_name -> picket.v1.Result.ChunkMetadataEntry
+	40, // 58: picket.v1.Result.context:type_name -> picket.v1.ContextChunk
+	63, // 59: picket.v1.ContextChunk.metadata:type_name -> picket.v1.ContextChunk.MetadataEntry
+	41, // 60: picket.v1.CheckRequest.citations:type_name -> picket.v1.Citation
+	17, // 61: picket.v1.GetDocumentResponse.document:type_name -> picket.v1.Document
+	64, // 62: picket.v1.DecodeTokenResponse.time:type_name -> google.protobuf.Timestamp
+	66, // 63: picket.v1.Document.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	66, // 64: picket.v1.Patch.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	31, // 65: picket.v1.SearchRequest.WhereEntry.value:type_name -> picket.v1.Condition
+	66, // 66: picket.v1.Result.MetadataListsEntry.value:type_name -> google.protobuf.ListValue
+	3,  // 67: picket.v1.PermissionService.WritePermissions:input_type -> picket.v1.WritePermissionsRequest
+	8,  // 68: picket.v1.PermissionService.CheckNames:input_type -> picket.v1.CheckNamesRequest
+	14, // 69: picket.v1.DocumentService.PutDocuments:input_type -> picket.v1.PutDocumentsRequest
+	21, // 70: picket.v1.DocumentService.PatchDocuments:input_type -> picket.v1.PatchDocumentsRequest
+	24, // 71: picket.v1.DocumentService.RetractDocuments:input_type -> picket.v1.RetractDocumentsRequest
+	27, // 72: picket.v1.DocumentService.SetExpiry:input_type -> picket.v1.SetExpiryRequest
+	29, // 73: picket.v1.SearchService.Search:input_type -> picket.v1.SearchRequest
+	44, // 74: picket.v1.SearchService.GetDocument:input_type -> picket.v1.GetDocumentRequest
+	42, // 75: picket.v1.SearchService.Check:input_type -> picket.v1.CheckRequest
+	46, // 76: picket.v1.TokenService.DecodeToken:input_type -> picket.v1.DecodeTokenRequest
+	13, // 77: picket.v1.PermissionService.WritePermissions:output_type -> picket.v1.WritePermissionsResponse
+	9,  // 78: picket.v1.PermissionService.CheckNames:output_type -> picket.v1.CheckNamesResponse
+	20, // 79: picket.v1.DocumentService.PutDocuments:output_type -> picket.v1.PutDocumentsResponse
+	23, // 80: picket.v1.DocumentService.PatchDocuments:output_type -> picket.v1.PatchDocumentsResponse
+	26, // 81: picket.v1.DocumentService.RetractDocuments:output_type -> picket.v1.RetractDocumentsResponse
+	28, // 82: picket.v1.DocumentService.SetExpiry:output_type -> picket.v1.SetExpiryResponse
+	34, // 83: picket.v1.SearchService.Search:output_type -> picket.v1.SearchResponse
+	45, // 84: picket.v1.SearchService.GetDocument:output_type -> picket.v1.GetDocumentResponse
+	43, // 85: picket.v1.SearchService.Check:output_type -> picket.v1.CheckResponse
+	47, // 86: picket.v1.TokenService.DecodeToken:output_type -> picket.v1.DecodeTokenResponse
+	77, // [77:87] is the sub-list for method output_type
+	67, // [67:77] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_picket_v1_picket_proto_init() }
@@ -4665,7 +4900,7 @@ func file_picket_v1_picket_proto_init() {
 		return
 	}
 	file_picket_v1_picket_proto_msgTypes[0].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[1].OneofWrappers = []any{
+	file_picket_v1_picket_proto_msgTypes[2].OneofWrappers = []any{
 		(*PermissionChange_Add)(nil),
 		(*PermissionChange_Remove)(nil),
 		(*PermissionChange_SetLevel)(nil),
@@ -4673,19 +4908,19 @@ func file_picket_v1_picket_proto_init() {
 		(*PermissionChange_Resume)(nil),
 		(*PermissionChange_CopyRestrictions)(nil),
 	}
-	file_picket_v1_picket_proto_msgTypes[8].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[13].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[18].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[21].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[27].OneofWrappers = []any{}
-	file_picket_v1_picket_proto_msgTypes[30].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[9].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[14].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[19].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[22].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[28].OneofWrappers = []any{}
+	file_picket_v1_picket_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_v1_picket_proto_rawDesc), len(file_picket_v1_picket_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   57,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -105,6 +105,12 @@ func (n *names) addPermissions(req *picketv1.WritePermissionsRequest) {
 	if !req.Lift || len(req.SourceNote) > 0 || req.ExportId != "" {
 		n.sources = append(n.sources, req.Source)
 	}
+	for _, taken := range req.Departures.GetTaken() {
+		n.objects = append(n.objects, taken.GetObject())
+	}
+	for _, leaver := range req.Departures.GetLeavers() {
+		n.objects = append(n.objects, leaver.GetGroup())
+	}
 	for _, change := range req.Changes {
 		isExportedEnd := change.GetSource() == keys.ExportedEnds &&
 			(change.GetAdd().GetRelation() == keys.ViewerUntil || change.GetAdd().GetRelation() == keys.MemberUntil)

@@ -44,7 +44,9 @@ func Serve(ctx context.Context, req connect.AnyRequest, next connect.UnaryFunc, 
 		}
 		resp, err = withSealedPages(secret, &asked.PageToken, run)
 	case *picketv1.ListPermissionsRequest:
-		resp, err = withSealedPages(secret, &asked.PageToken, run)
+		if resp, err = withSealedPages(secret, &asked.PageToken, run); err == nil {
+			err = s.withholdDepartures(resp.Any().(*picketv1.ListPermissionsResponse))
+		}
 	default:
 		resp, err = run()
 	}
@@ -123,6 +125,17 @@ func (s scope) narrowPermissions(page *picketv1.ListPermissionsResponse) {
 	}
 	page.Held, page.Pinned, page.Revoked = keep(page.Held, s.hasHeld), keep(page.Pinned, s.hasChange), keep(page.Revoked, s.hasChange)
 	maps.DeleteFunc(page.SourceNotes, func(source string, _ []byte) bool { return source != s.Source })
+}
+
+// withholdDepartures refuses a listing that would need any, since they name others' folders and viewers.
+func (s scope) withholdDepartures(page *picketv1.ListPermissionsResponse) error {
+	for _, taken := range page.Departures.GetTaken() {
+		if s.has(taken.Object) {
+			return deny("%q has a departure, which only a key that isn't confined can export", taken.Object)
+		}
+	}
+	page.Departures = nil
+	return nil
 }
 
 // checkNames calls others' ids unknown. The service itself suggests only names that pass MayKnow.

@@ -2,11 +2,13 @@ package importer
 
 import (
 	"context"
+	"crypto/rand"
 	"io"
 	"maps"
 	"slices"
 	"strings"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/rules"
 )
 
@@ -19,6 +21,10 @@ func Export(ctx context.Context, cluster Cluster, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	departures, err := s.readDepartures(ctx, current)
+	if err != nil {
+		return err
+	}
 	unread, viewed := current.OnlyMirrored()
 	// An export needs neither the version store nor a key for documents. A file without a viewer is closed with no row too.
 	ctx, cancel := context.WithTimeout(ctx, versionsPatience)
@@ -27,10 +33,43 @@ func Export(ctx context.Context, cluster Cluster, out io.Writer) error {
 	for _, doc := range docs {
 		unread[doc.GetId()] = doc.GetRetracted() || doc.GetWithdrawn()
 	}
-	return writeExport(out, current, slices.DeleteFunc(current.Sorted(), func(r rules.Rule) bool {
+	sorted, revocations := slices.DeleteFunc(current.Sorted(), func(r rules.Rule) bool {
 		id, isFile := strings.CutPrefix(r.Object, "doc:")
 		return isFile && r.Relation == rules.Parent && unread[id] && !viewed[id]
-	}), current.Revocations(""), unread)
+	}), current.Revocations("")
+	rows := exportRows(current, sorted, revocations, unread)
+	if len(rows) > 0 {
+		rows = slices.Insert(rows, 0, rules.ExportMark)
+	}
+	return rules.WriteCSV(out, rows, current.ExportedRows(sorted, revocations, departures)...)
+}
+
+// readDepartures comes after the rules are read. Departures only grow, so it has those of every move that the rules show.
+func (s *session) readDepartures(ctx context.Context, current *rules.State) (pages []*picketv1.Departures, err error) {
+	if !current.DatesMissingRows { // the cluster's protocol is too early to have any
+		return nil, nil
+	}
+	_, err = list(func(token string) (*picketv1.ListPermissionsResponse, error) {
+		if token == "" {
+			pages = nil
+		}
+		page, err := patiently(ctx, s.cluster.ListPermissions, &picketv1.ListPermissionsRequest{PageToken: token, OnlyDepartures: true})
+		pages = append(pages, page.GetDepartures())
+		return page, err
+	})
+	return pages, err
+}
+
+// giveDepartures writes those of some files. They only close, so they come first.
+func (s *session) giveDepartures(ctx context.Context, files *rules.Set) error {
+	for _, batch := range files.Departures() {
+		req := &picketv1.WritePermissionsRequest{RequestId: rand.Text(), Source: s.sourceName(), Departures: batch}
+		_, err := patiently(ctx, s.cluster.WritePermissions, req)
+		if s.noteWrite(err); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ExportSource is Export for the permissions that one source has.
@@ -41,11 +80,11 @@ func ExportSource(ctx context.Context, cluster Cluster, source string, out io.Wr
 	}
 	own := current.From(source)
 	slices.SortFunc(own, rules.CompareRules)
-	return writeExport(out, current, own, current.Revocations(source), nil)
+	return rules.WriteCSV(out, exportRows(current, own, current.Revocations(source), nil))
 }
 
-// writeExport keeps a row's source only for the files in unserved.
-func writeExport(out io.Writer, current *rules.State, sorted, revocations []rules.Rule, unserved map[string]bool) error {
+// exportRows keeps a row's source only for the files in unserved.
+func exportRows(current *rules.State, sorted, revocations []rules.Rule, unserved map[string]bool) []rules.Rule {
 	sorted = current.AsRows(sorted)
 	rows := slices.Concat(current.KnownRows(sorted, revocations), revocations, sorted)
 	for i, r := range rows {
@@ -53,5 +92,5 @@ func writeExport(out io.Writer, current *rules.State, sorted, revocations []rule
 			rows[i].Source = ""
 		}
 	}
-	return rules.WriteCSV(out, rows)
+	return rows
 }

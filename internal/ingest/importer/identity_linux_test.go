@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
 )
 
 func newSiteWithBirths(t *testing.T) *site {

@@ -70,7 +70,7 @@ func withoutRepeats(stale []age.Stale, diff *rules.Diff, mayRepeat func(age.Stal
 
 // closeOnly applies what stale files close, and then fails. They replace no file in the source's note.
 func (s *session) closeOnly(ctx context.Context, files *rules.Set, diff *rules.Diff, stale []age.Stale) error {
-	s.endsPins = false
+	s.endsPins, s.reclaims = false, false
 	if err := s.applyClosings(ctx, files, diff, diff.Closings()); err != nil {
 		return err
 	}

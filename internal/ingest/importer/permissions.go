@@ -22,6 +22,9 @@ import (
 func (l *loader) planRows(
 	ctx context.Context, files *rules.Set, documents []string, replacing bool,
 ) (plan rules.Plan, err error) {
+	if err := l.giveDepartures(ctx, files); err != nil {
+		return plan, err
+	}
 	if len(files.Malformed()) > 0 || files.CheckFolders(&rules.Set{}) != nil {
 		return plan, l.restrictBesideBadRows(ctx, files)
 	}
@@ -62,6 +65,7 @@ func (l *loader) planRows(
 	if err != nil { // a row makes a cycle with the source's stored folders
 		return plan, l.restrictBesideBadRows(ctx, files)
 	}
+	l.reclaims = diff.Reclaims()
 	switch stale = withoutRepeats(stale, diff, func(age.Stale) bool { return true }); {
 	case len(stale)+len(l.refused) > 0:
 		return plan, l.closeOnly(ctx, files, diff, append(stale, l.refused...))

@@ -154,7 +154,10 @@ func (w *world) export() string {
 // rows returns the store's rules.
 func (w *world) rows() []string {
 	rows := strings.Split(strings.TrimSpace(w.export()), "\n")[1:]
-	return slices.DeleteFunc(rows, func(row string) bool { return strings.HasSuffix(row, ",known,true") })
+	return slices.DeleteFunc(rows, func(row string) bool {
+		return strings.HasSuffix(row, ",known,true") || strings.Contains(row, ",parent_by_hand,") || strings.Contains(row, ",departure") ||
+			strings.Contains(row, ",member_left,") || strings.Contains(row, ",parent_held,")
+	})
 }
 
 func (w *world) holds(rows ...[]string) {

@@ -110,6 +110,11 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 		diff = claimed
 	}
 	refusal, badRows := checkComplete(diff, note, files, len(own), options), errMalformed(malformed)
+	if s.reclaims = diff.Reclaims(); !options.DryRun && refusal == nil {
+		if err := s.giveDepartures(ctx, files); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case options.DryRun:
 		return s.dryRun(diff, errors.Join(badRows, refusal), stale, problems, warnings, !load.Whole), nil

@@ -29,6 +29,8 @@ type permissionWrites struct {
 	endsPins bool
 	// complete says that the operator has declared them so, too.
 	complete bool
+	// reclaims says that the rows are an export's, and may change what an earlier one has relayed.
+	reclaims bool
 	// claimsAuthority says that a sync is to be authoritative, and authoritative that its files have been found fit for that.
 	claimsAuthority, authoritative bool
 	// exportID makes the writes fail once a later sync begins, and those of a sync once any later load does.
@@ -61,7 +63,7 @@ func (p *permissionWrites) sourceName() string { return cmp.Or(p.source, keys.De
 func (p *permissionWrites) request(changes []*picketv1.PermissionChange, lift bool) *picketv1.WritePermissionsRequest {
 	return &picketv1.WritePermissionsRequest{
 		Changes: changes, RequestId: rand.Text(), AllowUnknown: true, Source: p.sourceName(), Lift: lift,
-		KeepWalls: true, KeepPins: !p.endsPins, Complete: p.complete, ExportId: p.exportID, Authoritative: p.authoritative,
+		KeepWalls: true, KeepPins: !p.endsPins, Complete: p.complete, Exported: p.reclaims, ExportId: p.exportID, Authoritative: p.authoritative,
 	}
 }
 

@@ -26,7 +26,7 @@ var (
 const headSize = 8 << 10
 
 // WriteCSV writes rules as ReadCSV reads them. Ends must have been put into their grants by AsRows.
-func WriteCSV(w io.Writer, rules []Rule) error {
+func WriteCSV(w io.Writer, rules []Rule, first ...ExportedRow) error {
 	out := csv.NewWriter(w)
 	header := columnNames
 	if slices.ContainsFunc(rules, func(r Rule) bool { return r.Until != 0 }) {
@@ -34,6 +34,11 @@ func WriteCSV(w io.Writer, rules []Rule) error {
 	}
 	if err := out.Write(header); err != nil {
 		return err
+	}
+	for _, row := range first {
+		if err := out.Write([]string{escape(row[0]), row[1], escape(row[2]), ""}[:len(header)]); err != nil {
+			return err
+		}
 	}
 	for _, r := range rules {
 		relation := r.middleColumn()
@@ -92,6 +97,7 @@ func (s *Set) read(file string, r io.Reader, ignored []string, skip func(badRow)
 	rows := &rowReader{table: t, text: text}
 	end := fileEnd{file: file, written: writtenAt(r), unterminated: !bytes.HasSuffix(text, []byte("\n")), hasUntil: t.until >= 0}
 	counted := make([]bool, s.Len())
+	t.addExported = s.addExported
 	for lastCell := ""; ; {
 		cells, line, err := rows.next()
 		if errors.Is(err, io.EOF) {
@@ -245,6 +251,8 @@ type table struct {
 	extras  []extraColumn
 	// number is the last row number in a column with no heading.
 	number string
+	// addExported takes the rows that are no rules.
+	addExported func(ExportedRow) error
 }
 
 // findTable looks for the header, past any title lines. A file may also begin with a row.
@@ -312,6 +320,9 @@ func (t *table) parse(line int, cells []string) (Rule, bool, error) {
 	}
 	if missing := slices.Index(row[:], ""); missing >= 0 {
 		return Rule{}, false, cmp.Or(extra, fmt.Errorf("the row has no %s", columnNames[missing]))
+	}
+	if exported, ok, err := parseExported(row); ok && err == nil {
+		return Rule{}, false, t.addExported(exported)
 	}
 	rule, err := parseRule(row[0], row[1], row[2])
 	if err != nil || rule.Restricts() && !rule.isDefault() {

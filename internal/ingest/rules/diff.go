@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // A Mode says what becomes of the source's rules that the wanted set doesn't mention.
@@ -101,12 +103,16 @@ func (d *Diff) Against(current *State) (*Diff, error) {
 func (d *Diff) want(r, now Rule, stored bool) {
 	source := cmp.Or(r.Source, d.source)
 	_, waiting := d.current.wish(r, source)
+	relayed := d.wanted.isPlacedByHand(r)
 	switch {
 	case stored && r.isDefault():
 		d.Steps = push(d.Steps, Step{Rule: now.withSource(r.Source), Remove: true})
 	case r.mirrorsUnserved() && now.Subject == r.Subject && now.Source != FolderSource: // another has put it there
 	case !r.isDefault() && !r.same(now):
-		d.Steps = push(d.Steps, Step{Rule: r})
+		d.Steps = push(d.Steps, Step{Rule: r, Relayed: relayed})
+	case relayed && (now.from(keys.ByHand) || now.from(keys.ExportedHand)):
+	case relayed:
+		d.claims = push(d.claims, Step{Rule: r, Relayed: true})
 	case waiting || stored && !now.from(source):
 		d.claims = push(d.claims, Step{Rule: r})
 	}
@@ -114,7 +120,7 @@ func (d *Diff) want(r, now Rule, stored bool) {
 
 // lack deals with a stored rule that the files don't mention.
 func (d *Diff) lack(r Rule, mode Mode) {
-	own, missing := r.from(d.source), Step{Rule: r.withSource(""), Remove: true, Missing: true}
+	own, missing := r.from(d.source) || d.reclaims(r), Step{Rule: r.withSource(""), Remove: true, Missing: true}
 	wish, _ := d.current.wish(r, d.source)
 	switch hold := holdOf(r); {
 	case hold != "" && own && (mode == Drop || strings.HasPrefix(hold, d.holdName)):
@@ -170,7 +176,9 @@ func (d *Diff) HoldsBack(s Step) bool {
 		return !d.closes(s) && !d.mayLift(now) && (s.Missing || s.Relation == Level || now.shared() || !now.from(source))
 	}
 	if s.Relation == Parent && !s.Remove && stored {
-		isOther := func(other string) bool { return other != source && other != FolderSource }
+		isOther := func(other string) bool {
+			return other != source && other != FolderSource && (other != keys.ExportedHand || !d.reclaims(now))
+		}
 		return slices.ContainsFunc(now.sources(), isOther)
 	}
 	_, waiting := d.current.wish(s.Rule, source)

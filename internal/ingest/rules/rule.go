@@ -187,6 +187,8 @@ type Step struct {
 	Remove bool
 	// Missing says that the files only lack the rule, and don't ask for its removal.
 	Missing bool
+	// Relayed says that a parent has a person's word from another cluster.
+	Relayed bool
 	// phase, unless it is 0, is shared by the neighbours in a Plan that are safe in any order.
 	phase uint16
 }
@@ -207,7 +209,7 @@ func (s Step) Change() *picketv1.PermissionChange {
 	if s.Remove {
 		value = 0
 	}
-	change := &picketv1.PermissionChange{Source: s.Source, Missing: s.Missing}
+	change := &picketv1.PermissionChange{Source: s.Source, Missing: s.Missing, Relayed: s.Relayed}
 	switch {
 	case s.Relation == Level:
 		change.Change = &picketv1.PermissionChange_SetLevel{SetLevel: &picketv1.Level{Object: s.Object, Level: &value, AtMost: s.AtMost}}

@@ -41,6 +41,8 @@ type Set struct {
 	revokedAt map[slot]textfile.Position
 	// endRows has the ends that had rows of their own.
 	endRows []Rule
+	// exported is nil unless the files have such rows.
+	exported *exported
 	// weakened has the rows that are left out or walls-only, because a file may be cut short. They still introduce their names.
 	weakened []Rule
 	// malformed has the rows that ReadExport has left out.
@@ -122,7 +124,7 @@ func (s *Set) Get(r Rule) (Rule, bool) {
 // without returns a set that was read from files, less some of its rows.
 func (s *Set) without(drop func(place int) bool) *Set {
 	rest := &Set{ends: s.ends, shared: s.shared, digest: s.digest, vouched: s.vouched, weakened: s.weakened, malformed: s.malformed}
-	rest.revocations, rest.revokedAt, rest.endRows = s.revocations, s.revokedAt, s.endRows
+	rest.revocations, rest.revokedAt, rest.endRows, rest.exported = s.revocations, s.revokedAt, s.endRows, s.exported
 	for place, r := range s.rules {
 		if !drop(place) {
 			rest.Put(r)

@@ -32,6 +32,8 @@ type Wish struct {
 	Reason picketv1.HeldChange_Reason
 	// Partial says that a guessed folder has had only some of the document's text.
 	Partial bool
+	// BringsWalls says that a folder's walls apply whenever the source asks for it again.
+	BringsWalls bool
 }
 
 type wishKey struct {
@@ -71,7 +73,7 @@ func (w Wish) String() string { return fmt.Sprintf("%s (%s)", w.Step, w.Why()) }
 // WishOf reads a change that the API lists as held back.
 func WishOf(held *picketv1.HeldChange) (Wish, error) {
 	step, err := listed(held.GetChange())
-	return Wish{Step: step, Reason: held.GetReason(), Partial: held.GetPartial()}, err
+	return Wish{Step: step, Reason: held.GetReason(), Partial: held.GetPartial(), BringsWalls: held.GetBringsWalls()}, err
 }
 
 // AddPage adds one page of ListPermissions.

@@ -1,6 +1,10 @@
 package rules
 
-import "slices"
+import (
+	"slices"
+
+	"larkmoor.example/picket/internal/schema/keys"
+)
 
 // A person who takes something out of its folder holds back the feeds that put it there. An export has a row for that.
 
@@ -20,12 +24,15 @@ func (s *State) unfilings(source string) (rows []Rule) {
 func (d *Diff) wantUnfiled(r Rule) {
 	now, stored := d.current.Get(r)
 	_, isPinned := d.current.unfiled.Get(r)
-	isOther := func(source string) bool { return source != d.source && source != FolderSource }
+	isOther := func(source string) bool {
+		return source != d.source && source != FolderSource && (source != keys.ExportedHand || !d.reclaims(now))
+	}
 	if !stored && isPinned || stored && now.Subject != r.Subject && slices.ContainsFunc(now.sources(), isOther) {
 		return
 	}
 	if r.Value = 0; now.Subject != r.Subject {
-		d.unfiledRows = push(d.unfiledRows, Step{Rule: r})
+		relayed := d.wanted.bringsNoWalls(r) && d.current.DatesMissingRows
+		d.unfiledRows = push(d.unfiledRows, Step{Rule: r, Remove: relayed, Relayed: relayed})
 	}
 	if stored {
 		r.Subject = now.Subject
@@ -35,5 +42,5 @@ func (d *Diff) wantUnfiled(r Rule) {
 
 // NeedsState reports whether Steps is not enough to load the set, since some of its rows depend on what is stored.
 func (s *Set) NeedsState() bool {
-	return len(s.endRows) > 0 || slices.ContainsFunc(s.revocations, func(r Rule) bool { return r.Relation == Parent })
+	return len(s.endRows) > 0 || s.isExport() || s.exported != nil || slices.ContainsFunc(s.revocations, func(r Rule) bool { return r.Relation == Parent })
 }

@@ -150,6 +150,13 @@ func (s *Store) ListPermissions(
 	_ context.Context, req *picketv1.ListPermissionsRequest,
 ) (*picketv1.ListPermissionsResponse, error) {
 	page := &picketv1.ListPermissionsResponse{Token: "p", DatesMissingRows: s.Protocol >= wire.RulesProtocol}
+	if req.GetOnlyDepartures() {
+		var err error
+		page.Departures, err = export.DeparturesIn(s.Keys(export.PermissionBuckets(req)), func(key []byte) []byte {
+			return s.Read(&wire.GetRequest{Keys: [][]byte{key}}).GetOps()[0].GetValue()
+		})
+		return page, err
+	}
 	return page, export.AddPermissions(page, req, s.Keys(export.PermissionBuckets(req)))
 }
 

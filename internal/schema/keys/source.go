@@ -22,6 +22,8 @@ const (
 	Kept = "kept"
 	// ExportedEnds shares each end that a file has as a row of its own. It stands for whoever set that end elsewhere.
 	ExportedEnds = "exported-ends"
+	// ExportedHand has the parents that a person has set in another cluster. No load can have that name.
+	ExportedHand = "hand:exported"
 )
 
 // HoldPrefix begins the names of the groups that a load puts temporary walls against.

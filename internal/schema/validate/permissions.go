@@ -67,6 +67,9 @@ func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 		if l := change.GetSetLevel(); l.GetAtMost() && (!isByHand || req.GetLift() || !strings.HasPrefix(l.GetObject(), "user:")) {
 			return errors.New("at_most lowers a user's clearance by hand: name a user and no feed, and don't set lift")
 		}
+		if change.GetRelayed() && (isByHand || req.GetLift() || cmp.Or(change.GetAdd(), change.GetRemove()).GetRelation() != "parent") {
+			return errors.New("relayed is for the parents of loads: name a source, and don't set lift")
+		}
 		return checkChange(change)
 	}
 	var noteErr, changesErr error
@@ -76,10 +79,24 @@ func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 	if size := len(req.GetExportId()); size > maxExportID || size > 0 && req.GetSource() == "" {
 		noteErr = fmt.Errorf("export_id needs a source, and holds %d bytes at most", maxExportID)
 	}
-	if len(req.GetChanges()) > 0 || len(req.GetSourceNote()) == 0 {
+	if len(req.GetChanges()) > 0 || len(req.GetSourceNote()) == 0 && req.GetDepartures() == nil {
 		changesErr = each("changes", req.GetChanges(), checkInRequest)
 	}
-	return invalid(checkWrite(req, req.GetRequestId()), checkSource(req.GetSource()), noteErr, changesErr)
+	return invalid(checkWrite(req, req.GetRequestId()), checkSource(req.GetSource()), noteErr, changesErr, checkExported(req.GetDepartures()))
+}
+
+func checkExported(d *picketv1.Departures) (err error) {
+	if len(d.GetTaken())+len(d.GetLeavers()) > MaxItems {
+		return fmt.Errorf("a request holds %d departures and leavers at most", MaxItems)
+	}
+	for _, taken := range d.GetTaken() {
+		err = cmp.Or(err, checkName("the object of a departure", taken.GetObject(), resources))
+	}
+	for _, leaver := range d.GetLeavers() {
+		kinds := []string{"user", "group"}
+		err = cmp.Or(err, checkName("a leaver", leaver.GetMember(), kinds), checkName("what a leaver has left", leaver.GetGroup(), kinds))
+	}
+	return err
 }
 
 // Source checks the name of a feed.
@@ -233,6 +250,11 @@ func UnderProtocol(req *picketv1.WritePermissionsRequest, protocol uint32) error
 	}
 	if protocol < wire.RulesProtocol && slices.ContainsFunc(req.GetChanges(), isDeparture) {
 		return refusal.New(connect.CodeFailedPrecondition, refusal.NotUpgraded, "departures need every node to be upgraded: run picket upgrade finalize")
+	}
+	isOfExport := req.GetExported() || req.GetDepartures() != nil
+	if protocol < wire.RulesProtocol && (req.GetComplete() || isOfExport || slices.ContainsFunc(req.GetChanges(), (*picketv1.PermissionChange).GetRelayed)) {
+		return refusal.New(connect.CodeFailedPrecondition, refusal.NotUpgraded,
+			"complete, and the rows of this release's exports, need every node to be upgraded: run picket upgrade finalize")
 	}
 	hasLimit := func(change *picketv1.PermissionChange) bool {
 		r := cmp.Or(change.GetAdd(), change.GetRemove())

@@ -49,6 +49,8 @@ type edit struct {
 	// complete says that the source's files are declared whole.
 	complete bool
 	clock    lackClock
+	// relayed is the change's.
+	relayed bool
 	// protocol2 and overtaken are the writer's.
 	protocol2, overtaken bool
 }
@@ -87,6 +89,9 @@ func (s *slot) decide(e edit) (deferred, allowed bool) {
 		return false, true
 	case relation == keys.Parent:
 		s.decideParent(e)
+		if e.relayed {
+			s.relayPlacement(e)
+		}
 	default:
 		s.decideGrant(e)
 	}
@@ -261,7 +266,7 @@ func (s *slot) inDoubt() bool { return s.keepsPins && !s.protocol3 }
 // reopen follows a feed that has opened the slot. That ends the pin for it, and for no feed that has yet to agree.
 func (s *slot) reopen(source string) {
 	s.dropRequests(func(request *wire.PermissionPin_Wish) bool {
-		return request.Source == source || !s.closedTo(request.Source) && !request.Reserves
+		return request.Source == source || request.Source == keys.ExportedHand || !s.closedTo(request.Source) && !request.Reserves
 	})
 	if s.protocol3 || source == keys.ByHand || len(s.pin.GetWishes()) == 0 {
 		s.pin = nil
@@ -299,6 +304,7 @@ func (s *slot) agree(source string) {
 		s.pin.Agreed = append(s.pin.Agreed, source)
 	}
 	s.dropRequest(source)
+	s.dropRequest(keys.ExportedHand)
 	if s.pin.GetReopened() && len(s.pin.Wishes) == 0 {
 		s.pin = nil
 	}
@@ -338,7 +344,7 @@ func (s *slot) adopt(source string) {
 	case s.inherited:
 		s.sources = nil
 	default:
-		s.sources = s.others(keys.ByHand)
+		s.sources = s.others(keys.ByHand, keys.ExportedHand)
 	}
 	s.addSource(source)
 }

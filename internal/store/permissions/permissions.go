@@ -28,7 +28,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 	if err := errors.Join(cmd.UnmarshalVT(body), req.UnmarshalVT(cmd.Request)); err != nil {
 		return nil, refusal.Invalid("malformed command: %v", err)
 	}
-	if err := checkAllowed(tx, &cmd, &req); err != nil {
+	if err := cmp.Or(addExportedDepartures(&cmd, req.Departures), checkAllowed(tx, &cmd, &req)); err != nil {
 		return nil, err
 	}
 	if tx.Protocol() < ConfinedProtocol {
@@ -226,7 +226,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	w.checkNames(change)
 	key, target, _ := factOf(change)
 	resumed := change.GetResume() != "" && !change.Missing && w.endLackedClaims(change.GetResume(), source)
-	before := w.handBack(w.load(key), change, source)
+	before := w.handBack(w.reclaimExported(w.load(key), source), change, source)
 	e := w.editOf(change, before)
 	after := before.clone()
 	after.keepsPins = w.req.KeepPins
@@ -236,6 +236,11 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 		return w.store(before, after)
 	}
 	placesWallsOnly := e.wallsOnly && before.fact.Relation == keys.Parent
+	if e.relayed && !e.present {
+		after.relayRevocation(e)
+		w.store(before, after)
+		return false
+	}
 	if before.outranksMirror(e) || w.liftsLiveWall(before, e) {
 		return false
 	}
@@ -295,7 +300,7 @@ func (w *writer) editOf(change *picketv1.PermissionChange, before *slot) edit {
 		spansNames: !present && w.spansNames(before), overtaken: w.overtaken,
 		authoritative: w.isAuthoritative(source) && before.fact.Relation != keys.Suspended,
 	}
-	e.complete, e.clock = w.req.Complete, w.lackClock
+	e.complete, e.clock, e.relayed = w.req.Complete, w.lackClock, change.Relayed
 	e.mayRejoinForWalls = before.fact.Relation == keys.MemberOf && w.tx.Protocol() >= wire.LoadsProtocol
 	e.lift = w.req.Lift && !before.isClosedBy(e)
 	return e

@@ -137,6 +137,7 @@ func (s *slot) followsFolder(before *slot, e edit) bool {
 		return false
 	}
 	request, isNew := s.requestOf(e.source), !bytes.Equal(before.requestOf(e.source).GetTarget(), e.target)
+	isNew = !s.isRelayedRow(e) && isNew
 	if isNew && !s.protocol3 && e.source != keys.FolderSource {
 		request.Restricts = true
 	}

@@ -24,6 +24,9 @@ func (s *Service) ListPermissions(
 	if err != nil {
 		return nil, err
 	}
+	if req.GetOnlyDepartures() {
+		return s.listDepartures(ctx, p)
+	}
 	later, err := s.endsBeyond(ctx, &p)
 	if err != nil {
 		return nil, err
@@ -86,7 +89,7 @@ func PermissionBuckets(req *picketv1.ListPermissionsRequest) keys.Set {
 		return keys.NewSet(keys.Pinned, keys.Control)
 	}
 	buckets := keys.Through(keys.Principals)
-	if req.GetWithSources() {
+	if req.GetWithSources() && !req.GetOnlyDepartures() {
 		buckets.Add(keys.Pinned)
 		buckets.Add(keys.Control)
 	}
@@ -162,6 +165,7 @@ func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermission
 	}
 	for _, wish := range pin.Wishes {
 		held := keys.Held(fact, wish)
+		held.BringsWalls = wish.Restricts && fact.Relation == keys.Parent
 		if held.Reason == picketv1.HeldChange_REASON_GUESSED && len(wish.Displaced) > 0 && !listsFolder(&pin, wish.Displaced) {
 			back := &wire.PermissionPin_Wish{Source: wish.Source, Reason: wish.Reason, Present: true, Target: wish.Displaced}
 			page.Held = append(page.Held, keys.Held(fact, back))

@@ -1,0 +1,75 @@
+package permissions
+
+import (
+	"bytes"
+	"slices"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// An export relays what people have said about parents in another cluster, so that a feed opens no more here than there.
+// A parent that a person has set gets the source keys.ExportedHand. That holds feeds back as a person does, and
+// gives way only to a feed that names the same folder, or to a later export.
+
+// reclaimExported returns a slot as a change is to find it: what an earlier export has relayed is a later one's own.
+func (w *writer) reclaimExported(s *slot, source string) *slot {
+	if !w.req.Exported || source != w.req.Source || !s.has(keys.ExportedHand) {
+		return s
+	}
+	after := s.clone()
+	after.sources = s.others(keys.ExportedHand)
+	after.addSource(source)
+	w.store(s, after)
+	return after
+}
+
+// relayPlacement follows a load's edit that has a person's parent.
+func (s *slot) relayPlacement(e edit) {
+	if s.grants() && bytes.Equal(s.target, e.target) && s.has(e.source) {
+		s.sources = s.others(e.source)
+		s.addSource(keys.ExportedHand)
+	}
+}
+
+// relayRevocation notes that a source had an object in a folder when a person took it out. Its row is then no new move.
+func (s *slot) relayRevocation(e edit) {
+	if s.present || !s.pin.GetClosed() {
+		return
+	}
+	for _, source := range []string{e.source, keys.ExportedHand} { // the feed may have another name than the export's load
+		s.deferEdit(edit{source: source, present: true, target: e.target}, notSentSince)
+	}
+}
+
+// isRelayedRow reports whether a feed's held move is the row that an export has noted. Any other row ends that note.
+func (s *slot) isRelayedRow(e edit) bool {
+	if bytes.Equal(s.requestOf(keys.ExportedHand).GetTarget(), e.target) {
+		return true
+	}
+	s.dropRequest(keys.ExportedHand)
+	return false
+}
+
+// addExportedDepartures has a command give those of its request.
+func addExportedDepartures(cmd *wire.PermissionCommand, exported *picketv1.Departures) error {
+	parsed := map[string]*wire.WholeDeparture{}
+	for name, rules := range exported.GetRules() {
+		parsed[name] = &wire.WholeDeparture{}
+		if parsed[name].UnmarshalVT(rules) != nil || keys.FrozenName(rules) != name {
+			delete(parsed, name)
+		}
+	}
+	if i := slices.IndexFunc(exported.GetTaken(), func(t *picketv1.Departures_Taken) bool { return parsed[t.GetName()] == nil }); i >= 0 {
+		return refusal.Invalid("the rules of a departure of %.200q are missing or damaged: export them again", exported.Taken[i].GetObject())
+	}
+	for _, taken := range exported.GetTaken() {
+		cmd.Departures = append(cmd.Departures, &wire.GivenDeparture{Object: taken.Object, Whole: parsed[taken.Name]})
+	}
+	for _, leaver := range exported.GetLeavers() {
+		cmd.Leavers = append(cmd.Leavers, &wire.Leaver{Member: leaver.GetMember(), Group: leaver.GetGroup()})
+	}
+	return nil
+}
