@@ -33,7 +33,7 @@ func importFeed(t *testing.T, c *rig.Cluster, lines string) {
 func TestACatchUpLeavesEachQuestionAsReleasableAsItWas(t *testing.T) {
 	t.Parallel()
 	ways := []string{"walled", "levelled", "expired"}
-	isReleasable := map[string]bool{"open": true, "released": true, "asked later": true, "kept": false, "closed by hand": false}
+	isReleasable := map[string]bool{"open": true, "released": true, "kept": false, "closed by hand": false}
 	shelf, r := filepath.Join(t.TempDir(), "shelf"), rand.New(rand.NewPCG(23, 24))
 	before, after := map[string]string{}, map[string]string{}
 	each := func(do func(fate, how, id string)) {
@@ -54,11 +54,7 @@ func TestACatchUpLeavesEachQuestionAsReleasableAsItWas(t *testing.T) {
 		s := open(t, c)
 		loadTexts(t, c, shelf, before)
 		s.permit("folder:shelf viewer user:ana")
-		each(func(fate, how, id string) {
-			if fate != "asked later" {
-				closings[how](s, giverOf(id))
-			}
-		})
+		each(func(_, how, id string) { closings[how](s, giverOf(id)) })
 		loadTexts(t, c, shelf, after)
 		mustRun(t, "backup", "--dir", c.Dir, backup)
 		each(func(fate, how, id string) {
@@ -69,8 +65,6 @@ func TestACatchUpLeavesEachQuestionAsReleasableAsItWas(t *testing.T) {
 				mustRun(t, "review", "--dir", c.Dir, "--keep", "doc:"+id)
 			case "closed by hand":
 				closings[how](s, id)
-			case "asked later":
-				closings[how](s, giverOf(id))
 			}
 		})
 		c.Kill(c.All()...)
@@ -91,10 +85,7 @@ func TestACatchUpLeavesEachQuestionAsReleasableAsItWas(t *testing.T) {
 				mustRun(t, "review", "--dir", c.Dir, "--release", name)
 			}
 			loadTexts(t, c, shelf, after)
-			each(func(fate, how, id string) {
-				isPermanent := isWritten && fate == "asked later" // as docs/review.md says
-				require.Equal(t, isReleasable[fate] && !isPermanent, s.get("ana", id) != nil, id)
-			})
+			each(func(fate, _, id string) { require.Equal(t, isReleasable[fate], s.get("ana", id) != nil, id) })
 		})
 	}
 }

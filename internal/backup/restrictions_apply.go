@@ -181,7 +181,8 @@ func batchesInOrder(list []restriction) (batches [][]restriction) {
 		return nil
 	}
 	for i, r := range list { // sending can't fail
-		if seen[string(r.recordKey())] && r.Kind != kindKeepOut || i > 0 && !slices.Equal(r.rank(), list[i-1].rank()) {
+		isOtherRank := i > 0 && (!slices.Equal(r.rank(), list[i-1].rank()) || r.Settles != list[i-1].Settles)
+		if seen[string(r.recordKey())] && r.Kind != kindKeepOut || isOtherRank {
 			_ = out.flush()
 		}
 		seen[string(r.recordKey())] = true

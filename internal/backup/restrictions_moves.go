@@ -210,6 +210,7 @@ func (l *lister) orderAroundMoves() {
 	l.list = slices.DeleteFunc(l.list, func(r restriction) bool { return isRepeated[string(r.Key)] })
 	for i := range l.list {
 		r := &l.list[i]
+		r.Settles = slices.ContainsFunc(r.MovedFrom, func(id string) bool { return l.theirStandings[id].Outlasts(max(r.MovedAt, 1)) })
 		fact, err := keys.ParseFact(bytes.TrimPrefix(r.Key, keys.Pinned.Key("")), r.Value)
 		if r.Key == nil || err != nil || r.Kind == kindRelink {
 			continue
@@ -238,7 +239,9 @@ func (l *lister) isDroppedByFeeds(key []byte, ours keys.Fact) bool {
 // applyFeedMoves does as a load does: the permission store learns of the moves first.
 func (a *applier) applyFeedMoves(ctx context.Context, batch []restriction) error {
 	named, lines := map[string]bool{}, map[string]feedmoves.Line{}
-	req := &picketv1.PutDocumentsRequest{RequestId: newRequestID(), Load: &picketv1.Load{OnlyMoves: true, RestrictionsCopied: true, Rerunnable: true}}
+	req := &picketv1.PutDocumentsRequest{RequestId: newRequestID(), Load: &picketv1.Load{
+		OnlyMoves: true, MovesSettled: batch[0].Settles, RestrictionsCopied: true, Rerunnable: true,
+	}}
 	for _, r := range batch {
 		doc := &picketv1.Document{Id: r.Document, MovedFrom: r.MovedFrom}
 		if r.MovedAt != feedmoves.Undated {

@@ -39,7 +39,9 @@ type shutOut struct {
 	viewers    []timedGrant
 	isPersonal bool
 	cameAlong  []string
-	night      int
+	// byID says that the move was to another id, and so is none of the rest of a split.
+	byID  bool
+	night int
 }
 
 type postponement struct {
@@ -208,7 +210,11 @@ func (j *judge) tell(move feedMove) {
 	}
 	j.told[move] = true
 	if j.parents[move.from] != "" {
+		earlier := len(j.shut)
 		j.keepOut(move.from, nil, nil)
+		for _, s := range j.shut[earlier:] {
+			s.byID = true
+		}
 	}
 	own, onward := j.exclusions(func(object string) bool { return object == move.from }), []feedMove{move}
 	for i := 0; i < len(onward); i++ {
@@ -263,6 +269,13 @@ func (j *judge) ancestors(w *world, version int, onlyTold bool) []int {
 	return found
 }
 
+// hasChangedID reports whether some of an earlier version's text has come to a version by way of another id.
+func (j *judge) hasChangedID(w *world, version, earlier int) bool {
+	return slices.ContainsFunc(w.versions[version].sources, func(s versionSource) bool {
+		return s.move != feedMove{} && slices.Contains(j.ancestors(w, s.version, false), earlier) || j.hasChangedID(w, s.version, earlier)
+	})
+}
+
 // isExcused lets in whoever has since joined the old viewers, been granted what moved, or had their end postponed.
 func (j *judge) isExcused(s *shutOut, id string) bool {
 	mine, path := j.principals(s.user), pathIn(j.parents, id)
@@ -277,7 +290,7 @@ func (j *judge) isExcused(s *shutOut, id string) bool {
 func (j *judge) shutFrom(w *world, user string, version int) (found []*shutOut) {
 	ancestors := j.ancestors(w, version, false)
 	for _, s := range j.shut {
-		if s.user != user || !slices.Contains(ancestors, s.version) {
+		if s.user != user || !slices.Contains(ancestors, s.version) || s.byID && !j.hasChangedID(w, version, s.version) {
 			continue
 		}
 		if j.isExcused(s, w.versions[version].id) {

@@ -1476,6 +1476,8 @@ type Load struct {
 	RestrictionsCopied bool `protobuf:"varint,20,opt,name=restrictions_copied,json=restrictionsCopied,proto3" json:"restrictions_copied,omitempty"`
 	// Records the documents' moves, which ends their old ids, and loads no text. A document needs only id, moved_from and moved_at.
 	OnlyMoves bool `protobuf:"varint,120,opt,name=only_moves,json=onlyMoves,proto3" json:"only_moves,omitempty"`
+	// With only_moves: another cluster has loaded these moves whole, so their lines pass on nothing more when they come.
+	MovesSettled bool `protobuf:"varint,171,opt,name=moves_settled,json=movesSettled,proto3" json:"moves_settled,omitempty"`
 	// A document whose id has ended gets the outcome KIND_ID_ENDED. Otherwise the call fails with the reason ID_ENDED,
 	// though its moves and its other documents are loaded.
 	ReportsEnded  bool `protobuf:"varint,121,opt,name=reports_ended,json=reportsEnded,proto3" json:"reports_ended,omitempty"`
@@ -1586,6 +1588,13 @@ func (x *Load) GetRestrictionsCopied() bool {
 func (x *Load) GetOnlyMoves() bool {
 	if x != nil {
 		return x.OnlyMoves
+	}
+	return false
+}
+
+func (x *Load) GetMovesSettled() bool {
+	if x != nil {
+		return x.MovesSettled
 	}
 	return false
 }
@@ -4418,7 +4427,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x19\n" +
 	"\bbased_on\x18\x03 \x01(\tR\abasedOn\x12#\n" +
-	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\xc1\x03\n" +
+	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\xe7\x03\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\bR\x05files\x12+\n" +
@@ -4433,7 +4442,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x19reinstate_unknown_through\x18\t \x01(\tR\x17reinstateUnknownThrough\x12/\n" +
 	"\x13restrictions_copied\x18\x14 \x01(\bR\x12restrictionsCopied\x12\x1d\n" +
 	"\n" +
-	"only_moves\x18x \x01(\bR\tonlyMoves\x12#\n" +
+	"only_moves\x18x \x01(\bR\tonlyMoves\x12$\n" +
+	"\rmoves_settled\x18\xab\x01 \x01(\bR\fmovesSettled\x12#\n" +
 	"\rreports_ended\x18y \x01(\bR\freportsEnded\"\xfa\x02\n" +
 	"\vLoadOutcome\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.picket.v1.LoadOutcome.KindR\x04kind\x12\x1f\n" +

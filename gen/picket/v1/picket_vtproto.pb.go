@@ -1355,6 +1355,18 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MovesSettled {
+		i--
+		if m.MovesSettled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.ReportsEnded {
 		i--
 		if m.ReportsEnded {
@@ -4691,6 +4703,9 @@ func (m *Load) SizeVT() (n int) {
 		n += 3
 	}
 	if m.ReportsEnded {
+		n += 3
+	}
+	if m.MovesSettled {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9289,6 +9304,26 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReportsEnded = bool(v != 0)
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovesSettled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MovesSettled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

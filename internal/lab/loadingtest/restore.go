@@ -7,3 +7,9 @@ func (s *Store) CopyContent(from *Store) {
 	maps.Copy(s.content, from.content)
 	s.anyHeld.Store(from.anyHeld.Load())
 }
+
+func (s *Store) hasContent(id uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.content[id] != nil
+}

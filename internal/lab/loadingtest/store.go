@@ -265,6 +265,8 @@ func (b backend) Content(ctx context.Context, id string, asked *wire.Version) (*
 	switch owed := keys.Owes(&v, asked.Content) && !b.erasedUnmarked[id]; {
 	case b.IndexDown || b.Unreachable[asked.Content]:
 		return nil, refusal.Unavailable(refusal.Unreachable, "no replica answered")
+	case !b.hasContent(asked.Content): // another cluster had it
+		return nil, loading.ErrErased
 	case owed:
 		return b.without(id, asked.Content, nil), nil
 	case v.Retracted || v.Content != asked.Content:

@@ -98,7 +98,8 @@ func (s Service) endUnconverted(ctx context.Context, stored records) error {
 // dueMoves returns the line's moves that no line has brought before.
 func (l *load) dueMoves() (due []*wire.VersionCommand_FeedMove) {
 	for _, m := range l.stored.moves.Due(l.doc.GetId()) {
-		move := &wire.VersionCommand_FeedMove{From: m.From, To: m.To, At: m.At, Pending: l.GetOnlyMoves(), Dates: l.stored.moves.OnlyDates(m)}
+		move := &wire.VersionCommand_FeedMove{From: m.From, To: m.To, At: m.At, Dates: l.stored.moves.OnlyDates(m)}
+		move.Pending = l.GetOnlyMoves() && !l.GetMovesSettled()
 		if l.verdict == feedmoves.Outdated {
 			move.Expires, move.Source = Micros(l.doc.GetExpiresAt()), cmp.Or(l.GetSource(), keys.DefaultSource)
 		}
