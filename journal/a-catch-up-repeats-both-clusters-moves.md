@@ -37,7 +37,7 @@ A version store's shadow was not worth it: what passes along a move there is thr
 
 A parent that moved here needs no `check` line any more. Files and users keep theirs, since nothing says all the places that they went to.
 
-An archive is read in rounds, and a later round's shadow lacks the moves that the old cluster made in earlier ones. Their restrictions are here by then, but a folder's new revocation misses what both clusters had moved before it.
+An archive is read in rounds. A shadow of only the last round's changes is no state that the old cluster ever had, so each round reads again from the first that was listed.
 
 ## The twin
 

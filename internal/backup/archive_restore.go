@@ -50,6 +50,8 @@ type source struct {
 	Applied logPlace `json:"applied"`
 	// HeldAfter, if set, is followed by entries with held versions whose copying waits for a list.
 	HeldAfter *logPlace `json:"held_after,omitempty"`
+	// ListedAfter is the place after which entries have been listed, and not replayed.
+	ListedAfter *logPlace `json:"listed_after,omitempty"`
 	// Final says that the old cluster took no write after that entry.
 	Final bool `json:"final,omitempty"`
 	// Reached has the highest revisions of which any record may be here. It is ahead of the pair while a replay is under way.

@@ -237,6 +237,9 @@ type lister struct {
 	theirStandings map[string]feedmoves.Standing
 	// permissions has the news of each history of the old permission store.
 	permissions []*news
+	// listed has all of an archive's changes that were not replayed, if some have had a list before. lacksListed says that they are gone.
+	listed      *overlay
+	lacksListed bool
 	// lacksPermissions says that the old permission store may have had more than is listed.
 	lacksPermissions bool
 	// repeated are the owners of its restrictions that clients have made here too, perhaps only after something moved.
@@ -259,11 +262,20 @@ func newLister(ctx context.Context, s *operator.Session, o *origin) (l *lister, 
 }
 
 func (l *lister) newNews(of token.Store, since uint64) *news {
-	return &news{
+	n := &news{
 		of: of, history: l.origin.backupsHistory(of), edits: l.edits[of], since: since,
 		changed: map[string]difference{}, dropped: map[string]difference{},
 		onlyHere: map[string]pair{}, written: map[string]*wire.Op{}, sameRenames: map[permissions.Forward]bool{},
 	}
+	if l.listed != nil {
+		for key, op := range l.listed.ops[of] {
+			if op.Deleted {
+				op = nil
+			}
+			n.written[key] = op
+		}
+	}
+	return n
 }
 
 func (l *lister) add(r restriction, format string, args ...any) {
@@ -365,6 +377,11 @@ func (src *source) restrictThrough(ctx context.Context, s *operator.Session, o *
 	if err != nil {
 		return err
 	}
+	if src.ListedAfter == nil {
+		src.ListedAfter = new(src.Applied)
+	} else if err := l.readListed(ctx, log, *src.ListedAfter, head); err != nil {
+		return err
+	}
 	read := func(of token.Store, ops []*wire.Op) ([]*wire.Op, error) {
 		return readEach(ctx, s, of, ops, (*wire.Op).GetKey)
 	}
@@ -416,6 +433,16 @@ func (l archiveLog) readLater(ctx context.Context, o *origin, from logPlace, hea
 		})
 	})
 	return later, between, err
+}
+
+// readListed learns the old cluster's whole state, of which an earlier run has listed a part.
+func (l *lister) readListed(ctx context.Context, log archiveLog, from logPlace, head *wire.ArchiveEntry) (err error) {
+	l.listed, _, err = log.readLater(ctx, l.origin, from, head)
+	if _, isGap := errors.AsType[gapError](err); isGap {
+		l.listed, l.lacksListed = nil, true
+		return nil
+	}
+	return err
 }
 
 // withPutOff returns the version store's news from an earlier place on, for copyHeld alone: the operator has seen its lines.

@@ -50,6 +50,10 @@ func (l *lister) repeatOurMoves(ctx context.Context) error {
 		if len(made) == 0 && (len(n.written) == 0 || len(moved.journeys)+len(moved.copies) == 0) {
 			continue
 		}
+		if l.lacksListed {
+			l.add(restriction{Kind: kindCheck}, "the archive no longer has all that the old cluster did: repeat its restrictions for what either cluster has moved")
+			return nil
+		}
 		if err := l.repeatOn(ctx, n, moved, made); err != nil {
 			return err
 		}

@@ -151,8 +151,12 @@ func (d *departer) departInside(path []string, in scope, covered coverage) (due 
 	}
 	for _, holder := range holders {
 		below := d.old.pathOf(holder)
+		depth := slices.Index(below, path[0])
+		if depth < 0 { // the index is only a hint
+			continue
+		}
 		d.w.countWall(path[0])
-		due = append(due, dueTo(holder, d.old.freeze(slices.Concat(below[:slices.Index(below, path[0])], path), firstHolder, in, covered))...)
+		due = append(due, dueTo(holder, d.old.freeze(slices.Concat(below[:depth], path), firstHolder, in, covered))...)
 	}
 	return due
 }
