@@ -20,5 +20,6 @@ once those gateways have answered, and the write survives. The twin exists only 
 
 **The request id.** The script's second write was a grant, and the claim was about revocations. A write that can only open now waits a second for the other store, and is then `unavailable`.
 That costs little, since no query is served without that store. Memberships, parents, levels and puts may all close something, so they stay with the revocations.
+So does every write of a feed. At first those waited too, and a load's note, which changes nothing, then kept its walls from being saved.
 
 Recording each id in both stores would double every write, and fail the same way whenever the first write met a silent store.
