@@ -80,6 +80,9 @@ func givesDepartures(cmd *wire.PermissionCommand) bool {
 func (d *departer) begin() {
 	movesAny, movesFolder := false, false
 	for _, change := range d.w.req.Changes {
+		if c := change.GetCopyRestrictions(); c != nil { // an earlier release's import sends these, to leave some restrictions behind
+			c.ShiftedVersion, c.ReplacedVersion = 0, 0
+		}
 		if object := movedBy(change); object != "" {
 			movesAny, movesFolder = true, movesFolder || !isDocument(object)
 		}

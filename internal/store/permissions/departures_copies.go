@@ -71,7 +71,7 @@ func (d *departer) departToNewID(c notedCopy, fresh map[string][]*wire.DraftDepa
 	drafts = append(drafts, fresh[c.From]...)
 	if c.Provisional {
 		drafts = underQuestions(drafts, questionOf(c.CopyRestrictions))
-	} else {
+	} else if isDue {
 		d.coverFirstPlace(c, leaving, covered)
 	}
 	if isDue {

@@ -303,3 +303,25 @@ func TestAWithheldFileLetsTheRevokedInOnlyByARelease(t *testing.T) {
 		require.Equal(t, mayLift, f.reads("ana", "doc:2"))
 	}
 }
+
+func TestACopyThatIsNeverSaidToBePlacedKeepsItsOwnRevocation(t *testing.T) {
+	f := newFixture(t, "doc:a,viewer,user:ben", "folder:open,viewer,user:ben", "folder:open,viewer,user:ana")
+	f.write(&request{}, "-doc:a,viewer,user:ben")
+	_, err := f.tryLinks("hr", &copying{From: "doc:a", To: "doc:b", Vacated: true})
+	require.NoError(t, err)
+	f.feed("doc:b,parent,folder:open")
+	require.Equal(t, []string{"ana"}, f.whoReads("doc:b"))
+}
+
+func TestOnlyALaterMoveBetweenTheSameIDsTakesALaterRevocation(t *testing.T) {
+	f := newFixture(t, "doc:a,parent,folder:board", "doc:b,parent,folder:open", "folder:board,viewer,user:ben", "folder:open,viewer,user:ben")
+	split := func(at int64) {
+		f.move(&copying{From: "doc:a", To: "doc:b", Placed: true, Vacated: true, Guessed: true, Declared: true, KeepsLinks: true, MovedAt: at, EndsAt: at, Stays: true})
+	}
+	split(1)
+	f.write(&request{}, "-folder:board,viewer,user:ben")
+	split(1)
+	require.True(t, f.reads("ben", "doc:b"))
+	split(2)
+	require.False(t, f.reads("ben", "doc:b"))
+}

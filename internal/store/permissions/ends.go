@@ -21,7 +21,11 @@ func (w *writer) applyWithEnd(change *picketv1.PermissionChange) (changed bool) 
 		w.vouchFor(r.Subject)
 		changed = w.apply(end)
 	}
-	changed = w.applyNotingBarePin(change) || changed
+	if w.departer == nil {
+		changed = w.applyNotingBarePin(change) || changed
+	} else {
+		changed = w.apply(change) || changed
+	}
 	if end := endOf(change.GetRemove()); end != nil && w.hasLimits() && w.mayLift && w.sourceOf(change) == keys.ByHand {
 		w.dropEndByHand(end)
 	}

@@ -6,16 +6,10 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
-	"larkmoor.example/picket/internal/schema/wire"
-	"larkmoor.example/picket/internal/store/provisional"
 )
 
 // These begin keys in the bucket keys.Derived. The digit is the format's version.
 const (
-	// originPrefix, an object and a folder say that the object's text has lain in that folder, under exclusions that it
-	// has left behind. That is one key however many they are, and the text's later moves are judged by them too.
-	// If that is only suspected, the value is a wire.LinkPaths with the questions.
-	originPrefix = "Origin1/"
 	// belowPrefix, a folder and something directly in it say that there are exclusions or origins at or below that thing.
 	// So a folder that moves finds those in it, and reads no others. What lies in no folder is under "".
 	belowPrefix = "Below1/"
@@ -25,67 +19,6 @@ const (
 	// belowBuiltKey holds the first bucket of facts whose exclusions have not been indexed yet.
 	belowBuiltKey = "BelowBuilt1"
 )
-
-// originsOf returns the names of an object's origins. One is "" if the object lay in no folder.
-func (w *writer) originsOf(object string) []string {
-	if !w.isUsed(keys.Derived.Key(originPrefix)) {
-		return nil
-	}
-	return memo(&w.access.origins, object, func() []string { return w.suffixes(indexKey(originPrefix, object, "")) })
-}
-
-// doubtAbout returns the questions by which an object has an origin, and whether it has it at all.
-func (w *writer) doubtAbout(object, origin string) (_ provisional.Paths, has bool) {
-	value, has := w.get(indexKey(originPrefix, object, origin))
-	var stored wire.LinkPaths
-	w.fail(stored.UnmarshalVT(value))
-	return stored.Paths, has
-}
-
-func (w *writer) setDoubt(key []byte, questions provisional.Paths) {
-	value, err := (&wire.LinkPaths{Paths: questions}).MarshalVT()
-	w.fail(err)
-	w.set(key, value)
-}
-
-// answerOrigins applies a person's word to the origins that were only suspected.
-func (w *writer) answerOrigins(a provisional.Answer) {
-	touched := map[string]provisional.Paths{}
-	w.scan(keys.Derived.Key(originPrefix), func(key, value []byte) {
-		var stored wire.LinkPaths
-		if w.fail(stored.UnmarshalVT(value)); a.Touches(stored.Paths) {
-			touched[string(key)] = stored.Paths
-		}
-	})
-	for _, key := range slices.Sorted(maps.Keys(touched)) {
-		if rest, stands := a.Apply(touched[key]); stands {
-			w.setDoubt([]byte(key), rest)
-		} else {
-			w.delete([]byte(key))
-			w.delete(append(keys.Derived.Key(originPathPrefix), key[len(keys.Derived.Key(originPrefix)):]...))
-		}
-	}
-	w.access.origins = nil
-}
-
-func (w *writer) addOrigin(object, origin string, questions provisional.Paths) {
-	if known, has := w.doubtAbout(object, origin); has {
-		questions = known.Or(questions)
-	}
-	w.setDoubt(indexKey(originPrefix, object, origin), questions)
-	put(&w.links.used, string(keys.Derived.Key(originPrefix)), true)
-	delete(w.access.origins, object)
-	w.index(object)
-}
-
-func (w *writer) forgetOrigins(object string, origins ...string) {
-	for _, origin := range origins {
-		w.delete(indexKey(originPrefix, object, origin))
-		w.delete(indexKey(originPathPrefix, object, origin))
-		delete(w.access.origins, object)
-		w.unindex(object)
-	}
-}
 
 func (w *writer) isIndexedIn(in *folder, object string) bool {
 	return w.isUsed(keys.Derived.Key(belowPrefix)) && w.has(indexKey(belowPrefix, in.String(), object))

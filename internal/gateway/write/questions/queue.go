@@ -124,6 +124,7 @@ func guessIn(key, value []byte) ([]entry, error) {
 		keys.Blocked: wire.Restriction_KIND_WALL, keys.Level: wire.Restriction_KIND_LEVEL,
 		keys.Viewer: wire.Restriction_KIND_REVOCATION, keys.Parent: wire.Restriction_KIND_WITHHELD,
 		keys.Requires: wire.Restriction_KIND_LIMIT, keys.NoInherit: wire.Restriction_KIND_LIMIT, keys.ViewerEnd: wire.Restriction_KIND_LIMIT,
+		keys.Departure: wire.Restriction_KIND_LIMIT,
 	}
 	r := provisional.Passed(&wire.Restriction{Kind: kinds[fact.Relation]}, guessHop(fact.Name()))
 	return []entry{{

@@ -6,15 +6,23 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/provisional"
 )
+
+// Frozen: this is how release 0.3.1 applied the entries of protocol 7, which must replay as they did. Mend nothing here.
+// upgrade_origins.go turns what it has stored into departures.
 
 // A folder goes on changing after a text has left it. This file keeps enough to judge an origin as it was then: the
 // folders above it, and which viewers have had their first row there since. Those newcomers never read the text there,
 // nor were they kept from it. The rows of the others are read as they are now, so a late revocation or lift still counts.
 
-// These begin keys in the bucket keys.Derived, whose values are JSON. The digit is the format's version.
+// These begin keys in the bucket keys.Derived. All values but the first are JSON. The digit is the format's version.
 const (
+	// originPrefix, an object and a folder say that the object's text has lain in that folder, under exclusions that it
+	// has left behind. That is one key however many they are, and the text's later moves are judged by them too.
+	// If that is only suspected, the value is a wire.LinkPaths with the questions.
+	originPrefix = "Origin1/"
 	// originPathPrefix, an object and one of its origins hold a departure.
 	originPathPrefix = "OriginPath1/"
 	// newcomersPrefix and a folder count its newcomers, from the time that it was first part of a departure.
@@ -223,4 +231,65 @@ func (w *writer) asAt(d departure, object string, now *viewerSet) *viewerSet {
 		}
 		return newViewerSet(until)
 	})
+}
+
+// originsOf returns the names of an object's origins. One is "" if the object lay in no folder.
+func (w *writer) originsOf(object string) []string {
+	if !w.isUsed(keys.Derived.Key(originPrefix)) {
+		return nil
+	}
+	return memo(&w.access.origins, object, func() []string { return w.suffixes(indexKey(originPrefix, object, "")) })
+}
+
+// doubtAbout returns the questions by which an object has an origin, and whether it has it at all.
+func (w *writer) doubtAbout(object, origin string) (_ provisional.Paths, has bool) {
+	value, has := w.get(indexKey(originPrefix, object, origin))
+	var stored wire.LinkPaths
+	w.fail(stored.UnmarshalVT(value))
+	return stored.Paths, has
+}
+
+func (w *writer) setDoubt(key []byte, questions provisional.Paths) {
+	value, err := (&wire.LinkPaths{Paths: questions}).MarshalVT()
+	w.fail(err)
+	w.set(key, value)
+}
+
+// answerOrigins applies a person's word to the origins that were only suspected.
+func (w *writer) answerOrigins(a provisional.Answer) {
+	touched := map[string]provisional.Paths{}
+	w.scan(keys.Derived.Key(originPrefix), func(key, value []byte) {
+		var stored wire.LinkPaths
+		if w.fail(stored.UnmarshalVT(value)); a.Touches(stored.Paths) {
+			touched[string(key)] = stored.Paths
+		}
+	})
+	for _, key := range slices.Sorted(maps.Keys(touched)) {
+		if rest, stands := a.Apply(touched[key]); stands {
+			w.setDoubt([]byte(key), rest)
+		} else {
+			w.delete([]byte(key))
+			w.delete(append(keys.Derived.Key(originPathPrefix), key[len(keys.Derived.Key(originPrefix)):]...))
+		}
+	}
+	w.access.origins = nil
+}
+
+func (w *writer) addOrigin(object, origin string, questions provisional.Paths) {
+	if known, has := w.doubtAbout(object, origin); has {
+		questions = known.Or(questions)
+	}
+	w.setDoubt(indexKey(originPrefix, object, origin), questions)
+	put(&w.links.used, string(keys.Derived.Key(originPrefix)), true)
+	delete(w.access.origins, object)
+	w.index(object)
+}
+
+func (w *writer) forgetOrigins(object string, origins ...string) {
+	for _, origin := range origins {
+		w.delete(indexKey(originPrefix, object, origin))
+		w.delete(indexKey(originPathPrefix, object, origin))
+		delete(w.access.origins, object)
+		w.unindex(object)
+	}
 }

@@ -8,6 +8,9 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
+// Frozen: this is how release 0.3.1 applied the entries of protocol 7, which must replay as they did. Mend nothing here.
+// Later it serves only what earlier releases have left: their lists of restrictions, and their history.
+
 // Some moves were made before this store could judge them: a catch-up brought their exclusions later, or release 0.3.0 made them.
 
 // FirstJudgedKey is created by the first write whose moves are judged.

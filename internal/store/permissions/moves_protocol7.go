@@ -10,6 +10,9 @@ import (
 	"larkmoor.example/picket/internal/store/provisional"
 )
 
+// Frozen: this is how release 0.3.1 applied the entries of protocol 7, which must replay as they did. Mend nothing here.
+// Departures have replaced it.
+
 // Whoever an exclusion keeps from a text is still kept from it after a load, or a key without the scope lift, has moved
 // it. Every route becomes a transit, and judge gives the text a kept wall against each who would regain it.
 //
@@ -278,15 +281,6 @@ func (w *writer) recordOrigins(t *transit) {
 	}) {
 		w.addOriginOf(t, t.question)
 	}
-}
-
-// servedIn returns the folder whose grants reach an object, or would once it has text, and what it has only kept is lifted.
-func (w *writer) servedIn(object string) *folder {
-	parent := w.load(parentKey(object))
-	if !parent.grants() && !parent.mirrorMayGrant() || len(w.load(noInheritKey(object)).others(keys.Kept)) > 0 {
-		return nil
-	}
-	return w.tree.folder(parent.target)
 }
 
 // mostJudgedBelow bounds the things with exclusions that one folder's move looks at.

@@ -12,6 +12,9 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
+// Frozen: this is how release 0.3.1 applied the entries of protocol 7, which must replay as they did. Mend nothing here.
+// A feed's move now ends its old id.
+
 // Where a feed shifts or swaps ids, an id gets a newcomer's restrictions while it still has the text that is leaving.
 // That text must not take them along, in whatever order, parts and repeats the copies come. So a copy for a newcomer
 // notes what each slot was before it. The note goes when anything else closes the slot, which may be meant for either text.

@@ -5,6 +5,9 @@ import (
 	"larkmoor.example/picket/internal/schema/keys"
 )
 
+// Frozen: this is how release 0.3.1 applied the entries of protocol 7, which must replay as they did. Mend nothing here.
+// Departures have replaced it.
+
 // An export brings revocations and ends that have no grant. The parents that are loaded with them are no moves from
 // under them, but any later first parent is.
 
