@@ -1,3 +1,5 @@
+**Outdated:** mended by [departures](../departures.md).
+
 # A large load's return beside a grant sheds a revocation
 
 **Open.** Found by an independent check of the fixes, run by a model.

@@ -1,3 +1,5 @@
+**Outdated:** mended by [departures](../departures.md).
+
 # A move sheds a revocation if its load lets that user into the old folder by a group
 
 This is still open.

@@ -1,3 +1,5 @@
+**Outdated:** mended by [departures](../departures.md).
+
 # A move beside a grant to a former viewer sheds a revocation
 
 **Open.** Found by an independent check of the fixes, run by a model.

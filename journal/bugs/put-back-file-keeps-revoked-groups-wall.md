@@ -1,3 +1,5 @@
+**Outdated:** this is now a rule, and takes one lift. See [departures](../departures.md).
+
 # A file that is put back keeps its wall against a revoked group
 
 This is still open. Two fixes leaked.

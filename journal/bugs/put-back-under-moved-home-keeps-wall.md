@@ -1,3 +1,5 @@
+**Outdated:** mended by [departures](../departures.md).
+
 # A file that is put back keeps its wall if its first folder has moved
 
 This is still open.

@@ -1,3 +1,5 @@
+**Outdated:** mended by [departures](../departures.md).
+
 # A broad group's revocation hides a moved file from everybody
 
 This is still open.

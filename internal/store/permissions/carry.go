@@ -47,7 +47,7 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 		w.mark(c.To)
 		return false
 	}
-	w.hasSetOut = w.departer != nil && w.departer.hasSetOut(c, heard)
+	w.hasSetOut = w.departures != nil && w.departures.hasSetOut(c, heard)
 	defer func() { w.hasSetOut = false }()
 	if c.Provisional {
 		changed = w.copyProvisionally(c)
@@ -151,8 +151,8 @@ func (w *writer) notePin(key []byte) {
 
 // carry closes a name at least as far as the restrictions closed theirs.
 func (w *writer) carry(r restrictions, to, source string) (changed bool) {
-	if w.departer != nil && isPrincipal(to) {
-		w.departer.renames[to] = append(w.departer.renames[to], r.name)
+	if w.departures != nil && isPrincipal(to) {
+		w.departures.renames[to] = append(w.departures.renames[to], r.name)
 	}
 	for _, s := range r.own {
 		key := s.keyAt(to)

@@ -14,11 +14,11 @@ import (
 // key without the scope lift moves takes a departure: a frozen copy of its old path's revocations, ends and viewers.
 // Readers keep out whomever it names and doesn't admit. It never looks at the new place.
 //
-// A request is one step, in whatever order its rows stand. So the departer only notes what the request does. When that
+// A request is one step, in whatever order its rows stand. So the departureWriter only notes what the request does. When that
 // has ended, it freezes the paths as they were before it, with the revocations and ends that it has brought.
 
-// A departer makes and changes the departures of one request. It is nil under the protocols before wire.RulesProtocol.
-type departer struct {
+// A departureWriter makes and changes the departures of one request. It is nil under the protocols before wire.RulesProtocol.
+type departureWriter struct {
 	w       *writer
 	journal *journal
 	// old reads the store as it was before the request. It is nil until that has ended.
@@ -62,11 +62,11 @@ type folderVisit struct {
 	onlyEnds              bool
 }
 
-func newDeparter(w *writer) *departer {
+func newDepartureWriter(w *writer) *departureWriter {
 	if w.tx.Protocol() < wire.RulesProtocol {
 		return nil
 	}
-	return &departer{
+	return &departureWriter{
 		w: w, frozenStore: &frozenStore{w: w}, moved: map[string]*move{}, unwalled: map[string]bool{}, leavers: map[string]bool{},
 		renames: map[string][]string{}, postponed: map[string]map[string]int64{},
 	}
@@ -77,7 +77,7 @@ func givesDepartures(cmd *wire.PermissionCommand) bool {
 }
 
 // begin comes before the request's first change.
-func (d *departer) begin() {
+func (d *departureWriter) begin() {
 	movesAny, movesFolder := false, false
 	for _, change := range d.w.req.Changes {
 		if c := change.GetCopyRestrictions(); c != nil { // an earlier release's import sends these, to leave some restrictions behind
@@ -96,7 +96,7 @@ func (d *departer) begin() {
 }
 
 // noteMove follows a change of an object's parent.
-func (d *departer) noteMove(before, after *slot, source string) {
+func (d *departureWriter) noteMove(before, after *slot, source string) {
 	w, object := d.w, after.fact.Name()
 	from, to := w.tree.folder(before.target), w.tree.folder(after.target)
 	if from == to { // to grant a walls-only parent moves nothing
@@ -121,7 +121,7 @@ func (d *departer) noteMove(before, after *slot, source string) {
 }
 
 // noteTempWall follows a change of one.
-func (d *departer) noteTempWall(s *slot, source string) {
+func (d *departureWriter) noteTempWall(s *slot, source string) {
 	w, object := d.w, s.fact.Name()
 	if s.fact.Relation != keys.Blocked || !strings.HasSuffix(string(s.fact.Target), keys.LeavingSuffix) {
 		return
@@ -137,7 +137,7 @@ func (d *departer) noteTempWall(s *slot, source string) {
 }
 
 // noteSlot follows the storing of any.
-func (d *departer) noteSlot(before, after *slot) {
+func (d *departureWriter) noteSlot(before, after *slot) {
 	name, target := after.fact.Name(), string(after.fact.Target)
 	switch relation := after.fact.Relation; {
 	case relation == keys.Departure:
@@ -155,7 +155,7 @@ func (d *departer) noteSlot(before, after *slot) {
 }
 
 // finish follows the request's last change. Those who leave a group in it still count as members in its departures.
-func (d *departer) finish(cmd *wire.PermissionCommand, changed []bool) {
+func (d *departureWriter) finish(cmd *wire.PermissionCommand, changed []bool) {
 	d.saveLifts()
 	d.old = newFreezer(d.frozenStore, d.journal.before(), d.w)
 	var due []dueDeparture

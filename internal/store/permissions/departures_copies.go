@@ -36,13 +36,13 @@ func prefixOf(c *picketv1.CopyRestrictions) string {
 
 // hasSetOut reports whether a copy only goes on with, or repeats, one that the store has had. The departures that
 // the old id has taken since are then none of the text's.
-func (d *departer) hasSetOut(c *picketv1.CopyRestrictions, heard hearing) bool {
+func (d *departureWriter) hasSetOut(c *picketv1.CopyRestrictions, heard hearing) bool {
 	leaving, _ := d.readLeaving(prefixOf(c), c.From, c.To)
 	return len(leaving.Path) > 0 && c.Placed || leaving.Arrived && heard == repeated && !c.Anew && c.EndsAt <= leaving.MovedAt
 }
 
 // departToNewID takes the departures that objects have been given in this request, and adds to them.
-func (d *departer) departToNewID(c notedCopy, fresh map[string][]*wire.DraftDeparture) {
+func (d *departureWriter) departToNewID(c notedCopy, fresh map[string][]*wire.DraftDeparture) {
 	if c.Guessed && !isDocument(c.To) { // it only takes in another folder's files, each of which has a copy of its own
 		return
 	}
@@ -82,7 +82,7 @@ func (d *departer) departToNewID(c notedCopy, fresh map[string][]*wire.DraftDepa
 			put(&d.closedIDs, c.To, true)
 		}
 	}
-	fresh[c.To] = append(fresh[c.To], drafts...)
+	fresh[c.To] = distinctAt(c.To, slices.Concat(fresh[c.To], drafts))
 	if c.Placed {
 		leaving, covered = &wire.Leaving{}, nil
 	}
@@ -92,12 +92,12 @@ func (d *departer) departToNewID(c notedCopy, fresh map[string][]*wire.DraftDepa
 	d.saveLeaving(prefix, c.From, c.To, leaving, covered)
 }
 
-func (d *departer) isCovered(departure *wire.Departure, covered coverage) bool {
+func (d *departureWriter) isCovered(departure *wire.Departure, covered coverage) bool {
 	return !slices.ContainsFunc(departure.Exclusions, func(name string) bool { return d.old.uncovered(name, covered[d.rules(name).GetHolder()]) != "" })
 }
 
 // forget deletes some of the records of the copies from an id.
-func (d *departer) forget(id string, isStale func(*wire.Leaving) bool) {
+func (d *departureWriter) forget(id string, isStale func(*wire.Leaving) bool) {
 	for _, prefix := range []string{copiedPrefix, suspectedPrefix} {
 		if !d.w.isUsed(keys.Derived.Key(prefix)) {
 			continue
@@ -112,7 +112,7 @@ func (d *departer) forget(id string, isStale func(*wire.Leaving) bool) {
 
 // coverFirstPlace keeps a new id's way to its folder from being a further move from under the same exclusions.
 // Until its load has placed it, it lies in no folder, or in the old id's.
-func (d *departer) coverFirstPlace(c notedCopy, copied *wire.Leaving, departed coverage) {
+func (d *departureWriter) coverFirstPlace(c notedCopy, copied *wire.Leaving, departed coverage) {
 	leaving, covered := d.readLeaving(leavingPrefix, c.To, "")
 	switch hasFolder := d.w.folderOf(c.To) != nil; {
 	case !hasFolder || !c.Placed && d.old.view.folderOf(c.To) == nil:
@@ -131,7 +131,7 @@ func (d *departer) coverFirstPlace(c notedCopy, copied *wire.Leaving, departed c
 
 // dueAtNewID leaves out of the departures of a file's old path what the rules of an import of files answer for.
 // It returns apart those that wait while the file is withheld.
-func (d *departer) dueAtNewID(c notedCopy, path []string, drafts []*wire.DraftDeparture) (due, waiting []*wire.DraftDeparture) {
+func (d *departureWriter) dueAtNewID(c notedCopy, path []string, drafts []*wire.DraftDeparture) (due, waiting []*wire.DraftDeparture) {
 	if len(drafts) == 0 || c.Declared || c.Named {
 		return drafts, nil
 	}
@@ -162,7 +162,7 @@ func (d *departer) dueAtNewID(c notedCopy, path []string, drafts []*wire.DraftDe
 func areRevocations(rules *wire.FrozenRules) bool { return rules.Rules[0].Until == 0 }
 
 // without returns some drafts less some of their exclusions, and less the drafts that have no others.
-func (d *departer) without(drafts []*wire.DraftDeparture, isDropped func(*wire.FrozenRules) bool) (rest []*wire.DraftDeparture) {
+func (d *departureWriter) without(drafts []*wire.DraftDeparture, isDropped func(*wire.FrozenRules) bool) (rest []*wire.DraftDeparture) {
 	for _, draft := range drafts {
 		draft = proto.CloneOf(draft)
 		draft.Departure.Exclusions = slices.DeleteFunc(draft.Departure.Exclusions, func(name string) bool {
@@ -182,4 +182,20 @@ func underQuestions(drafts []*wire.DraftDeparture, questions provisional.Paths) 
 		asked = append(asked, &wire.DraftDeparture{Departure: draft.Departure, Paths: paths, Giver: draft.Giver, Inherited: draft.Inherited})
 	}
 	return asked
+}
+
+// distinctAt returns an id's drafts with one for each departure, however many ways that has come by.
+func distinctAt(id string, drafts []*wire.DraftDeparture) (distinct []*wire.DraftDeparture) {
+	known := map[string]*wire.DraftDeparture{}
+	for _, draft := range drafts {
+		paths := place{name: id, paths: draft.Paths}.pathsFrom(draft.Giver)
+		encoded, _ := draft.Departure.MarshalVT() // that can't fail
+		if same := known[string(encoded)]; same != nil {
+			same.Paths = provisional.Paths(same.Paths).Or(paths)
+			continue
+		}
+		known[string(encoded)] = &wire.DraftDeparture{Departure: draft.Departure, Paths: paths, Giver: id, Inherited: draft.Inherited}
+		distinct = append(distinct, known[string(encoded)])
+	}
+	return distinct
 }

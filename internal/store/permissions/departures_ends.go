@@ -11,7 +11,7 @@ import (
 // Whoever may postpone an end also postpones it in the departures at and below its holder. Those of what has left the
 // holder stay as they are.
 
-func (d *departer) postpone() {
+func (d *departureWriter) postpone() {
 	if len(d.postponed) == 0 || !d.w.isUsed(bearerKeys) {
 		return
 	}
@@ -48,7 +48,7 @@ type bearing struct{ object, departure string }
 
 // postponeIn returns the name of a departure that admits a holder's viewers until their new ends. An end in the
 // departure is the holder's if it has the same time, which it keeps under a new id, or if it names the holder.
-func (d *departer) postponeIn(name, holder string) string {
+func (d *departureWriter) postponeIn(name, holder string) string {
 	departure, until := d.record(name).Departure, map[string]int64{}
 	for _, viewer := range slices.Sorted(maps.Keys(d.postponed[holder])) {
 		isOwn := slices.ContainsFunc(departure.Exclusions, func(exclusions string) bool {
@@ -68,7 +68,7 @@ func (d *departer) postponeIn(name, holder string) string {
 	return name
 }
 
-func (d *departer) replace(b *bearing, name string) {
+func (d *departureWriter) replace(b *bearing, name string) {
 	old, before := d.w.load(keys.FactKey(b.object, keys.Departure, b.departure)), d.w.load(keys.FactKey(b.object, keys.Departure, name))
 	after := before.clone()
 	if old.present && !after.present {

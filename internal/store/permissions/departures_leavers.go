@@ -14,7 +14,7 @@ import (
 // epoch of that, and counts as a member in the departures of that epoch and earlier ones.
 
 // markLeavers also takes those that another cluster has had.
-func (d *departer) markLeavers(given []*wire.Leaver) {
+func (d *departureWriter) markLeavers(given []*wire.Leaver) {
 	w, epoch, isMarked := d.w, d.epoch, false
 	mark := func(member, group string, epoch int64) {
 		key := keys.FactKey(member, keys.Leaver, group)

@@ -48,7 +48,7 @@ func movedBy(change *picketv1.PermissionChange) string {
 }
 
 // readLeaving returns an empty record if there is none.
-func (d *departer) readLeaving(prefix, name, other string) (*wire.Leaving, coverage) {
+func (d *departureWriter) readLeaving(prefix, name, other string) (*wire.Leaving, coverage) {
 	leaving, covered := &wire.Leaving{}, coverage{}
 	if d.w.isUsed(keys.Derived.Key(prefix)) {
 		value, _ := d.w.get(indexKey(prefix, name, other))
@@ -61,7 +61,7 @@ func (d *departer) readLeaving(prefix, name, other string) (*wire.Leaving, cover
 }
 
 // saveLeaving deletes a record that is empty.
-func (d *departer) saveLeaving(prefix, name, other string, leaving *wire.Leaving, covered coverage) {
+func (d *departureWriter) saveLeaving(prefix, name, other string, leaving *wire.Leaving, covered coverage) {
 	leaving.Covered = nil
 	for _, holder := range slices.Sorted(maps.Keys(covered)) {
 		for _, rules := range nameSet(covered[holder]) {
@@ -78,7 +78,7 @@ func (d *departer) saveLeaving(prefix, name, other string, leaving *wire.Leaving
 }
 
 // depart returns the departures of what has moved, and of the things in it.
-func (d *departer) depart(m *move) (due []dueDeparture) {
+func (d *departureWriter) depart(m *move) (due []dueDeparture) {
 	leaving, covered := d.readLeaving(leavingPrefix, m.object, "")
 	path, settled := d.pathLeft(m.object, leaving.Path)
 	in := scope{withNew: len(path) > 1 && !m.isCarried, owner: m.owner}
@@ -107,7 +107,7 @@ func (d *departer) depart(m *move) (due []dueDeparture) {
 
 // pathLeft returns the path that an object leaves, and as much of it as the object's load has not been moving too.
 // It takes the path at which the move was announced, if it was.
-func (d *departer) pathLeft(object string, announced []string) (path, settled []string) {
+func (d *departureWriter) pathLeft(object string, announced []string) (path, settled []string) {
 	path = d.old.pathOf(object)
 	if len(announced) == 0 {
 		return path, path
@@ -125,7 +125,7 @@ func (w *writer) isAnnounced(object string) bool {
 }
 
 // endAnnouncement is for a move that a load has announced, and perhaps never made.
-func (d *departer) endAnnouncement(object string) {
+func (d *departureWriter) endAnnouncement(object string) {
 	leaving, covered := d.readLeaving(leavingPrefix, object, "")
 	if len(leaving.Path) == 0 || d.w.isAnnounced(object) {
 		return
@@ -138,7 +138,7 @@ func (d *departer) endAnnouncement(object string) {
 
 // departInside gives each thing in a folder that has revocations or ends of its own a departure with those.
 // If they are too many, the folder instead takes no grant from above that it didn't have.
-func (d *departer) departInside(path []string, in scope, covered coverage) (due []dueDeparture) {
+func (d *departureWriter) departInside(path []string, in scope, covered coverage) (due []dueDeparture) {
 	holders, areAll := d.holdersInside(path[0], in)
 	if !areAll {
 		everyone := d.old.uncovered(d.old.everyoneAt(path[0]).name, covered[path[0]])
@@ -162,7 +162,7 @@ func (d *departer) departInside(path []string, in scope, covered coverage) (due 
 }
 
 // holdersInside returns the things that a folder's grants reach, and that have revocations or ends at or below them.
-func (d *departer) holdersInside(folder string, in scope) (holders []string, areAll bool) {
+func (d *departureWriter) holdersInside(folder string, in scope) (holders []string, areAll bool) {
 	if isDocument(folder) {
 		return nil, true
 	}
@@ -182,7 +182,7 @@ func (d *departer) holdersInside(folder string, in scope) (holders []string, are
 }
 
 // newHoldersInside returns those that have got a revocation or an end in the request.
-func (d *departer) newHoldersInside(folder string) []string {
+func (d *departureWriter) newHoldersInside(folder string) []string {
 	if d.newHolders == nil {
 		d.newHolders = map[string][]string{}
 		for _, key := range slices.Sorted(maps.Keys(d.w.newExclusions)) {
@@ -196,7 +196,7 @@ func (d *departer) newHoldersInside(folder string) []string {
 }
 
 // departFromVisit returns the departures that an object would take if it had lain in a folder, less those for its own rules.
-func (d *departer) departFromVisit(v folderVisit) []dueDeparture {
+func (d *departureWriter) departFromVisit(v folderVisit) []dueDeparture {
 	path, in := slices.Concat([]string{v.object}, d.old.pathOf(v.folder)), scope{withNew: true, owner: v.owner}
 	drafts := d.old.freeze(path, func(i int) bool { return i > 0 }, in, coverage{})
 	if v.onlyEnds {

@@ -4,8 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -20,23 +18,17 @@ const withheldPrefix = "Withheld1/"
 
 func (w *writer) isWithheld(object string) bool { return w.load(parentKey(object)).shown().isRevoked() }
 
-func (d *departer) waitingAt(id string) []*wire.DraftDeparture {
+func (d *departureWriter) waitingAt(id string) []*wire.DraftDeparture {
 	waiting, _ := d.readLeaving(withheldPrefix, id, "")
 	return waiting.Drafts
 }
 
-func (d *departer) setWaiting(id string, drafts []*wire.DraftDeparture) {
-	var distinct []*wire.DraftDeparture
-	for _, draft := range drafts {
-		if !slices.ContainsFunc(distinct, func(other *wire.DraftDeparture) bool { return proto.Equal(draft, other) }) {
-			distinct = append(distinct, draft)
-		}
-	}
-	d.saveLeaving(withheldPrefix, id, "", &wire.Leaving{Drafts: distinct}, nil)
+func (d *departureWriter) setWaiting(id string, drafts []*wire.DraftDeparture) {
+	d.saveLeaving(withheldPrefix, id, "", &wire.Leaving{Drafts: distinctAt(id, drafts)}, nil)
 }
 
 // endWaiting follows a request that has given some ids a parent that grants.
-func (d *departer) endWaiting() {
+func (d *departureWriter) endWaiting() {
 	w := d.w
 	hasSource := func(change *picketv1.PermissionChange) bool { return w.sourceOf(change) != keys.ByHand }
 	isRelease := w.req.Lift || !w.keepsWalls(keys.ByHand) && !slices.ContainsFunc(w.req.Changes, hasSource)
@@ -54,7 +46,7 @@ func (d *departer) endWaiting() {
 }
 
 // passWaiting is for a file that moves on while it is withheld. Back below a folder, it owes that one nothing.
-func (d *departer) passWaiting(c notedCopy, drafts []*wire.DraftDeparture) (due []*wire.DraftDeparture) {
+func (d *departureWriter) passWaiting(c notedCopy, drafts []*wire.DraftDeparture) (due []*wire.DraftDeparture) {
 	w := d.w
 	if c.Provisional {
 		drafts = underQuestions(drafts, questionOf(c.CopyRestrictions))

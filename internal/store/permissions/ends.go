@@ -21,7 +21,7 @@ func (w *writer) applyWithEnd(change *picketv1.PermissionChange) (changed bool) 
 		w.vouchFor(r.Subject)
 		changed = w.apply(end)
 	}
-	if w.departer == nil {
+	if w.departures == nil {
 		changed = w.applyNotingBarePin(change) || changed
 	} else {
 		changed = w.apply(change) || changed

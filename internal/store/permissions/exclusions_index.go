@@ -66,7 +66,7 @@ func (w *writer) updateIndex(before, after *slot) {
 	if !w.comparesEnds() {
 		return
 	}
-	if w.departer == nil || w.isUsed(originKeys) {
+	if w.departures == nil || w.isUsed(originKeys) {
 		w.noteNewcomer(before, after)
 	}
 	w.stopAwaiting(before, after)

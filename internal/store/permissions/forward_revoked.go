@@ -165,8 +165,8 @@ func (w *writer) freeIfBack(name, source string) {
 		after := before.clone()
 		after.pin = nil
 		w.saveCarried(before, after, source)
-		if w.departer != nil {
-			w.departer.setWaiting(name, nil)
+		if w.departures != nil {
+			w.departures.setWaiting(name, nil)
 		}
 	}
 }

@@ -116,9 +116,9 @@ type writer struct {
 	// hasSetOut says that the copy under way has had its old id's departures already.
 	hasSetOut bool
 
-	tree     *tree
-	walls    *wallIndex
-	departer *departer
+	tree       *tree
+	walls      *wallIndex
+	departures *departureWriter
 	// wallsLeft counts the walls of the groups and folders that have been left, and leavers has what left them.
 	wallsLeft int
 	leavers   map[string]bool
@@ -161,8 +161,8 @@ func (w *writer) write(cmd *wire.PermissionCommand) ([]byte, error) {
 	w.walls = openIndexes(w.records)
 	w.indexOlderExclusions(indexStep)
 	w.leavers, w.closings, w.shed = map[string]bool{}, map[string][]keys.Fact{}, map[string]bool{}
-	if w.departer = newDeparter(w); w.departer != nil {
-		w.departer.begin()
+	if w.departures = newDepartureWriter(w); w.departures != nil {
+		w.departures.begin()
 	}
 	w.prefetch(w.req.Changes)
 	for _, change := range w.req.Changes {
@@ -194,8 +194,8 @@ func (w *writer) write(cmd *wire.PermissionCommand) ([]byte, error) {
 	w.judgeTransitsAgain()
 	w.noteAwaitedGrants()
 	w.wallNewNames()
-	if w.departer != nil {
-		w.departer.finish(cmd, result.Changed)
+	if w.departures != nil {
+		w.departures.finish(cmd, result.Changed)
 	}
 	w.tree.save()
 	if w.req.CheckEffect {
@@ -218,11 +218,15 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 	if c := change.GetCopyRestrictions(); c != nil {
 		return w.copyRestrictions(c, source)
 	}
-	if r := change.GetRemove(); w.departer != nil && r.GetRelation() == keys.DepartureRelation {
-		if changed, isDone := w.departer.applyRemoval(r, source); isDone {
+	if r := change.GetRemove(); w.departures != nil && r.GetRelation() == keys.DepartureRelation {
+		if changed, isDone := w.departures.applyRemoval(r, source); isDone {
 			return changed
 		}
 	}
+	return w.applyToSlot(change, source)
+}
+
+func (w *writer) applyToSlot(change *picketv1.PermissionChange, source string) (changed bool) {
 	w.checkNames(change)
 	key, target, _ := factOf(change)
 	resumed := change.GetResume() != "" && !change.Missing && w.endLackedClaims(change.GetResume(), source)

@@ -112,8 +112,8 @@ func (w *writer) store(before, after *slot) (differs bool) {
 	}
 	w.access.forget(after.fact)
 	defer w.updateIndex(before, after)
-	if w.departer != nil {
-		defer w.departer.noteSlot(before, after)
+	if w.departures != nil {
+		defer w.departures.noteSlot(before, after)
 	}
 	if !after.sameFact(before) || !slices.Equal(before.sources, after.sources) {
 		differs = true

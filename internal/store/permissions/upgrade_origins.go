@@ -36,13 +36,13 @@ func upgradeOrigins(k *records) bool {
 		return false
 	}
 	w := &writer{records: k, req: &picketv1.WritePermissionsRequest{}, tree: newTree(k), groups: map[string][]string{}}
-	w.walls, w.departer = openIndexes(k), newDeparter(w)
-	w.departer.convertOrigins(originsAtOnce)
+	w.walls, w.departures = openIndexes(k), newDepartureWriter(w)
+	w.departures.convertOrigins(originsAtOnce)
 	return true
 }
 
 // convertOriginsFor comes before a request. Nothing may move while it has an origin, which would then admit the new place's viewers.
-func (d *departer) convertOriginsFor(movesAny bool) {
+func (d *departureWriter) convertOriginsFor(movesAny bool) {
 	if !movesAny || !d.w.hasPrefix(originKeys) {
 		return
 	}
@@ -56,7 +56,7 @@ func (d *departer) convertOriginsFor(movesAny bool) {
 }
 
 // convertOrigins converts those of some objects, and reports whether that was all.
-func (d *departer) convertOrigins(most int) (isDone bool) {
+func (d *departureWriter) convertOrigins(most int) (isDone bool) {
 	w := d.w
 	var objects []string
 	w.scan(originKeys, func(key, _ []byte) {
