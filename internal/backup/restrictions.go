@@ -121,7 +121,7 @@ type restriction struct {
 	// MovedFrom and MovedAt are as in a feed's line.
 	MovedFrom []string `json:"moved_from,omitempty"`
 	MovedAt   int64    `json:"moved_at,omitempty"`
-	// Settles says that an old id has stayed in service. What has closed that since must not pass when the feed repeats the move.
+	// Settles says that the old cluster had loaded the move whole. Nothing more then passes when the feed repeats it.
 	Settles bool `json:"settles,omitempty"`
 	// PresentIDs is only in the lists of release 0.3.1.
 	PresentIDs []string `json:"present_ids,omitempty"`

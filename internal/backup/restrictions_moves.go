@@ -145,9 +145,9 @@ func (l *lister) addMoves(moves []*picketv1.Move) {
 	moves = slices.SortedStableFunc(slices.Values(moves), order)
 	for len(moves) > 0 {
 		first := moves[0]
-		r := restriction{Kind: kindMove, Document: first.To, MovedAt: first.At}
+		r := restriction{Kind: kindMove, Document: first.To, MovedAt: first.At, Settles: true}
 		for ; len(moves) > 0 && order(first, moves[0]) == 0; moves = moves[1:] {
-			r.MovedFrom = append(r.MovedFrom, moves[0].From)
+			r.MovedFrom, r.Settles = append(r.MovedFrom, moves[0].From), r.Settles && !moves[0].Pending
 		}
 		l.add(r, "end %q, whose text has moved to %q, and pass on what closes it", r.MovedFrom, r.Document)
 	}
@@ -210,7 +210,6 @@ func (l *lister) orderAroundMoves() {
 	l.list = slices.DeleteFunc(l.list, func(r restriction) bool { return isRepeated[string(r.Key)] })
 	for i := range l.list {
 		r := &l.list[i]
-		r.Settles = slices.ContainsFunc(r.MovedFrom, func(id string) bool { return l.theirStandings[id].Outlasts(max(r.MovedAt, 1)) })
 		fact, err := keys.ParseFact(bytes.TrimPrefix(r.Key, keys.Pinned.Key("")), r.Value)
 		if r.Key == nil || err != nil || r.Kind == kindRelink {
 			continue

@@ -30,6 +30,8 @@ type site struct {
 	// These are set once it has been restored.
 	origin *origin
 	edits  [2]*edits
+	// archived has its changes since the last backup, if there has been one.
+	archived *wire.ArchivePart
 	// unapplied is the list that waits for the operator.
 	unapplied []restriction
 }
@@ -54,7 +56,7 @@ func (s *site) records(of token.Store) map[string]*wire.Op {
 func (s *site) restored() *site {
 	next := newSite(s.t)
 	next.origin = &origin{Backup: &Manifest{Versions: Part{History: oldHistory}}, VersionsUsed: restoredNumbers}
-	next.hasText = s.hasText
+	next.hasText, s.archived = s.hasText, &wire.ArchivePart{}
 	next.versions.CopyContent(s.versions)
 	for _, of := range token.Stores {
 		at, _ := s.Fence(s.t.Context(), of)
@@ -95,16 +97,22 @@ func keysOfBoth(a, b map[string]*wire.Op) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(a)), maps.Keys(b)))))
 }
 
-// edit notes what some writes change, as a restored store's history would.
+// edit notes what some writes change, as a restored store's history or an archive would.
 func (s *site) edit(byClient bool, write func()) {
-	if s.origin == nil {
+	if s.origin == nil && s.archived == nil {
 		write()
 		return
 	}
 	before := [2]map[string]*wire.Op{s.records(0), s.records(1)}
 	write()
 	for _, of := range token.Stores {
-		s.edits[of].add(s.changedSince(of, before[of]), byClient)
+		ops := s.changedSince(of, before[of])
+		if s.origin != nil {
+			s.edits[of].add(ops, byClient)
+			continue
+		}
+		at, _ := s.Fence(s.t.Context(), of)
+		*changesOf(s.archived, of) = append(*changesOf(s.archived, of), &wire.Change{Revision: at.Revision, Ops: ops})
 	}
 }
 

@@ -31,7 +31,11 @@ import (
 var twinSeeds = flag.Uint64("twin-seeds", 8, "how many histories of each kind the twin of feeds' moves runs")
 
 // A profile says what goes wrong in a history.
-type profile struct{ late, cut, lost, crashes, reuses, noExclusions bool }
+type profile struct {
+	late, cut, lost, crashes, reuses, noExclusions bool
+	// earlier makes the loss a restore to the time of the backup.
+	earlier bool
+}
 
 func TestAFeedsNightsLeakNothingHoweverTheyArrive(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -45,6 +49,7 @@ func TestAFeedsNightsLeakNothingHoweverTheyArrive(t *testing.T) {
 		"cut":                {profile{cut: true}, 10},
 		"interrupted":        {profile{crashes: true}, 3},
 		"lost":               {profile{lost: true}, 25},
+		"restored to a time": {profile{lost: true, earlier: true}, 25},
 		"with reused ids":    {profile{reuses: true}, 60},
 		"all at once":        {profile{late: true, cut: true, lost: true, crashes: true, reuses: true}, 75},
 	} {
@@ -88,6 +93,9 @@ func runHistory(t *testing.T, seed uint64, p profile, total *tally) {
 	if p.lost {
 		loss = slices.Sorted(slices.Values(r.Perm(twinNights - 1)[:3]))
 	}
+	if p.earlier {
+		loss[2] = loss[1]
+	}
 	var old, restored *site
 	var oldJudge, backupJudge *judge
 	nights, isWhole := [twinNights][]int{}, r.IntN(2) == 0
@@ -108,7 +116,8 @@ func runHistory(t *testing.T, seed uint64, p profile, total *tally) {
 			for lost := loss[0] + 1; lost <= night; lost++ {
 				waiting = append(waiting, lost)
 			}
-		case 2:
+		}
+		if p.lost && night == loss[2] {
 			h.catchUp(old)
 			h.judge.catchUp(oldJudge, backupJudge)
 			h.check()
@@ -328,7 +337,12 @@ func (h *history) act() {
 }
 
 func (h *history) catchUp(old *site) {
-	l, _ := h.site.listFrom(old)
+	var l *lister
+	if h.site.origin.Earlier = h.earlier; h.earlier {
+		l, _ = h.site.listLater(old.archived, h.site.origin.Backup.pair())
+	} else {
+		l, _ = h.site.listFrom(old)
+	}
 	for _, r := range l.list {
 		h.note("  list:", r.Says, r.AfterMoves)
 	}
