@@ -1,5 +1,7 @@
 # Feeds declare their moves
 
+Outdated in part: [a move now ends its old id](a-move-ends-its-old-id.md), and swaps, shifts and reuse are refused.
+
 ## The problem
 
 `moved_from` said that a document had once had an id. It didn't say whether a repeat was the old move or a new one, nor whether c, naming b,

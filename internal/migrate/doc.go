@@ -11,6 +11,8 @@
 //	store/permissions/upgrade_names.go       the spellings of users' names
 //	store/versions/moves_by_id.go            entries up to 0.1.2
 //	store/versions/expiry_protocol4.go       entries of 0.2.0
+//	store/versions/*_protocol7.go            entries up to 0.3.1, which left a feed's old ids in service
+//	store/versions/upgrade_ended_ids.go      those ids, which end
 //	store/versions/upgrade.go                moves, which become links
 //	store/versions/upgrade_parts.go          the same for parts of files
 //

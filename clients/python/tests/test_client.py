@@ -234,8 +234,8 @@ def test_a_folders_ids_lead_nowhere_else(cluster: Cluster, client: picket.Client
     subprocess.check_call(command, env={**os.environ, "PICKET_KEY": cluster.key, "XDG_CACHE_HOME": str(tmp_path)})
     client.retract([{"document_id": "in-retracted"}])
 
-    assert client.document_ids(folders=["intake"]) == ["in-new", "in-old", "in-plain"]
+    assert client.document_ids(folders=["intake"]) == ["in-new", "in-plain"]
     everything = client.document_ids(folders=["intake"], out_of_service=True)
     assert everything == ["in-new", "in-old", "in-plain", "in-retracted"]
     client.retract([{"document_id": name} for name in everything])
-    assert client.document_ids(folders=["intake", "open"]) == ["in-kept", "out-1", "out-2"]
+    assert client.document_ids(folders=["intake", "open"]) == ["out-1", "out-2"]

@@ -102,12 +102,6 @@ func (c Chain) WithLevel(level uint8) Chain {
 	return c
 }
 
-// WithPresentID returns an old id's chain, given that of an id to which its document has moved. Whoever that keeps out is blocked.
-func (c Chain) WithPresentID(user *User, present Chain) Chain {
-	c.Blocked = c.Blocked || !Admits(user, present)
-	return c
-}
-
 // Never is the expiry of a version that has none, and the end of a grant that has none.
 const Never = math.MaxInt64
 

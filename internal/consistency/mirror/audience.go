@@ -61,8 +61,6 @@ type ownRules struct {
 	level                      uint8
 	inherits                   bool
 	departures                 []string
-	// present has the rules of an old id's present ones.
-	present []ownRules
 }
 
 func (a *audience) rulesOf(o owner, r *rule, in *sets) ownRules {
@@ -82,13 +80,9 @@ func (a *audience) rulesOfFolder(folder uint32) ownRules {
 	return a.rulesOf(folderOwner(id(folder)), r, in)
 }
 
-func (a *audience) rulesOfDocument(doc id, presentIDs []string) ownRules {
+func (a *audience) rulesOfDocument(doc id) ownRules {
 	d, in := a.documents.row(doc)
-	own := a.rulesOf(documentOwner(doc), &d.rule, in)
-	for _, present := range presentIDs {
-		own.present = append(own.present, a.rulesOfDocument(a.document(present), nil))
-	}
-	return own
+	return a.rulesOf(documentOwner(doc), &d.rule, in)
 }
 
 func (r ownRules) equal(other ownRules) bool {
@@ -162,12 +156,6 @@ func (a *audience) admitted(set, scratch *bitset.BitSet, r ownRules) (level uint
 		set.InPlaceDifference(scratch)
 	}
 	walled = above.walled || r.keepsOut()
-	for _, present := range r.present {
-		there := bitset.New(a.size)
-		itsLevel, isWalled := a.admitted(there, scratch, present)
-		set.InPlaceIntersection(there)
-		level, walled = max(level, itsLevel), walled || isWalled
-	}
 	return level, walled
 }
 

@@ -85,14 +85,6 @@ func (s *state) record(i id, d *document) record {
 	return *v
 }
 
-// presentIDs returns where a feed has moved the document of an old id. It is nil for any other id.
-func (s *state) presentIDs(i id, d *document) []string {
-	if !s.record(i, d).moved {
-		return nil
-	}
-	return s.retractions[s.documents.number(uint64(i))].PresentIDs[string(s.documents.name(i))]
-}
-
 func (s *state) recordOf(doc string) record {
 	i := s.document(doc)
 	d, _ := s.documents.row(i)

@@ -35,9 +35,6 @@ func (m *Mirror) Freeze(ctx context.Context, atLeast token.Token, only ...string
 func (c *checkpoint) copyState(ctx context.Context, only ...string) (*state, error) {
 	copied := c.mirror.state.emptyLike()
 	copied.retractions, copied.departures = c.retractions, c.departures
-	for _, doc := range only {
-		only = slices.Concat(only, c.retractions[keys.Partition(doc)].PresentIDs[doc])
-	}
 	for i, into := range copied.tables() {
 		isWhole := len(only) == 0 || into != &copied.documents && into != &copied.spilled
 		wanted := func(number id) bool { // those two tables have a shard for each partition

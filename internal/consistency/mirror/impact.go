@@ -41,12 +41,9 @@ func (f *Frozen) Impact(ctx context.Context, ops []*wire.Op) (*picketv1.PreviewR
 		}
 	}
 	for _, doc := range ruled {
-		d, _ := f.state.documents.row(doc.id)
-		present := f.state.presentIDs(doc.id, d)
-		was := c.before.rulesOfDocument(doc.id, present)
-		isTouched := touched[doc.id] || slices.ContainsFunc(present, func(other string) bool { return touched[f.state.document(other)] })
-		if work.spend(1) && (isTouched || c.mayDiffer(was)) {
-			is := c.after.rulesOfDocument(doc.id, present) // a document with a version keeps its id
+		was := c.before.rulesOfDocument(doc.id)
+		if work.spend(1) && (touched[doc.id] || c.mayDiffer(was)) {
+			is := c.after.rulesOfDocument(doc.id) // a document with a version keeps its id
 			name := func() string { return "doc:" + string(f.state.documents.name(doc.id)) }
 			c.compare(name, 1, was, is)
 		}
@@ -147,7 +144,7 @@ func (c *comparison) sortDocuments(f *Frozen) (plain map[uint32]uint64, ruled []
 	f.state.documents.each(func(i id, d *document, _ *sets) {
 		switch {
 		case f.heldChunks(i, d) == 0:
-		case d.rule == rule{parent: d.parent} && !c.touched[i] && f.state.presentIDs(i, d) == nil:
+		case d.rule == rule{parent: d.parent} && !c.touched[i]:
 			plain[d.parent]++
 		default:
 			ruled = append(ruled, ruledDocument{i, d.parent})
@@ -161,7 +158,7 @@ func (c *comparison) sortDocuments(f *Frozen) (plain map[uint32]uint64, ruled []
 func (c *comparison) mayDiffer(r ownRules) bool {
 	isRegrouped := func(p access.Principal) bool { return c.regrouped[p] }
 	return len(r.departures) > 0 || slices.ContainsFunc(r.viewers, isRegrouped) || slices.ContainsFunc(r.blocked, isRegrouped) ||
-		slices.ContainsFunc(r.required, isRegrouped) || c.folderMayDiffer(r.parent) || slices.ContainsFunc(r.present, c.mayDiffer)
+		slices.ContainsFunc(r.required, isRegrouped) || c.folderMayDiffer(r.parent)
 }
 
 func (c *comparison) folderMayDiffer(folder uint32) bool {

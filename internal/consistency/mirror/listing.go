@@ -31,7 +31,7 @@ func (f *Frozen) WhoCan(ctx context.Context, doc string) (found []string, _ erro
 	slices.Sort(users)
 	a := newAudience(work, f.state, users, f.Token.Time)
 	admitted := bitset.New(a.size)
-	a.admitted(admitted, bitset.New(a.size), a.rulesOfDocument(i, f.state.presentIDs(i, d)))
+	a.admitted(admitted, bitset.New(a.size), a.rulesOfDocument(i))
 	if work.err != nil {
 		return nil, work.err
 	}

@@ -59,6 +59,6 @@ func TestAQuestionEndsWithItsCallerOrItsBudget(t *testing.T) {
 
 	work := &effort{ctx: t.Context(), left: 50}
 	a := newAudience(work, frozen.state, frozen.state.users(), 0)
-	a.admitted(bitset.New(a.size), bitset.New(a.size), a.rulesOfDocument(frozen.state.document("d"), nil))
+	a.admitted(bitset.New(a.size), bitset.New(a.size), a.rulesOfDocument(frozen.state.document("d")))
 	require.ErrorContains(t, work.err, "fewer changes")
 }

@@ -381,7 +381,7 @@ func TestAFileHasNoControlRecordsAndNoNamesThatAreGone(t *testing.T) {
 	require.ErrorContains(t, m.Read(token.Token{}, "ana", func(*Snapshot) {}), "a restore")
 }
 
-func TestAResumedMirrorKnowsAnOldIDsPresentOnes(t *testing.T) {
+func TestAResumedMirrorServesNoOldIDOfAnEarlierRelease(t *testing.T) {
 	h := newHistory(t, 1)
 	record, _ := (&wire.Version{Number: 1, Chunks: 1, PresentIds: []string{"new"}}).MarshalVT()
 	h.write(token.Versions, &wire.Op{Key: keys.VersionKey("old"), Value: record})
@@ -389,7 +389,7 @@ func TestAResumedMirrorKnowsAnOldIDsPresentOnes(t *testing.T) {
 	require.NoError(t, err)
 	i := resumed.state.document("old")
 	d, _ := resumed.state.documents.row(i)
-	require.Equal(t, []string{"new"}, resumed.state.presentIDs(i, d))
+	require.True(t, resumed.state.servedVersion(i, d).Retracted)
 }
 
 func TestEachFieldOfAPartitionIsSavedThoughItIsTheOnlyOne(t *testing.T) {

@@ -36,7 +36,7 @@ func (m move) isRename() bool {
 	return m.Kind != wire.MoveRecord_KIND_DELETED && m.Kind != wire.MoveRecord_KIND_DERIVED && m.Kind != wire.MoveRecord_KIND_PART
 }
 
-// vacates reports whether the old id's later versions are another file's. A feed's old id may stay in service.
+// vacates reports whether the old id's later versions are another file's. A feed's old id may be the rest of a split.
 func (m move) vacates() bool {
 	return m.Kind == wire.MoveRecord_KIND_DELETED || m.isRename() && m.Kind != wire.MoveRecord_KIND_NAMED
 }

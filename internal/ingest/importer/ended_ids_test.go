@@ -187,3 +187,24 @@ func TestTextFromPassesOnRetractedTextInAnyOrder(t *testing.T) {
 	s.loadLines(quoting("p", "x"), quoting("x", "y"))
 	require.Equal(t, list("y public"), s.paragraphs())
 }
+
+// A feed renames a document and takes that back. Its rows come in a sync before each night's lines, or after them.
+func TestARenameBackNeedsNoOperator(t *testing.T) {
+	for way := range 8 {
+		s := newSite(t)
+		rows := func(night int, id string) {
+			extra := list("", "doc:"+id+",viewer,user:cy\n", "doc:"+id+",blocked,user:ben\n", "doc:"+id+",viewer,user:cy\ndoc:"+id+",level,0\n")[way/2]
+			s.syncRows(fmt.Sprintf("doc:%s,parent,folder:intranet\nfolder:legal,viewer,user:clerk%d\n", id, night) + extra)
+		}
+		for night, line := range []record{{id: "a"}, {id: "b", from: list("a"), day: 1}, {id: "a", from: list("b"), day: 2}, {id: "b", from: list("a"), day: 3}} {
+			if line.text = list("claim"); way%2 == 0 {
+				rows(night, line.id)
+			}
+			s.importRecords("", line)
+			rows(night, line.id)
+			require.Equal(t, list(line.id), s.readBy("ana", "a", "b"), "way %d, night %d", way, night)
+			require.Equal(t, way/2%2 == 1, s.reads("cy", line.id), "way %d, night %d", way, night)
+			require.Empty(t, s.heldByGiver())
+		}
+	}
+}

@@ -39,8 +39,10 @@ type site struct {
 	sendsEndedIDs bool
 }
 
-func newSite(t *testing.T) *site {
-	s := &site{Store: loadingtest.New(t), t: t, dir: t.TempDir(), permissions: permissionstest.New(t)}
+func newSite(t *testing.T) *site { return newSiteOver(t, loadingtest.New(t)) }
+
+func newSiteOver(t *testing.T, versions *loadingtest.Store) *site {
+	s := &site{Store: versions, t: t, dir: t.TempDir(), permissions: permissionstest.New(t)}
 	s.Permissions = s.permissions
 	s.Lacks = func(scope string) bool { return s.documentsOnly && scope != "documents" }
 	s.ReviewServiceClient = questionstest.New(s.permissions, s.Store)

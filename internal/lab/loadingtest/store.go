@@ -43,6 +43,8 @@ type Store struct {
 	Unreachable map[uint64]bool
 	// Basis, if set, is that of every write.
 	Basis *wire.Point
+	// Amend, if set, changes the command of a put, as an earlier release's gateway would have planned it.
+	Amend func(*wire.VersionCommand)
 	// BeforeCommit, if set, runs between the planning of a put and its commit, and may fail it.
 	BeforeCommit func() error
 	// Permissions, if set, is the permission store that DescribeAccess reads. Without it, there are no permissions.
@@ -54,10 +56,11 @@ type Store struct {
 	// Lacks, if set, reports whether the caller lacks a scope.
 	Lacks func(scope string) bool
 
-	t       testing.TB
-	mu      sync.Mutex
-	state   *state.State
-	content map[uint64]*picketv1.Document
+	t        testing.TB
+	mu       sync.Mutex
+	state    *state.State
+	protocol uint32
+	content  map[uint64]*picketv1.Document
 	// erasedUnmarked has the documents with a retraction by release 0.1.0, which waited for no marks.
 	erasedUnmarked map[string]bool
 	// anyHeld has every command applied as a dry run is, which needs no copies of held versions.
@@ -65,13 +68,16 @@ type Store struct {
 }
 
 // New returns an empty store, which lasts as long as the test.
-func New(t testing.TB) *Store {
+func New(t testing.TB) *Store { return NewAt(t, wire.Protocol) }
+
+// NewAt returns one with a protocol in force.
+func NewAt(t testing.TB, protocol uint32) *Store {
 	opened, err := state.Open(disk.Disk{FS: vfs.NewMem(), Dir: "/", Log: slog.New(slog.DiscardHandler)}, 0)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
-	s := &Store{t: t, state: opened, content: map[uint64]*picketv1.Document{}, erasedUnmarked: map[string]bool{}}
+	s := &Store{t: t, protocol: protocol, state: opened, content: map[uint64]*picketv1.Document{}, erasedUnmarked: map[string]bool{}}
 	s.Backend = backend{s}
-	_, err = opened.Apply(versions.Machine{}, &wire.EntryID{Term: 1, Index: 1}, s.encode(&wire.LogEntry{Mint: 1, MintProtocol: wire.Protocol, Protocol: wire.Protocol}))
+	_, err = opened.Apply(versions.Machine{}, &wire.EntryID{Term: 1, Index: 1}, s.encode(&wire.LogEntry{Mint: 1, MintProtocol: protocol, Protocol: protocol}))
 	require.NoError(t, err)
 	return s
 }
@@ -92,7 +98,7 @@ func (s *Store) commitAs(command *wire.Command, cmd *wire.VersionCommand) (saved
 	defer s.mu.Unlock()
 	cmd.Time, cmd.DryRun = time.Now().UnixMicro(), cmd.DryRun || s.anyHeld.Load()
 	command.Body, command.Basis = s.encode(cmd), s.Basis
-	entry := &wire.LogEntry{Command: s.encode(command), Protocol: wire.Protocol, Time: time.Now().UnixMicro()}
+	entry := &wire.LogEntry{Command: s.encode(command), Protocol: s.protocol, Time: time.Now().UnixMicro()}
 	if s.Replaying {
 		entry.Protocol = 0
 	}
@@ -128,6 +134,9 @@ func (s *Store) PutDocuments(
 			return nil, err
 		}
 		s.stage(plan.Command, req.GetDocuments())
+		if s.Amend != nil {
+			s.Amend(plan.Command)
+		}
 		if s.BeforeCommit != nil {
 			if err := s.BeforeCommit(); err != nil {
 				return nil, err

@@ -1,10 +1,9 @@
 package versions
 
 import (
-	"errors"
+	"bytes"
 	"slices"
 
-	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -26,30 +25,16 @@ func LostDepartureOf(from, to string, record *wire.DeclaredMoves, old *wire.Vers
 	}
 }
 
-// ReadLostDepartures returns those from some ids that no feed has repeated with the text that left.
-func ReadLostDepartures(get Getter, ids []string) (map[string][]*wire.LostDeparture, error) {
-	var prefixes [][]byte
-	for _, id := range ids {
-		prefixes = append(prefixes, keys.LostDeparturesPrefix(id))
-	}
-	ops, err := get(nil, prefixes)
-	if err != nil || len(ops) == 0 {
-		return nil, err
-	}
-	declared, err := readDeclared(get, ids)
-	found := map[string][]*wire.LostDeparture{}
-	for _, op := range ops {
-		lost := &wire.LostDeparture{}
-		err = errors.Join(err, lost.UnmarshalVT(op.Value))
-		isRepeat := func(m *wire.DeclaredMoves_Move) bool { return m.At == lost.At }
-		record := declared[idPair{lost.From, lost.To}]
-		if arrived := record.GetTo().GetDigest(); len(arrived) > 0 && slices.ContainsFunc(record.Moves, isRepeat) {
-			if IsAmong(arrived, lost.Outdated) {
-				continue
-			}
-			lost.PresentIds = nil // there is text to compare with, but not the version that left
-		}
-		found[lost.From] = append(found[lost.From], lost)
-	}
-	return found, err
+// IsAmong reports whether a digest begins as one of some others, which may be cut short or empty.
+func IsAmong(digest []byte, others [][]byte) bool {
+	return slices.ContainsFunc(others, func(known []byte) bool { return len(known) > 0 && bytes.HasPrefix(digest, known) })
+}
+
+func isDeparture(ids idPair, m *wire.DeclaredMoves_Move, stayedAt int64) bool {
+	return m.Until != 0 || m.At != 0 && m.At <= stayedAt && ids.to != ids.from
+}
+
+// digestsOf returns those of the document that the last of some moves took.
+func digestsOf(record *wire.DeclaredMoves) [][]byte {
+	return [][]byte{record.From.GetDigest(), record.From.GetReplacedDigest(), record.To.GetDigest()}
 }

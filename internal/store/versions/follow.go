@@ -27,7 +27,7 @@ type linking struct {
 	putFirst map[string]*wire.Version
 	// mergedAgain is the merged_again of that document's put.
 	mergedAgain []string
-	// moves has the command's moves, and declared the records of their old ids. See declared.go.
+	// moves has the command's moves, and declared the records of their old ids. See moves_protocol7.go.
 	moves    map[idPair]*wire.VersionCommand_Move
 	declared map[string]declaredMoves
 	// heldBefore has the holds that the command has found on the old ids that are reused.
@@ -39,12 +39,12 @@ type linking struct {
 	// ends lists the versions that another document follows.
 	ends []versionName
 	// oldIDs is those of the documents that the command retracts. putLate is the ids that it brings into service, and
-	// that a document may have moved on from. See old_ids.go.
+	// that a document may have moved on from. See old_ids_protocol7.go.
 	oldIDs  []oldID
 	putLate []string
 	// movedLate is the ids that had retracted text before the command moved a document to them.
 	movedLate []lateMove
-	// changed is explained in present_ids.go.
+	// changed is explained in present_ids_protocol7.go.
 	changed relinking
 	// movedFrom has, by new id, the old ids of the command's moves.
 	movedFrom map[string][]string

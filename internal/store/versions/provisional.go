@@ -260,7 +260,8 @@ func (w *writer) endReview(r *review) []uint32 {
 		w.askAboutEarlierGuesses(slices.Collect(maps.Keys(r.before)))
 	}
 	anyAsked, err := w.tx.HasPrefix(keys.AllPairsPrefix)
-	if w.err = cmp.Or(w.err, err); anyAsked || r.holdsOldID {
+	w.err = cmp.Or(w.err, err)
+	if anyAsked || r.holdsOldID || !w.protocol7 && w.hasPrefix(keys.ProvisionalVersionKey("")) { // the upgrade lists old ids without asking
 		w.accountForAll(r)
 	}
 	for i, s := range r.suspicions {

@@ -2,6 +2,7 @@ package versions
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -48,6 +49,14 @@ func (w *writer) scan(prefix []byte) (found []*wire.Op) {
 	}
 	return found
 }
+
+func (w *writer) hasPrefix(prefix []byte) bool {
+	has, err := w.tx.HasPrefix(prefix)
+	w.err = cmp.Or(w.err, err)
+	return has
+}
+
+func sortedSet(ids []string) []string { return slices.Compact(slices.Sorted(slices.Values(ids))) }
 
 // load returns the zero Version for a document that never had one. It does so for a kept copy too, and save refuses
 // one, so that only retention.go can change a copy, whatever a command or a record names.

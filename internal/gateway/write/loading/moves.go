@@ -122,7 +122,9 @@ func (l *load) turnAway() step {
 	s := l.confirm()
 	s.notes, l.outcome.ExpiryKept, l.outcome.Stale = l.expiryNotes(), false, false
 	isStored := bytes.Equal(l.next.Digest, l.latest.GetDigest()) && feedmoves.TimeOf(l.doc.GetMovedAt()) <= feedmoves.StandingOf(l.latest).LineAt
-	if l.outcome.Kind = picketv1.LoadOutcome_KIND_ID_ENDED; l.verdict == feedmoves.Outdated || isStored || l.isOutdated() {
+	triesToStay := l.doc.GetMovedAt() == nil && slices.Contains(l.doc.GetMovedFrom(), l.doc.GetId())
+	l.outcome.Kind = picketv1.LoadOutcome_KIND_ID_ENDED
+	if l.verdict == feedmoves.Outdated || (isStored || l.isOutdated()) && !triesToStay {
 		l.outcome.Kind = picketv1.LoadOutcome_KIND_OUTDATED
 	}
 	return s

@@ -7,6 +7,8 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
+// This file gives the log entries of protocol 7 and earlier the effect that they had then. Don't change it.
+//
 // A feed may name an old id before it has loaded it. The store remembers that, and the id's first put makes the link.
 
 // expectGivers follows a command's puts, and records the old ids that they name and that have no document yet.
@@ -77,12 +79,4 @@ func (w *writer) linkBelated(p *wire.VersionCommand_Put) {
 			p.NamedExpiry, p.NamedBy, v.ExpiryWritten = v.Expires, v.ExpirySource, w.tx.Revision()
 		}
 	}
-}
-
-// Expected returns the links that await an id's first version. They have no Last.
-func (t *Tracer) Expected(id string) (links []Link) {
-	for _, l := range t.w.expectedLinks(id) {
-		links = append(links, Link{l.from, l.to, l.MoveRecord})
-	}
-	return links
 }

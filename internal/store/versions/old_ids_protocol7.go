@@ -9,6 +9,8 @@ import (
 	"larkmoor.example/picket/internal/store/provisional"
 )
 
+// This file gives the log entries of protocol 7 and earlier the effect that they had then. Don't change it.
+//
 // A feed's move leaves the old id in service, with the document as it was. So whatever retracts some of a document, or
 // makes it expire first, withdraws the old ids that still stand for it. They are not retracted: that would pass on to the
 // other parts of a split, and to the next document that is given the id.

@@ -7,6 +7,8 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
+// This file gives the log entries of protocol 7 and earlier the effect that they had then. Don't change it.
+//
 // The release of a feed's new id deletes its link, so that nothing passes from the old id any more. It says nothing of the
 // other direction: the old id still serves the text, so whatever closes the new one must go on closing that. A move that a
 // restore has lost is kept in the same way, until its feed repeats it.

@@ -2,13 +2,14 @@ package versions
 
 import (
 	"bytes"
-	"cmp"
 
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/state"
 )
 
+// This file gives the log entries of protocol 7 and earlier the effect that they had then. Don't change it.
+//
 // Releases up to 0.3.0 gave old ids no present ids. Steps of the upgrade do, once the protocol that has them is in force.
 
 func needsPresentIDs(view *state.View) (bool, error) {
@@ -32,12 +33,6 @@ func (w *writer) noteFirstLink() {
 	if _, isBegun := w.get(keys.PresentIDsKey); !isBegun && !w.hasPrefix(keys.AllLinksPrefix) {
 		w.set(keys.PresentIDsKey, keys.Bucket(keys.Partitions).Key(""))
 	}
-}
-
-func (w *writer) hasPrefix(prefix []byte) bool {
-	has, err := w.tx.HasPrefix(prefix)
-	w.err = cmp.Or(w.err, err)
-	return has
 }
 
 // locateSome takes one step.

@@ -1,6 +1,6 @@
 """Loads seeded feeds with an earlier release, and compares each user and id before and after the upgrade, and in a restore.
 
-PYTHONPATH=faults PICKET=bin/picket PREVIOUS=EARLIER_BINARY python journal/ending-old-ids.compare.py FIRST_SEED FEEDS
+PYTHONPATH=faults PICKET=bin/picket PREVIOUS=EARLIER_BINARY python journal/a-move-ends-its-old-id.compare.py FIRST_SEED FEEDS
 """
 
 import json

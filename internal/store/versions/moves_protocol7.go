@@ -8,6 +8,8 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
+// This file gives the log entries of protocol 7 and earlier the effect that they had then. Don't change it.
+//
 // A gateway decided which of a feed's moves were new. This file applies them, and keeps the record by which each applied only once.
 
 // declaredFrom returns the records of an old id. It stores those that it makes of links, so that each id has all or none.

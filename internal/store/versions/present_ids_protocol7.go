@@ -11,6 +11,8 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
+// This file gives the log entries of protocol 7 and earlier the effect that they had then. Don't change it.
+//
 // A feed's move leaves the old id in service, and nobody may read the document there who may not read it where it is now.
 // Reads enforce that, by the present_ids in the old id's record. This file keeps those true to the links, in the command that
 // changes them. So an id gains them with its move, and loses them with the put that gives it to another document.
@@ -160,8 +162,6 @@ func (k *locator) mayBeRest(id string) bool {
 	_, hasLine := k.get(keys.Under(keys.OldIDLinePrefix, id))
 	return hasLine || k.isUpgrade && slices.ContainsFunc(k.standingMoves(id), func(l link) bool { return l.Doubted || l.Last < k.of(id).Number })
 }
-
-func sortedSet(ids []string) []string { return slices.Compact(slices.Sorted(slices.Values(ids))) }
 
 // standingMoves returns the moves of the document that an id stands for.
 func (k *locator) standingMoves(id string) []link {
