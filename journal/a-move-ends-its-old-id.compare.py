@@ -43,7 +43,10 @@ class Feed:
     def night(self, day):
         a, b = self.r.sample(sorted(self.now), 2)
         first, second = self.now.pop(a)[0], self.now[b][0]
-        kinds = ["rename", "edit and rename", "split", "split in place", "merge in place"] + ["swap", "newcomer"] * HAS_TIMES
+        kinds = ["rename", "edit and rename", "split", "split in place", "merge in place"] + [
+            "swap",
+            "newcomer",
+        ] * HAS_TIMES
         match self.r.choice(kinds) if len(first) > 1 and len(self.now) > 1 else "rename":
             case "rename":
                 return [self.give(self.fresh(), first, [a], day)]
@@ -100,8 +103,15 @@ restored = readers(other)
 tonight = load([line for f in feeds for _, line in f.now.values()], check=False).text
 again = readers(c)
 lost = {id for _, id in before - after}
-say(f"{len(ids)} ids, {len(present)} present; pairs: {len(before)} before, {len(during)} during, {len(after)} after, {len(restored)} restored")
-say(f"present ids that lost: {len(lost & present)}, of them listed {len(lost & present & listed)};",
-    f"after the feed's whole file: {len({id for _, id in before - again} & present)}; old ids served: {len({id for _, id in again} - present)}")
+say(
+    f"{len(ids)} ids, {len(present)} present; pairs: {len(before)} before, {len(during)} during, {len(after)} after, {len(restored)} restored"
+)
+say(
+    f"present ids that lost: {len(lost & present)}, of them listed {len(lost & present & listed)};",
+    f"after the feed's whole file: {len({id for _, id in before - again} & present)}; old ids served: {len({id for _, id in again} - present)}",
+)
 say(tonight[:300])
-finish((during | after | restored) - before or after != restored or lost & present - listed, "somebody has gained, or lost a present id unlisted")
+finish(
+    (during | after | restored) - before or after != restored or lost & present - listed,
+    "somebody has gained, or lost a present id unlisted",
+)

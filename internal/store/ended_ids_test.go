@@ -84,7 +84,7 @@ func TestEndingTheOldIDsOfEarlierReleasesOpensNothing(t *testing.T) {
 			t.Run(release+"/"+file.Name, func(t *testing.T) {
 				s, err := state.Open(disk.Disk{FS: vfs.NewMem(), Dir: "/", Log: slog.New(slog.DiscardHandler)}, 0)
 				require.NoError(t, err)
-				t.Cleanup(func() { s.Close() })
+				t.Cleanup(func() { require.NoError(t, s.Close()) })
 				r := &replayed{State: s, t: t}
 				log, err := fs.ReadFile(archive, file.Name)
 				for require.NoError(t, err); len(log) > 0; {

@@ -75,11 +75,12 @@ func (v *Verdict) denials(kind picketv1.Denial_Kind) (all []*picketv1.Denial) {
 		)
 	case picketv1.Denial_KIND_OLD_ID:
 		for _, present := range v.closedIDs[:min(len(v.closedIDs), maxPaths)] {
-			if present == keys.ManyIDs {
+			switch {
+			case present == keys.ManyIDs:
 				say(nil, "A feed has moved %s, and split it into too many parts to check, so nobody may read it.", doc)
-			} else if v.version.LeftAt != 0 {
+			case v.version.LeftAt != 0:
 				say(nil, "A feed has moved %s to doc:%s, so nobody may read it; picket review lists it.", doc, present)
-			} else {
+			default:
 				say(nil, "A feed has moved %s to doc:%s, which %s may not read.", doc, present, user)
 			}
 		}

@@ -75,17 +75,8 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 		l.plannedMoves, l.deletions, l.refused = &tree.Plan{}, plan.Deletions(), []age.Stale{{Why: "its moves are refused"}}
 		return nil
 	}
-	for changes := range slices.Chunk(plan.Roots, validate.MaxItems) {
-		_, err := patiently(
-			ctx,
-			l.cluster.SaveRoots,
-			&picketv1.SaveRootsRequest{Changes: changes, RequestId: rand.Text()},
-		)
-		if l.noteWrite(err); isConflict(err) {
-			return fmt.Errorf("another import of a folder or file with the same name got in first: %w", err)
-		} else if err != nil {
-			return err
-		}
+	if err := l.saveRoots(ctx, plan); err != nil {
+		return err
 	}
 	if plan, err = l.askAbout(ctx, plan, circumstances); err != nil {
 		return err
@@ -118,6 +109,22 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 	}
 	l.lateCuts = plan.PutOffCuts()
 	return l.withdraw(ctx, plan)
+}
+
+func (l *loader) saveRoots(ctx context.Context, plan *tree.Plan) error {
+	for changes := range slices.Chunk(plan.Roots, validate.MaxItems) {
+		_, err := patiently(
+			ctx,
+			l.cluster.SaveRoots,
+			&picketv1.SaveRootsRequest{Changes: changes, RequestId: rand.Text()},
+		)
+		if l.noteWrite(err); isConflict(err) {
+			return fmt.Errorf("another import of a folder or file with the same name got in first: %w", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // withdraw records the transfers first, since no later run could find those of a file that is withdrawn.

@@ -16,11 +16,14 @@ var (
 	AllLinksPrefix = Retention.Key("f/")
 	// AllExpectedPrefix begins every ExpectedPrefix.
 	AllExpectedPrefix = Retention.Key("a/")
-	// These four begin every DeclaredFromPrefix, ReleasedMovesPrefix, LostDeparturesPrefix and OldIDsPrefix.
-	AllDeclaredPrefix       = Retention.Key("j1")
-	AllReleasedMovesPrefix  = Retention.Key("u2")
+	// AllDeclaredPrefix begins every DeclaredFromPrefix.
+	AllDeclaredPrefix = Retention.Key("j1")
+	// AllReleasedMovesPrefix begins every ReleasedMovesPrefix.
+	AllReleasedMovesPrefix = Retention.Key("u2")
+	// AllLostDeparturesPrefix begins every LostDeparturesPrefix.
 	AllLostDeparturesPrefix = Retention.Key("d1")
-	AllOldIDsPrefix         = Retention.Key("o1")
+	// AllOldIDsPrefix begins every OldIDsPrefix.
+	AllOldIDsPrefix = Retention.Key("o1")
 	// EndedIDsKey says how far the version store has ended the old ids of releases up to 0.3.1.
 	EndedIDsKey = Derived.Key("ended1")
 	// LinkedKey holds the version store's first partition whose records may name moves that have no link.

@@ -42,13 +42,6 @@ func newEarlierArchive(t *testing.T) *archive {
 	return a
 }
 
-// finalize raises the protocol, and upgrades the records.
-func (a *archive) finalize() {
-	require.NoError(a.t, a.log(&wire.Command{RaiseProtocol: wire.Protocol}))
-	a.protocol = wire.Protocol
-	a.upgrade()
-}
-
 func (a *archive) log(c *wire.Command) error {
 	command, _ := c.MarshalVT()
 	entry, _ := (&wire.LogEntry{Command: command, Protocol: a.protocol}).MarshalVT()

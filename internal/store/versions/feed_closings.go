@@ -88,7 +88,7 @@ func (w *writer) redirectChunks(cmd *wire.VersionCommand) (learners []idPair) {
 			w.conflicts = append(w.conflicts, fmt.Sprintf("%q has ended, and no later id serves its chunks: retract all of it", r.Id))
 		}
 	}
-	cmd.Retracts = append(kept, added...)
+	cmd.Retracts = slices.Concat(kept, added)
 	return learners
 }
 

@@ -241,16 +241,7 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		if next.Held, next.FirstWritten = p.Kept, latest.FirstWritten; latest.Number == 0 {
 			next.FirstWritten = next.Written
 		}
-		if next.MovedAt, next.MovedOver = latest.MovedAt, latest.MovedOver; p.ReusesAt != 0 {
-			next.MovedAt, next.MovedOver = p.ReusesAt, latest.Number
-		}
-		if !w.protocol6 {
-			next.StayedAt, next.PartedAt = max(latest.StayedAt, p.StaysAt), latest.PartedAt
-			next.PresentIds = latest.PresentIds
-		}
-		if !w.protocol7 && !p.Patch {
-			w.forgetPresentIDs(p.Id, next)
-		}
+		w.carryEarlierTimes(p, latest)
 		if latest.Withdrawn && latest.Origin != wire.Version_ORIGIN_FILE {
 			w.linking.putLate = append(w.linking.putLate, p.Id)
 		}
@@ -269,6 +260,21 @@ func (w *writer) put(p *wire.VersionCommand_Put) uint64 {
 		return next.Number
 	}
 	return 0
+}
+
+// carryEarlierTimes gives a put's version what releases up to 0.3.1 have recorded of its id's moves.
+func (w *writer) carryEarlierTimes(p *wire.VersionCommand_Put, latest *wire.Version) {
+	next := p.Version
+	if next.MovedAt, next.MovedOver = latest.MovedAt, latest.MovedOver; p.ReusesAt != 0 {
+		next.MovedAt, next.MovedOver = p.ReusesAt, latest.Number
+	}
+	if !w.protocol6 {
+		next.StayedAt, next.PartedAt = max(latest.StayedAt, p.StaysAt), latest.PartedAt
+		next.PresentIds = latest.PresentIds
+	}
+	if !w.protocol7 && !p.Patch {
+		w.forgetPresentIDs(p.Id, next)
+	}
 }
 
 // isOutdated goes by source_version. A load may write the same one again, to change what is held back of it.
