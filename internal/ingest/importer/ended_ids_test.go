@@ -139,12 +139,17 @@ func TestAFeedUndoesAMistakenMoveByNamingTheID(t *testing.T) {
 	require.True(t, s.reads("ana", "a"))
 }
 
-func TestAReturnThatIsLoadedBeforeItsMoveStaysServed(t *testing.T) {
-	s := newSite(t)
-	s.importRecords("", record{id: "a", text: list("claim")})
-	s.importRecords("", record{id: "a", text: list("claim", "edit"), from: list("b"), day: 2})
-	s.importRecords("", record{id: "b", text: list("claim"), from: list("a"), day: 1})
-	require.Equal(t, list("a claim", "a edit"), s.paragraphs())
+func TestAReturnThatIsLoadedBeforeItsMoveStaysServedUnlessAPlainLineHasReplacedIt(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		s, first := newSite(t), record{id: "a", text: list("claim")}
+		s.importRecords("", first)
+		s.importRecords("", record{id: "a", text: list("claim", "edit"), from: list("b"), day: 2})
+		if isReplaced {
+			s.importRecords("", first)
+		}
+		s.importRecords("", record{id: "b", text: list("claim"), from: list("a"), day: 1})
+		require.Equal(t, !isReplaced, s.live()["a"] != nil)
+	}
 }
 
 // An import ends after it has recorded its moves. The next night's lines don't name them.

@@ -134,6 +134,9 @@ func (f *naiveFeed) close() {
 	served, ids := f.served(), slices.Sorted(maps.Keys(f.had))
 	id, how := ids[f.r.IntN(len(ids))], list("wall ben", "wall ben", "expired", "held", "retracted", "chunk")[f.r.IntN(6)]
 	text := f.had[id]
+	if slices.Contains(f.closings()[id], "retracted") { // it may have had other text since, which was never served
+		text = nil
+	}
 	f.t.Log("a person closes", id, "by", how)
 	switch how {
 	case "wall ben":
@@ -176,12 +179,12 @@ func (f *naiveFeed) requireServed(mayAsk bool) {
 		require.Contains(f.t, f.documents, id)
 	}
 	for id, d := range f.documents {
+		require.True(f.t, mayAsk || !slices.Contains(asked, "doc:"+id), "%s is a question", id)
 		if !d.isTainted {
 			require.Equal(f.t, d.text, served[id], id)
 			require.Empty(f.t, closings[id], id)
 			isAsked := slices.Contains(asked, "doc:"+id)
 			require.Equal(f.t, !isAsked, f.reads("ana", id), id)
-			require.True(f.t, mayAsk || !isAsked, id)
 		}
 	}
 }
@@ -259,7 +262,7 @@ func eachNaiveFeed(t *testing.T, seeds uint64, run func(f *naiveFeed)) {
 }
 
 // A feed renames, splits, merges and takes back ids, and its nights come in order. No line is refused, no write shows
-// closed text, and no other document is hidden or asked about.
+// closed text, and no other document is hidden, and nothing is asked.
 func TestHonestNightsLeakNothingAndNeedNoOperator(t *testing.T) {
 	eachNaiveFeed(t, 60, func(f *naiveFeed) {
 		for range 7 {
@@ -284,24 +287,24 @@ func TestHonestNightsLeakNothingAndNeedNoOperator(t *testing.T) {
 func (f *naiveFeed) deliverOutOfOrder(afterNight func()) {
 	f.sendsEndedIDs = true
 	var nights, late [][]record
+	look := func() { f.served() }
 	for range 7 {
 		lines := f.night()
 		f.place()
 		if nights = append(nights, lines); f.r.IntN(3) == 0 {
 			late = append(late, lines)
 		} else {
-			f.deliver(lines, func() {})
+			f.deliver(lines, look)
 		}
 		if afterNight(); f.r.IntN(3) == 0 {
-			f.deliver(nights[f.r.IntN(len(nights))], func() {})
+			f.deliver(nights[f.r.IntN(len(nights))], look)
 		}
-		f.served()
 	}
 	for _, i := range f.r.Perm(len(late)) {
-		f.deliver(late[i], func() {})
+		f.deliver(late[i], look)
 		afterNight()
 	}
-	f.deliver(nights[f.r.IntN(len(nights))], func() {})
+	f.deliver(nights[f.r.IntN(len(nights))], look)
 }
 
 // Nights come late and again, and half of the feeds reuse ids. Once every move is known, no closed text is served.

@@ -11,7 +11,8 @@ import (
 func TestAnUnchangedLineSaysThatTheRestOfASplitStays(t *testing.T) {
 	s, annex := newSite(t), record{id: "annex", text: list("annex"), from: list("claim"), day: 1}
 	s.importRecords("", record{id: "claim", text: list("main", "annex")})
-	s.importRecords("", record{id: "claim", text: list("main")}, annex)
+	s.importRecords("", record{id: "claim", text: list("main")})
+	s.importRecords("", annex)
 	s.importRecords("", record{id: "claim", text: list("main"), from: list("claim"), day: 1}, annex)
 	s.closeSomehow(0, "annex")
 	require.Equal(t, list("claim main"), s.paragraphs())

@@ -77,12 +77,12 @@ func (g Graph) StandsFor(id string, s Standing) []Arrival {
 	return g.Follow(slices.DeleteFunc(slices.Clone(g(id)), func(m *picketv1.Move) bool { return m.Until != Undated || s.Outlasts(m.EndsAt) })...)
 }
 
-// IsReturn reports whether a move at some time has brought an id's own document back, later than all that have left the id.
-func (g Graph) IsReturn(id string, s Standing, at int64) bool {
+// Returns returns the moves at some time that have brought an id's own document back, later than all that have left the id.
+func (g Graph) Returns(id string, s Standing, at int64) []Arrival {
 	if s.LeftAt == 0 || at <= s.LeftAt {
-		return false
+		return nil
 	}
-	return slices.ContainsFunc(g.Follow(g(id)...), func(a Arrival) bool { return a.To == id && a.At == at })
+	return slices.DeleteFunc(g.Follow(g(id)...), func(a Arrival) bool { return a.To != id || a.At != at })
 }
 
 // IDsOf returns the sorted ids that may still have the text of some arrivals, but for one.

@@ -133,7 +133,7 @@ func (l *Load) Judge(id string, isNewer bool) (Verdict, Standing) {
 	}
 	next := Standing{LeftAt: stored.LeftAt, LineAt: max(line.At, stored.LineAt)}
 	switch {
-	case isDated && slices.Contains(line.From, id), Graph(l.MovesFrom).IsReturn(id, stored, line.At):
+	case isDated && slices.Contains(line.From, id), len(Graph(l.MovesFrom).Returns(id, stored, line.At)) > 0:
 		next.Stays = true
 	case stored.Stays && (line.At == stored.LineAt || isNewer):
 		next = stored // a line proves no more than the one that it follows

@@ -22,6 +22,7 @@ func (w *writer) forwardChange(change *picketv1.PermissionChange, before, after 
 		return w.forwardAsProtocol3(change, after, e)
 	}
 	w.notePin(after.key)
+	w.noteDropped(before, after, e)
 	w.followClaims(before, after, e)
 	if w.links.repeating || e.lift || after.isTempWall() {
 		return false

@@ -291,7 +291,7 @@ func (w *writer) relink(c *picketv1.CopyRestrictions) {
 	kind := w.kindOf(c)
 	to := place{c.To, kind, questionOf(c), c.Provisional || (c.Strict || c.EndsAt != 0) && kind != exactLink}
 	if kind == mergedLink && !c.Provisional && w.hearingOf(c) != repeated { // it is no longer just the file that its earlier ids had
-		w.weakenLinksInto(c.To, guessedLink)
+		w.extendLinksInto(place{name: c.To, link: guessedLink, asked: c.EndsAt != 0}) // what follows a feed's moves is no guess
 	}
 	switch {
 	case c.From == c.To:
@@ -363,8 +363,13 @@ func (w *writer) cutLinksInto(name string) {
 }
 
 func (w *writer) weakenLinksInto(name string, kind linkKind) {
-	for _, earlier := range w.linksInto(name) {
-		w.setLink(earlier.name, earlier.then(place{name: name, link: kind}))
+	w.extendLinksInto(place{name: name, link: kind})
+}
+
+// extendLinksInto adds a step to each link into a place's id.
+func (w *writer) extendLinksInto(step place) {
+	for _, earlier := range w.linksInto(step.name) {
+		w.setLink(earlier.name, earlier.then(step))
 	}
 }
 

@@ -462,7 +462,7 @@ func (w *writer) closeAsIfIn(to place, e edit, old *slot, moved bool) (changed b
 	after := before.clone()
 	follows := w.followsOldID(before, old.target, e.source) && (e.wallsOnly || !bytes.Equal(before.target, e.target))
 	// A feed that has dropped the new id's rows, and files the old one again, has taken its document back.
-	isBack := !e.byHand() && !old.present && w.mayHaveReturned(to.name, old.fact.Name())
+	isBack := !e.byHand() && !old.present && w.isFeedsOldID(old.fact.Name()) && w.hasLostItsRows(to.name)
 	if moved && follows && !isBack && (to.link != mergedLink || w.exposes(before, old.fact.Name(), e.target)) {
 		placers := []string{e.source}
 		if to.link == mergedLink {

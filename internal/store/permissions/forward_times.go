@@ -2,7 +2,6 @@ package permissions
 
 import (
 	"encoding/binary"
-	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -48,14 +47,9 @@ func (w *writer) forgetTimes(from, to string) {
 	}
 }
 
-// mayHaveReturned reports whether a feed has moved an ended id's text to another, which has had rows and has no grant now.
-func (w *writer) mayHaveReturned(from, ended string) bool {
-	if w.tx.Protocol() < wire.RulesProtocol || !w.hasPrefix(indexKey(timesPrefix, ended, "")) || !w.has(keys.Seen.Key(from)) {
-		return false
-	}
-	isGrant := func(s *slot) bool { return !s.fact.Restricts() && s.grants() }
-	return !slices.ContainsFunc(w.restrictionsOf(from).own, isGrant) &&
-		slices.ContainsFunc(w.reach(ended)[1:], func(p place) bool { return p.name == from })
+// isFeedsOldID reports whether a feed has moved text from an id under protocol 8 or a later one.
+func (w *writer) isFeedsOldID(name string) bool {
+	return w.tx.Protocol() >= wire.RulesProtocol && w.hasPrefix(indexKey(timesPrefix, name, ""))
 }
 
 // noteTimes comes before a copy's link is made.

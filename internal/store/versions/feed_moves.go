@@ -162,7 +162,8 @@ func (m *mover) finish() {
 			continue
 		}
 		v.LeftAt, v.Written = max(v.LeftAt, leftAt[id]), m.tx.Revision()
-		if graph.IsReturn(id, feedmoves.StandingOf(v), v.LineAt) { // the return was loaded before the move that it undoes
+		madeVersion := func(a feedmoves.Arrival) bool { return !a.Pending && a.First == v.Number }
+		if slices.ContainsFunc(graph.Returns(id, feedmoves.StandingOf(v), v.LineAt), madeVersion) { // the return was loaded before the move that it undoes
 			v.Stays = true
 		}
 		if feedmoves.StandingOf(v).HasEnded() {
