@@ -72,22 +72,6 @@ func (t *Tracer) StandsFor(id string) []string {
 	return feedmoves.IDsOf(t.w.standsFor(id, t.w.load(id)), id)
 }
 
-// An OldID is a document in service that a feed has moved to another id.
-type OldID struct {
-	ID     string
-	Record *wire.Version
-	// Sure says that it has no document of its own.
-	Sure bool
-}
-
-// OldIDs returns those that a retraction of a document would withdraw.
-func (t *Tracer) OldIDs(id string) (found []OldID) {
-	for _, old := range t.w.newWalk().oldIDsOf(id) {
-		found = append(found, OldID{ID: old.id, Record: t.Record(old.id), Sure: old.sure})
-	}
-	return found
-}
-
 // Beyond is Places for the far end of a link.
 func (t *Tracer) Beyond(l Link) []Place {
 	k := t.w.newWalk()
