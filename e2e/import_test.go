@@ -44,7 +44,7 @@ func exportedRows(t *testing.T, c *rig.Cluster) []string {
 	out, err := rig.Run(t, "export", "--dir", c.Dir)
 	require.NoError(t, err)
 	rows := strings.Split(strings.TrimSpace(out), "\n")[1:]
-	return slices.DeleteFunc(rows, func(row string) bool { return strings.HasSuffix(row, ",known,true") })
+	return slices.DeleteFunc(rows, func(row string) bool { return strings.Contains(row, ",known,true") })
 }
 
 func TestImportOfEveryFormatTwice(t *testing.T) {

@@ -43,7 +43,27 @@ An archive is read in rounds. A shadow of only the last round's changes is no st
 
 `internal/backup/twin_test.go` ports the design's fuzzer and judge to the real importer, planner and state machines. It adds expiry, holds, retracted chunks, and commands that are killed between two writes.
 
-TWIN
+| histories | how many | leaks | innocents hidden |
+| --- | --: | --: | --: |
+| Honest | 100 | 0 | 0.3% |
+| Without a revocation or an end, and killed | 100 | 0 | 0 |
+| Killed | 100 | 0 | 1.0% |
+| Late and repeated | 100 | 0 | 1.8% |
+| Cut files | 100 | 0 | 2.8% |
+| Lost nights, late catch-up | 150 | 0 | 6.2% |
+| Restored to a time | 120 | 0 | 22% |
+| Swaps, shifts and reuse | 100 | 0 | 28% |
+| All at once | 100 | 0 | 61% |
+
+A catch-up hides more than the model's 0.9%, since a list revokes whatever a feed dropped, and a restore to a time keeps every restriction that ever stood. In the 14 lost histories that I read, `picket lift` listed a cause.
+Without the old cluster's moves, ours on its permissions, or ours on its documents, 3, 2 and 1 of 60 histories leak. It did not notice when the old cluster's own departures were left out; two other tests do.
+
+What it found:
+
+- A document that returned to its first id was withheld, if its rows were synced before its line. That is mended.
+- I had left repeated moves pending, so that the feed's own repeat would copy once more. That passed the later walls of a split's rest to its part, and took the adopted record for another document's. Settling them took 10.4% to 6.2%.
+- A merge's host is withheld, and listed, if the other id's row was dropped first: 3 of 200 honest histories.
+- Its first flags were the judge's. The model gives the rest of a split a departure too, and the store rightly doesn't, since the rest has not moved.
 
 ## What no restore can mend
 

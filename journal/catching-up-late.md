@@ -1,5 +1,7 @@
 # Catching up late
 
+*Outdated for feeds and parents: [a catch-up now repeats both clusters' moves](a-catch-up-repeats-both-clusters-moves.md).*
+
 The rule: catching up before or after an import gives the same restrictions and holds, and every run names what is still lacking.
 
 ## Files that have moved

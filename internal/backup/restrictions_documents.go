@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"strings"
 
@@ -141,28 +142,37 @@ func (c documentChange) mustWithdraw(wantsEarlier bool) bool {
 	return !wantsEarlier || c.hasGiven
 }
 
-func (l *lister) listUnknown(c documentChange) {
+// theirRecord returns the old cluster's, as a line has it.
+func (c documentChange) theirRecord(wantsEarlier bool) *wire.Version {
 	theirs := proto.CloneOf(c.theirs)
 	forgetRevisions(theirs)
 	theirs.PresentIds = nil
-	r := restriction{Kind: kindUnknown, Document: c.id, Marks: c.marks, Value: (&document{version: theirs}).entry().Value}
-	l.add(r, "remember %q, which was put later, with any retractions and expiry, and without its text", c.id)
+	if wantsEarlier && !c.hasGiven { // the operator may want to load earlier lines
+		theirs.LineAt, theirs.Stays = c.ours.LineAt, c.ours.Stays
+	}
+	return theirs
+}
+
+// lacksLaterVersion reports whether ours is out of service, and the old cluster serves another that no move here has outdated.
+func (c documentChange) lacksLaterVersion() bool {
+	isEndedHere := feedmoves.StandingOf(c.ours).HasEnded() && !feedmoves.StandingOf(c.theirs).Outlasts(c.ours.LeftAt)
+	return c.ours.Retracted && !c.theirs.Retracted && c.theirs.Content != c.ours.Content && !isEndedHere
+}
+
+func (l *lister) listUnknown(c documentChange) {
+	theirs := c.theirRecord(l.origin.Earlier)
+	if !l.origin.Earlier || theirs.LeftAt != 0 || c.isRetractedSince() || theirs.Expires != nil || theirs.Held {
+		r := restriction{Kind: kindUnknown, Document: c.id, Marks: c.marks, Value: (&document{version: theirs}).entry().Value}
+		l.add(r, "remember %q, which was put later, with any retractions and expiry, and without its text", c.id)
+	}
 }
 
 func (l *lister) listDocument(c documentChange) {
-	theirs := proto.CloneOf(c.theirs)
-	forgetRevisions(theirs)
-	theirs.PresentIds = nil
-	if l.origin.Earlier && !c.hasGiven { // the operator may want to load earlier lines
-		theirs.LineAt, theirs.Stays = c.ours.LineAt, c.ours.Stays
-	}
-	r := restriction{Kind: kindDocument, Document: c.id, Marks: c.marks}
 	if c.ours.Number == 0 {
-		if !l.origin.Earlier || c.theirs.LeftAt != 0 || c.isRetractedSince() || theirs.Expires != nil || theirs.Held {
-			l.listUnknown(c)
-		}
+		l.listUnknown(c)
 		return
 	}
+	theirs, r := c.theirRecord(l.origin.Earlier), restriction{Kind: kindDocument, Document: c.id, Marks: c.marks}
 	isPutHere := c.ours.Content != c.base.Content
 	r.Overrules = isPutHere && !c.ours.Retracted && c.ours.RetractedAt > restoredAt && keys.WhollyRetracted(theirs)
 	var effects []string
@@ -178,8 +188,7 @@ func (l *lister) listDocument(c documentChange) {
 	if len(effects) == 0 && ((documentChange{ours: c.ours, theirs: theirs}).hasNewerLine() || theirs.LeftAt > c.ours.LeftAt) {
 		effects = append(effects, "skip its lines from before its last move")
 	}
-	isEndedHere := feedmoves.StandingOf(c.ours).HasEnded() && !feedmoves.StandingOf(theirs).Outlasts(c.ours.LeftAt)
-	if c.ours.Retracted && !theirs.Retracted && theirs.Content != c.ours.Content && !l.hasPurged(c.id) && !isEndedHere {
+	if c.lacksLaterVersion() && !l.hasPurged(c.id) {
 		r.Version, effects = c.ours.Number, append(effects, "note that it lacks a later version")
 	}
 	if c.isRetractedSince() {
@@ -258,25 +267,19 @@ func (r restriction) documentEntries(stored *wire.Op, revision uint64) (entries 
 	if err != nil {
 		return nil, err
 	}
-	if stored == nil && theirs.Number == 0 { // the id has had no document in either cluster, and its moves pass on the rest
-		return nil, nil
+	if stored == nil && theirs.Number == 0 {
+		return nil, fmt.Errorf("a load that moves text to %q is unfinished: run it again, and keep the line", r.Document)
 	}
 	isUnknown := stored == nil || r.Kind == kindUnknown && v.Placeholder
-	isMeant := isUnknown || r.Version == anyVersion || r.Version > 0 && (v.Number == r.Version || len(r.Marks) > 0) // a later put may have retracted text
+	isMeant := isUnknown || r.withdraws(v)
 	isLacking := isMeant && (!theirs.Retracted || stored != nil && theirs.MovedTo != "")
 	other, sent := theirs, theirs.GetSourceVersion()
 	if isUnknown || r.Adopts && v.Number == r.Version && !v.Retracted {
-		v, other = theirs, v
-		v.Held, v.Shard, v.Number = other.Held, other.Shard, max(v.Number, other.Number)
-		if keys.WhollyRetracted(other) && !keys.WhollyRetracted(v) { // a move has brought that to the placeholder
-			keys.Retract(v, nil)
-			v.Marked = keys.RetractedExtent(v)
-		}
+		v, other = adopt(theirs, v), v
 	}
 	// A proof belongs to its text, so ours is not served under theirs.
-	if isOthers := joinStanding(v, other); isOthers && !bytes.Equal(v.Digest, other.Digest) || feedmoves.StandingOf(v).HasEnded() {
-		isMeant = true
-	}
+	isOthers := joinStanding(v, other)
+	isMeant = isMeant || isOthers && !bytes.Equal(v.Digest, other.Digest) || feedmoves.StandingOf(v).HasEnded()
 	if addExpiry(v, other) {
 		v.ExpiryWritten = revision
 	}
@@ -288,11 +291,8 @@ func (r restriction) documentEntries(stored *wire.Op, revision uint64) (entries 
 	if isLacking {
 		entries = append(entries, d.listAsLacking(r.writtenIfOnlyEdited(v, revision)))
 	}
-	if isMeant && !v.Retracted {
-		d.withdraw()
-	}
-	if isMeant && v.Withdrawn && sent > v.GetSourceVersion() { // the source may send that again, but no earlier one
-		v.SourceVersion = new(sent - 1)
+	if isMeant {
+		d.withdrawUntil(sent)
 	}
 	for _, page := range r.Marks {
 		key, value := keys.MarksPage(r.Document, page)
@@ -303,6 +303,31 @@ func (r restriction) documentEntries(stored *wire.Op, revision uint64) (entries 
 		v.RetractedAt, v.LiftPending = revision, v.LiftPending && len(r.Marks) == 0
 	}
 	return append(entries, p.set(d.entry().Value)), nil
+}
+
+// withdraws reports whether a line means our version. With marks it means any, since a later put may have retracted text.
+func (r restriction) withdraws(v *wire.Version) bool {
+	return r.Version == anyVersion || r.Version > 0 && (v.Number == r.Version || len(r.Marks) > 0)
+}
+
+// adopt makes their record fit the place of ours, and returns it.
+func adopt(theirs, ours *wire.Version) *wire.Version {
+	theirs.Held, theirs.Shard, theirs.Number = ours.Held, ours.Shard, max(theirs.Number, ours.Number)
+	if keys.WhollyRetracted(ours) && !keys.WhollyRetracted(theirs) { // a move has brought that to a placeholder
+		keys.Retract(theirs, nil)
+		theirs.Marked = keys.RetractedExtent(theirs)
+	}
+	return theirs
+}
+
+// withdrawUntil takes a version out of service, until its source sends some source version again, or a later one.
+func (d *document) withdrawUntil(sent uint64) {
+	if !d.version.Retracted {
+		d.withdraw()
+	}
+	if d.version.Withdrawn && sent > d.version.GetSourceVersion() {
+		d.version.SourceVersion = new(sent - 1)
+	}
 }
 
 // writtenIfOnlyEdited returns 0 for a record that is out of service already, since it may have been deleted here.

@@ -38,7 +38,7 @@ func Export(ctx context.Context, cluster Cluster, out io.Writer) error {
 		return isFile && r.Relation == rules.Parent && unread[id] && !viewed[id]
 	}), current.Revocations("")
 	rows := exportRows(current, sorted, revocations, unread)
-	if len(rows) > 0 {
+	if len(sorted) > 0 || slices.ContainsFunc(revocations, func(r rules.Rule) bool { return r.Relation == rules.Parent }) {
 		rows = slices.Insert(rows, 0, rules.ExportMark)
 	}
 	return rules.WriteCSV(out, rows, current.ExportedRows(sorted, revocations, departures)...)

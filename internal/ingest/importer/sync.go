@@ -102,24 +102,21 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	undigested := s.judgeByPast(ctx, diff, note, load)
 	stale, isLatest := judgeSync(note, load, diff, undigested, now)
 	load.Whole = len(problems)+len(malformed) == 0 // files that only get to restrict replace none
-	isUncut := options.Complete || !diff.MayBeCut(note, now) && len(warnings) == 0
-	s.endsPins = load.Whole && isLatest && isUncut
-	s.complete = s.endsPins && options.Complete && current.DatesMissingRows
+	s.weighFiles(diff, current, load, isLatest, !diff.MayBeCut(note, now) && len(warnings) == 0)
 	claimed, doubts := s.claimAuthority(diff, note, load, now)
 	if warnings = append(warnings, doubts...); s.authoritative {
 		diff = claimed
 	}
 	refusal, badRows := checkComplete(diff, note, files, len(own), options), errMalformed(malformed)
-	if s.reclaims = diff.Reclaims(); !options.DryRun && refusal == nil {
-		if err := s.giveDepartures(ctx, files); err != nil {
-			return nil, err
-		}
-	}
 	switch {
 	case options.DryRun:
 		return s.dryRun(diff, errors.Join(badRows, refusal), stale, problems, warnings, !load.Whole), nil
 	case refusal != nil:
 		return nil, errors.Join(badRows, refusal, errUnwritten(stale))
+	}
+	switch err := s.giveDepartures(ctx, files); {
+	case err != nil:
+		return nil, err
 	case len(stale) > 0:
 		return nil, errors.Join(badRows, s.closeOnly(ctx, files, diff, stale))
 	case badRows != nil && len(problems)+len(diff.Restrictions()) == 0: // so the last file isn't stale once it is mended
@@ -154,6 +151,13 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 		return nil, err
 	}
 	return report, s.await(ctx, s.permissionToken)
+}
+
+// weighFiles decides how far a sync's files speak for their source.
+func (s *session) weighFiles(diff *rules.Diff, current *rules.State, load age.Load, isLatest, seemUncut bool) {
+	s.endsPins = load.Whole && isLatest && (load.Complete || seemUncut)
+	s.complete = s.endsPins && load.Complete && current.DatesMissingRows
+	s.reclaims = diff.Reclaims()
 }
 
 // judgeSync adds to the files that are known to be stale. It passes some that bring nothing new, but if a later

@@ -223,6 +223,10 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 			return changed
 		}
 	}
+	if change.Relayed && change.GetRemove() != nil {
+		w.relayRevocation(change, source)
+		return false
+	}
 	return w.applyToSlot(change, source)
 }
 
@@ -240,11 +244,6 @@ func (w *writer) applyToSlot(change *picketv1.PermissionChange, source string) (
 		return w.store(before, after)
 	}
 	placesWallsOnly := e.wallsOnly && before.fact.Relation == keys.Parent
-	if e.relayed && !e.present {
-		after.relayRevocation(e)
-		w.store(before, after)
-		return false
-	}
 	if before.outranksMirror(e) || w.liftsLiveWall(before, e) {
 		return false
 	}

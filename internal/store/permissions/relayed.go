@@ -35,13 +35,17 @@ func (s *slot) relayPlacement(e edit) {
 }
 
 // relayRevocation notes that a source had an object in a folder when a person took it out. Its row is then no new move.
-func (s *slot) relayRevocation(e edit) {
-	if s.present || !s.pin.GetClosed() {
+func (w *writer) relayRevocation(change *picketv1.PermissionChange, source string) {
+	key, folder, _ := factOf(change)
+	before := w.load(key)
+	if before.present || !before.pin.GetClosed() {
 		return
 	}
-	for _, source := range []string{e.source, keys.ExportedHand} { // the feed may have another name than the export's load
-		s.deferEdit(edit{source: source, present: true, target: e.target}, notSentSince)
+	after := before.clone()
+	for _, source := range []string{source, keys.ExportedHand} { // the feed may have another name than the export's load
+		after.deferEdit(edit{source: source, present: true, target: folder}, notSentSince)
 	}
+	w.store(before, after)
 }
 
 // isRelayedRow reports whether a feed's held move is the row that an export has noted. Any other row ends that note.
