@@ -93,6 +93,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 ## Feeds and moves
 
 - [A feed's move](a-feeds-move.md)
+- [A move ends its old id](a-move-ends-its-old-id.md)
 - [The caps on feeds of permissions, and on SCIM](caps-of-the-feeds.md)
 - [Catching up late](catching-up-late.md)
 - [Loads of documents: retracted text, identity and moves](document-loads.md)

@@ -213,3 +213,23 @@ func TestARenameBackNeedsNoOperator(t *testing.T) {
 		}
 	}
 }
+
+// Each night's rows come in a sync before its lines.
+func TestAMergedDocumentIsRenamedBackWithoutAnOperator(t *testing.T) {
+	s, both := newSite(t), list("claim", "note")
+	for night, lines := range [][]record{
+		{{id: "first", text: list("claim")}, {id: "giver", text: list("note")}},
+		{{id: "a", text: list("claim"), from: list("first"), day: 1}, {id: "giver", text: list("note")}},
+		{{id: "a", text: both, from: list("a", "giver"), day: 2}},
+		{{id: "b", text: both, from: list("a"), day: 3}},
+		{{id: "a", text: both, from: list("b"), day: 4}},
+	} {
+		rows := fmt.Sprintf("folder:legal,viewer,user:clerk%d\n", night)
+		for _, line := range lines {
+			rows += "doc:" + line.id + ",parent,folder:intranet\n"
+		}
+		s.syncRows(rows)
+		s.importRecords("", lines...)
+		require.True(t, s.reads("ana", lines[0].id), "night %d", night)
+	}
+}
