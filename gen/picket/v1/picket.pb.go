@@ -669,11 +669,9 @@ type CopyRestrictions struct {
 	Named bool `protobuf:"varint,8,opt,name=named,proto3" json:"named,omitempty"`
 	// Text comes from the old id, so the new one loses those readers even if the move was named before, or isn't named at all.
 	Anew bool `protobuf:"varint,12,opt,name=anew,proto3" json:"anew,omitempty"`
-	// Where ids are shifted or swapped: the version of the new id's document, whose text is leaving for another id.
+	// These two have no effect once the upgrade to 0.4.0 is finalized. An id never sheds restrictions.
 	ReplacedVersion uint64 `protobuf:"varint,13,opt,name=replaced_version,json=replacedVersion,proto3" json:"replaced_version,omitempty"`
-	// The version of the old id's document whose text moves. What copies with that replaced_version have closed stays behind.
-	// Any other number will do for the two, and for from_version, if all copies agree on it. An import of a feed gives the moved_at.
-	ShiftedVersion uint64 `protobuf:"varint,14,opt,name=shifted_version,json=shiftedVersion,proto3" json:"shifted_version,omitempty"`
+	ShiftedVersion  uint64 `protobuf:"varint,14,opt,name=shifted_version,json=shiftedVersion,proto3" json:"shifted_version,omitempty"`
 	// The new id is served already, and gains no text. The revocations of the old id's folders then leave it in its folder.
 	Unchanged bool `protobuf:"varint,17,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// The nearest folder at or above the new id that has files of its own, and takes in another folder's. That one's
