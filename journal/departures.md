@@ -60,6 +60,7 @@ Reading found two more. A new id that is given its old id's parent, and then mov
 - **"A withheld file needs no departure."** One release must serve it to all, so the first version left the folder's revocations out. But a key without `lift` may place a withheld file by hand.
   A provisional departure would have kept the question open after the file had gone back. So the departure waits: a release drops it, and anything else that serves the file gives it.
   The first version passed waiting departures on once for each way through the questions. One seed of the importer's twin made 6,000 of them for one file, and never ended. They are now joined by departure.
+  What left a withheld folder also missed the departure that waited there, which was a leak, and the migration gave a withheld file's at once, so that its release no longer served it. An upgrade test on 0.2.0's data showed the second, and that led to the first.
 - **"Closed folders already tell a shard enough."** A shard dropped only a closed folder's own grants, and a departure cuts off those from above. A closed folder now does both.
   Documents with their own departures are listed to a shard at once, after it has proposed 100. Neither has been timed.
 

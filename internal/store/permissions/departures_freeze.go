@@ -257,10 +257,11 @@ func (f *freezer) uncovered(name string, covered []string) string {
 // inherit returns copies of the departures of the folders in a path, but for those that are known, and adds to those.
 // A folder's departure cuts off only the grants from above, so the copy admits the viewers at and below the folder.
 func (f *freezer) inherit(path []string, in scope, known *[]string) (drafts []*wire.DraftDeparture) {
-	if !f.live.isUsed(bearerKeys) {
+	if !f.live.isUsed(bearerKeys) && !f.live.isUsed(keys.Derived.Key(withheldPrefix)) {
 		return nil
 	}
 	for i := 1; i < len(path); i++ {
+		drafts = append(drafts, f.inheritWaiting(path[:i+1], in, known)...)
 		for _, s := range memo(&f.taken, path[i], func() []*slot { return f.view.departureSlots(path[i]) }) {
 			name := string(s.fact.Target)
 			if slices.Contains(*known, name) || !f.stands(name) {

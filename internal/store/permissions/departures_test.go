@@ -325,3 +325,21 @@ func TestOnlyALaterMoveBetweenTheSameIDsTakesALaterRevocation(t *testing.T) {
 	split(2)
 	require.False(t, f.reads("ben", "doc:b"))
 }
+
+// ana has lost a folder, from which an import has taken a subfolder. That is withheld, and a feed takes a file out of it.
+func TestWhatLeavesAWithheldFolderTakesTheDepartureThatWaitsThere(t *testing.T) {
+	for _, protocol := range []uint32{keys.ReadersProtocol, wire.Protocol} {
+		f := newFixture(t)
+		f.Protocol = protocol
+		f.write(&request{}, "folder:hr,viewer,user:ana", "folder:general,viewer,user:ana", "folder:general,viewer,user:ben")
+		f.write(&request{}, "-folder:hr,viewer,user:ana")
+		f.place(keys.FolderSource, "folder:pay", "hr")
+		f.place(keys.FolderSource, "doc:0", "pay")
+		f.moveInto("general", &copying{From: "folder:pay", To: "folder:moved", Vacated: true, Strict: true})
+		f.moveInto("moved", &copying{From: "doc:0", To: "doc:1", Vacated: true, Strict: true})
+		require.Empty(t, f.whoReads("doc:1"))
+		f.Protocol = wire.Protocol
+		f.feed("doc:1,parent,folder:general")
+		require.Equal(t, []string{"ben"}, f.whoReads("doc:1"), protocol)
+	}
+}

@@ -27,7 +27,7 @@ func (d *departureWriter) setWaiting(id string, drafts []*wire.DraftDeparture) {
 	d.saveLeaving(withheldPrefix, id, "", &wire.Leaving{Drafts: distinctAt(id, drafts)}, nil)
 }
 
-// endWaiting follows a request that has given some ids a parent that grants.
+// endWaiting follows a request that has changed the parents of withheld ids.
 func (d *departureWriter) endWaiting() {
 	w := d.w
 	hasSource := func(change *picketv1.PermissionChange) bool { return w.sourceOf(change) != keys.ByHand }
@@ -60,4 +60,16 @@ func (d *departureWriter) passWaiting(c notedCopy, drafts []*wire.DraftDeparture
 	}
 	above := slices.Concat([]string{c.To}, w.grantPath(w.folderOf(c.To)))
 	return d.without(drafts, func(rules *wire.FrozenRules) bool { return slices.Contains(above, rules.Holder) })
+}
+
+// inheritWaiting returns copies of the departures that wait at a path's last folder, for what leaves that while it is withheld.
+func (f *freezer) inheritWaiting(path []string, in scope, known *[]string) (drafts []*wire.DraftDeparture) {
+	for _, draft := range f.live.departures.waitingAt(path[len(path)-1]) {
+		if name, _ := f.put(&wire.Frozen{Departure: draft.Departure}); !slices.Contains(*known, name) {
+			*known = append(*known, name)
+			draft.Departure = f.withViewers(name, f.viewersOf(path, in))
+			drafts = append(drafts, draft)
+		}
+	}
+	return drafts
 }

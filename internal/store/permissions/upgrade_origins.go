@@ -72,7 +72,11 @@ func (d *departureWriter) convertOrigins(most int) (isDone bool) {
 		due = append(due, dueTo(object, c.convert(object, map[string]bool{}))...)
 	}
 	for _, one := range due {
-		d.give(one.object, one.draft)
+		if w.isWithheld(one.object) {
+			d.setWaiting(one.object, append(d.waitingAt(one.object), one.draft))
+		} else {
+			d.give(one.object, one.draft)
+		}
 	}
 	for _, object := range objects {
 		w.forgetOrigins(object, w.originsOf(object)...)
@@ -95,6 +99,9 @@ func (c *converter) convert(object string, seen map[string]bool) (drafts []*wire
 	}
 	seen[object] = true
 	w, now := c.view, c.pathOf(object)
+	if w.isWithheld(object) { // its folder's viewers don't read it
+		now = now[:1]
+	}
 	for _, origin := range w.originsOf(object) {
 		left := w.departureOf(object, origin)
 		path := w.pathOf(left, w.tree.folder(folderID(origin)))
