@@ -8,6 +8,8 @@
 //
 //	store/permissions/replay.go              entries of 0.1.0
 //	store/permissions/forward_protocol3.go   entries up to 0.1.2
+//	store/permissions/*_protocol7.go         entries of 0.3.1
+//	store/permissions/upgrade_origins.go     the folders that things have left, which become departures
 //	store/permissions/upgrade_names.go       the spellings of users' names
 //	store/versions/moves_by_id.go            entries up to 0.1.2
 //	store/versions/expiry_protocol4.go       entries of 0.2.0
