@@ -31,10 +31,8 @@ var newRelease = flag.String("release", "", "write testdata/`VERSION`.tar.gz fro
 var releaseShape = cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1}
 
 const (
-	// lastRelease is the only earlier one under whose protocol this one takes writes.
-	lastRelease = "0.3.1"
-	keptFile    = "clients.json"
-	secretFile  = "keys/gateway.secret"
+	keptFile   = "clients.json"
+	secretFile = "keys/gateway.secret"
 	// fillerRows is the least that an index node saves as a segment.
 	fillerRows = 32768
 )
@@ -81,11 +79,8 @@ func testOldCluster(t *testing.T, old string, kept keptByClients, release string
 	require.Equal(t, c.All(), cluster.Names(config.Nodes))
 	if isOfRollingRelease(release) {
 		requireOldContents(t, c, kept)
-		if _, err := once(c, 0).WritePermissions(within(t, rig.Patience), changes("folder:empty viewer user:zed")); release < lastRelease {
-			refused(t, err, connect.CodeUnavailable, "picket upgrade finalize")
-		} else {
-			require.NoError(t, err)
-		}
+		_, err := once(c, 0).WritePermissions(within(t, rig.Patience), changes("folder:empty viewer user:zed"))
+		require.NoError(t, err, "a write needs no operator")
 		mustRun(t, "upgrade", "finalize", "--dir", c.Dir)
 		c.WaitReady()
 	}

@@ -54,10 +54,12 @@ func TestWhatWasStagedBeforeAnUpgradeKeepsItsEndsAndRevocations(t *testing.T) {
 
 	c.Stop(c.All()...)
 	startAll(rig.Binary(t))
+	feed("doc:ended parent folder:shelf/open") // with no operator
+	assert.Equal(t, []string{menu}, s.texts("ana"))
 	for range 2 {
 		mustRun(t, "upgrade", "finalize", "--dir", c.Dir)
 	}
-	for _, name := range names {
+	for _, name := range names[1:] {
 		feed("doc:" + name + " parent folder:shelf/open")
 	}
 	putPlanIn("open")

@@ -149,6 +149,9 @@ func (a *Agent) Status() *wire.NodeStatus {
 // Run works until ctx ends. It starts its work again whenever its instructions change.
 func (a *Agent) Run(ctx context.Context) {
 	_ = os.RemoveAll(filepath.Join(a.DataDir, scratchFolder)) // a crash may have left it, and it only takes room
+	var raising sync.WaitGroup
+	raising.Go(func() { a.raiseOldData(ctx) })
+	defer raising.Wait()
 	var current []byte
 	stop := func() {}
 	defer func() { stop() }()

@@ -13,8 +13,8 @@ import (
 // Author is that of an upgrade's writes in the stores' history. They are no client's, so a restore may overwrite them.
 const Author = "upgrade"
 
-// noteMovesUnlessClosed leaves a cluster that takes no writes to the end of its replay.
-func noteMovesUnlessClosed(ctx context.Context, s *operator.Session) error {
+// unlessClosed notes earlier moves, but leaves a cluster that takes no writes to the end of its replay.
+func unlessClosed(ctx context.Context, s *operator.Session, note func(context.Context, *operator.Session) error) error {
 	found, err := s.Read(ctx, token.Permissions, &wire.GetRequest{Keys: [][]byte{keys.RestoringKey}})
 	if err != nil {
 		return err
@@ -23,7 +23,7 @@ func noteMovesUnlessClosed(ctx context.Context, s *operator.Session) error {
 		s.Say("Earlier moves are not noted while the cluster takes no writes. The end of a restore, or a standby's release, notes them. After a fence, run this again.")
 		return nil
 	}
-	return NoteEarlierMoves(ctx, s)
+	return note(ctx, s)
 }
 
 // NoteEarlierMoves gives the permission store the folders that things have left under earlier protocols, if it keeps those by now.
@@ -31,6 +31,10 @@ func NoteEarlierMoves(ctx context.Context, s *operator.Session) error {
 	if earliest, _, err := s.Protocols(ctx); err != nil || earliest < keys.ReadersProtocol {
 		return err
 	}
+	return recoverOrigins(ctx, s)
+}
+
+func recoverOrigins(ctx context.Context, s *operator.Session) error {
 	return migrate.Permissions{
 		Client: s.Stores[token.Permissions], Retry: operator.Retry,
 		Write: func(ctx context.Context, cmd *wire.PermissionCommand) error {

@@ -112,7 +112,7 @@ func Status(ctx context.Context, s *operator.Session) error {
 		s.Say("Raising it to %d has begun, and is unfinished.", begun)
 	}
 	if current < protocol.Own.Oldest {
-		s.Say("This release takes no writes under it.")
+		s.Say("Writes wait until a gateway has raised it to %d. If that lasts, see the gateways' logs.", protocol.Own.Oldest)
 	}
 	switch next, err := goal(nodes); {
 	case err != nil:
@@ -159,7 +159,7 @@ func Finalize(ctx context.Context, s *operator.Session) error {
 	if err := s.AwaitUpgradedRecords(ctx); err != nil {
 		return err
 	}
-	if err := noteMovesUnlessClosed(ctx, s); err != nil {
+	if err := unlessClosed(ctx, s, NoteEarlierMoves); err != nil {
 		return fmt.Errorf("the protocol is raised, but earlier moves are not all noted, so run this again: %w", err)
 	}
 	if err := s.Edit(ctx, (*cluster.Config).Guard); err != nil { // it may be read-only
@@ -192,9 +192,7 @@ func raise(ctx context.Context, s *operator.Session, to uint32) error {
 		return errors.Join(refused...)
 	}
 	for _, of := range token.Stores {
-		w := operator.RaiseProtocol(to)
-		w.Author = Author
-		if _, err := s.Write(ctx, of, w); err != nil {
+		if err := raiseStore(ctx, s, of, to); err != nil {
 			return err
 		}
 	}

@@ -36,7 +36,7 @@ func (r Range) Check(protocol uint32) error {
 	}
 	advice := "install the newer release, since there is no way back once picket upgrade finalize has begun"
 	if protocol < r.Oldest {
-		advice = "stop every node, start them all with this release, and run picket upgrade finalize"
+		advice = "stop every node, and start them all with this release"
 	}
 	return fmt.Errorf("%w, which is %d (it speaks %v): %s", ErrUnspoken, protocol, r, advice)
 }

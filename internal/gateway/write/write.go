@@ -126,7 +126,7 @@ func (w *write) commit(ctx context.Context, body, result transport.Message) (_ s
 	case *wire.PermissionCommand:
 		cmd.Time = time.Now().UnixMicro()
 	}
-	if err := requireProtocol(ctx, w.Stores[w.store].Get); err != nil {
+	if err := awaitProtocol(ctx, w.store, body, w.protocolOf); err != nil {
 		return "", err
 	}
 	if w.command.Body, err = body.MarshalVT(); err != nil {

@@ -17,7 +17,7 @@ const Protocol = 8
 const RulesProtocol = 8
 
 // OldestProtocol is the oldest that the binary speaks, which is the last release's newest. Data of every earlier one
-// still opens, but its cluster takes no writes until it has been finalized.
+// still opens, and the gateways then raise its stores to this one.
 const OldestProtocol = 7
 
 // FirstLoggedProtocol is that of a store whose log has never raised it, as with the data of 0.2.0 and before.

@@ -1,0 +1,58 @@
+package backup
+
+import (
+	"context"
+	"io"
+
+	"larkmoor.example/picket/internal/admin/upgrade"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/cluster/protocol"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
+)
+
+// raiseOldData returns once both stores have a protocol that this binary speaks. It is the agent's work, since no
+// store may rise behind a fence.
+func (a *Agent) raiseOldData(ctx context.Context) {
+	if protocol.IsKnownAndSpoken() {
+		return
+	}
+	s := operator.NewSession(a.Cluster, a.Keys, io.Discard)
+	defer s.Close()
+	for warned := false; ; {
+		err := upgrade.RaiseToOldest(ctx, s, a.awaitClearance)
+		if err == nil || !clock.Sleep(ctx, shipEvery) {
+			return
+		}
+		if !warned {
+			a.Log.Warn("can't yet tell or raise the stores' protocol, so trying again", "cause", err)
+			warned = true
+		}
+	}
+}
+
+// awaitClearance returns once the gateway may answer, and the permission store knows of any archive. After the raise,
+// mayKeepArchive takes the lack of a clearance to mean that there is none.
+func (a *Agent) awaitClearance(ctx context.Context) error {
+	for {
+		if err := a.MayAnswer(ctx); err != nil {
+			return err
+		}
+		if a.lookout.hasNoArchive() {
+			return nil
+		}
+		stored, present, err := readClearance(ctx, a.Readers[token.Permissions])
+		if err != nil || token.SameOrigin(stored.History, present.History) {
+			return err
+		}
+		if !clock.Sleep(ctx, shipEvery/20) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (l *lookout) hasNoArchive() bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.noArchive
+}
