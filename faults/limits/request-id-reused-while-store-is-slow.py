@@ -14,7 +14,10 @@ c.put(doc("a", "first file"), doc("b", "second file"))
 c.perms(add("doc:b", "viewer", "user:ana"))
 c.call("DocumentService/RetractDocuments", {"request_id": "job-17", "retractions": [{"document_id": "a"}]})
 slow = [] if os.environ.get("CONTROL") else c.names("versions")
+c.kill("gateway-0")  # or it could remember the id
 c.pause(*slow)
+c.start("gateway-0")
+time.sleep(3)
 began = time.time()
 r = c.call(
     "PermissionService/WritePermissions",

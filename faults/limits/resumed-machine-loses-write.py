@@ -1,8 +1,8 @@
 """One replica's machine goes back to a snapshot that has its memory, while every other node that has seen a write is
-down. The store loses that write, and goes on hold.
+down. The store loses that write, and a revoked document is served until a witness returns.
 
-Its disk and its note agree, and the third replica ran on without hearing of the write. To those two, it is a plain
-crash beside dead peers and gateways (store/replica/note_check.go). CONTROL=1 leaves the witnesses running.
+Its disk and its note agree, and all that runs has missed the write. To them it is a plain crash beside a dead peer
+and a dead gateway (store/replica/note_check.go). CONTROL=1 leaves the machine's disk and memory as they are.
 """
 
 import atexit
@@ -15,7 +15,7 @@ from lib import ROOT, Cluster, add, doc, finish, port, remove
 
 memory = tempfile.mkdtemp(dir="/dev/shm")
 atexit.register(shutil.rmtree, memory, True)
-c = Cluster(port(21000), "--shards", "1", "--replicas", "1", start=False)
+c = Cluster(port(21000), "--shards", "1", "--replicas", "1", "--gateways", "2", start=False)
 
 
 def start(*names: str) -> None:
@@ -29,24 +29,23 @@ start(*c.nodes)
 c.healthy()
 c.put(doc("claim", "The claim file."))
 c.perms(add("doc:claim", "viewer", "user:ana"))
-resumed, other, behind = c.names("permissions")
-c.pause(behind)
-time.sleep(12)  # until its peers have given up their connections, so that it is sent nothing
+resumed, other, _ = c.names("permissions")
+asleep = [n for n in c.nodes if n not in (resumed, other, "gateway-0")]
+c.pause(*asleep)
+time.sleep(12)  # until the others have given up their connections, so that these are sent nothing
 parts = [c.data(resumed), f"{memory}/{resumed}"]
 c.pause(resumed)
 for i, part in enumerate(parts):
     shutil.copytree(part, f"{ROOT}/image-{i}", symlinks=True)
 c.resume(resumed)
 c.perms(remove("doc:claim", "viewer", "user:ana"))
-witnesses = [] if os.environ.get("CONTROL") else [n for n in c.nodes if not n.startswith("permissions")]
-c.kill(resumed, other, *witnesses)
-for i, part in enumerate(parts):
+c.kill(resumed, other, "gateway-0")
+for i, part in enumerate([] if os.environ.get("CONTROL") else parts):
     shutil.rmtree(part)
     shutil.copytree(f"{ROOT}/image-{i}", part, symlinks=True)
-c.resume(behind)
+c.resume(*asleep)
 start(resumed)
-time.sleep(10)
-start(other, *witnesses)
-c.cli("status", "--wait", "15s", check=False)
-reply = c.get("ana", "claim")
-finish(reply.get("code") != "not_found", f"the revoked user gets {reply.get('message', 'the document')[:100]!r}")
+until = time.time() + 30
+while (reply := c.get("ana", "claim", gw=1)).get("code") == "unavailable" and time.time() < until:
+    time.sleep(0.3)
+finish("document" in reply, f"the revoked user gets {reply.get('message', 'the document')[:100]!r}")

@@ -1,5 +1,5 @@
 """Promise 8. A bare put waits 0.1 s for its vectors, at a gateway that is running. Its caller gives up, behind a proxy
-that keeps the connection. A newer text is acknowledged, and the put then replaces it.
+that keeps the connection. Another gateway acknowledges a newer text, and the put then replaces it.
 With CONTROL=1 the connection is closed.
 """
 
@@ -36,7 +36,7 @@ class Service(http.server.BaseHTTPRequestHandler):
 service = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Service)
 threading.Thread(target=service.serve_forever, daemon=True).start()
 embedding = ("--embedding-model", "m", "--embedding-url", f"http://127.0.0.1:{service.server_port}/v1")
-shape = ("--shards", "1", "--replicas", "1", "--store-replicas", "1", "--gateways", "1", "--dimensions", "64")
+shape = ("--shards", "1", "--replicas", "1", "--store-replicas", "1", "--gateways", "2", "--dimensions", "64")
 c = Cluster(port(23000), *shape, *embedding)
 c.perms(add("doc:claim", "viewer", "user:ana"))
 headers = {"Authorization": "Bearer " + c.key, "Content-Type": "application/json"}
@@ -51,7 +51,7 @@ for i in range(10):  # on a busy machine the put may take over 250 ms
     time.sleep(0.1)  # here the caller gives up
     if os.environ.get("CONTROL"):
         proxy.close()
-    c.put(doc("claim", f"Final {i}."))
+    c.put(doc("claim", f"Final {i}."), gw=1)
     answer.set()
     time.sleep(0.4)
     if "Draft" in str(c.get("ana", "claim")):
