@@ -2,12 +2,12 @@ package shard
 
 import (
 	"fmt"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/index/vector"
 	"larkmoor.example/picket/internal/index/vector/nearest"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/embed"
@@ -30,9 +30,8 @@ func (w *twin) rowsByEngine() (inNearest, inLong int) {
 func TestAShortModelsSegmentsServeWhileTheyChangeEngines(t *testing.T) {
 	for _, dimensions := range []int{24, 64} {
 		t.Run(fmt.Sprint(dimensions), func(t *testing.T) {
-			var finalized atomic.Bool
 			tuning := small
-			tuning.inForce = func(uint32) bool { return finalized.Load() }
+			tuning.engineFor = vector.LongEngine // as releases before 0.3.0 did
 			w := newTwinIn(t, embed.Space{Dimensions: dimensions, Model: "short"}, 1, tuning)
 			check := func() {
 				for range 10 {
@@ -47,9 +46,9 @@ func TestAShortModelsSegmentsServeWhileTheyChangeEngines(t *testing.T) {
 			w.update(Update{"d1", cleared(&wire.Version{Content: w.versions["d1"].Content, Chunks: 4, RetractedChunks: []uint32{1}})})
 			w.purge()
 			inNearest, _ := w.rowsByEngine()
-			require.Zero(t, inNearest, "an older node may yet get this disk")
+			require.Zero(t, inNearest)
 
-			finalized.Store(true)
+			w.tuning = small
 			w.restart(func() {}) // nothing that it loads is merged until it settles
 			w.fill("e", 30, in("f"))
 			inNearest, inLong := w.rowsByEngine()
@@ -78,9 +77,7 @@ func TestAShortModelsSegmentsServeWhileTheyChangeEngines(t *testing.T) {
 // At 64 dimensions, such a chunk must not be given the built-in embedding of its text, which is of another space.
 func TestAModelsChunkWithoutAVectorIsFoundOnlyByItsWords(t *testing.T) {
 	for _, dimensions := range []int{8, 64, 100} {
-		tuning := small
-		tuning.inForce = func(uint32) bool { return true }
-		w := newTwinIn(t, embed.Space{Dimensions: dimensions, Model: "any"}, 1, tuning)
+		w := newTwinIn(t, embed.Space{Dimensions: dimensions, Model: "any"}, 1, small)
 		docs := make([][]*picketv1.Chunk, 400)
 		for i := range docs {
 			docs[i] = []*picketv1.Chunk{w.chunkWith("water", -0.5), {Text: "a pipe"}}

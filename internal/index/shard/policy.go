@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/cluster/protocol"
+	"larkmoor.example/picket/internal/index/vector"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 // tuning holds the sizes that steer merges. Tests shrink them.
@@ -28,6 +30,8 @@ type tuning struct {
 	freeBytes func(dir string) int
 	// inForce says whether the formats of a protocol may be stored yet.
 	inForce func(protocol uint32) bool
+	// engineFor chooses what keeps the vectors.
+	engineFor func(embed.Space) vector.Engine
 	// Unwanted postings wait up to so long for each byte of work that purging them takes, beyond the free ones.
 	purgeWaitPerByte time.Duration
 	freePurgeBytes   int
@@ -48,7 +52,7 @@ type tuning struct {
 var defaultTuning = tuning{
 	batchRows: 32 << 10, tailRows: 256, saveRows: 32 << 10, minorRows: 128 << 10, costlyRows: 1 << 20,
 	backlog: 1024, refusals: 48, mostAsked: 8192, documents: 512, graftWork: 1, largePostings: 32 << 20, heapPostings: 256 << 20,
-	batchBytes: 32 << 20, retryPause: 2 * time.Second, freeBytes: freeBytes, inForce: protocol.InForce,
+	batchBytes: 32 << 20, retryPause: 2 * time.Second, freeBytes: freeBytes, inForce: protocol.InForce, engineFor: vector.EngineFor,
 	purgeWaitPerByte: time.Hour / 1e9, freePurgeBytes: 32 << 20, shareRows: 4 << 20,
 	rewriteRate: 15000, loadRatio: 1.0 / 4, quietRatio: 32, parallelRows: leastParallelRows(),
 }

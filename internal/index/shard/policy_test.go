@@ -22,7 +22,7 @@ type model struct {
 }
 
 func newModel() *model {
-	return &model{Shard: Shard{engine: vector.EngineFor(embed.DefaultSpace, defaultTuning.inForce), tuning: defaultTuning}}
+	return &model{Shard: Shard{engine: vector.EngineFor(embed.DefaultSpace), tuning: defaultTuning}}
 }
 
 func (m *model) add(rows int) {

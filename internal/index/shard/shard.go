@@ -157,7 +157,7 @@ func Open(dir string, space embed.Space, source Source, log *slog.Logger) *Shard
 
 func open(dir string, space embed.Space, source Source, log *slog.Logger, tuning tuning) *Shard {
 	s := &Shard{
-		dir: dir, space: space, engine: vector.EngineFor(space, tuning.inForce), source: source, log: log, tuning: tuning,
+		dir: dir, space: space, engine: tuning.engineFor(space), source: source, log: log, tuning: tuning,
 		folderRules: sets.NewMultimap(), viewers: sets.NewMultimap(), walls: sets.NewMultimap(), retracted: sets.NewMultimap(),
 		folderRequires: sets.NewMultimap(), required: sets.NewMultimap(), timed: sets.NewMultimap(), folderEnds: newEnds(), docEnds: newEnds(),
 		folders:   access.NewFolders(tuning.graftWork),

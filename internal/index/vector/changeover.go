@@ -13,45 +13,27 @@ import (
 	"larkmoor.example/picket/internal/index/vector/nearest"
 )
 
-// shortProtocol is the first in which a model's vectors of up to 64 dimensions are kept by the package nearest.
-const shortProtocol = 6
+var errOutdated = errors.New("the vectors of an earlier release must be made again, and can't be merged")
 
-var errChangedOver = errors.New("the engine for vectors changed as the merge began")
-
-// A changeover is the engine for such a model. Before shortProtocol it makes the sets of the package long, which is all
-// that an older node can read. It opens and searches both kinds at any time, so the old ones serve until merges have
-// replaced them.
+// A changeover is the engine for a model's vectors of up to 64 dimensions, which releases before 0.3.0 kept in sets of
+// the package long. It opens and searches those too, so they serve until they have been made again.
 type changeover struct {
-	short   nearestEngine
-	old     longEngine
-	inForce func(protocol uint32) bool
-	// sawShort is set by a file of the new kind, which proves the protocol to a node that has yet to hear of it.
-	sawShort atomic.Bool
-	sawOld   atomic.Bool
+	short  nearestEngine
+	old    Engine
+	sawOld atomic.Bool
 }
-
-func (c *changeover) hasChanged() bool { return c.sawShort.Load() || c.inForce(shortProtocol) }
 
 func (c *changeover) NewBuilder(rows int, parallel bool) Builder {
-	if c.hasChanged() {
-		return c.short.NewBuilder(rows, parallel)
-	}
-	c.sawOld.Store(true)
-	return c.old.NewBuilder(rows, parallel)
+	return c.short.NewBuilder(rows, parallel)
 }
 
-func (c *changeover) IsOutdated(set Set) bool { return isLong(set) && c.hasChanged() }
+func (c *changeover) IsOutdated(set Set) bool { return isLong(set) }
 
 func (c *changeover) Merge(ctx context.Context, origins iter.Seq2[Set, sets.Run], path string, idle func() bool) (Set, error) {
-	var anyOld, anyShort bool
 	for from := range origins {
-		anyOld, anyShort = anyOld || isLong(from), anyShort || !isLong(from)
-	}
-	switch {
-	case anyOld && anyShort:
-		return nil, errChangedOver
-	case anyOld:
-		return c.old.Merge(ctx, origins, path, idle)
+		if isLong(from) {
+			return nil, errOutdated
+		}
 	}
 	return c.short.Merge(ctx, origins, path, idle)
 }
@@ -62,13 +44,10 @@ func (c *changeover) Load(path string) (Set, error) {
 		c.sawOld.Store(true)
 		return c.old.Load(path)
 	}
-	if err == nil {
-		c.sawShort.Store(true)
-	}
 	return set, err
 }
 
-func (c *changeover) ReadsFiles() bool { return c.sawOld.Load() || !c.hasChanged() }
+func (c *changeover) ReadsFiles() bool { return c.sawOld.Load() }
 
 func (c *changeover) NewSearcher(host Host) Searcher {
 	return &changeoverSearcher{Searcher: c.short.NewSearcher(host), old: c.old.NewSearcher(host)}

@@ -75,16 +75,20 @@ type Searcher interface {
 // IsLong reports whether a space's vectors are too long for the package nearest.
 func IsLong(space embed.Space) bool { return space.Dimensions > len(nearest.Vector{}) }
 
-// EngineFor chooses the engine of a shard. It is told which protocols are in force, since those say what may be stored.
-func EngineFor(space embed.Space, inForce func(protocol uint32) bool) Engine {
+// EngineFor chooses the engine of a shard.
+func EngineFor(space embed.Space) Engine {
 	if space.IsHashed() {
 		return nearestEngine{read: embed.ChunkVector, dimensions: embed.DefaultDimensions}
 	}
-	forLong := longEngine{long.New(space.Dimensions), space.Dimensions}
 	if IsLong(space) {
-		return forLong
+		return LongEngine(space)
 	}
-	return &changeover{short: nearestEngine{content.Blob.StoredVector, space.Dimensions}, old: forLong, inForce: inForce}
+	return &changeover{short: nearestEngine{content.Blob.StoredVector, space.Dimensions}, old: LongEngine(space)}
+}
+
+// LongEngine is the package long, which takes a model's vectors of any length.
+func LongEngine(space embed.Space) Engine {
+	return longEngine{long.New(space.Dimensions), space.Dimensions}
 }
 
 // nearestEngine is the package nearest. Shorter vectors than it takes are padded with zeros.

@@ -85,9 +85,9 @@ func (o originals) ReadOriginal(_, row uint32, into []float32) bool { return cop
 func (originals) Wait(read func())                                  { read() }
 func (originals) Borrow(func() bool, func()) bool                   { return false }
 
-// build gives the rows to the engine that a protocol has for them.
-func (o originals) build(t testing.TB, protocol uint32) (Set, Searcher) {
-	engine := EngineFor(embed.Space{Dimensions: len(o[0]), Model: "short"}, func(p uint32) bool { return p <= protocol })
+// build gives the rows to an engine.
+func (o originals) build(t testing.TB, engineFor func(embed.Space) Engine) (Set, Searcher) {
+	engine := engineFor(embed.Space{Dimensions: len(o[0]), Model: "short"})
 	builder, sealer := engine.NewBuilder(len(o), true), content.NewSealer([]byte("a secret for tests"))
 	for some := range slices.Chunk(o, 1000) {
 		doc := &picketv1.Document{Id: "d"}
@@ -103,8 +103,8 @@ func (o originals) build(t testing.TB, protocol uint32) (Set, Searcher) {
 }
 
 // open returns a search of the first so many rows.
-func (o originals) open(t testing.TB, protocol uint32) func(query []float32, rows int) []nearest.Hit {
-	set, s := o.build(t, protocol)
+func (o originals) open(t testing.TB, engineFor func(embed.Space) Engine) func(query []float32, rows int) []nearest.Hit {
+	set, s := o.build(t, engineFor)
 	return func(query []float32, rows int) []nearest.Hit {
 		s.Start(query, hitsWanted, -2)
 		s.Search(set, nearest.Filter{Runs: []nearest.Run{{End: uint32(rows)}}}, 0)
@@ -139,7 +139,7 @@ func TestRecallAndScoresHoldForShortModels(t *testing.T) {
 		for seed := range uint64(6) {
 			vectors := m.vectors(seed, rows+queries)
 			o := originals(vectors[:rows])
-			recall, worstError := o.judge(o.open(t, shortProtocol), vectors[rows:])
+			recall, worstError := o.judge(o.open(t, EngineFor), vectors[rows:])
 			assert.GreaterOrEqual(t, recall, 0.96, "%v, seed %d", m, seed)
 			assert.Less(t, worstError, 0.002, "%v, seed %d", m, seed)
 		}
@@ -152,9 +152,9 @@ func TestNoOtherRowChangesAScore(t *testing.T) {
 	const visible, hidden = 1000, 12_000
 	for _, m := range []model{{32, 0.7}, {64, 0.8}, {200, 0.7}} {
 		own := m.vectors(1, visible+hidden)
-		alone, lone := originals(own[:visible]).build(t, shortProtocol)
+		alone, lone := originals(own[:visible]).build(t, EngineFor)
 		for _, others := range [][][]float32{own[visible:], m.vectors(2, hidden), model{m.dimensions, 0}.vectors(3, hidden)} {
-			set, s := originals(slices.Concat(own[:visible], others)).build(t, shortProtocol)
+			set, s := originals(slices.Concat(own[:visible], others)).build(t, EngineFor)
 			for _, query := range own[visible-10 : visible+10] {
 				lone.Start(query, hitsWanted, -2)
 				s.Start(query, hitsWanted, -2)
@@ -202,7 +202,7 @@ func BenchmarkShortModels(b *testing.B) {
 
 func timeEngines(b *testing.B, rows originals, queries [][]float32) {
 	for i, name := range []string{"long", "nearest"} {
-		search := rows.open(b, shortProtocol-1+uint32(i))
+		search := rows.open(b, []func(embed.Space) Engine{LongEngine, EngineFor}[i])
 		for _, percent := range []int{3, 100} {
 			b.Run(fmt.Sprintf("%s/%d%%", name, percent), func(b *testing.B) {
 				visible := rows[:len(rows)*percent/100]
