@@ -165,18 +165,41 @@ func (s session) search(req *pb.SearchRequest, tokens ...string) *pb.SearchRespo
 		return first
 	}
 	settled := s.searchOnce(proto.CloneOf(req), first.GetSnapshot())
-	isGone := func(early *pb.Result) bool {
-		return !slices.ContainsFunc(settled.GetResults(), func(late *pb.Result) bool {
-			rescored := proto.CloneOf(late)
-			rescored.Score = early.GetScore()
-			return proto.Equal(early, rescored)
-		})
-	}
-	isFull := settled.GetNextPageToken() != "" // newcomers may have crowded a result out
-	if first.GetTotal() > settled.GetTotal() || !isFull && slices.ContainsFunc(first.GetResults(), isGone) {
+	isGone := func(early *pb.Result) bool { return s.isGone(req.GetUser(), early, settled) }
+	if slices.ContainsFunc(first.GetResults(), isGone) || countsMore(first, settled) {
 		return first
 	}
 	return settled
+}
+
+// isGone reports whether a later answer lacks a result. If that answer is full, newcomers may have crowded the result
+// out, so its document decides.
+func (s session) isGone(user string, early *pb.Result, later *pb.SearchResponse) bool {
+	isSameChunk := func(late *pb.Result) bool {
+		return late.GetDocumentId() == early.GetDocumentId() && late.GetChunk() == early.GetChunk()
+	}
+	if i := slices.IndexFunc(later.GetResults(), isSameChunk); i >= 0 {
+		late := proto.CloneOf(later.GetResults()[i])
+		late.Score, late.Snapshot = early.GetScore(), early.GetSnapshot()
+		return !proto.Equal(early, late)
+	}
+	return later.GetNextPageToken() == "" || !slices.ContainsFunc(s.get(user, early.GetDocumentId()).GetDocument().GetChunks(),
+		func(chunk *pb.Chunk) bool { return chunk.GetText() == early.GetText() })
+}
+
+// countsMore reports whether an answer's total, or its count of any facet's value, is above a later answer's.
+func countsMore(early, later *pb.SearchResponse) bool {
+	counts := map[[2]string]uint32{}
+	for _, facet := range later.GetFacets() {
+		for _, value := range facet.GetValues() {
+			counts[[2]string{facet.GetKey(), value.GetValue()}] = value.GetCount()
+		}
+	}
+	return early.GetTotal() > later.GetTotal() || slices.ContainsFunc(early.GetFacets(), func(facet *pb.Facet) bool {
+		return slices.ContainsFunc(facet.GetValues(), func(value *pb.FacetValue) bool {
+			return value.GetCount() > counts[[2]string{facet.GetKey(), value.GetValue()}]
+		})
+	})
 }
 
 // searchOnce is search for a test that counts readings. Without tokens it waits for nothing.
