@@ -1,5 +1,7 @@
 # Dropping the gates of earlier releases
 
+The refusal of writes until `finalize` has been withdrawn: see [the review](#the-review-no-operator-for-a-revocation).
+
 **Problem.** Release 0.3.1 spoke protocols 5 to 7, and kept every gate that a mixed cluster had ever needed: commands trimmed for
 0.3.0's replicas, two formats of `membership.json` and `revoked.json`, a gateway of 0.3.0 vouching for the archive's fence, two ways to score a long
 query, and two kinds of page token. One open bug was only about such a cluster. Yet data of every release must open, and a stopped cluster of 0.3.0 has stores at protocol 6.
@@ -22,8 +24,8 @@ These were decided by argument.
 **Cost.** After a stopped upgrade from 0.3.0, revocations are refused until `finalize`, which needs every node. A rolling upgrade from a 0.3.1 that was never finalized
 meets the same refusal at each new gateway. A gateway with an empty disk asks the store before each write, until it has heard from both stores.
 
-**Kept.** The state machines' tests of the protocol, for old logs. The seal's, since 0.2.0's data is at protocol 5 until its first hearing ends. The index can still write
-old postings and long sets, though no node does: the tests of reading them have no other source.
+**Kept.** The state machines' tests of the protocol, for old logs. The seal's, since 0.2.0's data is at protocol 5 until its first hearing ends. The index can still mark
+new postings as old, though no node does: the tests of reading them have no other source.
 
 ## The tests' old clusters
 
@@ -48,3 +50,28 @@ A cluster of 0.3.0 with three replicas of each store was also killed and started
 
 With both mended, a run with every fault got through the upgrade. It failed minutes later, for a cause that I did not find: just after a gateway had lost its disk, one `WhoSaw` listed five of
 its responses with snapshots that the checker didn't accept. In the one that I compared, only the signature differed. The secret had been rotated earlier.
+
+## The review: no operator for a revocation
+
+The refusal failed in the unsafe direction: a cluster went on serving a document, and would not take its revocation. Real stopped clusters were started with `picket up`.
+Those of 0.1.1, 0.1.2 and 0.2.0 took writes at once, since their stores rise at the end of their first hearing. That of 0.3.0 refused them.
+
+**The rule now.** A gateway that finds a store below the oldest protocol raises both to it. No promises are needed, since a node that lacks that protocol can't even connect.
+The three objections to a raise in the table above were right, and each has an answer in the order of its steps.
+
+| objection | answer |
+| --- | --- |
+| A restart may have no hearing | The gateway raises, by an ordinary logged write |
+| A load could move things before the earlier moves are noted | The permission store rises, the moves are noted, and only then the version store rises. A write that may move something waits for that, and a revocation only for the first step |
+| `mayKeepArchive` knows 0.3.0's archives only by their protocol | The gateway first reads the archive's head, and waits until its clearance is stored |
+
+A key that says "moves not yet noted" was the other way to survive a crash between the steps. The version store's protocol says the same, and no backup needs to know of it.
+Noting the moves in the raise's own command can't work, since an entry is applied under the protocol from before it.
+
+My first version raised a fenced cluster: the lookout lets a gateway answer once the stores hold the fence themselves. A closed cluster notes no moves, so one that opened again would have
+lacked them. It now rises when it opens. A standby rises while it is closed, so that it can follow, and its release notes the moves.
+
+On real data of 0.3.0, stopped or killed, with and without an archive, the first revocation took at most 0.1 s, and a staged document kept its end through the next move.
+An unfinalized 0.3.1 took a write at both gateways after each step of a rolling upgrade.
+
+**Left.** A node of a running 0.3.0 that is started once with this binary rewrites `revoked.json`, and 0.3.0 then refuses its directory. Saving the file later didn't help, since other paths save it too.

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 
 	"larkmoor.example/picket/internal/admin/upgrade"
@@ -9,10 +11,11 @@ import (
 	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/operator"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
-// raiseOldData returns once both stores have a protocol that this binary speaks. It is the agent's work, since no
-// store may rise behind a fence.
+// raiseOldData returns once both stores have a protocol that this binary speaks. It is the agent's work, since the
+// stores of a fenced cluster stay as they are.
 func (a *Agent) raiseOldData(ctx context.Context) {
 	if protocol.IsKnownAndSpoken() {
 		return
@@ -20,7 +23,7 @@ func (a *Agent) raiseOldData(ctx context.Context) {
 	s := operator.NewSession(a.Cluster, a.Keys, io.Discard)
 	defer s.Close()
 	for warned := false; ; {
-		err := upgrade.RaiseToOldest(ctx, s, a.awaitClearance)
+		err := upgrade.RaiseToOldest(ctx, s, func(ctx context.Context) error { return a.awaitClearance(ctx, s) })
 		if err == nil || !clock.Sleep(ctx, shipEvery) {
 			return
 		}
@@ -33,10 +36,13 @@ func (a *Agent) raiseOldData(ctx context.Context) {
 
 // awaitClearance returns once the gateway may answer, and the permission store knows of any archive. After the raise,
 // mayKeepArchive takes the lack of a clearance to mean that there is none.
-func (a *Agent) awaitClearance(ctx context.Context) error {
+func (a *Agent) awaitClearance(ctx context.Context, s *operator.Session) error {
 	for {
 		if err := a.MayAnswer(ctx); err != nil {
 			return err
+		}
+		if closed, err := readRecord(ctx, s, token.Permissions, keys.RestoringKey); err != nil || isShut(closed) {
+			return cmp.Or(err, errors.New(closed)) // should it open again, nothing else would note the earlier moves
 		}
 		if a.lookout.hasNoArchive() {
 			return nil

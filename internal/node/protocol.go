@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -41,7 +42,8 @@ func (p *process) followProtocol(ctx context.Context, record *protocol.Record) e
 				return protocol.Own.Check(reached[i])
 			}
 		}
-		if err := record.Adopt(min(reached[0], reached[1])); err != nil && !warned {
+		err := record.Adopt(min(reached[0], reached[1]))
+		if err != nil && !errors.Is(err, protocol.ErrUnspoken) && !warned { // a gateway will raise one that is too old
 			p.log.Warn("can't record the cluster's protocol, so keeping to the last", "error", err)
 			warned = true
 		}

@@ -34,7 +34,7 @@ func awaitProtocol(ctx context.Context, to token.Store, body any, ask protocolOf
 			return err
 		}
 		if time.Since(began) > raisePatience || !clock.Sleep(ctx, askRaiseEvery) {
-			return refusal.Unavailable(refusal.CatchingUp, "the data of an earlier release is still being upgraded: try again")
+			return refusal.Unavailable(refusal.CatchingUp, "the data of an earlier release has yet to be upgraded: try again, or see picket status")
 		}
 	}
 	return nil
