@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -39,6 +41,8 @@ type frozenStore struct {
 	byHolder     map[string][]string
 	lifted       map[string]bool
 	currentEpoch *int64
+	// ofOthers is exclusionsOfOthers, once a confined key's lift needs that.
+	ofOthers map[string][]string
 }
 
 func (s *frozenStore) epoch() int64 {
@@ -258,6 +262,9 @@ func (s *frozenStore) applyRemoval(r *picketv1.Relationship, source string) (cha
 	switch {
 	case !w.mayLift || !w.req.Lift && source != keys.ByHand:
 		w.fail(errNoRight(fmt.Sprintf("lifting a departure of %q, which only a person does,", r.Object)))
+	case isPrincipal(r.Subject) && w.confined && s.closesOthers(r):
+		w.fail(refusal.New(connect.CodePermissionDenied, refusal.NoRight,
+			"the departure from %.200q also closes ids that the confined key may not name: lift it with another key", r.Object))
 	case isPrincipal(r.Subject):
 		return s.lift(r), true
 	case w.confined && w.load(keys.FactKey(r.Object, keys.Departure, r.Subject)).present:
