@@ -31,3 +31,14 @@ And what an unconfined caller has linked to its ids: a parent with its viewers, 
 as promise 9 requires, and an error about that can name the other id.
 
 `TestAConfinedKeyLearnsNothingOfOtherIDs` sends every method of the API to two clusters that differ only outside the prefix.
+
+## What the review found
+
+- **A line of departures named the key's folder, and closed another's document.** `picket lift` has one line for a revocation, however many things have left its holder.
+  The gateway saw only the holder, so a key with `lift` opened a document that a person had moved out of its folder. A rule about names holds only while a request's
+  names are all that it changes. The store now refuses such a lift, in `confined_departures.go`. Lifting only the key's own part would need a second copy of the frozen rules.
+- **Fields came faster than `confine` learned of them:** seven in the ten minutes of one rebase. `fields_test.go` now fills each text of each request and answer with
+  another's id. A field that gets through fails the test until it is confined, or listed with its reason.
+- **Page tokens had a cipher of their own,** under "the oldest secret". A gateway that has yet to read the list of secrets has them in the other order, and a removed host
+  has that secret for good. They now use `token.Codec.Seal`, as a search's do.
+- Left as it is: `still_allowed` tells a key whether a user is in a group that it has granted to. Without it a revocation would seem to have worked.

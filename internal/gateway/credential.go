@@ -42,8 +42,7 @@ func (g *gateway) authorize(next connect.UnaryFunc) connect.UnaryFunc {
 			return nil, err
 		}
 		if who.Confinement != nil {
-			secrets := g.secrets.InUse()
-			return confine.Serve(ctx, req, next, secrets[len(secrets)-1]) // no rotation changes the oldest
+			return confine.Serve(ctx, req, next, g.Tokens)
 		}
 		return next(ctx, req)
 	}

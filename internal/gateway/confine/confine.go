@@ -2,7 +2,7 @@
 // A write that names another is refused (Check), and a read answers as if there were no other (Serve). The rule reads no
 // stored state, so nothing that happens while a request is under way can change what the request may do.
 //
-// A call that the package doesn't know is refused.
+// A call that the package doesn't know is refused, and a new field of one that it knows fails fields_test.go.
 package confine
 
 import (

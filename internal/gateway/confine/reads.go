@@ -9,13 +9,14 @@ import (
 	"connectrpc.com/connect"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/gateway/credential"
 	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // Serve runs a confined key's call, unless Check refuses it. Others' ids are taken out of a read before it runs, so that
-// neither its errors nor its time tell of them, and out of every answer. secret must be the same at all gateways.
-func Serve(ctx context.Context, req connect.AnyRequest, next connect.UnaryFunc, secret []byte) (connect.AnyResponse, error) {
+// neither its errors nor its time tell of them, and out of every answer.
+func Serve(ctx context.Context, req connect.AnyRequest, next connect.UnaryFunc, tokens token.Codec) (connect.AnyResponse, error) {
 	who := credential.Of(ctx)
 	if err := Check(who, req.Any()); err != nil {
 		return nil, err
@@ -42,9 +43,9 @@ func Serve(ctx context.Context, req connect.AnyRequest, next connect.UnaryFunc, 
 		if s.leavesNone(&asked.DocumentIds) {
 			return connect.NewResponse(&picketv1.ListDocumentsResponse{}), nil
 		}
-		resp, err = withSealedPages(secret, &asked.PageToken, run)
+		resp, err = withSealedPages(tokens, &asked.PageToken, run)
 	case *picketv1.ListPermissionsRequest:
-		if resp, err = withSealedPages(secret, &asked.PageToken, run); err == nil {
+		if resp, err = withSealedPages(tokens, &asked.PageToken, run); err == nil {
 			err = s.withholdDepartures(resp.Any().(*picketv1.ListPermissionsResponse))
 		}
 	default:
@@ -83,11 +84,9 @@ func (s scope) describeNone(req *picketv1.DescribeDocumentsRequest, run call) (c
 func (s scope) narrow(answer any) {
 	switch told := answer.(type) {
 	case *picketv1.ListDocumentsResponse:
-		told.Documents = keep(told.Documents, func(doc *picketv1.StoredDocument) bool { return s.has("doc:" + doc.Id) })
-		for _, doc := range told.Documents {
-			doc.LeadsTo = s.ownIDs(doc.LeadsTo)
-		}
+		told.Documents = s.ownDocuments(told.Documents)
 	case *picketv1.DescribeDocumentsResponse:
+		told.Documents = s.ownDocuments(told.Documents)
 		slices.SortFunc(told.Documents, func(a, b *picketv1.StoredDocument) int { return strings.Compare(a.Id, b.Id) })
 		told.OtherDocuments = s.ownIDs(told.OtherDocuments)
 		told.Moves = keep(told.Moves, func(move *picketv1.Move) bool { return s.has("doc:"+move.From) || s.has("doc:"+move.To) })
@@ -100,6 +99,14 @@ func (s scope) narrow(answer any) {
 	case *picketv1.ListChangesResponse:
 		told.Changes = keep(told.Changes, func(c *picketv1.RecordedChange) bool { return s.has(c.Object) })
 	}
+}
+
+func (s scope) ownDocuments(all []*picketv1.StoredDocument) []*picketv1.StoredDocument {
+	own := keep(all, func(doc *picketv1.StoredDocument) bool { return s.has("doc:" + doc.Id) })
+	for _, doc := range own {
+		doc.LeadsTo = s.ownIDs(doc.LeadsTo)
+	}
+	return own
 }
 
 // hasRow includes the members of the temporary walls of the key's own loads. sources are joined by commas.
