@@ -37,3 +37,10 @@ All nodes had one disk. No run had a failure or a violation.
 I had expected a millisecond more. The latency is within the noise: two pairs got faster, and the worst got 0.3 ms slower at the median and 1.3 ms at p99. The CPU rose by a fifth in two
 pairs of three, which two more calls and syncs for nearly every search would explain. At higher rates more entries share them. On one machine a round trip is free:
 between zones, each search pays one, less the local sync. That has not been measured.
+
+**A keeper that returns late** (from the review). With two keepers, one often has more than the other. If that one was silent when the chain was ended, its return ended the chain again,
+and dated the loss then: a gap of seconds became one of hours. `Chain.Recover` keeps the first verdict and time, unless the entries prove that the disk went back, or are later than that time.
+
+**The signatures that differed.** A chaos run listed five responses with another signature than their clients had got. Decoding both under each of the four secrets settled it: the listed one
+was the oldest secret's. Its gateway had started 1 ms before the call, and read the list of secrets 56 ms into it. So the cause is any start after a rotation, and not the lost disk, as was first guessed.
+The gateway that answers now signs every showing itself.

@@ -1,10 +1,6 @@
 package trail
 
-import (
-	"context"
-
-	"larkmoor.example/picket/internal/schema/wire"
-)
+import "larkmoor.example/picket/internal/schema/wire"
 
 // An entry is sent to other nodes while the gateway's disk syncs it. So after a power loss a copy may be further on than
 // that disk, which then has lost no response. Each entry therefore says how far the disk was when it was made.
@@ -25,13 +21,4 @@ func syncedIn(data []byte) uint64 {
 		last = f
 	}
 	return last.synced()
-}
-
-// Outgrown reports whether the gateway's disk is known to have had more than the chain's anchor.
-func (c *Chain) Outgrown(ctx context.Context, from Source) (bool, error) {
-	if len(c.Segments) == 0 {
-		return false, nil
-	}
-	data, err := from.Read(ctx, c.Segments[len(c.Segments)-1])
-	return syncedIn(data) > c.Latest.GetNumber(), err
 }

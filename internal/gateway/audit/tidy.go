@@ -210,48 +210,23 @@ func (p *pass) end(ctx context.Context, c *trail.Chain) error {
 	if c.Ended() && (len(c.Segments) == 0 || p.unchanged(c.Segments[len(c.Segments)-1])) {
 		return nil
 	}
-	intact, err := c.Intact(ctx, p.survey)
-	if err != nil {
+	next, err := c.Recover(ctx, p.survey, p.anchors.Position.Point.Revision, p.Clock.Now().UnixMicro())
+	if next == nil {
 		return err
 	}
-	head, err := c.Reach(ctx, p.survey)
-	if err != nil {
-		return err
-	}
-	if head.Number == c.Latest.GetNumber() && (c.Ended() || c.Latest == nil) {
-		return nil
-	}
-	next := head.Anchor(p.anchors.Position.Point.Revision, wire.Anchor_END_RECOVERED)
-	next.Began, next.RecoveredAt = c.Latest.GetBegan(), p.Clock.Now().UnixMicro()
-	if finished, err := c.Finished(ctx, p.survey, head); err != nil {
-		return err
-	} else if finished && intact {
-		next.End, next.RecoveredAt = wire.Anchor_END_CLOSED, 0
-	}
-	if c.Ended() { // a node that was silent has entries past the end, which may only have missed the gateway's disk
-		outgrown, err := c.Outgrown(ctx, p.survey)
-		if err != nil {
+	if next.LostAt == 0 {
+		if err := p.keeper.Dir(c.Gateway).Sync(c.Segments[len(c.Segments)-1]); err != nil {
 			return err
 		}
-		intact = intact && !outgrown && c.Latest.End == wire.Anchor_END_RECOVERED
-		next.RecoveredAt = c.Latest.RecoveredAt
-	}
-	if !intact {
-		next.End, next.LostAt = wire.Anchor_END_LOST, p.Clock.Now().UnixMicro()
-	} else if err := p.keeper.Dir(c.Gateway).Sync(c.Segments[len(c.Segments)-1]); err != nil {
-		return err
 	}
 	expected := c.Latest
 	if expected == nil {
 		expected = &wire.Anchor{} // which stands for no record
 	}
-	if c.Latest == nil || c.Latest.End == wire.Anchor_END_UNANCHORED {
-		next.End = wire.Anchor_END_UNANCHORED
-	}
 	if err := p.writeAnchor(ctx, c.Gateway, c.ID, expected, next); err != nil {
 		return err
 	}
-	if next.LostAt != 0 {
+	if next.LostAt != c.Latest.GetLostAt() {
 		p.Log.Error("the end of a chain of the audit trail may have been lost with its disk",
 			"gateway", c.Gateway, "window", trail.Window(max(next.Newest, next.Began), next.LostAt))
 	}

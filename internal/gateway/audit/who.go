@@ -219,7 +219,7 @@ func (s *Service) askWhoSaw(
 	return resp
 }
 
-// signAgain gives another gateway's snapshots this one's signature. One that has just started may not know of a rotation yet.
+// signAgain gives another gateway's snapshots this one's signature. One that has just started signs with the oldest secret.
 func (s *Service) signAgain(showings []*picketv1.Showing) {
 	for _, showing := range showings {
 		if snapshot, err := s.Tokens.Decode(showing.Snapshot); err == nil {

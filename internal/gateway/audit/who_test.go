@@ -10,7 +10,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 )
 
-// A gateway has come back with an empty disk, and still signs with its bundle's secret when another asks for its trail.
+// A gateway has just started, and still signs with the oldest secret when another asks for its trail.
 func TestAShowingsSnapshotIsSpeltAsItsClientGotIt(t *testing.T) {
 	old, rotated := cluster.NewGatewaySecret(), cluster.NewGatewaySecret()
 	s, snapshot := &Service{Config: Config{Tokens: token.NewCodec(rotated, old)}}, token.Token{}
