@@ -40,3 +40,7 @@ The deposit has the newest admin key's hash, and not the one in the gateway's bu
 It is an attack from inside a node's host, which can already grant anything, so the manual names it.
 
 I rolled a cluster of 0.3.1 with bundles, a spare and a balancer's name to this build by hand, repaired a gateway onto the old spare, and followed the warnings until none was left.
+
+**What the secret is worth** (from the review). The manual said that it reads nothing. But the archive's key and credentials are sealed under it, in a record that every node can read, so a lost
+gateway's disk opens the archive until the bucket's credentials change. That was so in 0.3.1 too, and the deposit extends it to the permission replicas' hosts. No bundle can avoid it while gateways
+write the archive, so the manual gives the remedy. `picket chaos` tries each replaced host's files as credentials.

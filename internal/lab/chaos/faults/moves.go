@@ -64,7 +64,7 @@ func (t *turn) move(n *node) plan {
 		t.hold(t.between(2*time.Second, 5*time.Second))
 		each(former, oneOf(t.r, (*node).resume, (*node).resume, (*node).reboot))
 		t.tempt(stale[0], n)
-		each(former, t.endFormer)
+		each(former, t.endReplaced)
 	}}
 }
 

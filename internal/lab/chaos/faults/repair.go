@@ -166,7 +166,7 @@ func (t *turn) repair(n *node) plan {
 		former := slices.DeleteFunc(t.formerNodes(), func(old *node) bool { return old.Name != n.Name })
 		each(former, oneOf(t.r, (*node).resume, (*node).reboot))
 		t.hold(t.between(2*time.Second, 4*time.Second))
-		each(former, t.endFormer)
+		each(former, t.endReplaced)
 		// Its first links go by the spare's name, or past the proxies, so no later partition of the node would cut them.
 		n.reboot()
 	}}

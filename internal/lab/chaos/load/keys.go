@@ -164,6 +164,13 @@ func (l *Load) RotateAdminKey(rotate func() (secret string, err error)) (err err
 // TryOldAdminKey makes every kind of call at every gateway with the admin key that was last replaced.
 func (l *Load) TryOldAdminKey() { l.useAtEachGateway(l.keys.oldAdmin.Load(), 1) }
 
+// TryStrayKey makes calls at every gateway with a secret that must not work, as if it had just been revoked.
+func (l *Load) TryStrayKey(description, secret string) {
+	k := adminKey(secret)
+	k.Name = description + " " + crand.Text()[:4]
+	l.retire(k, func() bool { return true })
+}
+
 func (l *Load) useEverywhere(k *key) { l.useAtEachGateway(k, 3) }
 
 // useAtEachGateway makes one in so many of the kinds of call.
