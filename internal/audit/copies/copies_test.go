@@ -71,6 +71,8 @@ func (dead) Write(context.Context, *wire.WriteTrailRequest) (*wire.WriteTrailRes
 	return nil, errDead
 }
 
+func (dead) Prune(context.Context, *wire.PruneTrailRequest) (*wire.Empty, error) { return nil, errDead }
+
 func (w *world) dir(node string) trail.Dir { return w.keepers[node].Dir(gateway) }
 
 func (w *world) append(entries int) {
