@@ -251,3 +251,28 @@ func TestAConfinedKeysLoadRestrictsWhileTheVersionStoreIsDown(t *testing.T) {
 		})
 	}
 }
+
+// A person's export has the departure of another's document. It is handed to the feed, with a wall added.
+func TestWhatClosesAppliesBesideADepartureThatAKeyMayNotWrite(t *testing.T) {
+	withConfinedKey(t, func(t *testing.T, c *rig.Cluster, admin session, key string) {
+		admin.permit("doc:marine/hull parent folder:marine", "folder:marine viewer user:bo", "doc:memo parent folder:board",
+			"folder:board viewer user:bo", "folder:open viewer user:bo", "folder:marine viewer user:di")
+		admin.put(doc("marine/hull", "rust"))
+		admin.permit("-folder:board viewer user:bo")
+		move := changes("doc:memo parent folder:open")
+		move.KeepWalls = true
+		require.NoError(t, errorOf(admin.WritePermissions(admin.ctx(), move)))
+		rows := slices.DeleteFunc(strings.Split(mustRun(t, "export", "--dir", c.Dir), "\n"), func(row string) bool {
+			return !strings.HasPrefix(row, "object,") && !strings.Contains(row, ",departure") && !strings.Contains(row, "marine")
+		})
+		f := marineFeed{t, c, key, t.TempDir()}
+		for user, load := range map[string]string{"ana": "sync", "bo": "import --cache=cache"} {
+			rows = append(rows, "doc:marine/hull,blocked,user:"+user)
+			f.write("acl.csv", append(slices.Clone(rows), "folder:marine,viewer,user:lee")...)
+			require.Contains(t, f.run(false, load+" acl.csv"), "doc:memo")
+			require.Nil(t, admin.get(user, "marine/hull"), load)
+			require.Nil(t, admin.get("lee", "marine/hull"), load)
+		}
+		require.NotNil(t, admin.get("di", "marine/hull"))
+	})
+}

@@ -39,6 +39,7 @@ as promise 9 requires, and an error about that can name the other id.
   names are all that it changes. The store now refuses such a lift, in `confined_departures.go`. Lifting only the key's own part would need a second copy of the frozen rules.
 - **Fields came faster than `confine` learned of them:** seven in the ten minutes of one rebase. `fields_test.go` now fills each text of each request and answer with
   another's id. A field that gets through fails the test until it is confined, or listed with its reason.
+- **An export with another's departure stopped a confined load before its walls.** Such a row now counts as a bad one, so the rest still closes.
 - **Page tokens had a cipher of their own,** under "the oldest secret". A gateway that has yet to read the list of secrets has them in the other order, and a removed host
   has that secret for good. They now use `token.Codec.Seal`, as a search's do.
 - Left as it is: `still_allowed` tells a key whether a user is in a group that it has granted to. Without it a revocation would seem to have worked.

@@ -126,6 +126,36 @@ func (s *session) writeAllowed(ctx context.Context, diff *rules.Diff, units [][]
 	return nil
 }
 
+// foreignDepartures returns a problem for each departure of the files that the key may not write. Those count as bad rows.
+func (c *confinement) foreignDepartures(files *rules.Set) (problems []string) {
+	note := func(object string) {
+		if c.isOutside(object) {
+			problems = append(problems, fmt.Sprintf("the key is confined, and may not write the departure of %.200q", object))
+		}
+	}
+	for _, batch := range files.Departures() {
+		for _, taken := range batch.Taken {
+			note(taken.Object)
+		}
+		for _, leaver := range batch.Leavers {
+			note(leaver.Group)
+		}
+	}
+	return problems
+}
+
+// ownDepartures returns the batches of the files' departures, without foreignDepartures.
+func (c *confinement) ownDepartures(files *rules.Set) []*picketv1.Departures {
+	batches := files.Departures()
+	if c.confinedTo == nil {
+		return batches
+	}
+	for _, batch := range batches {
+		batch.Taken = slices.DeleteFunc(batch.Taken, func(taken *picketv1.Departures_Taken) bool { return c.isOutside(taken.Object) })
+	}
+	return slices.DeleteFunc(batches, func(batch *picketv1.Departures) bool { return len(batch.Taken) == 0 })
+}
+
 // skipForeignLines leaves out a feed's documents and deletions with ids that the key may not name.
 func (l *loader) skipForeignLines() {
 	l.foreign = map[string]bool{}

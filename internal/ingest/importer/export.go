@@ -62,7 +62,7 @@ func (s *session) readDepartures(ctx context.Context, current *rules.State) (pag
 
 // giveDepartures writes those of some files. They only close, so they come first.
 func (s *session) giveDepartures(ctx context.Context, files *rules.Set) error {
-	for _, batch := range files.Departures() {
+	for _, batch := range s.ownDepartures(files) {
 		req := &picketv1.WritePermissionsRequest{RequestId: rand.Text(), Source: s.sourceName(), Departures: batch}
 		_, err := patiently(ctx, s.cluster.WritePermissions, req)
 		if s.noteWrite(err); err != nil {

@@ -25,7 +25,7 @@ func (l *loader) planRows(
 	if err := l.giveDepartures(ctx, files); err != nil {
 		return plan, err
 	}
-	if len(files.Malformed()) > 0 || files.CheckFolders(&rules.Set{}) != nil {
+	if len(files.Malformed())+len(l.foreignDepartures(files)) > 0 || files.CheckFolders(&rules.Set{}) != nil {
 		return plan, l.restrictBesideBadRows(ctx, files)
 	}
 	wanted, warnings, err := l.withoutCutRows(ctx, files, nil)
@@ -96,7 +96,7 @@ func (l *loader) restrictBesideBadRows(ctx context.Context, files *rules.Set) er
 		return err
 	}
 	diff, malformed, err := l.compareRows(current, wanted, rules.Keep)
-	badRows := cmp.Or(errMalformed(malformed), files.CheckFolders(&rules.Set{}))
+	badRows := cmp.Or(errMalformed(append(malformed, l.foreignDepartures(files)...)), files.CheckFolders(&rules.Set{}))
 	if err != nil || len(diff.Restrictions()) == 0 {
 		if len(l.input.ids) == 0 {
 			return badRows

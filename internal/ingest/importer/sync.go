@@ -96,6 +96,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	if err != nil {
 		return nil, err
 	}
+	malformed = append(malformed, s.foreignDepartures(files)...)
 	now, own, load := time.Now(), current.From(s.sourceName()), files.Load(note, s.asOf, rules.Drop)
 	load.Complete = options.Complete
 	note = note.UpgradedBySync(len(own) > 0, now)
