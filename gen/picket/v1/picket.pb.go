@@ -697,7 +697,10 @@ type CopyRestrictions struct {
 	EndsAt  int64 `protobuf:"varint,121,opt,name=ends_at,json=endsAt,proto3" json:"ends_at,omitempty"`
 	// The old id is in service after that move, so what closes it later stays there. In a copy of an id to itself, it says
 	// so of all the id's moves up to ends_at.
-	Stays         bool `protobuf:"varint,122,opt,name=stays,proto3" json:"stays,omitempty"`
+	Stays bool `protobuf:"varint,122,opt,name=stays,proto3" json:"stays,omitempty"`
+	// Stands for stays until the line that keeps the old id is stored. What closes that id still follows the move, but for
+	// the parent that this source gives it.
+	WillStay      bool `protobuf:"varint,123,opt,name=will_stay,json=willStay,proto3" json:"will_stay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -882,6 +885,13 @@ func (x *CopyRestrictions) GetEndsAt() int64 {
 func (x *CopyRestrictions) GetStays() bool {
 	if x != nil {
 		return x.Stays
+	}
+	return false
+}
+
+func (x *CopyRestrictions) GetWillStay() bool {
+	if x != nil {
+		return x.WillStay
 	}
 	return false
 }
@@ -4348,7 +4358,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x11copy_restrictions\x18\x06 \x01(\v2\x1b.picket.v1.CopyRestrictionsH\x00R\x10copyRestrictions\x12\x16\n" +
 	"\x06source\x18\a \x01(\tR\x06source\x12\x18\n" +
 	"\amissing\x18\b \x01(\bR\amissingB\b\n" +
-	"\x06change\"\xf3\x04\n" +
+	"\x06change\"\x90\x05\n" +
 	"\x10CopyRestrictions\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -4372,7 +4382,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x04late\x18* \x01(\bR\x04late\x12\x19\n" +
 	"\bmoved_at\x18x \x01(\x03R\amovedAt\x12\x17\n" +
 	"\aends_at\x18y \x01(\x03R\x06endsAt\x12\x14\n" +
-	"\x05stays\x18z \x01(\bR\x05stays\"\xd4\x02\n" +
+	"\x05stays\x18z \x01(\bR\x05stays\x12\x1b\n" +
+	"\twill_stay\x18{ \x01(\bR\bwillStay\"\xd4\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +

@@ -578,6 +578,18 @@ func (m *CopyRestrictions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WillStay {
+		i--
+		if m.WillStay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Stays {
 		i--
 		if m.Stays {
@@ -4454,6 +4466,9 @@ func (m *CopyRestrictions) SizeVT() (n int) {
 	if m.Stays {
 		n += 3
 	}
+	if m.WillStay {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7563,6 +7578,26 @@ func (m *CopyRestrictions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stays = bool(v != 0)
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WillStay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WillStay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,6 +23,19 @@ func (svc *Service) carryRestrictions(ctx context.Context, put *write, req *pick
 	return err
 }
 
+// noteStays follows a put, and tells the permission store of the ids that it keeps in service after their moves.
+func (svc *Service) noteStays(ctx context.Context, req *picketv1.PutDocumentsRequest, plan *loading.Plan) error {
+	writes, err := svc.Loading().Stays(ctx, plan)
+	if err == nil {
+		_, err = svc.copyRestrictions(ctx, cmp.Or(req.GetLoad().GetSource(), keys.DefaultSource), writes)
+	}
+	if err == nil || len(plan.Copies()) == 0 { // a line that is only repeated doesn't depend on that store
+		return nil
+	}
+	return refusal.Unavailable(refusal.CatchingUp, "the documents are stored, but the permission store has yet to learn "+
+		"which ids stay in service: send the request again (%s)", refusal.Message(err))
+}
+
 // copyRestrictions returns the token of the last of some writes, if there is one.
 func (svc *Service) copyRestrictions(ctx context.Context, source string, writes [][]*picketv1.PermissionChange) (last string, _ error) {
 	send := func(changes []*picketv1.PermissionChange) error {

@@ -117,6 +117,9 @@ func (svc *Service) tryPut(
 	if err := svc.storeLostAgain(ctx, req.Documents, result.Versions); err != nil {
 		return nil, err
 	}
+	if err := svc.noteStays(ctx, req, plan); err != nil {
+		return nil, err
+	}
 	return plan.Response(saved, result)
 }
 

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -104,6 +105,20 @@ func (l *loader) endOldIDs(ctx context.Context) error {
 		if l.noteWrite(err); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// noteStays follows the documents. A key that may not write it has had no new move loaded, and may repeat the lines of old ones.
+func (l *loader) noteStays(ctx context.Context) error {
+	copies, err := l.feed.Stays(func(req *picketv1.DescribeDocumentsRequest) (*picketv1.DescribeDocumentsResponse, error) {
+		return patiently(ctx, l.cluster.DescribeDocuments, req)
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := l.copyRestrictions(ctx, copies); connect.CodeOf(err) != connect.CodePermissionDenied {
+		return err
 	}
 	return nil
 }

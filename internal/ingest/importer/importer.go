@@ -192,6 +192,9 @@ func (l *loader) load(ctx context.Context) error {
 	if err := l.finishMoves(ctx); err != nil {
 		return err
 	}
+	if err := l.noteStays(ctx); err != nil {
+		return err
+	}
 	if l.unmovable != nil {
 		l.lateCuts = nil
 	}

@@ -2,6 +2,7 @@
 package loadingtest
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -130,7 +131,7 @@ func (s *Store) PutDocuments(
 		if err != nil {
 			return nil, err
 		}
-		if err := s.carry(ctx, plan); err != nil {
+		if err := s.carry(ctx, plan.Copies()); err != nil {
 			return nil, err
 		}
 		s.stage(plan.Command, req.GetDocuments())
@@ -144,6 +145,10 @@ func (s *Store) PutDocuments(
 		}
 		saved, result, err := s.commitAs(command, plan.Command)
 		if err == nil {
+			stays, err := s.Stays(ctx, plan)
+			if err = cmp.Or(err, s.carry(ctx, stays)); err != nil {
+				return nil, err
+			}
 			return plan.Response(saved, result)
 		}
 		if refusal.ReasonOf(err) != versions.Replan {
@@ -152,12 +157,11 @@ func (s *Store) PutDocuments(
 	}
 }
 
-func (s *Store) carry(ctx context.Context, plan *loading.Plan) error {
+func (s *Store) carry(ctx context.Context, writes [][]*picketv1.PermissionChange) error {
 	if s.Carry == nil {
 		return nil
 	}
 	var err error
-	writes := plan.Copies()
 	for i := 0; i < len(writes) && err == nil; i++ {
 		_, err = s.Carry(ctx, &picketv1.WritePermissionsRequest{Changes: writes[i], Source: keys.DefaultSource, AllowUnknown: true, KeepPins: true})
 	}

@@ -15,6 +15,8 @@ type Renumbering struct {
 	At, EndsAt int64
 	// Stays says that the old id is in service after the move, as the rest of a split is.
 	Stays bool
+	// WillStay stands for Stays if the load has yet to store the line that keeps the id. See [Load.Stays].
+	WillStay bool
 	// IsHost says that the new id has had a document, and so may have rows that were written for other text.
 	IsHost bool
 	// IsSole says that the document had the old id last, and is made of no other.
@@ -45,7 +47,7 @@ type Setting struct {
 func (l *Load) Renumberings(setting Setting) (found []Renumbering) {
 	for _, id := range slices.Sorted(maps.Keys(l.lines)) {
 		if before, after := l.StandingOf(id), l.standingAfter(id); before.HasEnded() && !after.HasEnded() && l.records[id].GetLeftAt() != 0 {
-			found = append(found, Renumbering{From: id, To: id, At: after.LineAt, EndsAt: after.LineAt, Stays: true})
+			found = append(found, Renumbering{From: id, To: id, At: after.LineAt, EndsAt: after.LineAt, WillStay: true})
 		}
 	}
 	for _, m := range l.inOrder() {
@@ -71,6 +73,31 @@ func (l *Load) Renumberings(setting Setting) (found []Renumbering) {
 	return found
 }
 
+// A Describer calls DescribeDocuments.
+type Describer func(*picketv1.DescribeDocumentsRequest) (*picketv1.DescribeDocumentsResponse, error)
+
+// Stays returns what the permission store must learn once the load's lines are stored: which ids that text has left are
+// in service. That stops closings from following their moves, so it comes last, and from the stored records.
+// A repeat of the load says it again, since the first may have ended before this.
+func (l *Load) Stays(describe Describer) (copies []*picketv1.CopyRestrictions, _ error) {
+	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(l.lines)), func(id string) bool {
+		after := l.standingAfter(id)
+		return l.lines[id].At == Undated || after.LeftAt == 0 || after.HasEnded()
+	})
+	for some := range slices.Chunk(ids, describedAtOnce) {
+		resp, err := describe(&picketv1.DescribeDocumentsRequest{DocumentIds: some})
+		if err != nil {
+			return nil, err
+		}
+		for _, doc := range resp.GetDocuments() {
+			if s := StandingIn(doc); s.LeftAt != 0 && !s.HasEnded() {
+				copies = append(copies, Renumbering{From: doc.GetId(), To: doc.GetId(), At: s.LineAt, EndsAt: s.LineAt, Stays: true}.Copy(false))
+			}
+		}
+	}
+	return copies, nil
+}
+
 // standingAfter leaves source_version out, which never serves an id that has ended.
 func (l *Load) standingAfter(id string) Standing {
 	if _, ok := l.lines[id]; !ok {
@@ -87,11 +114,12 @@ func (l *Load) hasHadText(id string) bool {
 func (l *Load) renumbering(m *picketv1.Move, to string, at int64, setting Setting) Renumbering {
 	_, isInLoad := l.lines[m.From]
 	r := Renumbering{
-		From: m.From, To: to, At: at, EndsAt: m.EndsAt, Stays: l.standingAfter(m.From).Outlasts(m.EndsAt),
+		From: m.From, To: to, At: at, EndsAt: m.EndsAt, Stays: l.stored(m.From).Outlasts(m.EndsAt),
 		IsHost: l.hasHadText(to), BringsText: l.hasHadText(m.From),
 		IsAgain: slices.ContainsFunc(l.from[to], func(back *picketv1.Move) bool { return back.To == m.From }) ||
 			slices.ContainsFunc(l.from[m.From], func(other *picketv1.Move) bool { return other != m && other.To == to }),
 	}
+	r.WillStay = !r.Stays && l.standingAfter(m.From).Outlasts(m.EndsAt)
 	// A document that returns to its id with rows has no other text's readers there.
 	if l.isBack(m.From, to) && setting.Placed[to] {
 		r.IsHost = false
@@ -159,13 +187,14 @@ func (l *Load) unnamed(m *picketv1.Move) (found []Renumbering) {
 
 // Copy says what the permission store must learn. placed says that the load's rows are written.
 func (r Renumbering) Copy(placed bool) *picketv1.CopyRestrictions {
-	c := &picketv1.CopyRestrictions{From: "doc:" + r.From, To: "doc:" + r.To, KeepsLinks: true, MovedAt: r.At, EndsAt: r.EndsAt, Stays: r.Stays}
+	c := &picketv1.CopyRestrictions{From: "doc:" + r.From, To: "doc:" + r.To, KeepsLinks: true, MovedAt: r.At, EndsAt: r.EndsAt}
+	c.Stays, c.WillStay = r.Stays, r.WillStay
 	if r.From == r.To {
 		return c
 	}
 	c.Placed, c.Vacated, c.Declared = placed || r.IsHost, !r.IsUnnamed, !r.IsUnnamed
 	// The rows of an old id that stays are for the rest, so the part doesn't follow it to another folder.
-	c.Guessed = !r.IsSole || r.IsHost || r.Stays && placed
+	c.Guessed = !r.IsSole || r.IsHost || (r.Stays || r.WillStay) && placed
 	c.Named = r.IsHost && r.BringsText && (r.IsAgain || !r.AwaitsRefiling)
 	c.Anew = r.IsHost && r.BringsText && r.IsAgain && !placed // the grants that come in between are for the new text
 	return c

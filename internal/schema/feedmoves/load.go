@@ -151,9 +151,7 @@ func (l *Load) Judge(id string, isNewer bool) (Verdict, Standing) {
 const describedAtOnce = 1000
 
 // Describe returns the records of some documents and of all that those have moved to, and the moves from them.
-func Describe(
-	ids map[string]bool, describe func(*picketv1.DescribeDocumentsRequest) (*picketv1.DescribeDocumentsResponse, error),
-) (records map[string]*picketv1.StoredDocument, stored []*picketv1.Move, _ error) {
+func Describe(ids map[string]bool, describe Describer) (records map[string]*picketv1.StoredDocument, stored []*picketv1.Move, _ error) {
 	records = map[string]*picketv1.StoredDocument{}
 	asked, wanted := maps.Clone(ids), slices.Sorted(maps.Keys(ids))
 	ask := func(more ...string) {

@@ -240,7 +240,7 @@ func UnderProtocol(req *picketv1.WritePermissionsRequest, protocol uint32) error
 	}
 	isFeedsMove := func(change *picketv1.PermissionChange) bool {
 		c := change.GetCopyRestrictions()
-		return c.GetMovedAt() != 0 || c.GetEndsAt() != 0 || c.GetStays()
+		return c.GetMovedAt() != 0 || c.GetEndsAt() != 0 || c.GetStays() || c.GetWillStay()
 	}
 	if protocol < wire.RulesProtocol && slices.ContainsFunc(req.GetChanges(), isFeedsMove) {
 		return feedmoves.UnfinalizedError()

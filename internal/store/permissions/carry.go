@@ -37,11 +37,11 @@ func (w *writer) copyRestrictions(c *picketv1.CopyRestrictions, source string) (
 	case c.Guessed && isGroup(c.From):
 		return w.carryRevokedMembers(c.From, c.To, source)
 	default:
-		if c.From == c.To && !c.Guessed && !isPrincipal(c.To) {
+		if c.From == c.To && !c.Guessed && !c.Stays && !isPrincipal(c.To) {
 			w.freeIfBack(c.To, source)
 		}
 		heard = w.hearingOf(c)
-		w.relink(c)
+		w.relink(c, source)
 	}
 	if c.From == c.To {
 		w.mark(c.To)

@@ -278,7 +278,7 @@ func (w *writer) cutLinks(from string) {
 func linksKey(name string) []byte { return indexKey(forwardPrefix, name, "") }
 
 // relink records what a copy says about where things are.
-func (w *writer) relink(c *picketv1.CopyRestrictions) {
+func (w *writer) relink(c *picketv1.CopyRestrictions, source string) {
 	w.makeDepartures()
 	if !isDocument(c.To) {
 		w.revoked.limits = nil
@@ -287,7 +287,7 @@ func (w *writer) relink(c *picketv1.CopyRestrictions) {
 		w.tx.Opens(linksKey(c.To), c.To)
 	}
 	w.noteLineOfOldID(c)
-	w.noteTimes(c)
+	w.noteTimes(c, source)
 	kind := w.kindOf(c)
 	to := place{c.To, kind, questionOf(c), c.Provisional || (c.Strict || c.EndsAt != 0) && kind != exactLink}
 	if kind == mergedLink && !c.Provisional && w.hearingOf(c) != repeated { // it is no longer just the file that its earlier ids had

@@ -5,7 +5,6 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
-	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A feed may move text to an id that is in service: it merges two documents, or gives a number to another. That id's
@@ -50,6 +49,9 @@ func (w *writer) findArrivals() (arrivals []arrival) {
 				a.placers = placers
 			}
 		}
+		if c.EndsAt != 0 && w.hasOnlyDroppedGrants(c.From) {
+			a.readers, _ = w.lastReaders(c.From)
+		}
 		arrivals = append(arrivals, a)
 	}
 	return arrivals
@@ -59,31 +61,12 @@ func (w *writer) isArrival(c *picketv1.CopyRestrictions) bool {
 	if !c.GetPlaced() || c.Provisional || c.From == c.To || !c.Anew && (!c.Named || w.isNamedMove(c.From, c.To)) {
 		return false
 	}
+	if c.EndsAt != 0 && w.hasOnlyDroppedGrants(c.From) {
+		_, mustCompare := w.lastReaders(c.From)
+		return mustCompare
+	}
 	isSure := c.Named || !c.Guessed
 	return !isSure || !w.hasLostItsRows(c.From)
-}
-
-// droppedPrefix and a document say that a feed has dropped one of its grants. The digit is the format's version.
-const droppedPrefix = "Dropped1/"
-
-// noteDropped follows an edit to a slot.
-func (w *writer) noteDropped(before, after *slot, e edit) {
-	if w.tx.Protocol() >= wire.RulesProtocol && e.missing && isDocument(after.fact.Name()) && !after.fact.Restricts() && before.grants() && !after.present {
-		w.set(indexKey(droppedPrefix, after.fact.Name(), ""), nil)
-	}
-}
-
-// hasLostItsRows reports whether a document has had rows, and has none left. Its feed has gone over to the new id
-// then, so that one's rows are already for its text. Walls and levels may remain if it is known to have had a grant.
-func (w *writer) hasLostItsRows(name string) bool {
-	if !w.has(keys.Seen.Key(name)) {
-		return false
-	}
-	own := w.restrictionsOf(name).own
-	if len(own) > 0 && w.tx.Protocol() >= wire.RulesProtocol && w.has(indexKey(droppedPrefix, name, "")) {
-		own = slices.DeleteFunc(own, func(s *slot) bool { return s.fact.Restricts() })
-	}
-	return len(own) == 0
 }
 
 // closeArrival comes after all of a request's changes, so that none of them carries away what it closes.

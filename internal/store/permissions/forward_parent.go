@@ -367,7 +367,7 @@ func (w *writer) forwardParent(change *picketv1.PermissionChange, before, after 
 	if e.missing && before.has(e.source) && !after.present {
 		w.holdForOldID(after, e.source)
 	}
-	for _, to := range w.reach(after.fact.Name())[1:] {
+	for _, to := range w.reachFor(e.source, after.fact.Name())[1:] {
 		if w.vouchFor(to.name); to.takesProvisionally(e) {
 			changed = w.forwardParentProvisionally(before, after, e, to) || changed
 		} else {
@@ -411,7 +411,7 @@ func (w *writer) holdForOldID(s *slot, feed string) {
 		return
 	}
 	for _, earlier := range w.linksInto(s.fact.Name()) {
-		if t, _ := w.timesOf(earlier.name, s.fact.Name()); t.isPast { // the row is another document's
+		if t, _ := w.timesOf(earlier.name, s.fact.Name()); t.isPastFor(feed) { // the row is another document's
 			continue
 		}
 		old := w.load(keys.FactKey(earlier.name, keys.Parent, ""))
@@ -462,7 +462,7 @@ func (w *writer) closeAsIfIn(to place, e edit, old *slot, moved bool) (changed b
 	after := before.clone()
 	follows := w.followsOldID(before, old.target, e.source) && (e.wallsOnly || !bytes.Equal(before.target, e.target))
 	// A feed that has dropped the new id's rows, and files the old one again, has taken its document back.
-	isBack := !e.byHand() && !old.present && w.isFeedsOldID(old.fact.Name()) && w.hasLostItsRows(to.name)
+	isBack := !e.byHand() && !old.present && w.isFeedsOldID(old.fact.Name()) && (w.hasLostItsRows(to.name) || w.hasOnlyDroppedGrants(to.name))
 	if moved && follows && !isBack && (to.link != mergedLink || w.exposes(before, old.fact.Name(), e.target)) {
 		placers := []string{e.source}
 		if to.link == mergedLink {

@@ -29,8 +29,11 @@ func (s *stop) arrive(way place) {
 }
 
 // reach returns the first of some names, and then once each the others and every id that their links and spellings lead to.
-func (w *writer) reach(names ...string) (places []place) {
-	stops, nearestFirst := w.findStops(names)
+func (w *writer) reach(names ...string) []place { return w.reachFor("", names...) }
+
+// reachFor is reach for the parent that a source gives.
+func (w *writer) reachFor(placer string, names ...string) (places []place) {
+	stops, nearestFirst := w.findStops(placer, names)
 	for _, name := range names {
 		stops[name].arrive(place{name: name})
 	}
@@ -54,11 +57,11 @@ func (w *writer) reach(names ...string) (places []place) {
 }
 
 // findStops reads the links and spellings of some names, and of all that those lead to.
-func (w *writer) findStops(names []string) (stops map[string]*stop, nearestFirst []string) {
+func (w *writer) findStops(placer string, names []string) (stops map[string]*stop, nearestFirst []string) {
 	stops = map[string]*stop{}
 	linksFrom := w.linksFrom
 	if isDocument(names[0]) && w.tx.Protocol() >= wire.RulesProtocol {
-		inTime := w.linksInTime(names)
+		inTime := w.linksInTime(placer, names)
 		linksFrom = func(name string) []place { return inTime[name] }
 	}
 	for queue := slices.Clone(names); len(queue) > 0; queue = queue[1:] {

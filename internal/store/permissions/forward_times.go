@@ -20,6 +20,21 @@ type linkTimes struct {
 	first, endsAt int64
 	// isPast says that the old id has stayed in service through them.
 	isPast bool
+	// keptBy is the feed that is about to keep the old id in service. Its text may never come, so the link is still followed,
+	// but not by that feed's own parent, which is for the rest.
+	keptBy string
+}
+
+func (t linkTimes) isPastFor(placer string) bool {
+	return t.isPast || placer != "" && placer == t.keptBy
+}
+
+// noteStay takes what a copy says of the old id.
+func (t *linkTimes) noteStay(c *picketv1.CopyRestrictions, source string) {
+	t.isPast, t.keptBy = c.Stays, ""
+	if c.WillStay && source != keys.ByHand {
+		t.keptBy = source
+	}
 }
 
 func (w *writer) timesOf(from, to string) (t linkTimes, ok bool) {
@@ -30,7 +45,7 @@ func (w *writer) timesOf(from, to string) (t linkTimes, ok bool) {
 	if !ok {
 		return t, false
 	}
-	return linkTimes{int64(binary.BigEndian.Uint64(value)), int64(binary.BigEndian.Uint64(value[8:])), value[16] == 1}, true
+	return linkTimes{int64(binary.BigEndian.Uint64(value)), int64(binary.BigEndian.Uint64(value[8:])), value[16] == 1, string(value[17:])}, true
 }
 
 func (w *writer) setTimes(from, to string, t linkTimes) {
@@ -38,7 +53,7 @@ func (w *writer) setTimes(from, to string, t linkTimes) {
 	if t.isPast {
 		value[16] = 1
 	}
-	w.setDerived(timesPrefix, from, to, value)
+	w.setDerived(timesPrefix, from, to, append(value, t.keptBy...))
 }
 
 func (w *writer) forgetTimes(from, to string) {
@@ -53,15 +68,18 @@ func (w *writer) isFeedsOldID(name string) bool {
 }
 
 // noteTimes comes before a copy's link is made.
-func (w *writer) noteTimes(c *picketv1.CopyRestrictions) {
+func (w *writer) noteTimes(c *picketv1.CopyRestrictions, source string) {
 	switch {
 	case !isDocument(c.From) || w.tx.Protocol() < wire.RulesProtocol:
-	case c.From == c.To && c.Stays:
+	case c.From == c.To && (c.Stays || c.WillStay):
 		for _, to := range w.linksFrom(c.From) {
-			if t, ok := w.timesOf(c.From, to.name); !ok {
-				w.setTimes(c.From, to.name, linkTimes{endsAt: c.EndsAt, isPast: true})
-			} else if t.endsAt <= c.EndsAt {
-				w.setTimes(c.From, to.name, linkTimes{t.first, t.endsAt, true})
+			t, ok := w.timesOf(c.From, to.name)
+			if !ok {
+				t.endsAt = c.EndsAt
+			}
+			if t.endsAt <= c.EndsAt && !t.isPast {
+				t.noteStay(c, source)
+				w.setTimes(c.From, to.name, t)
 			}
 		}
 	case c.Vacated && c.EndsAt == 0:
@@ -72,14 +90,15 @@ func (w *writer) noteTimes(c *picketv1.CopyRestrictions) {
 			t.first = c.MovedAt
 		}
 		if c.EndsAt >= t.endsAt || !c.Stays {
-			t.isPast = c.Stays
+			t.noteStay(c, source)
 		}
-		w.setTimes(c.From, c.To, linkTimes{min(t.first, c.MovedAt), max(t.endsAt, c.EndsAt), t.isPast})
+		t.first, t.endsAt = min(t.first, c.MovedAt), max(t.endsAt, c.EndsAt)
+		w.setTimes(c.From, c.To, t)
 	}
 }
 
 // linksInTime returns the links from some documents, and from all that they lead to, that the documents' text may have taken.
-func (w *writer) linksInTime(names []string) map[string][]place {
+func (w *writer) linksInTime(placer string, names []string) map[string][]place {
 	type visit struct {
 		name  string
 		since int64
@@ -94,7 +113,7 @@ func (w *writer) linksInTime(names []string) map[string][]place {
 		v := queue[0]
 		for _, to := range w.linksFrom(v.name) {
 			t, isTimed := w.timesOf(v.name, to.name)
-			if isTimed && (v.isOwn && t.isPast || t.first != 0 && t.endsAt < v.since) {
+			if isTimed && (v.isOwn && t.isPastFor(placer) || t.first != 0 && t.endsAt < v.since) {
 				continue
 			}
 			if ids := [2]string{v.name, to.name}; !isFound[ids] {

@@ -1,6 +1,7 @@
 package loading
 
 import (
+	"context"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -17,6 +18,17 @@ func (p *Plan) Copies() [][]*picketv1.PermissionChange {
 		unplaced, placed = append(unplaced, move.Copy(false)), append(placed, move.Copy(true))
 	}
 	return slices.Concat(feedmoves.Writes(p.inDoubt), feedmoves.Writes(unplaced), feedmoves.Writes(placed))
+}
+
+// Stays returns the writes that the permission store must have after a planned put.
+func (s Service) Stays(ctx context.Context, p *Plan) ([][]*picketv1.PermissionChange, error) {
+	if p.moves == nil {
+		return nil, nil
+	}
+	copies, err := p.moves.Stays(func(req *picketv1.DescribeDocumentsRequest) (*picketv1.DescribeDocumentsResponse, error) {
+		return s.DescribeDocuments(ctx, req)
+	})
+	return feedmoves.Writes(copies), err
 }
 
 // renumberingsOf returns what the permission store has yet to learn of a request's moves. A request whose conditions fail

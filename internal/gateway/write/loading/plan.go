@@ -31,6 +31,8 @@ type Plan struct {
 	inDoubt []*picketv1.CopyRestrictions
 	// renumberings is what the permission store must learn of the moves.
 	renumberings []feedmoves.Renumbering
+	// moves is nil unless the gateway is to tell that store.
+	moves *feedmoves.Load
 }
 
 // Response takes the token and the result of the plan's command. A repeat's result is that of the first request,
@@ -102,6 +104,7 @@ func (s Service) Plan(ctx context.Context, req *picketv1.PutDocumentsRequest, ag
 	}
 	plan.inDoubt = copiesInDoubt(steps)
 	if !req.GetLoad().GetRestrictionsCopied() && len(declaring(req)) > 0 {
+		plan.moves = stored.moves.Load
 		if plan.renumberings, err = renumberingsOf(req, steps, stored); err != nil {
 			return nil, err
 		}

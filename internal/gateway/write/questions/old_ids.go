@@ -17,7 +17,8 @@ import (
 
 // restrictOldIDs comes before a release. An old id that the upgrade has listed may have the text that moved, so it first
 // gets the restrictions of every id that this went to.
-func (s Service) restrictOldIDs(ctx context.Context, answer *wire.Answer) error {
+// It returns the copies which say that those ids are in service, for when the version store has the answer.
+func (s Service) restrictOldIDs(ctx context.Context, answer *wire.Answer) (stays []*picketv1.CopyRestrictions, _ error) {
 	var ids []string
 	for _, hop := range answer.Hops {
 		if hop.Kind == wire.Hop_KIND_NEW_ID && answer.Release {
@@ -33,7 +34,7 @@ func (s Service) restrictOldIDs(ctx context.Context, answer *wire.Answer) error 
 		if !standing.HasEnded() {
 			continue
 		}
-		copies = append(copies, feedmoves.Renumbering{From: id, To: id, EndsAt: standing.LeftAt, Stays: true}.Copy(true))
+		stays = append(stays, feedmoves.Renumbering{From: id, To: id, EndsAt: standing.LeftAt, Stays: true}.Copy(true))
 		for _, later := range tracer.StandsFor(id) {
 			copies = append(copies, &picketv1.CopyRestrictions{
 				From: "doc:" + later, To: "doc:" + id, Placed: true, Guessed: true, Declared: true, KeepsLinks: true,
@@ -41,9 +42,9 @@ func (s Service) restrictOldIDs(ctx context.Context, answer *wire.Answer) error 
 		}
 	}
 	if err := tracer.Err(); err != nil || len(copies) == 0 {
-		return err
+		return stays, err
 	}
-	return s.Backend.Restrict(ctx, copies)
+	return stays, s.Backend.Restrict(ctx, copies)
 }
 
 // readVersions returns the records of those documents that have one.

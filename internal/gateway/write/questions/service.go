@@ -154,7 +154,8 @@ func (s Service) AnswerQuestion(ctx context.Context, req *picketv1.AnswerQuestio
 			return nil, err
 		}
 	}
-	if err := s.restrictOldIDs(ctx, answer); err != nil {
+	stays, err := s.restrictOldIDs(ctx, answer)
+	if err != nil {
 		return nil, err
 	}
 	// The version store is first, since it tells imports of the answer. Until the other has it too, the walls stay listed.
@@ -166,6 +167,9 @@ func (s Service) AnswerQuestion(ctx context.Context, req *picketv1.AnswerQuestio
 			return nil, err
 		}
 		resp.Tokens = append(resp.Tokens, saved)
+	}
+	if len(stays) > 0 {
+		return resp, s.Backend.Restrict(ctx, stays)
 	}
 	return resp, nil
 }
