@@ -25,7 +25,7 @@ var namesNothing = map[string]string{
 	"CheckNamesRequest": "with_longer",
 	"Chunk":             "metadata text vector vector_of",
 	"CopyRestrictions": "anew declared ends_at from_version guessed keeps_links late moved_at named placed provisional " +
-		"provisional_later refilled replaced_version shifted_version stays strict unchanged vacated",
+		"provisional_later refilled replaced_version shifted_version stays strict unchanged vacated will_stay",
 	"DecodeTokenRequest":       "token",
 	"DescribeAccessRequest":    "permissions_only",
 	"DescribeDocumentsRequest": "make_sketches moves page whole_sketches with_traces",
