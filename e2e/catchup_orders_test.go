@@ -342,10 +342,11 @@ func TestABackupMarksRetractedTextItself(t *testing.T) {
 		c := rig.Start(t, smallClusterWith(cluster.Embedding{}))
 		s := open(t, c)
 		s.texts("ana", s.share("ana", titled("innocent", "Motor wording", wrongClause, steadyClause),
-			titled("struck", struckTitle, struckTitle, steadyClause), doc("whole", wrongClause))...)
+			titled("struck", struckTitle, struckTitle, steadyClause), doc("whole", wrongClause), withSectionOfFirstChunk("memo", struckTitle))...)
 		index := c.Role(cluster.Index)
 		c.Kill(index...)
 		s.strike("innocent", 0)
+		s.strike("memo", 0)
 		s.strike("struck", 0)
 		s.retract("whole")
 		c.Kill(c.Role(cluster.Gateway)...)

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/refusal"
@@ -94,7 +96,13 @@ func (x *index) mark(ctx context.Context, ids []string, owedSince map[string]tim
 	if err != nil {
 		return err
 	}
-	marker := loading.Service{Backend: markingBackend{x: x, layout: layout}, Space: x.session.Cluster.Config().Settings.Embedding.String()}
+	inForce, _, err := x.session.Protocols(ctx)
+	if err != nil {
+		return err
+	}
+	marker := loading.Service{
+		Backend: markingBackend{x: x, layout: layout}, Space: x.session.Cluster.Config().Settings.Embedding.String(), Protocol: inForce,
+	}
 	for batch := range slices.Chunk(ids, debtBatch) {
 		notes, tooSoon := marker.MarkRetracted(ctx, batch, nil), map[string]bool{}
 		for _, note := range notes {
@@ -110,13 +118,33 @@ func (x *index) mark(ctx context.Context, ids []string, owedSince map[string]tim
 	return nil
 }
 
-// sealErasure is content.Sealer's, for a version's content.
-func (x *index) sealErasure(ctx context.Context, id string, v *wire.Version, e *wire.LabelErasure) error {
+// erasureFor returns the erasure that another cluster's record calls for in the content that is here, or nil. That cluster's
+// own erasure won't do: it has other seals, and under protocol 7 it passes over the chunks' metadata.
+func (x *index) erasureFor(ctx context.Context, id string, theirs, ours *wire.Version) (*wire.LabelErasure, error) {
+	if loading.Erasable(theirs) == (content.Omission{}) {
+		return nil, nil
+	}
 	_, layout, err := x.layout(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return markingBackend{x: x, layout: layout}.SealErasure(ctx, id, v, e)
+	blob, err := markingBackend{x: x, layout: layout}.blob(ctx, id, ours)
+	if errors.Is(err, loading.ErrErased) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	inForce, _, err := x.session.Protocols(ctx)
+	if err != nil {
+		return nil, err
+	}
+	next := proto.CloneOf(theirs)
+	next.LabelErasure = ours.LabelErasure // which some replica may have yet to apply
+	e := loading.ErasureOf(next, blob.Document(), inForce)
+	if e == nil {
+		return ours.LabelErasure, nil
+	}
+	return e, x.sealer.SealErasure(blob, e)
 }
 
 // markingBackend is the part of a loading.Backend that marking uses.

@@ -120,7 +120,6 @@ func (p *replay) addDocument(ctx context.Context, batch *versionBatch, e entry, 
 	if err != nil {
 		return err
 	}
-	erasure := d.version.LabelErasure
 	forgetRevisions(d.version)
 	switch {
 	case d.version.Retracted:
@@ -129,10 +128,7 @@ func (p *replay) addDocument(ctx context.Context, batch *versionBatch, e entry, 
 		if p.reembedder != nil && ours.Number == d.version.Number && isStepBehind(ours, d.version) { // it still awaits its vectors
 			d.letSourceRepeat()
 		}
-		if erasure != nil {
-			d.version.LabelErasure = erasure
-			err = p.index.sealErasure(ctx, keyOf(e, ours).Doc, ours, erasure)
-		}
+		d.version.LabelErasure, err = p.index.erasureFor(ctx, keyOf(e, ours).Doc, d.version, ours)
 	case d.content != nil && (p.reembedder == nil || p.reembedder.allowMissing || p.reembedder.canEmbed(d.content)):
 		if p.reembedder.awaitsVectors(d.content) {
 			d.letSourceRepeat()

@@ -1,6 +1,7 @@
 package loading
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -14,29 +15,40 @@ import (
 	"larkmoor.example/picket/internal/text/fingerprint"
 )
 
-// addErasure lets index nodes erase all that is now known to have retracted text, if the title or any metadata has some of it.
-func (d *debtor) addErasure(ctx context.Context, learned *wire.Version) error {
-	e := &wire.LabelErasure{
-		Title:  learned.TitleCheck.GetRetracted() || d.v.TitleCheck.GetRetracted(),
-		Values: fingerprint.Certain(fingerprint.Union(d.v.WithheldValues, learned.WithheldValues)),
-	}
+// ErasureOf returns, without its seals, what lets index nodes erase all that a version's record knows to have retracted text.
+// It returns nil if neither the title nor any metadata of the version's content has any. inForce is the cluster's protocol.
+func ErasureOf(v *wire.Version, doc *picketv1.Document, inForce uint32) *wire.LabelErasure {
+	e := &wire.LabelErasure{Title: v.TitleCheck.GetRetracted(), Values: fingerprint.Certain(v.WithheldValues)}
 	values := content.OmissionOf(e).Values
-	if protocol.InForce(wire.RulesProtocol) {
-		e.Chunks = d.chunksWith(values)
+	if inForce >= wire.RulesProtocol {
+		e.Chunks = chunksWith(values, doc, v.RetractedChunks)
 	}
-	label := &picketv1.Document{Metadata: d.latest.GetMetadata(), MetadataLists: d.latest.GetMetadataLists()}
-	if hasTitle := e.Title && d.latest.GetTitle() != ""; !hasTitle && !values.AnyIn(label) && len(e.Chunks) == 0 {
+	label := &picketv1.Document{Metadata: doc.GetMetadata(), MetadataLists: doc.GetMetadataLists()}
+	if hasTitle := e.Title && doc.GetTitle() != ""; !hasTitle && !values.AnyIn(label) && len(e.Chunks) == 0 {
 		return nil
 	}
-	e.Chunks = withEarlierChunks(e.Chunks, d.v.LabelErasure)
-	learned.LabelErasure = e
-	return d.Backend.SealErasure(ctx, d.id, d.v, e)
+	e.Chunks = withEarlierChunks(e.Chunks, v.LabelErasure)
+	return e
 }
 
-// chunksWith lists the served chunks whose own metadata has any of some values. The others are erased whole.
-func (d *debtor) chunksWith(values markset.Values) (chunks []*wire.ChunkSeal) {
-	for i, chunk := range d.latest.GetChunks() {
-		_, isRetracted := slices.BinarySearch(d.v.RetractedChunks, uint32(i))
+// addErasure gives what has been learned the erasure that the record will then call for.
+func (d *debtor) addErasure(ctx context.Context, learned *wire.Version) error {
+	next := &wire.Version{
+		TitleCheck:      &wire.TitleCheck{Retracted: learned.TitleCheck.GetRetracted() || d.v.TitleCheck.GetRetracted()},
+		WithheldValues:  fingerprint.Union(d.v.WithheldValues, learned.WithheldValues),
+		RetractedChunks: d.v.RetractedChunks, LabelErasure: d.v.LabelErasure,
+	}
+	learned.LabelErasure = ErasureOf(next, d.latest, cmp.Or(d.Protocol, protocol.Current()))
+	if learned.LabelErasure == nil {
+		return nil
+	}
+	return d.Backend.SealErasure(ctx, d.id, d.v, learned.LabelErasure)
+}
+
+// chunksWith lists the served chunks whose own metadata has any of some values. The retracted ones are erased whole.
+func chunksWith(values markset.Values, doc *picketv1.Document, retracted []uint32) (chunks []*wire.ChunkSeal) {
+	for i, chunk := range doc.GetChunks() {
+		_, isRetracted := slices.BinarySearch(retracted, uint32(i))
 		if !isRetracted && values.AnyIn(&picketv1.Document{Metadata: chunk.GetMetadata()}) {
 			chunks = append(chunks, &wire.ChunkSeal{Position: uint32(i)})
 		}

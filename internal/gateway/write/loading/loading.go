@@ -59,6 +59,8 @@ type Service struct {
 	Backend Backend
 	// Space names the cluster's embedding.
 	Space string
+	// Protocol is the cluster's. A command must set it, since only a node's process learns it unasked.
+	Protocol uint32
 	// ReadsFirst, if set, picks the documents for which even a plain put is planned from the store's record.
 	ReadsFirst func(*picketv1.Document) bool
 }
