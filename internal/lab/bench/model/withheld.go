@@ -18,9 +18,6 @@ const TitleDelay = 30 * time.Second
 
 // mayLackTitle reports whether a document's title may be withheld at a snapshot. A retraction withholds it until it has
 // been checked, and after that if it repeats the retracted chunk. The second put in a row lifts that.
-//
-// A title that has a retracted sentence, or only the opening of one, is lifted just by a put that brings no retracted sentence
-// back, and any new edition may. Such a sentence may also be from an earlier run, and counts again after any retraction.
 func (v *view) mayLackTitle(d *document) bool {
 	puts := 0
 	for _, version := range slices.Backward(d.versions) {
@@ -28,7 +25,7 @@ func (v *view) mayLackTitle(d *document) bool {
 		case version.Revision > v.at.Versions:
 		case !version.Retracted && !version.WithoutLast:
 			puts++
-		case v.at.Time < version.RetractedAt+TitleDelay.Microseconds(), d.hasUnknownPast(), v.hasRetractedSentence(d, version):
+		case v.at.Time < version.RetractedAt+TitleDelay.Microseconds(), d.hasUnknownPast():
 			return true
 		case puts < 2 && version.WithoutLast && v.repeatsLastChunk(d, version):
 			return true
@@ -36,7 +33,7 @@ func (v *view) mayLackTitle(d *document) bool {
 			puts = 0
 		}
 	}
-	return false
+	return v.hasRetractedSentence(d)
 }
 
 // hasUnknownPast reports whether an earlier run may have retracted from the document, which is loaded as version 1 and reset by two puts.
@@ -47,11 +44,38 @@ func (v *view) repeatsLastChunk(d *document, version Version) bool {
 	return repeats(d.Title(), chunks[len(chunks)-1].GetText())
 }
 
-// hasRetractedSentence asks the product's fingerprints, since they keep only a short hash of a sentence's opening, which about
-// one title in 10,000 meets by chance.
-func (v *view) hasRetractedSentence(d *document, version Version) bool {
-	found, _ := fingerprint.Title(d.Title()).Find(fingerprint.Mark(v.retractedChunks(d, version), nil))
-	return found
+// hasRetractedSentence reports whether the title has a retracted sentence, or only the opening of one, and has not been reinstated.
+// That takes a put which neither corrects a retraction nor brings a retracted sentence back.
+//
+// It asks the product's fingerprints, since they keep only a short hash of a sentence's opening, which about one title in
+// 10,000 meets by chance.
+func (v *view) hasRetractedSentence(d *document) bool {
+	var marks fingerprint.Marks
+	var putsSince []Version
+	for _, version := range d.versions {
+		switch {
+		case version.Revision > v.at.Versions:
+		case version.Retracted || version.WithoutLast:
+			marks, putsSince = fingerprint.Union(marks, fingerprint.Mark(v.retractedChunks(d, version), nil)), nil
+		default:
+			putsSince = append(putsSince, version)
+		}
+	}
+	isMarked := func() bool {
+		found, _ := fingerprint.Title(d.Title()).Find(marks)
+		return found
+	}
+	if !isMarked() {
+		return false
+	}
+	for i, put := range putsSince {
+		var revived []uint32
+		revived, marks = marks.Find(v.World.Document(&d.Doc, put.Edition, put.Expires).GetChunks())
+		if i > 0 && (len(revived) == 0 || !isMarked()) {
+			return false
+		}
+	}
+	return true
 }
 
 func (v *view) retractedChunks(d *document, version Version) []*picketv1.Chunk {
