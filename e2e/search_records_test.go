@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -63,6 +64,17 @@ func TestSlowSearchesAreLoggedWithoutTheirText(t *testing.T) {
 
 	picketFails(t, "audit trail", "settings", "--dir", c.Dir, "--slow-search-text")
 	require.Contains(t, picket(t, "purge", "--dir", c.Dir, "a"), "gateways' logs")
+
+	t.Log("a file that was searched for is in no log, and its purge names the import's cache")
+	const confession = "Quillon confessed to embezzling the reserves of the mutual."
+	loadTexts(t, c, filepath.Join(t.TempDir(), "legal"), map[string]string{"quillon.md": confession})
+	s.permit("folder:legal viewer user:ana")
+	found := s.search(&pb.SearchRequest{User: "ana", Text: confession})
+	require.Equal(t, []string{"legal/quillon.md"}, idsFound(found))
+	require.Contains(t, picket(t, "purge", "--dir", c.Dir, "legal/quillon.md"), filepath.Join(c.Dir, "import-cache"))
+	for _, node := range c.All() {
+		require.NotContains(t, c.Log(node), "embezzling")
+	}
 
 	require.Regexp(t, `slow_search +never\n`, picket(t, "settings", "--dir", c.Dir, "--slow-search", "never"))
 	req.Context = 1

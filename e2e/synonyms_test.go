@@ -71,8 +71,9 @@ func TestSynonyms(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{"b"}, idsFound(s.search(&pb.SearchRequest{User: "ana", Text: "vehicle AND wall"})))
-	require.Equal(t, "Nothing matches vehciles, so it was searched as vehicles. Also searched for car, in place of vehicles.",
-		s.search(&pb.SearchRequest{User: "ana", Text: "vehciles"}).Interpreted)
+	require.Equal(t, "Nothing matches vheicles, so it was searched as vehicles. Also searched for car, in place of vehicles.",
+		s.search(&pb.SearchRequest{User: "ana", Text: "vheicles"}).Interpreted)
+	require.Empty(t, s.search(&pb.SearchRequest{User: "ana", Text: "vehicel"}).Results, "only the hidden document has the form that is one slip away")
 
 	require.Regexp(t, "Vehicles, vehicles.*Also searched for vehicle", askAssistant(t, c, "car"))
 
