@@ -34,7 +34,9 @@ func (s session) strikeSecondChunks(ids ...string) {
 }
 
 func TestWhatAStaleShardStillAllowsCausesNoRefusalForCost(t *testing.T) {
-	c, s := start(t, oneLoneShard)
+	shape := oneLoneShard
+	shape.Binary = rig.BinaryOfLowCost(t)
+	c, s := start(t, shape)
 	costly, documents := slices.Repeat([]string{"insurance"}, 8500), []*pb.Document{doc("kept", "the insurer of the roof")}
 	revoked, struck := each(4, "revoked%d"), each(4, "struck%d") // either are too many
 	for _, id := range slices.Concat(revoked, struck) {

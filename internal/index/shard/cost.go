@@ -15,8 +15,16 @@ import (
 // A stale shard may be wrong about what the user may see, so one that gives up names the documents that it counted, for the
 // gateway to recheck.
 
-// mostWork takes about a second, if the search can pass over no row for its score.
+// mostWork takes about a second. A listing does all the work that its census counts.
 const mostWork = 1 << 22
+
+// allowedWork is more for a ranked search, which nearly always passes over all but a thousandth of the rows for their scores.
+func (w wordSearch) allowedWork() int {
+	if w.req.Listing != nil {
+		return mostWork
+	}
+	return mostWork * w.shard.tuning.rankingAllowance
+}
 
 // GaveUp reports whether a search has been abandoned for its cost. The keywords may be nil.
 func GaveUp(keywords *wire.Keywords) bool { return keywords.GetReading() >= mostWork }
@@ -24,11 +32,11 @@ func GaveUp(keywords *wire.Keywords) bool { return keywords.GetReading() >= most
 // givesUp reports whether the search is too costly, and if so notes that in its request. Two cheaper bounds spare nearly every
 // search the exact count.
 func (w wordSearch) givesUp() bool {
-	if w.scorer.Condition == nil || w.workOfAllRows() < mostWork || w.workOfPlannedRows() < mostWork {
+	if w.scorer.Condition == nil || w.workOfAllRows() < w.allowedWork() || w.workOfPlannedRows() < w.allowedWork() {
 		return false
 	}
 	work, charged := w.workOfVisibleRows()
-	if work < mostWork {
+	if work < w.allowedWork() {
 		return false
 	}
 	w.req.Keywords.Reading, w.req.Keywords.Charged = mostWork, &wire.Listing{}
@@ -49,16 +57,16 @@ func (p *part) mostWork(c *keyword.Condition) int {
 	return x.MostWork(c)
 }
 
-// workOfPlannedRows stops at mostWork.
+// workOfPlannedRows stops at allowedWork.
 func (w wordSearch) workOfPlannedRows() (work int) {
 	w.takeCensus(func(_ uint32, rows uint64, each int) bool {
 		work += each * bits.OnesCount64(rows)
-		return work < mostWork
+		return work < w.allowedWork()
 	})
 	return work
 }
 
-// workOfVisibleRows stops at mostWork, and also returns the documents that it has counted. It passes over those of which the
+// workOfVisibleRows stops at allowedWork, and also returns the documents that it has counted. It passes over those of which the
 // request says that something is withheld.
 func (w wordSearch) workOfVisibleRows() (work int, charged []listed) {
 	isCharged := map[uint64]bool{} // by content id
@@ -75,7 +83,7 @@ func (w wordSearch) workOfVisibleRows() (work int, charged []listed) {
 				isCharged[id], charged = true, append(charged, listed{Key: w.part.Key(slot), part: w.part, slot: slot, row: row})
 			}
 		}
-		return work < mostWork
+		return work < w.allowedWork()
 	})
 	return work, charged
 }

@@ -20,7 +20,7 @@ func (w *twin) workOf(text string) (work int) {
 	w.shard.searchSteadily(q.ShardSearchRequest, onlyTurn{}, func(s *searcher) {
 		if search := s.newWordSearch(q.Keywords, s.goOn); search.scorer.Condition != nil {
 			work, _ = search.workOfVisibleRows()
-			require.GreaterOrEqual(w.t, search.workOfPlannedRows(), min(work, mostWork), text)
+			require.GreaterOrEqual(w.t, search.workOfPlannedRows(), min(work, search.allowedWork()), text)
 			require.GreaterOrEqual(w.t, search.workOfAllRows(), work, text)
 		}
 	})
@@ -38,10 +38,12 @@ func (w *twin) putHidden(documents ...*picketv1.Document) {
 // A search that meets the good chunks first would never read the costly ones.
 func TestTheOrderOfRowsDecidesNoRefusal(t *testing.T) {
 	const tooMany = mostWork / inverted.ReadingWork
+	tuning := finalized(defaultTuning)
+	tuning.rankingAllowance = 1
 	good := withTexts("good", slices.Repeat([]string{"insurer insurer insurer"}, 50)...)
 	for _, costly := range []int{tooMany - 51, tooMany} {
 		for _, isGoodFirst := range []bool{true, false} {
-			w := newTwin(t, 1, finalized(defaultTuning))
+			w := newTwin(t, 1, tuning)
 			documents := []*picketv1.Document{good, withTexts("costly", slices.Repeat([]string{"insurance of the roof"}, costly)...)}
 			if !isGoodFirst {
 				slices.Reverse(documents)
@@ -65,6 +67,20 @@ func TestTheOrderOfRowsDecidesNoRefusal(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Ana sees too many chunks of insurance for all to be read. A ranked search needs to read none of them.
+func TestARankedSearchIsAnsweredWhereACountIsTooCostly(t *testing.T) {
+	w := newTwin(t, 1, finalized(defaultTuning))
+	w.putWritten(withTexts("good", slices.Repeat([]string{"insurer insurer insurer"}, 50)...))
+	w.putWritten(withTexts("costly", slices.Repeat([]string{"insurance of the roof"}, 2*mostWork/inverted.ReadingWork)...))
+	q, _ := w.withOperators("insurer -insura*", 10)
+	q.Vector = nil
+	require.Len(t, w.shard.Search(q.ShardSearchRequest), 10)
+
+	q.Listing = &wire.ListingRequest{}
+	w.shard.List(q.ShardSearchRequest, onlyTurn{}, nil)
+	require.True(t, GaveUp(q.Keywords))
 }
 
 // One shard has only what Ana may see. The other has it in other segments, among hidden documents with other forms of her words.

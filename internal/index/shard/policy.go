@@ -20,6 +20,8 @@ type tuning struct {
 	minorRows  int // merges below this never wait for a larger one
 	// From this size a new segment is built on three cores: two for its vectors, and one for its sections.
 	parallelRows int
+	// rankingAllowance is how many times a listing's work a ranked search may have in its census (cost.go).
+	rankingAllowance int
 	// From this size the engine sorts a segment into cells, at many times the cost a row.
 	costlyRows int
 	// Postings of largePostings bytes are never in the heap, and smaller ones take heapPostings there at most.
@@ -54,7 +56,7 @@ var defaultTuning = tuning{
 	backlog: 1024, refusals: 48, mostAsked: 8192, documents: 512, graftWork: 1, largePostings: 32 << 20, heapPostings: 256 << 20,
 	batchBytes: 32 << 20, retryPause: 2 * time.Second, freeBytes: freeBytes, inForce: protocol.InForce, engineFor: vector.EngineFor,
 	purgeWaitPerByte: time.Hour / 1e9, freePurgeBytes: 32 << 20, shareRows: 4 << 20,
-	rewriteRate: 15000, loadRatio: 1.0 / 4, quietRatio: 32, parallelRows: leastParallelRows(),
+	rewriteRate: 15000, loadRatio: 1.0 / 4, quietRatio: 32, parallelRows: leastParallelRows(), rankingAllowance: 8,
 }
 
 // unlimited is the limit that no merge reaches.

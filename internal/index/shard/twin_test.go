@@ -39,7 +39,7 @@ var (
 		refusals: 1, documents: 4, graftWork: 30, largePostings: 24_000, heapPostings: 1 << 20,
 		batchBytes: 64 << 10, retryPause: 5 * time.Millisecond, freeBytes: freeBytes, inForce: defaultTuning.inForce,
 		engineFor:   defaultTuning.engineFor,
-		rewriteRate: 1e9, loadRatio: 0.25, quietRatio: 2, parallelRows: 20,
+		rewriteRate: 1e9, loadRatio: 0.25, quietRatio: 2, parallelRows: 20, rankingAllowance: 1,
 	}
 )
 

@@ -84,6 +84,11 @@ func BinaryBehind(t testing.TB) string {
 	return buildEdited(t, edit{protocolFile, "const Protocol = ", "-1 + "})
 }
 
+// BinaryOfLowCost builds a picket that allows a ranked search only the work of a count, so that fewer chunks make one too costly.
+func BinaryOfLowCost(t testing.TB) string {
+	return buildEdited(t, edit{"internal/index/shard/policy.go", "rankingAllowance: ", "1 + 0 * "})
+}
+
 //go:embed last_fields.txt
 var lastFields string
 
