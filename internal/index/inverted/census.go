@@ -50,6 +50,10 @@ func (x *Index) MostWork(root *keyword.Condition) (work int) {
 		case !mayNeedReading(c, negated):
 		case c.Test == keyword.HasTerm:
 			work += (wordingWork + ReadingWork) * x.mostRows(c)
+		case c.Test == keyword.HasPrefix && !c.InTitle: // only a stem that is no longer than the prefix can leave a doubt
+			for _, stem := range c.AnyStems(nil) {
+				work += ReadingWork * x.Count(stem.Term)
+			}
 		case c.Test == keyword.HasPrefix || x.Count(c.Term) > 0:
 			work += ReadingWork * x.Rows()
 		}
