@@ -136,6 +136,7 @@
 //	consistency/mirror/resume.go       checking it, and bringing it forward
 //	consistency/mirror/file.go         when it is saved, and which program this is
 //	consistency/mirror/differed.go     giving it up, and a running mirror too, once a store's replicas have differed
+//	consistency/mirror/reload.go       doing that on request
 //
 // # A read: seals
 //
@@ -386,6 +387,7 @@
 //	consistency/fence/ranking.go            chooses the majority that is polled first
 //	consistency/fence/stall.go              tells clients to try another gateway
 //	consistency/mirror/warm.go              loads memory ahead of its use
+//	consistency/mirror/empty.go             says whether a cluster has any document
 //	consistency/mirror/scratch.go           lends memory while changes are applied
 //	consistency/mirror/similar.go           suggests the name that was meant
 //	consistency/mirror/unmarked.go          lists retractions that still need fingerprints
