@@ -44,7 +44,7 @@ var keyKinds = []struct {
 	{"LinksToPrefix LinksBetweenPrefix", token.Versions, keys.LinksToPrefix("d"), onlyReplayed},
 	{"AllMovesPrefix MovesPrefix", token.Versions, keys.MovesPrefix("d"), onlyReplayed},
 	{"AllExpectedPrefix ExpectedPrefix ExpectedByPrefix ExpectedKey", token.Versions, keys.ExpectedKey("d", "e", 1), onlyReplayed},
-	{"AllDeclaredPrefix DeclaredFromPrefix DeclaredKey", token.Versions, keys.DeclaredKey("d", "e"), onlyReplayed},
+	{"AllDeclaredPrefix DeclaredFromPrefix DeclaredKey", token.Versions, keys.DeclaredKey("d", "e"), fate{true, "listMoves"}},
 	{"AllOldIDsPrefix OldIDsPrefix AllReleasedMovesPrefix ReleasedMovesPrefix ReleasedMovesToPrefix ReleasedMoveKeys", token.Versions, keys.OldIDsPrefix("d"), onlyReplayed},
 	{"AllLostDeparturesPrefix LostDeparturesPrefix LostDepartureKey", token.Versions, keys.LostDeparturesPrefix("d"), onlyReplayed},
 	{"OldIDLinePrefix", token.Versions, keys.OldIDLinePrefix, onlyReplayed},

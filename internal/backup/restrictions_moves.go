@@ -82,14 +82,25 @@ func (l *lister) joinDivergentMoves(n *news, ours, theirs []*picketv1.Move) {
 
 func (l *lister) getter(ctx context.Context) versions.Getter {
 	return func(wanted, prefixes [][]byte) (ops []*wire.Op, _ error) {
-		if len(wanted)+len(prefixes) == 0 {
-			return nil, nil
+		var requests []*wire.GetRequest
+		for some := range slices.Chunk(wanted, batchRecords) {
+			requests = append(requests, &wire.GetRequest{Keys: some})
 		}
-		found, err := l.Read(ctx, token.Versions, &wire.GetRequest{Keys: wanted, Prefixes: prefixes})
-		for _, key := range slices.Sorted(maps.Keys(found.Values)) {
-			ops = append(ops, &wire.Op{Key: []byte(key), Value: found.Values[key]})
+		for some := range slices.Chunk(prefixes, batchRecords) {
+			requests = append(requests, &wire.GetRequest{Prefixes: some})
 		}
-		return ops, err
+		values := map[string][]byte{}
+		for _, req := range requests {
+			found, err := l.Read(ctx, token.Versions, req)
+			if err != nil {
+				return nil, err
+			}
+			maps.Copy(values, found.Values)
+		}
+		for _, key := range slices.Sorted(maps.Keys(values)) {
+			ops = append(ops, &wire.Op{Key: []byte(key), Value: values[key]})
+		}
+		return ops, nil
 	}
 }
 
