@@ -62,7 +62,7 @@ What it found:
 
 - A document that returned to its first id was withheld, if its rows were synced before its line. That is mended.
 - I had left repeated moves pending, so that the feed's own repeat would copy once more. That passed the later walls of a split's rest to its part, and took the adopted record for another document's. Settling them took 10.4% to 6.2%.
-- A merge's host is withheld, and listed, if the other id's row was dropped first: 3 of 200 honest histories.
+- A merge's host was withheld if the other id's row was dropped first: 3 of 200 honest histories. That is mended. One in 300 still hides an innocent, after a sync in doubt, and it is listed.
 - Its first flags were the judge's. The model gives the rest of a split a departure too, and the store rightly doesn't, since the rest has not moved.
 
 ## What no restore can mend

@@ -150,5 +150,5 @@ func TestALostListingStartsAfresh(t *testing.T) {
 	}
 	var out bytes.Buffer
 	require.NoError(t, Export(t.Context(), f, &out))
-	require.Equal(t, "object,relation,subject\ndoc:a,known,true\ndoc:a,level,3\n", out.String())
+	require.Equal(t, "object,relation,subject\ngroup:picket-export,known,true\ndoc:a,known,true\ndoc:a,level,3\n", out.String())
 }
