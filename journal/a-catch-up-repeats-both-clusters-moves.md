@@ -65,7 +65,7 @@ What it found:
 - A merge's host was withheld if the other id's row was dropped first: 3 of 200 honest histories. That is mended. One in 300 still hides an innocent, after a sync in doubt, and it is listed.
 - Its first flags were the judge's. The model gives the rest of a split a departure too, and the store rightly doesn't, since the rest has not moved.
 
-## What no restore can mend
+## What a restore leaves open
 
 Release 0.3.0 noted that something had left a folder only in the store's history, which a backup lacks. Take two clusters: in one a document went from a folder with an end to a shelf, and in the other it was always on the shelf.
-Their backups are equal. The second must let the shelf's next move open the document, so the first does too. The only other way is to hold every end and revocation against every document for good. The restore says so before the release.
+Their backups are equal. The second must let the shelf's next move open the document, so the first does too. The only other way is to hold every end and revocation against every document until someone lifts it, so this is [open by choice](what-no-system-can-tell.md). The restore says so before the release.

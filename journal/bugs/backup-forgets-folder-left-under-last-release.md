@@ -9,4 +9,4 @@ Their backups had the same 16 permission records, but for the source's note, whi
 
 **Rejected.** Taking every document of such a backup to have left every folder with an end or a revocation. Each later move would then wall off anyone who had ever lost access to any folder.
 
-**Script.** `faults/catch-up/backup-forgets-folder-left-under-last-release.py`.
+**Script.** `faults/limits/backup-forgets-folder-left-under-last-release.py`.
