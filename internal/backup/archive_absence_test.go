@@ -109,9 +109,18 @@ func TestAnEarlierReleasesArchiveGetsNoDefaultRetention(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, month.Keep, settled.Keep)
 	}
+}
 
-	require.NoError(t, log.Put(ctx, objectName(releasedPeriodsFolder, 1), jsonEntry(nil, month).Value))
-	settled, err := log.settlePeriods(ctx, none, none)
+// Release 0.3.1 kept an archive for a day, and then for a year. The record of the second setting is lost.
+func TestAnEarlierSettingOfTheLastReleaseIsNotTakenForItsLast(t *testing.T) {
+	ctx, none, year := t.Context(), archive.Periods{}, 8760*time.Hour
+	log, first := fillLog(t, noPeriods), archive.Periods{Keep: 24 * time.Hour, SnapshotEvery: time.Hour, LocalTrail: 48 * time.Hour}
+	require.NoError(t, log.Put(ctx, objectName(releasedPeriodsFolder, 1), jsonEntry(nil, first).Value))
+	_, err := log.settlePeriods(ctx, none, none)
+	require.ErrorContains(t, err, "pass --keep")
+	require.ErrorContains(t, err, "24h0m0s")
+
+	settled, err := log.settlePeriods(ctx, archive.Periods{Keep: year}, none)
 	require.NoError(t, err)
-	require.Equal(t, month.Keep, settled.Keep, "as release 0.3.1 saved it")
+	require.Equal(t, archive.Periods{Keep: year, SnapshotEvery: first.SnapshotEvery, LocalTrail: first.LocalTrail}, settled)
 }

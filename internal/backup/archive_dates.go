@@ -13,6 +13,18 @@ import (
 // Since rulesFormat, a majority's clocks have checked every date in an archive. Release 0.3.1 had them check only an
 // entry's own, and gave each change its leader's clock. Release 0.3.0 gives no format, and dated entries by one gateway's.
 
+// isDated reports whether Taken is known not to be late. An earlier release may have had it from one machine, which
+// could also hold all the replicas that outvoted the others, and it recorded nothing that would tell.
+func (m *Manifest) isDated() bool { return m.Format >= rulesFormat && !m.Undated }
+
+// date says since when a backup or an archive lacks writes.
+func (m *Manifest) date() string {
+	if m.isDated() {
+		return m.Taken.Format(time.RFC3339)
+	}
+	return m.Taken.Format(time.RFC3339) + " (or earlier, if a clock was ahead then)"
+}
+
 // isUndated reports whether one clock alone says until when an entry or a snapshot is complete. Under 0.3.1 that was
 // so for a part of a backlog, which took the date of its last change.
 func isUndated(e *wire.ArchiveEntry) bool {

@@ -25,18 +25,27 @@ func periodsOf(e *wire.ArchiveEntry) archive.Periods {
 }
 
 // settlePeriods fills in those that the operator didn't give from the cluster's, or else the archive's.
-// An archive with anything to delete never gets the default Keep for lack of a record.
+// An archive with anything to delete gets no Keep that may be shorter than its last for lack of a record.
 func (l archiveLog) settlePeriods(ctx context.Context, given, own archive.Periods) (archive.Periods, error) {
-	saved, err := l.savedPeriods(ctx)
+	last, err := l.lastWithPeriods(ctx)
 	if err != nil {
 		return given, err
+	}
+	saved, guess := periodsOf(last), "the default of "+archive.DefaultKeep.String()
+	if saved == (archive.Periods{}) {
+		if saved, err = l.releasedPeriods(ctx); err != nil {
+			return given, err
+		}
+		if saved.Keep != 0 {
+			guess, saved.Keep = "the latest setting that is left, "+saved.Keep.String()+",", 0
+		}
 	}
 	given.Keep = cmp.Or(given.Keep, own.Keep, saved.Keep)
 	if given.Keep == 0 {
 		snapshots, err := l.numbers(ctx, snapshotFolder, 0)
 		if err != nil || len(snapshots) > 0 {
-			return given, cmp.Or(err, fmt.Errorf("%s doesn't say how far back it is kept, and the default of %v might delete "+
-				"what you need: pass --keep", l.URL, archive.DefaultKeep))
+			return given, cmp.Or(err, fmt.Errorf("%s doesn't say for certain how far back it is kept, and %s might delete "+
+				"what you need: pass --keep", l.URL, guess))
 		}
 		given.Keep = archive.DefaultKeep
 	}
@@ -45,16 +54,8 @@ func (l archiveLog) settlePeriods(ctx context.Context, given, own archive.Period
 	return given, nil
 }
 
-// savedPeriods returns the archive's latest, or zeros if they are lost. An earlier setting may be shorter, so none stands in.
-func (l archiveLog) savedPeriods(ctx context.Context) (saved archive.Periods, _ error) {
-	last, err := l.lastWithPeriods(ctx)
-	if err != nil || last.GetPeriods() != nil {
-		return periodsOf(last), err
-	}
-	snapshots, damage, err := l.snapshots(ctx)
-	if err != nil || damage != nil || slices.ContainsFunc(snapshots, func(e *wire.ArchiveEntry) bool { return e.Periods != nil }) {
-		return saved, err
-	}
+// releasedPeriods returns the latest that are left of release 0.3.1's, or zeros. Nothing tells whether later ones are lost.
+func (l archiveLog) releasedPeriods(ctx context.Context) (saved archive.Periods, _ error) {
 	numbers, err := l.numbers(ctx, releasedPeriodsFolder, 0)
 	if err != nil || len(numbers) == 0 {
 		return saved, err

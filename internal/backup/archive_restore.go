@@ -149,8 +149,8 @@ func RestoreArchive(ctx context.Context, s *operator.Session, url, keyFile strin
 		return nil
 	}
 	s.Say("Done, as of %s. Reads are on hold: %s.", trail.FormatTime(src.Manifest.Taken.UnixMicro()), restoredHold(src.Manifest))
-	if src.Manifest.Undated {
-		s.Say("An earlier release gave the archive that date by one clock. If the clock was ahead, the archive ends sooner.")
+	if !src.Manifest.isDated() {
+		s.Say("An earlier release gave the archive that date. If a clock was ahead then, the archive ends sooner.")
 	}
 	return sayLacking(ctx, s)
 }

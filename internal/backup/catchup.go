@@ -331,7 +331,7 @@ func (c *catchUp) reach(of token.Store) (problems error) {
 	lost, backup := lostWrites[of], c.origin.Backup
 	if len(c.best[of]) == 0 && c.origin.CaughtUp[backup.part(of).History] == (progress{}) {
 		return fmt.Errorf("no replica of the %s was found: repeat the %s made since %s",
-			of, lost, backup.Taken.Format(time.RFC3339))
+			of, lost, backup.date())
 	}
 	for _, old := range c.best[of] {
 		until, known := fmt.Sprint("revision ", old.end.Index), old.knownUntil()
@@ -345,16 +345,16 @@ func (c *catchUp) reach(of token.Store) (problems error) {
 		switch {
 		case old.diverged:
 			problems = errors.Join(problems, fmt.Errorf("the old %s lost acknowledged writes, and wrote on: repeat the %s made since %s",
-				of, lost, backup.Taken.Format(time.RFC3339)))
+				of, lost, backup.date()))
 		case old.outrun || slices.ContainsFunc(c.best[of.Other()], func(other *survivor) bool { return c.wentPast(old, other) }):
 			problems = errors.Join(problems, fmt.Errorf(
 				"the %s went on past what survives of it: repeat the %s made after %s", of, lost, until))
 		case old.loss != "":
 			problems = errors.Join(problems, fmt.Errorf("the old %s had lost acknowledged writes (%s): repeat the %s made since %s",
-				of, old.loss, lost, backup.Taken.Format(time.RFC3339)))
+				of, old.loss, lost, backup.date()))
 		case old.history() == backup.part(of).History && old.end.Index < backup.part(of).Revision:
 			problems = errors.Join(problems, fmt.Errorf("what survives of the %s is older than the backup: repeat the %s made since %s",
-				of, lost, backup.Taken.Format(time.RFC3339)))
+				of, lost, backup.date()))
 		case old.isMajority():
 			c.Say("The %s is known to its end: %s.", of, until)
 			read.Whole = true

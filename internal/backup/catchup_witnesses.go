@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -58,7 +57,7 @@ func (c *catchUp) hear(of token.Store, path string, seen *wire.Point) {
 	c.origin.Missing = append(c.origin.Missing, missing)
 	advice := "name the disks of all its replicas"
 	if len(related) == 0 { // otherwise reach says from when
-		advice += fmt.Sprintf(", or repeat the %s made since %s", lostWrites[of], c.origin.Backup.Taken.Format(time.RFC3339))
+		advice += fmt.Sprintf(", or repeat the %s made since %s", lostWrites[of], c.origin.Backup.date())
 	}
 	c.problems = append(c.problems, fmt.Errorf("%s shows a revision %d of the %s that no replica here has: %s",
 		path, seen.Revision, of, advice))

@@ -18,13 +18,19 @@ type gap struct {
 	of token.Store
 	// from is zero if the gap began before all that is still known.
 	from, to time.Time
+	// unchecked is the start by an earlier release's clocks, if that is all that is known.
+	unchecked time.Time
 }
 
 func (g gap) String() string {
 	const about = "The %s may lack the %s made "
 	text, to := fmt.Sprintf(about, g.of, lostWrites[g.of]), g.to.UTC().Format(time.RFC3339)
 	if g.from.IsZero() {
-		return text + "at any time before " + to + "."
+		text += "at any time before " + to + "."
+		if !g.unchecked.IsZero() {
+			text += " If no clock was ahead under the earlier release, it has those made before " + g.unchecked.UTC().Format(time.RFC3339) + "."
+		}
+		return text
 	}
 	length := max(g.to.Sub(g.from), time.Second).Round(time.Second)
 	return text + fmt.Sprintf("in the %s from %s to %s.", length, g.from.UTC().Format(time.RFC3339), to)
@@ -78,11 +84,12 @@ func (o *origin) gaps(now time.Time) (gaps []gap) {
 		if !sourceRead || o.Unread {
 			whole, from = false, o.Backup.Taken
 		}
-		if o.Backup.Undated && !from.After(o.Backup.Taken) {
-			from = time.Time{}
-		}
-		if !whole {
-			gaps = append(gaps, gap{of, from, now})
+		switch {
+		case whole:
+		case o.Backup.isDated() || from.After(o.Backup.Taken):
+			gaps = append(gaps, gap{of: of, from: from, to: now})
+		default:
+			gaps = append(gaps, gap{of: of, to: now, unchecked: from})
 		}
 	}
 	return gaps

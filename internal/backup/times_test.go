@@ -17,14 +17,14 @@ func TestALeadersClockDoesNotShortenACatchUpsGap(t *testing.T) {
 	taken := time.Date(2026, 3, 2, 1, 0, 0, 0, time.UTC)
 	sent, now := taken.Add(time.Hour), taken.Add(3*time.Hour)
 	for floor, want := range map[int64]time.Time{sent.UnixMicro(): sent, 0: taken} {
-		backup := &Manifest{Taken: taken, Permissions: Part{History: history}}
+		backup := &Manifest{Format: format, Taken: taken, Permissions: Part{History: history}}
 		c := &catchUp{Session: &operator.Session{}, origin: &origin{Backup: backup}}
 		c.best[token.Permissions] = []*survivor{{
 			View:   &state.View{Position: &wire.Position{Point: &wire.Point{History: history}, TimeFloor: floor}},
 			voters: 3, owners: []uint64{1}, lastEntry: sent.Add(time.Hour),
 		}}
 		require.ErrorContains(t, c.reach(token.Permissions), "only 1 of the 3")
-		require.Equal(t, gap{token.Permissions, want, now}, c.origin.gaps(now)[0])
+		require.Equal(t, gap{of: token.Permissions, from: want, to: now}, c.origin.gaps(now)[0])
 	}
 }
 
@@ -55,26 +55,31 @@ func TestALeadersClockCutsNoEntryThatWasWrittenByTheTimeToRestore(t *testing.T) 
 	require.EqualValues(t, 4, restored(written), "under release 0.3.0, the gateway's clock may have been behind")
 }
 
-func TestAGapHasNoKnownStartWhereOneClockDatedTheArchive(t *testing.T) {
+func TestAGapHasNoKnownStartAfterAnEarlierReleasesBackupOrArchive(t *testing.T) {
 	const history = 1 << 40
 	taken := time.Date(2026, 3, 2, 1, 0, 0, 0, time.UTC)
-	backlog := []*wire.Change{{}, {Revision: 5, Time: taken.UnixMicro()}}
-	for name, test := range map[string]struct {
-		format uint32
-		last   []*wire.Change
-		from   time.Time
-	}{
-		"release 0.3.0":         {0, nil, time.Time{}},
-		"release 0.3.1":         {loadsFormat, nil, taken},
-		"a backlog under 0.3.1": {loadsFormat, backlog, time.Time{}},
-		"a backlog since":       {rulesFormat, backlog, taken},
-	} {
-		e := &wire.ArchiveEntry{Format: test.format, LastChanges: test.last, CompleteUntil: taken.UnixMicro()}
-		o := &origin{Backup: &Manifest{Taken: taken, Undated: isUndated(e), Permissions: Part{History: history}}}
+	for theirs := 1; theirs <= format; theirs++ {
+		o := &origin{Backup: &Manifest{Format: theirs, Taken: taken, Permissions: Part{History: history}}}
 		now := taken.Add(time.Hour)
-		require.Equal(t, gap{token.Permissions, test.from, now}, o.gaps(now)[0], name)
+		said := refuseGaps(o.gaps(now), nil).Error()
+		if theirs < rulesFormat {
+			require.Contains(t, said, "at any time before 2026-03-02T02:00:00Z. If no clock was ahead", "format %d", theirs)
+			require.Contains(t, said, "2026-03-02T01:00:00Z")
+			require.Contains(t, o.Backup.date(), "or earlier")
+		} else {
+			require.Equal(t, gap{of: token.Permissions, from: taken, to: now}, o.gaps(now)[0])
+			require.Equal(t, "2026-03-02T01:00:00Z", o.Backup.date())
+		}
 
 		o.noteExtent(history, extent{Of: token.Permissions, Until: taken.Add(time.Minute)})
-		require.Equal(t, taken.Add(time.Minute), o.gaps(now)[0].from, "%s, after a catch-up has read a later time", name)
+		require.Equal(t, taken.Add(time.Minute), o.gaps(now)[0].from, "format %d, after a catch-up has read a later time", theirs)
 	}
+}
+
+func TestARestoreToATimeWalksPastADateThatOneClockGave(t *testing.T) {
+	backlog := []*wire.Change{{}, {Revision: 5, Time: 9}}
+	require.True(t, isUndated(&wire.ArchiveEntry{CompleteUntil: 9}), "release 0.3.0")
+	require.False(t, isUndated(&wire.ArchiveEntry{Format: loadsFormat, CompleteUntil: 9}))
+	require.True(t, isUndated(&wire.ArchiveEntry{Format: loadsFormat, CompleteUntil: 9, LastChanges: backlog}))
+	require.False(t, isUndated(&wire.ArchiveEntry{Format: rulesFormat, CompleteUntil: 9, LastChanges: backlog}))
 }
