@@ -23,8 +23,8 @@ type noteCheck struct {
 	testified map[string]*wire.Testimony
 	// waitsUntil is the tick from which it does without the silent gateways.
 	waitsUntil int
-	// needsAll says that its start has brought a hearing of every gateway, so that it does without none.
-	needsAll bool
+	// needsAllBefore is the term from which its start has brought a hearing of every gateway, or 0.
+	needsAllBefore uint64
 }
 
 // checksNote is false once the replica has caught up, since it then has all that was committed before its start.
@@ -49,11 +49,17 @@ func (r *Replica) askAboutNote() {
 
 // backs reports whether the replica may vote for a candidate whose log ends there, which may be itself.
 func (r *Replica) backs(last *wire.EntryID) bool {
-	return r.reachesMinLog(last) && !r.awaitsGateways() && !r.lacksWitnessed(last)
+	return r.reachesMinLog(last) && !r.awaitsGateways(last) && !r.lacksWitnessed(last)
 }
 
-func (r *Replica) awaitsGateways() bool {
-	return r.checksNote() && (r.ticks < r.waitsUntil || r.needsAll && r.hearingDue()) && len(r.untestified()) > 0
+func (r *Replica) awaitsGateways(last *wire.EntryID) bool {
+	return r.checksNote() && (r.ticks < r.waitsUntil || r.needsAll(last)) && len(r.untestified()) > 0
+}
+
+// needsAll reports whether a candidate whose log ends there must wait for every gateway. One with an entry of the
+// hearing's terms need not: the election has been held without this replica, and the hearing may be long over.
+func (r *Replica) needsAll(last *wire.EntryID) bool {
+	return last.GetTerm() < r.needsAllBefore && r.hearingDue()
 }
 
 // untestified returns the gateways that have yet to say what they have seen.
@@ -63,7 +69,7 @@ func (r *Replica) untestified() []string {
 
 // holdsElectionForHearing reports whether the replica waits for gateways in place of a leader that would.
 func (r *Replica) holdsElectionForHearing() bool {
-	return r.leader == raft.None && r.needsAll && r.hearingDue() && r.awaitsGateways()
+	return r.leader == raft.None && r.needsAll(r.log.Last()) && r.awaitsGateways(r.log.Last())
 }
 
 // lacksWitnessed passes over a point that every voter is known to lack. The store must then go on, and finds the loss.

@@ -80,3 +80,14 @@ func TestAMajorityThatMustHearEveryGatewayElectsNobodyBefore(t *testing.T) {
 	w.boot(&wire.Point{History: 7, Term: 1, Revision: 1}, "g0", "g1")
 	require.True(t, s.stands(), "nothing is lost")
 }
+
+// The replica starts with a majority, and is cut off. The others hold the hearing, and serve. Then their leader's zone
+// is lost, with a gateway that this replica has never heard.
+func TestAReplicaThatMissedTheHearingVotesThoughAGatewayIsDead(t *testing.T) {
+	s, w := joinedBeside(t, true)
+	w.boot(&wire.Point{History: 7, Term: 1, Revision: 1}, "g0")
+	require.False(t, s.stands())
+	term := s.log.Header().Term + 1
+	require.False(t, s.votesFor(2, term, place(1, 1)))
+	require.True(t, s.votesFor(2, term+1, place(term, 5)))
+}

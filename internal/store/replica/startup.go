@@ -284,7 +284,9 @@ func (r *Replica) join() {
 	coldStart := r.mayHaveGoneBack()
 	if coldStart {
 		r.requireHearing(term + 1)
-		r.needsAll = r.seal == nil // a sealed store may do with most
+		if r.seal == nil { // a sealed store may do with most
+			r.needsAllBefore = term + 1
+		}
 	}
 	if coldStart || r.pendingDoubt() > term {
 		// The whole majority may have forgotten later terms. A random jump keeps a term the name of one leader's log.
