@@ -51,8 +51,8 @@ func (c *Clocks) Hear(replica int, reply *wire.PollResponse, sent, received time
 }
 
 // Past returns a time that the caller's clock and those of a majority of the replicas have all reached, or 0 until a
-// majority has been heard. A clock that is behind the store's time floor is known to be wrong, and has no say unless
-// every replica's is.
+// majority has been heard. A clock that is behind the store's time floor is known to be wrong, and has no say. If most
+// replicas' are, the floor may be what is wrong, and all count.
 func (c *Clocks) Past(own int64, now time.Duration) int64 {
 	clocks, floor := c.read(now)
 	majority := len(c.readings)/2 + 1
@@ -61,7 +61,7 @@ func (c *Clocks) Past(own int64, now time.Duration) int64 {
 	}
 	soundFrom := floor - replica.DateTolerance.Microseconds()
 	behind, _ := slices.BinarySearch(clocks, soundFrom)
-	if behind == len(clocks) {
+	if behind >= majority {
 		return min(own, clocks[len(clocks)-majority])
 	}
 	past := clocks[max(behind, len(clocks)-majority)]

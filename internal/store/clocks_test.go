@@ -42,6 +42,13 @@ func TestAHostWithEveryReplicaCannotMakeTheTimeLate(t *testing.T) {
 	require.Equal(t, trueTime, hear(3, trueTime+hour, 0, 0, 0).Past(trueTime, 0), "nor can a floor that is yet to be reset")
 }
 
+// Every clock was ahead, and raised the floor. All but one have been set right, and the floor is yet to be reset.
+func TestOneClockThatAgreesWithAWrongFloorCannotMakeTheTimeLate(t *testing.T) {
+	c := hear(3, trueTime+hour, 0, 0, hour)
+	require.Equal(t, trueTime, c.Past(trueTime, 0))
+	require.Equal(t, trueTime, c.Date(trueTime, 0))
+}
+
 func TestThreeReplicasOutvoteASlowSenderOfAWriteAndOneDoesNot(t *testing.T) {
 	require.Equal(t, trueTime, hear(3, 0, 0, 0).Date(trueTime-hour, 0))
 	require.Equal(t, trueTime, hear(1, 0, hour).Date(trueTime, 0))
