@@ -4,7 +4,17 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/replica"
 )
+
+// noteTie has a write count as sent by its gateway's clock, if that is behind and nothing can show it. Beside a lone
+// replica whose time floor is earlier still, the gateway sees just what it would if that replica's clock were ahead.
+func (g *gateway) noteTie(wr *write) {
+	own := g.Now().UnixMicro()
+	if g.w.voters[wr.store] == 1 && own >= g.floors[wr.store]-replica.DateTolerance.Microseconds() {
+		wr.sentAt = min(wr.sentAt, own)
+	}
+}
 
 // checkDates takes the writes after a revision, which this replica is the first to show, so none is acknowledged yet.
 // Each must be dated between half a second before its sending and now, whatever the clocks of its leader and gateway say.

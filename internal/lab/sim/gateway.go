@@ -25,8 +25,10 @@ const (
 // A gateway is the production fencer and mirror, fed as mirror.Follower feeds them.
 type gateway struct {
 	process
-	fencer    *fence.Fencer
-	clocks    [2]*store.Clocks
+	fencer *fence.Fencer
+	clocks [2]*store.Clocks
+	// floors has the time floor in each store's latest reply.
+	floors    [2]int64
 	mirror    *mirror.Mirror // nil while loading
 	following [2]bool
 	waiting   []*query // for the mirror
@@ -71,6 +73,7 @@ func (p poller) Poll(index int, req *wire.PollRequest, timeout time.Duration, do
 		}
 		if err == nil {
 			p.clocks[p.store].Hear(index, resp, sent, p.w.now)
+			p.floors[p.store] = resp.TimeFloor
 		}
 		if resp.GetLeader() > 0 {
 			p.leader[p.store] = int(resp.Leader) - 1

@@ -181,6 +181,7 @@ func (g *gateway) offerWrite(wr *write, encoded []byte, replicas *store.Ahead, p
 		retry()
 		return
 	}
+	g.noteTie(wr)
 	poll, witness := g.witnesses[wr.store].Attest(&wire.PollRequest{})
 	call(&g.process, to, callTimeout, func(r *replica.Replica, reply func(*wire.WriteResponse, error)) {
 		queued, err := replica.NewWrite(encoded, date, func(outcome *wire.Outcome, err error) {
