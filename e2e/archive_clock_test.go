@@ -41,6 +41,25 @@ func TestAGatewaysClockDoesNotDateTheArchive(t *testing.T) {
 	}
 }
 
+// The stores have recorded no time that shows the gateway's clock to be behind. A snapshot that is dated early would
+// be restored for a time before it was taken, and have those before it pruned too soon.
+func TestASlowGatewayDoesNotDateASnapshotEarly(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	c, _ := startSmallSite(t)
+	c.Stop("gateway-0")
+	mustRun(t, "reset-clock", "--dir", c.Dir)
+	c.StartWith("gateway-0", "--clock-offset", "-48h")
+	began := time.Now().Truncate(time.Second)
+	mustRun(t, a.start(c)...)
+	sound := mustRun(t, "archive", "verify", a.url, "--key-file", a.key)
+	since := regexp.MustCompile(`any time from (\S+) to`).FindStringSubmatch(sound)
+	require.Len(t, since, 2, sound)
+	at, err := time.Parse(time.RFC3339Nano, since[1])
+	require.NoError(t, err)
+	require.WithinRange(t, at, began, time.Now())
+}
+
 // gapOf returns the times between which a release says that the permission store may lack writes.
 func gapOf(t *testing.T, c *rig.Cluster) (from, to time.Time) {
 	_, err := rig.Run(t, "release", "--dir", c.Dir)

@@ -62,7 +62,7 @@ func (a *archiving) tend(ctx context.Context) error {
 	}
 	// Deleting comes first, since a full archive has no room for a snapshot until then.
 	pruneErr := a.prune(ctx, snapshots)
-	now, err := a.PastTime(ctx, a.Clock)
+	now, err := a.MiddleTime(ctx, a.Clock)
 	if err != nil {
 		return cmp.Or(pruneErr, err)
 	}
@@ -72,7 +72,11 @@ func (a *archiving) tend(ctx context.Context) error {
 			return pruneErr
 		}
 	}
-	if now.Sub(time.UnixMicro(a.head.Load().CompleteUntil)) > lagWarning { // the log comes first, and a snapshot would wait for it
+	past, err := a.PastTime(ctx, a.Clock) // as the log is dated
+	if err != nil {
+		return cmp.Or(pruneErr, err)
+	}
+	if past.Sub(time.UnixMicro(a.head.Load().CompleteUntil)) > lagWarning { // the log comes first, and a snapshot would wait for it
 		return cmp.Or(pruneErr, errors.New("its log lags"))
 	}
 	return errors.Join(pruneErr, a.takeSnapshot(ctx, atOnce))
@@ -152,7 +156,7 @@ func (a *archiving) takeSnapshot(ctx context.Context, atOnce int) error {
 	var written time.Time
 	err = withIndex(ctx, a.Session, 0, func(x *index) error { return a.packSnapshot(ctx, x, snap, e, m, atOnce) })
 	if err == nil {
-		written, err = a.PastTime(ctx, a.Clock)
+		written, err = a.MiddleTime(ctx, a.Clock)
 	}
 	if err != nil {
 		a.log.discardParts(ctx, e)

@@ -20,12 +20,26 @@ const ClockAuthor = "reset-clock"
 // PastTime returns a time during the call or before it, by the caller's clock and those of a majority of each store.
 // It dates whatever says that nothing before some time is missing, which a clock that is ahead must not decide.
 func (s *Session) PastTime(ctx context.Context, own clock.Clock) (time.Time, error) {
+	err := s.hearClocks(ctx)
+	return time.UnixMicro(min(s.Stores[token.Permissions].Past(own), s.Stores[token.Versions].Past(own))), err
+}
+
+// MiddleTime returns the middle one of the caller's time and the two stores'. It dates whatever is deleted for its age,
+// which a clock that is behind must not decide.
+func (s *Session) MiddleTime(ctx context.Context, own clock.Clock) (time.Time, error) {
+	err := s.hearClocks(ctx)
+	times := []int64{own.Now().UnixMicro(), s.Stores[token.Permissions].Clock(), s.Stores[token.Versions].Clock()}
+	slices.Sort(times)
+	return time.UnixMicro(times[1]), err
+}
+
+func (s *Session) hearClocks(ctx context.Context) error {
 	for _, of := range token.Stores {
 		if _, err := s.Fence(ctx, of); err != nil { // the replies bring the clocks
-			return time.Time{}, err
+			return err
 		}
 	}
-	return time.UnixMicro(min(s.Stores[token.Permissions].Past(own), s.Stores[token.Versions].Past(own))), nil
+	return nil
 }
 
 // Minute dates a kept version by the version store's clocks. This machine's may be slow, and have it dropped early.

@@ -1,6 +1,10 @@
 package store
 
-import "larkmoor.example/picket/internal/base/clock"
+import (
+	"math"
+
+	"larkmoor.example/picket/internal/base/clock"
+)
 
 // A voucher is a gateway's knowledge of the time.
 type voucher struct {
@@ -15,6 +19,9 @@ func (c *Client) VouchForTime(wall clock.Clock, pastTime func() int64) {
 
 // Past is Clocks.Past, by the replies that this client has had.
 func (c *Client) Past(own clock.Clock) int64 { return c.clocks.Past(own.Now().UnixMicro(), elapsed()) }
+
+// Clock returns a time that a majority of the replicas' clocks have reached, whatever the caller's says.
+func (c *Client) Clock() int64 { return c.clocks.Past(math.MaxInt64, elapsed()) }
 
 // date returns that of a write which is sent now.
 func (c *Client) date() int64 {
