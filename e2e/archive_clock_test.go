@@ -102,3 +102,17 @@ func TestAStoresClockShortensNoGap(t *testing.T) {
 	from, to = gapOf(t, restored)
 	require.WithinRange(t, revoked.Truncate(time.Second), from, to)
 }
+
+// The entries are as release 0.3.1 writes them, so nothing tells whether their dates are late.
+func TestAReleaseNamesNoStartOfTheGapAfterAnEarlierReleasesArchive(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	old, _ := startSite(t, rig.Options{Options: releaseShape, Binary: rig.BinaryBehind(t)})
+	mustRun(t, a.start(old)...)
+	old.Kill(old.All()...)
+	for _, flags := range [][]string{nil, {"--standby"}} {
+		c, _ := startSmallSite(t)
+		mustRun(t, a.restore(c, flags...)...)
+		picketFails(t, "restrictions made at any time before", "release", "--dir", c.Dir)
+	}
+}

@@ -19,4 +19,5 @@ Three bugs had one cause: something that wasn't there was taken for a fact.
 
 When every node goes back together, the archive stops until someone acts. `status` and the lag's alert say so. It has the only copy of the lost writes then, so that is the right default.
 
-An archive that 0.3.1 last wrote to has its periods in a folder of numbered settings. If only the last of several is lost, the one before it is believed.
+An archive that 0.3.1 last wrote to has its periods in a folder of numbered settings. If only the last of several is lost, nothing shows it, and at first the one before was believed.
+So `start` now takes no `--keep` from that folder: it names the latest that is left, and asks. A cluster that is upgraded while it keeps its archive has its own record, and asks nothing.

@@ -38,7 +38,23 @@ a time which all once agreed on is wrong, and has no say. Where it doesn't, the 
 ## Earlier archives
 
 Nothing can recover the true end of what one clock dated: any entry of 0.3.0, and a part of a backlog under 0.3.1. `restore --to` walks past such dates, and `release` gives the gap no start.
-An archive of 0.3.1 whose two single replicas were both ahead looks like any other, and so does a backup from a machine that was.
+An archive of 0.3.1 whose two single replicas were both ahead looks like any other, and so does a backup from a machine that was. At first those kept their dates, and so named a late gap.
+Now no backup or archive before format 7 gives a gap its start, and `release` offers the date only as what holds if no clock was ahead.
+`restore --to` still stops by 0.3.1's checked dates: walking past them too would let one slow leader bring in an hour too much.
+
+Left: a backlog from before the upgrade that is shipped after `finalize` has format 7, and each part is dated by its last change, which an old leader's clock gave.
+
+## What a review found
+
+- **`release` never left out an archive's start.** The gap had none, and `promotion.gaps` then moved it up to the last entry's date. The test stopped one call short of that, and only a real archive of 0.3.1 showed it.
+- **Early is not always the safe side.** A snapshot had the earliest of the clocks as its date. With no floor to convict a gateway that was 48 hours behind, it passed for 48 hours old, which lets those before it be pruned too soon.
+  A snapshot's age now goes by the middle one of the gateway's time and the two stores'.
+- **The floor can be the wrong one.** After all clocks had been ahead, the one replica that still was outvoted the two that had been set right, since those were behind the floor. Now a floor convicts only a minority.
+- **Seeds 7105 and 7711 of the simulation failed:** a slow gateway wrote to a lone replica with no floor. That looks exactly like a replica that is ahead, where the earlier clock must count,
+  so the check asked for more than any rule gives. It now expects the gateway's clock there, and only there.
+- **The held election could outlast its hearing.** A replica that was cut off after a common start still wanted every gateway's word, long after the others had served. If a zone was lost then, nobody was elected.
+  It now holds only a candidate that has no entry of the hearing's terms.
+- With most of a store's clocks ahead, a write is dated late. A gap still begins no later than the floor.
 
 ## Evidence
 

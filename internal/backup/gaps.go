@@ -18,7 +18,7 @@ type gap struct {
 	of token.Store
 	// from is zero if the gap began before all that is still known.
 	from, to time.Time
-	// unchecked is the start by an earlier release's clocks, if that is all that is known.
+	// unchecked is the start by an earlier release's clocks, which is named if from is zero.
 	unchecked time.Time
 }
 

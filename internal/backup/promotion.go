@@ -89,9 +89,12 @@ func (p *promotion) gaps(ctx context.Context) (_ []gap, err error) {
 	for _, of := range token.Stores {
 		o.noteWentOn(p.src.Applied.Pair[of])
 	}
-	gaps := o.gaps(time.Now())
+	gaps, until := o.gaps(time.Now()), time.UnixMicro(p.src.Applied.CompleteUntil)
 	for i, g := range gaps {
-		if until := time.UnixMicro(p.src.Applied.CompleteUntil); g.from.Before(until) {
+		switch {
+		case !p.src.Manifest.isDated():
+			gaps[i].unchecked = until
+		case g.from.Before(until):
 			gaps[i].from = until
 		}
 	}
