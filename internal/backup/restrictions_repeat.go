@@ -46,7 +46,7 @@ func (l *lister) repeatOurMoves(ctx context.Context) error {
 		return err
 	}
 	for _, n := range l.permissions {
-		made := n.under(isOfDepartures)
+		made := n.under(func(key []byte) bool { return isOfDepartures(key) || isWaiting(key) })
 		if len(made) == 0 && (len(n.written) == 0 || len(moved.journeys)+len(moved.copies) == 0) {
 			continue
 		}
@@ -71,6 +71,8 @@ func isOfDepartures(key []byte) bool {
 	return err == nil && fact.Relation.IsOfDepartures()
 }
 
+func isWaiting(key []byte) bool { return bytes.HasPrefix(key, keys.WaitingKeys) }
+
 func (l *lister) repeatOn(ctx context.Context, n *news, moved itinerary, made []difference) error {
 	theirs, err := l.shadowOf(ctx, n.written, n.theirRecord)
 	if err != nil {
@@ -78,7 +80,7 @@ func (l *lister) repeatOn(ctx context.Context, n *news, moved itinerary, made []
 	}
 	defer theirs.state.Close()
 	for _, d := range made {
-		if keys.BucketOf(d.key).HoldsFacts() && d.theirs != nil {
+		if d.theirs != nil {
 			l.list = append(l.list, theirs.lineFor(pair{key: d.key, ours: d.base, theirs: d.theirs})...)
 		}
 	}
@@ -256,9 +258,6 @@ func (s *shadow) travel(journeys []journey, arrived func()) (failed []string) {
 // closings returns a line for each restriction that the shadow's requests have made.
 func (s *shadow) closings() (lines []restriction) {
 	for _, key := range slices.Sorted(maps.Keys(s.before)) {
-		if !keys.BucketOf([]byte(key)).HoldsFacts() {
-			continue
-		}
 		if p := (pair{key: []byte(key), ours: s.before[key], theirs: s.get([]byte(key))}); p.theirs != nil {
 			lines = append(lines, s.lineFor(p)...)
 		}
@@ -266,8 +265,16 @@ func (s *shadow) closings() (lines []restriction) {
 	return lines
 }
 
-// lineFor returns the line, if any, that repeats a change to a fact.
+// lineFor returns the lines, if any, that repeat a change to a fact, or to the departures that wait at a withheld id.
 func (s *shadow) lineFor(p pair) []restriction {
+	if isWaiting(p.key) && p.differs() {
+		object, waiting, err := keys.WaitingDepartures(p.theirs, s.value)
+		s.err = cmp.Or(s.err, err)
+		return departureLines(object, waiting...)
+	}
+	if !keys.BucketOf(p.key).HoldsFacts() {
+		return nil
+	}
 	fact, err := keys.ParseFact(p.key, p.theirs.Value)
 	if s.err = cmp.Or(s.err, err); err != nil || permissions.IsTempWall(fact) {
 		return nil
@@ -277,17 +284,27 @@ func (s *shadow) lineFor(p pair) []restriction {
 	case fact.Relation == keys.Leaver:
 		l.add(restriction{Kind: kindLeaver, Key: p.key}, "keep out %q wherever a departure keeps out %q, which it has left", fact.Name(), fact.Target)
 	case fact.Relation == keys.Departure && p.ours == nil:
-		whole, err := keys.WholeDeparture(string(fact.Target), func(key []byte) []byte { return s.get(key).GetValue() })
-		if s.err = cmp.Or(s.err, err); len(whole.Exclusions) > 0 {
-			value := whole.Canonical()
-			r := restriction{Kind: kindDeparture, Key: keys.FactKey(fact.Name(), keys.Departure, keys.FrozenName(value)), Value: value}
-			l.add(r, "keep from %q, which has moved, whoever was kept out by %s", fact.Name(), describeExclusions(whole))
-		}
+		whole, err := keys.WholeDeparture(string(fact.Target), s.value)
+		s.err = cmp.Or(s.err, err)
+		return departureLines(fact.Name(), whole)
 	case fact.Relation.IsOfDepartures():
 	case fact.Restricts() && isStricter(p):
 		l.addFact(kindRestrict, p.key, withoutSources(fact))
 	case fact.Relation == keys.MemberOf && fact.WallsOnly && p.ours != nil && strings.Contains(fact.Sources(), keys.Kept):
 		l.addFact(kindWallsOnly, p.key, keys.WallsOnlyValue(nil, []string{keys.ByHand}))
+	}
+	return l.list
+}
+
+func (s *shadow) value(key []byte) []byte { return s.get(key).GetValue() }
+
+func departureLines(object string, departures ...*wire.WholeDeparture) []restriction {
+	var l lister
+	for _, whole := range departures {
+		if value := whole.Canonical(); len(whole.Exclusions) > 0 {
+			r := restriction{Kind: kindDeparture, Key: keys.FactKey(object, keys.Departure, keys.FrozenName(value)), Value: value}
+			l.add(r, "keep from %q, which has moved, whoever was kept out by %s", object, describeExclusions(whole))
+		}
 	}
 	return l.list
 }

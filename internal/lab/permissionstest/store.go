@@ -152,7 +152,8 @@ func (s *Store) ListPermissions(
 	page := &picketv1.ListPermissionsResponse{Token: "p", DatesMissingRows: s.Protocol >= wire.RulesProtocol}
 	if req.GetOnlyDepartures() {
 		var err error
-		page.Departures, err = export.DeparturesIn(s.Keys(export.PermissionBuckets(req)), func(key []byte) []byte {
+		waiting := s.Read(&wire.GetRequest{Prefixes: [][]byte{keys.WaitingKeys}}).GetOps()
+		page.Departures, err = export.DeparturesIn(append(waiting, s.Keys(export.PermissionBuckets(req))...), func(key []byte) []byte {
 			return s.Read(&wire.GetRequest{Keys: [][]byte{key}}).GetOps()[0].GetValue()
 		})
 		return page, err

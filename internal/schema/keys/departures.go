@@ -1,7 +1,9 @@
 package keys
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"strings"
@@ -66,22 +68,52 @@ func LineKey(holder, principal string) []byte {
 
 // WholeDeparture returns a departure with its rules, less those that are lifted. get returns the value of a key, or nil.
 func WholeDeparture(name string, get func(key []byte) []byte) (*wire.WholeDeparture, error) {
-	var failure error
-	read := func(name string) *wire.Frozen {
-		record := &wire.Frozen{}
-		if value := get(FrozenKey(name)); len(value) == 0 || record.UnmarshalVT(value) != nil {
-			failure = fmt.Errorf("the record %s of a departure is missing or damaged", name)
-		}
-		return record
+	r := frozenReader{get: get}
+	whole := r.whole(r.read(name).GetDeparture())
+	return whole, r.err
+}
+
+// WaitingPrefix, in the bucket Derived, is followed by the length and name of a withheld document or folder. The value is
+// a wire.Leaving with the drafts of the departures that wait for its release. The digit is the format's version.
+const WaitingPrefix = "Withheld1/"
+
+// WaitingKeys begins all of those keys.
+var WaitingKeys = Derived.Key(WaitingPrefix)
+
+// WaitingDepartures reads one of those keys, as WholeDeparture does. Another cluster is given them as if they were due.
+func WaitingDepartures(op *wire.Op, get func(key []byte) []byte) (object string, all []*wire.WholeDeparture, _ error) {
+	rest := bytes.TrimPrefix(op.GetKey(), WaitingKeys)
+	_, size := binary.Uvarint(rest)
+	var waiting wire.Leaving
+	r := frozenReader{get: get, err: waiting.UnmarshalVT(op.GetValue())}
+	for _, draft := range waiting.Drafts {
+		all = append(all, r.whole(draft.Departure))
 	}
-	departure, whole := read(name).GetDeparture(), &wire.WholeDeparture{}
+	return string(rest[max(size, 0):]), all, r.err
+}
+
+type frozenReader struct {
+	get func(key []byte) []byte
+	err error
+}
+
+func (r *frozenReader) read(name string) *wire.Frozen {
+	record := &wire.Frozen{}
+	if value := r.get(FrozenKey(name)); len(value) == 0 || record.UnmarshalVT(value) != nil {
+		r.err = fmt.Errorf("the record %s of a departure is missing or damaged", name)
+	}
+	return record
+}
+
+func (r *frozenReader) whole(departure *wire.Departure) *wire.WholeDeparture {
+	whole := &wire.WholeDeparture{}
 	for _, name := range departure.GetExclusions() {
-		if standing := read(name).GetRules().Standing(); len(standing.Rules) > 0 {
+		if standing := r.read(name).GetRules().Standing(); len(standing.Rules) > 0 {
 			whole.Exclusions = append(whole.Exclusions, standing)
 		}
 	}
 	for _, name := range departure.GetViewers() {
-		whole.Viewers = append(whole.Viewers, read(name).GetRules())
+		whole.Viewers = append(whole.Viewers, r.read(name).GetRules())
 	}
-	return whole, failure
+	return whole
 }

@@ -39,7 +39,7 @@ type departureWriter struct {
 	// newHolders is newHoldersInside's, and closedIDs has the new ids that have been given a departure.
 	newHolders map[string][]string
 	closedIDs  map[string]bool
-	// served has the ids that may have ceased to be withheld.
+	// served has the ids that may have ceased to be withheld, or have got a viewer.
 	served map[string]bool
 }
 
@@ -142,7 +142,7 @@ func (d *departureWriter) noteSlot(before, after *slot) {
 	switch relation := after.fact.Relation; {
 	case relation == keys.Departure:
 		d.noteBearer(before, after)
-	case relation == keys.Parent && (after.grants() || before.isRevoked()) && d.w.isUsed(keys.Derived.Key(withheldPrefix)):
+	case mayServe(before, after) && d.w.isUsed(keys.WaitingKeys):
 		put(&d.served, name, true)
 	case relation == keys.MemberOf && before.present && !after.present && !before.isTempWall():
 		d.leavers[name] = true

@@ -11,17 +11,27 @@ import (
 // Whoever may postpone an end also postpones it in the departures at and below its holder. Those of what has left the
 // holder stay as they are.
 
+// mostPostponed bounds the departures that one holder's postponement rewrites, since revocations wait meanwhile.
+// If there are more, all keep their ends until those are lifted.
+const mostPostponed = 10_000
+
 func (d *departureWriter) postpone() {
 	if len(d.postponed) == 0 || !d.w.isUsed(bearerKeys) {
 		return
 	}
-	// below has, by an object, the departures at and below it that have an end.
+	postponed := map[string]int64{}
+	for _, ends := range d.postponed {
+		maps.Copy(postponed, ends)
+	}
+	isPostponed := func(rule *wire.FrozenRule) bool {
+		_, isNamed := postponed[rule.Principal]
+		return isNamed && rule.Until < noEnd
+	}
+	// below has, by an object, the departures at and below it that have an end of one of those viewers.
 	below, hasEnd := map[string][]*bearing{}, map[string]bool{}
 	for _, name := range d.all() {
 		if !slices.ContainsFunc(d.record(name).GetDeparture().GetViewers(), func(viewers string) bool {
-			return memo(&hasEnd, viewers, func() bool {
-				return slices.ContainsFunc(d.rules(viewers).GetRules(), func(rule *wire.FrozenRule) bool { return rule.Until < noEnd })
-			})
+			return memo(&hasEnd, viewers, func() bool { return slices.ContainsFunc(d.rules(viewers).GetRules(), isPostponed) })
 		}) {
 			continue
 		}
@@ -35,10 +45,14 @@ func (d *departureWriter) postpone() {
 	}
 	for _, holder := range slices.Sorted(maps.Keys(d.postponed)) {
 		later := map[string]string{}
-		for _, b := range below[holder] {
-			if name := memo(&later, b.departure, func() string { return d.postponeIn(b.departure, holder) }); name != b.departure {
-				d.replace(b, name)
-			}
+		changed := slices.DeleteFunc(slices.Clone(below[holder]), func(b *bearing) bool {
+			return memo(&later, b.departure, func() string { return d.postponeIn(b.departure, holder) }) == b.departure
+		})
+		if len(changed) > mostPostponed {
+			continue
+		}
+		for _, b := range changed {
+			d.replace(b, later[b.departure])
 		}
 	}
 }

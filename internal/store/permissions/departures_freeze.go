@@ -257,7 +257,7 @@ func (f *freezer) uncovered(name string, covered []string) string {
 // inherit returns copies of the departures of the folders in a path, but for those that are known, and adds to those.
 // A folder's departure cuts off only the grants from above, so the copy admits the viewers at and below the folder.
 func (f *freezer) inherit(path []string, in scope, known *[]string) (drafts []*wire.DraftDeparture) {
-	if !f.live.isUsed(bearerKeys) && !f.live.isUsed(keys.Derived.Key(withheldPrefix)) {
+	if !f.live.isUsed(bearerKeys) && !f.live.isUsed(keys.WaitingKeys) {
 		return nil
 	}
 	for i := 1; i < len(path); i++ {

@@ -80,7 +80,7 @@ func (d *departureWriter) saveLeaving(prefix, name, other string, leaving *wire.
 // depart returns the departures of what has moved, and of the things in it.
 func (d *departureWriter) depart(m *move) (due []dueDeparture) {
 	leaving, covered := d.readLeaving(leavingPrefix, m.object, "")
-	path, settled := d.pathLeft(m.object, leaving.Path)
+	path, settled := d.pathLeft(m, leaving.Path)
 	in := scope{withNew: len(path) > 1 && !m.isCarried, owner: m.owner}
 	if len(path) == 1 { // what comes with a first parent is no cause
 		in.placer, in.isAnnounced = m.source, len(leaving.Path) > 0
@@ -106,17 +106,21 @@ func (d *departureWriter) depart(m *move) (due []dueDeparture) {
 }
 
 // pathLeft returns the path that an object leaves, and as much of it as the object's load has not been moving too.
-// It takes the path at which the move was announced, if it was.
-func (d *departureWriter) pathLeft(object string, announced []string) (path, settled []string) {
-	path = d.old.pathOf(object)
-	if len(announced) == 0 {
+// It takes the path at which the move was announced, unless somebody other than that load has changed the path since.
+func (d *departureWriter) pathLeft(m *move, announced []string) (path, settled []string) {
+	view, same := d.old.view, 0
+	path = d.old.pathOf(m.object)
+	for same < min(len(path), len(announced)) && path[same] == announced[same] {
+		same++
+	}
+	if same == 0 {
 		return path, path
 	}
-	i := slices.IndexFunc(path[1:], d.old.view.isAnnounced)
-	if i >= 0 && len(announced) >= i+2 && slices.Equal(path[:i+2], announced[:i+2]) {
-		return announced, path[:i+1]
+	i, fork := slices.IndexFunc(path[1:same], view.isAnnounced), path[same-1]
+	if i < 0 || same < len(path) && (!view.isAnnounced(fork) || !view.load(parentKey(fork)).has(m.source)) {
+		return path, path
 	}
-	return path, path
+	return announced, path[:i+1]
 }
 
 func (w *writer) isAnnounced(object string) bool {

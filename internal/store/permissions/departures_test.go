@@ -343,3 +343,60 @@ func TestWhatLeavesAWithheldFolderTakesTheDepartureThatWaitsThere(t *testing.T) 
 		require.Equal(t, []string{"ben"}, f.whoReads("doc:1"), protocol)
 	}
 }
+
+func TestAFeedsGrantOnAWithheldFileLetsInNobodyWhoWasRevoked(t *testing.T) {
+	f := newPayrollWithoutAna(t)
+	f.moveInto("general", &copying{From: "doc:0", To: "doc:1", Vacated: true, Strict: true})
+	f.feed("doc:1,viewer,group:staff", "group:staff,member,user:ana", "group:staff,member,user:ben")
+	require.Equal(t, []string{"ben"}, f.whoReads("doc:1"))
+	f.liftListed("hr")
+	require.True(t, f.reads("ana", "doc:1"))
+}
+
+// A load announces that it will move a folder and a file in it, and is cut off. A person then moves that folder,
+// or the one above, to a place that ben reads and loses. The load's repeat takes the file out.
+func TestAnInterruptedLoadShedsNoRevocationOfAPlaceThatOthersHaveChosen(t *testing.T) {
+	for _, moved := range []string{"folder:sub", "folder:top"} {
+		f := newFixture(t)
+		f.feed("doc:d,parent,folder:sub", "folder:sub,parent,folder:top", "folder:board,viewer,user:ben",
+			"folder:open,viewer,user:ana", "folder:open,viewer,user:ben")
+		wall := ",blocked," + keys.HoldPrefix + "1" + keys.LeavingSuffix
+		f.feed("doc:d"+wall, "folder:sub"+wall)
+		f.write(&request{}, moved+",parent,folder:board")
+		f.write(&request{}, "-folder:board,viewer,user:ben")
+		f.feed("doc:d"+wall, "folder:sub"+wall)
+		f.feed("doc:d,parent,folder:open")
+		require.Equal(t, []string{"ana"}, f.whoReads("doc:d"), moved)
+	}
+}
+
+func TestAPostponementRewritesOnlySoManyDepartures(t *testing.T) {
+	for files, reads := range map[int]bool{10_000: true, 10_001: false} {
+		f := newFixture(t)
+		f.writeTimed("hr", "folder:job,viewer,user:carl,5")
+		f.writeTimed("hr", "folder:next,viewer,user:carl,5")
+		for _, folder := range []string{"job", "next"} {
+			var rows []string
+			for i := range files {
+				rows = append(rows, fmt.Sprint("doc:", i, ",parent,folder:", folder))
+			}
+			for some := range slices.Chunk(rows, 5_000) {
+				f.feed(some...)
+			}
+		}
+		f.writeTimed("hr", "folder:next,viewer,user:carl,9")
+		require.Equal(t, reads, f.Rules().Reads("user:carl", "doc:7", 6), files)
+		f.liftListed("hr")
+		require.True(t, f.Rules().Reads("user:carl", "doc:7", 6), files)
+	}
+}
+
+func TestAnExportHasTheDepartureThatWaitsAtAWithheldFile(t *testing.T) {
+	old := newPayrollWithoutAna(t)
+	old.moveInto("general", &copying{From: "doc:0", To: "doc:1", Vacated: true, Strict: true})
+	page, err := old.ListPermissions(t.Context(), &picketv1.ListPermissionsRequest{OnlyDepartures: true})
+	require.NoError(t, err)
+	f := newFixture(t, "doc:1,viewer,user:ana", "doc:1,viewer,user:ben")
+	f.write(&request{Departures: page.Departures})
+	require.Equal(t, []string{"ben"}, f.whoReads("doc:1"))
+}

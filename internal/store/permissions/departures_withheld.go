@@ -13,30 +13,36 @@ import (
 // all of its new folder's viewers. So the departure for that folder's revocations waits. It is dropped by the release,
 // and is given if the file comes to be served in any other way.
 
-// withheldPrefix and an id, in the bucket keys.Derived, hold a wire.Leaving with only drafts. The digit is the format's version.
-const withheldPrefix = "Withheld1/"
+// mayServe reports whether a change to a slot could give a withheld id readers.
+func mayServe(before, after *slot) bool {
+	if after.fact.Relation == keys.Viewer {
+		return after.present && isDocument(after.fact.Name())
+	}
+	return after.fact.Relation == keys.Parent && (after.grants() || before.isRevoked())
+}
 
 func (w *writer) isWithheld(object string) bool { return w.load(parentKey(object)).shown().isRevoked() }
 
 func (d *departureWriter) waitingAt(id string) []*wire.DraftDeparture {
-	waiting, _ := d.readLeaving(withheldPrefix, id, "")
+	waiting, _ := d.readLeaving(keys.WaitingPrefix, id, "")
 	return waiting.Drafts
 }
 
 func (d *departureWriter) setWaiting(id string, drafts []*wire.DraftDeparture) {
-	d.saveLeaving(withheldPrefix, id, "", &wire.Leaving{Drafts: distinctAt(id, drafts)}, nil)
+	d.saveLeaving(keys.WaitingPrefix, id, "", &wire.Leaving{Drafts: distinctAt(id, drafts)}, nil)
 }
 
-// endWaiting follows a request that has changed the parents of withheld ids.
+// endWaiting follows a request that has changed the parents or viewers of withheld ids.
 func (d *departureWriter) endWaiting() {
 	w := d.w
 	hasSource := func(change *picketv1.PermissionChange) bool { return w.sourceOf(change) != keys.ByHand }
 	isRelease := w.req.Lift || !w.keepsWalls(keys.ByHand) && !slices.ContainsFunc(w.req.Changes, hasSource)
 	for _, id := range slices.Sorted(maps.Keys(d.served)) {
-		if w.isWithheld(id) {
+		waiting := d.waitingAt(id)
+		if len(waiting) == 0 || w.isWithheld(id) && (isRelease || !isDocument(id) || len(w.ownViewers(id).until) == 0) {
 			continue
 		}
-		for _, draft := range d.waitingAt(id) {
+		for _, draft := range waiting {
 			if !isRelease {
 				d.give(id, draft)
 			}

@@ -1,8 +1,10 @@
 package export
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -11,8 +13,12 @@ import (
 )
 
 // listDepartures reads the frozen rules at a later revision than the page's. Only a lift can have changed them.
-func (s *Service) listDepartures(ctx context.Context, p page) (*picketv1.ListPermissionsResponse, error) {
+func (s *Service) listDepartures(ctx context.Context, req *picketv1.ListPermissionsRequest) (*picketv1.ListPermissionsResponse, error) {
 	store := s.stores[token.Permissions]
+	p, err := s.readDepartures(ctx, req)
+	if err != nil {
+		return nil, err
+	}
 	fence, err := store.Fence(ctx)
 	if err != nil {
 		return nil, err
@@ -31,10 +37,39 @@ func (s *Service) listDepartures(ctx context.Context, p page) (*picketv1.ListPer
 	return &picketv1.ListPermissionsResponse{NextPageToken: p.next, Token: p.token, Departures: departures}, cmp.Or(err, damage)
 }
 
-// DeparturesIn returns the departures and leavers among some facts. get returns the value of a key, or nil.
+// readDepartures begins the first page with those that wait at withheld ids. It reads them first, so that one which is
+// given meanwhile is among the facts.
+func (s *Service) readDepartures(ctx context.Context, req *picketv1.ListPermissionsRequest) (page, error) {
+	var waiting *wire.GetResponse
+	if req.GetPageToken() == "" {
+		store := s.stores[token.Permissions]
+		fence, err := store.Fence(ctx)
+		if err == nil {
+			waiting, err = store.Get(ctx, &wire.GetRequest{Prefixes: [][]byte{keys.WaitingKeys}, AtLeast: fence.GetRevision()})
+		}
+		if err != nil {
+			return page{}, err
+		}
+	}
+	p, err := s.readPage(ctx, token.Permissions, PermissionBuckets(req), req.GetPageToken())
+	p.ops = slices.Concat(waiting.GetOps(), p.ops)
+	return p, err
+}
+
+// DeparturesIn returns the departures and leavers among some facts and keys.WaitingKeys. get returns the value of a key, or nil.
 func DeparturesIn(facts []*wire.Op, get func(key []byte) []byte) (*picketv1.Departures, error) {
 	found, names := &picketv1.Departures{Rules: map[string][]byte{}}, map[string]string{}
 	for _, op := range facts {
+		if bytes.HasPrefix(op.GetKey(), keys.WaitingKeys) {
+			object, waiting, err := keys.WaitingDepartures(op, get)
+			if err != nil {
+				return nil, err
+			}
+			for _, whole := range waiting {
+				addTaken(found, object, addRules(found, whole))
+			}
+			continue
+		}
 		fact, err := keys.ParseFact(op.GetKey(), op.GetValue())
 		if err != nil {
 			return nil, err
@@ -51,14 +86,25 @@ func DeparturesIn(facts []*wire.Op, get func(key []byte) []byte) (*picketv1.Depa
 			if err != nil {
 				return nil, err
 			}
-			if names[target] = ""; len(whole.Exclusions) > 0 { // otherwise all of it has been lifted
-				rules := whole.Canonical()
-				names[target], found.Rules[keys.FrozenName(rules)] = keys.FrozenName(rules), rules
-			}
+			names[target] = addRules(found, whole)
 		}
-		if names[target] != "" {
-			found.Taken = append(found.Taken, &picketv1.Departures_Taken{Object: fact.Name(), Name: names[target]})
-		}
+		addTaken(found, fact.Name(), names[target])
 	}
 	return found, nil
+}
+
+// addRules returns the name under which it has listed a departure, or "" if all of that has been lifted.
+func addRules(found *picketv1.Departures, whole *wire.WholeDeparture) string {
+	if len(whole.Exclusions) == 0 {
+		return ""
+	}
+	rules := whole.Canonical()
+	found.Rules[keys.FrozenName(rules)] = rules
+	return keys.FrozenName(rules)
+}
+
+func addTaken(found *picketv1.Departures, object, name string) {
+	if name != "" {
+		found.Taken = append(found.Taken, &picketv1.Departures_Taken{Object: object, Name: name})
+	}
 }

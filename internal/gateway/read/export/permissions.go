@@ -20,12 +20,12 @@ func (s *Service) ListPermissions(
 	if err := validate.Known(req); err != nil {
 		return nil, err
 	}
+	if req.GetOnlyDepartures() {
+		return s.listDepartures(ctx, req)
+	}
 	p, err := s.readPage(ctx, token.Permissions, PermissionBuckets(req), req.GetPageToken())
 	if err != nil {
 		return nil, err
-	}
-	if req.GetOnlyDepartures() {
-		return s.listDepartures(ctx, p)
 	}
 	later, err := s.endsBeyond(ctx, &p)
 	if err != nil {
