@@ -69,7 +69,9 @@ func TestADepartureHoldsEverywhereUntilOneLift(t *testing.T) {
 	s.sees("ben", "file", true)
 	s.sees("ben", "inner", true)
 	require.False(t, s.explain("ben", "file", earlier).GetAllowed())
-	history := mustRun(t, "audit", "changes", "--dir", c.Dir)
-	require.Contains(t, history, "lifted")
+	for _, name := range []string{"folder:board", "doc:file", "folder:sub"} {
+		require.Regexp(t, `admin +lifted +folder:board +group:temps`, mustRun(t, "audit", "changes", "--dir", c.Dir, name), name)
+	}
+	require.NotContains(t, mustRun(t, "audit", "changes", "--dir", c.Dir, "doc:menu"), "lifted")
 	mustRun(t, "audit", "verify", "--dir", c.Dir)
 }

@@ -79,12 +79,19 @@ func (s *Service) listChanges(
 	if err != nil {
 		return nil, err
 	}
+	departed, err := s.readDepartedFrom(ctx, trail.Token(at.End), req.Name)
+	if err != nil {
+		return nil, err
+	}
 	var feeds [2]*changeFeed
 	for _, of := range token.Stores {
 		feeds[of] = &changeFeed{
-			log: s.logNaming(of, trail.Token(at.End), req.Name), buckets: buckets(of),
+			log: s.logNaming(of, trail.Token(at.End), req.Name, departed.owners()...), buckets: buckets(of),
 			after: at.After[of], last: trail.Token(at.End).Pair[of].Revision, until: to,
 		}
+	}
+	if len(departed) > 0 {
+		feeds[token.Permissions].buckets.Add(keys.Principals)
 	}
 	for _, of := range token.Stores {
 		if req.PageToken != "" || feeds[of].buckets == nil {
@@ -114,7 +121,7 @@ func (s *Service) listChanges(
 			return nil, err
 		}
 		resp.Changes = append(resp.Changes, slices.DeleteFunc(found, func(c *picketv1.RecordedChange) bool {
-			return req.Name != "" && c.Object != req.Name && c.Subject != req.Name && !leaves(c, req.Name)
+			return req.Name != "" && c.Object != req.Name && c.Subject != req.Name && !leaves(c, req.Name) && !departed.isLiftedBy(change, c)
 		})...)
 	}
 	at.After = []uint64{feeds[0].position(), feeds[1].position()}

@@ -150,6 +150,8 @@ func describeFact(op *wire.Op) ([]*picketv1.RecordedChange, error) {
 	return []*picketv1.RecordedChange{c}, nil
 }
 
+const liftAction = "lifted"
+
 // describeLifts gives a row for each revocation or end that a change to a frozen record has lifted.
 func describeLifts(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 	var is, was wire.Frozen
@@ -157,7 +159,7 @@ func describeLifts(op *wire.Op) (found []*picketv1.RecordedChange, _ error) {
 	for _, rule := range is.GetRules().GetRules() {
 		if rule.Lifted && !was.GetRules().Find(rule.Principal).GetLifted() {
 			found = append(found, &picketv1.RecordedChange{
-				Action: "lifted", Object: is.Rules.Holder, Subject: rule.Principal, Detail: "its revocation or end no longer holds for what has moved",
+				Action: liftAction, Object: is.Rules.Holder, Subject: rule.Principal, Detail: "its revocation or end no longer holds for what has moved",
 			})
 		}
 	}

@@ -39,14 +39,14 @@ func topicOf(op *wire.Op) string {
 	return ""
 }
 
-// logNaming returns a log that has at least the changes that say something of a name.
-func (s *Service) logNaming(of token.Store, at token.Token, name string) past.Log {
+// logNaming returns a log that has at least the changes that say something of a name, and those to the facts of some more owners.
+func (s *Service) logNaming(of token.Store, at token.Token, name string, moreFacts ...[]byte) past.Log {
 	log := s.logOf(of, at)
 	switch doc, isDocument := strings.CutPrefix(name, "doc:"); {
 	case !isDocument: // it may be the subject of any other's facts
 		return log
 	case of == token.Permissions:
-		return s.indexes[of].Narrow(log, keys.FactPrefix(name))
+		return s.indexes[of].Narrow(log, append(moreFacts, keys.FactPrefix(name))...)
 	default:
 		return s.indexes[of].Narrow(log, keys.VersionKey(doc), past.Topic(name))
 	}
