@@ -27,6 +27,8 @@ type departureShard struct {
 	Frozen map[string]*wire.Frozen
 	// shared says that another copy has the same maps, so they must be copied before they change.
 	shared bool
+	// changes counts those to Frozen.
+	changes uint64
 }
 
 type leftGroup struct {
@@ -63,7 +65,7 @@ func (d *departures) applyAll(edits selection, lock *sync.Mutex) error {
 
 func (s *departureShard) apply(e *edit) error {
 	if s.shared {
-		*s = departureShard{Taken: maps.Clone(s.Taken), Left: maps.Clone(s.Left), Frozen: maps.Clone(s.Frozen)}
+		*s = departureShard{Taken: maps.Clone(s.Taken), Left: maps.Clone(s.Left), Frozen: maps.Clone(s.Frozen), changes: s.changes}
 	}
 	owner, target := e.prefix(), string(e.Target)
 	switch e.Relation {
@@ -86,6 +88,7 @@ func (s *departureShard) apply(e *edit) error {
 		if err := record.UnmarshalVT(e.Record); err != nil {
 			return fmt.Errorf("the record %s: %w", e.Owner, err)
 		}
+		s.changes++
 		setOrDelete(&s.Frozen, owner, record, e.present)
 	}
 	return nil

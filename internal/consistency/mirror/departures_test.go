@@ -62,3 +62,32 @@ func TestADepartureIsFollowedSavedAndPreviewed(t *testing.T) {
 		require.Equal(t, []string{"ben"}, preview.Places[0].Gaining)
 	}
 }
+
+// The folder that the document has left no longer has carl's end, so only the departure knows of it.
+func TestAnEndInADepartureComesDueAtWhatHasMoved(t *testing.T) {
+	h := newHistory(t, 1)
+	record := func(name string, frozen *wire.Frozen) *wire.Op {
+		encoded, err := frozen.MarshalVT()
+		require.NoError(t, err)
+		return &wire.Op{Key: keys.FrozenKey(name), Value: encoded}
+	}
+	end := func(name string, until int64) *wire.Op {
+		return record(name, &wire.Frozen{Rules: &wire.FrozenRules{Rules: []*wire.FrozenRule{{Principal: "user:carl", Until: until}}}})
+	}
+	due := func(after, through int64) []Due {
+		found, isComplete := h.live.Due(after, through, 10)
+		require.True(t, isComplete)
+		return found
+	}
+	departure := func(name string, viewers ...string) *wire.Op {
+		return record(name, &wire.Frozen{Departure: &wire.Departure{Exclusions: []string{"frozen:e"}, Viewers: viewers}})
+	}
+	require.Empty(t, due(0, 9))
+	h.write(token.Permissions, end("frozen:e", 5), end("frozen:v", 5), end("frozen:later", 8),
+		departure("frozen:d", "frozen:v"), &wire.Op{Key: keys.FactKey("doc:d", keys.Departure, "frozen:d")},
+		departure("frozen:p", "frozen:v", "frozen:later"), &wire.Op{Key: keys.FactKey("folder:postponed", keys.Departure, "frozen:p")})
+	require.Empty(t, due(0, 4))
+	require.Equal(t, []Due{{Time: 5, Name: keys.FactKey("doc:d", keys.ViewerEnd, "user:carl")}}, due(4, 5))
+	require.Empty(t, due(5, 7))
+	require.Equal(t, []Due{{Time: 8, Name: keys.FactKey("folder:postponed", keys.ViewerEnd, "user:carl")}}, due(7, 9))
+}

@@ -35,11 +35,12 @@ func (m *Mirror) Due(after, through int64, limit int) (found []Due, complete boo
 		}
 		return Due{Time: v.expires, Version: v.number}
 	})
+	search.findFrozenEnds()
 	if len(search.found) > limit {
 		return nil, false
 	}
 	slices.SortFunc(search.found, func(a, b Due) int { return cmp.Or(cmp.Compare(a.Time, b.Time), bytes.Compare(a.Name, b.Name)) })
-	return search.found, true
+	return slices.CompactFunc(search.found, func(a, b Due) bool { return a.Time == b.Time && bytes.Equal(a.Name, b.Name) }), true
 }
 
 type dueSearch struct {

@@ -74,7 +74,7 @@ func TestEveryFieldIsSavedOrDerived(t *testing.T) {
 	expect := func(found []string, saved, derived string) {
 		require.ElementsMatch(t, strings.Fields(saved+" "+derived), found)
 	}
-	expect(others, "retractions departures", "applying hold loss scratch departing")
+	expect(others, "retractions departures", "applying hold loss scratch departing frozenLulls")
 	expect(fieldsOf[table[rule]](), "shards seed", "bits setsOf scratch loaded checkpoints")
 	expect(fieldsOf[shard[rule]](), "entries names sets references inUse", "slots free changes mu lull warmth")
 	expect(fieldsOf[entry[rule]](), "row name", "")

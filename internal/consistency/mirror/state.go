@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"larkmoor.example/picket/internal/schema/keys"
 )
@@ -18,6 +19,8 @@ type state struct {
 	// departing guards departures while pages are loaded.
 	departures departures
 	departing  sync.Mutex
+	// frozenLulls has one for the frozen records of each of those shards.
+	frozenLulls [departureShards]atomic.Pointer[lull]
 	// spilled has the records that don't fit in their documents' rows.
 	spilled table[record]
 	// Each of these is guarded as the shard of documents with the same number is.
