@@ -76,4 +76,37 @@ none of the 94 pairs that a revocation or an end had closed read again, and none
 
 - A line is listed for each revocation or end that something has moved from under, even if it keeps nobody out today.
 - Frozen records, and departures whose lines are all lifted, are never deleted.
-- A postponement reads all frozen records, and the objects of those that have an end.
+- A postponement reads all frozen records, and the objects of those that have an end of its viewers.
+
+## The review
+
+Three leaks, each now with a test that failed:
+
+| leak | rule now |
+| --- | --- |
+| Exports and catch-ups lacked a departure that waited at a withheld file. A key without `lift` could place the file in the other cluster, and the revoked read it | Both carry it, as one that is due. A release there then needs a `lift` too |
+| A feed's grant on a withheld file served it without that departure | A viewer of its own makes it due, unless a person with `lift` gives that |
+| A load was cut off after announcing a file and its folder. A person moved the folder, and revoked a reader there. The repeat still took the announced path | That path serves only if the load itself has changed it |
+
+Giving a waiting departure at once, for the release to delete, would remove the special case. It wasn't built: a suspected move's departure is provisional, and that had kept questions open.
+
+Announcing gives a key without `lift` nothing, since such a key can grant the old place to a group of the revoked user anyway.
+Matching postponements by equal times stays. It needs the scope `lift`, and release 0.3.1 also let that viewer read on. The manual now says so.
+
+A watch told of an end only at the place that was left, and not at all once that had lost it. It now names what has moved. The history of a document or folder follows its departures' frozen records, and so shows their lifts.
+
+One run, with 100,000 documents leaving one revoked folder, on a busy machine:
+
+| step | took | slowest revocation beside it |
+| --- | --: | --: |
+| The sync | 25 s | 0.08 s |
+| The revoked user's searches, all full | 0.2 to 1 s | 0.01 s |
+| One lift | 0.06 s | |
+| Postponing an end that no departure has | 0.7 s | 0.7 s |
+| Postponing one that all have | 4.4 s | 4.8 s |
+
+So a postponement now reads only the departures that name its viewers, and rewrites at most 10,000 for a folder. Past that all stay closed and listed.
+Marking the frozen record, as a lift does, would cost one write, but would also open what has left the folder.
+
+A user kept from 5,880 of 6,000 documents by departures got the same results, word scores, counts, facets and corrections as one kept out by walls. Cosine scores differed by up to 0.0003.
+Release 0.3.1's `import`, `sync`, `export` and `lift` stop before writing once a departure is listed. Hiding the lines from them would be worse, since their export would then shed departures.

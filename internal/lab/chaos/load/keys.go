@@ -131,6 +131,19 @@ func (l *Load) overstep(k *key) {
 		}
 		l.look(w.testCase)
 	}
+	l.moveAwayFromRevocation(k)
+}
+
+// moveAwayFromRevocation has such a key move a document from a folder that its reader has lost to one that they view.
+// The departure must keep them out.
+func (l *Load) moveAwayFromRevocation(k *key) {
+	c := l.newCase("overstep.departure")
+	grant, open := relate(c.folder(), "viewer", c.user()), c.folder()+".open"
+	l.must(c.put())
+	l.must(byHand(add(grant), add(relate(open, "viewer", c.user())), add(relate(c.doc(), "parent", c.folder()))))
+	l.restrict(c, byHand(remove(grant)), true)
+	l.pick("").call(l.ctx, k, byHand(add(relate(c.doc(), "parent", open))), patience())
+	l.look(c)
 }
 
 // retire records that revoke ends a key, and then tries the key at every gateway.
