@@ -73,7 +73,7 @@ func WholeDeparture(name string, get func(key []byte) []byte) (*wire.WholeDepart
 	return whole, r.err
 }
 
-// WaitingPrefix, in the bucket Derived, is followed by the length and name of a withheld document or folder. The value is
+// WaitingPrefix is followed, in the bucket Derived, by the length and name of a withheld document or folder. The value is
 // a wire.Leaving with the drafts of the departures that wait for its release. The digit is the format's version.
 const WaitingPrefix = "Withheld1/"
 

@@ -145,10 +145,12 @@ func TestAMemberOfARevokedGroupWhoReadsEveryPlaceGoesOnReading(t *testing.T) {
 	for object, home := range map[string]string{"doc:d": "folder:job", "folder:job": "folder:top"} {
 		f := newFixture(t)
 		f.feed("doc:d,parent,folder:job", "folder:job,parent,folder:top", "doc:d,viewer,group:temps", "group:temps,member,user:ana",
-			"group:seniors,member,user:ana", "folder:top,viewer,group:seniors", "folder:open,viewer,group:seniors", "folder:open,viewer,group:staff")
+			"group:seniors,member,user:ana", "folder:top,viewer,group:seniors", "folder:open,viewer,group:seniors", "folder:open,viewer,group:staff",
+			"group:temps,member,user:ben", "group:staff,member,user:ben")
 		f.write(&request{}, "-doc:d,viewer,group:temps")
 		f.feed(object + ",parent,folder:open")
 		assert.True(t, f.reads("ana", "doc:d"), object)
+		assert.False(t, f.reads("ben", "doc:d"), object)
 		f.feed(object + ",parent," + home)
 		assert.True(t, f.reads("ana", "doc:d"), object)
 	}
