@@ -29,19 +29,32 @@ func (s *search) recheckCorrections(v *verdict) {
 // the survey. It also reports whether the corrections are otherwise sure to hold.
 func (s *search) stillAbsent(ctx context.Context, results []*picketv1.Result, suspects []keyword.Spelling) (absent []keyword.Spelling, isSure bool) {
 	absent = s.keywords.absentFrom(results, slices.Clone(suspects))
-	patched := s.shown.mayHaveTypos
+	absent, isRead := s.absentFromPatched(ctx, s.corrected.typos, s.shown.mayHaveTypos, absent)
+	return absent, isRead && !s.shown.doubtsCorrections
+}
+
+// mayHaveMissed reports whether a patch may have kept some of a typo's neighbours from a survey that has found none.
+func (s *search) mayHaveMissed(ctx context.Context, of *survey, neighbours []keyword.Spelling) bool {
+	absent, isRead := s.absentFromPatched(ctx, of, of.patched, slices.Clone(neighbours))
+	return of.hasUnread || !isRead || len(absent) < len(neighbours)
+}
+
+// absentFromPatched keeps the words that none of some patched documents has, and reports whether it could read all of those.
+func (s *search) absentFromPatched(
+	ctx context.Context, of *survey, patched *verdict, words []keyword.Spelling,
+) (absent []keyword.Spelling, isRead bool) {
 	if len(patched.winners) == 0 {
-		return absent, !s.shown.doubtsCorrections
+		return words, true
 	}
-	current, err := s.openListed(ctx, s.corrected.typos.Search(), patched)
+	current, err := s.openListed(ctx, of.Search(), patched)
 	if err != nil || !current {
-		return absent, false
+		return words, false
 	}
 	r := keyword.NewReader()
 	defer r.Close()
 	for i := range patched.passages {
 		readPassage(r, &patched.passages[i])
-		absent = slices.DeleteFunc(absent, func(suspect keyword.Spelling) bool { return r.Has(suspect.Term) })
+		words = slices.DeleteFunc(words, func(word keyword.Spelling) bool { return r.Has(word.Term) })
 	}
-	return absent, !s.shown.doubtsCorrections
+	return words, true
 }

@@ -31,6 +31,10 @@ type survey struct {
 	// These have the terms that any chunk has.
 	samples map[keyword.Term]keyword.Sample
 	chunks  map[keyword.Term][]witness
+	// patched has the documents that the samples may lack, since they were patched during the search.
+	patched *verdict
+	// hasUnread says that some witness could not be opened.
+	hasUnread bool
 	// probes counts the spellings that the shards have been asked for.
 	probes int
 }
@@ -89,7 +93,9 @@ func (s *search) settle(ctx context.Context, of *survey, terms []uint64) (awaite
 			of.Search().TellWithheld(snap)
 			if samples, settled := of.Draw(surveyRechecker{snap, &of.overlay}); settled {
 				of.keep(snap, terms, samples)
-				awaited = token.Point{History: snap.Token().Pair[token.Versions].History, Revision: of.differenceAt(snap).awaited}
+				d := of.differenceAt(snap)
+				awaited, of.patched = token.Point{History: snap.Token().Pair[token.Versions].History, Revision: d.awaited}, &verdict{snapshot: snap}
+				d.admit(of.patched, of.Search(), contentSet{})
 			}
 		})
 		if err == nil && mustCatchUp {
@@ -231,7 +237,8 @@ func (s *search) openWitnesses(ctx context.Context, of *survey, terms []keyword.
 		}
 	}
 	// A chunk that can't be read has most likely been replaced, and then the correction is made again.
-	_, err := of.Search().Open(ctx, v.winners, func() error { return s.chargeBytes(ctx, v) })
+	missing, err := of.Search().Open(ctx, v.winners, func() error { return s.chargeBytes(ctx, v) })
+	of.hasUnread = of.hasUnread || len(missing) > 0
 	return err
 }
 

@@ -48,6 +48,9 @@ func (s *search) answerCorrected(ctx context.Context, req *picketv1.SearchReques
 		if err != nil {
 			return nil, err
 		}
+		if visible.mayLackWords {
+			continue
+		}
 		if len(visible.corrections) == 0 {
 			return asTyped, nil
 		}
@@ -95,7 +98,7 @@ type visibleWords struct {
 	witnesses   []witness
 	// typos is the survey which found that nothing has the words that they replace. A later page has none.
 	typos *survey
-	// mayLackWords says that a word was left out although some shard could not be asked for it.
+	// mayLackWords says that a word was left out although some shard could not be asked for it, or was behind a patch.
 	mayLackWords bool
 }
 
@@ -191,6 +194,8 @@ func (s *search) findCorrections(ctx context.Context, suspects []keyword.Spellin
 		}
 		if len(words) > 0 {
 			found.corrections = append(found.corrections, &picketv1.Correction{Typed: typo.Word, Words: words})
+		} else if s.mayHaveMissed(ctx, of, neighbours) {
+			found.mayLackWords = true
 		}
 		for _, chunks := range of.chunks {
 			found.witnesses = append(found.witnesses, chunks...)
