@@ -30,3 +30,27 @@ That is within the noise, though it could hide a tenth. For an auditor, in one r
 I first counted an excluded phrase as one check. Its proof takes about four times as long, so it counts four.
 
 **Not counted:** chunks that are read because a phrase's proof fails, since a hidden form can be why, or because a wording can't judge a phrase. The number of checks bounds those.
+
+## Review: what a census costs a user who sees everything
+
+Thread CPU time on one shard of 500,000 typed rows, for an auditor. A full shard has fifteen times the rows, and so the census.
+
+| ranked search | 0.3.1 | census | with one limit | now |
+| --- | --- | --- | --- | --- |
+| the benchmark's 300 queries with operators, mean of three runs | 0.64–0.68 ms | under 60,000 | 0.56–0.68 ms | 0.71–0.73 ms |
+| `claim -"of the"` | 0.4 ms | 1.3M | refused at full size | 0.6 ms |
+| `"the claim" OR "the policy"` | 0.5 ms | 0.3M | refused at full size | 0.7 ms |
+| `title:report` | 0.1 ms | 57,000 | 5.6 ms | 0.2 ms |
+| `title:claim` | 0.1 ms | 2,600 | 0.6 ms | 0.8 ms |
+| `damage -flood*` | 1.4 ms | 0 | 5.0 ms | 1.6 ms |
+| `claim -insura*` | 0.3 ms | over 33M | refused | refused, in 50 ms |
+
+For their own users, 1,000 such queries took 204 µs before and about 200 now. The same binary's runs differed by a tenth from one minute to the next.
+
+A ranked search does about a thousandth of its census, so it may now have eight times a listing's. The price is a worst case of about eight seconds, for a query that is made to defeat the pruning.
+The first bound of an excluded prefix was every row, so each took a census. It is now the rows with a stem that is no longer than the prefix.
+
+**Still refused,** though 0.3.1 answered: an excluded prefix that is longer than its stem, for a user who sees over 262,144 chunks with that stem on one shard. A proof for prefixes, as phrases have, would end that.
+
+**Rejected on paper:** rank the visible rows without the operators, take the 4,096th score as a floor, and answer if the page is full above it. That is free of the rows' order. But a top-up asks for a longer page, so a revoked
+document on a stale shard could decide a refusal.

@@ -42,3 +42,17 @@ the shard's revision. Otherwise it pays one pass over the mirror's partitions, a
 ## Signs in a search by vector
 
 `flood -cargo` was embedded whole, so cargo came first. To refuse operators would break programs that send prose in that mode, and to obey them would make it a hybrid search. It now embeds only what is sought, and `interpreted` names the rest.
+
+## Review
+
+**Under a feed** that patched two of a user's eight documents about 80 times a second, 750 searches had no wrong result or order. A typo of the name that the feed moved was `partial` in 29 of 150, where 0.3.1 said of 30 that
+nothing matched. A typo of a word in the text was `partial` in 14, against 7. A patched document leaves the samples whole, whatever its words, so its absence from the weights tells of nothing hidden (by reading).
+
+A second such test failed at once: the typo's answer was whole and empty. Patched documents were read only to confirm a correction, and not when the survey had found none. They now are, and the survey is made again if one has a neighbour.
+
+**Chunks' values.** Two more ways left a withheld value in a chunk. A command never learns the cluster's protocol, so a backup that marked a retraction itself planned an erasure without chunks, and copied the value.
+And a catch-up sealed the old cluster's erasure again, whatever it listed. Both now call `loading.ErasureOf`, with the stores' protocol.
+
+**An open failure.** `TestAgreesWithNaiveTwin/11-2000` failed twice while this was written, once in a hybrid search and once in a sample. It has not come back in about 1,300 runs, 850 of them with the random stream of that time and 21 under the race detector. Guesses that were tested and not borne out:
+postings that were lacking during a search, a slow merge, a wrong posting in some live row, an erasure after every change, and look-ups beside a purge that rewrites terms in place (3,000 purges). The twin draws from its random stream for each visible chunk, so the cut at closed folders has since changed what that seed
+does: use 8f22a89d to repeat it. The twin now says so if it searches without postings.

@@ -23,3 +23,6 @@ two shared nothing with the text, which I take for chance meetings of an opening
 On a reused cluster it can't know earlier runs' sentences, so a document that is retracted during the run may lack its title from then on. One that isn't must have it, which is what failed.
 
 With the product's fix and the first rule, five more runs on the same cluster had no violation.
+
+**Review.** That allowance never ended, so a title that could not be reinstated would have passed. It now ends with a put that neither corrects a retraction nor brings a retracted sentence back, or that lifts the title's sentence.
+Over 30 such documents and 1,200 writes in a store with the product's rules, the check allowed all 108 withheld titles, and 290 that were served. Replaying every put's marks was too slow, so it starts at the last retraction.

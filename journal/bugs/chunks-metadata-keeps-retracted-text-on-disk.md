@@ -1,6 +1,6 @@
 # Retracted text in a chunk's metadata is not erased
 
-**Open.** Found by an independent check of the fixes, run by a model.
+**Mended** in 0.4.0: see [one overlay](../one-overlay.md). Found by an independent check of the fixes, run by a model.
 
 **How it shows.** A retracted sentence that another chunk's own metadata repeats is withheld there, but stays on the index nodes' disks until the version is replaced.
 

@@ -155,6 +155,7 @@ func TestAgreesWithNaiveTwin(t *testing.T) {
 				q := w.randomQuery()
 				hits, n := w.check(q)
 				if len(hits)%2 == 1 { // about half of the searches that find something
+					require.True(t, w.shard.hasWords(), "a segment lacks its postings")
 					w.checkWords(q)
 				}
 				found, best = found+len(hits), best+n
