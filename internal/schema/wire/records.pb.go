@@ -243,7 +243,9 @@ type Version struct {
 	LineAt int64 `protobuf:"varint,121,opt,name=line_at,json=lineAt,proto3" json:"line_at,omitempty"`
 	Stays  bool  `protobuf:"varint,122,opt,name=stays,proto3" json:"stays,omitempty"`
 	// The id has had no document. A move has left it, or has brought it restrictions. The record is withdrawn.
-	Placeholder   bool `protobuf:"varint,123,opt,name=placeholder,proto3" json:"placeholder,omitempty"`
+	Placeholder bool `protobuf:"varint,123,opt,name=placeholder,proto3" json:"placeholder,omitempty"`
+	// What line_at was when a line of the id last named an expiry, or none.
+	ExpiryLineAt  int64 `protobuf:"varint,124,opt,name=expiry_line_at,json=expiryLineAt,proto3" json:"expiry_line_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +656,13 @@ func (x *Version) GetPlaceholder() bool {
 		return x.Placeholder
 	}
 	return false
+}
+
+func (x *Version) GetExpiryLineAt() int64 {
+	if x != nil {
+		return x.ExpiryLineAt
+	}
+	return 0
 }
 
 // Index nodes can't seal, so a gateway tells them the seal of what is to remain. A later erasure covers the earlier one.
@@ -3253,7 +3262,7 @@ type VersionCommand_FeedMove struct {
 	// It only gives a time to a move that has been applied without one.
 	Dates bool `protobuf:"varint,5,opt,name=dates,proto3" json:"dates,omitempty"`
 	// The expiry that its line names, and the load's source, if the line is outdated. It binds the ids that the move leads to,
-	// unless that source has set their expiry: a later line may have postponed it.
+	// up to one whose later line from that source has named another.
 	Expires       *int64 `protobuf:"varint,6,opt,name=expires,proto3,oneof" json:"expires,omitempty"`
 	Source        string `protobuf:"bytes,7,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4141,7 +4150,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x1cpicket/wire/departures.proto\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\x8e\x0f\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x1cpicket/wire/departures.proto\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xb4\x0f\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -4206,7 +4215,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\aleft_at\x18x \x01(\x03R\x06leftAt\x12\x17\n" +
 	"\aline_at\x18y \x01(\x03R\x06lineAt\x12\x14\n" +
 	"\x05stays\x18z \x01(\bR\x05stays\x12 \n" +
-	"\vplaceholder\x18{ \x01(\bR\vplaceholder\"?\n" +
+	"\vplaceholder\x18{ \x01(\bR\vplaceholder\x12$\n" +
+	"\x0eexpiry_line_at\x18| \x01(\x03R\fexpiryLineAt\"?\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x0eORIGIN_UNKNOWN\x10\x00\x12\x10\n" +
 	"\fORIGIN_NAMED\x10\x01\x12\x0f\n" +

@@ -49,6 +49,13 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiryLineAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryLineAt))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Placeholder {
 		i--
 		if m.Placeholder {
@@ -4146,6 +4153,9 @@ func (m *Version) SizeVT() (n int) {
 	if m.Placeholder {
 		n += 3
 	}
+	if m.ExpiryLineAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryLineAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6969,6 +6979,25 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Placeholder = bool(v != 0)
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryLineAt", wireType)
+			}
+			m.ExpiryLineAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryLineAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -147,6 +147,7 @@ func (m *mover) pass(d dueMove, to string, isScreened bool) {
 
 // finish follows the command's puts. It ends the old ids, and settles the moves whose lines the command has.
 func (m *mover) finish() {
+	m.noteNamedExpiries()
 	leftAt := map[string]int64{}
 	for _, d := range m.due {
 		leftAt[d.From] = max(leftAt[d.From], d.endsAt)
@@ -174,14 +175,38 @@ func (m *mover) finish() {
 	}
 }
 
+// noteNamedExpiries tells a date that a line has named from one that its document has only inherited or kept.
+func (m *mover) noteNamedExpiries() {
+	for _, p := range m.cmd.Puts {
+		if m.protocol7 || p.NamedBy == "" && (!p.NeverExpires || p.Version == nil) {
+			continue
+		}
+		if v := m.load(p.Id); v.ExpiryLineAt < v.LineAt && !feedmoves.StandingOf(v).HasEnded() {
+			v.ExpiryLineAt = v.LineAt
+			m.save(p.Id, v)
+		}
+	}
+}
+
 // bindExpiryOfLine is for an outdated line. Later lines that name no expiry would have kept its date, had it come in time.
 func (m *mover) bindExpiryOfLine(d dueMove, graph feedmoves.Graph) {
 	if d.Expires == nil {
 		return
 	}
-	for _, id := range feedmoves.IDsOf(graph.Follow(d.asMove()), d.From) {
-		m.ensureRecord(id)
-		if v := m.load(id); v.ExpirySource != d.Source {
+	hasLaterWord := func(id string) bool {
+		v := m.load(id)
+		return v.ExpirySource == d.Source && v.ExpiryLineAt >= d.At
+	}
+	untilThen := feedmoves.Graph(func(id string) []*picketv1.Move {
+		if hasLaterWord(id) {
+			return nil
+		}
+		return graph(id)
+	})
+	for _, id := range feedmoves.IDsOf(untilThen.Follow(d.asMove()), d.From) {
+		if !hasLaterWord(id) {
+			m.ensureRecord(id)
+			v := m.load(id)
 			m.joinExpiry(v, &wire.Version{Expires: d.Expires, ExpirySource: d.Source})
 			m.save(id, v)
 		}
@@ -230,7 +255,7 @@ func (w *writer) standAfter(p *wire.VersionCommand_Put, latest *wire.Version) bo
 		return true
 	}
 	next := p.Version
-	next.LeftAt = latest.LeftAt
+	next.LeftAt, next.ExpiryLineAt = latest.LeftAt, latest.ExpiryLineAt
 	switch {
 	case p.Patch:
 		next.LineAt, next.Stays = latest.LineAt, latest.Stays

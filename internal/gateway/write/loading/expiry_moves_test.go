@@ -113,3 +113,31 @@ func TestADatedCorrectionThatNeverMovedNeedsNoShard(t *testing.T) {
 	f.load(expiring("a", 2029, fire))
 	require.Equal(t, 2029, f.year("a"))
 }
+
+// The feed has named a date before a night that comes late, and that night brings it forward.
+func TestAnOutdatedLinesExpiryYieldsToNoEarlierLine(t *testing.T) {
+	for _, dated := range []string{"a", "c"} {
+		f := newFeed(t)
+		f.load(document("a", flood))
+		f.load(expiring(dated, 2099, flood))
+		f.load(reusing(2003, keeping(renamed("b", document("c", flood, fire)))))
+		f.load(reusing(2002, renamed("a", expiring("b", 2020, flood))))
+		require.Equal(t, 2020, f.year("c"), dated)
+	}
+}
+
+// The feed postpones the date under the late line's id or a later one, and the document then moves on without naming it.
+func TestAnOutdatedLinesExpiryStopsWhereItsSourceHasNamedAnother(t *testing.T) {
+	for _, isOnALaterLine := range []bool{false, true} {
+		f := newFeed(t)
+		f.load(document("a", flood))
+		if isOnALaterLine {
+			f.load(reusing(2003, renamed("b", document("c", flood))))
+		}
+		f.load(reusing(2003, renamed("b", expiring("c", 2099, flood))))
+		f.load(reusing(2003, renamed("b", document("c", flood, fire))))
+		f.load(reusing(2004, renamed("c", document("d", flood))))
+		f.load(reusing(2002, renamed("a", expiring("b", 2020, flood))))
+		require.Equal(t, []int{2020, 2099, 2099}, []int{f.year("b"), f.year("c"), f.year("d")})
+	}
+}
