@@ -269,6 +269,9 @@ func TestARetractionByConditionDoesNotGoByAnOldIDsMetadata(t *testing.T) {
 	load("closed", `"id": "first"`)
 	load("closed", `"id": "second", "moved_from": ["first"]`)
 	load("open", `"id": "third", "moved_from": ["second"]`)
+	listed, err := rig.Run(t, "retract", "--where=status=closed", "--preview", "--dir", c.Dir)
+	require.NoError(t, err)
+	require.Equal(t, []string{"filed"}, strings.Fields(listed))
 	require.NoError(t, errorOf(rig.Run(t, "retract", "--where=status=closed", "--dir", c.Dir)))
 	for stored, err := range s.Documents(s.ctx(), &pb.ListDocumentsRequest{}) {
 		require.NoError(t, err)

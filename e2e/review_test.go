@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -107,6 +108,10 @@ func TestReview(t *testing.T) {
 	require.Contains(t, review(), "No question is open")
 	require.NotContains(t, review("--suggest-stock", "--min-files", "4"), formSentence)
 	require.Regexp(t, `admin.*review`, picket(t, "audit", "changes", "--dir", c.Dir, "doc:one"))
+	history := picket(t, "audit", "changes", "--dir", c.Dir)
+	require.Len(t, regexp.MustCompile(`(?m)^.*admin.*review.*answered.*$`).FindAllString(history, 3), 3, "a keep is an answer too:\n%s", history)
+	require.Contains(t, history, "declared stock")
+	require.NotContains(t, history, "file is gone")
 
 	t.Log("one answer settles the next")
 	s.put(doc("origin", "third"))

@@ -47,7 +47,7 @@ It last passed with 500 honest seeds, 500 in other orders and 2,500 late or reus
 | --- | --- | --- |
 | A late line that brings an id's own document back can mark the stored version as staying | **A leak,** at seed 380 of 1,000. The stored version was a later plain line, which had proved nothing | Only the line that made the stored version can prove it (`Graph.Returns`) |
 | A new id may wait for its old id's folder along any link | Along a past link it waited for another document's row, and stayed hidden | Past links are skipped |
-| A rename back is harmless | If `sync` ran before `import`, the id's own row looked like a move of an old id, and the document was withheld | An id whose rows a feed has dropped is marked (`Dropped1/`), and takes nothing from the comparison |
+| A rename back is harmless | If `sync` ran before `import`, the id's own row looked like a move of an old id, and the document was withheld | An id whose rows a feed has dropped is marked (`Dropped1/`), and takes nothing from the comparison. See the second reading |
 | The same for a merge | With a wall on the giver, and its rows gone, the host lost every reader | The same mark |
 | A link that a later edit weakens is a guess | Honest nights put questions in the queue | What follows a feed's moves is no guess |
 
@@ -78,8 +78,22 @@ Old ids have left the index and the mirror's checks. With thousands of them clos
 Three things were meant to go and didn't. `feedmoves` was rewritten, since the importer, the gateway and the store still need one rule. The mirror's `old_ids.go` lists the migration's unsure ids.
 The queue's `old_ids.go` copies restrictions when one of them is released.
 
+## What a second reading found
+
+Each of these but the last was a leak, and has a test that failed before its mending.
+
+| what happened | now | rejected |
+| --- | --- | --- |
+| The permission store heard that an id stays before the rest's text was stored. After a kill, a wall on the ended id missed the part | A copy only says `will_stay`. `stays` follows the documents, is read from the stored record, and is sent again by each repeat | Saying nothing beforehand. The part then followed the rest to its new folder, so the feed's own parent alone skips such a link |
+| The mark `Dropped1/` let a private document merge into one with other viewers, once a sync had dropped its grants. So did a cut file, for direct viewers | The mark holds the dropped grants. If the old id is private or the sync was in doubt, the new id is compared with those | Always comparing. A rename back that also changes folders would need an operator |
+| A late line's expiry was skipped wherever its source had set a date, also one from before that line | A record says which line last named its expiry (`expiry_line_at`), and the late date stops there | Comparing with the old id's date, which misses a host's own earlier one |
+| A chunk that was retracted through an ended id was served under it, or a late part, until the fingerprints were stored. Ended ids in between never learned of it | All ended ids on the way learn it, and vouch for no text while they wait | |
+| After a sync in doubt a rename back was withheld, since the old id had no readers to compare | The same dropped grants | |
+
+The comparison script also passed with feeds that begin late, send whole files, and have retractions and expiries: 45 feeds each, of 0.3.1 with and without times, and of 0.3.0.
+
 ## What is left
 
-- The permission store hears that an id stays before the rest's text is stored. After a kill between the two, and until the import is repeated, a new wall on that id doesn't reach the part. The id itself serves nothing.
-- If a `sync` that looks cut short drops an id's folder, and an import then takes the document back to an earlier id, that is withheld and listed. The dropped row may still hold, so the two can't be compared. That was 1 of 300 honest histories in the twin in `internal/backup`.
+- After a kill between a rest's text and its `stays`, what closes the rest closes the part too, until the load is repeated.
+- While syncs are in doubt, a rename back that also gains readers is withheld and listed, if its sync comes first.
 - Nothing protects text whose move hasn't been declared yet.

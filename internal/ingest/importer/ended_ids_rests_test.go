@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // newSplitSite has split a part off to the id b, and has the rest under a.
@@ -46,15 +48,45 @@ func TestNoLineWithoutATimeServesAnEndedID(t *testing.T) {
 	require.Equal(t, list("b claim"), s.paragraphs())
 }
 
-// A chunk is retracted at an ended id. A part that comes late has it, and so has the id when it serves again.
-func TestAnEndedIDRemembersTheChunksThatWereRetractedThere(t *testing.T) {
+// A chunk is retracted at the first of two ended ids. A part that comes late from either has it, and so has either when it
+// serves again. Its fingerprints may not have been stored by then.
+func TestEndedIDsRememberTheChunksThatWereRetractedThroughThem(t *testing.T) {
+	text := list("secret", "public")
+	for _, old := range list("a", "b") {
+		for _, id := range list(old, "part") {
+			s, line := newSite(t), record{id: id, text: text, from: list(old), day: 2}
+			s.importRecords("", record{id: "a", text: text})
+			s.importRecords("", record{id: "b", text: text, from: list("a"), day: 1})
+			s.importRecords("", record{id: "c", text: text, from: list("b"), day: 2})
+			require.NoError(t, s.Retract("a", 0))
+			s.importRecords("", line)
+			require.NotContains(t, s.paragraphs(), id+" secret", old)
+			s.PayDebts("c", "a", "b", id)
+			s.importRecords("", line)
+			require.ElementsMatch(t, list("c public", id+" public"), s.paragraphs(), old)
+		}
+	}
+}
+
+// A feed knows a document by its first id, and a person has closed it under its second.
+func TestALineThatNamesAnEarlyIDGetsWhatClosesThePresentOne(t *testing.T) {
+	s := newSite(t)
+	s.importRecords("", record{id: "a", text: list("claim")})
+	s.importRecords("", record{id: "b", text: list("claim"), from: list("a"), day: 1})
+	s.closeSomehow(2, "b")
+	s.importRecords("", record{id: "c", text: list("claim"), from: list("a"), day: 2})
+	require.Equal(t, list("wall ben"), s.closings()["c"])
+}
+
+// A chunk is retracted, and a late move shows that another id serves it. The gateway hasn't screened that id's text.
+func TestALateMoveWithdrawsTextThatNobodyHasScreened(t *testing.T) {
 	s, text := newSite(t), list("secret", "public")
 	s.importRecords("", record{id: "a", text: text})
+	s.closeSomehow(3, "a")
+	s.importRecords("", record{id: "c", text: text, from: list("b"), day: 2})
+	s.Amend = func(cmd *wire.VersionCommand) { cmd.Screened, cmd.Retracts, cmd.Notes = nil, nil, nil }
 	s.importRecords("", record{id: "b", text: text, from: list("a"), day: 1})
-	require.NoError(t, s.Retract("a", 0))
-	s.importRecords("", record{id: "c", text: text, from: list("a"), day: 1})
-	s.importRecords("", record{id: "a", text: text, from: list("a"), day: 2})
-	require.Equal(t, list("a public", "b public", "c public"), s.paragraphs())
+	require.NotContains(t, s.paragraphs(), "c secret")
 }
 
 // Text left an id before other text came to it. What closes the latter's first id doesn't reach the former.

@@ -58,7 +58,7 @@ func (w *writer) placeHeirsOf(ids ...string) {
 
 // redirectChunks moves the retractions of an ended id's chunks to the ids that serve the same text, since its own is erased.
 // Positions mean nothing in other text, so a document that has such refuses the request.
-// It returns the pairs of ids by which the ended one is to learn the marks, in case it serves again.
+// It returns the pairs of ids by which the ended ones on the way are to learn the marks, in case they serve again.
 func (w *writer) redirectChunks(cmd *wire.VersionCommand) (learners []idPair) {
 	var kept, added []*wire.VersionCommand_Retract
 	for _, r := range cmd.Retracts {
@@ -70,13 +70,16 @@ func (w *writer) redirectChunks(cmd *wire.VersionCommand) (learners []idPair) {
 		if !w.expect(r.Id, v, r.ExpectedVersion) {
 			continue
 		}
-		var others []string
+		var servers, others []string
+		ended := []string{r.Id}
 		for _, id := range feedmoves.IDsOf(w.standsFor(r.Id, v), r.Id) {
 			switch next := w.load(id); {
-			case keys.WhollyRetracted(next), next.Retracted && feedmoves.StandingOf(next).HasEnded():
+			case keys.WhollyRetracted(next):
+			case next.Retracted && feedmoves.StandingOf(next).HasEnded():
+				ended = append(ended, id)
 			case !next.Retracted && isSameDigest(v, next):
 				added = append(added, &wire.VersionCommand_Retract{Id: id, Chunks: r.Chunks, Implied: true, ExpectedVersion: &next.Number})
-				learners = append(learners, idPair{id, r.Id})
+				servers = append(servers, id)
 			default:
 				others = append(others, strconv.Quote(id))
 			}
@@ -84,8 +87,13 @@ func (w *writer) redirectChunks(cmd *wire.VersionCommand) (learners []idPair) {
 		if len(others) > 0 {
 			w.conflicts = append(w.conflicts, fmt.Sprintf(
 				"%q has become %s, whose chunks may differ: retract the text there, or all of the document", r.Id, refusal.List(others)))
-		} else if !slices.ContainsFunc(learners, func(p idPair) bool { return p.to == r.Id }) {
+		} else if len(servers) == 0 {
 			w.conflicts = append(w.conflicts, fmt.Sprintf("%q has ended, and no later id serves its chunks: retract all of it", r.Id))
+		}
+		for _, from := range servers {
+			for _, to := range ended {
+				learners = append(learners, idPair{from, to})
+			}
 		}
 	}
 	cmd.Retracts = slices.Concat(kept, added)

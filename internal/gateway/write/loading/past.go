@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/feedmoves"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/fingerprint"
@@ -109,7 +110,7 @@ func (p *past) served(
 	var doubted [][]*picketv1.Chunk
 	for i, d := range p.debtors {
 		// What another document serves says nothing of this one's unknown text.
-		if d.v == nil || keys.WhollyRetracted(d.v) || i > 0 && !inDoubt(d.v) {
+		if d.v == nil || keys.WhollyRetracted(d.v) || i > 0 && !inDoubt(d.v) || d.hasEndedInDebt() {
 			continue
 		}
 		stored := doc
@@ -133,6 +134,11 @@ func (p *past) served(
 		_, theirs = partition(&wire.Version{RetractedChunks: fingerprint.Novel(theirs, served)}, theirs)
 	}
 	return slices.Concat(own, theirs), nil
+}
+
+// hasEndedInDebt reports whether an ended id awaits another's marks. Its own chunks may be what was retracted there.
+func (d *debtor) hasEndedInDebt() bool {
+	return feedmoves.StandingOf(d.v).HasEnded() && slices.ContainsFunc(d.v.Debts, func(debt *wire.Debt) bool { return debt.Id != d.id })
 }
 
 // reinstate lifts the marks of the text that a put's chunks have, and no others. It reports whether they have any.
