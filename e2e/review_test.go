@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -109,8 +108,9 @@ func TestReview(t *testing.T) {
 	require.NotContains(t, review("--suggest-stock", "--min-files", "4"), formSentence)
 	require.Regexp(t, `admin.*review`, picket(t, "audit", "changes", "--dir", c.Dir, "doc:one"))
 	history := picket(t, "audit", "changes", "--dir", c.Dir)
-	require.Len(t, regexp.MustCompile(`(?m)^.*admin.*review.*answered.*$`).FindAllString(history, 3), 3, "a keep is an answer too:\n%s", history)
-	require.Contains(t, history, "declared stock")
+	for _, line := range []string{"answered +doc:one", "answered +" + names["doc:walled"], "kept +doc:two", "declared stock"} {
+		require.Regexp(t, "admin +"+line+" .*review", history)
+	}
 	require.NotContains(t, history, "file is gone")
 
 	t.Log("one answer settles the next")
