@@ -101,10 +101,18 @@ func TestAClosingFollowsNoMoveFromBeforeItsTextArrived(t *testing.T) {
 	}
 }
 
-// A feed deletes the rest of a split, and then repeats the night of the split.
+// A feed deletes the rest of a split. The rest's line comes again, or for the first time.
 func TestARepeatedSplitServesNoRestThatItsFeedHasDeleted(t *testing.T) {
-	s := newSplitSite(t)
-	s.loadLines(`{"id": "a", "deleted": true}` + "\n")
-	_ = s.tryRecords(record{id: "a", text: list("rest"), from: list("a"), day: 2})
-	require.Equal(t, list("b part"), s.paragraphs())
+	rest := record{id: "a", text: list("rest"), from: list("a"), day: 2}
+	for _, isLate := range []bool{false, true} {
+		s := newSite(t)
+		s.importRecords("", record{id: "a", text: list("rest", "part")})
+		s.importRecords("", record{id: "b", text: list("part"), from: list("a"), day: 2})
+		if !isLate {
+			s.importRecords("", rest)
+		}
+		s.loadLines(`{"id": "a", "deleted": true}` + "\n")
+		s.importRecords("", rest)
+		require.Equal(t, list("b part"), s.paragraphs())
+	}
 }

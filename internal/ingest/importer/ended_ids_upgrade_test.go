@@ -168,3 +168,45 @@ func TestARestThatMayBeAnOldIDIsListedUntilItsLineOrAnAnswer(t *testing.T) {
 		require.Empty(t, s.heldByGiver(), how)
 	}
 }
+
+// The rest of a split came on a plain line, and its part in the next import. An id that was never edited is no rest.
+func TestTheUpgradeListsAnIDThatWasEditedBeforeItsMove(t *testing.T) {
+	for _, isEdited := range []bool{false, true} {
+		s := newEarlierSite(t, protocol031, "claim", "annex")
+		s.loadAsEarlier(protocol031, record{id: "claim", text: list("rest", "part")})
+		if isEdited {
+			s.loadAsEarlier(protocol031, record{id: "claim", text: list("rest")})
+		}
+		s.loadAsEarlier(protocol031, record{id: "annex", text: list("part"), from: list("claim"), day: 2})
+		s.finalize()
+		require.Equal(t, list("annex"), s.readBy("ana", "claim", "annex"))
+		require.Equal(t, isEdited, s.live()["claim"] != nil)
+		require.Equal(t, isEdited, len(s.heldByGiver()) > 0)
+	}
+}
+
+// A stale feed has edited an old id, and a chunk that it has was retracted at the new id before the upgrade.
+func TestTheReleaseOfAListedIDServesNoTextThatWasRetractedWhereItWent(t *testing.T) {
+	s, text := newEarlierSite(t, protocol030, "a", "b"), list("secret", "public")
+	s.loadAsEarlier(protocol030, record{id: "a", text: text})
+	s.loadAsEarlier(protocol030, record{id: "b", text: text, from: list("a"), day: 1})
+	s.closeSomehow(3, "b")
+	s.loadAsEarlier(protocol030, record{id: "a", text: list("secret", "public", "edit")})
+	s.finalize()
+	require.Equal(t, map[string][]string{"doc:b": list("doc:a")}, s.heldByGiver())
+	s.releaseDocument("a")
+	require.NotContains(t, s.paragraphs(), "a secret")
+}
+
+// A feed has deleted the rest of a split before the upgrade, and repeats the night of the split after it.
+func TestARestThatWasDeletedBeforeTheUpgradeStaysOut(t *testing.T) {
+	s := newEarlierSite(t, protocol031, "a", "b")
+	night := []record{{id: "a", text: list("rest"), from: list("a"), day: 2}, {id: "b", text: list("part"), from: list("a"), day: 2}}
+	s.loadAsEarlier(protocol031, record{id: "a", text: list("rest", "part")})
+	s.loadAsEarlier(protocol031, night...)
+	s.loadLines(`{"id": "a", "deleted": true}` + "\n")
+	s.finalize()
+	s.sendsEndedIDs = true
+	s.importRecords("", night...)
+	require.Equal(t, list("b part"), s.paragraphs())
+}
