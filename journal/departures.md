@@ -76,7 +76,7 @@ none of the 94 pairs that a revocation or an end had closed read again, and none
 
 - A line is listed for each revocation or end that something has moved from under, even if it keeps nobody out today.
 - Frozen records, and departures whose lines are all lifted, are never deleted.
-- A postponement reads all frozen records, and the objects of those that have an end of its viewers.
+- A postponement at a folder reads all frozen records, and the objects of those that have an end of its viewers.
 
 ## The review
 
@@ -107,6 +107,9 @@ One run, with 100,000 documents leaving one revoked folder, on a busy machine:
 
 So a postponement now reads only the departures that name its viewers, and rewrites at most 10,000 for a folder. Past that all stay closed and listed.
 Marking the frozen record, as a lift does, would cost one write, but would also open what has left the folder.
+
+With an end on each of those documents, the moves timed out. In process, three writes of 10,000 took 1.4, 11 and 33 s: each move looked into the old folder's index, past all of its deleted keys.
+The index is now pruned once, when a request ends, and each takes 1.4 s. Postponing one document's end (1.1 s) and one lift (0.7 to 2.3 s) read all the frozen records, and now read only their holder's.
 
 A user kept from 5,880 of 6,000 documents by departures got the same results, word scores, counts, facets and corrections as one kept out by walls. Cosine scores differed by up to 0.0003.
 Release 0.3.1's `import`, `sync`, `export` and `lift` stop before writing once a departure is listed. Hiding the lines from them would be worse, since their export would then shed departures.

@@ -40,6 +40,8 @@ type Store struct {
 	Ahead time.Duration
 	// Reads counts the lookups and scans that writes have made, and the keys that those scans visited.
 	Reads int
+	// Looks, if it is set, counts the calls of HasPrefix for each prefix.
+	Looks map[string]int
 
 	t     testing.TB
 	state *state.State
@@ -95,7 +97,7 @@ func (s *Store) commit(cmd *wire.PermissionCommand) (*picketv1.WritePermissionsR
 		entry.Protocol = 0
 	}
 	at, _ := s.state.Applied()
-	effect, err := s.state.Apply(counter{reads: &s.Reads}, &wire.EntryID{Term: 1, Index: at.Index + 1}, s.encode(entry))
+	effect, err := s.state.Apply(counter{reads: &s.Reads, looks: s.Looks}, &wire.EntryID{Term: 1, Index: at.Index + 1}, s.encode(entry))
 	require.NoError(s.t, err)
 	if effect.Rejection != nil {
 		return nil, effect.Rejection
@@ -110,15 +112,23 @@ func (s *Store) commit(cmd *wire.PermissionCommand) (*picketv1.WritePermissionsR
 type counter struct {
 	state.Txn
 	reads *int
+	looks map[string]int
 }
 
 func (c counter) Apply(tx state.Txn, body []byte) ([]byte, error) {
-	return permissions.Machine{}.Apply(counter{tx, c.reads}, body)
+	return permissions.Machine{}.Apply(counter{tx, c.reads, c.looks}, body)
 }
 
 func (c counter) Get(key []byte) ([]byte, bool, error) {
 	*c.reads++
 	return c.Txn.Get(key)
+}
+
+func (c counter) HasPrefix(prefix []byte) (bool, error) {
+	if c.looks != nil {
+		c.looks[string(prefix)]++
+	}
+	return c.Txn.HasPrefix(prefix)
 }
 
 func (c counter) Scan(prefix []byte, visit func(key, value []byte)) error {

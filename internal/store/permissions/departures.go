@@ -41,6 +41,8 @@ type departureWriter struct {
 	closedIDs  map[string]bool
 	// served has the ids that may have ceased to be withheld, or have got a viewer.
 	served map[string]bool
+	// unindexed has the objects that may no longer belong in the index of exclusions.
+	unindexed map[string]bool
 }
 
 // A move is a change of an object's parent, or a load's announcement of one.
@@ -157,6 +159,7 @@ func (d *departureWriter) noteSlot(before, after *slot) {
 // finish follows the request's last change. Those who leave a group in it still count as members in its departures.
 func (d *departureWriter) finish(cmd *wire.PermissionCommand, changed []bool) {
 	d.saveLifts()
+	d.pruneIndex()
 	d.old = newFreezer(d.frozenStore, d.journal.before(), d.w)
 	var due []dueDeparture
 	for _, m := range d.moves {

@@ -19,30 +19,7 @@ func (d *departureWriter) postpone() {
 	if len(d.postponed) == 0 || !d.w.isUsed(bearerKeys) {
 		return
 	}
-	postponed := map[string]int64{}
-	for _, ends := range d.postponed {
-		maps.Copy(postponed, ends)
-	}
-	isPostponed := func(rule *wire.FrozenRule) bool {
-		_, isNamed := postponed[rule.Principal]
-		return isNamed && rule.Until < noEnd
-	}
-	// below has, by an object, the departures at and below it that have an end of one of those viewers.
-	below, hasEnd := map[string][]*bearing{}, map[string]bool{}
-	for _, name := range d.all() {
-		if !slices.ContainsFunc(d.record(name).GetDeparture().GetViewers(), func(viewers string) bool {
-			return memo(&hasEnd, viewers, func() bool { return slices.ContainsFunc(d.rules(viewers).GetRules(), isPostponed) })
-		}) {
-			continue
-		}
-		for _, object := range d.w.suffixes(indexKey(bearerPrefix, name, "")) {
-			b := &bearing{object, name}
-			below[object] = append(below[object], b)
-			for above := range d.w.tree.chain(d.w.folderOf(object)) {
-				below[above.name] = append(below[above.name], b)
-			}
-		}
-	}
+	below := d.bearingsAtAndBelow()
 	for _, holder := range slices.Sorted(maps.Keys(d.postponed)) {
 		later := map[string]string{}
 		changed := slices.DeleteFunc(slices.Clone(below[holder]), func(b *bearing) bool {
@@ -55,6 +32,43 @@ func (d *departureWriter) postpone() {
 			d.replace(b, later[b.departure])
 		}
 	}
+}
+
+// bearingsAtAndBelow returns, by the holder of a postponed end, at least the departures that may have that end.
+// Nothing says what lies in a folder, so for a folder's end it reads all the frozen records.
+func (d *departureWriter) bearingsAtAndBelow() map[string][]*bearing {
+	below, viewers, hasEnd := map[string][]*bearing{}, map[string]int64{}, map[string]bool{}
+	for _, ends := range d.postponed {
+		maps.Copy(viewers, ends)
+	}
+	holders := slices.Sorted(maps.Keys(d.postponed))
+	if !slices.ContainsFunc(holders, isFolder) {
+		for _, doc := range holders {
+			for _, name := range d.w.targets(doc, keys.Departure) {
+				below[doc] = append(below[doc], &bearing{doc, name})
+			}
+		}
+		return below
+	}
+	isPostponed := func(rule *wire.FrozenRule) bool {
+		_, isNamed := viewers[rule.Principal]
+		return isNamed && rule.Until < noEnd
+	}
+	for _, name := range d.all() {
+		if !slices.ContainsFunc(d.record(name).GetDeparture().GetViewers(), func(frozen string) bool {
+			return memo(&hasEnd, frozen, func() bool { return slices.ContainsFunc(d.rules(frozen).GetRules(), isPostponed) })
+		}) {
+			continue
+		}
+		for _, object := range d.w.suffixes(indexKey(bearerPrefix, name, "")) {
+			b := &bearing{object, name}
+			below[object] = append(below[object], b)
+			for above := range d.w.tree.chain(d.w.folderOf(object)) {
+				below[above.name] = append(below[above.name], b)
+			}
+		}
+	}
+	return below
 }
 
 // A bearing is one departure of one object.

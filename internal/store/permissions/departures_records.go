@@ -21,6 +21,8 @@ import (
 const (
 	// bearerPrefix, a departure's name and an object say that the object has it.
 	bearerPrefix = "Bearer1/"
+	// holderPrefix, a document or folder and a record's name say that the record has some of its revocations or ends.
+	holderPrefix = "Holder1/"
 	// excludedPrefix and a group say that some frozen revocation or end names it.
 	excludedPrefix = "Excluded1/"
 	// epochKey counts the requests in which somebody has left such a group.
@@ -37,8 +39,7 @@ type frozenStore struct {
 	names []string
 	// listed has the exclusions that the request has seen to the listing of.
 	listed map[string]bool
-	// byHolder has the names of the exclusions of each, once a lift needs them. lifted has those that lifts have changed.
-	byHolder     map[string][]string
+	// lifted has the exclusions that lifts have changed.
 	lifted       map[string]bool
 	currentEpoch *int64
 	// ofOthers is exclusionsOfOthers, once a confined key's lift needs that.
@@ -65,7 +66,7 @@ func (s *frozenStore) record(name string) *wire.Frozen {
 
 func (s *frozenStore) rules(name string) *wire.FrozenRules { return s.record(name).Rules }
 
-// all returns the names of all the records, which is only for lifts and postponements.
+// all returns the names of all the records, which is only for a confined key's lifts, and postponements at folders.
 func (s *frozenStore) all() []string {
 	if s.names == nil {
 		s.w.scan(keys.AllFrozenPrefix, func(key, _ []byte) { s.names = append(s.names, s.w.parse(key, nil).Name()) })
@@ -98,8 +99,12 @@ func (s *frozenStore) putRules(rules *wire.FrozenRules) string {
 		return ""
 	}
 	name, isNew := s.put(&wire.Frozen{Rules: rules})
+	if !isNew || rules.Holder == "" {
+		return name
+	}
+	s.w.setDerived(holderPrefix, rules.Holder, name, nil)
 	for _, rule := range rules.Rules {
-		if isNew && rules.Holder != "" && isGroup(rule.Principal) {
+		if isGroup(rule.Principal) {
 			s.w.setDerived(excludedPrefix, rule.Principal, "", nil)
 		}
 	}
@@ -232,13 +237,7 @@ func (s *frozenStore) lift(line *picketv1.Relationship) (changed bool) {
 	}
 	w.delete(keys.PinKey(key))
 	w.tx.Opens(key, line.Object)
-	if s.byHolder == nil {
-		s.byHolder = map[string][]string{}
-		for _, name := range s.all() {
-			s.byHolder[s.rules(name).GetHolder()] = append(s.byHolder[s.rules(name).GetHolder()], name)
-		}
-	}
-	for _, name := range s.byHolder[line.Object] {
+	for _, name := range w.suffixes(indexKey(holderPrefix, line.Object, "")) {
 		if rule := s.rules(name).Find(line.Subject); rule != nil {
 			rule.Lifted = true
 			put(&s.lifted, name, true)

@@ -2,6 +2,7 @@ package permissions_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -399,4 +400,32 @@ func TestAnExportHasTheDepartureThatWaitsAtAWithheldFile(t *testing.T) {
 	f := newFixture(t, "doc:1,viewer,user:ana", "doc:1,viewer,user:ben")
 	f.write(&request{Departures: page.Departures})
 	require.Equal(t, []string{"ben"}, f.whoReads("doc:1"))
+}
+
+// A look into a folder's index passes all of its deleted keys, so one for each move would take time by the square of the moves.
+func TestFilesWithEndsOfTheirOwnAreMovedPostponedAndLiftedWithoutReadingAllOthers(t *testing.T) {
+	costs := func(files int) (mostLooks, readsToOpen int) {
+		f := newFixture(t)
+		moveAll := func(folder string) {
+			var rows []string
+			for i := range files {
+				rows = append(rows, fmt.Sprint("doc:", i, ",parent,folder:", folder))
+			}
+			f.feed(rows...)
+		}
+		moveAll("job")
+		f.endMany("doc:%d,viewer,user:carl", files)
+		f.Looks = map[string]int{}
+		moveAll("open")
+		mostLooks, f.Reads = slices.Max(slices.Collect(maps.Values(f.Looks))), 0
+		f.writeTimed("hr", "doc:7,viewer,user:carl,9")
+		f.write(lineOf("doc:8", "user:carl"))
+		readsToOpen = f.Reads
+		require.True(t, f.Rules().Reads("user:carl", "doc:7", 8))
+		require.Len(t, f.lines(), files-1)
+		return mostLooks, readsToOpen
+	}
+	looks, reads := costs(10)
+	moreLooks, moreReads := costs(50)
+	require.Equal(t, []int{looks, reads}, []int{moreLooks, moreReads})
 }

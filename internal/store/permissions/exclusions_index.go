@@ -44,12 +44,33 @@ func (w *writer) index(object string) {
 	}
 }
 
-// unindex removes as much of that way as leads to nothing.
+// unindex removes as much of that way as leads to nothing. From wire.RulesProtocol on, that waits for pruneIndex.
 func (w *writer) unindex(object string) {
+	if w.departures != nil {
+		put(&w.departures.unindexed, object, true)
+		return
+	}
 	for object != "" && !w.belongsInIndex(object) && w.err == nil {
 		in := w.folderOf(object).String()
 		w.delete(indexKey(belowPrefix, in, object))
 		object = in
+	}
+}
+
+// pruneIndex goes up level by level, so it looks into a folder once however many things have left that.
+// Each look passes all of the folder's deleted keys.
+func (d *departureWriter) pruneIndex() {
+	w := d.w
+	for len(d.unindexed) > 0 && w.err == nil {
+		objects := slices.Sorted(maps.Keys(d.unindexed))
+		clear(d.unindexed)
+		for _, object := range objects {
+			if object != "" && !w.belongsInIndex(object) {
+				in := w.folderOf(object).String()
+				w.delete(indexKey(belowPrefix, in, object))
+				d.unindexed[in] = true
+			}
+		}
 	}
 }
 

@@ -81,6 +81,7 @@ func (d *departureWriter) convertOrigins(most int) (isDone bool) {
 	for _, object := range objects {
 		w.forgetOrigins(object, w.originsOf(object)...)
 	}
+	d.pruneIndex()
 	w.fail(c.view.err)
 	return isDone
 }
