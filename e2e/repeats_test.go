@@ -88,14 +88,10 @@ func TestARepeatGetsItsFirstAnswerThoughBothStoresHaveServedItsID(t *testing.T) 
 	refused(t, errorOf(s.WritePermissions(s.ctx(), revoke)), connect.CodeInvalidArgument, "request_id")
 
 	c.Pause(c.Role(cluster.Versions)...)
-	grant := changes("doc:memo viewer user:bo") // unlike a revocation, it can wait for the store that knows the id
-	grant.RequestId = "reused"
-	refused(t, errorOf(once(c, 0).WritePermissions(s.ctx(), grant)), connect.CodeUnavailable, "request_id")
 	firstRevoke, err := s.WritePermissions(s.ctx(), revoke)
 	require.NoError(t, err)
 	c.Resume(c.Role(cluster.Versions)...)
 	c.WaitReady()
-	s.sees("bo", "memo", false)
 
 	secondPut, err := s.PutDocuments(s.ctx(), put)
 	require.NoError(t, err)

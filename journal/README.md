@@ -78,6 +78,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [What holds up a store's small writes](bulk-beside-revocations.md)
 - [Only a person or `lift` ends another source's claim](claims-of-sources.md)
 - [When does a feed agree with a revocation?](cut-and-stale-files.md)
+- [Revocations and ends are frozen where they stood](departures.md)
 - [Leaving a group that has many walls](leaving-a-walled-group.md)
 - [Limits on grants: until, inherit false and requires](limits-on-grants.md)
 - [A folder's revocations, and text that leaves it](revocations-of-folders.md)
@@ -92,11 +93,13 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Feeds and moves
 
+- [A late catch-up repeats each cluster's moves on the other](a-catch-up-repeats-both-clusters-moves.md)
 - [A feed's move](a-feeds-move.md)
 - [A move ends its old id](a-move-ends-its-old-id.md)
 - [The caps on feeds of permissions, and on SCIM](caps-of-the-feeds.md)
 - [Catching up late](catching-up-late.md)
 - [Loads of documents: retracted text, identity and moves](document-loads.md)
+- [An export relays a person's placements, and departures](exports-relay-placements-and-departures.md)
 - [Feeds declare their moves](feeds-declare-moves.md)
 - [When a move is late](late-moves.md)
 - [Leads that were traced for 0.3.1](leads-of-0.3.1.md)
@@ -147,6 +150,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Bounds for blocks of rows](bounds-for-blocks.md)
 - [Making counts, sorts and typos cheap](cheap-counts.md)
 - [Checking postings once](checking-postings-once.md)
+- [A confined key names only ids with its prefix](keys-by-prefix.md)
 - [Ranking by words without a leak](keywords-without-a-leak.md)
 - [One normal form, and one rule for identifiers](one-normal-form.md)
 - [Operators](operators.md)
@@ -245,6 +249,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Overload: shed for a queue, and never for a delay](overload-window.md)
 - [A gateway's processors, and the cost of a reissue](processors-of-a-gateway.md)
 - [The rest of the tail at full size](tail-at-full-size.md)
+- [What the rules of 0.4.0 cost a search and a revocation](what-the-rules-cost.md)
 - [Wide searches at the gateway](wide-searches.md)
 
 ## Backups and recovery
@@ -270,6 +275,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Keeping text for auditors, and erasing it for good](legal-hold-and-purge.md)
 - [What a purge's receipt waits for](receipts-and-unnamed-content.md)
 - [The trail's second copy](trail-second-copy.md)
+- [A response waits for its entry's copy](trail-waits-for-its-copy.md)
 - [The window after a gateway's crash](window-after-a-crash.md)
 
 ## Keys and interfaces
@@ -283,6 +289,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Revoking certificates: signed statements that nodes pass on](revoking-certificates.md)
 - [Rotating the admin key and the secret](rotating-keys.md)
 - [A typed search through each interface, and two misses](typed-searches-by-interface.md)
+- [What a bundle holds](what-a-bundle-holds.md)
 
 ## Tests and checks
 

@@ -18,9 +18,9 @@ served. Each was checked for its twin, and for whether the twin really must be s
 But a majority that starts together serves nothing until it has heard every gateway, so that election served nobody. It only overwrote the write. A replica whose start brings such a hearing now votes
 once those gateways have answered, and the write survives. The twin exists only if the lagging replica has run on, so that no hearing is due. The script now shows that.
 
-**The request id.** The script's second write was a grant, and the claim was about revocations. A write that can only open now waits a second for the other store, and is then `unavailable`.
-That costs little, since no query is served without that store. Memberships, parents, levels and puts may all close something, so they stay with the revocations.
-So does every write of a feed. At first those waited too, and a load's note, which changes nothing, then kept its walls from being saved.
+**The request id.** The script's second write was a grant, and the claim was about revocations. So we tried having a write that can only open wait a second for the other store, and then be `unavailable`
+([the patch](grants-wait-for-request-ids.patch)). It first held up a load's note, and with that the load's walls. Once that was mended, it still failed `TestOneStoreLosesItsMajority`, which has always demanded
+that one store takes every write while the other is down. Our clients give each write a random id, so they would have lost that for a mistake which they can't make. We took it back: a grant is an honest case too.
 
 Recording each id in both stores would double every write, and fail the same way whenever the first write met a silent store.
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 
-	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/state"
@@ -43,20 +42,6 @@ func (k *IDCheck) hear(reply []byte, err error) {
 		k.used = resp.RequestIdUsed
 		close(k.decided)
 	}
-}
-
-// Certain is Refusal for a write that can wait. It returns an error unless a majority has said no.
-func (k *IDCheck) Certain(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	if err := k.Refusal(ctx); err != nil {
-		return err
-	}
-	if !k.settled.Load() {
-		return refusal.Unavailable(refusal.NoMajority,
-			"nothing was granted, since no majority of the other store says whether the request_id has been used: send it again")
-	}
-	return k.Refusal(ctx) // the answer may have come just after the first look
 }
 
 // Refusal returns an error if the store has served the id. It returns nil once a majority has said no, or

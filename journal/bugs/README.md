@@ -1371,7 +1371,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [`document_ids` listed retracted documents, so a program's patch failed](python-listing-breaks-patch.md)
 - [A release kept an admin key whose end was lost](release-keeps-admin-key-whose-end-was-lost.md)
 - [A removed gateway's key passes for the load balancer](removed-gateways-key-passes-for-balancer.md)
-- [A replaced host keeps the admin key (open)](replaced-host-keeps-admin-key.md)
+- [A replaced host keeps the admin key](replaced-host-keeps-admin-key.md)
 - [A restore into the old bundles revived an ended admin key](restore-into-old-bundles-revives-admin-key.md)
 - [A setting or a rotation on a restored cluster cost it the old one's later puts and grants](setting-or-rotation-costs-later-puts.md)
 

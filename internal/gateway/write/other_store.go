@@ -2,14 +2,10 @@ package write
 
 import (
 	"context"
-	"slices"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/gateway/audit"
 	"larkmoor.example/picket/internal/gateway/calls"
 	"larkmoor.example/picket/internal/gateway/credential"
-	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/store"
 )
@@ -43,18 +39,4 @@ func (w *write) idCheck(ctx context.Context) *store.IDCheck {
 		return check
 	}
 	return w.Stores[w.store.Other()].CheckID(w.command.Author, w.command.RequestId)
-}
-
-// onlyOpens reports whether a request can close nothing, whatever the store holds. Only such a write may wait for the
-// other store. A membership or a parent may bring walls, and a put replaces text. A feed's write may be a step before its revocations.
-func onlyOpens(req writeRequest) bool {
-	permissions, ok := req.(*picketv1.WritePermissionsRequest)
-	if !ok || audit.SourceOf(req) != keys.ByHand { // a load's note has no changes, and so no source
-		return false
-	}
-	return !slices.ContainsFunc(permissions.Changes, func(change *picketv1.PermissionChange) bool {
-		grants := change.GetAdd().GetRelation() == "viewer" && change.GetAdd().GetUntil() == nil
-		lifts := slices.Contains([]string{"blocked", "requires", "inherit"}, change.GetRemove().GetRelation())
-		return !grants && !lifts && change.GetResume() == ""
-	})
 }

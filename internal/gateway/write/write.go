@@ -78,11 +78,7 @@ func (svc *Service) newWrite(ctx context.Context, s token.Store, req writeReques
 		return nil, err
 	}
 	w.takeStamp(brief)
-	used := check.Refusal(brief)
-	if used == nil && onlyOpens(req) {
-		used = check.Certain(ctx)
-	}
-	if used != nil {
+	if used := check.Refusal(brief); used != nil {
 		// Both stores may have served the id, if one was silent. Then this store's receipt decides.
 		if own, err := w.hasReceipt(ctx); !own {
 			return nil, cmp.Or(err, used)
