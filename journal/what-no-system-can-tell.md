@@ -49,4 +49,4 @@ Only refusing whichever is overtaken is, since a caller that still waits then se
 
 **A backup of 0.3.0 that lacks a move** ([the bug](bugs/backup-forgets-folder-left-under-last-release.md)). The two backups are alike, so nothing can tell which document left the folder. That much stands.
 But promise 9 lets Picket close more if it lists what it closes. A restore could take all that such a backup has to have left every folder with an end or a revocation. Whoever had one would then gain nothing
-by any later move until someone lifted that. It keeps the promise, and costs honest moves an operator. So this case is open by choice, and is not one that no system could mend.
+by any later move until someone lifted that. It keeps the promise, and costs honest moves an operator. So this case is not one that no system could mend, and it [has been closed that way](an-old-backups-things-are-untraced.md).

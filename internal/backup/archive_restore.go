@@ -143,9 +143,6 @@ func RestoreArchive(ctx context.Context, s *operator.Session, url, keyFile strin
 	if options.Standby {
 		s.Say("This cluster is a standby, and has the writes up to %s. Its gateways go on restoring until picket release.",
 			trail.FormatTime(src.Applied.CompleteUntil))
-		if src.Manifest.Format < loadsFormat { // its replay ends within the release, which is too late to act on this
-			s.Say(earlierMovesWarning)
-		}
 		return nil
 	}
 	s.Say("Done, as of %s. Reads are on hold: %s.", trail.FormatTime(src.Manifest.Taken.UnixMicro()), restoredHold(src.Manifest))

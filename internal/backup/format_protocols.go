@@ -61,6 +61,7 @@ var upgradeMarks = []struct {
 	key    []byte
 }{
 	{loadsFormat, token.Permissions, permissions.FirstJudgedKey},
+	{loadsFormat, token.Permissions, permissions.UntracedMarkedKey},
 	{loadsFormat, token.Versions, keys.PresentIDsKey},
 	{rulesFormat, token.Versions, keys.EndedIDsKey},
 }
@@ -74,16 +75,15 @@ func (o *overlay) upgradeAgain(theirs int) {
 	}
 }
 
-const earlierMovesWarning = "These records are of release 0.3.0 or earlier, which kept no record in them of the folders that things had left. " +
-	"So an end or a revocation on such a folder doesn't hold when the thing moves again. If one must, wall that user off from it before the release."
-
 // noteEarlierMoves follows a replay, since loads may move things again from then on.
 func (o *origin) noteEarlierMoves(ctx context.Context, s *operator.Session) error {
 	if o.Backup.Format >= loadsFormat {
 		return nil
 	}
-	s.Say(earlierMovesWarning)
-	return upgrade.NoteEarlierMoves(ctx, s)
+	if err := upgrade.NoteEarlierMoves(ctx, s); err != nil {
+		return err
+	}
+	return markUntraced(ctx, sessionStores{s})
 }
 
 // upgradeRestored comes before a release. Until then a wall may not reach its document's old ids, nor an end outlast a move.

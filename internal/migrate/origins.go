@@ -73,8 +73,8 @@ func (s Permissions) RecoverOrigins(ctx context.Context) error {
 	return nil
 }
 
-// excludingFolder returns the folder whose end or revocation a record is, or "". Earlier releases kept "inherit false" themselves.
-func excludingFolder(key, value []byte) string {
+// ExcludingFolder returns the folder whose end or revocation a record is, or "". Earlier releases kept "inherit false" themselves.
+func ExcludingFolder(key, value []byte) string {
 	if fact, ok := permissions.ExclusionOf(key, value); ok && fact.Bucket == keys.Folders && fact.Relation != keys.NoInherit {
 		return fact.Name()
 	}
@@ -92,7 +92,7 @@ func (s Permissions) readExclusions(ctx context.Context) (map[string]string, err
 		req := &wire.ScanRequest{Buckets: keys.NewSet(keys.Folders, keys.Pinned), AtLeast: now.Revision}
 		_, err = s.Client.Scan(ctx, req, func(_ *wire.Position, ops []*wire.Op) error {
 			for _, op := range ops {
-				if folder := excludingFolder(op.Key, op.Value); folder != "" {
+				if folder := ExcludingFolder(op.Key, op.Value); folder != "" {
 					found[string(op.Key)] = folder
 				}
 			}
@@ -158,7 +158,7 @@ func (m *earlierMoves) note(op *wire.Op, revision uint64) {
 	if forward, ok := permissions.ParseForward(op.Key); ok && !op.Existed && forward.From != forward.To {
 		m.renames = append(m.renames, rename{forward, revision})
 	}
-	if !op.Deleted && excludingFolder(op.Key, op.Value) != "" && (!op.Existed || excludingFolder(op.Key, op.Old) == "") {
+	if !op.Deleted && ExcludingFolder(op.Key, op.Value) != "" && (!op.Existed || ExcludingFolder(op.Key, op.Old) == "") {
 		m.began[string(op.Key)] = revision
 	}
 	if object, from := parentIn(op.Key, op.Old); from != "" {

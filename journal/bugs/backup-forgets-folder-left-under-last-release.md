@@ -1,4 +1,6 @@
-# A backup of 0.3.0 forgets the folder that something has left (open)
+# A backup of 0.3.0 forgets the folder that something has left
+
+Outdated: the option that is rejected below [was built](../an-old-backups-things-are-untraced.md).
 
 **How it shows.** What 0.3.0 moved to a staging folder before a backup sheds that move's ends and revocations when it moves on in the restored cluster.
 
@@ -9,4 +11,4 @@ Their backups had the same 16 permission records, but for the source's note, whi
 
 **Rejected.** Taking every document of such a backup to have left every folder with an end or a revocation. Each later move would then wall off anyone who had ever lost access to any folder.
 
-**Script.** `faults/limits/backup-forgets-folder-left-under-last-release.py`.
+**Test.** `TestNothingOfAnOldBackupMovesToSomeoneWhomAFolderKeptOut`.

@@ -43,9 +43,16 @@ func upgradeOrigins(k *records) bool {
 
 // convertOriginsFor comes before a request. Nothing may move while it has an origin, which would then admit the new place's viewers.
 func (d *departureWriter) convertOriginsFor(movesAny bool) {
-	if !movesAny || !d.w.hasPrefix(originKeys) {
+	if !movesAny {
 		return
 	}
+	if d.w.hasPrefix(originKeys) {
+		d.convertOriginsNow()
+	}
+	d.traceMovers()
+}
+
+func (d *departureWriter) convertOriginsNow() {
 	most := originsAtOnce
 	if slices.ContainsFunc(upgradeWaitsFor, d.w.has) { // the leader takes no steps meanwhile
 		most = math.MaxInt

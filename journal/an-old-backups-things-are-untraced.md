@@ -1,0 +1,31 @@
+# What a backup of 0.3.0 has counts as having left every folder that keeps someone out
+
+## The problem
+
+Release 0.3.0 noted that something had left a folder only in the store's history, which a backup lacks. So a document that had gone from a folder with an end to a shelf
+let that user in at its next move in the restored cluster. Two clusters that differ only in which document did so have equal backups, and this was called impossible.
+But promise 9 lets Picket close more, if it lists that. The restore only warned, which fixes nothing.
+
+## Options
+
+None was measured at scale. D is the number of restored things, and F that of the folders with an end or a revocation.
+
+| option | verdict |
+| --- | --- |
+| Give each thing each such folder as an origin | D × F records. Every document takes the slow path for limits, and a later grant where it lies no longer counts |
+| One mark for the cluster, and a departure at every move | No scan. But it never ends, it closes documents that were made later, and a first parent can't be told from that of a document which a feed had left in no folder |
+| **Mark each thing, and give it one departure just before its first move** | Chosen: D small records, which go as things move |
+
+The restore freezes the F folders' exclusions as departures of one empty folder, `folder:picket-restored`. So `picket lift` lists them from the start, and a later deletion of the row loses nothing.
+A marked thing takes them all as one departure that admits the viewers of its present place. That happens before the request, as for an origin of 0.3.1, so new ids, folders and questions need no rule of their own.
+A mark says that this is done. Without it, each later release would mark everything again, and undo the lifts. A replay of older records takes the mark back.
+
+## The cost
+
+Nobody loses what they read. Someone whom a folder's end or revocation named in the backup gains nothing by a move of a restored thing, until one `picket lift` for that row.
+If the row named a broad group, that is everyone who would gain. A move by a person with `lift` counts too. A backup with no such row, or of 0.3.1, costs nothing.
+
+## What is left
+
+- An export has no marks. A cluster that imports one of such a restored cluster doesn't know which of its unmoved things are untraced.
+- Moves that are made before `finalize`, in a cluster that was restored half upgraded, are judged as 0.3.1 judged them.
