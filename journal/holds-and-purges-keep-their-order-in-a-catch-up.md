@@ -17,7 +17,8 @@ Two scripts showed one cause. A list applied its lines by kind, and copied held 
 | **One order, and a record of each purge** | Chosen |
 
 A hold refuses a purge, and a purge drops what holds kept. So any history of one document comes down to: holds ended, a purge, new holds, kept versions.
-While a purge is left in a list, the later holds and copies of all that it covered wait too. The cost: such a hold is not in force here until the operator has settled that line.
+While a purge is left in a list, the later holds and copies of all that it covered wait too. At first such a hold did nothing meanwhile, so a client's purge here could keep its versions from ever being copied in.
+Those versions aren't here yet, so that is the only harm. `keys.HoldWaitsKey` now has the store refuse every purge but a list's, for as long as the hold's line is left.
 
 Every purge in a restored cluster writes `keys.PurgedHereKey`, with the old history and revision that it repeats, or zeros. The gateway learns those from the request id, which already marks a catch-up's writes.
 A copy is written on condition that this record is as it was read, so the store refuses one that a purge has overtaken. The revision makes a repeated list skip a purge that it has made.

@@ -66,6 +66,7 @@ var keyKinds = []struct {
 	{"LinkedKey", token.Versions, keys.LinkedKey, fate{true, "none: it is an upgrade's progress"}},
 	{"LossesListedKey", token.Versions, keys.LossesListedKey, fate{true, "none: it is an upgrade's progress"}},
 	{"HeldHereKey", token.Versions, keys.HeldHereKey("d"), clustersOwn},
+	{"HoldWaitsKey", token.Versions, keys.HoldWaitsKey("d"), clustersOwn},
 	{"PurgedHereKey", token.Versions, keys.PurgedHereKey("d"), clustersOwn},
 	{"ConfirmedHerePrefix", token.Versions, keys.ConfirmedHerePrefix, clustersOwn},
 	{"UnkeptPrefix LackingPrefix", token.Versions, keys.LackingPrefix, clustersOwn},

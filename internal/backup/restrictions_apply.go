@@ -137,7 +137,7 @@ func (o *origin) applyList(ctx context.Context, s *operator.Session, file string
 		}
 	}
 	s.Say("Applied %d later restrictions, of the list in %s.", len(list)-len(a.left), file)
-	if err := noteUnsettled(ctx, s, a.left); err != nil {
+	if err := cmp.Or(noteUnsettled(ctx, s, a.left), a.noteWaitingHolds(ctx)); err != nil {
 		return err
 	}
 	if len(a.left) > 0 {

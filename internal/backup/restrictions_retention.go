@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -12,13 +13,14 @@ import (
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // A hold refuses a purge, and a purge drops what holds have kept. So whatever the old cluster did to a document comes
 // down to one order: its holds ended, it was purged, it was held again, and versions were kept. A list keeps that order:
-// while a purge waits, so do the later holds and kept versions of all that it covered.
+// while a purge waits, so do the later holds and kept versions of all that it covered, and no client may purge those.
 
 // listRetention lists later holds and purges.
 func (l *lister) listRetention(n *news) error {
@@ -119,6 +121,30 @@ func awaitingPurge(list []restriction) map[string]bool {
 		}
 	}
 	return docs
+}
+
+// noteWaitingHolds has the store refuse clients' purges of just the documents whose holds are among the lines that are left.
+// The held versions are not here yet, and none could be copied in after such a purge.
+func (a *applier) noteWaitingHolds(ctx context.Context) error {
+	noted, err := a.Read(ctx, token.Versions, &wire.GetRequest{Prefixes: [][]byte{keys.HoldWaitsKey("")}})
+	if err != nil {
+		return err
+	}
+	entries := map[string]*wire.RawWrite_Entry{}
+	for key := range noted.Values {
+		entries[key] = &wire.RawWrite_Entry{Key: []byte(key), Delete: true}
+	}
+	for _, r := range a.left {
+		if key := keys.HoldWaitsKey(r.Document); r.Kind == kindHold {
+			entries[string(key)] = &wire.RawWrite_Entry{Key: key, Value: []byte{1}}
+		}
+	}
+	for some := range slices.Chunk(slices.Collect(maps.Values(entries)), batchRecords) {
+		if _, err := a.Write(ctx, token.Versions, operator.Write{Author: listAuthor, Entries: some}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *applier) applyRetention(ctx context.Context, r restriction) (err error) {

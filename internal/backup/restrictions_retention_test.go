@@ -61,6 +61,10 @@ func (s *site) retain(r *rand.Rand, id string, l *ledger) {
 			break
 		}
 		_, err := s.Purge(ctx, &picketv1.PurgeRequest{DocumentId: id})
+		if slices.ContainsFunc(s.unapplied, func(r restriction) bool { return r.Kind == kindHold }) {
+			require.ErrorContains(s.t, err, "legal hold that waits")
+			break
+		}
 		require.NoError(s.t, err)
 		l.live, l.ownPurges = 0, l.ownPurges+1
 		for _, text := range l.texts {
@@ -190,6 +194,17 @@ func TestALaterHoldWaitsWithAPurge(t *testing.T) {
 	require.Empty(t, here.copyHeld(here.listFrom(old)))
 	require.Equal(t, map[uint64]bool{3: true}, here.keptTexts("memo"))
 	require.Equal(t, []string{"matter"}, here.reasons("memo"))
+}
+
+func TestAHoldThatWaitsRefusesPurgesUntilItsLineIsDeleted(t *testing.T) {
+	here, _ := putPurgedAndHeld(t)
+	_, err := here.Purge(t.Context(), &picketv1.PurgeRequest{DocumentId: "memo"})
+	require.ErrorContains(t, err, "legal hold that waits")
+
+	here.unapplied = nil
+	require.Empty(t, here.apply(nil, true))
+	_, err = here.Purge(t.Context(), &picketv1.PurgeRequest{DocumentId: "memo"})
+	require.NoError(t, err)
 }
 
 func TestTheStoreRefusesACopyThatAPurgeHereHasOvertaken(t *testing.T) {

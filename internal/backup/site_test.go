@@ -163,6 +163,7 @@ func (s *site) apply(list []restriction, byOperator bool) (reasons []string) {
 		for _, batch := range batchesInOrder(distinctRestrictions(slices.Concat(s.unapplied, list))) {
 			require.NoError(s.t, a.apply(s.t.Context(), batch))
 		}
+		require.NoError(s.t, a.noteWaitingHolds(s.t.Context()))
 	})
 	s.unapplied = a.left
 	return a.reasons

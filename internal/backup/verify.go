@@ -61,7 +61,8 @@ func verifyRecords(ctx context.Context, dir string, m *Manifest, inspect func(*p
 func belongs(s token.Store, key []byte) bool {
 	if s == token.Versions {
 		return !hasAnyPrefix(key, keys.Control.Key(""), keys.UnkeptPrefix,
-			keys.HeldHereKey(""), keys.PurgedHereKey(""), keys.ConfirmedHerePrefix, keys.ImportedPrefix, keys.Sources.Key(keys.CopiesSource))
+			keys.HeldHereKey(""), keys.PurgedHereKey(""), keys.HoldWaitsKey(""),
+			keys.ConfirmedHerePrefix, keys.ImportedPrefix, keys.Sources.Key(keys.CopiesSource))
 	}
 	own := [][]byte{
 		keys.HoldKey, keys.AdminKeysKey, keys.RetentionKey, keys.RestoredKey, keys.RestoringKey, keys.RetractionTraceKey, keys.ArchiveClearedKey,

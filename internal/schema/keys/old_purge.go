@@ -14,6 +14,9 @@ type OldPurge struct{ History, Revision uint64 }
 // be copied in. Its revision is that of the last purge that named the document.
 func PurgedHereKey(doc string) []byte { return Derived.Key("purged here 1/" + doc) }
 
+// HoldWaitsKey says that a catch-up has a hold for a document, and can't place it yet. No client may purge the document meanwhile.
+func HoldWaitsKey(doc string) []byte { return Derived.Key("hold waits 1/" + doc) }
+
 // Encode returns a value for PurgedHereKey.
 func (p OldPurge) Encode() []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(nil, p.History), p.Revision)

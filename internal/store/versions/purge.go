@@ -192,11 +192,24 @@ func (w *writer) purgePlace(p place, record *wire.PurgeRecord) {
 	if hasText && w.isHeld(id) {
 		w.conflicts = append(w.conflicts, fmt.Sprintf("%q is on legal hold, so it can't be purged", id))
 	}
+	if record.RepeatsHistory == 0 && w.awaitsHold(id) {
+		w.conflicts = append(w.conflicts, fmt.Sprintf("%q is on a legal hold that waits in a catch-up's list, so it can't be purged: "+
+			"settle that list with picket catch-up --apply", id))
+	}
 	*record.FirstWritten = min(*record.FirstWritten, v.FirstWritten)
 	if !w.protocol2 {
 		w.set(keys.Under(keys.PurgedPrefix, id), binary.AppendUvarint(nil, max(last, w.purgedThrough(id))))
 	}
 	w.notePurgedHere(id, keys.OldPurge{History: record.RepeatsHistory})
+}
+
+// awaitsHold reports whether a purge would keep out for good the versions that another cluster has on hold.
+func (w *writer) awaitsHold(id string) bool {
+	if w.tx.Protocol() < wire.RulesProtocol {
+		return false
+	}
+	_, waits := w.get(keys.HoldWaitsKey(id))
+	return waits
 }
 
 // notePurgedHere keeps a later catch-up from copying in the text that a purge's receipt has called erased.
