@@ -71,6 +71,9 @@ The same command finishes an interrupted sync.`,
 		for _, step := range report.Steps {
 			fmt.Fprintln(out, step)
 		}
+		for _, line := range report.Departures {
+			fmt.Fprintln(out, "departure:", line)
+		}
 		for _, step := range report.HeldSteps {
 			fmt.Fprintln(out, "held back:", step)
 		}

@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -70,6 +71,18 @@ func (s *session) giveDepartures(ctx context.Context, files *rules.Set) error {
 		}
 	}
 	return nil
+}
+
+func describeDepartures(batches []*picketv1.Departures) (lines []string) {
+	for _, batch := range batches {
+		for _, taken := range batch.Taken {
+			lines = append(lines, fmt.Sprintf("%q keeps out whoever it kept out in the exporting cluster", taken.Object))
+		}
+		for _, leaver := range batch.Leavers {
+			lines = append(lines, fmt.Sprintf("%q stays out wherever a departure keeps out %q", leaver.Member, leaver.Group))
+		}
+	}
+	return slices.Compact(lines)
 }
 
 // ExportSource is Export for the permissions that one source has.

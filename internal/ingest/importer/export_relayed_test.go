@@ -93,6 +93,18 @@ func TestTheClusterOfAnExportKeepsOutWhomDeparturesKeepOut(t *testing.T) {
 	require.Greater(t, withDepartures, 30)
 }
 
+func TestADryRunNamesAnExportsDeparturesAndWritesNone(t *testing.T) {
+	old, w := newWorld(t), newWorld(t)
+	old.sync("hr", "doc:d0,parent,folder:f0", "folder:f0,viewer,user:u0", "folder:f1,viewer,user:u0")
+	old.byHand("-folder:f0,viewer,user:u0")
+	old.sync("hr", "doc:d0,parent,folder:f1", "folder:f0,viewer,user:u0", "folder:f1,viewer,user:u0")
+	report, err := importer.Sync(t.Context(), w, w.rawFile(old.export()), importer.SyncOptions{Source: "hr", DryRun: true})
+	require.NoError(t, err)
+	require.Len(t, report.Departures, 1)
+	require.Contains(t, report.Departures[0], "doc:d0")
+	require.NotContains(t, w.export(), "departure")
+}
+
 func TestAnExportWithADamagedDepartureGrantsNothing(t *testing.T) {
 	old, w := newWorld(t), newWorld(t)
 	old.sync("hr", "doc:d0,parent,folder:f0", "folder:f0,viewer,user:u0", "folder:f1,viewer,user:u0")

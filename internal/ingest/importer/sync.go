@@ -49,7 +49,9 @@ type SyncReport struct {
 	Warnings []string
 	// A dry run lists the steps, and apart from them those that are known to be held back.
 	Steps, HeldSteps []rules.Step
-	// Write is, in a dry run, all of it as one request.
+	// Departures names, in a dry run, an export's departures and leavers. The cluster may have some already.
+	Departures []string
+	// Write is, in a dry run, all of its steps as one request.
 	Write *picketv1.WritePermissionsRequest
 	// Refusal is why a real run would fail.
 	Refusal error
@@ -111,7 +113,9 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	refusal, badRows := checkComplete(diff, note, files, len(own), options), errMalformed(malformed)
 	switch {
 	case options.DryRun:
-		return s.dryRun(diff, errors.Join(badRows, refusal), stale, problems, warnings, !load.Whole), nil
+		report := s.dryRun(diff, errors.Join(badRows, refusal), stale, problems, warnings, !load.Whole)
+		report.Departures = describeDepartures(s.ownDepartures(files))
+		return report, nil
 	case refusal != nil:
 		return nil, errors.Join(badRows, refusal, errUnwritten(stale))
 	}
