@@ -8,7 +8,7 @@ together and came back together. A cut of just the revoked row passed all four.
 
 ## The rule
 
-No test of one file can work, so the rule uses time. A cut lasts a night, and a leaver is gone for longer. The store notes when a source first lacked the row, and the pin ends for it 30 days later,
+No test of one file can work, so the rule uses time. A cut lasts a night, and a leaver is gone for longer. The store notes when a source first lacked the row, and the pin ends for it at a sync that still lacks the row 30 days later,
 or at once if the files were declared complete. Asking for the row sooner starts the time again. All four mechanisms went.
 
 | choice | why |
@@ -17,7 +17,7 @@ or at once if the files were declared complete. Asking for the row sooner starts
 | The start is the later of the gateway's clock and the majority's, and the end is the majority's | One wrong clock can only make the wait longer |
 | `--complete` counts only on a sync that lacks the row | On the sync that brings the row back, it would say nothing of the night that was cut |
 | A sync in doubt starts no time | A file that is cut in the same way for a month shows that by its end |
-| One lacking sync is enough to start it | Asking for two would protect a monthly feed better, but hold every rehire of a feed that has paused. A monthly feed that is cut once, where nothing shows it, still ends the pin |
+| Only a sync ends the pin, and never time alone | At first the row's return after 30 days was enough, so one cut of a monthly feed ended a pin. Counting two files doesn't help, since a cut file is often run twice. The cost is one lift for a rehire in a feed that has paused |
 
 The cost: someone who is rehired within 30 days takes one `picket lift`.
 

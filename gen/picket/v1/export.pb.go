@@ -171,7 +171,7 @@ type ListPermissionsResponse struct {
 	Sources []string      `protobuf:"bytes,4,rep,name=sources,proto3" json:"sources,omitempty"`
 	Held    []*HeldChange `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
 	// Rows that were revoked while a source had them, each with that source. The pin ends for
-	// the source 30 days after it first sends the row as missing, unless it sends the row meanwhile.
+	// the source when it sends the row as missing again, 30 days after it first did, and never sent it in between.
 	Pinned []*PermissionChange `protobuf:"bytes,6,rep,name=pinned,proto3" json:"pinned,omitempty"`
 	// With with_sources, only_held or only_notes, each source's source_note.
 	SourceNotes map[string][]byte `protobuf:"bytes,7,rep,name=source_notes,json=sourceNotes,proto3" json:"source_notes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`

@@ -75,8 +75,7 @@ func TestALeaverInTheLastRowPutsNoOtherPinInDoubt(t *testing.T) {
 	w, rows := newWorld(t), members(6)
 	w.sync("hr", rows...)
 	w.byHand("-" + rows[0])
-	w.sync("hr", rows[1:5]...)
-	w.waitOutPins()
+	w.waitOutPins(func() { w.sync("hr", rows[1:5]...) })
 	require.Empty(t, w.sync("hr", slices.Concat(rows[1:3], rows[:1], list(bensRow), rows[3:5])...))
 	require.True(t, w.has(rows[0]))
 }

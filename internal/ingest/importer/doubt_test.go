@@ -49,13 +49,12 @@ func TestOnlyAWholeAndCurrentFileEndsAPin(t *testing.T) {
 		},
 		"an old file that lacks the row": func(w *world) { w.syncOld(withoutBen...); w.sync("hr", whole...) },
 		"an old file, once the feed agrees": func(w *world) {
-			w.sync("hr", withoutBen...)
-			w.waitOutPins()
+			w.waitOutPins(func() { w.sync("hr", withoutBen...) })
 			w.syncOld(whole...)
 			require.False(t, w.has(bensRow))
 			w.load("hr", whole...) // lists the row, which the stale file didn't even ask for
 		},
-		"an import, once the feed agrees": func(w *world) { w.sync("hr", withoutBen...); w.waitOutPins(); w.load("hr", whole...) },
+		"an import, once the feed agrees": func(w *world) { w.waitOutPins(func() { w.sync("hr", withoutBen...) }); w.load("hr", whole...) },
 	} {
 		w := newWorld(t)
 		w.sync("hr", whole...)
@@ -71,8 +70,7 @@ func TestOnlyAWholeAndCurrentFileEndsAPin(t *testing.T) {
 	w := newWorld(t)
 	w.sync("hr", whole...)
 	w.byHand("-" + bensRow)
-	w.sync("hr", withoutBen...)
-	w.waitOutPins()
+	w.waitOutPins(func() { w.sync("hr", withoutBen...) })
 	require.Empty(t, w.sync("hr", append(withoutBen, bensRow)...))
 	require.True(t, w.has(bensRow), "someone who leaves and is hired again needs no operator")
 }

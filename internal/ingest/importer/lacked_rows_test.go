@@ -16,7 +16,12 @@ import (
 
 const aDay = 24 * time.Hour
 
-func (w *world) waitOutPins() { w.store.Ahead += 30 * aDay }
+// waitOutPins makes a sync, and makes it again 30 days later.
+func (w *world) waitOutPins(sync func()) {
+	sync()
+	w.store.Ahead += 30 * aDay
+	sync()
+}
 
 // syncNight gives each night's file a first row of its own, and the same last ones.
 func (w *world) syncNight(night int, complete bool, rows ...string) {
@@ -41,10 +46,10 @@ func TestARevokedRowReturnsOnlyAfterThirtyDaysOrACompleteFileWithoutIt(t *testin
 		for night := 1; night < 12 && !w.has(row); night++ {
 			w.store.Ahead += []time.Duration{aDay, aDay, 8 * aDay, 23 * aDay}[r.IntN(4)]
 			complete := r.IntN(8) == 0
-			mayReturn = mayReturn || lackedSince >= 0 && w.store.Ahead-lackedSince >= 30*aDay
 			if r.IntN(3) > 0 {
 				w.syncNight(night, complete)
-				if mayReturn = mayReturn || complete; lackedSince < 0 {
+				mayReturn = mayReturn || complete || lackedSince >= 0 && w.store.Ahead-lackedSince >= 30*aDay
+				if lackedSince < 0 {
 					lackedSince = w.store.Ahead
 				}
 				require.Empty(t, w.held(), "seed %d", seed)
@@ -65,8 +70,20 @@ func TestRevokingAgainRestartsTheThirtyDays(t *testing.T) {
 	w.syncNight(0, false, bensRow)
 	w.byHand("-" + bensRow)
 	w.syncNight(1, false)
-	w.waitOutPins()
+	w.store.Ahead += 30 * aDay
 	w.byHand("-" + bensRow)
+	w.syncNight(2, false)
+	w.syncNight(3, false, bensRow)
+	require.False(t, w.has(bensRow))
+}
+
+func TestOneCutOfAMonthlyFeedEndsNoPin(t *testing.T) {
+	w := newWorld(t)
+	w.syncNight(0, false, bensRow)
+	w.byHand("-" + bensRow)
+	w.syncNight(1, false)
+	w.syncNight(1, false) // the job is run again
+	w.store.Ahead += 31 * aDay
 	w.syncNight(2, false, bensRow)
 	require.False(t, w.has(bensRow))
 }

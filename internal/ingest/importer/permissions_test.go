@@ -246,8 +246,7 @@ func TestARevocationIsPinnedUntilTheFeedAgrees(t *testing.T) {
 			require.Equal(t, list("+ "+c.row), w.load("other", c.row))
 			w.holds(closed, list("group:x,member,user:x"))
 
-			require.Empty(t, w.sync("hr", append(list(c.agreed), staff...)...))
-			w.waitOutPins()
+			w.waitOutPins(func() { require.Empty(t, w.sync("hr", append(list(c.agreed), staff...)...)) })
 			require.NotEmpty(t, w.load("other", c.row), "each source agrees for itself")
 			require.Empty(t, w.sync("hr", file...))
 			require.Contains(t, w.rows(), c.row)

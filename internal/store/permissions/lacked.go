@@ -7,8 +7,9 @@ import (
 )
 
 // A file that is cut short can be, byte for byte, the file of a source that has dropped a row. But a cut lasts a night,
-// and a leaver is gone for longer. So a source agrees to a pin only once it has lacked the row for pinOutlasts, or in
-// files that are declared complete. If it asks for the row sooner, the time starts again.
+// and a leaver is gone for longer. So a source agrees to a pin only when it still lacks the row after pinOutlasts, or in
+// files that are declared complete. Time alone ends no pin, since a monthly feed may be cut once.
+// If the source asks for the row before it has agreed, the time starts again.
 
 const pinOutlasts = 30 * 24 * time.Hour
 
@@ -44,11 +45,7 @@ func (s *slot) lack(e edit) {
 
 // endLack comes first when a source has a row.
 func (s *slot) endLack(e edit) {
-	switch request := s.requestOf(e.source); {
-	case request.GetLackedSince() == 0:
-	case e.clock.hasRunOut(request) && !s.keepsPins:
-		s.agree(e.source)
-	default:
+	if request := s.requestOf(e.source); request != nil {
 		request.LackedSince = 0
 	}
 }
