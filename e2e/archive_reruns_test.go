@@ -76,3 +76,31 @@ func TestAHeldVersionThatWaitedIsNotCopiedAfterAPurgeHere(t *testing.T) {
 	_, err := rig.Run(t, "audit", "kept", "d", "--version", fmt.Sprint(held), "--dir", c.Dir)
 	require.Error(t, err)
 }
+
+// Here a feed takes two documents out of their folders. The old cluster puts one folder in another, which one run of the
+// restore lists. It then walls Ana off from the outer folder, which the next run lists.
+func TestARestoreThatIsRunAgainJudgesMovesHereByAllThatItHasListed(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t)
+	old, s := startSmallSite(t)
+	feed := func(s session, rows ...string) {
+		req := changes(rows...)
+		req.Source = "feed"
+		require.NoError(t, errorOf(s.WritePermissions(s.ctx(), req)))
+	}
+	s.put(doc("claim", "the claim"), doc("menu", "soup"))
+	feed(s, "folder:inner viewer user:ana", "folder:open viewer user:ana", "folder:outer viewer user:ben", "folder:kitchen viewer user:ana",
+		"doc:claim parent folder:inner", "doc:menu parent folder:kitchen")
+	mustRun(t, a.start(old)...)
+	c, next := startSmallSite(t)
+	mustRun(t, a.restore(c)...)
+	feed(next, "doc:claim parent folder:open", "doc:menu parent folder:open")
+
+	feed(s, "folder:inner parent folder:outer")
+	awaitArchive(t, old)
+	mustRun(t, a.restore(c)...)
+	s.permit("folder:outer blocked user:ana")
+	mustRun(t, "archive", "hand-over", "--dir", old.Dir)
+	serveAgain(t, c)
+	require.Equal(t, []string{"soup"}, next.texts("ana"))
+}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/cluster"
@@ -32,21 +33,32 @@ func importFeed(t *testing.T, c *rig.Cluster, lines string) {
 // A catch-up must open none of them, and a release of all that is listed must open just those that nobody had closed for good.
 func TestACatchUpLeavesEachQuestionAsReleasableAsItWas(t *testing.T) {
 	t.Parallel()
-	ways := []string{"walled", "levelled", "expired"}
-	isReleasable := map[string]bool{"open": true, "released": true, "kept": false, "closed by hand": false}
+	ways := []string{"walled", "levelled", "expired", "retracted"}
+	isReleasable := map[string]bool{"open": true, "released": true, "asked later": true, "kept": false, "closed by hand": false}
 	shelf, r := filepath.Join(t.TempDir(), "shelf"), rand.New(rand.NewPCG(23, 24))
 	before, after := map[string]string{}, map[string]string{}
 	each := func(do func(fate, how, id string)) {
 		for fate := range isReleasable {
 			for _, how := range ways {
-				do(fate, how, fmt.Sprintf("shelf/%.4s-%s.md", fate, how))
+				if fate != "asked later" || how != "expired" { // a path that has gone takes no expiry
+					do(fate, how, fmt.Sprintf("shelf/%.4s-%s.md", fate, how))
+				}
 			}
 		}
 	}
 	giverOf := func(id string) string { return strings.Replace(id, "/", "/giver-", 1) }
-	each(func(_, _, id string) {
+	moved := map[string]string{}
+	readsMoved := func(s session, id string) bool {
+		return strings.Contains(s.get("ana", id).String(), moved[id])
+	}
+	each(func(fate, _, id string) {
 		stays, moves, giver := randomParagraph(r)+"\n\n"+randomParagraph(r), randomParagraph(r), filepath.Base(giverOf(id))
 		before[giver], after[giver], after[filepath.Base(id)] = stays+"\n\n"+moves, stays, randomParagraph(r)+"\n\n"+moves
+		moved[id] = moves[:30]
+		if fate == "asked later" { // the file is renamed and edited, and only then is its old path closed
+			after[filepath.Base(id)] = before[giver] + "\n\n" + randomParagraph(r)
+			delete(after, giver)
+		}
 	})
 	backup, old := filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	require.True(t, t.Run("the old cluster", func(t *testing.T) {
@@ -54,7 +66,11 @@ func TestACatchUpLeavesEachQuestionAsReleasableAsItWas(t *testing.T) {
 		s := open(t, c)
 		loadTexts(t, c, shelf, before)
 		s.permit("folder:shelf viewer user:ana")
-		each(func(_, how, id string) { closings[how](s, giverOf(id)) })
+		each(func(fate, how, id string) {
+			if fate != "asked later" {
+				closings[how](s, giverOf(id))
+			}
+		})
 		loadTexts(t, c, shelf, after)
 		mustRun(t, "backup", "--dir", c.Dir, backup)
 		each(func(fate, how, id string) {
@@ -65,8 +81,12 @@ func TestACatchUpLeavesEachQuestionAsReleasableAsItWas(t *testing.T) {
 				mustRun(t, "review", "--dir", c.Dir, "--keep", "doc:"+id)
 			case "closed by hand":
 				closings[how](s, id)
+			case "asked later":
+				closings[how](s, giverOf(id))
 			}
 		})
+		loadTexts(t, c, shelf, after)
+		each(func(fate, _, id string) { assert.Equal(t, fate == "released", readsMoved(s, id), id) })
 		c.Kill(c.All()...)
 		require.NoError(t, os.CopyFS(old, os.DirFS(filepath.Join(c.Dir, "data"))))
 	}))
@@ -80,12 +100,15 @@ func TestACatchUpLeavesEachQuestionAsReleasableAsItWas(t *testing.T) {
 			catchUpAndApply(t, c, old, ".")
 			serveAgain(t, c)
 			loadTexts(t, c, shelf, after)
-			each(func(fate, _, id string) { require.True(t, fate == "released" || s.get("ana", id) == nil, id) })
+			each(func(fate, _, id string) { assert.True(t, fate == "released" || !readsMoved(s, id), id) })
 			for _, name := range openQuestions(t, c) {
 				mustRun(t, "review", "--dir", c.Dir, "--release", name)
 			}
 			loadTexts(t, c, shelf, after)
-			each(func(fate, _, id string) { require.Equal(t, isReleasable[fate], s.get("ana", id) != nil, id) })
+			each(func(fate, _, id string) {
+				isPermanent := isWritten && fate == "asked later" // as docs/review.md says
+				assert.Equal(t, isReleasable[fate] && !isPermanent, readsMoved(s, id), id)
+			})
 		})
 	}
 }

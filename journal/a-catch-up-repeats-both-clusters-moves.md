@@ -56,7 +56,8 @@ An archive is read in rounds. A shadow of only the last round's changes is no st
 | All at once | 100 | 0 | 61% |
 
 A catch-up hides more than the model's 0.9%, since a list revokes whatever a feed dropped, and a restore to a time keeps every restriction that ever stood. In the 14 lost histories that I read, `picket lift` listed a cause.
-Without the old cluster's moves, ours on its permissions, or ours on its documents, 3, 2 and 1 of 60 histories leak. It did not notice when the old cluster's own departures were left out; two other tests do.
+Without the old cluster's moves, ours on its permissions, or ours on its documents, 3, 2 and 1 of 60 histories leak. At first it did not notice when the old cluster's own departures were left out:
+those matter only if a thing has passed through a folder in the lost nights, and the losses were short. With all but two nights lost, 2 of 24 histories leak without them.
 
 What it found:
 
@@ -65,7 +66,4 @@ What it found:
 - A merge's host was withheld if the other id's row was dropped first: 3 of 200 honest histories. That is mended. One in 300 still hides an innocent, after a sync in doubt, and it is listed.
 - Its first flags were the judge's. The model gives the rest of a split a departure too, and the store rightly doesn't, since the rest has not moved.
 
-## What a restore leaves open
-
-Release 0.3.0 noted that something had left a folder only in the store's history, which a backup lacks. Take two clusters: in one a document went from a folder with an end to a shelf, and in the other it was always on the shelf.
-Their backups are equal. The second must let the shelf's next move open the document, so the first does too. The only other way is to hold every end and revocation against every document until someone lifts it, so this is [open by choice](what-no-system-can-tell.md). The restore says so before the release.
+A backup of 0.3.0 lacks its moves altogether, and has [a rule of its own](an-old-backups-things-are-untraced.md).

@@ -35,6 +35,8 @@ type profile struct {
 	late, cut, lost, crashes, reuses, noExclusions bool
 	// earlier makes the loss a restore to the time of the backup.
 	earlier bool
+	// long loses most of the nights, so that things pass through places that this cluster never sees them in.
+	long bool
 }
 
 func TestAFeedsNightsLeakNothingHoweverTheyArrive(t *testing.T) {
@@ -49,6 +51,7 @@ func TestAFeedsNightsLeakNothingHoweverTheyArrive(t *testing.T) {
 		"cut":                {profile{cut: true}, 10},
 		"interrupted":        {profile{crashes: true}, 3},
 		"lost":               {profile{lost: true}, 25},
+		"mostly lost":        {profile{lost: true, long: true}, 25},
 		"restored to a time": {profile{lost: true, earlier: true}, 25},
 		"with reused ids":    {profile{reuses: true}, 60},
 		"all at once":        {profile{late: true, cut: true, lost: true, crashes: true, reuses: true}, 75},
@@ -56,7 +59,11 @@ func TestAFeedsNightsLeakNothingHoweverTheyArrive(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var total tally
-			for seed := range *twinSeeds {
+			seeds := *twinSeeds
+			if c.long { // one such history in a dozen has a departure that only the old cluster could make
+				seeds *= 3
+			}
+			for seed := range seeds {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) { runHistory(t, seed, c.profile, &total) })
 			}
 			t.Logf("%+v", total)
@@ -92,6 +99,9 @@ func runHistory(t *testing.T, seed uint64, p profile, total *tally) {
 	var loss []int // the nights of the backup, the loss and the catch-up
 	if p.lost {
 		loss = slices.Sorted(slices.Values(r.Perm(twinNights - 1)[:3]))
+	}
+	if p.long {
+		loss = []int{0, twinNights - 2, twinNights - 2}
 	}
 	if p.earlier {
 		loss[2] = loss[1]
