@@ -7,7 +7,6 @@ import (
 
 	"larkmoor.example/picket/internal/admin/upgrade"
 	"larkmoor.example/picket/internal/consistency/token"
-	"larkmoor.example/picket/internal/migrate"
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -66,7 +65,7 @@ func readThings(ctx context.Context, s stores) (things, excluding []string, _ er
 	isThing, excludes := map[string]bool{}, map[string]bool{}
 	err := s.ScanAll(ctx, token.Permissions, func(ops []*wire.Op) error {
 		for _, op := range ops {
-			if folder := migrate.ExcludingFolder(op.Key, op.Value); folder != "" {
+			if folder := permissions.ExcludingFolder(op.Key, op.Value); folder != "" {
 				excludes[folder] = true
 			}
 			if !keys.BucketOf(op.Key).HoldsFacts() {

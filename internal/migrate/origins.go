@@ -73,14 +73,6 @@ func (s Permissions) RecoverOrigins(ctx context.Context) error {
 	return nil
 }
 
-// ExcludingFolder returns the folder whose end or revocation a record is, or "". Earlier releases kept "inherit false" themselves.
-func ExcludingFolder(key, value []byte) string {
-	if fact, ok := permissions.ExclusionOf(key, value); ok && fact.Bucket == keys.Folders && fact.Relation != keys.NoInherit {
-		return fact.Name()
-	}
-	return ""
-}
-
 // readExclusions returns their folders, by their keys.
 func (s Permissions) readExclusions(ctx context.Context) (map[string]string, error) {
 	found := map[string]string{}
@@ -92,7 +84,7 @@ func (s Permissions) readExclusions(ctx context.Context) (map[string]string, err
 		req := &wire.ScanRequest{Buckets: keys.NewSet(keys.Folders, keys.Pinned), AtLeast: now.Revision}
 		_, err = s.Client.Scan(ctx, req, func(_ *wire.Position, ops []*wire.Op) error {
 			for _, op := range ops {
-				if folder := ExcludingFolder(op.Key, op.Value); folder != "" {
+				if folder := permissions.ExcludingFolder(op.Key, op.Value); folder != "" {
 					found[string(op.Key)] = folder
 				}
 			}
@@ -158,7 +150,7 @@ func (m *earlierMoves) note(op *wire.Op, revision uint64) {
 	if forward, ok := permissions.ParseForward(op.Key); ok && !op.Existed && forward.From != forward.To {
 		m.renames = append(m.renames, rename{forward, revision})
 	}
-	if !op.Deleted && ExcludingFolder(op.Key, op.Value) != "" && (!op.Existed || ExcludingFolder(op.Key, op.Old) == "") {
+	if !op.Deleted && permissions.ExcludingFolder(op.Key, op.Value) != "" && (!op.Existed || permissions.ExcludingFolder(op.Key, op.Old) == "") {
 		m.began[string(op.Key)] = revision
 	}
 	if object, from := parentIn(op.Key, op.Old); from != "" {

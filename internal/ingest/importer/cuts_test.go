@@ -161,7 +161,9 @@ func TestAnImportedFileThatIsCutToItsHeaderEndsNoPin(t *testing.T) {
 		require.False(t, w.has(board[3]), empty)
 
 		without := slices.Concat(list("group:board,member,user:new"), board[:3], board[4:])
-		w.waitOutPins(func() { require.NoError(t, w.run("sync", noDate, w.named("staff.csv", 0, staff...), w.named("board3.csv", 0, without...))) })
+		w.waitOutPins(func() {
+			require.NoError(t, w.run("sync", noDate, w.named("staff.csv", 0, staff...), w.named("board3.csv", 0, without...)))
+		})
 		rehired := append(list("group:board,member,user:newer", "group:board,member,user:new"), board...)
 		require.NoError(t, w.run("sync", noDate, w.named("staff.csv", 0, staff...), w.named("board3.csv", 0, rehired...)))
 		require.True(t, w.has(board[3]), "after %s, a whole file without the row ends the pin", empty)

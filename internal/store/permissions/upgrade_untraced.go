@@ -25,6 +25,14 @@ var UntracedMarkedKey = keys.Derived.Key("UntracedMarked1")
 // UntracedKey marks a document or folder, which is named as "type:id".
 func UntracedKey(object string) []byte { return indexKey(untracedPrefix, object, "") }
 
+// ExcludingFolder returns the folder whose end or revocation a record is, or "". Earlier releases kept "inherit false" themselves.
+func ExcludingFolder(key, value []byte) string {
+	if fact, ok := ExclusionOf(key, value); ok && fact.Bucket == keys.Folders && fact.Relation != keys.NoInherit {
+		return fact.Name()
+	}
+	return ""
+}
+
 // traceMovers comes before a request that may move something.
 func (d *departureWriter) traceMovers() {
 	w := d.w
