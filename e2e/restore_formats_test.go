@@ -88,24 +88,38 @@ func TestRecordsOfTheNewestProtocolComeIntoNoClusterOfTheLast(t *testing.T) {
 	c := rig.Start(t, rig.Options{Options: releaseShape, Founder: behind})
 	other := rig.Start(t, rig.Options{Options: releaseShape, Founder: behind})
 	before, after := filepath.Join(t.TempDir(), "before"), filepath.Join(t.TempDir(), "after")
+	stage(t, c, "shelf")
 	mustRun(t, "backup", "--dir", c.Dir, before)
 	mustRun(t, "upgrade", "finalize", "--dir", c.Dir)
 	mustRun(t, "backup", "--dir", c.Dir, after)
 
 	_, err := rig.Run(t, "restore", "--dir", other.Dir, after)
 	require.ErrorContains(t, err, "run picket upgrade finalize here first")
-	require.NotContains(t, mustRun(t, "restore", "--dir", other.Dir, before), "doesn't hold when the thing moves again")
+	require.NotContains(t, mustRun(t, "restore", "--dir", other.Dir, before), untracedNotice)
+}
+
+const untracedNotice = "gains nothing by a move"
+
+// stage syncs a document into a folder. Carl's grant on the folder job has ended, and he views the folder open.
+func stage(t *testing.T, c *rig.Cluster, folder string) {
+	rows := filepath.Join(t.TempDir(), "rows.csv")
+	require.NoError(t, os.WriteFile(rows, []byte("object,relation,subject,until\ndoc:staged,parent,folder:"+folder+",\n"+
+		"folder:job,viewer,user:carl,2020-01-01\nfolder:shelf,viewer,user:ben,\nfolder:open,viewer,user:carl,\nfolder:open,viewer,user:dora,\n"), 0o600))
+	mustRun(t, "sync", "--dir", c.Dir, "--source", "hr", rows)
 }
 
 func TestAStandbysReleaseWaitsUntilItsRecordsAreUpgraded(t *testing.T) {
 	t.Parallel()
 	a := newArchive(t)
 	old, s := startSite(t, rig.Options{Options: releaseShape, Binary: rig.BinaryAt(t, 6)})
+	s.put(doc("staged", "The reserve"))
+	stage(t, old, "job")
+	stage(t, old, "shelf")
 	mustRun(t, a.start(old)...)
 	loadRename(t, old, s, 1)
 	s.permit("doc:new-1 blocked user:ana")
 	standby, there := startSite(t, rig.Options{Options: releaseShape})
-	require.Contains(t, mustRun(t, a.restore(standby, "--standby")...), "doesn't hold when the thing moves again")
+	mustRun(t, a.restore(standby, "--standby")...)
 	mustRun(t, "archive", "hand-over", "--dir", old.Dir)
 
 	t.Log("a standby takes no step of the upgrade, and moves as 0.1.2 recorded them leave it several")
@@ -124,12 +138,18 @@ func TestAStandbysReleaseWaitsUntilItsRecordsAreUpgraded(t *testing.T) {
 		require.NoError(t, err)
 	}
 
-	mustRun(t, "release", "--dir", standby.Dir)
+	require.Contains(t, mustRun(t, "release", "--dir", standby.Dir), untracedNotice)
 	marks, err := o.Read(t.Context(), token.Versions, &wire.GetRequest{Keys: [][]byte{keys.EndedIDsKey}})
 	require.NoError(t, err)
 	require.Equal(t, []byte{1}, marks.Values[string(keys.EndedIDsKey)], "the upgrade's last step")
 	standby.WaitReady()
 	require.Empty(t, there.texts("ana"))
+
+	t.Log("the archive lacks the move from the job to the shelf")
+	require.Contains(t, mustRun(t, "lift", "--dir", standby.Dir), "user:carl")
+	stage(t, standby, "open")
+	there.sees("dora", "staged", true)
+	there.sees("carl", "staged", false)
 }
 
 func TestAClusterThatFinalizesBeforeItsReleaseMissesNothing(t *testing.T) {
