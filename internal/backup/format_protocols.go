@@ -83,6 +83,9 @@ func (o *origin) noteEarlierMoves(ctx context.Context, s *operator.Session) erro
 	if err := upgrade.NoteEarlierMoves(ctx, s); err != nil {
 		return err
 	}
+	if earliest, _, err := s.Protocols(ctx); err != nil || earliest < keys.ReadersProtocol { // then the release does it
+		return err
+	}
 	return markUntraced(ctx, sessionStores{s})
 }
 
