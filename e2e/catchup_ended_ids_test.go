@@ -99,6 +99,8 @@ func TestWhatClosedALostIDReachesTheIDThatItsDocumentHasHere(t *testing.T) {
 			_, left := catchUpAndApply(t, c, old, ".")
 			require.Empty(t, left)
 			require.Equal(t, []string{"none"}, s.texts("ana", s.allWrites()))
+			s.permit("doc:none-b blocked user:ana")
+			require.Empty(t, s.texts("ana"), "the lost id has ended, so it closes the present one")
 		})
 	}
 }
