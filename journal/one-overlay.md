@@ -53,6 +53,4 @@ A second such test failed at once: the typo's answer was whole and empty. Patche
 **Chunks' values.** Two more ways left a withheld value in a chunk. A command never learns the cluster's protocol, so a backup that marked a retraction itself planned an erasure without chunks, and copied the value.
 And a catch-up sealed the old cluster's erasure again, whatever it listed. Both now call `loading.ErasureOf`, with the stores' protocol.
 
-**An open failure.** `TestAgreesWithNaiveTwin/11-2000` failed twice while this was written, once in a hybrid search and once in a sample. It has not come back in about 1,300 runs, 850 of them with the random stream of that time and 21 under the race detector. Guesses that were tested and not borne out:
-postings that were lacking during a search, a slow merge, a wrong posting in some live row, an erasure after every change, and look-ups beside a purge that rewrites terms in place (3,000 purges). The twin draws from its random stream for each visible chunk, so the cut at closed folders has since changed what that seed
-does: use 8f22a89d to repeat it. The twin now says so if it searches without postings.
+`TestAgreesWithNaiveTwin/11-2000` failed twice while this was written, for a cause that is older: see bugs/a-save-is-taken-for-damage.md.

@@ -144,7 +144,9 @@ func (d *disk) tidy() (saved bool) {
 	}
 
 	name := rand.Text()
+	seg.patching.Lock() // its postings may have a file already
 	err := seg.erase(s.unwantedRows(seg), "")
+	seg.patching.Unlock()
 	if err == nil {
 		err = seg.saveWith(filepath.Join(s.dir, name), seg.arraysWithoutErased())
 	}

@@ -134,6 +134,40 @@ func TestAnErasureIsNotTakenForDamage(t *testing.T) {
 	require.Zero(t, w.source.reads.Load(), "something was made again")
 }
 
+// A save first erases dead rows from the file of unsaved postings. A scrub that looks again must not see that half done.
+func TestASaveIsNotTakenForDamage(t *testing.T) {
+	tuning := small
+	tuning.largePostings, tuning.saveRows = 1, math.MaxInt
+	w := newTwin(t, 1, tuning)
+	s := w.shard
+	s.stop()
+	s.workers.Wait()
+	s.running = t.Context()
+	w.fill("d", 8, in("f"))
+	w.update(Update{"d0", nil})
+	seg := s.segments[0]
+	path := seg.words().unsaved
+	before, err := os.ReadFile(path)
+	require.NoError(t, err)
+
+	s.tuning.saveRows, s.tuning.costlyRows = 1, 1
+	looks, saved := 0, make(chan bool, 1)
+	damage := s.findDamage(seg, func(func() error) error {
+		if looks++; looks == 1 {
+			return segfile.ErrDamaged
+		}
+		go func() { saved <- (&disk{shard: s}).tidy() }()
+		time.Sleep(200 * time.Millisecond) // for a save that doesn't wait
+		if now, _ := os.ReadFile(path); !slices.Equal(before, now) {
+			return segfile.ErrDamaged
+		}
+		return nil
+	}, func() bool { return false }, func() {})
+	require.True(t, <-saved)
+	require.NoError(t, damage)
+	require.True(t, seg.words().index.Load().IsBlank(seg.RowsOf(slices.Collect(seg.SlotsNamed("d0"))[0]).Start))
+}
+
 func TestPostingsAreNotMadeAgainWithoutAChunk(t *testing.T) {
 	w := saved(t)
 	w.restart(func() { flipByte(t, w.files(wordsSuffix)[0], inFirstArray) })
