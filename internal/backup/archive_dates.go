@@ -10,7 +10,7 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-// Since rulesFormat, a majority's clocks have checked every date in an archive. Release 0.3.1 had them check only an
+// Since wire.RulesProtocol, a majority's clocks have checked every date in an archive. Release 0.3.1 had them check only an
 // entry's own, and gave each change its leader's clock. Release 0.3.0 gives no format, and dated entries by one gateway's.
 
 // isDated reports whether Taken is known not to be late. An earlier release may have had it from one machine, which
@@ -26,10 +26,38 @@ func (m *Manifest) date() string {
 }
 
 // isUndated reports whether one clock alone says until when an entry or a snapshot is complete. Under 0.3.1 that was
-// so for a part of a backlog, which took the date of its last change.
+// so for a part of a backlog, which took the date of its last change. Later formats say so themselves.
 func isUndated(e *wire.ArchiveEntry) bool {
 	datesIt := func(c *wire.Change) bool { return c.Time == e.CompleteUntil }
-	return e.Format == 0 || e.Format < rulesFormat && slices.ContainsFunc(e.LastChanges, datesIt)
+	return e.Undated || e.Format == 0 || e.Format < rulesFormat && slices.ContainsFunc(e.LastChanges, datesIt)
+}
+
+// leavesUnchecked reports whether an entry's date, or that of a change after it, may be an earlier protocol's.
+func leavesUnchecked(e *wire.ArchiveEntry) bool { return e.Format < rulesFormat || e.Undated }
+
+// date says until when the entry after a head is complete, and whether that is checked. It needs the entry's pair, format
+// and last changes.
+func (t target) date(e, head *wire.ArchiveEntry) {
+	e.CompleteUntil = t.time
+	isChecked := true
+	for _, of := range token.Stores {
+		isReached := pairOf(e.Pair)[of].Covers(t.pair[of])
+		if !isReached {
+			e.CompleteUntil = min(e.CompleteUntil, t.backlogSince(head, of, e.LastChanges[of]))
+		}
+		isChecked = isChecked && isReached && t.positions[of].ProtocolInForce() >= wire.RulesProtocol
+	}
+	e.Undated = e.Format >= rulesFormat && leavesUnchecked(head) && !isChecked
+}
+
+// backlogSince returns a time before a store's changes that are still to be shipped. They were made after the last one
+// that has been. Its date is not used if it is later than the target's, or if the head has that change too, since a leader
+// of protocol 7 may have given it.
+func (t target) backlogSince(head *wire.ArchiveEntry, of token.Store, last *wire.Change) int64 {
+	if last.Time > t.time || last.Revision <= pairOf(head.Pair)[of].Revision {
+		return head.CompleteUntil
+	}
+	return max(head.CompleteUntil, last.Time)
 }
 
 // hasOnlyOwnDateChecked reports whether an entry's date is better evidence than those of its changes.

@@ -132,15 +132,6 @@ func (s *shipper) readTarget(ctx context.Context) (_ target, err error) {
 	return t, err
 }
 
-// backlogSince returns a time before a store's changes that are still to be shipped. They were made after the last
-// one that has been. A leader of protocol 7 may have dated that, and is wrong if its date is later than the target's.
-func (t target) backlogSince(head *wire.ArchiveEntry, last *wire.Change) int64 {
-	if last.Time > t.time {
-		return head.CompleteUntil
-	}
-	return max(head.CompleteUntil, last.Time)
-}
-
 // addEntry reports whether the entry has every write that was acknowledged before the call, and all content that can be had.
 func (s *shipper) addEntry(ctx context.Context) (caughtUp bool, _ error) {
 	head := s.head.Load()
@@ -172,15 +163,13 @@ func (s *shipper) addEntry(ctx context.Context) (caughtUp bool, _ error) {
 		}
 	}
 	pair, _ := s.pairing.Pair()
-	e.Pair, e.CompleteUntil, e.Format = pointsOf(pair), t.time, uint32(s.format)
+	e.Pair, e.Format = pointsOf(pair), uint32(s.format)
 	for _, of := range token.Stores {
 		if n := len(changes[of]); n > 0 {
 			e.LastChanges[of] = &wire.Change{Revision: changes[of][n-1].Revision, Time: changes[of][n-1].Time}
 		}
-		if !pair[of].Covers(t.pair[of]) {
-			e.CompleteUntil = min(e.CompleteUntil, t.backlogSince(head, e.LastChanges[of]))
-		}
 	}
+	t.date(e, head)
 	if e.Kind == wire.ArchiveEntry_KIND_CHANGES {
 		if !pair.Covers(t.pair) { // the recalled records may be later than this entry
 			recalled = head

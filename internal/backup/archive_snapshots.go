@@ -152,6 +152,7 @@ func (a *archiving) takeSnapshot(ctx context.Context, atOnce int) error {
 	e := &wire.ArchiveEntry{
 		Kind: wire.ArchiveEntry_KIND_SNAPSHOT, Number: head.Number, Start: head.Start, Cluster: head.Cluster, Writer: a.Name,
 		Pair: head.Pair, CompleteUntil: head.CompleteUntil, Format: uint32(m.Format), Periods: periodsToWire(a.settings.Periods),
+		Undated: m.Format >= rulesFormat && leavesUnchecked(head),
 	}
 	var written time.Time
 	err = withIndex(ctx, a.Session, 0, func(x *index) error { return a.packSnapshot(ctx, x, snap, e, m, atOnce) })

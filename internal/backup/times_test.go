@@ -46,7 +46,8 @@ func TestALeadersClockCutsNoEntryThatWasWrittenByTheTimeToRestore(t *testing.T) 
 	before, within := logPlace{CompleteUntil: at(-time.Minute)}, written.Add(-2*time.Second)
 	require.EqualValues(t, 4, restored(within))
 	require.Equal(t, before.CompleteUntil, cutCompleteUntil(before, e, within), "nothing tells when the put was made")
-	require.Equal(t, before.CompleteUntil, target{time: at(0)}.backlogSince(&wire.ArchiveEntry{CompleteUntil: before.CompleteUntil}, put))
+	head := &wire.ArchiveEntry{Pair: pointsOf(token.Pair{}), CompleteUntil: before.CompleteUntil}
+	require.Equal(t, before.CompleteUntil, target{time: at(0)}.backlogSince(head, token.Versions, put))
 
 	e.Format = rulesFormat
 	require.EqualValues(t, 4, restored(written), "a majority has checked the change's date, and the shipper's clock may be behind")
@@ -82,4 +83,42 @@ func TestARestoreToATimeWalksPastADateThatOneClockGave(t *testing.T) {
 	require.False(t, isUndated(&wire.ArchiveEntry{Format: loadsFormat, CompleteUntil: 9}))
 	require.True(t, isUndated(&wire.ArchiveEntry{Format: loadsFormat, CompleteUntil: 9, LastChanges: backlog}))
 	require.False(t, isUndated(&wire.ArchiveEntry{Format: rulesFormat, CompleteUntil: 9, LastChanges: backlog}))
+}
+
+// shipAfter returns the entry that ends at the last changes, for stores that are at some revisions under a protocol.
+func shipAfter(head *wire.ArchiveEntry, protocol uint32, stores [2]uint64, now int64, last ...*wire.Change) *wire.ArchiveEntry {
+	at := &wire.Position{Protocol: protocol}
+	t := target{positions: [2]*wire.Position{at, at}, pair: token.Pair{{Revision: stores[0]}, {Revision: stores[1]}}, time: now}
+	e := &wire.ArchiveEntry{
+		Pair: pointsOf(token.Pair{{Revision: last[0].Revision}, {Revision: last[1].Revision}}), LastChanges: last, Format: rulesFormat,
+	}
+	t.date(e, head)
+	return e
+}
+
+// The last release's leaders were an hour ahead, and the archive was down from minute 10 until after the upgrade.
+func TestABacklogOfAnEarlierProtocolGivesNoGapALateStart(t *testing.T) {
+	const protocol, minute = wire.RulesProtocol, int64(time.Minute / time.Microsecond)
+	change := func(revision uint64, at int64) *wire.Change {
+		return &wire.Change{Revision: revision, Time: at * minute}
+	}
+	old := &wire.ArchiveEntry{Pair: pointsOf(token.Pair{{Revision: 1}, {Revision: 1}}), Format: loadsFormat, CompleteUntil: 10 * minute}
+
+	first := shipAfter(old, protocol, [2]uint64{9, 9}, 100*minute, change(2, 71), change(2, 71))
+	require.True(t, isUndated(first), "it lacks what was written from minute 11 on")
+	second := shipAfter(first, protocol, [2]uint64{9, 9}, 100*minute, change(9, 140), change(3, 72))
+	require.True(t, isUndated(second))
+	whole := shipAfter(second, protocol, [2]uint64{9, 9}, 100*minute, change(9, 140), change(9, 80))
+	require.False(t, isUndated(whole))
+	require.Equal(t, 100*minute, whole.CompleteUntil)
+
+	later := shipAfter(whole, protocol, [2]uint64{20, 20}, 200*minute, change(10, 120), change(10, 130))
+	require.False(t, isUndated(later))
+	require.Equal(t, 120*minute, later.CompleteUntil)
+	later = shipAfter(whole, protocol, [2]uint64{20, 20}, 200*minute, change(9, 140), change(10, 130))
+	require.Equal(t, 100*minute, later.CompleteUntil, "the next revocation may have been made at minute 101")
+
+	overtaken := shipAfter(old, protocol-1, [2]uint64{2, 2}, 12*minute, change(2, 71), change(2, 71))
+	next := shipAfter(overtaken, protocol, [2]uint64{9, 9}, 100*minute, change(3, 73), change(3, 73))
+	require.True(t, isUndated(next), "the upgrade came between the target and the format")
 }

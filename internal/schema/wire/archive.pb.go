@@ -115,7 +115,9 @@ type ArchiveEntry struct {
 	// The format of its records, as in a backup's manifest.json. Release 0.3.0 has 5, and doesn't say so.
 	Format uint32 `protobuf:"varint,18,opt,name=format,proto3" json:"format,omitempty"`
 	// The archive's settings then, so that they outlast a stop and the cluster. Releases up to 0.3.1 gave none.
-	Periods       *ArchivePeriods `protobuf:"bytes,19,opt,name=periods,proto3" json:"periods,omitempty"`
+	Periods *ArchivePeriods `protobuf:"bytes,19,opt,name=periods,proto3" json:"periods,omitempty"`
+	// From format 7 on: the log has yet to get past the changes of earlier protocols, so complete_until may be one leader's date.
+	Undated       bool `protobuf:"varint,20,opt,name=undated,proto3" json:"undated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *ArchiveEntry) GetPeriods() *ArchivePeriods {
 	return nil
 }
 
+func (x *ArchiveEntry) GetUndated() bool {
+	if x != nil {
+		return x.Undated
+	}
+	return false
+}
+
 // Durations in nanoseconds.
 type ArchivePeriods struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -410,7 +419,7 @@ var File_picket_wire_archive_proto protoreflect.FileDescriptor
 
 const file_picket_wire_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/archive.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\xf1\x05\n" +
+	"\x19picket/wire/archive.proto\x12\vpicket.wire\x1a\x17picket/wire/store.proto\"\x8b\x06\n" +
 	"\fArchiveEntry\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.picket.wire.ArchiveEntry.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -432,7 +441,8 @@ const file_picket_wire_archive_proto_rawDesc = "" +
 	"owed_parts\x18\x10 \x03(\tR\towedParts\x12,\n" +
 	"\x12keep_superseded_ms\x18\x11 \x01(\x04R\x10keepSupersededMs\x12\x16\n" +
 	"\x06format\x18\x12 \x01(\rR\x06format\x125\n" +
-	"\aperiods\x18\x13 \x01(\v2\x1b.picket.wire.ArchivePeriodsR\aperiods\"K\n" +
+	"\aperiods\x18\x13 \x01(\v2\x1b.picket.wire.ArchivePeriodsR\aperiods\x12\x18\n" +
+	"\aundated\x18\x14 \x01(\bR\aundated\"K\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fKIND_CHANGES\x10\x00\x12\x0e\n" +
 	"\n" +
