@@ -48,6 +48,7 @@ Thread CPU time on one shard of 500,000 typed rows, for an auditor. A full shard
 For their own users, 1,000 such queries took 204 µs before and about 200 now. The same binary's runs differed by a tenth from one minute to the next.
 
 A ranked search does about a thousandth of its census, so it may now have eight times a listing's. The price is a worst case of about eight seconds, for a query that is made to defeat the pruning.
+The tests of the limits give it twice a listing's. With the same, they couldn't tell if a step of the census had the wrong one.
 The first bound of an excluded prefix was every row, so each took a census. It is now the rows with a stem that is no longer than the prefix.
 
 **Still refused,** though 0.3.1 answered: an excluded prefix that is longer than its stem, for a user who sees over 262,144 chunks with that stem on one shard. A proof for prefixes, as phrases have, would end that.

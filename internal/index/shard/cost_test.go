@@ -35,13 +35,14 @@ func (w *twin) putHidden(documents ...*picketv1.Document) {
 	w.flush()
 }
 
-// A search that meets the good chunks first would never read the costly ones.
+// A search that meets the good chunks first would never read the costly ones. Each limit is tried from both sides.
 func TestTheOrderOfRowsDecidesNoRefusal(t *testing.T) {
-	const tooMany = mostWork / inverted.ReadingWork
+	const tooManyToList = mostWork / inverted.ReadingWork
 	tuning := finalized(defaultTuning)
-	tuning.rankingAllowance = 1
+	tuning.rankingAllowance = 2 // the least that tells the two limits apart
+	tooManyToRank := tuning.rankingAllowance * tooManyToList
 	good := withTexts("good", slices.Repeat([]string{"insurer insurer insurer"}, 50)...)
-	for _, costly := range []int{tooMany - 51, tooMany} {
+	for _, costly := range []int{tooManyToList - 51, tooManyToList, tooManyToRank - 51, tooManyToRank} {
 		for _, isGoodFirst := range []bool{true, false} {
 			w := newTwin(t, 1, tuning)
 			documents := []*picketv1.Document{good, withTexts("costly", slices.Repeat([]string{"insurance of the roof"}, costly)...)}
@@ -55,18 +56,34 @@ func TestTheOrderOfRowsDecidesNoRefusal(t *testing.T) {
 				for _, listing := range []*wire.ListingRequest{nil, {}, {Order: &wire.Order{Key: "opened"}}} {
 					q, _ := w.withOperators(text, 10)
 					q.Vector, q.Listing = nil, listing
-					var found int
+					var found, tooMany int
 					if listing == nil {
-						found = len(w.shard.Search(q.ShardSearchRequest))
+						found, tooMany = len(w.shard.Search(q.ShardSearchRequest)), tooManyToRank
 					} else {
-						found = len(w.shard.List(q.ShardSearchRequest, onlyTurn{}, nil).Contents)
+						found, tooMany = len(w.shard.List(q.ShardSearchRequest, onlyTurn{}, nil).Contents), tooManyToList
 					}
-					require.Equal(t, isCostly && costly == tooMany, GaveUp(q.Keywords), "%s, %d chunks, %v", text, costly, listing)
+					require.Equal(t, isCostly && costly >= tooMany, GaveUp(q.Keywords), "%s, %d chunks, %v", text, costly, listing)
 					require.Equal(t, GaveUp(q.Keywords), found == 0, text)
 				}
 			}
 		}
 	}
+}
+
+// A gateway believes a refusal if it allows all that the shard names, so those alone must be too costly.
+func TestARefusalNamesEnoughDocumentsForItsLimit(t *testing.T) {
+	const perListing = 4
+	tuning := finalized(defaultTuning)
+	tuning.rankingAllowance = 2
+	w := newTwin(t, 1, tuning)
+	for i := range 2 * perListing {
+		texts := slices.Repeat([]string{"insurance"}, mostWork/inverted.ReadingWork/perListing)
+		w.putWritten(withTexts(fmt.Sprint("d", i), texts...))
+	}
+	q, _ := w.withOperators("insurer -insura*", 10)
+	q.Vector = nil
+	w.shard.Search(q.ShardSearchRequest)
+	require.Len(t, q.Keywords.GetCharged().GetContents(), 2*perListing)
 }
 
 // Ana sees too many chunks of insurance for all to be read. A ranked search needs to read none of them.
