@@ -42,7 +42,10 @@ An archive of 0.3.1 whose two single replicas were both ahead looks like any oth
 Now no backup or archive before format 7 gives a gap its start, and `release` offers the date only as what holds if no clock was ahead.
 `restore --to` still stops by 0.3.1's checked dates: walking past them too would let one slow leader bring in an hour too much.
 
-Left: a backlog from before the upgrade that is shipped after `finalize` has format 7, and each part is dated by its last change, which an old leader's clock gave.
+A backlog from before the upgrade that is shipped after `finalize` has format 7, and each part is dated by its last change, which an old leader's clock gave. So entries and snapshots say `undated`
+until the log has once reached the stores under protocol 8, and are then read as the earlier release's are. A part also takes no date from a change that an earlier entry has.
+Giving every part the date of the backlog's start needs no field, but would hold the archive's date still through each long backlog. That was not built.
+A claim has no format, so a backlog straight after one is undated too, which is safe.
 
 ## What a review found
 
@@ -52,6 +55,8 @@ Left: a backlog from before the upgrade that is shipped after `finalize` has for
 - **The floor can be the wrong one.** After all clocks had been ahead, the one replica that still was outvoted the two that had been set right, since those were behind the floor. Now a floor convicts only a minority.
 - **Seeds 7105 and 7711 of the simulation failed:** a slow gateway wrote to a lone replica with no floor. That looks exactly like a replica that is ahead, where the earlier clock must count,
   so the check asked for more than any rule gives. It now expects the gateway's clock there, and only there.
+  At first only the floor that the gateway had heard counted. Now the store's own does too, as an attempt arrives, since the leader can use that.
+  Expecting no tie at a replica that isn't serving was wrong, as 7711 showed again: it may lead, and take writes.
 - **The held election could outlast its hearing.** A replica that was cut off after a common start still wanted every gateway's word, long after the others had served. If a zone was lost then, nobody was elected.
   It now holds only a candidate that has no entry of the hearing's terms.
 - With most of a store's clocks ahead, a write is dated late. A gap still begins no later than the floor.

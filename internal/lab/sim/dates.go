@@ -7,12 +7,19 @@ import (
 	"larkmoor.example/picket/internal/store/replica"
 )
 
-// noteTie has a write count as sent by its gateway's clock, if that is behind and nothing can show it. Beside a lone
-// replica whose time floor is earlier still, the gateway sees just what it would if that replica's clock were ahead.
-func (g *gateway) noteTie(wr *write) {
-	own := g.Now().UnixMicro()
-	if g.w.voters[wr.store] == 1 && own >= g.floors[wr.store]-replica.DateTolerance.Microseconds() {
-		wr.sentAt = min(wr.sentAt, own)
+// noteTie has a write that has just arrived count as sent at its gateway's time, if that is behind and nothing can show it.
+// If a lone replica's time floor is earlier still, both see just what they would if the replica's clock were ahead.
+// floor is the one that the gateway had heard, which may be out of date.
+func (n *node) noteTie(wr *write, gatewayTime, floor int64) {
+	if n.w.voters[n.store] > 1 || gatewayTime >= wr.sentAt {
+		return
+	}
+	if view, err := n.replica.View(0); err == nil { // a leader takes writes before it serves views
+		floor = max(floor, view.Position.TimeFloor)
+		view.Close()
+	}
+	if gatewayTime >= floor-replica.DateTolerance.Microseconds() {
+		wr.sentAt = gatewayTime
 	}
 }
 

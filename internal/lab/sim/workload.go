@@ -181,9 +181,10 @@ func (g *gateway) offerWrite(wr *write, encoded []byte, replicas *store.Ahead, p
 		retry()
 		return
 	}
-	g.noteTie(wr)
+	own, floor := g.Now().UnixMicro(), g.floors[wr.store]
 	poll, witness := g.witnesses[wr.store].Attest(&wire.PollRequest{})
 	call(&g.process, to, callTimeout, func(r *replica.Replica, reply func(*wire.WriteResponse, error)) {
+		to.noteTie(wr, own, floor)
 		queued, err := replica.NewWrite(encoded, date, func(outcome *wire.Outcome, err error) {
 			if err != nil {
 				reply(nil, err)
