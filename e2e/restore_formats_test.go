@@ -98,6 +98,28 @@ func TestRecordsOfTheNewestProtocolComeIntoNoClusterOfTheLast(t *testing.T) {
 	require.NotContains(t, mustRun(t, "restore", "--dir", other.Dir, before), untracedNotice)
 }
 
+// The last protocol would judge a move as if nothing had left the job.
+func TestRecordsThatLackEarlierMovesServeOnlyUnderTheNewestProtocol(t *testing.T) {
+	t.Parallel()
+	old, s := startSite(t, rig.Options{Options: releaseShape, Binary: rig.BinaryAt(t, 6)})
+	s.put(doc("staged", "The reserve"))
+	stage(t, old, "job")
+	stage(t, old, "shelf")
+	backup := filepath.Join(t.TempDir(), "backup")
+	mustRun(t, "backup", "--dir", old.Dir, backup)
+	c, there := startSite(t, rig.Options{Options: releaseShape, Founder: rig.BinaryBehind(t)})
+	_, err := rig.Run(t, "restore", "--dir", c.Dir, backup)
+	require.ErrorContains(t, err, "run picket upgrade finalize here first")
+
+	mustRun(t, "upgrade", "finalize", "--dir", c.Dir)
+	mustRun(t, "restore", "--dir", c.Dir, backup)
+	mustRun(t, "release", "--dir", c.Dir, "--accept-gap")
+	c.WaitReady()
+	stage(t, c, "open")
+	there.sees("dora", "staged", true)
+	there.sees("carl", "staged", false)
+}
+
 const untracedNotice = "gains nothing by a move"
 
 // stage syncs a document into a folder. Carl's grant on the folder job has ended, and he views the folder open.

@@ -8,7 +8,7 @@ But promise 9 lets Picket close more, if it lists that. The restore only warned,
 
 ## Options
 
-None was measured at scale. D is the number of restored things, and F that of the folders with an end or a revocation.
+D is the number of restored things, and F that of the folders with an end or a revocation.
 
 | option | verdict |
 | --- | --- |
@@ -25,7 +25,19 @@ A mark says that this is done. Without it, each later release would mark everyth
 Nobody loses what they read. Someone whom a folder's end or revocation named in the backup gains nothing by a move of a restored thing, until one `picket lift` for that row.
 If the row named a broad group, that is everyone who would gain. A move by a person with `lift` counts too. A backup with no such row, or of 0.3.1, costs nothing.
 
+With F = 3,000 and one document in each folder, in one run on a busy machine, restore and release took 12.6 s (1.9 s with one such folder), a sync that moved nothing 0.1 s, and one that moved two documents 0.2 s.
+A sync that moved all 3,000 was refused after 1.6 s, with nothing written, as more than 128 MiB: each folder that is left gets a departure of its own, with F names.
+A shared list of names would end that, but needs a new format.
+
+## Two ways round the marks
+
+Both let the ended viewer in on real processes.
+
+- **An export has no marks.** It has the departures of `folder:picket-restored`, so the importer refuses a file with any of those that its cluster lacks. A backup carries the marks.
+  Marking at the import lost: departures are written before rows, so a thing's first parent would use up its mark and admit nobody. Refusing the export itself would stop audits too.
+- **Protocol 7 ignores the marks,** and what old logs do can't change. So `restore` and `release` refuse such records until `finalize`. `release` does so before it fences anything.
+
 ## What is left
 
-- An export has no marks. A cluster that imports one of such a restored cluster doesn't know which of its unmoved things are untraced.
-- Moves that are made before `finalize`, in a cluster that was restored half upgraded, are judged as 0.3.1 judged them.
+A cluster that 0.3.1 or an earlier release restored from such a backup, and released, has no marks after its upgrade. `finalize` could mark it, but would then close by every revocation made since.
+Its script is `faults/catch-up/backup-restored-by-last-release-forgets-folder.py`.

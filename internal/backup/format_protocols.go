@@ -54,6 +54,19 @@ func admitFormat(ctx context.Context, s *operator.Session, theirs int) error {
 	return err
 }
 
+// admitUntraced refuses records that lack earlier moves while the last release's protocol would judge their next ones.
+func admitUntraced(ctx context.Context, s *operator.Session, theirs int) error {
+	if theirs >= loadsFormat {
+		return nil
+	}
+	earliest, _, err := s.Protocols(ctx)
+	if err == nil && formatUnder(earliest) == loadsFormat {
+		return errors.New("these records are of release 0.3.0 or earlier, and what moves in them before the upgrade is finalized " +
+			"could shed an end or a revocation: run picket upgrade finalize here first")
+	}
+	return err
+}
+
 // upgradeMarks are the keys which say that all of a store's records have been brought up to a format.
 var upgradeMarks = []struct {
 	format int

@@ -132,11 +132,17 @@ func prepareRelease(ctx context.Context, s *operator.Session, options ReleaseOpt
 		return nil, nil, err
 	}
 	if src != nil {
+		if err := admitUntraced(ctx, s, src.Manifest.Format); err != nil {
+			return nil, nil, err
+		}
 		p := &promotion{Session: s, src: src, options: options}
 		gaps, err := p.begin(ctx, hold)
 		return gaps, func() error { return p.finish(ctx) }, err
 	}
 	hold, o, err := readFinishedRestore(ctx, s)
+	if o != nil {
+		err = admitUntraced(ctx, s, o.Backup.Format)
+	}
 	return restoreGaps(hold, o), func() error { return releaseRestore(ctx, s, hold) }, err
 }
 

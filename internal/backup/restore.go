@@ -104,6 +104,9 @@ func (r *restore) checkCluster(ctx context.Context) error {
 	if err := admitFormat(ctx, r.Session, r.manifest.Format); err != nil {
 		return err
 	}
+	if err := admitUntraced(ctx, r.Session, r.manifest.Format); err != nil {
+		return err
+	}
 	return r.checkKept(ctx)
 }
 

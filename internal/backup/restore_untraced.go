@@ -37,7 +37,7 @@ func markUntraced(ctx context.Context, s stores) error {
 	for folders := range slices.Chunk(excluding, originsAtOnce) {
 		command := &wire.PermissionCommand{}
 		for _, folder := range folders {
-			command.EarlierOrigins = append(command.EarlierOrigins, &wire.EarlierOrigin{Object: permissions.UntracedFolder, Folder: folder})
+			command.EarlierOrigins = append(command.EarlierOrigins, &wire.EarlierOrigin{Object: keys.UntracedFolder, Folder: folder})
 		}
 		if _, err := s.Send(ctx, token.Permissions, operator.Write{Author: upgrade.Author}, command); err != nil {
 			return err

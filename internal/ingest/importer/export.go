@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -11,6 +12,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/rules"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // Export writes the permissions of one revision, sorted, as Import and Sync read them. It leaves out the walls-only
@@ -46,10 +48,14 @@ func Export(ctx context.Context, cluster Cluster, out io.Writer) error {
 }
 
 // readDepartures comes after the rules are read. Departures only grow, so it has those of every move that the rules show.
-func (s *session) readDepartures(ctx context.Context, current *rules.State) (pages []*picketv1.Departures, err error) {
+func (s *session) readDepartures(ctx context.Context, current *rules.State) ([]*picketv1.Departures, error) {
 	if !current.DatesMissingRows { // the cluster's protocol is too early to have any
 		return nil, nil
 	}
+	return s.listDepartures(ctx)
+}
+
+func (s *session) listDepartures(ctx context.Context) (pages []*picketv1.Departures, err error) {
 	_, err = list(func(token string) (*picketv1.ListPermissionsResponse, error) {
 		if token == "" {
 			pages = nil
@@ -61,8 +67,46 @@ func (s *session) readDepartures(ctx context.Context, current *rules.State) (pag
 	return pages, err
 }
 
+var errUntraced = errors.New("this export is of a cluster that was restored from release 0.3.0 or earlier, and doesn't say what may have left " +
+	"a folder with an end or a revocation: restore a backup of that cluster instead, or free those users there with picket lift, and export again")
+
+// checkTraced refuses an export that has departures of keys.UntracedFolder which this cluster lacks.
+// Only a backup has the marks of the things that must take them.
+func (s *session) checkTraced(ctx context.Context, files *rules.Set) error {
+	theirs := untracedIn(s.ownDepartures(files))
+	if len(theirs) == 0 {
+		return nil
+	}
+	pages, err := s.listDepartures(ctx)
+	if err != nil {
+		return err
+	}
+	for name := range untracedIn(pages) {
+		delete(theirs, name)
+	}
+	if len(theirs) > 0 {
+		return errUntraced
+	}
+	return nil
+}
+
+func untracedIn(batches []*picketv1.Departures) map[string]bool {
+	names := map[string]bool{}
+	for _, batch := range batches {
+		for _, taken := range batch.GetTaken() {
+			if taken.Object == keys.UntracedFolder {
+				names[taken.Name] = true
+			}
+		}
+	}
+	return names
+}
+
 // giveDepartures writes those of some files. They only close, so they come first.
 func (s *session) giveDepartures(ctx context.Context, files *rules.Set) error {
+	if err := s.checkTraced(ctx, files); err != nil {
+		return err
+	}
 	for _, batch := range s.ownDepartures(files) {
 		req := &picketv1.WritePermissionsRequest{RequestId: rand.Text(), Source: s.sourceName(), Departures: batch}
 		_, err := patiently(ctx, s.cluster.WritePermissions, req)

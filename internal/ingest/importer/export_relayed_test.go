@@ -115,3 +115,22 @@ func TestAnExportWithADamagedDepartureGrantsNothing(t *testing.T) {
 	require.ErrorContains(t, err, "export them again")
 	require.Empty(t, w.readings())
 }
+
+func TestAnExportThatLacksAnOldBackupsMovesLoadsOnlyWhereItCameFrom(t *testing.T) {
+	old, w := newWorld(t), newWorld(t)
+	grants := list("folder:job,viewer,user:u0", "folder:f1,viewer,user:u1", "doc:d0,parent,folder:f1")
+	old.sync("hr", append(list("folder:picket-restored,parent,folder:job"), grants...)...)
+	old.byHand("-folder:job,viewer,user:u0")
+	old.sync("hr", append(list("folder:picket-restored,parent,folder:f1"), grants...)...)
+	export := old.export()
+	require.Contains(t, export, "folder:picket-restored,departure,")
+
+	_, err := importer.Import(t.Context(), w, w.rawFile(export), importer.Options{})
+	require.ErrorContains(t, err, "restore a backup")
+	_, err = importer.Sync(t.Context(), w, w.rawFile(export), importer.SyncOptions{Source: "hr"})
+	require.ErrorContains(t, err, "restore a backup")
+	require.Empty(t, w.readings())
+
+	_, err = importer.Import(t.Context(), old, old.rawFile(export), importer.Options{})
+	require.NoError(t, err)
+}

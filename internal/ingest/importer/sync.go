@@ -113,7 +113,7 @@ func (s *session) sync(ctx context.Context, paths []string, options SyncOptions)
 	refusal, badRows := checkComplete(diff, note, files, len(own), options), errMalformed(malformed)
 	switch {
 	case options.DryRun:
-		report := s.dryRun(diff, errors.Join(badRows, refusal), stale, problems, warnings, !load.Whole)
+		report := s.dryRun(diff, errors.Join(badRows, refusal, s.checkTraced(ctx, files)), stale, problems, warnings, !load.Whole)
 		report.Departures = describeDepartures(s.ownDepartures(files))
 		return report, nil
 	case refusal != nil:

@@ -117,3 +117,6 @@ func (r *frozenReader) whole(departure *wire.Departure) *wire.WholeDeparture {
 	}
 	return whole
 }
+
+// UntracedFolder holds nothing. Its departures are those of all the folders that a thing in a backup of release 0.3.0 may have left.
+const UntracedFolder = "folder:picket-restored"

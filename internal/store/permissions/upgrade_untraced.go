@@ -13,9 +13,6 @@ import (
 // counts as having left every folder that had an end or a revocation. Just before its first move it takes a departure
 // for those, which admits the viewers of its present place. Nobody loses by that, and whoever it names gains nothing.
 
-// UntracedFolder holds nothing. Its departures are those of all the folders that an untraced thing may have left.
-const UntracedFolder = "folder:picket-restored"
-
 // untracedPrefix and a document or folder, in the bucket keys.Derived, say that it is untraced. The digit is the format's version.
 const untracedPrefix = "Untraced1/"
 
@@ -56,10 +53,10 @@ func (d *departureWriter) traceMovers() {
 	w.fail(f.view.err)
 }
 
-// suspectedDeparture joins the departures of UntracedFolder that still keep someone out. It has no viewers.
+// suspectedDeparture joins the departures of keys.UntracedFolder that still keep someone out. It has no viewers.
 func (d *departureWriter) suspectedDeparture() *wire.Departure {
 	joined := &wire.Departure{Epoch: math.MaxInt64}
-	for _, name := range d.w.targets(UntracedFolder, keys.Departure) {
+	for _, name := range d.w.targets(keys.UntracedFolder, keys.Departure) {
 		if d.stands(name) {
 			one := d.record(name).GetDeparture()
 			joined.Exclusions, joined.Epoch = append(joined.Exclusions, one.Exclusions...), min(joined.Epoch, one.Epoch)
