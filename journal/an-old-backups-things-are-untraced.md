@@ -41,3 +41,6 @@ Both let the ended viewer in on real processes.
 
 A cluster that 0.3.1 or an earlier release restored from such a backup, and released, has no marks after its upgrade. `finalize` could mark it, but would then close by every revocation made since.
 Its script is `faults/catch-up/backup-restored-by-last-release-forgets-folder.py`.
+
+One leak is unexplained. 0.3.1 restored such a backup, this release finalized and released it, and a sync at once moved the document: the ended viewer read it.
+That was one run, on a busy machine, and its data wasn't kept. Over 100 repeats didn't show it, nor did a sync that came before the leader had converted the origins.

@@ -1026,6 +1026,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 
 ## The index and its content
 
+- [A save is taken for damage](a-save-is-taken-for-damage.md)
 - [all-chunks-retracted-keeps-title](all-chunks-retracted-keeps-title.md)
 - [Bare numbers in `where` and in lists were rounded](bare-numbers-are-rounded.md)
 - [catch-up-ignores-found-index-disk](catch-up-ignores-found-index-disk.md)
@@ -1120,7 +1121,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [An archive without its periods passes for sound](archive-without-periods-is-sound-and-pruned.md)
 - [An auditor's copy spoils the archive](auditors-copy-spoils-the-archive.md)
 - [backup-during-catch-up-loses-retractions](backup-during-catch-up-loses-retractions.md)
-- [A backup of 0.3.0 forgets the folder that something has left (open)](backup-forgets-folder-left-under-last-release.md)
+- [A backup of 0.3.0 forgets the folder that something has left](backup-forgets-folder-left-under-last-release.md)
 - [backup-forgets-what-was-retracted](backup-forgets-what-was-retracted.md)
 - [backup-holds-retracted-heading](backup-holds-retracted-heading.md)
 - [The backup of a draft is hidden when part of the draft is published](backup-of-draft-is-hidden-when-part-is-published.md)
