@@ -393,6 +393,7 @@
 //	consistency/mirror/unmarked.go          lists retractions that still need fingerprints
 //	consistency/mirror/old_ids.go           lists the old ids that shards should skip
 //	consistency/mirror/due.go               lists the expiries and ends whose time has come
+//	consistency/mirror/departures_due.go    the same for the ends in departures
 //	consistency/mirror/relabelled.go        lists the documents that a shard may have yet to index again
 //	consistency/mirror/withheld_values.go   lists those that have lost values, which shards are told of, and erase
 //	consistency/mirror/visible_planted.go   skips the recheck, in builds that test the checkers
