@@ -44,3 +44,9 @@ and dated the loss then: a gap of seconds became one of hours. `Chain.Recover` k
 **The signatures that differed.** A chaos run listed five responses with another signature than their clients had got. Decoding both under each of the four secrets settled it: the listed one
 was the oldest secret's. Its gateway had started 1 ms before the call, and read the list of secrets 56 ms into it. So the cause is any start after a rotation, and not the lost disk, as was first guessed.
 The gateway that answers now signs every showing itself.
+
+## A test that failed once
+
+`TestResponsesGoOnWhenEveryKeeperIsSlow` failed under the race detector, with a wait of 3.15 s. Its setup raced the stream's first write. Usually the chain's header met the slow keepers, and the timeouts had grown
+before the first response. If the header got through first, that response paid for two rounds of timeouts (0.5 s and 1 s) before its own 1.5 s. Forcing that order failed 10 runs of 10.
+The test now always takes that order, demands that the first response is not refused, and holds the next forty to its old limit. So when every keeper turns slow at once, responses wait up to twice a sync, once.

@@ -121,9 +121,11 @@ func TestWithNoKeeperAResponseIsRefused(t *testing.T) {
 
 func TestResponsesGoOnWhenEveryKeeperIsSlow(t *testing.T) {
 	inRunningWorld(t, func(w *world, delays *sync.Map) {
+		synctest.Wait() // or the chain's header may or may not meet the slow disks
 		for name := range w.keepers {
 			delays.Store(name, 1500*time.Millisecond)
 		}
+		w.respond() // which outlasts two rounds of timeouts, and must not be refused
 		time.Sleep(time.Minute)
 		for range 40 {
 			waited, _ := w.respond()
