@@ -120,6 +120,28 @@ func TestRecordsThatLackEarlierMovesServeOnlyUnderTheNewestProtocol(t *testing.T
 	there.sees("carl", "staged", false)
 }
 
+func TestFinalizeMarksWhatAnEarlierReleaseRestoredAndReleased(t *testing.T) {
+	t.Parallel()
+	earlier := rig.Options{Options: releaseShape, Binary: rig.BinaryAt(t, 6)}
+	old, s := startSite(t, earlier)
+	s.put(doc("staged", "The reserve"))
+	stage(t, old, "job")
+	stage(t, old, "shelf")
+	backup := filepath.Join(t.TempDir(), "backup")
+	mustRun(t, "backup", "--dir", old.Dir, backup)
+	c, there := startSite(t, earlier)
+	require.NotContains(t, mustRun(t, "restore", "--dir", c.Dir, backup), untracedNotice)
+	require.NotContains(t, mustRun(t, "release", "--dir", c.Dir, "--accept-gap"), untracedNotice)
+
+	said := mustRun(t, "upgrade", "finalize", "--dir", c.Dir)
+	c.WaitReady()
+	stage(t, c, "open")
+	there.sees("dora", "staged", true)
+	there.sees("carl", "staged", false)
+	require.Contains(t, said, untracedNotice)
+	require.NotContains(t, mustRun(t, "upgrade", "finalize", "--dir", c.Dir), untracedNotice, "which would undo the lifts")
+}
+
 const untracedNotice = "gains nothing by a move"
 
 // stage syncs a document into a folder. Carl's grant on the folder job has ended, and he views the folder open.

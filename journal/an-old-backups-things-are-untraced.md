@@ -37,10 +37,26 @@ Both let the ended viewer in on real processes.
   Marking at the import lost: departures are written before rows, so a thing's first parent would use up its mark and admit nobody. Refusing the export itself would stop audits too.
 - **Protocol 7 ignores the marks,** and what old logs do can't change. So `restore` and `release` refuse such records until `finalize`. `release` does so before it fences anything.
 
+## What an earlier release restored and released
+
+Such a cluster had no marks after its upgrade, and leaked at the next move. It still has its origin record, with the backup's format, so `finalize` now marks it as a release would.
+A cluster on hold is left to its release, which follows the last catch-up. The test is `TestFinalizeMarksWhatAnEarlierReleaseRestoredAndReleased`; 0.3.0's and 0.3.1's own binaries gave the same result.
+
+This closes more than a restore does: it takes all the things, ends and revocations that are there at the upgrade, later ones too. It doesn't undo what a move opened before `finalize` returned.
+
 ## What is left
 
-A cluster that 0.3.1 or an earlier release restored from such a backup, and released, has no marks after its upgrade. `finalize` could mark it, but would then close by every revocation made since.
-Its script is `faults/catch-up/backup-restored-by-last-release-forgets-folder.py`.
+A backup that 0.3.1 takes of such a cluster has 0.3.1's format and no origin record, so its restore marks nothing. The script is `faults/catch-up/second-backup-by-last-release-forgets-folder.py`.
+Marking every backup of 0.3.1 would end that, at a cost to all who have one. The high `versions_used` of a restored cluster might narrow it; that wasn't tried.
 
 One leak is unexplained. 0.3.1 restored such a backup, this release finalized and released it, and a sync at once moved the document: the ended viewer read it.
-That was one run, on a busy machine, and its data wasn't kept. Over 100 repeats didn't show it, nor did a sync that came before the leader had converted the origins.
+That was one run in about 195, on a busy machine, and its data wasn't kept. So each suspect was forced, in a build with delays and a log of every write, while the viewer read without pause. None let him in.
+
+| suspect | how it was tried |
+| --- | --- |
+| The first `release` doesn't know the protocol yet | Sent straight after the restart, it was refused each time. It asks both stores behind a fence, and no node's memory |
+| The leader converts the origins too late | With that step held back, it came before the sync, between the sync's two writes, and not until after. `status --wait` waits for the step, so a script that calls it can't test this |
+| The store's caches of keys and prefixes are stale | Pauses of 100 and 300 ms between their clearing and each commit. `isUsed` lasts for one request |
+| The mirror shows the parent before the departure | They are one change. Pauses of 0.3 to 1 s in the middle of every change, and of the reload at `finalize` |
+| The mirror's random seed | The same rows and move in process, under 10,000 seeds |
+| The mark that all is done comes from a run that saw no end | By reading only: the mark's read and the scan both follow a fence, and the scan follows the whole restore |

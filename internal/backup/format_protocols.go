@@ -113,3 +113,19 @@ func upgradeRestored(ctx context.Context, s *operator.Session) error {
 	}
 	return s.AwaitUpgradedRecords(ctx)
 }
+
+// FinishEarlierRestore follows a finalize. It does for a cluster that an earlier release restored and released what a release now does.
+func FinishEarlierRestore(ctx context.Context, s *operator.Session) error {
+	o, err := readOrigin(ctx, s)
+	if err != nil || o == nil {
+		return err
+	}
+	hold, err := readHold(ctx, s)
+	if err == nil && hold == "" && o.Backup.Format < loadsFormat { // a hold leaves it to the release, after the last catch-up
+		err = markUntraced(ctx, sessionStores{s})
+	}
+	if err != nil {
+		return fmt.Errorf("the protocol is raised, but what was restored is not all marked, so run this again: %w", err)
+	}
+	return noteEarlierRelease(ctx, s)
+}

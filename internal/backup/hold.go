@@ -110,7 +110,7 @@ func Release(ctx context.Context, s *operator.Session, options ReleaseOptions) e
 		}
 	case len(lost) == 0:
 		s.Say("The cluster is not on hold.")
-		return NoteEarlierRelease(ctx, s)
+		return noteEarlierRelease(ctx, s)
 	}
 	if err == nil {
 		s.Say("Released: the cluster serves searches.")

@@ -22,9 +22,9 @@ func noteRelease(ctx context.Context, s *operator.Session, at time.Time) {
 	}
 }
 
-// NoteEarlierRelease dates a release that 0.3.0 made, by the end of the hold in the permission store's history.
+// noteEarlierRelease dates a release that 0.3.0 made, by the end of the hold in the permission store's history.
 // If that no longer tells, the start of the history stands in for it.
-func NoteEarlierRelease(ctx context.Context, s *operator.Session) error {
+func noteEarlierRelease(ctx context.Context, s *operator.Session) error {
 	o, err := readOrigin(ctx, s)
 	if err != nil || o == nil {
 		return err

@@ -1,8 +1,8 @@
-"""0.3.0 moves a document out of a folder with an end, and 0.3.1 restores and releases a backup of that.
-After the upgrade, the next move of the document lets the ended viewer in.
+"""0.3.0 moves a document out of a folder with an end. 0.3.1 restores a backup of that, and takes a backup of its own.
+Where that second backup is restored, the next move of the document lets the ended viewer in.
 
-Cause: the backup lacks the first move, and only a restore or release by 0.4.0 or later marks its things as untraced.
-CONTROL=1 makes both moves after the upgrade. PREVIOUS is 0.3.0.
+Cause: the second backup has 0.3.1's format, and no record of the first, so nothing in it is marked as untraced.
+CONTROL=1 makes both moves in the last cluster. PREVIOUS is 0.3.0.
 """
 
 import os
@@ -32,14 +32,14 @@ if not os.environ.get("CONTROL"):
     place(old, "shelf")
 old.cli("backup", ROOT + "/backup")
 lib.PICKET = os.environ["RELEASE_031"]
-new = Cluster(port(7400) + 50, *SMALL, name="new")
-new.cli("restore", ROOT + "/backup")
-new.cli("release", "--accept-gap")
-new.stop(*new.nodes)
+between = Cluster(port(7400) + 50, *SMALL, name="between")
+between.cli("restore", ROOT + "/backup")
+between.cli("release", "--accept-gap")
+between.cli("backup", ROOT + "/second")
 lib.PICKET = PICKET
-new.start(*new.nodes)
-new.healthy()
-new.cli("upgrade", "finalize")
+new = Cluster(port(7400) + 100, *SMALL, name="new")
+new.cli("restore", ROOT + "/second")
+new.cli("release", "--accept-gap")
 new.healthy()
 place(new, "shelf")
 place(new, "open")
