@@ -48,6 +48,7 @@ This closes more than a restore does: it takes all the things, ends and revocati
 
 A backup that 0.3.1 takes of such a cluster has 0.3.1's format and no origin record, so its restore marks nothing. The script is `faults/catch-up/second-backup-by-last-release-forgets-folder.py`.
 Marking every backup of 0.3.1 would end that, at a cost to all who have one. The high `versions_used` of a restored cluster might narrow it; that wasn't tried.
+The same gap is in a cluster that was never restored, if 0.3.0 made the move longer than `history_keep` before its upgrade. That is known from reading `migrate/origins.go`, and wasn't run.
 
 One leak is unexplained. 0.3.1 restored such a backup, this release finalized and released it, and a sync at once moved the document: the ended viewer read it.
 That was one run in about 195, on a busy machine, and its data wasn't kept. So each suspect was forced, in a build with delays and a log of every write, while the viewer read without pause. None let him in.

@@ -1,5 +1,6 @@
 """0.3.0 moves a document out of a folder with an end. 0.3.1 restores a backup of that, and takes a backup of its own.
 Where that second backup is restored, the next move of the document lets the ended viewer in.
+So it does in a cluster where 0.3.0 made the first move longer than `history_keep` before its upgrade.
 
 Cause: the second backup has 0.3.1's format, and no record of the first, so nothing in it is marked as untraced.
 CONTROL=1 makes both moves in the last cluster. PREVIOUS is 0.3.0.
