@@ -47,8 +47,7 @@ func TestSearchesDuringMergesAndErasuresWhileMemoryComesAndGoes(t *testing.T) {
 			repeat(func() bool {
 				s.keepAndBoundWords(plenty, goOn)
 				s.keep(s.eachVectorsFile, plenty, goOn)
-				s.giveBackCopies(lacking)
-				s.dropBounds(lacking)
+				s.derived.Relieve(lacking)
 				return true
 			})
 			for range 3 {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"larkmoor.example/picket/internal/index/inverted"
+	"larkmoor.example/picket/internal/index/pages"
 	"larkmoor.example/picket/internal/index/segment/segfile"
 )
 
@@ -35,8 +36,7 @@ func (s *Shard) boundWords(spare func() int, rest func() bool) {
 }
 
 func (s *Shard) makeBounds(x *inverted.Index, spare func() int, rest func() bool) {
-	spareAfter := func() int { return spare() - keepMargin - x.ExpectedBoundsSize() }
-	if s.giveBackCopies(spareAfter); spareAfter() < 0 {
+	if !s.derived.MakeRoom(spare, pages.Bounds, x.ExpectedBoundsSize()) {
 		return
 	}
 	if err := x.MakeBounds(s.running, func() { rest() }); err != nil && s.running.Err() == nil {
@@ -47,12 +47,22 @@ func (s *Shard) makeBounds(x *inverted.Index, spare func() int, rest func() bool
 	}
 }
 
-// dropBounds frees bounds while memory is short.
-func (s *Shard) dropBounds(spare func() int) {
+// dropBounds frees at least so many bytes of bounds, or all of them.
+func (s *Shard) dropBounds(bytes int) (freed int) {
 	for _, x := range s.acquireWords() {
-		if x.BoundsSize() > 0 && x.File().Copied() == 0 && spare() < 0 {
+		if size := x.BoundsSize(); size > 0 && freed < bytes {
 			x.DropBounds()
+			freed += size - x.BoundsSize()
 		}
 		x.Release()
 	}
+	return freed
+}
+
+func (s *Shard) boundsBytes() (bytes int) {
+	for _, x := range s.acquireWords() {
+		bytes += x.BoundsSize()
+		x.Release()
+	}
+	return bytes
 }

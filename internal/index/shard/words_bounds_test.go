@@ -68,10 +68,10 @@ func TestCopiesAndThenBoundsGoWhenMemoryIsShort(t *testing.T) {
 
 	w.shard.keepAndBoundWords(plenty, goOn)
 	require.Equal(t, runtime.GOOS == "linux", w.shard.areWordsCopied())
-	w.shard.giveBackCopies(short)
+	w.shard.derived.Relieve(func() int { return -w.shard.copiedBytes() })
 	require.False(t, w.shard.areWordsCopied())
 	require.Positive(t, w.boundsSize())
-	w.shard.dropBounds(short)
+	w.shard.derived.Relieve(short)
 	w.shard.keepAndBoundWords(short, goOn)
 	require.False(t, w.shard.areWordsCopied())
 	require.Zero(t, w.boundsSize())

@@ -44,7 +44,7 @@ func (w *twin) checkWords(q *query) {
 	case 0, 1:
 		w.shard.keep(w.shard.eachWordsFile, func() int { return math.MaxInt }, func() bool { return true })
 	case 2:
-		w.shard.giveBackCopies(func() int { return -math.MaxInt })
+		w.shard.giveBackCopies(math.MaxInt)
 	case 3, 4:
 		w.shard.boundWords(func() int { return math.MaxInt }, func() bool { return true })
 	}
