@@ -54,6 +54,7 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 			"or typed: claims with prose, searched by words as people do")
 	f.IntVar(&b.corpus.Claims, "claims", 0, "folders of the claims and typed workloads (default: one for each 150 chunks)")
 	f.BoolVar(&b.corpus.Limits, "limits", false, "give 12% of the claims a required group, inherit false or an until, and some users an ended membership")
+	f.BoolVar(&b.corpus.Library, "library", false, "open a sixth of the corpus to all staff; one load serves runs with it and without")
 	f.StringVar(&b.vectors, "vectors", "clustered", "clustered or uniform")
 	f.Uint64Var(&b.corpus.Seed, "seed", 1, "chooses the corpus")
 
@@ -102,7 +103,7 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 		"`kinds` of noise that a second key makes meanwhile: "+strings.Join(bench.NoiseKinds(), ", "))
 	f.StringSliceVar(&o.Paste, "paste", nil, "`kinds` of costly queries beside typed ones, by the same key: "+strings.Join(bench.PasteKinds, ", "))
 	f.BoolVar(&o.SearchBox, "search-box", false,
-		"a tenth each of the typed searches have a count and two facets, a sort, a typo, or operators; without it all are plain")
+		"a tenth each of the typed searches have a count and two facets, a sort, a typo, or operators")
 	f.BoolVar(&o.Costs, "costs", false, "first meter the cluster idle, with only reads and with only writes, to tell what each costs")
 	f.IntVar(&o.RecallSamples, "recall-samples", o.RecallSamples, "answers of each kind of user to compare with exact search")
 	f.StringVar(&b.jsonFile, "json", "", "also write the report as JSON to `file`")

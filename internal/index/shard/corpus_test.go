@@ -21,6 +21,7 @@ import (
 
 var (
 	corpusRows = flag.Int("rows", 500_000, "chunks in the benchmarks' shard; 7500000 is full size")
+	library    = flag.Bool("library", false, "open a sixth of the benchmarks' corpus to all staff")
 	uniform    = flag.Bool("uniform", false, "benchmark uniform vectors, not clustered ones")
 )
 
@@ -33,7 +34,7 @@ type corpus struct {
 }
 
 func newCorpus(b testing.TB, rows int) *corpus {
-	world, err := larkmoor.New(larkmoor.Config{Seed: 1, Chunks: rows, Uniform: *uniform})
+	world, err := larkmoor.New(larkmoor.Config{Seed: 1, Chunks: rows, Uniform: *uniform, Library: *library})
 	require.NoError(b, err)
 	return corpusOf(b, world)
 }

@@ -60,7 +60,6 @@ func (r *run) search(ctx context.Context, to Reader, a *model.Answer, due time.T
 	if q.Text == "" || r.By == model.ByBoth {
 		req.Vector = r.world.Widen(&vector)
 	}
-	req.Plain = q.Text != "" && !r.SearchBox
 	if q.Counted {
 		req.Facets = model.SearchBoxFacets
 	}

@@ -48,6 +48,7 @@
 //   - Each title has the claimant's name and the claim's number. Other claims' documents sometimes cite both.
 //   - Half of the queries have one to three words, a fifth are questions of 8 to 60, and a tenth each are claim numbers,
 //     names and quoted phrases. Words and vector are about the same topic. One search in twenty is an auditor's.
+//   - One in twenty has a typo, or a name or rare word that few users can see. None sets plain.
 //   - A sixth have a filter, half of those a range of dates. A tenth each have context or max_per_document. A ninth ask
 //     for a second page if there is one, and it takes the place of the next new search.
 //

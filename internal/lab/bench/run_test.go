@@ -242,7 +242,28 @@ func TestWrongOrMissingCorpusIsRefused(t *testing.T) {
 }
 
 func TestEachKindSeesItsShare(t *testing.T) {
-	world := newWorld(t, 2_000_000)
+	r := runOfNoAnswers(newWorld(t, 2_000_000))
+	quality := r.history.Recall(&r.log, model.Terms{}, 40, new(model.Verdict))
+	require.InEpsilon(t, 0.0005, quality[larkmoor.Contractor].MeanShare, 0.2)
+	for kind, want := range map[larkmoor.Kind][2]float64{larkmoor.Staff: {0.01, 0.05}, larkmoor.Manager: {0.10, 0.25}, larkmoor.Auditor: {0.9, 1}} {
+		require.Greater(t, quality[kind].LeastShare, want[0], kind)
+		require.Less(t, quality[kind].MostShare, want[1], kind)
+	}
+	require.InEpsilon(t, 60, r.describe(larkmoor.Staff).MeanPrincipals, 0.15)
+	require.Greater(t, r.describe(larkmoor.Manager).MostPrincipals, 1000)
+}
+
+func TestLibraryIsOpenToStaffAndNotToContractors(t *testing.T) {
+	world, err := larkmoor.New(larkmoor.Config{Seed: 1, Chunks: 1_000_000, Library: true})
+	require.NoError(t, err)
+	r := runOfNoAnswers(world)
+	quality := r.history.Recall(&r.log, model.Terms{}, 20, new(model.Verdict))
+	require.InEpsilon(t, 1.0/6, quality[larkmoor.Staff].MeanShare, 0.1)
+	require.Less(t, quality[larkmoor.Contractor].MostShare, 0.002)
+}
+
+// runOfNoAnswers has asked 5,000 searches of the corpus as it is loaded, and got no results.
+func runOfNoAnswers(world *larkmoor.World) *run {
 	history := model.NewHistory(world)
 	for i, toggle := range world.Toggles {
 		history.Flips[i] = []model.Flip{{On: toggle.On}}
@@ -254,12 +275,5 @@ func TestEachKindSeesItsShare(t *testing.T) {
 	for range 5000 {
 		r.log.Add(model.Answer{Question: r.question(), Snapshot: model.Fence(time.Now().UnixMicro())}, nil)
 	}
-	quality := history.Recall(&r.log, model.Terms{}, 40, new(model.Verdict))
-	require.InEpsilon(t, 0.0005, quality[larkmoor.Contractor].MeanShare, 0.2)
-	for kind, want := range map[larkmoor.Kind][2]float64{larkmoor.Staff: {0.01, 0.05}, larkmoor.Manager: {0.10, 0.25}, larkmoor.Auditor: {0.9, 1}} {
-		require.Greater(t, quality[kind].LeastShare, want[0], kind)
-		require.Less(t, quality[kind].MostShare, want[1], kind)
-	}
-	require.InEpsilon(t, 60, r.describe(larkmoor.Staff).MeanPrincipals, 0.15)
-	require.Greater(t, r.describe(larkmoor.Manager).MostPrincipals, 1000)
+	return r
 }

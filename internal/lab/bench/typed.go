@@ -192,7 +192,7 @@ func optionsOf(a *model.Answer, q larkmoor.TypedQuery, isAuditor bool) (names []
 		"any, with a filter": q.Filter != nil, "any, with a range": q.Ranges != nil, "any, with context": q.Context > 0,
 		"any, with max_per_document": q.MaxPerDocument > 0, "any, second page": a.SecondPage, "any, limit 100": a.Limit == wideLimit,
 		"any, with a count and facets": q.Counted, "any, sorted": q.Sorted, "any, with a typo": q.Mistyped,
-		"any, with operators": q.HasOperators, "auditor's, with operators": q.HasOperators && isAuditor,
+		"any, with a stranger's word": q.HasStranger, "any, with operators": q.HasOperators, "auditor's, with operators": q.HasOperators && isAuditor,
 		"auditor's, with a typo":             q.Mistyped && isAuditor,
 		"auditor's, with a count and facets": q.Counted && isAuditor, "auditor's, sorted": q.Sorted && isAuditor,
 	} {

@@ -139,6 +139,9 @@ func (w *writer) retract(ctx context.Context, volatile []int, whole bool) error 
 // reset writes the starting state of everything that a run may change. So a run
 // needs no record of earlier ones, however they ended.
 func (w *writer) reset(ctx context.Context) error {
+	if _, err := writePermissions(ctx, w.system, w.world.LibraryChanges()); err != nil {
+		return err
+	}
 	const workers = 4
 	err := inBatches(ctx, workers, sequence[int](0, len(w.world.Toggles)), changesPerWrite, func(ctx context.Context, toggles []int) error {
 		return w.setAll(ctx, toggles, func(toggle int) bool { return w.world.Toggles[toggle].On })

@@ -1,6 +1,7 @@
 package larkmoor
 
 import (
+	"math"
 	"strconv"
 	"strings"
 )
@@ -55,9 +56,11 @@ type TypedQuery struct {
 	Context, MaxPerDocument uint32
 	// SecondPage says that the user goes on to the second page, if there is one.
 	SecondPage bool
+	// One search in twenty has one of these: a typo, or a stranger's name or rare word, which few users can see.
+	Mistyped, HasStranger bool
 	// In a run for a search box, a tenth ask for a count and two facets, and another tenth for the newest first.
-	// A third tenth have a typo, and a fourth operators.
-	Counted, Sorted, Mistyped, HasOperators bool
+	// A third tenth have operators, and typos make a fourth.
+	Counted, Sorted, HasOperators bool
 }
 
 // listClaims sorts the claims by who would look for them.
@@ -106,6 +109,20 @@ func (w *World) TypedQuery(run, i uint64) TypedQuery {
 	q.drawOptions(&s)
 	return q
 }
+
+// WithStranger replaces the last word of search number i with one that is in a few chunks of the corpus at most: one of
+// the rarest surnames, or a word from far down the vocabulary.
+func (w *World) WithStranger(run, i uint64, text string) string {
+	s := w.stream(forQuery, run, i, 3)
+	kept := []byte(text[:strings.LastIndexByte(text, ' ')+1])
+	if s.chance(0.5) {
+		return string(capitalise(appendMadeUp(kept, firstSurname+surnames/2+s.below(surnames/2)), len(kept)))
+	}
+	return string(appendMadeUp(kept, drawTail(&s, math.Pow(float64(w.Chunks), rareRankExponent)*rareRankFactor)))
+}
+
+// The rank from which words are in about ten chunks or fewer, as a function of the corpus's chunks.
+const rareRankFactor, rareRankExponent = 25, 1 / (1 + tailExponent)
 
 func (q *TypedQuery) drawOptions(s *stream) {
 	year := s.below(len(Years) - 3)

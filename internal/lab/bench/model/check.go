@@ -25,7 +25,7 @@ type Terms struct {
 	Ranges []larkmoor.Range
 	// By is ByVector if empty.
 	By string
-	// SearchBox says that some typed searches count, some sort, and some have a typo or operators. Without it, all are plain.
+	// SearchBox says that some typed searches count, some sort, some have operators, and more have a typo.
 	SearchBox bool
 	// Quiet says that nothing was written during the run, so that no chunk can have been indexed late.
 	Quiet bool
@@ -46,12 +46,8 @@ func (t *Terms) Query(w *larkmoor.World, q *Question) larkmoor.TypedQuery {
 		if t.SearchBox && typed.Kind != larkmoor.Question {
 			typed.Counted, typed.Sorted = q.Number%8 == 0, q.Number%8 == 4
 		}
-		isShort := typed.Kind == larkmoor.FewWords || typed.Kind == larkmoor.Name
-		if t.SearchBox && isShort && q.Number%6 == 1 {
-			typed.Text, typed.Mistyped = withSlip(typed.Text), true
-		}
-		if t.SearchBox && isShort && q.Number%6 == 4 {
-			typed.Text, typed.HasOperators = withOperators(w, q, typed.Text), true
+		if typed.Kind == larkmoor.FewWords || typed.Kind == larkmoor.Name {
+			t.varyShortQuery(w, q, &typed)
 		}
 		return typed
 	default:
@@ -61,6 +57,18 @@ func (t *Terms) Query(w *larkmoor.World, q *Question) larkmoor.TypedQuery {
 		plain.Context, plain.MaxPerDocument = 1, 1 // a wider context is past the limit
 	}
 	return plain
+}
+
+// varyShortQuery gives some short queries a typo, a stranger's word or operators. Six queries in ten are short.
+func (t *Terms) varyShortQuery(w *larkmoor.World, q *Question, typed *larkmoor.TypedQuery) {
+	switch {
+	case q.Number%24 == 7, t.SearchBox && q.Number%6 == 1:
+		typed.Text, typed.Mistyped = withSlip(typed.Text), true
+	case q.Number%24 == 17:
+		typed.Text, typed.HasStranger = w.WithStranger(q.Run, q.Number, typed.Text), true
+	case t.SearchBox && q.Number%6 == 4:
+		typed.Text, typed.HasOperators = withOperators(w, q, typed.Text), true
+	}
 }
 
 // admits reports whether a document passes a query's filters.
