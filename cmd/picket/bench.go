@@ -102,6 +102,7 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 	f.StringSliceVar(&o.Neighbour, "neighbour", nil,
 		"`kinds` of noise that a second key makes meanwhile: "+strings.Join(bench.NoiseKinds(), ", "))
 	f.StringSliceVar(&o.Paste, "paste", nil, "`kinds` of costly queries beside typed ones, by the same key: "+strings.Join(bench.PasteKinds, ", "))
+	f.BoolVar(&o.Profile, "profile", false, "also report the searches' serial rounds to the index, and where their time went")
 	f.BoolVar(&o.SearchBox, "search-box", false,
 		"a tenth each of the typed searches have a count and two facets, a sort, a typo, or operators")
 	f.BoolVar(&o.Costs, "costs", false, "first meter the cluster idle, with only reads and with only writes, to tell what each costs")

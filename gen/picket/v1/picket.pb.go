@@ -3269,7 +3269,9 @@ type Stage struct {
 	Name         string  `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Milliseconds float64 `protobuf:"fixed64,2,opt,name=milliseconds,proto3" json:"milliseconds,omitempty"`
 	// How often the search went through it.
-	Times         uint32 `protobuf:"varint,3,opt,name=times,proto3" json:"times,omitempty"`
+	Times uint32 `protobuf:"varint,3,opt,name=times,proto3" json:"times,omitempty"`
+	// How often it waited for the index in it. Calls that are made side by side count once.
+	IndexRounds   uint32 `protobuf:"varint,4,opt,name=index_rounds,json=indexRounds,proto3" json:"index_rounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3321,6 +3323,13 @@ func (x *Stage) GetMilliseconds() float64 {
 func (x *Stage) GetTimes() uint32 {
 	if x != nil {
 		return x.Times
+	}
+	return 0
+}
+
+func (x *Stage) GetIndexRounds() uint32 {
+	if x != nil {
+		return x.IndexRounds
 	}
 	return 0
 }
@@ -4634,11 +4643,12 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x10preferred_recent\x18- \x01(\bR\x0fpreferredRecent\x127\n" +
 	"\vcorrections\x18, \x03(\v2\x15.picket.v1.CorrectionR\vcorrections\x12*\n" +
 	"\aprofile\x18= \x03(\v2\x10.picket.v1.StageR\aprofileB\b\n" +
-	"\x06_total\"U\n" +
+	"\x06_total\"x\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\fmilliseconds\x18\x02 \x01(\x01R\fmilliseconds\x12\x14\n" +
-	"\x05times\x18\x03 \x01(\rR\x05times\"8\n" +
+	"\x05times\x18\x03 \x01(\rR\x05times\x12!\n" +
+	"\findex_rounds\x18\x04 \x01(\rR\vindexRounds\"8\n" +
 	"\n" +
 	"Correction\x12\x14\n" +
 	"\x05typed\x18\x01 \x01(\tR\x05typed\x12\x14\n" +

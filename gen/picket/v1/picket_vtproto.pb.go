@@ -3323,6 +3323,11 @@ func (m *Stage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IndexRounds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexRounds))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Times != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Times))
 		i--
@@ -5443,6 +5448,9 @@ func (m *Stage) SizeVT() (n int) {
 	}
 	if m.Times != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Times))
+	}
+	if m.IndexRounds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexRounds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14616,6 +14624,25 @@ func (m *Stage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Times |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexRounds", wireType)
+			}
+			m.IndexRounds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexRounds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

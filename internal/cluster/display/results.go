@@ -84,9 +84,10 @@ func printCounts(out io.Writer, found *picketv1.SearchResponse) {
 
 // Profile prints where a search's time went.
 func Profile(out io.Writer, stages []*picketv1.Stage) error {
-	rows, total := [][]string{{"STAGE", "MS", "TIMES"}}, 0.0
+	rows, total := [][]string{{"STAGE", "MS", "TIMES", "INDEX ROUNDS"}}, 0.0
 	for _, stage := range stages {
-		rows = append(rows, []string{Safe(stage.Name), fmt.Sprintf("%.2f", stage.Milliseconds), fmt.Sprint(stage.Times)})
+		ms := fmt.Sprintf("%.2f", stage.Milliseconds)
+		rows = append(rows, []string{Safe(stage.Name), ms, fmt.Sprint(stage.Times), fmt.Sprint(stage.IndexRounds)})
 		total += stage.Milliseconds
 	}
 	fmt.Fprintf(out, "\nThe gateway took %.2f ms.\n", total)

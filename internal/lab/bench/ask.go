@@ -69,8 +69,10 @@ func (r *run) search(ctx context.Context, to Reader, a *model.Answer, due time.T
 	if a.SecondPage {
 		req.PageToken = r.pages.takeToken(&a.Question)
 	}
+	req.Profile = r.Profile && to == Reader(r.system) // the neighbour's key may not ask for one
 	resp, err := to.Search(ctx, req)
 	a.Took = time.Since(due)
+	r.profiles.add(a, resp.GetProfile())
 	r.history.NoteCorrections(a.Question, resp.GetCorrections())
 	a.Counts = model.CountsOf(resp)
 	// The neighbour reads no second pages.

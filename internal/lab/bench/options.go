@@ -53,6 +53,10 @@ type Options struct {
 	// writes, so it checks nothing.
 	ExtraLoad bool `json:"extra_load,omitempty"`
 
+	// Profile has each search ask for its profile, to report its rounds to the index and where its time went.
+	// That adds about 150 bytes to an answer, which clients don't get, so it is off unless asked for (journal/one-loop.md).
+	Profile bool `json:"profile,omitempty"`
+
 	// Costs meters the cluster idle, with only reads and with only writes too, to tell what a read and a write each cost.
 	Costs bool `json:"costs,omitempty"`
 

@@ -118,6 +118,7 @@ func (s *Stage) print(w io.Writer) {
 	row("bare TCP handshake", s.Handshakes)
 	printQueries(w, "query", s.Queries)
 	printQueries(w, "pasted, beside those", s.Pastes)
+	s.Profile.print(w)
 	s.Metering.print(w)
 }
 

@@ -49,6 +49,8 @@ type Stage struct {
 	// Only typed searches have these. No other figure but the usage counts the pastes.
 	Queries []QueryReport `json:"queries,omitempty"`
 	Pastes  []QueryReport `json:"pastes,omitempty"`
+	// Profile is set with Options.Profile.
+	Profile *ProfileReport `json:"profile,omitempty"`
 
 	// CPU is that of all nodes, the churn's share included, divided by the reads.
 	CPU Millis `json:"cpu_ms"`
@@ -99,6 +101,7 @@ func (r *run) report(stages []*Stage) *Report {
 		if r.isTyped() {
 			r.reportQueries(s)
 		}
+		s.Profile = r.reportProfiles(s)
 		report.reads = append(report.reads, r.timedReads(s.Start, s.End))
 	}
 	if r.Costs {

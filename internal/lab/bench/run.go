@@ -39,6 +39,7 @@ type run struct {
 	questions atomic.Uint64
 	log       model.Log
 	pages     secondPages
+	profiles  profiles
 	// readable holds, by kind, some users and documents that they see, for gets.
 	readable [larkmoor.Kinds][]model.Question
 

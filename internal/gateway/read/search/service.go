@@ -57,5 +57,6 @@ func New(config Config) *Service {
 
 // Search answers a request whose caller may ask for its user.
 func (s *Service) Search(ctx context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {
-	return (&search{Service: s, watch: s.stopwatchOf(ctx)}).run(ctx, req)
+	watch := s.stopwatchOf(ctx)
+	return (&search{Service: s, watch: watch}).run(fanout.CountRounds(ctx, &watch.index), req)
 }

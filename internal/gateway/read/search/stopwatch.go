@@ -5,6 +5,7 @@ import (
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/fanout"
 )
 
 // A step is a part of a search's time. The steps follow each other, so their times add up.
@@ -41,7 +42,10 @@ type Stopwatch struct {
 	histograms     *stepHistograms
 	began, lastEnd time.Time
 	spent          [steps]time.Duration
-	times          [steps]uint32
+	times, rounds  [steps]uint32
+	// index counts the request's rounds, of which so many were counted when the last step ended.
+	index   fanout.Rounds
+	counted uint32
 }
 
 type stopwatchKey struct{}
@@ -66,6 +70,8 @@ func (w *Stopwatch) end(s step) {
 	took := now.Sub(w.lastEnd)
 	w.histograms[s].Observe(took.Seconds())
 	w.spent[s], w.times[s], w.lastEnd = w.spent[s]+took, w.times[s]+1, now
+	rounds := w.index.Count()
+	w.rounds[s], w.counted = w.rounds[s]+rounds-w.counted, rounds
 }
 
 // Stop ends the last step with the request's outcome, and returns the time of all.
@@ -82,7 +88,9 @@ func (w *Stopwatch) Stop(err error) time.Duration {
 func (w *Stopwatch) Profile() (stages []*picketv1.Stage) {
 	for s, name := range stepNames {
 		if w.times[s] > 0 {
-			stages = append(stages, &picketv1.Stage{Name: name, Milliseconds: float64(w.spent[s].Microseconds()) / 1000, Times: w.times[s]})
+			stages = append(stages, &picketv1.Stage{
+				Name: name, Milliseconds: float64(w.spent[s].Microseconds()) / 1000, Times: w.times[s], IndexRounds: w.rounds[s],
+			})
 		}
 	}
 	return stages
