@@ -88,6 +88,8 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 		return err
 	})
 	f.StringVar(&b.protocol, "protocol", "connect", "connect, grpc or json")
+	f.StringVar(&o.Client, "client", o.Client,
+		"go, which fails over and regulates itself; or plain, which does neither, behind a balancer that follows /readyz")
 	f.Float64Var(&o.PermissionRate, "permission-rate", o.PermissionRate, "permission changes a second")
 	f.Float64Var(&o.DocumentRate, "document-rate", o.DocumentRate, "new versions and retractions a second")
 	f.Float64Var(&o.FolderRate, "folder-rate", o.FolderRate, "folders made or moved a second, in the claims workload")
@@ -95,7 +97,8 @@ corpus into that cluster for good, so use one that holds nothing else.`,
 		";\nthose of zones, and upgrade, put the temporary cluster in three zones")
 	f.DurationVar(&o.EventAt, "event-at", o.EventAt, "when the event happens, after the warm-up")
 	f.StringSliceVar(&o.Pause, "pause", nil, "`nodes` of the temporary cluster that stop at the event, such as index-0-0")
-	f.DurationVar(&o.PauseFor, "pause-for", o.PauseFor, "how long they stop, or the zone fails")
+	f.DurationVar(&o.PauseFor, "pause-for", o.PauseFor, "how long they stop, the zone fails, or the burst, slow gateway or re-index lasts")
+	f.Float64Var(&o.Capacity, "capacity", 0, "with --event burst: the `answers` a second that the cluster holds (default: measured first)")
 	f.BoolVar(&o.SpareLeaders, "spare-leaders", false, "the zone that fails has neither store's leader, in place of both")
 	f.IntVar(&b.nodeCores, "node-cores", 0, "in three zones: pin each node to its own among the machine's first `n` cores, with taskset")
 	f.StringVar(&b.upgradeFrom, "upgrade-from", "", "with --event upgrade: the earlier picket `file` that the cluster begins with")
@@ -208,6 +211,7 @@ func (b *benchFlags) run(cmd *cobra.Command) (err error) {
 	if b.workload != "default" && b.corpus.Claims == 0 {
 		b.corpus.Claims = larkmoor.DefaultClaims(b.corpus.Chunks)
 	}
+	b.options.Disposable = b.dir == ""
 	b.load.Progress, b.options.Progress = cmd.ErrOrStderr(), cmd.ErrOrStderr()
 	world, err := larkmoor.New(b.corpus)
 	if err != nil {

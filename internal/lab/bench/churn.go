@@ -21,6 +21,7 @@ const (
 	pasteStream
 	onlyReadsStream
 	firstStageStream
+	burstStream = 1 << 32
 )
 
 // keys hands out toggles, moves or volatile documents, each to one write at a time.

@@ -31,7 +31,9 @@ const (
 
 // Cluster is a Picket cluster as a System.
 type Cluster struct {
-	*client.Client
+	// Caller is client, except during a run with PlainClient.
+	Caller
+	client  *client.Client
 	config  client.Config
 	watcher watcher
 	// metered is every node, or none for a cluster from ConnectClient.
@@ -110,7 +112,8 @@ func (c *Cluster) connectClient(dir, protocol string) (*cluster.Config, error) {
 		return nil, err
 	}
 	c.config.GRPC, c.config.JSON = protocol == "grpc", protocol == "json"
-	c.Client, err = client.New(c.config)
+	c.client, err = client.New(c.config)
+	c.Caller = c.client
 	return config, err
 }
 
@@ -132,8 +135,8 @@ func (c *Cluster) connect(ctx context.Context, dir, protocol string) error {
 
 // Close ends the connections, and stops and removes a cluster from StartCluster.
 func (c *Cluster) Close() error {
-	if c.Client != nil {
-		c.Client.Close()
+	if c.client != nil {
+		c.client.Close()
 	}
 	if c.watcher != nil {
 		c.watcher.Close()
@@ -193,7 +196,7 @@ func (c *Cluster) awaitHealthy(ctx context.Context, timeout time.Duration) error
 
 // AwaitTitles implements System. A title that is still withheld afterwards is for the checks to report.
 func (c *Cluster) AwaitTitles(ctx context.Context, ids []string) error {
-	export, end := client.Service(c.Client, picketv1connect.NewExportServiceClient), time.Now().Add(model.TitleDelay)
+	export, end := client.Service(c.client, picketv1connect.NewExportServiceClient), time.Now().Add(model.TitleDelay)
 	return inBatches(ctx, 4, ids, documentsPerWrite, func(ctx context.Context, ids []string) error {
 		for len(ids) > 0 && time.Now().Before(end) {
 			resp, err := persist(ctx, export.FetchDocuments, &picketv1.FetchDocumentsRequest{DocumentIds: ids})

@@ -23,7 +23,7 @@
 //   - With --op get, 95% of reads are for a document that the user may see. With --op floor, searches have dry_run,
 //     so they make their round trips and their sync, and do no work.
 //
-// Reads go through the Go client with its default failover. The protocol connect is binary over HTTP/1.1, and grpc
+// Calls go through the Go client with its default failover, unless --client is plain (plain.go). The protocol connect is binary over HTTP/1.1, and grpc
 // has one connection to each gateway. The report's row "sent late by" is the wait before a send: it grows when the
 // driver lacks cores, or when 8,192 reads are already unanswered. In JSON, an infinite time is the string "inf".
 //

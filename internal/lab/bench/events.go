@@ -21,7 +21,7 @@ const (
 )
 
 // Events lists them.
-var Events = append([]string{RemoveGroup, RetractionStorm, ReissueStorm}, zoneEvents()...)
+var Events = slices.Concat([]string{RemoveGroup, RetractionStorm, ReissueStorm}, overloadEvents, zoneEvents())
 
 // A storm writes stormBatch documents at a time, and so many a second.
 const stormBatch, retractionRate, reissueRate = 10, 1000, 2000
@@ -51,6 +51,7 @@ func (r *run) stageEvent(ctx, more context.Context, at time.Time) {
 		if err := r.set(ctx, larkmoor.LibraryToggle, true); err != nil {
 			r.abort(err)
 		}
+	case Burst, SlowGateway, Reindex: // see stageOverload
 	default:
 		r.stageInZones(more)
 	}

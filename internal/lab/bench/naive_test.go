@@ -95,7 +95,7 @@ func (n *naive) PutDocuments(_ context.Context, req *picketv1.PutDocumentsReques
 	resp := &picketv1.PutDocumentsResponse{}
 	for _, d := range req.Documents {
 		old := cmp.Or(n.documents[d.Id], &naiveDocument{})
-		if old.GetSourceVersion() == 0 {
+		if old.GetSourceVersion() == 0 || d.GetSourceVersion() > old.GetSourceVersion() {
 			n.documents[d.Id] = &naiveDocument{Document: d, version: old.version + 1}
 		}
 		resp.Versions = append(resp.Versions, n.documents[d.Id].version)

@@ -65,7 +65,7 @@ func (r *run) newNeighbour(ctx context.Context) (*neighbour, error) {
 	}
 	n := &neighbour{
 		run: r, config: cluster.config, keyName: "bench-neighbour-" + strings.ToLower(rand.Text()),
-		keys: client.Service(cluster.Client, picketv1connect.NewCredentialServiceClient),
+		keys: client.Service(cluster.client, picketv1connect.NewCredentialServiceClient),
 	}
 	for _, noise := range noises {
 		if slices.Contains(r.Neighbour, noise.kind) || slices.Contains(r.Neighbour, AllNoise) {

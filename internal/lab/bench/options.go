@@ -19,6 +19,8 @@ type Options struct {
 	// Each stage has a warm-up, which is checked but not timed.
 	Warmup   time.Duration `json:"warmup_ns"`
 	Duration time.Duration `json:"duration_ns"`
+	// Client is GoClient or PlainClient.
+	Client string `json:"client"`
 	// Op is "search", "get" or "floor".
 	Op string `json:"op"`
 	// By is what a search sends: "vector", "text" or "both".
@@ -34,9 +36,13 @@ type Options struct {
 	// Event, if set, happens EventAt after the warm-up.
 	Event   string        `json:"event,omitempty"`
 	EventAt time.Duration `json:"event_at_ns,omitempty"`
-	// Pause names the nodes that stop at the event, for PauseFor. A zone fails for as long.
+	// Pause names the nodes that stop at the event, for PauseFor. A zone fails for as long, and the overloadEvents last as long.
 	Pause    []string      `json:"pause,omitempty"`
 	PauseFor time.Duration `json:"pause_for_ns,omitempty"`
+	// Capacity is the answers a second that a Burst offers three times. If it is 0, the run measures it.
+	Capacity float64 `json:"capacity,omitempty"`
+	// Disposable says that no other run will use the cluster, so that a Reindex may put every document.
+	Disposable bool `json:"-"`
 	// SpareLeaders has a zone with neither store's leader fail, in place of one with both.
 	SpareLeaders bool `json:"spare_leaders,omitempty"`
 	// Neighbour lists the kinds of noise that a second key makes throughout. See NoiseKinds.
@@ -68,7 +74,7 @@ type Options struct {
 func DefaultOptions() Options {
 	return Options{
 		Rates: []float64{3000}, Warmup: 5 * time.Second, Duration: 30 * time.Second, Op: "search", Limit: 10,
-		By:             model.ByVector,
+		By: model.ByVector, Client: GoClient,
 		PermissionRate: 500, DocumentRate: 200, FolderRate: 200,
 		EventAt: 10 * time.Second, PauseFor: 10 * time.Second, RecallSamples: 200, Progress: io.Discard,
 	}
@@ -102,7 +108,7 @@ func (o *Options) Validate() error {
 	case slices.Max(o.Rates)*(o.Warmup+o.Duration).Seconds()*float64(o.Limit+5) > maxResults:
 		return errors.New("too many answers to hold until the checks: lower --rate, --duration or --limit")
 	}
-	return errors.Join(o.validateEvent(), o.validateFilter(), o.validateNeighbour())
+	return errors.Join(o.validateEvent(), o.validateOverload(), o.validateFilter(), o.validateNeighbour())
 }
 
 // terms returns what every search of a run has in common.

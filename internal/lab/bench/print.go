@@ -34,12 +34,18 @@ func (r *Report) String() string {
 		if e.Partial.Count > 0 {
 			fmt.Fprintf(w, "of those that failed, %d were only partial, with a p99 of %v ms\n", e.Partial.Count, e.Partial.P99)
 		}
+		if e.Overload != nil {
+			e.Overload.print(w)
+		}
 		if e.Zones != nil {
 			e.Zones.print(w)
 		}
 		if e.Reissued > 0 {
 			fmt.Fprintf(w, "%d documents were put again, with a p50 of %v ms and a p99 of %v ms\n", e.Reissued, e.Reissues.P50, e.Reissues.P99)
 		}
+	}
+	for _, p := range r.Probes {
+		fmt.Fprintf(w, "at Unix time %.1f the balancer took %s %s\n", float64(p.At.UnixMilli())/1000, p.Gateway, map[bool]string{false: "out", true: "back"}[p.Ready])
 	}
 	if r.Neighbour != nil {
 		r.Neighbour.print(w)

@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
@@ -24,8 +25,10 @@ type Report struct {
 	Costs     []RoleCosts                `json:"costs,omitempty"`
 	Event     *EventReport               `json:"event,omitempty"`
 	Neighbour *NeighbourReport           `json:"neighbour,omitempty"`
-	Failures  map[string]Failure         `json:"failures,omitempty"`
-	Verdict   model.Verdict              `json:"checks"`
+	// Probes has what the plain client's balancer did.
+	Probes   []ProbeChange      `json:"probes,omitempty"`
+	Failures map[string]Failure `json:"failures,omitempty"`
+	Verdict  model.Verdict      `json:"checks"`
 
 	world *larkmoor.World
 	reads [][]*model.Answer // by stage
@@ -78,9 +81,10 @@ type EventReport struct {
 	After  Window    `json:"after"`
 	// Partial has the true times of the reads in After that count as failed only because they were partial.
 	Partial Latency `json:"partial,omitzero"`
-	// Reissues are the puts of a ReissueStorm, and Reissued their documents.
-	Reissues Latency `json:"reissues,omitzero"`
-	Reissued int64   `json:"reissued,omitempty"`
+	// Reissues are the puts of a ReissueStorm or a Reindex, and Reissued their documents.
+	Reissues Latency         `json:"reissues,omitzero"`
+	Reissued int64           `json:"reissued,omitempty"`
+	Overload *OverloadReport `json:"overload,omitempty"`
 	// Zones is set for an event that needs them.
 	Zones *ZonesReport `json:"zones,omitempty"`
 }
@@ -104,6 +108,9 @@ func (r *run) report(stages []*Stage) *Report {
 		s.Profile = r.reportProfiles(s)
 		report.reads = append(report.reads, r.timedReads(s.Start, s.End))
 	}
+	if r.balancer != nil {
+		report.Probes = r.balancer.probeChanges()
+	}
 	if r.Costs {
 		report.Costs = r.costs()
 	}
@@ -120,6 +127,9 @@ func (r *run) report(stages []*Stage) *Report {
 			}
 		}
 		report.Event.Partial = summarise(partial)
+		if slices.Contains(overloadEvents, r.Event) {
+			report.Event.Overload = r.reportOverload(stages[0], report.Event.Before)
+		}
 		if r.NeedsZones() {
 			report.Event.Zones = r.reportZones(at, stages[0].End)
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,8 @@ type run struct {
 	eventLasted time.Duration
 	zones       *zones     // or nil
 	neighbour   *neighbour // or nil
+	balancer    *balancer  // or nil
+	overload    overload
 
 	revocations, grants, puts, retractions, eventWrites timings
 	foldersMade, foldersMoved                           timings
@@ -82,6 +85,14 @@ func Run(ctx context.Context, system System, world *larkmoor.World, options Opti
 	} else if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
+	if c, ok := system.(*Cluster); ok && r.Client == PlainClient {
+		plain, err := newPlainClient(ctx, c.config)
+		if err != nil {
+			return nil, err
+		}
+		c.Caller, r.balancer = plain, plain.balancer
+		defer func() { c.Caller = c.client }()
+	}
 	stages := r.drive(ctx)
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
@@ -99,6 +110,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	}
 	if err := r.prepareZones(ctx); err != nil {
 		return err
+	}
+	if r.Event == Reindex && r.Disposable {
+		defer r.makeAllVolatile()
 	}
 	r.prepared = r.acknowledged()
 	r.id = r.prepared.Versions
@@ -188,14 +202,18 @@ func (r *run) drive(ctx context.Context) (stages []*Stage) {
 			r.background.Go(func() { r.probe(ctx, more, p) })
 		}
 	}
+	r.prepareOverload(ctx)
 	for i, rate := range r.Rates {
-		r.log.Reserve(int(1.05*(rate+100)*(r.Warmup+r.Duration).Seconds()), r.meanLimit())
+		r.log.Reserve(int(1.05*((rate+100)*(r.Warmup+r.Duration).Seconds()+burstTimes*r.overload.capacity*r.PauseFor.Seconds())), r.meanLimit())
 		runtime.GC()
 		start := time.Now()
 		stage := &Stage{Rate: rate, Start: start.Add(r.Warmup), End: start.Add(r.Warmup + r.Duration)}
 		if r.Event != "" {
 			r.eventTime = stage.Start.Add(r.EventAt)
 			r.background.Go(func() { r.stageEvent(ctx, more, r.eventTime) })
+		}
+		if slices.Contains(overloadEvents, r.Event) {
+			r.background.Go(func() { r.stageOverload(ctx, more, stage.Start) })
 		}
 		fmt.Fprintf(r.Progress, "%.0f a second, timed from Unix time %d to %d\n", rate, stage.Start.Unix(), stage.End.Unix())
 		r.driveStage(ctx, stage, uint64(firstStageStream+i), start)

@@ -19,12 +19,17 @@ type Reader interface {
 	GetDocument(context.Context, *picketv1.GetDocumentRequest) (*picketv1.GetDocumentResponse, error)
 }
 
-// A System is what is measured: a cluster, or a peer dressed in the same API.
-type System interface {
+// A Caller makes the reads and the writes of a run.
+type Caller interface {
 	Reader
 	WritePermissions(context.Context, *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error)
 	PutDocuments(context.Context, *picketv1.PutDocumentsRequest) (*picketv1.PutDocumentsResponse, error)
 	RetractDocuments(context.Context, *picketv1.RetractDocumentsRequest) (*picketv1.RetractDocumentsResponse, error)
+}
+
+// A System is what is measured: a cluster, or a peer dressed in the same API.
+type System interface {
+	Caller
 
 	// Decode spells out a token, without a call.
 	Decode(token string) (model.Snapshot, error)

@@ -23,6 +23,8 @@ type Usage struct {
 	Started             float64
 	CPU                 time.Duration
 	Resident, Anonymous uint64
+	// ShardCalls counts the searches that an index node has served.
+	ShardCalls float64
 	Counts
 }
 
@@ -95,6 +97,7 @@ func usageOf(node cluster.Node, values map[string]float64, ownHost bool) Usage {
 		Node: node.Name, Role: string(node.Role), Started: values["process_start_time_seconds"],
 		CPU:      time.Duration(values["process_cpu_seconds_total"] * float64(time.Second)),
 		Resident: uint64(values["process_resident_memory_bytes"]), Anonymous: uint64(values["picket_node_anonymous_bytes"]),
+		ShardCalls: values["picket_index_search_seconds_count"],
 		Counts: Counts{
 			SegmentsIn: values["picket_node_tcp_segments_in_total"], SegmentsOut: values["picket_node_tcp_segments_out_total"],
 			IOCalls: values["picket_node_io_calls_total"], Sleeps: values["picket_node_sleeps_total"],

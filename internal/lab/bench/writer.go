@@ -95,6 +95,9 @@ func (w *writer) put(ctx context.Context, volatile []int, edition uint64, expire
 		}
 		documents[i], versions[i] = w.world.Document(&d, edition, d.Expires), model.Version{Edition: edition, Expires: d.Expires}
 		documents[i].Reinstate = true
+		if !w.world.IsVolatile(d.ID) { // it was loaded with source_version 1
+			documents[i].SourceVersion = new(1 + edition)
+		}
 	}
 	resp, err := putDocuments(ctx, w.system, documents...)
 	if err != nil {

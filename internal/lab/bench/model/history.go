@@ -132,3 +132,15 @@ func (d *document) liveChunks(v Version, time int64) uint32 {
 	}
 	return d.Chunks
 }
+
+// MakeAllVolatile adds the other documents to World.Volatile, as they were loaded. Once one of them has been written,
+// no other History fits the cluster.
+func (h *History) MakeAllVolatile() {
+	for doc := range uint32(h.World.Documents) {
+		if d := h.document(doc); !d.volatile {
+			h.volatile[doc] = len(h.World.Volatile)
+			h.World.Volatile = append(h.World.Volatile, doc)
+			h.Versions = append(h.Versions, []Version{d.at(0)})
+		}
+	}
+}
