@@ -49,20 +49,20 @@ func createKeyCommand() *cobra.Command {
 	to := &picketv1.Confinement{}
 	cmd.Flags().StringArrayVar(&to.Prefixes, "prefix", nil, "let it name only documents and folders whose ids begin with this; may be repeated")
 	cmd.Flags().StringVar(&to.Source, "source", "", "with --prefix, the one source that it may load as (default NAME)")
-	cmd.Flags().StringArray("folder", nil, "")
-	cmd.Flags().Lookup("folder").Hidden = true
+	cmd.Flags().StringArrayVar(&to.Folders, "folder", nil, "with --scope search, let it see only what lies below this folder; may be repeated")
 	return withCredentials(cmd, func(service credentials, args []string) error {
 		if cmd.Flags().Changed("user") && (*user == "" || strings.HasPrefix(*user, "user:")) {
 			return fmt.Errorf("--user %q must be a name, such as ana", *user)
 		}
-		if cmd.Flags().Changed("folder") {
-			return errors.New("a key that writes can't be confined to folders: give --prefix, with the beginning of its ids")
+		if cmd.Flags().Changed("folder") && slices.ContainsFunc(*scopes, func(scope string) bool { return scope != "search" }) {
+			return errors.New("--folder goes with --scope search alone. " +
+				"A key that writes can't be confined to folders: give --prefix, with the beginning of its ids")
 		}
 		if outputGoesNowhere() {
 			return fmt.Errorf("standard output is closed or is %s, and a key's secret is printed only once; no key was made", os.DevNull)
 		}
 		req := &picketv1.CreateKeyRequest{Name: args[0], Scopes: *scopes, User: *user, RequestId: rand.Text()}
-		if slices.ContainsFunc([]string{"prefix", "source"}, cmd.Flags().Changed) {
+		if slices.ContainsFunc([]string{"prefix", "source", "folder"}, cmd.Flags().Changed) {
 			req.Confinement = to
 		}
 		made, err := service.CreateKey(cmd.Context(), req)
@@ -129,7 +129,9 @@ func listKeysCommand() *cobra.Command {
 			if key.User != "" {
 				rights += fmt.Sprintf(" as %q", key.User)
 			}
-			if to := key.Confinement; len(to.GetFolders()) > 0 {
+			if to := key.Confinement; to != nil && to.Source == "" {
+				rights += fmt.Sprintf(" in the folders %q", to.Folders)
+			} else if len(to.GetFolders()) > 0 {
 				if !key.Revoked {
 					state = "refused: replace it with a key that has --prefix"
 				}

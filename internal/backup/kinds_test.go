@@ -88,6 +88,7 @@ var keyKinds = []struct {
 	{"DueTimeKey", token.Versions, keys.DueTimeKey, clustersOwn},
 	{"ReleasedKey ClockResetKey", token.Versions, keys.ReleasedKey, clustersOwn},
 	{"SynonymsKey", token.Permissions, keys.SynonymsKey, onlyReplayed},
+	{"MinSimilarityKey", token.Permissions, keys.MinSimilarityKey("m"), onlyReplayed},
 	{"ModelKey", token.Permissions, keys.ModelKey("m"), onlyReplayed},
 	{"GapsPrefix", token.Versions, keys.GapsPrefix, clustersOwn},
 

@@ -31,7 +31,7 @@ func (g *gateway) authorize(next connect.UnaryFunc) connect.UnaryFunc {
 			if err := askAs(who, req.Any().(proto.Message).ProtoReflect()); err != nil {
 				return nil, err
 			}
-			resp, err := next(ctx, req)
+			resp, err := next(gate.Confine(ctx, who.Folders), req)
 			if err = cmp.Or(g.auth.Confirm(ctx, who, calls.RightTo(procedure)), err); err != nil {
 				return nil, withoutNodes(who, err)
 			}

@@ -110,12 +110,13 @@ func (x *Key) GetConfinement() *Confinement {
 	return nil
 }
 
-// What a key may change. It has 1 to 100 prefixes and folders. It doesn't limit what the key may list.
+// What a key may reach: 1 to 100 prefixes if it writes, or as many folders if it searches.
 type Confinement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The documents and folders whose ids begin with one of these. "marine/" also covers the folder "marine".
 	Prefixes []string `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	// Only in listings, for a key of release 0.3.1 or earlier. All of its calls are refused.
+	// The key sees only documents that lie below one of these at each answer's snapshot. No count, score or correction
+	// depends on any other. A listed key that has a source too is a writer's of 0.3.1 or earlier, whose calls are refused.
 	Folders []string `protobuf:"bytes,2,rep,name=folders,proto3" json:"folders,omitempty"`
 	// The one source that its loads may name; the key's name if unset.
 	Source        string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
@@ -182,7 +183,7 @@ type CreateKeyRequest struct {
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Optional. The key then searches only as this user, and its one scope must be search.
 	User string `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
-	// Optional, and for good. The scopes must then be among documents, permissions and lift.
+	// Optional, and for good. The scopes must then be among documents, permissions and lift, or with folders, search alone.
 	Confinement   *Confinement `protobuf:"bytes,5,opt,name=confinement,proto3" json:"confinement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

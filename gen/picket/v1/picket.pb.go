@@ -2620,8 +2620,8 @@ type SearchRequest struct {
 	// hybrid, or keyword where there is no vector and nothing to embed the text.
 	Mode SearchMode `protobuf:"varint,20,opt,name=mode,proto3,enum=picket.v1.SearchMode" json:"mode,omitempty"`
 	// In hybrid search, the cosine similarity from which a chunk matches without
-	// any of the words: above 0, and at most 1. If unset, 5 / √dimensions, kept
-	// between 0.35 and 0.9. Raise it for a model that finds all texts alike.
+	// any of the words: above 0, and at most 1. If unset, the cluster's setting, or else
+	// 5 / √dimensions, kept between 0.35 and 0.9. Raise it for a model that finds all texts alike.
 	MinSimilarity float32 `protobuf:"fixed32,21,opt,name=min_similarity,json=minSimilarity,proto3" json:"min_similarity,omitempty"`
 	// Keeps only documents whose metadata meets the condition on each key:
 	// {"amount": {"gte": 1000}, "status": {"not": {"one_of": ["closed", "void"]}}}.
@@ -2636,9 +2636,9 @@ type SearchRequest struct {
 	PageToken string `protobuf:"bytes,34,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// "KEY:asc" or "KEY:desc": one result for each matching document, in the order of a metadata value. Numbers and dates
 	// come before text, and documents without the value, or whose value is withheld, come last. Ties go by id.
-	// This, count and facets are for words and filters, and are refused with a vector.
+	// This is for words and filters, and is refused with a vector.
 	Sort string `protobuf:"bytes,40,opt,name=sort,proto3" json:"sort,omitempty"`
-	// Asks for total.
+	// Asks for total. This and facets go by words and filters, even if the results are hybrid. A search by vector refuses them.
 	Count bool `protobuf:"varint,41,opt,name=count,proto3" json:"count,omitempty"`
 	// Up to 10 keys of metadata whose values are to be counted. This gives total too.
 	Facets []string `protobuf:"bytes,42,rep,name=facets,proto3" json:"facets,omitempty"`
@@ -3115,7 +3115,7 @@ type SearchResponse struct {
 	// Best first.
 	Results  []*Result `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	Snapshot string    `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// Part of the index could not be searched, so nearer chunks may be missing.
+	// Part of the index could not be searched, or the text could not be embedded, so nearer chunks may be missing.
 	// What is returned was checked all the same.
 	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	// The mode that was used. It is unset if there was neither text nor a vector.

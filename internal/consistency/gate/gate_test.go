@@ -86,7 +86,7 @@ func storesAt(t *testing.T, revision uint64) *lazyStores { return &lazyStores{t,
 
 func readAsAna(t *testing.T, source Source) *Read {
 	failToCompare := func(context.Context, string, uint64) (fingerprint.Marks, error) { return nil, errors.New("no index") }
-	r, err := New(source, token.NewCodec(secret), failToCompare).Begin("ana", nil)
+	r, err := New(source, token.NewCodec(secret), failToCompare).Begin(t.Context(), "ana", nil)
 	require.NoError(t, err)
 	return r
 }

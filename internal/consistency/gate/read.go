@@ -21,6 +21,8 @@ type Read struct {
 
 	gate *Gate
 	user string
+	// folders is nil unless the request is confined.
+	folders []string
 	// bound is the oldest snapshot that the request may be answered at. It only rises.
 	bound token.Token
 	// fenced says that bound covers a fence. pending is a fence that it has yet to cover, or nil.
@@ -29,9 +31,9 @@ type Read struct {
 	uncertainty time.Duration
 }
 
-// Begin must be called after the request has arrived. atLeast has the tokens that the request brings.
-func (g *Gate) Begin(user string, atLeast []string) (*Read, error) {
-	r := &Read{gate: g, user: user}
+// Begin must be called after the request has arrived, with its context. atLeast has the tokens that the request brings.
+func (g *Gate) Begin(ctx context.Context, user string, atLeast []string) (*Read, error) {
+	r := &Read{gate: g, user: user, folders: confinementOf(ctx)}
 	for _, text := range atLeast {
 		t, err := g.tokens.Decode(text)
 		if err != nil {
@@ -134,17 +136,24 @@ func (r *Read) At(ctx context.Context, judge func(*Snapshot)) error {
 	if err := r.AwaitFence(ctx); err != nil {
 		return err
 	}
-	return r.gate.source.AtSnapshot(ctx, r.bound, r.user, func(state *mirror.Snapshot) {
+	return r.atSnapshot(ctx, r.bound, func(state *mirror.Snapshot) {
 		snap := &Snapshot{gate: r.gate, state: state, token: state.Token, compared: &r.compared, unhinted: &r.unhinted}
 		judge(snap)
 		snap.state = nil
 	})
 }
 
+func (r *Read) atSnapshot(ctx context.Context, bound token.Token, read func(*mirror.Snapshot)) error {
+	return r.gate.source.AtSnapshot(ctx, bound, r.user, func(state *mirror.Snapshot) {
+		state.ConfineTo(r.folders)
+		read(state)
+	})
+}
+
 // UnfencedHints returns the user's hints at whatever snapshot the mirror has. They are for asking the index while the
 // fence is on its way, and allow nothing.
 func (r *Read) UnfencedHints(ctx context.Context, time int64) (hints mirror.Hints, err error) {
-	err = r.gate.source.AtSnapshot(ctx, token.Token{Time: time}, r.user, func(state *mirror.Snapshot) { hints = state.Hints() })
+	err = r.atSnapshot(ctx, token.Token{Time: time}, func(state *mirror.Snapshot) { hints = state.Hints() })
 	if refusal.ReasonOf(err) == refusal.Held { // the fenced snapshot will tell
 		err = nil
 	}

@@ -18,6 +18,8 @@ type Snapshot struct {
 
 	state *state
 	user  access.User
+	// confinement is that of the key that asks.
+	confinement confinement
 	// timedUser is the user's name if some of their memberships have an end, so that user depends on the time.
 	timedUser string
 	// chains remembers the chains of some folders: see folderChain.
@@ -119,6 +121,9 @@ func (s *Snapshot) load(doc string) (Version, access.Chain) {
 
 func (s *Snapshot) documentChain(i id) access.Chain {
 	d, in := s.state.documents.row(i)
+	if s.isOutsideConfinement(d) {
+		return access.Chain{Blocked: true}
+	}
 	return s.withRule(s.folderChain(id(d.parent), 1), documentOwner(i), &d.rule, in)
 }
 
@@ -184,6 +189,7 @@ func (s *Snapshot) folderChain(folder id, steps int) access.Chain {
 type Hints struct {
 	// Principals holds all of the user's, and last those with keys.WallsOnlyHint. Even one that no rule names is needed, since
 	// a shard that is behind may still have such a rule. It is empty for a user who is unknown or suspended.
+	// The folders of a confinement come first, with keys.FolderHint, so that every request to a shard has them.
 	// The names alias the mirror's bytes, which are never overwritten.
 	Principals [][]byte
 	Level      uint8
@@ -193,7 +199,10 @@ type Hints struct {
 func (s *Snapshot) Hints() Hints {
 	h := Hints{Level: s.user.Level}
 	if !s.user.Suspended {
-		h.Principals = make([][]byte, 0, len(s.user.Principals.Members))
+		h.Principals = make([][]byte, 0, len(s.confinement.names)+len(s.user.Principals.Members))
+		if len(s.user.Principals.Members) > 0 {
+			h.Principals = s.confinement.appendHints(h.Principals)
+		}
 		for _, p := range s.user.Principals.Members {
 			h.Principals = append(h.Principals, s.state.principals.name(id(p)))
 		}

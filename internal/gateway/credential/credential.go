@@ -61,6 +61,8 @@ type Caller struct {
 	User string
 	// Confinement is set for a key that may name only some documents and folders. Package confine enforces it.
 	Confinement *picketv1.Confinement
+	// Folders is set for a key that may search only what lies below them. Package gate enforces it.
+	Folders []string
 	// Application is the client id that staff signed in with.
 	Application string
 	// byIDToken says that staff sent an ID token, and not an access token.
@@ -215,13 +217,14 @@ func (d *Authenticator) openKey(ctx context.Context, name string, hash []byte) (
 // judgeKey gives the caller the scopes in a key's record, provided that the record is of the caller's live key.
 func (c *Caller) judgeKey(value []byte) error {
 	var key wire.KeyRecord
-	if key.UnmarshalVT(value) != nil || subtle.ConstantTimeCompare(key.Hash, c.hash) != 1 {
+	if key.UnmarshalVT(value) != nil || subtle.ConstantTimeCompare(key.Hash, hashFor(c.hash, key.SearchedFolders)) != 1 {
 		return errInvalid("unknown key")
 	}
 	if key.Revoked {
 		return errInvalid("the key is revoked")
 	}
-	c.Scopes, c.User, c.Confinement, c.value = key.Scopes, key.User, confinementOf(&key), value
+	c.Scopes, c.User, c.value = key.Scopes, key.User, value
+	c.Confinement, c.Folders = confinementOfWriter(&key), key.SearchedFolders
 	return nil
 }
 

@@ -53,14 +53,20 @@ func checkKey(req *picketv1.CreateKeyRequest) error {
 			return err
 		}
 	}
-	return cmp.Or(checkScopes(req.Scopes, req.User, req.Confinement != nil), checkConfinement(req))
+	return cmp.Or(checkScopes(req.Scopes, req.User, req.Confinement), checkConfinement(req))
 }
 
-func checkScopes(asked []string, user string, confined bool) error {
-	if confined && slices.ContainsFunc(asked, func(s string) bool { return s != Documents && s != Permissions && s != Lift }) {
-		return refusal.Invalid("a confined key can have only the scopes documents, permissions and lift")
+func checkScopes(asked []string, user string, to *picketv1.Confinement) error {
+	onlySearches, searchesFolders := slices.Equal(sortedSet(asked), []string{Search}), len(to.GetFolders()) > 0 && to.Source == ""
+	if searchesFolders && !onlySearches {
+		return refusal.Invalid("a key that is confined to folders has the scope search, and no other: " +
+			"confine a key that writes to the prefix of its ids")
 	}
-	if user != "" && !slices.Equal(sortedSet(asked), []string{Search}) {
+	if to != nil && !searchesFolders && slices.ContainsFunc(asked, func(s string) bool { return s != Documents && s != Permissions && s != Lift }) {
+		return refusal.Invalid("a key that is confined to prefixes can have only the scopes documents, permissions and lift: " +
+			"confine a key that searches to folders")
+	}
+	if user != "" && !onlySearches {
 		return refusal.Invalid("a user's key has the scope search, and no other")
 	}
 	if len(asked) == 0 || slices.ContainsFunc(asked, func(s string) bool { return !slices.Contains(scopes, s) }) {
@@ -91,9 +97,10 @@ func (s *Service) createKey(
 	old, stored, err := s.key(ctx, req.Name)
 	secret := s.deriveSecret(req, old.GetHash())
 	key := &wire.KeyRecord{
-		Hash: cluster.HashKey(secret), Scopes: sortedSet(req.Scopes), User: req.User, Created: time.Now().UnixMicro(),
+		Scopes: sortedSet(req.Scopes), User: req.User, SearchedFolders: searchedFoldersOf(req), Created: time.Now().UnixMicro(),
 	}
-	if to := req.Confinement; to != nil {
+	key.Hash = hashFor(cluster.HashKey(secret), key.SearchedFolders)
+	if to := req.Confinement; len(to.GetPrefixes()) > 0 {
 		key.Prefixes, key.Source = to.Prefixes, cmp.Or(to.Source, req.Name)
 	}
 	isRepeat := hmac.Equal(old.GetHash(), key.Hash) && slices.Equal(old.Scopes, key.Scopes) && old.User == key.User &&
@@ -134,7 +141,7 @@ func (s *Service) deriveSecret(req *picketv1.CreateKeyRequest, wanted []byte) st
 		mac := hmac.New(sha256.New, from)
 		mac.Write([]byte(keyPrefix + req.Name + "/" + cmp.Or(req.RequestId, rand.Text())))
 		secret := secretPrefix + req.Name + "." + hex.EncodeToString(mac.Sum(nil)[:24])
-		if hmac.Equal(cluster.HashKey(secret), wanted) {
+		if hmac.Equal(hashFor(cluster.HashKey(secret), searchedFoldersOf(req)), wanted) {
 			return secret
 		}
 		derived = append(derived, secret)
@@ -161,7 +168,7 @@ func (s *Service) SetKeyScopes(
 	ctx context.Context, req *picketv1.SetKeyScopesRequest,
 ) (*picketv1.SetKeyScopesResponse, error) {
 	key, stored, err := s.key(ctx, req.Name)
-	switch err = cmp.Or(checkScopes(req.Scopes, key.GetUser(), confinementOf(key) != nil), err); {
+	switch err = cmp.Or(checkScopes(req.Scopes, key.GetUser(), confinementOf(key)), err); {
 	case err != nil:
 		return nil, err
 	case key == nil:
@@ -235,5 +242,5 @@ func (s *Service) ListKeys(ctx context.Context, _ *picketv1.ListKeysRequest) (*p
 // WhoAmI describes the caller.
 func (*Service) WhoAmI(ctx context.Context, _ *picketv1.WhoAmIRequest) (*picketv1.WhoAmIResponse, error) {
 	c := Of(ctx)
-	return &picketv1.WhoAmIResponse{Caller: c.Name, Scopes: c.Scopes, User: c.User, Confinement: c.Confinement}, nil
+	return &picketv1.WhoAmIResponse{Caller: c.Name, Scopes: c.Scopes, User: c.User, Confinement: describeConfinement(c.Confinement, c.Folders)}, nil
 }

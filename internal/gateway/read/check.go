@@ -16,7 +16,7 @@ func (svc *Service) Check(ctx context.Context, req *picketv1.CheckRequest) (*pic
 	if err := validate.Check(req); err != nil {
 		return nil, err
 	}
-	read, err := svc.Gate.Begin(req.User, req.AtLeast)
+	read, err := svc.Gate.Begin(ctx, req.User, req.AtLeast)
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ func (svc *Service) GetDocument(
 	if err := validate.GetDocument(req); err != nil {
 		return nil, err
 	}
-	read, err := svc.Gate.Begin(req.User, req.AtLeast)
+	read, err := svc.Gate.Begin(ctx, req.User, req.AtLeast)
 	if err != nil {
 		return nil, err
 	}

@@ -21,19 +21,27 @@ func (svc *Service) Search(ctx context.Context, req *picketv1.SearchRequest) (*p
 
 func (svc *Service) newSearches() *search.Service {
 	return search.New(search.Config{
-		Host: searchHost{svc}, Gate: svc.Gate, Index: svc.Index, Tokens: svc.Tokens,
+		Host: searchHost{svc, keys.MinSimilarityKey(svc.Space.String())}, Gate: svc.Gate, Index: svc.Index, Tokens: svc.Tokens,
 		Space: svc.Space, Embed: svc.queryEmbedder(), Clock: svc.Clock, Metrics: svc.Metrics,
 	})
 }
 
 // searchHost implements search.Host.
-type searchHost struct{ *Service }
+type searchHost struct {
+	*Service
+	minSimilarityKey []byte
+}
 
 func (h searchHost) Layout(ctx context.Context) (*fanout.Layout, error) { return h.CurrentLayout(ctx) }
 
 func (h searchHost) Synonyms() []byte {
 	record, _ := h.Mirrored(token.Permissions, keys.SynonymsKey, token.Point{})
 	return record
+}
+
+func (h searchHost) MinSimilarity() float32 {
+	record, _ := h.Mirrored(token.Permissions, h.minSimilarityKey, token.Point{})
+	return keys.ParseMinSimilarity(record)
 }
 
 // Admit blames no overload for a queue whose searches are waiting for a store, since clients would try no other gateway.

@@ -5,27 +5,58 @@ import (
 
 	"larkmoor.example/picket/internal/index/access"
 	"larkmoor.example/picket/internal/index/sets"
+	"larkmoor.example/picket/internal/schema/keys"
 )
 
 // within is the part of the corpus that a search has named: some folders with all below them, and some documents.
+// If its key is confined, it has only what lies in the key's folders.
 type within struct {
-	set bool // false if the search named nothing, and so wants all
+	set bool // false if the search wants all
 	// folders has positions in the view's tree.
 	folders access.Subtrees
 	keys    sets.HashSet
 	// documents has the content ids of the named documents in the part being searched.
 	documents sets.HashSet
+	// confinement has the positions of the key's folders, if isNarrowed: the search is confined, and names something too.
+	confinement access.Subtrees
+	isNarrowed  bool
 }
 
 // markWithin marks the folders that the search names, and those below them.
 func (q *searcher) markWithin() {
-	selection, w, t := q.req.Selection, &q.within, q.view.tree
-	if w.set = len(selection.GetFolders())+len(selection.GetDocuments()) > 0; !w.set {
-		return
+	selection, w, confinedTo := q.req.Selection, &q.within, confinementAmong(q.req.Principals)
+	isNamed := len(selection.GetFolders())+len(selection.GetDocuments()) > 0
+	w.set, w.isNarrowed = isNamed || confinedTo != nil, isNamed && confinedTo != nil
+	switch {
+	case w.isNarrowed:
+		q.markFolders(&w.folders, selection.Folders)
+		q.markFolders(&w.confinement, confinedTo)
+		outside := sets.AppendDifference(nil, w.folders.Spans, w.confinement.Spans)
+		w.folders.Spans = sets.AppendDifference(nil, w.folders.Spans, outside)
+		w.folders.Normalize(q.view.tree.Size())
+	case isNamed:
+		q.markFolders(&w.folders, selection.Folders)
+	case w.set:
+		q.markFolders(&w.folders, confinedTo)
 	}
-	w.keys.Reset(q.shard.folderNames.AppendKeys(w.keys.Members[:0], selection.Folders))
-	w.folders.Reset(t)
-	w.folders.AddWithPrivate(t, slices.Collect(t.WithKeys(&w.keys)))
+}
+
+func (q *searcher) markFolders(in *access.Subtrees, names [][]byte) {
+	w, t := &q.within, q.view.tree
+	w.keys.Reset(q.shard.folderNames.AppendKeys(w.keys.Members[:0], names))
+	in.Reset(t)
+	in.AddWithPrivate(t, slices.Collect(t.WithKeys(&w.keys)))
+}
+
+// confinementAmong returns the folders that a search's key is confined to, or nil.
+func confinementAmong(principals [][]byte) (folders [][]byte) {
+	for _, name := range principals {
+		if len(name) == 0 || name[0] != keys.FolderHint {
+			break
+		}
+		folders = append(folders, name[1:])
+	}
+	return folders
 }
 
 // rowsWithin returns runs, in q.other, that hold every row of the part that the search has named.
@@ -37,9 +68,11 @@ func (q *searcher) rowsWithin() []sets.Run {
 			runs = append(runs, g.Rows)
 		}
 	}
-	for _, name := range q.req.Selection.Documents {
+	for _, name := range q.req.Selection.GetDocuments() {
 		for slot := range p.SlotsNamed(string(name)) {
-			runs, ids = append(runs, p.RowsOf(slot)), append(ids, p.ID(slot))
+			if !w.isNarrowed || q.liesIn(slot, &w.confinement) {
+				runs, ids = append(runs, p.RowsOf(slot)), append(ids, p.ID(slot))
+			}
 		}
 	}
 	w.documents.Reset(ids)
@@ -50,9 +83,10 @@ func (q *searcher) rowsWithin() []sets.Run {
 
 func (q *searcher) isWithin(slot uint32) bool {
 	w := &q.within
-	if !w.set || w.documents.Has(q.part.ID(slot)) {
-		return true
-	}
+	return !w.set || w.documents.Has(q.part.ID(slot)) || q.liesIn(slot, &w.folders)
+}
+
+func (q *searcher) liesIn(slot uint32, folders *access.Subtrees) bool {
 	st := q.part.segment.slots[slot].state()
-	return !st.is(wallsOnlyParent) && w.folders.Has(q.view.tree.Position(st.folder()))
+	return !st.is(wallsOnlyParent) && int(st.folder()) < q.view.tree.Size() && folders.Has(q.view.tree.Position(st.folder()))
 }

@@ -19,3 +19,7 @@ func IsNamedAsOwn(to *picketv1.Confinement, object string) bool {
 	return slices.ContainsFunc(to.GetPrefixes(), func(prefix string) bool { return strings.HasPrefix(id, prefix) }) ||
 		slices.ContainsFunc(to.GetFolders(), func(folder string) bool { return strings.HasPrefix(id, folder+"/") })
 }
+
+// FolderHint begins the id of a folder, among a search's principals, that its key is confined to. Such names come first.
+// A shard that takes one for an unknown principal only proposes more, which the gate drops.
+const FolderHint = '/'

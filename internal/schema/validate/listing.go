@@ -27,7 +27,7 @@ func ListsDocuments(req *picketv1.SearchRequest) bool {
 
 // TakesNoVector reports whether a search asks for something that only words and filters can give.
 func TakesNoVector(req *picketv1.SearchRequest) bool {
-	return ListsDocuments(req) || req.GetPreferRecent() != nil
+	return req.GetSort() != "" || req.GetPreferRecent() != nil || ListsDocuments(req) && req.GetText() == ""
 }
 
 func checkRecency(req *picketv1.SearchRequest) error {
@@ -38,12 +38,16 @@ func checkRecency(req *picketv1.SearchRequest) error {
 }
 
 func checkListing(req *picketv1.SearchRequest) error {
-	if !TakesNoVector(req) {
+	byVector := req.GetMode() == picketv1.SearchMode_SEARCH_MODE_VECTOR
+	wantsMeaning := byVector || req.GetMode() == picketv1.SearchMode_SEARCH_MODE_HYBRID || len(req.GetVector()) > 0 || req.GetMinSimilarity() != 0
+	switch {
+	case !ListsDocuments(req) && !TakesNoVector(req):
 		return nil
-	}
-	if len(req.Vector) > 0 || req.MinSimilarity != 0 ||
-		req.Mode == picketv1.SearchMode_SEARCH_MODE_VECTOR || req.Mode == picketv1.SearchMode_SEARCH_MODE_HYBRID {
-		return errors.New("sort, count, facets, prefer_recent and a search without text are only for words and filters, " +
+	case (req.Count || len(req.Facets) > 0) && (byVector || req.Text == "" && len(req.Vector) > 0):
+		return errors.New("count and facets are only for words and filters, since every chunk is somewhat near a vector: " +
+			"send text, in a keyword or hybrid search")
+	case TakesNoVector(req) && wantsMeaning:
+		return errors.New("sort, prefer_recent and a search without text are only for words and filters, " +
 			"since every chunk is somewhat near a vector: leave out vector, mode and min_similarity")
 	}
 	if err := cmp.Or(checkCount("facets", len(req.Facets), MaxFacets), checkText("sort", req.Sort, maxKeyText), checkRecency(req)); err != nil {

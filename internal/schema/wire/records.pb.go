@@ -1952,11 +1952,13 @@ type KeyRecord struct {
 	// If set, the key searches only as this user.
 	User string `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
 	// As in picket.v1.Confinement. A confined key always has a source.
-	Prefixes      []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	Folders       []string `protobuf:"bytes,7,rep,name=folders,proto3" json:"folders,omitempty"`
-	Source        string   `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Prefixes []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Folders  []string `protobuf:"bytes,7,rep,name=folders,proto3" json:"folders,omitempty"`
+	Source   string   `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"`
+	// From protocol 8: the key searches only below these. hash then covers them too, so no earlier release takes the key.
+	SearchedFolders []string `protobuf:"bytes,9,rep,name=searched_folders,json=searchedFolders,proto3" json:"searched_folders,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *KeyRecord) Reset() {
@@ -2043,6 +2045,13 @@ func (x *KeyRecord) GetSource() string {
 		return x.Source
 	}
 	return ""
+}
+
+func (x *KeyRecord) GetSearchedFolders() []string {
+	if x != nil {
+		return x.SearchedFolders
+	}
+	return nil
 }
 
 // A copy of one version, which is stored as a document that nobody can name or see.
@@ -4469,7 +4478,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x0fother_documents\x18F \x03(\tR\x0eotherDocuments\x12\x14\n" +
 	"\x05trace\x18G \x01(\fR\x05trace\x12\x18\n" +
 	"\arefusal\x18Z \x01(\tR\arefusal\x12\x1a\n" +
-	"\bverdicts\x18P \x03(\rR\bverdicts\"\xcd\x01\n" +
+	"\bverdicts\x18P \x03(\rR\bverdicts\"\xf8\x01\n" +
 	"\tKeyRecord\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06scopes\x18\x02 \x03(\tR\x06scopes\x12\x18\n" +
@@ -4478,7 +4487,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x04user\x18\x05 \x01(\tR\x04user\x12\x1a\n" +
 	"\bprefixes\x18\x06 \x03(\tR\bprefixes\x12\x18\n" +
 	"\afolders\x18\a \x03(\tR\afolders\x12\x16\n" +
-	"\x06source\x18\b \x01(\tR\x06source\"7\n" +
+	"\x06source\x18\b \x01(\tR\x06source\x12)\n" +
+	"\x10searched_folders\x18\t \x03(\tR\x0fsearchedFolders\"7\n" +
 	"\vKeptVersion\x12\x12\n" +
 	"\x04copy\x18\x01 \x01(\tR\x04copy\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\"<\n" +

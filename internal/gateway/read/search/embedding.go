@@ -12,6 +12,18 @@ import (
 // embeds reports whether the cluster can give text a vector.
 func (s *Service) embeds() bool { return s.Space.IsHashed() || s.Embed != nil }
 
+// embedForHybrid gives a hybrid query its vector. A request that has left the mode to the cluster, and that takes partial
+// answers, goes on by words alone if the endpoint gives none.
+func (s *Service) embedForHybrid(ctx context.Context, req *picketv1.SearchRequest, q *query, text string) (err error) {
+	q.vector, err = s.queryVector(ctx, req, text)
+	mayGoOn := req.Mode == picketv1.SearchMode_SEARCH_MODE_UNSPECIFIED && !req.RequireComplete && ctx.Err() == nil
+	if mayGoOn && refusal.ReasonOf(err) == refusal.EmbeddingFailed {
+		q.mode, q.unembedded = picketv1.SearchMode_SEARCH_MODE_KEYWORD, err
+		return nil
+	}
+	return err
+}
+
 // queryVector returns the unit vector of a valid request: its own, or else the embedding of a text. It returns nil
 // if the request has none and the cluster has no embedder. Call it before the search takes its place and its fence,
 // since an endpoint may be slow.
@@ -26,7 +38,7 @@ func (s *Service) queryVector(ctx context.Context, req *picketv1.SearchRequest, 
 		return nil, nil
 	default:
 		// No text is sent out for a request that will be refused for its tokens.
-		if _, err := s.Gate.Begin(req.User, req.AtLeast); err != nil {
+		if _, err := s.Gate.Begin(ctx, req.User, req.AtLeast); err != nil {
 			return nil, err
 		}
 		if vector, err = s.Embed(ctx, text); err != nil {

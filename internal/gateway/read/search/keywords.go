@@ -2,7 +2,6 @@ package search
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 
 	"google.golang.org/protobuf/proto"
@@ -75,7 +74,6 @@ func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q 
 	case q.mode == picketv1.SearchMode_SEARCH_MODE_VECTOR:
 		return s.parseMeaning(ctx, req, q)
 	}
-	minSimilarity := cmp.Or(req.MinSimilarity, keyword.MinSimilarity(s.Space.Dimensions))
 	text, err := readText(req.Text, req.Plain)
 	if err != nil {
 		return err
@@ -83,12 +81,12 @@ func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q 
 	if q.thesaurus, err = s.thesauri.of(s.Host.Synonyms()); err != nil {
 		return err
 	}
-	if err := q.parseWords(text, minSimilarity); err != nil {
+	if err := q.parseWords(text, s.minSimilarityOf(q.askedSimilarity)); err != nil {
 		return err
 	}
 	// The built-in embedding is made from the same words, so it would add nothing but its noise.
 	if q.mode == picketv1.SearchMode_SEARCH_MODE_HYBRID && (len(req.Vector) > 0 || !s.Space.IsHashed() && text.words != "") {
-		q.vector, err = s.queryVector(ctx, req, text.words)
+		err = s.embedForHybrid(ctx, req, q, text.words)
 	}
 	q.keywords.withVector = len(q.vector) > 0
 	return err

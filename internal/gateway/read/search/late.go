@@ -57,13 +57,11 @@ func (s *search) leaveToShards(v *verdict) { s.leftToShards = v.versions() }
 func (s *search) countPatched(ctx context.Context, c *count) (ok bool) {
 	matches, ok := s.readLate(ctx, s.tally.Search, &c.patched, s.mayHaveRisen)
 	c.lost = c.lost || c.patched.undecided
-	first, counted := len(c.toOpen.winners), contentSet{}
+	first := len(c.toOpen.winners)
 	for _, m := range matches {
-		if counted.add(m.ID) {
-			c.toOpen.add(m.Candidate, m.passage)
-		}
+		c.toOpen.add(m.Candidate, m.passage)
 	}
-	if len(counted) > 0 {
+	if len(matches) > 0 {
 		s.countByLabels(c, first, len(c.toOpen.winners))
 	}
 	return ok

@@ -27,7 +27,7 @@ type listing struct {
 
 // parseListing sets what a request wants counted, and its order.
 func (q *query) parseListing(req *picketv1.SearchRequest) error {
-	if !validate.TakesNoVector(req) {
+	if !validate.ListsDocuments(req) {
 		return nil
 	}
 	if req.Count || len(req.Facets) > 0 {

@@ -1,12 +1,14 @@
 package search
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"unicode"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/text/keyword"
 )
 
@@ -35,6 +37,47 @@ func (s *Service) parseMeaning(ctx context.Context, req *picketv1.SearchRequest,
 	q.unobeyed = strings.Join(append(sentences, text.describeUnread()...), " ")
 	q.vector, err = s.queryVector(ctx, req, text.words)
 	return err
+}
+
+// isOnlyNear reports whether an open passage of a hybrid search lacks the words, so that it is not counted.
+func (s *search) isOnlyNear(passage *gate.Passage) bool {
+	if s.vector == nil {
+		return false
+	}
+	r := keyword.NewReader()
+	defer r.Close()
+	readPassage(r, passage)
+	_, matches := s.keywords.scorer.Score(r)
+	return !matches
+}
+
+// minSimilarityOf returns the request's, or else the cluster's, or else the default for its vectors.
+func (s *Service) minSimilarityOf(asked float32) float32 {
+	return cmp.Or(asked, s.Host.MinSimilarity(), keyword.MinSimilarity(s.Space.Dimensions))
+}
+
+// hasStaleSimilarity reports whether the cluster's setting has changed since the query was parsed, which was before its fence.
+func (s *search) hasStaleSimilarity() bool {
+	return s.keywords != nil && s.vector != nil && s.keywords.request.MinSimilarity != s.minSimilarityOf(s.askedSimilarity)
+}
+
+// describeMeaning adds to an answer what its words alone have decided. It comes last, since an answer by words for want of
+// a vector is whole in every other way, and so has its typos corrected.
+func (s *search) describeMeaning(resp *picketv1.SearchResponse) {
+	var told string
+	switch {
+	case s.unembedded != nil:
+		if !resp.Partial {
+			s.metrics.partial.Inc()
+		}
+		cause := strings.TrimSuffix(refusal.Message(s.unembedded), "; nothing was done")
+		resp.Partial, told = true, "Searched by words alone, since "+cause+"."
+	case s.tally != nil && s.vector != nil && resp.Total != nil:
+		told = "The total and any facets count only the documents that match by words."
+	default:
+		return
+	}
+	resp.Interpreted = strings.TrimSpace(resp.Interpreted + " " + told)
 }
 
 func hasPhrases(text string) bool {

@@ -27,7 +27,11 @@ type query struct {
 	thesaurus thesaurus
 	// unobeyed names the operators and phrases in the text of a search by a vector alone.
 	unobeyed string
-	limit    int
+	// unembedded is why a search that would be hybrid is by words alone, or nil.
+	unembedded error
+	// askedSimilarity is the request's min_similarity, or 0.
+	askedSimilarity float32
+	limit           int
 	selection
 	// order is nil unless documents are sorted or browsed, and tally unless they are counted.
 	order *metadata.Order
@@ -45,7 +49,7 @@ func (s *Service) parse(ctx context.Context, req *picketv1.SearchRequest) (q que
 	}
 	q = query{
 		user: req.User, limit: cmp.Or(int(req.Limit), defaultLimit),
-		context: req.Context, requireComplete: req.RequireComplete,
+		context: req.Context, requireComplete: req.RequireComplete, askedSimilarity: req.MinSimilarity,
 	}
 	if q.selection, err = parseSelection(s.Tokens, req); err != nil {
 		return q, err

@@ -70,7 +70,7 @@ func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 		}
 		s.metrics.partial.Inc()
 	}
-	if s.shown = v; len(v.winners) == s.limit || resp.Partial {
+	if s.shown = v; len(v.winners) == s.limit || resp.Partial || s.unembedded != nil {
 		resp.NextPageToken = s.page.nextToken(s.Tokens, v, s.corrected.corrections)
 	}
 	for i, c := range v.winners {

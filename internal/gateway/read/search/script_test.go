@@ -221,6 +221,7 @@ func (s *script) Layout(context.Context) (*fanout.Layout, error) { return s.layo
 func (*script) Admit(context.Context, string, int) (fanout.Caller, error) {
 	return fanout.Caller{}, nil
 }
+func (*script) MinSimilarity() float32                           { return 0 }
 func (*script) Synonyms() []byte                                 { return nil }
 func (*script) Charge(context.Context, int) error                { return nil }
 func (s *script) AwaitMirror(_ context.Context, pair token.Pair) { s.mirrorAt(pair) }

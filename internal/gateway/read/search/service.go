@@ -24,6 +24,8 @@ type Host interface {
 	Layout(ctx context.Context) (*fanout.Layout, error)
 	// Synonyms returns the mirror's record of them, or nil. It is no older than any snapshot so far.
 	Synonyms() []byte
+	// MinSimilarity returns the cluster's setting, or 0. It is no older than any snapshot so far.
+	MinSimilarity() float32
 	// Admit returns once a user's search that reads so many chunks may work, and describes it to the index.
 	Admit(ctx context.Context, user string, chunks int) (fanout.Caller, error)
 	// Charge counts bytes of content on their way out, and may refuse to hold them.
@@ -57,6 +59,10 @@ func New(config Config) *Service {
 
 // Search answers a request whose caller may ask for its user.
 func (s *Service) Search(ctx context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {
-	watch := s.stopwatchOf(ctx)
-	return (&search{Service: s, watch: watch}).run(fanout.CountRounds(ctx, &watch.index), req)
+	one := &search{Service: s, watch: s.stopwatchOf(ctx)}
+	resp, err := one.run(fanout.CountRounds(ctx, &one.watch.index), req)
+	if err == nil {
+		one.describeMeaning(resp)
+	}
+	return resp, err
 }

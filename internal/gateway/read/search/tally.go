@@ -134,11 +134,15 @@ func (s *search) recheckTally(v *verdict) {
 	c.addToOpen(append(doubted, witnesses...))
 }
 
+// addUnseen adds every winner of such a document, since in a hybrid search only one of them may have the words.
 func (c *count) addUnseen(v *verdict, seen contentSet) {
 	for i, winner := range v.winners {
-		if seen.add(winner.ID) {
+		if !seen.has(winner.ID) {
 			c.toOpen.add(winner, v.passages[i])
 		}
+	}
+	for _, winner := range v.winners {
+		seen.add(winner.ID)
 	}
 }
 
@@ -249,6 +253,7 @@ func (s *search) listForTally(ctx context.Context, v *verdict) {
 	if sel := req.Selection; sel != nil {
 		req.Selection = &wire.Selection{Where: sel.Where, Exempt: sel.Exempt, Withheld: sel.Withheld, Folders: sel.Folders, Documents: sel.Documents}
 	}
+	req.Vector = nil // only matches by words are counted
 	req.Limit, req.Listing, t.words = validate.MaxCounted+1, &wire.ListingRequest{Facets: t.keys}, s.queryWords()
 	s.list(ctx, &t.listing, v.hints, req)
 }
@@ -290,10 +295,14 @@ func (s *search) countByLabels(c *count, from, to int) {
 	for i := range c.values {
 		numbers[c.values[i].FacetValue] = i
 	}
+	counted := contentSet{}
 	for i := from; i < to; i++ {
 		passage := &c.toOpen.passages[i]
 		if passes, undecided := passage.Passes(s.where); !passes {
 			c.lost = c.lost || undecided || !passage.IsOpen()
+			continue
+		}
+		if s.isOnlyNear(passage) || !counted.add(c.toOpen.winners[i].ID) {
 			continue
 		}
 		c.total++
