@@ -20,18 +20,31 @@ func rootCommand() *cobra.Command {
 
 		PersistentPreRunE: checkDirectoryFlags,
 	}
-	root.AddCommand(
-		initCommand(), upCommand(), nodeCommand(), statusCommand(), bundleCommand(), moveCommand(), shardCommand(),
-		copyCommand(), gatewayCommand(), spareCommand(), zonesCommand(), settingsCommand(), resetClockCommand(), upgradeCommand(),
-		backupCommand(), archiveCommand(), restoreCommand(), catchUpCommand(), releaseCommand(), acceptLossCommand(),
-		importCommand(), syncCommand(), exportCommand(), liftCommand(), reviewCommand(), searchCommand(), synonymsCommand(), retractCommand(),
-		patchCommand(), watchCommand(), expireCommand(), holdCommand(), purgeCommand(),
-		grantCommand(), revokeCommand(), suspendCommand(), resumeCommand(), keyCommand(), signInCommand(),
-		rotateCommand(), consoleCommand(), mcpCommand(),
-		auditCommand(), explainCommand(), whoCanCommand(), canSeeCommand(),
-		demoCommand(), benchCommand(), chaosCommand(), versionCommand(),
-	)
+	addGroup(root, "Try it", demoCommand(), upCommand(), consoleCommand())
+	addGroup(root, "Search", searchCommand(), synonymsCommand(), mcpCommand())
+	addGroup(root, "Load documents and permissions",
+		importCommand(), syncCommand(), reviewCommand(), liftCommand(), exportCommand(), watchCommand())
+	addGroup(root, "Change a document", retractCommand(), patchCommand(), expireCommand(), holdCommand(), purgeCommand())
+	addGroup(root, "Change who sees what", grantCommand(), revokeCommand(), suspendCommand(), resumeCommand())
+	addGroup(root, "Find out who sees what, and who saw it", explainCommand(), whoCanCommand(), canSeeCommand(), auditCommand())
+	addGroup(root, "Manage credentials", keyCommand(), signInCommand(), rotateCommand())
+	addGroup(root, "Run a cluster", initCommand(), bundleCommand(), nodeCommand(), statusCommand(), settingsCommand(), upgradeCommand())
+	addGroup(root, "Add and replace machines",
+		shardCommand(), copyCommand(), gatewayCommand(), spareCommand(), zonesCommand(), moveCommand())
+	addGroup(root, "Back up and recover",
+		backupCommand(), archiveCommand(), restoreCommand(), catchUpCommand(), releaseCommand(), acceptLossCommand(), resetClockCommand())
+	addGroup(root, "Test a build", benchCommand(), chaosCommand())
+	root.AddCommand(versionCommand())
 	return root
+}
+
+// addGroup adds commands that the help lists together, under the job that they serve.
+func addGroup(root *cobra.Command, job string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: job, Title: job + ":"})
+	for _, command := range commands {
+		command.GroupID = job
+	}
+	root.AddCommand(commands...)
 }
 
 // An exitError ends the program with another code than 1.
