@@ -27,7 +27,9 @@ const (
 type ShardReach struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shards none of whose replicas answer it.
-	Unreached     []uint32 `protobuf:"varint,1,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	Unreached []uint32 `protobuf:"varint,1,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	// Earlier releases leave it out.
+	Pace          *GatewayPace `protobuf:"bytes,2,opt,name=pace,proto3" json:"pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -69,17 +71,115 @@ func (x *ShardReach) GetUnreached() []uint32 {
 	return nil
 }
 
+func (x *ShardReach) GetPace() *GatewayPace {
+	if x != nil {
+		return x.Pace
+	}
+	return nil
+}
+
+// What has lately delayed a gateway's searches, whatever they ask, and how much more it could take.
+type GatewayPace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A response's wait for the audit trail.
+	TrailMicros int64 `protobuf:"varint,1,opt,name=trail_micros,json=trailMicros,proto3" json:"trail_micros,omitempty"`
+	// The round trip to most index nodes.
+	TripMicros int64 `protobuf:"varint,2,opt,name=trip_micros,json=tripMicros,proto3" json:"trip_micros,omitempty"`
+	// How late its timers are.
+	LateMicros int64 `protobuf:"varint,3,opt,name=late_micros,json=lateMicros,proto3" json:"late_micros,omitempty"`
+	// The part of the time that its host wanted, and that the hypervisor gave to others.
+	Stolen        float64 `protobuf:"fixed64,4,opt,name=stolen,proto3" json:"stolen,omitempty"`
+	Cores         float64 `protobuf:"fixed64,5,opt,name=cores,proto3" json:"cores,omitempty"`
+	BusyCores     float64 `protobuf:"fixed64,6,opt,name=busy_cores,json=busyCores,proto3" json:"busy_cores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayPace) Reset() {
+	*x = GatewayPace{}
+	mi := &file_picket_wire_comparisons_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayPace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayPace) ProtoMessage() {}
+
+func (x *GatewayPace) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_comparisons_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayPace.ProtoReflect.Descriptor instead.
+func (*GatewayPace) Descriptor() ([]byte, []int) {
+	return file_picket_wire_comparisons_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GatewayPace) GetTrailMicros() int64 {
+	if x != nil {
+		return x.TrailMicros
+	}
+	return 0
+}
+
+func (x *GatewayPace) GetTripMicros() int64 {
+	if x != nil {
+		return x.TripMicros
+	}
+	return 0
+}
+
+func (x *GatewayPace) GetLateMicros() int64 {
+	if x != nil {
+		return x.LateMicros
+	}
+	return 0
+}
+
+func (x *GatewayPace) GetStolen() float64 {
+	if x != nil {
+		return x.Stolen
+	}
+	return 0
+}
+
+func (x *GatewayPace) GetCores() float64 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *GatewayPace) GetBusyCores() float64 {
+	if x != nil {
+		return x.BusyCores
+	}
+	return 0
+}
+
 // How long a store replica has just taken to write and sync one block.
 type SyncTime struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Micros        int64                  `protobuf:"varint,1,opt,name=micros,proto3" json:"micros,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Micros int64                  `protobuf:"varint,1,opt,name=micros,proto3" json:"micros,omitempty"`
+	// How late its timers have lately been.
+	LateMicros    int64 `protobuf:"varint,2,opt,name=late_micros,json=lateMicros,proto3" json:"late_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncTime) Reset() {
 	*x = SyncTime{}
-	mi := &file_picket_wire_comparisons_proto_msgTypes[1]
+	mi := &file_picket_wire_comparisons_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -91,7 +191,7 @@ func (x *SyncTime) String() string {
 func (*SyncTime) ProtoMessage() {}
 
 func (x *SyncTime) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_comparisons_proto_msgTypes[1]
+	mi := &file_picket_wire_comparisons_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -104,7 +204,7 @@ func (x *SyncTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncTime.ProtoReflect.Descriptor instead.
 func (*SyncTime) Descriptor() ([]byte, []int) {
-	return file_picket_wire_comparisons_proto_rawDescGZIP(), []int{1}
+	return file_picket_wire_comparisons_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SyncTime) GetMicros() int64 {
@@ -114,16 +214,36 @@ func (x *SyncTime) GetMicros() int64 {
 	return 0
 }
 
+func (x *SyncTime) GetLateMicros() int64 {
+	if x != nil {
+		return x.LateMicros
+	}
+	return 0
+}
+
 var File_picket_wire_comparisons_proto protoreflect.FileDescriptor
 
 const file_picket_wire_comparisons_proto_rawDesc = "" +
 	"\n" +
-	"\x1dpicket/wire/comparisons.proto\x12\vpicket.wire\"*\n" +
+	"\x1dpicket/wire/comparisons.proto\x12\vpicket.wire\"X\n" +
 	"\n" +
 	"ShardReach\x12\x1c\n" +
-	"\tunreached\x18\x01 \x03(\rR\tunreached\"\"\n" +
+	"\tunreached\x18\x01 \x03(\rR\tunreached\x12,\n" +
+	"\x04pace\x18\x02 \x01(\v2\x18.picket.wire.GatewayPaceR\x04pace\"\xbf\x01\n" +
+	"\vGatewayPace\x12!\n" +
+	"\ftrail_micros\x18\x01 \x01(\x03R\vtrailMicros\x12\x1f\n" +
+	"\vtrip_micros\x18\x02 \x01(\x03R\n" +
+	"tripMicros\x12\x1f\n" +
+	"\vlate_micros\x18\x03 \x01(\x03R\n" +
+	"lateMicros\x12\x16\n" +
+	"\x06stolen\x18\x04 \x01(\x01R\x06stolen\x12\x14\n" +
+	"\x05cores\x18\x05 \x01(\x01R\x05cores\x12\x1d\n" +
+	"\n" +
+	"busy_cores\x18\x06 \x01(\x01R\tbusyCores\"C\n" +
 	"\bSyncTime\x12\x16\n" +
-	"\x06micros\x18\x01 \x01(\x03R\x06microsB.Z,larkmoor.example/picket/internal/schema/wireb\x06proto3"
+	"\x06micros\x18\x01 \x01(\x03R\x06micros\x12\x1f\n" +
+	"\vlate_micros\x18\x02 \x01(\x03R\n" +
+	"lateMicrosB.Z,larkmoor.example/picket/internal/schema/wireb\x06proto3"
 
 var (
 	file_picket_wire_comparisons_proto_rawDescOnce sync.Once
@@ -137,17 +257,19 @@ func file_picket_wire_comparisons_proto_rawDescGZIP() []byte {
 	return file_picket_wire_comparisons_proto_rawDescData
 }
 
-var file_picket_wire_comparisons_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_picket_wire_comparisons_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_picket_wire_comparisons_proto_goTypes = []any{
-	(*ShardReach)(nil), // 0: picket.wire.ShardReach
-	(*SyncTime)(nil),   // 1: picket.wire.SyncTime
+	(*ShardReach)(nil),  // 0: picket.wire.ShardReach
+	(*GatewayPace)(nil), // 1: picket.wire.GatewayPace
+	(*SyncTime)(nil),    // 2: picket.wire.SyncTime
 }
 var file_picket_wire_comparisons_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: picket.wire.ShardReach.pace:type_name -> picket.wire.GatewayPace
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_comparisons_proto_init() }
@@ -161,7 +283,7 @@ func file_picket_wire_comparisons_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_comparisons_proto_rawDesc), len(file_picket_wire_comparisons_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
