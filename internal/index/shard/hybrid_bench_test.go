@@ -22,9 +22,10 @@ func BenchmarkHybrid(b *testing.B) {
 	var asked [5][]*wire.ShardSearchRequest
 	groups := map[string][]int{}
 	for i := range *typedQueries {
-		t := c.typedSearch(s, c.TypedQuery(1, uint64(i)), uint64(i))
+		t := c.typedSearch(s, c.TypedQuery(*typedRun, uint64(i)), uint64(i))
 		words, vector := proto.CloneOf(t.req), proto.CloneOf(t.req)
 		words.Vector, vector.Keywords = nil, nil
+		t.useBoth()
 		for way, req := range []*wire.ShardSearchRequest{words, vector, t.req, s.withFloor(words), s.withFloor(t.req)} {
 			asked[way] = append(asked[way], req)
 		}

@@ -71,6 +71,11 @@ func (r *Report) String() string {
 		fmt.Fprintf(&out, "compared %d answers with exact search, of which %d were identical; %d had to start with a claim's document\n",
 			v.Compared, v.Identical, v.ClaimNumbers)
 	}
+	for _, kind := range slices.Sorted(maps.Keys(r.Verdict.Nearest)) {
+		n := r.Verdict.Nearest[kind]
+		fmt.Fprintf(&out, "%s: the nearest chunk with all the words was on %d of %d first pages, and the nearest with any on %d of %d\n",
+			kind, n.All.Pages, n.All.Of, n.Any.Pages, n.Any.Of)
+	}
 	if r.Options.SearchBox {
 		fmt.Fprintf(&out, "compared the counts or the order of %d answers with exact search, and %d corrected ones\n",
 			r.Verdict.Listings, r.Verdict.Corrected)

@@ -18,7 +18,7 @@ import (
 //
 // A follower is a place among the terms, counted from 1, or else 0. From protocol 6, its top bit marks a stand-in,
 // and the next one a synonym, which has the term that it stands for in a follower's place. From protocol 7, the third
-// says that forms count even if the query is long.
+// says that forms count even if the query is long. From protocol 8, the fourth is Query.BesideVector.
 const encodedHead, encodedTerm, encodedPhraseHead = 3, 18, 9
 
 const (
@@ -32,7 +32,7 @@ const (
 	flagHalf
 )
 
-const followerStandIn, followerSynonym, followerForms = 1 << 15, 1 << 14, 1 << 13
+const followerStandIn, followerSynonym, followerForms, followerBesideVector = 1 << 15, 1 << 14, 1 << 13, 1 << 12
 
 var le = binary.LittleEndian
 
@@ -53,6 +53,9 @@ func (q *Query) Encode(weights Weights) []byte {
 		}
 		if t.standIn {
 			follower |= followerStandIn
+		}
+		if q.BesideVector {
+			follower |= followerBesideVector
 		}
 		follower |= followerForms // without it, a shard of release 0.3.1 ignores the forms of a long query's words
 		b = le.AppendUint16(le.AppendUint64(b, uint64(t.Term)), follower)
@@ -131,7 +134,8 @@ func decode(b []byte) (*Query, Weights) {
 	q, weights := &Query{Terms: make([]QueryTerm, count)}, append(make(Weights, 0, 1+count), b[0])
 	for i := range q.Terms {
 		own := rest[i*encodedTerm:]
-		follower, flags := int(le.Uint16(own[8:])&^(followerStandIn|followerSynonym|followerForms)), own[11]
+		follower, flags := int(le.Uint16(own[8:])&^(followerStandIn|followerSynonym|followerForms|followerBesideVector)), own[11]
+		q.BesideVector = le.Uint16(own[8:])&followerBesideVector != 0
 		q.Terms[i] = QueryTerm{
 			Term: Term(le.Uint64(own)), lastStem: own[12], nextStem: own[13],
 			Required: flags&flagRequired != 0, loose: flags&flagLoose != 0,

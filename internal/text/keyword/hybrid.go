@@ -1,6 +1,9 @@
 package keyword
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // Hybrid search adds two measures, each of which is about 1 for a perfect answer: the cosine similarity, and the
 // points as a share of those of a chunk of the mean length that has each term once. Unlike a fusion of ranks, the sum
@@ -12,9 +15,22 @@ const identifierLikeness = 0.2
 // rounding is more than the error of Fuse's arithmetic.
 const rounding = 1e-6
 
+// besideVector is the emphasis of a short query, by its number of words. Repeats and a title can double what a word earns, which
+// is more than any similarity makes up. Over many words that evens out, but with few it would bury the chunk that has them
+// and is nearest. journal/the-nearest-chunk-with-the-word.md has the measurements.
+var besideVector = [1 + mostAdjacent]float32{1.0 / 32, 1.0 / 32, 1.0 / 4, 1.0 / 2, 1.0 / 2}
+
+// emphasisOf takes the number of terms other than stop words. A code keeps its emphasis, which puts its own document first.
+func (s *Scorer) emphasisOf(telling int) float32 {
+	if !s.BesideVector || !s.short || slices.ContainsFunc(s.Terms, func(t QueryTerm) bool { return t.code }) {
+		return 1
+	}
+	return besideVector[telling]
+}
+
 // likenessOf returns a term's part of Scorer.likeness, given its worth.
-func likenessOf(t QueryTerm, w *worth) float32 {
-	once := (w.whole + w.text/(1+saturation)) / fullPoints
+func (s *Scorer) likenessOf(t QueryTerm, w *worth) float32 {
+	once := (w.whole + w.text/(1+float32(s.emphasis*saturation))) / fullPoints
 	if t.code {
 		return float32(once * identifierLikeness)
 	}
@@ -25,6 +41,9 @@ func likenessOf(t QueryTerm, w *worth) float32 {
 func (s *Scorer) Fuse(points Points, similarity float32) float32 {
 	return (points.Score() + float32(s.likeness*min(max(similarity, 0), 1))) / (1 + s.likeness)
 }
+
+// AboveWordless returns a hybrid score that no chunk reaches without points.
+func (s *Scorer) AboveWordless() float32 { return s.Fuse(0, 1) + 2*rounding }
 
 // PointsToReach returns the most points that every chunk has whose hybrid score is at least the given one, and whose
 // similarity is at most the given one.

@@ -25,6 +25,9 @@ type Query struct {
 	phrases []phrase
 	// Condition is nil unless the query has operators. It then has the phrases, and a chunk must meet it.
 	Condition *Condition
+	// BesideVector says that a vector tells how much each chunk is about the query, so that a few words need only tell
+	// which chunks have them (hybrid.go). A shard of release 0.3.1 can't read a query that has it.
+	BesideVector bool
 }
 
 // A phrase is some words that must stand in order.

@@ -74,6 +74,8 @@ type Scorer struct {
 	mean  Length
 	// damping is BM25's k1 × (1 - b + b × length / mean length), by Length.
 	damping [256]float32
+	// emphasis scales k1 and titleShare, and so all that a chunk earns by more than having the words.
+	emphasis float32
 	// likeness is what a similarity of 1 adds to a score.
 	likeness float32
 }
@@ -101,15 +103,15 @@ func (q *Query) Scorer(weights Weights) *Scorer {
 	}
 	kept, keptWeights := q.cut(weights)
 	s := &Scorer{Query: kept, mean: Length(weights[0])}
-	mean := float32(s.mean.Words())
-	for l := range s.damping {
-		s.damping[l] = dampingOf(Length(l), mean)
-	}
 	boosted := make([]float32, len(kept.Terms))
 	for i := range kept.Terms {
 		boosted[i] = kept.Terms[i].boost() * float32(keptWeights[i])
 	}
 	s.shareOut(boosted)
+	mean := float32(s.mean.Words())
+	for l := range s.damping {
+		s.damping[l] = s.emphasis * dampingOf(Length(l), mean)
+	}
 	return s
 }
 
@@ -145,11 +147,11 @@ func (t *QueryTerm) boost() float32 {
 	return boost
 }
 
-func (t *QueryTerm) titleShare() float32 {
+func (t *QueryTerm) titleShare(emphasis float32) float32 {
 	if t.code {
 		return 1 // the document that is named for it goes before any that cites it
 	}
-	return titleShare
+	return float32(emphasis * titleShare)
 }
 
 func (t *QueryTerm) wholeShare() float32 {
@@ -165,19 +167,22 @@ func (t *QueryTerm) wholeShare() float32 {
 // shareOut divides the full points among the terms, by their weights.
 func (s *Scorer) shareOut(weights []float32) {
 	if len(s.Terms) == 0 {
-		s.likeness = 1 // nothing else orders the chunks
+		s.emphasis, s.likeness = 1, 1 // nothing else orders the chunks
 		return
 	}
-	var total float32
 	telling, isSentence := 0, false
-	for i, t := range s.Terms {
-		total += float32(weights[i] * (1 + t.titleShare() + t.wholeShare() + adjacentShare))
+	for _, t := range s.Terms {
 		if !t.stop && !t.isSynonym() {
 			telling++
 		}
 		isSentence = isSentence || t.inSentence
 	}
 	s.short = telling <= 1 || telling <= mostAdjacent && !isSentence
+	s.emphasis = s.emphasisOf(telling)
+	var total float32
+	for i, t := range s.Terms {
+		total += float32(weights[i] * (1 + t.titleShare(s.emphasis) + t.wholeShare() + adjacentShare))
+	}
 	unit := fullPoints / total
 	if s.mixed = s.isMixed(); s.mixed {
 		unit = (fullPoints - typedPoints) / total
@@ -186,7 +191,7 @@ func (s *Scorer) shareOut(weights []float32) {
 	for i, t := range s.Terms {
 		w := &s.worth[i]
 		w.text = unit * weights[i]
-		w.title = Points(t.titleShare() * w.text)
+		w.title = Points(t.titleShare(s.emphasis) * w.text)
 		w.whole = t.wholeShare() * w.text
 		if s.short && !t.code {
 			w.titleAlone = titleAloneShare * float32(max(1, telling)) * w.text
@@ -197,7 +202,7 @@ func (s *Scorer) shareOut(weights []float32) {
 		if s.mixed && !t.standIn {
 			w.adjacent += typedPoints
 		}
-		s.likeness += likenessOf(t, w)
+		s.likeness += s.likenessOf(t, w)
 		if telling > mostAdjacent || t.nextStem == 0 {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -88,8 +89,19 @@ func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q 
 	if q.mode == picketv1.SearchMode_SEARCH_MODE_HYBRID && (len(req.Vector) > 0 || !s.Space.IsHashed() && text.words != "") {
 		err = s.embedForHybrid(ctx, req, q, text.words)
 	}
-	q.keywords.withVector = len(q.vector) > 0
+	q.noteVector()
 	return err
+}
+
+// noteVector tells the keywords whether the query has a vector too. The formula that this chooses is encoded in the query,
+// so every score of one answer is by the same one.
+func (q *query) noteVector() {
+	k := q.keywords
+	k.withVector = len(q.vector) > 0
+	k.terms.BesideVector = k.withVector && protocol.InForce(wire.RulesProtocol)
+	if k.terms.BesideVector && k.scorer != nil {
+		q.useWeights(k.weights)
+	}
 }
 
 func (q *query) parseWords(text typedText, minSimilarity float32) error {

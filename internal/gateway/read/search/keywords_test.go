@@ -21,6 +21,9 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 	if len(req.SampleTerms) > 0 && n.refusesSamples && n.number == n.layout.Home("x") {
 		return nil, context.DeadlineExceeded
 	}
+	if n.tamper != nil {
+		n.tamper(req)
+	}
 	resp, r := &wire.ShardSearchResponse{Progress: progress}, keyword.NewReader()
 	defer r.Close()
 	r.KeepLabels(n.keepsLabels)
@@ -45,8 +48,15 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 	}
 	if k := req.Keywords; k != nil {
 		eachChunk(func(doc string, content uint64, chunk uint32) {
-			if points, ok := keyword.DecodeScorer(k.Query).Score(r); ok && n.wantsChunk(req, doc, chunk) {
-				c := &wire.Candidate{Document: doc, Content: content, Chunk: chunk, Score: points.Score()}
+			scorer := keyword.DecodeScorer(k.Query)
+			points, ok := scorer.Score(r)
+			c := &wire.Candidate{Document: doc, Content: content, Chunk: chunk, Score: points.Score()}
+			if len(req.Vector) > 0 {
+				c.Similarity = n.states[n.indexed][doc].scores[chunk]
+				c.Score = scorer.Fuse(points, c.Similarity)
+				ok = (ok || c.Similarity >= k.MinSimilarity) && c.Score >= req.Floor
+			}
+			if ok && n.wantsChunk(req, doc, chunk) {
 				resp.Candidates = append(resp.Candidates, c)
 			}
 		})

@@ -96,6 +96,8 @@ type Verdict struct {
 	Corrected int `json:"compared_corrected,omitempty"`
 	// ClaimNumbers counts the answers that had to start with a claim's document.
 	ClaimNumbers int `json:"claim_numbers,omitempty"`
+	// Nearest is of the hybrid searches that were compared, by kind of query.
+	Nearest map[string]NearestShown `json:"nearest_on_first_page,omitempty"`
 
 	mu sync.Mutex
 }

@@ -34,8 +34,9 @@ type wordSurvey struct {
 	typos   []keyword.QueryTerm
 	hasTypo atomic.Bool
 
-	mu     sync.Mutex
-	census *keyword.Census
+	mu      sync.Mutex
+	census  *keyword.Census
+	nearest nearestMatches
 	// all is of the chunks that the user may see, and owed of those among them that were indexed before the run.
 	all, owed finding
 	// These are the same for documents, if the search counts or sorts them.
@@ -58,6 +59,12 @@ func (h *History) compareWords(log *Log, terms Terms, perKind int, verdict *Verd
 		return quality
 	}
 	h.weigh(surveys)
+	for _, s := range surveys {
+		if s.vector != nil {
+			s.chooseFormula(log.hitsOf(s.answer))
+			s.nearest.start(s.asked.Text, s.scorer)
+		}
+	}
 	h.readVisible(surveys, (*passage).score)
 
 	var recalls, shares [larkmoor.Kinds][]float64
@@ -81,6 +88,9 @@ func (h *History) compareWords(log *Log, terms Terms, perKind int, verdict *Verd
 		recall, identical, err := s.judge(hits[:min(len(hits), recallDepth)], terms.Quiet)
 		if err != nil {
 			verdict.add(s.answer, fmt.Errorf("for %q: %w", s.asked.Text, err))
+		}
+		if s.vector != nil {
+			verdict.countNearest(s, hits[:min(len(hits), recallDepth)])
 		}
 		if verdict.Compared++; identical {
 			verdict.Identical++
@@ -113,6 +123,24 @@ func (h *History) weigh(surveys []*wordSurvey) {
 	h.readVisible(slices.DeleteFunc(slices.Clone(surveys), func(s *wordSurvey) bool { return s.query.Sampled() == nil }), (*passage).draw)
 	for _, s := range surveys {
 		s.scorer = s.query.Scorer(s.census.Weights())
+	}
+}
+
+// chooseFormula gives a hybrid survey the formula that is closer to an answer's scores. A cluster has the last release's until
+// its upgrade is finalized.
+func (s *wordSurvey) chooseFormula(hits []Hit) {
+	distance := func() (sum float32) {
+		for _, hit := range hits {
+			score, _ := s.exactScore(hit)
+			sum += max(score-hit.Score, hit.Score-score)
+		}
+		return sum
+	}
+	last, fromLast, current := s.scorer, distance(), *s.query
+	current.BesideVector = true
+	s.scorer = current.Scorer(s.census.Weights())
+	if fromLast < distance() {
+		s.scorer = last
 	}
 }
 
@@ -219,6 +247,9 @@ func (p *passage) score() {
 			hasTerm := s.query.Condition != nil || slices.ContainsFunc(s.query.Terms, func(t keyword.QueryTerm) bool { return p.has(t.Term) })
 			if score, matches := s.score(p.reader, hasTerm, &vector); matches {
 				scores[i] = append(scores[i], score)
+				if hasTerm && s.vector != nil {
+					s.offerNearest(p, chunk, dot(s.vector, &vector))
+				}
 			}
 		}
 	})

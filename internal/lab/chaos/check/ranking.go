@@ -42,8 +42,10 @@ func (s *search) judgeRanking(results []*picketv1.Result, limit int) {
 	}
 	var fitting []*keyword.Scorer
 	for guess := range guesses {
-		if scorer := k.query.Scorer(k.weigh(doubts, guess)); k.explains(scorer) {
-			fitting = append(fitting, scorer)
+		for _, scorer := range k.scorers(k.weigh(doubts, guess)) {
+			if k.explains(scorer) {
+				fitting = append(fitting, scorer)
+			}
 		}
 	}
 	rule := Scores
@@ -131,6 +133,16 @@ func (k *ranking) weigh(doubts []doubt, guess int) keyword.Weights {
 		}
 	}
 	return census.Weights()
+}
+
+// scorers returns one for each formula that an answer may have. Hybrid search has the last release's until an upgrade is finalized.
+func (k *ranking) scorers(weights keyword.Weights) []*keyword.Scorer {
+	if !k.isHybrid() {
+		return []*keyword.Scorer{k.query.Scorer(weights)}
+	}
+	current := *k.query
+	current.BesideVector = true
+	return []*keyword.Scorer{current.Scorer(weights), k.query.Scorer(weights)}
 }
 
 // score returns the least and the most that a chunk may score, which differ only by a similarity's error.
