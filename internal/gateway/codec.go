@@ -34,12 +34,13 @@ type codec struct {
 	marshal   func([]byte, proto.Message) ([]byte, error)
 	unmarshal func([]byte, proto.Message) error
 	count     func([]byte, protoreflect.MessageDescriptor) validate.Census
+	outline   func([]byte) *picketv1.PutDocumentsRequest
 }
 
 var codecs = []*codec{
-	{"proto", appendBinary, unmarshalBinary, validate.CountBinary},
-	{"json", protojson.MarshalOptions{}.MarshalAppend, apijson.Unmarshal, apijson.Count},
-	{"json; charset=utf-8", protojson.MarshalOptions{}.MarshalAppend, apijson.Unmarshal, apijson.Count},
+	{"proto", appendBinary, unmarshalBinary, validate.CountBinary, outlineBinary},
+	{"json", protojson.MarshalOptions{}.MarshalAppend, apijson.Unmarshal, apijson.Count, outlineJSON},
+	{"json; charset=utf-8", protojson.MarshalOptions{}.MarshalAppend, apijson.Unmarshal, apijson.Count, outlineJSON},
 }
 
 func withCodecs() connect.HandlerOption {
@@ -147,6 +148,27 @@ func finishDecoding(ctx context.Context, m proto.Message) error {
 		if err := c.unmarshal(data, m); err != nil {
 			return refusal.Invalid("%s", whyUnparsed(err))
 		}
+	}
+	return nil
+}
+
+// refuseUndecoded refuses a large put that can't be served soon, before the work of decoding it.
+func (g *gateway) refuseUndecoded(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		if put, ok := req.Any().(*picketv1.PutDocumentsRequest); ok {
+			if err := g.writes.RefuseUnread(ctx, func() *picketv1.PutDocumentsRequest { return outlineOf(put) }); err != nil {
+				return nil, err
+			}
+		}
+		return next(ctx, req)
+	}
+}
+
+// outlineOf returns nil unless Unmarshal has put the request off.
+func outlineOf(put *picketv1.PutDocumentsRequest) *picketv1.PutDocumentsRequest {
+	word := put.ProtoReflect().GetUnknown()
+	if number, _, n := protowire.ConsumeTag(word); number == putOffField {
+		return codecs[word[n]].outline(word[n+1:])
 	}
 	return nil
 }

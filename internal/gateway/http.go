@@ -89,10 +89,12 @@ func (g *gateway) routes() http.Handler {
 		withCodecs(), connect.WithRecover(g.recovered),
 		connect.WithReadMaxBytes(validate.MaxRequestBytes), connect.WithCompressMinBytes(1<<20),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(shortenForGRPC),
-			connect.UnaryInterceptorFunc(g.metrics.observe), connect.UnaryInterceptorFunc(refuseUnparsed),
+			connect.UnaryInterceptorFunc(g.metrics.observe), connect.UnaryInterceptorFunc(g.refuseUndecoded),
+			connect.UnaryInterceptorFunc(refuseUnparsed),
 			connect.UnaryInterceptorFunc(snapshotOnce), connect.UnaryInterceptorFunc(g.writes.SendBasis),
 			connect.UnaryInterceptorFunc(g.reads.TimeSearches),
 			connect.UnaryInterceptorFunc(g.audit.Record), connect.UnaryInterceptorFunc(g.authorize), connect.UnaryInterceptorFunc(g.unlessFenced),
+			connect.UnaryInterceptorFunc(g.writes.PacePuts),
 			connect.UnaryInterceptorFunc(g.Lanes.TakeTurns), connect.UnaryInterceptorFunc(g.secrets.Intercept),
 			connect.UnaryInterceptorFunc(g.unlessClosed), connect.UnaryInterceptorFunc(g.withCurrentNodes)),
 	)

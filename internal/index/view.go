@@ -116,7 +116,7 @@ func (n *node) progress(ctx context.Context, req *wire.ProgressRequest) (*wire.P
 	for {
 		v := n.view.Load()
 		if v.serving && (ctx.Err() != nil || v.progress.Permissions >= req.Permissions && v.progress.Versions >= req.Versions) {
-			return v.progress, nil
+			return v.withPutLead(time.Now()), nil
 		}
 		if ctx.Err() != nil {
 			return &wire.Progress{}, nil

@@ -50,6 +50,8 @@ type turnKind struct {
 	lane   *Lane
 	caller string
 	isLong bool
+	// isApart is explained at Apart.
+	isApart bool
 }
 
 // A turn is one call of Compute.
@@ -65,6 +67,11 @@ type turn struct {
 }
 
 type turnKey struct{}
+
+type apartKey struct{}
+
+// Apart marks a request whose turns queue apart from its caller's others, since they cost far more for their size.
+func Apart(ctx context.Context) context.Context { return context.WithValue(ctx, apartKey{}, true) }
 
 // NewProcessors returns the bound for a process with so many threads.
 func NewProcessors(threads int) *Processors {
@@ -86,7 +93,7 @@ func Compute(ctx context.Context, size int, work func(context.Context) error) er
 	defer Pause(ctx)(0) // nothing waits for one processor while it holds another
 	t := &turn{
 		processors: ticket.lane.limits.Processors, size: size, granted: make(chan struct{}, 1),
-		turnKind: turnKind{ticket.lane, ticket.Caller(), size >= longWork},
+		turnKind: turnKind{ticket.lane, ticket.Caller(), size >= longWork, ctx.Value(apartKey{}) != nil},
 	}
 	if err := t.begin(ctx); err != nil {
 		return err

@@ -128,7 +128,9 @@ func (e *putEmbedder) embed(ctx context.Context, chunks []*picketv1.Chunk) error
 		return err
 	}
 	ticket.End()
+	began := time.Now()
 	vectors, err := view.CallEndpoint(ctx, e.Lanes.PutEmbeddings, putEmbeddingTimeout, e.Endpoint.Vectors, texts)
+	e.pacing.excuseSince(ctx, began)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/gateway/secrets"
 	"larkmoor.example/picket/internal/gateway/view"
+	"larkmoor.example/picket/internal/gateway/write/inflow"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -25,6 +26,7 @@ type Service struct {
 	past    recentPast
 	retries locker.Locker
 	traces  traceQueue
+	pacing  pacing
 
 	// markFault says which retractions have long been without marks. It is nil if none has.
 	markFault atomic.Pointer[string]
@@ -45,6 +47,7 @@ type Service struct {
 // New reads the traces that the last run left on the disk.
 func New(v *view.View, keeper *secrets.Keeper) *Service {
 	svc := &Service{View: v, secrets: keeper}
+	svc.pacing.Regulator = inflow.New(defaultLead, mostWaitingBytes)
 	svc.traces.open(v.Node.DataDir)
 	svc.noteRemovals()
 	svc.serveEndpoint()
@@ -57,6 +60,7 @@ func (svc *Service) Run(ctx context.Context) {
 	for _, work := range []func(context.Context){
 		svc.advanceEpochs, svc.recordRetention, svc.markRetracted, svc.writeTraces, svc.watchRemovals,
 		svc.migrateRetractions, svc.migrateErasures, svc.dropKept, svc.checkKept, svc.watchQuestions, svc.sampleRevisions, svc.recordDueTimes,
+		svc.followIntake,
 	} {
 		workers.Go(func() { work(ctx) })
 	}

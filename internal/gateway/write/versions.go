@@ -142,6 +142,7 @@ func (svc *Service) stageAndCommit(
 	if saved, err = w.commit(ctx, cmd, result); err != nil {
 		return "", nil, err
 	}
+	noteCommitted(ctx, staged, w.committed)
 	// A repeat may have planned more copies than the first request, whose result it gets.
 	result.Versions = append(result.Versions, make([]uint64, max(0, len(cmd.Puts)-len(result.Versions)))...)
 	return saved, result, svc.confirmCopies(ctx, staged, result)

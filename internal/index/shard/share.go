@@ -19,6 +19,9 @@ func (s *Shard) Share(exchange *segcopy.Exchange) { s.exchange.Store(exchange) }
 // Idle reports whether searches have stopped arriving.
 func (s *Shard) Idle() bool { return s.idle() }
 
+// LastSearched returns when the latest search began.
+func (s *Shard) LastSearched() time.Time { return time.Unix(0, s.searched.Load()) }
+
 // HasSaved reports whether a shard's directory holds any segment.
 func HasSaved(dir string) bool {
 	catalogs, _ := filepath.Glob(filepath.Join(dir, "*"+catalogSuffix))
