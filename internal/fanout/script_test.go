@@ -49,6 +49,7 @@ type fakeNode struct {
 	readsDisk bool
 	// revision is how far it has followed both stores, whose history is 1.
 	revision uint64
+	putLead  uint32
 	blob     content.Blob
 	// finds, if set, makes every search a costly one, and says which of the scores its share finds.
 	finds func(i int) bool
@@ -214,7 +215,7 @@ func (fakeCall) Flush() {}
 func (c fakeCall) Cancel() { c.to.cancelled.Add(1) }
 
 func (n *fakeNode) progress() *wire.Progress {
-	return &wire.Progress{Covers: n.covers, PermissionsHistory: 1, Permissions: n.revision, VersionsHistory: 1, Versions: n.revision}
+	return &wire.Progress{Covers: n.covers, PermissionsHistory: 1, Permissions: n.revision, VersionsHistory: 1, Versions: n.revision, PutLeadMs: n.putLead}
 }
 
 func (n *fakeNode) search(req *wire.ShardSearchRequest) *wire.ShardSearchResponse {

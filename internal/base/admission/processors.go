@@ -50,8 +50,8 @@ type turnKind struct {
 	lane   *Lane
 	caller string
 	isLong bool
-	// isApart is explained at Apart.
-	isApart bool
+	// sort is explained at Apart.
+	sort any
 }
 
 // A turn is one call of Compute.
@@ -70,8 +70,10 @@ type turnKey struct{}
 
 type apartKey struct{}
 
-// Apart marks a request whose turns queue apart from its caller's others, since they cost far more for their size.
-func Apart(ctx context.Context) context.Context { return context.WithValue(ctx, apartKey{}, true) }
+// Apart has a request's turns queue only with its caller's others of the same sort, which must be comparable.
+func Apart(ctx context.Context, sort any) context.Context {
+	return context.WithValue(ctx, apartKey{}, sort)
+}
 
 // NewProcessors returns the bound for a process with so many threads.
 func NewProcessors(threads int) *Processors {
@@ -93,7 +95,7 @@ func Compute(ctx context.Context, size int, work func(context.Context) error) er
 	defer Pause(ctx)(0) // nothing waits for one processor while it holds another
 	t := &turn{
 		processors: ticket.lane.limits.Processors, size: size, granted: make(chan struct{}, 1),
-		turnKind: turnKind{ticket.lane, ticket.Caller(), size >= longWork, ctx.Value(apartKey{}) != nil},
+		turnKind: turnKind{ticket.lane, ticket.Caller(), size >= longWork, ctx.Value(apartKey{})},
 	}
 	if err := t.begin(ctx); err != nil {
 		return err

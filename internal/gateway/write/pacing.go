@@ -65,9 +65,7 @@ func (svc *Service) PacePuts(next connect.UnaryFunc) connect.UnaryFunc {
 		if !isPaced {
 			return next(ctx, req)
 		}
-		if flow.Costly {
-			ctx = admission.Apart(ctx)
-		}
+		ctx = admission.Apart(ctx, flow)
 		put, err := svc.awaitTurn(ctx, flow, req.Any().(writeRequest).GetRequestId())
 		if err != nil {
 			return nil, err
@@ -103,8 +101,10 @@ func (svc *Service) flowOf(ctx context.Context, req any) (_ inflow.Flow, isPaced
 	case *picketv1.PutDocumentsRequest:
 		m, err := svc.Follower.Mirror()
 		flow.Costly = err == nil && slices.ContainsFunc(req.Documents, func(doc *picketv1.Document) bool { return m.IsRetracted(doc.GetId()) })
+		flow.Single = len(req.Documents) == 1
 		return flow, !req.GetLoad().GetOnlyExpiries()
 	case *picketv1.PatchDocumentsRequest:
+		flow.Single = len(req.Patches) == 1
 		return flow, true
 	}
 	return flow, false

@@ -27,8 +27,9 @@ const (
 // A Flow names puts that wait for each other.
 type Flow struct {
 	Caller string
-	// Costly sets apart the puts that are compared with retracted text.
-	Costly bool
+	// Costly sets apart the puts that are compared with retracted text, and Single those of one document, for which a
+	// person may be waiting.
+	Costly, Single bool
 }
 
 // A Regulator is safe for concurrent use.
