@@ -201,6 +201,11 @@ func (m *memory) HasPrefix(prefix []byte) (bool, error) {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(m.keys)), func(k string) bool { return strings.HasPrefix(k, string(prefix)) }), nil
 }
 
+func (m *memory) Count(prefix []byte, most int) (n int, err error) {
+	err = m.Scan(prefix, func(_, _ []byte) { n++ })
+	return min(n, most), err
+}
+
 // No write here is late.
 func (*memory) OpensSince(*wire.Point, []byte, string) {}
 func (*memory) Basis() *wire.Point                     { return nil }

@@ -131,6 +131,12 @@ func (c counter) HasPrefix(prefix []byte) (bool, error) {
 	return c.Txn.HasPrefix(prefix)
 }
 
+func (c counter) Count(prefix []byte, most int) (int, error) {
+	n, err := c.Txn.Count(prefix, most)
+	*c.reads += 1 + n
+	return n, err
+}
+
 func (c counter) Scan(prefix []byte, visit func(key, value []byte)) error {
 	*c.reads++
 	return c.Txn.Scan(prefix, func(key, value []byte) {

@@ -90,6 +90,11 @@ func (u *undone) HasPrefix(prefix []byte) (bool, error) {
 	return u.Txn.HasPrefix(prefix)
 }
 
+func (u *undone) Count(prefix []byte, most int) (n int, err error) {
+	err = u.Scan(prefix, func(_, _ []byte) { n++ })
+	return min(n, most), err
+}
+
 func (u *undone) Scan(prefix []byte, visit func(key, value []byte)) error {
 	changed := u.changedUnder(prefix)
 	visitFirstChanged := func() {

@@ -56,6 +56,14 @@ func (k *records) hasPrefix(prefix []byte) (ok bool) {
 	return ok
 }
 
+// count returns how many keys are under a prefix, but stops at most.
+func (k *records) count(prefix []byte, most int) (n int) {
+	if k.err == nil {
+		n, k.err = k.tx.Count(prefix, most)
+	}
+	return n
+}
+
 func (k *records) set(key, value []byte) {
 	if k.err == nil {
 		k.err = k.tx.Set(key, value)

@@ -106,6 +106,7 @@ func (s *slot) describe() string {
 
 // store writes what differs between two states of a slot, and reports whether anything does.
 func (w *writer) store(before, after *slot) (differs bool) {
+	delete(w.walls.others, string(after.fact.Target))
 	after.takeKeptLevels(before)
 	if len(before.provisional)+len(after.provisional) > 0 {
 		return w.storeProvisional(before, after)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // The keys in the bucket keys.Derived begin with one of these.
@@ -39,13 +40,20 @@ type wallIndex struct {
 	// rest has the objects of the walls in the unindexed buckets, by principal. It is nil until it is needed.
 	rest  map[string][]string
 	cache map[string][]string
+	// others is the cache of othersWallsAgainst, by group.
+	others map[string]othersWalls
 	// anyKept is nil until it is needed.
 	anyKept *bool
 }
 
+type othersWalls struct {
+	owner   string
+	objects []string
+}
+
 // openIndexes builds the indexes of a store that release 0.1.0 wrote, or goes on building them.
 func openIndexes(k *records) *wallIndex {
-	x := &wallIndex{records: k, cache: map[string][]string{}}
+	x := &wallIndex{records: k, cache: map[string][]string{}, others: map[string]othersWalls{}}
 	if value, ok := k.get(keys.Derived.Key(builtKey)); ok {
 		x.unindexed = keys.BucketOf(value)
 	} else {
@@ -122,6 +130,14 @@ func (x *wallIndex) against(principal string) []string {
 	objects = append(x.suffixes(indexKey(wallsPrefix, principal, "")), x.unindexedAgainst(principal)...)
 	x.cache[principal] = objects
 	return objects
+}
+
+// countAgainst returns how many objects against would, but stops at most, and then reads no more than so many.
+func (x *wallIndex) countAgainst(principal string, most int) int {
+	if !x.isWhole() || isTempWallGroup(principal) || x.tx.Protocol() < wire.RulesProtocol {
+		return min(most, len(x.against(principal)))
+	}
+	return x.count(indexKey(wallsPrefix, principal, ""), most)
 }
 
 // unindexedAgainst scans the unindexed buckets, once for all principals. They are gone seconds after an upgrade.

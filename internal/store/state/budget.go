@@ -51,6 +51,15 @@ func (t *countedTxn) HasPrefix(prefix []byte) (bool, error) {
 	return t.Txn.HasPrefix(prefix)
 }
 
+func (t *countedTxn) Count(prefix []byte, most int) (int, error) {
+	if err := t.step(); err != nil {
+		return 0, err
+	}
+	n, err := t.Txn.Count(prefix, most)
+	t.steps += n
+	return n, err
+}
+
 func (t *countedTxn) Scan(prefix []byte, visit func(key, value []byte)) error {
 	if err := t.step(); err != nil {
 		return err

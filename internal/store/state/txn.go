@@ -39,6 +39,8 @@ type Abridger interface {
 type Txn interface {
 	Get(key []byte) (value []byte, ok bool, err error)
 	HasPrefix(prefix []byte) (bool, error)
+	// Count returns how many keys are under a prefix, but stops at most.
+	Count(prefix []byte, most int) (int, error)
 	// Scan visits the keys under a prefix, in order. Visit must not use the Txn, nor keep its arguments.
 	Scan(prefix []byte, visit func(key, value []byte)) error
 	Set(key, value []byte) error
@@ -207,6 +209,18 @@ func (t *txn) HasPrefix(prefix []byte) (bool, error) {
 		t.state.scans.learn(prefix, nil, 0)
 	}
 	return found, err
+}
+
+func (t *txn) Count(prefix []byte, most int) (n int, _ error) {
+	more, err := t.seek(prefix)
+	if err != nil {
+		return 0, err
+	}
+	t.dependOn(prefix)
+	for ; more && n < most; more = t.ranges.Next() {
+		n++
+	}
+	return n, t.fail(t.ranges.Error())
 }
 
 // seek leaves t.ranges at the first key under a prefix, and reports whether there is one.
