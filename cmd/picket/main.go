@@ -30,7 +30,7 @@ func rootCommand() *cobra.Command {
 	addGroup(root, "Manage credentials", keyCommand(), signInCommand(), rotateCommand())
 	addGroup(root, "Run a cluster", initCommand(), bundleCommand(), nodeCommand(), statusCommand(), settingsCommand(), upgradeCommand())
 	addGroup(root, "Add and replace machines",
-		shardCommand(), copyCommand(), gatewayCommand(), spareCommand(), zonesCommand(), moveCommand())
+		shardCommand(), copyCommand(), gatewayCommand(), spareCommand(), zonesCommand(), moveCommand(), lostCommand())
 	addGroup(root, "Back up and recover",
 		backupCommand(), archiveCommand(), restoreCommand(), catchUpCommand(), releaseCommand(), acceptLossCommand(), resetClockCommand())
 	addGroup(root, "Test a build", benchCommand(), chaosCommand())

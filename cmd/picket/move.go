@@ -15,8 +15,7 @@ import (
 
 func moveCommand() *cobra.Command {
 	var dir, name, host string
-	var hostsOff []string
-	var acceptRisk bool
+	var m mover
 	cmd := &cobra.Command{
 		Use:   "move --dir DIR --name NAME --host HOST",
 		Short: "Give a node a new address, to replace its machine",
@@ -31,30 +30,16 @@ func moveCommand() *cobra.Command {
 				return err
 			}
 			var config *cluster.Config
-			var node cluster.Node
-			if err := cluster.Edit(cmd.Context(), dir, cmd.OutOrStdout(), func(latest *cluster.Config) (err error) {
+			if err := cluster.Edit(cmd.Context(), dir, cmd.OutOrStdout(), func(latest *cluster.Config) error {
 				config = latest
-				if node, ok := config.Node(name); ok && acceptRisk {
-					config.AcceptRisksOf(node.Group())
-				}
-				if _, err := config.Moved(name, host); err != nil { // before the operator is asked anything
-					return err
-				}
-				old := config.OldMajority(cmd.Context(), name)
-				if err := affirmOldMajority(cmd, old, hostsOff); err != nil {
-					return fmt.Errorf("%s is not moved: %w", name, err)
-				}
-				if node, err = config.Move(name, host); err != nil || len(old) == 0 {
-					return err
-				}
-				config.AffirmOff(old)
-				return config.Save()
+				return m.move(cmd, config, host, name)
 			}); err != nil {
 				return err
 			}
 			if err := cluster.Announce(cmd.Context(), config); err != nil {
 				return err
 			}
+			node, _ := config.Node(name)
 			out := cmd.OutOrStdout()
 			fmt.Fprintf(out, "%s is now at %s, and its old certificate is revoked.%s\n", name, node.Addr, config.CopyAdvice())
 			sayRisks(out, config)
@@ -75,10 +60,54 @@ func moveCommand() *cobra.Command {
 	dirFlag(cmd, &dir)
 	cmd.Flags().StringVar(&name, "name", "", "the node (required)")
 	cmd.Flags().StringVar(&host, "host", "", "its new host, as HOST or HOST=ZONE (required)")
-	acceptRiskFlag(cmd.Flags(), &acceptRisk)
-	hostsOffFlag(cmd, &hostsOff)
+	m.addFlags(cmd)
 	requireFlags(cmd, "name", "host")
 	return cmd
+}
+
+// A mover has what the operator has accepted and affirmed of some moves.
+type mover struct {
+	acceptRisk bool
+	hostsOff   []string
+}
+
+func (m *mover) addFlags(cmd *cobra.Command) {
+	acceptRiskFlag(cmd.Flags(), &m.acceptRisk)
+	hostsOffFlag(cmd, &m.hostsOff)
+}
+
+// move checks the layout that all the moves would make, before the operator is asked anything. Call it within Edit.
+func (m *mover) move(cmd *cobra.Command, config *cluster.Config, host string, names ...string) (err error) {
+	planned := config.Clone()
+	for _, name := range names {
+		m.acceptRisksOf(planned, name)
+		if planned, err = planned.Moved(name, host); err != nil {
+			return err
+		}
+	}
+	for _, name := range names {
+		m.acceptRisksOf(config, name)
+		old := config.OldMajority(cmd.Context(), name)
+		if err := affirmOldMajority(cmd, old, m.hostsOff); err != nil {
+			return fmt.Errorf("%s is not moved: %w", name, err)
+		}
+		if _, err := config.Move(name, host); err != nil {
+			return err
+		}
+		if len(old) > 0 {
+			config.AffirmOff(old)
+			if err := config.Save(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (m *mover) acceptRisksOf(config *cluster.Config, name string) {
+	if node, ok := config.Node(name); ok && m.acceptRisk {
+		config.AcceptRisksOf(node.Group())
+	}
 }
 
 // affirmOldMajority returns nil if there are no such places, or the operator affirms that they are off.

@@ -39,6 +39,7 @@ func statusCommand() *cobra.Command {
 				failure = errors.New("the cluster would not survive the loss of one host or zone")
 			}
 			checker.CheckSpares(cmd.Context(), &report)
+			status.CheckHosts(checker.Config(), &report)
 			status.CheckAdminKey(checker.Config(), &report)
 			status.CheckLayout(checker.Config(), &report)
 			if asJSON {
