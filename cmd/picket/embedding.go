@@ -22,6 +22,8 @@ func addEmbeddingFlags(flags *pflag.FlagSet, e *cluster.Embedding) {
 		fmt.Sprintf("the length of vectors, up to %d; only the default has a built-in embedding", embed.MaxDimensions))
 	flags.StringVar(&e.Model, "embedding-model", "",
 		"the `NAME` of the model that makes the vectors, in place of the built-in embedding")
+	flags.StringVar(&e.QueryPrefix, "query-prefix", "", "the `TEXT` that the model wants before each query, such as 'query: '")
+	flags.StringVar(&e.PassagePrefix, "passage-prefix", "", "the `TEXT` that the model wants before each chunk, such as 'passage: '")
 	flags.StringVar(&e.URL, "embedding-url", "",
 		"the base `URL` of an OpenAI-compatible API, which is sent all text that comes without a vector")
 	flags.StringVar(&e.KeyFile, "embedding-key-file", "",

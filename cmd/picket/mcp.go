@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/spf13/cobra"
 
 	"larkmoor.example/picket/client"
@@ -41,7 +40,7 @@ func mcpCommand() *cobra.Command {
 		case who.User != "" && *user != "" && who.User != *user:
 			return fmt.Errorf("%s may not ask as %q", who.Caller, *user)
 		}
-		err = mcp.NewServer(c, *user, release.Version()).Run(cmd.Context(), &sdk.StdioTransport{})
+		err = mcp.ServeLines(cmd.Context(), mcp.NewServer(c, *user, release.Version()), cmd.InOrStdin(), cmd.OutOrStdout())
 		if errors.Is(err, context.Canceled) {
 			return nil
 		}

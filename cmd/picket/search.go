@@ -34,6 +34,8 @@ func searchCommand() *cobra.Command {
 	cmd.Flags().StringVar(&mode, "mode", "",
 		"keyword, vector or hybrid; hybrid if unset, but vector without text, and keyword for text that nothing embeds")
 	cmd.Flags().StringVar(&vectorFile, "vector", "", "a `FILE` with the query's vector as a JSON list, or - for standard input")
+	cmd.Flags().Float32Var(&req.MinSimilarity, "min-similarity", 0,
+		"in hybrid search, how near a chunk must be that has none of the words, up to 1; the cluster's setting if unset")
 	selection := addSelectionFlags(cmd)
 	cmd.Flags().StringVar(&req.Sort, "sort", "", "show one chunk of each document, in the order of a metadata value: `KEY:asc` or KEY:desc")
 	cmd.Flags().StringVar(&recency.Key, "prefer-recent", "", "rank documents higher, the later their date under this `KEY` of metadata")
@@ -54,6 +56,9 @@ func searchCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if req.Limit == 0 || page < 1 {
 			return errors.New("--limit and --page must be at least 1")
+		}
+		if cmd.Flags().Changed("min-similarity") && req.MinSimilarity == 0 {
+			return errors.New("--min-similarity must be above 0, and at most 1")
 		}
 		req.Text = strings.Join(args, " ")
 		if vectorFile != "" {

@@ -35,6 +35,7 @@ func settingsCommand() *cobra.Command {
 	flags.DurationVar(&stagingEpoch, "staging-epoch", 0, "how long a put has between staging its content and committing it, at least")
 	flags.Uint64Var(&logKeep, "log-keep", 0, "how many Raft entries a store keeps, from each replica's next start; 0 is its own choice")
 	slowSearch := addSlowSearchFlags(flags)
+	similarity := addSimilarityFlag(flags)
 	return withSession(cmd, func(ctx context.Context, s *operator.Session, _ []string) error {
 		setsHistory, setsKept := flags.Changed("history-keep"), flags.Changed("keep-superseded")
 		if setsHistory && given.HistoryKeep <= 0 || given.KeepSuperseded < 0 {
@@ -44,7 +45,7 @@ func settingsCommand() *cobra.Command {
 			return errors.New("--staging-epoch must be positive")
 		}
 		// The other settings only say how this cluster's nodes run, and must be saved even while its stores are down.
-		if setsHistory || setsKept || slowSearch.areGiven() {
+		if setsHistory || setsKept || slowSearch.areGiven() || similarity.isGiven() {
 			if err := backup.RefuseIfFenced(ctx, s); err != nil {
 				return err
 			}
@@ -83,6 +84,9 @@ func settingsCommand() *cobra.Command {
 			s.Say("repair_after     %s\nstaging_epoch    %v\nlog_keep         %d",
 				describeRepairDelay(config.RepairDelay()), config.Settings.StagingEpoch, config.Settings.LogKeep)
 			err = slowSearch.apply(ctx, s)
+		}
+		if err == nil {
+			err = similarity.apply(ctx, s)
 		}
 		return err
 	})

@@ -100,7 +100,7 @@ func Run(ctx context.Context, cfg view.Config) error {
 	defer stop()
 	for _, work := range []func(context.Context){
 		g.Follower.Run, g.Index.Run, g.audit.Run, g.writes.Run, g.watchHealth, g.watchShardReach, g.WatchIndexLag, g.Lanes.Regulate,
-		g.depositKeys,
+		g.depositKeys, g.WatchEndpoint,
 	} {
 		workers.Go(func() { work(background) })
 	}

@@ -121,8 +121,11 @@ type GetEmbeddingResponse struct {
 	// The length of every vector.
 	Dimensions uint32 `protobuf:"varint,1,opt,name=dimensions,proto3" json:"dimensions,omitempty"`
 	// What makes the vectors, if init was told.
-	Model         string   `protobuf:"bytes,2,opt,name=model,proto3" json:"model,omitempty"`
-	Embedder      Embedder `protobuf:"varint,3,opt,name=embedder,proto3,enum=picket.v1.Embedder" json:"embedder,omitempty"`
+	Model    string   `protobuf:"bytes,2,opt,name=model,proto3" json:"model,omitempty"`
+	Embedder Embedder `protobuf:"varint,3,opt,name=embedder,proto3,enum=picket.v1.Embedder" json:"embedder,omitempty"`
+	// What goes before a query's text and a chunk's, when the model is asked. A client that brings vectors must add them.
+	QueryPrefix   string `protobuf:"bytes,4,opt,name=query_prefix,json=queryPrefix,proto3" json:"query_prefix,omitempty"`
+	PassagePrefix string `protobuf:"bytes,5,opt,name=passage_prefix,json=passagePrefix,proto3" json:"passage_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +179,20 @@ func (x *GetEmbeddingResponse) GetEmbedder() Embedder {
 		return x.Embedder
 	}
 	return Embedder_EMBEDDER_UNSPECIFIED
+}
+
+func (x *GetEmbeddingResponse) GetQueryPrefix() string {
+	if x != nil {
+		return x.QueryPrefix
+	}
+	return ""
+}
+
+func (x *GetEmbeddingResponse) GetPassagePrefix() string {
+	if x != nil {
+		return x.PassagePrefix
+	}
+	return ""
 }
 
 type StatusRequest struct {
@@ -489,13 +506,15 @@ var File_picket_v1_cluster_proto protoreflect.FileDescriptor
 const file_picket_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x17picket/v1/cluster.proto\x12\tpicket.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x15\n" +
-	"\x13GetEmbeddingRequest\"}\n" +
+	"\x13GetEmbeddingRequest\"\xc7\x01\n" +
 	"\x14GetEmbeddingResponse\x12\x1e\n" +
 	"\n" +
 	"dimensions\x18\x01 \x01(\rR\n" +
 	"dimensions\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x12/\n" +
-	"\bembedder\x18\x03 \x01(\x0e2\x13.picket.v1.EmbedderR\bembedder\"\x0f\n" +
+	"\bembedder\x18\x03 \x01(\x0e2\x13.picket.v1.EmbedderR\bembedder\x12!\n" +
+	"\fquery_prefix\x18\x04 \x01(\tR\vqueryPrefix\x12%\n" +
+	"\x0epassage_prefix\x18\x05 \x01(\tR\rpassagePrefix\"\x0f\n" +
 	"\rStatusRequest\"\xa8\x02\n" +
 	"\x0eStatusResponse\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12+\n" +

@@ -3129,6 +3129,8 @@ type SearchResponse struct {
 	Total *uint32 `protobuf:"varint,40,opt,name=total,proto3,oneof" json:"total,omitempty"`
 	// Over 10,000 match, and total is 10,000. Or else the answer is partial, and some may not have been counted.
 	TotalIsLowerBound bool `protobuf:"varint,41,opt,name=total_is_lower_bound,json=totalIsLowerBound,proto3" json:"total_is_lower_bound,omitempty"`
+	// The results are hybrid, and total and facets leave out the documents that match only by their vectors.
+	TotalIsByWords bool `protobuf:"varint,46,opt,name=total_is_by_words,json=totalIsByWords,proto3" json:"total_is_by_words,omitempty"`
 	// One for each of the request's, in its order.
 	Facets []*Facet `protobuf:"bytes,42,rep,name=facets,proto3" json:"facets,omitempty"`
 	// The request's sort, and whether it had prefer_recent. A gateway of a release without them leaves these unset.
@@ -3224,6 +3226,13 @@ func (x *SearchResponse) GetTotal() uint32 {
 func (x *SearchResponse) GetTotalIsLowerBound() bool {
 	if x != nil {
 		return x.TotalIsLowerBound
+	}
+	return false
+}
+
+func (x *SearchResponse) GetTotalIsByWords() bool {
+	if x != nil {
+		return x.TotalIsByWords
 	}
 	return false
 }
@@ -4628,7 +4637,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\tdocuments\x18\x02 \x03(\tR\tdocuments\"/\n" +
 	"\x05Match\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\x8c\x04\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\xb7\x04\n" +
 	"\x0eSearchResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.picket.v1.ResultR\aresults\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x18\n" +
@@ -4637,7 +4646,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\vinterpreted\x18\x15 \x01(\tR\vinterpreted\x12&\n" +
 	"\x0fnext_page_token\x18\x1e \x01(\tR\rnextPageToken\x12\x19\n" +
 	"\x05total\x18( \x01(\rH\x00R\x05total\x88\x01\x01\x12/\n" +
-	"\x14total_is_lower_bound\x18) \x01(\bR\x11totalIsLowerBound\x12(\n" +
+	"\x14total_is_lower_bound\x18) \x01(\bR\x11totalIsLowerBound\x12)\n" +
+	"\x11total_is_by_words\x18. \x01(\bR\x0etotalIsByWords\x12(\n" +
 	"\x06facets\x18* \x03(\v2\x10.picket.v1.FacetR\x06facets\x12\x12\n" +
 	"\x04sort\x18+ \x01(\tR\x04sort\x12)\n" +
 	"\x10preferred_recent\x18- \x01(\bR\x0fpreferredRecent\x127\n" +

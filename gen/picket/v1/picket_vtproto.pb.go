@@ -3168,6 +3168,18 @@ func (m *SearchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xea
 		}
 	}
+	if m.TotalIsByWords {
+		i--
+		if m.TotalIsByWords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.PreferredRecent {
 		i--
 		if m.PreferredRecent {
@@ -5421,6 +5433,9 @@ func (m *SearchResponse) SizeVT() (n int) {
 		}
 	}
 	if m.PreferredRecent {
+		n += 3
+	}
+	if m.TotalIsByWords {
 		n += 3
 	}
 	if len(m.Profile) > 0 {
@@ -14481,6 +14496,26 @@ func (m *SearchResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PreferredRecent = bool(v != 0)
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalIsByWords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TotalIsByWords = bool(v != 0)
 		case 61:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Profile", wireType)

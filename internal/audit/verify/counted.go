@@ -33,7 +33,7 @@ func flawOfCount(entry *wire.TrailEntry) string {
 	switch {
 	case c.Total > validate.MaxCounted:
 		return fmt.Sprintf("its total of %d is over the limit", c.Total)
-	case int(c.Total) < len(documents) && !c.IsLowerBound:
+	case int(c.Total) < len(documents) && !c.IsLowerBound && !c.IsByWords:
 		return fmt.Sprintf("it counted %d documents, and showed %d", c.Total, len(documents))
 	case c.IsLowerBound && c.Total < validate.MaxCounted && !entry.Partial:
 		return "its total is a lower bound, though it is complete and under the limit"

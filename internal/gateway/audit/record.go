@@ -184,7 +184,7 @@ func counted(resp *picketv1.SearchResponse) *wire.Counted {
 	if resp.Total == nil {
 		return nil
 	}
-	c := &wire.Counted{Total: resp.GetTotal(), IsLowerBound: resp.TotalIsLowerBound}
+	c := &wire.Counted{Total: resp.GetTotal(), IsLowerBound: resp.TotalIsLowerBound, IsByWords: resp.TotalIsByWords}
 	for _, facet := range resp.Facets {
 		recorded := &wire.Counted_Facet{Key: facet.Key}
 		for _, v := range facet.Values {

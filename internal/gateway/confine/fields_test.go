@@ -90,7 +90,7 @@ var mayTell = map[string]string{
 	"DescribeDocumentsResponse": "removed_ids cursor",
 	// These have no id.
 	"CreateConsoleLinkResponse": "url",
-	"GetEmbeddingResponse":      "model",
+	"GetEmbeddingResponse":      "model query_prefix passage_prefix",
 	"HeldItem":                  "kept_out limits",
 	"ListChangesResponse":       "snapshot lost",
 	"PermissionChange":          "source",

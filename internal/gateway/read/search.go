@@ -58,14 +58,16 @@ func (h searchHost) Admit(ctx context.Context, user string, chunks int) (fanout.
 
 func (searchHost) Charge(ctx context.Context, bytes int) error { return lanes.Charge(ctx, bytes) }
 
-const queryEmbeddingTimeout = 5 * time.Second
-
 // queryEmbedder returns nil if the cluster has no endpoint.
-func (svc *Service) queryEmbedder() func(context.Context, string) ([]float32, error) {
+func (svc *Service) queryEmbedder() func(context.Context, string, bool) ([]float32, error) {
 	if svc.Endpoint == nil {
 		return nil
 	}
-	return func(ctx context.Context, text string) ([]float32, error) {
-		return view.CallEndpoint(ctx, svc.Lanes.QueryEmbeddings, queryEmbeddingTimeout, svc.Endpoint.QueryVector, text)
+	return func(ctx context.Context, text string, isOptional bool) ([]float32, error) {
+		embed := svc.Endpoint.QueryVector
+		if isOptional {
+			embed = svc.Endpoint.OptionalQueryVector
+		}
+		return view.CallEndpoint(ctx, svc.Lanes.QueryEmbeddings, embed, text)
 	}
 }

@@ -2,7 +2,6 @@ package view
 
 import (
 	"context"
-	"time"
 
 	"larkmoor.example/picket/internal/base/admission"
 	"larkmoor.example/picket/internal/gateway/credential"
@@ -11,16 +10,21 @@ import (
 
 // CallEndpoint makes a request's call to the embedding endpoint, with a place in a lane.
 func CallEndpoint[Asked, Answer any](
-	ctx context.Context, lane *admission.Lane, timeout time.Duration, call func(context.Context, Asked) (Answer, error), asked Asked,
+	ctx context.Context, lane *admission.Lane, call func(context.Context, Asked) (Answer, error), asked Asked,
 ) (none Answer, _ error) {
 	place, err := lane.Open(credential.Of(ctx).Name)
 	if err != nil {
 		return none, err
 	}
 	defer place.Close()
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	return call(ctx, asked)
+}
+
+// WatchEndpoint looks for the end of the endpoint's outages, if there is one, until ctx ends.
+func (v *View) WatchEndpoint(ctx context.Context) {
+	if v.Endpoint != nil {
+		v.Endpoint.Watch(ctx)
+	}
 }
 
 // ReportEndpoint warns, since searches by keyword or with a vector go on without it.

@@ -129,7 +129,9 @@ func (e *putEmbedder) embed(ctx context.Context, chunks []*picketv1.Chunk) error
 	}
 	ticket.End()
 	began := time.Now()
-	vectors, err := view.CallEndpoint(ctx, e.Lanes.PutEmbeddings, putEmbeddingTimeout, e.Endpoint.Vectors, texts)
+	timed, cancel := context.WithTimeout(ctx, putEmbeddingTimeout)
+	defer cancel()
+	vectors, err := view.CallEndpoint(timed, e.Lanes.PutEmbeddings, e.Endpoint.Vectors, texts)
 	e.pacing.excuseSince(ctx, began)
 	if err != nil {
 		return err

@@ -367,10 +367,12 @@ func (x *TrailEntry) GetSynced() uint64 {
 
 // What a search's count and facets told.
 type Counted struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Total         uint32                 `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
-	IsLowerBound  bool                   `protobuf:"varint,2,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
-	Facets        []*Counted_Facet       `protobuf:"bytes,3,rep,name=facets,proto3" json:"facets,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Total        uint32                 `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
+	IsLowerBound bool                   `protobuf:"varint,2,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
+	Facets       []*Counted_Facet       `protobuf:"bytes,3,rep,name=facets,proto3" json:"facets,omitempty"`
+	// From protocol 8: the results were hybrid, so some of them may not have been counted.
+	IsByWords     bool `protobuf:"varint,4,opt,name=is_by_words,json=isByWords,proto3" json:"is_by_words,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +426,13 @@ func (x *Counted) GetFacets() []*Counted_Facet {
 		return x.Facets
 	}
 	return nil
+}
+
+func (x *Counted) GetIsByWords() bool {
+	if x != nil {
+		return x.IsByWords
+	}
+	return false
 }
 
 // How far one chain had got on disk. It is a control record of the version store.
@@ -1330,11 +1339,12 @@ const file_picket_wire_audit_proto_rawDesc = "" +
 	"\n" +
 	"CALL_CHECK\x10\x03\x12\x12\n" +
 	"\x0eCALL_READ_KEPT\x10\x04B\t\n" +
-	"\a_synced\"\xc4\x01\n" +
+	"\a_synced\"\xe4\x01\n" +
 	"\aCounted\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x12$\n" +
 	"\x0eis_lower_bound\x18\x02 \x01(\bR\fisLowerBound\x122\n" +
-	"\x06facets\x18\x03 \x03(\v2\x1a.picket.wire.Counted.FacetR\x06facets\x1aI\n" +
+	"\x06facets\x18\x03 \x03(\v2\x1a.picket.wire.Counted.FacetR\x06facets\x12\x1e\n" +
+	"\vis_by_words\x18\x04 \x01(\bR\tisByWords\x1aI\n" +
 	"\x05Facet\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\rR\x06counts\x12\x16\n" +

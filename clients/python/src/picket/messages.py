@@ -38,6 +38,7 @@ class SearchOptions(TypedDict, total=False):
     vector: Sequence[float]
     limit: int
     mode: Literal["SEARCH_MODE_KEYWORD", "SEARCH_MODE_VECTOR", "SEARCH_MODE_HYBRID"]
+    min_similarity: float
     filter: Mapping[str, str]
     where: Mapping[str, Condition]
     within: Within

@@ -12,7 +12,7 @@ type Result = {
 type Condition = { eq?: string; oneOf?: string[]; gte?: string; lte?: string; not?: Condition };
 type Query = {
   user: string; text: string; limit: number; where: Record<string, Condition>; within?: { folders: string[] };
-  sort: string; count: boolean; facets: string[]; preferRecent?: { key: string };
+  sort: string; count: boolean; facets: string[]; preferRecent?: { key: string }; minSimilarity?: number;
 };
 type Correction = { typed: string; words: string[] };
 type Facet = { key: string; values?: { value?: string; count: number }[]; partial?: boolean; leftOut?: boolean };

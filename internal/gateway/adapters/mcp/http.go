@@ -3,7 +3,6 @@ package mcp
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/modelcontextprotocol/go-sdk/auth"
+	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/modelcontextprotocol/go-sdk/oauthex"
 
@@ -21,17 +21,10 @@ import (
 	"larkmoor.example/picket/internal/base/admission"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/gateway/credential"
-	"larkmoor.example/picket/internal/schema/apijson"
 )
 
-const (
-	// MetadataPath is where a client learns whom to ask for a token (RFC 9728).
-	MetadataPath = "/.well-known/oauth-protected-resource" + credential.MCPPath
-
-	maxRequestBytes = 1 << 20
-	// maxRequestParts is many times what a tool's largest valid call has.
-	maxRequestParts = 50_000
-)
+// MetadataPath is where a client learns whom to ask for a token (RFC 9728).
+const MetadataPath = "/.well-known/oauth-protected-resource" + credential.MCPPath
 
 // An Endpoint is a gateway's MCP server. It keeps no sessions, so any gateway takes any request.
 type Endpoint struct {
@@ -56,11 +49,7 @@ func (e *Endpoint) Handler() http.Handler {
 			refuse(w, r, "%s names no user: sign in, or use a key from picket key create --user", who.Name)
 			return
 		}
-		if err := checkBody(r); err != nil {
-			_ = connect.NewErrorWriter().Write(w, r, err) // the client has gone
-			return
-		}
-		protocol.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), bearerKey{}, r.Header["Authorization"])))
+		serveScreened(protocol, w, r.WithContext(context.WithValue(r.Context(), bearerKey{}, r.Header["Authorization"])))
 	}), e.challenge)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if origin := r.Header.Get("Origin"); origin != "" && !e.Auth.ListsOrigin(r.Context(), origin) {
@@ -78,23 +67,61 @@ func (e *Endpoint) challenge(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("WWW-Authenticate", fmt.Sprintf("Bearer resource_metadata=%q, scope=%q", metadata, strings.Join(e.scopes(r), " ")))
 }
 
-// checkBody bounds a request's depth and parts, which the protocol's library decodes several times over.
-// That refuses one that is too long.
-func checkBody(r *http.Request) error {
+// serveScreened hands the protocol's library a request that has passed screen.
+func serveScreened(protocol http.Handler, w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxRequestBytes+1))
-	if r.Body = io.NopCloser(bytes.NewReader(body)); err != nil || len(body) > maxRequestBytes {
-		return err
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	if err == nil && r.Method == http.MethodPost && len(body) <= maxRequestBytes { // the library refuses the others by their status
+		parts, refused := screen(body)
+		if refused != nil {
+			writeJSON(w, http.StatusBadRequest, errorResponse(nil, refused))
+			return
+		}
+		err = admission.ChargeParts(r.Context(), parts)
 	}
-	census := apijson.CountAll(body)
-	switch {
-	case census.Err != nil:
-		return refusal.Invalid("the request can't be parsed: %v", census.Err)
-	case census.Parts > maxRequestParts:
-		return refusal.Invalid("the request has more than %d names and values", maxRequestParts)
-	case len(body) > 0 && !json.Valid(body): // the count ends at the damage, where a lenient parser might go on
-		return refusal.Invalid("the request is not JSON")
+	if err != nil {
+		_ = connect.NewErrorWriter().Write(w, r, err) // the client has gone
+		return
 	}
-	return admission.ChargeParts(r.Context(), census.Parts)
+	protocol.ServeHTTP(&errorRewriter{ResponseWriter: w, request: body}, r)
+}
+
+func writeJSON(w http.ResponseWriter, status int, body []byte) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_, _ = w.Write(body) // the client has gone
+}
+
+// An errorRewriter turns what the library says of a bad request with http.Error into an error of JSON-RPC.
+type errorRewriter struct {
+	http.ResponseWriter
+	request      []byte
+	isPlainError bool
+}
+
+func (w *errorRewriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *errorRewriter) WriteHeader(status int) {
+	w.isPlainError = status == http.StatusBadRequest && strings.HasPrefix(w.Header().Get("Content-Type"), "text/plain")
+	if !w.isPlainError {
+		w.ResponseWriter.WriteHeader(status)
+	}
+}
+
+func (w *errorRewriter) Write(text []byte) (int, error) {
+	if !w.isPlainError {
+		return w.ResponseWriter.Write(text)
+	}
+	status, refused := http.StatusBadRequest, errorf(jsonrpc.CodeInvalidRequest, "%s", bytes.TrimSpace(text))
+	if strings.HasPrefix(refused.Message, "JSON RPC not handled") {
+		refused.Code = jsonrpc.CodeMethodNotFound
+		message, _ := jsonrpc.DecodeMessage(w.request)
+		if req, ok := message.(*jsonrpc.Request); ok && req.IsCall() { // the call was sound, and this is its answer
+			status = http.StatusOK
+		}
+	}
+	writeJSON(w.ResponseWriter, status, errorResponse(w.request, refused))
+	return len(text), nil
 }
 
 func refuse(w http.ResponseWriter, r *http.Request, format string, args ...any) {

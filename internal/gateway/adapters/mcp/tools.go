@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/google/jsonschema-go/jsonschema"
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 	"google.golang.org/protobuf/types/known/structpb"
 
@@ -33,6 +32,7 @@ func NewServer(api picketv1connect.SearchServiceClient, user, version string) *s
 		Instructions: instructions,
 		Capabilities: &sdk.ServerCapabilities{Tools: &sdk.ToolCapabilities{}}, // the tools never change
 	})
+	server.AddReceivingMiddleware(dropNullArguments)
 	t := tools{api, user}
 	addTool(server, "search", "Finds the passages that best match a question, keywords or an identifier.", t.search)
 	addTool(server, "get", "Reads the current version of one document, passage by passage.", t.get)
@@ -42,13 +42,9 @@ func NewServer(api picketv1connect.SearchServiceClient, user, version string) *s
 
 func addTool[In, Out any](server *sdk.Server, name, description string, run func(context.Context, In) (Out, error)) {
 	hints := &sdk.ToolAnnotations{ReadOnlyHint: true, OpenWorldHint: new(false)}
-	schema, err := jsonschema.For[Out](nil)
-	if err != nil {
-		panic(err) // the types are fixed
-	}
 	// The handler encodes its own output. Given a value, the library would decode that again, only to check it against the
 	// schema that was made from its type.
-	sdk.AddTool(server, &sdk.Tool{Name: name, Description: description, Annotations: hints, OutputSchema: schema},
+	sdk.AddTool(server, &sdk.Tool{Name: name, Description: description, Annotations: hints, InputSchema: schemaOf[In](), OutputSchema: schemaOf[Out]()},
 		func(ctx context.Context, call *sdk.CallToolRequest, in In) (*sdk.CallToolResult, any, error) {
 			if search, ok := any(&in).(*searchInput); ok {
 				search.arguments = call.Params.Arguments
@@ -109,24 +105,35 @@ func listsOf(stored map[string]*structpb.ListValue) map[string][]string {
 	return lists
 }
 
+// A mode is a key of modes.
+type mode string
+
+var modes = map[mode]picketv1.SearchMode{
+	"keyword": picketv1.SearchMode_SEARCH_MODE_KEYWORD,
+	"vector":  picketv1.SearchMode_SEARCH_MODE_VECTOR,
+	"hybrid":  picketv1.SearchMode_SEARCH_MODE_HYBRID,
+}
+
 type searchInput struct {
-	Query        string         `json:"query,omitempty" jsonschema:"what to look for; a phrase in double quotes must match exactly. Leave it out to list documents by where, folders or sort"`
-	Limit        uint32         `json:"limit,omitempty" jsonschema:"how many passages, up to 100; 10 by default"`
-	Where        map[string]any `json:"where,omitempty" jsonschema:"a condition for each metadata key, made of eq, one_of, gt, gte, lt, lte, exists and not"`
-	Folders      []string       `json:"folders,omitempty" jsonschema:"searches only below these folders"`
-	Sort         string         `json:"sort,omitempty" jsonschema:"KEY:asc or KEY:desc, for one passage of each document in the order of a metadata value"`
-	Count        bool           `json:"count,omitempty" jsonschema:"counts the documents that have any of the words, up to 10,000"`
-	Facets       []string       `json:"facets,omitempty" jsonschema:"metadata keys by whose values to count those documents"`
-	PreferRecent string         `json:"prefer_recent,omitempty" jsonschema:"the metadata key of a date, by which recent documents rank higher"`
-	Plain        *bool          `json:"plain,omitempty" jsonschema:"true by default; false corrects typos, and obeys AND, OR, NOT, -word, prefix*, title:word and KEY:value"`
-	PageToken    string         `json:"page_token,omitempty" jsonschema:"the next_page_token of the same search"`
+	Query         string         `json:"query,omitempty" jsonschema:"what to look for; a phrase in double quotes must match exactly. Leave it out to list documents by where, folders or sort"`
+	Limit         uint32         `json:"limit,omitempty" jsonschema:"how many passages, up to 100; 10 by default"`
+	Where         map[string]any `json:"where,omitempty" jsonschema:"a condition for each metadata key, made of eq, one_of, gt, gte, lt, lte, exists and not"`
+	Folders       []string       `json:"folders,omitempty" jsonschema:"searches only below these folders"`
+	Sort          string         `json:"sort,omitempty" jsonschema:"KEY:asc or KEY:desc, for one passage of each document in the order of a metadata value"`
+	Count         bool           `json:"count,omitempty" jsonschema:"counts the documents that have any of the words, up to 10,000"`
+	Facets        []string       `json:"facets,omitempty" jsonschema:"metadata keys by whose values to count those documents"`
+	PreferRecent  string         `json:"prefer_recent,omitempty" jsonschema:"the metadata key of a date, by which recent documents rank higher"`
+	Plain         *bool          `json:"plain,omitempty" jsonschema:"true by default; false corrects typos, and obeys AND, OR, NOT, -word, prefix*, title:word and KEY:value"`
+	Mode          mode           `json:"mode,omitempty" jsonschema:"keyword for the words alone, vector for the meaning alone, or hybrid; best left out"`
+	MinSimilarity float32        `json:"min_similarity,omitempty" jsonschema:"how near in meaning, up to 1, a passage must be if it has none of the words; best left out"`
+	PageToken     string         `json:"page_token,omitempty" jsonschema:"the next_page_token of the same search"`
 	// arguments are as they were sent. In Where, long numbers have been rounded.
 	arguments json.RawMessage
 }
 
 type searchOutput struct {
 	Results           []passage `json:"results"`
-	Partial           bool      `json:"partial,omitempty" jsonschema:"part of the index was not searched"`
+	Partial           bool      `json:"partial,omitempty" jsonschema:"part of the index was not searched, or only by words: see interpreted"`
 	Interpreted       string    `json:"interpreted,omitempty" jsonschema:"how the query was run, if that may not be what was meant"`
 	Total             *uint32   `json:"total,omitempty" jsonschema:"the matching documents, over all pages"`
 	TotalIsLowerBound bool      `json:"total_is_lower_bound,omitempty"`
@@ -180,6 +187,7 @@ func (t tools) search(ctx context.Context, in searchInput) (out searchOutput, er
 	}
 	req.User, req.Text, req.Limit, req.PageToken = t.user, in.Query, in.Limit, in.PageToken
 	req.Sort, req.Count, req.Facets = in.Sort, in.Count, in.Facets
+	req.Mode, req.MinSimilarity = modes[in.Mode], in.MinSimilarity
 	req.Plain = in.Plain == nil || *in.Plain
 	if in.PreferRecent != "" {
 		req.PreferRecent = &picketv1.Recency{Key: in.PreferRecent}

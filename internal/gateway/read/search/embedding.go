@@ -5,19 +5,32 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/embed"
 )
 
 // embeds reports whether the cluster can give text a vector.
 func (s *Service) embeds() bool { return s.Space.IsHashed() || s.Embed != nil }
 
-// embedForHybrid gives a hybrid query its vector. A request that has left the mode to the cluster, and that takes partial
-// answers, goes on by words alone if the endpoint gives none.
+// mayGoByWords reports whether a request has left the mode to the cluster, and takes partial answers.
+func mayGoByWords(req *picketv1.SearchRequest) bool {
+	return req.Mode == picketv1.SearchMode_SEARCH_MODE_UNSPECIFIED && !req.RequireComplete
+}
+
+// embedForHybrid gives a hybrid query its vector. If the endpoint gives none, or too many wait for it, the query may go on by words.
 func (s *Service) embedForHybrid(ctx context.Context, req *picketv1.SearchRequest, q *query, text string) (err error) {
+	if q.tally != nil && !protocol.InForce(wire.RulesProtocol) { // the last release's audit takes an uncounted result for a fault
+		q.mode = picketv1.SearchMode_SEARCH_MODE_KEYWORD
+		if len(req.Vector) > 0 || req.Mode == picketv1.SearchMode_SEARCH_MODE_HYBRID {
+			return refusal.Invalid("until picket upgrade finalize, count and facets are only for words and filters: leave out vector and mode")
+		}
+		return nil
+	}
 	q.vector, err = s.queryVector(ctx, req, text)
-	mayGoOn := req.Mode == picketv1.SearchMode_SEARCH_MODE_UNSPECIFIED && !req.RequireComplete && ctx.Err() == nil
-	if mayGoOn && refusal.ReasonOf(err) == refusal.EmbeddingFailed {
+	reason := refusal.ReasonOf(err)
+	if (reason == refusal.EmbeddingFailed || reason == refusal.Overload) && mayGoByWords(req) && ctx.Err() == nil {
 		q.mode, q.unembedded = picketv1.SearchMode_SEARCH_MODE_KEYWORD, err
 		return nil
 	}
@@ -41,7 +54,7 @@ func (s *Service) queryVector(ctx context.Context, req *picketv1.SearchRequest, 
 		if _, err := s.Gate.Begin(ctx, req.User, req.AtLeast); err != nil {
 			return nil, err
 		}
-		if vector, err = s.Embed(ctx, text); err != nil {
+		if vector, err = s.Embed(ctx, text, mayGoByWords(req)); err != nil {
 			return nil, err
 		}
 	}

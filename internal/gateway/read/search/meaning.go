@@ -73,7 +73,7 @@ func (s *search) describeMeaning(resp *picketv1.SearchResponse) {
 		cause := strings.TrimSuffix(refusal.Message(s.unembedded), "; nothing was done")
 		resp.Partial, told = true, "Searched by words alone, since "+cause+"."
 	case s.tally != nil && s.vector != nil && resp.Total != nil:
-		told = "The total and any facets count only the documents that match by words."
+		resp.TotalIsByWords, told = true, "The total and any facets count only the documents that match by words."
 	default:
 		return
 	}

@@ -39,8 +39,8 @@ type Config struct {
 	Index  *fanout.Index
 	Tokens token.Codec
 	Space  embed.Space
-	// Embed asks the cluster's endpoint for a text's vector. It is nil if there is none.
-	Embed   func(ctx context.Context, text string) ([]float32, error)
+	// Embed asks the cluster's endpoint for a text's vector. It is nil if there is none. isOptional says that the search can do without.
+	Embed   func(ctx context.Context, text string, isOptional bool) ([]float32, error)
 	Clock   clock.Clock
 	Metrics prometheus.Registerer
 }

@@ -114,12 +114,13 @@ func (j *job) embedRefused(ctx context.Context, input string, vector [][]float32
 	if !failure.isRefusal() {
 		return false, err
 	}
-	if failure.kind != tooLarge || len(input) < minInputBytes {
+	text := j.textOf(input)
+	if failure.kind != tooLarge || len(text) < minInputBytes {
 		return true, j.blameTexts(ctx, failure)
 	}
-	parts := appendParts(nil, input, len(input)*2/3)
+	parts := appendParts(nil, text, len(text)*2/3)
 	partVectors := make([][]float32, len(parts))
-	if err := j.embed(ctx, parts, partVectors); err != nil {
+	if err := j.embed(ctx, j.prefixed(parts), partVectors); err != nil {
 		return true, err
 	}
 	vector[0] = meanOf(partVectors, parts)

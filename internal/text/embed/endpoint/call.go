@@ -2,6 +2,7 @@ package endpoint
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -25,7 +26,7 @@ const (
 	callTimeout, retryFor = time.Minute, 30 * time.Second
 	// The pauses between those calls double from the first to the longest.
 	firstRetryPause, longestRetryPause = 100 * time.Millisecond, 2 * time.Second
-	// crashesOfABadText is how often a call must get a 500, while Probe gets none, before its texts are blamed.
+	// crashesOfABadText is how often a call must crash, while Probe does not, before its texts are blamed.
 	crashesOfABadText = 3
 	// An answer may have so many bytes for each number in it, and so many besides.
 	bytesPerNumber, otherBytes = 64, 64 << 10
@@ -78,6 +79,9 @@ func (j *job) callPatiently(ctx context.Context, inputs []string, vectors [][]fl
 	if deadline, ok := ctx.Deadline(); ok && deadline.Before(giveUp) {
 		giveUp = deadline
 	}
+	if !j.retryUntil.IsZero() && j.retryUntil.Before(giveUp) {
+		giveUp = j.retryUntil
+	}
 	pauses := backoff.NewExponentialBackOff()
 	pauses.InitialInterval, pauses.Multiplier, pauses.MaxInterval = firstRetryPause, 2, longestRetryPause
 	timeLeft := max(time.Until(giveUp), 1) // zero would mean no limit
@@ -102,7 +106,7 @@ func (j *job) callPatiently(ctx context.Context, inputs []string, vectors [][]fl
 		if !errors.Is(ctx.Err(), context.Canceled) && !failure.isRefusal() {
 			j.failure.Store(failure)
 		}
-		if failure == errCrashed && texts > 0 && j.negotiate(ctx, []string{Probe}, make([][]float32, 1)) == nil {
+		if failure.isCrash() && texts > 0 && j.negotiate(ctx, []string{Probe}, make([][]float32, 1)) == nil {
 			crashes++
 		}
 		switch {
@@ -133,11 +137,13 @@ func (c *Client) awaitTurn(ctx context.Context, giveUp time.Time) error {
 }
 
 // negotiate makes a call, and again without any optional parameter that the service objects to.
-func (c *Client) negotiate(ctx context.Context, inputs []string, vectors [][]float32) *callError {
-	for omitted := c.omitted.Load(); ; {
-		failure, objected := c.call(ctx, inputs, vectors, omitted)
+func (j *job) negotiate(ctx context.Context, inputs []string, vectors [][]float32) *callError {
+	for omitted := j.omitted.Load(); ; {
+		began := time.Now()
+		failure, objected := j.call(ctx, cmp.Or(j.longCall, j.callTimeout), inputs, vectors, omitted)
 		if failure == nil {
-			c.omitted.Or(omitted)
+			j.omitted.Or(omitted)
+			j.outage.noteAnswer(began)
 		}
 		if objected&^omitted == 0 {
 			return failure
@@ -148,9 +154,9 @@ func (c *Client) negotiate(ctx context.Context, inputs []string, vectors [][]flo
 
 // call asks once. If that fails, it also returns the optional parameters that the service's error mentions.
 func (c *Client) call(
-	ctx context.Context, inputs []string, vectors [][]float32, omitted uint32,
+	ctx context.Context, timeout time.Duration, inputs []string, vectors [][]float32, omitted uint32,
 ) (failure *callError, objected uint32) {
-	ctx, cancel := context.WithTimeout(ctx, c.callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	req, err := c.newRequest(ctx, inputs, omitted)
 	if err != nil {

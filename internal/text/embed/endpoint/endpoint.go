@@ -56,6 +56,9 @@ type Client struct {
 	window      atomic.Pointer[window]
 	callTimeout time.Duration
 	paid        paidVectors
+	outage      outage
+	// isHoldingLoad says that a query's job is under way which outlasts its search.
+	isHoldingLoad atomic.Bool
 }
 
 // New returns a client for a space that names its model. It makes no call.
@@ -72,6 +75,7 @@ func New(config Config, space embed.Space) (*Client, error) {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 	c.mostInputs.Store(maxInputs)
+	c.outage.patience, c.outage.begun = queryTimeout, make(chan struct{}, 1)
 	return c, nil
 }
 
@@ -86,38 +90,35 @@ func (c *Client) Problem() string {
 	if failure := c.failure.Load(); failure != nil {
 		return failure.Error()
 	}
+	if failure := c.outage.cause(); failure != nil {
+		return failure.Error()
+	}
 	return ""
 }
 
 // Vectors returns the vectors to store for some texts, none of which may be empty. A text that is too long for the model
 // gets the mean of its parts' vectors. One that the model can't embed, although it embeds others, gets nil.
 func (c *Client) Vectors(ctx context.Context, texts []string) ([][]float32, error) {
-	return (&job{Client: c, storing: true}).run(ctx, texts)
-}
-
-// QueryVector returns the vector to search by.
-func (c *Client) QueryVector(ctx context.Context, text string) ([]float32, error) {
-	vectors, err := (&job{Client: c}).run(ctx, []string{text})
-	if err != nil {
-		return nil, err
-	}
-	if vectors[0] == nil {
-		return nil, refusalOf(&callError{lasting, "gives no vector for this text, though it does for others: reword it, or search by keyword"})
-	}
-	return vectors[0], nil
+	vectors, err := (&job{Client: c, storing: true, prefix: c.space.PassagePrefix}).run(ctx, texts)
+	return vectors, refusalOf(err)
 }
 
 // A job embeds one list of texts.
 type job struct {
 	*Client
 	storing bool
+	// prefix begins each input that has a text, or a part of one.
+	prefix string
+	// retryUntil, if set, is when a failed call is no longer repeated. longCall, if set, replaces callTimeout.
+	retryUntil time.Time
+	longCall   time.Duration
 	// inputs has all that was asked for, and vectors what has come for that.
 	inputs  []string
 	vectors [][]float32
 }
 
 func (j *job) run(ctx context.Context, texts []string) ([][]float32, error) {
-	vectors, err := j.embedInParts(ctx, texts, func(string) int { return maxInputBytes })
+	vectors, err := j.embedInParts(ctx, texts, func(string) int { return maxInputBytes - len(j.prefix) })
 	if err == nil {
 		j.paid.forget(j.inputs)
 		return vectors, nil
@@ -126,7 +127,7 @@ func (j *job) run(ctx context.Context, texts []string) ([][]float32, error) {
 	if failure := failureOf(err); failure.isRefusal() {
 		j.failure.Store(failure)
 	}
-	return nil, refusalOf(err)
+	return nil, err
 }
 
 // embedInParts gives each text the mean of its parts, which have at most so many bytes.
@@ -137,7 +138,7 @@ func (j *job) embedInParts(ctx context.Context, texts []string, limit func(text 
 		firsts, inputs = append(firsts, len(inputs)), appendParts(inputs, text, limit(text))
 	}
 	firsts = append(firsts, len(inputs))
-	parts, err := j.embedWhole(ctx, inputs)
+	parts, err := j.embedWhole(ctx, j.prefixed(inputs))
 	if err != nil {
 		return nil, err
 	}
@@ -147,6 +148,16 @@ func (j *job) embedInParts(ctx context.Context, texts []string, limit func(text 
 	}
 	return vectors, nil
 }
+
+func (j *job) prefixed(texts []string) []string {
+	inputs := make([]string, len(texts))
+	for i, text := range texts {
+		inputs[i] = j.prefix + text
+	}
+	return inputs
+}
+
+func (j *job) textOf(input string) string { return strings.TrimPrefix(input, j.prefix) }
 
 // embedAll asks for the vectors that no failed job has left.
 func (j *job) embedAll(ctx context.Context, all []string) ([][]float32, error) {

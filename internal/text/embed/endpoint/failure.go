@@ -53,10 +53,14 @@ func (e *callError) isRefusal() bool {
 	return e != nil && (e.kind == tooLarge || e.kind == unexplained)
 }
 
+// isCrash reports whether the service failed within. That passes, unless one text always causes it.
+func (e *callError) isCrash() bool { return e == errCrashed || e == errModelFailed }
+
 var (
-	errCrashed    = &callError{passing, "answered 500 Internal Server Error"}
-	errTooSlow    = &callError{passing, "didn't answer in time"}
-	errUnfinished = &callError{limited, "made only some of the vectors in time, and a repeat goes on from those"}
+	errModelFailed = &callError{passing, "answered that the process which runs its model has failed"}
+	errCrashed     = &callError{passing, "answered 500 Internal Server Error"}
+	errTooSlow     = &callError{passing, "didn't answer in time"}
+	errUnfinished  = &callError{limited, "made only some of the vectors in time, and a repeat goes on from those"}
 )
 
 // refusalOf gives an error the code that tells a client whether to try again.
@@ -98,19 +102,27 @@ var (
 		`max(imum)?.{0,30}(tokens|length|inputs|items)|less than \d+ tokens`)
 	// surelyAboutSize is for statuses that usually pass: a throttle says "too many tokens", and a proxy "too long".
 	surelyAboutSize = regexp.MustCompile(`(?i)too large (for|to process)|exceeds.{0,20}context.(length|size)`)
+	// aboutRunner is how Ollama, which answers 400 to whatever goes wrong in a call, words the loss of its model's process.
+	aboutRunner = regexp.MustCompile(`(Get|Post) \\?"http://127\.0\.0\.1:\d+/|unexpected server status|no slots available after|` +
+		`error reading embed response|(runner|server) process (has terminated|no longer running)`)
 )
+
+// statusCancelled is Ollama's answer when it drops the load of a model.
+const statusCancelled = 499
 
 // statusFailure sorts an answer other than 200, and returns the optional parameters that it mentions.
 func statusFailure(status int, body []byte) (failure *callError, objected uint32) {
 	failed := func(kind failureKind, advice string) *callError {
 		return &callError{kind, fmt.Sprintf("answered %d %s%s", status, http.StatusText(status), advice)}
 	}
-	mayPass := status == http.StatusTooManyRequests || status == http.StatusRequestTimeout || status == http.StatusConflict || status >= 500
+	mayPass := status == http.StatusTooManyRequests || status == http.StatusRequestTimeout || status == http.StatusConflict || status >= statusCancelled
 	switch {
 	case status == http.StatusUnauthorized, status == http.StatusForbidden:
 		return failed(lasting, ": check the gateways' embedding key"), 0
 	case status == http.StatusNotFound, status/100 == 3:
 		return failed(lasting, ": check the embedding's url and model in cluster.json"), 0
+	case status == http.StatusNotImplemented:
+		return failed(lasting, ": start it so that it serves embeddings"), 0
 	case status == http.StatusPaymentRequired, aboutQuota.Match(body):
 		return failed(lasting, ": the account has used up its quota"), 0
 	case status == http.StatusRequestEntityTooLarge, surelyAboutSize.Match(body), !mayPass && aboutSize.Match(body):
@@ -119,6 +131,8 @@ func statusFailure(status int, body []byte) (failure *callError, objected uint32
 		return failed(limited, ""), 0
 	case status == http.StatusInternalServerError:
 		return errCrashed, 0
+	case status == http.StatusFailedDependency, status == http.StatusBadRequest && aboutRunner.Match(body):
+		return errModelFailed, 0
 	case mayPass:
 		return failed(passing, ""), 0
 	}

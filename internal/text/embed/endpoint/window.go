@@ -97,7 +97,7 @@ func (j *job) embedWhole(ctx context.Context, inputs []string) ([][]float32, err
 	var doubted []int
 	asked := inputs[:len(inputs):len(inputs)]
 	for i, input := range inputs {
-		if len(input) > read {
+		if len(input) > read && len(j.textOf(input)) > minInputBytes/2 { // beside a long prefix, no split would help
 			doubted, asked = append(doubted, i), append(asked, withSequel(input))
 		}
 	}
@@ -109,7 +109,7 @@ func (j *job) embedWhole(ctx context.Context, inputs []string) ([][]float32, err
 	var cutTexts []string
 	for n, i := range doubted {
 		if similarity(vectors[i], vectors[len(inputs)+n]) > unmoved {
-			cut, cutTexts = append(cut, i), append(cutTexts, inputs[i])
+			cut, cutTexts = append(cut, i), append(cutTexts, j.textOf(inputs[i]))
 		}
 	}
 	if len(cut) == 0 {

@@ -3,7 +3,7 @@
 import { button, byId, count, el, field, fill, onSubmit, plural, titled } from "./dom.js";
 import { addFilter, chosenValue } from "./filters.js";
 
-/** @typedef {Pick<Query, "sort" | "facets" | "preferRecent">} Arrangement */
+/** @typedef {Pick<Query, "sort" | "facets" | "preferRecent" | "minSimilarity">} Arrangement */
 
 const item = "picket.arrangement";
 
@@ -21,6 +21,7 @@ export function startArrangement(search) {
     set(direction === "recent" ? { sort: "", preferRecent: { key } } : { sort: `${key}:${direction}`, preferRecent: undefined });
   });
   onSubmit("facet-form", () => set({ facets: [...new Set([...arrangement().facets, field("facet-key").value.trim()])] }));
+  onSubmit("similarity-form", () => set({ minSimilarity: Number(field("similarity").value) }));
   show();
 }
 
@@ -40,12 +41,13 @@ function set(change) {
 }
 
 function show() {
-  const { sort, facets, preferRecent } = arrangement();
+  const { sort, facets, preferRecent, minSimilarity } = arrangement();
   const tag = (/** @type {string} */ verb, /** @type {string} */ by, /** @type {Partial<Arrangement>} */ without) =>
     titled("Remove this", button("tag", el("span", `${verb} by `, el("bdi", by), " ×"), () => set(without)));
   fill("arrangement",
     !!sort && tag("sorted", sort, { sort: "" }),
     !!preferRecent && tag("boosted", preferRecent.key, { preferRecent: undefined }),
+    !!minSimilarity && tag("limited", `similarity ${minSimilarity}`, { minSimilarity: undefined }),
     ...facets.map((key, i) => tag("counted", key, { facets: facets.toSpliced(i, 1) })));
 }
 

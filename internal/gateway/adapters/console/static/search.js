@@ -81,6 +81,7 @@ function search() {
   const [user, text, limit] = formFields.map((id) => field(id).value);
   const query = { user, text, limit: Number(limit), ...conditions(), ...arrangement(), count: !text };
   if (!text) query.preferRecent = undefined; // there are no scores to boost
+  if (!text || query.sort || query.preferRecent) query.minSimilarity = undefined; // those go by words alone
   const browses = Object.keys(query.where).length > 0 || query.within || query.sort || query.facets.length > 0;
   if (!user || !(text || browses)) return showNoSearch();
   shownUser = user;
