@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -132,4 +134,20 @@ func TestAStateWithoutHistoryKnowsWhoseAnOldReceiptIs(t *testing.T) {
 	used, err := emptyFixture(t).fetch(leader, 0).RequestIDUsed("ben", "1")
 	require.NoError(t, err)
 	require.False(t, used)
+}
+
+// linklessFS answers as FAT and some network file systems do.
+type linklessFS struct{ vfs.FS }
+
+func (linklessFS) Link(from, to string) error {
+	return &os.LinkError{Op: "link", Old: from, New: to, Err: syscall.EPERM}
+}
+
+func TestATransferNeedsNoHardLinks(t *testing.T) {
+	s, err := Open(disk.Disk{FS: disk.NewWatchedFS(linklessFS{vfs.NewMem()}), Dir: "/", Log: slog.New(slog.DiscardHandler)}, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, s.Close()) })
+	behind, leader := fixture{s, t}, newFixture(t).grow(50)
+	behind.apply(nil, &wire.LogEntry{Mint: history}, nil)
+	require.Equal(t, leader.dump(), behind.grow(20).fetch(leader, 50).dump())
 }
