@@ -69,6 +69,7 @@ func TestSearchByMeaningFromEveryClient(t *testing.T) {
 	require.EqualValues(t, 1, found.GetTotal())
 	require.Len(t, found.Facets[0].Values, 1)
 	require.Equal(t, "marine", found.Facets[0].Values[0].Value)
+	require.True(t, found.TotalIsByWords)
 	require.Contains(t, found.Interpreted, "match by words")
 	require.Regexp(t, `"near".*match by words.*"total":1`, assistant(`{"query": "inundation", "count": true, "folders": null}`))
 	require.Regexp(t, `(?s)match by words.*near`, command("--count"))

@@ -239,3 +239,16 @@ def test_a_folders_ids_lead_nowhere_else(cluster: Cluster, client: picket.Client
     assert everything == ["in-new", "in-old", "in-plain", "in-retracted"]
     client.retract([{"document_id": name} for name in everything])
     assert client.document_ids(folders=["intake", "open"]) == ["out-1", "out-2"]
+
+
+def test_a_counted_search_stays_hybrid_down_to_its_min_similarity(client: picket.Client) -> None:
+    def towards(x: float, y: float) -> list[float]:
+        return [x, y] + [0.0] * 62
+
+    near: picket.Document = {"id": "by-meaning", "chunks": [{"text": "deluge", "vector": towards(1, 1)}]}
+    worded: picket.Document = {"id": "by-words", "chunks": [{"text": "flood", "vector": towards(-1, 0)}]}
+    share(client, "hybrid", near, worded)
+    for least, ids in [(0.65, {"by-meaning", "by-words"}), (0.8, {"by-words"})]:
+        found = client.search("flood", user="hybrid", vector=towards(1, 0), count=True, min_similarity=least)
+        assert {result.document_id for result in found} == ids
+        assert (found.total, found.total_is_by_words) == (1, True)

@@ -235,6 +235,16 @@ func (w *WatchedFS) Rename(from, to string) error {
 	return w.write(func() error { return w.FS.Rename(from, to) })
 }
 
+// Link implements vfs.FS. Some file systems say with EPERM that they have no hard links. Pebble copies a file that it can't
+// link, but not after that error.
+func (w *WatchedFS) Link(from, to string) error {
+	err := w.FS.Link(from, to)
+	if errors.Is(err, syscall.EPERM) {
+		return &os.LinkError{Op: "link", Old: from, New: to, Err: errors.ErrUnsupported}
+	}
+	return err
+}
+
 // Remove implements vfs.FS.
 func (w *WatchedFS) Remove(name string) error {
 	w.journals.Delete(name)

@@ -229,6 +229,8 @@ class Results:
     facets: dict[str, Facet] = field(default_factory=dict)
     corrections: dict[str, list[str]] = field(default_factory=dict)
     """The words that were searched for in place of each typo."""
+    total_is_by_words: bool = False
+    """The results are hybrid, and total and facets leave out documents that match only by meaning."""
 
     def __iter__(self) -> Iterator[Result]:
         return iter(self.results)
@@ -246,6 +248,7 @@ class Results:
             interpreted=answer.get("interpreted", ""),
             total=answer.get("total"),
             total_is_lower_bound=answer.get("totalIsLowerBound", False),
+            total_is_by_words=answer.get("totalIsByWords", False),
             facets={facet["key"]: Facet.from_json(facet) for facet in answer.get("facets", [])},
             corrections={typo["typed"]: typo["words"] for typo in answer.get("corrections", [])},
         )
