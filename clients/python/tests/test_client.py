@@ -250,5 +250,5 @@ def test_a_counted_search_stays_hybrid_down_to_its_min_similarity(client: picket
     share(client, "hybrid", near, worded)
     for least, ids in [(0.65, {"by-meaning", "by-words"}), (0.8, {"by-words"})]:
         found = client.search("flood", user="hybrid", vector=towards(1, 0), count=True, min_similarity=least)
-        assert {result.document_id for result in found} == ids
+        assert {result.citation.document_id for result in found} == ids
         assert (found.total, found.total_is_by_words) == (1, True)
