@@ -7,8 +7,8 @@ import (
 )
 
 // A node tells gateways how far puts may run ahead of what it has made searchable. Every version that it has yet to
-// take in costs a search another round, so that is short while anyone searches. Otherwise it only has to keep new
-// versions well within their 30 s, and large batches index faster.
+// take in costs a search another round, so that is short while anyone searches, or memory is short. Otherwise it only
+// has to keep new versions well within their 30 s, and large batches index faster.
 const (
 	searchedLead, unsearchedLead = time.Second, 12 * time.Second
 	// searchedFor is how long a search counts.
@@ -18,20 +18,29 @@ const (
 // withPutLead returns the progress of a view that is serving.
 func (v *view) withPutLead(now time.Time) *wire.Progress {
 	p, r := v.progress, v.replica
-	isFollowing := r.versions.applying.Load() || now.Sub(v.versionsHeard) < 2*followWait
+	askedAt := r.versions.askedAt.Load()
+	isFollowing := askedAt == nil || now.Sub(*askedAt) < 2*followWait
+	lead := putLead(isFollowing, now.Sub(r.shard.LastSearched()), r.shard.MemoryPressure())
 	return &wire.Progress{
 		Permissions: p.Permissions, PermissionsHistory: p.PermissionsHistory, Versions: p.Versions, VersionsHistory: p.VersionsHistory,
-		Covers: p.Covers, PutLeadMs: uint32(putLead(isFollowing, now.Sub(r.shard.LastSearched())).Milliseconds()),
+		Covers: p.Covers, PutLeadMs: uint32(lead.Milliseconds()),
 	}
 }
 
 // putLead is 0 for a node that is cut off from the version store, which fewer puts would not help.
-func putLead(isFollowing bool, sinceSearch time.Duration) time.Duration {
+func putLead(isFollowing bool, sinceSearch time.Duration, memoryPressure float64) time.Duration {
 	switch {
 	case !isFollowing:
 		return 0
-	case sinceSearch < searchedFor:
+	case sinceSearch < searchedFor, memoryPressure > 0:
 		return searchedLead
 	}
 	return unsearchedLead
+}
+
+// restAfter returns how long a node rests after it has worked so long on new versions. While memory is short, that lets
+// merges free what those have superseded. Puts then slow down, since they go by the node's progress.
+func restAfter(worked time.Duration, memoryPressure float64) time.Duration {
+	const mostRest, longest = 8, followWait
+	return min(longest, time.Duration(mostRest*memoryPressure*float64(worked)))
 }

@@ -28,6 +28,7 @@ import (
 	"larkmoor.example/picket/internal/gateway"
 	"larkmoor.example/picket/internal/gateway/view"
 	"larkmoor.example/picket/internal/index"
+	"larkmoor.example/picket/internal/index/pages"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
 	"larkmoor.example/picket/internal/store/permissions"
@@ -170,6 +171,7 @@ func runAs(ctx context.Context, dir, data, name string, listen Listen, join []st
 	if self.Role == cluster.Index {
 		relaxTimers()
 		go p.watchDisk(ctx, p.touchDisk)
+		go pages.LimitGarbage(ctx)
 	}
 	if self.Role == cluster.Index || self.Role == cluster.Gateway {
 		go keepHeapInHugePages(ctx)

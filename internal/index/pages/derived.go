@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // Margin is what must stay spare after derived data has been made, so that the same part doesn't come and go.
@@ -33,6 +34,8 @@ type Holder struct {
 type Budget struct {
 	mu      sync.Mutex
 	holders []Holder
+	// short is what the last Relieve returned.
+	short atomic.Int64
 }
 
 // Register adds a holder for as long as the budget lasts.
@@ -63,7 +66,15 @@ func (b *Budget) MakeRoom(spare func() int, worth Worth, bytes int) bool {
 func (b *Budget) Relieve(spare func() int) (short int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return max(0, giveBack(b.holders, -spare()))
+	short = max(0, giveBack(b.holders, -spare()))
+	b.short.Store(int64(short))
+	return short
+}
+
+// Pressure returns how much of the reserve was in use, from 0 to 1, after Relieve had given back all that it could.
+// It never waits.
+func (b *Budget) Pressure() float64 {
+	return min(1, float64(b.short.Load())/float64(max(1, reserve(int(MachineMemory())))))
 }
 
 func giveBack(holders []Holder, short int) (left int) {

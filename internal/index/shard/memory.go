@@ -23,3 +23,6 @@ func (s *Shard) relieveMemory(ctx context.Context) {
 		s.derived.Relieve(pages.Spare)
 	}
 }
+
+// MemoryPressure is 0 while the node has derived data to give back, or needn't. It is 1 once it has no memory left.
+func (s *Shard) MemoryPressure() float64 { return s.derived.Pressure() }

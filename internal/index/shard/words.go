@@ -226,7 +226,7 @@ func (b *wordsBuilder) Finish() section {
 // gather them.
 func (s *Shard) fitsHeap(size int) bool {
 	t := &s.tuning
-	return size < t.largePostings/32 || size < t.largePostings && s.Stats().heapPostings+size <= t.heapPostings
+	return size < t.largePostings/32 || size < t.largePostings && s.Stats().heapPostings+size <= t.heapPostings && s.MemoryPressure() == 0
 }
 
 // unsavedPath returns a new path for the postings of a segment that has no files.
