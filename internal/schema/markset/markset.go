@@ -138,8 +138,12 @@ func Without(set, others []byte) (rest []byte) {
 	if len(others) == 0 {
 		return append(rest, set...)
 	}
+	// The sets are often nearly the same, so the next of the others is looked at first.
+	next := others
 	for each := range slices.Chunk(set, MarkSize) {
-		if !Has(others, each) {
+		if len(next) >= MarkSize && bytes.Equal(each, next[:MarkSize]) {
+			next = next[MarkSize:]
+		} else if !Has(others, each) {
 			rest = append(rest, each...)
 		}
 	}

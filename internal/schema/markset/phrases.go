@@ -37,6 +37,9 @@ func IsStatement(text string) bool {
 
 // CountWords leaves out figures. In a script without spaces, two letters count as a word.
 func CountWords(text string) (words int) {
+	if words, isASCII := countASCIIWords(text); isASCII {
+		return words
+	}
 	unspaced := 0
 	for word := range strings.FieldsSeq(text) {
 		if strings.ContainsFunc(word, unicode.IsLetter) {
@@ -49,6 +52,21 @@ func CountWords(text string) (words int) {
 		}
 	}
 	return max(words, unspaced/2)
+}
+
+func countASCIIWords(text string) (words int, isASCII bool) {
+	isCounted := false
+	for i := range len(text) {
+		switch c := text[i]; {
+		case c >= utf8.RuneSelf:
+			return 0, false
+		case c == ' ' || '\t' <= c && c <= '\r':
+			isCounted = false
+		case !isCounted && 'a' <= c|0x20 && c|0x20 <= 'z':
+			words, isCounted = words+1, true
+		}
+	}
+	return words, true
 }
 
 // IsStop adds to Unicode's class the ellipsis, the Greek question mark, and the stops of Tibetan and Khmer.

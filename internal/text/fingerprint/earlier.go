@@ -30,8 +30,8 @@ func current(m mark) mark {
 // small numbers than can be tried as footnotes, can't be ruled out.
 func (m Marks) earlierOutlines() map[outline]bool {
 	outlines := map[outline]bool{}
-	for _, each := range m.list() {
-		if each != current(each) {
+	for ; len(m) >= markset.MarkSize; m = m[markset.MarkSize:] {
+		if each := mark(m); each.Kind() != current(each).Kind() {
 			outlines[outline{each.Opening(), each.Length()}] = true
 		}
 	}

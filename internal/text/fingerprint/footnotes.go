@@ -434,12 +434,19 @@ func withoutFootnoteMarks(text string) string {
 	return withoutPlainMarks(text)
 }
 
-// rewritten returns the chunks' texts as a function makes them, and reports whether any is different.
+// rewritten returns the chunks' texts as a function makes them, if any is different.
 func rewritten(chunks []*picketv1.Chunk, rewrite func(string) string) (others []*picketv1.Chunk, changed bool) {
-	others = make([]*picketv1.Chunk, len(chunks))
 	for i, chunk := range chunks {
-		others[i] = &picketv1.Chunk{Text: rewrite(chunk.GetText())}
-		changed = changed || others[i].GetText() != chunk.GetText()
+		text := rewrite(chunk.GetText())
+		if !changed && text != chunk.GetText() {
+			others, changed = make([]*picketv1.Chunk, len(chunks)), true
+			for j, same := range chunks[:i] {
+				others[j] = &picketv1.Chunk{Text: same.GetText()}
+			}
+		}
+		if changed {
+			others[i] = &picketv1.Chunk{Text: text}
+		}
 	}
 	return others, changed
 }
@@ -450,7 +457,8 @@ func (f *finder) tryNumbers(passage span, first, last int) {
 	size := len(text) + len(strconv.Itoa(first))
 	opens := func(text []byte) bool {
 		opening := text[:min(len(text), markset.OpeningSize)]
-		return slices.Contains(f.inner.lengthsOf(len(opening), markset.OpeningOf(opening)), size)
+		hash := markset.OpeningOf(opening)
+		return f.inner.mayHave(hash) && slices.Contains(f.inner.lengthsOf(len(opening), hash), size)
 	}
 	var numbered []byte
 	for at := 1; at <= len(text) && (at < markset.OpeningSize || opens(text)); at++ {
@@ -463,7 +471,9 @@ func (f *finder) tryNumbers(passage span, first, last int) {
 		}
 		numbered = append(strconv.AppendInt(append(numbered[:0], text[:at]...), int64(first), 10), text[at:]...)
 		for number := first; number <= last; number++ {
-			strconv.AppendInt(numbered[:at], int64(number), 10) // in the place of the one before
+			for i, rest := at+size-len(text)-1, number; i >= at; i, rest = i-1, rest/10 { // in the place of the one before
+				numbered[i] = byte('0' + rest%10)
+			}
 			if opens(numbered) {
 				f.tryJoined(numbered, passage)
 			}

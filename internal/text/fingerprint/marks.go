@@ -98,14 +98,15 @@ func markUpTo(most int, retracted, kept []*picketv1.Chunk) (_ Marks, complete bo
 		if !complete {
 			continue
 		}
-		own, plain := markLayouts(chunk.GetText()), withPlainBounds(chunk.GetText())
+		marked := map[string]bool{}
+		own, plain := markLayouts(chunk.GetText(), marked), withPlainBounds(chunk.GetText())
 		own, clauses = slices.Concat(own, markRows(chunk.GetText()), markWholeRows(chunk.GetText())), append(clauses, markClauses(chunk.GetText())...)
 		addSureParts(sure, withPlainTags(chunk.GetText()))
 		for _, spelt := range markedSpellings(chunk) {
 			if m := markPassage(spelt, markset.Anywhere); m.Length() >= markset.ShortSentence {
 				chunks = append(chunks, m)
 			}
-			own, clauses = slices.Concat(own, markLayouts(spelt), markRows(spelt)), append(clauses, markClauses(spelt)...)
+			own, clauses = slices.Concat(own, markLayouts(spelt, marked), markRows(spelt)), append(clauses, markClauses(spelt)...)
 			if plain == chunk.GetText() { // so this spelling has the same bounds
 				addSureParts(sure, spelt)
 			}
@@ -155,14 +156,15 @@ func servedAmong(marks []mark, kept []*picketv1.Chunk) map[mark]bool {
 	return f.found
 }
 
-// markLayouts marks a text's sentences with and without their decorations.
-func markLayouts(text string) []mark {
-	marks, bare := markSentences(text), undecorated(text)
+// markLayouts marks a text's sentences with and without their decorations. Most are the same in each layout and
+// spelling, so it passes over those that are marked already, and adds the rest to them.
+func markLayouts(text string, marked map[string]bool) []mark {
+	marks, bare := markSentences(text, marked), undecorated(text)
 	if bare != text {
-		marks = append(marks, markSentences(bare)...)
+		marks = append(marks, markSentences(bare, marked)...)
 	}
 	if parted := withoutMarksOnFigures(bare, areUnlikeDecimals); parted != bare {
-		marks = append(marks, markSentences(parted)...)
+		marks = append(marks, markSentences(parted, marked)...)
 	}
 	return marks
 }
@@ -191,8 +193,12 @@ func withoutHeadings(text string) string {
 }
 
 // markSentences marks a sentence both across each stop that may not end it, and up to that.
-func markSentences(text string) (marks []mark) {
+func markSentences(text string, marked map[string]bool) (marks []mark) {
 	for whole := range sureSentences(withoutHeadings(text)) {
+		if marked[whole] {
+			continue
+		}
+		marked[whole] = true
 		marks = append(marks, markSentence(whole)...)
 		for piece := range sentencesOf(whole) {
 			if marks = append(marks, markShortSentences(piece)...); len(piece) < len(whole) {
@@ -253,6 +259,9 @@ func (m Marks) find(chunks []*picketv1.Chunk, where place) (positions []uint32, 
 		if hit {
 			positions = append(positions, uint32(i))
 		}
+	}
+	if len(s.found) == 0 {
+		return positions, setOf(m.list())
 	}
 	return positions, setOf(slices.DeleteFunc(m.list(), func(each mark) bool { return s.found[asSought(each)] }))
 }

@@ -31,10 +31,16 @@ const textDigestSize = 8
 // textDigest stands for a document's words, whatever its title, metadata, spacing and division into chunks.
 // It is nil if there are none.
 func textDigest(doc *picketv1.Document) []byte {
-	var words []byte
+	size := 0
+	for _, chunk := range doc.GetChunks() {
+		size += len(chunk.GetText())
+	}
+	words := make([]byte, 0, size)
 	for _, chunk := range doc.GetChunks() {
 		for _, r := range chunk.GetText() {
-			if !unicode.IsSpace(r) {
+			if ' ' < r && r < utf8.RuneSelf {
+				words = append(words, byte(r))
+			} else if !unicode.IsSpace(r) {
 				words = utf8.AppendRune(words, r)
 			}
 		}
