@@ -18,8 +18,8 @@ const (
 // withPutLead returns the progress of a view that is serving.
 func (v *view) withPutLead(now time.Time) *wire.Progress {
 	p, r := v.progress, v.replica
-	askedAt := r.versions.askedAt.Load()
-	isFollowing := askedAt == nil || now.Sub(*askedAt) < 2*followWait
+	stuckAt := r.versions.stuckAt.Load()
+	isFollowing := stuckAt != nil && now.Before(*stuckAt)
 	lead := putLead(isFollowing, now.Sub(r.shard.LastSearched()), r.shard.MemoryPressure())
 	return &wire.Progress{
 		Permissions: p.Permissions, PermissionsHistory: p.PermissionsHistory, Versions: p.Versions, VersionsHistory: p.VersionsHistory,
@@ -27,7 +27,7 @@ func (v *view) withPutLead(now time.Time) *wire.Progress {
 	}
 }
 
-// putLead is 0 for a node that is cut off from the version store, which fewer puts would not help.
+// putLead is 0 for a node that is cut off from the version store, or whose disk hangs, which fewer puts would not help.
 func putLead(isFollowing bool, sinceSearch time.Duration, memoryPressure float64) time.Duration {
 	switch {
 	case !isFollowing:

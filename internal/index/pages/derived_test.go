@@ -44,3 +44,21 @@ func TestOnlyDataOfLessWorthMakesWayAndNeverInVain(t *testing.T) {
 	require.True(t, m.MakeRoom(m.spare, Bounds, 130))
 	require.Equal(t, [...]int{0, 80, 100}, m.held)
 }
+
+func TestThereIsPressureOnlyOnceAllDerivedDataHasGone(t *testing.T) {
+	half := reserve(int(MachineMemory())) / 2
+	m := newMachine(-half, half, 0, 0)
+	m.Relieve(m.spare)
+	require.Zero(t, m.Pressure())
+	m.free = -half
+	m.Relieve(m.spare)
+	require.InDelta(t, 0.5, m.Pressure(), 0.01)
+	m.free = 0
+	m.Relieve(m.spare)
+	require.Zero(t, m.Pressure())
+}
+
+func TestTheHeapIsNeverLimitedToLittleMoreThanIsLive(t *testing.T) {
+	require.Equal(t, 900<<20, heapLimit(1000<<20, 400<<20, -100<<20))
+	require.Equal(t, 1000<<20+leastSlack, heapLimit(1000<<20, 800<<20, -100<<20))
+}
