@@ -25,9 +25,9 @@ func TestPutsGoByAMajorityOfTheVotersThatAskForAPace(t *testing.T) {
 		require.False(t, lacks(1))
 		require.Equal(t, time.Second, s.Intake().Lead)
 
-		pause(voters[2])
-		require.True(t, lacks(0))
 		change(voters[1:2], func(n *fakeNode) { n.revision = 5 })
+		require.False(t, lacks(0), "one slow voter holds up nothing")
+		pause(voters[2])
 		require.False(t, lacks(0), "one paused voter holds up nothing")
 
 		point.Revision = 6
