@@ -68,6 +68,8 @@ type fakeNode struct {
 	cancelled, patient atomic.Int32
 	// isSending says that its replies take their time on the way, and not before they leave.
 	isSending atomic.Bool
+	// takesGuess has it find nothing that a guess rules out.
+	takesGuess bool
 }
 
 type fakePeer struct {
@@ -241,6 +243,10 @@ func (n *fakeNode) search(req *wire.ShardSearchRequest) *wire.ShardSearchRespons
 		if score >= req.Floor && !slices.Contains(req.Skip, id) && len(resp.Candidates) < int(req.Limit) {
 			resp.Candidates = append(resp.Candidates, &wire.Candidate{Document: fmt.Sprint(id), Content: id, Score: score})
 		}
+	}
+	if guess := int(req.Guess); n.takesGuess && guess > 0 && len(resp.Candidates) > guess {
+		resp.Candidates = resp.Candidates[:guess]
+		resp.Ceiling = resp.Candidates[guess-1].Score
 	}
 	return resp
 }

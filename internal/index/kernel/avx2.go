@@ -67,16 +67,6 @@ func streamAVX2(s *Streamer, groups []Group, t *Table, cut int8) (live int) {
 	return live
 }
 
-func addHalfAVX2(sums, more []Sums) {
-	pairs, others, zero := regard[[32]int8](sums), regard[[32]uint8](more), archsimd.BroadcastUint8x32(128)
-	least := archsimd.BroadcastInt8x32(-math.MaxInt8)
-	for i := range pairs {
-		half := archsimd.LoadUint8x32(&others[i]).Xor(zero).Average(zero).Xor(zero) // the average is of unsigned bytes
-		archsimd.LoadInt8x32(&pairs[i]).AddSaturated(half.AsInt8x32()).Max(least).Store(&pairs[i])
-	}
-	archsimd.ClearAVXUpperBits()
-}
-
 // spreadCuts is the shuffle that gives each row of a group its tile's cut.
 var spreadCuts = func() (indices [groupRows]int8) {
 	for row := range indices {

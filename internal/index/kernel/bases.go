@@ -39,11 +39,7 @@ func nearestBasesPortable(vectors *[Dim]Products, bases []Basis, out *Products) 
 			for d, from := range &bases[number] {
 				x[d] = signed[from%(2*Dim)]
 			}
-			for step := 1; step < Dim; step *= 2 {
-				for d := 0; d < Dim; d = (d + step + 1) &^ step {
-					x[d], x[d+step] = x[d]+x[d+step], x[d]-x[d+step]
-				}
-			}
+			walshHadamard(&x)
 			for _, product := range &x {
 				best = max(best, max(product, -product)&-MaxBases|int16(number))
 			}
@@ -76,14 +72,11 @@ const ResidualScale = 128
 
 // A Residual is ResidualScale times a row's code, less Along times a direction whose components are within ±PanelLimit.
 type Residual struct {
-	// Bit d of Signs is set unless component d is negative. That of Halves is the same for what is left of the component
-	// once it has been moved by Middle towards zero.
-	Signs, Halves uint64
-	Middle        int16
-	Along         uint8
+	Signs uint64 // bit d is set unless component d is negative
+	Along uint8
 }
 
-// SetResidualBits sets the Signs and Halves of residuals[i], for codes[i] and directions[of[i]].
+// SetResidualBits sets the Signs of residuals[i], for codes[i] and directions[of[i]].
 func SetResidualBits(codes, directions []Code, of []uint16, residuals []Residual) {
 	setResidualBits(codes, directions, of[:len(codes)], residuals[:len(codes)])
 }
@@ -92,13 +85,11 @@ func setResidualBitsPortable(codes, directions []Code, of []uint16, residuals []
 	const top = 1 << 63
 	for i := range codes {
 		r, direction := &residuals[i], &directions[of[i]]
-		var signs, halves uint64
+		var signs uint64
 		for d, x := range &codes[i] {
 			component := int16(x)*ResidualScale - int16(r.Along)*int16(direction[d])
-			rest := component - (r.Middle ^ component>>15)
 			signs = signs>>1 | uint64(^int64(component))&top
-			halves = halves>>1 | uint64(^int64(rest))&top
 		}
-		r.Signs, r.Halves = signs, halves
+		r.Signs = signs
 	}
 }

@@ -121,23 +121,19 @@ func setResidualBitsAVX2(codes, directions []Code, of []uint16, residuals []Resi
 	evenScale := archsimd.BroadcastUint16x16(ResidualScale).AsUint8x32()
 	oddScale := archsimd.BroadcastUint16x16(ResidualScale << 8).AsUint8x32()
 	byteDown, highByte := archsimd.BroadcastUint16x16(1<<8), archsimd.BroadcastInt16x16(-1<<8)
-	zero, minusOne := archsimd.BroadcastInt16x16(0), archsimd.BroadcastInt8x32(-1)
+	minusOne := archsimd.BroadcastInt8x32(-1)
 	for i := range codes {
 		r, direction := &residuals[i], &directions[of[i]]
 		evenAlong := archsimd.BroadcastUint16x16(uint16(r.Along)).AsUint8x32()
 		oddAlong := archsimd.BroadcastUint16x16(uint16(r.Along) << 8).AsUint8x32()
-		middle := archsimd.BroadcastInt16x16(r.Middle)
-		var signs, halves uint64
+		var signs uint64
 		for at := 0; at < Dim; at += 32 {
 			x, y := archsimd.LoadInt8x32Slice(codes[i][at:]), archsimd.LoadInt8x32Slice(direction[at:])
 			even := evenScale.DotProductPairsSaturated(x).Sub(evenAlong.DotProductPairsSaturated(y))
 			odd := oddScale.DotProductPairsSaturated(x).Sub(oddAlong.DotProductPairsSaturated(y))
 			signs = signs>>32 | signsOf32(even, odd, byteDown, highByte, minusOne)<<32
-			even = even.Sub(middle.Xor(zero.Greater(even).ToInt16x16()))
-			odd = odd.Sub(middle.Xor(zero.Greater(odd).ToInt16x16()))
-			halves = halves>>32 | signsOf32(even, odd, byteDown, highByte, minusOne)<<32
 		}
-		r.Signs, r.Halves = signs, halves
+		r.Signs = signs
 	}
 	archsimd.ClearAVXUpperBits()
 }

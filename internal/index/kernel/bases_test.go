@@ -51,7 +51,7 @@ func TestResiduals(t *testing.T) {
 		residuals, projections := make([]Residual, rows), make([]Projection, rows)
 		for i := range rows {
 			codes[i], directions[i] = direction[int8](rng, 127), direction[int8](rng, PanelLimit)
-			of[i], residuals[i] = uint16(rng.IntN(rows)), Residual{Along: uint8(rng.IntN(256)), Middle: int16(rng.IntN(3000))}
+			of[i], residuals[i] = uint16(rng.IntN(rows)), Residual{Along: uint8(rng.IntN(256))}
 		}
 		Project(codes, directions, of, projections)
 		SetResidualBits(codes, directions, of, residuals)
@@ -60,9 +60,8 @@ func TestResiduals(t *testing.T) {
 			for d := range Dim {
 				x, y := int32(codes[i][d]), int32(directions[of[i]][d])
 				want = Projection{want.Product + x*y, want.Square + x*x}
-				component, middle := x*ResidualScale-int32(r.Along)*y, int32(r.Middle)
+				component := x*ResidualScale - int32(r.Along)*y
 				require.Equal(t, component >= 0, r.Signs>>d&1 != 0)
-				require.Equal(t, component >= middle || component < 0 && component >= -middle-1, r.Halves>>d&1 != 0)
 			}
 			require.Equal(t, want, projections[i])
 		}

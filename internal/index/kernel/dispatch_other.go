@@ -8,7 +8,6 @@ var (
 	dots     = dotsPortable
 	scan     = scanPortable
 	stream   = streamPortable
-	addHalf  = addHalfPortable
 	above    = abovePortable
 	multiply = multiplyPortable
 	between  = betweenPortable
@@ -25,6 +24,8 @@ var (
 func nearestBases(vectors *[Dim]Products, bases []Basis, out *Products) {
 	nearestBasesPortable(vectors, bases, out)
 }
+
+func transform(v *Query, signs *BasisSigns, out *BasesProducts) { transformPortable(v, signs, out) }
 
 func project(codes, directions []Code, of []uint16, out []Projection) {
 	projectPortable(codes, directions, of, out)

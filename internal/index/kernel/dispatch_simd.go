@@ -14,7 +14,7 @@ func supported() level {
 	return portable
 }
 
-// dots, addHalf and between wait for memory or are brief, and have no AVX-512 form.
+// dots and between wait for memory or are brief, and have no AVX-512 form.
 
 func dots(codes []Code, rows []uint32, q *Query, out []int32) {
 	if active == portable {
@@ -22,14 +22,6 @@ func dots(codes []Code, rows []uint32, q *Query, out []int32) {
 		return
 	}
 	dotsAVX2(codes, rows, q, out)
-}
-
-func addHalf(sums, more []Sums) {
-	if active == portable {
-		addHalfPortable(sums, more)
-		return
-	}
-	addHalfAVX2(sums, more)
 }
 
 func between(products []Products, lo, hi int16, found []uint32) []uint32 {

@@ -118,20 +118,6 @@ func TestSiftAndPick(t *testing.T) {
 	})
 }
 
-func TestAddHalf(t *testing.T) {
-	eachKernel(t, func(t *testing.T, rng *rand.Rand) {
-		sums, more, want := make([]Sums, 2*GroupTiles), make([]Sums, 2*GroupTiles), make([]Sums, 2*GroupTiles)
-		for i := range sums {
-			for r := range TileRows {
-				sums[i][r], more[i][r] = int8(rng.Int()), int8(rng.Int())
-				want[i][r] = int8(max(-127, min(127, float64(sums[i][r])+math.Ceil(float64(more[i][r])/2))))
-			}
-		}
-		AddHalf(sums, more)
-		require.Equal(t, want, sums)
-	})
-}
-
 func TestDots(t *testing.T) {
 	eachKernel(t, func(t *testing.T, rng *rand.Rand) {
 		q := Query(direction[int16](rng, math.MaxInt16))

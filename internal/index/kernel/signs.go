@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"encoding/binary"
-	"math"
 	"unsafe"
 )
 
@@ -114,18 +113,6 @@ func Fetch(tiles []Tile, list []uint32, pieces int) (sum uint8) {
 // The list has whole groups.
 func Scan(tiles []Tile, list []uint32, t *Table, out []Sums) {
 	scan(tiles, list, t, out[:len(list)])
-}
-
-// AddHalf adds half of each of more to its place in sums, rounding up, and stopping at ±127, so that the lowest
-// cut still passes every row. They are of whole groups.
-func AddHalf(sums, more []Sums) { addHalf(sums, more[:len(sums)]) }
-
-func addHalfPortable(sums, more []Sums) {
-	for i := range sums {
-		for r, x := range &more[i] {
-			sums[i][r] = int8(max(-math.MaxInt8, min(math.MaxInt8, int(sums[i][r])+(int(x)+1)>>1)))
-		}
-	}
 }
 
 // regard returns the same memory as values of a larger type.

@@ -27,6 +27,7 @@ func (s *Shard) startWorkers() {
 		s.keepWordsCached(ctx)
 	})
 	s.workers.Go(func() { s.relieveMemory(ctx) })
+	s.workers.Go(func() { s.keepCellTables(ctx) })
 	for _, suffix := range suffixes() {
 		alarm := make(chan struct{}, 1)
 		s.alarms = append(s.alarms, alarm)

@@ -30,9 +30,8 @@ func (s *Searcher) firstLook(start int32, parts []part, tiles int) {
 	if s.batch.first || !s.hasKthScore() {
 		edge = s.firstEdge(tiles)
 	}
-	likely, _ := s.batchCuts()
 	for all := false; !all && !s.stopped; {
-		all = s.pick(start, parts, likely, edge)
+		all = s.pick(start, parts, likelyCuts, edge)
 		if s.scorePicked(); !s.window.walking {
 			s.followInRowOrder()
 		}
@@ -57,8 +56,7 @@ func (s *Searcher) secondLook() {
 				n = i + 1
 			}
 		}
-		_, last := s.batchCuts()
-		s.pick(start, parts[:n], last, math.MinInt8)
+		s.pick(start, parts[:n], s.signCuts(), math.MinInt8)
 		// Once there is a kth score, picked rows gather, so that more of their cache misses overlap.
 		if len(b.picked) >= scoreRows || !s.hasKthScore() {
 			s.scorePicked()
@@ -67,17 +65,6 @@ func (s *Searcher) secondLook() {
 	}
 	s.scorePicked()
 	b.reset()
-}
-
-// batchCuts returns the cuts for the first look and for the second.
-func (s *Searcher) batchCuts() (likely, last *cutTable) {
-	switch {
-	case !s.window.walking:
-		return likelyCuts, s.signCuts()
-	case !s.hasKthScore():
-		return likelyHalvedCuts, minScoreHalvedCuts
-	}
-	return likelyHalvedCuts, halvedCuts
 }
 
 // firstEdge returns a sum that about 2k visible rows in so many tiles would exceed, were they unrelated to the query.
@@ -114,7 +101,7 @@ func (s *Searcher) rowsAt(positions []uint32) []uint32 {
 		positions[i] = rows[at]
 	}
 	s.spent += len(positions) * pickCost
-	if !s.window.walking || s.share == 1 {
+	if !s.window.walking {
 		return positions
 	}
 	return s.sketch.keep(positions)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/index/kernel"
@@ -16,8 +17,14 @@ import (
 func buildWithCells(t testing.TB, rows []Vector) *Segment {
 	t.Helper()
 	seg := build(t, rows)
-	require.NoError(t, seg.buildCells(job{ctx: t.Context()}, uint64(len(rows))))
+	addTables(t, seg, mostTables, uint64(len(rows)))
 	return seg
+}
+
+func addTables(t testing.TB, seg *Segment, tables int, seed uint64) {
+	for i := range uint64(tables) {
+		assert.NoError(t, seg.addTable(job{ctx: t.Context()}, seed+i<<32))
+	}
 }
 
 // What row order is said to cost, to steer the planner on small segments.
@@ -148,7 +155,7 @@ func FuzzLoad(f *testing.F) {
 		}
 		defer seg.Close()
 		if seg.Rows() > 0 {
-			require.NoError(t, seg.buildCells(job{ctx: t.Context()}, 1))
+			require.NoError(t, seg.addTable(job{ctx: t.Context()}, 1))
 		}
 		s := NewSearcher()
 		s.rowTileCost = alwaysWalk

@@ -1,7 +1,5 @@
 package nearest
 
-import "math"
-
 // Copies says how many copies of a shard share one search.
 //
 // A walk that must reach 99 in 100 of the rows at the kth score reads about a fifth of the cells, and one that need
@@ -20,22 +18,9 @@ const (
 	// MostCopies is the largest Count. Beyond it, a walk costs less than starting a search does.
 	MostCopies = 6
 
-	// soleMiss is the share of the rows at the kth score that lie beyond the reach of one copy's walk. Its cuts lose
-	// more than as many again. Those of several copies lose different rows, so their reaches may leave sharedMiss.
-	soleMiss, sharedMiss = 0.01, 0.02
-
 	// callCost is what asking one more copy costs besides its search, and roundCost is how long it takes to ask any.
 	callCost, roundCost = 250_000, 1_000_000
 )
-
-// marginFor returns the reach, in deviations, of each of so many copies.
-func marginFor(copies int) float32 {
-	miss := soleMiss
-	if copies > 1 {
-		miss = math.Pow(sharedMiss, 1/float64(copies))
-	}
-	return float32(math.Sqrt2 * math.Erfcinv(2*miss))
-}
 
 // count is at least 1. A nil Copies is a search that one copy makes alone.
 func (c *Copies) count() int {
@@ -45,26 +30,18 @@ func (c *Copies) count() int {
 	return max(1, min(c.Count, MostCopies))
 }
 
-// chooseCopies sets the filter's count of copies, if it is free to. It weighs a search's wait and its cost alike.
-func (s *Searcher) chooseCopies(share float64) {
-	c := s.filter.Copies
+// choose sets the count, if it is free to, given what each copy's search would cost. It weighs the wait and the cost alike.
+func (c *Copies) choose(costOfEach func(count int) int) {
 	if c == nil || c.Count > 0 {
 		return
 	}
-	least := 2 * s.costWith(s.seg.cells.typical(share, 1))
+	withScoring := func(count int) int { return costOfEach(count) * 8 / 5 } // that and the filter add about so much
+	least := 2 * withScoring(1)
 	for count := 2; count <= min(c.Most, MostCopies) && least > roundCost; count++ {
-		each := s.costWith(s.seg.cells.typical(share, count))
+		each := withScoring(count)
 		wait, cost := 2*each+roundCost, count*each+(count-1)*callCost
 		if wait+cost < least {
 			least, c.Count = wait+cost, count
 		}
 	}
-}
-
-// costWith returns what the regions would cost, each in the cheaper order, if a walk took that effort.
-func (s *Searcher) costWith(e effort) (cost int) {
-	for i := range s.regions {
-		cost += min(s.regions[i].rowCost, s.regions[i].walkCost(e))
-	}
-	return cost * 8 / 5 // scoring and the filter add about so much, in either order
 }

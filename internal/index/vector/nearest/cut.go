@@ -10,21 +10,13 @@ import (
 // normal, with mean gain*c and deviation noise*sqrt(1-c²), whatever the data.
 type precision struct{ gain, noise float32 }
 
-var (
-	signsAlone = precision{0.801 * 8 * kernel.SumScale, 0.61 * kernel.SumScale}
-	withHalves = precision{0.887 * 8 * kernel.SumScale, 0.335 * kernel.SumScale}
-)
+var signsAlone = precision{0.801 * 8 * kernel.SumScale, 0.61 * kernel.SumScale}
 
 // A row that just reaches the kth score is passed over if a sum falls more than so many deviations short.
 var (
 	likelyCuts   = signsAlone.cuts(0.5) // at the first look
 	rowCuts      = signsAlone.cuts(2.1)
-	cellCuts     = signsAlone.cuts(2.4) // wider, since a walk also loses rows in the cells that it skips
 	minScoreCuts = signsAlone.cuts(2.8) // while the kth score is the caller's minimum, and the result is short
-
-	likelyHalvedCuts   = withHalves.cuts(0.3)
-	halvedCuts         = withHalves.cuts(2.5)
-	minScoreHalvedCuts = withHalves.cuts(3.2)
 )
 
 // cutTable holds, for cosines from -1 to 1, the sum that is some margin below what such a row expects.

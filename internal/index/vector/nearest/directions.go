@@ -7,43 +7,85 @@ import (
 	"larkmoor.example/picket/internal/index/kernel"
 )
 
-// directions are those of the cells. They owe nothing to the rows, which a reach relies on.
+// directions are those of a table's cells. They owe nothing to the rows, which a reach relies on.
 //
-// Each panel of them is a basis and its opposite, and all are turned by one random rotation. They cover the sphere as
-// well as directions that are drawn one by one, but a row's nearest is found in a fraction of the time.
+// They are some bases and their opposites, all turned by one random rotation. They cover the sphere as well as directions
+// that are drawn one by one, but a transform gives the products with them in a fraction of the time.
 type directions struct {
-	rotation [dim]kernel.Factor
-	bases    []kernel.Basis
-	codes    []kernel.Code
-	panels   []kernel.Panel
+	axes  [dim]kernel.Code
+	signs kernel.BasisSigns
+	bases uint32
 }
 
-// randomDirections returns so many whole panels of them, at the length of a code.
-func randomDirections(count int, seed uint64) (ds directions) {
+// A finder finds the nearest direction for many rows.
+type finder struct {
+	rotation [dim]kernel.Factor
+	bases    []kernel.Basis
+	panels   []kernel.Panel // one for each basis
+	// These are by cell. A scale makes a code a unit vector.
+	codes  []kernel.Code
+	scales []float32
+}
+
+// randomDirections returns so many whole panels of them.
+func randomDirections(count int, seed uint64) (ds directions, f *finder) {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	axes := randomRotation(rng)
+	ds.bases = uint32(count / kernel.PanelRows)
+	f = &finder{panels: make([]kernel.Panel, ds.bases), codes: make([]kernel.Code, maxCells), scales: make([]float32, maxCells)}
 	for d := range axes {
-		ds.rotation[d].Set(new(directionCode(&axes[d], codeScale)))
+		ds.axes[d] = directionCode(&axes[d], codeScale)
+		f.rotation[d].Set(&ds.axes[d])
+		axes[d] = widen(&ds.axes[d]) // as a search has it
 	}
-	ds.panels = make([]kernel.Panel, count/kernel.PanelRows)
-	for p := range ds.panels {
-		ds.bases = append(ds.bases, kernel.BasisOf(rng.Uint64()))
+	for n := range f.panels {
+		f.bases = append(f.bases, kernel.BasisOf(rng.Uint64()))
+		ds.signs.Set(n, &f.bases[n])
 		for i := range dim {
 			var v Vector
 			for column := range axes {
-				if odd := bits.OnesCount(uint(i&column))%2 == 1; odd == ds.bases[p].Negates(column) {
+				if odd := bits.OnesCount(uint(i&column))%2 == 1; odd == f.bases[n].Negates(column) {
 					addScaled(&v, 1, &axes[column])
 				} else {
 					addScaled(&v, -1, &axes[column])
 				}
 			}
-			ds.codes = append(ds.codes, directionCode(&v, codeScale), directionCode(&v, -codeScale))
+			f.set(n, 2*i, directionCode(&v, codeScale))
+			f.set(n, 2*i+1, directionCode(&v, -codeScale))
 		}
 	}
-	for i := range ds.codes {
-		ds.panels[i/kernel.PanelRows].Set(i%kernel.PanelRows, &ds.codes[i])
+	return ds, f
+}
+
+func (f *finder) set(basis, direction int, code kernel.Code) {
+	cell := kernel.DirectionOf(basis, direction)
+	f.codes[cell], f.scales[cell] = code, scaleOf(&code)
+	f.panels[basis].Set(direction, &code)
+}
+
+// lacks reports whether a cell's number is that of no direction, as where there are few bases.
+func (ds *directions) lacks(cell uint32) bool { return cell%kernel.MaxBases >= ds.bases }
+
+// productScale is the product of a query with a direction that is the same.
+const productScale = 1 << 14
+
+var everyAxis = func() (axes [dim]uint32) {
+	for d := range axes {
+		axes[d] = uint32(d)
 	}
-	return ds
+	return axes
+}()
+
+// multiply sets the products of a query with every direction, by cell.
+func (ds *directions) multiply(q *query, products *kernel.BasesProducts) {
+	const basisLength = 8
+	var dots [dim]int32
+	var rotated kernel.Query
+	kernel.Dots(ds.axes[:], everyAxis[:], &q.words, dots[:])
+	for d, x := range &dots {
+		rotated[d] = int16(round(float32(x) * (1.0 * productScale / basisLength / dotScale)))
+	}
+	kernel.Transform(&rotated, &ds.signs, products)
 }
 
 // randomRotation returns unit vectors at right angles, as likely to be any such as any other.
@@ -83,7 +125,7 @@ func scaleOf(code *kernel.Code) float32 {
 }
 
 // assign sets cellOf to each row's nearest direction.
-func (ds *directions) assign(j job, centring *centring, codes []kernel.Code, cellOf []uint16) error {
+func (f *finder) assign(j job, centring *centring, codes []kernel.Code, cellOf []uint16) error {
 	return j.inParallel(len(codes), centredRows, func(start, end int) {
 		var buffer [centredRows]kernel.Code
 		rows, cellOf := centring.apply(codes[start:end], &buffer), cellOf[start:end]
@@ -92,7 +134,7 @@ func (ds *directions) assign(j job, centring *centring, codes []kernel.Code, cel
 		var previous [centredRows]int16
 		for first := 0; first < len(rows); first += kernel.PanelRows {
 			some := rows[first:min(first+kernel.PanelRows, len(rows))]
-			bases := ds.nearestBases(some)
+			bases := f.nearestBases(some)
 			for i, basis := range bases[:len(some)] {
 				previous[first+i], last[basis] = last[basis], int16(first+i+1)
 			}
@@ -104,22 +146,22 @@ func (ds *directions) assign(j job, centring *centring, codes []kernel.Code, cel
 			for ; next > 0; next = previous[next-1] {
 				row := next - 1
 				factor.Set(&rows[row])
-				best := kernel.Multiply(ds.panels[basis:basis+1], &factor, products[:])
-				cellOf[row] = uint16(basis*kernel.PanelRows) + uint16(kernel.Between(products[:], best-1, best, found)[0])
+				best := kernel.Multiply(f.panels[basis:basis+1], &factor, products[:])
+				cellOf[row] = uint16(kernel.DirectionOf(basis, int(kernel.Between(products[:], best-1, best, found)[0])))
 			}
 		}
 	})
 }
 
 // nearestBases returns the basis that has the nearest direction, for each of up to a panel of rows.
-func (ds *directions) nearestBases(rows []kernel.Code) (bases kernel.Products) {
+func (f *finder) nearestBases(rows []kernel.Code) (bases kernel.Products) {
 	var halved [1]kernel.Panel
 	var rotated [dim]kernel.Products
 	halved[0].SetHalves(rows)
 	for d := range rotated {
-		kernel.Multiply(halved[:], &ds.rotation[d], rotated[d:])
+		kernel.Multiply(halved[:], &f.rotation[d], rotated[d:])
 	}
-	kernel.NearestBases(&rotated, ds.bases, &bases)
+	kernel.NearestBases(&rotated, f.bases, &bases)
 	return bases
 }
 

@@ -18,13 +18,9 @@ type tileList struct {
 // It starts where the one before it ends.
 type part struct {
 	span
-	end      int32
-	along    float32
-	perTable float32 // one over the length of the part of the query that the table stands for
-	table    int32   // the cell whose table it needs, or queryTable
+	end   int32
+	along float32
 }
-
-const queryTable = -1
 
 func (l *tileList) reset() {
 	l.tiles, l.pending, l.sums, l.parts = l.tiles[:0], l.pending[:0], l.sums[:0], l.parts[:0]
@@ -63,7 +59,7 @@ func (c *cuts) set(parts []part, start int32, table *cutTable, kthScore float32,
 	all, at := true, int32(0)
 	for i := range parts {
 		p := &parts[i]
-		cut := table.at(p.need(p.along, kthScore) * p.perTable)
+		cut := table.at(p.need(p.along, kthScore))
 		if edge > cut+edgeStep/2 {
 			cut, all = edge, false
 		}

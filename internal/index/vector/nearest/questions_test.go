@@ -154,7 +154,7 @@ func newExam(t testing.TB, c corpus, seed uint64) *exam {
 		seg := newSegment(first.rows) // which shares all but its cells
 		seg.signs, seg.scanned, seg.centring = first.signs, first.scanned, first.centring
 		seg.store.Store(first.store.Load())
-		assert.NoError(t, seg.buildCells(job{ctx: t.Context()}, seed<<8+uint64(i)))
+		addTables(t, seg, *examTables, seed<<8+uint64(i))
 		e.copies[i] = seg
 	})
 	return e
@@ -296,19 +296,37 @@ func TestRecallOfEveryKindOfQuestion(t *testing.T) {
 	for _, kind := range corpora[:3] {
 		t.Run(kind.name, func(t *testing.T) {
 			e := newExam(t, kind.make(t, 200_000, 150), 1)
-			groups := slices.Collect(slices.Chunk(e.questions, len(e.queries)))
-			inParallel(len(groups), func(g int) {
-				s, group := e.searcher(), groups[g]
-				for _, way := range [][2]int{{neverWalk, 1}, {alwaysWalk, 1}, {alwaysWalk, 2}, {alwaysWalk, MostCopies}} {
-					var mean float64
-					for _, q := range group {
-						s.rowTileCost = way[0]
-						mean += e.ask(s, q, Copies{Count: way[1]}).recall / float64(len(group))
-					}
-					assert.GreaterOrEqual(t, mean, 0.95, "%s, %s, with row order costing %d, from %d copies",
-						group[0].user, group[0].kind, way[0], way[1])
-				}
-			})
+			e.requireRecall(t, way{alwaysWalk, 1}, way{alwaysWalk, 2})
+			e.dropTables(mostTables - 2)
+			e.requireRecall(t, way{alwaysWalk, 1})
+			e.dropTables(1)
+			e.requireRecall(t, way{neverWalk, 1}, way{alwaysWalk, 1}, way{alwaysWalk, 2}, way{alwaysWalk, MostCopies})
 		})
 	}
+}
+
+func (e *exam) dropTables(n int) {
+	for _, seg := range e.copies {
+		for range n {
+			seg.DropTable()
+		}
+	}
+}
+
+// A way to search is what row order is said to cost, and how many copies share the search.
+type way struct{ rowTileCost, copies int }
+
+func (e *exam) requireRecall(t *testing.T, ways ...way) {
+	groups := slices.Collect(slices.Chunk(e.questions, len(e.queries)))
+	inParallel(len(groups), func(g int) {
+		s, group := e.searcher(), groups[g]
+		for _, w := range ways {
+			var mean float64
+			for _, q := range group {
+				s.rowTileCost, s.allTables = w.rowTileCost, true
+				mean += e.ask(s, q, Copies{Count: w.copies}).recall / float64(len(group))
+			}
+			assert.GreaterOrEqual(t, mean, 0.95, "%s, %s, %+v, with %d tables", group[0].user, group[0].kind, w, e.copies[0].tables.count())
+		}
+	})
 }

@@ -33,6 +33,7 @@ func TestRecallOnRareSubjects(t *testing.T) {
 				c.rows[row] = rare(rng, all[i/each])
 			}
 			seg, s := buildWithCells(t, c.rows), c.searcher()
+			s.allTables = true
 			for _, weight := range []float32{0, 0.3, 0.6} {
 				c.queries = nil
 				for _, subject := range all {

@@ -26,7 +26,7 @@ func TestAWalkReachesNearlyEveryRowAtTheKthScore(t *testing.T) {
 		encode(&rows[i], &codes[i], &tail{})
 	}
 	for _, count := range []int{kernel.PanelRows, 512, maxCells} {
-		ds := randomDirections(count, 1)
+		_, ds := randomDirections(count, 1)
 		require.NoError(t, ds.assign(job{ctx: t.Context()}, nil, codes, cellOf))
 		for _, score := range []float32{0.2, 0.5, 0.7, 0.9, 0.999} {
 			cosines := make([]float32, len(rows))
@@ -37,10 +37,10 @@ func TestAWalkReachesNearlyEveryRowAtTheKthScore(t *testing.T) {
 			slices.Sort(cosines)
 			missed, _ := slices.BinarySearch(cosines, reachFor(count, 1).least(score))
 			require.Less(t, missed, len(rows)*15/1000, "%d cells, at %v", count, score)
-			for copies := 2; copies <= MostCopies; copies++ {
-				missed, _ := slices.BinarySearch(cosines, reachFor(count, copies).least(score)-productSlack)
-				byAll := math.Pow(float64(missed)/float64(len(rows)), float64(copies))
-				require.Less(t, byAll, 0.025, "%d copies of %d cells, at %v", copies, count, score)
+			for walks := 2; walks <= MostCopies*mostTables; walks++ {
+				missed, _ := slices.BinarySearch(cosines, reachFor(count, walks).least(score))
+				byAll := math.Pow(float64(missed)/float64(len(rows)), float64(walks))
+				require.Less(t, byAll, 0.025, "%d walks of %d cells, at %v", walks, count, score)
 			}
 		}
 	}

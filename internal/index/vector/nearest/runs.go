@@ -3,14 +3,14 @@ package nearest
 import "larkmoor.example/picket/internal/index/kernel"
 
 // wholeRows is the part for signs of whole rows. Those are their own residuals, with no part along any direction.
-var wholeRows = part{span: span{alignment{0, 1}, alignment{0, 1}}, perTable: 1, table: queryTable}
+var wholeRows = part{span: span{alignment{0, 1}, alignment{0, 1}}}
 
 // scanRuns reads the signs at every position in some runs of a sheet, and at few others.
 func (s *Searcher) scanRuns(sheet *sheet, runs []Run) {
 	if len(runs) == 0 {
 		return
 	}
-	s.begin(sheet, false)
+	s.begin(sheet, false, true)
 	s.window.openPart(wholeRows)
 	for _, run := range runs {
 		s.addLongRun(run)

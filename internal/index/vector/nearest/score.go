@@ -35,6 +35,7 @@ func (s *Searcher) score(rows []uint32) {
 				least = s.top.least()
 			}
 		}
+		s.scored += len(part)
 		s.spend(len(part) * scoreCost)
 	}
 	s.admit()

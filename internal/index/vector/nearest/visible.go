@@ -9,23 +9,15 @@ const grainRows = 32
 // sketch has a bit set for each grain of rows that a filter's runs touch.
 type sketch []uint64
 
-// set makes the sketch good for the stripes of some regions, and returns the share of their rows that are in the runs.
-func (s *sketch) set(regions []region, segmentRows int) float32 {
-	const stripeWords = stripeRows / grainRows / 64
-	n, visible, rows := stripesFor(segmentRows)*stripeWords, 0, 0
-	for _, r := range regions {
-		visible += r.rows
-		rows += min(int(r.end)*stripeRows, segmentRows) - int(r.first)*stripeRows
-	}
-	if visible == rows {
-		return 1 // no sketch is needed
-	}
+// noRow is at the positions of a table that have no row. It lies past every grain of the segment's own.
+func (s *Segment) noRow() uint32 { return uint32(s.rows + grainRows) }
+
+// set makes it the sketch of some runs.
+func (s *sketch) set(runs []Run, seg *Segment) {
+	n := int(seg.noRow())/grainRows/64 + 1
 	*s = slices.Grow((*s)[:0], n)[:n]
-	for _, r := range regions {
-		clear((*s)[r.first*stripeWords : r.end*stripeWords])
-		s.add(r.runs)
-	}
-	return min(float32(visible)/float32(rows), 0.999)
+	clear(*s)
+	s.add(runs)
 }
 
 func (s sketch) add(runs []Run) {

@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"log/slog"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/index/vector/nearest"
+	"larkmoor.example/picket/internal/lab/bench/larkmoor"
+	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/embed"
+)
+
+// A textlessCorpus has vectors alone, and so is quick to load.
+type textlessCorpus struct{ *madeCorpus }
+
+func (c textlessCorpus) Read(key content.Key) (content.Blob, error) {
+	d := c.Doc(uint32(key.ID))
+	doc := &picketv1.Document{Id: key.Doc, NeverExpires: true}
+	for i := range d.Chunks {
+		var v larkmoor.Vector
+		c.World.Vector(d.ID, 0, i, &v)
+		doc.Chunks = append(doc.Chunks, &picketv1.Chunk{Vector: v[:]})
+	}
+	return sealer.Encode(uint64(d.ID), doc), nil
+}
+
+// A shard gets further tables once auditors search it, and loses them when memory is short. Meanwhile the documents
+// that they find are withdrawn, and no table brings one back.
+func TestCellTablesComeWithWideSearchesAndGoWithMemory(t *testing.T) {
+	world, err := larkmoor.New(larkmoor.Config{Seed: 1, Chunks: 440_000})
+	require.NoError(t, err)
+	c := textlessCorpus{&madeCorpus{corpus: &corpus{World: world}}}
+	s := open(t.TempDir(), embed.DefaultSpace, c, slog.New(slog.DiscardHandler), defaultTuning)
+	defer s.Close()
+	c.parcels(c.Documents, usualRules, func(p parcel) {
+		require.NoError(t, s.ApplyRules(p.rules))
+		require.Empty(t, s.SetVersions(p.updates))
+	})
+	mergeAll(s)
+	s.stop()
+	s.workers.Wait()
+	var vectors *nearest.Segment
+	s.eachCells(func(_ *segment, of *nearest.Segment) { vectors = of })
+	require.NoError(t, vectors.Warm())
+	require.NoError(t, vectors.AddTable(t.Context(), nil)) // as a larger segment has from the start
+
+	plenty, lacking := func() int { return math.MaxInt }, func() int { return -1 }
+	for _, req := range c.requests(larkmoor.Staff, 20, 10) {
+		s.Search(req)
+	}
+	s.tendCellTables(t.Context(), plenty)
+	require.Zero(t, s.cellTablesBytes(), "narrow searches want none")
+
+	reqs, withdrawn, guessed := c.requests(larkmoor.Auditor, 20, 10), map[string]bool{}, 0
+	searchAndWithdraw := func() {
+		for _, req := range reqs {
+			req.Guess = 3
+			hits, ceiling := s.SearchByGuess(req, onlyTurn{})
+			require.Len(t, hits, 10)
+			if ceiling > 0 {
+				require.GreaterOrEqual(t, ceiling, hits[9].Score)
+				guessed++
+			}
+			for _, h := range hits {
+				require.False(t, withdrawn[h.Key.Doc])
+			}
+			withdrawn[hits[0].Key.Doc] = true
+			require.NoError(t, s.ApplyRules([]*wire.Op{{Key: keys.FactKey("doc:"+hits[0].Key.Doc, keys.Level, ""), Value: []byte{4}}}))
+			req.Guess = 0
+		}
+	}
+	searchAndWithdraw()
+	s.tendCellTables(t.Context(), lacking)
+	require.Zero(t, s.cellTablesBytes())
+	s.tendCellTables(t.Context(), plenty)
+	require.Equal(t, 4*vectors.TableBytes(), s.cellTablesBytes())
+	searchAndWithdraw()
+	require.Greater(t, recall(s, reqs), 0.95)
+
+	s.derived.Relieve(lacking)
+	require.Equal(t, 3, vectors.FurtherTables())
+	s.derived.Relieve(func() int { return -math.MaxInt })
+	require.Zero(t, vectors.FurtherTables())
+	searchAndWithdraw()
+	require.Greater(t, guessed, len(reqs))
+}
