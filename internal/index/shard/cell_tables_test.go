@@ -7,28 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/index/vector/nearest"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
-	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/embed"
 )
-
-// A textlessCorpus has vectors alone, and so is quick to load.
-type textlessCorpus struct{ *madeCorpus }
-
-func (c textlessCorpus) Read(key content.Key) (content.Blob, error) {
-	d := c.Doc(uint32(key.ID))
-	doc := &picketv1.Document{Id: key.Doc, NeverExpires: true}
-	for i := range d.Chunks {
-		var v larkmoor.Vector
-		c.World.Vector(d.ID, 0, i, &v)
-		doc.Chunks = append(doc.Chunks, &picketv1.Chunk{Vector: v[:]})
-	}
-	return sealer.Encode(uint64(d.ID), doc), nil
-}
 
 // A shard gets further tables once auditors search it, and loses them when memory is short. Meanwhile the documents
 // that they find are withdrawn, and no table brings one back.
