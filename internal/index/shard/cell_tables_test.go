@@ -26,7 +26,7 @@ func TestCellTablesComeWithWideSearchesAndGoWithMemory(t *testing.T) {
 		require.NoError(t, s.ApplyRules(p.rules))
 		require.Empty(t, s.SetVersions(p.updates))
 	})
-	mergeAll(s)
+	require.Equal(t, 1, s.Stats().Segments)
 	s.stop()
 	s.workers.Wait()
 	var vectors *nearest.Segment
