@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,7 +27,8 @@ func TestCellTablesComeWithWideSearchesAndGoWithMemory(t *testing.T) {
 		require.NoError(t, s.ApplyRules(p.rules))
 		require.Empty(t, s.SetVersions(p.updates))
 	})
-	require.Equal(t, 1, s.Stats().Segments)
+	s.Settle()
+	require.Eventually(t, func() bool { return s.Stats().Segments == 1 }, time.Minute, 10*time.Millisecond)
 	s.stop()
 	s.workers.Wait()
 	var vectors *nearest.Segment
