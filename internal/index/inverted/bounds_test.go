@@ -50,6 +50,7 @@ func TestBoundsChangeNoAnswer(t *testing.T) {
 	}
 	twin := build(chunks, pieceRecords)
 	x := newIndex(twin.body, twin.directory, twin.columns)
+	x.lexicon = twin.lexicon
 	makeBounds(t, x)
 	var s Searcher
 	for i := range 600 {

@@ -3,9 +3,11 @@ package inverted
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 
+	"larkmoor.example/picket/internal/index/spelling"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/text/keyword"
 )
@@ -16,12 +18,15 @@ const pieceRecords = 4 << 20
 // pieceTerms does the same for distinct terms, which take about a hundred bytes each.
 const pieceTerms = 1 << 20
 
+// pieceWordings does the same for the bytes of wordings, since a word that is repeated adds no posting.
+const pieceWordings = 16 << 20
+
 // A Builder makes the index of new rows.
 type Builder struct {
 	// Park, if set, gets each piece that is full, and returns it or a copy in a file.
 	Park func(*Index) *Index
-	// Outdated has it mark its index as of the last format, which an older node can open.
-	Outdated bool
+	// Format is that of its index. An older node can open only an older one.
+	Format Format
 
 	pieces []*Index
 	most   int // records in a piece
@@ -29,6 +34,7 @@ type Builder struct {
 	// The rows since the last piece.
 	columns
 	wordings keyword.Wording
+	texts    spelling.Builder
 	rowEnds  []int // in records
 	records  []record
 	table    []termSlot // open addressing; its size is a power of two
@@ -37,6 +43,7 @@ type Builder struct {
 	sorted   []rowPosting
 	words    vocabulary
 	met      wordSet
+	written  []keyword.WrittenWord // of the row in hand
 }
 
 // A record is a posting of the term with a number.
@@ -61,7 +68,7 @@ var builders = sync.Pool{New: func() any { return new(Builder) }}
 // NewBuilder returns a builder without rows.
 func NewBuilder() *Builder {
 	b := builders.Get().(*Builder)
-	b.most, b.table, b.Outdated = pieceRecords, make([]termSlot, 256), false
+	b.most, b.table, b.Format = pieceRecords, make([]termSlot, 256), Current
 	b.reset()
 	return b
 }
@@ -70,11 +77,21 @@ func (b *Builder) reset() {
 	b.columns, b.wordings = newColumns(0), b.wordings[:0]
 	b.rowEnds, b.records, b.terms = b.rowEnds[:0], b.records[:0], b.terms[:0]
 	b.words, b.met = b.words[:0], wordSet{}
+	b.texts.Reset()
 	clear(b.table)
 }
 
-// Add appends the reader's chunk as the next row. It stands at a position of a document.
-func (b *Builder) Add(r *keyword.Reader, doc string, position uint32) {
+// Add appends the reader's chunk as the next row. It stands at a position of a document. The row keeps its text, with
+// a frame, unless that is empty.
+func (b *Builder) Add(r *keyword.Reader, doc string, position uint32, frame []byte) {
+	b.written = r.AppendWritten(b.written[:0])
+	b.touchSlots()
+	var unseen []int32
+	if b.Format == Current && len(frame) > 0 {
+		unseen = b.texts.Add(r.Text(), b.written, frame)
+	} else {
+		b.texts.Skip()
+	}
 	first, lot := len(b.records), keyword.LotOf(doc, position)
 	for term, one := range r.Terms {
 		b.record(term, one, first)
@@ -90,7 +107,7 @@ func (b *Builder) Add(r *keyword.Reader, doc string, position uint32) {
 		b.record(term, keyword.Listed, first)
 	}
 	known := len(b.words)
-	b.words = r.AppendWords(b.words, b.met.add)
+	b.words = r.AppendWords(b.words, unseen, b.met.add)
 	for i := range b.words[known:] {
 		b.words[known+i].Row = uint32(b.Rows())
 	}
@@ -99,12 +116,15 @@ func (b *Builder) Add(r *keyword.Reader, doc string, position uint32) {
 }
 
 // Skip appends a row that has no terms.
-func (b *Builder) Skip() { b.endRow(0, 0) }
+func (b *Builder) Skip() {
+	b.texts.Skip()
+	b.endRow(0, 0)
+}
 
 func (b *Builder) endRow(length keyword.Length, lot shortLot) {
 	b.appendRow(length, lot, len(b.wordings)-b.wordingsSize())
 	b.rowEnds = append(b.rowEnds, len(b.records))
-	if len(b.records) >= b.most || len(b.terms) >= pieceTerms {
+	if len(b.records) >= b.most || len(b.terms) >= pieceTerms || len(b.wordings) >= pieceWordings {
 		if b.endPiece(); b.Park != nil {
 			last := &b.pieces[len(b.pieces)-1]
 			*last = b.Park(*last)
@@ -128,6 +148,15 @@ func (b *Builder) record(term keyword.Term, p keyword.Tally, first int) {
 	if 2*len(b.terms) > len(b.table) {
 		b.grow()
 	}
+}
+
+// touchSlots loads those of the written words, in a loop so tight that the cache misses overlap.
+func (b *Builder) touchSlots() {
+	mask, touched := uint64(len(b.table)-1), uint32(0)
+	for i := range b.written {
+		touched += b.table[uint64(b.written[i].Term)&mask].last
+	}
+	runtime.KeepAlive(touched)
 }
 
 func (b *Builder) slotOf(term keyword.Term) *termSlot {
@@ -197,10 +226,19 @@ func (b *Builder) endPiece() {
 	}
 
 	w, left := newWriter(b.columns, len(b.terms)), b.sorted
-	w.lexicon = lexicon{slices.Clone(b.words.sorted()), b.Outdated}
-	w.body = append(make([]byte, 0, len(b.wordings)+pairsSize(b.Rows())+12*len(b.terms)+2*len(b.records)), b.wordings...)
+	w.lexicon = lexicon{words: slices.Clone(b.words.sorted()), format: b.Format}
+	w.body = make([]byte, 0, len(b.wordings)+len(b.wordings)/4+pairsSize(b.Rows())+12*len(b.terms)+2*len(b.records))
+	if b.Format == Current {
+		w.wordingEnds = make([]uint64, 1, len(b.wordingEnds))
+		w.body, w.dictionary = b.texts.Finish(w.body, b.wording, func(size int) {
+			w.wordingEnds = append(w.wordingEnds, uint64(size))
+			pace.step(128)
+		})
+	} else {
+		w.body = append(w.body, b.wordings...)
+	}
 	w.addPairs(func(yield func(uint32, keyword.Wording) bool) {
-		for row := uint32(0); int(row) < b.Rows() && yield(row, b.wordings[b.wordingEnds[row]:b.wordingEnds[row+1]]); {
+		for row := uint32(0); int(row) < b.Rows() && yield(row, b.wording(row)); {
 			row++
 		}
 	})
@@ -211,6 +249,10 @@ func (b *Builder) endPiece() {
 	}
 	b.pieces = append(b.pieces, w.index())
 	b.reset()
+}
+
+func (b *Builder) wording(row uint32) keyword.Wording {
+	return b.wordings[b.wordingEnds[row]:b.wordingEnds[row+1]]
 }
 
 // Finish returns the index, in the heap. The builder must not be used again.

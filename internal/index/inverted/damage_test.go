@@ -15,7 +15,7 @@ func TestNoCopyVouchesForDamage(t *testing.T) {
 	b, r := NewBuilder(), keyword.NewReader()
 	defer r.Close()
 	r.Read("", "flood damage")
-	b.Add(r, "doc", 0)
+	b.Add(r, "doc", 0, nil)
 	path := filepath.Join(t.TempDir(), "first")
 	x, err := b.Finish().SaveAndMap(path)
 	require.NoError(t, err)

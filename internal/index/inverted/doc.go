@@ -11,8 +11,9 @@
 //	plain    = (row, posting):4...
 //
 // Entries are in the order of their terms, which are hashes, and a directory gives the first entry of each range of
-// terms. Before the entries lie each row's keyword.Wording, and then its pairs of words (pairs.go). Further arrays have
-// each row's length and lot, and where its wording ends. The last has the rows' different words (vocabulary.go).
+// terms. Before the entries lie each row's keyword.Wording with its text (rows.go), and then its pairs of words (pairs.go).
+// Further arrays have each row's length and lot, and where it ends. The last have the rows' different words: folded, for
+// prefixes (vocabulary.go), and as the texts spell them.
 //
 // An index never changes, except that Erase blanks rows in place.
 package inverted

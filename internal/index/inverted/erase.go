@@ -97,7 +97,7 @@ func (x *Index) Unwanted() Unwanted {
 // IsBlank reports whether a row was skipped, or has had its wording erased. It needs a segfile.Guard.
 func (x *Index) IsBlank(row uint32) bool { return x.lots[row] == 0 }
 
-// EraseWordings durably blanks some rows' wordings and lots in the index's file, which is at path, and the words that only
+// EraseWordings durably blanks some rows' wordings, texts and lots in the index's file, which is at path, and the words that only
 // they had. It notes there what is unwanted.
 func (x *Index) EraseWordings(path string, runs []Run, unwanted Unwanted) error {
 	return segfile.Guard(func() error { return x.eraseWordings(path, runs, unwanted) })
@@ -105,7 +105,7 @@ func (x *Index) EraseWordings(path string, runs []Run, unwanted Unwanted) error 
 
 func (x *Index) eraseWordings(path string, runs []Run, unwanted Unwanted) error {
 	changes := []segfile.Change{{Array: unwantedArray, Bytes: unwanted.encode(x.Rows())}}
-	changes = append(changes, x.vocabularyErasures(unwanted.Rows)...)
+	changes = slices.Concat(changes, x.vocabularyErasures(unwanted.Rows), x.dictionaryErasures(unwanted.Rows))
 	blank := func(array, start, end int) {
 		changes = append(changes, segfile.Change{Array: array, Offset: start, Bytes: make([]byte, end-start)})
 	}
@@ -139,7 +139,7 @@ func (x *Index) erasePostings(ctx context.Context, path string, rows RowSet, res
 	defer x.file.ReadAhead(false)
 	e := eraser{path: path, file: x.file, body: x.body, rows: rows, runs: rows.Runs()}
 	// A crash may have kept the note of what is unwanted, and not the rest of its patch.
-	if err := segfile.Patch(path, x.file, x.vocabularyErasures(rows)); err != nil {
+	if err := segfile.Patch(path, x.file, append(x.vocabularyErasures(rows), x.dictionaryErasures(rows)...)); err != nil {
 		return err
 	}
 	if err := e.erasePairs(x); err != nil {

@@ -27,10 +27,12 @@ func (f *forms) derive(x *Index, arena *pages.Arena, step func(work int) bool) e
 	if f.spans = pages.Allocate[[keyword.Forms]uint64](arena, int(rows/spanRows/64+1)); f.spans == nil {
 		return arena.Err()
 	}
+	var room []byte
 	for span := uint32(0); span*spanRows < rows; span++ {
 		r, own := Run{Start: span * spanRows, End: min((span+1)*spanRows, rows)}, &f.spans[span/64]
 		for row := r.Start; row < r.End; row++ {
-			x.wording(row).MarkForms(own, 1<<(span%64))
+			wording, _ := x.unverifiedWording(row, &room)
+			wording.MarkForms(own, 1<<(span%64))
 		}
 		x.verifyWordingEnds(r)
 		wordings := x.body[x.wordingEnds[r.Start]:x.wordingEnds[r.End]]

@@ -57,7 +57,7 @@ func build(chunks []chunk, pieceRecords int) *Index {
 	b.most = pieceRecords
 	for _, c := range chunks {
 		r.Read(c.title, c.text)
-		b.Add(r, c.doc, c.position)
+		b.Add(r, c.doc, c.position, []byte("frame"))
 	}
 	return b.Finish()
 }
@@ -290,7 +290,7 @@ func TestErasingLeavesNothingOfARowAndAllOfTheOthers(t *testing.T) {
 			require.True(t, p == 0 || chunks[p.row()].text != "", "a blank names an erased row")
 		}
 	}
-	require.Equal(t, make(keyword.Wording, len(x.wording(5000))), x.wording(5000))
+	require.Equal(t, make([]byte, len(x.stored(5000))), x.stored(5000))
 	file, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for _, word := range []string{"gone", "gone7", "gone5999", "w2"} {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/index/segment/segfile"
+	"larkmoor.example/picket/internal/index/spelling"
 	"larkmoor.example/picket/internal/text/keyword"
 )
 
@@ -61,7 +62,7 @@ func (m *Merge) appendRows(from int, rows Run, unwanted RowSet) {
 			m.merged.appendRow(0, 0, 0)
 			continue
 		}
-		m.merged.appendRow(in.lengths[row], in.lots[row], len(in.wording(row)))
+		m.merged.appendRow(in.lengths[row], in.lots[row], 0) // putRows gives it its size
 		in.moves[row] = uint32(m.merged.Rows())
 		if last := len(m.pieces) - 1; last >= 0 && m.pieces[last].input == int32(from) && m.pieces[last].rows.End == row {
 			m.pieces[last].rows.End++
@@ -73,10 +74,11 @@ func (m *Merge) appendRows(from int, rows Run, unwanted RowSet) {
 
 // wordings yields each merged row that is kept, with its wording.
 func (m *Merge) wordings(yield func(uint32, keyword.Wording) bool) {
+	var room []byte
 	for _, p := range m.pieces {
 		in := m.inputs[p.input]
 		for row := p.rows.Start; row < p.rows.End; row++ {
-			if !yield(in.moves[row]-1, in.wording(row)) {
+			if wording, _ := in.unverifiedWording(row, &room); !yield(in.moves[row]-1, wording) {
 				return
 			}
 		}
@@ -110,7 +112,10 @@ func (m *Merge) run(ctx context.Context, path string) (*Index, error) {
 		}
 	}
 	w := merger{writer: newWriter(m.merged, terms)}
-	w.outdated = slices.ContainsFunc(m.inputs, func(in input) bool { return in.outdated })
+	w.format = Current
+	for _, in := range m.inputs {
+		w.format = min(w.format, in.format)
+	}
 	if path == "" {
 		w.body = make([]byte, 0, size)
 		if err := w.run(ctx, m); err != nil {
@@ -120,7 +125,7 @@ func (m *Merge) run(ctx context.Context, path string) (*Index, error) {
 	}
 
 	var err error
-	if w.file, err = segfile.CreateGrowing(path, w.format()); err != nil {
+	if w.file, err = segfile.CreateGrowing(path, w.format.String()); err != nil {
 		return nil, err
 	}
 	defer w.file.Discard()
@@ -172,14 +177,41 @@ func (h *sources) Pop() any {
 	return last
 }
 
-func (m *merger) run(ctx context.Context, of *Merge) error {
+// putRows writes the rows that are kept, and notes where each row ends.
+func (m *merger) putRows(ctx context.Context, of *Merge) error {
+	var texts *spelling.Merger
+	if m.format == Current {
+		texts = m.mergeDictionaries(of.inputs)
+	}
+	var stored, room []byte
 	for _, p := range of.pieces {
-		if err := m.failure(ctx); err != nil {
-			return err
-		}
 		in := of.inputs[p.input]
-		m.put(in.body[in.wordingEnds[p.rows.Start]:in.wordingEnds[p.rows.End]])
-		m.pace.step(16 * int(p.rows.End-p.rows.Start))
+		for row := p.rows.Start; row < p.rows.End; row++ {
+			if texts != nil {
+				stored = texts.AppendRow(stored[:0], int(p.input), in.stored(row))
+			} else {
+				stored, _ = in.unverifiedWording(row, &room)
+			}
+			m.put(stored)
+			m.wordingEnds[in.moves[row]] = uint64(m.flushed + len(m.body))
+			m.pace.step(len(stored) / 2)
+			if err := m.failure(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	for row := range m.Rows() { // those that are left out end where they start
+		m.wordingEnds[row+1] = max(m.wordingEnds[row+1], m.wordingEnds[row])
+	}
+	if texts != nil {
+		m.dictionary = texts.Finish()
+	}
+	return nil
+}
+
+func (m *merger) run(ctx context.Context, of *Merge) error {
+	if err := m.putRows(ctx, of); err != nil {
+		return err
 	}
 	m.addPairs(of.wordings)
 	var open sources
@@ -212,6 +244,9 @@ func (m *merger) run(ctx context.Context, of *Merge) error {
 		m.endBody()
 	}
 	m.mergeVocabularies(of.inputs)
+	if m.file != nil {
+		m.file.Add(m.dictionaryArrays()...)
+	}
 	// Only a check that follows the reading covers all that was read.
 	for _, in := range of.inputs {
 		if err := in.Check(ctx.Err); err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/index/kernel"
+	"larkmoor.example/picket/internal/index/spelling"
 	"larkmoor.example/picket/internal/text/keyword"
 )
 
@@ -20,6 +21,8 @@ type phraseScreen struct {
 	// wording is that of a phrase which every match has, or nil.
 	wording          keyword.Wording
 	matched, refused int
+	// heads stand for the wording in an index that has a dictionary, once rows are screened.
+	heads []byte
 }
 
 func (p *phraseScreen) note(matched bool) {
@@ -42,7 +45,13 @@ func (s *Searcher) screenRows(places []uint8) {
 			s.rows = append(s.rows, uint32(place)*groupRows+uint32(bits.TrailingZeros64(mask)))
 		}
 	}
-	x := s.index
+	x, sought := s.index, []byte(s.screen.wording)
+	if x.dictionary != nil {
+		if s.screen.heads == nil {
+			s.screen.heads = x.dictionary.AppendHeads(nil, s.screen.wording)
+		}
+		sought = s.screen.heads
+	}
 	var rows [64]uint32
 	var starts, ends [len(rows)]uint64
 	for some := range slices.Chunk(s.rows, len(rows)) {
@@ -53,13 +62,16 @@ func (s *Searcher) screenRows(places []uint8) {
 		}
 		x.touchSpans(starts[:len(some)], ends[:])
 		for i, at := range some {
-			wording := x.body[starts[i]:ends[i]]
+			stored := x.body[starts[i]:ends[i]]
+			wording := stored
+			if x.dictionary != nil {
+				wording = spelling.Row(stored).Heads()
+			}
 			// A wording with a second reading, which follows a second zero, may have the phrase in pieces.
-			if mayHave, zeros := kernel.Probe(wording, s.screen.wording); !mayHave && zeros < 2 {
+			if mayHave, zeros := kernel.Probe(wording, sought); !mayHave && zeros < 2 {
 				s.masks[at/groupRows] &^= 1 << (at % groupRows)
 			}
-			x.verifyWordingEnds(Run{Start: rows[i], End: rows[i] + 1})
-			x.file.Verify(wording)
+			x.verifyRow(rows[i], stored)
 			s.effort.Spend(8 + len(wording)/32)
 		}
 	}

@@ -46,7 +46,14 @@ func (x *Index) wordsOfGroup(number uint8, wanted func(*keyword.Word) bool) (fou
 
 // findRowWith looks for a row that is wanted and that may have a word.
 func (x *Index) findRowWith(w *keyword.Word, wanted func(row uint32) bool) (row uint32, found bool) {
-	l, step := x.list(w.Term), uint32(windowRows)
+	return x.findRow(w.Term, func(row uint32) bool {
+		return wanted(row) && readWording(x, row, w.MayBeIn) && (x.RowMayHave == nil || x.RowMayHave(row, w))
+	})
+}
+
+// findRow returns the first row with a term that suits.
+func (x *Index) findRow(term keyword.Term, suits func(row uint32) bool) (row uint32, found bool) {
+	l, step := x.list(term), uint32(windowRows)
 	defer x.verifyPlain(l.plain)
 	if l.form == plain {
 		step = MaxRows
@@ -58,20 +65,12 @@ func (x *Index) findRowWith(w *keyword.Word, wanted func(row uint32) bool) (row 
 		postings = l.appendRun(postings[:0], r)
 		verifier.verifyRun(r)
 		for _, p := range postings {
-			if wanted(p.row()) && readWording(x, p.row(), w.MayBeIn) && (x.RowMayHave == nil || x.RowMayHave(p.row(), w)) {
+			if suits(p.row()) {
 				return p.row(), true
 			}
 		}
 	}
 	return 0, false
-}
-
-// readWording verifies what it has lent to read.
-func readWording[T any](x *Index, row uint32, read func(keyword.Wording) T) T {
-	wording := x.wording(row)
-	x.verifyWordingEnds(Run{Start: row, End: row + 1})
-	defer x.file.Verify(wording)
-	return read(wording)
 }
 
 // vocabularyErasures returns the changes that leave no word which only unwanted rows have.

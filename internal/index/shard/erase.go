@@ -10,7 +10,7 @@ import (
 	"larkmoor.example/picket/internal/index/sets"
 )
 
-// Erase has the vectors, postings and metadata of dead rows and retracted chunks taken off the disk. That happens in
+// Erase has the vectors, postings and metadata of dead rows and retracted chunks taken off the disk, and their text out of memory. That happens in
 // the background, as soon as any large merge or copy of a segment has ended. Large postings wait longer.
 // All are recomputed from content, so nothing need keep them.
 func (s *Shard) Erase() {
@@ -30,13 +30,11 @@ func (d *disk) eraseIfDue() {
 	for d.tidy() {
 		continue
 	}
-	s.mu.Lock()
-	segments := slices.Clone(s.segments)
-	s.mu.Unlock()
-	done := true
-	for _, seg := range segments {
-		done = d.eraseFrom(seg) && done
-	}
+	// Small merges wait for the first pass. They would hand a retracted chunk on from one segment to the next.
+	s.minorMerging.Lock()
+	done := d.eraseFromEach(func(seg *segment) bool { return seg.file == "" })
+	s.minorMerging.Unlock()
+	done = d.eraseFromEach(func(seg *segment) bool { return seg.file != "" }) && done
 
 	s.mu.Lock()
 	names := d.names()
@@ -62,14 +60,27 @@ func (s *Shard) isHurried() bool { return s.erasures.Load() < s.hurriedUntil.Loa
 // Erasures counts the times that all which Erase asks for has been done.
 func (s *Shard) Erasures() int64 { return s.erasures.Load() }
 
-// eraseFrom reports whether the segment's files, if it still has any, have nothing left to erase for now.
+// eraseFromEach is eraseFrom for the segments that are chosen, under s.mu.
+func (d *disk) eraseFromEach(chosen func(*segment) bool) (done bool) {
+	s := d.shard
+	s.mu.Lock()
+	segments := slices.DeleteFunc(slices.Clone(s.segments), func(seg *segment) bool { return !chosen(seg) })
+	s.mu.Unlock()
+	done = true
+	for _, seg := range segments {
+		done = d.eraseFrom(seg) && done
+	}
+	return done
+}
+
+// eraseFrom reports whether the segment, if it is still in use, has nothing left to erase for now.
 func (d *disk) eraseFrom(seg *segment) (done bool) {
 	s := d.shard
 	s.mu.Lock()
 	current := s.byNumber[seg.number] == seg && !seg.loaded
 	spoilt := current && seg.spoilt
-	taken := current && !spoilt && !seg.busy && (seg.file != "" || seg.words().unsaved != "")
-	held := current && seg.busy && (seg.file != "" || !seg.words().index.Load().InHeap())
+	taken := current && !spoilt && !seg.busy
+	held := current && seg.busy
 	if taken {
 		seg.busy = true
 	} else if held {

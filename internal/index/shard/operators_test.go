@@ -210,7 +210,7 @@ func TestPostingsOfTheLastFormatServeUntilTheyAreUpgraded(t *testing.T) {
 	w.retractFirstChunks()
 	w.awaitMerges()
 	require.Equal(t, w.shard.Stats().Rows, w.shard.Stats().OutdatedRows)
-	require.False(t, w.isInPostings("postings 9"), "an older node may yet get this disk")
+	require.False(t, w.isInPostings("postings 9") || w.isInPostings("postings 10"), "an older node may yet get this disk")
 
 	before := w.countMatches("w1 -w2")
 	require.Positive(t, before)

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -141,6 +142,9 @@ func TestAgreesWithNaiveTwin(t *testing.T) {
 		if run%2 == 1 {
 			tuning.largePostings = 2000 // so that even new segments' postings go to the disk
 		}
+		var isFinal atomic.Bool // a third of the worlds are upgraded halfway
+		isFinal.Store(seed%3 > 0)
+		tuning.inForce = func(protocol uint32) bool { return protocol < wire.RulesProtocol || isFinal.Load() }
 		t.Run(fmt.Sprint(seed, "-", tuning.largePostings), func(t *testing.T) {
 			t.Parallel()
 			space := embed.DefaultSpace
@@ -154,14 +158,19 @@ func TestAgreesWithNaiveTwin(t *testing.T) {
 			search := func() {
 				q := w.randomQuery()
 				hits, n := w.check(q)
+				w.checkPassages(hits[:min(len(hits), 8)], seed%3 > 0)
 				if len(hits)%2 == 1 { // about half of the searches that find something
 					require.True(t, w.shard.hasWords(), "a segment lacks its postings")
 					w.checkWords(q)
 				}
 				found, best = found+len(hits), best+n
 			}
-			for range 300 {
+			for step := range 300 {
+				isFinal.CompareAndSwap(false, step >= 150)
 				w.change()
+				if step%25 == 0 {
+					w.shard.Erase()
+				}
 				if w.oneIn(40) {
 					w.restart(func() {})
 					search()

@@ -189,10 +189,10 @@ func TestALaterSaveWritesNothingOfAnErasedDocument(t *testing.T) {
 	tuning.largePostings, tuning.freeBytes = math.MaxInt, func(string) int { return int(free.Load()) }
 	w := newTwin(t, 1, tuning)
 	w.addPeople(0, 10)
+	whole := w.shard.Stats().PostingsBytes
 	w.update(Update{"p3", nil})
 	w.purge()
 	require.Empty(t, w.files(""))
-	whole := w.shard.Stats().PostingsBytes
 
 	free.Store(1 << 30)
 	w.await(func(s Stats) bool { return len(w.files(catalogSuffix)) == 1 && !s.Merging })

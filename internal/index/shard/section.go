@@ -21,10 +21,17 @@ type section interface {
 	Close()
 }
 
+// An indexedBlob is a document's content, without what is withheld of it.
+type indexedBlob struct {
+	content.Blob
+	// withholds says that some of its title or metadata is withheld.
+	withholds bool
+}
+
 // A sectionBuilder makes the section of a segment of new versions.
 type sectionBuilder interface {
 	// Add appends a document's chunks, which are the next rows. It must not keep the blob.
-	Add(blob content.Blob)
+	Add(blob indexedBlob)
 	Finish() section
 }
 
@@ -85,7 +92,7 @@ func (s *Shard) startSections(rows int) (builders sectionBuilders) {
 	return builders
 }
 
-func (builders sectionBuilders) add(blob content.Blob) {
+func (builders sectionBuilders) add(blob indexedBlob) {
 	for _, b := range builders {
 		b.Add(blob)
 	}
@@ -93,19 +100,19 @@ func (builders sectionBuilders) add(blob content.Blob) {
 
 // feed returns a function that adds a blob, and one that waits until all have been added. If parallel is set,
 // they are added on a goroutine of its own, so the caller must leave each blob as it is until then.
-func (builders sectionBuilders) feed(parallel bool) (add func(content.Blob), wait func()) {
+func (builders sectionBuilders) feed(parallel bool) (add func(indexedBlob), wait func()) {
 	if !parallel {
 		return builders.add, func() {}
 	}
 	const mostWaiting = 16
-	blobs, done := make(chan content.Blob, mostWaiting), make(chan struct{})
+	blobs, done := make(chan indexedBlob, mostWaiting), make(chan struct{})
 	go func() {
 		defer close(done)
 		for blob := range blobs {
 			builders.add(blob)
 		}
 	}()
-	return func(blob content.Blob) { blobs <- blob }, func() {
+	return func(blob indexedBlob) { blobs <- blob }, func() {
 		close(blobs)
 		<-done
 	}

@@ -55,6 +55,9 @@ type omission struct {
 	leading uint64
 }
 
+// withholds reports whether any of the title or the metadata is left out.
+func (o omission) withholds() bool { return o.title || o.values != metadata.Value{} }
+
 // Of the values that are only unchecked, short ones are indexed, and phrases as metadata.Unchecked. So no filter misses
 // their document. A gateway checks both in each document that it is about to return.
 func (u Update) omission() omission {

@@ -37,7 +37,7 @@ var (
 		shareRows: 8,
 		batchRows: 40, tailRows: 8, saveRows: 16, costlyRows: 128, minorRows: 64, backlog: 6,
 		refusals: 1, documents: 4, graftWork: 30, largePostings: 24_000, heapPostings: 1 << 20,
-		batchBytes: 64 << 10, retryPause: 5 * time.Millisecond, freeBytes: freeBytes, inForce: defaultTuning.inForce,
+		batchBytes: 64 << 10, retryPause: 5 * time.Millisecond, freeBytes: freeBytes, inForce: func(uint32) bool { return true },
 		engineFor:   defaultTuning.engineFor,
 		rewriteRate: 1e9, loadRatio: 0.25, quietRatio: 2, parallelRows: 20, rankingAllowance: 1,
 	}

@@ -71,7 +71,7 @@ func (w *twin) apart() (vector.Set, *inverted.Index) {
 		blob, err := w.source.Read(w.put(fmt.Sprint("d", i), 4, nil).content())
 		require.NoError(w.t, err)
 		vectors.Add(blob)
-		words.Add(blob)
+		words.Add(indexedBlob{Blob: blob})
 	}
 	set, err := vectors.Finish(w.t.Context())
 	require.NoError(w.t, err)

@@ -143,11 +143,7 @@ func (s *Shard) add(updates []Update, arrivals []ranked, rows int) (taken int, u
 			continue
 		}
 		size += len(blob)
-		if leading := u.leadingChunks(); len(leading) > 0 {
-			addToSections(blob.Blank(leading))
-		} else {
-			addToSections(blob)
-		}
+		addToSections(indexedBlob{blob.Blank(u.leadingChunks()), u.omission().withholds()})
 		catalog.Add(u.content(), uint32(blob.Chunks()), terms)
 		vectors.Add(blob)
 		added = append(added, a)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"larkmoor.example/picket/internal/index/access"
+	"larkmoor.example/picket/internal/index/inverted"
 	"larkmoor.example/picket/internal/index/segment/catalog"
 	"larkmoor.example/picket/internal/index/sets"
 )
@@ -76,7 +77,7 @@ func (s *Shard) count(seg *segment, stats *Stats) {
 	if seg.damagedVectors.Load() {
 		stats.DamagedRows += seg.liveRows
 	}
-	if w.isOutdated() {
+	if w.format() == inverted.Outdated {
 		stats.OutdatedRows, stats.UpgradeFailure = stats.OutdatedRows+seg.liveRows, s.remakeFailure
 	}
 	if !w.usable() {

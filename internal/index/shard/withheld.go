@@ -58,7 +58,7 @@ func (s *Shard) readRow(seg *segment, row uint32, told *wire.WithheldLabel, use 
 	}
 	r := keyword.NewReader()
 	defer r.Close()
-	r.KeepLabels(!s.writesCurrentWords()) // a gateway of the last release may score it again
+	r.KeepLabels(s.wordsFormat() == inverted.Outdated) // a gateway of the last release may score it again
 	r.Read(title, text)
 	r.WithValues(r.ReadValues(values, lists))
 	use(r)

@@ -17,7 +17,6 @@ import (
 	"larkmoor.example/picket/internal/index/segment/catalog"
 	"larkmoor.example/picket/internal/index/segment/segfile"
 	"larkmoor.example/picket/internal/index/sets"
-	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/text/keyword"
 	"larkmoor.example/picket/internal/text/metadata"
 )
@@ -109,6 +108,8 @@ type wordsBuilder struct {
 	reader  *keyword.Reader
 	// values belong to the document in hand.
 	values *keyword.Values
+	// frames makes those of the document in hand.
+	frames framer
 	pace   pace.Pacer
 	// size is that of the pieces that are full. A text of identifiers has thirty times its own.
 	size int
@@ -120,8 +121,8 @@ func startWords(s *Shard, _ int) sectionBuilder { return newWordsBuilder(s) }
 
 func newWordsBuilder(s *Shard) *wordsBuilder {
 	b := &wordsBuilder{shard: s, builder: inverted.NewBuilder(), reader: keyword.NewReader()}
-	b.builder.Park, b.builder.Outdated = b.park, !s.writesCurrentWords()
-	b.reader.KeepLabels(b.builder.Outdated)
+	b.builder.Park, b.builder.Format = b.park, s.wordsFormat()
+	b.reader.KeepLabels(b.builder.Format == inverted.Outdated)
 	return b
 }
 
@@ -149,9 +150,10 @@ func (s *Shard) parkWords(x *inverted.Index, room int) (*inverted.Index, error) 
 	return x.SaveAndMap(path)
 }
 
-func (b *wordsBuilder) Add(blob content.Blob) {
+func (b *wordsBuilder) Add(blob indexedBlob) {
 	doc, title := blob.Key().Doc, blob.Title()
 	b.setValues(blob.AllMetadata())
+	b.frames.begin(blob)
 	for i := range blob.Chunks() {
 		if blob.IsBlank(i) {
 			b.builder.Skip()
@@ -173,7 +175,7 @@ func (b *wordsBuilder) addChunk(doc string, chunk uint32, title, text string) {
 	}
 	b.reader.Read(title, text)
 	b.reader.WithValues(b.values)
-	b.builder.Add(b.reader, doc, chunk)
+	b.builder.Add(b.reader, doc, chunk, b.frames.next(chunk))
 	b.pace.Step(len(text) / 4)
 }
 
@@ -367,7 +369,12 @@ func (w *words) Save(path string) error {
 		return nil
 	}
 	_ = segfile.Remove(unsaved) // what is mapped of it stays readable
-	x, err := w.saveWanted(path)
+	return w.takeWanted(path)
+}
+
+// takeWanted replaces the postings with what copyWanted returns.
+func (w *words) takeWanted(path string) error {
+	x, err := w.copyWanted(path)
 	if err != nil {
 		return err
 	}
@@ -376,8 +383,9 @@ func (w *words) Save(path string) error {
 	return nil
 }
 
-// saveWanted writes nothing of the unwanted rows, which a purge may have called erased already.
-func (w *words) saveWanted(path string) (*inverted.Index, error) {
+// copyWanted copies nothing of the unwanted rows, which a purge may have called erased already. The path may be empty if
+// there are some, and the copy is then in the heap.
+func (w *words) copyWanted(path string) (*inverted.Index, error) {
 	x := w.withText()
 	if w.unwanted.Rows == nil {
 		return x.SaveAndMap(path)

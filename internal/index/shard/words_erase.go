@@ -29,7 +29,7 @@ func (w *words) Erase(rows []sets.Run, path string) error {
 	x := w.withText()
 	w.unwanted = w.unwanted.With(x, rows)
 	if path = w.fileOr(path); path == "" {
-		return nil // Save will erase them
+		return nil // Save or purgeIfDue will erase them
 	}
 	return x.EraseWordings(path, rows, w.unwanted)
 }
@@ -56,9 +56,13 @@ func (w *words) isPurgeDue() bool {
 	return w.unwanted.Rows != nil && (w.shard.isHurried() || time.Since(w.unwanted.Since) >= w.purgeWait())
 }
 
-// purgeIfDue blanks the unwanted postings of a busy segment that has a file of them, if they have waited long enough.
+// purgeIfDue blanks the unwanted postings of a busy segment, if they have waited long enough. Postings in the heap are
+// small, so they are made again at once, without those rows.
 func (s *Shard) purgeIfDue(seg *segment) error {
 	w := seg.words()
+	if w.unwanted.Rows != nil && w.index.Load().InHeap() {
+		return w.takeWanted("")
+	}
 	if !w.isPurgeDue() {
 		return nil
 	}

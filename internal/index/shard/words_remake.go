@@ -192,7 +192,9 @@ func (r *remake) keep(piece *inverted.Index) error {
 // addDocument returns the number of rows that it has added.
 func (r *pieceMaker) addDocument(b *wordsBuilder, doc readSlot) uint32 {
 	key, rows, untitled := r.catalog.Key(doc.slot), r.catalog.RowsOf(doc.slot), isUntitled(r.catalog, doc.slot)
-	leading := uint32(omissionOf(r.catalog, doc.slot).leading)
+	omitted := omissionOf(r.catalog, doc.slot)
+	leading := uint32(omitted.leading)
+	b.frames.begin(indexedBlob{doc.blob, omitted.withholds()})
 	if doc.blob != nil {
 		values, lists := doc.blob.AllMetadata()
 		b.setValues(indexedValues(r.catalog, doc.slot, values, lists))

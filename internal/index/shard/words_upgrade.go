@@ -11,22 +11,30 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-// Postings of the last format are read, merged and, until the upgrade is
-// final, written as before, so a node can go back. After that each is made again from content, and is searched meanwhile.
+// Postings of earlier formats are read, merged and, until the upgrade is final, written as before, so a node can go back.
+// After that each is made again from content, and is searched meanwhile.
 
-// writesCurrentWords reports whether new postings may be of the current format.
-func (s *Shard) writesCurrentWords() bool { return s.tuning.inForce(wire.PostingsProtocol) }
+// wordsFormat returns the newest format that postings may have.
+func (s *Shard) wordsFormat() inverted.Format {
+	switch {
+	case s.tuning.inForce(wire.RulesProtocol):
+		return inverted.Current
+	case s.tuning.inForce(wire.PostingsProtocol):
+		return inverted.Textless
+	}
+	return inverted.Outdated
+}
 
-func (w *words) isOutdated() bool { return w.index.Load().IsOutdated() }
+func (w *words) format() inverted.Format { return w.index.Load().Format() }
 
 // dueUpgrade picks the smallest segment whose postings should be brought to the current format. Whatever is merged with
-// one is outdated too, and the small ones are merged most. It needs s.mu.
+// one gets its format, and the small ones are merged most. It needs s.mu.
 func (s *Shard) dueUpgrade() (due *segment) {
-	if !s.writesCurrentWords() || time.Now().Before(s.nextRemake) {
+	if time.Now().Before(s.nextRemake) {
 		return nil
 	}
 	for _, seg := range s.segments {
-		if seg.words().isOutdated() && !seg.busy && !seg.loaded && (due == nil || seg.Rows() < due.Rows()) {
+		if seg.words().format() < s.wordsFormat() && !seg.busy && !seg.loaded && (due == nil || seg.Rows() < due.Rows()) {
 			due = seg
 		}
 	}

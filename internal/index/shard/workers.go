@@ -36,6 +36,8 @@ func (s *Shard) startWorkers() {
 	s.workers.Go(func() {
 		work(ctx, s.wakes[mergeWorker], func() bool {
 			defer s.endMinorStep()
+			s.minorMerging.Lock()
+			defer s.minorMerging.Unlock()
 			s.measureRoom()
 			return s.merge(ctx, s.tuning.minorRows)
 		})

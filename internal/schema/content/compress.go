@@ -40,7 +40,7 @@ var (
 )
 
 // appendText appends text in the form in which it is stored.
-func appendText(dst []byte, text string) []byte {
+func appendText[S string | []byte](dst []byte, text S) []byte {
 	if len(text) >= leastCompressed && len(text) <= mostExpanded {
 		encoder := encoders.Get().(*zstd.Encoder)
 		defer encoders.Put(encoder)

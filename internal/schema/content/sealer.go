@@ -188,7 +188,7 @@ func (s *Sealer) OpenPassage(key Key, chunk uint32, passage []byte) (Passage, er
 	}
 	defer m.release()
 	body, seal, ok := cutSeal(chunk, rest)
-	if !ok || !hmac.Equal(m.seal(key, chunk, body), seal) {
+	if !ok || !m.sealsBody(key, chunk, body, seal) {
 		return Passage{}, ErrBadSeal
 	}
 	p := Passage{Title: string(label.title), Body: decodeBody(body)}
@@ -203,12 +203,15 @@ func (s *Sealer) OpenText(key Key, chunk uint32, passage []byte) (Body, error) {
 	if !ok {
 		return Body{}, ErrBadSeal
 	}
-	m := s.sealedBy(key, chunk, body, seal)
-	if m == nil {
-		return Body{}, ErrBadSeal
+	for _, pool := range *s.keys.Load() {
+		m := pool.Get().(*mac)
+		matches := m.sealsBody(key, chunk, body, seal)
+		m.release()
+		if matches {
+			return decodeBody(body), nil
+		}
 	}
-	m.release()
-	return decodeBody(body), nil
+	return Body{}, ErrBadSeal
 }
 
 // cutSeal splits a chunk's body from its seal.
@@ -223,8 +226,8 @@ func cutSeal(chunk uint32, sealed []byte) (body, seal []byte, ok bool) {
 // A mac is an HMAC with scratch space. A seal that it returns lasts until its next use.
 type mac struct {
 	hash.Hash
-	scratch []byte
-	pool    *sync.Pool
+	scratch, stored []byte
+	pool            *sync.Pool
 }
 
 func (m *mac) release() { m.pool.Put(m) }

@@ -163,7 +163,7 @@ func TestAPrefixCoversOnlyTermsWhoseEveryFormHasIt(t *testing.T) {
 	for root := range strings.FieldsSeq("insur subsid hop dy ly sk possib nob ab relat real depend happ sing ug agree general commun sensit condit") {
 		for ending := range strings.FieldsSeq("a e ed ing ping s es ies ied y ly le ility ilities ence ency ance ation ational ization ivity iness ate al ous") {
 			r.Read("", root+ending)
-			for _, w := range r.AppendWords(nil, func(uint64) bool { return true }) {
+			for _, w := range r.AppendWords(nil, nil, func(uint64) bool { return true }) {
 				byTerm[w.Term] = append(byTerm[w.Term], w)
 			}
 		}

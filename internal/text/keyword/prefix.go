@@ -70,23 +70,32 @@ func (w *word) listed(text string) Word {
 	return listed
 }
 
-// AppendWords appends those of the chunk's words that are new. isNew is given a hash of each.
-func (r *Reader) AppendWords(to []Word, isNew func(hash uint64) bool) []Word {
-	for t := range r.texts {
-		for _, ws := range [...][]word{t.words, t.second.words} {
-			for i := range ws {
-				if w := &ws[i]; w.isListed(t.text) && isNew(w.exact) {
-					to = append(to, w.listed(t.text))
-				}
+// AppendWords appends those of the chunk's words that are new. isNew is given a hash of each. Unless unseen is nil, it
+// has the positions of the only words of AppendWritten that may be new.
+func (r *Reader) AppendWords(to []Word, unseen []int32, isNew func(hash uint64) bool) []Word {
+	add := func(t *analyzed, ws []word) {
+		for i := range ws {
+			if w := &ws[i]; w.isListed(t.text) && isNew(w.exact) {
+				to = append(to, w.listed(t.text))
 			}
 		}
+	}
+	for t := range r.texts {
+		if t == &r.ofText && unseen != nil {
+			for _, at := range unseen {
+				add(t, t.words[at:at+1])
+			}
+		} else {
+			add(t, t.words)
+		}
+		add(t, t.second.words)
 	}
 	return to
 }
 
 // HasListed reports whether AppendWords would give a word.
 func (r *Reader) HasListed(w *Word) bool {
-	return slices.ContainsFunc(r.AppendWords(nil, func(uint64) bool { return true }), func(own Word) bool { return own.Compare(w) == 0 })
+	return slices.ContainsFunc(r.AppendWords(nil, nil, func(uint64) bool { return true }), func(own Word) bool { return own.Compare(w) == 0 })
 }
 
 func newPrefix(folded string, ofTitle bool) *Condition {

@@ -29,7 +29,12 @@ func (f *File) part(i int) []byte { return f.mapped[i*partBytes : min((i+1)*part
 // Keep copies the file into private memory, from its end to its start, for as long as hasRoom is true. It calls rest after
 // each part, and stops if that returns false.
 func (f *File) Keep(hasRoom, rest func() bool) error {
-	for i := len(f.states) - 1; i >= f.firstKept; i-- {
+	return f.KeepStart(len(f.mapped), hasRoom, rest)
+}
+
+// KeepStart is Keep for about so many bytes at the file's start.
+func (f *File) KeepStart(bytes int, hasRoom, rest func() bool) error {
+	for i := min(len(f.states)-1, bytes/partBytes); i >= f.firstKept; i-- {
 		if f.states[i].Load() != partMapped {
 			continue
 		}
