@@ -1,12 +1,14 @@
 package fanout
 
 import (
+	"bytes"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -103,4 +105,26 @@ func TestTheFullestCopyIsFoundWhicheverReplicaHasIt(t *testing.T) {
 			require.Empty(s.t, erased())
 		})
 	}
+}
+
+// Every replica has a wrong word in memory, as they would after copying one segment.
+func TestTextThatFailsItsSealIsFetchedFromTheDurableContent(t *testing.T) {
+	runScript(t, 1, 3, func(s *script) {
+		blob := s.sealer.Encode(1, &picketv1.Document{Id: "1", Chunks: []*picketv1.Chunk{{Text: "flood is covered"}}})
+		stored := blob.AppendPassage(nil, 0)
+		change(s.nodes[0], func(n *fakeNode) {
+			n.scores, n.passage = []float32{1}, func(req *wire.FetchRequest) []byte {
+				if req.Stored {
+					return stored
+				}
+				return bytes.Replace(stored, []byte("flood"), []byte("theft"), 1)
+			}
+		})
+		found, _ := s.search(Caller{}, 1)
+		winner := found.candidate(&found.sources[0], 0)
+		missing, err := found.Open(s.t.Context(), []*Candidate{winner}, func() error { return nil })
+		require.NoError(s.t, err)
+		require.Empty(s.t, missing)
+		require.True(s.t, found.sources[0].storedText)
+	})
 }

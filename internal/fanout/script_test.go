@@ -51,6 +51,8 @@ type fakeNode struct {
 	revision uint64
 	putLead  uint32
 	blob     content.Blob
+	// passage, if set, answers a fetch.
+	passage func(*wire.FetchRequest) []byte
 	// finds, if set, makes every search a costly one, and says which of the scores its share finds.
 	finds func(i int) bool
 	// wholes counts the searches that it has made in full.
@@ -188,7 +190,9 @@ func (p *fakePeer) Queue(m wire.Method, body []byte, _ time.Duration, done func(
 		var req wire.FetchRequest
 		_ = req.UnmarshalVT(body)
 		reply = &wire.FetchResponse{NextSize: uint64(len(p.blob))}
-		if p.blob == nil {
+		if p.passage != nil {
+			reply = &wire.FetchResponse{Items: [][]byte{p.passage(&req)}}
+		} else if p.blob == nil {
 			reply = &wire.FetchResponse{Items: [][]byte{nil}}
 		} else if req.MaxBytes == 0 {
 			reply, large = &wire.FetchResponse{Items: [][]byte{p.blob}}, 1

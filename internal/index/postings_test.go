@@ -70,18 +70,26 @@ func TestANodeWithoutPostingsSearchesByVectorAndRefusesWords(t *testing.T) {
 	require.FileExists(t, saved[0])
 }
 
-// Nodes write that format only in a process that speaks an older protocol, so the test runs in one of its own.
+// isSpeaking reports whether a protocol is in force, which is a matter of the whole process. If not, it has run the test in
+// one where it is.
+func isSpeaking(t *testing.T, inForce uint32) bool {
+	const inChild = "PICKET_TEST_OWN_PROTOCOL"
+	if os.Getenv(inChild) != "" {
+		protocol.Own.Oldest = inForce
+		return true
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
+	child.Env = append(os.Environ(), inChild+"=1")
+	output, err := child.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "--- PASS")
+	return false
+}
+
 func TestPostingsOfTheLastFormatSaySo(t *testing.T) {
-	const inChild = "PICKET_TEST_OLD_POSTINGS"
-	if os.Getenv(inChild) == "" {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
-		child.Env = append(os.Environ(), inChild+"=1")
-		output, err := child.CombinedOutput()
-		require.NoError(t, err, "%s", output)
-		require.Contains(t, string(output), "--- PASS")
+	if !isSpeaking(t, wire.PostingsProtocol-1) {
 		return
 	}
-	protocol.Own.Oldest = wire.PostingsProtocol - 1
 	w := newWorld(t)
 	blob := sealer.Encode(1, &picketv1.Document{Id: "a", Chunks: []*picketv1.Chunk{{Text: "text"}}})
 	w.send(blob, shard0...)

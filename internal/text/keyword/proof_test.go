@@ -32,7 +32,7 @@ func TestAProofIsNeverMisledByAWording(t *testing.T) {
 			}
 		}
 		r.Read("", strings.Join(pool, " "))
-		proof, vocabulary := q.NewProof(r), r.AppendWords(nil, func(uint64) bool { return true })
+		proof, vocabulary := q.NewProof(r), r.AppendWords(nil, nil, func(uint64) bool { return true })
 		formsOf := func(w *Word) []Word {
 			return slices.DeleteFunc(slices.Clone(vocabulary), func(other Word) bool { return other.Term != w.Term || other.Group != w.Group })
 		}
