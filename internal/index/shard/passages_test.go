@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -156,6 +157,9 @@ func TestTextIsKeptOnlyOnceTheUpgradeIsFinal(t *testing.T) {
 	require.False(t, w.isInPostings(inverted.Current.String()), "an older node may yet get this disk")
 	require.Zero(t, w.checkPassages(w.served(), false))
 
+	for _, name := range slices.Sorted(maps.Keys(w.versions))[:5] { // their rows are dead, and not yet erased
+		w.update(Update{name, nil})
+	}
 	before := w.countMatches("w1 -w2")
 	isFinal.Store(true)
 	for deadline := time.Now().Add(time.Minute); w.checkPassages(w.served(), false) < len(w.served()); {
@@ -164,6 +168,9 @@ func TestTextIsKeptOnlyOnceTheUpgradeIsFinal(t *testing.T) {
 		require.True(t, time.Now().Before(deadline))
 	}
 	w.awaitMerges()
+	w.restart(func() {})
+	require.True(t, w.shard.hasWords(), "they are being made a second time")
+	w.shard.Settle()
 	w.purge()
 	require.False(t, w.isInPostings(inverted.Textless.String()))
 }

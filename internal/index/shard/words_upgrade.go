@@ -3,6 +3,8 @@ package shard
 import (
 	"cmp"
 	"context"
+	"errors"
+	"strings"
 	"time"
 
 	"larkmoor.example/picket/internal/base/clock"
@@ -75,6 +77,12 @@ func (s *Shard) upgradeWords(ctx context.Context, seg *segment) error {
 			return ctx.Err()
 		}
 	}
+	// The new postings lack the rows that were dead, and a start would take that for damage unless those are erased.
+	made.segment = seg
+	if err := s.eraseUnwanted(seg, made); err != nil {
+		made.Close()
+		return err
+	}
 	var err error
 	if old := w.fileOr(saved); old != "" {
 		err = segfile.Remove(old) // to be zeroed, as a file that is merely replaced would not be
@@ -87,7 +95,23 @@ func (s *Shard) upgradeWords(ctx context.Context, seg *segment) error {
 		w.drop(w.fileOr(saved))
 		return err
 	}
-	w.unsaved, w.cold, w.unwanted = made.unsaved, made.cold, inverted.Unwanted{}
+	w.unsaved, w.cold, w.unwanted = made.unsaved, made.cold, made.unwanted
 	w.take(made.index.Load())
 	return nil
+}
+
+// eraseUnwanted erases the unwanted rows of a busy segment, and of postings that are about to become its own.
+func (s *Shard) eraseUnwanted(seg *segment, made *words) (err error) {
+	seg.patching.Lock()
+	defer seg.patching.Unlock()
+	rows := s.unwantedRows(seg)
+	if len(rows) == 0 {
+		return nil
+	}
+	tripped := s.guard(func() {
+		if err = made.Erase(rows, ""); err == nil {
+			err = seg.erase(rows, strings.TrimSuffix(s.wordsFile(seg), wordsSuffix))
+		}
+	})
+	return errors.Join(tripped, err)
 }
