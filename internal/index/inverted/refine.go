@@ -41,25 +41,24 @@ type refiner struct {
 }
 
 // refine drops chosen blocks in which no row can have the points that are wanted.
-func (s *Searcher) refine(byTerms bool) {
+func (s *Searcher) refine() {
 	c, r := &s.blocks, &s.refiner
-	if r.order = r.order[:0]; byTerms {
-		s.orderForRefining()
-	}
+	s.orderForRefining()
 	for at, cut := 0, c.cut(s.least); at < len(c.chosen) && !s.effort.stopped; {
 		for r.candidates = r.candidates[:0]; at < len(c.chosen) && len(r.candidates) < refinedAtOnce; at++ {
 			r.takeCandidates(c, at, cut)
 		}
-		if s.Handicap != nil {
-			s.applyHandicap(cut)
-		}
-		for _, i := range r.order {
-			if len(r.candidates) > 0 {
-				s.refineBy(&s.terms[i], &c.terms[i])
-			}
-		}
+		s.refineCandidates()
 		for _, left := range r.candidates {
 			c.chosen[left.chosen].Mask |= 1 << (left.block % groupRows)
+		}
+	}
+}
+
+func (s *Searcher) refineCandidates() {
+	for _, i := range s.refiner.order {
+		if len(s.refiner.candidates) > 0 {
+			s.refineBy(&s.terms[i], &s.blocks.terms[i])
 		}
 	}
 }
@@ -67,6 +66,7 @@ func (s *Searcher) refine(byTerms bool) {
 // orderForRefining puts first the terms that are cheapest to look up, and among those the weightiest.
 func (s *Searcher) orderForRefining() {
 	r := &s.refiner
+	r.order = r.order[:0]
 	for i := range s.terms {
 		r.order = append(r.order, i)
 	}

@@ -13,6 +13,7 @@ var (
 	between  = betweenPortable
 
 	addDense      = addDensePortable
+	aboveByBlock  = aboveByBlockPortable
 	listAddends   = listAddendsPortable
 	findRows      = findRowsPortable
 	keepPresent   = keepPresentPortable

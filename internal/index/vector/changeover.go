@@ -89,8 +89,8 @@ func (s *changeoverSearcher) AppendEstimates(to []float32, in Set, rows []uint32
 	return s.searcherOf(in).AppendEstimates(to, in, rows)
 }
 
-func (s *changeoverSearcher) Glance(in Set, highest float32) *nearest.Glance {
-	return s.searcherOf(in).Glance(in, highest)
+func (s *changeoverSearcher) Glance(in Set) *nearest.Glance {
+	return s.searcherOf(in).Glance(in)
 }
 
 func (s *changeoverSearcher) Similarity(in Set, row uint32) float32 {

@@ -66,7 +66,7 @@ type Searcher interface {
 	// AppendEstimates appends such a score for each of some rows, by the query of the last start.
 	AppendEstimates(to []float32, in Set, rows []uint32) []float32
 	// Glance is nearest.Searcher.Glance. It returns nil for a set of long vectors.
-	Glance(in Set, highest float32) *nearest.Glance
+	Glance(in Set) *nearest.Glance
 	// Similarity returns a row's score as precisely as the set has it, which is usually within 0.001. It follows from the
 	// query and that row's vector alone.
 	Similarity(in Set, row uint32) float32
@@ -162,8 +162,8 @@ func (s nearestSearcher) AppendEstimates(to []float32, in Set, rows []uint32) []
 	return s.Searcher.AppendEstimates(to, in.(*nearest.Segment), rows)
 }
 
-func (s nearestSearcher) Glance(in Set, highest float32) *nearest.Glance {
-	return s.Searcher.Glance(in.(*nearest.Segment), highest)
+func (s nearestSearcher) Glance(in Set) *nearest.Glance {
+	return s.Searcher.Glance(in.(*nearest.Segment))
 }
 
 func (s nearestSearcher) Similarity(in Set, row uint32) float32 {

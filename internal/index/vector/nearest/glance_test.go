@@ -1,6 +1,7 @@
 package nearest
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -9,37 +10,35 @@ import (
 	"larkmoor.example/picket/internal/index/kernel"
 )
 
-func TestFewRowsExceedTheBoundsOfAGlance(t *testing.T) {
+func TestAGlanceMissesFewRowsAndPassesFew(t *testing.T) {
 	for _, kind := range corpora[:3] {
-		c := kind.make(t, 40_000, 40)
+		c := kind.make(t, 40_960, 40)
 		seg, s := build(t, c.rows), NewSearcher()
-		blocks := allRows(len(c.rows) / kernel.BlockRows)
-		levels := make([]uint64, len(blocks))
-		var near, exceeding, tightened int
+		var scanner kernel.GradedScanner
+		var near, missed, passed int
 		for _, q := range c.queries {
 			var scores []float32
 			for row := range c.rows {
 				scores = append(scores, dot(&q, &c.rows[row]))
 			}
 			best := slices.Sorted(slices.Values(scores))[len(scores)-200:]
-			highest := best[len(best)-10]
 			s.Start(&q, 0, noMinScore)
-			g := s.Glance(seg, highest)
-			g.SetLevels(levels, blocks)
-			for row, score := range scores {
-				bound := g.AtMost[uint8(levels[row/kernel.BlockRows]>>(row%kernel.BlockRows*8))]
-				if bound < highest {
-					tightened++
-				}
-				if score >= best[0] && score <= highest {
-					if near++; score > bound {
-						exceeding++
-					}
+			g := s.Glance(seg)
+			cuts := kernel.GradedCuts(slices.Repeat([]int8{g.Cuts[int(max(0, best[0])*GlanceSteps)]}, 256))
+			var rows []kernel.GradedRow
+			for span := range uint32(len(c.rows) / kernel.BlockRows / kernel.WordGroupRows) {
+				scanner.Add(span, math.MaxUint64, new(kernel.RowBytes))
+				rows, _ = g.Scan(&scanner, &cuts, rows)
+			}
+			passed, near, missed = passed+len(rows), near+len(best), missed+len(best)
+			for _, r := range rows {
+				if scores[r.Row] >= best[0] {
+					missed--
 				}
 			}
 		}
-		assert.Less(t, float64(exceeding)/float64(near), 0.02, kind.name)
-		assert.Greater(t, tightened, len(c.rows)*len(c.queries)*3/4, kind.name)
+		assert.Less(t, float64(missed)/float64(near), 0.02, kind.name)
+		assert.Less(t, passed, len(c.rows)*len(c.queries)/4, kind.name)
 	}
 }
 

@@ -40,16 +40,21 @@ func (t *target) start(c *centring, q *query, kthScore float32) {
 	addScaled(&t.aside, -along*c.scale, &mean)
 	t.query, t.along, t.across = &t.centred, float64(along), float64(sqrt(dot(&t.aside, &t.aside)))
 	if kthScore <= -1 {
-		kthScore = 0
-		for step := float32(0.5); step > 0.002; step /= 2 {
-			if _, radius := t.capOf(kthScore); radius > usualRadius {
-				kthScore += step
-			} else {
-				kthScore -= step
-			}
-		}
+		kthScore = t.scoreAt(usualRadius)
 	}
 	t.follow(kthScore)
+}
+
+// scoreAt returns the score whose cap has about some radius.
+func (t *target) scoreAt(radius float64) (score float32) {
+	for step := float32(0.5); step > 0.002; step /= 2 {
+		if _, own := t.capOf(score); own > radius {
+			score += step
+		} else {
+			score -= step
+		}
+	}
+	return score
 }
 
 // capOf returns where the rows that reach a score lie once they are centred: the angles from the mean to the cap's
