@@ -42,7 +42,7 @@ func TestAShortAnswerHasAllThatItsSnapshotAllows(t *testing.T) {
 	}
 }
 
-// The answer is short, so it takes another fence. By then one winner is hidden, though its text has been fetched.
+// The shards have begun on a newer revision, so the search waits for the mirror. By then one winner is hidden, though its text has been fetched.
 func TestTextThatCameBesideAFenceIsRecheckedAndNotFetchedAgain(t *testing.T) {
 	runScript(t, func(s *script) {
 		other := "b"
@@ -55,7 +55,8 @@ func TestTextThatCameBesideAFenceIsRecheckedAndNotFetchedAgain(t *testing.T) {
 		s.mu.Lock()
 		moved := s.states
 		s.states = s.states[:s.latest()]
-		s.tamper = func(req *wire.ShardSearchRequest) { req.Passages, s.states = 0, moved }
+		s.beforeSearch, s.fetchesPatches = func() { s.states = moved }, true
+		s.tamper = func(req *wire.ShardSearchRequest) { req.Passages = 0 }
 		s.mu.Unlock()
 
 		require.Equal(t, []string{"kept/0"}, s.find(&picketv1.SearchRequest{Limit: 3}))

@@ -115,13 +115,14 @@ func TestWeightsAreThoseOfTheAnswersSnapshot(t *testing.T) {
 		first := byWords(s, &request{Limit: 1})
 		require.NotEqual(t, alone, first.Results[0].Score)
 
-		// The revocation comes after the samples, and before the fence that a short answer takes again.
+		// The revocation comes after the samples, and reaches the mirror before the recheck.
 		s.onKeywords = func() {
 			next := maps.Clone(s.states[s.latest()])
 			f := next["y"]
 			f.folder = "secret"
 			next["y"] = f
 			s.states, s.onKeywords = append(s.states, next), nil
+			s.mirrored = s.latest()
 		}
 		during := byWords(s, &request{})
 		require.Len(t, during.Results, 2)
