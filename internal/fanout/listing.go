@@ -109,12 +109,19 @@ func (list *List) Extend() {
 	}
 }
 
+func (list *List) isWanted() bool { return list.source.ceiling == unbounded && list.source.mayAsk() }
+
+// WantsRelist reports whether Relist would ask any shard.
+func (l *Listing) WantsRelist() bool {
+	return slices.ContainsFunc(l.lists, func(list List) bool { return list.isWanted() })
+}
+
 // Relist goes back to the shards whose lists are not enough, and reports whether there were any.
 func (l *Listing) Relist(ctx context.Context) bool {
 	var calls []call
 	var asked []*List
 	for list := range l.Lists() {
-		if list.source.ceiling == unbounded && list.source.mayAsk() {
+		if list.isWanted() {
 			calls, asked = append(calls, l.callFor(list)), append(asked, list)
 		}
 	}

@@ -28,6 +28,8 @@ type Query struct {
 	// BesideVector says that a vector tells how much each chunk is about the query, so that a few words need only tell
 	// which chunks have them (hybrid.go). A shard of release 0.3.1 can't read a query that has it.
 	BesideVector bool
+	// typedSlice is that of the query that it corrects, or else Everything.
+	typedSlice Slice
 }
 
 // A phrase is some words that must stand in order.

@@ -90,6 +90,7 @@ func Respell(text string, corrections map[string][]string) string {
 
 // MarkCorrections notes which terms of a respelt query the one that was typed lacks.
 func (q *Query) MarkCorrections(typed *Query) {
+	q.typedSlice = typed.Slice()
 	for i := range q.Terms {
 		q.Terms[i].standIn = typed.find(q.Terms[i].Term) < 0
 	}

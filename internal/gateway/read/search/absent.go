@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/text/keyword"
 )
 
@@ -27,10 +26,10 @@ func (s *search) recheckCorrections(v *verdict) {
 
 // stillAbsent returns the suspects that neither a corrected search's results have, nor any document that was patched since
 // the survey. It also reports whether the corrections are otherwise sure to hold.
-func (s *search) stillAbsent(ctx context.Context, results []*picketv1.Result, suspects []keyword.Spelling) (absent []keyword.Spelling, isSure bool) {
-	absent = s.keywords.absentFrom(results, slices.Clone(suspects))
-	absent, isRead := s.absentFromPatched(ctx, s.corrected.typos, s.shown.mayHaveTypos, absent)
-	return absent, isRead && !s.shown.doubtsCorrections
+func (s *search) stillAbsent(ctx context.Context, v *verdict, suspects []keyword.Spelling) (absent []keyword.Spelling, isSure bool) {
+	absent = s.keywords.absentFrom(s.response.Results, slices.Clone(suspects))
+	absent, isRead := s.absentFromPatched(ctx, s.corrected.typos, v.mayHaveTypos, absent)
+	return absent, isRead && !v.doubtsCorrections
 }
 
 // mayHaveMissed reports whether a patch may have kept some of a typo's neighbours from a survey that has found none.

@@ -4,15 +4,13 @@ import (
 	"bytes"
 	"context"
 
-	"google.golang.org/protobuf/proto"
-
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/consistency/gate"
-	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/gateway/read/search/plan"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/keyword"
@@ -38,7 +36,6 @@ type keywords struct {
 	samples []keyword.Sample
 	// unweighed says that the samples never settled, so all the terms weigh the same.
 	unweighed bool
-	reweighed int
 	// confirmed has the winners that have been scored from their text.
 	confirmed map[*fanout.Candidate]places
 	// titlesChanged is what the shards must reach for the candidates that were dropped for their titles.
@@ -56,10 +53,6 @@ type places struct {
 	title           string
 	inTitle, inText []keyword.Match
 }
-
-// maxReweighs bounds how often a search starts again because its samples have changed under it. After that, all
-// its terms weigh the same.
-const maxReweighs = 4
 
 // lacksSamples reports whether the weights are not those of all that the user may see, which makes an answer partial.
 func (k *keywords) lacksSamples() bool {
@@ -82,7 +75,7 @@ func (s *Service) parseMode(ctx context.Context, req *picketv1.SearchRequest, q 
 	if q.thesaurus, err = s.thesauri.of(s.Host.Synonyms()); err != nil {
 		return err
 	}
-	if err := q.parseWords(text, s.minSimilarityOf(q.askedSimilarity)); err != nil {
+	if err := q.parseWords(text, nil, s.minSimilarityOf(q.askedSimilarity)); err != nil {
 		return err
 	}
 	// The built-in embedding is made from the same words, so it would add nothing but its noise.
@@ -104,13 +97,14 @@ func (q *query) noteVector() {
 	}
 }
 
-func (q *query) parseWords(text typedText, minSimilarity float32) error {
+// parseWords gives the query its keywords. They correct a typed query, unless that is nil.
+func (q *query) parseWords(text typedText, typed *keyword.Query, minSimilarity float32) error {
 	terms, err := text.compile(keyword.Parse)
 	if err != nil {
 		return err
 	}
-	if typed := q.keywords; typed != nil {
-		terms.MarkCorrections(typed.terms)
+	if typed != nil {
+		terms.MarkCorrections(typed)
 	}
 	q.keywords = &keywords{
 		text: text, terms: terms, synonyms: q.thesaurus.expand(terms, text),
@@ -146,104 +140,29 @@ func (q *query) useWeights(weights keyword.Weights) {
 // needsSamples reports whether the query has terms that are yet to be weighed.
 func (q *query) needsSamples() bool { return q.keywords != nil && q.keywords.scorer == nil }
 
-// askForSamples leaves out the request's filters, so that they change no score.
-func (s *search) askForSamples(ctx context.Context, time int64) { s.sample(ctx, time, nil) }
+// isSampled reports whether the weights are from samples, and so must be rechecked.
+func (k *keywords) isSampled() bool { return k != nil && k.sampling != nil && !k.unweighed }
 
-func (s *search) sample(ctx context.Context, time int64, pilot *wire.ShardSearchRequest) {
-	req := &wire.ShardSearchRequest{Principals: s.hints.Principals, Level: uint32(s.hints.Level), Time: time}
-	for _, term := range s.keywords.terms.Sampled() {
-		req.SampleTerms = append(req.SampleTerms, uint64(term))
-	}
-	req.Pilot = pilot
-	s.keywords.sampling = s.Index.Sample(ctx, s.layout, req, s.keywords.terms.Slice(), s.indexed)
-}
-
-// guessAndAsk asks for samples, and for candidates by the weights that they give before any recheck, if all have come. Only
-// the shards see those weights: weightsAreStale rechecks the samples before a score can be returned.
-func (s *search) guessAndAsk(ctx context.Context, time int64) {
-	k, pilot := s.keywords, s.forShards(s.hints, time)
-	pilot.Keywords = proto.CloneOf(k.request)
-	pilot.Keywords.Query = k.terms.EncodeUnweighed()
-	s.sample(ctx, time, pilot)
-	samples, settled := k.sampling.Draw(nil)
-	if !settled { // the user may see too little of the slice
-		k.sampling.TopUp(ctx)
-		samples, settled = k.sampling.Draw(nil)
-	}
-	if settled && k.sampling.Complete() {
-		s.useWeights(k.terms.Weigh(samples))
-		s.found = k.sampling.Search(ctx, k.request)
-	}
-}
-
-// weighAndAsk settles the samples, and asks for candidates. It needs the fence to have come.
-func (s *search) weighAndAsk(ctx context.Context) error {
+// recheckSamples draws the samples again, at the snapshot that may be the answer's.
+func (s *search) recheckSamples(v *verdict) plan.Faults {
 	k := s.keywords
-	for asks := 1; s.needsSamples(); {
-		var samples []keyword.Sample
-		var settled, sameHints bool
-		var time int64
-		err := s.read.At(ctx, func(snap *gate.Snapshot) {
-			hints := snap.Hints()
-			sameHints, s.hints, time = hints.Equal(s.hints), hints, snap.Token().Time
-			samples, settled = k.drawSamples(snap)
-		})
-		switch {
-		case err != nil:
-			return err
-		case !k.sampling.Complete() && k.sampling.Overloaded() != nil:
-			return k.sampling.Overloaded()
-		case asks < maxAsks && s.awaitTitles(ctx):
-			asks++
-			s.askForSamples(ctx, time)
-		case settled && sameHints:
-			s.useWeights(k.terms.Weigh(samples))
-			s.ask(ctx, time)
-		case sameHints:
-			s.metrics.topUps.Inc()
-			k.sampling.TopUp(ctx)
-		case asks < maxAsks:
-			asks++
-			s.askForSamples(ctx, time)
-		default:
-			s.askUnweighed(ctx, time)
-		}
+	if !k.isSampled() {
+		return 0
 	}
-	return nil
-}
-
-// weightsAreStale draws the samples again, at the snapshot that may be the answer's.
-func (s *search) weightsAreStale(snap *gate.Snapshot, hints mirror.Hints) bool {
-	k := s.keywords
-	if k == nil || k.sampling == nil || k.unweighed {
-		return false
+	k.sampling.TellWithheld(v.snapshot)
+	var settled bool
+	if k.samples, settled = k.sampling.Draw(sampleRechecker{k, v.snapshot}); !settled {
+		return plan.ShortSamples | plan.StaleWeights
 	}
-	samples, settled := k.drawSamples(snap)
-	k.samples = samples
-	return !settled || !hints.Equal(s.hints) || !bytes.Equal(k.terms.Weigh(samples), k.weights)
+	return plan.StaleWeights.If(!v.hints.Equal(s.hints) || !bytes.Equal(k.terms.Weigh(k.samples), k.weights))
 }
 
-// askUnweighed asks for candidates by weights that depend on no document, and so can't go stale.
-func (s *search) askUnweighed(ctx context.Context, time int64) {
-	s.useWeights(s.keywords.terms.Weigh(nil))
-	s.keywords.unweighed = true
-	s.ask(ctx, time)
-}
-
-func (s *search) reweigh(ctx context.Context, v *verdict, mayAsk bool) error {
-	if !mayAsk || s.keywords.reweighed == maxReweighs {
-		s.hints = v.hints
-		s.askUnweighed(ctx, v.time())
+// shedSamples returns a shard's refusal, if the samples are not complete for it.
+func (k *keywords) shedSamples() error {
+	if k.sampling.Complete() {
 		return nil
 	}
-	s.keywords.reweighed++
-	s.keywords.scorer = nil
-	return s.weighAndAsk(ctx)
-}
-
-func (k *keywords) drawSamples(snap *gate.Snapshot) (samples []keyword.Sample, settled bool) {
-	k.sampling.TellWithheld(snap)
-	return k.sampling.Draw(sampleRechecker{k, snap})
+	return k.sampling.Overloaded()
 }
 
 // A sampleRechecker is a fanout.Rechecker for one snapshot.
@@ -332,12 +251,10 @@ func (s *search) scoreOf(c *fanout.Candidate, passage *gate.Passage, r *keyword.
 	return score, matches
 }
 
-// startReadingText has the shards confirm phrases and prefixes from text, and reports whether that is new. Their wordings are
+// mayReadText reports whether the shards could confirm phrases and prefixes from text, and don't yet. Their wordings are
 // hashes, and one that has misled this search will mislead it wherever the same words stand.
-func (k *keywords) startReadingText() bool {
-	wasReading := k.request.ReadText
-	k.request.ReadText = k.terms.HasPhrases() || k.terms.Condition.Has(keyword.HasPhrase, keyword.HasPrefix)
-	return k.request.ReadText && !wasReading
+func (k *keywords) mayReadText() bool {
+	return !k.request.ReadText && (k.terms.HasPhrases() || k.terms.Condition.Has(keyword.HasPhrase, keyword.HasPrefix))
 }
 
 // matchesOf returns where the words stand in a confirmed winner. A search without keywords has no matches.

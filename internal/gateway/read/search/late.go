@@ -11,6 +11,7 @@ import (
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/gateway/read/search/plan"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/text/keyword"
 	"larkmoor.example/picket/internal/text/metadata"
@@ -208,10 +209,10 @@ func (s *search) admitSiblings(to *verdict, opener *fanout.Search, c *fanout.Can
 }
 
 // mergeLate gives the late documents' chunks their places among the confirmed winners. If it can't read them all, it has the
-// shards asked again, and reports so.
-func (s *search) mergeLate(ctx context.Context, v *verdict) (again bool, err error) {
+// shards asked again.
+func (s *search) mergeLate(ctx context.Context, v *verdict) (plan.Faults, error) {
 	if v.relabelled > 0 {
-		return false, nil
+		return 0, nil
 	}
 	late, ok := s.readLate(ctx, s.found, v.patched, s.mayHaveRisen)
 	s.lostText = s.lostText || v.patched.undecided
@@ -221,13 +222,13 @@ func (s *search) mergeLate(ctx context.Context, v *verdict) (again bool, err err
 		late = append(late, unshown...)
 	}
 	if ok && len(late) == 0 {
-		return false, nil
+		return 0, nil
 	}
 	if !ok || !s.place(ctx, v, late) {
 		s.leaveToShards(v)
-		return true, nil
+		return plan.Changed, nil
 	}
-	return false, s.chargeBytes(ctx, v)
+	return 0, s.chargeBytes(ctx, v)
 }
 
 // place makes the verdict's winners the first of its own and some late chunks. It reports whether it could get their context.

@@ -20,8 +20,7 @@ type listing struct {
 	*fanout.Listing
 	// hints are the user's as the shards were told them.
 	hints mirror.Hints
-	// asks counts how often it has begun, and awaited is what its lists reflected when it last took a fence.
-	asks    int
+	// awaited is what its lists reflected when it last took a fence.
 	awaited [2]uint64
 }
 
@@ -43,13 +42,12 @@ func (q *query) parseListing(req *picketv1.SearchRequest) error {
 	if err != nil {
 		return refusal.Invalid("%v", err)
 	}
-	q.order = &order
+	q.order, q.sort = &order, req.Sort
 	return nil
 }
 
 func (s *search) list(ctx context.Context, l *listing, hints mirror.Hints, req *wire.ShardSearchRequest) {
 	l.Listing, l.hints = s.Index.List(ctx, s.layout, req, s.indexed), hints
-	l.asks++
 }
 
 // relist reports whether it has gone back to some shards.

@@ -31,7 +31,7 @@ type failure struct {
 func (s *search) openWinners(ctx context.Context, v *verdict) (f textFaults, err error) {
 	f.missing, err = s.fetchText(ctx, v)
 	f.outdated = f.missing
-	if err != nil || f.outdated && !s.refencedForText { // the rest would be done again at the newer snapshot
+	if err != nil || f.outdated && s.plan.MayRefenceForText() { // the rest would be done again at the newer snapshot
 		return f, err
 	}
 	if !v.snapshot.CheckValues(ctx, v.passages) {

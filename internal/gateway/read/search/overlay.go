@@ -114,13 +114,6 @@ func (s *search) overlayCount(v *verdict, seen contentSet) {
 	}
 }
 
-// awaitFirstFence sets began.
-func (s *search) awaitFirstFence(ctx context.Context) error {
-	err := s.read.AwaitFence(ctx)
-	s.began = s.read.Bound().Pair[token.Versions].Revision
-	return err
-}
-
 // admitLatest is admitListed, but spares a listing the wait for a document that was patched during the search. Its new
 // content has the same chunks, and shards have that before they index it. The caller must judge it by that content.
 func (s *search) admitLatest(snap *gate.Snapshot, d *fanout.Listed) (gate.Passage, bool) {
@@ -154,16 +147,14 @@ func (s *search) dropIfUnmatched(d *fanout.Listed, passage *gate.Passage) (dropp
 	return true
 }
 
-// awaitRelabelled reports whether the shards must be asked again, since they lacked some such document.
-func (s *search) awaitRelabelled(ctx context.Context, v *verdict) bool {
-	if v.relabelled == 0 || s.labelsAreLate {
-		return false
-	}
-	// They are asked once more even if some are late, since those may not be the ones that matter.
+// lacksLabels reports whether the shards should be waited for, since they lacked some such document.
+func (s *search) lacksLabels(v *verdict) bool { return v.relabelled > 0 && !s.labelsAreLate }
+
+// awaitRelabelled waits for that. The shards are then asked again even if some are late, since those may not be the ones that matter.
+func (s *search) awaitRelabelled(ctx context.Context, v *verdict) {
 	history := v.snapshot.Token().Pair[token.Versions].History
 	s.labelsAreLate = !s.awaitVersions(ctx, token.Point{History: history, Revision: max(v.relabelled, s.began)})
 	if s.overtaken, s.leftToShards = nil, 0; s.tally != nil {
 		s.tally.Listing = nil
 	}
-	return true
 }

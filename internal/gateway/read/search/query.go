@@ -36,6 +36,8 @@ type query struct {
 	// order is nil unless documents are sorted or browsed, and tally unless they are counted.
 	order *metadata.Order
 	tally *tally
+	// sort is the order as the request named it.
+	sort string
 	// context is how many chunks each result brings from each side.
 	context         uint32
 	requireComplete bool

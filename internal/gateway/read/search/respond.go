@@ -58,7 +58,7 @@ func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 		return nil, err
 	}
 	resp.Mode, resp.Interpreted = s.mode, s.interpreted()
-	resp.PreferredRecent = s.recency != nil
+	resp.PreferredRecent, resp.Sort = s.recency != nil, s.sort
 	s.tally.addTo(resp, v)
 	resp.Partial = lost || s.corrected.mayLackWords || v.relabelled > 0 || !s.found.Complete(v.minScore) || !v.hints.Equal(s.hints) || s.hasNewExempt(s.found)
 	if resp.Partial {
@@ -70,7 +70,7 @@ func (s *search) respond(v *verdict) (*picketv1.SearchResponse, error) {
 		}
 		s.metrics.partial.Inc()
 	}
-	if s.shown = v; len(v.winners) == s.limit || resp.Partial || s.unembedded != nil {
+	if len(v.winners) == s.limit || resp.Partial || s.unembedded != nil {
 		resp.NextPageToken = s.page.nextToken(s.Tokens, v, s.corrected.corrections)
 	}
 	for i, c := range v.winners {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/gateway/read/search/plan"
 	"larkmoor.example/picket/internal/text/keyword"
 )
 
@@ -41,7 +42,7 @@ func TestNoRunOfRevocationsLeavesItsMarkOnAScore(t *testing.T) {
 				switch {
 				case result.DocumentId != "x":
 				case found.Partial:
-					require.Greater(t, revocations, maxReweighs)
+					require.Greater(t, revocations, plan.Budget)
 					require.Equal(t, unweighed.Score(), result.Score)
 				default:
 					require.Equal(t, quiet[len(found.Results)-1], result.Score, "%d revocations", revocations)

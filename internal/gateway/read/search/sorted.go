@@ -6,11 +6,10 @@ import (
 	"context"
 	"slices"
 
-	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/consistency/gate"
-	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/gateway/read/search/plan"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/keyword"
 	"larkmoor.example/picket/internal/text/metadata"
@@ -31,6 +30,8 @@ type sortedSearch struct {
 	// spare is how many more documents than the limit are confirmed at once. It doubles while some keep failing, so that
 	// many withheld values take few rounds.
 	spare int
+	// isOutdated says that some text of the latest verdict that was opened could not be had.
+	isOutdated bool
 }
 
 // maxSpare bounds a sortedSearch's spare.
@@ -56,58 +57,19 @@ func (q *query) weighEvenly() error {
 	return nil
 }
 
-func (s *search) runSorted(ctx context.Context, sort string) (*picketv1.SearchResponse, error) {
-	resp, err := (&sortedSearch{search: s, corrected: map[uint64]metadata.SortKey{}}).run(ctx)
-	if err == nil {
-		resp.Sort = sort
-	}
-	return resp, err
+func newSortedSearch(s *search) *sortedSearch {
+	return &sortedSearch{search: s, corrected: map[uint64]metadata.SortKey{}}
 }
 
-func (s *sortedSearch) run(ctx context.Context) (*picketv1.SearchResponse, error) {
-	s.read.BeginFence()
-	now := max(s.read.Bound().Time, s.Clock.Now().UnixMicro())
-	hints, err := s.read.UnfencedHints(ctx, now)
-	if err != nil {
-		return nil, err
-	}
-	s.ask(ctx, hints, now)
-	s.watch.end(stepIndex)
-	if err := s.awaitFirstFence(ctx); err != nil {
-		return nil, err
-	}
-	s.watch.end(stepFence)
-	for {
-		v, err := s.recheck(ctx)
-		if err != nil {
-			return nil, err
-		}
-		s.watch.end(stepRecheck)
-		again, err := s.nextStep(ctx, v)
-		if s.watch.end(stepText); !again && err == nil {
-			again, err = s.settleTally(ctx, v)
-		}
-		if !again && err == nil {
-			again, err = s.mergeLate(ctx, v)
-		}
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return nil, err
-		}
-		if !again {
-			return s.respond(v)
-		}
-	}
-}
-
-func (s *sortedSearch) ask(ctx context.Context, hints mirror.Hints, time int64) {
-	req := s.forShards(hints, time)
+func (s *sortedSearch) ask(ctx context.Context) {
+	req := s.forShards(s.hints, s.now)
 	req.Listing = &wire.ListingRequest{Order: &wire.Order{Key: s.order.Key, Descending: s.order.Descending}}
-	s.list(ctx, &s.listing, hints, req)
-	s.found, s.hints = s.listing.Search, hints
+	s.list(ctx, &s.listing, s.hints, req)
+	s.found = s.listing.Search
 }
 
 // recheck takes the first documents that one snapshot allows.
-func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
+func (s *sortedSearch) recheck(ctx context.Context) (*verdict, plan.Faults, error) {
 	var all []placed
 	for list := range s.listing.Lists() {
 		for i := 0; i < len(list.Documents) && !list.TooManyTexts; i++ {
@@ -122,7 +84,7 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 	slices.SortFunc(all, s.compare)
 	v, quota := &verdict{minScore: fanout.NoMinScore}, s.newQuota()
 	s.winners = s.winners[:0]
-	return v, s.read.At(ctx, func(snap *gate.Snapshot) {
+	err := s.read.At(ctx, func(snap *gate.Snapshot) {
 		if v.snapshot, v.hints = snap, snap.Hints(); s.listing.needsFence(snap) {
 			return
 		}
@@ -142,6 +104,7 @@ func (s *sortedSearch) recheck(ctx context.Context) (*verdict, error) {
 		s.overlayResults(v, s.withBestChunks())
 		s.recheckCorrections(v)
 	})
+	return v, plan.Unsure.If(err == nil && s.listing.needsFence(v.snapshot)), err
 }
 
 // withBestChunks returns the winners that are sure to be their documents' best chunks. A patch may have made another chunk better.
@@ -154,45 +117,45 @@ func (s *sortedSearch) withBestChunks() (sure []*fanout.Candidate) {
 	return sure
 }
 
-// nextStep does the next thing that the verdict calls for, and reports whether to recheck again. Otherwise every winner
-// has its text.
-func (s *sortedSearch) nextStep(ctx context.Context, v *verdict) (again bool, err error) {
-	l := &s.listing
-	switch {
-	case l.asks < maxAsks && (!v.hints.Equal(l.hints) || s.hasNewExempt(l.Search) || s.awaitRelabelled(ctx, v)):
-		s.ask(ctx, v.hints, v.time())
-		return true, nil
-	case l.needsFence(v.snapshot):
-		return true, s.refenceFor(ctx, l)
-	case v.tooManyTexts:
-		return false, refusal.Invalid("the matching documents have over %d different texts for %q, which is too many to sort: "+
+func (s *sortedSearch) topUp(ctx context.Context, _ *verdict) { s.listing.Relist(ctx) }
+
+func (s *sortedSearch) refence(ctx context.Context, _ *verdict) error {
+	return s.refenceFor(ctx, &s.listing)
+}
+
+func (s *sortedSearch) catchUp(ctx context.Context, v *verdict) error { return s.refence(ctx, v) }
+
+func (s *sortedSearch) open(ctx context.Context, v *verdict) (plan.Faults, error) {
+	if v.tooManyTexts {
+		return 0, refusal.Invalid("the matching documents have over %d different texts for %q, which is too many to sort: "+
 			"narrow the search, or sort by a number or a date", metadata.MaxSortedTexts, s.order.Key)
 	}
 	s.compareUnchecked(ctx, v)
-	current, err := s.openListed(ctx, l.Search, v)
-	switch {
-	case err != nil && (s.dropFiltered(ctx, v, func(i int) { s.winners[i].Drop() }) || s.spare > 0):
+	current, err := s.openListed(ctx, s.found, v)
+	if err != nil && (s.dropFiltered(ctx, v, func(i int) { s.winners[i].Drop() }) || s.spare > 0) {
 		s.spare = 0
-		return true, ctx.Err()
-	case err != nil:
-		return false, err
-	case !current && !s.refenced:
-		s.refenced = true
-		return true, s.refenceFor(ctx, l)
+		return plan.Changed, nil
+	}
+	s.isOutdated = !current
+	return plan.Outdated.If(s.isOutdated), err
+}
+
+func (s *sortedSearch) confirm(v *verdict) plan.Faults {
+	switch {
 	case !s.confirmWinners(v):
 		s.spare = min(2*s.spare+1, maxSpare)
-		return true, nil
+		return plan.Changed
 	case s.spare > 0:
 		s.spare = 0
-		return true, nil
+		return plan.Changed
 	}
-	s.lostText = s.lostText || !current
-	for list := range l.Lists() {
+	s.lostText = s.lostText || s.isOutdated
+	for list := range s.listing.Lists() {
 		if list.More && s.mayHoldEarlier(&list.Documents[len(list.Documents)-1]) {
 			list.Extend()
 		}
 	}
-	return s.relist(ctx, l), nil
+	return plan.CutOff.If(s.listing.WantsRelist())
 }
 
 // mayHoldEarlier reports whether a shard whose list was cut off after a document may have one that should win.

@@ -2,10 +2,13 @@ package search
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/gateway/read/search/plan"
 )
 
 // A step is a part of a search's time. The steps follow each other, so their times add up.
@@ -16,17 +19,17 @@ const (
 	stepPrepare step = iota
 	// stepQueue is the wait for a place in the lane.
 	stepQueue
-	// stepIndex is the first round to the index, and the samples before it.
+	// stepIndex is the rounds for samples and candidates.
 	stepIndex
-	// stepFence is what is left of the fence after that.
+	// stepFence is what is left of the fence after the first of those, and any later wait for the stores.
 	stepFence
 	// stepRecheck includes any wait for the mirror.
 	stepRecheck
-	// stepText is opening the winners' text, and any further round.
+	// stepText is opening the winners' text.
 	stepText
 	// stepCount is listing the documents to count, and reading the facets' values.
 	stepCount
-	// stepTypos is looking for corrections. The corrected search adds to the other steps.
+	// stepTypos is looking for corrections, and asking for their candidates.
 	stepTypos
 	// stepTrail is all that follows the answer, which is mostly syncing it to the audit trail.
 	stepTrail
@@ -46,6 +49,7 @@ type Stopwatch struct {
 	// index counts the request's rounds, of which so many were counted when the last step ended.
 	index   fanout.Rounds
 	counted uint32
+	trace   []plan.Action
 }
 
 type stopwatchKey struct{}
@@ -73,6 +77,28 @@ func (w *Stopwatch) end(s step) {
 	rounds := w.index.Count()
 	w.rounds[s], w.counted = w.rounds[s]+rounds-w.counted, rounds
 }
+
+// endAction ends the step that an action is, if it is one. The time of the others goes to the next step.
+func (w *Stopwatch) endAction(action plan.Action) {
+	switch action {
+	case plan.Ask, plan.Weigh, plan.AskUnweighed, plan.AskAgain, plan.AskByText, plan.TopUpSamples, plan.TopUp, plan.AwaitShards:
+		w.end(stepIndex)
+	case plan.Begin, plan.Refence, plan.RefenceForText, plan.CatchUp, plan.CatchUpWithSurvey:
+		w.end(stepFence)
+	case plan.Recheck:
+		w.end(stepRecheck)
+	case plan.Open:
+		w.end(stepText)
+	case plan.List:
+		w.end(stepCount)
+	case plan.Survey, plan.RecheckSurvey, plan.TopUpSurvey, plan.AwaitSurveyed, plan.Choose, plan.Respell:
+		w.end(stepTypos)
+	default:
+	}
+}
+
+// Trace names the actions that the search took, in their order.
+func (w *Stopwatch) Trace() string { return strings.Trim(fmt.Sprint(w.trace), "[]") }
 
 // Stop ends the last step with the request's outcome, and returns the time of all.
 func (w *Stopwatch) Stop(err error) time.Duration {

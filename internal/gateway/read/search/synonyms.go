@@ -72,12 +72,14 @@ func (s *search) hasStaleSynonyms() bool {
 	return s.keywords != nil && !bytes.Equal(s.thesaurus.record, s.Host.Synonyms())
 }
 
-// withLatestSynonyms returns the same search by the present rules, which are no older than its fence.
-func (s *search) withLatestSynonyms() (_ *search, err error) {
+// reparse goes back to the text as it was typed, by the present rules, which are no older than the search's fence.
+func (s *search) reparse() (err error) {
 	if s.thesaurus, err = s.thesauri.of(s.Host.Synonyms()); err != nil {
-		return nil, err
+		return err
 	}
-	return s.reworded(s.keywords.text)
+	err = s.reword(s.speller.typed.text, nil)
+	s.speller = s.newSpeller(s.speller.isOff)
+	return err
 }
 
 // describeSynonyms returns the sentences of an answer's interpreted that name them.

@@ -8,7 +8,9 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/gateway/read/search/plan"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/metadata"
@@ -77,11 +79,17 @@ func (s *search) queryWords() []byte {
 	return s.keywords.request.Query
 }
 
-// needsListing reports whether the tally should ask the shards afresh.
-func (s *search) needsListing(v *verdict) bool {
-	t := s.tally
-	return t.Listing == nil || !bytes.Equal(t.words, s.queryWords()) ||
-		t.asks < maxAsks && (!v.hints.Equal(t.hints) || s.hasNewExempt(t.Search))
+// isUnlisted reports whether the tally has no lists for the query's words.
+func (s *search) isUnlisted() bool {
+	return s.tally.Listing == nil || !bytes.Equal(s.tally.words, s.queryWords())
+}
+
+// faultsOfLists says why the tally should ask the shards afresh, if it should.
+func (s *search) faultsOfLists(v *verdict) plan.Faults {
+	if s.isUnlisted() {
+		return plan.Unlisted
+	}
+	return plan.NewHints.If(s.plan.MayStartAgain() && (!v.hints.Equal(s.tally.hints) || s.hasNewExempt(s.tally.Search)))
 }
 
 // recheckTally sets the verdict's count, unless the tally has no lists that suit its snapshot.
@@ -91,7 +99,7 @@ func (s *search) recheckTally(v *verdict) {
 		s.noteExempt(snap, t.Search)
 		defer s.differenceOf(v, t.Search)
 	}
-	if t == nil || s.needsListing(v) || t.needsFence(snap) {
+	if t == nil || s.faultsOfLists(v) != 0 || t.needsFence(snap) {
 		return
 	}
 	t.RecheckCosts(snap, s.isWithin)
@@ -191,18 +199,23 @@ func (c *count) addListed(d *fanout.Listed, witness int) (isWitness bool) {
 	return isWitness
 }
 
-// settleTally does the next thing that the tally calls for, and reports whether to recheck again. Otherwise the
-// verdict has its facets.
-func (s *search) settleTally(ctx context.Context, v *verdict) (again bool, err error) {
-	t, c := s.tally, v.count
-	if t == nil {
-		return false, nil
+// settleTally gives the verdict its count and facets, unless it finds a fault.
+func (s *search) settleTally(ctx context.Context, v *verdict) (plan.Faults, error) {
+	if s.tally == nil {
+		return 0, nil
 	}
 	defer s.watch.end(stepCount)
+	if found := s.faultsOfLists(v); found != 0 {
+		return found, nil
+	}
+	again, err := s.countListed(ctx, v)
+	return plan.Changed.If(again), err
+}
+
+// countListed does the next thing that the tally's lists call for, and reports whether to recheck again.
+func (s *search) countListed(ctx context.Context, v *verdict) (again bool, err error) {
+	t, c := s.tally, v.count
 	switch {
-	case s.needsListing(v):
-		s.listForTally(ctx, v)
-		return true, s.numberValues(ctx)
 	case c == nil:
 		return true, s.refenceFor(ctx, &t.listing)
 	case c.isOver():
@@ -248,14 +261,15 @@ func (s *search) numberValues(ctx context.Context) error {
 }
 
 // listForTally asks for the documents of all pages.
-func (s *search) listForTally(ctx context.Context, v *verdict) {
-	t, req := s.tally, s.forShards(v.hints, v.time())
+func (s *search) listForTally(ctx context.Context, hints mirror.Hints) error {
+	t, req := s.tally, s.forShards(hints, s.now)
 	if sel := req.Selection; sel != nil {
 		req.Selection = &wire.Selection{Where: sel.Where, Exempt: sel.Exempt, Withheld: sel.Withheld, Folders: sel.Folders, Documents: sel.Documents}
 	}
 	req.Vector = nil // only matches by words are counted
 	req.Limit, req.Listing, t.words = validate.MaxCounted+1, &wire.ListingRequest{Facets: t.keys}, s.queryWords()
-	s.list(ctx, &t.listing, v.hints, req)
+	s.list(ctx, &t.listing, hints, req)
+	return s.numberValues(ctx)
 }
 
 // filterDoubted drops the listed documents that met the filter only by a withheld value, and reports whether there were any.

@@ -32,7 +32,7 @@ func titleIsStale(snap *gate.Snapshot, c *fanout.Candidate, passage *gate.Passag
 	return c.Reflects() < changed && changed <= snap.Token().Pair[token.Versions].Revision
 }
 
-// noteStaleTitle has awaitTitles wait for the last change to a passage's title.
+// noteStaleTitle has awaitShards wait for the last change to a passage's title.
 func (k *keywords) noteStaleTitle(snap *gate.Snapshot, passage *gate.Passage) {
 	history := snap.Token().Pair[token.Versions].History
 	k.titlesChanged = token.Point{History: history, Revision: max(k.titlesChanged.Revision, passage.TitleChanged())}
@@ -43,13 +43,16 @@ func (s *search) droppedStaleTitles() bool {
 	return s.keywords != nil && !s.indexed[token.Versions].Covers(s.keywords.titlesChanged)
 }
 
-// awaitTitles reports whether the shards have caught up with the titles of dropped candidates, and must be asked again.
-func (s *search) awaitTitles(ctx context.Context) bool {
-	if !s.droppedStaleTitles() || s.keywords.titlesAreLate {
-		return false
+// lacksTitles reports whether the shards should be waited for, since candidates were dropped for their titles.
+func (s *search) lacksTitles() bool { return s.droppedStaleTitles() && !s.keywords.titlesAreLate }
+
+// awaitShards waits until the shards have the titles that they lacked, or else the relabelled documents.
+func (s *search) awaitShards(ctx context.Context, v *verdict) {
+	if s.lacksTitles() {
+		s.keywords.titlesAreLate = !s.awaitVersions(ctx, s.keywords.titlesChanged)
+	} else {
+		s.awaitRelabelled(ctx, v)
 	}
-	s.keywords.titlesAreLate = !s.awaitVersions(ctx, s.keywords.titlesChanged)
-	return !s.keywords.titlesAreLate
 }
 
 // awaitVersions reports whether the shards have reached a point of the version store in time. If so, no replica that
@@ -64,15 +67,4 @@ func (s *search) awaitVersions(ctx context.Context, point token.Point) bool {
 	}
 	s.indexed = need
 	return true
-}
-
-// askAgain begins again with the samples, if the query has any.
-func (s *search) askAgain(ctx context.Context, time int64) error {
-	if s.keywords == nil || s.keywords.sampling == nil {
-		s.ask(ctx, time)
-		return nil
-	}
-	s.keywords.scorer = nil
-	s.askForSamples(ctx, time)
-	return s.weighAndAsk(ctx)
 }

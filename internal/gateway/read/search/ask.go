@@ -1,0 +1,127 @@
+package search
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/text/keyword"
+)
+
+// A round is the calls that a search makes side by side. Each part must keep to its own state.
+type round []func() error
+
+// run returns once all the parts have ended.
+func (r round) run() error {
+	var others errgroup.Group
+	for _, part := range r[1:] {
+		others.Go(part)
+	}
+	err := r[0]()
+	if otherErr := others.Wait(); err == nil {
+		return otherErr
+	}
+	return err
+}
+
+// surely makes a part of calls that can't fail the search.
+func surely(calls func()) func() error {
+	return func() error {
+		calls()
+		return nil
+	}
+}
+
+// begin asks the index with the hints of whatever snapshot the mirror has, while the fence is on its way.
+func (s *search) begin(ctx context.Context) (err error) {
+	s.read.BeginFence()
+	s.now = max(s.read.Bound().Time, s.Clock.Now().UnixMicro())
+	if s.hints, err = s.read.UnfencedHints(ctx, s.now); err != nil {
+		return err
+	}
+	s.latestHints = s.hints
+	switch k := s.keywords; {
+	case s.plan.KeepsCorrections:
+		s.survey(ctx)
+	case s.needsSamples():
+		err = s.guessAndAsk(ctx, nil)
+	case s.order != nil:
+		err = s.askBy(ctx, s.finder.ask, s.glance(ctx)...)
+	case k != nil && k.terms.Identifiers() == 0: // too few chunks have an identifier to give a floor
+		err = s.askBy(ctx, func(ctx context.Context) {
+			s.found = s.Index.SearchAfterPilot(ctx, s.layout, s.forShards(s.hints, s.now), s.indexed)
+		})
+	case k != nil && k.withVector && k.terms.TakesSimilar():
+		// The chunks that have an identifier usually fill the answer, and then no shard need look for similar vectors.
+		err = s.askBy(ctx, func(ctx context.Context) {
+			s.found = s.Index.SearchAbove(ctx, s.layout, s.forShards(s.hints, s.now), s.indexed, k.scorer.AboveWordless())
+		})
+	default:
+		err = s.ask(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	s.watch.end(stepIndex)
+	err = s.read.AwaitFence(ctx)
+	s.began = s.read.Bound().Pair[token.Versions].Revision
+	return err
+}
+
+// ask asks for candidates by the weights that the words have.
+func (s *search) ask(ctx context.Context) error { return s.askBy(ctx, s.finder.ask) }
+
+// askBy gets candidates, and in the same round the documents to count.
+func (s *search) askBy(ctx context.Context, ask func(context.Context), others ...func() error) error {
+	calls := append(round{surely(func() { ask(ctx) })}, others...)
+	if s.tally != nil && s.isUnlisted() {
+		calls = append(calls, func() error { return s.listForTally(ctx, s.hints) })
+	}
+	return calls.run()
+}
+
+// askFromTheStart draws the samples again, if the query has any. They may have been drawn already, among those of more words.
+func (s *search) askFromTheStart(ctx context.Context, foreseen *fanout.Sampling) error {
+	s.hints = s.latestHints
+	if s.needsSamples() || s.keywords.isSampled() {
+		return s.guessAndAsk(ctx, foreseen)
+	}
+	return s.ask(ctx)
+}
+
+// forSamples returns a request without the search's filters. Those must change no score, and no word is a typo for being outside them.
+func (s *search) forSamples(terms []keyword.Term) *wire.ShardSearchRequest {
+	req := &wire.ShardSearchRequest{Principals: s.hints.Principals, Level: uint32(s.hints.Level), Time: s.now}
+	for _, term := range terms {
+		req.SampleTerms = append(req.SampleTerms, uint64(term))
+	}
+	return req
+}
+
+// guessAndAsk gets samples, and asks for candidates by the weights that they give before any recheck, if all have come. Only
+// the shards see those weights: recheckSamples comes before a score can be returned.
+func (s *search) guessAndAsk(ctx context.Context, foreseen *fanout.Sampling) error {
+	k, req, ask := s.keywords, s.forSamples(s.keywords.terms.Sampled()), s.finder.ask
+	s.found, k.weights = nil, nil
+	if k.sampling = foreseen.Narrow(req.SampleTerms); k.sampling == nil {
+		req.Pilot = s.forShards(s.hints, s.now)
+		req.Pilot.Keywords = proto.CloneOf(k.request)
+		req.Pilot.Keywords.Query = k.terms.EncodeUnweighed()
+		k.sampling = s.Index.Sample(ctx, s.layout, req, k.terms.Slice(), s.indexed)
+		ask = func(ctx context.Context) { s.found = k.sampling.Search(ctx, k.request) }
+	}
+	samples, settled := k.sampling.Draw(nil)
+	if !settled { // the user may see too little of the slice
+		k.sampling.TopUp(ctx)
+		samples, settled = k.sampling.Draw(nil)
+	}
+	if !settled || !k.sampling.Complete() {
+		return nil
+	}
+	s.useWeights(k.terms.Weigh(samples))
+	return s.askBy(ctx, ask, s.surveyEarly(ctx, samples)...)
+}
