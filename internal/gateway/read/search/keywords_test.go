@@ -37,12 +37,25 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 		}
 	}
 	samples := wire.NewSamplesBuilder(0)
-	for _, term := range req.SampleTerms {
-		eachChunk(func(doc string, content uint64, chunk uint32) {
+	type drawn struct {
+		doc     string
+		content uint64
+		chunk   uint32
+		length  keyword.Length
+	}
+	lists := make([][]drawn, len(req.SampleTerms))
+	eachChunk(func(doc string, content uint64, chunk uint32) {
+		for i, term := range req.SampleTerms {
 			if keyword.Term(term) == keyword.AnyChunk || r.Has(keyword.Term(term)) {
-				samples.Add(doc, content, chunk, byte(r.Length()))
+				lists[i] = append(lists[i], drawn{doc, content, chunk, r.Length()})
 			}
-		})
+		}
+	})
+	for _, list := range lists {
+		slices.SortFunc(list, func(a, b drawn) int { return cmp.Compare(keyword.LotOf(a.doc, a.chunk), keyword.LotOf(b.doc, b.chunk)) })
+		for _, d := range list {
+			samples.Add(d.doc, d.content, d.chunk, byte(d.length))
+		}
 		samples.EndList()
 		resp.Samples = samples.Samples()
 	}
@@ -62,6 +75,10 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 		})
 	}
 	slices.SortStableFunc(resp.Candidates, func(a, b *wire.Candidate) int { return cmp.Compare(b.Score, a.Score) })
+	for i := 0; n.wordsBringText && i < min(len(resp.Candidates), int(req.Passages)); i++ {
+		c := resp.Candidates[i]
+		c.Passage = n.passageOf(c.Document, c.Content, c.Chunk)
+	}
 	if req.Listing != nil {
 		resp.Listing, resp.Candidates = n.listBest(req, resp.Candidates), nil
 	}

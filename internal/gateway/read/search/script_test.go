@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,6 +63,9 @@ type script struct {
 	sealer  *content.Sealer
 	layout  *fanout.Layout
 
+	// delay is how long each call takes, in nanoseconds.
+	delay atomic.Int64
+
 	mu sync.Mutex
 	// states is by revision. mirrored and indexed are the revisions of the mirror and of the shards.
 	states            []state
@@ -86,6 +90,8 @@ type script struct {
 	onKeywords     func()
 	refusesSamples bool
 
+	// wordsBringText has the best candidates of a search by words bring their text, as those by a vector always do.
+	wordsBringText            bool
 	listsFromOutdatedPostings bool
 	// keepsLabels has the shards read chunks as postings of the last format do.
 	keepsLabels bool
@@ -313,6 +319,9 @@ func (n fakeShard) Queue(m wire.Method, body []byte, _ time.Duration, done func(
 	n.running.Go(func() {
 		if m == wire.MethodFetch && n.onFetch != nil {
 			n.onFetch()
+		}
+		if delay := n.delay.Load(); delay > 0 {
+			time.Sleep(time.Duration(delay))
 		}
 		done(n.answer(m, body))
 	})

@@ -2,7 +2,7 @@ package search
 
 import (
 	"context"
-	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,7 +49,13 @@ type Stopwatch struct {
 	// index counts the request's rounds, of which so many were counted when the last step ended.
 	index   fanout.Rounds
 	counted uint32
-	trace   []plan.Action
+	trace   []taken
+}
+
+// A taken action has the count of rounds before it.
+type taken struct {
+	plan.Action
+	before uint32
 }
 
 type stopwatchKey struct{}
@@ -78,6 +84,13 @@ func (w *Stopwatch) end(s step) {
 	w.rounds[s], w.counted = w.rounds[s]+rounds-w.counted, rounds
 }
 
+func (w *Stopwatch) begin(action plan.Action) {
+	if w.trace == nil {
+		w.trace = make([]taken, 0, 16)
+	}
+	w.trace = append(w.trace, taken{action, w.index.Count()})
+}
+
 // endAction ends the step that an action is, if it is one. The time of the others goes to the next step.
 func (w *Stopwatch) endAction(action plan.Action) {
 	switch action {
@@ -97,8 +110,14 @@ func (w *Stopwatch) endAction(action plan.Action) {
 	}
 }
 
-// Trace names the actions that the search took, in their order.
-func (w *Stopwatch) Trace() string { return strings.Trim(fmt.Sprint(w.trace), "[]") }
+// Trace names the actions that the search took, each with a star for each of its rounds to the index.
+func (w *Stopwatch) Trace() string {
+	names, after := make([]string, len(w.trace)), w.index.Count()
+	for i, t := range slices.Backward(w.trace) {
+		names[i], after = t.String()+strings.Repeat("*", int(after-t.before)), t.before
+	}
+	return strings.Join(names, " ")
+}
 
 // Stop ends the last step with the request's outcome, and returns the time of all.
 func (w *Stopwatch) Stop(err error) time.Duration {

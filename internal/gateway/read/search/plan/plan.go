@@ -27,16 +27,14 @@ type State struct {
 	// KeepsCorrections says that an earlier page has corrected the text, so that it is never answered as typed.
 	KeepsCorrections bool
 
-	trace []Action
-	spent int
+	hasBegun bool
+	last     Action
+	spent    int
 	// guessed says that the weights are from samples that had not been rechecked. To put those right is free.
 	guessed bool
 	// refencedForText says that the present wording has had its one newer snapshot for text that was missing or wrong.
 	refencedForText bool
 }
-
-// Trace returns the actions so far.
-func (s *State) Trace() []Action { return s.trace }
 
 // MayStartAgain reports whether some of the budget is left.
 func (s *State) MayStartAgain() bool { return s.spent < Budget }
@@ -46,13 +44,11 @@ func (s *State) MayRefenceForText() bool { return !s.refencedForText }
 
 // Next returns the action to take, given what the last one found.
 func (s *State) Next(found Faults) Action {
-	next := Begin
-	if len(s.trace) == 0 {
-		s.trace = make([]Action, 0, 16)
-	} else {
-		next = s.after(s.trace[len(s.trace)-1], found)
+	if s.hasBegun {
+		s.last = s.after(s.last, found)
 	}
-	switch s.trace = append(s.trace, next); next {
+	s.hasBegun = true
+	switch s.last {
 	case Begin, Ask:
 		s.guessed = true
 	case Weigh:
@@ -63,7 +59,7 @@ func (s *State) Next(found Faults) Action {
 		s.guessed, s.refencedForText = true, false
 	default:
 	}
-	return next
+	return s.last
 }
 
 func (s *State) spend() bool {
