@@ -57,7 +57,7 @@ func TestSlowSearchesAreLoggedWithoutTheirText(t *testing.T) {
 	require.NoError(t, err)
 	require.Regexp(t, `slow_search +1µs\n`, picket(t, "settings", "--dir", c.Dir, "--slow-search", "1us"))
 	rig.Eventually(t, "a search is logged", logs(`"fields":["user","text","filter",`))
-	require.Regexp(t, `"msg":"slow search".*"stages":\{"prepare":\{"ms":[\d.]+,"times":1\}.*"count":.*"trail":.*"results":1`, c.Log("gateway-0"))
+	require.Regexp(t, `"msg":"slow search".*"stages":\{"prepare":\{"ms":[\d.]+,"times":1,"index_rounds":0\}.*"count":.*"trail":.*"actions":"Begin\*.*"results":1`, c.Log("gateway-0"))
 	_, err = s.Search(s.ctx(), &pb.SearchRequest{User: "ana", Sort: "quillfeather"})
 	refused(t, err, connect.CodeInvalidArgument, "quillfeather")
 	require.NotRegexp(t, `quillfeather|aviation|"ana"`, c.Log("gateway-0"))

@@ -308,3 +308,24 @@ func TestPacedRoundsOfBothStoresBeginTogether(t *testing.T) {
 	}
 	require.Equal(t, ended[0][len(ended[0])-200:], ended[1][len(ended[1])-200:])
 }
+
+// Queries come a millisecond apart to a store that has asked for rounds 12 ms apart.
+func TestOnlyAQueryWithNothingElseToDoQuickensThePace(t *testing.T) {
+	for isIdle, want := range map[bool]time.Duration{false: 12 * ms, true: 3 * ms} {
+		s := newFakeStore()
+		s.pace = 12 * ms
+		s.load(100, ms)
+		before, longest := s.replicas[1].polls+s.replicas[2].polls+s.replicas[3].polls+s.replicas[4].polls, time.Duration(0)
+		for range 240 {
+			began := s.now
+			s.Query(0, func(Fence, bool, error) { longest = max(longest, s.now-began) })
+			if isIdle {
+				s.Hurry()
+			}
+			s.pass(ms)
+		}
+		polls := s.replicas[1].polls + s.replicas[2].polls + s.replicas[3].polls + s.replicas[4].polls - before
+		require.InDelta(t, want+2*ms, longest, float64(ms))
+		require.InDelta(t, int(240*ms/want), polls/3, 3)
+	}
+}

@@ -26,12 +26,17 @@ type Fetcher func(ctx context.Context, key content.Key, shard int, retracted []u
 
 // Document returns what the user may see of a document's latest version.
 func (r *Read) Document(ctx context.Context, id string, fetch Fetcher) (resp *picketv1.GetDocumentResponse, err error) {
+	r.BeginFence()
+	early, err := r.fetchEarly(ctx, id, fetch)
+	if err != nil {
+		return nil, err
+	}
+	defer early.drop()
 	var unfetched mirror.Version // the version whose content could not be had
 	for range maxAttempts {
 		var latest mirror.Version
 		var visible []bool
 		var found bool
-		r.BeginFence()
 		if err := r.At(ctx, func(snap *Snapshot) {
 			r.bound = snap.token
 			latest, visible, found = snap.state.Document(id)
@@ -42,7 +47,7 @@ func (r *Read) Document(ctx context.Context, id string, fetch Fetcher) (resp *pi
 			return nil, refusal.New(connect.CodeNotFound, refusal.Unknown, "no document %q that %q may see", id, r.user)
 		}
 		var current bool
-		resp, current, err = r.gate.showVersion(ctx, id, latest, visible, fetch)
+		resp, current, err = r.gate.showVersion(ctx, id, latest, visible, early.orElse(fetch))
 		if err == nil && current {
 			resp.Snapshot = r.gate.tokens.Encode(r.bound)
 			return resp, nil
@@ -55,6 +60,7 @@ func (r *Read) Document(ctx context.Context, id string, fetch Fetcher) (resp *pi
 			break
 		}
 		unfetched = latest // it may have been superseded or retracted, and erased, meanwhile
+		r.BeginFence()
 	}
 	return nil, err
 }

@@ -153,9 +153,15 @@ func (r *Read) atSnapshot(ctx context.Context, bound token.Token, read func(*mir
 // UnfencedHints returns the user's hints at whatever snapshot the mirror has. They are for asking the index while the
 // fence is on its way, and allow nothing.
 func (r *Read) UnfencedHints(ctx context.Context, time int64) (hints mirror.Hints, err error) {
-	err = r.atSnapshot(ctx, token.Token{Time: time}, func(state *mirror.Snapshot) { hints = state.Hints() })
-	if refusal.ReasonOf(err) == refusal.Held { // the fenced snapshot will tell
-		err = nil
-	}
+	err = r.atUnfenced(ctx, time, func(state *mirror.Snapshot) { hints = state.Hints() })
 	return hints, err
+}
+
+// atUnfenced calls guess with whatever snapshot the mirror has, unless that can't be read.
+func (r *Read) atUnfenced(ctx context.Context, time int64, guess func(*mirror.Snapshot)) error {
+	err := r.atSnapshot(ctx, token.Token{Time: time}, guess)
+	if refusal.ReasonOf(err) == refusal.Held { // the fenced snapshot will tell
+		return nil
+	}
+	return err
 }
