@@ -85,7 +85,7 @@ func TestOnlyAnAdministratorProfilesASearch(t *testing.T) {
 	c, s := start(t, oneOfEach)
 	s.texts("ana", s.share("ana", ofLine("a", "marine", "storm"))...)
 	printed := picket(t, "search", "--dir", c.Dir, "--user", "ana", "--profile", "--facet", "line", "--sort", "line:asc", "stomr")
-	require.Regexp(t, `(?s)storm.*The gateway took.*\nprepare .*\nqueue .*\nindex +[\d.]+ +2\nfence .*\nrecheck .*\ntext .*\ncount .*\ntypos .*\ntrail `, printed)
+	require.Regexp(t, `(?s)storm.*The gateway took.*\nprepare .*\nqueue .*\nindex +[\d.]+ +1 +1\nfence .*\nrecheck .*\ntext .*\ncount .*\ntypos +[\d.]+ +\d+ +2\ntrail `, printed)
 	key := strings.TrimSpace(picket(t, "key", "create", "--dir", c.Dir, "--scope", "search,audit", "clerk"))
 	_, err := c.Client(client.Config{Key: key}).Search(s.ctx(), &pb.SearchRequest{User: "ana", Text: "storm", Profile: true})
 	refused(t, err, connect.CodePermissionDenied, "admin")
