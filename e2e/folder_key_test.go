@@ -17,6 +17,7 @@ import (
 	"larkmoor.example/picket/gen/picket/v1/picketv1connect"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/text/embed"
 )
 
 // A folderTwin is a cluster with a key that is confined to the folder F.
@@ -38,8 +39,8 @@ type folderTwins struct {
 	shared []*pb.Document
 	parent map[string]string
 	closed map[string]bool
-	// corrected counts the answers that had a correction.
-	corrected int
+	// corrected counts the answers that had a correction, and beyondWords those with more hybrid results than their total.
+	corrected, beyondWords int
 }
 
 var (
@@ -163,6 +164,10 @@ func (w *folderTwins) compareSearch(when string) {
 			return !w.isBelow("doc:"+d.Id, q.Within.Folders[0]) && !slices.Contains(q.Within.Documents, d.Id)
 		})
 	}
+	if q.Sort == "" && q.Text != "" && w.random.IntN(2) == 0 { // the count must still be by words
+		vector, _ := embed.Hashed{}.Embed(someWords(w.random, 4))
+		q.Vector, q.MinSimilarity = vector[:], 0.3
+	}
 	var answers [2]string
 	for i, c := range w.both {
 		req := proto.CloneOf(q.SearchRequest)
@@ -171,6 +176,9 @@ func (w *folderTwins) compareSearch(when string) {
 			holdToTwin(w.t, q, found, wanted)
 		}
 		w.corrected += len(found.Corrections)
+		if found.TotalIsByWords && len(idsFound(found)) > int(found.GetTotal()) {
+			w.beyondWords++
+		}
 		if answers[i], req.PageToken = told(found), found.NextPageToken; req.PageToken != "" {
 			answers[i] += told(c.held.searchOnce(req))
 		}
@@ -216,6 +224,7 @@ func TestAKeyThatIsConfinedToAFolderLearnsNothingOfTheRest(t *testing.T) {
 	w.awaitIndex()
 	w.compare("after a restore", 30)
 	require.Greater(t, w.corrected, 10)
+	require.Positive(t, w.beyondWords)
 
 	t.Log("the key can't be widened, and may make no other call that names anything")
 	picketFails(t, "no other", "key", "set-scopes", "--dir", first.Dir, "--scope", "search,audit", "app")

@@ -3,6 +3,7 @@ package mcp
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -78,11 +79,11 @@ func converse(t *testing.T, version string) (ask func(line string) []byte) {
 	ended := make(chan error, 1)
 	go func() {
 		ended <- ServeLines(t.Context(), NewServer(nil, "ana", ""), in, out)
-		_, _ = out.Close(), in.Close()
+		_ = errors.Join(out.Close(), in.Close()) // a pipe always closes
 	}()
 	t.Cleanup(func() {
 		require.NoError(t, toServer.Close())
-		<-ended
+		require.NoError(t, <-ended)
 	})
 	answers := bufio.NewReader(fromServer)
 	ask = func(line string) []byte {

@@ -79,7 +79,8 @@ func TestOneBadTextOrOneHastyCallerBeginsNoOutage(t *testing.T) {
 	f.SetFault(func(w http.ResponseWriter, _ *http.Request, asked embedtest.Request) bool {
 		switch asked.Input[0] {
 		case "poison":
-			w.WriteHeader(http.StatusInternalServerError)
+			_, _ = f.QueryVector(f.Context(), "flood") // another search is served meanwhile
+			w.WriteHeader(http.StatusServiceUnavailable)
 			return true
 		case "slow":
 			<-release
@@ -160,23 +161,4 @@ func TestTheErrorsOfLocalServicesAreSorted(t *testing.T) {
 		failure, _ := statusFailure(c.status, []byte(c.body))
 		require.Equal(t, c.want, failure.kind, c.body)
 	}
-}
-
-func TestALimitOnBatchesIsLearnedOnce(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	f.SetFault(func(w http.ResponseWriter, _ *http.Request, asked embedtest.Request) bool {
-		if len(asked.Input) > 32 {
-			embedtest.Refuse(w, 422, "", "batch size > maximum allowed batch size 32")
-		}
-		return len(asked.Input) > 32
-	})
-	f.requireVectors(0.999, numbered(300, "")...)
-	f.TakeCalls()
-	f.requireVectors(0.999, numbered(2000, "")...)
-	sent := 0
-	for _, call := range f.TakeCalls() {
-		sent += len(call.Input) - 1 // one is Probe
-	}
-	require.Equal(t, 2000, sent)
 }

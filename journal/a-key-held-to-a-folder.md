@@ -1,0 +1,29 @@
+# A key held to a folder
+
+**The problem.** An application's search key asks as any user, so it could read every team's documents. `within` is no answer, even if the gateway forced it
+on each request. It is a filter, and filters deliberately change no score and no correction: samples and surveys leave them out. So the words of other folders
+would still show in the weights, and in "did you mean". `GetDocument` and `Check` have no `within` at all.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Force `within`, and add it to samples, surveys, spellings, late documents, `GetDocument` and `Check` | Not built. The search tests `within` in eight places, and each new path would have to remember it |
+| Judge by the ids' prefix, as for keys that write | Not built. Folders move, and a corpus's ids have no common prefix |
+| Close the document's chain in the mirror's snapshot | Chosen. Outside the folder is then just "may not see", which every path already keeps out of its answers, errors and `partial` |
+
+`authorize` puts the folders in the request's context, `Gate.Begin` takes them, and each snapshot of that read is confined. The search has no line about it.
+
+**The hint.** A new field of the shards' request would have had to be copied in five places that build such requests. So the folders ride first among the user's principals,
+with a mark, as walls-only groups ride last. A shard treats them as `within`, and intersects the two if it has both. With the hint taken out, the twin test
+still passes: it only saves time. With the gate's rule taken out and the hint left in, it fails.
+
+A first thought was to name the folders that have left F to a stale shard, as closed folders are. But those close all below them, and the folders above F are outside F.
+So a stale shard is told document by document, as with `within`.
+
+**Earlier releases.** 0.3.1 ignores fields that it doesn't know, and would take the key for an unconfined one. A scope of its own would be refused, but `set-scopes` at an old gateway
+would then widen it. So the record's hash covers the folders. Without them, the key is unknown. None is made before the upgrade is final either, and 0.3.1 doesn't start after that.
+
+## What it costs
+
+COST
