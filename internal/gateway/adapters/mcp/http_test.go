@@ -2,6 +2,7 @@ package mcp
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -78,7 +79,7 @@ func converse(t *testing.T, version string) (ask func(line string) []byte) {
 	fromServer, out := io.Pipe()
 	ended := make(chan error, 1)
 	go func() {
-		ended <- ServeLines(t.Context(), NewServer(nil, "ana", ""), in, out)
+		ended <- ServeLines(context.WithoutCancel(t.Context()), NewServer(nil, "ana", ""), in, out)
 		_ = errors.Join(out.Close(), in.Close()) // a pipe always closes
 	}()
 	t.Cleanup(func() {
