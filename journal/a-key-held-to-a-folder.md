@@ -26,4 +26,17 @@ would then widen it. So the record's hash covers the folders. Without them, the 
 
 ## What it costs
 
-COST
+Eight shards as processes on six cores of a shared machine, 600,000 chunks of Zipf words, and one user who sees them all. The same searches go through a confined key, and through a plain one with `within`,
+in turns of eight, sixty times. Each figure is the median ratio of all nodes' CPU, of which a search took 5 to 12 ms. A first try with five turns of eighty gave anything from 0.86 to 1.5 for equal work.
+
+| the folder has | one word | three words | by vector | with a facet |
+| --- | --: | --: | --: | --: |
+| 300,000 chunks | 1.00 | 1.01 | 1.00 | 0.96 |
+| 60,000 | 1.02 | **1.28** | 1.00 | 1.02 |
+| 6,000 | 1.03 | **1.23** | 1.02 | 0.99 |
+
+**Several words in a small folder cost more than with `within`,** by about 1 ms of waiting. A query's weights come from one sixtieth of the documents, on one shard, if that has 4,096 visible chunks. With `within` the whole firm counts.
+The key may use only its folder, so below about 245,000 chunks it samples every shard, as a contractor does. That is the price of scores that tell nothing of the rest. Two ways around it were not built:
+
+- Take the slice however small. A folder of 6,000 chunks would weigh its words by 100, in which most words of a query don't occur.
+- Keep samples on the gateway between searches. Scores would then depend on what was searched before, and when.
