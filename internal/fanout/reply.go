@@ -19,7 +19,7 @@ const (
 
 	fieldSimilarity, fieldCeiling = 20, 21
 
-	fieldSamples, fieldPilotQuery, fieldReadsDisk = 22, 50, 51
+	fieldSamples, fieldPilotQuery = 22, 50
 
 	fieldTooCostly, fieldOutdatedPostings, fieldCharged = 80, 81, 82
 )
@@ -37,8 +37,6 @@ type reply struct {
 	rest float32
 	// pilotQuery is the query that the candidates answer, in a reply that has samples too.
 	pilotQuery []byte
-	// readsDisk says that the replica's text is not all in memory.
-	readsDisk bool
 	// copies, if above 1, says that it is the share of one of so many replicas (copies.go).
 	copies int
 	// These are as in the message.
@@ -59,8 +57,6 @@ func parseReply(encoded, knownCovers []byte) (r reply, err error) {
 		case fieldProgress:
 			r.progress = &wire.Progress{}
 			err = r.progress.UnmarshalVT(f.bytes)
-		case fieldReadsDisk:
-			r.readsDisk = f.value != 0
 		case fieldTooCostly:
 			r.tooCostly = f.value != 0
 		case fieldCharged:

@@ -45,8 +45,7 @@ type fakeNode struct {
 	floors  []float32
 	asPilot func(*wire.ShardSearchResponse)
 	// passages is how many its last search asked for.
-	passages  uint32
-	readsDisk bool
+	passages uint32
 	// revision is how far it has followed both stores, whose history is 1.
 	revision uint64
 	putLead  uint32
@@ -229,7 +228,7 @@ func (n *fakeNode) search(req *wire.ShardSearchRequest) *wire.ShardSearchRespons
 		return n.sample(req)
 	}
 	resp := &wire.ShardSearchResponse{Progress: n.progress()}
-	n.floors, n.passages, resp.ReadsDisk = append(n.floors, req.Floor), req.Passages, n.readsDisk
+	n.floors, n.passages = append(n.floors, req.Floor), req.Passages
 	if req.IsPilot && n.asPilot != nil {
 		defer n.asPilot(resp)
 	}
