@@ -39,7 +39,7 @@ type route struct {
 }
 
 // jumpRows is how many rows cost as much to scan as it does to jump to another run.
-const jumpRows = 96
+const jumpRows = 48
 
 // start has every stripe walked.
 func (r *route) start(seg *Segment, o *order, runs []Run, rowTileCost int) {
