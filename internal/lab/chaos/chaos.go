@@ -123,6 +123,7 @@ func Run(ctx context.Context, o Options) (*check.Report, error) {
 		return nil, fmt.Errorf("--record: %w", err)
 	}
 	checker := check.New(o.Out)
+	checker.Upgrades = o.UpgradeFrom != ""
 	served := minServed * o.Duration.Seconds()
 	terms := history.Terms{
 		Seed: o.Seed, MinSearches: int64(served * o.Queries), MinWrites: int64(served * o.Writes),

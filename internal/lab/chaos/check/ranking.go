@@ -142,6 +142,9 @@ func (k *ranking) scorers(weights keyword.Weights) []*keyword.Scorer {
 	}
 	current := *k.query
 	current.BesideVector = true
+	if !k.Upgrades {
+		return []*keyword.Scorer{current.Scorer(weights)}
+	}
 	return []*keyword.Scorer{current.Scorer(weights), k.query.Scorer(weights)}
 }
 

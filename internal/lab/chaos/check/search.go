@@ -52,6 +52,7 @@ type search struct {
 	typed    *wordQuery // nil unless words has corrections or synonyms besides
 	returned map[place]bool
 	scores   []float64 // exact, of what was returned
+	formulas []float64 // the emphases that explain every score of a lone word so far
 	pages    pages
 }
 

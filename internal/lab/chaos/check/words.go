@@ -17,7 +17,9 @@ import (
 const (
 	k1, b, usualLength = 0.9, 0.75, 100
 	titleShare         = 0.2
-	mostScore          = 1 + titleShare + 0.2
+	adjacentShare      = 0.2
+	// besideVector is the emphasis of a hybrid search, which scales k1 and titleShare.
+	besideVector = 1.0 / 32
 	// Longer texts have their lengths rounded.
 	exactLength = 32
 )
@@ -62,49 +64,73 @@ func (s *search) isHybrid() bool {
 	return len(s.req.GetVector()) > 0 && s.req.GetMode() != picketv1.SearchMode_SEARCH_MODE_KEYWORD
 }
 
+// emphases returns that of each formula that an answer may have. Hybrid search has the last release's until an upgrade is finalized.
+func (s *search) emphases() []float64 {
+	switch {
+	case !s.isHybrid():
+		return []float64{1}
+	case s.Upgrades:
+		return []float64{besideVector, 1}
+	}
+	return []float64{besideVector}
+}
+
 // scoreWords returns a chunk's score if the query is one word, and whether it matches once room is added to its
 // similarity.
 func (s *search) scoreWords(v *version, position int, room float64) (score float64, matches bool) {
-	return s.scoreTitled(v, v.GetTitle(), position, room, false)
+	return s.scoreTitled(v, v.GetTitle(), position, room, false, s.emphases()[0])
 }
 
-// typical is what a similarity of 1 adds to a lone word's score, before the sum is scaled.
-const typical = 1 / (1 + k1) / mostScore
+func mostScore(emphasis float64) float64 { return 1 + emphasis*titleShare + adjacentShare }
+
+// likeness is what a similarity of 1 adds to a lone word's score, before the sum is scaled.
+func likeness(emphasis float64) float64 { return 1 / (1 + emphasis*k1) / mostScore(emphasis) }
 
 // scoreTitled is scoreWords for the title that a chunk was shown with. hasForm scores it as if it had the word as typed.
-func (s *search) scoreTitled(v *version, title string, position int, room float64, hasForm bool) (score float64, matches bool) {
+func (s *search) scoreTitled(v *version, title string, position int, room float64, hasForm bool, emphasis float64) (score float64, matches bool) {
 	text := split(v.Chunks[position].GetText())
 	inTitle := min(1, s.words.timesIn(split(title)))
 	times := inTitle + s.words.timesIn(text)
-	score = times / (times + k1*(1-b+b*float64(len(text))/usualLength))
+	score = times / (times + emphasis*k1*(1-b+b*float64(len(text))/usualLength))
 	matched := text
 	if times == inTitle {
 		score, matched = titleAloneShare*score, split(title)
 	} else {
-		score += titleShare * inTitle
+		score += emphasis * titleShare * inTitle
 	}
 	if !hasForm && !slices.ContainsFunc(matched, func(word string) bool { return slices.Contains(s.words.words, word) }) {
 		score *= otherFormShare
 	}
-	score /= mostScore
+	score /= mostScore(emphasis)
 	if !s.isHybrid() {
 		return score, times > 0
 	}
 	cosine := v.cosine(position, s.req.GetVector(), length(s.req.GetVector()))
 	minSimilarity := min(max(5/math.Sqrt(float64(len(s.req.GetVector()))), 0.35), 0.9)
 	near := !s.words.phrase && cosine+room >= minSimilarity
+	typical := likeness(emphasis)
 	return (score + typical*max(0, cosine)) / (1 + typical), times > 0 || near
 }
 
 // judgeWords checks that a result matches. It works out a lone word's score by itself, as a check of the formula
 // that judgeRanking borrows.
 func (s *search) judgeWords(r *picketv1.Result, v *version) {
-	score, matches := s.scoreTitled(v, r.GetTitle(), int(r.GetChunk()), scoreError, s.passesForTyped(r.GetText()))
+	position, hasForm := int(r.GetChunk()), s.passesForTyped(r.GetText())
+	score, matches := s.scoreTitled(v, r.GetTitle(), position, scoreError, hasForm, s.emphases()[0])
 	s.expect(WellFormed, s.event, matches, "%q doesn't match %v", s.req.GetText(), r)
-	if matches && len(s.words.words) == 1 && len(split(r.GetText())) <= exactLength {
-		agrees := func(score float64) bool { return math.Abs(score-float64(r.GetScore())) <= 1e-4 }
-		explained := agrees(score) || s.isHybrid() && slices.ContainsFunc(s.asRounded(score, v, int(r.GetChunk())), agrees)
-		s.expect(Scores, s.event, explained, "the exact score is %f in %v", score, r)
+	if !matches || len(s.words.words) != 1 || len(split(r.GetText())) > exactLength {
+		return
+	}
+	if s.formulas == nil {
+		s.formulas = s.emphases()
+	}
+	agrees := func(score float64) bool { return math.Abs(score-float64(r.GetScore())) <= 1e-4 }
+	fitting := slices.DeleteFunc(slices.Clone(s.formulas), func(emphasis float64) bool {
+		own, _ := s.scoreTitled(v, r.GetTitle(), position, scoreError, hasForm, emphasis)
+		return !agrees(own) && !(s.isHybrid() && slices.ContainsFunc(s.asRounded(own, v, position, likeness(emphasis)), agrees))
+	})
+	if s.expect(Scores, s.event, len(fitting) > 0, "the exact score is %f in %v", score, r) {
+		s.formulas = fitting
 	}
 }
 
@@ -132,7 +158,7 @@ func (s *search) matching(visible []chunk) []chunk {
 }
 
 // asRounded returns an exact hybrid score with each engine's similarity in place of the cosine.
-func (s *search) asRounded(exact float64, v *version, position int) (scores []float64) {
+func (s *search) asRounded(exact float64, v *version, position int, typical float64) (scores []float64) {
 	cosine := v.cosine(position, s.req.GetVector(), length(s.req.GetVector()))
 	for _, similarity := range roundedCosines(cosine, v.Chunks[position].GetVector(), s.req.GetVector()) {
 		scores = append(scores, exact+(min(max(0, similarity), 1)-max(0, cosine))*typical/(1+typical))
