@@ -20,7 +20,7 @@ func (v *view) withPutLead(now time.Time) *wire.Progress {
 	p, r := v.progress, v.replica
 	stuckAt := r.versions.stuckAt.Load()
 	isFollowing := stuckAt != nil && now.Before(*stuckAt)
-	lead := putLead(isFollowing, now.Sub(r.shard.LastSearched()), r.shard.MemoryPressure())
+	lead := putLead(isFollowing, now.Sub(r.shard.LastSearched()), v.memoryPressure())
 	return &wire.Progress{
 		Permissions: p.Permissions, PermissionsHistory: p.PermissionsHistory, Versions: p.Versions, VersionsHistory: p.VersionsHistory,
 		Covers: p.Covers, PutLeadMs: uint32(lead.Milliseconds()),
@@ -43,4 +43,18 @@ func putLead(isFollowing bool, sinceSearch time.Duration, memoryPressure float64
 func restAfter(worked time.Duration, memoryPressure float64) time.Duration {
 	const mostRest, longest = 8, followWait
 	return min(longest, time.Duration(mostRest*memoryPressure*float64(worked)))
+}
+
+func (v *view) memoryPressure() float64 {
+	if v.replica == nil {
+		return 0
+	}
+	return v.replica.shard.MemoryPressure()
+}
+
+func (v *view) memoryWarnings() []string {
+	if v.memoryPressure() == 0 {
+		return nil
+	}
+	return []string{"is short of memory, so searches are slower, and so are puts: if that lasts, add memory, or run picket shard add"}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"larkmoor.example/picket/internal/index/shard"
@@ -140,7 +141,7 @@ func (n *node) status(context.Context, *wire.Empty) (*wire.NodeStatus, error) {
 	}
 	return &wire.NodeStatus{
 		Ready: v.ready(), Problem: cmp.Or(n.problem(v), segmentsProblem(stats)), Faults: n.faults(stats), Clock: time.Now().UnixMicro(),
-		Warnings: append(warnings(stats), outgrown(size, stats.Documents, stats.Rows, n.space.Dimensions)...), Size: size,
+		Warnings: slices.Concat(warnings(stats), outgrown(size, stats.Documents, stats.Rows, n.space.Dimensions), v.memoryWarnings()), Size: size,
 		Permissions: v.progress.GetPermissions(), Versions: v.progress.GetVersions(),
 		Documents: uint64(stats.Documents), Chunks: uint64(stats.Rows), Merging: stats.Merging,
 		Digest: v.digest, MissingContent: uint64(v.missing), LagMicros: v.lag().Microseconds(),

@@ -1,0 +1,29 @@
+# A leaver of a group with many walls keeps a membership
+
+**Problem.** Whoever leaves a group keeps its walls, and up to 10,000 of them were copied, one row each. With 9,000 walls, 24 leavers took 11 s, and an
+unrelated revocation waited 2.25 s. Departures had changed the code around it, but not that. Past 10,000 the leaver kept a walls-only membership, but
+even then the store listed every wall in order to count them.
+
+| option | why not |
+| --- | --- |
+| Always keep a membership, and copy nothing | One mechanism less. But a membership also brings the group's later walls, and is lifted whole. Somebody who leaves a team with one wall should have that one row, as the manual and most tests say |
+| Keep a count for each group | [Turned down before](leaving-a-walled-group.md): a count that drifts down sheds a wall |
+| Copy in the background | A second state, in which the leaver is behind some of the walls |
+| **Copy up to 16, and count no further than 17** | Built, from protocol 8. Entries of earlier protocols keep their code, in `keep_protocol7.go` |
+
+A copy costs about 50 µs, so 16 stay under a millisecond, half of what 500 leavers a second allow. A leaver now makes the same number of reads with 17 walls as with 3,000.
+
+| 6,000 leavers by eight callers, from a group with 9,000 walls; all nodes on five cores | | | |
+| --- | --: | --: | --: |
+| leavers a second | 1,196 | 919 | 1,030 |
+| the slowest unrelated write, ms | 24 | 60 | 24 |
+
+**What it costs.** A leaver of a group with 17 to 10,000 walls now gets its later walls too, until somebody lifts the membership. That only closes.
+If a person lifts a wall from the group, its leavers are freed with its members.
+
+**How I looked for a shed wall.** The membership had been used only past 10,000 walls, so few tests met it. I set the bound to 0 and ran the tests of the store,
+the importer, SCIM, backups and exports. The failures that I read either expected a copied row by name, or found less access than their model. A seeded test
+now has people and groups join, leave and change names on both sides of the bound.
+
+**What is left.** An authoritative feed's leavers must not keep that feed's own walls, and only each wall's sources say whose it is. So such a command still reads the
+group's walls, once for all its leavers. An index of walls by sole owner would end that. A renamed user still gets a copy of each wall of the groups that the new name isn't in.
