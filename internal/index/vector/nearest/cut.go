@@ -47,3 +47,8 @@ func (p precision) cuts(margin float32) *cutTable {
 func (t *cutTable) at(cosine float32) int {
 	return int(t[max(0, min(len(t)-1, int(cosine*cutSteps+(cutSteps+0.5))))])
 }
+
+// passes returns about the share of unrelated rows that pass the cut for a cosine.
+func (t *cutTable) passes(cosine float32) float64 {
+	return math.Erfc(float64(t.at(cosine))/kernel.SumScale/math.Sqrt2) / 2
+}

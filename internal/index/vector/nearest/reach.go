@@ -63,6 +63,14 @@ func (r reach) share(kthScore float32) float64 {
 	return math.Erfc(float64(r.least(kthScore))*math.Sqrt(dim/2)) / 2
 }
 
+// picked returns about the share of the unrelated rows in those cells that pass their cut.
+func (r reach) picked(kthScore float32) float64 {
+	const beyondLeast = 0.06 // where the usual cell lies
+	a := r.alignment
+	need := (kthScore - a*(max(0, r.least(kthScore))+beyondLeast)) / across(a)
+	return r.cuts.passes(need)
+}
+
 // These are the shares of the rows at the kth score that all the walks of a search miss, beyond their reach or by their cuts.
 const soleLoss, sharedLoss = 0.018, 0.023
 
