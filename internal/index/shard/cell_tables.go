@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"time"
 
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/index/pages"
@@ -29,7 +30,7 @@ func (s *Shard) tendOneTable(ctx context.Context, spare func() int) (changed boo
 	s.eachCells(func(seg *segment, vectors *nearest.Segment) {
 		switch {
 		case wanting != nil || changed:
-		case vectors.WantsTable() && s.derived.MakeRoom(spare, pages.CellTables, vectors.TableBytes()):
+		case vectors.WantsTable() && s.derived.MakeRoom(spare, worthOfTables(vectors), vectors.TableBytes()):
 			wanting = seg
 			seg.refs.Add(1)
 		case vectors.HasOutdatedTable():
@@ -41,6 +42,23 @@ func (s *Shard) tendOneTable(ctx context.Context, spare func() int) (changed boo
 	}
 	defer wanting.release()
 	return s.addTable(ctx, wanting)
+}
+
+// worthOfTables lets no copy of postings make way for the tables of a segment that is seldom searched by vector.
+func worthOfTables(vectors *nearest.Segment) pages.Worth {
+	if vectors.IsInDemand(time.Now()) {
+		return pages.CellTables
+	}
+	return pages.Copies
+}
+
+// dropIdleTables is for searches by words. If they have run out of memory, they get that of the tables that are not in demand.
+func (s *Shard) dropIdleTables(spare func() int, now time.Time) {
+	s.eachCells(func(_ *segment, vectors *nearest.Segment) {
+		if vectors.FurtherTables() > 0 && !vectors.IsInDemand(now) && spare() <= pages.Margin {
+			vectors.DropTable()
+		}
+	})
 }
 
 // addTable gives up once nothing else holds the segment, whose memory a merge's result is then waiting for.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/index/pages"
 	"larkmoor.example/picket/internal/index/vector/nearest"
 	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -69,8 +70,20 @@ func TestCellTablesComeWithWideSearchesAndGoWithMemory(t *testing.T) {
 	searchAndWithdraw()
 	require.Greater(t, recall(s, reqs), 0.95)
 
+	require.Equal(t, pages.Copies, worthOfTables(vectors))
+	for range 30 {
+		for _, req := range reqs {
+			s.Search(req)
+		}
+	}
+	require.Equal(t, pages.CellTables, worthOfTables(vectors))
+	later := time.Now().Add(time.Minute)
+	s.dropIdleTables(lacking, time.Now())
+	s.dropIdleTables(plenty, later)
+	require.Equal(t, 4, vectors.FurtherTables())
+	s.dropIdleTables(lacking, later)
 	s.derived.Relieve(lacking)
-	require.Equal(t, 3, vectors.FurtherTables())
+	require.Equal(t, 2, vectors.FurtherTables())
 	s.derived.Relieve(func() int { return -math.MaxInt })
 	require.Zero(t, vectors.FurtherTables())
 	searchAndWithdraw()

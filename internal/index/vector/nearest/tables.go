@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 )
 
 // mostTables is how many tables of cells a segment may have. Each misses other rows, so they share a walk as the
@@ -21,9 +20,8 @@ type tableSet struct {
 	growing *table
 	// usualNeed is the cosine that a row usually needs, in a search of the whole segment.
 	usualNeed float32
-	// wanted says that a search has been wide.
-	wanted atomic.Bool
-	poll   poll
+	demand    demand
+	poll      poll
 }
 
 // acquire appends the tables, which then stay until they are released.
@@ -78,7 +76,7 @@ func (s *Segment) FurtherTables() int { return max(0, s.tables.count()-1) }
 
 // WantsTable reports whether another table of cells would have made some search cheaper.
 func (s *Segment) WantsTable() bool {
-	return s.tables.wanted.Load() && s.tables.count() < mostTables && s.store.Load().file == nil
+	return s.tables.demand.searches.Load() > 0 && s.tables.count() < mostTables && s.store.Load().file == nil
 }
 
 // AddTable makes another table, at the pace of Derive. Searches, Erase and DropTable may run meanwhile, but not another AddTable.

@@ -56,7 +56,7 @@ func TestTablesFollowWhatMostUsersSee(t *testing.T) {
 			f.Runs = append(f.Runs, Run{2 * i * shelf, (2*i + 1) * shelf})
 		}
 		own := uint32(2*shelves+user%16) * shelf
-		return Filter{Runs: append(f.Runs, Run{own, own + shelf})}
+		return Filter{Runs: append(f.Runs, Run{own, own + shelf}), Guess: &Guess{}}
 	}
 	var truth [][]Hit
 	for i, q := range c.queries {
