@@ -35,6 +35,8 @@ in turns of eight, sixty times. Each figure is the median ratio of all nodes' CP
 | 60,000 | 1.02 | **1.28** | 1.00 | 1.02 |
 | 6,000 | 1.03 | **1.23** | 1.02 | 0.99 |
 
+Once the gateway remembered who sees little, and asked all shards in the first round, three words gave 1.06, 1.26 and 1.22: that saves a round, but no call.
+
 **Several words in a small folder cost more than with `within`,** by about 1 ms of waiting. A query's weights come from one sixtieth of the documents, on one shard, if that has 4,096 visible chunks. With `within` the whole firm counts.
 The key may use only its folder, so below about 245,000 chunks it samples every shard, as a contractor does. That is the price of scores that tell nothing of the rest. Two ways around it were not built:
 
