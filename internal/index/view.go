@@ -178,6 +178,9 @@ func warnings(stats shard.Stats) (warnings []string) {
 	if stats.OutdatedRows > 0 {
 		warnings = append(warnings, fmt.Sprintf("has yet to upgrade the postings of %d chunks (%s): searches with prefixes or fields "+
 			"go to another replica, or are partial if none is ready", stats.OutdatedRows, cmp.Or(stats.UpgradeFailure, "replicas take turns")))
+	} else if stats.TextlessRows > 0 {
+		warnings = append(warnings, fmt.Sprintf("has yet to upgrade the postings of %d chunks (%s): their text is read from the disk",
+			stats.TextlessRows, cmp.Or(stats.UpgradeFailure, "replicas take turns")))
 	}
 	return warnings
 }

@@ -89,9 +89,11 @@ func (m *matcher) readDoubts() {
 	for left := m.doubts; len(left) > 0 && !m.done; {
 		some := left[:min(len(left), atOnce, m.limit-len(m.documents))]
 		left = left[len(some):]
-		hits := make([]Hit, len(some))
-		for i := range some {
-			hits[i] = some[i].hit()
+		var hits []Hit
+		for _, d := range some {
+			if !d.part.segment.words().index.Load().HasText() {
+				hits = append(hits, d.hit())
+			}
 		}
 		m.shard.source.Prefetch(hits, m.turn)
 		for _, d := range some {

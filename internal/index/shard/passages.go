@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"math"
+
 	"larkmoor.example/picket/internal/index/spelling"
 	"larkmoor.example/picket/internal/schema/content"
 )
@@ -67,6 +69,11 @@ func (r *PassageReader) Append(dst []byte, s *Shard, key content.Key, chunk uint
 		}
 	}
 	return dst
+}
+
+// keptRow returns a row's passage, if the postings have it.
+func (r *PassageReader) keptRow(seg *segment, row uint32) (p content.Passage, ok bool) {
+	return content.ReadPassage(r.appendRow(nil, seg, seg.SlotOf(row), row, true, math.MaxInt))
 }
 
 func (r *PassageReader) appendRow(dst []byte, seg *segment, slot, row uint32, withLabel bool, most int) []byte {

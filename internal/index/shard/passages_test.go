@@ -167,10 +167,22 @@ func TestTextIsKeptOnlyOnceTheUpgradeIsFinal(t *testing.T) {
 		require.Zero(t, w.shard.Stats().OutdatedRows, "searches with prefixes would be partial")
 		require.True(t, time.Now().Before(deadline))
 	}
+	w.await(func(s Stats) bool { return s.TextlessRows == 0 })
 	w.awaitMerges()
 	w.restart(func() {})
 	require.True(t, w.shard.hasWords(), "they are being made a second time")
 	w.shard.Settle()
 	w.purge()
 	require.False(t, w.isInPostings(inverted.Textless.String()))
+}
+
+func TestASearchThatMustReadItsRowsReadsNoContent(t *testing.T) {
+	w := newTwin(t, 1, small)
+	w.putWritten(withTexts("a", "wet rot is covered"), withTexts("b", "rot is wet"))
+	q, _ := w.withOperators(`rot -"wet rot"`, 10)
+	q.Vector = nil
+	w.source.blobs.Clear()
+	hits := w.shard.Search(q.ShardSearchRequest)
+	require.Len(t, hits, 1)
+	require.Equal(t, "b", hits[0].Key.Doc)
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -122,4 +124,31 @@ func TestHelpersOfOneSearchAgreeOnLimitedFolders(t *testing.T) {
 	}
 	helpers.Wait()
 	require.Zero(t, wrong.Load())
+}
+
+func TestAChangeWaitsForASearchButNotForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s steadiness
+		s.init()
+		change := func() time.Duration {
+			began := time.Now()
+			s.beginChange()
+			s.endChange()
+			return time.Since(began)
+		}
+		require.Zero(t, change())
+		s.running.Add(1)
+		time.AfterFunc(14*time.Millisecond, s.endSearch)
+		require.Equal(t, 14*time.Millisecond, change())
+
+		time.Sleep(time.Second)
+		s.running.Add(1) // and from now on some search always runs
+		require.Equal(t, longestDelay, change())
+		var waited time.Duration
+		for range 1000 {
+			time.Sleep(time.Millisecond) // the change's own work
+			waited += change()
+		}
+		require.InDelta(t, time.Second/delayRest, waited, float64(longestDelay))
+	})
 }

@@ -77,8 +77,11 @@ func (s *Shard) count(seg *segment, stats *Stats) {
 	if seg.damagedVectors.Load() {
 		stats.DamagedRows += seg.liveRows
 	}
+	if w.format() < s.wordsFormat() {
+		stats.TextlessRows, stats.UpgradeFailure = stats.TextlessRows+seg.liveRows, s.remakeFailure
+	}
 	if w.format() == inverted.Outdated {
-		stats.OutdatedRows, stats.UpgradeFailure = stats.OutdatedRows+seg.liveRows, s.remakeFailure
+		stats.OutdatedRows += seg.liveRows
 	}
 	if !w.usable() {
 		stats.WordlessRows += seg.liveRows

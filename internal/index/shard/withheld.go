@@ -40,12 +40,15 @@ func (q *searcher) rowsToldWithheld() []sets.Run {
 
 // readRow lends use a row of the current part, without anything withheld. It does nothing if the row can't be read.
 func (q *searcher) readRow(row uint32, use func(*keyword.Reader)) (bytes int) {
+	if p, ok := q.passages.keptRow(q.part.segment, row); ok {
+		return q.shard.lend(p, q.toldWithheld(row), use)
+	}
 	key, chunk := q.part.ChunkAt(row)
 	q.shard.source.Prefetch([]Hit{{Key: key, Chunk: chunk}}, q.turn)
 	return q.shard.readRow(q.part.segment, row, q.toldWithheld(row), use)
 }
 
-// readRow is the searcher's, for any segment. told may be nil.
+// readRow is the searcher's, for any segment and from content. told may be nil.
 func (s *Shard) readRow(seg *segment, row uint32, told *wire.WithheldLabel, use func(*keyword.Reader)) (bytes int) {
 	title, text, ok := s.textOf(seg, row)
 	values, lists, hasValues := s.source.Metadata(seg.ChunkAt(row))
@@ -53,16 +56,20 @@ func (s *Shard) readRow(seg *segment, row uint32, told *wire.WithheldLabel, use 
 		return 0
 	}
 	values, lists = indexedValues(seg.Catalog, seg.SlotOf(row), values, lists)
+	return s.lend(content.Passage{Title: title, Metadata: values, Lists: lists, Body: content.Body{Text: text}}, told, use)
+}
+
+func (s *Shard) lend(p content.Passage, told *wire.WithheldLabel, use func(*keyword.Reader)) (bytes int) {
 	if told != nil {
-		title, values, lists = withoutLabel(told, title, values, lists)
+		p.Title, p.Metadata, p.Lists = withoutLabel(told, p.Title, p.Metadata, p.Lists)
 	}
 	r := keyword.NewReader()
 	defer r.Close()
 	r.KeepLabels(s.wordsFormat() == inverted.Outdated) // a gateway of the last release may score it again
-	r.Read(title, text)
-	r.WithValues(r.ReadValues(values, lists))
+	r.Read(p.Title, p.Text)
+	r.WithValues(r.ReadValues(p.Metadata, p.Lists))
 	use(r)
-	return len(text)
+	return len(p.Text)
 }
 
 func withoutLabel(told *wire.WithheldLabel, title string, values map[string]string, lists metadata.Lists) (string, map[string]string, metadata.Lists) {

@@ -191,9 +191,24 @@ func (s *Sealer) OpenPassage(key Key, chunk uint32, passage []byte) (Passage, er
 	if !ok || !m.sealsBody(key, chunk, body, seal) {
 		return Passage{}, ErrBadSeal
 	}
-	p := Passage{Title: string(label.title), Body: decodeBody(body)}
-	p.Metadata, p.Lists = label.pairs.decode()
-	return p, nil
+	return decodePassage(label, body), nil
+}
+
+// ReadPassage decodes a passage without checking its seals.
+func ReadPassage(passage []byte) (p Passage, ok bool) {
+	encoded, rest, _ := cutString(passage)
+	label, hasLabel := parseLabel(encoded)
+	body, _, hasBody := cutSeal(0, rest)
+	if !hasLabel || !hasBody {
+		return Passage{}, false
+	}
+	return decodePassage(label, body), true
+}
+
+func decodePassage(l label, body []byte) Passage {
+	p := Passage{Title: string(l.title), Body: decodeBody(body)}
+	p.Metadata, p.Lists = l.pairs.decode()
+	return p
 }
 
 // OpenText is OpenPassage for a caller that has the content's title and metadata already. It ignores the label.
