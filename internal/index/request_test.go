@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"larkmoor.example/picket/internal/index/shard"
+	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -45,5 +47,15 @@ func BenchmarkDecodeSearch(b *testing.B) {
 				require.NoError(b, decoder.decode(body, new(wire.ShardSearchRequest)))
 			}
 		})
+	}
+}
+
+func TestTheChunksOfTheBestDocumentsBringTheirText(t *testing.T) {
+	var hits []shard.Hit
+	for _, doc := range "aabacbd" {
+		hits = append(hits, shard.Hit{Key: content.Key{Doc: string(doc)}})
+	}
+	for documents, want := range []int{0, 2, 4, 6, 7, 7} {
+		require.Equal(t, want, countWithKin(hits, documents))
 	}
 }

@@ -17,20 +17,25 @@ import (
 )
 
 var (
-	textRows      = flag.Int("rows", 100_000, "rows of the typed workload for BenchmarkText")
+	textRows      = flag.Int("rows", 100_000, "rows of the made workloads for BenchmarkText")
 	textDocuments = flag.String("documents", "", "a file for BenchmarkText, with a Document in JSON on each line")
 )
 
 // BenchmarkText reports what keeping the text adds to a row, and times reading one.
 func BenchmarkText(b *testing.B) {
-	b.Run("typed", func(b *testing.B) {
-		w, err := larkmoor.New(larkmoor.Config{Seed: 1, Chunks: *textRows, Claims: larkmoor.DefaultClaims(20 * *textRows), Typed: true})
-		require.NoError(b, err)
-		benchmarkText(b, w.Documents, func(i int) *picketv1.Document {
-			d := w.Doc(uint32(i))
-			return w.Document(&d, 0, d.Expires)
+	for name, config := range map[string]larkmoor.Config{
+		"typed": {Seed: 1, Chunks: *textRows, Claims: larkmoor.DefaultClaims(20 * *textRows), Typed: true},
+		"short": {Seed: 1, Chunks: *textRows},
+	} {
+		b.Run(name, func(b *testing.B) {
+			w, err := larkmoor.New(config)
+			require.NoError(b, err)
+			benchmarkText(b, w.Documents, func(i int) *picketv1.Document {
+				d := w.Doc(uint32(i))
+				return w.Document(&d, 0, d.Expires)
+			})
 		})
-	})
+	}
 	for name, leastSize := range map[string]int{"given": 0, "joinedToAKilobyte": 850} {
 		b.Run(name, func(b *testing.B) {
 			file, err := os.ReadFile(*textDocuments)
