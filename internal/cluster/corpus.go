@@ -19,11 +19,11 @@ const documentResidentBytes, documentContentBytes, documentMirrorBytes = 300, 12
 // What a chunk costs an index node, in bytes. docs/sizing.md has the measurements.
 const (
 	residentBytes, residentBytesPerDimension = 103, 0.75 // the latter for each dimension past the default
-	postingsBytes, postingsBytesPerByte      = 120, 0.47
+	postingsBytes, postingsBytesPerByte      = 150, 0.47
 	contentBytes, contentBytesPerByte        = 51, 0.5 // and four for each dimension
 	segmentBytes, segmentBytesPerDimension   = 64, 1.125
-	// Every search by words reads postings, so they must stay in the page cache, which text and merges also use.
-	cachePerPostingsByte = 4.0 / 3
+	// Every search by words reads postings, so they must stay in memory, which their bounds and merges also use.
+	cachePerPostingsByte = 1.27
 	// fullest is how much of a machine a new shape may fill, since the system takes some and the corpus grows.
 	fullest = 0.9
 )

@@ -1,0 +1,92 @@
+# The text in memory, in the room of the wordings
+
+**Problem.** At 150M chunks a typed search read the disk six times and spent 0.85 rounds on text alone, a third of its mean. A shard's text is 3.9 GB compressed, and a node
+had 0.75 GiB to spare, of which this could take 30 bytes a row. But each row already kept a *wording* of 280 bytes: a hash of each word, for phrases and forms.
+
+## What stands in for what
+
+Counted on 200,000 typed chunks: 164 words a row; 13 have a capital or follow something other than a space; **only 4 are not the commonest word with their hash.**
+So the wording nearly is the text already.
+
+| option | bytes added to a row | cost to a search | |
+| --- | --: | --- | --- |
+| Numbers in a vocabulary by frequency, searched as numbers | about 10, by the probe and arithmetic | a query has only hashes, so each word becomes a set of some 40 numbers, in every test of a wording | not built |
+| The same, decoded to a wording through a table | the same | a look-up for each word in a table of megabytes | not built |
+| The wording as it is, and corrections beside it | about 50, by arithmetic | none | over the budget |
+| **The wording packed, and corrections beside it** | **27** | unpacking, 50 ns a row | built (`index/spelling`) |
+
+A word is a *head* of one byte, and a tail unless its hash is among the segment's 126 commonest. Heads and tails unpack to exactly the old wording, so no line of scoring changed, and no score depends on the
+dictionary. The screen for phrases probes the heads without unpacking them. A word's number is its hash and its rank among the segment's words with that hash; a rank above zero costs a byte or two. Words over 15 bytes,
+those that a large segment has under five times, and any past a million are spelt in their rows. That bounds a merge's memory, and erases most rare words with their rows.
+
+| bytes a row (`BenchmarkText`) | text | wording | stored now | of which seals and label | added |
+| --- | --: | --: | --: | --: | --: |
+| typed, 200,000 rows | 994 | 281 | 304 | 30 | 24, and 7 of dictionary |
+| typed, a whole shard of 1M rows | | | | | 27 in all: 622 to 649 |
+| the default workload, 300,000 rows | 100 | 32 | 61 | 13 | 30 in all |
+| CUAD's clauses | 370 | 102 | 135 | 13 | 33 |
+| the same, joined to 1 KB | 1,072 | 283 | 355 | 20 | **73** |
+
+The contracts' dictionary is 0.4 MB, which their 3 MB can't spread, so it is left out. **They miss the budget:** they have four times the capitals and punctuation of the typed workload. I first measured 98 for them. A third of the marks' bytes were runs
+of spaces from PDFs, and clauses in capitals took a byte a word, so both got a count. Still to try: an entry that keeps its usual capital ("Party" is 18 marks a KB), and labels without their repeated keys.
+With 94 short heads in place of 126, a typed row took 6 bytes more.
+
+## Seals
+
+A seal covers the *compressed* text, and an index node can't seal. New seals over plain text would have left all existing content on the disk. So the gateway compresses a winner's text again, and checks that.
+It takes 19 µs in place of 9 on busy cores, so 0.1 ms a search. Compressing on the shards would have halved the bytes, but for five times as many texts. Every release has had the same version of the compressor, and a test pins its output.
+If a seal fails all the same, the gateway fetches the stored chunk.
+
+## Speed
+
+One shard of 1M typed rows, 8,000 calls with a floor, on a busy machine. The first version was not the last, but read rows alike.
+
+| mean µs of a call | all | staff's phrases | staff's common phrases |
+| --- | --: | --: | --: |
+| wordings, one run | 129 | 121 | 170 |
+| packed, first version | 114 | 97 | 141 |
+| packed | 105 | 93 | 131 |
+
+The machine's noise is as large as those differences, so read them as "no slower". Unpacking 180 words takes 50 to 90 ns with AVX-512's byte expansion, **and 700 without it.** A call unpacks about 60 rows, so by arithmetic a processor with only AVX2 pays up to 40 µs a call.
+A whole text takes 4 µs.
+
+Loading was the hard part. CPU seconds for 1M rows, in the postings alone:
+
+| | building | merging |
+| --- | --: | --: |
+| wordings | 34.2 | 12.8 |
+| first version: merges look up each word, and note a row that has it | 39.2 | 19.6 |
+| merges inherit those rows, and look only at buckets whose first word has changed | | 15.3 |
+| the builder prefetches its tables, and looks for new prefixes only among words that its census lacked | 39.6 | |
+
+I expected prefetching the census to halve its 5 s. It only moved the time into the prefetch. What paid was the work that the census made needless elsewhere (3.3 s to 0.5), and the same prefetch for terms (5.6 to 4.3).
+LOADING
+
+## How much text to send
+
+Sending every candidate's text is 89 texts for ten winners. I logged the scores of 3,730 typed searches on twenty shards, of which a sixth had a pilot, and replayed each rule.
+
+| a shard sends the text of | texts a search, of 1.1 KB | searches with a round for text |
+| --- | --: | --: |
+| its best 2 chunks, and further ones of their documents (0.3.1) | 46 | 16.2% |
+| its best 3, likewise | 57 | 5.0% |
+| its best 4 chunks | 52 | 24.6% |
+| what beats the pilot's second document; without a pilot, as the second row | 58 | 4.4% |
+| its best 2 documents | 52 | 6.8% |
+| **its best 3 documents** | **66** | **0.5%** |
+
+**My guess was wrong:** I expected the pilot's scores to be the good guide. Winners come by the document, and that is all there was to it. With `limit` 100, ten documents take 229 texts and miss 2%, where ten chunks took 175 and missed 51%.
+So the choice whether to ask for text is gone, with the searches that waited for the disk. Only `context` still takes a round, which is answered from memory too.
+
+## Erasure
+
+A row is blanked as its wording was. Each entry of the dictionary names a row that has its word; when that goes, the word's postings lead to another, or the entry is blanked. Two things were not obvious.
+
+- Postings in the heap were never erased, since they had only hashes and no file. They are now made again without the rows, while small merges wait.
+- The twin's test, with an upgrade halfway, found that upgraded postings lacked dead rows whose vectors were not yet erased. A start took that for damage, and made them all again. The upgrade now erases those rows.
+
+The table of short heads is not erased in a file. It has 15-bit hashes of the 126 commonest words of 32,768 rows or more.
+
+## What still reads content
+
+Documents with a withheld title or value; the text of a sort key that the dictionary has only a hash of; and exact vectors, for near-duplicates and long vectors.
