@@ -161,3 +161,17 @@ func TestOnlyABusyGatewaySpendsARoundOnAPilot(t *testing.T) {
 		})
 	}
 }
+
+func TestWordsWithAVectorAlwaysHaveAPilot(t *testing.T) {
+	runScript(t, 20, 1, func(s *script) {
+		nodes, floored := slices.Concat(s.nodes...), 0
+		change(nodes, func(n *fakeNode) { n.scores = []float32{0.9, 0.8, 0.7} })
+		s.setBusy(false)
+		query := &wire.ShardSearchRequest{Limit: 10, Vector: []float32{1}, Keywords: &wire.Keywords{Query: weighedQuery}}
+		require.True(s.t, s.SearchAfterPilot(s.t.Context(), s.layout, query, token.Pair{}).Complete(0.8))
+		change(nodes, func(n *fakeNode) {
+			floored += len(slices.DeleteFunc(n.floors, func(f float32) bool { return f == NoMinScore }))
+		})
+		require.Equal(s.t, 19, floored)
+	})
+}

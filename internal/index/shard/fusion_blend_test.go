@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -59,7 +60,15 @@ func (w *twin) examine(text string) fusedExam {
 // documents are closed to her, deleted and partly retracted, and the shard restarts.
 func TestHybridSearchInOnePassFindsWhatExactFusionDoes(t *testing.T) {
 	defer func(was string) { require.NoError(t, kernel.Use(was)) }(kernel.Name())
-	w, docs := newTwin(t, 1, small), make([][]*picketv1.Chunk, 401)
+	asIfWide := small
+	asIfWide.signsPerNanosecond = 0
+	for name, tuning := range map[string]tuning{"without neighbours": small, "after neighbours": asIfWide} {
+		t.Run(name, func(t *testing.T) { compareWithExactFusion(t, tuning) })
+	}
+}
+
+func compareWithExactFusion(t *testing.T, tuning tuning) {
+	w, docs := newTwin(t, 1, tuning), make([][]*picketv1.Chunk, 401)
 	random := rand.New(rand.NewPCG(1, 1))
 	for i := range docs {
 		for range 13 { // so the last block is short
@@ -72,6 +81,11 @@ func TestHybridSearchInOnePassFindsWhatExactFusionDoes(t *testing.T) {
 		}
 	}
 	w.putForAna(docs)
+	for i := 0; i < len(docs); i += 7 { // so that her plan has many runs
+		w.set(fmt.Sprint("doc:d", i), keys.Parent, "closed", true)
+		w.set(fmt.Sprint("doc:d", i), keys.Viewer, "user:ana", i%2 == 0)
+	}
+	w.flush()
 	var found, wanted, wordlessFound, wordlessWanted int
 	for round := range 3 {
 		w.awaitBounds()

@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/internal/index/inverted"
+	"larkmoor.example/picket/internal/index/pages"
+	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/keyword"
 )
@@ -29,10 +32,18 @@ func BenchmarkHybrid(b *testing.B) {
 		for way, req := range []*wire.ShardSearchRequest{words, vector, t.req, s.withFloor(words), s.withFloor(t.req)} {
 			asked[way] = append(asked[way], req)
 		}
-		for _, name := range []string{"all", "user: " + c.Users[t.User].Kind.String(), "query: " + t.Kind.String()} {
+		user, kind := c.Users[t.User].Kind.String(), t.Kind.String()
+		if t.Kind == larkmoor.FewWords && !strings.Contains(t.Text, " ") {
+			kind = "one word"
+		}
+		for _, name := range []string{"all", "user: " + user, "query: " + kind, user + ": " + kind} {
 			groups[name] = append(groups[name], i)
 		}
 	}
+	for _, req := range asked[1] { // which has the shard want further tables of cells
+		s.Search(req)
+	}
+	s.tendCellTables(b.Context(), pages.Spare)
 	b.Run("time", func(b *testing.B) {
 		var times [len(asked)][]time.Duration
 		for b.Loop() {
@@ -45,7 +56,7 @@ func BenchmarkHybrid(b *testing.B) {
 			}
 		}
 		for _, name := range slices.Sorted(maps.Keys(groups)) {
-			line := fmt.Sprintf("%-26s", name)
+			line := fmt.Sprintf("%-32s", name)
 			for way, label := range []string{"words", "vector", "both", "with a floor: words", "both"} {
 				line += fmt.Sprintf(" %s %s,", label, meanAndTail(times[way], groups[name]))
 			}
@@ -55,13 +66,20 @@ func BenchmarkHybrid(b *testing.B) {
 	b.Run("recall", func(b *testing.B) {
 		const eachGroup = 150
 		for b.Loop() {
+			counted := map[*wire.ShardSearchRequest][]int{}
 			for _, name := range slices.Sorted(maps.Keys(groups)) {
-				var found, wanted int
+				var found, wanted [2]int
 				for _, i := range groups[name][:min(len(groups[name]), eachGroup)] {
-					some, of := s.countExactlyFused(asked[2][i])
-					found, wanted = found+some, wanted+of
+					for floored, req := range []*wire.ShardSearchRequest{asked[2][i], asked[4][i]} {
+						if counted[req] == nil {
+							some, of := s.countExactlyFused(req)
+							counted[req] = []int{some, of}
+						}
+						found[floored], wanted[floored] = found[floored]+counted[req][0], wanted[floored]+counted[req][1]
+					}
 				}
-				fmt.Fprintf(b.Output(), "%-26s recall %.4f of %d\n", name, float64(found)/float64(wanted), wanted)
+				fmt.Fprintf(b.Output(), "%-32s recall %.4f of %d, and with a floor %.4f of %d\n", name,
+					float64(found[0])/float64(wanted[0]), wanted[0], float64(found[1])/float64(wanted[1]), wanted[1])
 			}
 		}
 	})
@@ -95,6 +113,9 @@ func (s *Shard) countExactlyFused(req *wire.ShardSearchRequest) (found, wanted i
 	if len(got) == int(req.Limit) {
 		bar = got[len(got)-1].Score - slack
 	}
+	// A floor is a chunk's rounded score, so one that only just reaches it may not by the original vectors.
+	floor := req.Floor + 0.001
+	bar = max(bar, req.Floor-slack)
 	q, v := newSearcher(s), s.acquire()
 	defer v.release()
 	q.start(v, req)
@@ -138,7 +159,10 @@ func (s *Shard) countExactlyFused(req *wire.ShardSearchRequest) (found, wanted i
 	if most := req.Selection.GetMaxPerDocument(); most > 0 {
 		answer = withinCap(answer, map[uint64]uint32{}, most)
 	}
-	wanted = min(len(answer), int(req.Limit))
+	answer = slices.DeleteFunc(answer, func(h Hit) bool { return h.Score < floor })
+	if wanted = min(len(answer), int(req.Limit)); wanted == 0 {
+		return 0, 0
+	}
 	for _, h := range got {
 		if slices.ContainsFunc(exact, func(e Hit) bool { return e.Key == h.Key && e.Chunk == h.Chunk && e.Score >= answer[wanted-1].Score }) {
 			found++

@@ -17,8 +17,7 @@ const rowsPerRefusal = 8192
 
 // searchPart adds the rows of the current part to the result.
 func (q *searcher) searchPart(tag uint32) {
-	skipped := 16 * len(q.skipped.Members) // these score well, and no step drops them
-	mostRefusals := q.shard.tuning.refusals + skipped + q.part.Rows()/rowsPerRefusal
+	mostRefusals := q.mostRefusals()
 	if q.scanWithBundles(tag, mostRefusals) {
 		return
 	}
@@ -27,11 +26,19 @@ func (q *searcher) searchPart(tag uint32) {
 		return
 	}
 	documents := q.dropHidden(runs)
-	if documents > q.shard.tuning.documents && q.scan(q.rowsOfSlots(), tag, 1+skipped+documents/4) {
+	if documents > q.shard.tuning.documents && q.scan(q.rowsOfSlots(), tag, 1+q.skippedRows()+documents/4) {
 		return
 	}
 	q.scan(q.allowedRows(), tag, 0)
 }
+
+// mostRefusals returns how many a search of the current part may meet before step 1.
+func (q *searcher) mostRefusals() int {
+	return q.shard.tuning.refusals + q.skippedRows() + q.part.Rows()/rowsPerRefusal
+}
+
+// skippedRows guesses the rows that the request skips. These score well, and no step drops them.
+func (q *searcher) skippedRows() int { return 16 * len(q.skipped.Members) }
 
 // scan hands runs to the engine, and reports whether it got through them, or need not.
 func (q *searcher) scan(runs []sets.Run, tag uint32, mostRefusals int) bool {

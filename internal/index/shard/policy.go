@@ -22,6 +22,8 @@ type tuning struct {
 	parallelRows int
 	// rankingAllowance is how many times a listing's work a ranked search may have in its census (cost.go).
 	rankingAllowance int
+	// Each nanosecond of a hybrid search for neighbours must spare it the signs of so many rows (fusion.go).
+	signsPerNanosecond int
 	// From this size the engine sorts a segment into cells, at many times the cost a row.
 	costlyRows int
 	// Postings of largePostings bytes are never in the heap, and smaller ones take heapPostings there at most.
@@ -55,7 +57,7 @@ var defaultTuning = tuning{
 	batchRows: 32 << 10, tailRows: 256, saveRows: 32 << 10, minorRows: 128 << 10, costlyRows: 1 << 20,
 	backlog: 1024, refusals: 48, mostAsked: 8192, documents: 512, graftWork: 1, largePostings: 32 << 20, heapPostings: 256 << 20,
 	batchBytes: 32 << 20, retryPause: 2 * time.Second, freeBytes: freeBytes, inForce: protocol.InForce, engineFor: vector.EngineFor,
-	purgeWaitPerByte: time.Hour / 1e9, freePurgeBytes: 32 << 20, shareRows: 4 << 20,
+	purgeWaitPerByte: time.Hour / 1e9, freePurgeBytes: 32 << 20, signsPerNanosecond: 8, shareRows: 4 << 20,
 	rewriteRate: 15000, loadRatio: 1.0 / 4, quietRatio: 32, parallelRows: leastParallelRows(), rankingAllowance: 8,
 }
 

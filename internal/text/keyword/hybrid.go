@@ -60,6 +60,15 @@ func (s *Scorer) SimilarityToReach(score float32) float32 {
 	return -1
 }
 
+// SimilarityToReachAtBest is SimilarityToReach for a chunk that has every term as often as can be.
+func (s *Scorer) SimilarityToReachAtBest(score float32) float32 {
+	var most Points
+	for term := range s.Terms {
+		most += s.AtMost(term, Postings-1, 0)
+	}
+	return s.SimilarityToReach(score - s.Fuse(most, 0) - rounding)
+}
+
 // MinSimilarity is the similarity from which a chunk matches by its vector alone, unless the request says otherwise.
 // Unrelated vectors are about 1/√dimensions apart from zero, and unrelated texts stay under 0.35 with most models.
 func MinSimilarity(dimensions int) float32 {
