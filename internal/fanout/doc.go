@@ -20,18 +20,18 @@
 //
 // # Hedging
 //
-// A call is hedged, or sent to a second replica, after a second in any case, and earlier if all of these hold
+// A call is hedged, or sent to a second replica, after a second if that is quick, and earlier if all of these hold
 // (gather.go):
 //
 //   - It has taken twice as long as half of the search's other calls, and at least 10 ms longer. So a search that
 //     is slow at every shard, because it is costly, is made only once. A call that has no others waits 10 ms.
 //   - The second replica usually takes under half of that time.
-//   - Fewer than one in ten of that shard's calls have been hedged lately.
+//   - The shard's budget can pay. It allows one extra call in ten, for hedges, moves and repeats together (budget.go).
 //
 // # Silent shards
 //
-// A replica that owes an answer is pinged, which tells a busy one from a paused one (silence.go). After 30 ms of
-// silence its calls go elsewhere, or wait without a place in their lane. If all of a shard's replicas stay silent for
+// A replica that owes an answer is pinged, which tells a busy one from a paused one (silence.go). After 30 ms and three
+// usual round trips its calls go elsewhere, or wait without a place in their lane. If all of a shard's replicas stay silent for
 // 200 ms while other shards answer, searches leave the shard out and puts use another. With one replica that is 600
 // ms, and a slow network lengthens both. GetDocument, and searches with require_complete or wait_for_index, wait for
 // over a second.

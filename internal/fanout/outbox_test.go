@@ -80,10 +80,10 @@ func TestAReplicaIsNotSilentAboutACallThatHasNotLeft(t *testing.T) {
 	s := &shard{replicas: []*replica{r}}
 	r.silence.owed.Add(1)
 	o.add(&r.routes[lightRoute], flushFunc(func() {}))
-	s.countSilence(true)
+	s.countSilence(true, 0)
 	require.Zero(t, r.silence.ticks.Load())
 	o.send()
-	s.countSilence(true)
+	s.countSilence(true, 0)
 	require.EqualValues(t, 1, r.silence.ticks.Load())
 }
 

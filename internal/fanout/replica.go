@@ -22,6 +22,8 @@ type replica struct {
 	gateway *wakefulness
 	silence silence
 	pinging atomic.Bool
+	// lastTrip is what its last ping took, in nanoseconds.
+	lastTrip atomic.Int64
 	// unanswered counts the probes since its last reply of any kind.
 	unanswered atomic.Int32
 	// unready says that it answers, but refuses searches.

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/token"
@@ -61,6 +62,9 @@ type fakeNode struct {
 	// resumed is set while it is paused, and failNext fails one call.
 	resumed  chan struct{}
 	failNext error
+	// worked is what its replies to searches say that it has worked, and sheds has it refuse them all.
+	worked time.Duration
+	sheds  bool
 	// calls counts what it has been sent, and routes says how each caller's last search came.
 	calls  map[wire.Method]int
 	routes map[string]*fakePeer
@@ -201,6 +205,9 @@ func (p *fakePeer) Queue(m wire.Method, body []byte, _ time.Duration, done func(
 	p.mostLarge = max(p.mostLarge, p.large)
 	resumed, delay, err := p.resumed, p.delay(m, caller), p.failNext
 	p.failNext = nil
+	if p.sheds && m == wire.MethodSearch {
+		err = refusal.Overloaded("shed")
+	}
 	p.calls.Go(func() {
 		if resumed != nil {
 			<-resumed
@@ -227,7 +234,7 @@ func (n *fakeNode) search(req *wire.ShardSearchRequest) *wire.ShardSearchRespons
 	if len(req.SampleTerms) > 0 {
 		return n.sample(req)
 	}
-	resp := &wire.ShardSearchResponse{Progress: n.progress()}
+	resp := &wire.ShardSearchResponse{Progress: n.progress(), WorkedMicros: uint32(n.worked.Microseconds())}
 	n.floors, n.passages = append(n.floors, req.Floor), req.Passages
 	if req.IsPilot && n.asPilot != nil {
 		defer n.asPilot(resp)

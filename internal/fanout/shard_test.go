@@ -38,11 +38,11 @@ func TestAShardHedgesOneCallInTen(t *testing.T) {
 	var s shard
 	hedges := 0
 	for range 10_000 {
-		if s.budget[lightRoute].earn(); s.budget[lightRoute].spend() {
+		if s.budget[lightRoute].earn(); s.budget[lightRoute].spend(hedgeBurst) {
 			hedges++
 		}
 	}
-	require.InDelta(t, 10_000/hedgeCost+hedgeBurst, hedges, 1)
+	require.InDelta(t, 10_000/extraCost+hedgeBurst, hedges, 1)
 }
 
 func TestNoHedgeGoesToAReplicaThatIsAsSlow(t *testing.T) {
@@ -56,13 +56,13 @@ func TestNoHedgeGoesToAReplicaThatIsAsSlow(t *testing.T) {
 
 func TestALateCallIsHedgedPastTheBudgetOnlyToAQuickReplica(t *testing.T) {
 	s := &shard{replicas: []*replica{{}, {}}}
-	s.budget[lightRoute].spent.Store(hedgeCost * hedgeBurst)
+	s.budget[lightRoute].spent.Store(extraCost * hedgeBurst)
 	c, other := call{shard: s, tried: 0b01, pending: 0b01}, &s.replicas[1].routes[lightRoute]
 	other.usual.Set(5 * time.Millisecond)
-	require.False(t, c.worthHedging(freeHedge/2, leastHedge))
-	require.True(t, c.worthHedging(freeHedge, leastHedge))
+	require.False(t, c.worthHedging(lateHedge/2, leastHedge))
+	require.True(t, c.worthHedging(lateHedge, leastHedge))
 	other.usual.Set(slowest)
-	require.False(t, c.worthHedging(freeHedge, leastHedge))
+	require.False(t, c.worthHedging(lateHedge, leastHedge))
 }
 
 func TestAGatewayKeepsToAsFewReplicasAsItsLoadNeeds(t *testing.T) {

@@ -29,7 +29,7 @@ func sleepingPool(t *testing.T) *pool {
 					err = own.err()
 				}
 			}
-			c.reply(nil, err)
+			c.replyWithWork(nil, err)
 		}
 	}, errors.New("overload"))
 	t.Cleanup(p.stop)
@@ -156,6 +156,22 @@ func TestEverySearchOfAFloodIsAnsweredOrRefusedAsOverload(t *testing.T) {
 		require.InDelta(t, queueSize/5, queueSize-shed, 10, "one user has a quarter as many places as are left free")
 		for range queueSize - shed {
 			require.NoError(t, <-answers)
+		}
+	})
+}
+
+func TestAReplySaysHowLongItsSearchWorkedAndNotHowLongItWaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost = 5 * time.Millisecond
+		p, replies := sleepingPool(t), make(chan []byte, 8)
+		body, _ := (&wire.ShardSearchRequest{Time: cost.Microseconds(), Keywords: &wire.Keywords{}}).MarshalVT()
+		for range cap(replies) {
+			p.admit(t.Context(), body, func(resp []byte, _ error) { replies <- resp })
+		}
+		for range cap(replies) {
+			var resp wire.ShardSearchResponse
+			require.NoError(t, resp.UnmarshalVT(<-replies))
+			require.EqualValues(t, cost.Microseconds(), resp.WorkedMicros)
 		}
 	})
 }

@@ -13,6 +13,12 @@ type turn struct {
 	began time.Time
 }
 
+// begin starts a turn of a call that has been waiting for one.
+func (t *turn) begin(c *call) {
+	t.call, t.began = c, time.Now()
+	c.queued += t.began.Sub(c.queuedAt)
+}
+
 // err says why the search should stop, if it should.
 func (t *turn) err() error {
 	if t.call.isAbandoned() {
@@ -51,11 +57,12 @@ func (t *turn) Wait(read func()) {
 // requeue charges for a turn that has ended, and returns when the call has another. It releases the pool's mutex.
 func (t *turn) requeue(took time.Duration) {
 	p := t.pool
+	t.call.queuedAt = time.Now()
 	p.queue.pause(t.call, took)
 	p.start(p.next())
 	p.mu.Unlock()
 	<-t.call.resume
-	t.began = time.Now()
+	t.begin(t.call)
 }
 
 // Borrow charges nobody for the core, since it takes only time that nobody else wants.

@@ -46,7 +46,6 @@ func (c *contest) run(ctx context.Context, floodAfter time.Duration, floodCaller
 	all.Go(func() {
 		for r := (regulator{lanes: []*Lane{c.lane}}); ctx.Err() == nil; time.Sleep(adjustEvery) {
 			r.adjust(true)
-			c.lane.controlOverload(time.Now())
 		}
 	})
 	for i := range floodCallers {
@@ -82,7 +81,7 @@ func TestAnApplicationEndsUpQuickHoweverItsContestWithAFloodBegins(t *testing.T)
 
 func testContest(t *testing.T, floodAfter time.Duration, floodCallers int, stall time.Duration) {
 	c := &contest{servers: make(chan struct{}, 12), lane: NewLane(Limits{
-		Open: 8192, Busy: 512, Cost: 2048, Share: 2048, Least: 2, Headroom: 5, Timeout: 2 * time.Second, Backlog: 256,
+		Open: 8192, Busy: 512, Cost: 2048, Share: 2048, Least: 2, Headroom: 5, Timeout: 2 * time.Second, Backlog: 2048,
 	})}
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup

@@ -2,9 +2,11 @@ package admission
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,13 +29,7 @@ type cluster struct {
 const capacity = 2000
 
 func newCluster(t *testing.T, delay time.Duration) *cluster {
-	lane := NewLane(Limits{Open: 8192, Busy: 512, Cost: 2048, Share: 2048, Timeout: 2 * time.Second, Backlog: 256})
-	go func() {
-		for t.Context().Err() == nil {
-			time.Sleep(adjustEvery)
-			lane.controlOverload(time.Now())
-		}
-	}()
+	lane := NewLane(Limits{Open: 8192, Busy: 512, Cost: 2048, Share: 2048, Timeout: 2 * time.Second, Backlog: 2048})
 	t.Cleanup(func() { time.Sleep(5 * time.Second) }) // for the last requests to end
 	return &cluster{lane: lane, servers: make(chan struct{}, capacity/1000), delay: delay}
 }
@@ -47,7 +43,9 @@ func (c *cluster) request(ctx context.Context) {
 	}
 	if err == nil {
 		time.Sleep(c.delay)
+		arrived := time.Now()
 		c.servers <- struct{}{}
+		ticket.NoteQueueing(time.Since(arrived))
 		time.Sleep(time.Millisecond)
 		<-c.servers
 	}
@@ -131,27 +129,12 @@ func TestALargeRequestTakesItsTurnInAnotherLane(t *testing.T) {
 	require.Zero(t, large.used)
 }
 
-func TestARateThatSwingsDoesNotExcuseSlowAnswers(t *testing.T) {
-	const period = 200 * time.Millisecond
-	now := time.Unix(0, 0)
-	w, bound := window{began: now}, 512.0
-	for i := range 29 { // the last is no part of a probe
-		rate := []float64{2600, 1700, 2200, 1800}[i%4]
-		w.ended.count += int(rate * period.Seconds())
-		w.ended.sum += time.Duration(bound * float64(period))
-		now = now.Add(period)
-		w.advance(now)
-		bound = float64(min(512, w.size()))
-	}
-	require.Less(t, bound/2000, 0.040, "seconds that a request takes")
-}
-
 // This cluster answers 500 requests a second, in order. Their costs vary, and a few take 50 ms.
 func TestAnOverloadOfCostlyRequestsLeavesTheAnswersQuick(t *testing.T) {
 	const rate, warmup, timed = 500, 6, 10
 	for seed := range uint64(5) {
 		synctest.Test(t, func(t *testing.T) {
-			lane := NewLane(Limits{Open: 8192, Busy: 256, Cost: 256, Share: 8192, Timeout: time.Second, Backlog: 256})
+			lane := NewLane(Limits{Open: 8192, Busy: 256, Cost: 256, Share: 8192, Timeout: time.Second, Backlog: 2048})
 			random := rand.New(rand.NewPCG(seed, 0))
 			var requests sync.WaitGroup
 			var mu sync.Mutex
@@ -159,7 +142,6 @@ func TestAnOverloadOfCostlyRequestsLeavesTheAnswersQuick(t *testing.T) {
 			for n := range 3 * rate * (warmup + timed) {
 				requests.Go(func() {
 					began := time.Now()
-					lane.CatchUp()
 					ticket, err := lane.Open("app")
 					if err != nil {
 						return
@@ -169,6 +151,7 @@ func TestAnOverloadOfCostlyRequestsLeavesTheAnswersQuick(t *testing.T) {
 						return
 					}
 					mu.Lock()
+					ticket.NoteQueueing(time.Until(idleAt))
 					takes := max(0, time.Until(idleAt)) + time.Duration(random.ExpFloat64()*0.8*float64(time.Second/rate))
 					if random.IntN(rate/4) == 0 {
 						takes += 50 * time.Millisecond
@@ -185,4 +168,96 @@ func TestAnOverloadOfCostlyRequestsLeavesTheAnswersQuick(t *testing.T) {
 			require.Greater(t, quick, rate*timed*8/10, "seed %d", seed)
 		})
 	}
+}
+
+func TestCallersWhoWaitForTheirAnswersAreNeverRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4*time.Millisecond)
+		var callers sync.WaitGroup
+		for range capacity / 2 {
+			callers.Go(func() {
+				for range 8 {
+					c.request(t.Context())
+				}
+			})
+		}
+		callers.Wait()
+		require.Zero(t, c.refused)
+	})
+}
+
+// Two users flood a cluster whose queue is not fair, as a kernel's is not. The others ask for a third of what it holds.
+func TestAUsersFloodCausesNoOtherUsersRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate, seconds = 100, 20
+		reads := NewLane(Limits{Open: 8192, Busy: 512, Cost: 2048, Share: 2048, Timeout: 2 * time.Second, Backlog: 2048})
+		users := NewLane(Limits{Open: 8192, Busy: 8192, Cost: 8192, Share: 64, Timeout: 2 * time.Second})
+		server := make(chan struct{}, 1)
+		search := func(user string) bool {
+			ticket := mustOpen(t, reads, "app")
+			defer ticket.Close()
+			if ticket.AwaitUser(t.Context(), users, user, 1) != nil || ticket.Begin(t.Context(), 1) != nil {
+				return false
+			}
+			arrived := time.Now()
+			server <- struct{}{}
+			ticket.NoteQueueing(time.Since(arrived))
+			time.Sleep(time.Second / rate)
+			<-server
+			return true
+		}
+		var searches sync.WaitGroup
+		var inTime, refused atomic.Int64
+		for i := range 3 * rate * seconds {
+			searches.Go(func() {
+				if began := time.Now(); i%9 > 0 {
+					search(fmt.Sprint("flood", i%2))
+				} else if !search(fmt.Sprint("user", i)) {
+					refused.Add(1)
+				} else if time.Since(began) <= 400*time.Millisecond { // a loose window's worth, and not the flood's
+					inTime.Add(1)
+				}
+			})
+			time.Sleep(time.Second / (3 * rate))
+		}
+		searches.Wait()
+		require.Zero(t, refused.Load())
+		require.Greater(t, inTime.Load(), int64(rate/3*seconds*9/10))
+	})
+}
+
+// The index serves a light caller first, so only the flood's searches queue there.
+func TestOneCallersQueueingNarrowsNoOtherCallersWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lane := NewLane(Limits{Open: 8192, Busy: 512, Cost: 2048, Share: 2048, Timeout: 2 * time.Second, Backlog: 2048})
+		ctx, stop := context.WithTimeout(t.Context(), 3*time.Second)
+		defer stop()
+		var all sync.WaitGroup
+		all.Go(func() { Regulate(ctx, lane) })
+		server := make(chan struct{}, 1)
+		var heldUp atomic.Int64
+		for i := 0; ctx.Err() == nil; i++ {
+			all.Go(func() {
+				ticket, began := mustOpen(t, lane, []string{"app", "flood", "flood"}[i%3]), time.Now()
+				defer ticket.Close()
+				if ticket.Begin(t.Context(), 1) != nil {
+					return
+				}
+				arrived := time.Now()
+				if ticket.Caller() == "app" {
+					heldUp.Add(int64(arrived.Sub(began)))
+					ticket.NoteQueueing(0)
+					time.Sleep(30 * time.Millisecond)
+					return
+				}
+				server <- struct{}{}
+				ticket.NoteQueueing(time.Since(arrived))
+				time.Sleep(2 * time.Millisecond)
+				<-server
+			})
+			time.Sleep(time.Second / 1500)
+		}
+		all.Wait()
+		require.Zero(t, heldUp.Load())
+	})
 }

@@ -71,12 +71,7 @@ type share struct {
 func Regulate(ctx context.Context, lanes ...*Lane) {
 	var waits schedulerWaits
 	r := regulator{lanes: lanes}
-	clock.Every(ctx, adjustEvery, func() {
-		r.adjust(waits.meanSinceLast() > saturated)
-		for _, l := range lanes {
-			l.controlOverload(time.Now())
-		}
-	})
+	clock.Every(ctx, adjustEvery, func() { r.adjust(waits.meanSinceLast() > saturated) })
 }
 
 type regulator struct {

@@ -1,97 +1,149 @@
 package admission
 
 import (
-	"math"
 	"slices"
 	"time"
 )
 
-// An overloaded lane lets as many requests work as keep the cluster busy, and no more, since the rest would only wait
-// further on. By Little's law that is the rate at which requests end, times the time that each is allowed.
+// A window says how many of a caller's requests may work at a time: as many as keep the cluster busy, and no more,
+// since the rest would only wait further on, where each has already cost a call to every shard. By Little's law that is
+// their rate, times their time without a queue, plus the queueing that is allowed. Each request says how long it
+// queued (Ticket.NoteQueueing), and the median counts.
 //
-// Only queueing may shrink the window. So a request is always allowed longer than it takes without a queue,
-// however long that is, and while there is no queue the window grows in every round. To see that time, the lane
-// now and then lets the queues drain, as TCP's BBR does. It does so by the wall clock, so that all gateways and clients
-// drain together, and none takes the others' queue for a delay. Nothing is remembered for longer than two such probes.
+// Nodes work in batches, so short queues cost rate, and a noisy host's delays can't be told from a queue. So a window
+// is usually loose: it allows the best recent rate a long queue, which only keeps the shards from shedding.
 //
-// journal/overload-window.md has the measurements.
+// It is tight while more is asked for than the cluster answers. Many must be refused then in any case, and the rest may
+// as well be quick, so it is steered to a short queue. Every gateway sees the same queues and cuts by the same part,
+// and each adds the same amount back. So they come to equal windows without talking.
+//
+// A window refuses nothing. Requests wait for it, and overload.go says when they have waited in vain.
+//
+// journal/admission-by-queueing.md has the measurements.
 const (
-	// leastAllowed is a mean that leaves nearly all answers inside 80 ms. A shorter queue would gain nothing, and
-	// would cost rate, since nodes work in batches.
-	leastAllowed = 30 * time.Millisecond
-	// leastQueue is how long requests may wait on average, beyond the time that they take without a queue.
-	leastQueue = 12 * time.Millisecond
-	// shortestRound is long enough for a mean and a rate to be worth something.
-	shortestRound = 100 * time.Millisecond
-	drainEvery    = 2 * time.Second
-	leastWindow   = 8
-	// longestWork is the most that one request counts as. Those of an overloaded cluster take far over longestSample.
+	looseQueueing, leastLoose = 130 * time.Millisecond, 32
+	// aimedTime is a median that leaves most answers inside 80 ms. A tight window allows the queueing that the rest of a
+	// request's time leaves of that, within bounds.
+	aimedTime, leastQueueing, mostQueueing = 64 * time.Millisecond, 24 * time.Millisecond, 44 * time.Millisecond
+	leastTight                             = 4
+	// A window is tight once farMore times its rate, and more than its best, has been asked for throughout tightAfter.
+	farMore, tightAfter = 1.15, 400 * time.Millisecond
+	// leastRate is the part of the best rate below which a tight window is not cut, since the delay is then no queue.
+	// After futileAfter of that it is loosened, to see again what the cluster can do.
+	leastRate, futileAfter = 0.65, time.Second
+	// increment is what each round adds to a tight window.
+	increment = 0.5
+	// A round lasts shortestRound, and until it has fewestSamples or has lasted longestRound.
+	shortestRound, longestRound, fewestSamples = 80 * time.Millisecond, time.Second, 5
+	// rateSpan is about how long a time the mean rates reflect, and bestSpan how long the best is remembered.
+	rateSpan, bestSpan = 300 * time.Millisecond, 5 * time.Second
+	// longestWork is the most that one request counts as.
 	longestWork = 2 * time.Second
 )
 
-// A round describes the requests that ended in a span of time, which is at least as long as they took on average.
-type round struct {
-	rate  float64
-	mean  time.Duration
-	ended time.Time
+type window struct {
+	// size is 0 while no request says how long it queued. There is no bound then.
+	size    float64
+	working int
+	// pressed is for how long more has been asked for than was answered.
+	pressed time.Duration
+	// futile is for how long only leastRate has kept it from being cut.
+	futile time.Duration
+
+	// The round under way counts the requests that have asked and been answered. It has the times and the queueing of
+	// those that began after the last cut.
+	began, cut      time.Time
+	asked, answered int
+	times           durations
+	queueing        []time.Duration
+	// wholeTimes has the times from Begin to Close, which take in the wait for the window and the sending of the answer.
+	wholeTimes durations
+
+	// These are moving means, in requests a second. bestRate doesn't fall while the window is tight.
+	askedRate, rate, bestRate float64
 }
 
-// A window measures a lane's work, and says how many requests should work at a time in an overload.
-type window struct {
-	// ended has the requests of the round under way, which started at began.
-	ended durations
-	began time.Time
-	// rounds has the recent ones, oldest first.
-	rounds []round
-	// draining counts down the two rounds of a probe: the queues empty in the first, and the second is timed without them.
-	draining int
-	// rate is in requests a second, and allowed is the mean time that they may take. Both follow from rounds.
-	rate    float64
-	allowed time.Duration
+func (w *window) hasRoom() bool { return w.size == 0 || float64(w.working) < w.size }
+
+func (w *window) isTight() bool { return w.pressed >= tightAfter }
+
+// ask counts a request that wants to work. What was measured before a long pause is forgotten.
+func (w *window) ask(now time.Time) {
+	if w.working == 0 && now.Sub(w.began) > 2*longestRound {
+		*w = window{began: now}
+	}
+	w.asked++
+}
+
+// leave takes a request that has ended.
+func (w *window) leave(t *Ticket, now time.Time) {
+	w.working--
+	if !t.wasShed {
+		w.answered++
+	}
+	if t.queueing >= 0 && !t.inCrowd && !t.began.Before(w.cut) {
+		w.times.add(now.Sub(t.began), longestWork)
+		w.queueing = append(w.queueing, t.queueing)
+	}
 }
 
 // advance ends the round under way, if that is due.
 func (w *window) advance(now time.Time) {
-	least := shortestRound
-	if w.draining == 2 {
-		least = 2 * w.allowed // by then nearly all that met the queue have ended
-	}
-	if now.Sub(w.began) < max(least, w.ended.mean()) {
+	lasted := now.Sub(w.began)
+	if lasted < shortestRound || len(w.queueing) < fewestSamples && lasted < longestRound {
 		return
 	}
-	w.rounds = slices.DeleteFunc(w.rounds, func(r round) bool { return now.Sub(r.ended) > 2*drainEvery })
-	if w.ended.count > 0 {
-		w.rounds = append(w.rounds, round{float64(w.ended.count) / now.Sub(w.began).Seconds(), w.ended.mean(), now})
-	}
-	w.draining = max(0, w.draining-1)
-	if w.began.Before(now.Truncate(drainEvery)) {
-		w.draining = 2
-	}
-	w.ended, w.began = durations{}, now
-	w.estimate()
+	w.measureRates(lasted)
+	w.resize(now, lasted)
+	w.began, w.asked, w.answered = now, 0, 0
+	w.times, w.wholeTimes, w.queueing = durations{}, durations{}, w.queueing[:0]
 }
 
-func (w *window) estimate() {
-	w.rate, w.allowed = 0, leastAllowed
-	if len(w.rounds) == 0 {
+func (w *window) measureRates(lasted time.Duration) {
+	weight := min(1, lasted.Seconds()/rateSpan.Seconds())
+	w.askedRate += weight * (float64(w.asked)/lasted.Seconds() - w.askedRate)
+	w.rate += weight * (float64(w.answered)/lasted.Seconds() - w.rate)
+	if !w.isTight() {
+		w.bestRate *= max(0, 1-lasted.Seconds()/bestSpan.Seconds())
+	}
+	w.bestRate = max(w.bestRate, w.rate)
+	w.pressed += min(lasted, tightAfter/2) // one stall is not enough
+	if w.askedRate <= max(w.bestRate, farMore*w.rate) {
+		w.pressed = 0
+	}
+}
+
+func (w *window) resize(now time.Time, lasted time.Duration) {
+	if len(w.queueing) == 0 {
+		w.size = 0
 		return
 	}
-	// The best round counts for both. Were the rate a mean, slow moments would pass for a queue, and shrink the window
-	// without end.
-	unqueued := longestWork
-	for _, r := range w.rounds {
-		w.rate, unqueued = max(w.rate, r.rate), min(unqueued, r.mean)
+	slices.Sort(w.queueing)
+	median := w.queueing[(len(w.queueing)-1)/2]
+	mean := max(w.times.mean(), median, time.Millisecond)
+	unqueued := mean - median
+	latestRate := float64(w.answered) / lasted.Seconds() // after a step in load, it is ahead of the means
+	loose := max(leastLoose, max(w.bestRate, latestRate)*(unqueued+looseQueueing).Seconds())
+	if !w.isTight() {
+		w.size, w.futile = loose, 0
+		return
 	}
-	w.allowed = max(leastAllowed, unqueued+max(leastQueue, unqueued/4))
-}
-
-func (w *window) size() int {
-	if w.rate == 0 {
-		return math.MaxInt
+	allowed := min(max(aimedTime-max(unqueued, w.wholeTimes.mean()-median), leastQueueing), mostQueueing)
+	// spare is the part by which requests could take longer. The size follows half of it, since a round is a small sample.
+	spare := float64(allowed-median) / float64(mean)
+	size := max(w.size, leastTight) * min(2, 1+spare/2)
+	if spare < 0 {
+		size, w.cut = min(size, max(w.rate, latestRate)*(unqueued+allowed).Seconds()), now
 	}
-	allowed := w.allowed
-	if w.draining > 0 {
-		allowed = max(leastAllowed/2, allowed/4)
+	least := max(leastTight, leastRate*w.bestRate*mean.Seconds())
+	// No request starts while a cut takes effect, so a deeper one would have all that wait refused, whoever they are for.
+	gentle := float64(w.working) - w.rate*(shortWait/2).Seconds()
+	w.size = min(loose, max(least, gentle, size+increment))
+	w.futile += lasted
+	if spare >= 0 || least < size {
+		w.futile = 0
 	}
-	return max(leastWindow, int(math.Ceil(w.rate*allowed.Seconds())))
+	if w.futile >= futileAfter {
+		w.size, w.pressed = loose, 0
+	}
 }

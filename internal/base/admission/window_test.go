@@ -22,20 +22,26 @@ type network struct {
 
 	mu     sync.Mutex
 	random *rand.Rand
-	delay  time.Duration
-	freeAt [8]time.Time
+	// knownDelay is the part of delay that the gateway knows as the bare round trip.
+	delay, knownDelay time.Duration
+	// hiccups is the share of requests that a host delays further, by 30 ms on average.
+	hiccups float64
+	freeAt  [8]time.Time
 }
 
 // An outcome counts what became of the requests of one call of offer. It is whole once they have all ended.
-type outcome struct{ answered, inTime, refused int }
+type outcome struct {
+	answered, inTime, refused int
+	byLane                    map[*Lane]int
+}
 
 func simulate(t *testing.T, lanes, capacity int, delay time.Duration, run func(*testing.T, *network)) {
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprintf("%d lanes, %d a second, %v, seed %d", lanes, capacity, delay, seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				n := &network{t: t, capacity: capacity, delay: delay, random: rand.New(rand.NewPCG(seed, 1))}
+				n := &network{t: t, capacity: capacity, delay: delay, knownDelay: delay, random: rand.New(rand.NewPCG(seed, 1))}
 				for range lanes {
-					n.lanes = append(n.lanes, NewLane(Limits{Open: 8192, Busy: 256, Cost: 256, Share: 8192, Timeout: time.Second, Backlog: 256}))
+					n.lanes = append(n.lanes, NewLane(Limits{Open: 8192, Busy: 512, Cost: 512, Share: 8192, Timeout: 2 * time.Second, Backlog: 2048}))
 				}
 				time.Sleep(time.Duration(n.random.Int64N(int64(time.Minute))))
 				run(t, n)
@@ -46,11 +52,14 @@ func simulate(t *testing.T, lanes, capacity int, delay time.Duration, run func(*
 
 // offer sends a multiple of the capacity for so many seconds.
 func (n *network) offer(load, seconds float64) *outcome {
-	o, gap := &outcome{}, float64(time.Second)/float64(n.capacity)
+	o, gap := &outcome{byLane: map[*Lane]int{}}, float64(time.Second)/float64(n.capacity)
 	for range int(load * seconds * float64(n.capacity)) {
 		lane := n.lanes[n.random.IntN(len(n.lanes))]
 		service := time.Duration(n.random.ExpFloat64() * gap * float64(len(n.freeAt)))
 		delay := time.Duration((0.75 + n.random.Float64()/2) * float64(n.delay))
+		if n.hiccups > 0 && n.random.Float64() < n.hiccups {
+			delay += time.Duration(n.random.ExpFloat64() * float64(30*time.Millisecond))
+		}
 		n.requests.Go(func() { n.request(lane, service, delay, o) })
 		time.Sleep(time.Duration(n.random.ExpFloat64() * gap / load))
 	}
@@ -59,7 +68,6 @@ func (n *network) offer(load, seconds float64) *outcome {
 
 func (n *network) request(lane *Lane, service, delay time.Duration, o *outcome) {
 	began := time.Now()
-	lane.CatchUp()
 	ticket, err := lane.Open("app")
 	if err == nil {
 		defer ticket.Close()
@@ -72,13 +80,16 @@ func (n *network) request(lane *Lane, service, delay time.Duration, o *outcome) 
 		return
 	}
 	slices.SortFunc(n.freeAt[:], time.Time.Compare)
+	unexplained := max(0, delay-n.knownDelay)
 	served := max(0, time.Until(n.freeAt[0])) + service
 	n.freeAt[0] = time.Now().Add(served)
+	o.byLane[lane]++
 	if o.answered++; time.Since(began)+served+delay <= 80*time.Millisecond {
 		o.inTime++
 	}
 	n.mu.Unlock()
 	time.Sleep(served + delay)
+	ticket.NoteQueueing(served - service + unexplained)
 }
 
 // stall stops the servers for a time.
@@ -164,4 +175,52 @@ func TestADelayThatComesAndGoesIsNoQueueEither(t *testing.T) {
 		}
 		require.Greater(t, n.shareOfCapacity(&answered, 10), 0.5)
 	})
+}
+
+func TestGatewaysComeToEqualPartsAndRecoverWithinASecond(t *testing.T) {
+	simulate(t, 6, 1000, 5*time.Millisecond, func(t *testing.T, n *network) {
+		all := n.lanes
+		n.lanes = slices.Concat(all, all[:2]) // two get a double share at first
+		n.offer(3, 2)
+		n.lanes = all
+		n.offer(3, 4)
+		during := n.offer(3, 4)
+		n.offer(0.7, 1)
+		after := n.offer(0.7, 2)
+		require.Greater(t, n.shareOfCapacity(&during.inTime, 4), 0.85)
+		for _, lane := range all {
+			require.InEpsilon(t, during.answered/len(all), during.byLane[lane], 0.3)
+		}
+		require.Zero(t, after.refused)
+		require.Equal(t, after.answered, after.inTime)
+	})
+}
+
+func TestNoisyHostsCauseNoRefusal(t *testing.T) {
+	for _, load := range []float64{0.4, 0.7} {
+		simulate(t, 6, 1000, 15*time.Millisecond, func(t *testing.T, n *network) {
+			n.knownDelay, n.hiccups = time.Millisecond, 0.3
+			var outcomes []*outcome
+			for i := range 12 {
+				n.stall(time.Duration(i%4) * 80 * time.Millisecond)
+				outcomes = append(outcomes, n.offer(load, 1))
+			}
+			n.requests.Wait()
+			for _, o := range outcomes {
+				require.Zero(t, o.refused)
+			}
+		})
+	}
+}
+
+func TestADelayThatIsNoQueueCausesNoRefusal(t *testing.T) {
+	for _, delay := range []time.Duration{60 * time.Millisecond, 100 * time.Millisecond} {
+		simulate(t, 3, 1000, 0, func(t *testing.T, n *network) {
+			before := n.offer(0.7, 1)
+			n.delay = delay
+			after := n.offer(0.7, 8)
+			n.requests.Wait()
+			require.Zero(t, before.refused+after.refused)
+		})
+	}
 }
