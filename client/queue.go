@@ -59,7 +59,7 @@ func (q *readQueue) leave(ticket *admission.Ticket, took time.Duration) {
 	if quickest == 0 || took < quickest {
 		q.quickest.Store(int64(took))
 	} else if ticket.InOverload() {
-		ticket.NoteQueueing(took - quickest)
+		ticket.NoteRound(admission.Round{Queueing: took - quickest, Timed: true})
 	}
 	ticket.Close()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/base/admission"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -35,7 +36,11 @@ func TestRepeatsOfShedSearchesArePaidFor(t *testing.T) {
 	runScript(t, 2, 3, func(s *script) {
 		change(s.nodes[0], func(n *fakeNode) { n.sheds = true })
 		var shed atomic.Int64
-		calls, _ := s.offer(Caller{OnShed: func() { shed.Add(1) }}, offered)
+		calls, _ := s.offer(Caller{OnRound: func(r admission.Round) {
+			if r.Shed {
+				shed.Add(1)
+			}
+		}}, offered)
 		require.LessOrEqual(s.t, calls, budgeted)
 		require.EqualValues(s.t, offered, shed.Load())
 	})

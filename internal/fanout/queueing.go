@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"larkmoor.example/picket/internal/base/admission"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -15,8 +16,8 @@ import (
 // A round ends with its last shard. So one full shard counts, and one slow replica that calls avoid does not.
 
 const (
-	// fieldWorked is the number of wire.ShardSearchResponse.WorkedMicros.
-	fieldWorked = 15
+	// The numbers of wire.ShardSearchResponse.Pressed and WorkedMicros, which come last and in that order.
+	fieldPressed, fieldWorked = 14, 15
 	// workShare allows a costly search to share its core, which happens at any load.
 	workShare = 2
 	// The bare round trip is the least of the last leastTripTicks, or up to twice as many.
@@ -28,6 +29,7 @@ type work struct {
 	longest time.Duration
 	// unknown is set by a reply that doesn't say, as an earlier release's.
 	unknown bool
+	pressed bool
 }
 
 func (w *work) note(m wire.Method, resp []byte) {
@@ -35,6 +37,7 @@ func (w *work) note(m wire.Method, resp []byte) {
 		return
 	}
 	for f := (fields{rest: resp}); f.next(); {
+		w.pressed = w.pressed || f.number == fieldPressed
 		if f.number == fieldWorked {
 			w.longest = max(w.longest, time.Duration(uint32(f.value))*time.Microsecond)
 			return
@@ -45,12 +48,14 @@ func (w *work) note(m wire.Method, resp []byte) {
 
 // reportQueueing follows a round in which every call was settled.
 func (g *gathering) reportQueueing(calls []call) {
-	if g.caller.OnShed != nil && slices.ContainsFunc(calls, wasShed) {
-		g.caller.OnShed()
+	if g.caller.OnRound == nil {
+		return
 	}
-	if g.caller.OnQueueing != nil && g.work.longest > 0 && !g.work.unknown {
-		g.caller.OnQueueing(time.Since(g.began) - workShare*g.work.longest - time.Duration(g.trips.least.Load()))
-	}
+	g.caller.OnRound(admission.Round{
+		Queueing: time.Since(g.began) - workShare*g.work.longest - time.Duration(g.trips.least.Load()),
+		Timed:    g.work.longest > 0 && !g.work.unknown,
+		Shed:     slices.ContainsFunc(calls, wasShed), Pressed: g.work.pressed,
+	})
 }
 
 func wasShed(c call) bool {

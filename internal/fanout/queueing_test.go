@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"larkmoor.example/picket/internal/base/admission"
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
@@ -39,7 +40,11 @@ func TestQueueingIsWhatWorkAndTheBareRoundTripDoNotExplain(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				reports := slices.Repeat([]time.Duration{unreported}, 51)
 				for i := range reports {
-					s.search(Caller{OnQueueing: func(d time.Duration) { reports[i] = max(0, d) }}, 10)
+					s.search(Caller{OnRound: func(r admission.Round) {
+						if r.Timed {
+							reports[i] = max(0, r.Queueing)
+						}
+					}}, 10)
 				}
 				slices.Sort(reports)
 				require.GreaterOrEqual(s.t, reports[25], c.least)
@@ -47,4 +52,14 @@ func TestQueueingIsWhatWorkAndTheBareRoundTripDoNotExplain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWordOfAPressedCallerGoesToTheShardsAndBack(t *testing.T) {
+	runScript(t, 2, 1, func(s *script) {
+		for _, pressed := range []bool{true, false} {
+			heard := !pressed
+			s.search(Caller{Pressed: pressed, OnRound: func(r admission.Round) { heard = r.Pressed }}, 10)
+			require.Equal(s.t, pressed, heard)
+		}
+	})
 }

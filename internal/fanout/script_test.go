@@ -234,7 +234,7 @@ func (n *fakeNode) search(req *wire.ShardSearchRequest) *wire.ShardSearchRespons
 	if len(req.SampleTerms) > 0 {
 		return n.sample(req)
 	}
-	resp := &wire.ShardSearchResponse{Progress: n.progress(), WorkedMicros: uint32(n.worked.Microseconds())}
+	resp := &wire.ShardSearchResponse{Progress: n.progress(), Pressed: req.Pressed, WorkedMicros: uint32(n.worked.Microseconds())}
 	n.floors, n.passages = append(n.floors, req.Floor), req.Passages
 	if req.IsPilot && n.asPilot != nil {
 		defer n.asPilot(resp)

@@ -29,7 +29,7 @@ func sleepingPool(t *testing.T) *pool {
 					err = own.err()
 				}
 			}
-			c.replyWithWork(nil, err)
+			c.replyWithLoad(nil, err)
 		}
 	}, errors.New("overload"))
 	t.Cleanup(p.stop)
@@ -173,5 +173,24 @@ func TestAReplySaysHowLongItsSearchWorkedAndNotHowLongItWaited(t *testing.T) {
 			require.NoError(t, resp.UnmarshalVT(<-replies))
 			require.EqualValues(t, cost.Microseconds(), resp.WorkedMicros)
 		}
+	})
+}
+
+func TestRepliesRepeatForAMomentThatTheirCredentialIsPressed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, replies := sleepingPool(t), make(chan []byte, 1)
+		hearsPressed := func(credential string, pressed bool) bool {
+			body, _ := (&wire.ShardSearchRequest{Caller: credential, User: "ana", Pressed: pressed}).MarshalVT()
+			p.admit(t.Context(), body, func(resp []byte, _ error) { replies <- resp })
+			var resp wire.ShardSearchResponse
+			require.NoError(t, resp.UnmarshalVT(<-replies))
+			return resp.Pressed
+		}
+		require.False(t, hearsPressed("portal", false))
+		require.True(t, hearsPressed("portal", true))
+		require.True(t, hearsPressed("portal", false))
+		require.False(t, hearsPressed("other", false))
+		time.Sleep(pressedFor)
+		require.False(t, hearsPressed("portal", false))
 	})
 }

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster/transport"
 )
@@ -39,18 +37,8 @@ type call struct {
 	// queued is how long it has waited for its turns, the last time from queuedAt.
 	queued   time.Duration
 	queuedAt time.Time
-}
-
-// fieldWorked is the number of wire.ShardSearchResponse.WorkedMicros.
-const fieldWorked = 15
-
-// replyWithWork is reply, and tells the gateway how much of the call's time was not queueing.
-func (c *call) replyWithWork(resp []byte, err error) {
-	if err == nil {
-		worked := max(1, (time.Since(c.arrived) - c.queued).Microseconds())
-		resp = protowire.AppendVarint(protowire.AppendTag(resp, fieldWorked, protowire.VarintType), uint64(worked))
-	}
-	c.reply(resp, err)
+	// pressed says that its credential is so at some gateway.
+	pressed bool
 }
 
 func (c *call) isPaused() bool { return c.resume != nil }

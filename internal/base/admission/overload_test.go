@@ -45,7 +45,7 @@ func (c *cluster) request(ctx context.Context) {
 		time.Sleep(c.delay)
 		arrived := time.Now()
 		c.servers <- struct{}{}
-		ticket.NoteQueueing(time.Since(arrived))
+		ticket.NoteRound(Round{Queueing: time.Since(arrived), Timed: true})
 		time.Sleep(time.Millisecond)
 		<-c.servers
 	}
@@ -151,7 +151,7 @@ func TestAnOverloadOfCostlyRequestsLeavesTheAnswersQuick(t *testing.T) {
 						return
 					}
 					mu.Lock()
-					ticket.NoteQueueing(time.Until(idleAt))
+					ticket.NoteRound(Round{Queueing: time.Until(idleAt), Timed: true})
 					takes := max(0, time.Until(idleAt)) + time.Duration(random.ExpFloat64()*0.8*float64(time.Second/rate))
 					if random.IntN(rate/4) == 0 {
 						takes += 50 * time.Millisecond
@@ -201,7 +201,7 @@ func TestAUsersFloodCausesNoOtherUsersRefusal(t *testing.T) {
 			}
 			arrived := time.Now()
 			server <- struct{}{}
-			ticket.NoteQueueing(time.Since(arrived))
+			ticket.NoteRound(Round{Queueing: time.Since(arrived), Timed: true})
 			time.Sleep(time.Second / rate)
 			<-server
 			return true
@@ -246,12 +246,12 @@ func TestOneCallersQueueingNarrowsNoOtherCallersWindow(t *testing.T) {
 				arrived := time.Now()
 				if ticket.Caller() == "app" {
 					heldUp.Add(int64(arrived.Sub(began)))
-					ticket.NoteQueueing(0)
+					ticket.NoteRound(Round{Queueing: 0, Timed: true})
 					time.Sleep(30 * time.Millisecond)
 					return
 				}
 				server <- struct{}{}
-				ticket.NoteQueueing(time.Since(arrived))
+				ticket.NoteRound(Round{Queueing: time.Since(arrived), Timed: true})
 				time.Sleep(2 * time.Millisecond)
 				<-server
 			})

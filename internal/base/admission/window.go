@@ -8,14 +8,15 @@ import (
 // A window says how many of a caller's requests may work at a time: as many as keep the cluster busy, and no more,
 // since the rest would only wait further on, where each has already cost a call to every shard. By Little's law that is
 // their rate, times their time without a queue, plus the queueing that is allowed. Each request says how long it
-// queued (Ticket.NoteQueueing), and the median counts.
+// queued (Ticket.NoteRound), and the median counts.
 //
 // Nodes work in batches, so short queues cost rate, and a noisy host's delays can't be told from a queue. So a window
 // is usually loose: it allows the best recent rate a long queue, which only keeps the shards from shedding.
 //
-// It is tight while more is asked for than the cluster answers. Many must be refused then in any case, and the rest may
-// as well be quick, so it is steered to a short queue. Every gateway sees the same queues and cuts by the same part,
-// and each adds the same amount back. So they come to equal windows without talking.
+// It is tight while its caller is pressed: asks for more than the cluster answers. Many must be refused then in any case,
+// and the rest may as well be quick, so it is steered to a short queue. A loose window would take all that the tight
+// ones gave up. So shards repeat in their replies that a caller is pressed, and its windows turn tight at every gateway.
+// Those see the same queues and cut by the same part, and each adds the same amount back, so they come to be equal.
 //
 // A window refuses nothing. Requests wait for it, and overload.go says when they have waited in vain.
 //
@@ -26,8 +27,9 @@ const (
 	// request's time leaves of that, within bounds.
 	aimedTime, leastQueueing, mostQueueing = 64 * time.Millisecond, 24 * time.Millisecond, 44 * time.Millisecond
 	leastTight                             = 4
-	// A window is tight once farMore times its rate, and more than its best, has been asked for throughout tightAfter.
-	farMore, tightAfter = 1.15, 400 * time.Millisecond
+	// A caller is pressed once farMore times its rate, and more than its best, has been asked for throughout pressedAfter.
+	// Word of it counts for as long.
+	farMore, pressedAfter = 1.15, 400 * time.Millisecond
 	// leastRate is the part of the best rate below which a tight window is not cut, since the delay is then no queue.
 	// After futileAfter of that it is loosened, to see again what the cluster can do.
 	leastRate, futileAfter = 0.65, time.Second
@@ -45,10 +47,13 @@ type window struct {
 	// size is 0 while no request says how long it queued. There is no bound then.
 	size    float64
 	working int
-	// pressed is for how long more has been asked for than was answered.
+	tight   bool
+	// pressed is for how long more has been asked for than was answered. heard is when a shard last said so of any gateway.
 	pressed time.Duration
-	// futile is for how long only leastRate has kept it from being cut.
-	futile time.Duration
+	heard   time.Time
+	// futile is for how long only leastRate has kept it from being cut, and loosened is when that was last too long.
+	futile   time.Duration
+	loosened time.Time
 
 	// The round under way counts the requests that have asked and been answered. It has the times and the queueing of
 	// those that began after the last cut.
@@ -65,7 +70,7 @@ type window struct {
 
 func (w *window) hasRoom() bool { return w.size == 0 || float64(w.working) < w.size }
 
-func (w *window) isTight() bool { return w.pressed >= tightAfter }
+func (w *window) isPressed() bool { return w.pressed >= pressedAfter }
 
 // ask counts a request that wants to work. What was measured before a long pause is forgotten.
 func (w *window) ask(now time.Time) {
@@ -94,6 +99,7 @@ func (w *window) advance(now time.Time) {
 		return
 	}
 	w.measureRates(lasted)
+	w.tight = (w.isPressed() || now.Sub(w.heard) < pressedAfter) && now.Sub(w.loosened) >= pressedAfter
 	w.resize(now, lasted)
 	w.began, w.asked, w.answered = now, 0, 0
 	w.times, w.wholeTimes, w.queueing = durations{}, durations{}, w.queueing[:0]
@@ -103,11 +109,11 @@ func (w *window) measureRates(lasted time.Duration) {
 	weight := min(1, lasted.Seconds()/rateSpan.Seconds())
 	w.askedRate += weight * (float64(w.asked)/lasted.Seconds() - w.askedRate)
 	w.rate += weight * (float64(w.answered)/lasted.Seconds() - w.rate)
-	if !w.isTight() {
+	if !w.tight {
 		w.bestRate *= max(0, 1-lasted.Seconds()/bestSpan.Seconds())
 	}
 	w.bestRate = max(w.bestRate, w.rate)
-	w.pressed += min(lasted, tightAfter/2) // one stall is not enough
+	w.pressed += min(lasted, pressedAfter/2) // one stall is not enough
 	if w.askedRate <= max(w.bestRate, farMore*w.rate) {
 		w.pressed = 0
 	}
@@ -124,7 +130,7 @@ func (w *window) resize(now time.Time, lasted time.Duration) {
 	unqueued := mean - median
 	latestRate := float64(w.answered) / lasted.Seconds() // after a step in load, it is ahead of the means
 	loose := max(leastLoose, max(w.bestRate, latestRate)*(unqueued+looseQueueing).Seconds())
-	if !w.isTight() {
+	if !w.tight {
 		w.size, w.futile = loose, 0
 		return
 	}
@@ -144,6 +150,6 @@ func (w *window) resize(now time.Time, lasted time.Duration) {
 		w.futile = 0
 	}
 	if w.futile >= futileAfter {
-		w.size, w.pressed = loose, 0
+		w.size, w.loosened = loose, now
 	}
 }

@@ -26,6 +26,8 @@ type network struct {
 	delay, knownDelay time.Duration
 	// hiccups is the share of requests that a host delays further, by 30 ms on average.
 	hiccups float64
+	// pressed is when a request last said that its caller was.
+	pressed time.Time
 	freeAt  [8]time.Time
 }
 
@@ -80,6 +82,10 @@ func (n *network) request(lane *Lane, service, delay time.Duration, o *outcome) 
 		return
 	}
 	slices.SortFunc(n.freeAt[:], time.Time.Compare)
+	if ticket.IsPressed() {
+		n.pressed = time.Now()
+	}
+	pressed := time.Since(n.pressed) < 100*time.Millisecond
 	unexplained := max(0, delay-n.knownDelay)
 	served := max(0, time.Until(n.freeAt[0])) + service
 	n.freeAt[0] = time.Now().Add(served)
@@ -89,7 +95,7 @@ func (n *network) request(lane *Lane, service, delay time.Duration, o *outcome) 
 	}
 	n.mu.Unlock()
 	time.Sleep(served + delay)
-	ticket.NoteQueueing(served - service + unexplained)
+	ticket.NoteRound(Round{Queueing: served - service + unexplained, Timed: true, Pressed: pressed})
 }
 
 // stall stops the servers for a time.
