@@ -30,9 +30,10 @@ const (
 	// A caller is pressed once farMore times its rate, and more than its best, has been asked for throughout pressedAfter.
 	// Word of it counts for as long.
 	farMore, pressedAfter = 1.15, 400 * time.Millisecond
-	// leastRate is the part of the best rate below which a tight window is not cut, since the delay is then no queue.
-	// After futileAfter of that it is loosened, to see again what the cluster can do.
-	leastRate, futileAfter = 0.65, time.Second
+	// A tight window is not cut to below leastRate of the best rate. If that holds it for futileAfter, and the delay
+	// doesn't fall, the delay is no queue, and the window is loosened for looseFor. That begins on a whole second of the
+	// wall clock: were gateways to take turns, each would find the others' queue, and none would stop.
+	leastRate, futileAfter, looseFor = 0.4, 400 * time.Millisecond, 400 * time.Millisecond
 	// increment is what each round adds to a tight window.
 	increment = 0.5
 	// A round lasts shortestRound, and until it has fewestSamples or has lasted longestRound.
@@ -51,9 +52,10 @@ type window struct {
 	// pressed is for how long more has been asked for than was answered. heard is when a shard last said so of any gateway.
 	pressed time.Duration
 	heard   time.Time
-	// futile is for how long only leastRate has kept it from being cut, and loosened is when that was last too long.
-	futile   time.Duration
-	loosened time.Time
+	// futile is for how long only leastRate has kept it from being cut. The median was uncured when that began.
+	// loosened is when that last went on for too long.
+	futile, uncured time.Duration
+	loosened        time.Time
 
 	// The round under way counts the requests that have asked and been answered. It has the times and the queueing of
 	// those that began after the last cut.
@@ -99,7 +101,7 @@ func (w *window) advance(now time.Time) {
 		return
 	}
 	w.measureRates(lasted)
-	w.tight = (w.isPressed() || now.Sub(w.heard) < pressedAfter) && now.Sub(w.loosened) >= pressedAfter
+	w.tight = (w.isPressed() || now.Sub(w.heard) < pressedAfter) && now.Sub(w.loosened) >= looseFor
 	w.resize(now, lasted)
 	w.began, w.asked, w.answered = now, 0, 0
 	w.times, w.wholeTimes, w.queueing = durations{}, durations{}, w.queueing[:0]
@@ -131,7 +133,7 @@ func (w *window) resize(now time.Time, lasted time.Duration) {
 	latestRate := float64(w.answered) / lasted.Seconds() // after a step in load, it is ahead of the means
 	loose := max(leastLoose, max(w.bestRate, latestRate)*(unqueued+looseQueueing).Seconds())
 	if !w.tight {
-		w.size, w.futile = loose, 0
+		w.size, w.futile, w.uncured = loose, 0, median
 		return
 	}
 	allowed := min(max(aimedTime-max(unqueued, w.wholeTimes.mean()-median), leastQueueing), mostQueueing)
@@ -146,10 +148,10 @@ func (w *window) resize(now time.Time, lasted time.Duration) {
 	gentle := float64(w.working) - w.rate*(shortWait/2).Seconds()
 	w.size = min(loose, max(least, gentle, size+increment))
 	w.futile += lasted
-	if spare >= 0 || least < size {
-		w.futile = 0
+	if spare >= 0 || least < size || median < w.uncured*3/4 {
+		w.futile, w.uncured = 0, median
 	}
-	if w.futile >= futileAfter {
-		w.size, w.loosened = loose, now
+	if second := now.Truncate(time.Second); w.futile >= futileAfter && w.began.Before(second) {
+		w.size, w.loosened = loose, second
 	}
 }
