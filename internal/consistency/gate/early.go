@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"larkmoor.example/picket/internal/base/aside"
 	"larkmoor.example/picket/internal/consistency/mirror"
 	"larkmoor.example/picket/internal/schema/content"
 )
@@ -14,8 +15,8 @@ type earlyFetch struct {
 	key       content.Key
 	retracted []uint32
 	cancel    context.CancelFunc
-	// done is closed once content and err are set. It is nil if there is no fetch to stand in.
-	done    chan struct{}
+	// wait returns once content and err are set. It is nil if there is no fetch to stand in.
+	wait    func()
 	content Content
 	err     error
 }
@@ -29,32 +30,33 @@ func (r *Read) fetchEarly(ctx context.Context, id string, fetch Fetcher) (*early
 		return e, err
 	}
 	ctx, e.cancel = context.WithCancel(ctx)
-	e.done = make(chan struct{})
-	go func() {
-		defer close(e.done)
-		e.content, e.err = fetch(ctx, e.key, v.Shard, e.retracted)
-	}()
+	e.wait = aside.Do(func() { e.content, e.err = fetch(ctx, e.key, v.Shard, e.retracted) })
 	return e, nil
 }
 
 // orElse returns a Fetcher that takes the early fetch's outcome if that is of the same content, and only once.
 func (e *earlyFetch) orElse(fetch Fetcher) Fetcher {
 	return func(ctx context.Context, key content.Key, shard int, retracted []uint32) (Content, error) {
-		if e.done == nil || key != e.key || !slices.Equal(retracted, e.retracted) {
+		if e.wait == nil || key != e.key || !slices.Equal(retracted, e.retracted) {
 			e.drop()
 			return fetch(ctx, key, shard, retracted)
 		}
-		<-e.done
-		e.drop()
+		defer e.cancel()
+		e.finish()
 		return e.content, e.err
 	}
 }
 
 // drop returns once the fetch has ended, since a request's fetches must not overlap or outlast it.
 func (e *earlyFetch) drop() {
-	if e.done != nil {
+	if e.wait != nil {
 		e.cancel()
-		<-e.done
-		e.done = nil
+		e.finish()
 	}
+}
+
+func (e *earlyFetch) finish() {
+	wait := e.wait
+	e.wait = nil
+	wait()
 }

@@ -1,11 +1,12 @@
 package search
 
 import (
+	"cmp"
 	"context"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"larkmoor.example/picket/internal/base/aside"
 	"larkmoor.example/picket/internal/consistency/token"
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -16,16 +17,17 @@ import (
 type round []func() error
 
 // run returns once all the parts have ended.
-func (r round) run() error {
-	var others errgroup.Group
-	for _, part := range r[1:] {
-		others.Go(part)
+func (r round) run() (err error) {
+	if len(r) == 1 {
+		return r[0]()
 	}
-	err := r[0]()
-	if otherErr := others.Wait(); err == nil {
-		return otherErr
-	}
-	return err
+	var otherErr error
+	wait := aside.Do(func() { otherErr = r[1:].run() })
+	defer func() {
+		wait()
+		err = cmp.Or(err, otherErr)
+	}()
+	return r[0]()
 }
 
 // surely makes a part of calls that can't fail the search.

@@ -12,10 +12,12 @@ import (
 func (s *search) dryRun(ctx context.Context) (*picketv1.SearchResponse, error) {
 	s.read.BeginFence()
 	resp := &picketv1.SearchResponse{Partial: !s.Index.Ping(ctx, s.layout)}
+	s.watch.end(stepIndex)
 	err := s.read.At(ctx, func(snap *gate.Snapshot) { resp.Snapshot = s.Tokens.Encode(snap.Token()) })
 	if err != nil {
 		return nil, err
 	}
+	s.watch.end(stepFence)
 	if resp.Partial && s.requireComplete {
 		return nil, errIncomplete()
 	}
