@@ -15,7 +15,7 @@ import (
 func TestADocumentIsFetchedBesideItsFenceAndJudgedAfterIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		mirrored, acknowledged uint64
-		took                   time.Duration
+		tookMs                 int64
 		fetched                [][]uint32
 		chunks                 int
 	}{
@@ -34,7 +34,7 @@ func TestADocumentIsFetchedBesideItsFenceAndJudgedAfterIt(t *testing.T) {
 			began, stores := time.Now(), slowStores{lazyStores: &lazyStores{t, c.acknowledged, c.mirrored}, fenceTakes: 10 * time.Millisecond}
 			resp, err := readAsAna(t, stores).Document(t.Context(), "claim", fetch)
 			require.Equal(t, c.chunks == 0, err != nil, name)
-			require.Equal(t, c.took*time.Millisecond, time.Since(began), name)
+			require.Equal(t, c.tookMs, time.Since(began).Milliseconds(), name)
 			require.Equal(t, c.fetched, fetched, name)
 			shown := 0
 			for _, chunk := range resp.GetDocument().GetChunks() {

@@ -91,8 +91,9 @@ const (
 	NewHints
 	// NewExempt says that more is withheld than they were told.
 	NewExempt
-	// ShortSamples and CutOff say that some shard may have more of the samples, or a better candidate.
+	// ShortSamples says that some shard may have more of the samples.
 	ShortSamples
+	// CutOff says that some shard may have a better candidate.
 	CutOff
 	// StaleWeights says that the snapshot doesn't give the weights that the candidates were scored with, if there are any.
 	StaleWeights

@@ -83,7 +83,7 @@ func TestOneBudgetEndsEverySearch(t *testing.T) {
 			if trace = append(trace, action); action == Answer {
 				require.Equal(t, []Action{Recheck, Open, Confirm, Count, MergeLate, Answer}, trace[len(trace)-6:])
 			}
-			require.Less(t, len(trace), 20*Budget, fmt.Sprint(trace))
+			require.Less(t, len(trace), 20*Budget, "%v", trace)
 			action = s.Next(found)
 		}
 	}
