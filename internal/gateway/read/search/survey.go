@@ -91,10 +91,15 @@ func (s *search) callsOf(ctx context.Context, of *survey) round {
 	return append(calls, surely(func() { of.foreseen = s.Index.SampleAhead(ctx, s.layout, ahead, typed.Slice(), full, of.indexed) }))
 }
 
+// surveysOnSuspicion would send a survey with the candidates whenever a slice lacks a word, which takes a typo from four rounds to
+// three. It is off since up to 9% of searches have such a word that is only rare, and each would then make twice its calls.
+// Turn it on where gateways have time to spare. See journal/one-loop.md.
+const surveysOnSuspicion = false
+
 // surveyEarly returns the calls of a survey to make with the candidates, if the samples show that it will be needed.
 func (s *search) surveyEarly(ctx context.Context, samples []keyword.Sample) round {
 	k := s.keywords
-	if !s.seeksTypos() || !k.sampling.IsOfAll() {
+	if !s.seeksTypos() || !surveysOnSuspicion && !k.sampling.IsOfAll() {
 		return nil
 	}
 	suspects := k.terms.Unsampled(k.text.words, samples)
