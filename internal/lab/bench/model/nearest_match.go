@@ -30,6 +30,8 @@ type nearestMatch struct {
 	similarity float32
 }
 
+func (m nearestMatch) losesTo(similarity float32) bool { return !m.found || similarity > m.similarity }
+
 // nearestMatches belong to one survey.
 type nearestMatches struct {
 	words            []string // of the query, if they count
@@ -51,20 +53,17 @@ func (n *nearestMatches) start(text string, scorer *keyword.Scorer) {
 // offerNearest takes a chunk that matches. One that changed during the run may not have been indexed, and doesn't count.
 func (s *wordSurvey) offerNearest(p *passage, chunk uint32, similarity float32) {
 	n := &s.nearest
+	hasAllTerms := !slices.ContainsFunc(s.scorer.Terms, func(t keyword.QueryTerm) bool { return !p.has(t.Term) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if n.withAll.found && similarity <= n.withAll.similarity || !admits(&s.asked, &p.doc.Doc) {
+	isNearer := n.withAny.losesTo(similarity)
+	if !isNearer && !(hasAllTerms && n.withAll.losesTo(similarity)) || !admits(&s.asked, &p.doc.Doc) {
 		return
 	}
 	if steady, _ := s.steady.sees(p.doc, s.steady.inFolder(p.doc.Folder)); steady <= chunk {
 		return
 	}
-	text := strings.ToLower(string(p.world.AppendText(nil, p.doc.ID, p.edition, chunk)))
-	isNearer := !n.withAny.found || similarity > n.withAny.similarity
-	if !isNearer && slices.ContainsFunc(n.words, func(word string) bool { return !strings.Contains(text, word) }) {
-		return // which spares splitting most texts
-	}
-	words, shared := wordsOf(text), 0
+	words, shared := wordsOf(string(p.world.AppendText(nil, p.doc.ID, p.edition, chunk))), 0
 	for _, word := range n.words {
 		if slices.Contains(words, word) {
 			shared++
@@ -74,7 +73,7 @@ func (s *wordSurvey) offerNearest(p *passage, chunk uint32, similarity float32) 
 	if shared > 0 && isNearer {
 		n.withAny = match
 	}
-	if shared > 0 && shared == len(n.words) {
+	if shared > 0 && shared == len(n.words) && n.withAll.losesTo(similarity) {
 		n.withAll = match
 	}
 }
