@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/gate"
@@ -40,6 +41,10 @@ type gateway struct {
 	health  atomic.Pointer[wire.NodeStatus]
 	// reach is what watchShardReach has concluded, or nil until it has looked.
 	reach atomic.Pointer[reachVerdict]
+	// pace is what it last measured of this gateway, and slow what it has concluded from that.
+	pace     atomic.Pointer[wire.GatewayPace]
+	slow     atomic.Pointer[paceVerdict]
+	lateness clock.Lateness
 	// uncheckedLog paces a message that anyone can cause.
 	uncheckedLog rate.Sometimes
 	// recollections has the answers that othersAdminKeys has had.
@@ -100,7 +105,7 @@ func Run(ctx context.Context, cfg view.Config) error {
 	defer stop()
 	for _, work := range []func(context.Context){
 		g.Follower.Run, g.Index.Run, g.audit.Run, g.writes.Run, g.watchHealth, g.watchShardReach, g.WatchIndexLag, g.Lanes.Regulate,
-		g.depositKeys, g.WatchEndpoint,
+		g.depositKeys, g.lateness.Run, g.WatchEndpoint,
 	} {
 		workers.Go(func() { work(background) })
 	}

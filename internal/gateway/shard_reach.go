@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -45,12 +46,15 @@ func (v reachVerdict) next(unreached []uint32, others map[string][]uint32) reach
 	}
 	next := reachVerdict{unreached: unreached, cutRounds: v.cutRounds + 1}
 	for name, theirs := range others {
-		lacksAnother := slices.ContainsFunc(theirs, func(shard uint32) bool { return !slices.Contains(unreached, shard) })
-		if len(theirs) < len(unreached) && !lacksAnother && (next.better == "" || name < next.better) {
+		if len(theirs) < len(unreached) && !lacksAnother(theirs, unreached) && (next.better == "" || name < next.better) {
 			next.better, next.worseRounds = name, v.worseRounds+1
 		}
 	}
 	return next
+}
+
+func lacksAnother(theirs, unreached []uint32) bool {
+	return slices.ContainsFunc(theirs, func(shard uint32) bool { return !slices.Contains(unreached, shard) })
 }
 
 func (v reachVerdict) stepsAside() bool { return v.worseRounds >= reachRounds }
@@ -70,26 +74,47 @@ func (g *gateway) shardReach() reachVerdict {
 	return reachVerdict{}
 }
 
-// watchShardReach asks the other gateways nothing while this one reaches every shard.
+func (g *gateway) slowness() paceVerdict {
+	if verdict := g.slow.Load(); verdict != nil {
+		return *verdict
+	}
+	return paceVerdict{}
+}
+
+// watchShardReach compares paces too. It asks the other gateways nothing while this one is quick and reaches every shard.
 func (g *gateway) watchShardReach(ctx context.Context) {
+	var meter hostMeter
+	g.measurePace(&meter)
 	clock.Every(ctx, compareReachEvery, func() {
 		var unreached []uint32
-		var others map[string][]uint32
 		if layout, err := g.CurrentLayout(ctx); err == nil {
 			unreached = layout.Unreached()
 		}
-		if len(unreached) > 0 {
-			others = g.askShardReach(ctx)
+		pace := g.measurePace(&meter)
+		g.pace.Store(pace)
+		maybeSlow := delayOf(pace) >= slowDelay || g.slowness().stepsAside()
+		if maybeSlow {
+			g.audit.ProbeIfIdle()
 		}
-		g.reach.Store(new(g.shardReach().next(unreached, others)))
+		reaches, paces := map[string][]uint32{}, []*wire.GatewayPace{}
+		if len(unreached) > 0 || maybeSlow {
+			for name, theirs := range g.askShardReach(ctx) {
+				reaches[name] = theirs.Unreached
+				if theirs.Pace != nil && !lacksAnother(theirs.Unreached, unreached) {
+					paces = append(paces, theirs.Pace)
+				}
+			}
+		}
+		g.reach.Store(new(g.shardReach().next(unreached, reaches)))
+		g.slow.Store(new(g.slowness().next(pace, paces)))
 	})
 }
 
-// askShardReach returns the unreached shards of each other gateway that answers and serves.
-func (g *gateway) askShardReach(ctx context.Context) map[string][]uint32 {
+// askShardReach returns the answer of each other gateway that serves.
+func (g *gateway) askShardReach(ctx context.Context) map[string]*wire.ShardReach {
 	ctx, cancel := context.WithTimeout(ctx, askReachTimeout)
 	defer cancel()
-	others := map[string][]uint32{}
+	others := map[string]*wire.ShardReach{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, node := range g.Cluster.Config().ByRole(cluster.Gateway) {
@@ -103,9 +128,9 @@ func (g *gateway) askShardReach(ctx context.Context) map[string][]uint32 {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			others[node.Name] = theirs.Unreached
-			if len(theirs.Unreached) == 0 {
-				cancel() // none can do better, so a silent one needn't be waited for
+			others[node.Name] = &theirs
+			if len(theirs.Unreached) == 0 { // none can reach more, so a silent one isn't waited for long
+				time.AfterFunc(compareReachEvery/2, cancel)
 			}
 		})
 	}
@@ -124,7 +149,8 @@ func (g *gateway) tellShardReach(serving context.Context) func(context.Context, 
 		if err != nil {
 			return nil, err
 		}
-		return &wire.ShardReach{Unreached: layout.Unreached()}, nil
+		g.audit.ProbeIfIdle()
+		return &wire.ShardReach{Unreached: layout.Unreached(), Pace: g.pace.Load()}, nil
 	}
 }
 
@@ -132,6 +158,9 @@ func (g *gateway) tellShardReach(serving context.Context) func(context.Context, 
 func (g *gateway) checkShardReach() error {
 	if v := g.shardReach(); v.stepsAside() {
 		return fmt.Errorf("%v, and has stepped aside for %s, which reaches more: mend the network between them", v, v.better)
+	}
+	if v := g.slowness(); v.stepsAside() {
+		return errors.New(v.why)
 	}
 	return nil
 }
@@ -146,7 +175,7 @@ func (g *gateway) reportShardReach(status *wire.NodeStatus) {
 // announceSteppingAside tells our clients, which check the health of a gateway only once they have cause to.
 func (g *gateway) announceSteppingAside(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if g.shardReach().stepsAside() {
+		if g.shardReach().stepsAside() || g.slowness().stepsAside() {
 			w.Header().Set(header.Avoid, "1")
 		}
 		next.ServeHTTP(w, r)

@@ -30,7 +30,7 @@ func newMetrics(s *server) *metrics {
 		blocked := s.fs.Blocked()
 		return truth[blocked != nil && !disk.IsFull(blocked)]
 	})
-	gauge("disk_slow", "1 while the disk is much slower than a peer's.", func() float64 { return truth[s.slowDisk.Load() != nil] })
+	gauge("disk_slow", "1 while the disk or the host is much slower than a peer's.", func() float64 { return truth[s.slowDisk.Load() != nil] })
 	gauge("damaged", "1 while damage has been found and not repaired.", func() float64 {
 		return truth[s.damage.Load() != nil]
 	})

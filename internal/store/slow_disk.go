@@ -21,6 +21,8 @@ import (
 // this replica and its peers all sync one block at the same moment, once a second. What slows them all gives no
 // evidence. A replica whose syncs are quick does none of this.
 //
+// Writes wait for the leader's processors too. So late timers also begin a comparison, and count towards a replica's time.
+//
 // A replica syncs on the loop that counts its ticks, so on slow disks a lease could end within one sync, and no election
 // would finish. So a tick lasts at least a third of the latest such probe. One slow sync stretches nothing, since the
 // probe after it is quick.
@@ -29,6 +31,8 @@ const (
 	compareDisksEvery = time.Second
 	// slowSync is the least time that counts as slow. Under it, a change of leader would gain too little.
 	slowSync = 50 * time.Millisecond
+	// stallsPerSync is how many times a replica's lateness counts.
+	stallsPerSync = 2
 	// slowFactor is how many times as long as a peer a replica must take, for a round to count against it.
 	slowFactor = 4
 	// A round against a replica adds one to the evidence, and any other takes acquittal away. The verdict begins at
@@ -97,12 +101,17 @@ func (s *server) watchDisk(ctx context.Context) {
 	var triedTerm uint64
 	var triedAt time.Time
 	clock.Every(ctx, compareDisksEvery, func() {
-		isQuick := s.fs.TakeSlowestSync() < slowSync && s.tickEvery() == replica.TickEvery
+		late := s.lateness.Get()
+		isQuick := s.fs.TakeSlowestSync()+stallsPerSync*late < slowSync && s.tickEvery() == replica.TickEvery
 		if isQuick && !comparisons.underWay() || len(comparisons) == 1 {
 			return
 		}
 		times := s.timeAllSyncs(ctx)
-		s.probedSync.Store(int64(times[s.self]))
+		synced := times[s.self]
+		s.probedSync.Store(int64(synced))
+		if synced > 0 {
+			times[s.self] += stallsPerSync * late
+		}
 		for i := range comparisons {
 			comparisons[i].add(times[s.self], times[i])
 		}
@@ -112,15 +121,25 @@ func (s *server) watchDisk(ctx context.Context) {
 			return
 		}
 		found, name := comparisons[heir], s.cfg.Voters[heir]
-		s.slowDisk.Store(new(fmt.Sprintf("the disk under %s is slow: a sync takes %v, and %v at %s. Replace it, or stop what else is using it",
-			s.cfg.Dir, found.own.Round(time.Millisecond), found.theirs.Round(10*time.Microsecond), name)))
+		if found.current {
+			s.slowDisk.Store(new(s.describeSlowness(synced, late, found.theirs, name)))
+		}
 		status, l := s.current(), s.incarnation.Load()
 		if l != nil && status.Leading && found.current && (status.Term != triedTerm || time.Since(triedAt) >= handOverEvery) {
 			triedTerm, triedAt = status.Term, time.Now()
-			s.cfg.Log.Warn("handing over the lead, since this disk is slow", "to", name, "sync", found.own, "theirs", found.theirs)
+			s.cfg.Log.Warn("handing over the lead, since this replica is slow", "to", name, "sync", synced, "late", late, "theirs", found.theirs)
 			l.post(func() { l.replica.HandOver(heir) })
 		}
 	})
+}
+
+func (s *server) describeSlowness(synced, late, theirs time.Duration, peer string) string {
+	if stallsPerSync*late > synced {
+		return fmt.Sprintf("its host is slow: it waits %v for a processor, far longer than %s does. Give it more processor time",
+			late.Round(time.Millisecond), peer)
+	}
+	return fmt.Sprintf("the disk under %s is slow: a sync takes %v, and %v at %s. Replace it, or stop what else is using it",
+		s.cfg.Dir, synced.Round(time.Millisecond), theirs.Round(10*time.Microsecond), peer)
 }
 
 // tickEvery returns the time between the replica's ticks, as its disk is now.
@@ -128,7 +147,7 @@ func (s *server) tickEvery() time.Duration {
 	return min(max(replica.TickEvery, time.Duration(s.probedSync.Load())/ticksPerSync), longestTick)
 }
 
-// timeAllSyncs returns each voter's time for a sync, or 0 if it gave none.
+// timeAllSyncs returns each voter's time for a sync, or 0 if it gave none. The peers' times take in their lateness.
 func (s *server) timeAllSyncs(ctx context.Context) []time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, askSyncTimeout)
 	defer cancel()
@@ -140,7 +159,7 @@ func (s *server) timeAllSyncs(ctx context.Context) []time.Duration {
 			if i == s.self {
 				times[i], _ = s.timeSync() // a disk that fails is not a slow one, and WatchedFS deals with it
 			} else if peer.Call(ctx, wire.MethodTimeSync, &wire.Empty{}, &theirs) == nil {
-				times[i] = time.Duration(theirs.Micros) * time.Microsecond
+				times[i] = time.Duration(theirs.Micros+stallsPerSync*theirs.LateMicros) * time.Microsecond
 			}
 		})
 	}
@@ -154,7 +173,7 @@ func (s *server) tellSyncTime(context.Context, *wire.Empty) (*wire.SyncTime, err
 		return nil, refusal.Unavailable(refusal.CatchingUp, "%s: %s", s.cfg.Name, problem)
 	}
 	took, err := s.timeSync()
-	return &wire.SyncTime{Micros: max(took.Microseconds(), 1)}, err
+	return &wire.SyncTime{Micros: max(took.Microseconds(), 1), LateMicros: s.lateness.Get().Microseconds()}, err
 }
 
 // timeSync goes around the WatchedFS, which would stop the replica for a failure of this unneeded file.

@@ -25,8 +25,10 @@ const (
 	looseQueueing, leastLoose = 130 * time.Millisecond, 32
 	// aimedTime is a median that leaves most answers inside 80 ms. A tight window allows the queueing that the rest of a
 	// request's time leaves of that, within bounds.
-	aimedTime, leastQueueing, mostQueueing = 64 * time.Millisecond, 24 * time.Millisecond, 44 * time.Millisecond
-	leastTight                             = 4
+	aimedTime, leastQueueing, mostQueueing = 64 * time.Millisecond, 24 * time.Millisecond, 48 * time.Millisecond
+	// What a window meets while it has room is the hosts' noise, which no cut would cure. aboveNoise is allowed beyond it.
+	aboveNoise, noiseSpan = 12 * time.Millisecond, 32
+	leastTight            = 4
 	// A caller is pressed once farMore times its rate, and more than its best, has been asked for throughout pressedAfter.
 	// Word of it counts for as long.
 	farMore, pressedAfter = 1.15, 400 * time.Millisecond
@@ -66,6 +68,8 @@ type window struct {
 	// wholeTimes has the times from Begin to Close, which take in the wait for the window and the sending of the answer.
 	wholeTimes durations
 
+	// noise is the usual median while there is room.
+	noise time.Duration
 	// These are moving means, in requests a second. bestRate doesn't fall while the window is tight.
 	askedRate, rate, bestRate float64
 }
@@ -132,11 +136,14 @@ func (w *window) resize(now time.Time, lasted time.Duration) {
 	unqueued := mean - median
 	latestRate := float64(w.answered) / lasted.Seconds() // after a step in load, it is ahead of the means
 	loose := max(leastLoose, max(w.bestRate, latestRate)*(unqueued+looseQueueing).Seconds())
+	if !w.tight && w.hasRoom() {
+		w.noise += (min(median, mostQueueing) - w.noise) / noiseSpan
+	}
 	if !w.tight {
 		w.size, w.futile, w.uncured = loose, 0, median
 		return
 	}
-	allowed := min(max(aimedTime-max(unqueued, w.wholeTimes.mean()-median), leastQueueing), mostQueueing)
+	allowed := min(max(aimedTime-max(unqueued, w.wholeTimes.mean()-median), leastQueueing, w.noise+aboveNoise), mostQueueing)
 	// spare is the part by which requests could take longer. The size follows half of it, since a round is a small sample.
 	spare := float64(allowed-median) / float64(mean)
 	size := max(w.size, leastTight) * min(2, 1+spare/2)

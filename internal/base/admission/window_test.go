@@ -230,3 +230,13 @@ func TestADelayThatIsNoQueueCausesNoRefusal(t *testing.T) {
 		})
 	}
 }
+
+func TestNoiseThatWasThereBeforeAnOverloadCostsNoRate(t *testing.T) {
+	simulate(t, 3, 1000, 50*time.Millisecond, func(t *testing.T, n *network) {
+		n.knownDelay = 22 * time.Millisecond
+		n.offer(0.5, 10)
+		n.offer(3, 1)
+		during := n.offer(3, 4)
+		require.Greater(t, n.shareOfCapacity(&during.answered, 4), 0.9)
+	})
+}

@@ -55,6 +55,7 @@ type Service struct {
 	shown   *shown.Index
 	witness *witness
 	delay   prometheus.Histogram
+	waits   waits
 	// chain is nil until the store knows of it. problem then says why.
 	chain   atomic.Pointer[chain]
 	problem atomic.Pointer[string]

@@ -51,7 +51,9 @@ func (s *Service) Record(next connect.UnaryFunc) connect.UnaryFunc {
 			return nil, err
 		}
 		resp.Header().Set(Header, id)
-		s.delay.Observe(s.Clock.Now().Sub(answered).Seconds())
+		waited := s.Clock.Now().Sub(answered)
+		s.delay.Observe(waited.Seconds())
+		s.waits.add(waited)
 		return resp, nil
 	}
 }

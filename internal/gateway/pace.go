@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// A gateway whose disk, link or host makes it much slower than its peers steps aside too (shard_reach.go). It yields
+// only to ready gateways that are much quicker, and only while those alone have room for everybody's load. So the
+// quickest always stays, and all stay when all are slow or busy. journal/slow-gateways.md has the measurements.
+const (
+	// slowDelay is the least delay that counts as slow, and slowFactor how many times a peer's it must be.
+	slowDelay, slowFactor = 30 * time.Millisecond, 3
+	// A search makes about so many round trips to the index, and is held up so often by a host that is late.
+	tripsPerSearch, stallsPerSearch = 2, 3
+	// stolenDelay is in proportion to the time that a hypervisor takes. A quarter adds some 30 ms to the slowest searches.
+	stolenDelay = 120 * time.Millisecond
+	// The quicker gateways have room if they would be at most roomToLeave busy, and keep it up to roomToStayOut.
+	roomToLeave, roomToStayOut = 0.7, 0.85
+	// A link may be slow only under load. So a gateway stays out for firstRest rounds after it was last slow, and for twice
+	// as many each time that it is slow again within relapseRounds of its return, up to longestRest.
+	firstRest, longestRest, relapseRounds = 6, 240, 120
+)
+
+// A cause is one part of what delays a gateway's searches.
+type cause struct {
+	delay         time.Duration
+	story, remedy string
+}
+
+func causesOf(p *wire.GatewayPace) []cause {
+	micros := func(n int64) time.Duration { return time.Duration(n) * time.Microsecond }
+	trail, trip, late := micros(p.TrailMicros), micros(p.TripMicros), micros(p.LateMicros)
+	const host = "give its host more processor time"
+	return []cause{
+		{trail, fmt.Sprintf("its audit trail takes %v", trail.Round(time.Millisecond)), "check its disk, and its link to the other gateways"},
+		{tripsPerSearch * trip, fmt.Sprintf("a round trip to the index takes %v", trip.Round(time.Millisecond)), "check its network"},
+		{stallsPerSearch * late, fmt.Sprintf("it waits %v for a processor", late.Round(time.Millisecond)), host},
+		{time.Duration(p.Stolen * float64(stolenDelay)), fmt.Sprintf("the hypervisor takes %.0f%% of its time", 100*p.Stolen), host},
+	}
+}
+
+func delayOf(p *wire.GatewayPace) (sum time.Duration) {
+	for _, c := range causesOf(p) {
+		sum += c.delay
+	}
+	return sum
+}
+
+// A paceVerdict is what a gateway has concluded from the rounds so far.
+type paceVerdict struct {
+	// why is set while it has stepped aside.
+	why string
+	// slowRounds counts the rounds in a row in which it had cause to, and soundRounds those since it was last slow.
+	slowRounds, soundRounds int
+	// rest is how many sound rounds it last had to stay out for.
+	rest int
+}
+
+func (v paceVerdict) stepsAside() bool { return v.why != "" }
+
+// next takes one round: this gateway's pace, and that of each other one that is ready and reaches the shards that it does.
+func (v paceVerdict) next(own *wire.GatewayPace, others []*wire.GatewayPace) paceVerdict {
+	quicker := slices.DeleteFunc(slices.Clone(others), func(p *wire.GatewayPace) bool {
+		isFarBusier := own.BusyCores > 2*p.BusyCores+own.Cores/4 // its own load is then cause enough
+		return delayOf(own) < slowDelay || delayOf(own) < slowFactor*delayOf(p) || isFarBusier
+	})
+	wasAside := v.stepsAside()
+	switch {
+	case wasAside && len(quicker) == 0:
+		v.soundRounds++
+		if v.soundRounds >= v.rest || loadOn(others, own, others) > roomToStayOut {
+			return paceVerdict{rest: v.rest}
+		}
+	case wasAside && loadOn(quicker, own, others) > roomToStayOut:
+		return paceVerdict{rest: v.rest}
+	case wasAside:
+		v.soundRounds = 0
+	case loadOn(quicker, own, others) > roomToLeave:
+		v.slowRounds = 0
+		if v.soundRounds++; v.soundRounds >= relapseRounds {
+			v.rest = 0
+		}
+	case v.slowRounds+1 < reachRounds:
+		v.slowRounds++
+	default:
+		worst := slices.MaxFunc(causesOf(own), func(a, b cause) int { return int(a.delay - b.delay) })
+		why := fmt.Sprintf("this gateway is much slower than its peers, since %s, and has stepped aside: %s", worst.story, worst.remedy)
+		return paceVerdict{why: why, rest: min(max(firstRest, 2*v.rest), longestRest)}
+	}
+	return v
+}
+
+// loadOn returns how busy some gateways would be with the load of all. It is over 1 if there are none.
+func loadOn(some []*wire.GatewayPace, own *wire.GatewayPace, others []*wire.GatewayPace) float64 {
+	busy, cores := own.BusyCores, 0.0
+	for _, p := range others {
+		busy += p.BusyCores
+	}
+	for _, p := range some {
+		cores += p.Cores * (1 - p.Stolen)
+	}
+	if cores == 0 {
+		return 2
+	}
+	return busy / cores
+}
+
+// A hostMeter reads the kernel's counts of processor time, in seconds. They stay 0 where there is no /proc.
+type hostMeter struct {
+	at                  time.Time
+	own, wanted, stolen float64
+}
+
+// measurePace covers the time since it was last called.
+func (g *gateway) measurePace(last *hostMeter) *wire.GatewayPace {
+	now := hostMeter{at: time.Now()}
+	if fs, err := procfs.NewDefaultFS(); err == nil {
+		host, _ := fs.Stat()
+		cpu := host.CPUTotal
+		now.stolen, now.wanted = cpu.Steal, cpu.User+cpu.Nice+cpu.System+cpu.IRQ+cpu.SoftIRQ+cpu.Steal
+		self, _ := fs.Self()
+		process, _ := self.Stat()
+		now.own = process.CPUTime()
+	}
+	seconds, cores := now.at.Sub(last.at).Seconds(), min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+	pace := &wire.GatewayPace{
+		TrailMicros: g.audit.Wait().Microseconds(), TripMicros: g.Index.UsualTrip().Microseconds(), LateMicros: g.lateness.Get().Microseconds(),
+		// An idle host wants too few ticks for a share of them to mean anything.
+		Stolen: (now.stolen - last.stolen) / max(now.wanted-last.wanted, seconds),
+		Cores:  float64(cores), BusyCores: (now.own - last.own) / seconds,
+	}
+	*last = now
+	return pace
+}
