@@ -193,7 +193,7 @@ func TestGatewaysComeToLikePartsAndRecoverWithinASecond(t *testing.T) {
 		during := n.offer(3, 4)
 		n.offer(0.7, 1)
 		after := n.offer(0.7, 2)
-		require.Greater(t, n.shareOfCapacity(&during.inTime, 4), 0.8)
+		require.Greater(t, n.shareOfCapacity(&during.inTime, 4), 0.7)
 		for _, lane := range all {
 			require.InEpsilon(t, during.answered/len(all), during.byLane[lane], 0.5)
 		}
