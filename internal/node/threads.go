@@ -9,8 +9,15 @@ import (
 	"larkmoor.example/picket/internal/index"
 )
 
-// leastShare is the fewest threads that sharing a host leaves a node.
-const leastShare = 4
+const (
+	// leastShare is the fewest threads that sharing a host leaves a node.
+	leastShare = 4
+	// A gateway may be syncing five files at once: its trail, two others' copies, and two witnesses. One more thread
+	// watches the network. journal/spare-threads.md has the figures.
+	gatewaySpares = 6
+	// A store's replica syncs its log and compacts its state. The third watches the network, for fences.
+	storeSpares = 3
+)
 
 // chooseThreads sets GOMAXPROCS, unless the operator has.
 func chooseThreads(config *cluster.Config, self cluster.Node) {
@@ -24,17 +31,25 @@ func chooseThreads(config *cluster.Config, self cluster.Node) {
 		}
 	}
 	cores := runtime.GOMAXPROCS(0)
-	threads := cores
+	threads, spare := threadsOf(self.Role, cores, alike)
+	if threads != cores || spare > 0 { // setting it stops Go from following the cgroup's limit
+		admission.SetThreads(threads, spare)
+	}
+}
+
+// threadsOf returns the threads of a node that shares its host's cores with others of its role, alike in all.
+func threadsOf(role cluster.Role, cores, alike int) (threads, spare int) {
+	threads = cores
 	if alike > 1 { // idle threads spin and wake each other, which costs more than a search
 		threads = min(cores, max(leastShare, cores/2/alike))
 	}
-	switch self.Role {
+	switch role {
 	case cluster.Index:
-		threads = max(threads, index.LeastThreads)
+		return max(threads, index.LeastThreads), 0
 	case cluster.Gateway:
-		threads = max(threads, admission.LeastThreads)
+		return max(threads, admission.LeastThreads), gatewaySpares
+	case cluster.Permissions, cluster.Versions:
+		return threads, storeSpares
 	}
-	if threads != cores { // setting it stops Go from following the cgroup's limit
-		runtime.GOMAXPROCS(threads)
-	}
+	return threads, 0
 }

@@ -2,7 +2,8 @@ package sockets
 
 import (
 	"crypto/tls"
-	"runtime"
+
+	"larkmoor.example/picket/internal/base/admission"
 )
 
 // LimitHandshakes keeps TLS handshakes to a quarter of the processors.
@@ -12,7 +13,7 @@ import (
 // requests find no idle connection. A turn lasts from the client's hello to the server's first write,
 // which is all computing, so a slow client can't hold one.
 func LimitHandshakes(config *tls.Config) {
-	turns := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+	turns := make(chan struct{}, max(1, admission.Threads()/4))
 	endTurn := func() { <-turns }
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		select {
