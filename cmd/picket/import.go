@@ -3,11 +3,14 @@ package main
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"larkmoor.example/picket/internal/cluster/display"
+	"larkmoor.example/picket/internal/ingest/convert"
 	"larkmoor.example/picket/internal/ingest/importer"
+	"larkmoor.example/picket/internal/ingest/source"
 )
 
 func importCommand() *cobra.Command {
@@ -16,7 +19,8 @@ func importCommand() *cobra.Command {
 		Short: "Load documents and permissions from files",
 		Long: `Load documents and permissions from files, and return once they are searchable.
 
-Documents come as JSON Lines, Parquet, or as text, Markdown, PDF, Word and HTML files and folders of them.
+Documents come as JSON Lines, Parquet, or as files and folders: text, Markdown, PDF, HTML, DOCX, XLSX, PPTX, EML
+and MSG, and with --convert scans and other kinds.
 Permissions come as CSV with the columns object, relation and subject.
 
 Every file is checked before anything is written. Give documents and their permissions
@@ -29,13 +33,14 @@ Only what differs is written, so the same command also finishes an interrupted i
 	target := addClientFlags(cmd)
 	var options importer.Options
 	ignoreColumnFlag(cmd, &options.IgnoredColumns)
-	cmd.Flags().StringSliceVar(&options.Metadata, "metadata", nil,
-		"keep the Parquet columns and front-matter fields with these `names` as a document's metadata")
-	cmd.Flags().StringSliceVar(&options.ChunkMetadata, "chunk-metadata", nil,
-		"keep the Parquet columns with these `names` as a chunk's metadata")
+	readingFlags(cmd, &options)
 	loadFlags(cmd, &options.Source, &options.AllowUnknown, &options.AsOf)
 	cmd.Flags().BoolVar(&options.Folders, "folders", false, "put a folder's files in Picket folders that mirror its tree")
-	cmd.Flags().BoolVar(&options.Reinstate, "reinstate", false, "serve the retracted text that the files have")
+	cmd.Flags().Func("link", "give each file a url: an `address` with {path}, {name}, or {below} for its path without the folder's own name",
+		func(pattern string) (err error) {
+			options.Link, err = source.ParseLink(pattern)
+			return err
+		})
 	cmd.Flags().BoolVar(&options.ReinstateUnknown, "reinstate-unknown", false,
 		"as --reinstate, and let later files bring any retracted text that was erased without fingerprints")
 	cmd.Flags().BoolVar(&options.EndDoubt, "end-doubt", false,
@@ -69,14 +74,40 @@ Only what differs is written, so the same command also finishes an interrupted i
 		if report == nil {
 			return err
 		}
-		if *asJSON {
-			return errors.Join(display.JSON(cmd.OutOrStdout(), report), err)
-		}
-		for _, warning := range report.Warnings {
-			fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", display.SafeLines(warning))
-		}
-		fmt.Fprint(cmd.OutOrStdout(), display.SafeLines(report.String()))
-		return err
+		return errors.Join(printImport(cmd, report, *asJSON), err)
 	}
 	return cmd
+}
+
+func printImport(cmd *cobra.Command, report *importer.Report, asJSON bool) error {
+	if asJSON {
+		return display.JSON(cmd.OutOrStdout(), report)
+	}
+	for _, warning := range report.Warnings {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Warning:", display.SafeLines(warning))
+	}
+	_, err := fmt.Fprint(cmd.OutOrStdout(), display.SafeLines(report.String()))
+	return err
+}
+
+// readingFlags adds the flags for documents that import and sync share.
+func readingFlags(cmd *cobra.Command, options *importer.Options) {
+	flags := cmd.Flags()
+	flags.StringSliceVar(&options.Metadata, "metadata", nil,
+		"keep the Parquet columns and front-matter fields with these `names` as a document's metadata")
+	flags.StringSliceVar(&options.ChunkMetadata, "chunk-metadata", nil,
+		"keep the Parquet columns with these `names` as a chunk's metadata")
+	flags.BoolVar(&options.Reinstate, "reinstate", false, "serve the retracted text that the files have")
+	flags.StringVar(&options.FilesIn, "files", "", "the `folder` that the files which JSON lines name must lie in, and that their paths are from")
+	options.Converters = convert.Set{}
+	flags.Func("convert", "a `rule` such as 'scan,tiff=ocrmypdf {in} {out}', by which scanned PDFs or files with these endings are read; repeat for several",
+		options.Converters.Add)
+	options.ConvertLimit = convert.DefaultLimit
+	flags.Func("convert-limit", "the `time` that one file's conversion may take (default 10m)", func(text string) (err error) {
+		if options.ConvertLimit, err = time.ParseDuration(text); err == nil && options.ConvertLimit <= 0 {
+			err = errors.New("it must be above 0")
+		}
+		return err
+	})
+	flags.BoolVar(&options.Retry, "retry", false, "try again the conversions that have failed")
 }

@@ -15,7 +15,7 @@ import (
 // folder only make each other's imports slow.
 func cacheFlag(cmd *cobra.Command, target *clientFlags) func() string {
 	dir := cmd.Flags().String("cache", "",
-		"the `folder` of the disposable cache of hashes (default DIR/import-cache, or with --url one in the user's cache folder)")
+		"the `folder` of the disposable cache of hashes and conversions (default DIR/import-cache, or with --url one in the user's cache folder)")
 	return func() string {
 		switch {
 		case cmd.Flags().Changed("cache"):

@@ -19,7 +19,7 @@ import (
 func syncCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sync --dir DIR FILE...",
-		Short: "Make one source's permissions match its full export",
+		Short: "Make one source's permissions or documents match its full export",
 		Long: `Make one source's permissions match its full export, in CSV. Grants and memberships that
 the source loaded, and that the files no longer list, are removed.
 
@@ -28,10 +28,14 @@ access. Such changes are held back and listed, until picket lift applies them. W
 the walls, levels, requires, inherit and until that the source alone set follow its files instead.
 A stale file only closes access, and the command exits with 1. A later --as-of says that it is current.
 
+An export in JSON Lines or Parquet has documents. They are imported, and those of the source that it
+lacks are withdrawn until their rows come back. The FILE - is standard input.
+
 On the way, nobody sees what neither the old nor the new permissions allow.
 The same command finishes an interrupted sync.`,
-		Example: "  picket sync --dir DIR --dry-run permissions.csv\n  picket sync --dir DIR --source hr hr.csv",
-		Args:    cobra.MinimumNArgs(1),
+		Example: "  picket sync --dir DIR --dry-run permissions.csv\n  picket sync --dir DIR --source hr hr.csv\n" +
+			"  psql -qAt -f export.sql | picket sync --dir DIR --source claims -",
+		Args: cobra.MinimumNArgs(1),
 	}
 	target := addClientFlags(cmd)
 	var options importer.SyncOptions
@@ -43,8 +47,11 @@ The same command finishes an interrupted sync.`,
 		"lift the restrictions that only this source set, and that its files no longer have; needs the scope lift")
 	zoneFlag(cmd, &options.Zone)
 	maxRemovals := cmd.Flags().Uint32("max-removals", 0,
-		"refuse to remove more (default: 5% of the source's permissions, and at least 10)")
+		"refuse to remove more (default: 5% of the source's permissions or documents, and at least 10)")
 	preview := addPreviewFlags(cmd)
+	readingFlags(cmd, &options.Documents)
+	cacheDir := cacheFlag(cmd, target)
+	asJSON := cmd.Flags().Bool("json", false, "print the counts as JSON")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		options.DryRun = options.DryRun || preview.wanted()
 		if cmd.Flags().Changed("max-removals") {
@@ -55,11 +62,18 @@ The same command finishes an interrupted sync.`,
 			return err
 		}
 		progress, erase := importer.Bar(cmd.ErrOrStderr())
-		options.Progress = progress
+		options.Progress, options.Stdin, options.Documents.CacheDir = progress, cmd.InOrStdin(), cacheDir()
 		report, err := importer.Sync(cmd.Context(), importer.Over(c), paths, options)
 		erase()
 		if err != nil {
 			return err
+		}
+		if report.Documents != nil {
+			return errors.Join(printDocuments(cmd, report.Documents, options.DryRun, *asJSON), report.Refusal)
+		} else if *asJSON && !preview.wanted() {
+			return errors.Join(display.JSON(cmd.OutOrStdout(), map[string]any{
+				"changed": report.Changed, "removed": report.Removed, "warnings": report.Warnings, "held_back": report.Held,
+			}), report.Refusal)
 		}
 		if preview.wanted() {
 			return errors.Join(preview.print(cmd, c, report.Write), report.Refusal)
@@ -82,6 +96,18 @@ The same command finishes an interrupted sync.`,
 		return errors.Join(out.Flush(), report.Refusal)
 	}
 	return cmd
+}
+
+func printDocuments(cmd *cobra.Command, report *importer.Report, isDryRun, asJSON bool) error {
+	if !isDryRun || asJSON {
+		return printImport(cmd, report, asJSON)
+	}
+	out := bufio.NewWriter(cmd.OutOrStdout())
+	for _, id := range report.Lacking {
+		fmt.Fprintln(out, "withdraw", display.Safe(id))
+	}
+	fmt.Fprintf(out, "Dry run: %d to withdraw. The other documents are checked, and not compared.\n", len(report.Lacking))
+	return errors.Join(printImport(cmd, &importer.Report{Warnings: report.Warnings}, false), out.Flush())
 }
 
 // loadFlags adds the flags that import and sync share.

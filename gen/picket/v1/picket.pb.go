@@ -1488,7 +1488,10 @@ type Load struct {
 	MovesSettled bool `protobuf:"varint,171,opt,name=moves_settled,json=movesSettled,proto3" json:"moves_settled,omitempty"`
 	// A document whose id has ended gets the outcome KIND_ID_ENDED. Otherwise the call fails with the reason ID_ENDED,
 	// though its moves and its other documents are loaded.
-	ReportsEnded  bool `protobuf:"varint,121,opt,name=reports_ended,json=reportsEnded,proto3" json:"reports_ended,omitempty"`
+	ReportsEnded bool `protobuf:"varint,121,opt,name=reports_ended,json=reportsEnded,proto3" json:"reports_ended,omitempty"`
+	// With files: keys of metadata that say where a file lies and when it was saved. A document that differs only in these
+	// is unchanged, and the caller brings them up to date with PatchDocuments.
+	PatchedKeys   []string `protobuf:"bytes,130,rep,name=patched_keys,json=patchedKeys,proto3" json:"patched_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1612,6 +1615,13 @@ func (x *Load) GetReportsEnded() bool {
 		return x.ReportsEnded
 	}
 	return false
+}
+
+func (x *Load) GetPatchedKeys() []string {
+	if x != nil {
+		return x.PatchedKeys
+	}
+	return nil
 }
 
 // What a load did with one document.
@@ -4454,7 +4464,7 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x19\n" +
 	"\bbased_on\x18\x03 \x01(\tR\abasedOn\x12#\n" +
-	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\xe7\x03\n" +
+	"\x04load\x18\x04 \x01(\v2\x0f.picket.v1.LoadR\x04load\"\x8b\x04\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\bR\x05files\x12+\n" +
@@ -4471,7 +4481,8 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"only_moves\x18x \x01(\bR\tonlyMoves\x12$\n" +
 	"\rmoves_settled\x18\xab\x01 \x01(\bR\fmovesSettled\x12#\n" +
-	"\rreports_ended\x18y \x01(\bR\freportsEnded\"\xfa\x02\n" +
+	"\rreports_ended\x18y \x01(\bR\freportsEnded\x12\"\n" +
+	"\fpatched_keys\x18\x82\x01 \x03(\tR\vpatchedKeys\"\xfa\x02\n" +
 	"\vLoadOutcome\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.picket.v1.LoadOutcome.KindR\x04kind\x12\x1f\n" +
 	"\vheld_chunks\x18\x02 \x03(\rR\n" +

@@ -1379,6 +1379,17 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd8
 	}
+	if len(m.PatchedKeys) > 0 {
+		for iNdEx := len(m.PatchedKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PatchedKeys[iNdEx])
+			copy(dAtA[i:], m.PatchedKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PatchedKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if m.ReportsEnded {
 		i--
 		if m.ReportsEnded {
@@ -4736,6 +4747,12 @@ func (m *Load) SizeVT() (n int) {
 	}
 	if m.ReportsEnded {
 		n += 3
+	}
+	if len(m.PatchedKeys) > 0 {
+		for _, s := range m.PatchedKeys {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.MovesSettled {
 		n += 3
@@ -9362,6 +9379,38 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReportsEnded = bool(v != 0)
+		case 130:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PatchedKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PatchedKeys = append(m.PatchedKeys, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 171:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MovesSettled", wireType)

@@ -38,7 +38,7 @@ var namesNothing = map[string]string{
 	"ListDocumentsRequest":            "filter page_token where",
 	"ListPermissionsRequest":          "only_departures only_held only_notes page_token with_sources",
 	"ListQuestionsRequest":            "totals_only unread",
-	"Load": "history_digest moves_settled only_expiries only_moves reinstate_through reinstate_unknown " +
+	"Load": "history_digest moves_settled only_expiries only_moves patched_keys reinstate_through reinstate_unknown " +
 		"reinstate_unknown_through reports_ended rerunnable restrictions_copied stale",
 	"Patch":                   "expected_version metadata metadata_lists remove",
 	"PatchDocumentsRequest":   "request_id",

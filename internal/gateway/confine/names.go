@@ -153,7 +153,7 @@ func (n *names) addWithdrawals(req *picketv1.WithdrawFilesRequest) {
 }
 
 func (n *names) addSourceOfHistory(source string) {
-	n.sources = append(n.sources, source)
+	n.sources = append(n.sources, keys.SourceOfRoster(source))
 	n.files = n.files || strings.HasPrefix(source, keys.HistoryOfRoot("")) || strings.HasPrefix(source, keys.RegisterPrefix)
 }
 

@@ -22,9 +22,9 @@ const lostTimeout = time.Second
 
 // storeLostAgain follows a put's commit. A document that made no version, since it is the stored one, brings that
 // version's content back if no index node has it. The record stays as it is, with all that it restricts.
-func (svc *Service) storeLostAgain(ctx context.Context, docs []*picketv1.Document, numbers []uint64) error {
+func (svc *Service) storeLostAgain(ctx context.Context, put *picketv1.PutDocumentsRequest, numbers []uint64) error {
 	skipped, req := map[string]*picketv1.Document{}, &wire.GetRequest{Keys: [][]byte{keys.LossKey, keys.UncheckedLossKey}}
-	for i, doc := range docs {
+	for i, doc := range put.Documents {
 		if numbers[i] == 0 {
 			skipped[doc.Id], req.Keys = doc, append(req.Keys, keys.VersionKey(doc.Id))
 		}
@@ -47,7 +47,7 @@ func (svc *Service) storeLostAgain(ctx context.Context, docs []*picketv1.Documen
 		return err
 	}
 	lost := svc.lostAmong(ctx, live)
-	maps.DeleteFunc(lost, func(id string, v *wire.Version) bool { return !loading.IsVersion(skipped[id], v) })
+	maps.DeleteFunc(lost, func(id string, v *wire.Version) bool { return !loading.IsVersion(put.Load, skipped[id], v) })
 	if len(lost) == 0 {
 		return nil
 	}

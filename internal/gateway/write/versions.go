@@ -114,7 +114,7 @@ func (svc *Service) tryPut(
 	if err != nil {
 		return nil, err
 	}
-	if err := svc.storeLostAgain(ctx, req.Documents, result.Versions); err != nil {
+	if err := svc.storeLostAgain(ctx, req, result.Versions); err != nil {
 		return nil, err
 	}
 	if err := svc.noteStays(ctx, req, plan); err != nil {

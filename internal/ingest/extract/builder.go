@@ -155,8 +155,14 @@ func (b *builder) doubt(what string) {
 	if b.page > 0 {
 		where = fmt.Sprint("on page ", b.page)
 	}
-	b.doubted = append(b.doubted, what)
-	b.Doubts = append(b.Doubts, what+" is left out, first "+where)
+	b.doubtAt(what, where)
+}
+
+func (b *builder) doubtAt(what, where string) {
+	if !slices.Contains(b.doubted, what) {
+		b.doubted = append(b.doubted, what)
+		b.Doubts = append(b.Doubts, what+" is left out, first "+where)
+	}
 }
 
 // omit also leaves a gap, so that the words around it don't close up into another sentence.

@@ -1,4 +1,4 @@
-// Package extract reads the text of PDF, Word and HTML files, as a reader would see it.
+// Package extract reads the text of PDF, Office and HTML files and of e-mail, as a reader would see it.
 // Text that is deleted, hidden or commented out is left out. So is whatever can't be read
 // for sure, and then the Text has a doubt that says so.
 package extract
@@ -20,6 +20,11 @@ var (
 	ErrUnclear = errors.New("none of its text is sure to be shown")
 )
 
+// IsTextless reports whether an error is one of those.
+func IsTextless(err error) bool {
+	return errors.Is(err, ErrLocked) || errors.Is(err, ErrScan) || errors.Is(err, ErrUnclear)
+}
+
 var errTooLarge = fmt.Errorf("it unpacks to more than %d MiB", maxText>>20)
 
 // A Text is what a file shows.
@@ -29,6 +34,8 @@ type Text struct {
 	Paragraphs []Paragraph
 	// Doubts say where this may differ from what a reader sees.
 	Doubts []string
+	// HasScans says that some pages of a PDF have pictures and no text.
+	HasScans bool
 	// Earlier is the same file in the wording in which text may have been retracted. See earlier.go.
 	Earlier *Text
 	// Previous is the same for release 0.1.2. See previous.go.
@@ -45,6 +52,8 @@ type Paragraph struct {
 	Row bool
 	// Page counts from 1, and is 0 if the file doesn't say.
 	Page int
+	// Section names its sheet, or numbers its slide.
+	Section string
 	// Earlier has the positions of the earlier reading's paragraphs that come from the same part of the file.
 	Earlier []int
 	// Previous and Recent are the same for those readings.

@@ -123,6 +123,7 @@ func readPDF(reader pdfium.Pdfium, document references.FPDF_DOCUMENT, pages int,
 			"no text is served from %d of its pages, first page %d; if they are scans, run it through OCR",
 			len(textless), textless[0]))
 	}
+	b.HasScans = len(textless) > 0
 	b.Doubts, b.pictures = append(b.Doubts, unreadParts(reader, document)...), len(textless)
 	b.Paragraphs, previous.Paragraphs = joinPages(b.Paragraphs), joinPages(previous.Paragraphs)
 	return b.finishAfter(&earlier, &previous, func() *builder {

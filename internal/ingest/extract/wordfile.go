@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -157,17 +156,9 @@ func (f *wordFile) part(name string) *element {
 
 // related returns the names of the parts that one part refers to, by the last word of their type.
 func (f *wordFile) related(name string) map[string]string {
-	folder, base := path.Split(name)
-	list, names := folder+"_rels/"+base+".rels", map[string]string{}
-	if _, exists := f.spelling(list); !exists {
-		return names
-	}
-	for _, r := range f.part(list).children() {
-		target, isAbsolute := strings.CutPrefix(r.attribute("Target"), "/")
-		if !isAbsolute {
-			target = path.Join(folder, target)
-		}
-		names[path.Base(r.attribute("Type"))] = target
+	names := map[string]string{}
+	for _, r := range f.eachRelation(name) {
+		names[r.kind] = r.part
 	}
 	return names
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,10 @@ type input struct {
 	feeds []age.File
 	// ids is by the items' order over all sources, and "" for a file without text.
 	ids []string
+	// feedItems counts those that come before the text files.
+	feedItems int
+	// bodiless has the ids of the lines that give no text.
+	bodiless []string
 	// movedFrom has the earlier ids of the documents that name some.
 	movedFrom map[string][]string
 	// movedAt has the times of those that give one, as feedmoves.TimeOf reads them.
@@ -46,12 +51,13 @@ type input struct {
 	tree  *tree.Tree
 	// readings is nil if there are no such files.
 	readings *readings
+	remarks  *remarks
 	// began is a token of the version store from before the files were read.
 	began    string
 	warnings []string
 	// skipped is Report.Skipped.
 	skipped []string
-	// textless names the files whose text can't be had, such as scans and damaged files. The import then fails.
+	// textless names the files whose text can't be had, such as scans and damaged files, and that make the import fail.
 	textless []error
 	// waiting has the files that aren't loaded until a person has answered a question.
 	waiting map[string]bool
@@ -67,6 +73,7 @@ const maxDocument = validate.MaxRequestBytes - 1024
 func (s *session) check(ctx context.Context, paths []string, options Options) (*input, error) {
 	in := &input{rules: &rules.Set{}}
 	advance := options.Progress.begin("checking", -1)
+	options.Tree.Reader = options.newReader(ctx)
 	for _, name := range paths {
 		if err := in.open(name, options); err != nil {
 			return nil, err
@@ -83,40 +90,27 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 	began := time.Now()
 	err := s.openTexts(ctx, in, options)
 	if err == nil {
+		in.remarks, err = s.openRemarks(len(in.tree.Files) > 0)
+	}
+	if err == nil {
 		in.readings, err = s.openReadings(ctx, in, options, began)
 	}
 	if err != nil {
 		return nil, err
 	}
 	c := &census{
-		places: map[string]place{}, textless: map[string]error{},
+		places: map[string]place{}, textless: map[string]failure{},
 		movedFrom: map[string][]string{}, textFrom: map[string][]string{}, digests: map[string][]byte{}, movedAt: map[string]int64{},
 	}
 	err = eachBatch(ctx, in.sources, runtime.GOMAXPROCS(0), func(b batch) error {
 		defer advance(len(b.items))
 		var offers []tracecache.Offer
 		for i, item := range b.items {
-			if id := in.readings.knownUnchanged(item); id != "" {
-				in.tree.NoteUnchanged(id)
-				if err := c.add(&picketv1.Document{Id: id}, place{b.first + i, item.At}); err != nil {
-					return err
-				}
-				continue
-			}
-			doc, err := s.decode(ctx, item)
-			if item.IsFile && errors.As(err, new(badItem)) {
-				c.addTextless(item.At.File, err)
-				continue
-			}
-			if err == nil {
-				in.tree.Note(doc)
-				offers = append(offers, in.readings.note(item, doc)...)
-				c.addDoubts(item)
-				err = c.add(doc, place{b.first + i, item.At})
-			}
+			offered, err := s.checkItem(ctx, in, c, item, place{b.first + i, item.At})
 			if err != nil {
 				return err
 			}
+			offers = append(offers, offered...)
 		}
 		return in.readings.offer(offers)
 	})
@@ -127,6 +121,7 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 		return nil, err
 	}
 	in.ids = make([]string, len(c.places)+len(c.empty)+len(c.textless))
+	in.feedItems = len(in.ids) - len(in.tree.Files)
 	in.movedFrom, in.movedAt, in.textFrom, in.digests = c.movedFrom, c.movedAt, c.textFrom, c.digests
 	kept := in.noteTextless(c.textless)
 	if s.mirrorsFolders = options.Folders; s.mirrorsFolders {
@@ -139,32 +134,107 @@ func (s *session) check(ctx context.Context, paths []string, options Options) (*
 		in.ids[p.ordinal] = id
 	}
 	in.warnings = append(in.warnings, slices.Sorted(slices.Values(c.doubts))...)
-	in.skipped = slices.Compact(slices.Sorted(slices.Values(
-		slices.Concat(in.tree.Others, c.empty, slices.Collect(maps.Keys(c.textless))))))
+	in.skipped = slices.Concat(in.tree.Others, c.empty, slices.Collect(maps.Keys(c.textless)))
+	if err := s.noteBodiless(in, c); err != nil {
+		return nil, err
+	}
+	in.skipped = slices.Compact(slices.Sorted(slices.Values(in.skipped)))
 	if slices.Sort(c.empty); len(c.empty) > 0 {
 		in.warnings = append(in.warnings, "passed over, because they hold no text: "+some(c.empty, len(c.empty)))
 	}
 	return in, nil
 }
 
-// noteTextless takes the errors by their files' paths. It returns the paths whose documents stay as they were last read.
-func (in *input) noteTextless(errs map[string]error) map[string]bool {
-	if len(errs) == 0 {
+// checkItem enters an item in the census. It returns the traces that the cache lacks.
+func (s *session) checkItem(ctx context.Context, in *input, c *census, item source.Item, p place) ([]tracecache.Offer, error) {
+	switch id, note := in.readings.recall(item); {
+	case id != "" && note.Err() != nil:
+		in.tree.NoteMark(id, note.Mark)
+		c.addTextless(item.At.File, failure{note.Err(), true})
+		return nil, nil
+	case id != "":
+		in.tree.NoteUnchanged(id)
+		c.addDoubts(item, note.Doubts)
+		return nil, c.add(&picketv1.Document{Id: id}, p)
+	}
+	doc, err := s.decode(ctx, item)
+	if line, ok := errors.AsType[*source.Bodiless](err); ok && ctx.Err() == nil {
+		c.addBodiless(line)
+		return nil, c.add(&picketv1.Document{Id: line.ID}, p)
+	}
+	switch {
+	case item.IsFile && errors.As(err, new(badItem)) && ctx.Err() == nil:
+		c.addTextless(item.At.File, failure{err, in.readings.noteFailure(item, err)})
+		return nil, nil
+	case err != nil:
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	in.tree.Note(doc)
+	if item.Doubts != nil {
+		c.addDoubts(item, item.Doubts())
+	}
+	return in.readings.note(item, doc), c.add(doc, p)
+}
+
+// A failure says why a file gave no text, and whether an earlier import has failed for that.
+type failure struct {
+	err   error
+	isOld bool
+}
+
+func (in *input) tell(f failure) {
+	if f.isOld {
+		in.warnings = append(in.warnings, "still not served: "+f.err.Error())
+	} else {
+		in.textless = append(in.textless, f.err)
+	}
+}
+
+// noteTextless takes the failures by their files' paths. It returns the paths whose documents stay as they were last read.
+// Those fail every import, since text that has been edited out may still be served.
+func (in *input) noteTextless(failures map[string]failure) map[string]bool {
+	if len(failures) == 0 {
 		return nil
 	}
 	damaged := map[string]bool{}
-	for path, err := range errs {
-		damaged[path] = tree.IsDamage(err)
+	for path, f := range failures {
+		damaged[path] = tree.IsDamage(f.err)
 	}
 	kept := in.tree.NoteDamaged(damaged)
-	for _, path := range slices.Sorted(maps.Keys(errs)) {
-		err := errs[path]
+	for _, path := range slices.Sorted(maps.Keys(failures)) {
+		f := failures[path]
 		if kept[path] {
-			err = fmt.Errorf("%w; its document stays as it was last read", err)
+			f = failure{err: fmt.Errorf("%w; its document stays as it was last read", f.err)}
 		}
-		in.textless = append(in.textless, err)
+		in.tell(f)
 	}
 	return kept
+}
+
+// noteBodiless keeps the lines without text from being put.
+func (s *session) noteBodiless(in *input, c *census) (err error) {
+	if in.remarks.cache == nil && slices.ContainsFunc(c.bodiless, func(line *source.Bodiless) bool { return line.Cause != nil }) {
+		if in.remarks, err = s.openRemarks(true); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(c.bodiless, func(a, b *source.Bodiless) int { return cmp.Compare(a.ID, b.ID) })
+	var empty []string
+	for _, line := range c.bodiless {
+		in.ids[c.places[line.ID].ordinal], in.bodiless = "", append(in.bodiless, line.ID)
+		if line.Path != "" {
+			in.skipped = append(in.skipped, line.Path)
+		}
+		if line.Cause == nil {
+			empty = append(empty, line.ID)
+		} else {
+			in.tell(failure{line, in.remarks.setFailure(s.lineNote(line.ID), line.Path, tracecache.Note{}, line.Cause)})
+		}
+	}
+	if len(empty) > 0 {
+		in.warnings = append(in.warnings, "not served, because their lines give no text: "+some(empty, len(empty)))
+	}
+	return nil
 }
 
 // wait keeps a file out of the import, which then fails and says why.
@@ -213,7 +283,8 @@ type census struct {
 	places   map[string]place
 	empty    []string
 	doubts   []string
-	textless map[string]error
+	textless map[string]failure
+	bodiless []*source.Bodiless
 	// movedFrom, movedAt, textFrom and digests are as in input.
 	movedAt   map[string]int64
 	movedFrom map[string][]string
@@ -221,20 +292,26 @@ type census struct {
 	digests   map[string][]byte
 }
 
-func (c *census) addTextless(path string, err error) {
+func (c *census) addTextless(path string, f failure) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.textless[path] = err
+	c.textless[path] = f
 }
 
-func (c *census) addDoubts(item source.Item) {
-	if item.Doubts == nil {
+func (c *census) addBodiless(line *source.Bodiless) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.bodiless = append(c.bodiless, line)
+}
+
+func (c *census) addDoubts(item source.Item, doubts []string) {
+	if len(doubts) == 0 {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, doubt := range item.Doubts() {
-		c.doubts = append(c.doubts, item.At.File+": "+doubt)
+	for _, doubt := range doubts {
+		c.doubts = append(c.doubts, item.At.String()+": "+doubt)
 	}
 }
 

@@ -37,11 +37,18 @@ type loader struct {
 	// done is by the items' order. Each batch touches only its own.
 	done []bool
 
+	// export is nil unless the import is a sync. maxRemovals is that of tree.Options.
+	export      *fullExport
+	maxRemovals *int
+
 	moves
 	staleFiles
 
 	mu     sync.Mutex
 	report Report
+	// unpatched has the files whose facts couldn't be brought up to date.
+	unpatched    []string
+	whyUnpatched string
 }
 
 // A selection says which documents a pass deals with.
@@ -142,9 +149,7 @@ func (l *loader) kindOf(e entry) loadKind {
 }
 
 // isTextFile goes by the text files' coming after all other sources.
-func (l *loader) isTextFile(ordinal int) bool {
-	return ordinal >= len(l.done)-len(l.input.tree.Files)
-}
+func (l *loader) isTextFile(ordinal int) bool { return ordinal >= l.input.feedItems }
 
 // shortenExpiries loads nothing of the documents but expiries that are earlier than the stored ones.
 func (l *loader) shortenExpiries(ctx context.Context) error {
@@ -226,8 +231,12 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 	} else if l.endDoubt {
 		req.Load.ReinstateUnknownThrough = l.input.began
 	}
+	if kind.files {
+		req.Load.PatchedKeys = l.factKeys
+	}
 	for _, e := range entries {
 		if kind.files {
+			l.addFacts(e)
 			e.doc.MovedFrom, e.doc.TextFrom = l.plannedMoves.Inherits[e.doc.GetId()], l.plannedMoves.TextFrom[e.doc.GetId()]
 			e.doc.FileIdentity = l.input.tree.FileIdentity(e.doc.GetId())
 		}
@@ -247,6 +256,9 @@ func (l *loader) put(ctx context.Context, entries []entry, kind loadKind) error 
 		return fmt.Errorf("the batch that begins at %s: %w", entries[0].at, err)
 	}
 	l.count(entries, resp.GetOutcomes())
+	if len(req.Load.PatchedKeys) > 0 && !l.onlyExpiries {
+		l.patchFacts(ctx, entries, resp.GetOutcomes())
+	}
 	return nil
 }
 

@@ -42,6 +42,8 @@ func formatOf(file *os.File) (format, error) {
 		return 0, fmt.Errorf("%s: %w", file.Name(), err)
 	}
 	switch extension := strings.ToLower(filepath.Ext(file.Name())); {
+	case source.IsXLSX(file.Name()) && !bytes.HasPrefix(head, []byte("PK\x03\x04")) && bytes.IndexByte(start, 0) < 0:
+		return permissionTable, nil // programs export text under such names
 	case source.IsRich(file.Name()):
 		return text, nil
 	case extension == ".parquet" || bytes.HasPrefix(head, []byte("PAR1")):
@@ -69,13 +71,49 @@ func formatOfTxt(file *os.File) (format, error) {
 	return text, nil
 }
 
+// refuseRules is for a workbook that is given by name. If it has walls, or may have, the other files must not be loaded without those.
+func refuseRules(name string, reader *source.Reader) error {
+	const advice = "save a table of permissions as CSV, and a document as PDF, or import its folder"
+	content, err := reader.ReadFile(name)
+	if err != nil {
+		return fmt.Errorf("%s: the workbook can't be read, and may have permissions: %w; %s", name, err, advice)
+	}
+	bySheet := map[string]string{}
+	for _, chunk := range content.Document.GetChunks() {
+		if sheet := chunk.GetMetadata()["sheet"]; len(bySheet[sheet]) < source.HeadSize {
+			bySheet[sheet] += strings.ReplaceAll(chunk.GetText(), "|", ",") + "\n"
+		}
+	}
+	for _, rows := range bySheet {
+		if isTable, _ := rules.IsCSV(strings.NewReader(rows)); isTable {
+			return fmt.Errorf("%s has rows of permissions; %s", name, advice)
+		}
+	}
+	return nil
+}
+
 func (o *Options) reading() source.Options {
-	return source.Options{IgnoredColumns: o.IgnoredColumns, Metadata: o.Metadata, ChunkMetadata: o.ChunkMetadata, Zone: o.Zone}
+	return source.Options{
+		IgnoredColumns: o.IgnoredColumns, Metadata: o.Metadata, ChunkMetadata: o.ChunkMetadata, Zone: o.Zone,
+		Reader: o.Tree.Reader, FilesIn: o.FilesIn,
+	}
+}
+
+func (o *Options) newReader(ctx context.Context) *source.Reader {
+	return source.NewReader(ctx, source.ReaderOptions{
+		Fields: o.Metadata, Converters: o.Converters, ConvertLimit: o.ConvertLimit, Retry: o.Retry, CacheDir: o.CacheDir, Build: thisBuild(),
+	})
+}
+
+// isTable reports whether a file is named like rules or a feed. Given by name, it is read as that, whatever converts its kind.
+func isTable(name string) bool {
+	return slices.Contains([]string{".csv", ".tsv", ".json", ".jsonl", ".ndjson", ".parquet"}, strings.ToLower(filepath.Ext(name))) || source.IsXLSX(name)
 }
 
 // open reads a file of permissions, or notes a source of documents.
 func (in *input) open(name string, options Options) error {
-	info, err := os.Stat(name)
+	path := options.spools.pathOf(name)
+	info, err := os.Stat(path)
 	switch {
 	case err != nil:
 		return err
@@ -84,8 +122,11 @@ func (in *input) open(name string, options Options) error {
 		return nil
 	case !info.Mode().IsRegular():
 		return fmt.Errorf("%s is no regular file, and an import reads its files twice", name)
+	case options.Converters[strings.ToLower(strings.TrimPrefix(filepath.Ext(name), "."))] != nil && options.export == nil && !isTable(name):
+		in.texts = append(in.texts, name)
+		return nil
 	}
-	file, err := os.Open(name)
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
@@ -94,20 +135,25 @@ func (in *input) open(name string, options Options) error {
 	if err != nil {
 		return err
 	}
+	if options.export != nil && info.Size() == 0 {
+		kind = jsonLines
+	}
 	switch kind {
 	case permissionTable:
 		in.rules.Zone = options.Zone
 		return in.rules.ReadExport(name, file, options.IgnoredColumns)
 	case jsonLines:
 		reading := options.reading()
-		reading.Deleted = in.deleted.note
-		in.sources = append(in.sources, source.JSONLines(name, reading))
+		reading.Deleted, reading.Name = in.deleted.note, name
+		in.sources = append(in.sources, source.JSONLines(path, reading))
 		in.feeds = append(in.feeds, feedFile(name, info))
 	case parquetTable:
-		in.sources = append(in.sources, source.Parquet(name, options.reading()))
+		in.sources = append(in.sources, source.Parquet(path, options.reading()))
 		in.feeds = append(in.feeds, feedFile(name, info))
 	case text:
-		in.texts = append(in.texts, name)
+		if in.texts = append(in.texts, name); source.IsXLSX(name) {
+			return refuseRules(name, options.Tree.Reader)
+		}
 	}
 	return nil
 }
@@ -130,10 +176,13 @@ func (s *session) openTexts(ctx context.Context, in *input, options Options) (er
 	unread, others := source.NameUnread(in.tree.Others)
 	in.warnings = append(in.warnings, unread...)
 	if len(others) > 0 {
-		in.warnings = append(in.warnings, "passed over, because they are links, or aren't text, Markdown, PDF, Word or HTML: "+some(others, len(others)))
+		in.warnings = append(in.warnings, "passed over, because they are links, or of a kind that has no reader and no --convert: "+some(others, len(others)))
 	}
 	in.sources = append(in.sources, source.Texts(in.tree.Files, options.reading()))
-	return nil
+	if len(in.tree.Files) == 0 {
+		return nil
+	}
+	return s.chooseFacts(ctx, in, options)
 }
 
 // addFolders files each text under its path, except where a row gives another parent. A file that isn't served must

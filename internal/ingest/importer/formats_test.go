@@ -30,7 +30,7 @@ func TestDocumentsThatCannotBeReadAreNamed(t *testing.T) {
 		}
 	}
 
-	slides := file(t, "handbook/terms.pptx", "PK")
+	slides := file(t, "handbook/terms.ppt", "PK")
 	folder := filepath.Dir(slides)
 	_, err := Import(t.Context(), newFake(t), []string{folder}, Options{})
 	require.ErrorContains(t, err, "no reader for PowerPoint")

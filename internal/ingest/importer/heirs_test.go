@@ -199,14 +199,14 @@ func TestHeirsOfAScan(t *testing.T) {
 		"back in place":               {"; +a/x.md ; a/x.tif>../x.tif ; ../x.tif>a/x.tif", "a/x.md a/x.tif", ""},
 		"lifted":                      {"+a/x.md ; -a/x.tif ; ^a/x.md +a/x.md ; a/x.md>x.md", "", "x.md"},
 		"lifted, overwritten again":   {"+a/x.md ; +a/x.tif ; ^a/x.md +a/x.tif", "a/x.tif", "a/x.md"},
-		"edited workbook":             {"+w.xlsx +w.md ; +w.xlsx", "", "w.md"},
-		"deleted workbook":            {"+w.xlsx +w.md ; +w.xlsx w.md>y.md ; -w.xlsx", "y.md", ""},
+		"edited workbook":             {"+w.ods +w.md ; +w.ods", "", "w.md"},
+		"deleted workbook":            {"+w.ods +w.md ; +w.ods w.md>y.md ; -w.ods", "y.md", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSite(t)
 			s.relate("doc:hb/a/x.tif", "blocked", "user:ben")
-			s.relate("doc:hb/w.xlsx", "blocked", "user:ben")
+			s.relate("doc:hb/w.ods", "blocked", "user:ben")
 			s.takeSteps("+index.md +a/x.tif " + c.steps + " ;")
 			for id := range strings.FieldsSeq(c.walled) {
 				s.requireWalled("hb/" + id)

@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/ingest/age"
+	"larkmoor.example/picket/internal/ingest/convert"
 	"larkmoor.example/picket/internal/ingest/rules"
+	"larkmoor.example/picket/internal/ingest/source"
 	"larkmoor.example/picket/internal/ingest/tree"
 	"larkmoor.example/picket/internal/schema/feedmoves"
 )
@@ -41,8 +43,19 @@ type Options struct {
 	Tree             tree.Options
 	// CacheDir is the folder of the cache of traces. Without one, the cache is made anew in memory.
 	CacheDir string
+	// Converters, ConvertLimit and Retry are those of source.ReaderOptions, and FilesIn is that of source.Options.
+	Converters   convert.Set
+	ConvertLimit time.Duration
+	Retry        bool
+	FilesIn      string
+	// Link, unless it is empty, gives each text file a url.
+	Link source.Link
 	// Progress may be nil.
 	Progress Progress
+
+	// These are set by a sync.
+	export *fullExport
+	spools spools
 }
 
 // Progress announces a stage of the work, and returns what to call as it
@@ -66,11 +79,15 @@ type Report struct {
 	Unchanged int `json:"unchanged"`
 	Outdated  int `json:"outdated"`
 	Retracted int `json:"retracted"`
+	// Patched counts the unchanged files whose name, date or link has been brought up to date.
+	Patched int `json:"patched,omitempty"`
+	// Lacking has the sorted ids that are withdrawn, since a full export lacks them or their lines have no text.
+	Lacking []string `json:"lacking,omitempty"`
 	// Ended has the sorted ids whose lines were refused, since text has left them.
 	Ended []string `json:"ended_ids,omitempty"`
 	// Deleted counts the documents that lines with "deleted" have taken out of service.
 	Deleted int `json:"deleted,omitempty"`
-	// Moved and Withdrawn count the files that have left their places, for another or for none.
+	// Moved and Withdrawn count the files that have left their places, for another or for none. Withdrawn includes Lacking.
 	Moved     int `json:"moved"`
 	Withdrawn int `json:"withdrawn"`
 	// Chunks counts those of added and replaced documents.
@@ -86,7 +103,7 @@ type Report struct {
 }
 
 // Import checks all the files, loads them, and returns once they are searchable.
-// If some are scans or locked, it loads the rest, and returns an error beside its report.
+// If some are newly found to be scans or locked, it loads the rest, and returns an error beside its report.
 //
 // It keeps no record outside the cluster, and only the difference is written, so a repeat finishes an interrupted run.
 func Import(ctx context.Context, cluster Cluster, paths []string, options Options) (*Report, error) {
@@ -98,19 +115,24 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	if err != nil {
 		return nil, s.explain(err)
 	}
-	l := &loader{session: s, input: in}
+	l := &loader{session: s, input: in, export: options.export, maxRemovals: options.Tree.MaxRemovals}
 	l.feed = feedmoves.NewLoad(nil, nil, nil)
 	l.reinstate, l.endDoubt = options.Reinstate || options.ReinstateUnknown, options.EndDoubt || options.ReinstateUnknown
 	l.staleFiles = staleFiles{stale: map[string]age.Stale{}, heldAsStale: map[string]bool{}}
 	l.report = Report{Permissions: in.rules.Len(), Warnings: in.warnings}
-	if err := l.load(ctx); err != nil {
+	err = l.loadFeeds(ctx)
+	l.report.Withdrawn, l.report.Skipped = l.report.Withdrawn+len(l.report.Lacking), in.skipped
+	if l.export != nil && l.export.isDryRun {
+		return &l.report, err
+	} else if err != nil {
 		if l.isBeyondKey(err) && l.plannedMoves != nil {
 			err = errors.Join(err, l.shortenExpiries(ctx))
 		}
 		return nil, l.explain(err)
 	}
 	l.settleCache(ctx)
-	l.report.PermissionsChanged, l.report.Skipped = l.changed, in.skipped
+	l.report.PermissionsChanged = l.changed
+	l.warn("these files keep their earlier name, date and link until the next import ("+l.whyUnpatched+")", l.unpatched)
 	l.warnOfOldEditions()
 	if err := l.countQuestions(ctx); err != nil {
 		return nil, l.explain(err)
@@ -120,6 +142,7 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 	}
 	slices.Sort(l.report.Ended)
 	slices.SortFunc(l.report.HeldDocuments, func(a, b HeldDocument) int { return strings.Compare(a.ID, b.ID) })
+	in.remarks.save(in.tree.Scopes()) // only now, since the import has yet to fail for what they say
 	if len(in.textless) > 0 {
 		err = fmt.Errorf("these files are not served, though the others are:\n%w", errors.Join(in.textless...))
 	}
@@ -129,7 +152,6 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 // load writes in the one order that shows nothing too early: what closes access,
 // then new versions of stored documents, then what opens access, then new documents.
 func (l *loader) load(ctx context.Context) error {
-	l.skipForeignLines()
 	oldIDs, err := l.retractDeleted(ctx)
 	if err != nil {
 		return err

@@ -53,7 +53,7 @@ func (l *loader) leaveOldPlaces(ctx context.Context) error {
 		return err
 	}
 	hasDocuments := slices.ContainsFunc(l.input.ids, func(id string) bool { return id != "" })
-	if !hasDocuments && len(l.input.deleted.byID)+len(l.foreign) == 0 && l.input.rules.IsEmpty() && !l.input.tree.WasImported() {
+	if !hasDocuments && l.export == nil && len(l.input.deleted.byID)+len(l.foreign)+len(l.input.bodiless) == 0 && l.input.rules.IsEmpty() && !l.input.tree.WasImported() {
 		return errors.New("the files hold no documents and no permissions")
 	}
 	if err := l.dateFeeds(ctx); err != nil {

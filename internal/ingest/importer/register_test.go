@@ -13,7 +13,7 @@ func TestASharedLogoPairsFoldersOnlyAsAQuestion(t *testing.T) {
 	open := func(name string) {
 		s.write("hb/"+name+"/"+name+".md", name)
 		s.writeText("hb/"+name+"/logo.png", "logo")
-		s.writeText("hb/"+name+"/costs.xlsx", "blank")
+		s.writeText("hb/"+name+"/costs.ods", "blank")
 	}
 	open("smith")
 	open("other")
@@ -23,7 +23,7 @@ func TestASharedLogoPairsFoldersOnlyAsAQuestion(t *testing.T) {
 	open("jones")
 	s.load("hb")
 	s.release("folder:hb/jones")
-	s.requireOnlyAsked(s.nightOf("hb"), s.hasNoRule, "hb/jones/jones.md", "hb/jones/logo.png", "hb/jones/costs.xlsx")
+	s.requireOnlyAsked(s.nightOf("hb"), s.hasNoRule, "hb/jones/jones.md", "hb/jones/logo.png", "hb/jones/costs.ods")
 	require.Empty(t, s.restrictionsOf("folder:hb/jones"))
 }
 

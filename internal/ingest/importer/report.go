@@ -18,7 +18,8 @@ func (r *Report) String() string {
 		what  string
 	}{
 		{r.Added, "added"}, {r.Replaced, "replaced"}, {r.Unchanged, "unchanged"}, {r.Outdated, "outdated"},
-		{r.Retracted, "left retracted"}, {r.Moved, "withdrawn from where they moved"}, {r.Withdrawn, "withdrawn as their files are gone"},
+		{r.Retracted, "left retracted"}, {r.Moved, "withdrawn from where they moved"}, {r.Withdrawn - len(r.Lacking), "withdrawn as their files are gone"},
+		{len(r.Lacking), "withdrawn as their rows are gone or have no text"},
 		{r.Deleted, "deleted"}, {len(r.Ended), "refused, since their ids have ended"},
 	} {
 		if part.count > 0 {
@@ -27,6 +28,9 @@ func (r *Report) String() string {
 	}
 	if len(parts) > 0 {
 		fmt.Fprintf(&text, "Documents: %s. Chunks written: %d.\n", strings.Join(parts, ", "), r.Chunks)
+	}
+	if r.Patched > 0 {
+		fmt.Fprintf(&text, "Unchanged files whose metadata was patched: %d.\n", r.Patched)
 	}
 	if r.Added > 0 && r.Permissions == 0 {
 		text.WriteString("Nobody sees a document until it, or a folder above it, has a viewer.\n")

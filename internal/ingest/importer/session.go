@@ -27,6 +27,7 @@ type Cluster interface {
 	asker
 	ListQuestions(context.Context, *picketv1.ListQuestionsRequest) (*picketv1.ListQuestionsResponse, error)
 	PutDocuments(context.Context, *picketv1.PutDocumentsRequest) (*picketv1.PutDocumentsResponse, error)
+	PatchDocuments(context.Context, *picketv1.PatchDocumentsRequest) (*picketv1.PatchDocumentsResponse, error)
 	RetractDocuments(context.Context, *picketv1.RetractDocumentsRequest) (*picketv1.RetractDocumentsResponse, error)
 	GetEmbedding(context.Context, *picketv1.GetEmbeddingRequest) (*picketv1.GetEmbeddingResponse, error)
 }
@@ -64,6 +65,7 @@ type session struct {
 	permissionWrites
 	nameChecks
 	confinement
+	fileFacts
 	// comingRows has an import's rows by their objects, once withComingRows needs them.
 	comingRows map[string][]rules.Rule
 	// traceCache is nil until cache is called. It is kept in cacheDir, or in memory if that is empty.

@@ -14,8 +14,8 @@ func TestEverySkippedFileIsNamed(t *testing.T) {
 	s := newSite(t)
 	s.write("hb/note.md", "note")
 	s.write("hb/empty.md")
-	skipped := []string{s.path("hb/empty.md"), s.path("hb/schedule.xlsx")}
-	s.writeText("hb/schedule.xlsx", "PK\x03\x04")
+	skipped := []string{s.path("hb/empty.md"), s.path("hb/schedule.ods")}
+	s.writeText("hb/schedule.ods", "PK\x03\x04")
 	for i := range 9 {
 		name := fmt.Sprintf("hb/photo-%d.jpg", i)
 		s.writeText(name, name)
@@ -24,7 +24,7 @@ func TestEverySkippedFileIsNamed(t *testing.T) {
 	report, err := s.try(importer.Options{}, "hb")
 	require.NoError(t, err)
 	require.ElementsMatch(t, skipped, report.Skipped)
-	require.Contains(t, strings.Join(report.Warnings, "\n"), "a document as PDF: "+s.path("hb/schedule.xlsx"))
+	require.Contains(t, strings.Join(report.Warnings, "\n"), "or pass --convert: "+s.path("hb/schedule.ods"))
 }
 
 func TestTheAdviceForAWorkbookSaysWhatCSVCanHold(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -36,6 +37,12 @@ type SyncOptions struct {
 	// MaxRemovals is nil for the default: a twentieth of the source's rules, and at least 10.
 	MaxRemovals *int
 	Progress    Progress
+	// Stdin, if it is set, is read for the path "-".
+	Stdin io.Reader
+	// Documents has the further options for an export of documents.
+	Documents Options
+
+	spools spools
 }
 
 // A SyncReport says what a Sync did or, in a dry run, would do.
@@ -53,15 +60,29 @@ type SyncReport struct {
 	Departures []string
 	// Write is, in a dry run, all of its steps as one request.
 	Write *picketv1.WritePermissionsRequest
-	// Refusal is why a real run would fail.
+	// Refusal is why a real run would fail, or why some documents aren't served.
 	Refusal error
+	// Documents takes the place of all else for an export of documents.
+	Documents *Report
 }
 
 // Sync makes a source's permissions those of the files, as far as that opens nothing that it may not.
+// If the files have documents, it does the same for those.
 func Sync(ctx context.Context, cluster Cluster, paths []string, options SyncOptions) (*SyncReport, error) {
 	s := newSession(cluster, options.Progress)
 	s.source, s.allowUnknown, s.asOf = options.Source, options.AllowUnknown, options.AsOf
 	s.claimsAuthority = options.Authoritative
+	var err error
+	paths, options.spools, err = spool(ctx, paths, options.Stdin)
+	defer options.spools.remove()
+	if err != nil {
+		return nil, s.explain(err)
+	}
+	if hasDocuments, err := s.holdsDocuments(ctx, paths, options.spools); err != nil {
+		return nil, s.explain(err)
+	} else if hasDocuments {
+		return syncDocuments(ctx, cluster, paths, options)
+	}
 	if err := s.learnConfinement(ctx); err != nil {
 		return nil, s.explain(err)
 	}
@@ -211,7 +232,7 @@ func (s *session) readBoth(
 func readExport(paths []string, options SyncOptions) (*rules.Set, error) {
 	files := &rules.Set{Zone: options.Zone}
 	for _, name := range paths {
-		if err := readCSV(files, name, options.IgnoredColumns); err != nil {
+		if err := readCSV(files, name, options); err != nil {
 			return nil, err
 		}
 	}
@@ -250,6 +271,14 @@ func errMalformed(problems []string) error {
 	return errors.New(strings.Join(firstRows(problems), "\n"))
 }
 
+// removalCap returns how many of a source's rules or documents one load may remove.
+func removalCap(own int, given *int) int {
+	if given != nil {
+		return *given
+	}
+	return max(10, own/20)
+}
+
 // checkComplete refuses files that seem to lack rows by accident. They would lock people out, and end pins.
 func checkComplete(diff *rules.Diff, note rules.Note, wanted *rules.Set, own int, options SyncOptions) error {
 	if err := cmp.Or(diff.CutShort(note), diff.Damaged()); err != nil && !options.Complete {
@@ -258,10 +287,7 @@ func checkComplete(diff *rules.Diff, note rules.Note, wanted *rules.Set, own int
 	if wanted.Len() == 0 && own > 0 && options.MaxRemovals == nil { // revocations come first, so a cut may leave only them
 		return errors.New("the export has only revocations; to remove every grant of its source, pass --max-removals")
 	}
-	removals, most := len(diff.Removals()), max(10, own/20)
-	if options.MaxRemovals != nil {
-		most = *options.MaxRemovals
-	}
+	removals, most := len(diff.Removals()), removalCap(own, options.MaxRemovals)
 	if removals > most {
 		return fmt.Errorf("this would remove %d of %d permissions, and the cap is %d; "+
 			"if the export is complete, pass --max-removals %d", removals, own, most, removals)
@@ -318,11 +344,11 @@ func (r *SyncReport) Remarks() string {
 	return text.String() + r.Held.String()
 }
 
-func readCSV(into *rules.Set, name string, ignored []string) error {
-	file, err := os.Open(name)
+func readCSV(into *rules.Set, name string, options SyncOptions) error {
+	file, err := os.Open(options.spools.pathOf(name))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return into.ReadExport(name, file, ignored)
+	return into.ReadExport(name, file, options.IgnoredColumns)
 }

@@ -29,13 +29,18 @@ const settledAfter = time.Second
 type readings struct {
 	cache *tracecache.Cache
 	tree  *tree.Tree
+	// files is in the order of their items. The tree drops those that turn out to be damaged.
+	files []source.TextFile
 	// byPath has each text file, and began is from before their statuses were taken.
 	byPath map[string]*source.TextFile
 	began  time.Time
 	// reader stands for the program and its options, since others may make another document of the same file.
 	reader uint64
 	// before has the cache's readings of the files in confirmed roots.
-	before map[string]tracecache.Reading
+	before  map[string]tracecache.Reading
+	remarks *remarks
+	// retries says that files with a note are read again.
+	retries bool
 	// offersTraces is false where the cache would never use them.
 	offersTraces bool
 
@@ -50,8 +55,10 @@ func (s *session) openReadings(ctx context.Context, in *input, options Options, 
 		return nil, nil
 	}
 	r = &readings{
-		cache: s.cache(), tree: in.tree, byPath: make(map[string]*source.TextFile, len(in.tree.Files)), began: began,
-		reader: readerOf(options), offersTraces: s.cacheDir != "" || in.tree.WasImported(), now: map[string]tracecache.Reading{},
+		cache: s.cache(), tree: in.tree, files: in.tree.Files, byPath: make(map[string]*source.TextFile, len(in.tree.Files)), began: began,
+		remarks: in.remarks, retries: options.Retry,
+		reader:       xxh3.HashString(fmt.Sprintf("%s %s %q %q", thisBuild(), options.Tree.Reader.Way(), s.factKeys, s.link)),
+		offersTraces: s.cacheDir != "" || in.tree.WasImported(), now: map[string]tracecache.Reading{},
 	}
 	if r.before, err = r.cache.Readings(ctx); err != nil {
 		return nil, err
@@ -65,16 +72,15 @@ func (s *session) openReadings(ctx context.Context, in *input, options Options, 
 	return r, nil
 }
 
-// readerOf knows a build by its own file, which costs less than hashing it. Without one, no reading ever matches.
-func readerOf(options Options) uint64 {
-	build := fmt.Sprint(time.Now().UnixNano())
+// thisBuild knows a build by its own file, which costs less than hashing it. Without one, no earlier run ever matches.
+var thisBuild = sync.OnceValue(func() string {
 	if name, err := os.Executable(); err == nil {
 		if info, err := os.Stat(name); err == nil {
-			build = fmt.Sprint(info.Size(), info.ModTime().UnixNano())
+			return fmt.Sprintf("%x-%x", info.Size(), info.ModTime().UnixNano())
 		}
 	}
-	return xxh3.HashString(fmt.Sprintf("%s %q", build, options.Metadata))
-}
+	return fmt.Sprintf("%x", time.Now().UnixNano())
+})
 
 func (r *readings) statusOf(file *source.TextFile) uint64 {
 	b := make([]byte, 0, 5*8)
@@ -86,16 +92,37 @@ func (r *readings) statusOf(file *source.TextFile) uint64 {
 	return xxh3.HashSeed(b, r.reader)
 }
 
-// knownUnchanged returns the id of an item that needn't be read, or "".
-func (r *readings) knownUnchanged(item source.Item) string {
+// recall returns the id of an item that needn't be read, or "", and what was said of it. That has an error if it has no text.
+func (r *readings) recall(item source.Item) (id string, _ tracecache.Note) {
 	if !item.IsFile {
-		return ""
+		return "", tracecache.Note{}
 	}
 	file := r.byPath[item.At.File]
-	if before, ok := r.before[file.ID]; ok && before.IsConclusive && before.Status == r.statusOf(file) {
-		return file.ID
+	status := r.statusOf(file)
+	note, hasNote := r.remarks.before[file.ID]
+	before, isLoaded := r.before[file.ID]
+	isTextless := note.IsConclusive && note.Status == status && note.Err() != nil
+	isSame := isLoaded && before.IsConclusive && before.Status == status && (!hasNote || note.Status == status && note.Mark == "")
+	if !isTextless && !isSame || hasNote && r.retries {
+		return "", tracecache.Note{}
 	}
-	return ""
+	if hasNote {
+		r.remarks.set(file.ID, &note)
+	}
+	return file.ID, note
+}
+
+// isConclusive reports whether any change to what a file holds would change its status too.
+// A file has an identity only on a file system whose times no program can set.
+func (r *readings) isConclusive(file *source.TextFile) bool {
+	return !file.Status.Changed.IsZero() && r.began.Sub(file.Status.Changed) > settledAfter &&
+		source.IsSelfContained(file.Path) && r.tree.FileIdentity(file.ID) != 0
+}
+
+// noteFailure takes in a file that gave no text. It reports whether an earlier import has failed for the same bytes.
+func (r *readings) noteFailure(item source.Item, err error) (isOld bool) {
+	file := r.byPath[item.At.File]
+	return r.remarks.setFailure(file.ID, file.Path, tracecache.Note{Status: r.statusOf(file), IsConclusive: r.isConclusive(file)}, err)
 }
 
 // note takes in a file that has been read. It returns the file's traces if the cache lacks them.
@@ -104,10 +131,10 @@ func (r *readings) note(item source.Item, doc *picketv1.Document) []tracecache.O
 		return nil
 	}
 	file, digest := r.byPath[item.At.File], fingerprint.Digest(doc)
-	reading := tracecache.Reading{Status: r.statusOf(file), Digest: [16]byte(digest)}
-	// A file has an identity only on a file system whose times no program can set. Its reader's doubts must be told each time.
-	reading.IsConclusive = !file.Status.Changed.IsZero() && r.began.Sub(file.Status.Changed) > settledAfter &&
-		source.IsSelfContained(file.Path) && len(item.Doubts()) == 0 && r.tree.FileIdentity(file.ID) != 0
+	reading := tracecache.Reading{Status: r.statusOf(file), IsConclusive: r.isConclusive(file), Digest: [16]byte(digest)}
+	if doubts := item.Doubts(); len(doubts) > 0 {
+		r.remarks.set(file.ID, &tracecache.Note{Status: reading.Status, Doubts: doubts})
+	}
 	r.mu.Lock()
 	r.now[file.ID] = reading
 	r.mu.Unlock()
@@ -141,12 +168,11 @@ func (l *loader) skipUnchanged(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	files := l.input.tree.Files
-	for i := range files {
-		id, ordinal := files[i].ID, len(l.done)-len(files)+i
+	for i := range r.files {
+		id, ordinal := r.files[i].ID, l.input.feedItems+i
 		hasGivers := len(l.plannedMoves.Inherits[id])+len(l.plannedMoves.TextFrom[id]) > 0
 		isKeptOut := l.input.ids[ordinal] != id || l.stranded[id] || l.foreign[id] || l.input.waiting[id] || l.successors[id]
-		if !l.done[ordinal] && !hasGivers && !isKeptOut && r.isUnchanged(&files[i]) && !isDisturbed(id) {
+		if !l.done[ordinal] && !hasGivers && !isKeptOut && r.isUnchanged(&r.files[i]) && !isDisturbed(id) {
 			l.done[ordinal] = true
 			l.report.Unchanged++
 		}
@@ -160,11 +186,13 @@ func (l *loader) settleCache(ctx context.Context) {
 	if r == nil {
 		return
 	}
-	files := l.input.tree.Files
-	for i, file := range files {
-		if !l.done[len(l.done)-len(files)+i] {
+	for i, file := range r.files {
+		if !l.done[l.input.feedItems+i] {
 			delete(r.now, file.ID)
 		}
+	}
+	for _, id := range l.unpatched {
+		delete(r.now, id)
 	}
 	_ = r.cache.Settle(ctx, r.now)
 }

@@ -3,6 +3,7 @@ package source
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,7 +22,9 @@ import (
 const maxLine = 4 * validate.MaxRequestBytes
 
 // JSONLines reads a picket.v1.Document from each line that isn't blank.
+// In place of chunks, a line may have text, or the path of a file.
 func JSONLines(path string, options Options) Source {
+	options.Reader = options.reader()
 	return func(yield func(Item) error) error {
 		file, err := os.Open(path)
 		if err != nil {
@@ -30,7 +33,7 @@ func JSONLines(path string, options Options) Source {
 		defer file.Close()
 		lines := bufio.NewScanner(textfile.Decode(file))
 		lines.Buffer(make([]byte, 1<<20), maxLine)
-		at := textfile.Position{File: path, Line: 1}
+		at := textfile.Position{File: cmp.Or(options.Name, path), Line: 1}
 		for ; lines.Scan(); at.Line++ {
 			// Files that were joined have marks in the middle.
 			line := bytes.Clone(bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte("\ufeff"))))
@@ -47,8 +50,7 @@ func JSONLines(path string, options Options) Source {
 					continue
 				}
 			}
-			decode := func() (*picketv1.Document, error) { return decodeLine(line, options.Zone) }
-			if err := yield(Item{At: at, Size: len(line), Decode: decode}); err != nil {
+			if err := yield(lineItem(at, line, options)); err != nil {
 				return err
 			}
 		}
@@ -63,9 +65,6 @@ func JSONLines(path string, options Options) Source {
 var protoPrefix = regexp.MustCompile(`^proto:.(syntax error )?\(line 1:\d+\): `)
 
 func decodeLine(line []byte, zone *time.Location) (*picketv1.Document, error) {
-	if doc, ok := decodePlain(line); ok {
-		return doc, nil
-	}
 	doc := &picketv1.Document{}
 	if apijson.Unmarshal(line, doc) == nil {
 		return doc, nil

@@ -1,7 +1,9 @@
 package source
 
 import (
+	"archive/zip"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,9 +16,9 @@ import (
 const HeadSize = 4096
 
 // These are the kinds that Picket reads, besides text.
-const pdf, word, html = "PDF", "Word", "HTML"
+const pdf, word, html, sheets, slides, eml, msg = "PDF", "Word", "HTML", "Excel", "PowerPoint", "e-mail", "Outlook"
 
-var richKinds = []string{pdf, word, html}
+var richKinds = []string{pdf, word, html, sheets, slides, eml, msg}
 
 // A fileKind is a kind of document that Picket knows by its name or its first bytes.
 type fileKind struct {
@@ -30,17 +32,21 @@ var fileKinds = []fileKind{
 	{pdf, []string{".pdf"}, []string{"%pdf-"}},
 	{word, []string{".docx", ".docm", ".dotx"}, nil},
 	{html, []string{".html", ".htm", ".xhtml"}, []string{"<!doctype html", "<html"}},
+	{sheets, []string{".xlsx", ".xlsm"}, nil},
+	{slides, []string{".pptx", ".pptm", ".ppsx"}, nil},
+	{eml, []string{".eml"}, nil},
+	{msg, []string{".msg"}, nil},
 	{"Word 97", []string{".doc"}, nil},
 	{"web archive", []string{".mht", ".mhtml"}, nil},
 	{"RTF", []string{".rtf"}, []string{`{\rtf`}},
 	{"OpenDocument", []string{".odt", ".odp"}, nil},
-	{"PowerPoint", []string{".pptx", ".ppt"}, nil},
-	{"e-mail", []string{".eml", ".msg"}, nil},
+	{"PowerPoint 97", []string{".ppt", ".pps"}, nil},
 }
 
 // kindOf returns "" for any other file. Its first bytes count for more than its name.
 func kindOf(name string, head []byte) string {
-	if bytes.HasPrefix(head, []byte("PK\x03\x04")) && bytes.Contains(head, []byte("word/")) {
+	head, named := head[:min(len(head), HeadSize)], kindByName(name)
+	if named != sheets && named != slides && bytes.HasPrefix(head, []byte(zipSignature)) && bytes.Contains(head, []byte("word/")) {
 		return word
 	}
 	start := strings.ToLower(string(bytes.TrimSpace(head[:min(len(head), 512)])))
@@ -49,6 +55,26 @@ func kindOf(name string, head []byte) string {
 			return kind.name
 		}
 	}
+	return named
+}
+
+const zipSignature = "PK\x03\x04"
+
+// nameByContent returns a name under which a converter's output can be read.
+func nameByContent(data []byte) string {
+	if !bytes.HasPrefix(data, []byte(zipSignature)) {
+		return cmp.Or(map[string]string{pdf: ".pdf", html: ".html"}[kindOf("", data)], ".txt")
+	}
+	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
+	for part, name := range map[string]string{"xl/workbook.xml": ".xlsx", "ppt/presentation.xml": ".pptx"} {
+		if err == nil && slices.ContainsFunc(archive.File, func(file *zip.File) bool { return file.Name == part }) {
+			return name
+		}
+	}
+	return ".docx"
+}
+
+func kindByName(name string) string {
 	for _, kind := range fileKinds {
 		if slices.Contains(kind.extensions, strings.ToLower(filepath.Ext(name))) {
 			return kind.name
@@ -57,27 +83,30 @@ func kindOf(name string, head []byte) string {
 	return ""
 }
 
-// IsRich reports whether a file is named like PDF, Word or HTML.
+// IsRich reports whether a file is named like one of those that Picket reads, and not like text.
 func IsRich(name string) bool { return slices.Contains(richKinds, kindOf(name, nil)) }
 
-// isWorkbook goes by the name alone. It is no fileKind, since programs export tables of permissions as text named .xls.
+// IsXLSX reports whether a file is named like a workbook that Picket reads.
+func IsXLSX(name string) bool { return kindByName(name) == sheets }
+
+// isWorkbook is for the other workbooks, and goes by the name alone. It is no fileKind, since programs export tables of permissions as text named .xls.
 func isWorkbook(name string) bool {
-	return slices.Contains([]string{".xlsx", ".xlsm", ".xlsb", ".xls", ".ods"}, strings.ToLower(filepath.Ext(name)))
+	return slices.Contains([]string{".xlsb", ".xls", ".ods"}, strings.ToLower(filepath.Ext(name)))
 }
 
 const workbook = "workbook"
 
 func errCannotRead(kind string) error {
 	if kind == workbook {
-		return errors.New("there is no reader for workbooks; save a table of permissions as CSV, and a document as PDF")
+		return errors.New("there is no reader for such workbooks; save a table of permissions as CSV, and a document as PDF or XLSX, or pass --convert")
 	}
-	return fmt.Errorf("there is no reader for %s files; save them as PDF, DOCX or text", kind)
+	return fmt.Errorf("there is no reader for %s files; save them as PDF, DOCX or text, or pass --convert", kind)
 }
 
 // RefuseUnread returns an error for a document that can't be read, or not under its name. Head is how the file starts.
 func RefuseUnread(name string, head []byte) error {
 	switch kind := kindOf(name, head); {
-	case kind == "" && isWorkbook(name) && (bytes.HasPrefix(head, []byte("PK\x03\x04")) || bytes.IndexByte(head, 0) >= 0):
+	case kind == "" && isWorkbook(name) && (bytes.HasPrefix(head, []byte(zipSignature)) || bytes.IndexByte(head, 0) >= 0):
 		return errCannotRead(workbook)
 	case kind == "" || IsRich(name):
 		return nil

@@ -1,82 +1,46 @@
 package source
 
 import (
-	"cmp"
 	"fmt"
 	"net/url"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/extract"
-	"larkmoor.example/picket/internal/ingest/textfile"
+	"larkmoor.example/picket/internal/schema/validate"
 )
 
 const (
 	maxRichFile, maxStyleSheet = 512 << 20, 8 << 20
+	// maxTextFile leaves room for UTF-16.
+	maxTextFile = 2*validate.MaxRequestBytes + 4
 	// leastRichSize puts few such files in a batch, so that all cores get some.
 	leastRichSize = 256 << 10
-	// mostRemembered is how much text is kept between an import's readings of its files.
-	mostRemembered = 256 << 20
 )
 
-// richFiles reads PDF, Word and HTML files, which is slow enough to be worth doing once.
-type richFiles struct {
-	texts sync.Map // by path
-	size  atomic.Int64
-}
-
-func (r *richFiles) item(file TextFile) Item {
-	var doubts []string
-	decode := func() (*picketv1.Document, error) {
-		if text, known := r.texts.Load(file.Path); known {
-			doubts = text.(extract.Text).Doubts
-			return richDocument(file, text.(extract.Text)), nil
-		}
-		text, err := readRich(file)
-		if err != nil {
-			return nil, err
-		}
-		doc := richDocument(file, text)
-		doubts = text.Doubts
-		if r.size.Add(int64(doc.SizeVT())) <= mostRemembered {
-			r.texts.Store(file.Path, text)
-		}
-		return doc, nil
+// ReadFile is Read for a file on this machine.
+func (r *Reader) ReadFile(name string) (Content, error) {
+	info, err := os.Stat(name)
+	switch {
+	case err != nil:
+		return Content{}, Passing{err}
+	case !info.Mode().IsRegular():
+		return Content{}, Passing{fmt.Errorf("%s is no regular file", name)}
+	case IsText(name) && info.Size() > maxTextFile:
+		return Content{}, errTextTooLarge
+	case info.Size() > maxRichFile:
+		return Content{}, fmt.Errorf("the file is larger than %d MiB", maxRichFile>>20)
 	}
-	return Item{
-		At: textfile.Position{File: file.Path}, Size: max(int(file.Size), leastRichSize),
-		Decode: decode, Doubts: func() []string { return doubts },
+	data, err := os.ReadFile(name)
+	if err != nil {
+		return Content{}, Passing{err}
 	}
-}
-
-func readRich(file TextFile) (extract.Text, error) {
-	if file.Size > maxRichFile {
-		return extract.Text{}, fmt.Errorf("the file is larger than %d MiB", maxRichFile>>20)
-	}
-	data, err := os.ReadFile(file.Path)
-	if err != nil || len(data) == 0 {
-		return extract.Text{}, err
-	}
-	switch kind := kindOf(file.Path, data[:min(len(data), HeadSize)]); kind {
-	case pdf:
-		return extract.PDF(data)
-	case word:
-		return extract.Word(data)
-	case html:
-		read := extract.HTML
-		if strings.EqualFold(filepath.Ext(file.Path), ".xhtml") {
-			read = extract.XHTML
-		}
-		return read(data, func(href string) []byte { return styleSheet(filepath.Dir(file.Path), href) })
-	default:
-		return extract.Text{}, errCannotRead(kind)
-	}
+	return r.Read(name, data, func(href string) []byte { return styleSheet(filepath.Dir(name), href) })
 }
 
 // ScannedPages is extract.ScannedPages. Any other kind of file has none, and nor has one that the import names as unreadable.
@@ -114,22 +78,49 @@ func styleSheet(folder, href string) []byte {
 	return sheet
 }
 
-// richDocument returns nil for a file that holds no text.
-func richDocument(file TextFile, text extract.Text) *picketv1.Document {
+// contentOf takes the kind of file that the text comes from.
+func contentOf(text extract.Text, kind string) Content {
 	if len(text.Paragraphs) == 0 {
-		return nil
+		return Content{Doubts: text.Doubts}
 	}
-	doc := &picketv1.Document{Id: file.ID, Title: cmp.Or(titleOf(text), file.stem())}
-	chunks := pagedChunks(text.Paragraphs)
+	doc, chunks := &picketv1.Document{}, pagedChunks(text.Paragraphs)
+	var section, headings string
 	for _, c := range chunks {
-		stored := &picketv1.Chunk{Text: c.text}
-		if page := text.Paragraphs[c.first].Page; page > 0 {
-			stored.Metadata = map[string]string{"page": strconv.Itoa(page)}
+		first, labels := text.Paragraphs[c.first], map[string]string{}
+		if first.Section != section {
+			section, headings = first.Section, ""
 		}
-		doc.Chunks = append(doc.Chunks, stored)
+		switch {
+		case first.Page > 0:
+			labels["page"] = strconv.Itoa(first.Page)
+		case kind == slides:
+			labels["slide"] = section
+		case kind == sheets && headings != "":
+			labels["sheet"], labels["headings"] = shortened(section, longestValue), headings
+		case kind == sheets:
+			labels["sheet"], headings = shortened(section, longestValue), headingsIn(text.Paragraphs[c.first:c.last+1])
+		default:
+			labels = nil
+		}
+		doc.Chunks = append(doc.Chunks, &picketv1.Chunk{Text: c.text, Metadata: labels})
 	}
-	doc.EarlierReading = earlierReading(text, chunks)
-	return doc
+	if kind != sheets { // whose headings only name its sheets
+		doc.Title = titleOf(text)
+	}
+	if text.Earlier != nil {
+		doc.EarlierReading = earlierReading(text, chunks)
+	}
+	return Content{doc, text.Doubts}
+}
+
+// headingsIn returns the first row with several values. It goes with the later chunks of its sheet as metadata.
+// In their text, its retraction would hold back every one of them.
+func headingsIn(rows []extract.Paragraph) string {
+	i := slices.IndexFunc(rows, func(p extract.Paragraph) bool { return p.Row && strings.Contains(strings.TrimLeft(p.Text, "| "), "|") })
+	if i < 0 {
+		return ""
+	}
+	return shortened(rows[i].Text, longChunk)
 }
 
 // titleOf returns a file's own title, or else the heading that begins it, if any.
@@ -143,7 +134,8 @@ func titleOf(text extract.Text) string {
 func pagedChunks(all []extract.Paragraph) []chunk {
 	paragraphs := make([]paragraph, len(all))
 	for i, p := range all {
-		paragraphs[i] = paragraph{text: p.Text, heading: p.Heading, isRow: p.Row, startsPage: i > 0 && p.Page != all[i-1].Page}
+		startsPage := i > 0 && (p.Page != all[i-1].Page || p.Section != all[i-1].Section)
+		paragraphs[i] = paragraph{text: p.Text, heading: p.Heading, isRow: p.Row, startsPage: startsPage}
 	}
 	return chunksOf(paragraphs)
 }

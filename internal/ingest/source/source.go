@@ -2,6 +2,7 @@
 package source
 
 import (
+	"context"
 	"time"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -18,6 +19,19 @@ type Options struct {
 	Zone *time.Location
 	// Deleted is told of each line of JSON Lines that deletes a document, whenever the file is read. Without it such a line is an error.
 	Deleted func(Deletion)
+	// Reader reads files. Without it, none is converted or remembered.
+	Reader *Reader
+	// Name, unless it is empty, stands for the path of JSON Lines that have come from a pipe.
+	Name string
+	// FilesIn, unless it is empty, is the folder that a line's file must lie in. Otherwise its path is from that of the JSON Lines.
+	FilesIn string
+}
+
+func (o Options) reader() *Reader {
+	if o.Reader != nil {
+		return o.Reader
+	}
+	return NewReader(context.Background(), ReaderOptions{Fields: o.Metadata})
 }
 
 // An Item is a document that has been found but not decoded, so that decoding can run in parallel.
@@ -28,7 +42,7 @@ type Item struct {
 	Decode func() (*picketv1.Document, error)
 	// Doubts, if it is set, says after Decode where the document may differ from what the file's readers see.
 	Doubts func() []string
-	// IsFile says that it is a whole text, Markdown, PDF, Word or HTML file.
+	// IsFile says that it is a whole file, whose id is its path.
 	IsFile bool
 }
 

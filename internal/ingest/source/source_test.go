@@ -90,7 +90,7 @@ func TestFolderOfTexts(t *testing.T) {
 	write(t, dir, "notes.txt", "# one\n\ntwo\n")
 	write(t, dir, ".git/x.md", "hidden")
 	picture := write(t, dir, "logo.png", "")
-	files, others, err := Walk(dir)
+	files, others, err := new(Reader).Walk(dir)
 	require.NoError(t, err)
 	require.Equal(t, []string{picture}, others)
 	requireDocs(t, Texts(files, Options{}),

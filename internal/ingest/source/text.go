@@ -19,7 +19,7 @@ import (
 	"larkmoor.example/picket/internal/schema/validate"
 )
 
-// A TextFile is a text, Markdown, PDF, Word or HTML file, and the id of the document that it becomes.
+// A TextFile is a file of a kind that is read, and the id of the document that it becomes.
 type TextFile struct {
 	Path, ID string
 	Size     int64
@@ -61,7 +61,7 @@ func IsText(name string) bool {
 
 // Walk lists a folder's text files at any depth, and the other files. An id is the
 // folder's own name and the path below it. Hidden names are passed over, and links aren't followed.
-func Walk(folder string) (files []TextFile, others []string, err error) {
+func (r *Reader) Walk(folder string) (files []TextFile, others []string, err error) {
 	absolute, err := filepath.Abs(folder)
 	if err != nil {
 		return nil, nil, err
@@ -74,9 +74,9 @@ func Walk(folder string) (files []TextFile, others []string, err error) {
 			return fs.SkipDir
 		case entry.IsDir() || strings.HasPrefix(entry.Name(), "."):
 			return nil
-		case strings.HasPrefix(entry.Name(), "~$") && IsRich(name): // Word's mark on a file that is open
+		case strings.HasPrefix(entry.Name(), "~$") && r.Reads(name) && !IsText(name): // Office's mark on a file that is open
 			return nil
-		case !entry.Type().IsRegular() || !IsText(name) && !IsRich(name):
+		case !entry.Type().IsRegular() || !r.Reads(name):
 			others = append(others, filepath.Join(folder, name))
 			return nil
 		}
@@ -91,15 +91,10 @@ func Walk(folder string) (files []TextFile, others []string, err error) {
 
 // Texts makes a document of each file. One that holds no text decodes to nil.
 func Texts(files []TextFile, options Options) Source {
-	var rich richFiles
+	reader := options.reader()
 	return func(yield func(Item) error) error {
 		for _, file := range files {
-			item := file.item(options.Metadata)
-			if IsRich(file.Path) {
-				item = rich.item(file)
-			}
-			item.IsFile = true
-			if err := yield(item); err != nil {
+			if err := yield(file.item(reader)); err != nil {
 				return err
 			}
 		}
@@ -107,38 +102,30 @@ func Texts(files []TextFile, options Options) Source {
 	}
 }
 
-func (f TextFile) item(fields []string) Item {
-	var r reading
+func (f TextFile) item(reader *Reader) Item {
+	var content Content
 	decode := func() (_ *picketv1.Document, err error) {
-		if r, err = f.read(); err != nil || len(r.chunks) == 0 {
+		if content, err = reader.ReadFile(f.Path); err != nil || content.Document == nil {
 			return nil, err
 		}
-		doc := &picketv1.Document{Id: f.ID, Title: cmp.Or(r.matter.title, f.stem()), EarlierReading: r.earlier}
-		for _, c := range r.chunks {
-			doc.Chunks = append(doc.Chunks, &picketv1.Chunk{Text: c.text})
-		}
-		return doc, r.matter.keep(fields, doc)
+		doc := content.Document
+		doc.Id, doc.Title = f.ID, cmp.Or(doc.Title, f.stem())
+		return doc, nil
 	}
-	return Item{At: textfile.Position{File: f.Path}, Size: int(f.Size), Decode: decode, Doubts: func() []string { return r.doubts }}
+	size := int(f.Size)
+	if !IsText(f.Path) {
+		size = max(size, leastRichSize)
+	}
+	return Item{At: textfile.Position{File: f.Path}, Size: size, Decode: decode, Doubts: func() []string { return content.Doubts }, IsFile: true}
 }
 
-// readDecoded returns a file as UTF-8. It stops once that is too long for a request.
-func readDecoded(name string, size int64) ([]byte, error) {
-	file, err := os.Open(name)
-	if err != nil {
-		return nil, err
+// decodeText returns a file as UTF-8.
+func decodeText(data []byte) []byte {
+	if len(data) == 0 || data[0] < utf8.RuneSelf { // it has no byte-order mark
+		return data
 	}
-	defer file.Close()
-	// Twice the limit leaves room for UTF-16.
-	const limit = 2*validate.MaxRequestBytes + 4
-	raw := bytes.NewBuffer(make([]byte, 0, min(size, limit)+bytes.MinRead))
-	if _, err := raw.ReadFrom(io.LimitReader(file, limit)); err != nil {
-		return nil, err
-	}
-	if text := raw.Bytes(); len(text) == 0 || text[0] < utf8.RuneSelf { // it has no byte-order mark
-		return text, nil
-	}
-	return io.ReadAll(textfile.Decode(raw))
+	text, _ := io.ReadAll(textfile.Decode(bytes.NewReader(data))) // reading memory can't fail
+	return text
 }
 
 // checkLines names the first line that is no text.
@@ -157,24 +144,29 @@ func checkLines(text []byte) error {
 
 // ReleaseChunks returns how many chunks release 0.1.0 made of a file, whose front matter and comments it stored.
 func ReleaseChunks(name string) int {
-	text, _ := readDecoded(name, 0) // a file that can no longer be read fails its import later
-	_, chunks := split(string(text), isMarkdown(name))
+	data, _ := os.ReadFile(name) // a file that can no longer be read fails its import later
+	_, chunks := split(string(decodeText(data)), isMarkdown(name))
 	return len(chunks)
 }
 
-func (f TextFile) read() (reading, error) {
-	text, err := readDecoded(f.Path, f.Size)
-	if err != nil {
-		return reading{}, err
-	}
+var errTextTooLarge = fmt.Errorf("the file is larger than %d MiB", validate.MaxRequestBytes>>20)
+
+// readPlain reads text or Markdown, and keeps some fields of its front matter.
+func readPlain(name string, data []byte, fields []string) (Content, error) {
+	text := decodeText(data)
 	if len(text) > validate.MaxRequestBytes {
-		return reading{}, fmt.Errorf("the file is larger than %d MiB", validate.MaxRequestBytes>>20)
+		return Content{}, errTextTooLarge
 	}
-	if err := RefuseUnread(f.Path, text[:min(len(text), HeadSize)]); err != nil {
-		return reading{}, err
+	if err := cmp.Or(RefuseUnread(name, text[:min(len(text), HeadSize)]), checkLines(text)); err != nil {
+		return Content{}, err
 	}
-	if err := checkLines(text); err != nil {
-		return reading{}, err
+	r, err := readText(string(text), isMarkdown(name))
+	if err != nil || len(r.chunks) == 0 {
+		return Content{Doubts: r.doubts}, err
 	}
-	return readText(string(text), isMarkdown(f.Path))
+	doc := &picketv1.Document{Title: r.matter.title, EarlierReading: r.earlier}
+	for _, c := range r.chunks {
+		doc.Chunks = append(doc.Chunks, &picketv1.Chunk{Text: c.text})
+	}
+	return Content{doc, r.doubts}, r.matter.keep(fields, doc)
 }

@@ -26,6 +26,7 @@ const (
 	lackKey    = 'l' // and an id: the file lacks the traces of its text
 	offerKey   = 'o' // and an id: a digest, and the traces that go with it
 	fileKey    = 'f' // and an id: its Reading
+	noteKey    = 'w' // and a name: its Note, as JSON
 )
 
 // errDatabase marks the failures of the cache itself, and not of the cluster.

@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"errors"
 	"slices"
 
 	"larkmoor.example/picket/internal/ingest/extract"
@@ -11,9 +10,7 @@ import (
 // A damaged file, such as one that is half copied, says nothing of its text. It has not lost any, as an emptied file has.
 
 // IsDamage takes the error of a file that gave no text. A scan, a locked file and one with only doubtful text count as empty.
-func IsDamage(err error) bool {
-	return !errors.Is(err, extract.ErrScan) && !errors.Is(err, extract.ErrLocked) && !errors.Is(err, extract.ErrUnclear)
-}
+func IsDamage(err error) bool { return !extract.IsTextless(err) }
 
 // NoteDamaged must come after Note and before Plan. It returns the paths of the files whose documents stay as they are.
 func (t *Tree) NoteDamaged(paths map[string]bool) (kept map[string]bool) {

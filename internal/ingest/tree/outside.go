@@ -59,7 +59,7 @@ func (t *Tree) decode(id string) (doc *picketv1.Document, isDamaged bool) {
 	if err != nil || !info.Mode().IsRegular() || t.isOffDisk(id) {
 		return nil, os.IsPermission(err)
 	}
-	files := source.Texts([]source.TextFile{{Path: name, ID: id, Size: info.Size()}}, source.Options{})
+	files := source.Texts([]source.TextFile{{Path: name, ID: id, Size: info.Size()}}, source.Options{Reader: t.options.Reader})
 	if err := files(func(item source.Item) (err error) { doc, err = item.Decode(); return err }); err != nil {
 		return nil, IsDamage(err)
 	}

@@ -31,6 +31,9 @@ func (t *Tree) NoteUnchanged(id string) {
 	f.chunks, f.digest, f.sketch = int(stored.GetChunks()), stored.GetDigest(), sketchOf(stored)
 }
 
+// NoteMark is for a file that is known to have no text, and the bytes that it had.
+func (t *Tree) NoteMark(id, mark string) { t.files[id].mark = mark }
+
 // IsAsNoted reports whether a file still holds what the plan was made for.
 func (t *Tree) IsAsNoted(doc *picketv1.Document) bool {
 	return bytes.Equal(t.files[doc.GetId()].digest, fingerprint.Digest(doc))

@@ -69,7 +69,9 @@ func (m *matcher) readRegister(ctx context.Context) (_ *textlessMatcher, err err
 		}
 	}
 	for id, name := range paths {
-		if isValidID(id) {
+		if f := m.files[id]; f != nil && f.mark != "" && isValidID(id) {
+			x.marks[id] = f.mark
+		} else if isValidID(id) {
 			x.marks[id] = source.Mark(name)
 		}
 	}

@@ -49,6 +49,8 @@ type Options struct {
 	MaxRemovals *int
 	// ByPath, if set, says from now on whether the source of the import's roots owns their access lists.
 	ByPath *bool
+	// Reader reads the files, also those of other imports. It may be nil.
+	Reader *source.Reader
 }
 
 // A Tree is the text files of one import, beside what the cluster holds of them.
@@ -80,6 +82,8 @@ type scope struct {
 type file struct {
 	path     string
 	modified time.Time
+	// mark is its source.Mark, if that is known without reading it.
+	mark string
 	// The rest is set by Note, unless the file has no text.
 	chunks int
 	digest []byte
@@ -99,6 +103,9 @@ func Open(
 	paths []string,
 	options Options,
 ) (*Tree, error) {
+	if options.Reader == nil {
+		options.Reader = source.NewReader(ctx, source.ReaderOptions{})
+	}
 	t := &Tree{
 		catalog: catalog, options: options, roots: newRoots(known),
 		files: map[string]*file{}, unsupported: map[string]string{}, stored: map[string]*picketv1.StoredDocument{},
@@ -129,7 +136,7 @@ func (t *Tree) add(ctx context.Context, p place) error {
 	var others []string
 	if !p.isFile {
 		var err error
-		if files, others, err = source.Walk(p.given); err != nil {
+		if files, others, err = t.options.Reader.Walk(p.given); err != nil {
 			return err
 		}
 		t.Others = append(t.Others, others...)
@@ -159,9 +166,9 @@ func (t *Tree) add(ctx context.Context, p place) error {
 	}
 	if len(files) == 0 && !t.holdsAny(t.idOf(p.real)) {
 		if unread, _ := source.NameUnread(t.Others); len(unread) > 0 {
-			return fmt.Errorf("%s holds no text, Markdown, PDF, Word or HTML files; %s", p.given, strings.Join(unread, "; "))
+			return fmt.Errorf("%s holds no text, Markdown, PDF, Office, HTML or e-mail files; %s", p.given, strings.Join(unread, "; "))
 		}
-		return fmt.Errorf("%s holds no text, Markdown, PDF, Word or HTML files; name files of other kinds one by one", p.given)
+		return fmt.Errorf("%s holds no text, Markdown, PDF, Office, HTML or e-mail files; name files of other kinds one by one", p.given)
 	}
 	return nil
 }

@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -157,6 +159,25 @@ func (s *Store) PutDocuments(
 	}
 }
 
+// PatchDocuments is that of the API.
+func (s *Store) PatchDocuments(ctx context.Context, req *picketv1.PatchDocumentsRequest) (*picketv1.PatchDocumentsResponse, error) {
+	if err := validate.PatchDocuments(req); err != nil {
+		return nil, err
+	}
+	for {
+		cmd, docs, err := s.PlanPatch(ctx, req, func(context.Context, int) error { return nil })
+		if err != nil {
+			return nil, err
+		} else if cmd.Refusal != "" {
+			return nil, errors.New(cmd.Refusal)
+		}
+		s.stage(cmd, docs)
+		if saved, result, err := s.Commit(cmd); refusal.ReasonOf(err) != versions.Replan {
+			return &picketv1.PatchDocumentsResponse{Token: saved, Versions: result.GetVersions()}, err
+		}
+	}
+}
+
 func (s *Store) carry(ctx context.Context, writes [][]*picketv1.PermissionChange) error {
 	if s.Carry == nil {
 		return nil
@@ -293,7 +314,9 @@ func (s *Store) without(id string, contentID uint64, positions []uint32) *picket
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	doc := s.content[contentID]
-	remains := &picketv1.Document{Id: id, Title: doc.Title, Metadata: doc.Metadata, Chunks: slices.Clone(doc.Chunks)}
+	remains := &picketv1.Document{
+		Id: id, Title: doc.Title, Metadata: maps.Clone(doc.Metadata), MetadataLists: maps.Clone(doc.MetadataLists), Chunks: slices.Clone(doc.Chunks),
+	}
 	for _, position := range positions {
 		remains.Chunks[position] = &picketv1.Chunk{}
 	}

@@ -17,6 +17,25 @@ func HistoryOf(source, doc string, isFile bool) string {
 // HistoryOfRoot names the history of a root's files.
 func HistoryOfRoot(root string) string { return "files/" + root }
 
+// The ids of a source's documents are stored in pages, beside its history.
+const (
+	rosterPrefix = "roster/"
+	// RosterFormat begins each page.
+	RosterFormat = "roster 1\n"
+)
+
+// RosterPage returns the name under which one is stored.
+func RosterPage(source, page string) string { return rosterPrefix + source + "/" + page }
+
+// SourceOfRoster returns the source that a page belongs to, or any other name as it is.
+func SourceOfRoster(name string) string {
+	rest, isPage := strings.CutPrefix(name, rosterPrefix)
+	if source, _, _ := strings.Cut(rest, "/"); isPage && source != "" {
+		return source
+	}
+	return name
+}
+
 // The register of files without text is stored in numbered pages, beside the sources' histories. A page is a JSON object by id.
 const (
 	// RegisterPrefix begins the name of each page.

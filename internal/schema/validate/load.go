@@ -28,6 +28,10 @@ func checkLoad(load *picketv1.Load) error {
 	if load.GetOnlyMoves() && (load.GetFiles() || load.GetOnlyExpiries()) {
 		return errors.New("load.only_moves goes with neither files nor only_expiries")
 	}
+	const mostPatchedKeys = 16
+	if keys := len(load.GetPatchedKeys()); keys > mostPatchedKeys || keys > 0 && !load.GetFiles() {
+		return fmt.Errorf("load.patched_keys needs files, and may have %d", mostPatchedKeys)
+	}
 	return cmp.Or(checkKnown(load), checkText("load.source", load.GetSource(), MaxID))
 }
 

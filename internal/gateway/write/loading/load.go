@@ -50,7 +50,7 @@ type load struct {
 
 func (l *load) plan(ctx context.Context) (step, error) {
 	l.latest, l.next = l.stored.of[l.doc.GetId()], l.put.Version
-	l.outcome, l.next.Digest = &picketv1.LoadOutcome{}, fingerprint.Digest(l.doc)
+	l.outcome, l.next.Digest = &picketv1.LoadOutcome{}, digestIn(l.Load, l.doc)
 	if l.GetOnlyMoves() {
 		l.outcome.Kind = picketv1.LoadOutcome_KIND_UNCHANGED
 		return step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, outcome: l.outcome}, nil
@@ -244,7 +244,7 @@ func (l *load) unchanged(ctx context.Context) (bool, error) {
 	_, served := partition(latest, old.GetChunks())
 	_, wanted := partition(latest, l.doc.GetChunks())
 	digest := func(doc *picketv1.Document, chunks []*picketv1.Chunk) []byte {
-		return fingerprint.Digest(&picketv1.Document{
+		return digestIn(l.Load, &picketv1.Document{
 			Title: doc.GetTitle(), Metadata: doc.GetMetadata(), MetadataLists: doc.GetMetadataLists(), Chunks: chunks,
 		})
 	}

@@ -14,6 +14,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/admission"
 	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
@@ -104,7 +105,9 @@ func (s Service) applyPatch(patch *picketv1.Patch, doc *picketv1.Document, v *wi
 		delete(doc.MetadataLists, key)
 	}
 	proto.Merge(doc, &picketv1.Document{Metadata: patch.Metadata, MetadataLists: patch.MetadataLists})
-	if proto.Equal(before, &picketv1.Document{Metadata: doc.Metadata, MetadataLists: doc.MetadataLists}) {
+	// A value that has been erased for its retracted text would be erased again, so to name it changes nothing.
+	after, erased := &picketv1.Document{Metadata: doc.Metadata, MetadataLists: doc.MetadataLists}, content.Omission{Values: Erasable(v).Values}
+	if proto.Equal(erased.From(before), erased.From(after)) {
 		put.Version = nil
 		return nil
 	}

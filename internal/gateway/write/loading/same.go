@@ -3,6 +3,7 @@ package loading
 import (
 	"bytes"
 	"crypto/sha256"
+	"maps"
 	"unicode"
 	"unicode/utf8"
 
@@ -14,15 +15,30 @@ import (
 
 // IsVersion reports whether a document is the one that a record was made from. Without a load's digest that rests on
 // the source's word, which is too little where retracted text could come back.
-func IsVersion(doc *picketv1.Document, v *wire.Version) bool {
-	if v.TextSince != 0 { // its digest is of the document before the patch
+// The load is nil for a plain put.
+func IsVersion(load *picketv1.Load, doc *picketv1.Document, v *wire.Version) bool {
+	// The digest is of the document before any patch. A load with patched keys makes those patches itself.
+	if v.TextSince != 0 && len(load.GetPatchedKeys()) == 0 {
 		return false
 	}
 	if len(v.Digest) > 0 {
-		return bytes.Equal(v.Digest, fingerprint.Digest(doc))
+		return bytes.Equal(v.Digest, digestIn(load, doc))
 	}
 	return v.SourceVersion != nil && equal(v.SourceVersion, doc.SourceVersion) && int(v.Chunks) == len(doc.Chunks) &&
 		!keys.HasRetractions(v) && (len(v.TextDigest) == 0 || bytes.Equal(v.TextDigest, textDigest(doc)))
+}
+
+// digestIn stands for all of a document that makes a new version in a load.
+func digestIn(load *picketv1.Load, doc *picketv1.Document) []byte {
+	if len(load.GetPatchedKeys()) == 0 {
+		return fingerprint.Digest(doc)
+	}
+	values, lists := maps.Clone(doc.GetMetadata()), maps.Clone(doc.GetMetadataLists())
+	for _, key := range load.GetPatchedKeys() {
+		delete(values, key)
+		delete(lists, key)
+	}
+	return fingerprint.Digest(&picketv1.Document{Title: doc.GetTitle(), Metadata: values, MetadataLists: lists, Chunks: doc.GetChunks()})
 }
 
 // textDigestSize is enough to tell apart the versions of one id.

@@ -214,6 +214,6 @@ func (l *load) screenTitle(ctx context.Context, reinstates bool) {
 	if l.GetFiles() && l.next.TitleCheck.GetRetracted() {
 		l.doc.Metadata = content.MetadataWithout(l.doc.Title, l.doc.Metadata)
 		l.doc.Title = keys.FileTitle(l.doc.GetId())
-		l.next.TitleCheck.Retracted, l.next.Digest = false, fingerprint.Digest(l.doc)
+		l.next.TitleCheck.Retracted, l.next.Digest = false, digestIn(l.Load, l.doc)
 	}
 }

@@ -1,0 +1,119 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"strconv"
+
+	"github.com/klauspost/compress/s2"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/schema/keys"
+)
+
+// No record says which feed a document came from. So each source has a roster of its ids, in numbered pages beside its history.
+// An id enters before its document is put, and leaves after that is withdrawn, so an interrupted run loses sight of none.
+
+const (
+	// rosterPage is the size of the ids at which a page takes no more.
+	rosterPage = 128 << 10
+	// rosterEnd is the page with the last ids of the last export.
+	rosterEnd = "end"
+)
+
+// readRosterPage returns no bytes for a page that has never been written.
+func (s *session) readRosterPage(ctx context.Context, page string) (ids []string, stored []byte, err error) {
+	name := keys.RosterPage(s.sourceName(), page)
+	resp, err := patiently(ctx, s.cluster.ListRoots, &picketv1.ListRootsRequest{Source: name})
+	if stored = resp.GetHistory(); len(stored) == 0 {
+		return nil, nil, err
+	}
+	packed, ok := bytes.CutPrefix(stored, []byte(keys.RosterFormat))
+	if body, err := s2.Decode(nil, packed); !ok || err != nil || json.Unmarshal(body, &ids) != nil {
+		return nil, nil, fmt.Errorf("the source %q is in a format that this release doesn't know", name)
+	}
+	return ids, stored, nil
+}
+
+// changeRosterPage calls change again if another load has written the page meanwhile.
+func (s *session) changeRosterPage(ctx context.Context, page string, change func(ids []string) []string) error {
+	for {
+		ids, stored, err := s.readRosterPage(ctx, page)
+		if err != nil {
+			return err
+		}
+		next := change(slices.Clone(ids))
+		if slices.Equal(next, ids) {
+			return nil
+		}
+		body, _ := json.Marshal(next) // strings always encode
+		_, err = patiently(ctx, s.cluster.SaveRoots, &picketv1.SaveRootsRequest{RequestId: rand.Text(), History: &picketv1.SourceHistory{
+			Source: keys.RosterPage(s.sourceName(), page), History: append([]byte(keys.RosterFormat), s2.EncodeBetter(nil, body)...), Expected: stored,
+		}})
+		if s.noteWrite(err); !isConflict(err) {
+			return err
+		}
+	}
+}
+
+// readRoster returns each page's ids. An id may be in several.
+func (s *session) readRoster(ctx context.Context) (pages [][]string, _ error) {
+	for {
+		ids, stored, err := s.readRosterPage(ctx, strconv.Itoa(len(pages)))
+		if len(stored) == 0 {
+			return pages, err
+		}
+		pages = append(pages, ids)
+	}
+}
+
+// enrol adds ids from the last page on, so its cost follows their number and not the roster's size.
+func (s *session) enrol(ctx context.Context, ids []string) (err error) {
+	if len(ids) == 0 {
+		return nil
+	}
+	isPast := func(page int) bool {
+		_, stored, failure := s.readRosterPage(ctx, strconv.Itoa(page))
+		err = errors.Join(err, failure)
+		return len(stored) == 0
+	}
+	bound := 1
+	for !isPast(bound) {
+		bound *= 2
+	}
+	for page := max(0, sort.Search(bound, isPast)-1); len(ids) > 0 && err == nil; page++ {
+		taken := 0
+		err = s.changeRosterPage(ctx, strconv.Itoa(page), func(had []string) []string {
+			size := 0
+			for _, id := range had {
+				size += len(id)
+			}
+			for taken = 0; taken < len(ids) && size < rosterPage; taken++ {
+				size += len(ids[taken])
+			}
+			return append(had, ids[:taken]...)
+		})
+		ids = ids[taken:]
+	}
+	return err
+}
+
+// strikeOff takes ids out of the pages that had them when those were read.
+func (s *session) strikeOff(ctx context.Context, pages [][]string, isGone map[string]bool) error {
+	hasGone := func(id string) bool { return isGone[id] }
+	for page, ids := range pages {
+		if !slices.ContainsFunc(ids, hasGone) {
+			continue
+		}
+		if err := s.changeRosterPage(ctx, strconv.Itoa(page), func(ids []string) []string { return slices.DeleteFunc(ids, hasGone) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}

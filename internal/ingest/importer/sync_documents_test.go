@@ -1,0 +1,189 @@
+package importer_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/ingest/importer"
+)
+
+func rowOf(id string) string { return fmt.Sprintf(`{"id": %q, "text": %q}`, id, prose(id)) }
+
+func rowsOf(first, end int) (rows []string) {
+	for i := first; i < end; i++ {
+		rows = append(rows, rowOf(fmt.Sprint("c", i)))
+	}
+	return rows
+}
+
+// pipe syncs some lines as the source claims.
+func (s *site) pipe(options importer.SyncOptions, lines ...string) (*importer.Report, error) {
+	options.Source, options.Stdin = "claims", strings.NewReader(strings.Join(lines, "\n"))
+	report, err := importer.Sync(s.t.Context(), s, []string{"-"}, options)
+	if err != nil {
+		return nil, err
+	}
+	return report.Documents, report.Refusal
+}
+
+func (s *site) mustPipe(lines ...string) *importer.Report {
+	s.t.Helper()
+	report, err := s.pipe(importer.SyncOptions{}, lines...)
+	require.NoError(s.t, err)
+	return report
+}
+
+func TestASyncWithdrawsOnlyWhatItsSourceLacks(t *testing.T) {
+	s := newSite(t)
+	require.NoError(t, s.putByHand("by-hand", false, "hand"))
+	for source, id := range map[string]string{"claims": "imported", "other": "others"} {
+		s.writeText("feed.jsonl", rowOf(id))
+		_, err := s.try(importer.Options{Source: source}, "feed.jsonl")
+		require.NoError(t, err)
+	}
+	report, err := s.pipe(importer.SyncOptions{DryRun: true}, rowOf("a"))
+	require.NoError(t, err)
+	require.Equal(t, []string{"imported"}, report.Lacking)
+	s.serves("by-hand hand", "others others", "imported imported")
+
+	require.Equal(t, 1, s.mustPipe(rowOf("a"), rowOf("b")).Withdrawn)
+	s.serves("by-hand hand", "others others", "a a", "b b")
+	s.mustPipe(rowOf("a"), `{"id": "b", "text": null}`)
+	s.serves("by-hand hand", "others others", "a a")
+	require.NoError(t, s.putByHand("b", false, "taken"))
+	s.mustPipe(rowOf("a"), rowOf("imported"))
+	s.serves("by-hand hand", "others others", "a a", "imported imported", "b taken")
+}
+
+func TestTheGuardsOfASyncOfDocuments(t *testing.T) {
+	s := newSite(t)
+	s.mustPipe(rowsOf(0, 300)...)
+	for why, lines := range map[string][]string{
+		"the export has no documents":        nil,
+		"withdraw 16 of 300 documents":       rowsOf(16, 300),
+		"lacks all of the last 10":           rowsOf(0, 290),
+		"standard input:300: each line must": append(rowsOf(0, 299), `{"id": "c299", "te`),
+		"only one of chunks, text and file":  append(rowsOf(0, 299), `{"id": "c299", "text": "a", "file": "b.md"}`),
+		"a line with moved_from needs some":  append(rowsOf(0, 299), `{"id": "new", "moved_from": ["c299"], "file": "absent.md"}`),
+		`document "c0" appears twice`:        append(rowsOf(0, 300), `{"id": "c0", "text": ""}`),
+	} {
+		_, err := s.pipe(importer.SyncOptions{}, lines...)
+		require.ErrorContains(t, err, why)
+		require.ErrorContains(t, err, "Nothing was written")
+		require.Len(t, s.live(), 300)
+	}
+	_, err := s.pipe(importer.SyncOptions{Complete: true}, rowsOf(0, 290)...)
+	require.NoError(t, err)
+	require.Len(t, s.live(), 290)
+
+	t.Log("an old export brings no row back")
+	s.writeText("old.jsonl", strings.Join(rowsOf(1, 300), "\n"))
+	require.NoError(t, os.Chtimes(s.path("old.jsonl"), time.Time{}, time.Now().Add(-time.Hour)))
+	_, err = importer.Sync(t.Context(), s, []string{s.path("old.jsonl")}, importer.SyncOptions{Source: "claims"})
+	require.ErrorContains(t, err, "No document is loaded")
+	require.Len(t, s.live(), 289)
+
+	s.writeText("rules.csv", "object,relation,subject\ndoc:c1,blocked,user:ana\n")
+	_, err = importer.Sync(t.Context(), s, []string{s.path("old.jsonl"), s.path("rules.csv")}, importer.SyncOptions{Source: "claims"})
+	require.ErrorContains(t, err, "sync the permissions first")
+	_, err = s.pipe(importer.SyncOptions{MaxRemovals: new(289)})
+	require.NoError(t, err)
+	s.serves()
+}
+
+func TestALineMayNameAFile(t *testing.T) {
+	s := newSite(t)
+	s.writeText("vault/bill.eml", sampleFile(t, "drying-bill.eml"))
+	s.write("vault/note.md", "note")
+	s.write("private.md", "private")
+	options := importer.SyncOptions{Documents: importer.Options{FilesIn: s.path("vault"), CacheDir: t.TempDir()}}
+	lines := []string{`{"id": "a", "file": "bill.eml", "metadata": {"claim": 17, "to": "us"}}`, `{"id": "b", "file": "note.md", "title": "Own"}`}
+	_, err := s.pipe(options, append(lines, `{"id": "c", "file": "../private.md"}`)...)
+	require.ErrorContains(t, err, "outside of --files")
+	a := s.live()["a"].GetContent()
+	require.Equal(t, "Zalana piwnica: drying bill", a.GetTitle())
+	require.Equal(t, map[string]string{
+		"claim": "17", "to": "us", "name": "bill.eml", "type": "eml", "from": "Zofia Wójcik <zofia@example.org>", "sent": "2026-03-03T08:30:00Z",
+	}, a.GetMetadata())
+	require.Equal(t, "Own", s.live()["b"].GetContent().GetTitle())
+
+	s.writeText("vault/bill.eml", "\x00")
+	for _, fails := range []bool{true, false} {
+		report, err := s.pipe(options, lines...)
+		require.Equal(t, fails, err != nil, err)
+		require.Equal(t, []string{s.path("vault/bill.eml")}, report.Skipped)
+		s.serves("b note")
+	}
+}
+
+// A table's rows come, go, come back and get new ids, people wall and retract them, and syncs are killed. After each whole
+// sync the source serves just its table, under every restriction that its rows have had.
+func TestASyncFollowsItsTableThroughKills(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, random := newSite(t), rand.New(rand.NewPCG(seed, 63))
+			table, retracted, walled := map[string]string{"always": rowOf("always")}, map[string]bool{}, map[string]bool{}
+			ids := []string{"a", "b", "c", "d", "e"}
+			sync := func() error {
+				_, err := s.pipe(importer.SyncOptions{}, slices.Sorted(maps.Values(table))...)
+				return err
+			}
+			for step := range 30 {
+				i := random.IntN(len(ids))
+				switch id, act := ids[i], random.IntN(8); {
+				case table[id] == "":
+					table[id] = rowOf(id)
+				case act < 4 || s.live()[id] == nil:
+					delete(table, id)
+				case act == 4:
+					require.NoError(t, s.Retract(id))
+					retracted[id] = true
+				case act == 5:
+					s.wall("doc:" + id)
+					walled[id] = true
+				default:
+					ids[i] = fmt.Sprint(id[:1], step)
+					delete(table, id)
+					table[ids[i]] = fmt.Sprintf(`{"id": %q, "moved_from": [%q], "text": %q}`, ids[i], id, prose(id))
+					walled[ids[i]] = walled[id]
+					s.killAfter(random.IntN(5), sync)
+					require.NoError(t, sync())
+				}
+				if s.killAfter(random.IntN(5), sync) && random.IntN(2) == 0 {
+					continue
+				}
+				require.NoError(t, sync())
+				want := slices.DeleteFunc(slices.Collect(maps.Keys(table)), func(id string) bool { return retracted[id] })
+				require.ElementsMatch(t, want, slices.Collect(maps.Keys(s.live())))
+				for _, id := range want {
+					require.Equal(t, walled[id], slices.Contains(s.rows(), "doc:"+id+",blocked,user:ana"), id)
+				}
+			}
+		})
+	}
+}
+
+func TestARosterOfManyPages(t *testing.T) {
+	s := newSite(t)
+	var rows []string
+	for i := range 1200 {
+		rows = append(rows, fmt.Sprintf(`{"id": "%0500d", "text": "Row"}`, i))
+	}
+	for some := range slices.Chunk(rows, 400) {
+		s.writeText("feed.jsonl", strings.Join(some, "\n"))
+		_, err := s.try(importer.Options{Source: "claims"}, "feed.jsonl")
+		require.NoError(t, err)
+	}
+	_, err := s.pipe(importer.SyncOptions{MaxRemovals: new(1199)}, rows[600])
+	require.NoError(t, err)
+	require.Len(t, s.live(), 1)
+}
