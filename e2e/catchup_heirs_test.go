@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -19,11 +20,20 @@ import (
 )
 
 func loadTexts(t *testing.T, c *rig.Cluster, shelf string, texts map[string]string) {
+	dates := map[string]time.Time{} // a file that stays as it is keeps its date, and so gets no patch
+	for name, text := range texts {
+		if had, err := os.ReadFile(filepath.Join(shelf, name)); err == nil && string(had) == text {
+			info, err := os.Stat(filepath.Join(shelf, name))
+			require.NoError(t, err)
+			dates[name] = info.ModTime()
+		}
+	}
 	require.NoError(t, os.RemoveAll(shelf))
 	require.NoError(t, os.MkdirAll(shelf, 0o700))
 	for name, text := range texts {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(shelf, name)), 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(shelf, name), []byte(text), 0o600))
+		require.NoError(t, os.Chtimes(filepath.Join(shelf, name), time.Time{}, dates[name]))
 	}
 	mustRun(t, "import", "--dir", c.Dir, "--folders", "--moved", "--as-of", "now", shelf)
 }

@@ -64,6 +64,19 @@ func TestConsoleInDailyUse(t *testing.T) {
 		b.mentions("#summary", "1 result ")
 	})
 
+	run("only an address on the web is a link", func(t *testing.T, b tab) {
+		for id, url := range map[string]string{"web": "https://dms.example/a.pdf", "script": "javascript:document.title='run'//https://"} {
+			linked := doc(id, "hailstorm")
+			linked.Metadata = map[string]string{"url": url}
+			admin.in(t).share("ana", linked)
+		}
+		c.WaitReady()
+		b.visit(strings.TrimSpace(picket(t, "console", "--dir", c.Dir)) + "&user=ana&q=hailstorm")
+		b.mentions("#summary", "2 results")
+		require.Equal(t, "2", b.eval(`document.querySelectorAll(".original").length`))
+		b.shows(".original a", "https://dms.example/a.pdf")
+	})
+
 	run("a revocation elsewhere changes the verdict, and repeats keep the focus", func(t *testing.T, b tab) {
 		b.click("#watch")
 		b.click(".why")

@@ -42,6 +42,9 @@ func Results(out io.Writer, found *picketv1.SearchResponse) error {
 		if title != "" {
 			text = "[" + title + "]\n" + text
 		}
+		if link := result.GetMetadata()["url"]; link != "" {
+			text += "\n" + Safe(link)
+		}
 		rows = append(rows, []string{
 			rank,
 			Safe(result.GetDocumentId()),

@@ -223,7 +223,7 @@ func (s scope) listRoots(req *picketv1.ListRootsRequest, run call) (connect.AnyR
 	}
 	told := resp.Any().(*picketv1.ListRootsResponse)
 	told.Roots = keep(told.Roots, func(root *picketv1.Root) bool { return s.has("folder:" + root.Name) })
-	if req.Source != s.Source { // the record of copies, which all loads share
+	if keys.SourceOfRoster(req.Source) != s.Source { // the record of copies, which all loads share
 		told.History = nil
 	}
 	return resp, nil

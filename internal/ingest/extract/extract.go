@@ -52,7 +52,7 @@ type Paragraph struct {
 	Row bool
 	// Page counts from 1, and is 0 if the file doesn't say.
 	Page int
-	// Section names its sheet, or numbers its slide.
+	// Section names its sheet, or numbers its slide or how deep it is quoted. A chunk has only one.
 	Section string
 	// Earlier has the positions of the earlier reading's paragraphs that come from the same part of the file.
 	Earlier []int

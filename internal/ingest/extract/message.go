@@ -3,6 +3,7 @@ package extract
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -72,14 +73,17 @@ func htmlBody(page []byte) (Text, error) { return HTML(page, func(string) []byte
 // plainBody drops the marks of quotation, so that a quoted sentence is the sentence that it quotes. In flowed text (RFC 3676),
 // a line that ends in a space goes on in the next, and that space may be no part of the text.
 func plainBody(text string, isFlowed, dropsSpace bool) (Text, error) {
-	b, lastDepth := &builder{}, 0
+	b, first, lastDepth := &builder{}, 0, 0
 	for line := range strings.Lines(text) {
 		line = strings.TrimRight(line, "\r\n")
 		depth := 0
 		for rest, isQuoted := strings.CutPrefix(line, ">"); isQuoted; rest, isQuoted = strings.CutPrefix(line, ">") {
 			line, depth = strings.TrimPrefix(rest, " "), depth+1
 		}
-		if depth != lastDepth || strings.TrimSpace(line) == "" {
+		if depth != lastDepth { // so that a quotation which is held back takes nothing of the reply with it
+			b.endSection(first, strconv.Itoa(lastDepth))
+			first = len(b.Paragraphs)
+		} else if strings.TrimSpace(line) == "" {
 			b.endParagraph()
 		}
 		lastDepth = depth
@@ -92,6 +96,7 @@ func plainBody(text string, isFlowed, dropsSpace bool) (Text, error) {
 			b.write(line + "\n")
 		}
 	}
+	b.endSection(first, strconv.Itoa(lastDepth))
 	return b.finish()
 }
 

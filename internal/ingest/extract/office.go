@@ -85,7 +85,7 @@ func (e *element) relationID() string {
 
 func isFalse(value string) bool { return value == "0" || value == "false" }
 
-// endSection says which sheet or slide the paragraphs from some position on belong to.
+// endSection says which section the paragraphs from some position on belong to.
 func (b *builder) endSection(first int, section string) {
 	b.endParagraph()
 	for i := first; i < len(b.Paragraphs); i++ {

@@ -43,11 +43,15 @@ func (s *session) readRosterPage(ctx context.Context, page string) (ids []string
 
 // changeRosterPage calls change again if another load has written the page meanwhile.
 func (s *session) changeRosterPage(ctx context.Context, page string, change func(ids []string) []string) error {
-	for {
+	var refused []byte
+	for attempt := 0; ; attempt++ {
 		ids, stored, err := s.readRosterPage(ctx, page)
 		if err != nil {
 			return err
+		} else if attempt > 0 && bytes.Equal(stored, refused) {
+			return fmt.Errorf("the gateway withholds the roster of the source %q; is it of an earlier release?", s.sourceName())
 		}
+		refused = stored
 		next := change(slices.Clone(ids))
 		if slices.Equal(next, ids) {
 			return nil

@@ -56,7 +56,8 @@ func TestEachFormatGivesWhatItShows(t *testing.T) {
 		"drying-bill.eml": {
 			{envelope + "Zalana piwnica: drying bill", "The dehumidifiers ran for nine days."},
 			schedule("attachment:schedule.xlsx "),
-			{envelope + "Plumber map[attachment:message.eml]", "The plumber from Łódź found a split joint.\n\nWas the stopcock\nclosed? map[attachment:message.eml]"},
+			{envelope + "Plumber map[attachment:message.eml]", "The plumber from Łódź found a split joint. map[attachment:message.eml]"},
+			{"Was the stopcock\nclosed? map[attachment:message.eml]"},
 		},
 		"roof.msg": {
 			{"Message from Zofia Wójcik <zofia@example.org> to Claims <claims@example.com> on 2026-03-03 at 08:30 UTC about Roof estimate"},
@@ -100,7 +101,7 @@ func TestTheFormsOfAMessage(t *testing.T) {
 		for _, chunk := range got.Document.Chunks[1:] {
 			texts = append(texts, chunk.Text)
 		}
-		require.Equal(t, c.want, strings.Join(texts, ""), name)
+		require.Equal(t, c.want, strings.Join(texts, "\n\n"), name)
 		require.True(t, c.want != "" || len(got.Doubts) > 0, name)
 	}
 	_, err := readBytes(t, "a.eml", []byte("Subject: S\n"+multipart("encrypted", "\nx")))

@@ -82,6 +82,7 @@ func (m *matcher) followGained(to string) {
 			return
 		}
 	}
+	m.passOverRelays(to)
 }
 
 // predecessorsOf returns the documents that a file has taken over from. One that is deleted and comes back is its own.

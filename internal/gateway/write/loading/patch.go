@@ -105,8 +105,10 @@ func (s Service) applyPatch(patch *picketv1.Patch, doc *picketv1.Document, v *wi
 		delete(doc.MetadataLists, key)
 	}
 	proto.Merge(doc, &picketv1.Document{Metadata: patch.Metadata, MetadataLists: patch.MetadataLists})
-	// A value that has been erased for its retracted text would be erased again, so to name it changes nothing.
-	after, erased := &picketv1.Document{Metadata: doc.Metadata, MetadataLists: doc.MetadataLists}, content.Omission{Values: Erasable(v).Values}
+	after, erased := &picketv1.Document{Metadata: doc.Metadata, MetadataLists: doc.MetadataLists}, content.Omission{}
+	if v.Origin == wire.Version_ORIGIN_FILE { // each import names a file's values again, also those that were erased for their retracted text
+		erased.Values = Erasable(v).Values
+	}
 	if proto.Equal(erased.From(before), erased.From(after)) {
 		put.Version = nil
 		return nil

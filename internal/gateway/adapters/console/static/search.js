@@ -187,7 +187,9 @@ function goneItem(user, id, before) {
  * @param {Snapshot} snapshot
  */
 function resultItem(user, result, snapshot) {
+  // A file's path and its words only repeat its id.
   const values = Object.entries({ ...result.metadata, ...result.metadataLists })
+    .filter(([key, value]) => key !== "url" && key !== "path_words" && (key !== "path" || value !== result.documentId))
     .flatMap(([key, value]) => [value].flat().map((item) => [key, item]));
   return el("li.result",
     el("div.bar",
@@ -195,6 +197,7 @@ function resultItem(user, result, snapshot) {
       el("span.score.expert", (result.score ?? 0).toFixed(3)),
       mayExplain && button("why", "Why?", () => explain(user, result.documentId, ""))),
     el("p.text", ...marked(result.text ?? "", result.matches)),
+    result.metadata?.url ? el("p.original", original(result.metadata.url)) : undefined,
     el("div.facts",
       name(result.documentId),
       el("span.tag.version", `version ${result.version}`),
@@ -202,6 +205,15 @@ function resultItem(user, result, snapshot) {
       ...Object.entries(result.chunkMetadata ?? {}).map(([key, value]) => el("span.tag", pair(key, value))),
       ...values.map(([key, value]) => titled("Show only these", button("tag", pair(key, value), () => addFilter({ key, test: "is", value })))),
       el("span.expert.at", revisions(snapshot))));
+}
+
+/**
+ * Whoever writes a document chooses its url, so only an address on the web is a link. Any other is text.
+ * @param {string} url
+ */
+function original(url) {
+  const text = el("bdi", url);
+  return /^https?:\/\//i.test(url) ? Object.assign(el("a", text), { href: url, target: "_blank", rel: "noopener noreferrer" }) : text;
 }
 
 const pair = (/** @type {string} */ key, /** @type {string} */ value) => el("span", el("bdi", key), ": ", el("bdi", value));
