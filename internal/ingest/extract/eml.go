@@ -27,11 +27,17 @@ var extensions = map[string]string{
 // which is the HTML. So the plain form gives away nothing that the HTML hides.
 func EML(data []byte) (*Message, error) {
 	data = bytes.TrimLeft(bytes.TrimPrefix(data, []byte("\ufeff")), "\r\n")
+	if !binaryPart.Match(data) { // to the library, a header that ends in a bare carriage return goes on, through any Bcc
+		data = bytes.ReplaceAll(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	}
 	if bytes.HasPrefix(data, []byte("From ")) { // a mailbox's line between messages
 		_, data, _ = bytes.Cut(data, []byte("\n"))
 	}
 	return new(partBudget).readEML(bytes.NewReader(data), 0)
 }
+
+// binaryPart matches a message in which a line's end may be a byte of a file.
+var binaryPart = regexp.MustCompile(`ncoding:[ \t]*(?i:binary)`)
 
 // errHeaders quotes nothing, unlike the library's error.
 var errHeaders = errors.New("it is no e-mail, or its headers are damaged")
@@ -103,9 +109,11 @@ func (b *partBudget) readPart(m *Message, part *message.Entity, undecoded error,
 	}
 	data, err := io.ReadAll(part.Body)
 	if err != nil {
-		return fmt.Errorf("it is damaged or cut short: %w", err)
+		data, err = nil, fmt.Errorf("it is damaged or cut short: %w", err)
 	}
 	switch isBody := !isAttached && name == ""; {
+	case isBody && err != nil:
+		return err
 	case isBody && undecoded != nil && (message.IsUnknownEncoding(undecoded) || bytes.ContainsFunc(data, isNotASCII)):
 		return b.addBody(m, Text{}, fmt.Errorf("%w: %w", ErrUnclear, undecoded))
 	case isBody && kind == "text/html":
@@ -115,10 +123,10 @@ func (b *partBudget) readPart(m *Message, part *message.Entity, undecoded error,
 		text, err := plainBody(string(data), strings.EqualFold(parameters["format"], "flowed"), strings.EqualFold(parameters["delsp"], "yes"))
 		return b.addBody(m, text, err)
 	}
-	if !message.IsUnknownEncoding(undecoded) {
-		undecoded = nil
+	if message.IsUnknownEncoding(undecoded) {
+		err = undecoded
 	}
-	m.Attachments = append(m.Attachments, Attachment{Name: cmp.Or(headerText(name), "attachment"+extensions[kind]), Data: data, Err: undecoded})
+	m.Attachments = append(m.Attachments, Attachment{Name: cmp.Or(headerText(name), "attachment"+extensions[kind]), Data: data, Err: err})
 	return nil
 }
 

@@ -47,8 +47,9 @@ type loader struct {
 	mu     sync.Mutex
 	report Report
 	// unpatched has the files whose facts couldn't be brought up to date.
-	unpatched    []string
-	whyUnpatched string
+	unpatched     []string
+	whyUnpatched  string
+	failedPatches atomic.Int32
 }
 
 // A selection says which documents a pass deals with.

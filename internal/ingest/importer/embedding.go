@@ -42,12 +42,12 @@ func (e *embedding) sizeOf(doc *picketv1.Document) int {
 
 // fitInPut returns how many of the first entries of a batch to send together.
 func (e *embedding) fitInPut(entries []entry) int {
-	if !e.added {
-		return len(entries)
+	size, most := 0, validate.MaxRequestBytes/2 // a file's size says little of its text's
+	if e.added {
+		most = embeddedBatchBytes
 	}
-	size := 0
 	for i, next := range entries {
-		if size += e.sizeOf(next.doc); size > embeddedBatchBytes {
+		if size += e.sizeOf(next.doc); size > most {
 			return max(i, 1)
 		}
 	}

@@ -75,13 +75,23 @@ func (l *loader) patchFacts(ctx context.Context, entries []entry, outcomes []*pi
 	if len(req.Patches) == 0 {
 		return
 	}
-	resp, err := patiently(ctx, l.cluster.PatchDocuments, req)
-	l.noteWrite(err)
+	// Each failure may have waited long for a shard that is down.
+	var resp *picketv1.PatchDocumentsResponse
+	var err error
+	isTried := l.failedPatches.Load() < parallelPuts
+	if isTried {
+		resp, err = patiently(ctx, l.cluster.PatchDocuments, req)
+		l.noteWrite(err)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if err != nil {
+		l.failedPatches.Add(1)
+		l.whyUnpatched = refusal.Message(err)
+	}
 	for i, patch := range req.Patches {
-		if err != nil {
-			l.unpatched, l.whyUnpatched = append(l.unpatched, patch.DocumentId), refusal.Message(err)
+		if err != nil || !isTried {
+			l.unpatched = append(l.unpatched, patch.DocumentId)
 		} else if resp.GetVersions()[i] > 0 {
 			l.report.Patched++
 		}

@@ -107,6 +107,12 @@ func TestTheFormsOfAMessage(t *testing.T) {
 	_, err := readBytes(t, "a.eml", []byte("Subject: S\n"+multipart("encrypted", "\nx")))
 	require.ErrorIs(t, err, extract.ErrLocked)
 	whole := sample(t, "drying-bill.eml")
+	want, _ := readBytes(t, "a.eml", whole)
+	for _, end := range []string{"\r", "\n"} {
+		got, err := readBytes(t, "a.eml", bytes.Replace(whole, []byte("\r\n"), []byte(end), 20))
+		require.NoError(t, err)
+		require.Equal(t, chunksIn(want), chunksIn(got))
+	}
 	_, err = readBytes(t, "a.eml", whole[:len(whole)/2])
 	require.ErrorContains(t, err, "cut short")
 }
