@@ -20,9 +20,15 @@ import (
 )
 
 func loadTexts(t *testing.T, c *rig.Cluster, shelf string, texts map[string]string) {
+	writeAnew(t, shelf, texts, "")
+	mustRun(t, "import", "--dir", c.Dir, "--folders", "--moved", "--as-of", "now", shelf)
+}
+
+// writeAnew makes a folder again, with an ending after each text.
+func writeAnew(t *testing.T, shelf string, texts map[string]string, ending string) {
 	dates := map[string]time.Time{} // a file that stays as it is keeps its date, and so gets no patch
 	for name, text := range texts {
-		if had, err := os.ReadFile(filepath.Join(shelf, name)); err == nil && string(had) == text {
+		if had, err := os.ReadFile(filepath.Join(shelf, name)); err == nil && string(had) == text+ending {
 			info, err := os.Stat(filepath.Join(shelf, name))
 			require.NoError(t, err)
 			dates[name] = info.ModTime()
@@ -32,10 +38,9 @@ func loadTexts(t *testing.T, c *rig.Cluster, shelf string, texts map[string]stri
 	require.NoError(t, os.MkdirAll(shelf, 0o700))
 	for name, text := range texts {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(shelf, name)), 0o700))
-		require.NoError(t, os.WriteFile(filepath.Join(shelf, name), []byte(text), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(shelf, name), []byte(text+ending), 0o600))
 		require.NoError(t, os.Chtimes(filepath.Join(shelf, name), time.Time{}, dates[name]))
 	}
-	mustRun(t, "import", "--dir", c.Dir, "--folders", "--moved", "--as-of", "now", shelf)
 }
 
 // releaseNeighbours releases the documents with a word in their ids that promise 9 has closed, since they were new

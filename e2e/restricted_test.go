@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -50,11 +49,7 @@ var restrictedFeed = []string{
 
 // loadRestricted runs the nightly job.
 func loadRestricted(t *testing.T, c *rig.Cluster, shelf string, files map[string]string) {
-	require.NoError(t, os.RemoveAll(shelf))
-	require.NoError(t, os.MkdirAll(shelf, 0o700))
-	for name, text := range files {
-		require.NoError(t, os.WriteFile(filepath.Join(shelf, name), []byte(text+"\n"), 0o600))
-	}
+	writeAnew(t, shelf, files, "\n")
 	mustRun(t, "import", "--dir", c.Dir, "--folders", "--moved", shelf)
 	mustRun(t, "sync", "--dir", c.Dir, "--source", "hr", inputFile(t, "hr.csv", restrictedFeed...))
 }

@@ -21,7 +21,10 @@ Content is sealed with its metadata, so a patch raises the version's number. Cit
 | without a cache | 0 | 0 | 8.7 |
 
 What it costs: the gateway reads the content of each unchanged file that is sent, to find that the patch changes nothing. A catch-up treats a patch as any later version, so it withdraws a file that was touched after the backup,
-until the next import. That was left, since a person's patch may have taken something out. A value that was erased for its retracted text would have been patched in again each night, so for a file that is now no change.
+until the next import. That was left, since a person's patch may have taken something out. The reverse had to be mended: a patch in the restored cluster made its text seem the later, so that a catch-up left replaced text in service.
+Running the tests with dates to the nanosecond, so that every rewritten file is patched, found that.
+
+A value that was erased for its retracted text would have been patched in again each night, so for a file that is now no change.
 
 ## Searching the path
 

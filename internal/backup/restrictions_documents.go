@@ -129,6 +129,11 @@ func (c documentChange) isOnlyEdited() bool {
 	return !c.theirs.Retracted && c.theirs.MovedAt == c.ours.MovedAt
 }
 
+// isPatchOf reports whether a record has what a load sent for an earlier one, and has been patched since.
+func isPatchOf(v, earlier *wire.Version) bool {
+	return v.Content != earlier.Content && v.TextSince != 0 && len(v.Digest) > 0 && bytes.Equal(v.Digest, earlier.Digest)
+}
+
 // mustWithdraw reports whether our text may not stay in service. wantsEarlier says that the operator asked for old versions.
 func (c documentChange) mustWithdraw(wantsEarlier bool) bool {
 	switch {
@@ -136,6 +141,10 @@ func (c documentChange) mustWithdraw(wantsEarlier bool) bool {
 		return false
 	case c.isRetractedSince(), c.hasNewerLine() && (!wantsEarlier || c.hasGiven):
 		return true
+	case isPatchOf(c.ours, c.base): // a patch here, as of a file's date, brings no later text
+		if !c.theirs.Retracted && (c.theirs.Content == c.base.Content || isPatchOf(c.theirs, c.base)) {
+			return false
+		}
 	case c.ours.Content != c.base.Content || c.theirs.Number < c.ours.Number: // ours is the later
 		return false
 	}

@@ -80,7 +80,7 @@ func (c Command) Run(ctx context.Context, extension string, data []byte, limit t
 	if err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(dir)
+	defer func() { _ = os.RemoveAll(dir) }()
 	in, outDir := filepath.Join(dir, "in."+extension), filepath.Join(dir, "out")
 	if err := errors.Join(os.WriteFile(in, data, 0o600), os.Mkdir(outDir, 0o700)); err != nil {
 		return nil, err

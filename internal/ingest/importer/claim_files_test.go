@@ -247,9 +247,10 @@ func TestAThreadWithAWalledOrDeletedMessageAsksLittle(t *testing.T) {
 		for i := range 24 {
 			id, questions := th.reply(prose(fmt.Sprint("reply", i)))
 			require.LessOrEqual(t, questions, map[bool]int{true: 1}[i > 5], id)
-			if i == 5 {
+			switch i {
+			case 5:
 				th.wall("doc:" + id)
-			} else if i == 10 {
+			case 10:
 				th.remove("share/m02.eml")
 				th.remove("share/m05.eml")
 			}

@@ -11,7 +11,7 @@ import (
 	"sort"
 	"strconv"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
@@ -35,7 +35,7 @@ func (s *session) readRosterPage(ctx context.Context, page string) (ids []string
 		return nil, nil, err
 	}
 	packed, ok := bytes.CutPrefix(stored, []byte(keys.RosterFormat))
-	if body, err := s2.Decode(nil, packed); !ok || err != nil || json.Unmarshal(body, &ids) != nil {
+	if body, err := snappy.Decode(nil, packed); !ok || err != nil || json.Unmarshal(body, &ids) != nil {
 		return nil, nil, fmt.Errorf("the source %q is in a format that this release doesn't know", name)
 	}
 	return ids, stored, nil
@@ -58,7 +58,7 @@ func (s *session) changeRosterPage(ctx context.Context, page string, change func
 		}
 		body, _ := json.Marshal(next) // strings always encode
 		_, err = patiently(ctx, s.cluster.SaveRoots, &picketv1.SaveRootsRequest{RequestId: rand.Text(), History: &picketv1.SourceHistory{
-			Source: keys.RosterPage(s.sourceName(), page), History: append([]byte(keys.RosterFormat), s2.EncodeBetter(nil, body)...), Expected: stored,
+			Source: keys.RosterPage(s.sourceName(), page), History: append([]byte(keys.RosterFormat), snappy.Encode(nil, body)...), Expected: stored,
 		}})
 		if s.noteWrite(err); !isConflict(err) {
 			return err

@@ -14,7 +14,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 )
 
 // A Key stands for a file's bytes, and for how they are read. It is as secret as the file.
@@ -60,7 +60,7 @@ func (s Store) Get(key Key) []byte {
 	if err != nil {
 		return nil
 	}
-	value, _ := s2.Decode(nil, packed)
+	value, _ := snappy.Decode(nil, packed)
 	return value
 }
 
@@ -70,5 +70,5 @@ func (s Store) Put(key Key, value []byte) bool {
 		return false
 	}
 	path, seal := s.entry(key)
-	return os.MkdirAll(filepath.Dir(path), 0o700) == nil && os.WriteFile(path, seal.Seal(nil, nil, s2.Encode(nil, value), nil), 0o600) == nil
+	return os.MkdirAll(filepath.Dir(path), 0o700) == nil && os.WriteFile(path, seal.Seal(nil, nil, snappy.Encode(nil, value), nil), 0o600) == nil
 }

@@ -125,7 +125,7 @@ func (b *body) fill(doc *picketv1.Document, at textfile.Position, options Option
 	}
 	bodiless := &Bodiless{doc.Id, cmp.Or(path, b.file), err}
 	if len(doc.MovedFrom) > 0 { // to pass over the line would leave the old id in service, and lose its restrictions
-		return nil, fmt.Errorf("%v, and a line with moved_from needs some", bodiless)
+		return nil, errors.New(bodiless.Error() + ", and a line with moved_from needs some")
 	}
 	return nil, bodiless
 }
