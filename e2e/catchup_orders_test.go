@@ -72,11 +72,7 @@ func closedOrNamed(t *testing.T, isOpen bool, left, name string) {
 }
 
 func loadTree(t *testing.T, c *rig.Cluster, shelf string, texts map[string]string) {
-	require.NoError(t, os.RemoveAll(shelf))
-	for name, text := range texts {
-		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(shelf, name)), 0o700))
-		require.NoError(t, os.WriteFile(filepath.Join(shelf, name), []byte(text), 0o600))
-	}
+	writeAnew(t, shelf, texts, "")
 	mustRun(t, "import", "--dir", c.Dir, "--folders", "--moved", "--as-of", "now", shelf)
 }
 
