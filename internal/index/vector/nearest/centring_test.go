@@ -39,7 +39,13 @@ func TestRecallHoweverCrowdedTheRows(t *testing.T) {
 		for _, fromMean := range []float32{-0.999, 0, 0.7, 1 / sqrt(1+noise*noise), 0.99999} {
 			queries := draw(18, 30, func(rng *rand.Rand, _ int) Vector { return at(rng, topics[0], fromMean) })
 			recallIn := func(seg *Segment) (mean float64) {
-				for _, q := range queries {
+				for i, q := range queries {
+					// These all ask for the same ten rows. With the same tables too, their mean would be of one chance.
+					if fromMean == 0.99999 && s.rowTileCost == alwaysWalk && seg != twin {
+						addTables(t, seg, 2, uint64(i))
+						seg.DropTable()
+						seg.DropTable()
+					}
 					mean += checked(t, s, seg, c.rows, &q, everything(len(c.rows)), 10) / float64(len(queries))
 				}
 				return mean
