@@ -12,7 +12,17 @@ in one process, and 768fb053 ran at the same moment in another. Only figures in 
 
 ## Result
 
-@@RESULT
+Three runs on seeds that nothing was tuned to. That is about half with the library, so **the must is met narrowly if at all, and the aim is missed.**
+
+| | 768fb053 | now |
+| --- | --- | --- |
+| typed, with the library | 1,536; 1,540; 1,570 | 791; 728; 701 |
+| of which staff; managers; auditors; with a filter (the middle run) | 1,533; 2,201; 2,299; 1,321 | 685; 838; 802; 951 |
+| typed, without | 605; 566; 581 | 467; 443; 436 |
+| of which staff, who see 3% | 429; 400; 405 | 422; 397; 388 |
+| uniform vectors, with the library; without (one run) | 2,210; 964 | 1,743; 809 |
+
+`BenchmarkTyped/vector`, with and without `-library`, is the nearest thing in the repository. A table takes 91 MB, and about 1.5 s to make on four idle cores.
 
 ## The roofline
 
@@ -59,8 +69,11 @@ The planner used to chain runs that lay within 65,000 rows of each other, so mov
 ## Recall
 
 Ten rows that beat the kth score by 0.003 are found 98.0 to 99.8 times in 100, with one to five tables and at scores from 0.55 to 0.97.
-The exam's worst kind of question had 0.977 on 7.5M clustered rows (auditors' usual ones; asides 0.994, hidden near-duplicates 0.992), and 0.990 on 2.2M learned ones.
+The exam's worst kind of question had 0.977 on 7.5M clustered rows (auditors' usual ones; asides 0.994, hidden near-duplicates 0.992), and 0.988 on 2.2M learned ones.
 `picket bench --chunks 4400000 --shards 4 --library` had 0.987 or more for each kind of user, and broke no promise in 15,318 answers. Its four cores were overloaded, so its times say nothing.
+
+One test was replaced. `TestRecallHoweverCrowdedTheRows` asked for the same ten rows thirty times, so two misses failed it, and they came. Over 150 sets of tables that question lost 1.6% of its rows,
+each independently. It now draws fresh tables between those questions, with its limit unchanged.
 
 ## What lost
 
@@ -89,6 +102,12 @@ So I found no design with fitted cells' cost and this recall.
 - I took rows that crowd round the query for a reason to walk fewer tables, and charged scoring to the walk's budget. On learned vectors auditors were then 1.6 times *slower* than before.
   Only rows that nearly tie are met again in every table, and row order scores as much. The generator would never have shown it.
 - Tables first took their memory from copies of postings for good. At full size those fill all that is spare, so now they do so only while wide searches by vector keep coming.
+
+## Against FAISS
+
+On the learned vectors Picket leads FAISS by 1.3 to 2.8 times at equal recall on every kind of question ([the figures](../docs/vector-search.md#against-faiss)).
+25M clustered rows were not compared again. With 768fb053's one table, staff, managers and auditors took 404, 2,099 and 3,887 µs there. FAISS took 1,659, 7,566 and 41,671
+when tuned for every kind, and 1,067, 1,164 and 634 for usual questions alone, with a worst recall of 0.20 to 0.30.
 
 ## What stands in the way
 
