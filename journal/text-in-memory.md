@@ -33,9 +33,17 @@ With 94 short heads in place of 126, a typed row took 6 bytes more.
 
 ## Seals
 
-A seal covers the *compressed* text, and an index node can't seal. New seals over plain text would have left all existing content on the disk. So the gateway compresses a winner's text again, and checks that.
-It takes 19 µs in place of 9 on busy cores, so 0.1 ms a search. Compressing on the shards would have halved the bytes, but for five times as many texts. Every release has had the same version of the compressor, and a test pins its output.
-If a seal fails all the same, the gateway fetches the stored chunk.
+A seal covered the *compressed* text, and an index node can't seal. So the gateway compresses a winner's text again, and checks that. Compressing on the shards would have halved the bytes, but for six times as many texts.
+Every release has had the same version of the compressor, and a test pins its output. If a seal fails all the same, the gateway fetches the stored chunk.
+
+I meant to stop there. Then a run at full size showed that gateways are what limits searches, so new content (format 5) is sealed as its text was written.
+
+| µs to open a passage of 1 KB (`BenchmarkOpenPassage`) | from content | from memory |
+| --- | --: | --: |
+| sealed compressed: 0.3.1, and whatever a restore seals again | 6.6 | 14.4 |
+| sealed expanded | 12.6 | **2.1** |
+
+A typed search opens about 19, so new content saves a gateway 0.09 ms against 0.3.1, and old content costs it 0.15 more. `GetDocument` and backups expand each new chunk once more, to check it.
 
 ## Speed
 
@@ -60,7 +68,10 @@ Loading was the hard part. CPU seconds for 1M rows, in the postings alone:
 | the builder prefetches its tables, and looks for new prefixes only among words that its census lacked | 39.6 | |
 
 I expected prefetching the census to halve its 5 s. It only moved the time into the prefetch. What paid was the work that the census made needless elsewhere (3.3 s to 0.5), and the same prefetch for terms (5.6 to 4.3).
-LOADING
+
+On a real cluster of one shard, with 300,000 typed chunks and three runs in turn on a very busy machine, CPU seconds were 18.5, 18.0 and 18.6 on the index node before, and 22.8, 21.6 and 21.7 after. **That is 20% more there,** and 9% on all nodes together. All was searchable after
+23.2, 23.3 and 22.3 s before, and 26.8, 24.1 and 25.2 after.
+AGAIN
 
 ## How much text to send
 

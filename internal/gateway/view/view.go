@@ -9,6 +9,7 @@ import (
 
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/cluster/protocol"
 	"larkmoor.example/picket/internal/cluster/transport"
 	"larkmoor.example/picket/internal/consistency/gate"
 	"larkmoor.example/picket/internal/consistency/mirror"
@@ -16,6 +17,7 @@ import (
 	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/gateway/lanes"
 	"larkmoor.example/picket/internal/schema/content"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store"
 	"larkmoor.example/picket/internal/text/embed"
 	"larkmoor.example/picket/internal/text/embed/endpoint"
@@ -71,7 +73,7 @@ type View struct {
 // New signs and seals with the secrets that the host holds. The caller closes its peers.
 func New(cfg Config, held [][]byte) *View {
 	v := &View{
-		Config: cfg, Tokens: token.NewCodec(held...), Sealer: content.NewSealer(held...),
+		Config: cfg, Tokens: token.NewCodec(held...), Sealer: content.NewSealer(held...).SealExpandedOnce(sealsExpanded),
 		Follower: mirror.NewFollower(cfg.Stores, cfg.Clock, cfg.Log), Peers: transport.NewPeers(cfg.Dial), Lanes: lanes.New(),
 	}
 	v.Index = fanout.New(cfg.Cluster, cfg.Dial, v.Sealer)
@@ -91,3 +93,6 @@ func (v *View) CheckUnfenced(ctx context.Context) error {
 	}
 	return v.MayAnswer(ctx)
 }
+
+// sealsExpanded reports whether every node can read content whose seals are of its expanded text.
+func sealsExpanded() bool { return protocol.InForce(wire.RulesProtocol) }

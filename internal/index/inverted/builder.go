@@ -86,6 +86,7 @@ func (b *Builder) reset() {
 func (b *Builder) Add(r *keyword.Reader, doc string, position uint32, frame []byte) {
 	b.written = r.AppendWritten(b.written[:0])
 	b.touchSlots()
+	b.records = doubled(b.records, 2*len(b.written))
 	var unseen []int32
 	if b.Format == Current && len(frame) > 0 {
 		unseen = b.texts.Add(r.Text(), b.written, frame)
@@ -148,6 +149,14 @@ func (b *Builder) record(term keyword.Term, p keyword.Tally, first int) {
 	if 2*len(b.terms) > len(b.table) {
 		b.grow()
 	}
+}
+
+// doubled makes room for more records. A long slice that is appended to grows by a quarter, and so is copied many times.
+func doubled(records []record, more int) []record {
+	if cap(records)-len(records) >= more {
+		return records
+	}
+	return slices.Grow(records, max(more, min(len(records), pieceRecords-len(records))))
 }
 
 // touchSlots loads those of the written words, in a loop so tight that the cache misses overlap.

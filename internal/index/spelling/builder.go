@@ -47,6 +47,9 @@ func (b *Builder) Add(text string, written []keyword.WrittenWord, frame []byte) 
 		b.styles[i] = b.words[i].read(text, &written[i])
 	}
 	b.census.touch(b.words)
+	if cap(b.numbers)-len(b.numbers) < len(written) { // append would grow it by a quarter, and so copy it many times
+		b.numbers = slices.Grow(b.numbers, len(written)+len(b.numbers))
+	}
 
 	at, gap, row, known := 0, 0, uint32(len(b.ends)), uint32(len(b.census.entries))
 	b.marks.reset()

@@ -38,7 +38,9 @@ func (b Blob) IsBlank(i int) bool {
 }
 
 // MayHaveBlanks says from a blob's first byte whether any chunk can have been blanked.
-func MayHaveBlanks(first byte) bool { return first == format+1 || first == markedFormat+1 }
+func MayHaveBlanks(first byte) bool {
+	return first == format+1 || first == markedFormat+1 || first == expandedFormat+1
+}
 
 // AreBlank reports whether Blank has nothing to do for the chunks.
 func (b Blob) AreBlank(chunks []uint32) bool {

@@ -12,7 +12,8 @@
 // first end. An end is where its chunk stops, counted from the first chunk, and
 // its top bit says that the chunk has a vector. A body is a chunk's text, after
 // its metadata if it has any. The format is 1, or 3 with such metadata, lists (metadata.go)
-// or compressed text (compress.go). It is one higher if some chunks are blank: all zeros before their checksums.
+// or compressed text (compress.go), or 5 if the seals of that are of the text expanded (expanded.go). It is one higher if
+// some chunks are blank: all zeros before their checksums.
 //
 // A vector is float32s: 64, unless the top 12 bits of chunks give another number.
 //
@@ -30,9 +31,10 @@ import (
 )
 
 const (
-	format       = 1
-	markedFormat = 3
-	lastFormat   = markedFormat + 1
+	format         = 1
+	markedFormat   = 3
+	expandedFormat = 5
+	lastFormat     = expandedFormat + 1
 
 	idAt       = 1
 	chunksAt   = 9

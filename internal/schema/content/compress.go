@@ -56,8 +56,8 @@ func appendText[S string | []byte](dst []byte, text S) []byte {
 
 func isCompressed(stored []byte) bool { return len(stored) > 0 && stored[0] == compressedMark }
 
-// expand undoes appendText. A frame is only read once its checksum or seal has held, so it is one that a gateway
-// wrote. Any other gives no text.
+// expand undoes appendText. A frame is only read here once its checksum or seal has held. One that is not sound gives
+// no text.
 func expand(stored []byte) string {
 	if !isCompressed(stored) {
 		return string(stored)

@@ -2,7 +2,6 @@ package content
 
 import (
 	"bytes"
-	"crypto/hmac"
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/markset"
@@ -59,7 +58,7 @@ func (s *Sealer) SealErasure(b Blob, e *wire.LabelErasure) error {
 	e.Chunks = slices.DeleteFunc(e.Chunks, func(chunk *wire.ChunkSeal) bool { return !b.hasBody(int(chunk.Position)) })
 	for _, chunk := range e.Chunks {
 		_, body, seal := b.chunk(int(chunk.Position))
-		if !hmac.Equal(m.seal(key, chunk.Position, body), seal) {
+		if !m.sealsBody(key, chunk.Position, body, seal) {
 			return ErrBadSeal
 		}
 		left, _ := b.bodyWithout(int(chunk.Position), omission.Values)

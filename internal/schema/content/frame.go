@@ -1,13 +1,11 @@
 package content
 
-import "crypto/hmac"
-
 // An index node keeps a chunk's text in memory in a form of its own, and beside it the rest of the passage:
 //
 //	frame = label [mark pairs (key value)...] seal:8
 //
 // The label has its length before it. It is empty but in one frame of each document. A passage that is made of those has
-// its text as it was written, though the seal may be of the compressed text.
+// its text as it was written (expanded.go).
 
 // AppendFrame appends the frame of chunk i.
 func (b Blob) AppendFrame(dst []byte, i int, withLabel bool) []byte {
@@ -44,19 +42,3 @@ func (f Frame) AppendBefore(dst []byte) []byte { return append(appendString(dst,
 
 // AppendAfter appends what a passage has after its text.
 func (f Frame) AppendAfter(dst []byte) []byte { return append(dst, f.seal...) }
-
-// sealsBody reports whether a seal is that of a chunk's body, whose text may have been expanded. Compressing the text
-// again gives the bytes that were sealed. If it ever doesn't, the seal fails, and the gateway fetches the stored chunk.
-func (m *mac) sealsBody(key Key, chunk uint32, body, seal []byte) bool {
-	if _, text := cutBody(body); len(text) >= leastCompressed && !isCompressed(text) {
-		m.stored = appendText(append(m.stored[:0], body[:len(body)-len(text)]...), text)
-		matches := hmac.Equal(m.seal(key, chunk, m.stored), seal)
-		if cap(m.stored) > window {
-			m.stored = nil
-		}
-		if matches {
-			return true
-		}
-	}
-	return hmac.Equal(m.seal(key, chunk, body), seal)
-}

@@ -29,8 +29,30 @@ func expandedPassage(t testing.TB, b Blob, i int) []byte {
 	return frame.AppendAfter(append(frame.AppendBefore(nil), b.Text(i)...))
 }
 
-func TestExpandedTextPassesItsSealUnlessItIsAltered(t *testing.T) {
-	random, s := rand.New(rand.NewPCG(1, 1)), NewSealer([]byte("secret"))
+func sealerOf(format byte) *Sealer {
+	return NewSealer([]byte("secret")).SealExpandedOnce(func() bool { return format == expandedFormat })
+}
+
+func TestTextPassesItsSealInEitherFormUnlessItIsAltered(t *testing.T) {
+	checkBothForms(t, markedFormat)
+	checkBothForms(t, expandedFormat)
+}
+
+func TestAnotherFrameOfTheSameLengthFailsTheSealOfExpandedText(t *testing.T) {
+	s, text := sealerOf(expandedFormat), someClause(rand.New(rand.NewPCG(1, 1)), 1000)
+	blob := s.Encode(1, &picketv1.Document{Id: "d", Chunks: []*picketv1.Chunk{{Text: text}}})
+	stored := blob.AppendPassage(nil, 0)
+	for at := LabelSize(stored) + 1; at < len(stored); at++ {
+		altered := bytes.Clone(stored)
+		altered[at] ^= 1 << (at % 8)
+		if opened, err := s.OpenPassage(blob.Key(), 0, altered); err == nil { // a frame has bits that mean nothing
+			require.Equal(t, text, opened.Text)
+		}
+	}
+}
+
+func checkBothForms(t *testing.T, format byte) {
+	random, s := rand.New(rand.NewPCG(1, 1)), sealerOf(format)
 	doc := &picketv1.Document{Id: "d", Title: "Policy", Chunks: []*picketv1.Chunk{{Text: strings.Repeat("claim ", 500)}}}
 	for size := 10; size < 200_000; size += size / 8 {
 		doc.Chunks = append(doc.Chunks, &picketv1.Chunk{Text: "claim " + someClause(random, size)})
@@ -39,12 +61,17 @@ func TestExpandedTextPassesItsSealUnlessItIsAltered(t *testing.T) {
 		}
 	}
 	blob := s.Encode(1, doc)
+	require.Equal(t, format, blob[0])
+	require.NoError(t, s.Verify(blob.Key(), blob))
+	blanked := blob.Blank([]uint32{40})
+	require.True(t, blanked.IsBlank(40))
+	require.NoError(t, s.Verify(blob.Key(), blanked))
 	for _, i := range random.Perm(len(doc.Chunks)) { // an encoder's earlier work must not matter
 		want, passage := Body{doc.Chunks[i].Text, doc.Chunks[i].Metadata}, expandedPassage(t, blob, i)
 		opened, err := s.OpenPassage(blob.Key(), uint32(i), passage)
 		require.NoError(t, err)
 		require.Equal(t, Passage{Title: "Policy", Body: want}, opened)
-		body, err := s.OpenText(blob.Key(), uint32(i), passage)
+		body, err := s.OpenText(blob.Key(), uint32(i), blob.AppendPassage(nil, i))
 		require.NoError(t, err)
 		require.Equal(t, want, body)
 
@@ -56,8 +83,8 @@ func TestExpandedTextPassesItsSealUnlessItIsAltered(t *testing.T) {
 	}
 }
 
-// If another version of the library compresses otherwise, all text that is stored already fails its seals when it comes from
-// memory, and is fetched from the disk. Keep the old encoder for sealsBody then.
+// If another version of the library compresses otherwise, text of markedFormat fails its seals when it comes from
+// memory, and is fetched from the disk. Keep the old encoder for otherForm then.
 func TestTextIsCompressedAsItWasWhenItWasSealed(t *testing.T) {
 	random, digest := rand.New(rand.NewPCG(2, 2)), xxh3.New()
 	for size := 300; size < 200_000; size += size / 16 {
@@ -67,13 +94,15 @@ func TestTextIsCompressedAsItWasWhenItWasSealed(t *testing.T) {
 }
 
 func BenchmarkOpenPassage(b *testing.B) {
-	s := NewSealer([]byte("secret"))
-	blob := s.Encode(1, &picketv1.Document{Id: "d", Chunks: []*picketv1.Chunk{{Text: someClause(rand.New(rand.NewPCG(1, 1)), 1000)}}})
-	for name, passage := range map[string][]byte{"stored": blob.AppendPassage(nil, 0), "expanded": expandedPassage(b, blob, 0)} {
-		b.Run(name, func(b *testing.B) {
-			for key := blob.Key(); b.Loop(); {
-				_, _ = s.OpenPassage(key, 0, passage)
-			}
-		})
+	for _, format := range []byte{markedFormat, expandedFormat} {
+		s := sealerOf(format)
+		blob := s.Encode(1, &picketv1.Document{Id: "d", Chunks: []*picketv1.Chunk{{Text: someClause(rand.New(rand.NewPCG(1, 1)), 1000)}}})
+		for name, passage := range map[string][]byte{"stored": blob.AppendPassage(nil, 0), "expanded": expandedPassage(b, blob, 0)} {
+			b.Run(fmt.Sprint("format", format, "/", name), func(b *testing.B) {
+				for key := blob.Key(); b.Loop(); {
+					_, _ = s.OpenPassage(key, 0, passage)
+				}
+			})
+		}
 	}
 }

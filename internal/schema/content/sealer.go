@@ -52,6 +52,8 @@ func (b *Body) Size() int {
 type Sealer struct {
 	// keys has a pool of macs for each secret.
 	keys atomic.Pointer[[]*sync.Pool]
+	// sealsExpanded may be nil.
+	sealsExpanded func() bool
 }
 
 // NewSealer returns a sealer that uses the given secrets.
@@ -96,6 +98,9 @@ func (s *Sealer) Encode(id uint64, doc *picketv1.Document) Blob {
 	b := append(make(Blob, 0, sizeOf(doc)), format)
 	if usesMarks(doc) {
 		b[0] = markedFormat
+		if s.sealsExpanded != nil && s.sealsExpanded() {
+			b[0] = expandedFormat
+		}
 	}
 	b = le.AppendUint32(le.AppendUint64(b, id), countOf(doc))
 	b = appendString(le.AppendUint32(b, 0), doc.Id)
@@ -128,7 +133,12 @@ func appendChunk(b Blob, m *mac, key Key, i int, chunk *picketv1.Chunk) (_ Blob,
 	}
 	bodyAt := len(b)
 	b = appendBody(b, chunk)
-	b = append(b, m.seal(key, uint32(i), b[bodyAt:])...)
+	sealed := b[bodyAt:]
+	if _, text := cutBody(sealed); b[0] == expandedFormat && isCompressed(text) && !looksStored(chunk.GetText()) {
+		m.other = append(append(m.other[:0], sealed[:len(sealed)-len(text)]...), chunk.GetText()...)
+		sealed = m.other
+	}
+	b = append(b, m.seal(key, uint32(i), sealed)...)
 	return le.AppendUint32(b, crc32.Update(b.seed(i, flag), castagnoli, b[start:])), flag
 }
 
@@ -167,7 +177,7 @@ func (s *Sealer) Verify(key Key, b Blob) error {
 	sound := b.Is(key) && (b.lostVector() || hmac.Equal(m.sealVectors(key, b), label.vectorSeal))
 	for i := 0; sound && i < b.Chunks(); i++ {
 		_, body, seal := b.chunk(i)
-		sound = b.IsBlank(i) || hmac.Equal(m.seal(key, uint32(i), body), seal)
+		sound = b.IsBlank(i) || m.sealsBody(key, uint32(i), body, seal)
 	}
 	if !sound {
 		return ErrBadSeal
@@ -241,11 +251,16 @@ func cutSeal(chunk uint32, sealed []byte) (body, seal []byte, ok bool) {
 // A mac is an HMAC with scratch space. A seal that it returns lasts until its next use.
 type mac struct {
 	hash.Hash
-	scratch, stored []byte
-	pool            *sync.Pool
+	scratch, other []byte
+	pool           *sync.Pool
 }
 
-func (m *mac) release() { m.pool.Put(m) }
+func (m *mac) release() {
+	if cap(m.other) > window {
+		m.other = nil
+	}
+	m.pool.Put(m)
+}
 
 func (m *mac) begin(key Key, position uint32) {
 	m.Reset()
