@@ -243,12 +243,17 @@ func (b *Builder) endPiece() {
 			w.wordingEnds = append(w.wordingEnds, uint64(size))
 			pace.step(128)
 		})
+		w.body = slices.Grow(w.body, pairsSize(b.Rows())) // a row must have room after it
 	} else {
 		w.body = append(w.body, b.wordings...)
 	}
-	w.addPairs(func(yield func(uint32, keyword.Wording) bool) {
-		for row := uint32(0); int(row) < b.Rows() && yield(row, b.wording(row)); {
-			row++
+	w.addPairs(func(yield func(uint32, []keyword.Code) bool) {
+		var codes []keyword.Code
+		for row := range uint32(b.Rows()) {
+			codes = w.codesOf(w.body[w.wordingEnds[row]:w.wordingEnds[row+1]], codes)
+			if !yield(row, codes) {
+				return
+			}
 		}
 	})
 	for _, t := range b.terms {

@@ -72,13 +72,14 @@ func (m *Merge) appendRows(from int, rows Run, unwanted RowSet) {
 	}
 }
 
-// wordings yields each merged row that is kept, with its wording.
-func (m *Merge) wordings(yield func(uint32, keyword.Wording) bool) {
-	var room []byte
+// wordings yields each merged row that is kept, with the codes of its wording.
+func (m *Merge) wordings(yield func(uint32, []keyword.Code) bool) {
+	var codes []keyword.Code
 	for _, p := range m.pieces {
 		in := m.inputs[p.input]
 		for row := p.rows.Start; row < p.rows.End; row++ {
-			if wording, _ := in.unverifiedWording(row, &room); !yield(in.moves[row]-1, wording) {
+			codes = in.codesOf(in.stored(row), codes)
+			if !yield(in.moves[row]-1, codes) {
 				return
 			}
 		}

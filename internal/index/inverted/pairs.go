@@ -26,8 +26,8 @@ func (x *Index) pairs() []uint64 {
 	return segfile.Values[uint64](x.body[x.pairsStart:][:pairsSize(x.Rows())])
 }
 
-// addPairs writes the pairs, from the rows' wordings in order. It follows the wordings themselves.
-func (w *writer) addPairs(wordings iter.Seq2[uint32, keyword.Wording]) {
+// addPairs writes the pairs, from the codes of the rows' wordings in order. It follows the rows themselves.
+func (w *writer) addPairs(wordings iter.Seq2[uint32, []keyword.Code]) {
 	var pace pacer
 	groups, first := uint32(groupsOf(w.Rows())), uint32(0) // the first group of the window in hand
 	bits := make([]uint64, keyword.PairHashes*min(windowGroups, groups))
@@ -38,9 +38,9 @@ func (w *writer) addPairs(wordings iter.Seq2[uint32, keyword.Wording]) {
 		}
 	}
 	var hashes []keyword.PairHash
-	for row, wording := range wordings {
+	for row, codes := range wordings {
 		putUpTo(row / groupRows &^ (windowGroups - 1))
-		hashes = wording.AppendPairs(hashes[:0])
+		hashes = keyword.AppendPairs(hashes[:0], codes)
 		for _, hash := range hashes {
 			bits[pairsAt(row/groupRows-first, hash, groups-first)] |= 1 << (row % groupRows)
 		}

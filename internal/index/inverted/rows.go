@@ -30,6 +30,15 @@ func (x *Index) unverifiedWording(row uint32, room *[]byte) (w keyword.Wording, 
 	return x.dictionary.Wording(x.stored(row), room)
 }
 
+// codesOf returns those of a stored row's wording, in some room that it may replace.
+func (l *lexicon) codesOf(stored []byte, room []keyword.Code) []keyword.Code {
+	if l.dictionary == nil {
+		return keyword.Wording(stored).AppendCodes(room[:0])
+	}
+	codes, _ := l.dictionary.Codes(room, stored)
+	return codes
+}
+
 var wordingRooms = sync.Pool{New: func() any { return new([]byte) }}
 
 // readWording verifies what it has lent to read.

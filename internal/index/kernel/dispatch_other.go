@@ -42,6 +42,6 @@ func blendWith(codes []Code, other *Code, blends []Blend, out []Code) {
 
 func probe(text, pattern []byte) (mayHave bool, zeros int) { return probePortable(text, pattern) }
 
-func unpack(to, heads, tails []byte, shorts *Shorts) (written, taken int) {
-	return unpackPortable(to, heads, tails, shorts)
+func unpack(to, heads, tails []byte, shorts *Shorts, padded bool) (written, taken int) {
+	return unpackPortable(to, heads, tails, shorts, padded)
 }

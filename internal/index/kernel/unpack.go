@@ -34,7 +34,13 @@ const UnpackSlack = 128
 // Unpack writes the bytes that some heads stand for, and returns how many it wrote and how many tails it took. It may read
 // heads and tails up to their capacities, and tails must have room for one more than the long heads take.
 func Unpack(to, heads, tails []byte, shorts *Shorts) (written, taken int) {
-	return unpack(to, heads, tails, shorts)
+	return unpack(to, heads, tails, shorts, false)
+}
+
+// UnpackPadded is Unpack, but writes two bytes for every head. The second may be zero.
+func UnpackPadded(to, heads, tails []byte, shorts *Shorts) (taken int) {
+	_, taken = unpack(to, heads, tails, shorts, true)
+	return taken
 }
 
 // Word returns the bytes that a head stands for, as Longs has them. It ignores the tail of a short head.
@@ -43,12 +49,16 @@ func (s *Shorts) Word(head, tail byte) uint16 {
 	return Longs[at][tail&byte(long)]&long | (uint16(s.First[at])|uint16(s.Second[at])<<8)&^long
 }
 
-func unpackPortable(to, heads, tails []byte, shorts *Shorts) (written, taken int) {
+func unpackPortable(to, heads, tails []byte, shorts *Shorts, padded bool) (written, taken int) {
 	tails = tails[:cap(tails)]
+	carry := 0xff00 // takes a word of two bytes past 16 bits
+	if padded {
+		carry = 0x10000
+	}
 	for _, head := range heads {
 		word := shorts.Word(head, tails[taken])
 		*(*[2]byte)(to[written:]) = [2]byte{byte(word), byte(word >> 8)}
-		written += 1 + (int(word)+0xff00)>>16
+		written += 1 + (int(word)+carry)>>16
 		taken += int(head / FirstLongHead)
 	}
 	return written, taken

@@ -40,6 +40,12 @@ func TestEveryKernelUnpacksAlike(t *testing.T) {
 			written, taken := Unpack(to, heads, tails, shorts)
 			require.Equal(t, want, to[:written], name)
 			require.Len(t, tails, taken, name)
+			require.Len(t, tails, UnpackPadded(to, heads, tails, shorts), name)
+			for i, rest := 0, want; i < len(heads); i++ {
+				size := 1 + min(1, int(to[2*i+1]))
+				require.Equal(t, rest[:size], to[2*i:][:size], name)
+				rest = rest[size:]
+			}
 		}
 	}
 }

@@ -70,13 +70,13 @@ type Reader struct {
 
 // cut reads a row's codes and its rest, and returns the codes of its text and their picks.
 func (r *Reader) cut(d *Dictionary, row Row) (codes []keyword.Code, picks []byte, hasText bool) {
-	heads, rest := row.cut()
-	r.codes, rest = d.appendCodes(r.codes[:0], heads, rest)
+	var rest []byte
+	r.codes, rest = d.Codes(r.codes, row)
 	picks, r.rest = cutSized(rest)
 	if marks, _ := cutSized(r.rest); len(marks) == 0 {
 		return nil, nil, false
 	}
-	return textCodes(r.codes, heads), picks, true
+	return textCodes(r.codes, row.Heads()), picks, true
 }
 
 // Read makes a row the current one, and reports whether it has a text.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"larkmoor.example/picket/internal/index/kernel"
+	"larkmoor.example/picket/internal/index/segment/segfile"
 	"larkmoor.example/picket/internal/text/keyword"
 )
 
@@ -44,15 +45,12 @@ func (d *Dictionary) Wording(r Row, room *[]byte) (w keyword.Wording, read []byt
 	return (*room)[:written], r[:len(r)-max(0, len(rest)-taken)]
 }
 
-// appendCodes appends the code of each head, and returns what follows the tails.
-func (d *Dictionary) appendCodes(to []keyword.Code, heads, rest []byte) ([]keyword.Code, []byte) {
-	to = slices.Grow(to, len(heads))
-	codes, tails, taken := to[len(to):][:len(heads)], rest[:cap(rest)], 0
-	for i, head := range heads {
-		codes[i] = keyword.Code(d.Shorts.Word(head, tails[taken]))
-		taken += int(head / longHead)
-	}
-	return to[:len(to)+len(heads)], rest[min(taken, len(rest)):]
+// Codes returns the code of each of a row's heads, in some room that it may replace, and what follows the tails.
+func (d *Dictionary) Codes(room []keyword.Code, r Row) (codes []keyword.Code, rest []byte) {
+	heads, rest := r.cut()
+	room = slices.Grow(room[:0], len(heads)+kernel.UnpackSlack/2)
+	taken := kernel.UnpackPadded(segfile.Bytes(room[:cap(room)]), heads, rest, &d.Shorts)
+	return room[:len(heads)], rest[min(taken, len(rest)):]
 }
 
 func (d *Dictionary) shortCode(head byte) keyword.Code { return keyword.Code(d.Shorts.Word(head, 0)) }

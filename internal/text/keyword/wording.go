@@ -2,6 +2,7 @@ package keyword
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 )
 
@@ -135,15 +136,14 @@ const PairHashes = 512
 
 // AppendPairs appends the hash of each word with the next.
 func (w Wording) AppendPairs(to []PairHash) []PairHash {
-	var before uint32
-	for at := 0; at < len(w); {
-		// This has no branch that depends on a word's size, which can't be predicted.
-		long := (uint32(w[at]) + 256 - firstHashByte) >> 8
-		word := uint32(w[at])<<8 | uint32(w[min(at+1, len(w)-1)])&-long
-		if at > 0 {
-			to = append(to, PairHash((before<<16|word)*0x9e3779b1>>23))
-		}
-		before, at = word, at+1+int(long)
+	return AppendPairs(to, w.AppendCodes(make([]Code, 0, 16)))
+}
+
+// AppendPairs is Wording.AppendPairs for its codes.
+func AppendPairs(to []PairHash, codes []Code) []PairHash {
+	for i := 1; i < len(codes); i++ {
+		pair := bits.ReverseBytes32(uint32(codes[i-1]) | uint32(codes[i])<<16)
+		to = append(to, PairHash(pair*0x9e3779b1>>23))
 	}
 	return to
 }
