@@ -181,8 +181,8 @@ func TestASearchThatMustReadItsRowsReadsNoContent(t *testing.T) {
 	w.putWritten(withTexts("a", "wet rot is covered"), withTexts("b", "rot is wet"))
 	q, _ := w.withOperators(`rot -"wet rot"`, 10)
 	q.Vector = nil
-	w.source.blobs.Clear()
 	hits := w.shard.Search(q.ShardSearchRequest)
 	require.Len(t, hits, 1)
 	require.Equal(t, "b", hits[0].Key.Doc)
+	require.Zero(t, w.source.texts.Load())
 }

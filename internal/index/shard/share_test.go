@@ -176,11 +176,12 @@ func TestAnAdoptedSegmentChangesNoAnswer(t *testing.T) {
 			for s.Stats().Documents < 30 {
 				w.change()
 			}
-			found, rests := 0, 0
+			found, kept, rests := 0, 0, 0
 			between := func() {
 				for range 4 {
 					hits, _ := w.check(w.randomQuery())
 					found += len(hits)
+					kept += w.checkPassages(hits[:min(len(hits), 8)], s.hasWords()) // large postings need the workers
 				}
 				w.change()
 			}
@@ -202,6 +203,7 @@ func TestAnAdoptedSegmentChangesNoAnswer(t *testing.T) {
 				between()
 			}
 			require.Greater(t, found, 300, "too few hits to show anything")
+			require.Positive(t, kept)
 			require.Positive(t, rests)
 		})
 	}

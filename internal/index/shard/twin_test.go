@@ -47,6 +47,8 @@ var (
 type memory struct {
 	blobs sync.Map
 	reads atomic.Int64
+	// texts counts the reads of single chunks.
+	texts atomic.Int64
 }
 
 func (m *memory) Read(key content.Key) (content.Blob, error) {
@@ -73,6 +75,7 @@ func (m *memory) Metadata(key content.Key, _ uint32) (values map[string]string, 
 }
 
 func (m *memory) Text(key content.Key, chunk uint32) (title, text string, ok bool) {
+	m.texts.Add(1)
 	blob, ok := m.blobs.Load(key)
 	if !ok {
 		return "", "", false
