@@ -69,9 +69,17 @@ Loading was the hard part. CPU seconds for 1M rows, in the postings alone:
 
 I expected prefetching the census to halve its 5 s. It only moved the time into the prefetch. What paid was the work that the census made needless elsewhere (3.3 s to 0.5), and the same prefetch for terms (5.6 to 4.3).
 
-On a real cluster of one shard, with 300,000 typed chunks and three runs in turn on a very busy machine, CPU seconds were 18.5, 18.0 and 18.6 on the index node before, and 22.8, 21.6 and 21.7 after. **That is 20% more there,** and 9% on all nodes together. All was searchable after
-23.2, 23.3 and 22.3 s before, and 26.8, 24.1 and 25.2 after.
-AGAIN
+Then a real cluster of one shard loaded 300,000 typed chunks, three times in turn with a build from before, on a very busy machine.
+
+| | CPU seconds of the index node | of all nodes, mean | searchable after, s |
+| --- | --- | --: | --- |
+| before | 18.5, 18.0, 18.6 | 43.0 | 23.2, 23.3, 22.3 |
+| after | 22.8, 21.6, 21.7 | 47.2 | 26.8, 24.1, 25.2 |
+| before, again | 17.6, 16.8, 16.9 | 40.6 | 21.6, 19.1, 18.5 |
+| with buffers that double, and pairs hashed straight from packed rows | 20.6, 20.2, 20.3 | 43.8 | 20.3, 19.2, 20.5 |
+
+So a load takes about as long here, but **an index node works 19% more,** and one that is the bottleneck will show that. Of its 68 µs a row, the census takes 5 and merges 4. Each word is looked up three times: for its stem, its term and its spelling.
+One table for all three is the next thing to try.
 
 ## How much text to send
 

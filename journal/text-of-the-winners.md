@@ -1,5 +1,7 @@
 # When to fetch only the winners' text
 
+**Outdated:** text now comes [from memory](text-in-memory.md), and is always asked for.
+
 **Problem.** Twenty shards each sent the text of their best two chunks, for an answer of ten. A typed search read 52 KB, and at full size that text doesn't fit in memory.
 Fetching it after the recheck had lost once before (`messages-cost-more-than-searches.md`), with chunks of 100 bytes.
 

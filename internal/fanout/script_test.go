@@ -193,11 +193,12 @@ func (p *fakePeer) Queue(m wire.Method, body []byte, _ time.Duration, done func(
 		var req wire.FetchRequest
 		_ = req.UnmarshalVT(body)
 		reply = &wire.FetchResponse{NextSize: uint64(len(p.blob))}
-		if p.passage != nil {
+		switch {
+		case p.passage != nil:
 			reply = &wire.FetchResponse{Items: [][]byte{p.passage(&req)}}
-		} else if p.blob == nil {
+		case p.blob == nil:
 			reply = &wire.FetchResponse{Items: [][]byte{nil}}
-		} else if req.MaxBytes == 0 {
+		case req.MaxBytes == 0:
 			reply, large = &wire.FetchResponse{Items: [][]byte{p.blob}}, 1
 		}
 	}
