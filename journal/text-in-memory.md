@@ -21,7 +21,7 @@ those that a large segment has under five times, and any past a million are spel
 
 | bytes a row (`BenchmarkText`) | text | wording | stored now | of which seals and label | added |
 | --- | --: | --: | --: | --: | --: |
-| typed, 200,000 rows | 994 | 281 | 304 | 30 | 24, and 7 of dictionary |
+| typed, 2M rows | 993 | 281 | 304 | 30 | 25, of which the dictionary is 2; at 200,000 rows it is 7 |
 | typed, a whole shard of 1M rows | | | | | 27 in all: 622 to 649 |
 | the default workload, 300,000 rows | 100 | 32 | 61 | 13 | 30 in all |
 | CUAD's clauses | 370 | 102 | 135 | 13 | 33 |
