@@ -11,7 +11,7 @@ import (
 
 // An Intake is how far a majority of each shard's voters has made the version store's changes searchable, as of their
 // last probes. A voter that is down or asks for no pace counts for nothing, so it neither slows puts nor speeds them.
-// Nor does a shard without a majority of others: its puts go to a stand-in, or wait for no search.
+// Nor does a shard without a majority of others, or one whose voters all allow more than MaxLag.
 type Intake struct {
 	// Lead is the least time by which a shard lets puts run ahead, or 0 if none asks.
 	Lead    time.Duration
@@ -30,7 +30,7 @@ func (x *Index) Intake() Intake {
 				points, lead = append(points, pairOf(p)[token.Versions]), min(lead, p.PutLeadMs)
 			}
 		}
-		if len(points) < s.majority() {
+		if len(points) < s.majority() || int64(lead) > MaxLag.Milliseconds() {
 			continue
 		}
 		slices.SortFunc(points, func(a, b token.Point) int { return cmp.Compare(b.Revision, a.Revision) })

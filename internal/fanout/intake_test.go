@@ -19,7 +19,8 @@ func TestPutsGoByAMajorityOfTheVotersThatAskForAPace(t *testing.T) {
 		require.False(t, lacks(0), "nodes of the last release ask for none")
 		require.Zero(t, s.Intake().Lead)
 
-		change(voters, func(n *fakeNode) { n.putLead = 12_000 })
+		change(voters, func(n *fakeNode) { n.putLead = 3_600_000 })
+		require.False(t, lacks(0), "a first load")
 		change(voters[:1], func(n *fakeNode) { n.putLead, n.revision = 1000, 5 })
 		require.True(t, lacks(0))
 		require.False(t, lacks(1))

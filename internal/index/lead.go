@@ -8,9 +8,10 @@ import (
 
 // A node tells gateways how far puts may run ahead of what it has made searchable. Every version that it has yet to
 // take in costs a search another round, so that is short while anyone searches, or memory is short. Otherwise it only
-// has to keep new versions well within their 30 s, and large batches index faster.
+// has to keep new versions well within their 30 s, and large batches index faster. A first load, which nobody
+// has searched yet, may run as far ahead as it likes.
 const (
-	searchedLead, unsearchedLead = time.Second, 12 * time.Second
+	searchedLead, unsearchedLead, firstLoadLead = time.Second, 12 * time.Second, time.Hour
 	// searchedFor is how long a search counts.
 	searchedFor = 5 * time.Second
 )
@@ -20,7 +21,7 @@ func (v *view) withPutLead(now time.Time) *wire.Progress {
 	p, r := v.progress, v.replica
 	stuckAt := r.versions.stuckAt.Load()
 	isFollowing := stuckAt != nil && now.Before(*stuckAt)
-	lead := putLead(isFollowing, now.Sub(r.shard.LastSearched()), v.memoryPressure())
+	lead := putLead(isFollowing, now, r.shard.LastSearched(), v.memoryPressure())
 	return &wire.Progress{
 		Permissions: p.Permissions, PermissionsHistory: p.PermissionsHistory, Versions: p.Versions, VersionsHistory: p.VersionsHistory,
 		Covers: p.Covers, PutLeadMs: uint32(lead.Milliseconds()),
@@ -28,12 +29,14 @@ func (v *view) withPutLead(now time.Time) *wire.Progress {
 }
 
 // putLead is 0 for a node that is cut off from the version store, or whose disk hangs, which fewer puts would not help.
-func putLead(isFollowing bool, sinceSearch time.Duration, memoryPressure float64) time.Duration {
+func putLead(isFollowing bool, now, searched time.Time, memoryPressure float64) time.Duration {
 	switch {
 	case !isFollowing:
 		return 0
-	case sinceSearch < searchedFor, memoryPressure > 0:
+	case now.Sub(searched) < searchedFor, memoryPressure > 0:
 		return searchedLead
+	case searched.UnixNano() == 0:
+		return firstLoadLead
 	}
 	return unsearchedLead
 }

@@ -8,10 +8,12 @@ import (
 )
 
 func TestPutsRunFarAheadOnlyOfANodeThatNobodySearchesAndThatHasMemory(t *testing.T) {
-	require.Equal(t, unsearchedLead, putLead(true, time.Minute, 0))
-	require.Equal(t, searchedLead, putLead(true, time.Second, 0))
-	require.Equal(t, searchedLead, putLead(true, time.Minute, 0.1))
-	require.Zero(t, putLead(false, time.Second, 1))
+	now := time.Unix(1e9, 0)
+	require.Equal(t, firstLoadLead, putLead(true, now, time.Unix(0, 0), 0))
+	require.Equal(t, unsearchedLead, putLead(true, now, now.Add(-time.Minute), 0))
+	require.Equal(t, searchedLead, putLead(true, now, now.Add(-time.Second), 0))
+	require.Equal(t, searchedLead, putLead(true, now, time.Unix(0, 0), 0.1))
+	require.Zero(t, putLead(false, now, now, 1))
 }
 
 func TestANodeRestsTheLongerTheLessMemoryItHasButNeverStops(t *testing.T) {

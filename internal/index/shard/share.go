@@ -19,7 +19,7 @@ func (s *Shard) Share(exchange *segcopy.Exchange) { s.exchange.Store(exchange) }
 // Idle reports whether searches have stopped arriving.
 func (s *Shard) Idle() bool { return s.idle() }
 
-// LastSearched returns when the latest search began.
+// LastSearched returns when the latest search began, or the start of 1970 if none has.
 func (s *Shard) LastSearched() time.Time { return time.Unix(0, s.searched.Load()) }
 
 // HasSaved reports whether a shard's directory holds any segment.
