@@ -1,5 +1,7 @@
 # Overload: shed for a queue, and never for a delay
 
+**Outdated:** [admission by queueing](admission-by-queueing.md) has replaced this regulator.
+
 **Problem.** One run on a slow host [refused 42% of its searches and stayed so](words-end-to-end.md), and overloaded clusters answered [2 to 89%](typed-searches-by-interface.md) of what they could inside 80 ms.
 
 The regulator cut the requests at work until they took 25 ms. Its only way out was to raise that to 1.5 times the quickest time of the whole overload, which it never forgot. So a delay that began

@@ -13,7 +13,7 @@ import (
 // Nodes work in batches, so short queues cost rate, and a noisy host's delays can't be told from a queue. So a window
 // is usually loose: it allows the best recent rate a long queue, which only keeps the shards from shedding.
 //
-// It is tight while its caller is pressed: asks for more than the cluster answers. Many must be refused then in any case,
+// It is tight while its caller is pressed: asks for far more than the cluster answers. Many must be refused then in any case,
 // and the rest may as well be quick, so it is steered to a short queue. A loose window would take all that the tight
 // ones gave up. So shards repeat in their replies that a caller is pressed, and its windows turn tight at every gateway.
 // Those see the same queues and cut by the same part, and each adds the same amount back, so they come to be equal.
@@ -22,7 +22,7 @@ import (
 //
 // journal/admission-by-queueing.md has the measurements.
 const (
-	looseQueueing, leastLoose = 130 * time.Millisecond, 32
+	looseQueueing, leastLoose = 150 * time.Millisecond, 32
 	// aimedTime is a median that leaves most answers inside 80 ms. A tight window allows the queueing that the rest of a
 	// request's time leaves of that, within bounds.
 	aimedTime, leastQueueing, mostQueueing = 64 * time.Millisecond, 24 * time.Millisecond, 48 * time.Millisecond
@@ -31,11 +31,11 @@ const (
 	leastTight            = 4
 	// A caller is pressed once farMore times its rate, and more than its best, has been asked for throughout pressedAfter.
 	// Word of it counts for as long.
-	farMore, pressedAfter = 1.15, 400 * time.Millisecond
-	// A tight window is not cut to below leastRate of the best rate. If that holds it for futileAfter, and the delay
-	// doesn't fall, the delay is no queue, and the window is loosened for looseFor. That begins on a whole second of the
-	// wall clock: were gateways to take turns, each would find the others' queue, and none would stop.
-	leastRate, futileAfter, looseFor = 0.4, 400 * time.Millisecond, 400 * time.Millisecond
+	farMore, pressedAfter = 1.3, 400 * time.Millisecond
+	// A tight window is not cut to below leastRate of its loose rate. If that holds it for futileAfter, and the delay
+	// doesn't fall, the delay is no queue, and the window is loosened for looseFor. That begins at a multiple of looseEvery
+	// on the wall clock: were gateways to take turns, each would find the others' queue, and none would stop.
+	leastRate, futileAfter, looseFor, looseEvery = 0.7, time.Second, 500 * time.Millisecond, 2 * time.Second
 	// increment is what each round adds to a tight window.
 	increment = 0.5
 	// A round lasts shortestRound, and until it has fewestSamples or has lasted longestRound.
@@ -70,8 +70,9 @@ type window struct {
 
 	// noise is the usual median while there is room.
 	noise time.Duration
-	// These are moving means, in requests a second. bestRate doesn't fall while the window is tight.
-	askedRate, rate, bestRate float64
+	// These are moving means, in requests a second. While the window is tight, bestRate doesn't fall, and looseRate
+	// stays what rate was before.
+	askedRate, rate, bestRate, looseRate float64
 }
 
 func (w *window) hasRoom() bool { return w.size == 0 || float64(w.working) < w.size }
@@ -117,10 +118,11 @@ func (w *window) measureRates(lasted time.Duration) {
 	w.rate += weight * (float64(w.answered)/lasted.Seconds() - w.rate)
 	if !w.tight {
 		w.bestRate *= max(0, 1-lasted.Seconds()/bestSpan.Seconds())
+		w.looseRate = w.rate
 	}
 	w.bestRate = max(w.bestRate, w.rate)
 	w.pressed += min(lasted, pressedAfter/2) // one stall is not enough
-	if w.askedRate <= max(w.bestRate, farMore*w.rate) {
+	if w.askedRate <= max(w.bestRate, farMore*max(w.rate, w.looseRate)) {
 		w.pressed = 0
 	}
 }
@@ -150,7 +152,7 @@ func (w *window) resize(now time.Time, lasted time.Duration) {
 	if spare < 0 {
 		size, w.cut = min(size, max(w.rate, latestRate)*(unqueued+allowed).Seconds()), now
 	}
-	least := max(leastTight, leastRate*w.bestRate*mean.Seconds())
+	least := max(leastTight, leastRate*w.looseRate*mean.Seconds())
 	// No request starts while a cut takes effect, so a deeper one would have all that wait refused, whoever they are for.
 	gentle := float64(w.working) - w.rate*(shortWait/2).Seconds()
 	w.size = min(loose, max(least, gentle, size+increment))
@@ -158,7 +160,7 @@ func (w *window) resize(now time.Time, lasted time.Duration) {
 	if spare >= 0 || least < size || median < w.uncured*3/4 {
 		w.futile, w.uncured = 0, median
 	}
-	if second := now.Truncate(time.Second); w.futile >= futileAfter && w.began.Before(second) {
-		w.size, w.loosened = loose, second
+	if due := now.Truncate(looseEvery); w.futile >= futileAfter && w.began.Before(due) {
+		w.size, w.loosened = loose, due
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -238,5 +239,39 @@ func TestNoiseThatWasThereBeforeAnOverloadCostsNoRate(t *testing.T) {
 		n.offer(3, 1)
 		during := n.offer(3, 4)
 		require.Greater(t, n.shareOfCapacity(&during.answered, 4), 0.9)
+	})
+}
+
+// Nodes work in batches, so this cluster answers more the more it is given at once: 1,000 a second at most, and half of
+// that with 50 at work.
+func TestShortQueuesAreNotBoughtWithMostOfTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lane := NewLane(Limits{Open: 8192, Busy: 512, Cost: 512, Share: 8192, Timeout: 2 * time.Second, Backlog: 2048})
+		var working, answered atomic.Int64
+		offer := func(rate, seconds int) float64 {
+			answered.Store(0)
+			for range rate * seconds {
+				go func() {
+					ticket := mustOpen(t, lane, "app")
+					defer ticket.Close()
+					if ticket.Begin(t.Context(), 1) != nil {
+						return
+					}
+					took := time.Duration(50+working.Add(1)) * time.Millisecond
+					time.Sleep(took)
+					working.Add(-1)
+					answered.Add(1)
+					ticket.NoteRound(Round{Queueing: took, Timed: true})
+				}()
+				time.Sleep(time.Second / time.Duration(rate))
+			}
+			return float64(answered.Load()) / float64(seconds)
+		}
+		defer time.Sleep(5 * time.Second)
+		offer(600, 3)
+		require.Greater(t, offer(600, 3), 590.0, "from a cold start")
+		require.Greater(t, offer(3000, 5), 500.0)
+		offer(600, 2)
+		require.Greater(t, offer(600, 3), 590.0, "after an overload")
 	})
 }
