@@ -1,5 +1,7 @@
 # Hybrid search cost far more than its two halves, and waited for the disk in its turn
 
+Its last section is outdated: see [hybrid search in one pass](hybrid-in-one-pass.md).
+
 **Problem.** At full size, 600 hybrid searches a second had a p99 of 316 ms, and 1,500 had one of a second. A shard read the original
 vectors of its best hits from content, about 30 a call, while it held one of the node's two workers. With 3 ms added to each cold read,
 a prototype's p99 was 2,494 ms at 47% CPU, and 178 when it scored from memory. Its recall was not known.
