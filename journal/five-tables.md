@@ -71,6 +71,8 @@ The planner used to chain runs that lay within 65,000 rows of each other, so mov
 Ten rows that beat the kth score by 0.003 are found 98.0 to 99.8 times in 100, with one to five tables and at scores from 0.55 to 0.97.
 The exam's worst kind of question had 0.977 on 7.5M clustered rows (auditors' usual ones; asides 0.994, hidden near-duplicates 0.992), and 0.988 on 2.2M learned ones.
 `picket bench --chunks 4400000 --shards 4 --library` had 0.987 or more for each kind of user, and broke no promise in 15,318 answers. Its four cores were overloaded, so its times say nothing.
+On one shard of 3M rows, where staff's searches are wide too and one of two replicas was paused, the four kinds had 0.993, 0.990, 0.985 and 0.976, and no search failed.
+Its p99 was 213 ms in the first half minute, while tables were being made, and 68 later. Revocations were as slow over that run, so I suspect the busy machine, but didn't separate the two.
 
 One test was replaced. `TestRecallHoweverCrowdedTheRows` asked for the same ten rows thirty times, so two misses failed it, and they came. Over 150 sets of tables that question lost 1.6% of its rows,
 each independently. It now draws fresh tables between those questions, with its limit unchanged.
