@@ -29,7 +29,7 @@ All on five cores of a busy machine, which the driver shares, so times are rough
 
 An earlier pair of runs, before searches had one plan for their rounds, had 0 and 3 partial answers. I did not find their cause, and could not make it happen again.
 
-**Flows.** With one flow for a credential, its single puts would wait behind its own storm. Setting apart the puts of retracted documents took the median of other puts from 1,464 ms to 25,
+**Flows.** With one flow for a credential, its single puts would wait behind its own storm. The regulator, with the puts of retracted documents set apart, took the median of other puts from 1,464 ms to 25,
 but left their p99 at 3.2 s, since some of those were of retracted documents too. Setting apart single documents took it to 94 ms. With `--event reissue-storm --pause index-0-0`, no search failed in three runs.
 
 **Refusing, and repeats.** 400 callers retract and put ten documents, give up after 3 s and repeat, for 25 s. The gateway has one core, and one replica is paused.
@@ -65,5 +65,5 @@ marking is unchanged within the noise. Halving needs fewer readings of each text
 
 ## What stands in the way
 
-A re-index runs as fast as the shard can, so searches share a saturated node, and take 5 calls where they took 3.5. Their p99 is several times the healthy one, not 1.5 times.
+A re-index runs as fast as the shard can, so searches share a saturated node, and take 5 calls where they took 3.5. Their p99 was over ten times the healthy one with three replicas on five cores, against an aim of 1.5.
 The node would have to rest by how long searches wait. Probes come every 250 ms, so a lead much under a second would only hold puts to the least rate.
