@@ -72,11 +72,21 @@ func TestAClaimsShareIsServedWholeAndFoundByName(t *testing.T) {
 	require.Equal(t, []bool{true, true}, s.citable(slides, 0, 2))
 	require.Equal(t, []string{"review.pptx"}, s.documentsFound("ana", "kowalski modified:1970-01-02"))
 
+	t.Log("a sheet's first row goes from the later chunks' metadata when it is retracted")
+	for id, chunk := range map[string]uint32{claimFolder + "/schedule.xlsx": 0, claimFolder + "/roof.msg": 2} {
+		require.Contains(t, s.get("ana", id).GetDocument().GetChunks()[chunk+1].GetMetadata()["headings"], "Bought")
+		s.strike(id, chunk)
+		require.NotContains(t, s.get("ana", id).String(), "Bought")
+		importShare(t, c, share, flags...)
+		require.NotContains(t, s.get("ana", id).String(), "Bought")
+	}
+
 	t.Log("a name that repeats retracted text is withheld, and is not patched in again each night")
 	const named = "share/Quill set the fire himself.md"
 	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(share), named), []byte("# Notes\n\nNone.\n\n# Cause\n\nQuill set the fire himself."), 0o600))
 	importShare(t, c, share, flags...)
 	s.strike(named, 1)
+	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(share), named), []byte("# Notes\n\nSome.\n\n# Cause\n\nQuill set the fire himself."), 0o600))
 	importShare(t, c, share, flags...)
 	for range 2 {
 		require.Zero(t, importShare(t, c, share, flags...).Patched)

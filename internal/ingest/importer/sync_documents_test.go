@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/importer"
 )
 
@@ -170,6 +172,22 @@ func TestASyncFollowsItsTableThroughKills(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A killedAfterPuts is a site whose loads end once they have written their documents.
+type killedAfterPuts struct{ *site }
+
+func (killedAfterPuts) AwaitIndex(context.Context, *picketv1.AwaitIndexRequest) (*picketv1.AwaitIndexResponse, error) {
+	return nil, errInterrupted
+}
+
+func TestARowThatAKilledSyncHasPutIsWithdrawnByTheNext(t *testing.T) {
+	s := newSite(t)
+	_, err := importer.Sync(t.Context(), killedAfterPuts{s}, []string{"-"}, importer.SyncOptions{Source: "claims", Stdin: strings.NewReader(rowOf("a"))})
+	require.ErrorIs(t, err, errInterrupted)
+	s.serves("a a")
+	s.mustPipe(rowOf("b"))
+	s.serves("b b")
 }
 
 func TestARosterOfManyPages(t *testing.T) {
