@@ -13,7 +13,8 @@ Both changes were measured on a fake clock, by the tests named. **Neither has be
 **The early fetch** is made only if the mirror, as it is, lets the user see the document. Otherwise the time of a refusal could tell that a hidden one exists.
 Its content is used only if the fenced snapshot names the same content and the same retracted chunks. The fetch also leaves at once, and not with the outbox's next send.
 
-**The shorter gap** costs up to four times the polls, but only while some query is idle. I did not shorten the pace for all: searches gain nothing from it, and
+**The shorter gap** costs up to four times the polls, but only while some query is idle and its round has not begun. My first version lacked that last
+condition, so a search that was only waiting for its replies quickened the next round for nothing. I did not shorten the pace for all: searches gain nothing from it, and
 [sharing rounds](sharing-rounds.md) found packets to be what gateways and stores lack. Writes' stamps keep the full pace for the same reason.
 
 **What failed.** On one machine, with six gateways and 600 reads a second, I could see no gain. Medians were 7.9, 5.5 and 15.8 ms before, and 8.1, 6.7 and 9.1 after, with the same 2,700 segments a second at

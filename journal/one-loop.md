@@ -73,6 +73,6 @@ A round took a loaded gateway at full size about 20 ms, so I took the bytes. `mo
 
 Two rounds are the least while weights come from rechecked samples, and three for a typo. What is left above that:
 
-- `context` always takes a round, and twice with a typo, which is most of the 0.5%. Neighbours could come with candidates, at three to five times the bytes.
+- `context` always takes a round, and twice with a typo, which is probably most of the 0.5%. Neighbours could come with candidates, at three to five times the bytes.
 - A user's first search at each gateway doesn't know that they see little.
 - At full size a round to all shards took 30 ms on starved gateways, though its median call worked for 0.6. That is the limit now, and not the count of rounds.

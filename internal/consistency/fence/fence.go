@@ -91,14 +91,22 @@ func (f *Fencer) StampTimeout(s token.Store) time.Duration {
 // Query calls done once, with a fence of both stores and the time, or with a
 // refusal. The first attempt is 0. If again is set, another round may
 // succeed, and the caller should call Query with the next attempt.
-func (f *Fencer) Query(attempt int, done func(fence Fence, again bool, err error)) {
+//
+// The caller may call noteIdle once it has nothing else to do. A round that has yet to begin then does so sooner.
+func (f *Fencer) Query(attempt int, done func(fence Fence, again bool, err error)) (noteIdle func()) {
 	q := &query{cfg: &f.cfg, lead: &f.lead, lowerLead: &f.lowerLead, mayRepeat: attempt < repeats, done: done}
 	needs := patient
 	if attempt > 0 {
 		needs = everyClock
 	}
+	var begun [2]uint64
 	for _, s := range token.Stores {
-		f.rounds[s].join(func(t tally) bool { return q.hear(s, t) }, needs)
+		begun[s] = f.rounds[s].join(func(t tally) bool { return q.hear(s, t) }, needs)
+	}
+	return func() {
+		for _, s := range token.Stores {
+			f.rounds[s].noteIdle(begun[s])
+		}
 	}
 }
 

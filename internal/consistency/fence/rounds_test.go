@@ -318,9 +318,11 @@ func TestOnlyAQueryWithNothingElseToDoQuickensThePace(t *testing.T) {
 		before, longest := s.replicas[1].polls+s.replicas[2].polls+s.replicas[3].polls+s.replicas[4].polls, time.Duration(0)
 		for range 240 {
 			began := s.now
-			s.Query(0, func(Fence, bool, error) { longest = max(longest, s.now-began) })
+			noteIdle := s.Query(0, func(Fence, bool, error) { longest = max(longest, s.now-began) })
 			if isIdle {
-				s.Hurry()
+				noteIdle()
+			} else { // its other work takes until its round has begun
+				s.after(12*ms+ms/2, noteIdle)
 			}
 			s.pass(ms)
 		}

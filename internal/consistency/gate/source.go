@@ -47,9 +47,9 @@ type roundResult struct {
 
 func (s *following) BeginFence() PendingFence {
 	result := make(chan roundResult, 1)
-	s.joinRound(0, result)
+	noteIdle := s.joinRound(0, result)
 	return func(ctx context.Context, presented token.Pair) (fence.Fence, error) {
-		f, err := s.awaitRounds(ctx, result)
+		f, err := s.awaitRounds(ctx, result, noteIdle)
 		if err == nil {
 			s.confirmPresented(ctx, presented, f.Pair)
 		}
@@ -57,21 +57,22 @@ func (s *following) BeginFence() PendingFence {
 	}
 }
 
-func (s *following) joinRound(attempt int, result chan<- roundResult) {
-	s.follower.Fencer.Query(attempt, func(f fence.Fence, again bool, err error) { result <- roundResult{f, again, err} })
+func (s *following) joinRound(attempt int, result chan<- roundResult) (noteIdle func()) {
+	return s.follower.Fencer.Query(attempt, func(f fence.Fence, again bool, err error) { result <- roundResult{f, again, err} })
 }
 
-func (s *following) awaitRounds(ctx context.Context, result chan roundResult) (fence.Fence, error) {
+func (s *following) awaitRounds(ctx context.Context, result chan roundResult, noteIdle func()) (fence.Fence, error) {
 	for attempt := 1; ; attempt++ {
 		if len(result) == 0 {
 			s.follower.Fencer.Hurry()
+			noteIdle()
 		}
 		select {
 		case r := <-result:
 			if !r.again {
 				return r.fence, r.err
 			}
-			s.joinRound(attempt, result)
+			noteIdle = s.joinRound(attempt, result)
 		case <-ctx.Done():
 			return fence.Fence{}, ctx.Err()
 		}
