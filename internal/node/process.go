@@ -85,12 +85,13 @@ func leastGarbage(role cluster.Role) uint64 {
 }
 
 // allowedGarbage is a quarter of the live heap, or leastGarbage if that is more. The default of doubling wastes a
-// gigabyte on a full mirror, and collects many times a second on a small one. A mirror has next to no pointers, so a
-// very large one makes a collection no dearer, and earns no more.
+// gigabyte on a full mirror, and collects many times a second on a small one. A gateway's collections slow the searches
+// that meet them, so it may double, up to twice the least. A mirror has next to no pointers, so a very large one makes
+// a collection no dearer, and earns no more.
 func allowedGarbage(role cluster.Role, live uint64) uint64 {
 	least := leastGarbage(role)
 	if role == cluster.Gateway {
-		return min(max(least, live/4), 2*least)
+		return min(max(least, live), 2*least)
 	}
 	return max(least, live/4)
 }

@@ -18,6 +18,8 @@ const (
 	MaxLag = 2 * time.Second
 	// copyTimeout is how long a read waits for a keeper.
 	copyTimeout = 5 * time.Second
+	// longestSleep is how late a response may learn that the gateway's own disk has failed.
+	longestSleep = 100 * time.Millisecond
 )
 
 var (
@@ -47,6 +49,8 @@ type Stream struct {
 	mu      sync.Mutex
 	feeders []*feeder
 	failed  map[string]time.Time
+	// sleepers has, by entry, the channels that its confirmation closes.
+	sleepers map[uint64]chan struct{}
 	// failures counts the feeders that have failed since the last confirmation.
 	failures int
 	// whole has, for each recent segment that is finished, the best keeper that got all of it.
@@ -75,6 +79,7 @@ func NewStream(nodes Nodes, gateway string, dir trail.Dir, writer *trail.Writer)
 	s := &Stream{
 		nodes: nodes, gateway: gateway, dir: dir, writer: writer,
 		changed: make(chan struct{}, 1), ended: make(chan struct{}), failed: map[string]time.Time{}, whole: map[int]keeperRank{},
+		sleepers: map[uint64]chan struct{}{},
 	}
 	s.end = sync.OnceFunc(func() { close(s.ended) })
 	s.confirmed.Store(&confirmation{outdated: make(chan struct{})})
@@ -88,11 +93,33 @@ func (s *Stream) Append(ctx context.Context, start int64, payload []byte) (uint6
 	if err := s.await(ctx, func(p progress) bool { return time.Since(p.at) <= MaxLag }); err != nil {
 		return 0, err
 	}
-	number, err := s.writer.Append(ctx, start, payload)
+	entry, err := s.writer.Add(start, payload)
 	if err != nil {
 		return 0, err
 	}
-	return number, s.await(ctx, func(p progress) bool { return p.entry >= number })
+	s.sleepUntilCopied(ctx, entry.Number)
+	if err := entry.AwaitSync(ctx); err != nil {
+		return 0, err
+	}
+	return entry.Number, s.await(ctx, func(p progress) bool { return p.entry >= entry.Number })
+}
+
+// sleepUntilCopied only saves wake-ups, and may return too soon. The copy is nearly always the later of a response's two
+// syncs, so the response then wakes once: not for the gateway's own sync, nor for the copies of earlier entries.
+func (s *Stream) sleepUntilCopied(ctx context.Context, entry uint64) {
+	copied := make(chan struct{})
+	s.mu.Lock()
+	if s.confirmed.Load().entry >= entry {
+		s.mu.Unlock()
+		return
+	}
+	s.sleepers[entry] = copied
+	s.mu.Unlock()
+	select {
+	case <-copied:
+	case <-time.After(longestSleep):
+	case <-ctx.Done():
+	}
 }
 
 func (s *Stream) await(ctx context.Context, isEnough func(progress) bool) error {
@@ -163,4 +190,10 @@ func (s *Stream) confirm() {
 	}
 	s.confirmed.Store(next)
 	close(last.outdated)
+	for entry := last.entry + 1; entry <= next.entry && len(s.sleepers) > 0; entry++ {
+		if copied, ok := s.sleepers[entry]; ok {
+			close(copied)
+			delete(s.sleepers, entry)
+		}
+	}
 }

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/audit/trail"
@@ -174,4 +176,51 @@ func TestEveryResponseOutlivesTheGatewaysDisk(t *testing.T) {
 			require.Equal(t, w.writer.Head(), head, "seed %d", seed)
 		})
 	}
+}
+
+// A heldFS delays the gateway's own appends, each of which ends with a Stat, and may fail them.
+type heldFS struct {
+	vfs.FS
+	delay  atomic.Int64
+	broken atomic.Bool
+}
+
+func (h *heldFS) Stat(name string) (vfs.FileInfo, error) {
+	time.Sleep(time.Duration(h.delay.Load()))
+	if h.broken.Load() {
+		return nil, errDead
+	}
+	return h.FS.Stat(name)
+}
+
+// The keepers have an entry at once, while the gateway's own disk takes its time over the sync, and at last fails one.
+func TestAQuickCopyDoesNotStandInForTheGatewaysOwnSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		require.NoError(t, w.writer.Close())
+		own := w.dir(gateway)
+		disk := &heldFS{FS: own.FS}
+		writer, err := trail.Create(trail.Options{
+			Dir: trail.Dir{FS: disk, Path: own.Path}, Revision: func() uint64 { return 1 }, OffersEarly: func() bool { return true },
+		})
+		require.NoError(t, err)
+		stream := NewStream(w.Nodes, gateway, own, writer)
+		go func() { require.NoError(t, stream.Run(t.Context())) }()
+		synctest.Wait()
+
+		for _, delay := range []time.Duration{0, time.Millisecond, time.Second} {
+			disk.delay.Store(int64(delay))
+			began := time.Now()
+			number, err := stream.Append(t.Context(), 1, []byte("entry"))
+			require.NoError(t, err)
+			require.Equal(t, delay, time.Since(began))
+			require.Equal(t, number, writer.Head().Number)
+		}
+		disk.broken.Store(true)
+		_, err = stream.Append(t.Context(), 1, []byte("entry"))
+		require.ErrorIs(t, err, errDead)
+		require.EqualValues(t, 4, stream.confirmed.Load().entry, "a keeper had it")
+		require.Empty(t, stream.sleepers)
+		require.ErrorIs(t, writer.Close(), errDead)
+	})
 }

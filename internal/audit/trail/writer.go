@@ -132,22 +132,42 @@ func (w *Writer) nextSegment() *group {
 // Append adds an entry and returns its number, once it is on disk. After an
 // error the entry may be in the trail, but its response must not be sent.
 func (w *Writer) Append(ctx context.Context, start int64, payload []byte) (uint64, error) {
-	w.mu.Lock()
-	if err := cmp.Or(w.err, w.Hung()); err != nil {
-		w.mu.Unlock()
+	entry, err := w.Add(start, payload)
+	if err != nil {
 		return 0, err
+	}
+	return entry.Number, entry.AwaitSync(ctx)
+}
+
+// An Added is an entry that may not be on disk yet.
+type Added struct {
+	Number uint64
+	writer *Writer
+	group  *group
+}
+
+// Add is the first half of Append, for a caller that has something else to wait for meanwhile.
+func (w *Writer) Add(start int64, payload []byte) (Added, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err := cmp.Or(w.err, w.Hung()); err != nil {
+		return Added{}, err
 	}
 	g, f := w.join(), Frame{Number: w.head.Number + 1, Start: start, Payload: payload}
 	g.buffer = appendFrame(g.buffer, &f)
 	w.head.advance(f)
-	w.mu.Unlock()
+	return Added{f.Number, w, g}, nil
+}
+
+// AwaitSync is the second half of Append.
+func (a Added) AwaitSync(ctx context.Context) error {
 	select {
-	case <-g.done:
-		return f.Number, g.err
-	case <-w.disk.Hung():
-		return 0, errHung
+	case <-a.group.done:
+		return a.group.err
+	case <-a.writer.disk.Hung():
+		return errHung
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return ctx.Err()
 	}
 }
 
