@@ -186,10 +186,10 @@ func TestCallersWhoWaitForTheirAnswersAreNeverRefused(t *testing.T) {
 	})
 }
 
-// Two users flood a cluster whose queue is not fair, as a kernel's is not. The others ask for a third of what it holds.
+// Four users flood a cluster whose queue is not fair, as a kernel's is not. The others ask for a third of what it holds.
 func TestAUsersFloodCausesNoOtherUsersRefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const rate, seconds = 100, 20
+		const rate, seconds = 300, 10
 		reads := NewLane(Limits{Open: 8192, Busy: 512, Cost: 2048, Share: 2048, Timeout: 2 * time.Second, Backlog: 2048})
 		users := NewLane(Limits{Open: 8192, Busy: 8192, Cost: 8192, Share: 64, Timeout: 2 * time.Second})
 		server := make(chan struct{}, 1)
@@ -211,7 +211,7 @@ func TestAUsersFloodCausesNoOtherUsersRefusal(t *testing.T) {
 		for i := range 3 * rate * seconds {
 			searches.Go(func() {
 				if began := time.Now(); i%9 > 0 {
-					search(fmt.Sprint("flood", i%2))
+					search(fmt.Sprint("flood", i%4))
 				} else if !search(fmt.Sprint("user", i)) {
 					refused.Add(1)
 				} else if time.Since(began) <= 400*time.Millisecond { // a loose window's worth, and not the flood's

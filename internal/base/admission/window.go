@@ -22,7 +22,7 @@ import (
 //
 // journal/admission-by-queueing.md has the measurements.
 const (
-	looseQueueing, leastLoose = 150 * time.Millisecond, 32
+	looseQueueing, leastLoose = 150 * time.Millisecond, 96
 	// aimedTime is a median that leaves most answers inside 80 ms. A tight window allows the queueing that the rest of a
 	// request's time leaves of that, within bounds.
 	aimedTime, leastQueueing, mostQueueing = 64 * time.Millisecond, 24 * time.Millisecond, 48 * time.Millisecond
@@ -36,6 +36,8 @@ const (
 	// doesn't fall, the delay is no queue, and the window is loosened for looseFor. That begins at a multiple of looseEvery
 	// on the wall clock: were gateways to take turns, each would find the others' queue, and none would stop.
 	leastRate, futileAfter, looseFor, looseEvery = 0.7, time.Second, 500 * time.Millisecond, 2 * time.Second
+	// futileAfter is at least futileTimes as long as a request takes, since a cut shows only in later ones.
+	futileTimes = 5
 	// increment is what each round adds to a tight window.
 	increment = 0.5
 	// A round lasts shortestRound, and until it has fewestSamples or has lasted longestRound.
@@ -160,7 +162,7 @@ func (w *window) resize(now time.Time, lasted time.Duration) {
 	if spare >= 0 || least < size || median < w.uncured*3/4 {
 		w.futile, w.uncured = 0, median
 	}
-	if due := now.Truncate(looseEvery); w.futile >= futileAfter && w.began.Before(due) {
+	if due := now.Truncate(looseEvery); w.futile >= max(futileAfter, futileTimes*mean) && w.began.Before(due) {
 		w.size, w.loosened = loose, due
 	}
 }
