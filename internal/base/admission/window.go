@@ -159,7 +159,7 @@ func (w *window) resize(now time.Time, lasted time.Duration) {
 	gentle := float64(w.working) - w.rate*(shortWait/2).Seconds()
 	w.size = min(loose, max(least, gentle, size+increment))
 	w.futile += lasted
-	if spare >= 0 || least < size || median < w.uncured*3/4 {
+	if spare >= 0 || least < max(size, gentle) || median < w.uncured*3/4 {
 		w.futile, w.uncured = 0, median
 	}
 	if due := now.Truncate(looseEvery); w.futile >= max(futileAfter, futileTimes*mean) && w.began.Before(due) {
