@@ -59,3 +59,9 @@ A typical search is the mean of the middle fifth. Times are in ms.
 
 **What I had guessed wrong.** I expected the shards' engines to limit searches by words, since they have three quarters of the CPU. The gateways do, and half of their time is packets.
 So the order is: fewer hops, packets and wake-ups on a gateway; no round for text; cheaper calls by vector and with both, whose means fill the weakest shard; and only then the engine by words.
+
+## The questions for a second cluster
+
+1. What do the one loop, text in memory, the tables of cells, the one pass and the gateways' threads gain, against 0.3.1 on the same machines?
+2. Does a full node of 8 GiB live through an upgrade from 0.3.1, which makes all its postings again while it serves?
+3. Does admission hold the cluster's capacity under a burst, on uneven hosts?
