@@ -1,0 +1,26 @@
+# A slow gateway steps aside, and a starved leader hands over
+
+**Problem.** A gateway whose syncs took a second passed `/readyz` and `status` for good, so a balancer gave it a third of all searches. So did one with a slow link
+or a starved host. A store's leader handed over for a slow disk, but not for want of processor time.
+
+**Rule.** As in [grey failures](grey-failures.md), a node yields only to a peer that has been seen to do better, for several rounds. A gateway's *delay* is one number:
+its trail's wait, two round trips to the index, three times the lateness of its timers, and 120 ms times the share that the hypervisor steals. It steps aside at 30 ms and
+three times a ready peer's, if the peers that are that much quicker could carry everybody's load at 70% of their cores. The weights are estimates, and were not fitted.
+
+| option (argued, not measured) | why not |
+| --- | --- |
+| Compare the times of searches | They depend on who asks, and a gateway that has stepped aside has none |
+| A verdict for each cause | Two gateways with different faults would yield to each other. One number has no cycles |
+| Room in all the other gateways | Several slow ones would count on each other, and leave together |
+| Sync a probe all the time | An idle cluster would write for ever. It probes only while it, or a peer that asks, seems slow |
+| Return as soon as the delay has gone | A narrow link is quick once it is idle. Each relapse doubles the rest: on a fake clock such a gateway serves in under 7% of the rounds |
+
+A gateway that is far busier than a peer doesn't yield to it, or one that gets all the calls of a client with one address would be reported as faulty.
+
+**Measured** on shared cores. With syncs of 1 s, two runs: the probe failed, `status` named the gateway, and a search at a peer took 3 ms. The peer's trail has two keepers and waits
+for the first, so that needed no change. `picket bench --client plain --event slow-gateway --gateways 3`, one run: the balancer, which needs two failed probes, took the gateway out
+after about 5.6 s and back 4.6 s after the end. Shards made 2.6 searches for each answer, as before, and none failed.
+
+A store's replica adds twice its lateness to its time for a sync, and the comparison of disks does the rest.
+
+**Not covered.** Stolen time and slow links are tested only on a fake clock. If only one node lies outside a gateway's zone, it is the one keeper that counts, and its slowness is the gateway's too.
