@@ -55,7 +55,7 @@ Not taken: giving the processor up before each sync needs the runtime's private 
 
 Calls by words leave every 4 ms on twenty shards, which is up to 5,000 writes a second. Late timers used to stretch that, and now won't. The patch widens the gap to 6 ms once 300 calls are under way.
 By arithmetic that saves a third of those writes, 8% of the machine, for 1 ms in each round. Here it showed nothing: three gateways side by side had too few calls under way (7,240 segments a second without it, and 7,220 and 7,340 with it),
-and one at 250 searches a second was so starved that its timers were late anyway (50 and 38 segments a search without it, and 39 and 40 with it). Try it at full size, on half of the gateways, if their cores run out.
+and one at 250 searches a second was so starved that its timers were late anyway (50, 38 and 54 segments a search without it, and 39, 40 and 37 with it, in runs that the neighbours slowed more). Try it at full size, on half of the gateways, if their cores run out.
 
 ## What gained nothing
 
