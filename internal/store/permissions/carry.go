@@ -6,6 +6,7 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/provisional"
 )
 
@@ -208,6 +209,8 @@ func (w *writer) carrySlot(original, before *slot, link linkKind, source string)
 		// The source that renames a user says for itself whether they are suspended.
 	case w.isSuspendedByFeeds(original, source):
 		return w.carrySuspension(original, before.fact.Name())
+	case original.has(keys.Kept) && relation == keys.MemberOf && w.tx.Protocol() >= wire.RulesProtocol:
+		return w.carryKeptMembership(original, before, source)
 	case original.has(keys.Kept) && len(original.others(keys.Kept)) == 0:
 		return w.carryKept(original, before, source)
 	case original.fact.Restricts():
@@ -265,6 +268,21 @@ func (w *writer) saveCarried(before, after *slot, source string) (changed bool) 
 		w.tx.Closes(after.key)
 	}
 	return !after.sameFact(before)
+}
+
+// carryKeptMembership leaves a leaver's new name behind the group's walls. A group's new name needs no such row, since
+// the old one keeps its walls.
+func (w *writer) carryKeptMembership(original, before *slot, source string) (changed bool) {
+	after := before.clone()
+	w.carryWallsOnly(original, after)
+	changed = w.saveCarried(before, after, source)
+	now := w.load(before.key)
+	if member := now.fact.Name(); now.present || member == original.fact.Name() || member == string(now.fact.Target) {
+		return changed
+	}
+	w.keepMembership(now)
+	w.tx.Closes(now.key)
+	return true
 }
 
 func (w *writer) carryKept(original, before *slot, source string) (changed bool) {

@@ -3,9 +3,11 @@ package permissions_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"larkmoor.example/picket/internal/schema/keys"
 )
@@ -96,6 +98,90 @@ func TestNoLeaverShedsAWallWhetherItIsCopiedOrNot(t *testing.T) {
 					key, reads := fmt.Sprint(i, doc), f.reads(name, doc)
 					require.False(t, walled[key] && reads, "seed %d, step %d: %s reads %s", seed, step, name, doc)
 					walled[key] = !reads
+				}
+			}
+		}
+	}
+}
+
+func TestARenameGivesALeaverNoGrantOfTheGroup(t *testing.T) {
+	for _, c := range []struct{ from, to, user, group string }{
+		{"user:ben", "user:benny", "benny", "group:walled"},
+		{"group:walled", "group:renamed", "ben", "group:renamed"},
+	} {
+		f := newFixture(t)
+		f.feed(append(wallsAgainst("group:walled", 40), "group:walled,member,user:ben")...)
+		f.lack("group:walled,member,user:ben")
+		f.rename(c.from, c.to)
+		f.feed("doc:own,viewer,"+c.group, "doc:0,viewer,user:"+c.user)
+		require.False(t, f.reads(c.user, "doc:own"), c.to)
+		require.False(t, f.reads(c.user, "doc:0"), c.to)
+		require.Less(t, len(f.state().Wishes), 3, "no wall is copied")
+	}
+}
+
+// Two stores get the same writes. One's groups have a wall each, which leavers get copies of, and the other's have many.
+func TestAKeptMembershipOpensNothingThatCopiesOfWallsWouldNot(t *testing.T) {
+	for seed := range uint64(25) {
+		few, many, r := newFixture(t), newFixture(t), rand.New(rand.NewPCG(seed, 1))
+		users, groups := []string{"ana", "ben"}, []string{"group:g0", "group:g1", "group:g2"}
+		var docs, story []string
+		both := func(what string, do func(f fixture)) {
+			story = append(story, what)
+			do(few)
+			do(many)
+		}
+		write := func(req *request, row string) {
+			both(fmt.Sprint(req, " ", row), func(f fixture) { f.write(proto.CloneOf(req), row) })
+		}
+		rename := func(from, to string) { both("rename "+from+" "+to, func(f fixture) { f.rename(from, to) }) }
+		grant := func(doc, principal string) {
+			few.feed(doc + ",viewer," + principal)
+			many.feed(doc + ",viewer," + principal)
+		}
+		for i, group := range groups {
+			walled, own := fmt.Sprint("doc:walled", i), fmt.Sprint("doc:own", i)
+			few.write(&request{AllowUnknown: true}, walled+",blocked,"+group)
+			many.write(&request{AllowUnknown: true}, append(wallsAgainst(group, 17), walled+",blocked,"+group)...)
+			grant(walled, "user:ana")
+			grant(walled, "user:ben")
+			grant(own, group)
+			docs = append(docs, walled, own)
+		}
+		for step := range 25 {
+			user, above := r.IntN(len(users)), r.IntN(len(groups))
+			member := "user:" + users[user]
+			if below := r.IntN(len(groups)); below != above && r.IntN(3) == 0 {
+				member = groups[below]
+			}
+			row := groups[above] + ",member," + member
+			req := &request{Source: []string{"", "hr", "hr", "wiki"}[r.IntN(4)], KeepWalls: true, AllowUnknown: true}
+			req.Authoritative = req.Source != "" && r.IntN(3) == 0
+			switch r.IntN(14) {
+			case 0:
+				name := fmt.Sprint("u", step)
+				rename("user:"+users[user], "user:"+name)
+				users[user] = name
+				for i := range groups {
+					grant(docs[2*i], "user:"+name)
+				}
+			case 1:
+				name := fmt.Sprint("group:new", step)
+				rename(groups[above], name)
+				groups[above] = name
+				grant(docs[2*above+1], name)
+			case 2, 3, 4:
+				both("lack "+row, func(f fixture) { f.lack(row) })
+			case 5, 6:
+				write(req, "-"+row)
+			case 7:
+				write(req, groups[above]+",member_walls,"+member)
+			default:
+				write(req, row)
+			}
+			for _, name := range users {
+				for _, doc := range docs {
+					require.False(t, many.reads(name, doc) && !few.reads(name, doc), "seed %d: %s reads %s after\n%s", seed, name, doc, strings.Join(story, "\n"))
 				}
 			}
 		}
