@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/stretchr/testify/require"
@@ -111,6 +112,17 @@ func TestABadLineGetsAnErrorAndEndsNoSession(t *testing.T) {
 		requireError(t, ask(bad), "null", -32600, "")
 	}
 	require.JSONEq(t, `[{"jsonrpc": "2.0", "id": 1, "result": {}}]`, string(ask("["+ping+"]")))
+}
+
+func TestABatchWithNotificationsIsAnswered(t *testing.T) {
+	const ping, pong = `{"jsonrpc": "2.0", "id": 1, "method": "ping"}`, `{"jsonrpc": "2.0", "id": 1, "result": {}}`
+	const note = `{"jsonrpc": "2.0", "method": "notifications/cancelled", "params": {"requestId": 9}}`
+	synctest.Test(t, func(t *testing.T) { // in which a missing answer is a deadlock
+		ask := converse(t, batchVersion)
+		for _, lines := range []string{"[" + note + "," + ping + "]", "[" + note + "," + ping + "," + note + "]", "[" + note + "]\n[" + ping + "]"} {
+			require.JSONEq(t, "["+pong+"]", string(ask(lines)))
+		}
+	})
 }
 
 func TestNoSchemaHasAListOfTypes(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 
@@ -52,7 +53,7 @@ func (s *lineScreen) copy(to io.Writer, from io.Reader) error {
 		if refused := s.check(line); refused != nil {
 			_, err = s.Write(refused)
 		} else if len(line) > 0 {
-			_, err = to.Write(append(line[:len(line):len(line)], '\n'))
+			_, err = to.Write(withNotificationsApart(line))
 		}
 		for errors.Is(readErr, bufio.ErrBufferFull) {
 			_, readErr = lines.ReadSlice('\n')
@@ -85,7 +86,7 @@ func (s *lineScreen) check(line []byte) (answer []byte) {
 			return errorResponse(line, errorf(jsonrpc.CodeInvalidRequest, "the line is not one JSON-RPC message: %v", err))
 		}
 		req, isRequest := message.(*jsonrpc.Request)
-		if !isRequest {
+		if !isRequest || !req.IsCall() {
 			continue
 		}
 		if ids[req.ID] {
@@ -98,4 +99,26 @@ func (s *lineScreen) check(line []byte) (answer []byte) {
 		}
 	}
 	return nil
+}
+
+// withNotificationsApart ends a good line, and gives each notification in a batch a line of its own. The library would wait
+// for that to be answered, and so never answer the batch.
+func withNotificationsApart(line []byte) (lines []byte) {
+	var batch, rest []json.RawMessage
+	if line[0] != '[' || json.Unmarshal(line, &batch) != nil {
+		return fmt.Appendf(nil, "%s\n", line)
+	}
+	for _, encoded := range batch {
+		message, _ := jsonrpc.DecodeMessage(encoded) // check has decoded it
+		if req, isRequest := message.(*jsonrpc.Request); isRequest && !req.IsCall() {
+			lines = fmt.Appendf(lines, "%s\n", encoded)
+		} else {
+			rest = append(rest, encoded)
+		}
+	}
+	if len(rest) == 0 {
+		return lines
+	}
+	encoded, _ := json.Marshal(rest) // all of it came from JSON
+	return fmt.Appendf(lines, "%s\n", encoded)
 }
