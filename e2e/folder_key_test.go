@@ -171,6 +171,9 @@ func (w *folderTwins) compareSearch(when string) {
 	var answers [2]string
 	for i, c := range w.both {
 		req := proto.CloneOf(q.SearchRequest)
+		if i == 1 { // what another key has asked as the same user must change nothing
+			c.admin.searchOnce(req)
+		}
 		found := c.held.searchOnce(req)
 		if !mayBeTypo && found.Corrections == nil {
 			holdToTwin(w.t, q, found, wanted)
@@ -225,6 +228,14 @@ func TestAKeyThatIsConfinedToAFolderLearnsNothingOfTheRest(t *testing.T) {
 	w.compare("after a restore", 30)
 	require.Greater(t, w.corrected, 10)
 	require.Positive(t, w.beyondWords)
+
+	t.Log("a gateway's own MCP server holds its tools to the folder too")
+	anas := strings.TrimSpace(picket(t, "key", "create", "--dir", first.Dir, "--scope", "search", "--folder", "F", "--user", "ana", "anas"))
+	tools := func(tool, arguments string) string { return callTool(t, first.Cluster, anas, tool, arguments) }
+	require.Contains(t, tools("search", `{"folders": ["firm"], "count": true}`), fmt.Sprintf(`\"total\":%d,`, len(w.visible())))
+	require.Contains(t, tools("get", `{"document_id": "own0"}`), "no document")
+	require.Contains(t, tools("check", fmt.Sprintf(`{"citations": [{"document_id": "own0", "version": 1, "chunk": 0}, {"document_id": %q, "version": 1, "chunk": 0}]}`,
+		w.visible()[0].Id)), "[false,true]")
 
 	t.Log("the key can't be widened, and may make no other call that names anything")
 	picketFails(t, "no other", "key", "set-scopes", "--dir", first.Dir, "--scope", "search,audit", "app")

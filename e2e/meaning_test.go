@@ -98,6 +98,43 @@ func TestSearchByMeaningFromEveryClient(t *testing.T) {
 	require.Contains(t, picket(t, "settings", "--dir", c.Dir, "--min-similarity", "default"), "default (0.35)")
 	require.Equal(t, all, textsOf(s.searchOnce(asked())))
 
+	t.Log("whatever is wrong with the service's answer, a default search says that it is partial, on every page")
+	answerWith := func(vector func(text string) []float32) func(http.ResponseWriter, embedtest.Request) {
+		return func(w http.ResponseWriter, asked embedtest.Request) {
+			var data []map[string]any
+			for i, text := range asked.Input {
+				data = append(data, map[string]any{"index": i, "embedding": vector(text)})
+			}
+			_ = json.NewEncoder(w).Encode(map[string]any{"data": data})
+		}
+	}
+	for name, answer := range map[string]func(http.ResponseWriter, embedtest.Request){
+		"a refused key": func(w http.ResponseWriter, _ embedtest.Request) { w.WriteHeader(http.StatusUnauthorized) },
+		"a web page":    func(w http.ResponseWriter, _ embedtest.Request) { _, _ = w.Write([]byte("<html>")) },
+		"another model": answerWith(func(text string) []float32 { return embedtest.Vector("x"+strings.ReplaceAll(text, " ", " x"), 256) }),
+		"short vectors": answerWith(func(text string) []float32 { return embedtest.Vector(text, 64) }),
+		"zeros for this text": answerWith(func(text string) []float32 {
+			if text == endpoint.Probe {
+				return embedtest.Vector(text, 256)
+			}
+			return make([]float32, 256)
+		}),
+	} {
+		service.SetFault(func(w http.ResponseWriter, _ *http.Request, asked embedtest.Request) bool {
+			answer(w, asked)
+			return true
+		})
+		pages := 0
+		for page, err := range s.Pages(s.ctx(), &pb.SearchRequest{User: "ana", Text: "inundation", Count: true}) {
+			require.NoError(t, err, name)
+			require.True(t, page.Partial, name)
+			require.Contains(t, page.Interpreted, "by words alone", name)
+			require.EqualValues(t, 1, page.GetTotal(), name)
+			pages++
+		}
+		require.Equal(t, 2, pages, name)
+	}
+
 	t.Log("without the service a default search is answered by words, typos and all, and any other is refused")
 	service.SetFault(func(w http.ResponseWriter, _ *http.Request, _ embedtest.Request) bool {
 		w.Header().Set("Retry-After", "6") // longer than any search waits

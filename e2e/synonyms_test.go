@@ -27,7 +27,12 @@ func synonyms(words ...string) *pb.WriteSynonymsRequest {
 // askAssistant returns the body of MCP's answer to a search of Ana's.
 func askAssistant(t *testing.T, c *rig.Cluster, query string) string {
 	key := strings.TrimSpace(picket(t, "key", "create", "--dir", c.Dir, "--scope", "search", "--user", "ana", "assistant"))
-	body := fmt.Sprintf(`{"jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": {"name": "search", "arguments": {"query": %q}}}`, query)
+	return callTool(t, c, key, "search", fmt.Sprintf(`{"query": %q}`, query))
+}
+
+// callTool returns the body of a gateway's answer over MCP.
+func callTool(t *testing.T, c *rig.Cluster, key, tool, arguments string) string {
+	body := fmt.Sprintf(`{"jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": {"name": %q, "arguments": %s}}`, tool, arguments)
 	req, err := http.NewRequestWithContext(within(t, rig.Patience), http.MethodPost, c.URL(0)+"/mcp", strings.NewReader(body))
 	require.NoError(t, err)
 	req.Header = http.Header{"Authorization": {"Bearer " + key}, "Content-Type": {"application/json"}, "Accept": {"application/json, text/event-stream"}}

@@ -42,3 +42,14 @@ The key may use only its folder, so below about 245,000 chunks it samples every 
 
 - Take the slice however small. A folder of 6,000 chunks would weigh its words by 100, in which most words of a query don't occur.
 - Keep samples on the gateway between searches. Scores would then depend on what was searched before, and when.
+
+## What the review found
+
+No way to parity that keeps the promise. The weights are a statistic of F, which lies on every shard, and candidates can't be ranked before them. So all shards are called twice, where `within` calls
+them once: by the code, 18 calls against 10 on eight shards. Neither of these was built:
+
+- Leave out the slice's call. The samples of everything show that the slice is too small only while its shards have under about 4,500 visible chunks each. That saves 2 of the 18 calls, and only for the smallest folders.
+- Keep earlier samples as a mere guess, and send its weights with the call for samples. No score would depend on it, but it helps only if this key and user have sought every one of the words before, and the wait would tell that they had.
+
+Twins that differed by 146,000 documents outside F gave the same answers, errors and lengths of page tokens to 460 searches of up to three pages. Unconfined searches of the same user came between them, and for 60 of them
+the shards didn't know that 6,000 documents had left F. So did smaller twins that differed in files' names and paths, also over MCP. On both, each hybrid total and facet equalled that by keyword, with withheld titles and values too.

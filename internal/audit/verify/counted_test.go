@@ -28,6 +28,17 @@ func TestACountMustAgreeWithItsResponse(t *testing.T) {
 	}
 }
 
+func TestOnlyATotalByWordsMayBeBelowWhatWasShown(t *testing.T) {
+	line := &wire.Counted_Facet{Key: "line", Counts: []uint32{1}, Hashes: trail.AppendTextHash(nil, "marine")}
+	entry := &wire.TrailEntry{
+		Shown:   []*wire.TrailEntry_Shown{{Document: "a"}, {Document: "b"}},
+		Counted: &wire.Counted{Total: 1, IsByWords: true, Facets: []*wire.Counted_Facet{line}},
+	}
+	require.Empty(t, flawOfCount(entry))
+	line.Counts[0] = 2
+	require.Contains(t, flawOfCount(entry), "its total of 1")
+}
+
 func TestACountForASuspendedUserIsALeak(t *testing.T) {
 	v := &verifier{tally: newTally()}
 	for total := range uint32(2) {

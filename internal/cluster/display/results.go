@@ -12,7 +12,7 @@ import (
 // Results prints the answer to a search as a table.
 func Results(out io.Writer, found *picketv1.SearchResponse) error {
 	if found.GetPartial() {
-		fmt.Fprintln(out, "Partial answer: part of the index could not be searched, so better chunks may be missing.")
+		fmt.Fprintln(out, "Partial answer: part of the index could not be searched, or the text could not be embedded, so better chunks may be missing.")
 	}
 	if told := found.GetInterpreted(); told != "" {
 		fmt.Fprintln(out, Safe(told))

@@ -117,7 +117,7 @@ function doubtNames({ user, within }) {
  * @param {boolean | undefined} partial
  */
 function nothingFound({ query, tokens }, partial) {
-  return el("p.empty", "Nothing ", tokens.length > 0 && "more ", "that “", name(query.user), "” may see matches", partial ? " in the rest of the index." : ".",
+  return el("p.empty", "Nothing ", tokens.length > 0 && "more ", "that “", name(query.user), "” may see matches", partial ? " as far as this search could look." : ".",
     !mayCheckNames && !isStaff && tokens.length === 0 && " This key can't check that the name exists. It must be exact, in case and spaces, and without “user:”.");
 }
 
@@ -145,7 +145,7 @@ function show(page, found, snapshot, took, doubt) {
     el("b", `${plural(gone.length, "document")} no longer in these results`),
     el("ul", ...gone.map(([id, before]) => goneItem(user, id, before)))));
   fill("results",
-    el("div", partial && el("p.notice.warn", "Part of the index could not be searched, so better results may be missing. These were checked all the same.")),
+    el("div", partial && el("p.notice.warn", "Part of the index could not be searched, or the text could not be embedded, so better results may be missing. These were checked all the same.")),
     !!interpreted && el("p.notice.warn", interpreted),
     ...corrections.map((correction) => didYouMean(query, correction)),
     results.length === 0 && (doubt ? el("p.notice.warn", doubt) : nothingFound(page, partial)),
