@@ -31,6 +31,9 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 		for _, doc := range slices.Sorted(maps.Keys(n.states[n.indexed])) {
 			f := n.states[n.indexed][doc]
 			for chunk := uint32(0); int(chunk) < len(f.scores) && n.layout.Home(doc) == n.number; chunk++ {
+				if n.isFaithful && !mayOffer(req, f, chunk) {
+					continue
+				}
 				f.read(r, chunk, wire.WithheldLabels(nil).With(req.Withheld...).With(req.Selection.GetWithheld()...))
 				do(doc, f.blob.Key().ID, chunk)
 			}
@@ -53,7 +56,7 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 	})
 	for _, list := range lists {
 		slices.SortFunc(list, func(a, b drawn) int { return cmp.Compare(keyword.LotOf(a.doc, a.chunk), keyword.LotOf(b.doc, b.chunk)) })
-		for _, d := range list {
+		for _, d := range list[:n.howMany(req, len(list))] {
 			samples.Add(d.doc, d.content, d.chunk, byte(d.length))
 		}
 		samples.EndList()
@@ -69,6 +72,9 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 				c.Score = scorer.Fuse(points, c.Similarity)
 				ok = (ok || c.Similarity >= k.MinSimilarity) && c.Score >= req.Floor
 			}
+			if spelling := req.Listing.GetSpelling(); n.isFaithful && ok {
+				ok = req.Listing != nil && (spelling == "" || r.HasWord(spelling)) || req.Listing == nil && c.Score >= req.Floor
+			}
 			if ok && n.wantsChunk(req, doc, chunk) {
 				resp.Candidates = append(resp.Candidates, c)
 			}
@@ -82,10 +88,26 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 	if req.Listing != nil {
 		resp.Listing, resp.Candidates = n.listBest(req, resp.Candidates), nil
 	}
+	resp.Candidates = resp.Candidates[:n.howMany(req, len(resp.Candidates))]
 	if req.Keywords != nil && n.onKeywords != nil {
 		n.onKeywords()
 	}
 	return encode(resp), nil
+}
+
+// mayOffer reports whether a chunk is visible as far as its shard knows, or has been told.
+func mayOffer(req *wire.ShardSearchRequest, f file, chunk uint32) bool {
+	id := f.blob.Key().ID
+	return f.shows(chunk) && !slices.Contains(req.Skip, id) &&
+		!slices.ContainsFunc(req.SkipChunks, func(ref *wire.ChunkRef) bool { return ref.Content == id && ref.Chunk == chunk })
+}
+
+// howMany returns the length of a list, of which the shard has so many entries.
+func (n fakeShard) howMany(req *wire.ShardSearchRequest, entries int) int {
+	if n.isFaithful {
+		return min(entries, int(req.Limit))
+	}
+	return entries
 }
 
 func (f file) read(r *keyword.Reader, chunk uint32, told wire.WithheldLabels) {

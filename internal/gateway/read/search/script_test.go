@@ -93,6 +93,8 @@ type script struct {
 	// wordsBringText has the best candidates of a search by words bring their text, as those by a vector always do.
 	wordsBringText            bool
 	listsFromOutdatedPostings bool
+	// isFaithful has them keep to a request by words as real ones do: to its limit, its floor, and what they know to be hidden.
+	isFaithful bool
 	// keepsLabels has the shards read chunks as postings of the last format do.
 	keepsLabels bool
 	// fetchesPatches has the shards drop a patched document until they catch up.
