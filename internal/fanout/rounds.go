@@ -19,6 +19,17 @@ func CountRounds(ctx context.Context, rounds *Rounds) context.Context {
 	return context.WithValue(ctx, roundsKey{}, rounds)
 }
 
+// CountBeside returns a context for calls that are made beside those of ctx, and so follow none of them, however late they
+// are scheduled. Call join once both have ended.
+func CountBeside(ctx context.Context) (beside context.Context, join func()) {
+	rounds := roundsOf(ctx)
+	if rounds == nil {
+		return ctx, func() {}
+	}
+	own := &Rounds{count: rounds.Count()}
+	return CountRounds(ctx, own), func() { rounds.raise(own.Count()) }
+}
+
 func roundsOf(ctx context.Context) *Rounds {
 	rounds, _ := ctx.Value(roundsKey{}).(*Rounds)
 	return rounds
@@ -32,8 +43,10 @@ func (r *Rounds) Count() uint32 {
 }
 
 // end counts a round that began when so many had ended.
-func (r *Rounds) end(before uint32) {
+func (r *Rounds) end(before uint32) { r.raise(before + 1) }
+
+func (r *Rounds) raise(to uint32) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.count = max(r.count, before+1)
+	r.count = max(r.count, to)
 }

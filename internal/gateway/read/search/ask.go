@@ -14,26 +14,28 @@ import (
 )
 
 // A round is the calls that a search makes side by side. Each part must keep to its own state.
-type round []func() error
+type round []func(context.Context) error
 
 // run returns once all the parts have ended.
-func (r round) run() (err error) {
+func (r round) run(ctx context.Context) (err error) {
 	if len(r) == 1 {
-		return r[0]()
+		return r[0](ctx)
 	}
 	var otherErr error
-	wait := aside.Do(func() { otherErr = r[1:].run() })
+	beside, join := fanout.CountBeside(ctx)
+	wait := aside.Do(func() { otherErr = r[1:].run(beside) })
 	defer func() {
 		wait()
+		join()
 		err = cmp.Or(err, otherErr)
 	}()
-	return r[0]()
+	return r[0](ctx)
 }
 
 // surely makes a part of calls that can't fail the search.
-func surely(calls func()) func() error {
-	return func() error {
-		calls()
+func surely(calls func(context.Context)) func(context.Context) error {
+	return func(ctx context.Context) error {
+		calls(ctx)
 		return nil
 	}
 }
@@ -52,7 +54,7 @@ func (s *search) begin(ctx context.Context) (err error) {
 	case s.needsSamples():
 		err = s.guessAndAsk(ctx, nil)
 	case s.order != nil:
-		err = s.askBy(ctx, s.finder.ask, s.glance(ctx)...)
+		err = s.askBy(ctx, s.finder.ask, s.glance()...)
 	case k != nil && k.terms.Identifiers() == 0: // too few chunks have an identifier to give a floor
 		err = s.askBy(ctx, func(ctx context.Context) {
 			s.found = s.Index.SearchAfterPilot(ctx, s.layout, s.forShards(s.hints, s.now), s.indexed)
@@ -78,12 +80,12 @@ func (s *search) begin(ctx context.Context) (err error) {
 func (s *search) ask(ctx context.Context) error { return s.askBy(ctx, s.finder.ask) }
 
 // askBy gets candidates, and in the same round the documents to count.
-func (s *search) askBy(ctx context.Context, ask func(context.Context), others ...func() error) error {
-	calls := append(round{surely(func() { ask(ctx) })}, others...)
+func (s *search) askBy(ctx context.Context, ask func(context.Context), others ...func(context.Context) error) error {
+	calls := append(round{surely(ask)}, others...)
 	if s.tally != nil && s.isUnlisted() {
-		calls = append(calls, func() error { return s.listForTally(ctx, s.hints) })
+		calls = append(calls, func(ctx context.Context) error { return s.listForTally(ctx, s.hints) })
 	}
-	return calls.run()
+	return calls.run(ctx)
 }
 
 // askFromTheStart draws the samples again, if the query has any. They may have been drawn already, among those of more words.
@@ -125,5 +127,5 @@ func (s *search) guessAndAsk(ctx context.Context, foreseen *fanout.Sampling) err
 		return nil
 	}
 	s.useWeights(k.terms.Weigh(samples))
-	return s.askBy(ctx, ask, s.surveyEarly(ctx, samples)...)
+	return s.askBy(ctx, ask, s.surveyEarly(samples)...)
 }

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"strings"
@@ -10,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/fanout"
+	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/keyword"
 )
 
@@ -83,6 +86,25 @@ func TestEachKindOfSearchKeepsToItsRounds(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestCallsSideBySideAreOneRoundHoweverLateTheyBegin(t *testing.T) {
+	runScript(t, func(s *script) {
+		after := func(delay time.Duration, calls int) func(context.Context) error {
+			return surely(func(ctx context.Context) {
+				time.Sleep(delay)
+				for range calls {
+					s.service.Index.Search(ctx, s.layout, &wire.ShardSearchRequest{Vector: anyVector, Limit: 1}, pairAt(1))
+				}
+			})
+		}
+		var rounds fanout.Rounds
+		ctx := fanout.CountRounds(s.t.Context(), &rounds)
+		require.NoError(t, round{after(time.Millisecond, 1), after(0, 1), after(2*time.Millisecond, 1)}.run(ctx))
+		require.EqualValues(t, 1, rounds.Count())
+		require.NoError(t, round{after(0, 1), after(0, 1), after(time.Millisecond, 2)}.run(ctx))
+		require.EqualValues(t, 3, rounds.Count())
+	})
 }
 
 func TestWhoSeesLittleIsRememberedAndChangesNoScore(t *testing.T) {

@@ -78,9 +78,11 @@ func (s *search) newSurvey(suspects []keyword.Spelling) *survey {
 }
 
 // callsOf returns a new survey's.
-func (s *search) callsOf(ctx context.Context, of *survey) round {
+func (s *search) callsOf(of *survey) round {
 	req := s.forSamples(of.terms)
-	calls := round{surely(func() { of.Survey = s.Index.Survey(ctx, s.layout, req, keyword.Everything, surveyedChunks, of.indexed) })}
+	calls := round{surely(func(ctx context.Context) {
+		of.Survey = s.Index.Survey(ctx, s.layout, req, keyword.Everything, surveyedChunks, of.indexed)
+	})}
 	if s.order != nil {
 		return calls
 	}
@@ -88,7 +90,9 @@ func (s *search) callsOf(ctx context.Context, of *survey) round {
 	ahead, full := s.forSamples(slices.Concat([]keyword.Term{keyword.AnyChunk}, typed.Sampled(), of.terms)), keyword.SampleSizeFor(len(typed.Sampled()))
 	slices.Sort(ahead.SampleTerms)
 	ahead.SampleTerms = slices.Compact(ahead.SampleTerms)
-	return append(calls, surely(func() { of.foreseen = s.Index.SampleAhead(ctx, s.layout, ahead, typed.Slice(), full, of.indexed) }))
+	return append(calls, surely(func(ctx context.Context) {
+		of.foreseen = s.Index.SampleAhead(ctx, s.layout, ahead, typed.Slice(), full, of.indexed)
+	}))
 }
 
 // surveysOnSuspicion would send a survey with the candidates whenever a slice lacks a word, which takes a typo from four rounds to
@@ -97,7 +101,7 @@ func (s *search) callsOf(ctx context.Context, of *survey) round {
 const surveysOnSuspicion = false
 
 // surveyEarly returns the calls of a survey to make with the candidates, if the samples show that it will be needed.
-func (s *search) surveyEarly(ctx context.Context, samples []keyword.Sample) round {
+func (s *search) surveyEarly(samples []keyword.Sample) round {
 	k := s.keywords
 	if !s.seeksTypos() || !surveysOnSuspicion && !k.sampling.IsOfAll() {
 		return nil
@@ -107,7 +111,7 @@ func (s *search) surveyEarly(ctx context.Context, samples []keyword.Sample) roun
 		return nil
 	}
 	s.speller.early = s.newSurvey(suspects)
-	return s.callsOf(ctx, s.speller.early)
+	return s.callsOf(s.speller.early)
 }
 
 // survey gets the replies of a new survey.
@@ -119,7 +123,7 @@ func (s *search) survey(ctx context.Context) {
 		return
 	}
 	sp.survey = s.newSurvey(sp.suspects)
-	_ = s.callsOf(ctx, sp.survey).run() // a shard's failure is in its survey
+	_ = s.callsOf(sp.survey).run(ctx) // a shard's failure is in its survey
 }
 
 func (of *survey) seeksAll(words []keyword.Spelling) bool {

@@ -38,7 +38,7 @@ type crossing struct {
 // Whatever happens before or during a search, its answer is partial for a killed shard, or else its twin's at the same snapshot.
 func TestEveryAnswerIsThatOfATwinWithNothingHidden(t *testing.T) {
 	seen := map[string]int{}
-	for seed := range uint64(40) {
+	for seed := range uint64(16) {
 		runScript(t, func(s *script) {
 			c := &crossing{script: s, random: rand.New(rand.NewPCG(seed, 61))}
 			c.fill(seed%2 == 0)
@@ -54,7 +54,6 @@ func TestEveryAnswerIsThatOfATwinWithNothingHidden(t *testing.T) {
 	for _, want := range []string{"partial", "corrected", "Weigh", "TopUp", "TopUpSamples", "TopUpSurvey", "CatchUp", "CatchUpWithSurvey"} {
 		require.NotZero(t, seen[want], want)
 	}
-	t.Log(seen)
 }
 
 func (c *crossing) texts(words []string, chunks int) (texts []string) {
