@@ -2,6 +2,8 @@ package content
 
 import (
 	"crypto/hmac"
+	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -25,6 +27,15 @@ func (m *mac) sealsBody(key Key, chunk uint32, body, seal []byte) bool {
 	return other != nil && hmac.Equal(m.seal(key, chunk, other), seal)
 }
 
+// cappedDecoders write no more than fits their destination, however many frames follow the first.
+var cappedDecoders = sync.Pool{New: func() any {
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(mostExpanded), zstd.WithDecodeAllCapLimit(true))
+	return decoder
+}}
+
+// decoderSlack is the room after a text that lets a decoder copy whole words.
+const decoderSlack = 16
+
 // otherForm returns a body with its text expanded if it is compressed, and compressed if it is not, or nil. That lasts until
 // the mac's next use.
 func (m *mac) otherForm(body []byte) []byte {
@@ -39,14 +50,14 @@ func (m *mac) otherForm(body []byte) []byte {
 	if header.Decode(text[1:]) != nil || !header.HasFCS || header.FrameContentSize > uint64(mostExpansion*len(text)) {
 		return nil
 	}
-	decoder := decoders.Get().(*zstd.Decoder)
-	defer decoders.Put(decoder)
-	start := len(m.other)
-	expanded, err := decoder.DecodeAll(text[1:], m.other)
+	decoder := cappedDecoders.Get().(*zstd.Decoder)
+	defer cappedDecoders.Put(decoder)
+	start, room := len(m.other), int(header.FrameContentSize)+decoderSlack
+	m.other = slices.Grow(m.other, room)
+	expanded, err := decoder.DecodeAll(text[1:], m.other[:start:start+room])
 	if err != nil || uint64(len(expanded)-start) != header.FrameContentSize || looksStored(expanded[start:]) {
 		return nil
 	}
-	m.other = expanded
 	return expanded
 }
 

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
@@ -105,4 +107,23 @@ func BenchmarkOpenPassage(b *testing.B) {
 			})
 		}
 	}
+}
+
+// The first frame's header is modest, and a second frame follows it.
+func TestTextThatNothingVouchesForTakesLittleRoom(t *testing.T) {
+	s, text := sealerOf(expandedFormat), someClause(rand.New(rand.NewPCG(1, 1)), 1000)
+	blob := s.Encode(1, &picketv1.Document{Id: "d", Chunks: []*picketv1.Chunk{{Text: text}}})
+	stored := blob.AppendPassage(nil, 0)
+	forged := encoders.Get().(*zstd.Encoder).EncodeAll(make([]byte, mostExpanded/2), bytes.Clone(stored[:len(stored)-sealSize]))
+	forged = append(forged, stored[len(stored)-sealSize:]...)
+
+	const tries = 50
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range tries {
+		_, err := s.OpenPassage(blob.Key(), 0, forged)
+		require.ErrorIs(t, err, ErrBadSeal)
+	}
+	runtime.ReadMemStats(&after)
+	require.Less(t, (after.TotalAlloc-before.TotalAlloc)/tries, uint64(mostExpanded/8))
 }
