@@ -27,6 +27,8 @@ type Builder struct {
 	Park func(*Index) *Index
 	// Format is that of its index. An older node can open only an older one.
 	Format Format
+	// RowsOnly leaves out the lists and the vocabulary, for a merge that has those from elsewhere (Merge.TakeListsOf).
+	RowsOnly bool
 
 	pieces []*Index
 	most   int // records in a piece
@@ -68,7 +70,7 @@ var builders = sync.Pool{New: func() any { return new(Builder) }}
 // NewBuilder returns a builder without rows.
 func NewBuilder() *Builder {
 	b := builders.Get().(*Builder)
-	b.most, b.table, b.Format = pieceRecords, make([]termSlot, 256), Current
+	b.most, b.table, b.Format, b.RowsOnly = pieceRecords, make([]termSlot, 256), Current, false
 	b.reset()
 	return b
 }
@@ -85,15 +87,25 @@ func (b *Builder) reset() {
 // a frame, unless that is empty.
 func (b *Builder) Add(r *keyword.Reader, doc string, position uint32, frame []byte) {
 	b.written = r.AppendWritten(b.written[:0])
-	b.touchSlots()
-	b.records = doubled(b.records, 2*len(b.written))
 	var unseen []int32
 	if b.Format == Current && len(frame) > 0 {
 		unseen = b.texts.Add(r.Text(), b.written, frame)
 	} else {
 		b.texts.Skip()
 	}
-	first, lot := len(b.records), keyword.LotOf(doc, position)
+	lot := keyword.LotOf(doc, position)
+	if !b.RowsOnly {
+		b.addTerms(r, lot, unseen)
+	}
+	b.wordings = r.AppendWording(b.wordings)
+	b.endRow(r.Length(), shorten(lot, keyword.SliceOf(keys.Partition(doc))))
+}
+
+// addTerms records the terms and the new words of the row in hand.
+func (b *Builder) addTerms(r *keyword.Reader, lot keyword.Lot, unseen []int32) {
+	b.touchSlots()
+	b.records = doubled(b.records, 2*len(b.written))
+	first := len(b.records)
 	for term, one := range r.Terms {
 		b.record(term, one, first)
 	}
@@ -112,8 +124,6 @@ func (b *Builder) Add(r *keyword.Reader, doc string, position uint32, frame []by
 	for i := range b.words[known:] {
 		b.words[known+i].Row = uint32(b.Rows())
 	}
-	b.wordings = r.AppendWording(b.wordings)
-	b.endRow(r.Length(), shorten(lot, keyword.SliceOf(keys.Partition(doc))))
 }
 
 // Skip appends a row that has no terms.

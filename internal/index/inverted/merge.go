@@ -21,6 +21,9 @@ type Merge struct {
 	pieces []piece
 	merged columns
 	err    error // of an Append, for Run to return
+
+	lender     *Index // has the lists, if the inputs have only rows
+	inputsRead func()
 }
 
 // An input is an index to be merged, and where its rows go.
@@ -63,11 +66,55 @@ func (m *Merge) appendRows(from int, rows Run, unwanted RowSet) {
 			continue
 		}
 		m.merged.appendRow(in.lengths[row], in.lots[row], 0) // putRows gives it its size
-		in.moves[row] = uint32(m.merged.Rows())
-		if last := len(m.pieces) - 1; last >= 0 && m.pieces[last].input == int32(from) && m.pieces[last].rows.End == row {
-			m.pieces[last].rows.End++
-		} else {
-			m.pieces = append(m.pieces, piece{int32(from), Run{Start: row, End: row + 1}})
+		m.keep(from, row, uint32(m.merged.Rows()-1))
+	}
+}
+
+// keep notes where a row of an input goes.
+func (m *Merge) keep(from int, row, to uint32) {
+	m.inputs[from].moves[row] = to + 1
+	if last := len(m.pieces) - 1; last >= 0 && m.pieces[last].input == int32(from) && m.pieces[last].rows.End == row {
+		m.pieces[last].rows.End++
+	} else {
+		m.pieces = append(m.pieces, piece{int32(from), Run{Start: row, End: row + 1}})
+	}
+}
+
+// TakeListsOf has the merge take only the rows from its inputs, and all else from an index that has those rows in the same places.
+// Once the rows are written it calls inputsRead, which may close the inputs.
+func (m *Merge) TakeListsOf(x *Index, inputsRead func()) { m.lender, m.inputsRead = x, inputsRead }
+
+// handOver checks the inputs, lets them go, and returns the merge that goes on with the lender.
+func (m *Merge) handOver(ctx context.Context) (*Merge, error) {
+	if err := m.checkInputs(ctx); err != nil {
+		return nil, err
+	}
+	m.inputs = nil
+	m.inputsRead()
+	rest := NewMerge([]*Index{m.lender}, 0)
+	for row := range uint32(m.merged.Rows()) {
+		if m.merged.lots[row] != 0 { // it is not blank
+			rest.keep(0, row, row)
+		}
+	}
+	return rest, nil
+}
+
+// checkInputs must follow the reading, to cover all that was read.
+func (m *Merge) checkInputs(ctx context.Context) error {
+	for _, in := range m.inputs {
+		if err := in.Check(ctx.Err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readAhead is for the time of a merge. The files are mapped for searches, which want none.
+func (m *Merge) readAhead(on bool) {
+	for _, in := range m.inputs {
+		if in.file != nil {
+			in.file.ReadAhead(on)
 		}
 	}
 }
@@ -107,11 +154,12 @@ func (m *Merge) run(ctx context.Context, path string) (*Index, error) {
 	terms, size := 0, 0
 	for _, in := range m.inputs {
 		terms, size = terms+in.terms, size+len(in.body)
-		if in.file != nil { // it is mapped for searches, which want no reading ahead
-			in.file.ReadAhead(true)
-			defer in.file.ReadAhead(false)
-		}
 	}
+	if m.lender != nil {
+		terms, size = m.lender.terms, len(m.lender.body)
+	}
+	m.readAhead(true)
+	defer m.readAhead(false)
 	w := merger{writer: newWriter(m.merged, terms)}
 	w.format = Current
 	for _, in := range m.inputs {
@@ -210,9 +258,16 @@ func (m *merger) putRows(ctx context.Context, of *Merge) error {
 	return nil
 }
 
-func (m *merger) run(ctx context.Context, of *Merge) error {
+func (m *merger) run(ctx context.Context, of *Merge) (err error) {
 	if err := m.putRows(ctx, of); err != nil {
 		return err
+	}
+	if of.lender != nil {
+		if of, err = of.handOver(ctx); err != nil {
+			return err
+		}
+		of.readAhead(true)
+		defer of.readAhead(false)
 	}
 	m.addPairs(of.wordings)
 	var open sources
@@ -248,13 +303,7 @@ func (m *merger) run(ctx context.Context, of *Merge) error {
 	if m.file != nil {
 		m.file.Add(m.dictionaryArrays()...)
 	}
-	// Only a check that follows the reading covers all that was read.
-	for _, in := range of.inputs {
-		if err := in.Check(ctx.Err); err != nil {
-			return err
-		}
-	}
-	return nil
+	return of.checkInputs(ctx)
 }
 
 const termsBetweenForgets = 1 << 20

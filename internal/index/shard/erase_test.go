@@ -118,7 +118,7 @@ func TestASlotThatComesBackHasItsWordsHoweverFarItsErasureGot(t *testing.T) {
 		return seg.vectors.Erase(w.shard.unwantedRows(seg), w.files(vectorsSuffix)[0])
 	}
 	eraseMetadata := func(w *twin, seg *segment) error { return seg.eraseMetadata(w.files(catalogSuffix)[0]) }
-	remakePostings := func(w *twin, seg *segment) error { return w.shard.upgradeWords(w.t.Context(), seg) }
+	remakePostings := func(w *twin, seg *segment) error { return (&disk{shard: w.shard}).upgradeWords(w.t.Context(), seg) }
 	for name, steps := range map[string][]func(*twin, *segment) error{
 		"nothing":               {},
 		"wordings":              {eraseWordings},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,8 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/index/inverted"
 	"larkmoor.example/picket/internal/index/pages"
+	"larkmoor.example/picket/internal/index/segment/segfile"
 	"larkmoor.example/picket/internal/schema/content"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/metadata"
@@ -104,6 +107,40 @@ func TestAPurgeLeavesNoTextInMemoryOrOnTheDisk(t *testing.T) {
 	}
 }
 
+// A merge would do too, but takes the vectors with it, and is the answer to a failure.
+func TestPostingsInTheHeapArePurgedWithoutAMerge(t *testing.T) {
+	tuning := small
+	tuning.saveRows, tuning.largePostings, tuning.heapPostings = 1<<20, 1<<30, 1<<30
+	w := newTwin(t, 1, tuning)
+	docs := []*picketv1.Document{withTexts("claim", "quillfeather")}
+	for i := range 20 {
+		docs = append(docs, withTexts(fmt.Sprint("d", i), "larkspur"))
+	}
+	w.putWritten(docs...)
+	w.awaitMerges()
+	require.True(t, w.isInMemory("quillfeather"))
+	w.update(Update{"claim", nil})
+	w.purge()
+	require.False(t, w.isInMemory("quillfeather"))
+	require.Equal(t, 1, w.shard.Stats().DeadRows)
+}
+
+func TestANodeThatIsSearchedOnlyByVectorKeepsItsTextsInMemory(t *testing.T) {
+	w := newTwin(t, 1, small)
+	w.grant("folder:f", "user:ana")
+	w.fill("d", 100, in("f"))
+	w.awaitMerges()
+	w.shard.keepTexts(func() int { return 0 }, w.shard.isRunning)
+	copied := func() (bytes int) {
+		w.shard.eachWordsFile(func(f *segfile.File) { bytes += f.Copied() })
+		return bytes
+	}
+	require.Zero(t, copied(), "there is no room")
+	require.Eventually(t, func() bool { return w.shard.WithVectors(func() {}) && copied() > 0 }, time.Minute, 50*time.Millisecond)
+	require.NoFileExists(t, w.dir+wordsMarker)
+	w.checkPassages(w.served(), true)
+}
+
 func TestAWithheldTitleIsNotKeptWithTheText(t *testing.T) {
 	w := newTwin(t, 1, small)
 	doc := withTexts("d", "larkspur", "marigold")
@@ -174,6 +211,67 @@ func TestTextIsKeptOnlyOnceTheUpgradeIsFinal(t *testing.T) {
 	w.shard.Settle()
 	w.purge()
 	require.False(t, w.isInPostings(inverted.Textless.String()))
+}
+
+// A node's disk has room for its segments twice, as a merge needs, and not for three times their postings.
+func TestAnUpgradeNeedsNoMoreOfTheDiskThanAMerge(t *testing.T) {
+	var isFinal atomic.Bool
+	var capacity atomic.Int64
+	capacity.Store(1 << 30)
+	tuning := small
+	tuning.batchRows, tuning.batchBytes, tuning.largePostings = 1000, 1<<20, 100_000
+	tuning.inForce = func(protocol uint32) bool { return protocol < wire.RulesProtocol || isFinal.Load() }
+	used := func(dir string) (bytes int64) {
+		files, _ := os.ReadDir(dir)
+		for _, file := range files {
+			if info, err := file.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return bytes
+	}
+	tuning.freeBytes = func(dir string) int { return int(capacity.Load() - used(dir)) }
+	w := newTwin(t, 1, tuning)
+	var docs []*picketv1.Document
+	for i := range 3000 {
+		var text strings.Builder
+		for range 150 {
+			fmt.Fprintf(&text, "w%d ", w.rng.IntN(1+w.rng.IntN(1500)))
+		}
+		docs = append(docs, withTexts(fmt.Sprint("d", i), text.String()))
+	}
+	w.putWritten(docs...)
+	w.awaitMerges()
+	w.purge()
+	before, room := w.countMatches("w1 -w2"), int64(w.shard.Stats().PostingsBytes)*3/2
+	capacity.Store(used(w.dir) + room)
+
+	isFinal.Store(true)
+	for deadline := time.Now().Add(time.Minute); w.checkPassages(w.served()[:1], false) == 0 || w.shard.Stats().TextlessRows > 0; {
+		require.Empty(t, w.shard.Stats().UpgradeFailure)
+		require.True(t, time.Now().Before(deadline))
+		require.LessOrEqual(t, used(w.dir), capacity.Load())
+	}
+	w.checkPassages(w.served(), true)
+	require.Equal(t, before, w.countMatches("w1 -w2"))
+}
+
+func TestAnUpgradeTakesNoListsFromDamagedPostings(t *testing.T) {
+	var isFinal atomic.Bool
+	tuning := small
+	tuning.inForce = func(protocol uint32) bool { return protocol < wire.RulesProtocol || isFinal.Load() }
+	w := newTwin(t, 1, tuning)
+	w.putForms(300)
+	w.awaitMerges()
+	w.awaitSound()
+	before := w.countMatches("w1 -w2")
+	for _, path := range w.files(wordsSuffix) {
+		w.garbleSectors(path)
+	}
+	isFinal.Store(true)
+	require.Eventually(t, func() bool { return w.checkPassages(w.served(), false) == len(w.served()) }, time.Minute, 10*time.Millisecond)
+	w.scrub()
+	require.True(t, w.shard.WithWords(func() { require.Equal(t, before, w.countMatches("w1 -w2")) }))
 }
 
 func TestASearchThatMustReadItsRowsReadsNoContent(t *testing.T) {

@@ -284,12 +284,17 @@ func mergeWords(
 // takeMerged runs a merge of about a size, and makes its result the postings. They go to the file at path. If that
 // is empty, they stay in the heap if they fit.
 func (w *words) takeMerged(ctx context.Context, merge *inverted.Merge, size int, path string) error {
+	return w.takeMergedIn(ctx, merge, size, size, path)
+}
+
+// takeMergedIn is takeMerged for a merge that needs only so much room on the disk, since it frees the rest as it goes.
+func (w *words) takeMergedIn(ctx context.Context, merge *inverted.Merge, size, room int, path string) error {
 	var unsaved string
 	if path == "" && !w.shard.fitsHeap(size) {
 		unsaved = w.shard.unsavedPath()
 	}
 	if path = cmp.Or(path, unsaved); path != "" {
-		if err := w.shard.checkRoom(size); err != nil {
+		if err := w.shard.checkRoom(room); err != nil {
 			return err
 		}
 	}

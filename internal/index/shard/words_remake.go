@@ -29,9 +29,14 @@ type remake struct {
 	wanted func(row uint32) bool
 	// inBackground says that the shard is searched by words meanwhile, so one core must do.
 	inBackground bool
+	// lender, if there is one, has the lists of these rows, so the pieces have only rows. They are closed as soon as those
+	// have been merged, and shred then frees their room on the disk for the lists.
+	lender *inverted.Index
+	shred  func()
 
 	pieces     []*inverted.Index
 	rows, size int            // of the pieces
+	beside     int            // how much of the result is written while they last
 	places     []placeInPiece // by slot
 }
 
@@ -60,11 +65,7 @@ type readSlot struct {
 
 // run gives the postings to w, in the file at path unless that is empty.
 func (r *remake) run(ctx context.Context, w *words, path string) error {
-	defer func() {
-		for _, piece := range r.pieces {
-			piece.Release()
-		}
-	}()
+	defer r.closePieces()
 	r.places = make([]placeInPiece, r.catalog.Size())
 	for slots := r.slotsInDiskOrder(); len(slots) > 0; {
 		var reads [][]readSlot
@@ -82,7 +83,24 @@ func (r *remake) run(ctx context.Context, w *words, path string) error {
 		rows := r.catalog.RowsOf(uint32(slot))
 		merge.Append(int(at.piece), sets.Run{Start: at.row, End: at.row + rows.End - rows.Start}, nil)
 	}
-	return w.takeMerged(ctx, merge, r.size, path)
+	if r.lender == nil {
+		return w.takeMerged(ctx, merge, r.size, path)
+	}
+	merge.TakeListsOf(r.lender, func() {
+		r.closePieces()
+		r.shred()
+	})
+	return w.takeMergedIn(ctx, merge, r.lender.Size(), r.beside, path)
+}
+
+func (r *remake) closePieces() {
+	for _, piece := range r.pieces {
+		if !piece.InHeap() {
+			piece.File().Close() // a Release would do so only later
+		}
+		piece.Release()
+	}
+	r.pieces = nil
 }
 
 func (r *remake) piecesAtOnce() int {
@@ -154,6 +172,7 @@ func (r *remake) addPieces(ctx context.Context, reads [][]readSlot) error {
 func (r *pieceMaker) index(ctx context.Context, number uint32, read []readSlot) (*inverted.Index, error) {
 	slices.SortFunc(read, func(a, b readSlot) int { return cmp.Compare(a.slot, b.slot) })
 	b, rows := newWordsBuilder(r.shard), uint32(0)
+	b.builder.RowsOnly = r.lender != nil
 	for _, doc := range read {
 		if r.err = cmp.Or(r.err, ctx.Err()); r.err != nil {
 			break
@@ -175,10 +194,15 @@ func (r *pieceMaker) index(ctx context.Context, number uint32, read []readSlot) 
 
 // keep adds the next piece. Once the pieces are large, they go to files.
 func (r *remake) keep(piece *inverted.Index) error {
+	if r.lender == nil {
+		r.beside += piece.Size()
+	} else {
+		r.beside += piece.TextSize()
+	}
 	if r.rows, r.size = r.rows+piece.Rows(), r.size+piece.Size(); r.size >= r.shard.tuning.largePostings {
 		// The pieces so far stand for all. Those to come need room, and so does the result.
-		all := int(float64(r.size) * float64(r.catalog.Rows()) / float64(r.rows))
-		parked, err := r.shard.parkWords(piece, 2*all-r.size)
+		all := int(float64(r.size+r.beside) * float64(r.catalog.Rows()) / float64(r.rows))
+		parked, err := r.shard.parkWords(piece, all-r.size)
 		if err != nil {
 			piece.Release()
 			return err

@@ -14,7 +14,7 @@ import (
 )
 
 // Postings of earlier formats are read, merged and, until the upgrade is final, written as before, so a node can go back.
-// After that each is made again from content, and is searched meanwhile.
+// After that each is made again from content, and is searched meanwhile. Those that lack only the text keep their lists.
 
 // wordsFormat returns the newest format that postings may have.
 func (s *Shard) wordsFormat() inverted.Format {
@@ -60,14 +60,27 @@ func (d *disk) upgradeIfDue(ctx context.Context) bool {
 		}
 	}
 	began := time.Now()
-	s.endRemake(ctx, seg, began, s.upgradeWords(ctx, seg))
+	err := d.upgradeWords(ctx, seg)
+	if segfile.IsUnsound(err) && errors.Is(s.checkWords(ctx, seg), errWordsLost) {
+		s.release([]*segment{seg}) // to be made again at once, from content alone
+		return true
+	}
+	s.endRemake(ctx, seg, began, err)
 	return true
 }
 
 // upgradeWords needs the segment to be busy.
-func (s *Shard) upgradeWords(ctx context.Context, seg *segment) error {
+func (d *disk) upgradeWords(ctx context.Context, seg *segment) error {
+	s := d.shard
 	w, made := seg.words(), lackingWords(s, seg.Rows())
-	if err := (&remake{shard: s, catalog: seg.Catalog, wanted: seg.needsWords, inBackground: true}).run(ctx, made, ""); err != nil {
+	r := remake{shard: s, catalog: seg.Catalog, wanted: seg.needsWords, inBackground: true}
+	if w.format() == inverted.Textless { // its lists are those of the current format
+		r.lender, r.shred = w.withText(), d.shred
+		if err := s.checkRoom(w.size() + w.size()/8); err != nil && !r.lender.InHeap() {
+			return err
+		}
+	}
+	if err := r.run(ctx, made, ""); err != nil {
 		return err
 	}
 	saved := s.wordsFile(seg)
