@@ -43,7 +43,7 @@ func caveatsOfCaches(cmd *cobra.Command) (caveats []string) {
 	for _, cache := range caches {
 		if _, err := os.Stat(cache); err == nil {
 			caveats = append(caveats, "The cache in "+cache+", and that of any other host that imports, may have hashes of its "+
-				"sentences, which confirm a guess. Delete them; the next import makes them again.")
+				"sentences, which confirm a guess, and its text, encrypted with a key that comes from its file. Delete them; the next import makes them again.")
 		}
 	}
 	return caveats

@@ -105,6 +105,8 @@ type restriction struct {
 	// Version is that of ours which is withdrawn, or which loses Chunks. Of a purge, it is the last that the old one covered.
 	Version uint64   `json:"version,omitempty"`
 	Chunks  []uint32 `json:"chunks,omitempty"`
+	// Digest is that version's, by which a patch of it is known. A restore leaves a gap in the numbers, so those can't tell.
+	Digest []byte `json:"digest,omitempty"`
 	// Adopts says that their record takes the place of that version's.
 	Adopts bool `json:"adopts,omitempty"`
 	// OnlyEdited says that loads are not to take the withdrawal for a deletion.

@@ -186,7 +186,7 @@ func (l *lister) listDocument(c documentChange) {
 	r.Overrules = isPutHere && !c.ours.Retracted && c.ours.RetractedAt > restoredAt && keys.WhollyRetracted(theirs)
 	var effects []string
 	if c.mustWithdraw(l.origin.Earlier) {
-		r.Version, effects = c.ours.Number, append(effects, "withdraw it until it is put again")
+		r.Version, r.Digest, effects = c.ours.Number, c.ours.Digest, append(effects, "withdraw it until it is put again")
 		// Their record tells an import that a move is done. Without it, the import finds the move and copies the permissions itself.
 		r.Adopts = !l.lacksPermissions && !l.edits[token.Versions].clients[string(keys.VersionKey(c.id))] && theirs.Number >= c.ours.Number
 		r.OnlyEdited = c.isOnlyEdited()
@@ -314,9 +314,11 @@ func (r restriction) documentEntries(stored *wire.Op, revision uint64) (entries 
 	return append(entries, p.set(d.entry().Value)), nil
 }
 
-// withdraws reports whether a line means our version. With marks it means any, since a later put may have retracted text.
+// withdraws reports whether a line means our version, which may have been patched since it was listed. With marks it means any,
+// since a later put may have retracted text.
 func (r restriction) withdraws(v *wire.Version) bool {
-	return r.Version == anyVersion || r.Version > 0 && (v.Number == r.Version || len(r.Marks) > 0)
+	isPatched := v.TextSince != 0 && (v.TextSince <= r.Version || len(r.Digest) > 0 && bytes.Equal(v.Digest, r.Digest))
+	return r.Version == anyVersion || r.Version > 0 && (v.Number == r.Version || isPatched || len(r.Marks) > 0)
 }
 
 // adopt makes their record fit the place of ours, and returns it.

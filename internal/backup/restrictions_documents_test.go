@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -176,4 +177,43 @@ func TestAListOfTheLastReleaseEndsTheIDsThatItHadJudgedByOthers(t *testing.T) {
 		require.ErrorContains(t, put(here, id), "ID_ENDED")
 	}
 	require.False(t, here.version("other").Retracted)
+}
+
+// An import patches a file whose date has changed, which may happen at any time in either cluster.
+func TestAPatchHereKeepsNoReplacedTextInService(t *testing.T) {
+	load := func(s *site, text string) {
+		doc := &picketv1.Document{Id: "memo", Chunks: []*picketv1.Chunk{{Text: text}}}
+		_, err := s.PutDocuments(t.Context(), &picketv1.PutDocumentsRequest{Documents: []*picketv1.Document{doc}, Load: &picketv1.Load{Source: "files"}})
+		require.NoError(t, err)
+	}
+	dates := 0
+	act := func(s *site, what string) {
+		s.edit(true, func() {
+			if dates++; what == "patch" {
+				patch := &picketv1.Patch{DocumentId: "memo", Metadata: map[string]string{"modified": fmt.Sprint(dates)}}
+				_, err := s.versions.PatchDocuments(t.Context(), &picketv1.PatchDocumentsRequest{Patches: []*picketv1.Patch{patch}})
+				require.NoError(t, err)
+			} else if what == "edit" {
+				load(s, fmt.Sprint("The reserve is ", dates))
+			}
+		})
+	}
+	for _, c := range []struct {
+		there, beforeList, afterList string
+		isServed                     bool
+	}{
+		{"edit", "", "", false}, {"edit", "patch", "", false}, {"edit", "", "patch", false}, {"edit", "patch", "patch", false},
+		{"edit", "edit", "patch", true}, {"edit", "patch", "edit", true}, {"patch", "patch", "", true}, {"", "patch", "", true},
+	} {
+		old := newSite(t)
+		old.hasText = true
+		load(old, "The reserve is nine hundred.")
+		here := old.restored()
+		act(old, c.there)
+		act(here, c.beforeList)
+		l, _ := here.listFrom(old)
+		act(here, c.afterList)
+		require.Empty(t, here.apply(l.list, true))
+		assert.Equal(t, c.isServed, !here.version("memo").Retracted, "%+v", c)
+	}
 }

@@ -1339,6 +1339,9 @@ type WithdrawFilesRequest_File struct {
 	Guessed bool `protobuf:"varint,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	// That of a feed's deletion. No put with this one or a lower one serves the id again.
 	SourceVersion *uint64 `protobuf:"varint,6,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
+	// The feed only lacks the document for now, and has not deleted it. So a put with its stored source_version serves it again,
+	// unless the one above forbids that. This counts once the upgrade to release 0.4.0 is finalized.
+	MayReturn     bool `protobuf:"varint,130,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1413,6 +1416,13 @@ func (x *WithdrawFilesRequest_File) GetSourceVersion() uint64 {
 		return *x.SourceVersion
 	}
 	return 0
+}
+
+func (x *WithdrawFilesRequest_File) GetMayReturn() bool {
+	if x != nil {
+		return x.MayReturn
+	}
+	return false
 }
 
 var File_picket_v1_load_proto protoreflect.FileDescriptor
@@ -1514,12 +1524,12 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\x05whole\x18\n" +
 	" \x01(\bR\x05whole\x12\x17\n" +
 	"\aends_at\x18x \x01(\x03R\x06endsAt\x12\x18\n" +
-	"\apending\x18y \x01(\bR\apending\"\x80\x03\n" +
+	"\apending\x18y \x01(\bR\apending\"\xa0\x03\n" +
 	"\x14WithdrawFilesRequest\x12:\n" +
 	"\x05files\x18\x01 \x03(\v2$.picket.v1.WithdrawFilesRequest.FileR\x05files\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x121\n" +
-	"\ttransfers\x18\x03 \x03(\v2\x13.picket.v1.TransferR\ttransfers\x1a\xd9\x01\n" +
+	"\ttransfers\x18\x03 \x03(\v2\x13.picket.v1.TransferR\ttransfers\x1a\xf9\x01\n" +
 	"\x04File\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12\x18\n" +
@@ -1527,7 +1537,9 @@ const file_picket_v1_load_proto_rawDesc = "" +
 	"\bmoved_to\x18\x03 \x01(\tR\amovedTo\x12\"\n" +
 	"\ralso_moved_to\x18\x04 \x03(\tR\valsoMovedTo\x12\x18\n" +
 	"\aguessed\x18\x05 \x01(\bR\aguessed\x12*\n" +
-	"\x0esource_version\x18\x06 \x01(\x04H\x00R\rsourceVersion\x88\x01\x01B\x11\n" +
+	"\x0esource_version\x18\x06 \x01(\x04H\x00R\rsourceVersion\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"may_return\x18\x82\x01 \x01(\bR\tmayReturnB\x11\n" +
 	"\x0f_source_version\"-\n" +
 	"\x15WithdrawFilesResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\".\n" +

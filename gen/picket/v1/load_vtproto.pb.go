@@ -1131,6 +1131,18 @@ func (m *WithdrawFilesRequest_File) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayReturn {
+		i--
+		if m.MayReturn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.SourceVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SourceVersion))
 		i--
@@ -1799,6 +1811,9 @@ func (m *WithdrawFilesRequest_File) SizeVT() (n int) {
 	}
 	if m.SourceVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SourceVersion))
+	}
+	if m.MayReturn {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4633,6 +4648,26 @@ func (m *WithdrawFilesRequest_File) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SourceVersion = &v
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayReturn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayReturn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,7 +31,7 @@ var namesNothing = map[string]string{
 	"DescribeDocumentsRequest": "make_sketches moves page whole_sketches with_traces",
 	"Document": "based_on earlier_reading expected_version expires_at file_identity incomplete metadata " +
 		"metadata_lists moved_at never_expires reinstate source_version title",
-	"File":                            "guessed source_version version",
+	"File":                            "guessed may_return source_version version",
 	"HoldRequest":                     "reason request_id",
 	"Level":                           "at_most level",
 	"ListChangesAcrossUpgradeRequest": "page_token",

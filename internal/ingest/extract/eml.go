@@ -89,15 +89,13 @@ func (b *partBudget) readPart(m *Message, part *message.Entity, undecoded error,
 	}
 	kind, parameters, _ := part.Header.ContentType()
 	kind, _, _ = strings.Cut(strings.ToLower(kind), ";") // a malformed one comes whole
-	disposition, _, _ := part.Header.ContentDisposition()
 	name, _ := (&mail.AttachmentHeader{Header: part.Header}).Filename()
-	isAttached := strings.HasPrefix(strings.ToLower(disposition), "attachment")
 	switch {
 	case kind == "multipart/encrypted", strings.HasSuffix(kind, "pkcs7-mime"):
 		return errEncrypted
 	case strings.HasPrefix(kind, "multipart/"):
-		return b.readParts(m, part, kind == "multipart/alternative", depth)
-	case strings.HasSuffix(kind, "-signature"), strings.HasPrefix(kind, "image/") && !isAttached && part.Header.Has("Content-Id"):
+		return b.readParts(m, part, kind, depth)
+	case strings.HasSuffix(kind, "-signature"), strings.HasPrefix(kind, "image/") && !isAttached(part) && part.Header.Has("Content-Id"):
 		return nil // a logo, mostly
 	case kind == "message/rfc822", kind == "message/global", strings.HasSuffix(strings.ToLower(name), ".eml"):
 		attached, err := b.readEML(part.Body, depth+1)
@@ -111,7 +109,7 @@ func (b *partBudget) readPart(m *Message, part *message.Entity, undecoded error,
 	if err != nil {
 		data, err = nil, fmt.Errorf("it is damaged or cut short: %w", err)
 	}
-	switch isBody := !isAttached && name == ""; {
+	switch isBody := !isAttached(part) && name == ""; {
 	case isBody && err != nil:
 		return err
 	case isBody && undecoded != nil && (message.IsUnknownEncoding(undecoded) || bytes.ContainsFunc(data, isNotASCII)):
@@ -130,14 +128,19 @@ func (b *partBudget) readPart(m *Message, part *message.Entity, undecoded error,
 	return nil
 }
 
+func isAttached(part *message.Entity) bool {
+	disposition, _, _ := part.Header.ContentDisposition()
+	return strings.HasPrefix(strings.ToLower(disposition), "attachment")
+}
+
 func isNotASCII(r rune) bool { return r > '~' || r == '\x1b' }
 
-// readParts reads the children of a part. Of alternatives it keeps the last that is text.
-func (b *partBudget) readParts(m *Message, parent *message.Entity, areAlternatives bool, depth int) error {
+// readParts reads the children of a part. Of alternatives it keeps the last that is text, and of a page's parts only the page and any files.
+func (b *partBudget) readParts(m *Message, parent *message.Entity, whole string, depth int) error {
 	var chosen Text
 	var hasRichForm bool
 	_, parameters, _ := parent.Header.ContentType()
-	for parts := textproto.NewMultipartReader(parent.Body, parameters["boundary"]); ; {
+	for parts, isFirst := textproto.NewMultipartReader(parent.Body, parameters["boundary"]), true; ; isFirst = false {
 		raw, err := parts.NextPart()
 		if err == io.EOF { //nolint:errorlint // a message that is cut short gives one that is wrapped
 			return b.addBody(m, chosen, nil)
@@ -145,11 +148,19 @@ func (b *partBudget) readParts(m *Message, parent *message.Entity, areAlternativ
 			return errors.New("it is damaged or cut short")
 		}
 		part, err := entityOf(raw.Header, raw)
-		if !areAlternatives {
+		id, start := strings.Trim(part.Header.Get("Content-Id"), "<> "), strings.Trim(parameters["start"], "<> ")
+		isResource := whole == "multipart/related" && id != "" && id != start && (start != "" || !isFirst)
+		if whole != "multipart/alternative" && !isResource {
 			if err := b.readPart(m, part, err, depth+1); err != nil {
 				return err
 			}
 			continue
+		}
+		kind, typed, _ := part.Header.ContentType()
+		if !isResource && (kind == "text/plain" || kind == "text/html") && !isAttached(part) { // with a name it would pass for a file
+			delete(typed, "name")
+			part.Header.SetContentType(kind, typed)
+			part.Header.Del("Content-Disposition")
 		}
 		var form Message
 		text := b.text
@@ -157,8 +168,9 @@ func (b *partBudget) readParts(m *Message, parent *message.Entity, areAlternativ
 			return err
 		}
 		b.text, m.Attachments = text, append(m.Attachments, form.Attachments...)
-		kind, _, _ := part.Header.ContentType()
-		if isRich := kind == "text/html" || strings.HasPrefix(kind, "multipart/"); isRich || kind == "text/plain" && !hasRichForm {
+		if isRich := kind == "text/html" || strings.HasPrefix(kind, "multipart/"); isResource && len(form.Body.Paragraphs) > 0 {
+			m.Body.Doubts = append(m.Body.Doubts, "a text that its body only links to is left out")
+		} else if !isResource && (isRich || kind == "text/plain" && !hasRichForm) {
 			chosen, hasRichForm = form.Body, isRich
 		}
 	}

@@ -33,8 +33,8 @@ type input struct {
 	ids []string
 	// feedItems counts those that come before the text files.
 	feedItems int
-	// bodiless has the ids of the lines that give no text.
-	bodiless []string
+	// bodiless has the source versions of the lines that give no text, by their ids.
+	bodiless map[string]uint64
 	// movedFrom has the earlier ids of the documents that name some.
 	movedFrom map[string][]string
 	// movedAt has the times of those that give one, as feedmoves.TimeOf reads them.
@@ -220,8 +220,9 @@ func (s *session) noteBodiless(in *input, c *census) (err error) {
 	}
 	slices.SortFunc(c.bodiless, func(a, b *source.Bodiless) int { return cmp.Compare(a.ID, b.ID) })
 	var empty []string
+	in.bodiless = map[string]uint64{}
 	for _, line := range c.bodiless {
-		in.ids[c.places[line.ID].ordinal], in.bodiless = "", append(in.bodiless, line.ID)
+		in.ids[c.places[line.ID].ordinal], in.bodiless[line.ID] = "", line.SourceVersion
 		if line.Path != "" {
 			in.skipped = append(in.skipped, line.Path)
 		}

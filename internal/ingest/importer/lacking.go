@@ -31,6 +31,8 @@ type lacking struct {
 	// roster is the source's, if the import is a full export, and isMissing has its ids that the export lacks.
 	roster    [][]string
 	isMissing map[string]bool
+	// isGiver has the ids that the lines move from.
+	isGiver map[string]bool
 	// newcomers is the ids that the roster may lack.
 	newcomers []string
 }
@@ -43,9 +45,9 @@ func (l *loader) feedIDs() []string {
 
 // findLacking writes nothing. The error that it returns beside its findings is a guard's.
 func (l *loader) findLacking(ctx context.Context) (found *lacking, err error) {
-	found = &lacking{isMissing: map[string]bool{}}
+	found = &lacking{isMissing: map[string]bool{}, isGiver: map[string]bool{}}
 	given := l.feedIDs()
-	ids, own := slices.DeleteFunc(slices.Clone(l.input.bodiless), func(id string) bool { return l.isOutside("doc:" + id) }), len(given)
+	ids, own := slices.DeleteFunc(slices.Collect(maps.Keys(l.input.bodiless)), func(id string) bool { return l.isOutside("doc:" + id) }), len(given)
 	if l.export == nil {
 		found.newcomers, err = l.unserved(ctx, given)
 	} else if found.roster, err = l.readRoster(ctx); err == nil {
@@ -57,24 +59,34 @@ func (l *loader) findLacking(ctx context.Context) (found *lacking, err error) {
 	if err != nil {
 		return nil, err
 	}
-	isLeaving := map[string]bool{} // their moves and deletions see to them
 	for _, givers := range l.input.movedFrom {
 		for _, id := range givers {
-			isLeaving[id] = true
+			found.isGiver[id] = true
 		}
 	}
 	slices.Sort(ids)
-	ids = slices.DeleteFunc(slices.Compact(ids), func(id string) bool { _, isDeleted := l.input.deleted.byID[id]; return isDeleted || isLeaving[id] })
+	ids = slices.DeleteFunc(slices.Compact(ids), func(id string) bool { // moves and deletions see to their own
+		_, isDeleted := l.input.deleted.byID[id]
+		return isDeleted || found.isGiver[id]
+	})
 	stored, err := catalog{l.session}.Describe(ctx, ids, false)
 	if err != nil {
 		return nil, err
 	}
-	isServed := map[string]bool{}
+	isServed, isFinalized, wouldStayOut := map[string]bool{}, false, ""
+	if len(stored) > 0 {
+		if isFinalized, err = l.isFinalized(ctx); err != nil {
+			return nil, err
+		}
+	}
 	for _, doc := range stored {
 		if doc.GetVersion() > 0 && !doc.GetWithdrawn() && doc.GetOrigin() != picketv1.Origin_ORIGIN_FILE {
 			// One that is retracted may be so only until a question is answered.
-			found.withdrawals = append(found.withdrawals, &picketv1.WithdrawFilesRequest_File{DocumentId: doc.GetId(), Version: doc.GetVersion()})
+			found.withdrawals = append(found.withdrawals, l.withdrawalOf(doc, isFinalized))
 			isServed[doc.GetId()] = !doc.GetRetracted()
+			if !isFinalized && doc.SourceVersion != nil {
+				wouldStayOut = doc.GetId()
+			}
 		}
 	}
 	for _, id := range ids {
@@ -82,7 +94,19 @@ func (l *loader) findLacking(ctx context.Context) (found *lacking, err error) {
 			l.report.Lacking = append(l.report.Lacking, id)
 		}
 	}
+	if wouldStayOut != "" {
+		return found, fmt.Errorf("%q has a source_version, and would not come back with its row; run picket upgrade finalize first", wouldStayOut)
+	}
 	return found, l.guardRemovals(ctx, found, own, len(given))
+}
+
+// withdrawalOf lets the same row come back, but none from before a line that has taken its text out.
+func (l *loader) withdrawalOf(doc *picketv1.StoredDocument, isFinalized bool) *picketv1.WithdrawFilesRequest_File {
+	file := &picketv1.WithdrawFilesRequest_File{DocumentId: doc.GetId(), Version: doc.GetVersion(), MayReturn: isFinalized}
+	if emptied := l.input.bodiless[doc.GetId()]; emptied > doc.GetSourceVersion() {
+		file.SourceVersion = new(emptied - 1)
+	}
+	return file
 }
 
 // compare fills in isMissing and newcomers, and returns how many ids the roster has.
@@ -194,10 +218,19 @@ func (l *loader) settleRoster(ctx context.Context, found *lacking) (err error) {
 	}
 	now.compare(given)
 	stored, err := catalog{l.session}.Describe(ctx, slices.Sorted(maps.Keys(found.isMissing)), false)
-	for _, doc := range stored {
-		found.isMissing[doc.GetId()] = doc.GetWithdrawn() || doc.GetRetracted() || doc.GetOrigin() == picketv1.Origin_ORIGIN_FILE
-	}
 	if err != nil {
+		return err
+	}
+	late := &tree.Plan{}
+	for _, doc := range stored {
+		isOut := doc.GetWithdrawn() || doc.GetRetracted() || doc.GetOrigin() == picketv1.Origin_ORIGIN_FILE
+		if !isOut && found.isGiver[doc.GetId()] && l.takesMoves { // its move was a repeat, and so has not ended it
+			late.Withdrawals, l.report.Lacking = append(late.Withdrawals, l.withdrawalOf(doc, true)), append(l.report.Lacking, doc.GetId())
+			isOut = true
+		}
+		found.isMissing[doc.GetId()] = isOut
+	}
+	if err := l.withdraw(ctx, late); err != nil {
 		return err
 	}
 	return errors.Join(l.enrol(ctx, now.newcomers), l.strikeOff(ctx, now.roster, found.isMissing),

@@ -15,6 +15,8 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/ingest/importer"
+	"larkmoor.example/picket/internal/lab/loadingtest"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 func rowOf(id string) string { return fmt.Sprintf(`{"id": %q, "text": %q}`, id, prose(id)) }
@@ -204,4 +206,45 @@ func TestARosterOfManyPages(t *testing.T) {
 	_, err := s.pipe(importer.SyncOptions{MaxRemovals: new(1199)}, rows[600])
 	require.NoError(t, err)
 	require.Len(t, s.live(), 1)
+}
+
+func numberedRow(id string, version int, text string) string {
+	return fmt.Sprintf(`{"id": %q, "source_version": %d, "text": %q}`, id, version, text)
+}
+
+func TestARowComesBackWithItsSourceVersionAndNoEarlierOne(t *testing.T) {
+	s := newSiteOver(t, loadingtest.NewAt(t, wire.RulesProtocol-1))
+	a, b := rowOf("a"), numberedRow("b", 5, prose("b"))
+	s.mustPipe(a, b)
+	_, err := s.pipe(importer.SyncOptions{}, a)
+	require.ErrorContains(t, err, "picket upgrade finalize")
+	s.finalize()
+	for _, lacking := range [][]string{{a}, {a, numberedRow("b", 5, "")}, {a, numberedRow("b", 0, "")}} {
+		s.mustPipe(lacking...)
+		s.mustPipe(lacking...)
+		s.mustPipe(a, numberedRow("b", 4, prose("earlier")))
+		s.serves("a a")
+		s.mustPipe(a, b)
+		s.serves("a a", "b b")
+	}
+
+	t.Log("text that a later version of the row has taken out stays out")
+	s.mustPipe(a, numberedRow("b", 7, ""))
+	s.mustPipe(a, b)
+	s.serves("a a")
+	s.mustPipe(a, numberedRow("b", 7, prose("later")))
+	s.serves("a a", "b later")
+}
+
+func TestARowComesBackToAnIDThatAnotherHasLeft(t *testing.T) {
+	s := newSite(t)
+	moved := fmt.Sprintf(`{"id": "new", "moved_from": ["old"], "moved_at": "2026-01-01T00:00:00Z", "text": %q}`, prose("first"))
+	newcomer := fmt.Sprintf(`{"id": "old", "moved_from": ["old"], "moved_at": "2026-02-01T00:00:00Z", "text": %q}`, prose("second"))
+	s.mustPipe(fmt.Sprintf(`{"id": "old", "text": %q}`, prose("first")))
+	for range 2 {
+		s.mustPipe(moved)
+		s.serves("new first")
+		s.mustPipe(moved, newcomer)
+		s.serves("new first", "old second")
+	}
 }

@@ -1,7 +1,7 @@
 // Package memo keeps on disk what has been made of files, so that none is parsed or converted twice.
 //
 // An entry is found by its file's bytes, and encrypted with a key that comes from them. So it gives its text only to
-// somebody who has that very file, and deleting the file is as good as erasing the entry.
+// somebody who has that very file, or can guess all its bytes. No entry is deleted for its file's sake, and a purge's receipt says so.
 // A store is disposable. Whatever goes wrong with it only costs the work again, so it reports no errors.
 package memo
 
@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/klauspost/compress/snappy"
 )
@@ -31,11 +32,13 @@ func KeyOf(way string, data []byte) Key {
 // A Store is a folder. The empty one keeps nothing. Several processes may share one.
 type Store string
 
-// Only returns the store of some name in a folder, and deletes the others there.
+// Only returns the store of some name in a folder, and deletes the other stores there. The folder may be one of the user's.
 func Only(folder, name string) Store {
+	const prefix = "picket-memo-"
+	name = prefix + name
 	others, _ := os.ReadDir(folder)
 	for _, other := range others {
-		if other.Name() != name {
+		if other.Name() != name && strings.HasPrefix(other.Name(), prefix) {
 			_ = os.RemoveAll(filepath.Join(folder, other.Name()))
 		}
 	}

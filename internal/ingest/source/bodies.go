@@ -21,6 +21,8 @@ import (
 // A Bodiless is the error of a sound line whose text is empty, or whose file gives none.
 type Bodiless struct {
 	ID string
+	// SourceVersion is 0 if the line has none.
+	SourceVersion uint64
 	// Path is the line's file, if it has one. Cause is nil if the text or the file is merely empty.
 	Path  string
 	Cause error
@@ -123,7 +125,7 @@ func (b *body) fill(doc *picketv1.Document, at textfile.Position, options Option
 		}
 		return doubts, nil
 	}
-	bodiless := &Bodiless{doc.Id, cmp.Or(path, b.file), err}
+	bodiless := &Bodiless{doc.Id, doc.GetSourceVersion(), cmp.Or(path, b.file), err}
 	if len(doc.MovedFrom) > 0 { // to pass over the line would leave the old id in service, and lose its restrictions
 		return nil, errors.New(bodiless.Error() + ", and a line with moved_from needs some")
 	}

@@ -91,6 +91,9 @@ func TestTheFormsOfAMessage(t *testing.T) {
 		"flowed":          {"Content-Type: text/plain; format=flowed\n\n> The roof \n> leaks.\n>> Does it?\nYes.", "The roof leaks.\n\nDoes it?\n\nYes."},
 		"HTML first":      {multipart("alternative", "Content-Type: text/html\n\n<p>Shown", "\nSECRET"), "Shown"},
 		"all of it pale":  {multipart("alternative", "\nSECRET", "Content-Type: text/html\n\n<p style=color:white>SECRET"), ""},
+		"a named form":    {multipart("alternative", "Content-Type: text/plain; name=a.txt\n\nSECRET", "Content-Type: text/html\n\n<p>Shown"), "Shown"},
+		"a page's parts":  {multipart("related", "Content-Type: text/html\n\n<p>Shown", "Content-Type: text/html\nContent-Id: <a>\n\nSECRET"), "Shown"},
+		"a later start":   {multipart(`related; start="<b>"`, "Content-Id: <a>\n\nSECRET", "Content-Id: <b>\n\nShown"), "Shown"},
 		"a bounce":        {multipart("report", "\nUndelivered.", "Content-Type: text/rfc822-headers\n\nBcc: SECRET"), "Undelivered."},
 		"a bare name":     {multipart("mixed", "Content-Type: application/octet-stream; name=my notes.txt\n\nNoted."), "Noted."},
 		"unknown letters": {"Content-Type: text/plain; charset=x-none\n\nSECRET \xe9", ""},
@@ -322,4 +325,18 @@ func BenchmarkFormats(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestACacheDeletesOnlyWhatItHasMade(t *testing.T) {
+	options := ReaderOptions{CacheDir: t.TempDir()}
+	own := filepath.Join(options.CacheDir, "parsed", "2026")
+	require.NoError(t, os.MkdirAll(own, 0o700))
+	for _, options.Build = range []string{"one", "another"} {
+		_, err := NewReader(t.Context(), options).Read("a.eml", sample(t, "drying-bill.eml"), nil)
+		require.NoError(t, err)
+	}
+	require.DirExists(t, own)
+	left, err := os.ReadDir(filepath.Dir(own))
+	require.NoError(t, err)
+	require.Len(t, left, 2)
 }

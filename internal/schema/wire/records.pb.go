@@ -3856,6 +3856,8 @@ type VersionCommand_Withdraw struct {
 	// As in picket.v1.WithdrawFilesRequest.File.
 	Guessed       bool    `protobuf:"varint,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	SourceVersion *uint64 `protobuf:"varint,6,opt,name=source_version,json=sourceVersion,proto3,oneof" json:"source_version,omitempty"`
+	// Only from protocol 8 on.
+	MayReturn     bool `protobuf:"varint,130,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3930,6 +3932,13 @@ func (x *VersionCommand_Withdraw) GetSourceVersion() uint64 {
 		return *x.SourceVersion
 	}
 	return 0
+}
+
+func (x *VersionCommand_Withdraw) GetMayReturn() bool {
+	if x != nil {
+		return x.MayReturn
+	}
+	return false
 }
 
 type VersionCommand_Retract struct {
@@ -4332,7 +4341,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\trestricts\x18\x06 \x01(\bR\trestricts\x12\x1c\n" +
 	"\tdisplaced\x18\a \x01(\fR\tdisplaced\x12\x18\n" +
 	"\apartial\x18\b \x01(\bR\apartial\x12!\n" +
-	"\flacked_since\x18\t \x01(\x03R\vlackedSince\"\xb9\x1c\n" +
+	"\flacked_since\x18\t \x01(\x03R\vlackedSince\"\xd9\x1c\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +
@@ -4445,14 +4454,16 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
 	"moved_from\x18\x06 \x03(\tR\tmovedFrom\x12\x1b\n" +
 	"\tmade_from\x18\a \x03(\tR\bmadeFrom\x12\x1b\n" +
-	"\ttext_from\x18\b \x03(\tR\btextFrom\x1a\xca\x01\n" +
+	"\ttext_from\x18\b \x03(\tR\btextFrom\x1a\xea\x01\n" +
 	"\bWithdraw\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
 	"\bmoved_to\x18\x03 \x01(\tR\amovedTo\x12\"\n" +
 	"\ralso_moved_to\x18\x04 \x03(\tR\valsoMovedTo\x12\x18\n" +
 	"\aguessed\x18\x05 \x01(\bR\aguessed\x12*\n" +
-	"\x0esource_version\x18\x06 \x01(\x04H\x00R\rsourceVersion\x88\x01\x01B\x11\n" +
+	"\x0esource_version\x18\x06 \x01(\x04H\x00R\rsourceVersion\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"may_return\x18\x82\x01 \x01(\bR\tmayReturnB\x11\n" +
 	"\x0f_source_version\x1a\xae\x01\n" +
 	"\aRetract\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +

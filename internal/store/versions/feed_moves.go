@@ -296,9 +296,9 @@ func (w *writer) noteDeletion(file *wire.VersionCommand_Withdraw, v *wire.Versio
 	w.forgetPresentIDs(file.Id, v)
 }
 
-// isDeletion reports whether a withdrawal is a feed's word that an old id is deleted. A file that has gone may return.
+// isDeletion reports whether a withdrawal is a feed's word that an old id is deleted. A file or a row that has gone may return.
 func (w *writer) isDeletion(file *wire.VersionCommand_Withdraw) bool {
-	if w.protocol6 || file.MovedTo != "" {
+	if w.protocol6 || file.MovedTo != "" || file.MayReturn {
 		return false
 	}
 	v := w.load(file.Id)

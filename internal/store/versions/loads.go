@@ -184,6 +184,9 @@ func (w *writer) withdraw(file *wire.VersionCommand_Withdraw) (moved bool) {
 	if !w.protocol3 {
 		w.convertMoves(file.Id)
 	}
+	if file.MayReturn && !v.Retracted {
+		admitSameSourceVersion(v)
+	}
 	v.Retracted, v.Withdrawn = true, !keys.WhollyRetracted(v)
 	if !w.protocol6 && file.SourceVersion != nil {
 		v.SourceVersion = new(max(v.GetSourceVersion(), *file.SourceVersion))

@@ -63,3 +63,22 @@ func TestSearchOnlyCitesThePassagesThatItHasNoRoomFor(t *testing.T) {
 		}
 	}
 }
+
+// A host may follow or render a link that comes as a resource, and whoever writes a document chooses its url.
+func TestAFilesLinkIsOnlyText(t *testing.T) {
+	const link = "javascript:alert(1)"
+	api := &searchLog{results: []*picketv1.Result{{DocumentId: "d", Text: "Flood", Metadata: map[string]string{"url": link}}}}
+	near, far := sdk.NewInMemoryTransports()
+	_, err := NewServer(api, "ana", "").Connect(t.Context(), far, nil)
+	require.NoError(t, err)
+	session, err := sdk.NewClient(&sdk.Implementation{Name: "assistant"}, nil).Connect(t.Context(), near, nil)
+	require.NoError(t, err)
+	defer session.Close()
+	result, err := session.CallTool(t.Context(), &sdk.CallToolParams{Name: "search", Arguments: map[string]any{"query": "flood"}})
+	require.NoError(t, err)
+	require.Len(t, result.Content, 1)
+	require.IsType(t, &sdk.TextContent{}, result.Content[0])
+	var out struct{ Results []passage }
+	require.NoError(t, json.Unmarshal([]byte(result.Content[0].(*sdk.TextContent).Text), &out))
+	require.Equal(t, link, out.Results[0].Metadata["url"])
+}

@@ -128,6 +128,9 @@ func (s Service) WithdrawFiles(
 	if err != nil {
 		return nil, err
 	}
+	for i, file := range req.GetFiles() {
+		cmd.Withdrawals[i].MayReturn = file.GetMayReturn() && found.endsIDs // an earlier store would stop at it
+	}
 	for _, t := range req.GetTransfers() {
 		transfer := &wire.Transfer{To: t.GetTo(), Left: t.GetLeft(), Outright: t.GetOutright()}
 		transfer.Passages, transfer.HighBits = traceset.OfTransfer(t).Split()
