@@ -64,3 +64,7 @@ Sender, recipients, date and subject are one sentence. As four lines they would 
 ## A bug on the way
 
 The loader told files from a feed's lines by counting from the end, with a list from which damaged files had been dropped. So beside a damaged file, the first new one was loaded as a feed's document, and no import withdrew it when it was deleted.
+
+## Bytes don't bound a tree
+
+A workbook of 160 KB, with 20 million empty shared strings, was within the limit on unpacked size and took 5.4 GB and 43 s. The parts that the library reads whole may now have 4 million tags, as a Word file's part may.

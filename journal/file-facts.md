@@ -24,6 +24,12 @@ What it costs: the gateway reads the content of each unchanged file that is sent
 until the next import. That was left, since a person's patch may have taken something out. The reverse had to be mended: a patch in the restored cluster made its text seem the later, so that a catch-up left replaced text in service.
 Running the tests with dates to the nanosecond, so that every rewritten file is patched, found that.
 
+A review found the other half: a list of missing restrictions named a version's number, so a patch between listing and applying kept the replaced text in service. `text_since` can't tell, since
+the first patch after a restore starts a new run. The line now has the digest.
+
+With every file touched before every import, 50 of the 54 end-to-end tests near catch-ups pass, one is skipped, and none shows anything open. One names version 1 in a retraction, and one finds a touched file withdrawn. In the third,
+a written cluster doesn't get back two releases of questions about touched files, whose walls stay. Telling an import's patch from a person's would end the last two, and needs a field in the record.
+
 A value that was erased for its retracted text would have been patched in again each night, so for a file that is now no change.
 
 ## Searching the path

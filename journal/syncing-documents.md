@@ -22,3 +22,13 @@ So an old export that is piped in counts as new.
 
 **What stands in the way.** If two syncs of one source overlap, and the older puts a row that the newer has struck off and is then killed, that row is on no roster. The older enrols its ids again when it ends, which covers all but the kill.
 A sync sends every row, and holds every id in memory. It was run on tables of up to 1,200 rows, and not timed.
+
+## Rows that never came back
+
+A review piped in 60 rows with a `source_version`, then 55 of them, then all again. The last sync said "5 outdated", exited with 0, and served 55, as it would have for ever. No test had numbered its rows.
+
+Loading any withdrawn document at its stored number would have been one line. But a catch-up withdraws replaced text, and leaves the number one below the lost version's, so that very text would have come back.
+So the withdrawal says `may_return`, and the store takes the number one back, as it does for a released question. A line without text still keeps out every version before its own.
+Before `finalize` no store knows that field, so a sync that would withdraw a numbered row is refused.
+
+An id that a move had left, and that served again, was wrong both ways. It was never withdrawn while the export repeated the move, since the move was to see to it. And a withdrawal counted as its deletion, which ends it.

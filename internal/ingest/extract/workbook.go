@@ -32,6 +32,9 @@ func Workbook(data []byte) (Text, error) {
 		}
 		isNamed[name] = true
 	}
+	if f.err == nil {
+		f.err = checkTrees(f)
+	}
 	marks := readCellMarks(f, f.related(main))
 	if f.err != nil {
 		return Text{}, f.err

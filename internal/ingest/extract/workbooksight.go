@@ -1,10 +1,12 @@
 package extract
 
 import (
+	"bytes"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +24,37 @@ const mostCells = 20_000_000
 const mergedCost = 4
 
 var errTooManyCells = fmt.Errorf("it has more than %d million cells", mostCells/1_000_000)
+
+// mostRunsInCell bounds the tree that the library makes of one cell. Excel's cells have up to 32,767 letters.
+const mostRunsInCell = 100_000
+
+// treePart matches the parts of which the library makes trees. It finds some by their names, whatever refers to them.
+var treePart = regexp.MustCompile(`(?i)sharedstrings|calcchain|styles|theme|workbook|content_types|\.rels$`)
+
+// checkTrees bounds those. A tag of five bytes takes 250 in memory, so a file of 160 KB took 5 GB.
+func checkTrees(f *wordFile) error {
+	var tags tagCounter
+	for _, part := range f.zip.File {
+		if !treePart.MatchString(part.Name) {
+			continue
+		}
+		if file, err := part.Open(); err == nil { // whoever reads a damaged part says so
+			_, _ = io.Copy(&tags, file)
+			_ = file.Close()
+		}
+	}
+	if tags > mostTags {
+		return fmt.Errorf("its strings, styles and formulas have more than %d million tags", mostTags/1_000_000)
+	}
+	return nil
+}
+
+type tagCounter int
+
+func (c *tagCounter) Write(xml []byte) (int, error) {
+	*c += tagCounter(bytes.Count(xml, []byte("<")))
+	return len(xml), nil
+}
 
 // cellMarks is what a workbook's styles and strings hide, by their positions.
 type cellMarks struct {
@@ -111,14 +144,19 @@ func (l *sheetLayout) isShown(row, column int) truth {
 
 func (m *cellMarks) readLayout(f *wordFile, name string) (*sheetLayout, error) {
 	l := &sheetLayout{cellMarks: m, hiddenRows: map[int]bool{}, hiddenColumns: map[int]bool{}, unshown: map[[2]int]truth{}}
+	inCell := 0
 	return l, f.eachTag(name, func(tag *element, tags *xml.Decoder) (err error) {
 		switch tag.name() {
+		case "r", "rPh":
+			if inCell++; inCell > mostRunsInCell {
+				err = errors.New("a cell has too many runs of text")
+			}
 		case "col":
 			err = l.readColumns(tag)
 		case "row":
 			err = l.readRow(tag)
 		case "c":
-			err = l.readCell(tag)
+			inCell, err = 0, l.readCell(tag)
 		case "v":
 			err = l.readValue(tags)
 		case "strike":

@@ -122,7 +122,7 @@ func (r *Reader) attach(to *Content, a extract.Attachment, u *unpacking) error {
 
 func (r *Reader) readAttachment(a extract.Attachment, u *unpacking) (content Content, err error) {
 	u.attachments++
-	u.bytes += int64(len(a.Data)) + extract.UnpackedSize(a.Data)
+	unpacked := u.bytes + int64(len(a.Data)) + extract.UnpackedSize(a.Data)
 	switch {
 	case a.Err != nil:
 		return Content{}, a.Err
@@ -130,12 +130,12 @@ func (r *Reader) readAttachment(a extract.Attachment, u *unpacking) (content Con
 		return Content{}, fmt.Errorf("messages nest more than %d deep", deepestMessage)
 	case u.attachments > mostAttachments:
 		return Content{}, fmt.Errorf("there are more than %d", mostAttachments)
-	case u.bytes > extract.MaxUnpacked || u.text > validate.MaxRequestBytes:
+	case unpacked > extract.MaxUnpacked || u.text > validate.MaxRequestBytes:
 		return Content{}, errors.New("the attachments unpack to too much")
 	case a.Message == nil && !r.Reads(a.Name) && kindOf("", a.Data) != pdf:
 		return Content{}, fmt.Errorf("there is no reader for %.20q files, and no --convert", path.Ext(a.Name))
 	}
-	u.depth++
+	u.depth, u.bytes = u.depth+1, unpacked // one that is left out takes no room from the next
 	defer func() { u.depth-- }()
 	if a.Message != nil {
 		return r.contentOfMessage(a.Message, u)

@@ -166,6 +166,10 @@ func TestNestingAndUnpackedSizeAreBounded(t *testing.T) {
 		{"a.xlsx", "unpacks to more than", bomb.Bytes()},
 		{"a.pptx", "unpacks to more than", bomb.Bytes()},
 		{"a.xlsx", "million cells", withSheet(t, "<sheetData>"+strings.Repeat(`<row><c/></row>`, 5000)+`</sheetData><mergeCell ref="A1:XFD5000"/>`)},
+		{"a.xlsx", "million tags", withPart(t, sample(t, "schedule.xlsx"), "xl/sharedStrings.xml", func(had string) string {
+			return strings.Replace(had, "</sst>", strings.Repeat("<si/>", 4_000_000)+"</sst>", 1)
+		})},
+		{"a.xlsx", "a cell has too many", withSheet(t, "<sheetData><row><c><is>"+strings.Repeat("<r/>", 100_001)+"</is></c></row></sheetData>")},
 		{"a.xlsx", "nest too deep", withSheet(t, strings.Repeat("<a>", 1000))},
 		{"a.xlsx", "out of order", withSheet(t, `<sheetData><row r="2" hidden="1"/><row r="1"/></sheetData>`)},
 		{"a.xlsx", "style is malformed", withSheet(t, `<sheetData><row><c s=""><v>1</v></c></row></sheetData>`)},
@@ -177,8 +181,9 @@ func TestNestingAndUnpackedSizeAreBounded(t *testing.T) {
 		require.ErrorContains(t, err, c.why)
 	}
 
-	got, err := readBytes(t, "a.eml", messageOf(attached("a.docx", bomb.Bytes())+"--b\n\nThe rest is served.\n"))
+	got, err := readBytes(t, "a.eml", messageOf(attached("a.docx", bomb.Bytes())+"--b\n\nThe rest is served.\n"+attached("a.txt", []byte("And this."))))
 	require.NoError(t, err)
+	require.Contains(t, chunksIn(got), "And this. map[attachment:a.txt]")
 	require.Contains(t, chunksIn(got), "The rest is served.")
 	require.Contains(t, got.Doubts[0], "unpack to too much")
 }
