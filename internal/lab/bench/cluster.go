@@ -35,6 +35,7 @@ type Cluster struct {
 	Caller
 	client  *client.Client
 	config  client.Config
+	dir     string
 	watcher watcher
 	// metered is every node, or none for a cluster from ConnectClient.
 	metered []cluster.Node
@@ -122,7 +123,7 @@ func (c *Cluster) connect(ctx context.Context, dir, protocol string) error {
 	if err != nil {
 		return err
 	}
-	c.metered = config.Nodes
+	c.dir, c.metered = dir, config.Nodes
 	if c.watcher == nil {
 		checker, err := status.NewChecker(config)
 		if err != nil {

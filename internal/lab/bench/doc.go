@@ -87,7 +87,8 @@
 //   - Scores and fullness are checked only in the sample, which has first pages of queries of up to 16 terms. In a run
 //     without writes, the first ten results must be those of exact search, with its scores. Beside writes, a chunk that
 //     is indexed late may change every score, so an answer is wrong only if it has the exact scores and lacks a better
-//     chunk that was there before the run. Hybrid search may miss chunks, which lowers its recall.
+//     chunk that was there before the run. Hybrid search may miss chunks, which lowers its recall. Its formula must be
+//     that of the gateways' protocol, and may be either only in a run that spans an upgrade's finalize.
 //
 // A write that stays unanswered for five minutes ends the run with an error, since later answers could not be
 // checked.

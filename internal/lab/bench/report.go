@@ -139,7 +139,7 @@ func (r *run) report(stages []*Stage) *Report {
 	}
 	fmt.Fprintln(r.Progress, "checking the answers")
 	began, terms := time.Now(), r.terms()
-	terms.Quiet = r.acknowledged() == r.prepared && r.neighbour == nil
+	terms.Quiet, terms.Formula = r.acknowledged() == r.prepared && r.neighbour == nil, r.formula
 	r.history.Check(&r.log, terms, &report.Verdict)
 	if n := r.neighbour; n != nil {
 		report.Neighbour = n.report(stages[0].Start, stages[len(stages)-1].End)

@@ -37,6 +37,7 @@ type run struct {
 	id uint64
 	// prepared covers the writes before the run.
 	prepared  model.Revisions
+	formula   model.Formula
 	questions atomic.Uint64
 	log       model.Log
 	pages     secondPages
@@ -93,7 +94,9 @@ func Run(ctx context.Context, system System, world *larkmoor.World, options Opti
 		c.Caller, r.balancer = plain, plain.balancer
 		defer func() { c.Caller = c.client }()
 	}
+	endWatch := r.watchFormula(ctx)
 	stages := r.drive(ctx)
+	endWatch()
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
 	}

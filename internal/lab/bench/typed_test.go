@@ -26,6 +26,8 @@ type naiveWords struct {
 	*naive
 	answers map[string]*picketv1.SearchResponse
 	spoil   func(*picketv1.SearchRequest, *picketv1.SearchResponse)
+	// besideVector chooses the formula of hybrid scores.
+	besideVector bool
 }
 
 func (n *naiveWords) Search(_ context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {
@@ -55,13 +57,20 @@ func (n *naiveWords) search(req *picketv1.SearchRequest) *picketv1.SearchRespons
 	}
 	query, reader := model.ParseQuery(&larkmoor.TypedQuery{Text: req.Text, HasOperators: !req.Plain}, nil), keyword.NewReader()
 	defer reader.Close()
+	query.BesideVector = n.besideVector
 	scorer := query.Scorer(weightsOf(query, visible, reader))
 	where, _ := metadata.Parse(req.Filter, req.Where)
 	matches := slices.DeleteFunc(visible, func(r *picketv1.Result) bool {
 		reader.Read(r.Title, r.Text)
 		reader.WithValues(reader.ReadValues(r.Metadata, nil))
 		points, ok := scorer.Score(reader)
-		r.Score = points.Score()
+		if r.Score = points.Score(); len(req.Vector) > 0 {
+			var similarity float32
+			for i, x := range n.documents[r.DocumentId].Chunks[r.Chunk].Vector {
+				similarity += x * req.Vector[i]
+			}
+			r.Score = scorer.Fuse(points, similarity)
+		}
 		return !ok || !where.Matches(r.Metadata, nil)
 	})
 	slices.SortFunc(matches, func(a, b *picketv1.Result) int { return cmp.Compare(b.Score, a.Score) })
@@ -182,6 +191,25 @@ func TestWrongAnswersByWordsAreCaught(t *testing.T) {
 			require.Less(t, verdict.Identical, verdict.Compared)
 		}
 		require.Contains(t, strings.Join(verdict.Examples, "\n"), test.want)
+	}
+}
+
+func TestHybridScoresMustHaveTheFormulaOfTheProtocol(t *testing.T) {
+	t.Parallel()
+	r, system := typedRun(t)
+	r.By = model.ByBoth
+	for _, own := range []model.Formula{model.CurrentFormula, model.EarlierFormula} {
+		system.besideVector = own == model.CurrentFormula
+		clear(system.answers)
+		for r.formula = range model.EitherFormula + 1 {
+			r.prepared = r.acknowledged()
+			examples := strings.Join(askFirst(t, r, 20).Verdict.Examples, "\n")
+			if r.formula == own || r.formula == model.EitherFormula {
+				require.Empty(t, examples)
+			} else {
+				require.Contains(t, examples, "wrong score")
+			}
+		}
 	}
 }
 

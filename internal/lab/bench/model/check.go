@@ -29,6 +29,8 @@ type Terms struct {
 	SearchBox bool
 	// Quiet says that nothing was written during the run, so that no chunk can have been indexed late.
 	Quiet bool
+	// Formula is that of hybrid scores.
+	Formula Formula
 }
 
 // Query returns all that a search asks for but its vector and its limit.

@@ -61,7 +61,7 @@ func (h *History) compareWords(log *Log, terms Terms, perKind int, verdict *Verd
 	h.weigh(surveys)
 	for _, s := range surveys {
 		if s.vector != nil {
-			s.chooseFormula(log.hitsOf(s.answer))
+			s.chooseFormula(terms.Formula, log.hitsOf(s.answer))
 			s.nearest.start(s.asked.Text, s.scorer)
 		}
 	}
@@ -126,9 +126,22 @@ func (h *History) weigh(surveys []*wordSurvey) {
 	}
 }
 
-// chooseFormula gives a hybrid survey the formula that is closer to an answer's scores. A cluster has the last release's until
-// its upgrade is finalized.
-func (s *wordSurvey) chooseFormula(hits []Hit) {
+// A Formula is a way to score hybrid searches.
+type Formula int
+
+// A cluster has the earlier one until its upgrade to protocol 8 is finalized.
+const (
+	CurrentFormula Formula = iota
+	EarlierFormula
+	// EitherFormula is for a run in which that happened, or can't be told. Each answer must still have only one.
+	EitherFormula
+)
+
+// chooseFormula gives a hybrid survey its scorer. Of two, it takes the one that is closer to an answer's scores.
+func (s *wordSurvey) chooseFormula(formula Formula, hits []Hit) {
+	if formula == EarlierFormula {
+		return
+	}
 	distance := func() (sum float32) {
 		for _, hit := range hits {
 			score, _ := s.exactScore(hit)
@@ -136,11 +149,11 @@ func (s *wordSurvey) chooseFormula(hits []Hit) {
 		}
 		return sum
 	}
-	last, fromLast, current := s.scorer, distance(), *s.query
+	earlier, fromEarlier, current := s.scorer, distance(), *s.query
 	current.BesideVector = true
 	s.scorer = current.Scorer(s.census.Weights())
-	if fromLast < distance() {
-		s.scorer = last
+	if formula == EitherFormula && fromEarlier < distance() {
+		s.scorer = earlier
 	}
 }
 
