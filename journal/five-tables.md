@@ -74,6 +74,12 @@ The exam's worst kind of question had 0.977 on 7.5M clustered rows (auditors' us
 On one shard of 3M rows, where staff's searches are wide too and one of two replicas was paused, the four kinds had 0.993, 0.990, 0.985 and 0.976, and no search failed.
 Its p99 was 213 ms in the first half minute, while tables were being made, and 68 later. Revocations were as slow over that run, so I suspect the busy machine, but didn't separate the two.
 
+On 2.2M rows of another seed, with the guess and five tables, auditors' second pages had 0.962 of the rows above the ceiling, and 0.972 once their best documents were withdrawn. With one table both had 0.99.
+Most rows above a ceiling are close to it, so **the guess spends the margin**. A top-up had 0.981 or more.
+
+The ceiling was at first the aim at a segment's end. But a row that is found late, between two leaders of a long document, makes one of them, and so lowers the aim after cells have been passed by the higher one.
+The shard would then not be asked again. It now reports the highest.
+
 One test was replaced. `TestRecallHoweverCrowdedTheRows` asked for the same ten rows thirty times, so two misses failed it, and they came. Over 150 sets of tables that question lost 1.6% of its rows,
 each independently. It now draws fresh tables between those questions, with its limit unchanged.
 

@@ -42,7 +42,20 @@ Both tables chose the values, so neither is held out.
 
 **What it costs.** The words' bounds rule out less. For users who see a sixth, a call for one word went from 834 to 2,736 µs on the old path, and from 633 to 1,337 [in one pass](hybrid-in-one-pass.md). Over all queries that is a fifth.
 
+**Long vectors paid it in full,** since they have no pass over signs: each match that its words no longer ruled out had its code read, and that was 44% of a call.
+So a match's record, of 128 bytes, now bounds its similarity first. Below is a hybrid call's thread CPU, as a multiple of the same queries' by vector alone, which is unchanged at about 560 µs.
+That is 500,000 typed rows at 768 dimensions with the library, on three seeds and a busy machine. On the first seed the 9,068 hits were the same with records as without.
+
+| | 0.3.1 | the new formula | with records |
+| --- | --- | --- | --- |
+| without a floor | 2.56, 2.45, 2.62 | 3.47 | 2.36, 2.21, 2.45 |
+| with one | 1.79, 1.71, 1.85 | 2.48 | 1.85, 1.68, 1.89 |
+| one word, without a floor | 1.76, 1.73, 1.90 | 4.31 | 2.58, 2.51, 3.00 |
+
+A lone word still costs half as much again as it did, and a segment under 131,072 rows has no records.
+
 **What it doesn't do.** Where a query has several words, the nearest chunk that has only one of them still comes after those that have all. `picket bench --by both` prints both shares.
 
 **Upgrades.** The formula is a bit of the encoded query, which a gateway sets from protocol 8. The shards and its own second scoring read the same bit, so no answer has two formulas.
 I overlooked that the fault checker has a model of its own for a lone word, and it failed every run until that was mended.
+The bench at first took whichever formula fitted an answer, and so would have passed a finalized cluster that kept the old one. It now asks the gateways for their protocol.

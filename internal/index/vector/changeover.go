@@ -89,6 +89,10 @@ func (s *changeoverSearcher) AppendEstimates(to []float32, in Set, rows []uint32
 	return s.searcherOf(in).AppendEstimates(to, in, rows)
 }
 
+func (s *changeoverSearcher) AppendCeilings(to []float32, in Set, rows []uint32) []float32 {
+	return s.searcherOf(in).AppendCeilings(to, in, rows)
+}
+
 func (s *changeoverSearcher) Glance(in Set) *nearest.Glance {
 	return s.searcherOf(in).Glance(in)
 }

@@ -65,6 +65,8 @@ type Searcher interface {
 	Estimates() []nearest.Hit
 	// AppendEstimates appends such a score for each of some rows, by the query of the last start.
 	AppendEstimates(to []float32, in Set, rows []uint32) []float32
+	// AppendCeilings is long.Searcher.AppendCeilings. It appends nothing for a set whose estimates cost as little.
+	AppendCeilings(to []float32, in Set, rows []uint32) []float32
 	// Glance is nearest.Searcher.Glance. It returns nil for a set of long vectors.
 	Glance(in Set) *nearest.Glance
 	// Similarity returns a row's score as precisely as the set has it, which is usually within 0.001. It follows from the
@@ -161,6 +163,8 @@ func (s nearestSearcher) Search(in Set, filter nearest.Filter, tag uint32) bool 
 func (s nearestSearcher) AppendEstimates(to []float32, in Set, rows []uint32) []float32 {
 	return s.Searcher.AppendEstimates(to, in.(*nearest.Segment), rows)
 }
+
+func (nearestSearcher) AppendCeilings(to []float32, _ Set, _ []uint32) []float32 { return to }
 
 func (s nearestSearcher) Glance(in Set) *nearest.Glance {
 	return s.Searcher.Glance(in.(*nearest.Segment))

@@ -92,6 +92,10 @@ func (s longSearcher) AppendEstimates(to []float32, in Set, rows []uint32) []flo
 	return s.Searcher.AppendEstimates(to, in.(longSet).Segment, rows)
 }
 
+func (s longSearcher) AppendCeilings(to []float32, in Set, rows []uint32) []float32 {
+	return s.Searcher.AppendCeilings(to, in.(longSet).Segment, rows)
+}
+
 func (longSearcher) Glance(Set) *nearest.Glance { return nil }
 
 func (s longSearcher) Similarity(in Set, row uint32) float32 {

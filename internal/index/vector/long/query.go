@@ -25,6 +25,7 @@ type query struct {
 	rotated []float32
 	rounded []int16
 
+	centredOn   *float32  // the start of the mean, once there is one
 	centred     []float32 // rotated, less the mean
 	atMean      float32   // the mean's score
 	meanSquared float32   // its own length, squared
@@ -57,6 +58,7 @@ func (e *Engine) newQuery() query {
 
 // round follows a change of q.rotated.
 func (q *query) round() {
+	q.centredOn = nil
 	kernel.Truncate(q.whole, q.rotated, 2*queryUnit)
 	for d, twice := range q.whole {
 		q.rounded[d] = int16((twice + 1 + twice>>31) >> 1)
@@ -65,6 +67,7 @@ func (q *query) round() {
 
 // centre makes the query ready for the sketches around a mean.
 func (q *query) centre(mean []float32) {
+	q.centredOn = &mean[0]
 	kernel.AddScaled(q.centred, q.rotated, mean, -1)
 	q.atMean, q.meanSquared = kernel.FloatDot(q.rotated, mean), kernel.FloatDot(mean, mean)
 	q.planes.ready, q.tally.ready = false, false

@@ -90,21 +90,26 @@ func (q *query) preparePlanes() *planes {
 	return p
 }
 
+// screenedTogether is how many records are read at once, so that their cache misses overlap.
+const screenedTogether = 256
+
+// estimate returns how much a row scores above the mean, and the margin of that.
+func (p *planes) estimate(sum int32, end *recordEnd) (gain, margin float32) {
+	scale := float32(end.Scale)
+	return float32(end.Offset)/factorUnit + scale*(p.perSum*float32(sum)+p.perOne*float32(end.ones)+p.constant), scale * p.margin
+}
+
 // screen makes candidates of the rows that their records can't rule out.
 func (s *Searcher) screen(rows []uint32) {
-	const together = 256
-	var sums [together]int32
+	var sums [screenedTogether]int32
 	p, r, list := s.query.preparePlanes(), s.seg.records, s.candidates.list
 	base, cut := s.query.atMean+2.0/factorUnit, s.top.kthScore
 	s.work.Records += len(rows)
-	for some := range slices.Chunk(rows, together) {
+	for some := range slices.Chunk(rows, screenedTogether) {
 		kernel.SumBits(r.lines, some, p.lines, sums[:])
 		for i, row := range some {
-			end := r.end(row)
-			scale, product := float32(end.Scale), p.perSum*float32(sums[i])+p.perOne*float32(end.ones)+p.constant
-			estimate := base + float32(end.Offset)/factorUnit + scale*product
-			if bound := estimate + scale*p.margin; bound > cut {
-				list = append(list, candidate{row: row, estimate: estimate, bound: bound})
+			if gain, margin := p.estimate(sums[i], r.end(row)); base+gain+margin > cut {
+				list = append(list, candidate{row: row, estimate: base + gain, bound: base + gain + margin})
 			}
 		}
 	}
