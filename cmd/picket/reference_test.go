@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var update = flag.Bool("update", false, "rewrite the reference in docs/cli.md")
+var update = flag.Bool("update", false, "rewrite the reference in docs/reference/cli.md")
 
 func TestTheReferenceHasEveryCommandAndFlag(t *testing.T) {
-	const path, marker = "../../docs/cli.md", "<!-- make docs writes the rest from the commands' help. -->\n"
+	const path, marker = "../../docs/reference/cli.md", "<!-- make docs writes the rest from the commands' help. -->\n"
 	page, err := os.ReadFile(path)
 	require.NoError(t, err)
 	introduction, _, found := strings.Cut(string(page), marker)
