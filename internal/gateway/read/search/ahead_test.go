@@ -1,6 +1,7 @@
 package search
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,7 +68,13 @@ func TestTextThatCameBesideAFenceIsRecheckedAndNotFetchedAgain(t *testing.T) {
 func TestContextThatCameBesideAFenceIsNotFetchedAgain(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.put("x", "a", 0, .9, .1)
-		require.Equal(t, []string{"x/0", "(x/1)"}, s.find(&picketv1.SearchRequest{Limit: 2, MaxPerDocument: 1, Context: 1}))
+		s.mu.Lock()
+		ahead := append(slices.Clone(s.states), s.states[s.latest()])
+		s.beforeSearch = func() { s.states, s.indexed = ahead, uint64(len(ahead)-1) } // so the search waits for the mirror
+		s.mu.Unlock()
+		resp, waits := s.waits(&picketv1.SearchRequest{Vector: anyVector, Limit: 2, MaxPerDocument: 1, Context: 1})
+		require.Contains(t, waits, "CatchUp")
+		require.Equal(t, "x/1", resp.Results[0].Context[0].Text)
 		require.Equal(t, 1, s.fetches)
 	})
 }

@@ -125,6 +125,19 @@ func TestWhoSeesLittleIsRememberedAndChangesNoScore(t *testing.T) {
 	})
 }
 
+func TestWitnessesOfOneDocumentAreReadInOneRound(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.mu.Lock()
+		s.putTexts("survey", "a", nil, "a cellar", "another cellar", "a collar")
+		s.isFaithful = true
+		s.mu.Unlock()
+		s.putClaims(true)
+		resp, waits := s.waits(&request{Text: "hail cillar", Limit: 1})
+		require.ElementsMatch(t, []string{"cellar", "collar"}, resp.Corrections[0].Words)
+		require.Equal(t, "Begin** Survey* Respell*", waits)
+	})
+}
+
 // The typo is one slip from "floode", which is no word but has the stem of one.
 func TestAGuessedSpellingThatNoChunkHasIsNotOffered(t *testing.T) {
 	runScript(t, func(s *script) {

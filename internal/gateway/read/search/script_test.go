@@ -94,6 +94,7 @@ type script struct {
 	wordsBringText            bool
 	listsFromOutdatedPostings bool
 	// isFaithful has them keep to a request by words as real ones do: to its limit, its floor, and what they know to be hidden.
+	// A fetch then brings each label once.
 	isFaithful bool
 	// keepsLabels has the shards read chunks as postings of the last format do.
 	keepsLabels bool
@@ -375,12 +376,17 @@ func (n fakeShard) answer(m wire.Method, body []byte) ([]byte, error) {
 		var req wire.FetchRequest
 		err, resp := req.UnmarshalVT(body), &wire.FetchResponse{}
 		n.fetches++
+		labelled := contentSet{}
 		for _, ref := range req.Refs {
 			if req.Whole {
 				resp.Items = append(resp.Items, n.fileOf(ref.Document, ref.Content).blob)
-			} else {
-				resp.Items = append(resp.Items, n.passageOf(ref.Document, ref.Content, ref.Chunk))
+				continue
 			}
+			passage := n.passageOf(ref.Document, ref.Content, ref.Chunk)
+			if n.isFaithful && passage != nil && !labelled.add(ref.Content) {
+				passage = content.CutLabel(passage)
+			}
+			resp.Items = append(resp.Items, passage)
 		}
 		return encode(resp), err
 	}

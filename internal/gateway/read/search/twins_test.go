@@ -19,10 +19,10 @@ import (
 var (
 	// Early words are commoner. Only hidden chunks have hiddenWords, which are typos, their neighbours, and other forms of those.
 	twinWords   = strings.Fields("storm roof flooded hail cellar collar damaged flood stork claim")
-	hiddenWords = strings.Fields("celalr cellat flodo floods stormy damagel zzyzx zzyzy")
+	hiddenWords = strings.Fields("celalr cellat flodo floode floods stormy damagel zzyzx zzyzy")
 	twinQueries = []string{
 		"storm", "hail cellar", "roof claim flood", "celalr", "hail celalr", "cillar storn", "roof flodo", "hail zzyzx", "claim damagee",
-		"hial rofo celalr zzyzx",
+		"xloode", "hail xloode", "hial rofo celalr zzyzx",
 	}
 )
 
