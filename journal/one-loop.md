@@ -69,6 +69,16 @@ and the chunks of two documents that share a name alternate.
 
 A round took a loaded gateway at full size about 20 ms, so I took the bytes. `mostPerWinner` = 4 gives the middle row.
 
+## Checks
+
+- **Twins.** `twins_test.go` holds each answer, beside revocations, retractions, moves and a killed shard, to that of a new gateway whose shards never had a hidden document. Its restore only
+  puts back an earlier state: a new history is left to `picket chaos`. Two real clusters, one with two thirds of Cranfield revoked just before each of 400 misspelt queries, differed in no score, correction, count or page.
+- **The budget.** A top-up is free, so hidden chunks can't spend it. They can use up the one free reweighing, so that twelve changes of weight during one search make it partial, and not thirteen.
+- **Cranfield.** nDCG@10 by words is 0.3919, as in 0.3.1. With one slip in three of a question's words, 310 of 428 corrected searches took three rounds, 104 four and 14 five, for a user who sees little.
+  So in English one in four takes more than the least, probably for a wrong guess at a spelling. Of 450 answers, four differed from 0.3.1's, where it had offered no word of the corpus, and one in the order of its corrections.
+- **The count of rounds was too high under load.** A call whose goroutine began after its neighbour had ended counted as a later round, which failed a test two times in ten. Each part of a round now
+  has its own count. The tables above were made before that, so their rounds with counts and typos may be a little high.
+
 ## The roofline, and what stands in the way
 
 Two rounds are the least while weights come from rechecked samples, and three for a typo. What is left above that:

@@ -39,6 +39,41 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 			}
 		}
 	}
+	resp.Samples = n.drawSamples(req, r, eachChunk)
+	if k := req.Keywords; k != nil {
+		eachChunk(func(doc string, content uint64, chunk uint32) {
+			scorer := keyword.DecodeScorer(k.Query)
+			points, ok := scorer.Score(r)
+			c := &wire.Candidate{Document: doc, Content: content, Chunk: chunk, Score: points.Score()}
+			if len(req.Vector) > 0 {
+				c.Similarity = n.states[n.indexed][doc].scores[chunk]
+				c.Score = scorer.Fuse(points, c.Similarity)
+				ok = (ok || c.Similarity >= k.MinSimilarity) && c.Score >= req.Floor
+			}
+			if ok && (!n.isFaithful || isAskedFor(req, r, c.Score)) && n.wantsChunk(req, doc, chunk) {
+				resp.Candidates = append(resp.Candidates, c)
+			}
+		})
+	}
+	slices.SortStableFunc(resp.Candidates, func(a, b *wire.Candidate) int { return cmp.Compare(b.Score, a.Score) })
+	for i := 0; n.wordsBringText && i < min(len(resp.Candidates), int(req.Passages)); i++ {
+		c := resp.Candidates[i]
+		c.Passage = n.passageOf(c.Document, c.Content, c.Chunk)
+	}
+	if req.Listing != nil {
+		resp.Listing, resp.Candidates = n.listBest(req, resp.Candidates), nil
+	}
+	resp.Candidates = resp.Candidates[:n.howMany(req, len(resp.Candidates))]
+	if req.Keywords != nil && n.onKeywords != nil {
+		n.onKeywords()
+	}
+	return encode(resp), nil
+}
+
+// drawSamples is given a function that puts each chunk in the reader.
+func (n fakeShard) drawSamples(
+	req *wire.ShardSearchRequest, r *keyword.Reader, eachChunk func(func(doc string, content uint64, chunk uint32)),
+) (all *wire.Samples) {
 	samples := wire.NewSamplesBuilder(0)
 	type drawn struct {
 		doc     string
@@ -60,39 +95,9 @@ func (n fakeShard) answerWords(req *wire.ShardSearchRequest, progress *wire.Prog
 			samples.Add(d.doc, d.content, d.chunk, byte(d.length))
 		}
 		samples.EndList()
-		resp.Samples = samples.Samples()
+		all = samples.Samples()
 	}
-	if k := req.Keywords; k != nil {
-		eachChunk(func(doc string, content uint64, chunk uint32) {
-			scorer := keyword.DecodeScorer(k.Query)
-			points, ok := scorer.Score(r)
-			c := &wire.Candidate{Document: doc, Content: content, Chunk: chunk, Score: points.Score()}
-			if len(req.Vector) > 0 {
-				c.Similarity = n.states[n.indexed][doc].scores[chunk]
-				c.Score = scorer.Fuse(points, c.Similarity)
-				ok = (ok || c.Similarity >= k.MinSimilarity) && c.Score >= req.Floor
-			}
-			if spelling := req.Listing.GetSpelling(); n.isFaithful && ok {
-				ok = req.Listing != nil && (spelling == "" || r.HasWord(spelling)) || req.Listing == nil && c.Score >= req.Floor
-			}
-			if ok && n.wantsChunk(req, doc, chunk) {
-				resp.Candidates = append(resp.Candidates, c)
-			}
-		})
-	}
-	slices.SortStableFunc(resp.Candidates, func(a, b *wire.Candidate) int { return cmp.Compare(b.Score, a.Score) })
-	for i := 0; n.wordsBringText && i < min(len(resp.Candidates), int(req.Passages)); i++ {
-		c := resp.Candidates[i]
-		c.Passage = n.passageOf(c.Document, c.Content, c.Chunk)
-	}
-	if req.Listing != nil {
-		resp.Listing, resp.Candidates = n.listBest(req, resp.Candidates), nil
-	}
-	resp.Candidates = resp.Candidates[:n.howMany(req, len(resp.Candidates))]
-	if req.Keywords != nil && n.onKeywords != nil {
-		n.onKeywords()
-	}
-	return encode(resp), nil
+	return all
 }
 
 // mayOffer reports whether a chunk is visible as far as its shard knows, or has been told.
@@ -100,6 +105,14 @@ func mayOffer(req *wire.ShardSearchRequest, f file, chunk uint32) bool {
 	id := f.blob.Key().ID
 	return f.shows(chunk) && !slices.Contains(req.Skip, id) &&
 		!slices.ContainsFunc(req.SkipChunks, func(ref *wire.ChunkRef) bool { return ref.Content == id && ref.Chunk == chunk })
+}
+
+// isAskedFor holds a match to a search's floor, or to a listing's spelling.
+func isAskedFor(req *wire.ShardSearchRequest, r *keyword.Reader, score float32) bool {
+	if req.Listing == nil {
+		return score >= req.Floor
+	}
+	return req.Listing.Spelling == "" || r.HasWord(req.Listing.Spelling)
 }
 
 // howMany returns the length of a list, of which the shard has so many entries.
