@@ -106,6 +106,24 @@ A row is blanked as its wording was. Each entry of the dictionary names a row th
 
 The table of short heads is not erased in a file. It has 15-bit hashes of the 126 commonest words of 32,768 rows or more.
 
+A review looked at real processes: three replicas, one restarted and one rebuilt from its peers, with a purge, a retraction, merges and restarts. No file and no mapping of one had the title, the values or the words afterwards.
+The Go heap did until the next start, as the manual's limits say of freed memory. A dump can't tell that from a live copy; the tests, which look at what searches can reach, can.
+
+## The upgrade didn't fit the disk
+
+The upgrade first made postings as it does after damage: whole pieces, merged into the result, beside the old file. Nobody had run that at size. At 1.5M typed rows it took 1.33 KB of disk a row, which is 10 GB at 7.5M, and a reference node has 8.
+Every node would have refused it for ever, and gone on with the old postings.
+
+But formats 9 and 10 have the same lists. So the pieces now have only rows, and are zeroed and deleted once those are merged. Pairs, lists and the vocabulary then come from the old file (`Merge.TakeListsOf`), less the rows that have died.
+
+| one replica of 1.5M rows, under 200 searches a second, one run each | seconds | disk at the peak | heap, above that of serving |
+| --- | --: | --: | --: |
+| whole pieces | 128 | +2.0 GB | +0.3 GB |
+| **rows only, and the old lists** | **53** | **+1.05 GB** | +0.35 GB |
+
+Without searches four pieces are made at once, which took 43 s and +0.65 GB. The first run was on a busier machine, with writes too, so its time flatters the gain. Dropping the old postings first would have fitted as well, but takes a replica out of
+searches by words, and a lone one can't afford that. Postings of format 8 have other lists, and still need the room for whole pieces.
+
 ## What still reads content
 
 Documents with a withheld title or value; the text of a sort key that the dictionary has only a hash of; and exact vectors, for near-duplicates and long vectors.
