@@ -90,6 +90,7 @@ each independently. It now draws fresh tables between those questions, with its 
 | A guess at the last score, as a quantile of recent answers ([patch](five-tables.guess-by-quantile.patch)) | 975 to 930 alone, and nothing beside the guess by rank: 853; 859, and on uniform vectors 2,052; 2,034. Last scores vary more between questions (0.62 to 0.76) than between a shard and the answer (0.05). It also made one's timing depend on others' searches |
 | A guess at the second best document | 808 against 853, but by arithmetic 9% of the shards are asked again, against 1% |
 | The true last score, given free | 719 against 853. That bounds every better guess, and a pilot |
+| For a lone table, a cut of 2.2 deviations and the shared walks' loss | Over eight kinds of question on 3M clustered rows it was 1,418 against 1,460, with 768fb053 at 1,216 |
 | 2,048 or 1,024 cells | 949 and 1,027, against 946 |
 | Summing while fetching, in place of touching first | 642 to 694, against 603 to 622. With AVX2, 746 against 633 |
 | Touching in 8, 16 or 64 streams, in place of 4 | Within the noise, and 64 is worse |
