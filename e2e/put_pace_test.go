@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "larkmoor.example/picket/gen/picket/v1"
@@ -80,4 +83,63 @@ func TestOnlyNewBatchesAreRefusedBehindAPileOfThem(t *testing.T) {
 	giveUp()
 	require.NoError(t, errorOf(open(t, c).PutDocuments(s.ctx(), batch("late"))))
 	s.sees("ana", "late", true)
+}
+
+// Callers put more than the pace lets in, and repeat each batch until it has an outcome, while nodes are killed.
+// Every batch makes one version, its repeat gets the same answer, and what was closed meanwhile stays so after a restore.
+func TestPacedPutsAreEachAppliedOnceThroughKillsAndARestore(t *testing.T) {
+	c, s := start(t, rig.Options{Options: cluster.Options{Shards: 1, Replicas: 3, StoreReplicas: 3, Gateways: 1}})
+	const callers, rounds = 16, 4
+	s.share("ana", doc("kept", "flood"), doc("revoked", "flood"), doc("retracted", "flood"))
+	s.permit(each(callers, "doc:a%d viewer user:ben")...)
+	putRounds := func(t *testing.T, c *rig.Cluster, first int) *sync.WaitGroup {
+		open(t, c).sees("ana", "kept", true) // a shard that was never searched asks for no pace
+		var all sync.WaitGroup
+		plain := once(c, 0)
+		untilAnswered := func(req *pb.PutDocumentsRequest) (resp *pb.PutDocumentsResponse) {
+			assert.Eventually(t, func() bool {
+				resp, _ = plain.PutDocuments(within(t, 5*time.Second), req)
+				return resp != nil
+			}, rig.Patience, 20*time.Millisecond, req.RequestId)
+			return resp
+		}
+		for caller := range callers {
+			all.Go(func() {
+				for round := first; round < first+rounds; round++ {
+					req := docs(doc(fmt.Sprint("a", caller), fmt.Sprint("round ", round)), doc(fmt.Sprint("b", caller), fmt.Sprint(round)))
+					req.RequestId = fmt.Sprint(caller, "-", round)
+					for range 30 {
+						req.Documents[1].Chunks = append(req.Documents[1].Chunks, &pb.Chunk{Text: strings.Repeat("flood ", 1000)})
+					}
+					answer := untilAnswered(req)
+					assert.Equal(t, answer.GetVersions(), untilAnswered(req).GetVersions(), req.RequestId)
+					if first == 1 {
+						assert.Equal(t, []uint64{uint64(round), uint64(round)}, answer.GetVersions(), req.RequestId)
+					}
+				}
+			})
+		}
+		return &all
+	}
+	putting, random := putRounds(t, c, 1), seeded(60)
+	leader, _ := c.Leader(cluster.Versions)
+	victims := []string{leader, c.Replicas(0)[random.IntN(3)], "gateway-0"}
+	random.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
+	for i, victim := range victims {
+		c.Kill(victim)
+		c.Start(victim)
+		[]func(){
+			func() { s.permit("-doc:revoked viewer user:ana") }, func() { s.retract("retracted") }, func() { s.sees("ana", "kept", true) },
+		}[i]()
+	}
+	putting.Wait()
+	backup := filepath.Join(t.TempDir(), "backup")
+	mustRun(t, "backup", "--dir", c.Dir, backup)
+	c.Kill(c.All()...)
+
+	c, s = restoredFrom(t, backup)
+	serveAgain(t, c)
+	putRounds(t, c, 1+rounds).Wait()
+	require.Equal(t, slices.Repeat([]string{fmt.Sprint("round ", 2*rounds)}, callers), s.texts("ben", s.allWrites()))
+	require.Equal(t, []string{"flood"}, s.texts("ana"))
 }
