@@ -187,3 +187,19 @@ func TestAKeptMembershipOpensNothingThatCopiesOfWallsWouldNot(t *testing.T) {
 		}
 	}
 }
+
+func TestLiftPassesOverAKeptMembershipThatIsWantedAnew(t *testing.T) {
+	for _, source := range []string{"", "legal"} {
+		f := newFixture(t)
+		f.feed(append(wallsAgainst("group:walled", 40), "group:walled,member,user:ben", "doc:0,viewer,user:ben")...)
+		f.lack("group:walled,member,user:ben")
+		f.write(&request{Source: source}, "group:walled,member_walls,user:ben")
+		f.liftListed(hand)
+		require.False(t, f.reads("ben", "doc:0"), source)
+
+		f.write(&request{KeepWalls: true}, "-group:walled,member,user:ben")
+		require.False(t, f.reads("ben", "doc:0"), source)
+		f.liftListed(hand)
+		require.True(t, f.reads("ben", "doc:0"), source)
+	}
+}

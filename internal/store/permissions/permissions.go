@@ -305,6 +305,7 @@ func (w *writer) editOf(change *picketv1.PermissionChange, before *slot) edit {
 	}
 	e.complete, e.clock, e.relayed = w.req.Complete, w.lackClock, change.Relayed
 	e.mayRejoinForWalls = before.fact.Relation == keys.MemberOf && w.tx.Protocol() >= wire.LoadsProtocol
+	e.unlistsKept = source != keys.Kept && w.tx.Protocol() >= wire.RulesProtocol // a catch-up only repeats what was kept
 	e.lift = w.req.Lift && !before.isClosedBy(e)
 	return e
 }
