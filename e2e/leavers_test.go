@@ -86,11 +86,16 @@ func TestADirectorysLeaversOfManyWallsStayBehindThemUnderNewNames(t *testing.T) 
 
 	p.patch("/Groups/"+deal, `{"op": "add", "path": "members", "value": [{"value": %q}]}`, ana)
 	require.Equal(t, []string{"perks", "open"}, p.reads("anna", "walled", "perks", "open"))
+	p.patch("/Users/"+ben, `{"op": "replace", "path": "userName", "value": "benny"}`)
+	mustRun(t, "lift", "--dir", c.Dir, "--all")
+	for _, member := range []string{"anna", "benny"} {
+		require.Equal(t, []string{"perks", "open"}, p.reads(member, "walled", "perks", "open"), "what old names kept frees no member")
+	}
 	p.call(204, "DELETE", "/Groups/"+deal, "")
-	requireLeftBehindWalls(t, s, "with the group deleted", "anna", "ben", "cy")
+	requireLeftBehindWalls(t, s, "with the group deleted", "anna", "benny", "cy")
 	p.patch("/Groups/"+team, `{"op": "replace", "path": "displayName", "value": "crew"}`)
 	p.call(204, "DELETE", "/Groups/"+team, "")
 	p.group("merger")
-	requireLeftBehindWalls(t, s, "with the name used again", "anna", "ben", "cy")
+	requireLeftBehindWalls(t, s, "with the name used again", "anna", "benny", "cy")
 	mustRun(t, "audit", "verify", "--dir", c.Dir)
 }

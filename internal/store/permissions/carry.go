@@ -209,7 +209,7 @@ func (w *writer) carrySlot(original, before *slot, link linkKind, source string)
 		// The source that renames a user says for itself whether they are suspended.
 	case w.isSuspendedByFeeds(original, source):
 		return w.carrySuspension(original, before.fact.Name())
-	case original.has(keys.Kept) && relation == keys.MemberOf && w.tx.Protocol() >= wire.RulesProtocol:
+	case original.isKeptMembership() && w.tx.Protocol() >= wire.RulesProtocol:
 		return w.carryKeptMembership(original, before, source)
 	case original.has(keys.Kept) && len(original.others(keys.Kept)) == 0:
 		return w.carryKept(original, before, source)

@@ -118,6 +118,10 @@ func (s *slot) lift(e edit) {
 		return
 	}
 	switch {
+	case s.fact.Relation == keys.MemberOf && !e.present: // what a leaver kept; a pin against the membership's grants stays
+		s.remove()
+		s.dropRequest(e.source)
+		return
 	case len(s.pin.Beneath) > 0 && (!e.present || bytes.Equal(request.Target, e.target)):
 		s.lower(e, reason(request.Reason))
 		return

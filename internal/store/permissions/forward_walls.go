@@ -105,6 +105,34 @@ func (w *writer) liftsLiveWall(s *slot, e edit) bool {
 	return false
 }
 
+// liftsLiveMembership is liftsLiveWall for a kept membership, which stands for copies of the walls of its group and those above.
+func (w *writer) liftsLiveMembership(s *slot, e edit) bool {
+	if !e.lift || !w.endsKeptMembership(s, e) {
+		return false
+	}
+	brought := w.principals(string(s.fact.Target))
+	for _, name := range w.namesThatReach(s.fact.Name()) {
+		for _, group := range w.targets(name, keys.MemberOf) {
+			if link := w.load(keys.FactKey(name, keys.MemberOf, group)); len(link.others(keys.Kept)) == 0 || group == s.fact.Name() {
+				continue
+			}
+			for _, above := range slices.Sorted(maps.Keys(w.principals(group))) {
+				if brought[above] && w.walls.countAgainst(above, 1) > 0 && !w.isInWithout(s, above) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// isInWithout reports whether a membership's member is in a group by way of any other.
+func (w *writer) isInWithout(membership *slot, group string) bool {
+	return slices.ContainsFunc(w.targets(membership.fact.Name(), keys.MemberOf), func(other string) bool {
+		return other != string(membership.fact.Target) && w.principals(other)[group]
+	})
+}
+
 func (w *writer) namesThatReach(principal string) []string {
 	if w.otherNames == nil {
 		w.otherNames = map[string][]string{}

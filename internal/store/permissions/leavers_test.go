@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
 )
 
@@ -202,4 +203,50 @@ func TestLiftPassesOverAKeptMembershipThatIsWantedAnew(t *testing.T) {
 		f.liftListed(hand)
 		require.True(t, f.reads("ben", "doc:0"), source)
 	}
+}
+
+// One of a user's names has left the group, and the other is in it.
+func TestLiftingAKeptMembershipFreesNoMemberUnderAnotherName(t *testing.T) {
+	for _, member := range []string{"ben", "benny"} {
+		f := newFixture(t, "doc:0,viewer,user:benny", "doc:own,viewer,group:walled")
+		f.feed(append(wallsAgainst("group:walled", 40), "group:walled,member,user:ben")...)
+		f.lack("group:walled,member,user:ben")
+		f.rename("user:ben", "user:benny")
+		f.feed("group:walled,member,user:" + member)
+		f.liftListed(hand)
+		require.False(t, f.reads("benny", "doc:0"), member)
+		require.True(t, f.reads(member, "doc:own"), member)
+
+		f.lack("group:walled,member,user:" + member)
+		f.liftListed(hand)
+		require.True(t, f.reads("benny", "doc:0"), member)
+	}
+}
+
+func TestLiftingAKeptMembershipNeitherMakesNorEndsARevocation(t *testing.T) {
+	const membership = "group:walled,member,user:ben"
+	for _, isRevoked := range []bool{false, true} {
+		f := newFixture(t, "doc:0,viewer,user:ben", "doc:own,viewer,group:walled")
+		f.feed(append(wallsAgainst("group:walled", 40), membership)...)
+		if isRevoked {
+			f.write(&request{KeepWalls: true}, "-"+membership)
+		} else {
+			f.lack(membership)
+		}
+		f.liftListed(hand)
+		require.True(t, f.reads("ben", "doc:0"))
+		f.feed(membership)
+		require.Equal(t, !isRevoked, f.reads("ben", "doc:own"))
+	}
+}
+
+func TestALiftThatWasListedBeforeALeaverRejoinedShedsNoWall(t *testing.T) {
+	const membership = "group:walled,member,user:ben"
+	f := newFixture(t, "doc:0,viewer,user:ben")
+	f.feed(append(wallsAgainst("group:walled", 40), membership)...)
+	f.lack(membership)
+	listed := f.state().Wishes[0].Change()
+	f.feed(membership)
+	f.write(&request{Lift: true, Changes: []*picketv1.PermissionChange{listed}})
+	require.False(t, f.reads("ben", "doc:0"))
 }

@@ -244,7 +244,7 @@ func (w *writer) applyToSlot(change *picketv1.PermissionChange, source string) (
 		return w.store(before, after)
 	}
 	placesWallsOnly := e.wallsOnly && before.fact.Relation == keys.Parent
-	if before.outranksMirror(e) || w.liftsLiveWall(before, e) {
+	if before.outranksMirror(e) || w.liftsLiveWall(before, e) || w.liftsLiveMembership(before, e) {
 		return false
 	}
 	deferred, allowed := false, true
@@ -306,7 +306,7 @@ func (w *writer) editOf(change *picketv1.PermissionChange, before *slot) edit {
 	e.complete, e.clock, e.relayed = w.req.Complete, w.lackClock, change.Relayed
 	e.mayRejoinForWalls = before.fact.Relation == keys.MemberOf && w.tx.Protocol() >= wire.LoadsProtocol
 	e.unlistsKept = source != keys.Kept && w.tx.Protocol() >= wire.RulesProtocol // a catch-up only repeats what was kept
-	e.lift = w.req.Lift && !before.isClosedBy(e)
+	e.lift = w.req.Lift && (!before.isClosedBy(e) || w.endsKeptMembership(before, e))
 	return e
 }
 
