@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // noteClosing remembers a new fact that walls a group off, or may put a group or an old name behind walls.
@@ -95,8 +96,8 @@ func (w *writer) liftsLiveWall(s *slot, e edit) bool {
 	principal := string(s.fact.Target)
 	names := w.namesThatReach(principal)
 	for _, name := range names {
-		own := w.principals(principal)
-		for _, group := range slices.Sorted(maps.Keys(w.principals(name))) {
+		own := w.livePrincipals(principal)
+		for _, group := range slices.Sorted(maps.Keys(w.livePrincipals(name))) {
 			if !own[group] && !slices.Contains(names, group) && w.hasOwnWall(s.fact.Name(), group) {
 				return true
 			}
@@ -110,27 +111,33 @@ func (w *writer) liftsLiveMembership(s *slot, e edit) bool {
 	if !e.lift || !w.endsKeptMembership(s, e) {
 		return false
 	}
-	brought := w.principals(string(s.fact.Target))
-	for _, name := range w.namesThatReach(s.fact.Name()) {
-		for _, group := range w.targets(name, keys.MemberOf) {
-			if link := w.load(keys.FactKey(name, keys.MemberOf, group)); len(link.others(keys.Kept)) == 0 || group == s.fact.Name() {
-				continue
-			}
-			for _, above := range slices.Sorted(maps.Keys(w.principals(group))) {
-				if brought[above] && w.walls.countAgainst(above, 1) > 0 && !w.isInWithout(s, above) {
-					return true
-				}
+	names := w.namesThatReach(s.fact.Name())
+	for _, name := range names {
+		brought, own := w.principals(string(s.fact.Target)), w.livePrincipals(s.fact.Name())
+		for _, group := range slices.Sorted(maps.Keys(w.livePrincipals(name))) {
+			if brought[group] && !own[group] && !slices.Contains(names, group) && w.walls.countAgainst(group, 1) > 0 {
+				return true
 			}
 		}
 	}
 	return false
 }
 
-// isInWithout reports whether a membership's member is in a group by way of any other.
-func (w *writer) isInWithout(membership *slot, group string) bool {
-	return slices.ContainsFunc(w.targets(membership.fact.Name(), keys.MemberOf), func(other string) bool {
-		return other != string(membership.fact.Target) && w.principals(other)[group]
-	})
+// livePrincipals is principals without the memberships that were only kept, which the same request may lift.
+func (w *writer) livePrincipals(name string) map[string]bool {
+	if w.tx.Protocol() < wire.RulesProtocol {
+		return w.principals(name)
+	}
+	found := map[string]bool{name: true}
+	for queue := []string{name}; len(queue) > 0; queue = queue[1:] {
+		for _, group := range w.targets(queue[0], keys.MemberOf) {
+			if !found[group] && len(w.load(keys.FactKey(queue[0], keys.MemberOf, group)).others(keys.Kept)) > 0 {
+				found[group] = true
+				queue = append(queue, group)
+			}
+		}
+	}
+	return found
 }
 
 func (w *writer) namesThatReach(principal string) []string {
