@@ -65,6 +65,12 @@ func TestLeaversOfManyWallsStayBehindThemThroughACatchUpAndAnExport(t *testing.T
 	requireLeftBehindWalls(t, s, "from the export", users...)
 	sync(other)
 	requireLeftBehindWalls(t, s, "from the export, and synced", users...)
+
+	sync(other, "user:here")
+	mustRun(t, "revoke", "--dir", other.Dir, "group:deal", "member", "user:here")
+	sync(other, "user:here")
+	mustRun(t, "lift", "--dir", other.Dir, "group:deal", "member", "user:here")
+	require.Equal(t, []string{"perks", "open"}, provisioner{session: s}.reads("here", "walled", "perks", "open"), "the feed's row is applied")
 }
 
 func TestADirectorysLeaversOfManyWallsStayBehindThemUnderNewNames(t *testing.T) {

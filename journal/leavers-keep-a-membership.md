@@ -25,5 +25,19 @@ If a person lifts a wall from the group, its leavers are freed with its members.
 the importer, SCIM, backups and exports. The failures that I read either expected a copied row by name, or found less access than their model. A seeded test
 now has people and groups join, leave and change names on both sides of the bound.
 
+**What that missed.** Those tests watched only walls, and lifted nothing. Reading the code again, and a twin, found more. In the twin, two stores get the same writes, one with a wall on each group and one with 18,
+and the second may never serve what the first doesn't. These had been there past 10,000 walls, and entries of earlier protocols still replay so.
+
+| fault | rule now |
+| --- | --- |
+| A rename carried the kept membership as it does a kept wall, which made it one that grants | A leaver's new name keeps a walls-only membership too, and no copies |
+| Its lift was a revocation. That is repeated under the user's other names, so `lift --all` took a renamed member out of the group, and shed the walls | It is a lift: it reaches no other name, makes no pin, and passes over a group that an earlier name is still in |
+| A lift that was listed before the leaver rejoined shed the walls | It ends the membership, and they are kept again |
+| It stayed listed after somebody had asked for `member_walls` | It is unlisted, as a kept wall is |
+| Lifting it after a feed's held row for the same membership revoked that row again | `picket lift` sends it first |
+
+One kind is open (1 of 400 seeds with lifts). A renamed user gets no copy of a wall that they are behind by way of a nested group's kept membership, though only their old name is in the walled group.
+Lifting that nested group's membership frees them with its other members. Copying regardless would read all of a user's memberships for each new wall.
+
 **What is left.** An authoritative feed's leavers must not keep that feed's own walls, and only each wall's sources say whose it is. So such a command still reads the
 group's walls, once for all its leavers. An index of walls by sole owner would end that. A renamed user still gets a copy of each wall of the groups that the new name isn't in.

@@ -142,11 +142,13 @@ func (s *session) heldByImport(ctx context.Context) (Held, error) {
 // over a change that is no longer held back, such as one that somebody has closed again since.
 func Lift(ctx context.Context, cluster Cluster, held Held) (lifted int, err error) {
 	// Memberships and moves can bring walls, so they go before the walls that may stand in for those.
-	var first, folders, last []rules.Step
+	var leavers, first, folders, last []rules.Step
 	for _, wish := range held {
 		switch {
 		case wish.Relation == rules.Parent && strings.HasPrefix(wish.Object, "folder:"):
 			folders = append(folders, wish.Step)
+		case wish.Relation == rules.Member && wish.Remove: // after a held row of the same membership, it would revoke that
+			leavers = append(leavers, wish.Step)
 		case wish.Relation == rules.Member || wish.Relation == rules.Parent:
 			first = append(first, wish.Step)
 		default:
@@ -161,7 +163,7 @@ func Lift(ctx context.Context, cluster Cluster, held Held) (lifted int, err erro
 		}
 		folders = current.InSafeOrder(folders)
 	}
-	for batch := range slices.Chunk(slices.Concat(folders, first, last), validate.MaxItems) {
+	for batch := range slices.Chunk(slices.Concat(folders, leavers, first, last), validate.MaxItems) {
 		if err := s.write(ctx, batch, true); err != nil {
 			return s.changed, err
 		}
