@@ -6,7 +6,6 @@ import (
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/schema/keys"
-	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/store/provisional"
 )
 
@@ -209,7 +208,7 @@ func (w *writer) carrySlot(original, before *slot, link linkKind, source string)
 		// The source that renames a user says for itself whether they are suspended.
 	case w.isSuspendedByFeeds(original, source):
 		return w.carrySuspension(original, before.fact.Name())
-	case original.isKeptMembership() && w.tx.Protocol() >= wire.RulesProtocol:
+	case w.isKeptMembership(original):
 		return w.carryKeptMembership(original, before, source)
 	case original.has(keys.Kept) && len(original.others(keys.Kept)) == 0:
 		return w.carryKept(original, before, source)
