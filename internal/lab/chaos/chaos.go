@@ -123,11 +123,11 @@ func Run(ctx context.Context, o Options) (*check.Report, error) {
 		return nil, fmt.Errorf("--record: %w", err)
 	}
 	checker := check.New(o.Out)
-	checker.Upgrades = o.UpgradeFrom != ""
 	served := minServed * o.Duration.Seconds()
 	terms := history.Terms{
 		Seed: o.Seed, MinSearches: int64(served * o.Queries), MinWrites: int64(served * o.Writes),
 		ClockSlack: o.ClockSlack, HistoryKeep: historyKeep, Faults: o.faults(), OutsideFaults: !o.ownCluster(),
+		Upgrades: o.UpgradeFrom != "",
 	}
 	r := &run{Options: o, terms: terms, recorder: history.NewRecorder(file, terms, narrate(o.Out, checker))}
 	err = r.recorder.Close(r.drive(ctx))

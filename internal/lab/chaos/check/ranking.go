@@ -142,7 +142,7 @@ func (k *ranking) scorers(weights keyword.Weights) []*keyword.Scorer {
 	}
 	current := *k.query
 	current.BesideVector = true
-	if !k.Upgrades {
+	if !k.report.terms.Upgrades {
 		return []*keyword.Scorer{current.Scorer(weights)}
 	}
 	return []*keyword.Scorer{current.Scorer(weights), k.query.Scorer(weights)}

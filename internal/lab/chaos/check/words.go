@@ -69,7 +69,7 @@ func (s *search) emphases() []float64 {
 	switch {
 	case !s.isHybrid():
 		return []float64{1}
-	case s.Upgrades:
+	case s.report.terms.Upgrades:
 		return []float64{besideVector, 1}
 	}
 	return []float64{besideVector}

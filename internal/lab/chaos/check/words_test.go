@@ -1,6 +1,10 @@
 package check
 
 import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/lab/chaos/history"
 	"larkmoor.example/picket/internal/text/keyword"
@@ -71,4 +75,27 @@ var keywords = []story{
 		s.wait(2 * oldAge)
 		s.search(1, nil, byWords(`"chunk 3"`))
 	}},
+}
+
+// The record alone says that the cluster began on an earlier release, and that still holds once its store has gone back.
+func TestOnlyAnUpgradeExcusesTheEarlierHybridFormula(t *testing.T) {
+	byEarlierFormula := func(req *request, resp *response) {
+		req.Text, req.Mode = "chunk", picketv1.SearchMode_SEARCH_MODE_HYBRID
+		word, reader := keyword.Parse(req.Text), keyword.NewReader()
+		defer reader.Close()
+		scorer := word.Scorer(word.Weigh(nil))
+		for _, r := range resp.Results {
+			reader.Read(r.Title, r.Text)
+			points, _ := scorer.Score(reader)
+			r.Score = scorer.Fuse(points, r.Score)
+		}
+	}
+	s := newScript()
+	s.event(history.Restart)
+	s.p, s.v = 0, 0
+	s.permit(firstPermissions()...)
+	s.put(1)
+	s.finds(byEarlierFormula)
+	require.Empty(t, broken(s.check(t, history.Terms{Upgrades: true})))
+	require.Equal(t, []Rule{Scores}, broken(s.check(t, history.Terms{})))
 }

@@ -157,6 +157,8 @@ type Terms struct {
 	Faults []string
 	// OutsideFaults says that the cluster is not the run's own, so that it may have faults which the record lacks.
 	OutsideFaults bool
+	// Upgrades says that the cluster starts on an earlier release.
+	Upgrades bool `json:",omitempty"`
 }
 
 // Event is one entry of a record. For a call, Start is before its first
