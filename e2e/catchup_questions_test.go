@@ -106,7 +106,7 @@ func TestACatchUpLeavesEachQuestionAsReleasableAsItWas(t *testing.T) {
 			}
 			loadTexts(t, c, shelf, after)
 			each(func(fate, _, id string) {
-				isPermanent := isWritten && fate == "asked later" // as docs/review.md says
+				isPermanent := isWritten && fate == "asked later" // as docs/reference/review.md says
 				assert.Equal(t, isReleasable[fate] && !isPermanent, readsMoved(s, id), id)
 			})
 		})

@@ -33,7 +33,7 @@ func TestScansWithRealOCR(t *testing.T) {
 // The manual's query and command are run as they stand, with a key that is confined to claims.
 func TestTheManualsRecipeWithRealPostgreSQL(t *testing.T) {
 	c, s := start(t, rig.Options{Options: releaseShape})
-	manual, err := os.ReadFile("../docs/keeping-up.md")
+	manual, err := os.ReadFile("../docs/reference/keeping-up.md")
 	require.NoError(t, err)
 	recipe := regexp.MustCompile("(?s)```sql\n(.*?)```.*?```sh\n(.*?)```").FindStringSubmatch(string(manual))
 	dir := t.TempDir()

@@ -80,7 +80,7 @@ def page(bugs: list[Issue], limits: list[Issue]) -> str:
         parts += [
             "## What no system can mend\n",
             "Each looks exactly like a case that must be served, so "
-            "[the fault model](docs/reliability.md) leaves it out.\n",
+            "[the fault model](docs/reference/reliability.md) leaves it out.\n",
             "".join(limit.entry() for limit in limits),
         ]
     return "\n".join(parts)

@@ -9,7 +9,7 @@ the rest of a split, and thousands of closed old ids in the index made searches 
 
 ## The rule
 
-It is in `internal/schema/feedmoves`, and [the manual](../docs/feeds.md#old-ids) has it in full.
+It is in `internal/schema/feedmoves`, and [the manual](../docs/reference/feeds.md#old-ids) has it in full.
 
 1. A move ends its old id, whatever becomes of the line's text. The id serves again only by a line that proves itself newer.
 2. What closes an ended id closes every id that its text went to. Nothing passes backwards, or from an id in service.

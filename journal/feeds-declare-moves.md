@@ -12,7 +12,7 @@ Those are the same bytes to any comparison, so no threshold could mend both.
 
 ## The rule
 
-It is in `internal/schema/feedmoves`, which the importer and the gateway share, and which never sees text. [The manual](../docs/feeds.md) has it in full.
+It is in `internal/schema/feedmoves`, which the importer and the gateway share, and which never sees text. [The manual](../docs/reference/feeds.md) has it in full.
 A move is (from, to, `moved_at`) and applies once. The new id gets what the old one had just before that time, and keeps what it had.
 
 | question | chosen | rejected, and why |

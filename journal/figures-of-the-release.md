@@ -101,7 +101,7 @@ each, alternating, on the Zen 3.
 
 ## Against release 0.1.0
 
-The guarantees of [recovery](../docs/consistency.md) and [loading](../docs/permissions.md) have a cost, which the figures at commits d8312e4 and
+The guarantees of [recovery](../docs/reference/consistency.md) and [loading](../docs/reference/permissions.md) have a cost, which the figures at commits d8312e4 and
 275e668 don't include. Three runs of each, alternating, on 32 idle EPYC cores. The first four rows are from
 `picket bench --chunks 4000000 --shards 4 --duration 10s --warmup 3s`, and the rest from `picket up`.
 

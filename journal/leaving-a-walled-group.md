@@ -24,4 +24,4 @@ That leaver closes the group's key too, since closings from before protocol 6 do
 **What it costs.** A leaver is now also late for a wall that was made and removed since it was sent, or for a load by a feed that no longer has a wall there. Against a twin that reads every wall,
 that refused 2 of 1,793 safe writes, and admitted none of 207 late ones. A client repeats such a write by itself. Each of the three parts, taken out, fails a test.
 
-**Still linear.** A feed, or a key without `lift`, that ends such a membership leaves the member a wall of its own for each of the group's. That is what [keeping walls](../docs/permissions.md) means. Only a request with several such leavers is refused for its size.
+**Still linear.** A feed, or a key without `lift`, that ends such a membership leaves the member a wall of its own for each of the group's. That is what [keeping walls](../docs/reference/permissions.md) means. Only a request with several such leavers is refused for its size.

@@ -31,4 +31,4 @@ It also took a small folder that received all of another's files for that one re
 And it kept its verdicts by each file's viewers, so [work grew with files × viewers](bugs/move-out-of-revoked-folder-times-out.md). A test now counts the reads.
 
 It costs a lift for each such move, and until then the file, or a merge's host, is closed to everybody. What happens after the move isn't judged:
-[the manual](../docs/permissions.md#a-load-owns-only-what-it-loaded) lists those cases.
+[the manual](../docs/reference/permissions.md#a-load-owns-only-what-it-loaded) lists those cases.

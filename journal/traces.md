@@ -4,7 +4,7 @@
 Of those, 48 were its guesses: 21 leaks and 27 hidden files. They couldn't all be mended, since six pairs of tests demanded opposite results of one history.
 "Quill has cancer." leaves a deleted file and turns up in another, and so does "Thanks for waiting."
 
-**Decision.** Follow what is exact, close on the rest, and ask. [The manual](../docs/importing.md#restrictions-follow-text) has the rules, and
+**Decision.** Follow what is exact, close on the rest, and ask. [The manual](../docs/reference/importing.md#restrictions-follow-text) has the rules, and
 [the review queue](review-queue.md) the questions. Each rule is one file of `importer/tree`, and only adds to one list of links.
 That package went from 6,914 lines to about 4,550. The rest of the importer grew by about 100, and [the cache](import-cache.md) adds 1,100.
 Likeness is left in two places: whether a root has moved, and the duplicates that release 0.1.0 made.

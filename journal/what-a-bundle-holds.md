@@ -30,7 +30,7 @@ has one. Adding a name used to rotate everything, and now only saves it.
 
 Gateways deposit the secrets each second, once the version store's list has confirmed them. A replica hands them only to present gateways, and does so
 before its store serves, since a store that starts may wait for that very gateway. So a replaced host still knows the old secret, as it would have
-in every design; [the manual](../docs/credentials.md#rotating) says what that is worth.
+in every design; [the manual](../docs/reference/credentials.md#rotating) says what that is worth.
 
 The deposit has the newest admin key's hash, and not the one in the gateway's bundle. Bundles of different ages would otherwise overwrite each other for ever.
 

@@ -4,7 +4,7 @@
 // The decisions are in package replica, which does no I/O of its own, and in
 // quorum.go. The rest of this package gives them goroutines and sockets.
 //
-// docs/stores.md is the operator's page, and package consistency has the argument for fences and rosters.
+// docs/reference/stores.md is the operator's page, and package consistency has the argument for fences and rosters.
 //
 // # Writes
 //

@@ -1,4 +1,4 @@
-// Package check holds a record against the promises of docs/consistency.md. It
+// Package check holds a record against the promises of docs/reference/consistency.md. It
 // replays the acknowledged writes, by revision, in a naive model of its own, and
 // shares no logic with the system that it judges, but for the formula of scores by words.
 package check

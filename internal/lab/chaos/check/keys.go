@@ -8,7 +8,7 @@ import (
 	"larkmoor.example/picket/internal/lab/chaos/history"
 )
 
-// rights is the table in docs/credentials.md, without admin, which may do everything.
+// rights is the table in docs/reference/credentials.md, without admin, which may do everything.
 var rights = map[string][]string{
 	"search":      {"Search", "GetDocument"},
 	"permissions": {"WritePermissions", "ListPermissions"},
