@@ -53,7 +53,7 @@ func TestARequestPastALimitIsRefusedUndecoded(t *testing.T) {
 		{json, &picketv1.RetractDocumentsRequest{}, `{"retractions": ` + list("{}", tooMany) + `}`, "retractions has too many"},
 		{json, &picketv1.SetExpiryRequest{}, `{"documentIds": ` + list(`""`, tooMany) + `}`, "document_ids has too many"},
 	} {
-		err := decode(t, lanes.New().Puts, c.codec, c.body, c.m)
+		err := decode(t, lanes.New(nil).Puts, c.codec, c.body, c.m)
 		require.ErrorContains(t, err, c.cause)
 		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
 	}
@@ -92,9 +92,9 @@ func TestAWriteWithAnUnknownFieldIsRefusedAtAnyDepthAndSize(t *testing.T) {
 		{&picketv1.CreateKeyRequest{}, unknown, "CreateKeyRequest has"},
 		{&picketv1.PreviewRequest{}, inField(1, unknown), "write has"},
 	} {
-		require.ErrorContains(t, decode(t, lanes.New().Puts, codecs[0], c.body, c.m), c.where+" the unknown field 1000")
+		require.ErrorContains(t, decode(t, lanes.New(nil).Puts, codecs[0], c.body, c.m), c.where+" the unknown field 1000")
 	}
 	search := &picketv1.SearchRequest{}
-	require.NoError(t, decode(t, lanes.New().Puts, codecs[0], unknown, search))
+	require.NoError(t, decode(t, lanes.New(nil).Puts, codecs[0], unknown, search))
 	require.Empty(t, search.ProtoReflect().GetUnknown())
 }

@@ -190,6 +190,9 @@ func (g *gateway) guardAs(as string, next http.Handler, refuse func(http.Respons
 			return err
 		}
 		defer ticket.Close()
+		if err := ticket.Screen(); err != nil {
+			return err
+		}
 		body, err := plainBody(ticket, r)
 		if err != nil {
 			return err

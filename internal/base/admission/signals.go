@@ -41,3 +41,12 @@ func (w *schedulerWaits) meanSinceLast() time.Duration {
 	w.count, w.seconds = count, seconds
 	return time.Duration(mean * float64(time.Second))
 }
+
+// IsCongested reports whether each of the process's threads has several goroutines waiting for it at this moment.
+// So none falls idle if no new work begins. journal/admission-by-queueing.md has the measurements.
+func IsCongested() bool {
+	const waitingPerThread = 2
+	sample := [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample[:])
+	return int(sample[0].Value.Uint64()) >= waitingPerThread*Threads()
+}

@@ -139,7 +139,12 @@ func (w *window) resize(now time.Time, lasted time.Duration) {
 	mean := max(w.times.mean(), median, time.Millisecond)
 	unqueued := mean - median
 	latestRate := float64(w.answered) / lasted.Seconds() // after a step in load, it is ahead of the means
-	loose := max(leastLoose, max(w.bestRate, latestRate)*(unqueued+looseQueueing).Seconds())
+	// The few that met a stall raise the mean time alone. Taken for work, that would let this gateway's backlog pass the others'.
+	var queued durations
+	for _, q := range w.queueing {
+		queued.add(q, longestWork)
+	}
+	loose := max(leastLoose, max(w.bestRate, latestRate)*(min(unqueued, mean-queued.mean())+looseQueueing).Seconds())
 	if !w.tight && w.hasRoom() {
 		w.noise += (min(median, mostQueueing) - w.noise) / noiseSpan
 	}

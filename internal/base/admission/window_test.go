@@ -275,3 +275,17 @@ func TestShortQueuesAreNotBoughtWithMostOfTheRate(t *testing.T) {
 		require.Greater(t, offer(600, 3), 590.0, "after an overload")
 	})
 }
+
+func TestAStallsBacklogIsServedWhole(t *testing.T) {
+	for _, load := range []float64{0.4, 0.7} {
+		for _, stall := range []time.Duration{time.Second, 1500 * time.Millisecond, 2 * time.Second} {
+			simulate(t, 3, 1000, 15*time.Millisecond, func(t *testing.T, n *network) {
+				before := n.offer(load, 2)
+				n.stall(stall)
+				after := n.offer(load, 9)
+				n.requests.Wait()
+				require.Zero(t, before.refused+after.refused, "a load of %v and a stall of %v", load, stall)
+			})
+		}
+	}
+}

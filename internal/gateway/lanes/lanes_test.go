@@ -35,7 +35,7 @@ func TestOneUsersFloodHoldsUpNoOtherUserOfTheKey(t *testing.T) {
 	for _, cost := range []int{1, 26} { // plain searches, and pasted pages
 		synctest.Test(t, func(t *testing.T) {
 			const flood = 10_000
-			l, finish := New(), make(chan struct{})
+			l, finish := New(nil), make(chan struct{})
 			var working, refused atomic.Int64
 			for range flood {
 				go func() {
@@ -74,7 +74,7 @@ func TestOneUsersFloodHoldsUpNoOtherUserOfTheKey(t *testing.T) {
 // A gateway runs a search again when the cluster's nodes have changed under it.
 func TestASearchThatIsRunAgainHoldsItsUsersShareOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := New()
+		l := New(nil)
 		for range 2 {
 			ticket, err := l.reads.Open("key")
 			require.NoError(t, err)
@@ -89,7 +89,7 @@ func TestASearchThatIsRunAgainHoldsItsUsersShareOnce(t *testing.T) {
 // A put that needs no other node stands for any: nothing of it is computed without a processor.
 func TestWritesWaitForAProcessorAndRevocationsDoNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, finish := New(), make(chan struct{})
+		l, finish := New(nil), make(chan struct{})
 		defer close(finish)
 		request := func(lane *admission.Lane, bytes int) context.Context {
 			ticket, err := lane.Open("key")

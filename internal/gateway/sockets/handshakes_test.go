@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -48,4 +49,24 @@ func TestStalledAndFailedHandshakesHoldNoTurn(t *testing.T) {
 			t.Fatal("the handshake got no turn")
 		}
 	}
+}
+
+func TestTheNewestHandshakeGoesFirstAndNoneIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := &turns{free: 1}
+		require.False(t, turns.await())
+		var order []int
+		for i := range 3 {
+			go func() {
+				turns.await()
+				order = append(order, i)
+				turns.end()
+			}()
+			synctest.Wait()
+		}
+		turns.end()
+		synctest.Wait()
+		require.Equal(t, []int{2, 1, 0}, order)
+		require.Equal(t, 1, turns.free)
+	})
 }

@@ -10,7 +10,11 @@ import (
 // HungUp reports whether a request's caller has gone. It asks the kernel too, since
 // net/http cancels the context only when another goroutine has got round to it.
 func HungUp(ctx context.Context) bool {
-	conn, err := ctx.Value(corkKey{}).(*Cork).SyscallConn()
+	return ctx.Value(corkKey{}).(*Cork).hungUp() || ctx.Err() != nil
+}
+
+func (c *Cork) hungUp() bool {
+	conn, err := c.SyscallConn()
 	if err != nil {
 		return true
 	}
@@ -21,7 +25,7 @@ func HungUp(ctx context.Context) bool {
 			events, pollErr = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
 		}
 	})
-	return err != nil || pollErr != nil || events > 0 || ctx.Err() != nil
+	return err != nil || pollErr != nil || events > 0
 }
 
 // LayUnread returns for how long, at least, the kernel has had all that has come on a request's connection.

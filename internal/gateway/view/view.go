@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"larkmoor.example/picket/internal/base/admission"
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/cluster"
 	"larkmoor.example/picket/internal/cluster/protocol"
@@ -74,7 +75,8 @@ type View struct {
 func New(cfg Config, held [][]byte) *View {
 	v := &View{
 		Config: cfg, Tokens: token.NewCodec(held...), Sealer: content.NewSealer(held...).SealExpandedOnce(sealsExpanded),
-		Follower: mirror.NewFollower(cfg.Stores, cfg.Clock, cfg.Log), Peers: transport.NewPeers(cfg.Dial), Lanes: lanes.New(),
+		Follower: mirror.NewFollower(cfg.Stores, cfg.Clock, cfg.Log), Peers: transport.NewPeers(cfg.Dial),
+		Lanes: lanes.New(admission.IsCongested),
 	}
 	v.Index = fanout.New(cfg.Cluster, cfg.Dial, v.Sealer)
 	v.Index.PreferZoneOf(cfg.Node.Name)

@@ -14,7 +14,7 @@ import (
 
 func TestAFloodOfSCIMListingsIsHeldBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		svc := &Service{View: &view.View{Lanes: lanes.New()}}
+		svc := &Service{View: &view.View{Lanes: lanes.New(nil)}}
 		list := func() error {
 			ticket, err := svc.Lanes.Changes.Open("directory")
 			require.NoError(t, err)
