@@ -103,6 +103,19 @@ func TestAGatewayWhoseProcessorsAreFullAnswersMostOfItsCapacityInTime(t *testing
 	})
 }
 
+// Requests that came during a pause each need a connection, so they reach the lane for some time after it.
+func TestWhatAPauseHeldBackIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newFullGateway()
+		g.offer(t, 500, 1)
+		g.compute(1800_000)
+		late := g.offer(t, 500+900, 1)
+		after := g.offer(t, 500, 3)
+		g.requests.Wait()
+		require.Zero(t, late.refused.Load()+after.refused.Load())
+	})
+}
+
 func TestOtherWorkThatFillsTheProcessorsLeavesACallerItsUngatedRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		congested := true
