@@ -35,9 +35,6 @@ const (
 
 // Checker judges a record as it is read, keeping only the last few minutes of it.
 type Checker struct {
-	// Upgrades says that the cluster starts on an earlier release.
-	Upgrades bool
-
 	report  *Report
 	trail   trail
 	keys    keys
