@@ -22,8 +22,10 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Consistency and writes
 
+- [A key held to a folder](a-key-held-to-a-folder.md)
 - [A load that changes nothing](confirming-a-document.md)
 - [The quorum fence against ReadIndex](fence-or-readindex.md)
+- [Fences for those who have nothing else to do](fences-for-the-idle.md)
 - [Late writes (promise 8)](late-writes.md)
 - [The mirror's tables: wide rules, long writes, dead names and loading](mirror-tables.md)
 - [One gate](one-gate.md)
@@ -40,6 +42,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Stores and clusters
 
+- [One command for a lost host](a-lost-host.md)
 - [A simpler start-up rule, rejected](a-simpler-start-up-rule.md)
 - [What a write and an idle node cost](background-and-messages.md)
 - [Bugs found by the tests against real processes](bugs-e2e.md)
@@ -65,6 +68,8 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Moving partitions, and backups](resharding.md)
 - [Keeping the times of retention in the stores](retention-in-the-stores.md)
 - [Sharing a fence's rounds](sharing-rounds.md)
+- [A slow gateway steps aside, and a starved leader hands over](slow-gateways.md)
+- [A gateway ran out of processors, not of cores](spare-threads.md)
 - [Starting with a majority](starting-with-a-majority.md)
 - [Building the store](store.md)
 - [The stores' side of loads, writes and restarts](stores-under-load.md)
@@ -79,6 +84,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Only a person or `lift` ends another source's claim](claims-of-sources.md)
 - [When does a feed agree with a revocation?](cut-and-stale-files.md)
 - [Revocations and ends are frozen where they stood](departures.md)
+- [A leaver of a group with many walls keeps a membership](leavers-keep-a-membership.md)
 - [Leaving a group that has many walls](leaving-a-walled-group.md)
 - [Limits on grants: until, inherit false and requires](limits-on-grants.md)
 - [A folder's revocations, and text that leaves it](revocations-of-folders.md)
@@ -88,6 +94,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [What a stale file closes stays closed to older files](stale-files-that-close.md)
 - [Which file is stale?](stale-files.md)
 - [Who ends a feed's suspension of a user with several names?](suspensions-across-names.md)
+- [Which documents a sync may withdraw](syncing-documents.md)
 - [Ticks on slow disks](ticks-on-slow-disks.md)
 - [What a revocation waits for](write-path.md)
 
@@ -117,6 +124,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [The caps of the importer](caps-of-the-importer.md)
 - [The doubt about earlier releases' marks](doubt-about-earlier-marks.md)
 - [Why the earlier releases' readers stay](earlier-readers.md)
+- [A file's name, date and link](file-facts.md)
 - [Never serving a file as saying something else](files-that-say-the-same.md)
 - [Files without text](files-without-text.md)
 - [An import costs what has changed](import-cache.md)
@@ -139,6 +147,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Reading files
 
+- [Reading a claims share](claim-files.md)
 - [PDF, Word and HTML: serving only what a reader sees](files-as-readers-see-them.md)
 - [Reading Parquet and Markdown as they were meant](reading-files.md)
 - [What a reader sees](what-a-reader-sees.md)
@@ -152,6 +161,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Checking postings once](checking-postings-once.md)
 - [A confined key names only ids with its prefix](keys-by-prefix.md)
 - [Ranking by words without a leak](keywords-without-a-leak.md)
+- [One loop, and fewer rounds](one-loop.md)
 - [One normal form, and one rule for identifiers](one-normal-form.md)
 - [Operators](operators.md)
 - [A cheaper plan, and no reach lists](plans-without-bitmaps.md)
@@ -160,12 +170,15 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Postings](postings.md)
 - [Prefixes](prefixes.md)
 - [Synonyms](synonyms.md)
+- [The text in memory, in the room of the wordings](text-in-memory.md)
+- [The nearest chunk with the word was not on the first page](the-nearest-chunk-with-the-word.md)
 - [The pilot: one shard's scores as a floor for the rest](the-pilot.md)
 - [The word as typed comes first](the-word-as-typed.md)
 - [Numbers, dates and ranges in metadata](typed-filters.md)
 - [The typed workload](typed-workload.md)
 - [Typos without a dictionary](typos.md)
 - [Merges, starts and shapes that fit the machine](upkeep.md)
+- [When the model is away](when-the-model-is-away.md)
 - [Where the CPU of a search by words goes](where-a-search-by-words-goes.md)
 - [A shard's search by words waits for memory](words-and-memory.md)
 - [Searches by words at full size: a miss](words-at-full-size.md)
@@ -182,8 +195,10 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [The embedding endpoint](embedding-endpoint.md)
 - [Vectors that belong to their text and their model](embedding-faithfully.md)
 - [The hashed embedding](embedding.md)
+- [Five lean tables of cells, laid out by what most users see](five-tables.md)
 - [Trying to halve a search on uniform vectors](global-bar.md)
 - [Hybrid search cost far more than its two halves, and waited for the disk in its turn](hybrid-cost.md)
+- [Hybrid search in one pass](hybrid-in-one-pass.md)
 - [Hybrid search missed the chunks that are good in both ways](hybrid-recall.md)
 - [Long vectors: check codes once, read the query's largest components, and borrow idle cores](long-vectors-columns.md)
 - [Long vectors: sign sketches in memory, codes on disk, and how far to walk](long-vectors.md)
@@ -196,9 +211,11 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## The index and its content
 
+- [An index node near its memory limit](an-index-node-near-its-memory-limit.md)
 - [Asking before erasing](asking-before-erasing.md)
 - [Bugs found in the index](bugs-index.md)
 - [Each copy of a shard has its own cells](cells-of-each-copy.md)
+- [Changes wait for a quiet moment](changes-wait-for-a-quiet-moment.md)
 - [Content on an index node](content-store.md)
 - [Copies of content, names that share a hash, and many folders](copies-and-names.md)
 - [What churn costs when nobody searches](cost-of-churn.md)
@@ -216,6 +233,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Waiting for nothing on a clock](no-clocks.md)
 - [One overlay for patched and withheld values](one-overlay.md)
 - [Probes, and a load balancer's name](probes-and-load-balancers.md)
+- [Puts go at the pace of the index](puts-at-the-pace-of-the-index.md)
 - [When an index node may delete content](reclaiming-content.md)
 - [The new shape on the reference cluster](reference-cluster.md)
 - [The rounds of a search by words](rounds-of-a-search.md)
@@ -234,6 +252,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Load and overload
 
+- [Admitting searches by how long they queue](admission-by-queueing.md)
 - [Baseline](baseline.md)
 - [The benchmark's design](benchmark.md)
 - [What recovery and safe loading cost](cost-of-the-guarantees.md)
@@ -250,6 +269,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [A gateway's processors, and the cost of a reissue](processors-of-a-gateway.md)
 - [The rest of the tail at full size](tail-at-full-size.md)
 - [What the rules of 0.4.0 cost a search and a revocation](what-the-rules-cost.md)
+- [Where a search's time goes at full size](where-the-time-goes.md)
 - [Wide searches at the gateway](wide-searches.md)
 
 ## Backups and recovery

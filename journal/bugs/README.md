@@ -149,6 +149,7 @@ Each entry has a bug's cause, its fix and its test, as they were then. [KNOWN_IS
 - [A stale replica let repair give up a stand-in's last copy](stale-replica-lets-repair-give-up-stand-in.md)
 - [A state transfer was followed by a warning of a damaged log](state-transfer-warns-of-damaged-log.md)
 - [A struck cell shifted its row](struck-cell-shifts-columns.md)
+- [A store's transfer of state needed hard links](transfer-needs-hard-links.md)
 - [upgraded-replicas-disagree-on-held-copy](upgraded-replicas-disagree-on-held-copy.md)
 - [A gateway that woke from a pause refused with NO_MAJORITY](waking-gateway-refuses-for-no-majority.md)
 - [A black box in Word spared a short paragraph](word-black-box-spares-short-paragraph.md)
