@@ -1,6 +1,6 @@
 # Fault runs, and a second checker for search by words
 
-`docs/reliability.md` gives the latest runs of `picket chaos`. This file has what they and a second checker found, and the earlier runs.
+`docs/reference/reliability.md` gives the latest runs of `picket chaos`. This file has what they and a second checker found, and the earlier runs.
 
 ## Restrictions, holds and purges
 
@@ -140,7 +140,7 @@ and the run fails if it is still waiting at the end.
 
 ## Power losses after the stores' batching
 
-`docs/reliability.md` has the three runs at c0051bb. They shared one cluster, which grew past 700,000 chunks. The last two had `staging_epoch` 3s and
+`docs/reference/reliability.md` has the three runs at c0051bb. They shared one cluster, which grew past 700,000 chunks. The last two had `staging_epoch` 3s and
 `log_keep` 300. To cut every node at once, all were first stopped by signal, most within 40 ms of each other.
 
 A model that had written none of the product ran throw-away recorders beside them, for what `picket chaos` doesn't check. They are not in the repository.
@@ -178,7 +178,7 @@ It failed with three violations, and none was a leak or a loss.
 
 ## After walls-only links, withheld metadata and the resting follower
 
-`docs/reliability.md` has the two runs, of seed 851890 at ac49bd3 and of seed 528751 at 24066e5. Those commits differ only in documents.
+`docs/reference/reliability.md` has the two runs, of seed 851890 at ac49bd3 and of seed 528751 at 24066e5. Those commits differ only in documents.
 A model that had written none of the product ran each once, and both passed. With their final phases they took 11m35s and 11m56s, and recall@10
 of the worst-served kind was 0.9942 and 0.9929. Eight minutes don't clear seed 528751: at c0051bb its first flagged put came far later in the run.
 
