@@ -77,9 +77,9 @@ Not run at full size: 0.1.0 beside the present code, 768 dimensions, a noisy nei
 | `picket bench --chunks 15000000 --shards 6 --replicas 1`, CPU against 0.1.0 | 0.6× | 1.15× with that earlier engine, and now 1.18 times that |
 | the whole corpus on 32 cores | 80 ms | not run; 0.1.0 had 17 on a Zen 4, and overloaded a Zen 3 |
 | the same, CPU for one search at 3,000 a second, ms | | 5.0, 5.2, 5.3 |
-| one shard against FAISS, at [64](../docs/vector-search.md#measurements) and [768](../docs/long-vectors.md#speed-and-recall) dimensions | 2× | met for some users and vectors; see those pages |
-| keywords against Bleve or FTS5 | 2× ✓ | [5× or more](../docs/peers.md#keywords-against-sqlite-and-bleve) |
-| against PostgreSQL with pgvector | 50× | [50×](../docs/peers.md), not timed again |
+| one shard against FAISS, at [64](../docs/reference/vector-search.md#measurements) and [768](../docs/reference/long-vectors.md#speed-and-recall) dimensions | 2× | met for some users and vectors; see those pages |
+| keywords against Bleve or FTS5 | 2× ✓ | [5× or more](../docs/reference/peers.md#keywords-against-sqlite-and-bleve) |
+| against PostgreSQL with pgvector | 50× | [50×](../docs/reference/peers.md), not timed again |
 
 ### Claims, and a noisy neighbour
 

@@ -66,7 +66,7 @@ A fourth replica, or a third core, is the remedy ([sizing](../docs/sizing.md)).
   one from the client, the slowest of 20 from the gateway, and a disk sync. At 1,000 searches a second the p99 is already 16 ms.
 - **Gateways, for the rate and `limit` 100.** At peak a gateway's machine is over half busy, a third of that for the tunnel, and
   it is the gateways that shed at 10,000 a second. More of them should lift both; that was not tried.
-- **Memory latency and messages, for the CPU.** A shard's search costs about 0.15 ms [alone](../docs/index.md), and 0.5 ms here with its
+- **Memory latency and messages, for the CPU.** A shard's search costs about 0.15 ms [alone](../docs/reference/index.md), and 0.5 ms here with its
   messages, the churn and cold caches. At 9,000 a second, with more to share each message, a search costs 8 ms in all.
 - **Four and a half round trips and two syncs, for a revocation,** which makes its median 13 to 20 ms here.
 

@@ -114,7 +114,7 @@ So I found no design with fitted cells' cost and this recall.
 
 ## Against FAISS
 
-On the learned vectors Picket leads FAISS by 1.3 to 2.8 times at equal recall on every kind of question ([the figures](../docs/vector-search.md#against-faiss)).
+On the learned vectors Picket leads FAISS by 1.3 to 2.8 times at equal recall on every kind of question ([the figures](../docs/reference/vector-search.md#against-faiss)).
 25M clustered rows were not compared again. With 768fb053's one table, staff, managers and auditors took 404, 2,099 and 3,887 µs there. FAISS took 1,659, 7,566 and 41,671
 when tuned for every kind, and 1,067, 1,164 and 634 for usual questions alone, with a worst recall of 0.20 to 0.30.
 

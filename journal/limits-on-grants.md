@@ -43,7 +43,7 @@ lost its last rows or ends in mid-line, or that is reordered so that this can't 
 ## Checks
 
 - The store, the sync's plan, the mirror and the shards each have a naive twin on seeded histories.
-- SpiceDB agreed on all 269,985 pairs of 200 organisations: see [the comparison](../docs/peers.md).
+- SpiceDB agreed on all 269,985 pairs of 200 organisations: see [the comparison](../docs/reference/peers.md).
 - `picket chaos --duration 90s --documents 400 --queries 40 --writes 20` passed at commit 77b13f2, on one machine. Many kinds of fault had no turn in that time.
 
 | seed | faults | searches | writes | with `until`, `requires`, `inherit` |

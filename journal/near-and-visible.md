@@ -77,7 +77,7 @@ the old engine, the new one was between 5% faster and 25% slower there.
 
 **Shells were better than I thought.** By arithmetic, sorting a cell by alignment was worth little. In the largest topics
 it spared a quarter of the tiles, and the first version was up to half as slow again as the release under filters of short runs, where
-the row order is no use. The second bit and the planner won some of that back. What remains is in [vector search](../docs/vector-search.md).
+the row order is no use. The second bit and the planner won some of that back. What remains is in [vector search](../docs/reference/vector-search.md).
 
 A cell now takes all its rows for usual ones, within a deviation of its mean alignment. Near-duplicates break that, so rows
 above 0.88 get a cell of their own, and calibration widens the range along with the reach.

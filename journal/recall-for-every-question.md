@@ -46,7 +46,7 @@ The host stalled during the run with 42 ms. **Full size was not run.** Its shard
 to come near the figures of uniform ones, on which auditors miss the target of 80 ms.
 
 **The engines,** in mean µs a search. The old and the new ran at the same moment, once, at a load of 45 to 60, so each figure is good to a factor of two.
-The commands are in [the index](../docs/index.md#figures), [vector search](../docs/vector-search.md#measurements) and [long vectors](../docs/long-vectors.md#speed-and-recall).
+The commands are in [the index](../docs/reference/index.md#figures), [vector search](../docs/reference/vector-search.md#measurements) and [long vectors](../docs/reference/long-vectors.md#speed-and-recall).
 The exact answers for long vectors came from NumPy.
 
 | | before | after |

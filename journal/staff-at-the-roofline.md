@@ -45,5 +45,5 @@ As JSON it was 45, 123 and 85 before the change above; half of the decoding was 
 ## Other comparisons
 
 - **A named model of 64 dimensions** and the built-in embedding ran side by side, on 1.2M chunks at 600 searches a second. The index's CPU a search was 0.36, 0.36, 0.34 ms, against 0.39, 0.41, 0.36.
-- **pgvector.** Without churn Picket [holds 24 and 40 times its rate](../docs/peers.md). At 1101f64 that was 32, at 0.33 ms of CPU a search, where it is now about 0.5 with PostgreSQL's nearly unchanged. I didn't look for the cause.
+- **pgvector.** Without churn Picket [holds 24 and 40 times its rate](../docs/reference/peers.md). At 1101f64 that was 32, at 0.33 ms of CPU a search, where it is now about 0.5 with PostgreSQL's nearly unchanged. I didn't look for the cause.
   With churn it was then 8,000 a second against 120. This time those runs outlasted the time that I allowed them.

@@ -28,5 +28,5 @@
 // two epochs back, and only then may index nodes delete that epoch's unused content.
 //
 // Each node sweeps once an epoch, and erasable, in erasure.go, decides what may go. Files are changed in place,
-// and large postings less often than the rest. docs/index.md says what erasing promises.
+// and large postings less often than the rest. docs/reference/index.md says what erasing promises.
 package index

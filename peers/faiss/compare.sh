@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times Picket's search of 64 dimensions and FAISS, one after the other, on the same rows and the same eight kinds of
-# question. See docs/vector-search.md.
+# question. See docs/reference/vector-search.md.
 #
 # usage: peers/faiss/compare.sh WORK_DIR SET [FLAG...]
 #

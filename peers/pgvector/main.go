@@ -1,5 +1,5 @@
 // Command pgvector runs picket bench's workload, driver and checks against
-// PostgreSQL with pgvector and row-level security. See docs/peers.md.
+// PostgreSQL with pgvector and row-level security. See docs/reference/peers.md.
 package main
 
 import (

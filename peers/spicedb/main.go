@@ -1,5 +1,5 @@
 // Command spicedb compares who sees what in a real Picket cluster with SpiceDB's
-// answers, on random organisations. See docs/peers.md.
+// answers, on random organisations. See docs/reference/peers.md.
 package main
 
 import (

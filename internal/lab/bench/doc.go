@@ -1,7 +1,7 @@
 // Package bench loads the Larkmoor corpus into a system, drives searches and
 // changes at it open loop, and reports how fast and how right the answers were.
 //
-// docs/benchmark.md says how to run it. This is what a run consists of.
+// docs/reference/benchmark.md says how to run it. This is what a run consists of.
 //
 // # The workload
 //

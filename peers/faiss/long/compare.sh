@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times the engine for long vectors and FAISS's best indexes, one after the other, on the same vectors and questions.
-# FAISS is tuned to a recall of 0.98 on its worst kind of question. See docs/long-vectors.md.
+# FAISS is tuned to a recall of 0.98 on its worst kind of question. See docs/reference/long-vectors.md.
 #
 # usage: peers/faiss/long/compare.sh BENCH DATA_DIR [SET...]
 #

@@ -1,4 +1,4 @@
-"""Writes vectors for comparing searches of long vectors. See docs/long-vectors.md.
+"""Writes vectors for comparing searches of long vectors. See docs/reference/long-vectors.md.
 
 usage: data.py DIR SET [TEXT_DIR...]
 

@@ -28,5 +28,5 @@
 //
 // The rotation alone decides an estimate's error, so a row has the same chance of being found whatever the other rows
 // are like. No row is skipped for the company that it keeps: in so many dimensions, a group's centre says too little
-// about its best row. docs/long-vectors.md has measurements.
+// about its best row. docs/reference/long-vectors.md has measurements.
 package long
