@@ -34,13 +34,13 @@ func newFullGateway() *fullGateway {
 	return g
 }
 
-func (g *fullGateway) compute(micros time.Duration) (waited time.Duration) {
+func (g *fullGateway) compute(micros int) (waited time.Duration) {
 	began := time.Now()
 	g.waiting.Add(1)
 	g.processor <- struct{}{}
 	g.waiting.Add(-1)
 	waited = time.Since(began)
-	time.Sleep(micros * time.Microsecond)
+	time.Sleep(time.Duration(micros) * time.Microsecond)
 	<-g.processor
 	return waited
 }

@@ -207,7 +207,7 @@ func TestAUsersFloodCausesNoOtherUsersRefusal(t *testing.T) {
 			return true
 		}
 		var searches sync.WaitGroup
-		var inTime, refused atomic.Int64
+		var quick, inTime, refused atomic.Int64
 		for i := range 3 * rate * seconds {
 			searches.Go(func() {
 				if began := time.Now(); i%9 > 0 {
@@ -215,7 +215,9 @@ func TestAUsersFloodCausesNoOtherUsersRefusal(t *testing.T) {
 				} else if !search(fmt.Sprint("user", i)) {
 					refused.Add(1)
 				} else if time.Since(began) <= 400*time.Millisecond { // a loose window's worth, and not the flood's
-					inTime.Add(1)
+					if inTime.Add(1); time.Since(began) <= 80*time.Millisecond {
+						quick.Add(1)
+					}
 				}
 			})
 			time.Sleep(time.Second / (3 * rate))
@@ -223,6 +225,7 @@ func TestAUsersFloodCausesNoOtherUsersRefusal(t *testing.T) {
 		searches.Wait()
 		require.Zero(t, refused.Load())
 		require.Greater(t, inTime.Load(), int64(rate/3*seconds*9/10))
+		require.Greater(t, quick.Load(), int64(rate/3*seconds*3/4))
 	})
 }
 

@@ -34,8 +34,8 @@ type network struct {
 
 // An outcome counts what became of the requests of one call of offer. It is whole once they have all ended.
 type outcome struct {
-	answered, inTime, refused int
-	byLane                    map[*Lane]int
+	answered, inSecond, inTime, refused int
+	byLane                              map[*Lane]int
 }
 
 func simulate(t *testing.T, lanes, capacity int, delay time.Duration, run func(*testing.T, *network)) {
@@ -91,6 +91,9 @@ func (n *network) request(lane *Lane, service, delay time.Duration, o *outcome) 
 	served := max(0, time.Until(n.freeAt[0])) + service
 	n.freeAt[0] = time.Now().Add(served)
 	o.byLane[lane]++
+	if time.Since(began)+served+delay <= time.Second {
+		o.inSecond++
+	}
 	if o.answered++; time.Since(began)+served+delay <= 80*time.Millisecond {
 		o.inTime++
 	}
@@ -125,9 +128,26 @@ func TestAnOverloadedClusterAnswersMostOfItsCapacityInTime(t *testing.T) {
 			n.offer(0.7, 0.5)
 			after := n.offer(0.7, 3)
 			require.Greater(t, n.shareOfCapacity(&during.inTime, 10), 0.8)
+			require.Greater(t, n.shareOfCapacity(&during.inSecond, 10), 0.9)
 			require.Zero(t, after.refused)
 		})
 	}
+}
+
+func TestARateThatSwingsDoesNotExcuseSlowAnswers(t *testing.T) {
+	simulate(t, 1, 2000, 5*time.Millisecond, func(t *testing.T, n *network) {
+		var outcomes []*outcome
+		for i := range 40 {
+			n.capacity = []int{2600, 1500, 2200, 1700}[i%4]
+			outcomes = append(outcomes, n.offer(6000/float64(n.capacity), 0.2))
+		}
+		n.requests.Wait()
+		inTime := 0
+		for _, o := range outcomes[20:] {
+			inTime += o.inTime
+		}
+		require.Greater(t, inTime, 4*2000*7/10)
+	})
 }
 
 func TestAnOverloadThatCreepsUpIsFoundToBeAQueue(t *testing.T) {
@@ -195,6 +215,7 @@ func TestGatewaysComeToLikePartsAndRecoverWithinASecond(t *testing.T) {
 		n.offer(0.7, 1)
 		after := n.offer(0.7, 2)
 		require.Greater(t, n.shareOfCapacity(&during.inTime, 4), 0.7)
+		require.Greater(t, n.shareOfCapacity(&during.inSecond, 4), 0.9)
 		for _, lane := range all {
 			require.InEpsilon(t, during.answered/len(all), during.byLane[lane], 0.5)
 		}
@@ -221,7 +242,7 @@ func TestNoisyHostsCauseNoRefusal(t *testing.T) {
 }
 
 func TestADelayThatIsNoQueueCausesNoRefusal(t *testing.T) {
-	for _, delay := range []time.Duration{60 * time.Millisecond, 100 * time.Millisecond} {
+	for _, delay := range []time.Duration{60 * time.Millisecond, 150 * time.Millisecond} {
 		simulate(t, 3, 1000, 0, func(t *testing.T, n *network) {
 			before := n.offer(0.7, 1)
 			n.delay = delay
