@@ -49,8 +49,7 @@ One run each, with the prototypes and then with this: beside `--paste one-user` 
 
 - **The musts, 0.9 and 0.5, are met on the fake clock, and not shown on real machines.** A tight window may give up three tenths of the rate where batches matter. The loose rate is also
   a moving mean that has reached only about 0.83 of capacity when the window turns tight, so the floor may be 0.58 of it. Measuring that rate better is the next step.
-- **A burst that fills the gateways' own cores still collapses.** `picket bench --client plain --event burst --chunks 50000 --shards 4 --gateways 2`, with the driver and every node on the same six cores,
-  offered 13,152, 10,443 and 7,817 a second. 12%, 22% and 16% of capacity was answered inside 1 s, and the p99 was not back in the 3 s that followed. I did not find whether the driver or the gateways
-  were full. No window sees a request before it is read, and over HTTP/1.1 each that waits takes a connection.
+- **A gateway whose own cores are full** needed more: see [a full gateway](full-gateway.md).
+- Over 24 seeds, the test of gateways that join late fails 3: a share of 0.66 inside 80 ms, an uneven part, and a late answer afterwards. It runs two seeds.
 - A median delay of over 150 ms that is no queue, and that pings don't show, leaves a gateway 96 searches at work.
 - Replicas of 0.3.1 report nothing, so until all are upgraded only the lane's own bounds apply.

@@ -24,3 +24,6 @@ after about 5.6 s and back 4.6 s after the end. Shards made 2.6 searches for eac
 A store's replica adds twice its lateness to its time for a sync, and the comparison of disks does the rest.
 
 **Not covered.** Stolen time and slow links are tested only on a fake clock. If only one node lies outside a gateway's zone, it is the one keeper that counts, and its slowness is the gateway's too.
+
+**No false alarm was found** in one run each: fifteen gateways on five cores beside forty spinning processes and three that sync, for 45 s; and gateways whose syncs all take 15, 40 or 100 ms, with callers at only one.
+The second has little margin by design, since a response waits for about two syncs and an idle peer's probe for one.

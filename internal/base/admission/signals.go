@@ -43,7 +43,7 @@ func (w *schedulerWaits) meanSinceLast() time.Duration {
 }
 
 // IsCongested reports whether each of the process's threads has several goroutines waiting for it at this moment.
-// So none falls idle if no new work begins. journal/admission-by-queueing.md has the measurements.
+// So none falls idle if no new work begins. journal/full-gateway.md has the measurements.
 func IsCongested() bool {
 	const waitingPerThread = 2
 	sample := [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
