@@ -48,7 +48,8 @@ Stalls of up to 2 s now cause no refusal in 24 seeds, nor did a real gateway's p
 
 ## What stands in the way
 
-- **The musts, 0.9 and 0.5, are not met on one core.** The first second goes to finding the overload, and to a thousand or more handshakes. Sixteen at work and sixteen ready are 64 ms of that core, and would be a quarter of that on four.
+- **The musts, 0.9 and 0.5, are not met on one core.** The first second goes to finding the overload, and to a thousand or more handshakes. I guessed that the sixteen at work and the sixteen ready were the rest of the delay.
+  But with eight of each the shares were 0.72, 0.90 and 0.83, and 0.17, 0.39 and 0.32; and in turn with sixteen, 0.77, 0.96 and 0.78, and 0.25, 0.34 and 0.22.
 - Over HTTP/2, a connection's frames pass through several goroutines, and each waits for the processor again. Almost nothing is inside 80 ms.
 - Beside a second credential that searches, nothing is refused unread, since a flood's refusals are then delayed on purpose.
 - A tight window shrinks by at most three tenths a round. With sixteen shards on one core, answers took 4 s to fall from 450 to 90 ms.
