@@ -21,7 +21,7 @@ import (
 func TestTheManualsCommandsWorkAsTyped(t *testing.T) {
 	t.Parallel()
 	var steps []manualStep
-	for _, page := range []string{"tutorial", "permissions", "documents", "credentials", "audit", "recovery"} {
+	for _, page := range []string{"tutorial", "permissions", "documents", "search", "credentials", "audit", "recovery"} {
 		steps = append(steps, stepsOfPage(t, page)...)
 	}
 

@@ -27,12 +27,12 @@ func TestEveryMetricIsDocumentedAndEveryAlertHasItsMetric(t *testing.T) {
 	}
 	require.Regexp(t, `picket_gateway_refusals_total\{.*reason="BAD_REQUEST"\} 1\n`, scraped.String())
 
-	manual, err := os.ReadFile("../docs/operations.md")
+	manual, err := os.ReadFile("../docs/reference/monitoring.md")
 	require.NoError(t, err)
 	for _, metric := range regexp.MustCompile(`# TYPE (picket_[a-z]+_)(\w+)`).FindAllStringSubmatch(scraped.String(), -1) {
 		_, table, _ := strings.Cut(string(manual), "| `"+metric[1]+"` |")
 		table, _, _ = strings.Cut(table, "\n\n")
-		require.True(t, strings.Contains(table, "`"+metric[2]+"`"), "docs/operations.md lacks %s%s", metric[1], metric[2])
+		require.True(t, strings.Contains(table, "`"+metric[2]+"`"), "docs/reference/monitoring.md lacks %s%s", metric[1], metric[2])
 	}
 	rules, err := os.ReadFile("../packaging/alerts.yml")
 	require.NoError(t, err)

@@ -58,7 +58,7 @@ not much more to be had than the 3,000 a second.
   and 175 in one that met a stall, since fixed.
 - A lost index node and `limit` 100 together were not timed, and would probably overload its shard.
 
-A fourth replica, or a third core, is the remedy ([sizing](../docs/sizing.md)).
+A fourth replica, or a third core, is the remedy ([sizing](../docs/reference/sizing.md)).
 
 ### What stands in the way of the aims
 

@@ -1,4 +1,4 @@
-# Prometheus rules for one Picket cluster, scraped as the job "picket". See docs/operations.md.
+# Prometheus rules for one Picket cluster, scraped as the job "picket". See docs/reference/monitoring.md.
 groups:
   - name: picket
     rules:

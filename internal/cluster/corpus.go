@@ -16,7 +16,7 @@ const usualChunks = 13.6
 // What a document costs besides its chunks, in bytes: in an index node's memory and content, and in each gateway's memory.
 const documentResidentBytes, documentContentBytes, documentMirrorBytes = 300, 120, 65
 
-// What a chunk costs an index node, in bytes. docs/sizing.md has the measurements.
+// What a chunk costs an index node, in bytes. docs/reference/sizing.md has the measurements.
 const (
 	residentBytes, residentBytesPerDimension = 103, 0.75 // the latter for each dimension past the default
 	postingsBytes, postingsBytesPerByte      = 150, 0.47

@@ -82,7 +82,7 @@ func TestEveryFieldIsSavedOrDerived(t *testing.T) {
 	expect(fieldsOf[access.Subjects](), "Members", "Positions")
 	expect(fieldsOf[retractions](), "Chunks Titles PresentIDs ValuesChanged Unmarked Relabellings", "shared")
 	requireExported(t, reflect.TypeFor[retractions](), "shared")
-	require.EqualValues(t, 32, unsafe.Sizeof(entry[document]{}), "docs/sizing.md counts on this")
+	require.EqualValues(t, 32, unsafe.Sizeof(entry[document]{}), "docs/reference/sizing.md counts on this")
 }
 
 // A history is both stores' changes, and a mirror that follows them.

@@ -1,3 +1,3 @@
 // Package scale has benchmarks of real processes that measure, on one machine, the parts of a cluster
-// that is too large for one. docs/sizing.md has their commands and results.
+// that is too large for one. docs/reference/sizing.md has their commands and results.
 package scale
