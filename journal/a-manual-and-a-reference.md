@@ -33,6 +33,24 @@ The first three are differences between commands that a newcomer will meet too.
 
 No test runs the blocks for S3, sign-in, a purge, a standby, a restore to a time or a catch-up, because of their time or what they need. The last four were run once, with a directory as the archive.
 
+## The second half
+
+Search, integrating, embedding, operating, sizing and the pages about the inside were 27,500 words in 17 pages. They are now six pages of about 7,900 words, and `docs/*.md` has about 18,900.
+The aim this time was to cut, and not only move. That held for the console's page, which described what the screen shows, and for whatever a task page now says, which left the reference.
+It did not hold for the rest: most of what looked like a rare case was a limit, a refusal or a metric that a user can meet, and a test requires every metric to be listed. The pages on the engines moved whole, because they carry the figures that the performance page cites.
+
+The changelog's five long sections had up to 3,200 words, over half of them upgrade steps and breaking changes, so they couldn't have 400 and keep those.
+Those went whole to `docs/reference/upgrades.md`, and each section outlines them and links there. Their lists of fixes were cut, since `journal/bugs` has each.
+
+Reading the recovery page against the reference found what its test couldn't:
+
+- It released a standby with `--accept-gap` and never closed the gap. A standby takes no writes, so the missing revocations can be repeated only after a `restore` without `--standby`. That sequence was then run.
+- The warning that a drill stops the live cluster came after the commands that stop it.
+- It left out that `picket lost` gives up what only that host's gateways had seen, and that a catch-up needs the index nodes' disks for later text.
+
+Writing the search page corrected one more wrong guess: a search for a document's id finds nothing, unless its text, title or metadata has the id too.
+
 ## What is left
 
-Search, integrating, embedding, operating, sizing and the pages about the inside are as they were, and some still speak of earlier releases. Nobody new to Picket has yet tried the manual.
+The manual's test runs the search page too, which adds no start. It doesn't run integrating's commands, which need curl, or deploying's, which take 35 s. Both were run once.
+Nobody new to Picket has yet tried the manual. The reference is as dense as it was.
