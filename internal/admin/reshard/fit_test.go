@@ -35,11 +35,11 @@ func TestAReshapeFollowsWhatIsMeasured(t *testing.T) {
 		refusal        string
 	}{
 		"short chunks":    {postings: 1e9, disk: 30e9, want: 6},
-		"long chunks":     {postings: 5e9, disk: 24e9, want: 20},
+		"long chunks":     {postings: 5.2e9, disk: 24e9, want: 20},
 		"a small disk":    {postings: 1e9, disk: 12e9, want: 14},
 		"memory is given": {goal: Goal{IndexMemory: 16}, postings: 5e9, disk: 1e12, want: 10},
 		"enough shards":   {goal: Goal{Shards: 10}, postings: 1e9, disk: 24e9, want: 10},
-		"too few shards":  {goal: Goal{Shards: 6}, postings: 5e9, disk: 24e9, refusal: "needs 20 shards"},
+		"too few shards":  {goal: Goal{Shards: 6}, postings: 5.2e9, disk: 24e9, refusal: "needs 20 shards"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			got, err := c.goal.shards(config, surveyOf(c.postings, c.disk))
