@@ -31,7 +31,7 @@ func (l *lister) listFacts(n *news) error {
 			if isStricter(d.pair) {
 				l.addFact(kindRestrict, d.key, d.theirs.GetValue())
 			}
-		case d.ours != nil && d.theirs != nil && bytes.Equal(ours.Target, theirs.Target) && ours.WallsOnly == theirs.WallsOnly:
+		case d.ours != nil && d.theirs != nil && bytes.Equal(ours.Target, theirs.Target) && ours.WallsOnly == theirs.WallsOnly && !isKeptMembership(theirs):
 			// Its sources say who may end it, or move its object.
 			l.add(restriction{Kind: kindRecord, Key: d.key, Value: d.theirs.Value, Replaces: d.base.GetValue()},
 				"note that %s comes from %s", quoteRow(theirs), theirs.Sources())
@@ -80,6 +80,10 @@ func (l *lister) listPinned(n *news) error {
 
 func isLink(f keys.Fact) bool { return f.Relation == keys.MemberOf || f.Relation == keys.Parent }
 
+func isKeptMembership(f keys.Fact) bool {
+	return f.Relation == keys.MemberOf && f.Sources() == keys.Kept
+}
+
 // isStricter compares their restriction or clearance with ours.
 func isStricter(p pair) bool {
 	ours, _ := keys.ParseFact(p.key, p.ours.GetValue())
@@ -100,6 +104,12 @@ func (l *lister) listLink(n *news, d difference, ours, theirs keys.Fact) {
 	byHand := keys.WallsOnlyValue(nil, []string{keys.ByHand})
 	if ours.Relation == keys.Parent {
 		byHand = keys.WallsOnlyValue(ours.Target, []string{keys.ByHand})
+	}
+	if isKeptMembership(theirs) { // it stands for copies of walls, and the member has left there
+		defer l.addFact(kindWallsOnly, d.key, d.theirs.Value)
+		if d.theirs = nil; d.ours == nil || isKeptMembership(ours) {
+			return
+		}
 	}
 	if d.ours != nil && d.theirs != nil && bytes.Equal(ours.Target, theirs.Target) {
 		if theirs.Sources() != keys.FolderSource && theirs.WallsOnly && !ours.WallsOnly { // that source's only says that a file had no text

@@ -290,8 +290,8 @@ func (s *shadow) lineFor(p pair) []restriction {
 	case fact.Relation.IsOfDepartures():
 	case fact.Restricts() && isStricter(p):
 		l.addFact(kindRestrict, p.key, withoutSources(fact))
-	case fact.Relation == keys.MemberOf && fact.WallsOnly && p.ours != nil && strings.Contains(fact.Sources(), keys.Kept):
-		l.addFact(kindWallsOnly, p.key, keys.WallsOnlyValue(nil, []string{keys.ByHand}))
+	case isKeptMembership(fact):
+		l.addFact(kindWallsOnly, p.key, p.theirs.Value)
 	}
 	return l.list
 }

@@ -184,7 +184,7 @@ func (w *writer) carry(r restrictions, to, source string) (changed bool) {
 
 // keepWallsOf gives a principal the walls against those of the groups that it isn't in.
 func (w *writer) keepWallsOf(groups []string, principal, source string) (changed bool) {
-	covered := w.principals(principal)
+	covered := w.coveredGroups(principal)
 	for _, group := range groups {
 		if covered[group] {
 			continue
@@ -276,10 +276,11 @@ func (w *writer) carryKeptMembership(original, before *slot, source string) (cha
 	w.carryWallsOnly(original, after)
 	changed = w.saveCarried(before, after, source)
 	now := w.load(before.key)
-	if member := now.fact.Name(); now.present || member == original.fact.Name() || member == string(now.fact.Target) {
+	member, group := now.fact.Name(), string(now.fact.Target)
+	if member == original.fact.Name() || member == group {
 		return changed
 	}
-	w.keepMembership(now)
+	w.keepWallsAgainst(group, member, "", source)
 	w.tx.Closes(now.key)
 	return true
 }

@@ -44,8 +44,8 @@ type edit struct {
 	mayUndoLostMove bool
 	// mayRejoinForWalls lets a membership that is held back be walls-only meanwhile, if a catch-up has marked its request.
 	mayRejoinForWalls bool
-	// unlistsKept says that a kept membership which is wanted anew is no longer listed for lifting, as holds for a kept wall.
-	unlistsKept bool
+	// findsOnlyKept says that the slot is a membership which was only kept, so that its member has left.
+	findsOnlyKept bool
 	// spansNames says that it would end the suspension of a user who has other names, or is in the directory.
 	spansNames bool
 	// complete says that the source's files are declared whole.
@@ -388,7 +388,7 @@ func (s *slot) decideGrant(e edit) {
 		s.adopt(e.source)
 	case s.closedTo(e.source):
 		s.deferEdit(e, pinned)
-		if e.mayRejoinForWalls && !s.present && s.requestOf(e.source).Restricts {
+		if e.mayRejoinForWalls && (!s.present || e.findsOnlyKept) && s.requestOf(e.source).Restricts {
 			s.put(nil, e.source)
 			s.wallsOnly = true
 		}
@@ -417,9 +417,6 @@ func (s *slot) decideWallsOnly(e edit) {
 	case isThere:
 		if s.mirrorMayGrant() && !s.has(e.source) {
 			s.close(e)
-		}
-		if e.unlistsKept && s.has(keys.Kept) {
-			s.dropRequest(keys.ByHand)
 		}
 		s.addSource(e.source)
 	case s.has(keys.ByHand) || len(s.others(e.source, keys.FolderSource)) > 0 || s.isReservedAgainst(e):

@@ -24,7 +24,7 @@ func (d *departureWriter) markLeavers(given []*wire.Leaver) {
 		}
 	}
 	keep := func(member string, had map[string]bool) {
-		has := w.principals(member)
+		has := w.livePrincipals(member)
 		for _, lost := range slices.Sorted(maps.Keys(had)) {
 			if has[lost] {
 				continue

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"larkmoor.example/picket/internal/schema/keys"
-	"larkmoor.example/picket/internal/schema/wire"
 )
 
 // noteClosing remembers a new fact that walls a group off, or may put a group or an old name behind walls.
@@ -80,7 +79,7 @@ func (w *writer) forwardWalls(old, group string, objects []string) {
 
 // keepGroupWalls walls a principal off from some objects, unless it is in the group that is.
 func (w *writer) keepGroupWalls(principal, group string, objects []string) {
-	if !w.principals(principal)[group] {
+	if !w.coveredGroups(principal)[group] {
 		for _, object := range objects {
 			w.keepGroupsWall(object, principal, group, keys.ByHand)
 		}
@@ -93,51 +92,28 @@ func (w *writer) liftsLiveWall(s *slot, e edit) bool {
 	if !e.lift || w.protocol3 || s.fact.Relation != keys.Blocked || !s.has(keys.Kept) {
 		return false
 	}
-	principal := string(s.fact.Target)
+	return slices.ContainsFunc(w.groupsOfOtherNames(string(s.fact.Target)), func(group string) bool {
+		return w.hasOwnWall(s.fact.Name(), group)
+	})
+}
+
+// liftsLiveMembership is liftsLiveWall for a kept membership, all of whose walls another name is behind.
+func (w *writer) liftsLiveMembership(s *slot, e edit) bool {
+	return e.lift && w.endsKeptMembership(s, e) && slices.Contains(w.groupsOfOtherNames(s.fact.Name()), string(s.fact.Target))
+}
+
+// groupsOfOtherNames returns the groups that a principal is in only under other names.
+func (w *writer) groupsOfOtherNames(principal string) (groups []string) {
 	names := w.namesThatReach(principal)
 	for _, name := range names {
 		own := w.livePrincipals(principal)
 		for _, group := range slices.Sorted(maps.Keys(w.livePrincipals(name))) {
-			if !own[group] && !slices.Contains(names, group) && w.hasOwnWall(s.fact.Name(), group) {
-				return true
+			if !own[group] && !slices.Contains(names, group) {
+				groups = append(groups, group)
 			}
 		}
 	}
-	return false
-}
-
-// liftsLiveMembership is liftsLiveWall for a kept membership, which stands for copies of the walls of its group and those above.
-func (w *writer) liftsLiveMembership(s *slot, e edit) bool {
-	if !e.lift || !w.endsKeptMembership(s, e) {
-		return false
-	}
-	names := w.namesThatReach(s.fact.Name())
-	for _, name := range names {
-		brought, own := w.principals(string(s.fact.Target)), w.livePrincipals(s.fact.Name())
-		for _, group := range slices.Sorted(maps.Keys(w.livePrincipals(name))) {
-			if brought[group] && !own[group] && !slices.Contains(names, group) && w.walls.countAgainst(group, 1) > 0 {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// livePrincipals is principals without the memberships that were only kept, which the same request may lift.
-func (w *writer) livePrincipals(name string) map[string]bool {
-	if w.tx.Protocol() < wire.RulesProtocol {
-		return w.principals(name)
-	}
-	found := map[string]bool{name: true}
-	for queue := []string{name}; len(queue) > 0; queue = queue[1:] {
-		for _, group := range w.targets(queue[0], keys.MemberOf) {
-			if !found[group] && len(w.load(keys.FactKey(queue[0], keys.MemberOf, group)).others(keys.Kept)) > 0 {
-				found[group] = true
-				queue = append(queue, group)
-			}
-		}
-	}
-	return found
+	return groups
 }
 
 func (w *writer) namesThatReach(principal string) []string {

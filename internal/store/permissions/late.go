@@ -118,7 +118,7 @@ func (w *writer) guardLeaver(membership *slot) {
 	if w.protocol3 {
 		return
 	}
-	remaining, sheds := w.principals(membership.fact.Name()), false
+	remaining, sheds := w.livePrincipals(membership.fact.Name()), false
 	var links [][]byte
 	for _, left := range slices.Sorted(maps.Keys(w.principals(string(membership.fact.Target)))) {
 		if !remaining[left] {

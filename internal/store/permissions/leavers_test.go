@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -249,4 +250,51 @@ func TestALiftThatWasListedBeforeALeaverRejoinedShedsNoWall(t *testing.T) {
 	f.feed(membership)
 	f.write(&request{Lift: true, Changes: []*picketv1.PermissionChange{listed}})
 	require.False(t, f.reads("ben", "doc:0"))
+}
+
+// Ben's old name is in the walled group itself, and his new one only in a team that leaves it, before or after the rename.
+func TestLiftingWhatATeamKeptFreesNobodyWhoseOldNameIsInTheGroup(t *testing.T) {
+	const nesting = "group:walled,member,group:team"
+	for _, walls := range []int{1, 40} {
+		for _, leavesFirst := range []bool{true, false} {
+			f := newFixture(t, "doc:0,viewer,user:benny")
+			f.feed(append(wallsAgainst("group:walled", walls), nesting, "group:walled,member,user:ben", "group:team,member,user:benny")...)
+			if leavesFirst {
+				f.lack(nesting)
+			}
+			f.rename("user:ben", "user:benny")
+			f.lack(nesting)
+			f.liftKept("")
+			assert.False(t, f.reads("benny", "doc:0"), "%d walls; the team leaves first: %t", walls, leavesFirst)
+		}
+	}
+}
+
+func TestALeaverStaysBehindAWallUntilWhatTheyKeptIsLifted(t *testing.T) {
+	for _, row := range []string{"-doc:0,blocked,group:walled", "-group:walled,member,group:team", "-group:team,member,user:ben", "-group:walled,member,user:ben"} {
+		f := newFixture(t, "doc:0,viewer,user:ben")
+		f.feed(append(wallsAgainst("group:walled", 40), "group:walled,member,group:team", "group:team,member,user:ben")...)
+		f.lack("group:team,member,user:ben")
+		f.write(&request{}, row)
+		assert.False(t, f.reads("ben", "doc:0"), row)
+		f.liftKept("user:ben")
+		assert.True(t, f.reads("ben", "doc:0"), row)
+	}
+}
+
+func TestAMembershipIsListedWheneverItIsOnlyKept(t *testing.T) {
+	const membership = "group:walled,member_walls,user:ben"
+	f := newFixture(t, append(wallsAgainst("group:walled", 40), "doc:0,viewer,user:ben")...)
+	repeated := &picketv1.Relationship{Object: "group:walled", Relation: "member_walls", Subject: "user:ben"}
+	_, err := f.WriteUnchecked(&request{AllowUnknown: true, Changes: []*picketv1.PermissionChange{{ // as a catch-up does
+		Source: keys.Kept, Change: &picketv1.PermissionChange_Add{Add: repeated},
+	}}})
+	require.NoError(t, err)
+	require.Len(t, f.state().Wishes, 1)
+	f.feed(membership)
+	require.Empty(t, f.state().Wishes)
+	f.lack(membership)
+	require.False(t, f.reads("ben", "doc:0"))
+	f.liftListed(hand)
+	require.True(t, f.reads("ben", "doc:0"))
 }

@@ -149,6 +149,8 @@ type writer struct {
 	exclusionsIndexed bool
 	// otherNames has, by user or group, the names whose walls reach it. It is nil until it is needed.
 	otherNames map[string][]string
+	// keptMembers has, by group, those who may have kept a membership of it. It is nil until it is needed.
+	keptMembers map[string][]string
 	// unknown are the names that a restriction found unseen. A grant in the request can vouch for the unproven.
 	unknown, unproven []string
 	details           picketv1.WritePermissionsResponse
@@ -288,7 +290,7 @@ func (w *writer) applyToSlot(change *picketv1.PermissionChange, source string) (
 
 // followChange takes a change that has been saved to the other names of the same things.
 func (w *writer) followChange(change *picketv1.PermissionChange, before, after *slot, e edit) (changed bool) {
-	if after.present && !before.present && !after.isTempWall() {
+	if w.isLive(after) && !w.isLive(before) && !after.isTempWall() {
 		w.noteClosing(after.fact)
 	}
 	return w.forwardChange(change, before, after, e) || !after.sameFact(before) || len(after.provisional) < len(before.provisional)
@@ -305,7 +307,7 @@ func (w *writer) editOf(change *picketv1.PermissionChange, before *slot) edit {
 	}
 	e.complete, e.clock, e.relayed = w.req.Complete, w.lackClock, change.Relayed
 	e.mayRejoinForWalls = before.fact.Relation == keys.MemberOf && w.tx.Protocol() >= wire.LoadsProtocol
-	e.unlistsKept = source != keys.Kept && w.tx.Protocol() >= wire.RulesProtocol // a catch-up only repeats what was kept
+	e.findsOnlyKept = w.isOnlyKept(before)
 	e.lift = w.req.Lift && (!before.isClosedBy(e) || w.endsKeptMembership(before, e))
 	return e
 }

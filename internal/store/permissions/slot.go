@@ -108,6 +108,10 @@ func (s *slot) describe() string {
 func (w *writer) store(before, after *slot) (differs bool) {
 	delete(w.walls.others, string(after.fact.Target))
 	after.takeKeptLevels(before)
+	w.listIfOnlyKept(after)
+	if before.fact.Relation == keys.Blocked && before.present && !after.present {
+		defer w.leaveWallToLeavers(before)
+	}
 	if len(before.provisional)+len(after.provisional) > 0 {
 		return w.storeProvisional(before, after)
 	}

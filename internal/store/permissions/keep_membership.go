@@ -1,0 +1,170 @@
+package permissions
+
+import (
+	"slices"
+
+	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// A kept membership stands for its member's copies of the walls against one group, and must hold as long as they would.
+// So it rests on no other row, and nothing rests on it:
+//
+//   - It is in the walled group itself, and not in one beneath, which may leave.
+//   - It spares nobody a copy but its own member, and only of that group's walls: see livePrincipals and coveredGroups.
+//   - To every other rule its member has left: see isLive.
+//   - Only its own lift or a rejoining ends it, and a wall that the group loses is copied then: see leaveWallToLeavers.
+
+// mostWallsCopied bounds the walls of one group that a user gets copies of, and so what leaving costs.
+const mostWallsCopied = 16
+
+// keepWallsAgainst keeps a principal behind a group's walls, but for those that an authoritative source, if one is given, has alone.
+// A group always gets copies: they are its own walls, which its leavers and their other names keep in turn.
+func (w *writer) keepWallsAgainst(group, member, owner, source string) {
+	membership := w.load(keys.FactKey(member, keys.MemberOf, group))
+	if !w.isLive(membership) && isUser(member) && !isTempWallGroup(group) && (membership.present || w.hasManyWalls(group, owner)) {
+		w.keepMembership(membership)
+		return
+	}
+	for _, object := range w.othersWallsAgainst(group, owner) {
+		if w.countWall(member); w.err == nil {
+			w.keepGroupsWall(object, member, group, source)
+		}
+	}
+}
+
+func (w *writer) hasManyWalls(group, owner string) bool {
+	return w.walls.countAgainst(group, mostWallsCopied+1) > mostWallsCopied &&
+		(owner == "" || len(w.othersWallsAgainst(group, owner)) > mostWallsCopied)
+}
+
+// othersWallsAgainst returns the objects. Only the walls themselves say whose they are, so a command looks
+// through a group's once for all its leavers.
+func (w *writer) othersWallsAgainst(group, owner string) []string {
+	found, isKnown := w.walls.others[group]
+	if !isKnown || found.owner != owner {
+		found = othersWalls{owner, slices.DeleteFunc(slices.Clone(w.walls.against(group)), func(object string) bool {
+			return w.isOwnedBy(owner, keys.FactKey(object, keys.Blocked, group))
+		})}
+		w.walls.others[group] = found
+	}
+	return found.objects
+}
+
+// keepMembership leaves a leaver behind all of a group's walls with one fact. It is listed as a person's request,
+// which no feed's silence withdraws.
+func (w *writer) keepMembership(ended *slot) {
+	s := ended.clone()
+	s.put(nil, keys.Kept)
+	s.wallsOnly = true
+	s.deferEdit(edit{source: keys.ByHand}, kept)
+	w.noteDeferred(s, keys.ByHand)
+	w.store(ended, s)
+	delete(w.groups, s.fact.Name())
+}
+
+// endKeptMembership follows a removal. Any but its lift would have left copies standing, and so leaves the membership.
+// Its lift leaves the copies that liftsLiveWall would.
+func (w *writer) endKeptMembership(before, after *slot, source string) {
+	member, group := after.fact.Name(), string(after.fact.Target)
+	w.store(before, after)
+	delete(w.groups, member)
+	if !w.req.Lift || w.carrying || !w.endsKeptMembership(before, edit{source: source}) {
+		w.keepMembership(after)
+		return
+	}
+	w.guardLeaver(before)
+	for _, other := range w.groupsOfOtherNames(member) {
+		for _, object := range w.walls.against(other) {
+			if w.has(keys.FactKey(object, keys.Blocked, group)) {
+				w.keepGroupsWall(object, member, other, keys.ByHand)
+			}
+		}
+	}
+}
+
+// listIfOnlyKept lists a membership for lifting for just as long as it is only kept, however it came to be so.
+func (w *writer) listIfOnlyKept(s *slot) {
+	switch {
+	case w.isOnlyKept(s):
+		s.deferEdit(edit{source: keys.ByHand}, kept)
+		if group := string(s.fact.Target); w.keptMembers != nil {
+			w.keptMembers[group] = append(w.keptMembers[group], s.fact.Name())
+		}
+	case s.fact.Relation == keys.MemberOf && w.tx.Protocol() >= wire.RulesProtocol && reason(s.requestOf(keys.ByHand).GetReason()) == kept:
+		s.dropRequest(keys.ByHand)
+	}
+}
+
+// isKeptMembership is false under earlier protocols, whose entries treat one as they do any other kept fact.
+func (w *writer) isKeptMembership(s *slot) bool {
+	return s.fact.Relation == keys.MemberOf && s.has(keys.Kept) && w.tx.Protocol() >= wire.RulesProtocol
+}
+
+// isOnlyKept is isKeptMembership for one that nobody has asked for since.
+func (w *writer) isOnlyKept(s *slot) bool { return w.isKeptMembership(s) && len(s.sources) == 1 }
+
+// isLive reports whether a slot has a fact, other than a membership that was only kept.
+func (w *writer) isLive(s *slot) bool { return s.present && !w.isOnlyKept(s) }
+
+// endsKeptMembership reports whether an edit is the removal that keepMembership has listed. To lift that is no revocation,
+// which would reach the memberships of the leaver's other names, and shed their walls.
+func (w *writer) endsKeptMembership(s *slot, e edit) bool {
+	return w.isKeptMembership(s) && !e.present && reason(s.requestOf(e.source).GetReason()) == kept && !w.links.repeating
+}
+
+// livePrincipals is principals without the memberships that were only kept, which a lift may end.
+func (w *writer) livePrincipals(name string) map[string]bool {
+	if w.tx.Protocol() < wire.RulesProtocol {
+		return w.principals(name)
+	}
+	found := map[string]bool{name: true}
+	for queue := []string{name}; len(queue) > 0; queue = queue[1:] {
+		for _, group := range w.targets(queue[0], keys.MemberOf) {
+			if !found[group] && w.isLive(w.load(keys.FactKey(queue[0], keys.MemberOf, group))) {
+				found[group] = true
+				queue = append(queue, group)
+			}
+		}
+	}
+	return found
+}
+
+// coveredGroups returns the groups of whose walls a principal needs no copies.
+func (w *writer) coveredGroups(name string) map[string]bool {
+	covered := w.livePrincipals(name)
+	if w.tx.Protocol() >= wire.RulesProtocol {
+		for _, group := range w.targets(name, keys.MemberOf) {
+			covered[group] = true
+		}
+	}
+	return covered
+}
+
+// leaveWallToLeavers follows the end of a wall. Those who have kept a membership for it get their copies now.
+func (w *writer) leaveWallToLeavers(wall *slot) {
+	for _, leaver := range w.leaversBehind(wall) {
+		if w.countWall(leaver); w.err == nil {
+			w.keepWall(keys.FactKey(wall.fact.Name(), keys.Blocked, leaver), string(wall.fact.Target), keys.ByHand)
+		}
+	}
+}
+
+// leaversBehind returns those who have kept a membership of the group that a wall is against.
+func (w *writer) leaversBehind(wall *slot) []string {
+	group := string(wall.fact.Target)
+	if w.tx.Protocol() < wire.RulesProtocol || wall.fact.Relation != keys.Blocked || !isGroup(group) || isTempWallGroup(group) {
+		return nil
+	}
+	if w.keptMembers == nil { // each is listed, and so has a pin
+		w.keptMembers = map[string][]string{}
+		w.scan(keys.PinKey(keys.Principals.Key("")), func(key, _ []byte) {
+			if fact := w.parse([]byte(keys.Name(key)), nil); fact.Relation == keys.MemberOf {
+				w.keptMembers[string(fact.Target)] = append(w.keptMembers[string(fact.Target)], fact.Name())
+			}
+		})
+	}
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(w.keptMembers[group]))), func(member string) bool {
+		return !w.isOnlyKept(w.load(keys.FactKey(member, keys.MemberOf, group)))
+	})
+}
