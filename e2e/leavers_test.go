@@ -52,6 +52,9 @@ func TestLeaversOfManyWallsStayBehindThemThroughACatchUpAndAnExport(t *testing.T
 	_, left := catchUpAndApply(t, c, old, ".")
 	require.Empty(t, left)
 	requireLeftBehindWalls(t, s, "after the catch-up", users...)
+	for _, user := range []string{"before", "after", "brief", "twice", "here"} {
+		assert.Contains(t, mustRun(t, "lift", "--dir", c.Dir), "user:"+user, "what was kept is listed")
+	}
 	sync(c)
 	requireLeftBehindWalls(t, s, "after the next sync", users...)
 	mustRun(t, "lift", "--dir", c.Dir, "--all", "--source", "hr")

@@ -19,7 +19,6 @@ A copy costs about 50 µs, so 16 stay under a millisecond, half of what 500 leav
 | the slowest unrelated write, ms | 24 | 60 | 24 |
 
 **What it costs.** A leaver of a group with 17 to 10,000 walls now gets its later walls too, until somebody lifts the membership. That only closes.
-If a person lifts a wall from the group, its leavers are freed with its members.
 
 **How I looked for a shed wall.** The membership had been used only past 10,000 walls, so few tests met it. I set the bound to 0 and ran the tests of the store,
 the importer, SCIM, backups and exports. The failures that I read either expected a copied row by name, or found less access than their model. A seeded test
@@ -36,8 +35,28 @@ and the second may never serve what the first doesn't. These had been there past
 | It stayed listed after somebody had asked for `member_walls` | It is unlisted, as a kept wall is |
 | Lifting it after a feed's held row for the same membership revoked that row again | `picket lift` sends it first |
 
-One kind is open (1 of 400 seeds with lifts). A renamed user gets no copy of a wall that they are behind by way of a nested group's kept membership, though only their old name is in the walled group.
-Lifting that nested group's membership frees them with its other members. Copying regardless would read all of a user's memberships for each new wall.
+**The rule.** Those mended cases, and one more was open: lifting a nested group's kept membership freed a renamed user whose old name was in the walled group. The cause of all is that a copy
+rests on nothing, while a membership rested on other rows, and other rows on it. The rule is now that it opens nothing that copies would keep closed, after the same writes and lifts. A wider twin
+(`kept_twin_test.go`) also removes walls, revokes without keeping them, writes to old names, and lifts all or one principal's rows. It shrinks a failing story. It failed 8 of 100 seeds.
+
+| what freed somebody whom copies held | now |
+| --- | --- |
+| The membership was in the team that they left, and the team left the walled group | It is in each walled group itself. The bound of 16 is for each |
+| The group lost a wall. I had taken that for a fair cost | Its leavers get their copies then |
+| A person revoked the membership again | Only its lift or a rejoining ends it |
+| Somebody got no copy, because a kept membership above them brought the wall, and that was lifted | It spares only its own member copies, and only of its own group's walls. A group that leaves always gets copies |
+| An old name rejoined, which looked like no change, so the new name got no walls | To every other rule, its member has left |
+| Its lift ended a wall that another name was behind through another group | That wall is copied, as its copy would have stayed |
+
+Two more came out. A catch-up's kept membership wasn't listed: now the store lists one whenever it is only kept, in one place. And with copies too, a renamed user was freed if their team left the group
+after the rename and its copies were lifted: a group's leaving now gives new names the walls of their old ones.
+
+**What that costs.** The work of copying is put off, not ended. Removing a wall from a group writes a copy for each leaver who is not yet lifted, and a command that removes one reads the keys of users' and groups' pins.
+A group that leaves another copies all its walls, even past 10,000. Both are rare beside users who leave. I turned down kept memberships for groups: their leavers would keep what the group
+had kept, and one slot can't say from where, so a rejoining would end more than it does of copies.
+
+**Where the rule doesn't reach.** `lift` chooses by a row's names and source, so `lift group:G` and `--source hand` choose kept memberships where they wouldn't choose copies. An export has an ordinary `member_walls` row,
+which in another cluster follows the group's walls. One that 0.3.1 kept stays in the group that was left, and so rests on that group's memberships.
 
 **What is left.** An authoritative feed's leavers must not keep that feed's own walls, and only each wall's sources say whose it is. So such a command still reads the
 group's walls, once for all its leavers. An index of walls by sole owner would end that. A renamed user still gets a copy of each wall of the groups that the new name isn't in.
