@@ -159,7 +159,7 @@ func (w *writer) leaversBehind(wall *slot) []string {
 	if w.keptMembers == nil { // each is listed, and so has a pin
 		w.keptMembers = map[string][]string{}
 		w.scan(keys.PinKey(keys.Principals.Key("")), func(key, _ []byte) {
-			if fact := w.parse([]byte(keys.Name(key)), nil); fact.Relation == keys.MemberOf {
+			if fact := w.parse(keys.Name(key), nil); fact.Relation == keys.MemberOf {
 				w.keptMembers[string(fact.Target)] = append(w.keptMembers[string(fact.Target)], fact.Name())
 			}
 		})
