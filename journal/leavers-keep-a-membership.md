@@ -37,7 +37,7 @@ and the second may never serve what the first doesn't. These had been there past
 
 **The rule.** Those mended cases, and one more was open: lifting a nested group's kept membership freed a renamed user whose old name was in the walled group. The cause of all is that a copy
 rests on nothing, while a membership rested on other rows, and other rows on it. The rule is now that it opens nothing that copies would keep closed, after the same writes and lifts. A wider twin
-(`kept_twin_test.go`) also removes walls, revokes without keeping them, writes to old names, and lifts all or one principal's rows. It shrinks a failing story. It failed 8 of 100 seeds.
+(`kept_twin_test.go`) also removes walls, revokes without keeping them, writes to old names, and lifts all or one principal's rows. It shrinks a failing story. It failed 8 of 100 seeds, and now none of 7,000, nor of 5,000 with the second store's bound at 0.
 
 | what freed somebody whom copies held | now |
 | --- | --- |
@@ -52,7 +52,7 @@ Two more came out. A catch-up's kept membership wasn't listed: now the store lis
 after the rename and its copies were lifted: a group's leaving now gives new names the walls of their old ones.
 
 **What that costs.** The work of copying is put off, not ended. Removing a wall from a group writes a copy for each leaver who is not yet lifted, and a command that removes one reads the keys of users' and groups' pins.
-A group that leaves another copies all its walls, even past 10,000. Both are rare beside users who leave. I turned down kept memberships for groups: their leavers would keep what the group
+A group that leaves another copies all its walls, even past 10,000. In process, with 9,000 walls and 6,000 leavers, one run each: a wall's removal takes 151 ms (was 0.1), a group's leaving 190 ms (was 0.4), and the 6,000 leavers 0.33 s, as before. The first two are rare. I turned down kept memberships for groups: their leavers would keep what the group
 had kept, and one slot can't say from where, so a rejoining would end more than it does of copies.
 
 **Where the rule doesn't reach.** `lift` chooses by a row's names and source, so `lift group:G` and `--source hand` choose kept memberships where they wouldn't choose copies. An export has an ordinary `member_walls` row,
