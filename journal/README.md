@@ -56,6 +56,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [A replica takes the state first, and the history afterwards](history-after-the-state.md)
 - [Three leads about the cluster](leads-of-the-cluster.md)
 - [Leads about the stores](leads-of-the-stores.md)
+- [A leaver of a group with many walls keeps a membership](leavers-keep-a-membership.md)
 - [Hundreds of nodes, and large ones](many-and-large-nodes.md)
 - [The membership: copies that merge, and names that keep their votes](membership.md)
 - [Where the packets go](packets.md)
@@ -84,7 +85,6 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Only a person or `lift` ends another source's claim](claims-of-sources.md)
 - [When does a feed agree with a revocation?](cut-and-stale-files.md)
 - [Revocations and ends are frozen where they stood](departures.md)
-- [A leaver of a group with many walls keeps a membership](leavers-keep-a-membership.md)
 - [Leaving a group that has many walls](leaving-a-walled-group.md)
 - [Limits on grants: until, inherit false and requires](limits-on-grants.md)
 - [A folder's revocations, and text that leaves it](revocations-of-folders.md)
@@ -156,6 +156,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 - [A census of cost](a-census-of-cost.md)
 - [What a search by words costs a gateway: a small gain, and a miss](a-gateways-cost-of-words.md)
+- [A manual of tasks, and a reference for the rules](a-manual-and-a-reference.md)
 - [Bounds for blocks of rows](bounds-for-blocks.md)
 - [Making counts, sorts and typos cheap](cheap-counts.md)
 - [Checking postings once](checking-postings-once.md)
@@ -259,6 +260,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Fair shares at a gateway](fair-shares.md)
 - [The figures of 0.1.2](figures-of-0.1.2.md)
 - [The figures of release 0.1.0](figures-of-the-release.md)
+- [A burst that fills a gateway's own processors](full-gateway.md)
 - [What the full-size runs showed](full-size.md)
 - [Hedges were the overload](hedging.md)
 - [Loading as fast as release 0.1.0](loading-speed.md)
