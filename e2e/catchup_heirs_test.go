@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -26,20 +25,11 @@ func loadTexts(t *testing.T, c *rig.Cluster, shelf string, texts map[string]stri
 
 // writeAnew makes a folder again, with an ending after each text.
 func writeAnew(t *testing.T, shelf string, texts map[string]string, ending string) {
-	dates := map[string]time.Time{} // a file that stays as it is keeps its date, and so gets no patch
-	for name, text := range texts {
-		if had, err := os.ReadFile(filepath.Join(shelf, name)); err == nil && string(had) == text+ending {
-			info, err := os.Stat(filepath.Join(shelf, name))
-			require.NoError(t, err)
-			dates[name] = info.ModTime()
-		}
-	}
 	require.NoError(t, os.RemoveAll(shelf))
 	require.NoError(t, os.MkdirAll(shelf, 0o700))
 	for name, text := range texts {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(shelf, name)), 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(shelf, name), []byte(text+ending), 0o600))
-		require.NoError(t, os.Chtimes(filepath.Join(shelf, name), time.Time{}, dates[name]))
 	}
 }
 

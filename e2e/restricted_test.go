@@ -140,7 +140,11 @@ func requireRestricted(t *testing.T, c *rig.Cluster, directoryKey string, furthe
 		require.Contains(t, keptText(t, c, "shelf/draft.md", "2"), heldRewording)
 		require.Contains(t, keptText(t, c, "shelf/warranty.md", "1"), heldRewording)
 		if further {
-			require.Contains(t, keptText(t, c, "shelf/late-held.md", "1"), "kestrel")
+			// Imports touched it before the hold, which keeps the version of that time.
+			loads := client.Service(s.Client, picketv1connect.NewLoadServiceClient)
+			described, err := loads.DescribeDocuments(s.ctx(), &pb.DescribeDocumentsRequest{DocumentIds: []string{"shelf/late-held.md"}})
+			require.NoError(t, err)
+			require.Contains(t, keptText(t, c, "shelf/late-held.md", fmt.Sprint(described.GetDocuments()[0].GetVersion())), "kestrel")
 		}
 		for _, id := range purged {
 			require.NoError(t, errorOf(retentionOf(s).Purge(s.ctx(), &pb.PurgeRequest{DocumentId: id, ReceiptOnly: true})), id)

@@ -115,7 +115,7 @@ func (c documentChange) expiryFor(doc string) restriction {
 func (c documentChange) isRetractedSince() bool {
 	extent := keys.RetractedExtent(c.theirs)
 	return len(c.marks) > 0 || c.theirs.RetractedAt > max(c.since, restoredAt) || len(c.theirs.Debts) > 0 ||
-		extent > keys.RetractedExtent(c.base) || extent > 0 && c.theirs.Content != c.base.Content
+		extent > keys.RetractedExtent(c.base) || extent > 0 && !keys.SameEdition(c.theirs, c.base)
 }
 
 // expiresSooner reports whether the old cluster has set an expiry that ours would outlast, or that is harder to lift.
@@ -134,18 +134,24 @@ func isPatchOf(v, earlier *wire.Version) bool {
 	return v.Content != earlier.Content && v.TextSince != 0 && len(v.Digest) > 0 && bytes.Equal(v.Digest, earlier.Digest)
 }
 
+// isWrittenHere reports whether this cluster has put or patched the document since the restore. A touch doesn't count.
+func (c documentChange) isWrittenHere() bool { return !keys.SameEdition(c.ours, c.base) }
+
 // mustWithdraw reports whether our text may not stay in service. wantsEarlier says that the operator asked for old versions.
 func (c documentChange) mustWithdraw(wantsEarlier bool) bool {
+	_, restored := keys.Edition(c.base)
 	switch {
-	case c.ours.Retracted || serves(c.theirs, c.ours) || keys.WhollyRetracted(c.theirs):
+	case c.ours.Retracted || serves(c.theirs, c.theirs) && keys.SameEdition(c.theirs, c.ours) || keys.WhollyRetracted(c.theirs):
 		return false
 	case c.isRetractedSince(), c.hasNewerLine() && (!wantsEarlier || c.hasGiven):
 		return true
-	case isPatchOf(c.ours, c.base): // a patch here, as of a file's date, brings no later text
-		if !c.theirs.Retracted && (c.theirs.Content == c.base.Content || isPatchOf(c.theirs, c.base)) {
+	case !c.isWrittenHere():
+		if c.theirs.Number < restored { // ours is the later
 			return false
 		}
-	case c.ours.Content != c.base.Content || c.theirs.Number < c.ours.Number: // ours is the later
+	case !isPatchOf(c.ours, c.base): // ours is the later
+		return false
+	case !c.theirs.Retracted && (keys.SameEdition(c.theirs, c.base) || isPatchOf(c.theirs, c.base)): // a patch brings no later text
 		return false
 	}
 	return !wantsEarlier || c.hasGiven
@@ -165,7 +171,7 @@ func (c documentChange) theirRecord(wantsEarlier bool) *wire.Version {
 // lacksLaterVersion reports whether ours is out of service, and the old cluster serves another that no move here has outdated.
 func (c documentChange) lacksLaterVersion() bool {
 	isEndedHere := feedmoves.StandingOf(c.ours).HasEnded() && !feedmoves.StandingOf(c.theirs).Outlasts(c.ours.LeftAt)
-	return c.ours.Retracted && !c.theirs.Retracted && c.theirs.Content != c.ours.Content && !isEndedHere
+	return c.ours.Retracted && !c.theirs.Retracted && !keys.SameEdition(c.theirs, c.ours) && !isEndedHere
 }
 
 func (l *lister) listUnknown(c documentChange) {
@@ -182,8 +188,7 @@ func (l *lister) listDocument(c documentChange) {
 		return
 	}
 	theirs, r := c.theirRecord(l.origin.Earlier), restriction{Kind: kindDocument, Document: c.id, Marks: c.marks}
-	isPutHere := c.ours.Content != c.base.Content
-	r.Overrules = isPutHere && !c.ours.Retracted && c.ours.RetractedAt > restoredAt && keys.WhollyRetracted(theirs)
+	r.Overrules = c.isWrittenHere() && !c.ours.Retracted && c.ours.RetractedAt > restoredAt && keys.WhollyRetracted(theirs)
 	var effects []string
 	if c.mustWithdraw(l.origin.Earlier) {
 		r.Version, r.Digest, effects = c.ours.Number, c.ours.Digest, append(effects, "withdraw it until it is put again")
@@ -220,13 +225,14 @@ func (l *lister) listRetraction(c documentChange, r restriction) {
 	switch {
 	case keys.WhollyRetracted(c.ours) || !c.isRetractedSince():
 	case keys.WhollyRetracted(theirs):
-		if c.ours.Content != c.base.Content {
+		if c.isWrittenHere() {
 			l.add(retract, "retract %q, which has been put here", c.id)
 		} else {
 			l.add(retract, "retract %q", c.id)
 		}
-	case theirs.Content == c.ours.Content && !c.ours.Retracted && r.Version == 0 && !keys.RetractsAll(c.ours, theirs.RetractedChunks):
-		retract.Version, retract.Chunks = c.ours.Number, theirs.RetractedChunks
+	case keys.SameEdition(theirs, c.ours) && !c.ours.Retracted && r.Version == 0 && !keys.RetractsAll(c.ours, theirs.RetractedChunks):
+		_, retract.Version = keys.Edition(c.ours) // which still fits after a touch
+		retract.Chunks = theirs.RetractedChunks
 		l.add(retract, "retract the chunks %v of %q", retract.Chunks, c.id)
 	}
 }

@@ -225,7 +225,7 @@ func (s *site) Send(_ context.Context, _ token.Store, _ operator.Write, body tra
 
 func (s *site) RetractDocuments(ctx context.Context, req *picketv1.RetractDocumentsRequest) (_ *picketv1.RetractDocumentsResponse, err error) {
 	for _, r := range req.Retractions {
-		cmd := &wire.VersionCommand{Retracts: []*wire.VersionCommand_Retract{{Id: r.DocumentId, Chunks: r.Chunks}}}
+		cmd := &wire.VersionCommand{Retracts: []*wire.VersionCommand_Retract{{Id: r.DocumentId, Chunks: r.Chunks, ExpectedVersion: r.ExpectedVersion}}}
 		if s.hasText {
 			cmd.Notes = s.versions.MarkRetracted(ctx, []string{r.DocumentId}, []*picketv1.Retraction{r})
 		}

@@ -2105,8 +2105,11 @@ func (x *PutDocumentsResponse) GetOutcomes() []*LoadOutcome {
 type PatchDocumentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 1,000, of different documents, whose content must fit in one put.
-	Patches       []*Patch `protobuf:"bytes,1,rep,name=patches,proto3" json:"patches,omitempty"`
-	RequestId     string   `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Patches   []*Patch `protobuf:"bytes,1,rep,name=patches,proto3" json:"patches,omitempty"`
+	RequestId string   `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The patches only bring a load's patched_keys up to date, as the next load would again. So they may be lost in a restore,
+	// or with the documents' content, and a retraction of chunks may still name the version before them.
+	Touches       bool `protobuf:"varint,130,opt,name=touches,proto3" json:"touches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2153,6 +2156,13 @@ func (x *PatchDocumentsRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *PatchDocumentsRequest) GetTouches() bool {
+	if x != nil {
+		return x.Touches
+	}
+	return false
 }
 
 // The keys that a patch doesn't name stay as they are. It must name one, and none twice.
@@ -2364,6 +2374,7 @@ type Retraction struct {
 	// Positions in the current version, from 0. Empty: the whole document.
 	Chunks []uint32 `protobuf:"varint,2,rep,packed,name=chunks,proto3" json:"chunks,omitempty"`
 	// As in Document. Required with chunks, whose positions belong to one version.
+	// With chunks it may be an earlier one, if only touches (see PatchDocumentsRequest) have followed it.
 	ExpectedVersion *uint64 `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
 	// For loaders: the chunks have text that was retracted from a document which has given them that. While all of this
 	// document's retracted text is in question, so is this retraction.
@@ -4549,11 +4560,12 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\x14PutDocumentsResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x122\n" +
-	"\boutcomes\x18\x03 \x03(\v2\x16.picket.v1.LoadOutcomeR\boutcomes\"b\n" +
+	"\boutcomes\x18\x03 \x03(\v2\x16.picket.v1.LoadOutcomeR\boutcomes\"}\n" +
 	"\x15PatchDocumentsRequest\x12*\n" +
 	"\apatches\x18\x01 \x03(\v2\x10.picket.v1.PatchR\apatches\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\xa8\x03\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12\x19\n" +
+	"\atouches\x18\x82\x01 \x01(\bR\atouches\"\xa8\x03\n" +
 	"\x05Patch\x12\x1f\n" +
 	"\vdocument_id\x18\x01 \x01(\tR\n" +
 	"documentId\x12:\n" +

@@ -41,7 +41,7 @@ var namesNothing = map[string]string{
 	"Load": "history_digest moves_settled only_expiries only_moves patched_keys reinstate_through reinstate_unknown " +
 		"reinstate_unknown_through reports_ended rerunnable restrictions_copied stale",
 	"Patch":                   "expected_version metadata metadata_lists remove",
-	"PatchDocumentsRequest":   "request_id",
+	"PatchDocumentsRequest":   "request_id touches",
 	"PermissionChange":        "missing relayed",
 	"PutDocumentsRequest":     "based_on request_id",
 	"Relationship":            "never_ends relation until",

@@ -16,6 +16,7 @@ import (
 
 // A file's facts go with each put of it, but make no version: if nothing else differs, a patch brings them. So a file that
 // is only touched, or gets another link, or was loaded by an earlier release, is not embedded again and keeps its citations.
+// Such a patch is a touch: see keys.Edition.
 
 // fileFacts is the part of a session that concerns those.
 type fileFacts struct {
@@ -65,7 +66,7 @@ func (l *loader) addFacts(e entry) {
 
 // patchFacts follows a put of text files. If it fails, the import goes on, and the next one sends those files again.
 func (l *loader) patchFacts(ctx context.Context, entries []entry, outcomes []*picketv1.LoadOutcome) {
-	req := &picketv1.PatchDocumentsRequest{RequestId: rand.Text()}
+	req := &picketv1.PatchDocumentsRequest{RequestId: rand.Text(), Touches: true}
 	for i, e := range entries {
 		hasText := len(outcomes[i].GetHeldChunks()) < len(e.doc.GetChunks())
 		if outcomes[i].GetKind() == picketv1.LoadOutcome_KIND_UNCHANGED && hasText {

@@ -232,6 +232,10 @@ type Version struct {
 	LabelErasure *LabelErasure `protobuf:"bytes,74,opt,name=label_erasure,json=labelErasure,proto3" json:"label_erasure,omitempty"`
 	// Set if a patch made this version: the first of the unbroken run of versions that have its chunks.
 	TextSince uint64 `protobuf:"varint,100,opt,name=text_since,json=textSince,proto3" json:"text_since,omitempty"`
+	// Set if that patch was a touch, from protocol 8 on: the last version that no touch made, and whether a patch made that. See keys.Edition.
+	TouchedContent uint64 `protobuf:"fixed64,130,opt,name=touched_content,json=touchedContent,proto3" json:"touched_content,omitempty"`
+	TouchedNumber  uint64 `protobuf:"varint,131,opt,name=touched_number,json=touchedNumber,proto3" json:"touched_number,omitempty"`
+	TouchedPatch   bool   `protobuf:"varint,132,opt,name=touched_patch,json=touchedPatch,proto3" json:"touched_patch,omitempty"`
 	// The latest moved_at of a line that named its own id in moved_from. Moves up to then took only a part of the document.
 	StayedAt int64 `protobuf:"varint,110,opt,name=stayed_at,json=stayedAt,proto3" json:"stayed_at,omitempty"`
 	// The revision at which a person said that this old id has a document of its own, whatever has moved from it before.
@@ -607,6 +611,27 @@ func (x *Version) GetTextSince() uint64 {
 		return x.TextSince
 	}
 	return 0
+}
+
+func (x *Version) GetTouchedContent() uint64 {
+	if x != nil {
+		return x.TouchedContent
+	}
+	return 0
+}
+
+func (x *Version) GetTouchedNumber() uint64 {
+	if x != nil {
+		return x.TouchedNumber
+	}
+	return 0
+}
+
+func (x *Version) GetTouchedPatch() bool {
+	if x != nil {
+		return x.TouchedPatch
+	}
+	return false
 }
 
 func (x *Version) GetStayedAt() int64 {
@@ -4168,7 +4193,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x1cpicket/wire/departures.proto\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xb4\x0f\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x1cpicket/wire/departures.proto\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xac\x10\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -4225,7 +4250,10 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x0fwithheld_values\x18I \x01(\fR\x0ewithheldValues\x12>\n" +
 	"\rlabel_erasure\x18J \x01(\v2\x19.picket.wire.LabelErasureR\flabelErasure\x12\x1d\n" +
 	"\n" +
-	"text_since\x18d \x01(\x04R\ttextSince\x12\x1b\n" +
+	"text_since\x18d \x01(\x04R\ttextSince\x12(\n" +
+	"\x0ftouched_content\x18\x82\x01 \x01(\x06R\x0etouchedContent\x12&\n" +
+	"\x0etouched_number\x18\x83\x01 \x01(\x04R\rtouchedNumber\x12$\n" +
+	"\rtouched_patch\x18\x84\x01 \x01(\bR\ftouchedPatch\x12\x1b\n" +
 	"\tstayed_at\x18n \x01(\x03R\bstayedAt\x12\x1b\n" +
 	"\tparted_at\x18o \x01(\x04R\bpartedAt\x12\x1f\n" +
 	"\vpresent_ids\x18p \x03(\tR\n" +

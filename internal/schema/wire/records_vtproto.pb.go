@@ -49,6 +49,33 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TouchedPatch {
+		i--
+		if m.TouchedPatch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.TouchedNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TouchedNumber))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.TouchedContent != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TouchedContent))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.ExpiryLineAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryLineAt))
 		i--
@@ -4177,6 +4204,15 @@ func (m *Version) SizeVT() (n int) {
 	if m.ExpiryLineAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryLineAt))
 	}
+	if m.TouchedContent != 0 {
+		n += 10
+	}
+	if m.TouchedNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TouchedNumber))
+	}
+	if m.TouchedPatch {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7028,6 +7064,55 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TouchedContent", wireType)
+			}
+			m.TouchedContent = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TouchedContent = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TouchedNumber", wireType)
+			}
+			m.TouchedNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TouchedNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 132:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TouchedPatch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TouchedPatch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

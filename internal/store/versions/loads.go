@@ -146,6 +146,18 @@ func (w *writer) followPatches(files []*wire.VersionCommand_Withdraw) {
 	}
 }
 
+// followTouches has each retraction that fits the latest version name that one.
+func (w *writer) followTouches(retracts []*wire.VersionCommand_Retract) {
+	for _, r := range retracts {
+		if r.ExpectedVersion == nil || len(r.Chunks) == 0 {
+			continue
+		}
+		if v := w.load(r.Id); keys.RetractionFits(r.ExpectedVersion, r.Chunks, v) {
+			r.ExpectedVersion = new(v.Number)
+		}
+	}
+}
+
 // withdrawAll has every file leave before any arrives, so that one which takes another's id passes nothing to that one.
 func (w *writer) withdrawAll(files []*wire.VersionCommand_Withdraw) {
 	var moved []*wire.VersionCommand_Withdraw

@@ -46,6 +46,7 @@ func (Machine) Apply(tx store.Txn, body []byte) ([]byte, error) {
 		}
 	}
 	w.followPatches(cmd.Withdrawals)
+	w.followTouches(cmd.Retracts)
 	review := w.beginReview(&cmd)
 	moves := w.beginMoves(&cmd)
 	w.placeClosings(&cmd)

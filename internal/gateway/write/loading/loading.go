@@ -79,6 +79,8 @@ type records struct {
 	moves requestMoves
 	// endsIDs says that the store's protocol is one in which moves end ids.
 	endsIDs bool
+	// notesTouches says that every replica knows the fields for them.
+	notesTouches bool
 }
 
 // keysOf returns the keys in their own order, in which a store reads them fastest.
@@ -100,10 +102,11 @@ func (s Service) readRecords(ctx context.Context, req *wire.GetRequest) (records
 	if err != nil {
 		return records{}, err
 	}
+	hasRules := resp.GetPosition().ProtocolInForce() >= wire.RulesProtocol
 	found := records{
 		of: make(map[string]*wire.Version, len(resp.GetOps())),
 		at: token.PointOf(resp.GetPosition().GetPoint()), marksRead: map[string]bool{},
-		endsIDs: resp.GetPosition().ProtocolInForce() >= wire.RulesProtocol,
+		endsIDs: hasRules, notesTouches: hasRules,
 	}
 	for _, op := range resp.GetOps() {
 		id, v := string(keys.Name(op.GetKey())), &wire.Version{}

@@ -40,7 +40,7 @@ func (s Service) MarkRetracted(
 	for _, r := range retractions {
 		v := stored.of[r.GetDocumentId()]
 		isRedirected := len(r.GetChunks()) > 0 && v.GetWithdrawn() && feedmoves.StandingOf(v).HasEnded() // to the ids that have the text
-		if v != nil && !isRedirected && (r.ExpectedVersion == nil || *r.ExpectedVersion == v.Number) {
+		if v != nil && !isRedirected && keys.RetractionFits(r.ExpectedVersion, r.GetChunks(), v) {
 			keys.Retract(v, r.GetChunks())
 		}
 	}

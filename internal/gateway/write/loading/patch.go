@@ -42,8 +42,10 @@ func (s Service) PlanPatch(
 			return &wire.VersionCommand{Refusal: why}, nil, nil
 		}
 		cmd.Seen = append(cmd.Seen, keys.AsSeen(id, v))
+		next := proto.CloneOf(v)
+		keys.NotePatch(next, req.Touches && v.Origin == wire.Version_ORIGIN_FILE && stored.notesTouches)
 		// Reinstate lifts nothing here, since the record keeps its retracted chunks.
-		cmd.Puts = append(cmd.Puts, &wire.VersionCommand_Put{Id: id, Version: proto.CloneOf(v), Patch: true, WholeRecord: true, Reinstate: true})
+		cmd.Puts = append(cmd.Puts, &wire.VersionCommand_Put{Id: id, Version: next, Patch: true, WholeRecord: true, Reinstate: true})
 	}
 	if err := s.readMarks(ctx, stored, func(string, *wire.Version) bool { return true }); err != nil {
 		return nil, nil, err

@@ -17,8 +17,8 @@ import (
 // the source's word, which is too little where retracted text could come back.
 // The load is nil for a plain put.
 func IsVersion(load *picketv1.Load, doc *picketv1.Document, v *wire.Version) bool {
-	// The digest is of the document before any patch. A load with patched keys makes those patches itself.
-	if v.TextSince != 0 && len(load.GetPatchedKeys()) == 0 {
+	// The digest is of the document before any patch. A load with patched keys brings what touches did, but no other patch.
+	if !keys.IsAsPut(v) || v.TextSince != 0 && len(load.GetPatchedKeys()) == 0 {
 		return false
 	}
 	if len(v.Digest) > 0 {
