@@ -1,5 +1,5 @@
-"""Every index node has lost the content of some files. An import that has them in its cache as unchanged doesn't send them,
-so searches stay partial, and it waits ten minutes for the index before it fails.
+"""Every index node has lost the content of some files. An import that has them in its cache as unchanged
+doesn't send them, so searches stay partial, and it waits ten minutes for the index before it fails.
 
 Cause: the cache follows the version store, which knows nothing of the loss. CONTROL=1 imports with a new cache.
 """

@@ -1,4 +1,5 @@
-"""A sync copies a piped export to `$TMPDIR`. If it is killed, the copy stays there, readable by the same account, and no purge reaches it.
+"""A sync copies a piped export to `$TMPDIR`. If it is killed, the copy stays there,
+readable by the same account, and no purge reaches it.
 
 Cause: the readers of JSON lines and Parquet open their input by name, more than once.
 """
