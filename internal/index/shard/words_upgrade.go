@@ -9,6 +9,7 @@ import (
 
 	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/index/inverted"
+	"larkmoor.example/picket/internal/index/pages"
 	"larkmoor.example/picket/internal/index/segment/segfile"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -79,6 +80,8 @@ func (d *disk) upgradeWords(ctx context.Context, seg *segment) error {
 		if err := s.checkRoom(w.size() + w.size()/8); err != nil && !r.lender.InHeap() {
 			return err
 		}
+		// The new rows take about two thirds of the postings' size, and are merged from their files in another order.
+		defer s.leaveToCache(int(w.size())*2/3, pages.Spare)()
 	}
 	if err := r.run(ctx, made, ""); err != nil {
 		return err
