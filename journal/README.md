@@ -276,6 +276,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Backups and recovery
 
+- [A touch makes a version, but no new edition](a-touch-is-no-new-edition.md)
 - [What a backup of 0.3.0 has counts as having left every folder that keeps someone out](an-old-backups-things-are-untraced.md)
 - [The archive acts on nothing that is missing](archive-and-absence.md)
 - [A restore to a time keeps every later restriction, and not only those that still stand](archive-check.md)

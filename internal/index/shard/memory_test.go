@@ -60,3 +60,25 @@ func TestSearchesDuringMergesAndErasuresWhileMemoryComesAndGoes(t *testing.T) {
 		})
 	}
 }
+
+func TestCopiesLeaveThePageCacheWhatAnUpgradeNeeds(t *testing.T) {
+	w := world{newTwinIn(t, embed.DefaultSpace, 1, small), 100, 30, 8, true}
+	w.fill("steady", 400, in("steady"))
+	w.awaitMerges()
+	const memory = 1 << 30
+	s, goOn := w.shard, func() bool { return true }
+	spare := func() int { return memory - s.copiedBytes() }
+	s.keep(s.eachWordsFile, spare, goOn)
+	require.Positive(t, s.copiedBytes())
+
+	s.leaveToCache(memory/2, spare)()
+	require.Positive(t, s.copiedBytes(), "there is room for both")
+
+	done := s.leaveToCache(memory, spare)
+	s.keep(s.eachWordsFile, spare, goOn)
+	require.Zero(t, s.copiedBytes())
+
+	done()
+	s.keep(s.eachWordsFile, spare, goOn)
+	require.Positive(t, s.copiedBytes())
+}
