@@ -26,7 +26,8 @@ With every file touched, three tests failed. In all there were five faults:
 
 A record that a touch made has the content and number of its *edition*, the last version that no touch made, and whether a patch made
 that: at most 26 bytes. `keys/touch.go` has the rule. A patch that doesn't say so, or comes before protocol 8, makes an edition, so
-doubt closes as it did.
+doubt closes as it did. So does one that says so, but names a key which is none of a file's facts: at first the client's word was enough,
+and a catch-up would have served the file without that patch.
 
 A retraction of a whole document must still name the latest number, since `retract` may have chosen it by its date.
 

@@ -2109,6 +2109,7 @@ type PatchDocumentsRequest struct {
 	RequestId string   `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The patches only bring a load's patched_keys up to date, as the next load would again. So they may be lost in a restore,
 	// or with the documents' content, and a retraction of chunks may still name the version before them.
+	// It has no effect on a patch that names any key but modified, name, path, path_words, type and url.
 	Touches       bool `protobuf:"varint,130,opt,name=touches,proto3" json:"touches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -12,6 +12,7 @@ import (
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/ingest/source"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // A file's facts go with each put of it, but make no version: if nothing else differs, a patch brings them. So a file that
@@ -36,7 +37,7 @@ func (s *session) isFinalized(ctx context.Context) (bool, error) {
 func (s *session) chooseFacts(ctx context.Context, in *input, options Options) error {
 	isFinalized, err := s.isFinalized(ctx)
 	if s.link = options.Link; isFinalized {
-		s.factKeys = slices.DeleteFunc(slices.Clone(source.FactKeys), func(key string) bool { return slices.Contains(options.Metadata, key) })
+		s.factKeys = slices.DeleteFunc(slices.Clone(metadata.FactKeys), func(key string) bool { return slices.Contains(options.Metadata, key) })
 	} else if s.link != "" {
 		in.warnings = append(in.warnings, "files get their links with the first import after picket upgrade finalize")
 	}
@@ -53,7 +54,7 @@ func (l *loader) factsOf(e entry) *picketv1.Patch {
 			patch.Remove = append(patch.Remove, key)
 		}
 	}
-	if !slices.Contains(l.factKeys, source.PathWords) {
+	if !slices.Contains(l.factKeys, metadata.PathWords) {
 		patch.MetadataLists = nil
 	}
 	return patch

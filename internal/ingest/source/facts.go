@@ -18,19 +18,13 @@ import (
 // A file's facts are the metadata that its bytes don't give. All but its date come from its id, which whoever may see the
 // document sees anyway. So they tell nothing of where its root lies, or of a file that the asker may not see.
 
-// PathWords is the key of the list by which plain words find a file's name and folders.
-const PathWords = "path_words"
-
-// FactKeys are the keys of a file's facts.
-var FactKeys = []string{"modified", "name", "path", PathWords, "type", "url"}
-
 // Facts returns a file's facts as a patch.
 func Facts(id string, modified time.Time, link Link) *picketv1.Patch {
 	facts := &picketv1.Patch{DocumentId: id, Metadata: map[string]string{
 		"name": path.Base(id), "path": id, "type": extensionOf(id), "modified": modified.UTC().Format(time.RFC3339),
 	}}
 	if words := pathWords(id); len(words) > 0 {
-		facts.MetadataLists = metadata.Lists{PathWords: metadata.List(words...)}
+		facts.MetadataLists = metadata.Lists{metadata.PathWords: metadata.List(words...)}
 	}
 	if link != "" {
 		facts.Metadata["url"] = link.to(id)

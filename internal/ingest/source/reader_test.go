@@ -288,7 +288,7 @@ func TestFactsAndLinks(t *testing.T) {
 		"url": "https://dms/open?at=CLM-2026-009999%20W%C3%B3jcik/invoice-88213_r%26d%232.PDF&as=invoice-88213_r%26d%232.PDF",
 	}, facts.Metadata)
 	require.Equal(t, []string{"Invoice R D", "invoice-88213", "88213", "2", "CLM Wójcik", "CLM-2026-009999", "Share"},
-		metadata.Items(facts.MetadataLists[PathWords]))
+		metadata.Items(facts.MetadataLists[metadata.PathWords]))
 	for _, pattern := range []string{"javascript://%0aalert(1)//{path}", "{path}", "https://dms/", "https://dms/{id}"} {
 		_, err := ParseLink(pattern)
 		require.Error(t, err, pattern)

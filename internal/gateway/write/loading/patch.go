@@ -19,6 +19,7 @@ import (
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/fingerprint"
+	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // PlanPatch works out a validated request. The command has a put for each patch, with no version if that changes nothing,
@@ -43,7 +44,7 @@ func (s Service) PlanPatch(
 		}
 		cmd.Seen = append(cmd.Seen, keys.AsSeen(id, v))
 		next := proto.CloneOf(v)
-		keys.NotePatch(next, req.Touches && v.Origin == wire.Version_ORIGIN_FILE && stored.notesTouches)
+		keys.NotePatch(next, req.Touches && namesOnlyFacts(req.Patches[i]) && v.Origin == wire.Version_ORIGIN_FILE && stored.notesTouches)
 		// Reinstate lifts nothing here, since the record keeps its retracted chunks.
 		cmd.Puts = append(cmd.Puts, &wire.VersionCommand_Put{Id: id, Version: next, Patch: true, WholeRecord: true, Reinstate: true})
 	}
@@ -76,6 +77,15 @@ func (s Service) PlanPatch(
 	return cmd, docs, err
 }
 
+func keysNamed(patch *picketv1.Patch) []string {
+	return slices.Concat(patch.Remove, slices.Collect(maps.Keys(patch.Metadata)), slices.Collect(maps.Keys(patch.MetadataLists)))
+}
+
+// namesOnlyFacts reports whether a patch can be a touch. No import would bring any other key again.
+func namesOnlyFacts(patch *picketv1.Patch) bool {
+	return !slices.ContainsFunc(keysNamed(patch), func(key string) bool { return !slices.Contains(metadata.FactKeys, key) })
+}
+
 func whyUnpatchable(patch *picketv1.Patch, v *wire.Version) string {
 	switch id := patch.DocumentId; {
 	case v.GetNumber() == 0:
@@ -102,7 +112,7 @@ func (s Service) readToPatch(ctx context.Context, id string, v *wire.Version) (*
 // applyPatch changes a stored document and its put. v has all its marks. A value that has retracted text is withheld, as a put's is.
 func (s Service) applyPatch(patch *picketv1.Patch, doc *picketv1.Document, v *wire.Version, put *wire.VersionCommand_Put) error {
 	before := &picketv1.Document{Metadata: maps.Clone(doc.Metadata), MetadataLists: maps.Clone(doc.MetadataLists)}
-	for _, key := range slices.Concat(patch.Remove, slices.Collect(maps.Keys(patch.Metadata)), slices.Collect(maps.Keys(patch.MetadataLists))) {
+	for _, key := range keysNamed(patch) {
 		delete(doc.Metadata, key)
 		delete(doc.MetadataLists, key)
 	}
