@@ -5,12 +5,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/fanout"
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
@@ -30,9 +32,10 @@ func TestLongListsFromTwentyShards(t *testing.T) {
 	for random := seeded(2); len(queries) < 60; {
 		queries = append(queries, randomVector(random), near(l.documents[random.IntN(len(l.documents))].Chunks[0].Vector, randomVector(random), 1))
 	}
-	best := l.judge(t, queries, askForLists(s, queries))
+	best := l.judge(t, queries, askForLists(queries, func(req *pb.SearchRequest) *pb.SearchResponse { return s.search(req) }))
 
 	// A reply carries a document's label only with its best chunk. That chunk now goes, unknown to the shards.
+	cutAt := time.Now()
 	c.Cut(c.Role(cluster.Index), storeNodes(c))
 	req := retractions()
 	for id, chunk := range best {
@@ -44,18 +47,23 @@ func TestLongListsFromTwentyShards(t *testing.T) {
 	for id := range best { // a large retraction leaves some titles to be checked afterwards
 		rig.Eventually(t, "the title of "+id+" is cleared", func() bool { return s.titleOf(id) != "" })
 	}
-	l.judge(t, queries, askForLists(s, queries))
+	l.judge(t, queries, askForLists(queries, func(req *pb.SearchRequest) *pb.SearchResponse {
+		found, err := s.Search(s.ctx(), req)
+		require.NoError(t, err)
+		// On a slow machine the shards come to lag by more than a complete answer allows. Their results must be the same.
+		require.True(t, !found.GetPartial() || time.Since(cutAt) > fanout.MaxLag-time.Second, "partial, though the shards don't lag enough")
+		return found
+	}))
 }
 
 var listLimits = []int{10, 50, 100, 200, 1000}
 
-// askForLists returns each query's answer at each limit. They are judged afterwards, since that is slow, and a shard
-// that has been cut off for 30 s gives partial answers.
-func askForLists(s session, queries [][]float32) [][]*pb.SearchResponse {
+// askForLists returns each query's answer at each limit. They are judged afterwards, since that is slow.
+func askForLists(queries [][]float32, search func(*pb.SearchRequest) *pb.SearchResponse) [][]*pb.SearchResponse {
 	answers := make([][]*pb.SearchResponse, len(queries))
 	for q, query := range queries {
 		for _, limit := range listLimits {
-			answers[q] = append(answers[q], s.search(&pb.SearchRequest{User: "ana", Vector: query, Limit: uint32(limit)}))
+			answers[q] = append(answers[q], search(&pb.SearchRequest{User: "ana", Vector: query, Limit: uint32(limit)}))
 		}
 	}
 	return answers
