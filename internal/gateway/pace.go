@@ -114,8 +114,9 @@ func loadOn(some []*wire.GatewayPace, own *wire.GatewayPace, others []*wire.Gate
 
 // A hostMeter reads the kernel's counts of processor time, in seconds. They stay 0 where there is no /proc.
 type hostMeter struct {
-	at                  time.Time
-	own, wanted, stolen float64
+	at  time.Time
+	own float64
+	cpu procfs.CPUStat
 }
 
 // measurePace covers the time since it was last called.
@@ -123,8 +124,7 @@ func (g *gateway) measurePace(last *hostMeter) *wire.GatewayPace {
 	now := hostMeter{at: time.Now()}
 	if fs, err := procfs.NewDefaultFS(); err == nil {
 		host, _ := fs.Stat()
-		cpu := host.CPUTotal
-		now.stolen, now.wanted = cpu.Steal, cpu.User+cpu.Nice+cpu.System+cpu.IRQ+cpu.SoftIRQ+cpu.Steal
+		now.cpu = host.CPUTotal
 		self, _ := fs.Self()
 		process, _ := self.Stat()
 		now.own = process.CPUTime()
@@ -132,10 +132,17 @@ func (g *gateway) measurePace(last *hostMeter) *wire.GatewayPace {
 	seconds, cores := now.at.Sub(last.at).Seconds(), min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	pace := &wire.GatewayPace{
 		TrailMicros: g.audit.Wait().Microseconds(), TripMicros: g.Index.UsualTrip().Microseconds(), LateMicros: g.lateness.Get().Microseconds(),
-		// An idle host wants too few ticks for a share of them to mean anything.
-		Stolen: (now.stolen - last.stolen) / max(now.wanted-last.wanted, seconds),
+		Stolen: stolenShare(last.cpu, now.cpu, seconds),
 		Cores:  float64(cores), BusyCores: (now.own - last.own) / seconds,
 	}
 	*last = now
 	return pace
+}
+
+// stolenShare is a share of all the host's time. Of the little that an idle host wants, most may be stolen in waking it.
+func stolenShare(before, after procfs.CPUStat, seconds float64) float64 {
+	all := func(c procfs.CPUStat) float64 {
+		return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal + c.Idle + c.Iowait
+	}
+	return (after.Steal - before.Steal) / max(all(after)-all(before), seconds)
 }

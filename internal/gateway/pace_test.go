@@ -4,7 +4,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/internal/schema/wire"
@@ -105,4 +107,12 @@ func TestGatewaysNeverAllStepAside(t *testing.T) {
 		}
 	}
 	require.Positive(t, stepped)
+}
+
+func TestWhatIsStolenInWakingAnIdleHostDoesNotMakeItSlow(t *testing.T) {
+	delay := func(second procfs.CPUStat) time.Duration {
+		return delayOf(&wire.GatewayPace{Stolen: stolenShare(procfs.CPUStat{}, second, 1)})
+	}
+	require.Less(t, delay(procfs.CPUStat{User: 0.2, System: 0.2, Steal: 0.7, Idle: 2.9}), slowDelay)
+	require.Greater(t, delay(procfs.CPUStat{User: 1.2, System: 0.8, Steal: 1.6, Idle: 0.4}), slowDelay)
 }
