@@ -23,7 +23,10 @@ after about 5.6 s and back 4.6 s after the end. Shards made 2.6 searches for eac
 
 A store's replica adds twice its lateness to its time for a sync, and the comparison of disks does the rest.
 
-**Not covered.** Stolen time and slow links are tested only on a fake clock. If only one node lies outside a gateway's zone, it is the one keeper that counts, and its slowness is the gateway's too.
+**At full size five of six idle gateways stepped aside.** The share was of the time that a host wanted, and an idle one wants about a core, of which 30 to 70% went in waking it. It is now a share of all the host's time.
+One gateway still left now and then, at 48%, which is as meant. But `picket status` then exits with 1, which stops a rolling restart's loop and `picket bench` for as long as that host is starved. That is open.
+
+**Not covered.** Slow links are tested only on a fake clock. If only one node lies outside a gateway's zone, it is the one keeper that counts, and its slowness is the gateway's too.
 
 **No false alarm was found** in one run each: fifteen gateways on five cores beside forty spinning processes and three that sync, for 45 s; and gateways whose syncs all take 15, 40 or 100 ms, with callers at only one.
 The second has little margin by design, since a response waits for about two syncs and an idle peer's probe for one.

@@ -124,6 +124,10 @@ But formats 9 and 10 have the same lists. So the pieces now have only rows, and 
 Without searches four pieces are made at once, which took 43 s and +0.65 GB. The first run was on a busier machine, with writes too, so its time flatters the gain. Dropping the old postings first would have fitted as well, but takes a replica out of
 searches by words, and a lone one can't afford that. Postings of format 8 have other lists, and still need the room for whole pieces.
 
+**At full size it then didn't fit the memory.** A reference node keeps its old postings in private memory, which leaves the page cache 1.1 GB. The new rows take about 3 GB in their pieces, and the merge reads them out of order.
+So it read 1.1 GB a second from the disk, and had written 0.47 GB of 4.9 after five and a half minutes. The runs above had no limit on memory, and so showed nothing. Now copies leave the page cache two thirds of the postings' size
+while the upgrade runs (`leaveToCache`). The one node that I timed then took 172 s. In that run all replicas were made to upgrade at once, and nobody searched, so turns under searches are still untried at this size.
+
 ## What still reads content
 
 Documents with a withheld title or value; the text of a sort key that the dictionary has only a hash of; and exact vectors, for near-duplicates and long vectors.
