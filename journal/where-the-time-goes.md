@@ -65,3 +65,57 @@ So the order is: fewer hops, packets and wake-ups on a gateway; no round for tex
 1. What do the one loop, text in memory, the tables of cells, the one pass and the gateways' threads gain, against 0.3.1 on the same machines?
 2. Does a full node of 8 GiB live through an upgrade from 0.3.1, which makes all its postings again while it serves?
 3. Does admission hold the cluster's capacity under a burst, on uneven hosts?
+
+## After the first speed work
+
+One cluster of Zen 5 hosts was loaded by 0.3.1 and timed, then upgraded and timed again, 40 minutes later, with the same driver and the plain client. So the two didn't take turns, and the hosts' noise differs:
+0.3.1's handshakes had a p99 of 16 to 366 ms, and the new code's 9 to 88. **Trust the counts and the steps, and not the p99s.** The new code is 61624746 with the patch above, and two mends that these runs called for.
+Its content was sealed by 0.3.1, which costs a gateway 14 µs a result where new content costs 2. No answer of the new code broke a promise, but none was compared with exact search.
+
+| median; p99 of the worst-served kind | 0.3.1 | new |
+| --- | --- | --- |
+| words, 2,000 | 68; 1,778. 33; 525. 42; 2% failed | 38; 264 |
+| words, 3,000 | 56; 403. 63; 13% failed. 41; 200 | 46; 240. 47; 1.5% refused. 70; 2.3% refused |
+| CPU a search at 3,000 | 20.8, 21.3, 19.9 | 20.7, 20.4, 20.7 |
+| words, library, 2,000 | 41; 208 | 45; 322 |
+| vector, library, 700, and the index's CPU a search | 46; 874, and 44 | 22; 287, and 54 |
+| both, library, 500, and the index's CPU a search | 87; 1,259, and 90 | 31; 424, and 68 |
+| `GetDocument`, 1,000 | 26; 118 | 20; 77 |
+
+Each version's best run at 3,000 by words is below, beside the two others.
+
+| | 0.3.1, words, 3,000 | words, 3,000 | vector, library, 700 | both, library, 500 |
+| --- | --: | --: | --: | --: |
+| **typical search** (limit 9) | 41 | 46 | 22 | 31 |
+| of which: the index's rounds | 20 | 24 | 10 | 20 |
+| text | 11.3 | 2.6 | 0.6 | 1.4 |
+| the trail | 1.9 | 11.4 | 4.1 | 4.2 |
+| the fence | 1.8 | 0.7 | 2.7 | 1.5 |
+| outside the gateway's handler | 5.3 | 5.0 | 4.4 | 3.8 |
+| **p99, all users** (limit 26) | 151 | 217 | 226 | 103 |
+| mean of the slowest 1%; its wait for admission | 211; 0 | 264; 65 | 394; 29 | 227; 0 |
+| serial rounds: median; p99 | | 2; 4 | | |
+| **a typical round to all shards:** half; 90%; last | | 8.0; 12; 15 | 5.0; 7.0; 9.3 | 6.0; 8.7; 11 |
+| the slowest 1% of rounds | | 28; 39; 72 | 85; 95; 125 | 27; 39; 70 |
+| a typical round's last call: queued; worked; on the way or in the gateway | | 2.2; 1.2; 11.5 | 0.4; 2.4; 6.6 | 0.3; 2.6; 7.9 |
+| **index machines, %:** computing; sending; disk; other tenants; idle | 30; 15; 1; 5; 49 | 31; 13; 0; 7; 48 | 28; 11; 1; 6; 54 | 24; 10; 0; 6; 60 |
+| **gateways, %:** the same | 32; 32; 1; 5; 30 | 37; 38; 1; 5; 19 | 18; 23; 2; 11; 46 | 19; 23; 1; 8; 49 |
+
+**By words, nothing is gained yet.** Text in memory saves 9 ms, and the trail's second copy, which 0.3.1 didn't wait for, costs 9.5. Gateways are busier, at 75% against 64, with larger replies, that copy and their spare threads.
+So every trip waits longer, and admission refuses some searches that 0.3.1 would have answered late. The last call of a round spends 11.5 of its 15 ms on the way or in a gateway.
+
+**By vector and with both, the median is halved or better,** though 0.3.1's runs had the noisier driver. The CPU is far from 10 ms. Less the churn's 9 cores, a hybrid search takes the index about 50 ms, against 72.
+By vector, the one node that I profiled still spent a quarter of its time building tables, over a minute after the first search. With both, the slowest rounds are work: their last call worked for 48 ms.
+
+**A burst** of 9,600 a second got 2,948 answers inside 1 s and 839 inside 80 ms, and calls for an answer stayed level. I gave the capacity as 3,200 and didn't measure it, so the shares of 92% and 26% rest on that.
+
+**The upgrade** went a zone at a time, under 1,000 searches a second, and 1.2% of them failed. Most found a stopped gateway before the balancer did. Finalizing took 4.3 minutes.
+It also showed [postings that couldn't be upgraded in the memory](text-in-memory.md#the-upgrade-didnt-fit-the-disk), and [idle gateways that stepped aside](slow-gateways.md).
+The bench reported one title "withheld without cause" in two runs, both times of one document, and before any node had been upgraded.
+
+**What stands in the way,** in order:
+
+1. The gateways' CPU, half of it packets. Fences' polls and the churn take a third of each at any rate. [A wider gap between sends](spare-threads.md) is untried here.
+2. The trail's second copy goes to another gateway, and so waits in the busiest machines' queues again. The version stores and the index have more room.
+3. Admission refuses at a load that the cluster can answer.
+4. Costly calls with a vector, and tables that take minutes to build.
