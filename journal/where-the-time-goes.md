@@ -70,7 +70,7 @@ So the order is: fewer hops, packets and wake-ups on a gateway; no round for tex
 
 One cluster of Zen 5 hosts was loaded by 0.3.1 and timed, then upgraded and timed again, 40 minutes later, with the same driver and the plain client. So the two didn't take turns, and the hosts' noise differs:
 0.3.1's handshakes had a p99 of 16 to 366 ms, and the new code's 9 to 88. **Trust the counts and the steps, and not the p99s.** The new code is 61624746 with the patch above, and two mends that these runs called for.
-Its content was sealed by 0.3.1, which costs a gateway 14 µs a result where new content costs 2. No answer of the new code broke a promise, but none was compared with exact search.
+Its content was sealed by 0.3.1, which costs a gateway 14 µs a result where new content costs 2. No answer of the new code broke a promise, but only 160, by vector, were compared with exact search. The worst kind's recall was 0.987.
 
 | median; p99 of the worst-served kind | 0.3.1 | new |
 | --- | --- | --- |
@@ -79,6 +79,7 @@ Its content was sealed by 0.3.1, which costs a gateway 14 µs a result where new
 | CPU a search at 3,000 | 20.8, 21.3, 19.9 | 20.7, 20.4, 20.7 |
 | words, library, 2,000 | 41; 208 | 45; 322 |
 | vector, library, 700, and the index's CPU a search | 46; 874, and 44 | 22; 287, and 54 |
+| vector, library, 1,500, and the same | not run | 37; 168, and 37 |
 | both, library, 500, and the index's CPU a search | 87; 1,259, and 90 | 31; 424, and 68 |
 | `GetDocument`, 1,000 | 26; 118 | 20; 77 |
 
@@ -104,7 +105,7 @@ Each version's best run at 3,000 by words is below, beside the two others.
 **By words, nothing is gained yet.** Text in memory saves 9 ms, and the trail's second copy, which 0.3.1 didn't wait for, costs 9.5. Gateways are busier, at 75% against 64, with larger replies, that copy and their spare threads.
 So every trip waits longer, and admission refuses some searches that 0.3.1 would have answered late. The last call of a round spends 11.5 of its 15 ms on the way or in a gateway.
 
-**By vector and with both, the median is halved or better,** though 0.3.1's runs had the noisier driver. The CPU is far from 10 ms. Less the churn's 9 cores, a hybrid search takes the index about 50 ms, against 72.
+**By vector at 700 and with both, the median is halved or better,** though 0.3.1's runs had the noisier driver. The CPU is far from 10 ms. Less the churn's 9 cores, a hybrid search takes the index about 50 ms, against 72, and one by vector 31 at 1,500 a second, against 32 at 700: no gain shown.
 By vector, the one node that I profiled still spent a quarter of its time building tables, over a minute after the first search. With both, the slowest rounds are work: their last call worked for 48 ms.
 
 **A burst** of 9,600 a second got 2,948 answers inside 1 s and 839 inside 80 ms, and calls for an answer stayed level. I gave the capacity as 3,200 and didn't measure it, so the shares of 92% and 26% rest on that.
