@@ -96,7 +96,11 @@ func TestClocksThatGoBackTogetherReviveNothing(t *testing.T) {
 	rig.Eventually(t, "the gateway says why it refuses", func() bool {
 		return strings.Contains(c.Status("gateway-0").GetProblem(), "the clocks have gone back")
 	})
-	_, err := once(c, 0).GetDocument(s.ctx(), &pb.GetDocumentRequest{User: "ana", DocumentId: "policy"})
+	var err error
+	rig.Eventually(t, "the gateway has loaded its mirror, which may be after it has heard the time", func() bool {
+		_, err = once(c, 0).GetDocument(s.ctx(), &pb.GetDocumentRequest{User: "ana", DocumentId: "policy"})
+		return err == nil || !strings.Contains(err.Error(), "still loading both stores")
+	})
 	refused(t, err, connect.CodeUnavailable, "reset-clock")
 	s.permit("doc:policy viewer user:bo") // writes go on, so that a revocation can
 

@@ -81,7 +81,7 @@ func (d *disk) upgradeWords(ctx context.Context, seg *segment) error {
 			return err
 		}
 		// The new rows take about two thirds of the postings' size, and are merged from their files in another order.
-		defer s.leaveToCache(int(w.size())*2/3, pages.Spare)()
+		defer s.leaveToCache(w.size()*2/3, pages.Spare)()
 	}
 	if err := r.run(ctx, made, ""); err != nil {
 		return err
