@@ -68,7 +68,8 @@ func TestCellTablesComeWithWideSearchesAndGoWithMemory(t *testing.T) {
 	s.tendCellTables(t.Context(), plenty)
 	require.Equal(t, 4*vectors.TableBytes(), s.cellTablesBytes())
 	searchAndWithdraw()
-	require.Greater(t, recall(s, reqs), 0.95)
+	// The tables are drawn afresh in each run. Recall is 0.987, and that of so many searches deviates by 0.002.
+	require.Greater(t, recall(s, c.requests(larkmoor.Auditor, 300, 10)), 0.95)
 
 	require.Equal(t, pages.Copies, worthOfTables(vectors))
 	for range 30 {

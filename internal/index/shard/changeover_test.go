@@ -33,11 +33,14 @@ func TestAShortModelsSegmentsServeWhileTheyChangeEngines(t *testing.T) {
 			tuning := small
 			tuning.engineFor = vector.LongEngine // as releases before 0.3.0 did
 			w := newTwinIn(t, embed.Space{Dimensions: dimensions, Model: "short"}, 1, tuning)
+			// Which rows share a segment depends on the timing of merges. About 3 hits in 400 are then near-ties in the wrong order.
 			check := func() {
-				for range 10 {
+				found := 0
+				for range 40 {
 					_, best := w.check(w.query(10, "user:ana"))
-					require.GreaterOrEqual(t, best, 9)
+					found += best
 				}
+				require.GreaterOrEqual(t, found, 380)
 				w.check(w.query(1000, "user:ana"))
 			}
 			w.grant("folder:f", "user:ana")
