@@ -30,19 +30,22 @@ func TestAStarvedGatewayStepsAsideAndAStarvedLeaderHandsOver(t *testing.T) {
 		}
 	})
 	rig.Eventually(t, "gateway-0 steps aside, and says why", func() bool {
-		return strings.Contains(c.Status("gateway-0").GetProblem(), "much slower than its peers")
+		return strings.Contains(strings.Join(c.Status("gateway-0").GetWarnings(), "\n"), "much slower than its peers")
 	})
 	require.False(t, passesHealthCheck(t, c, 0))
 	_, headers := checkHealth(t, c, 0)
 	require.NotEmpty(t, headers.Get(header.Avoid))
 	rig.Eventually(t, "the leader hands over, and says why", func() bool {
 		status := c.Status(leader)
-		return !status.GetLeader() && strings.Contains(strings.Join(status.GetFaults(), "\n"), "its host is slow")
+		return !status.GetLeader() && strings.Contains(strings.Join(status.GetWarnings(), "\n"), "its host is slow")
 	})
 	s.permit("doc:d viewer user:ana")
+	out, err := rig.Run(t, "status", "--dir", c.Dir, "--wait", "30s")
+	require.NoError(t, err, "slow hosts hold up no rolling restart: %s", out)
+	require.Contains(t, out, "much slower than its peers")
 
 	feed()
 	starver.Wait()
 	c.WaitReady()
-	require.True(t, passesHealthCheck(t, c, 0))
+	rig.Eventually(t, "gateway-0 returns", func() bool { return passesHealthCheck(t, c, 0) })
 }

@@ -73,6 +73,9 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 	if err := g.audit.ArchiveFailure(); err != nil {
 		status.Warnings = append(status.Warnings, "its audit trail isn't reaching the archive, and stays on the nodes: "+refusal.Message(err))
 	}
+	if v := g.slowness(); v.stepsAside() { // its answers are whole, and it returns if another gateway stops
+		status.Warnings = append(status.Warnings, v.why)
+	}
 	g.reportShardReach(status)
 	g.reportRelaying(status)
 	g.ReportEndpoint(status)
@@ -87,9 +90,10 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 	return status, nil
 }
 
-// isReady asks the trail afresh, so that a gateway that refuses reads for want of it never says yes.
+// isReady says whether a balancer should use the gateway. It asks the trail afresh, so that a gateway that refuses
+// reads for want of it never says yes.
 func (g *gateway) isReady() bool {
-	return g.health.Load().Ready && (g.audit == nil || g.audit.Ready() == nil)
+	return g.health.Load().Ready && !g.slowness().stepsAside() && (g.audit == nil || g.audit.Ready() == nil)
 }
 
 func (g *gateway) readyz(w http.ResponseWriter, _ *http.Request) {

@@ -41,7 +41,7 @@ func newMetrics(g *gateway) *metrics {
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("clock_uncertainty_seconds", "The width of the latest clock interval.")),
 		func() float64 { return float64(g.health.Load().UncertaintyMicros) / 1e6 })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("ready", "1 if a search would be served.")),
-		func() float64 { return map[bool]float64{true: 1}[g.health.Load().Ready] })
+		func() float64 { return map[bool]float64{true: 1}[g.health.Load().Ready && !g.slowness().stepsAside()] })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("open_questions", "The questions that picket review lists.")),
 		func() float64 { return float64(g.writes.Queue.Load().GetTotal()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("oldest_question_seconds", "The age of the oldest open question, or 0.")),

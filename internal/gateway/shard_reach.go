@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -106,7 +105,11 @@ func (g *gateway) watchShardReach(ctx context.Context) {
 			}
 		}
 		g.reach.Store(new(g.shardReach().next(unreached, reaches)))
-		g.slow.Store(new(g.slowness().next(pace, paces)))
+		was, is := g.slowness(), g.slowness().next(pace, paces)
+		g.slow.Store(&is)
+		if was.stepsAside() != is.stepsAside() {
+			g.Log.Info("readiness changed", "ready", !is.stepsAside(), "problem", is.why)
+		}
 	})
 }
 
@@ -154,13 +157,10 @@ func (g *gateway) tellShardReach(serving context.Context) func(context.Context, 
 	}
 }
 
-// checkShardReach says why the gateway has stepped aside, if it has.
+// checkShardReach says why the gateway has stepped aside for one that reaches more, if it has.
 func (g *gateway) checkShardReach() error {
 	if v := g.shardReach(); v.stepsAside() {
 		return fmt.Errorf("%v, and has stepped aside for %s, which reaches more: mend the network between them", v, v.better)
-	}
-	if v := g.slowness(); v.stepsAside() {
-		return errors.New(v.why)
 	}
 	return nil
 }

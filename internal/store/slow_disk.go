@@ -133,13 +133,21 @@ func (s *server) watchDisk(ctx context.Context) {
 	})
 }
 
-func (s *server) describeSlowness(synced, late, theirs time.Duration, peer string) string {
-	if stallsPerSync*late > synced {
-		return fmt.Sprintf("its host is slow: it waits %v for a processor, far longer than %s does. Give it more processor time",
-			late.Round(time.Millisecond), peer)
+// A slowness is a verdict against this replica. A slow disk may be about to fail, so picket status fails for it. A slow
+// host puts nothing at risk, and must not hold up a rolling restart.
+type slowness struct {
+	why    string
+	isHost bool
+}
+
+// describeSlowness blames the host if its lateness is cause enough, since a starved process's syncs seem slow too.
+func (s *server) describeSlowness(synced, late, theirs time.Duration, peer string) slowness {
+	if stallsPerSync*late > min(synced, slowSync) {
+		return slowness{isHost: true, why: fmt.Sprintf("its host is slow: it waits %v for a processor, far longer than %s does. Give it more processor time",
+			late.Round(time.Millisecond), peer)}
 	}
-	return fmt.Sprintf("the disk under %s is slow: a sync takes %v, and %v at %s. Replace it, or stop what else is using it",
-		s.cfg.Dir, synced.Round(time.Millisecond), theirs.Round(10*time.Microsecond), peer)
+	return slowness{why: fmt.Sprintf("the disk under %s is slow: a sync takes %v, and %v at %s. Replace it, or stop what else is using it",
+		s.cfg.Dir, synced.Round(time.Millisecond), theirs.Round(10*time.Microsecond), peer)}
 }
 
 // tickEvery returns the time between the replica's ticks, as its disk is now.
