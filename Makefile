@@ -16,7 +16,7 @@ NEEDED_RELEASES := $(foreach release,$(EARLIER_RELEASES),$(if $(shell grep -rlw 
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unversioned)
 RELEASE = picket-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build test s3 race race-build race-packages race-shard race-cluster python faults demo lint typecheck release docs records proto
+.PHONY: build test s3 connect race race-build race-packages race-shard race-cluster python faults demo lint typecheck release docs records proto
 
 build:
 	go build -o bin/picket ./cmd/picket
@@ -29,6 +29,11 @@ test:
 # Tests the archive against a real S3 server. It needs micromamba.
 s3: bin/seaweedfs
 	PICKET_TEST_WEED=$(CURDIR)/bin/seaweedfs/bin/weed go test -count 1 -run S3 ./internal/archive ./e2e
+
+# Tests picket connect against a real domain controller and file server, each package in a network namespace of its own.
+# It needs root, iproute2, and Debian's samba-ad-dc and samba-ad-provision.
+connect:
+	go test -count 1 -tags samba -exec "unshare --net sh -c 'ip link set lo up && exec \"\$$@\"' -" ./e2e/connect/... ./internal/lab/sambatest
 
 bin/seaweedfs:
 	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --channel conda-forge seaweedfs
