@@ -23,7 +23,7 @@ func rootCommand() *cobra.Command {
 	addGroup(root, "Try it", demoCommand(), upCommand(), consoleCommand())
 	addGroup(root, "Search", searchCommand(), synonymsCommand(), mcpCommand())
 	addGroup(root, "Load documents and permissions",
-		importCommand(), syncCommand(), reviewCommand(), liftCommand(), exportCommand(), watchCommand())
+		importCommand(), syncCommand(), connectCommand(), reviewCommand(), liftCommand(), exportCommand(), watchCommand())
 	addGroup(root, "Change a document", retractCommand(), patchCommand(), expireCommand(), holdCommand(), purgeCommand())
 	addGroup(root, "Change who sees what", grantCommand(), revokeCommand(), suspendCommand(), resumeCommand())
 	addGroup(root, "Find out who sees what, and who saw it", explainCommand(), whoCanCommand(), canSeeCommand(), auditCommand())

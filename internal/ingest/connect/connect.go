@@ -1,0 +1,76 @@
+// Package connect keeps a cluster in step with a source that has its own permissions, such as a file share or a directory.
+//
+// Each kind of source is a folder below this one, and implements [Source]. This package has what they share: the loop,
+// the names of principals (names.go), and the lease by which lag closes (lease.go).
+package connect
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/ingest/importer"
+)
+
+// A Source is one share or directory.
+type Source interface {
+	// Pass reads the source, and makes the cluster agree with it. It writes what closes before what opens, and may be
+	// killed at any point. It returns no error only if all that it could not read is closed, and listed in the report.
+	Pass(ctx context.Context) (*Report, error)
+	// Leased returns the group that is a member of the source's Lease for as long as the source is fresh.
+	Leased() string
+}
+
+// Config is what every kind of source is given.
+type Config struct {
+	// Name is that of the lease, and of the folder that holds a share's files.
+	Name string
+	URL  *url.URL
+	Login
+	Cluster importer.Cluster
+	// StateDir is a private folder for this source alone. Losing it costs only time.
+	StateDir string
+	// Every is the pause between two readings of the source's rules.
+	Every time.Duration
+	// MaxLag is how long after the start of its last whole pass the source is still served.
+	MaxLag time.Duration
+	// MaxRemovals, if set, replaces the guard against a source that seems to have lost too much.
+	MaxRemovals *int
+	// Progress is never nil.
+	Progress importer.Progress
+}
+
+// ErrLogin marks a login that the source has refused. It ends the loop, since repeats would lock the account.
+var ErrLogin = errors.New("the login was refused")
+
+// Once makes one pass, and then renews the source's lease.
+func Once(ctx context.Context, config Config, source Source) (*Report, error) {
+	began := time.Now()
+	report, err := source.Pass(ctx)
+	if err != nil {
+		return report, err
+	}
+	if took := time.Since(began); took >= config.MaxLag {
+		return report, fmt.Errorf("the pass took %v, which is longer than --max-lag, so the source serves nothing yet", took.Round(time.Second))
+	}
+	return report, renew(ctx, config, source.Leased(), began)
+}
+
+// Run makes passes until the context ends or the login is refused, and tells the outcome of each. A report may be nil.
+func Run(ctx context.Context, config Config, source Source, tell func(*Report, error)) error {
+	for {
+		report, err := Once(ctx, config, source)
+		if ctx.Err() != nil {
+			return nil
+		} else if errors.Is(err, ErrLogin) {
+			return err
+		}
+		tell(report, err)
+		if !clock.Sleep(ctx, config.Every) {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package sambatest
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"fmt"
+	"os"
+
+	"github.com/go-ldap/ldap/v3"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+)
+
+func (d *Domain) bind() error {
+	certificate, err := os.ReadFile(d.CAFile)
+	if err != nil {
+		return err
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(certificate)
+	if d.LDAP != nil {
+		_ = d.LDAP.Close()
+	}
+	if d.LDAP, err = ldap.DialURL("ldaps://"+Host, ldap.DialWithTLSConfig(&tls.Config{RootCAs: roots})); err != nil {
+		return err
+	}
+	return d.LDAP.Bind(Admin+"@"+Realm, Password)
+}
+
+// DN returns the place of a user or group that AddUser or AddGroup has made.
+func DN(name string) string { return "CN=" + ldap.EscapeDN(name) + ",CN=Users," + BaseDN }
+
+// AddUser makes an enabled account, and returns its SID.
+func (d *Domain) AddUser(name string) string {
+	d.t.Helper()
+	password, err := unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String(`"` + Password + `"`)
+	require.NoError(d.t, err)
+	return d.add(name, "user", map[string]string{"unicodePwd": password, "userAccountControl": "512", "userPrincipalName": name + "@" + Realm})
+}
+
+// AddGroup makes a global security group, and returns its SID.
+func (d *Domain) AddGroup(name string) string {
+	d.t.Helper()
+	return d.add(name, "group", nil)
+}
+
+func (d *Domain) add(name, class string, attributes map[string]string) string {
+	d.t.Helper()
+	req := ldap.NewAddRequest(DN(name), nil)
+	req.Attribute("objectClass", []string{class})
+	req.Attribute("sAMAccountName", []string{name})
+	for key, value := range attributes {
+		req.Attribute(key, []string{value})
+	}
+	require.NoError(d.t, d.LDAP.Add(req))
+	found, err := d.LDAP.Search(&ldap.SearchRequest{BaseDN: DN(name), Filter: "(objectClass=*)", Attributes: []string{"objectSid"}})
+	require.NoError(d.t, err)
+	sid := found.Entries[0].GetRawAttributeValue("objectSid")
+	return fmt.Sprintf("%s-%d", SID, binary.LittleEndian.Uint32(sid[len(sid)-4:]))
+}
+
+// SetMember puts a user or group in a group, or takes it out.
+func (d *Domain) SetMember(group, member string, isMember bool) {
+	d.t.Helper()
+	req := ldap.NewModifyRequest(DN(group), nil)
+	if isMember {
+		req.Add("member", []string{DN(member)})
+	} else {
+		req.Delete("member", []string{DN(member)})
+	}
+	require.NoError(d.t, d.LDAP.Modify(req))
+}
+
+// SetEnabled enables or disables an account.
+func (d *Domain) SetEnabled(user string, isEnabled bool) {
+	d.t.Helper()
+	req := ldap.NewModifyRequest(DN(user), nil)
+	req.Replace("userAccountControl", []string{map[bool]string{true: "512", false: "514"}[isEnabled]})
+	require.NoError(d.t, d.LDAP.Modify(req))
+}
