@@ -905,7 +905,10 @@ type HeldChange struct {
 	// Of a guessed parent: some of the document's text has not come from that folder, so it could get new readers there.
 	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	// Of a parent: the thing gets the folder's walls and level whenever the source asks again.
-	BringsWalls   bool `protobuf:"varint,4,opt,name=brings_walls,json=bringsWalls,proto3" json:"brings_walls,omitempty"`
+	BringsWalls bool `protobuf:"varint,4,opt,name=brings_walls,json=bringsWalls,proto3" json:"brings_walls,omitempty"`
+	// Of a membership that a leaver has kept: the source that took them out of the group, or "kept-elsewhere" if that is
+	// unknown. Whoever chooses changes by their source goes by this one.
+	LeftBy        string `protobuf:"bytes,5,opt,name=left_by,json=leftBy,proto3" json:"left_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +969,13 @@ func (x *HeldChange) GetBringsWalls() bool {
 		return x.BringsWalls
 	}
 	return false
+}
+
+func (x *HeldChange) GetLeftBy() string {
+	if x != nil {
+		return x.LeftBy
+	}
+	return ""
 }
 
 type CheckNamesRequest struct {
@@ -4423,13 +4433,14 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\bmoved_at\x18x \x01(\x03R\amovedAt\x12\x17\n" +
 	"\aends_at\x18y \x01(\x03R\x06endsAt\x12\x14\n" +
 	"\x05stays\x18z \x01(\bR\x05stays\x12\x1b\n" +
-	"\twill_stay\x18{ \x01(\bR\bwillStay\"\xd4\x02\n" +
+	"\twill_stay\x18{ \x01(\bR\bwillStay\"\xed\x02\n" +
 	"\n" +
 	"HeldChange\x123\n" +
 	"\x06change\x18\x01 \x01(\v2\x1b.picket.v1.PermissionChangeR\x06change\x124\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1c.picket.v1.HeldChange.ReasonR\x06reason\x12\x18\n" +
 	"\apartial\x18\x03 \x01(\bR\apartial\x12!\n" +
-	"\fbrings_walls\x18\x04 \x01(\bR\vbringsWalls\"\x9d\x01\n" +
+	"\fbrings_walls\x18\x04 \x01(\bR\vbringsWalls\x12\x17\n" +
+	"\aleft_by\x18\x05 \x01(\tR\x06leftBy\"\x9d\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_PINNED\x10\x01\x12\x16\n" +

@@ -831,6 +831,13 @@ func (m *HeldChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LeftBy) > 0 {
+		i -= len(m.LeftBy)
+		copy(dAtA[i:], m.LeftBy)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LeftBy)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.BringsWalls {
 		i--
 		if m.BringsWalls {
@@ -4532,6 +4539,10 @@ func (m *HeldChange) SizeVT() (n int) {
 	if m.BringsWalls {
 		n += 2
 	}
+	l = len(m.LeftBy)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7799,6 +7810,38 @@ func (m *HeldChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BringsWalls = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeftBy = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -236,6 +236,8 @@ type Version struct {
 	TouchedContent uint64 `protobuf:"fixed64,130,opt,name=touched_content,json=touchedContent,proto3" json:"touched_content,omitempty"`
 	TouchedNumber  uint64 `protobuf:"varint,131,opt,name=touched_number,json=touchedNumber,proto3" json:"touched_number,omitempty"`
 	TouchedPatch   bool   `protobuf:"varint,132,opt,name=touched_patch,json=touchedPatch,proto3" json:"touched_patch,omitempty"`
+	// From protocol 8: the keys that a touch may name, a bit for each of metadata.FactKeys. It is 0 if its put didn't say.
+	TouchableKeys uint32 `protobuf:"varint,133,opt,name=touchable_keys,json=touchableKeys,proto3" json:"touchable_keys,omitempty"`
 	// The latest moved_at of a line that named its own id in moved_from. Moves up to then took only a part of the document.
 	StayedAt int64 `protobuf:"varint,110,opt,name=stayed_at,json=stayedAt,proto3" json:"stayed_at,omitempty"`
 	// The revision at which a person said that this old id has a document of its own, whatever has moved from it before.
@@ -632,6 +634,13 @@ func (x *Version) GetTouchedPatch() bool {
 		return x.TouchedPatch
 	}
 	return false
+}
+
+func (x *Version) GetTouchableKeys() uint32 {
+	if x != nil {
+		return x.TouchableKeys
+	}
+	return 0
 }
 
 func (x *Version) GetStayedAt() int64 {
@@ -2863,7 +2872,9 @@ type PermissionPin_Wish struct {
 	// Of a guessed parent: some of the object's text has not come from that folder.
 	Partial bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
 	// From protocol 8: when the source's files first lacked the row, in microseconds since 1970, or 0 if they have it.
-	LackedSince   int64 `protobuf:"varint,9,opt,name=lacked_since,json=lackedSince,proto3" json:"lacked_since,omitempty"`
+	LackedSince int64 `protobuf:"varint,9,opt,name=lacked_since,json=lackedSince,proto3" json:"lacked_since,omitempty"`
+	// Of a kept membership, from protocol 8: the source that took its member out of the group, if that is known.
+	LeftBy        string `protobuf:"bytes,10,opt,name=left_by,json=leftBy,proto3" json:"left_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2959,6 +2970,13 @@ func (x *PermissionPin_Wish) GetLackedSince() int64 {
 		return x.LackedSince
 	}
 	return 0
+}
+
+func (x *PermissionPin_Wish) GetLeftBy() string {
+	if x != nil {
+		return x.LeftBy
+	}
+	return ""
 }
 
 type VersionCommand_Put struct {
@@ -4193,7 +4211,7 @@ var File_picket_wire_records_proto protoreflect.FileDescriptor
 
 const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x1cpicket/wire/departures.proto\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xac\x10\n" +
+	"\x19picket/wire/records.proto\x12\vpicket.wire\x1a\x1cpicket/wire/departures.proto\x1a\x18picket/wire/review.proto\x1a\x17picket/wire/store.proto\"\xd4\x10\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x06R\acontent\x12\x14\n" +
@@ -4253,7 +4271,8 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"text_since\x18d \x01(\x04R\ttextSince\x12(\n" +
 	"\x0ftouched_content\x18\x82\x01 \x01(\x06R\x0etouchedContent\x12&\n" +
 	"\x0etouched_number\x18\x83\x01 \x01(\x04R\rtouchedNumber\x12$\n" +
-	"\rtouched_patch\x18\x84\x01 \x01(\bR\ftouchedPatch\x12\x1b\n" +
+	"\rtouched_patch\x18\x84\x01 \x01(\bR\ftouchedPatch\x12&\n" +
+	"\x0etouchable_keys\x18\x85\x01 \x01(\rR\rtouchableKeys\x12\x1b\n" +
 	"\tstayed_at\x18n \x01(\x03R\bstayedAt\x12\x1b\n" +
 	"\tparted_at\x18o \x01(\x04R\bpartedAt\x12\x1f\n" +
 	"\vpresent_ids\x18p \x03(\tR\n" +
@@ -4345,7 +4364,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x03(\tR\x04path\"F\n" +
 	"\x10PermissionResult\x12\x18\n" +
 	"\achanged\x18\x01 \x03(\bR\achanged\x12\x18\n" +
-	"\adetails\x18\x02 \x01(\fR\adetails\"\x8d\x05\n" +
+	"\adetails\x18\x02 \x01(\fR\adetails\"\xa6\x05\n" +
 	"\rPermissionPin\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x16\n" +
 	"\x06agreed\x18\x02 \x03(\tR\x06agreed\x127\n" +
@@ -4359,7 +4378,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"keptLevels\x1a9\n" +
 	"\tKeptLevel\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\x1a\xfd\x01\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\x1a\x96\x02\n" +
 	"\x04Wish\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\rR\x06reason\x12\x18\n" +
@@ -4369,7 +4388,9 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\trestricts\x18\x06 \x01(\bR\trestricts\x12\x1c\n" +
 	"\tdisplaced\x18\a \x01(\fR\tdisplaced\x12\x18\n" +
 	"\apartial\x18\b \x01(\bR\apartial\x12!\n" +
-	"\flacked_since\x18\t \x01(\x03R\vlackedSince\"\xd9\x1c\n" +
+	"\flacked_since\x18\t \x01(\x03R\vlackedSince\x12\x17\n" +
+	"\aleft_by\x18\n" +
+	" \x01(\tR\x06leftBy\"\xd9\x1c\n" +
 	"\x0eVersionCommand\x123\n" +
 	"\x04puts\x18\x01 \x03(\v2\x1f.picket.wire.VersionCommand.PutR\x04puts\x12\x19\n" +
 	"\x05epoch\x18\x02 \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12?\n" +

@@ -49,6 +49,13 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TouchableKeys != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TouchableKeys))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.TouchedPatch {
 		i--
 		if m.TouchedPatch {
@@ -1589,6 +1596,13 @@ func (m *PermissionPin_Wish) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LeftBy) > 0 {
+		i -= len(m.LeftBy)
+		copy(dAtA[i:], m.LeftBy)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LeftBy)))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.LackedSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LackedSince))
@@ -4213,6 +4227,9 @@ func (m *Version) SizeVT() (n int) {
 	if m.TouchedPatch {
 		n += 3
 	}
+	if m.TouchableKeys != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TouchableKeys))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4623,6 +4640,10 @@ func (m *PermissionPin_Wish) SizeVT() (n int) {
 	}
 	if m.LackedSince != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LackedSince))
+	}
+	l = len(m.LeftBy)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7113,6 +7134,25 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TouchedPatch = bool(v != 0)
+		case 133:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TouchableKeys", wireType)
+			}
+			m.TouchableKeys = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TouchableKeys |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9902,6 +9942,38 @@ func (m *PermissionPin_Wish) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeftBy = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
