@@ -5,7 +5,7 @@ import "larkmoor.example/picket/internal/schema/wire"
 // A touch is the patch by which an import brings a file's name, date and link up to date. It makes a version, with a number
 // and content of its own, but brings nothing that the next import wouldn't bring again. So whoever asks whether a document has
 // changed goes by its edition: the last version that no touch made. Any other patch makes an edition, since it may be the only
-// record of what a person has said, and confined keys go by metadata.
+// record of what a person has said.
 
 func isTouched(v *wire.Version) bool { return v.GetTextSince() != 0 && v.GetTouchedContent() != 0 }
 

@@ -51,6 +51,9 @@ type load struct {
 func (l *load) plan(ctx context.Context) (step, error) {
 	l.latest, l.next = l.stored.of[l.doc.GetId()], l.put.Version
 	l.outcome, l.next.Digest = &picketv1.LoadOutcome{}, digestIn(l.Load, l.doc)
+	if l.stored.notesTouches {
+		l.next.TouchableKeys = factBits(l.GetPatchedKeys()...)
+	}
 	if l.GetOnlyMoves() {
 		l.outcome.Kind = picketv1.LoadOutcome_KIND_UNCHANGED
 		return step{put: &wire.VersionCommand_Put{Id: l.doc.GetId()}, outcome: l.outcome}, nil

@@ -19,7 +19,6 @@ import (
 	"larkmoor.example/picket/internal/schema/validate"
 	"larkmoor.example/picket/internal/schema/wire"
 	"larkmoor.example/picket/internal/text/fingerprint"
-	"larkmoor.example/picket/internal/text/metadata"
 )
 
 // PlanPatch works out a validated request. The command has a put for each patch, with no version if that changes nothing,
@@ -44,7 +43,6 @@ func (s Service) PlanPatch(
 		}
 		cmd.Seen = append(cmd.Seen, keys.AsSeen(id, v))
 		next := proto.CloneOf(v)
-		keys.NotePatch(next, req.Touches && namesOnlyFacts(req.Patches[i]) && v.Origin == wire.Version_ORIGIN_FILE && stored.notesTouches)
 		// Reinstate lifts nothing here, since the record keeps its retracted chunks.
 		cmd.Puts = append(cmd.Puts, &wire.VersionCommand_Put{Id: id, Version: next, Patch: true, WholeRecord: true, Reinstate: true})
 	}
@@ -60,6 +58,8 @@ func (s Service) PlanPatch(
 			if docs[i], err = s.readToPatch(ctx, ids[i], stored.of[ids[i]]); err != nil {
 				return err
 			}
+			next := cmd.Puts[i].Version
+			keys.NotePatch(next, req.Touches && stored.notesTouches && isTouch(patch, docs[i], next))
 			size := docs[i].SizeVT()
 			if total.Add(int64(size)) > validate.MaxRequestBytes && len(ids) > 1 {
 				return refusal.Invalid("the documents have over %d MiB of content; patch fewer at a time", validate.MaxRequestBytes>>20)
@@ -79,11 +79,6 @@ func (s Service) PlanPatch(
 
 func keysNamed(patch *picketv1.Patch) []string {
 	return slices.Concat(patch.Remove, slices.Collect(maps.Keys(patch.Metadata)), slices.Collect(maps.Keys(patch.MetadataLists)))
-}
-
-// namesOnlyFacts reports whether a patch can be a touch. No import would bring any other key again.
-func namesOnlyFacts(patch *picketv1.Patch) bool {
-	return !slices.ContainsFunc(keysNamed(patch), func(key string) bool { return !slices.Contains(metadata.FactKeys, key) })
 }
 
 func whyUnpatchable(patch *picketv1.Patch, v *wire.Version) string {
