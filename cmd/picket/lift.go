@@ -79,7 +79,7 @@ says why, and undoes all that one guess added.`,
 		}
 		out := bufio.NewWriter(cmd.OutOrStdout())
 		for _, wish := range held {
-			fmt.Fprintf(out, "%s: %s\n", wish.Source, wish)
+			fmt.Fprintf(out, "%s: %s\n", wish.Asker(), wish)
 		}
 		fmt.Fprintln(out, summary)
 		return out.Flush()

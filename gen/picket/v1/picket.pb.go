@@ -470,6 +470,7 @@ type PermissionChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A load's parent relays a person's word from another cluster. An added one is then held against feeds as theirs would be.
 	// A removed one says that the source's row for that folder was held back there, and brought no walls.
+	// An added member_walls says that its member has left the group there, and has kept its walls.
 	Relayed bool `protobuf:"varint,30,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
@@ -2119,7 +2120,8 @@ type PatchDocumentsRequest struct {
 	RequestId string   `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The patches only bring a load's patched_keys up to date, as the next load would again. So they may be lost in a restore,
 	// or with the documents' content, and a retraction of chunks may still name the version before them.
-	// It has no effect on a patch that names any key but modified, name, path, path_words, type and url.
+	// It has no effect on a patch that names any key but modified, name, path, path_words, type and url, or one of
+	// those that the document's put did not leave to patches.
 	Touches       bool `protobuf:"varint,130,opt,name=touches,proto3" json:"touches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -140,12 +140,12 @@ func ExportSource(ctx context.Context, cluster Cluster, source string, out io.Wr
 	return rules.WriteCSV(out, exportRows(current, own, current.Revocations(source), nil))
 }
 
-// exportRows keeps a row's source only for the files in unserved.
+// exportRows keeps a row's source only for the files in unserved, and for kept memberships.
 func exportRows(current *rules.State, sorted, revocations []rules.Rule, unserved map[string]bool) []rules.Rule {
 	sorted = current.AsRows(sorted)
 	rows := slices.Concat(current.KnownRows(sorted, revocations), revocations, sorted)
 	for i, r := range rows {
-		if id, isFile := strings.CutPrefix(r.Object, "doc:"); !isFile || !unserved[id] {
+		if id, isFile := strings.CutPrefix(r.Object, "doc:"); (!isFile || !unserved[id]) && !r.IsKeptMembership() {
 			rows[i].Source = ""
 		}
 	}

@@ -22,7 +22,7 @@ type Held []rules.Wish
 func (h Held) MarshalJSON() ([]byte, error) {
 	list := make([]map[string]string, len(h))
 	for i, wish := range h {
-		list[i] = map[string]string{"change": wish.Step.String(), "source": wish.Source, "reason": wish.Why()}
+		list[i] = map[string]string{"change": wish.Step.String(), "source": wish.Asker(), "reason": wish.Why()}
 	}
 	return json.Marshal(list)
 }
@@ -39,7 +39,7 @@ func (h Held) String() string {
 		if i < mostListed {
 			fmt.Fprintln(&text, " ", wish)
 		}
-		if flag := "--source " + wish.Source; !slices.Contains(flags, flag) {
+		if flag := "--source " + wish.Asker(); !slices.Contains(flags, flag) {
 			flags = append(flags, flag)
 		}
 	}
@@ -112,7 +112,7 @@ type HeldFilter struct {
 }
 
 func (f HeldFilter) chooses(wish rules.Wish) bool {
-	return (len(f.Sources) == 0 || slices.Contains(f.Sources, wish.Source)) && wish.Matches(f.Words)
+	return (len(f.Sources) == 0 || slices.Contains(f.Sources, wish.Asker())) && wish.Matches(f.Words)
 }
 
 // ListHeld returns the chosen changes, sorted.

@@ -89,7 +89,7 @@ func (s *session) send(
 	for _, held := range resp.GetHeld() {
 		move := held.GetChange().GetAdd()
 		s.heldFolder = s.heldFolder || move.GetRelation() == "parent" && strings.HasPrefix(move.GetObject(), "folder:")
-		if source := held.GetChange().GetSource(); !slices.Contains(s.heldFor, source) {
+		if source := cmp.Or(held.GetLeftBy(), held.GetChange().GetSource()); !slices.Contains(s.heldFor, source) {
 			s.heldFor = append(s.heldFor, source)
 		}
 	}

@@ -115,6 +115,8 @@ func parseRule(object, relation, last string) (r Rule, err error) {
 	}
 	if strings.EqualFold(relation, parentUnserved) {
 		r.Source = FolderSource
+	} else if strings.EqualFold(relation, memberKept) {
+		r.Source = keys.Kept
 	}
 	var objectErr error
 	r.Object, objectErr = parseName(object)

@@ -44,6 +44,8 @@ func WriteCSV(w io.Writer, rules []Rule, first ...ExportedRow) error {
 		relation := r.middleColumn()
 		if r.mirrorsUnserved() {
 			relation = parentUnserved
+		} else if r.IsKeptMembership() {
+			relation = memberKept
 		}
 		row := []string{escape(r.Object), relation, escape(r.lastColumn()), ""}
 		if r.Until != 0 {

@@ -113,7 +113,7 @@ func (d *Diff) want(r, now Rule, stored bool) {
 	case relayed && (now.from(keys.ByHand) || now.from(keys.ExportedHand)):
 	case relayed:
 		d.claims = push(d.claims, Step{Rule: r, Relayed: true})
-	case waiting || stored && !now.from(source):
+	case waiting || stored && !now.from(source) || r.IsKeptMembership() && now.from(d.source):
 		d.claims = push(d.claims, Step{Rule: r})
 	}
 }

@@ -74,7 +74,16 @@ const wallsOnly = 1
 // parent_walls it would be a feed's word, and keep the file closed once it has text.
 const parentUnserved = "parent_unserved"
 
-var wallsOnlyRelations = map[string]Relation{keys.MemberWalls: Member, keys.ParentWalls: Parent, parentUnserved: Parent}
+// memberKept is how a file spells the membership that a leaver has kept. Loaded as member_walls it would be a feed's word,
+// and free the leaver from any wall that the group loses.
+const memberKept = "member_kept"
+
+var wallsOnlyRelations = map[string]Relation{keys.MemberWalls: Member, memberKept: Member, keys.ParentWalls: Parent, parentUnserved: Parent}
+
+// IsKeptMembership reports whether the rule is a membership that stands only for a leaver's copies of the group's walls.
+func (r Rule) IsKeptMembership() bool {
+	return r.Relation == Member && r.isWallsOnly() && r.Source == keys.Kept
+}
 
 func (r Rule) isWallsOnly() bool { return r.Subject != "" && r.Value == wallsOnly }
 
@@ -210,6 +219,9 @@ func (s Step) Change() *picketv1.PermissionChange {
 		value = 0
 	}
 	change := &picketv1.PermissionChange{Source: s.Source, Missing: s.Missing, Relayed: s.Relayed}
+	if s.IsKeptMembership() {
+		change.Source, change.Relayed = "", true
+	}
 	switch {
 	case s.Relation == Level:
 		change.Change = &picketv1.PermissionChange_SetLevel{SetLevel: &picketv1.Level{Object: s.Object, Level: &value, AtMost: s.AtMost}}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"strings"
@@ -34,6 +35,19 @@ type Wish struct {
 	Partial bool
 	// BringsWalls says that a folder's walls apply whenever the source asks for it again.
 	BringsWalls bool
+	// LeftBy is set if the wish is to end a kept membership: the source that took its member out of the group.
+	LeftBy string
+}
+
+// Asker is the source that the wish is listed under.
+func (w Wish) Asker() string { return cmp.Or(w.LeftBy, w.Source) }
+
+// Matches is Rule.Matches. A kept membership stands for copies of walls, which would have the leaver's name and not the group's.
+func (w Wish) Matches(words []string) bool {
+	if w.LeftBy != "" && len(words) == 1 {
+		return w.Subject == words[0]
+	}
+	return w.Rule.Matches(words)
 }
 
 type wishKey struct {
@@ -73,7 +87,7 @@ func (w Wish) String() string { return fmt.Sprintf("%s (%s)", w.Step, w.Why()) }
 // WishOf reads a change that the API lists as held back.
 func WishOf(held *picketv1.HeldChange) (Wish, error) {
 	step, err := listed(held.GetChange())
-	return Wish{Step: step, Reason: held.GetReason(), Partial: held.GetPartial(), BringsWalls: held.GetBringsWalls()}, err
+	return Wish{Step: step, Reason: held.GetReason(), Partial: held.GetPartial(), BringsWalls: held.GetBringsWalls(), LeftBy: held.GetLeftBy()}, err
 }
 
 // AddPage adds one page of ListPermissions.

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"cmp"
 	"path"
 	"slices"
 	"strings"
@@ -20,6 +21,8 @@ const (
 	FolderSource = "folders"
 	// Kept is the source of a wall or level that something kept when it left a group or folder.
 	Kept = "kept"
+	// KeptElsewhere stands for the source that took a leaver out of a group, where that was in another cluster or is unknown.
+	KeptElsewhere = "kept-elsewhere"
 	// ExportedEnds shares each end that a file has as a row of its own. It stands for whoever set that end elsewhere.
 	ExportedEnds = "exported-ends"
 	// ExportedHand has the parents that a person has set in another cluster. No load can have that name.
@@ -159,8 +162,14 @@ func Held(f Fact, wish *wire.PermissionPin_Wish) *picketv1.HeldChange {
 	}
 	held := &picketv1.HeldChange{Change: f.Change(wish.Present), Reason: picketv1.HeldChange_Reason(wish.Reason)}
 	held.Change.Source, held.Partial = wish.Source, wish.Partial && held.Reason == picketv1.HeldChange_REASON_GUESSED
+	if f.Relation == MemberOf && held.Reason == picketv1.HeldChange_REASON_KEPT {
+		held.LeftBy = LeftBy(wish)
+	}
 	return held
 }
+
+// LeftBy takes the request that lists a kept membership, and returns the source that copies of its walls would be listed under.
+func LeftBy(wish *wire.PermissionPin_Wish) string { return cmp.Or(wish.GetLeftBy(), KeptElsewhere) }
 
 // NotePrefix begins the key of each source's note, which its name ends.
 var NotePrefix = Control.Key("source/")

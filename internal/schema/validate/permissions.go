@@ -67,8 +67,9 @@ func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 		if l := change.GetSetLevel(); l.GetAtMost() && (!isByHand || req.GetLift() || !strings.HasPrefix(l.GetObject(), "user:")) {
 			return errors.New("at_most lowers a user's clearance by hand: name a user and no feed, and don't set lift")
 		}
-		if change.GetRelayed() && (isByHand || req.GetLift() || cmp.Or(change.GetAdd(), change.GetRemove()).GetRelation() != "parent") {
-			return errors.New("relayed is for the parents of loads: name a source, and don't set lift")
+		mayBeRelayed := cmp.Or(change.GetAdd(), change.GetRemove()).GetRelation() == "parent" || change.GetAdd().GetRelation() == keys.MemberWalls
+		if change.GetRelayed() && (isByHand || req.GetLift() || !mayBeRelayed) {
+			return errors.New("relayed is for the parents and member_walls of loads: name a source, and don't set lift")
 		}
 		return checkChange(change)
 	}
@@ -101,7 +102,7 @@ func checkExported(d *picketv1.Departures) (err error) {
 
 // Source checks the name of a feed.
 func Source(name string) error {
-	if name == "" || name == keys.ByHand || name == keys.FolderSource || name == keys.ExportedEnds {
+	if name == "" || name == keys.ByHand || name == keys.FolderSource || name == keys.ExportedEnds || name == keys.KeptElsewhere {
 		return invalid(fmt.Errorf("the source %q is reserved; choose another name", name))
 	}
 	return invalid(checkSource(name))

@@ -86,6 +86,9 @@ func (s *slot) decide(e edit) (deferred, allowed bool) {
 		s.decideClearance(e)
 	case !e.present:
 		s.revoke(e)
+	case e.wallsOnly && e.relayed:
+		s.relayKeptMembership(e)
+		return false, true
 	case e.wallsOnly:
 		s.decideWallsOnly(e)
 		return false, true

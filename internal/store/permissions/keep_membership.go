@@ -14,6 +14,8 @@ import (
 //   - It spares nobody a copy but its own member, and only of that group's walls: see livePrincipals and coveredGroups.
 //   - To every other rule its member has left: see isLive.
 //   - Only its own lift or a rejoining ends it, and a wall that the group loses is copied then: see leaveWallToLeavers.
+//   - It is chosen for a lift, and its later copies are listed, by the source that took its member out: see keys.LeftBy.
+//   - An export carries it as it is: see relayKeptMembership.
 
 // mostWallsCopied bounds the walls of one group that a user gets copies of, and so what leaving costs.
 const mostWallsCopied = 16
@@ -23,7 +25,7 @@ const mostWallsCopied = 16
 func (w *writer) keepWallsAgainst(group, member, owner, source string) {
 	membership := w.load(keys.FactKey(member, keys.MemberOf, group))
 	if !w.isLive(membership) && isUser(member) && !isTempWallGroup(group) && (membership.present || w.hasManyWalls(group, owner)) {
-		w.keepMembership(membership)
+		w.keepMembership(membership, source)
 		return
 	}
 	for _, object := range w.othersWallsAgainst(group, owner) {
@@ -52,16 +54,21 @@ func (w *writer) othersWallsAgainst(group, owner string) []string {
 }
 
 // keepMembership leaves a leaver behind all of a group's walls with one fact. It is listed as a person's request,
-// which no feed's silence withdraws.
-func (w *writer) keepMembership(ended *slot) {
+// which no feed's silence withdraws. One that is kept already stays its first source's, as copies do.
+func (w *writer) keepMembership(ended *slot, leftBy string) {
 	s := ended.clone()
 	s.put(nil, keys.Kept)
 	s.wallsOnly = true
 	s.deferEdit(edit{source: keys.ByHand}, kept)
+	if !w.isOnlyKept(ended) {
+		s.requestOf(keys.ByHand).LeftBy = leftBy
+	}
 	w.noteDeferred(s, keys.ByHand)
 	w.store(ended, s)
 	delete(w.groups, s.fact.Name())
 }
+
+func (s *slot) leftBy() string { return keys.LeftBy(s.requestOf(keys.ByHand)) }
 
 // endKeptMembership follows a removal. Any but its lift would have left copies standing, and so leaves the membership.
 // Its lift leaves the copies that liftsLiveWall would.
@@ -70,14 +77,14 @@ func (w *writer) endKeptMembership(before, after *slot, source string) {
 	w.store(before, after)
 	delete(w.groups, member)
 	if !w.req.Lift || w.carrying || !w.endsKeptMembership(before, edit{source: source}) {
-		w.keepMembership(after)
+		w.keepMembership(after, before.leftBy())
 		return
 	}
 	w.guardLeaver(before)
 	for _, other := range w.groupsOfOtherNames(member) {
 		for _, object := range w.walls.against(other) {
 			if w.has(keys.FactKey(object, keys.Blocked, group)) {
-				w.keepGroupsWall(object, member, other, keys.ByHand)
+				w.keepGroupsWall(object, member, other, before.leftBy())
 			}
 		}
 	}
@@ -145,7 +152,8 @@ func (w *writer) coveredGroups(name string) map[string]bool {
 func (w *writer) leaveWallToLeavers(wall *slot) {
 	for _, leaver := range w.leaversBehind(wall) {
 		if w.countWall(leaver); w.err == nil {
-			w.keepWall(keys.FactKey(wall.fact.Name(), keys.Blocked, leaver), string(wall.fact.Target), keys.ByHand)
+			group := string(wall.fact.Target)
+			w.keepWall(keys.FactKey(wall.fact.Name(), keys.Blocked, leaver), group, w.load(keys.FactKey(leaver, keys.MemberOf, group)).leftBy())
 		}
 	}
 }

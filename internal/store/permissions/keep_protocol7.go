@@ -12,7 +12,7 @@ func (w *writer) keepWallsAsProtocol7(ended *slot, groups []string, owner, sourc
 		walls += len(w.walls.against(group))
 	}
 	if walls > mostWallsCopiedByProtocol7 && w.tx.Protocol() >= keys.ReadersProtocol && !ended.isTempWall() {
-		w.keepMembership(ended)
+		w.keepMembership(ended, "")
 		return
 	}
 	for _, left := range groups {

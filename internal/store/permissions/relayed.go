@@ -34,6 +34,18 @@ func (s *slot) relayPlacement(e edit) {
 	}
 }
 
+// relayKeptMembership makes a membership what its member has kept in another cluster. As a source's own member_walls it would
+// follow the group's walls, and free its member from one that the group loses. Only others' member_walls stay beside it.
+func (s *slot) relayKeptMembership(e edit) {
+	granted := s.grants()
+	s.decideWallsOnly(e)
+	if s.sources = s.others(e.source); granted {
+		s.sources = nil
+	}
+	s.present = true
+	s.addSource(keys.Kept)
+}
+
 // relayRevocation notes that a source had an object in a folder when a person took it out. Its row is then no new move.
 func (w *writer) relayRevocation(change *picketv1.PermissionChange, source string) {
 	key, folder, _ := factOf(change)
