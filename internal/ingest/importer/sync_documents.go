@@ -13,18 +13,19 @@ import (
 const standardInput = "standard input"
 
 // spools has, by name, the files that pipes have been copied to, since a load reads its input more than once.
-type spools map[string]string
+// Each is unlinked before it has any text, so that a kill leaves nothing behind.
+type spools map[string]*os.File
 
 func (s spools) pathOf(name string) string {
-	if path, ok := s[name]; ok {
-		return path
+	if file, ok := s[name]; ok {
+		return fmt.Sprint("/proc/self/fd/", file.Fd()) // each opening of it has its own position
 	}
 	return name
 }
 
 func (s spools) remove() {
-	for _, path := range s {
-		_ = os.Remove(path)
+	for _, file := range s {
+		_ = file.Close()
 	}
 }
 
@@ -55,7 +56,7 @@ func (s spools) addNamed(ctx context.Context, name string) error {
 
 // add dates the copy by when the pipe was opened, which is about when its export began, or by the file that it really is.
 func (s spools) add(ctx context.Context, name string, from io.Reader) error {
-	if s[name] != "" {
+	if s[name] != nil {
 		return errors.New("it is given twice")
 	}
 	date := time.Now()
@@ -68,15 +69,18 @@ func (s spools) add(ctx context.Context, name string, from io.Reader) error {
 	if err != nil {
 		return err
 	}
-	s[name] = to.Name()
-	copied := make(chan error, 1)
+	s[name] = to
+	if err := os.Remove(to.Name()); err != nil {
+		return err
+	}
+	path, copied := s.pathOf(name), make(chan error, 1)
 	go func() {
 		_, err := io.Copy(to, from)
-		copied <- errors.Join(err, to.Close(), os.Chtimes(to.Name(), date, date))
+		copied <- err
 	}()
 	select {
 	case err := <-copied:
-		return err
+		return errors.Join(err, os.Chtimes(path, date, date))
 	case <-ctx.Done():
 		return ctx.Err()
 	}
