@@ -74,6 +74,13 @@ func TestLeaversOfManyWallsStayBehindThemThroughACatchUpAndAnExport(t *testing.T
 	sync(other, "user:here")
 	mustRun(t, "lift", "--dir", other.Dir, "group:deal", "member", "user:here")
 	require.Equal(t, []string{"perks", "open"}, provisioner{session: s}.reads("here", "walled", "perks", "open"), "the feed's row is applied")
+
+	mustRun(t, "revoke", "--dir", other.Dir, "doc:walled", "blocked", "group:deal")
+	mustRun(t, "lift", "--dir", other.Dir, "--all", "--source", "hand")
+	requireLeftBehindWalls(t, s, "from the export, once the group has lost the wall", "before")
+	mustRun(t, "lift", "--dir", other.Dir, "user:before")
+	require.Equal(t, []string{"walled", "open"}, provisioner{session: s}.reads("before", "walled", "perks", "open"))
+	mustRun(t, "audit", "verify", "--dir", other.Dir)
 }
 
 func TestADirectorysLeaversOfManyWallsStayBehindThemUnderNewNames(t *testing.T) {

@@ -70,6 +70,24 @@ func TestALiftChoosesALeaverByTheirOwnNameOrTheSourceThatTookThemOut(t *testing.
 	}
 }
 
+// A person's revocation has ended for the feed in the first cluster. In the second it holds back every feed.
+func TestARejoinerIsBehindTheGroupsWallsInTheClusterOfAnExport(t *testing.T) {
+	const membership = "group:g,member,user:u0"
+	old, w := newWorld(t), newWorld(t)
+	old.byHand("doc:d0,viewer,user:u0", "doc:d1,viewer,group:g")
+	old.sync("directory", membership)
+	old.byHand("-"+membership, "doc:d0,blocked,group:g")
+	_, err := old.try(&picketv1.WritePermissionsRequest{Source: "directory"}, "-"+membership)
+	require.NoError(t, err)
+	w.accepts("sync", w.rawFile(old.export())...)
+	require.Equal(t, old.export(), w.export())
+	for _, cluster := range []*world{old, w} {
+		cluster.sync("directory", membership, "group:g,member,user:u1")
+	}
+	require.Equal(t, list("user:u0 doc:d1", "user:u1 doc:d1"), old.readings())
+	require.Equal(t, list("user:u1 doc:d1"), w.readings())
+}
+
 // Three clusters get the same writes and lifts. The first's leavers get copies of walls, and the second's keep memberships.
 // The third begins halfway, from the second's export. None may serve what the one before it doesn't.
 func TestNeitherManyWallsNorAnExportFreeALeaver(t *testing.T) {

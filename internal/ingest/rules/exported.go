@@ -24,6 +24,8 @@ const (
 	// departureRules gives a name the rules of a departure, for the rows that have keys.DepartureRelation and that name.
 	departureRules = "departure_rules"
 	memberLeft     = "member_left"
+	// memberHeld follows a member_revoked in spite of which a feed's row would bring the group's walls.
+	memberHeld = "member_held"
 )
 
 // ExportMark is the row by which a file says that it is an export.
@@ -37,12 +39,13 @@ type exported struct {
 	// placed and held have folders by their objects.
 	placed, held map[string]string
 	departures   picketv1.Departures
+	rejoinable   Set
 }
 
 // parseExported reports false for a row of any other relation.
 func parseExported(cells [3]string) (row ExportedRow, ok bool, err error) {
 	relation := strings.ToLower(cells[1])
-	if !slices.Contains([]string{parentByHand, parentHeld, departureRules, keys.DepartureRelation, memberLeft}, relation) {
+	if !slices.Contains([]string{parentByHand, parentHeld, departureRules, keys.DepartureRelation, memberLeft, memberHeld}, relation) {
 		return row, false, nil
 	}
 	object, objectErr := parseName(cells[0])
@@ -61,6 +64,8 @@ func (s *Set) addExported(row ExportedRow) error {
 		s.exported.placed[object] = subject
 	case parentHeld:
 		s.exported.held[object] = subject
+	case memberHeld:
+		s.exported.rejoinable.Put(Rule{Object: object, Relation: Member, Subject: subject})
 	case memberLeft:
 		d.Leavers = append(d.Leavers, &picketv1.Departures_Leaver{Member: subject, Group: object})
 	case departureRules:
@@ -115,6 +120,18 @@ func (s *Set) bringsNoWalls(revoked Rule) bool {
 	return s.isExport() && (s.exported == nil || s.exported.held[revoked.Object] != revoked.Subject)
 }
 
+// wantHeldMember follows the revocation of a membership. The files may say that a feed's row is to bring its walls all the same.
+func (d *Diff) wantHeldMember(r Rule) {
+	if d.wanted.exported == nil {
+		return
+	}
+	membership, isHeld := d.wanted.exported.rejoinable.Get(r)
+	_, isNoted := d.current.rejoinable.Get(r)
+	if isHeld && (!isNoted || !d.current.isRevoked(membership)) {
+		d.claims = push(d.claims, Step{Rule: membership, Remove: true, Relayed: true})
+	}
+}
+
 // Reclaims reports whether the files are an export, and the store has parents that an earlier one has relayed.
 func (d *Diff) Reclaims() bool {
 	return d.wanted.isExport() && slices.ContainsFunc(d.current.rules, d.reclaims)
@@ -153,6 +170,8 @@ func (s *State) ExportedRows(rules, revocations []Rule, pages []*picketv1.Depart
 	for _, r := range revocations {
 		if r.Relation == Parent && bringsWalls[[2]string{r.Object, r.Subject}] {
 			rows = append(rows, ExportedRow{r.Object, parentHeld, r.Subject})
+		} else if _, isHeld := s.rejoinable.Get(r); isHeld {
+			rows = append(rows, ExportedRow{r.Object, memberHeld, r.Subject})
 		}
 	}
 	slices.SortFunc(rows, func(a, b ExportedRow) int { return cmp.Or(cmp.Compare(a[1], b[1]), slices.Compare(a[:], b[:])) })

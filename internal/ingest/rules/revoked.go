@@ -60,6 +60,8 @@ func (d *Diff) wantRevocations() {
 	for _, r := range d.wanted.revocations {
 		if d.revoked[r.slot()] = true; r.Relation == Parent {
 			d.wantUnfiled(r)
+		} else {
+			d.wantHeldMember(r)
 		}
 	}
 }

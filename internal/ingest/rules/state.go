@@ -18,6 +18,8 @@ type State struct {
 	// revoked has the viewers and memberships with a pin, and lowered the users whose clearance has one.
 	revoked Set
 	lowered map[string]bool
+	// rejoinable has those of the revoked memberships for which some feed's row would still bring the group's walls.
+	rejoinable Set
 	// unfiled has the parents with a pin.
 	unfiled Set
 	// Notes has each source's encoded Note.
@@ -117,6 +119,9 @@ func (s *State) AddPage(page *picketv1.ListPermissionsResponse) error {
 			s.unfiled.Put(rule)
 		default:
 			s.revoked.Put(rule)
+		}
+		if change.GetRelayed() {
+			s.rejoinable.Put(rule)
 		}
 	}
 	if s.Notes == nil {

@@ -67,9 +67,10 @@ func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 		if l := change.GetSetLevel(); l.GetAtMost() && (!isByHand || req.GetLift() || !strings.HasPrefix(l.GetObject(), "user:")) {
 			return errors.New("at_most lowers a user's clearance by hand: name a user and no feed, and don't set lift")
 		}
-		mayBeRelayed := cmp.Or(change.GetAdd(), change.GetRemove()).GetRelation() == "parent" || change.GetAdd().GetRelation() == keys.MemberWalls
+		mayBeRelayed := cmp.Or(change.GetAdd(), change.GetRemove()).GetRelation() == "parent" ||
+			change.GetAdd().GetRelation() == keys.MemberWalls || change.GetRemove().GetRelation() == "member"
 		if change.GetRelayed() && (isByHand || req.GetLift() || !mayBeRelayed) {
-			return errors.New("relayed is for the parents and member_walls of loads: name a source, and don't set lift")
+			return errors.New("relayed is for the parents, member_walls and removed members of loads: name a source, and don't set lift")
 		}
 		return checkChange(change)
 	}

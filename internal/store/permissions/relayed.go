@@ -47,13 +47,19 @@ func (s *slot) relayKeptMembership(e edit) {
 }
 
 // relayRevocation notes that a source had an object in a folder when a person took it out. Its row is then no new move.
+// A membership's pin here holds back every feed, also those that the other cluster would let in. Their rows still bring walls.
 func (w *writer) relayRevocation(change *picketv1.PermissionChange, source string) {
 	key, folder, _ := factOf(change)
 	before := w.load(key)
+	after := before.clone()
+	if before.fact.Relation == keys.MemberOf && before.pin.GetClosed() {
+		after.pin.BringsWalls = true
+		w.store(before, after)
+		return
+	}
 	if before.present || !before.pin.GetClosed() {
 		return
 	}
-	after := before.clone()
 	for _, source := range []string{source, keys.ExportedHand} { // the feed may have another name than the export's load
 		after.deferEdit(edit{source: source, present: true, target: folder}, notSentSince)
 	}

@@ -145,6 +145,11 @@ func isFeedsParent(wish *wire.PermissionPin_Wish) bool {
 	return wish.Present && len(wish.Target) > 0 && picketv1.HeldChange_Reason(wish.Reason) != picketv1.HeldChange_REASON_GUESSED
 }
 
+// letsWallsThrough reports whether some feed's row for a revoked membership would put its member behind the group's walls.
+func letsWallsThrough(pin *wire.PermissionPin) bool {
+	return len(pin.Agreed) > 0 || pin.BringsWalls || slices.ContainsFunc(pin.Wishes, (*wire.PermissionPin_Wish).GetRestricts)
+}
+
 func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermissionsRequest, op *wire.Op) error {
 	fact, err := keys.ParseFact(keys.Name(op.GetKey()), nil)
 	if err != nil {
@@ -157,7 +162,9 @@ func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermission
 	isGrant, isClearance := fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf, fact.Relation == keys.Level && !fact.Restricts()
 	if pin.Closed && !pin.Reopened && !req.GetOnlyHeld() {
 		if isGrant || isClearance {
-			page.Revoked = append(page.Revoked, fact.Change(isGrant))
+			revoked := fact.Change(isGrant)
+			revoked.Relayed = fact.Relation == keys.MemberOf && letsWallsThrough(&pin)
+			page.Revoked = append(page.Revoked, revoked)
 		} else if i := slices.IndexFunc(pin.Wishes, isFeedsParent); fact.Relation == keys.Parent && i >= 0 {
 			fact.Target = pin.Wishes[i].Target
 			page.Revoked = append(page.Revoked, fact.Change(true))
