@@ -57,10 +57,12 @@ func TestLeaversOfManyWallsStayBehindThemThroughACatchUpAndAnExport(t *testing.T
 	}
 	sync(c)
 	requireLeftBehindWalls(t, s, "after the next sync", users...)
+	export := inputFile(t, "export.csv", mustRun(t, "export", "--dir", c.Dir))
 	mustRun(t, "lift", "--dir", c.Dir, "--all", "--source", "hr")
+	requireLeftBehindWalls(t, s, "after a lift of the leavers whom the feed took out here", "after", "brief", "nested")
+	require.Equal(t, []string{"walled", "open"}, provisioner{session: s}.reads("before", "walled", "perks", "open"))
 	mustRun(t, "audit", "verify", "--dir", c.Dir)
 
-	export := inputFile(t, "export.csv", mustRun(t, "export", "--dir", c.Dir))
 	other := rig.Start(t, smallClusterWith(cluster.Embedding{}))
 	s = open(t, other)
 	s.put(doc("walled", "walled"), doc("perks", "perks"), doc("open", "open"))

@@ -178,7 +178,7 @@ type ListPermissionsResponse struct {
 	// With with_sources, the viewers and members that were revoked, and that no feed has opened since.
 	// A clearance that was lowered has the level 0 here. What is left of it is among the permissions.
 	// A parent that was revoked is here while a source still has a row for it, with that row's folder.
-	// A member is relayed if some feed's row would bring the group's walls all the same.
+	// A member is here again, relayed, with each source whose row would bring the group's walls all the same.
 	Revoked []*PermissionChange `protobuf:"bytes,8,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// False until an upgrade from release 0.3.1 is finalized. A missing row then ends its pin at once, and complete is unknown.
 	DatesMissingRows bool        `protobuf:"varint,20,opt,name=dates_missing_rows,json=datesMissingRows,proto3" json:"dates_missing_rows,omitempty"`

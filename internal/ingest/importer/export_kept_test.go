@@ -88,6 +88,36 @@ func TestARejoinerIsBehindTheGroupsWallsInTheClusterOfAnExport(t *testing.T) {
 	require.Equal(t, list("user:u1 doc:d1"), w.readings())
 }
 
+// Two feeds had a row that a person revoked. One has agreed and granted it anew, and the other is still held back.
+func TestAFeedThatHasNotAgreedStaysHeldBackInTheClusterOfAnExport(t *testing.T) {
+	for _, row := range list("doc:d0,viewer,user:u0", "group:g,member,user:u0") {
+		for _, endsFirst := range []bool{false, true} {
+			old, w := newWorld(t), newWorld(t)
+			old.byHand("doc:d0,viewer,group:g")
+			write := func(w *world, source, row string) {
+				_, err := w.try(&picketv1.WritePermissionsRequest{Source: source, AllowUnknown: true}, row)
+				require.NoError(t, err)
+			}
+			write(old, "hr", row)
+			write(old, "wiki", row)
+			old.byHand("-" + row)
+			write(old, "hr", "-"+row)
+			write(old, "hr", row)
+			require.NotEmpty(t, old.readings())
+			if endsFirst {
+				old.sync("hr", "group:other,member,user:u1")
+			}
+			w.accepts("sync", w.rawFile(old.export())...)
+			require.Equal(t, old.export(), w.export())
+			for _, cluster := range []*world{old, w} {
+				write(cluster, "wiki", row)
+				cluster.sync("hr", "group:other,member,user:u2", "doc:d0,viewer,group:g")
+				assert.Empty(t, cluster.readings(), "%s, %t", row, endsFirst)
+			}
+		}
+	}
+}
+
 // Three clusters get the same writes and lifts. The first's leavers get copies of walls, and the second's keep memberships.
 // The third begins halfway, from the second's export. None may serve what the one before it doesn't.
 func TestNeitherManyWallsNorAnExportFreeALeaver(t *testing.T) {

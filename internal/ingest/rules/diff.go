@@ -60,6 +60,7 @@ func (s Series) Compare(current *State, wanted *Set, source string, mode Mode) (
 		d.holdName = holdNameFor(wanted)
 	}
 	d.wantRevocations()
+	d.wantHeldRows()
 	mentioned := make([]bool, current.Len())
 	for r := range wanted.All() {
 		var now Rule

@@ -24,8 +24,9 @@ const (
 	// departureRules gives a name the rules of a departure, for the rows that have keys.DepartureRelation and that name.
 	departureRules = "departure_rules"
 	memberLeft     = "member_left"
-	// memberHeld follows a member_revoked in spite of which a feed's row would bring the group's walls.
-	memberHeld = "member_held"
+	// heldFor comes between viewer or member and a source, whose row is held back though another feed has ended the revocation.
+	// After member_walls it follows a member_revoked, and says that the source's row would bring the group's walls all the same.
+	heldFor = "_held_for:"
 )
 
 // ExportMark is the row by which a file says that it is an export.
@@ -39,13 +40,13 @@ type exported struct {
 	// placed and held have folders by their objects.
 	placed, held map[string]string
 	departures   picketv1.Departures
-	rejoinable   Set
+	heldRows     []Rule
 }
 
 // parseExported reports false for a row of any other relation.
 func parseExported(cells [3]string) (row ExportedRow, ok bool, err error) {
 	relation := strings.ToLower(cells[1])
-	if !slices.Contains([]string{parentByHand, parentHeld, departureRules, keys.DepartureRelation, memberLeft, memberHeld}, relation) {
+	if _, isHeldRow := heldRowOf(ExportedRow{1: relation}); !isHeldRow && !slices.Contains([]string{parentByHand, parentHeld, departureRules, keys.DepartureRelation, memberLeft}, relation) {
 		return row, false, nil
 	}
 	object, objectErr := parseName(cells[0])
@@ -53,10 +54,22 @@ func parseExported(cells [3]string) (row ExportedRow, ok bool, err error) {
 	return ExportedRow{object, relation, subject}, true, errors.Join(objectErr, subjectErr)
 }
 
+// heldRowOf reads a row with heldFor.
+func heldRowOf(row ExportedRow) (_ Rule, ok bool) {
+	name, source, _ := strings.Cut(row[1], heldFor)
+	r, isGrant := map[string]Rule{"viewer": {Relation: Viewer}, "member": {Relation: Member}, keys.MemberWalls: {Relation: Member, Value: wallsOnly}}[name]
+	r.Object, r.Subject, r.Source = row[0], row[2], source
+	return r, isGrant && validate.Source(source) == nil
+}
+
 func (s *Set) addExported(row ExportedRow) error {
 	if s.exported == nil {
 		s.exported = &exported{placed: map[string]string{}, held: map[string]string{}}
 		s.exported.departures.Rules = map[string][]byte{}
+	}
+	if held, ok := heldRowOf(row); ok {
+		s.exported.heldRows = append(s.exported.heldRows, held)
+		return nil
 	}
 	d := &s.exported.departures
 	switch object, subject := row[0], row[2]; row[1] {
@@ -64,8 +77,6 @@ func (s *Set) addExported(row ExportedRow) error {
 		s.exported.placed[object] = subject
 	case parentHeld:
 		s.exported.held[object] = subject
-	case memberHeld:
-		s.exported.rejoinable.Put(Rule{Object: object, Relation: Member, Subject: subject})
 	case memberLeft:
 		d.Leavers = append(d.Leavers, &picketv1.Departures_Leaver{Member: subject, Group: object})
 	case departureRules:
@@ -120,15 +131,18 @@ func (s *Set) bringsNoWalls(revoked Rule) bool {
 	return s.isExport() && (s.exported == nil || s.exported.held[revoked.Object] != revoked.Subject)
 }
 
-// wantHeldMember follows the revocation of a membership. The files may say that a feed's row is to bring its walls all the same.
-func (d *Diff) wantHeldMember(r Rule) {
+// wantHeldRows pins the rows that the files say are held back for some source.
+func (d *Diff) wantHeldRows() {
 	if d.wanted.exported == nil {
 		return
 	}
-	membership, isHeld := d.wanted.exported.rejoinable.Get(r)
-	_, isNoted := d.current.rejoinable.Get(r)
-	if isHeld && (!isNoted || !d.current.isRevoked(membership)) {
-		d.claims = push(d.claims, Step{Rule: membership, Remove: true, Relayed: true})
+	for _, r := range d.wanted.exported.heldRows {
+		bringsWalls := r.isWallsOnly()
+		r.Value = 0
+		_, isHeld := d.current.wish(r, r.Source)
+		if bringsWalls && !d.current.rejoinable[r] || !bringsWalls && !isHeld {
+			d.claims = push(d.claims, Step{Rule: r, Remove: bringsWalls, Relayed: true})
+		}
 	}
 }
 
@@ -166,12 +180,19 @@ func (s *State) ExportedRows(rules, revocations []Rule, pages []*picketv1.Depart
 		if wish.BringsWalls {
 			bringsWalls[[2]string{wish.Object, wish.Subject}] = true
 		}
+		_, isRevoked := s.revoked.Get(wish.Rule)
+		if (wish.Relation == Viewer || wish.Relation == Member) && !wish.Remove && !isRevoked && validate.Source(wish.Source) == nil {
+			rows = append(rows, ExportedRow{wish.Object, wish.Relation.String() + heldFor + wish.Source, wish.Subject})
+		}
 	}
 	for _, r := range revocations {
 		if r.Relation == Parent && bringsWalls[[2]string{r.Object, r.Subject}] {
 			rows = append(rows, ExportedRow{r.Object, parentHeld, r.Subject})
-		} else if _, isHeld := s.rejoinable.Get(r); isHeld {
-			rows = append(rows, ExportedRow{r.Object, memberHeld, r.Subject})
+		}
+	}
+	for r := range s.rejoinable {
+		if validate.Source(r.Source) == nil {
+			rows = append(rows, ExportedRow{r.Object, keys.MemberWalls + heldFor + r.Source, r.Subject})
 		}
 	}
 	slices.SortFunc(rows, func(a, b ExportedRow) int { return cmp.Or(cmp.Compare(a[1], b[1]), slices.Compare(a[:], b[:])) })

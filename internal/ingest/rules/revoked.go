@@ -60,8 +60,6 @@ func (d *Diff) wantRevocations() {
 	for _, r := range d.wanted.revocations {
 		if d.revoked[r.slot()] = true; r.Relation == Parent {
 			d.wantUnfiled(r)
-		} else {
-			d.wantHeldMember(r)
 		}
 	}
 }

@@ -18,8 +18,8 @@ type State struct {
 	// revoked has the viewers and memberships with a pin, and lowered the users whose clearance has one.
 	revoked Set
 	lowered map[string]bool
-	// rejoinable has those of the revoked memberships for which some feed's row would still bring the group's walls.
-	rejoinable Set
+	// rejoinable has revoked memberships, each with a source whose row would still bring the group's walls.
+	rejoinable map[Rule]bool
 	// unfiled has the parents with a pin.
 	unfiled Set
 	// Notes has each source's encoded Note.
@@ -105,12 +105,16 @@ func (s *State) AddPage(page *picketv1.ListPermissionsResponse) error {
 		s.Put(rule)
 	}
 	if s.lowered == nil {
-		s.lowered = map[string]bool{}
+		s.lowered, s.rejoinable = map[string]bool{}, map[Rule]bool{}
 	}
 	for _, change := range page.GetRevoked() {
 		rule, err := Listed(change)
 		if err != nil {
 			return err
+		}
+		if change.GetRelayed() {
+			s.rejoinable[rule] = true
+			continue
 		}
 		switch rule.Relation {
 		case Level:
@@ -119,9 +123,6 @@ func (s *State) AddPage(page *picketv1.ListPermissionsResponse) error {
 			s.unfiled.Put(rule)
 		default:
 			s.revoked.Put(rule)
-		}
-		if change.GetRelayed() {
-			s.rejoinable.Put(rule)
 		}
 	}
 	if s.Notes == nil {

@@ -67,10 +67,11 @@ func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 		if l := change.GetSetLevel(); l.GetAtMost() && (!isByHand || req.GetLift() || !strings.HasPrefix(l.GetObject(), "user:")) {
 			return errors.New("at_most lowers a user's clearance by hand: name a user and no feed, and don't set lift")
 		}
-		mayBeRelayed := cmp.Or(change.GetAdd(), change.GetRemove()).GetRelation() == "parent" ||
-			change.GetAdd().GetRelation() == keys.MemberWalls || change.GetRemove().GetRelation() == "member"
+		mayBeRelayed := slices.Contains([]string{"parent", "member", keys.MemberWalls, "viewer"}, change.GetAdd().GetRelation()) &&
+			change.GetAdd().Until == nil && !change.GetAdd().NeverEnds ||
+			slices.Contains([]string{"parent", "member"}, change.GetRemove().GetRelation())
 		if change.GetRelayed() && (isByHand || req.GetLift() || !mayBeRelayed) {
-			return errors.New("relayed is for the parents, member_walls and removed members of loads: name a source, and don't set lift")
+			return errors.New("relayed is for some of the rows of an export: name a source, and don't set lift")
 		}
 		return checkChange(change)
 	}

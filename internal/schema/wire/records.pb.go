@@ -1560,9 +1560,7 @@ type PermissionPin struct {
 	// Of a parent that is absent: the source whose load took it away, with a key that is confined to folders.
 	UnfiledBy string `protobuf:"bytes,20,opt,name=unfiled_by,json=unfiledBy,proto3" json:"unfiled_by,omitempty"`
 	// Of the level of a document or folder, from protocol 7: those of the folders that it has left and keeps the level of.
-	KeptLevels []*PermissionPin_KeptLevel `protobuf:"bytes,21,rep,name=kept_levels,json=keptLevels,proto3" json:"kept_levels,omitempty"`
-	// Of a membership, from protocol 8: any feed's row that is held back is made walls-only.
-	BringsWalls   bool `protobuf:"varint,22,opt,name=brings_walls,json=bringsWalls,proto3" json:"brings_walls,omitempty"`
+	KeptLevels    []*PermissionPin_KeptLevel `protobuf:"bytes,21,rep,name=kept_levels,json=keptLevels,proto3" json:"kept_levels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1651,13 +1649,6 @@ func (x *PermissionPin) GetKeptLevels() []*PermissionPin_KeptLevel {
 		return x.KeptLevels
 	}
 	return nil
-}
-
-func (x *PermissionPin) GetBringsWalls() bool {
-	if x != nil {
-		return x.BringsWalls
-	}
-	return false
 }
 
 type VersionCommand struct {
@@ -4373,7 +4364,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x03(\tR\x04path\"F\n" +
 	"\x10PermissionResult\x12\x18\n" +
 	"\achanged\x18\x01 \x03(\bR\achanged\x12\x18\n" +
-	"\adetails\x18\x02 \x01(\fR\adetails\"\xc9\x05\n" +
+	"\adetails\x18\x02 \x01(\fR\adetails\"\xa6\x05\n" +
 	"\rPermissionPin\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\bR\x06closed\x12\x16\n" +
 	"\x06agreed\x18\x02 \x03(\tR\x06agreed\x127\n" +
@@ -4384,8 +4375,7 @@ const file_picket_wire_records_proto_rawDesc = "" +
 	"\n" +
 	"unfiled_by\x18\x14 \x01(\tR\tunfiledBy\x12E\n" +
 	"\vkept_levels\x18\x15 \x03(\v2$.picket.wire.PermissionPin.KeptLevelR\n" +
-	"keptLevels\x12!\n" +
-	"\fbrings_walls\x18\x16 \x01(\bR\vbringsWalls\x1a9\n" +
+	"keptLevels\x1a9\n" +
 	"\tKeptLevel\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x1a\x96\x02\n" +

@@ -1708,18 +1708,6 @@ func (m *PermissionPin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BringsWalls {
-		i--
-		if m.BringsWalls {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
-	}
 	if len(m.KeptLevels) > 0 {
 		for iNdEx := len(m.KeptLevels) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.KeptLevels[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4706,9 +4694,6 @@ func (m *PermissionPin) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.BringsWalls {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10278,26 +10263,6 @@ func (m *PermissionPin) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BringsWalls", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.BringsWalls = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -391,7 +391,7 @@ func (s *slot) decideGrant(e edit) {
 		s.adopt(e.source)
 	case s.closedTo(e.source):
 		s.deferEdit(e, pinned)
-		if e.mayRejoinForWalls && (!s.present || e.findsOnlyKept) && (s.requestOf(e.source).Restricts || s.pin.BringsWalls) {
+		if e.mayRejoinForWalls && (!s.present || e.findsOnlyKept) && s.requestOf(e.source).Restricts {
 			s.put(nil, e.source)
 			s.wallsOnly = true
 		}

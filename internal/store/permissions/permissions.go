@@ -229,6 +229,10 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 		w.relayRevocation(change, source)
 		return false
 	}
+	if relation := change.GetAdd().GetRelation(); change.Relayed && (relation == "viewer" || relation == "member") {
+		w.relayHeldRow(change, source)
+		return false
+	}
 	return w.applyToSlot(change, source)
 }
 

@@ -52,8 +52,11 @@ func (w *writer) relayRevocation(change *picketv1.PermissionChange, source strin
 	key, folder, _ := factOf(change)
 	before := w.load(key)
 	after := before.clone()
-	if before.fact.Relation == keys.MemberOf && before.pin.GetClosed() {
-		after.pin.BringsWalls = true
+	if before.fact.Relation == keys.MemberOf {
+		if after.closedTo(source) {
+			after.deferEdit(edit{source: source, present: true}, notSentSince)
+			after.requestOf(source).Restricts = true
+		}
 		w.store(before, after)
 		return
 	}
@@ -63,6 +66,22 @@ func (w *writer) relayRevocation(change *picketv1.PermissionChange, source strin
 	for _, source := range []string{source, keys.ExportedHand} { // the feed may have another name than the export's load
 		after.deferEdit(edit{source: source, present: true, target: folder}, notSentSince)
 	}
+	w.store(before, after)
+}
+
+// relayHeldRow pins a viewer or membership against one source. In the other cluster a feed has opened it since it was revoked,
+// so it is no revocation there, and still this source's row is held back.
+func (w *writer) relayHeldRow(change *picketv1.PermissionChange, source string) {
+	key, _, _ := factOf(change)
+	before := w.load(key)
+	if before.closedTo(source) {
+		return
+	}
+	after := before.clone()
+	pin := after.ensurePin()
+	pin.Closed, pin.Reopened = true, pin.Reopened || !pin.Closed
+	pin.Agreed = slices.DeleteFunc(pin.Agreed, func(agreed string) bool { return agreed == source })
+	after.deferEdit(edit{source: source, present: true}, notSentSince)
 	w.store(before, after)
 }
 

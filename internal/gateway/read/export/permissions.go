@@ -145,9 +145,23 @@ func isFeedsParent(wish *wire.PermissionPin_Wish) bool {
 	return wish.Present && len(wish.Target) > 0 && picketv1.HeldChange_Reason(wish.Reason) != picketv1.HeldChange_REASON_GUESSED
 }
 
-// letsWallsThrough reports whether some feed's row for a revoked membership would put its member behind the group's walls.
-func letsWallsThrough(pin *wire.PermissionPin) bool {
-	return len(pin.Agreed) > 0 || pin.BringsWalls || slices.ContainsFunc(pin.Wishes, (*wire.PermissionPin_Wish).GetRestricts)
+// rejoinings returns a revoked membership for each source whose row would put its member behind the group's walls.
+func rejoinings(fact keys.Fact, pin *wire.PermissionPin) (changes []*picketv1.PermissionChange) {
+	if fact.Relation != keys.MemberOf {
+		return nil
+	}
+	sources := slices.Clone(pin.Agreed)
+	for _, wish := range pin.Wishes {
+		if wish.Restricts {
+			sources = append(sources, wish.Source)
+		}
+	}
+	for _, source := range sources {
+		change := fact.Change(true)
+		change.Source, change.Relayed = source, true
+		changes = append(changes, change)
+	}
+	return changes
 }
 
 func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermissionsRequest, op *wire.Op) error {
@@ -162,9 +176,7 @@ func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermission
 	isGrant, isClearance := fact.Relation == keys.Viewer || fact.Relation == keys.MemberOf, fact.Relation == keys.Level && !fact.Restricts()
 	if pin.Closed && !pin.Reopened && !req.GetOnlyHeld() {
 		if isGrant || isClearance {
-			revoked := fact.Change(isGrant)
-			revoked.Relayed = fact.Relation == keys.MemberOf && letsWallsThrough(&pin)
-			page.Revoked = append(page.Revoked, revoked)
+			page.Revoked = append(append(page.Revoked, fact.Change(isGrant)), rejoinings(fact, &pin)...)
 		} else if i := slices.IndexFunc(pin.Wishes, isFeedsParent); fact.Relation == keys.Parent && i >= 0 {
 			fact.Target = pin.Wishes[i].Target
 			page.Revoked = append(page.Revoked, fact.Change(true))
