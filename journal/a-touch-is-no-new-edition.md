@@ -15,7 +15,7 @@ With every file touched, three tests failed. In all there were five faults:
 ## Options
 
 - **Go by `text_since` or the digest**, the first guess. Both say that the text is the same, and neither says who patched. A person's
-  patch is in no source, and confined keys go by metadata, so it must still close a document in a catch-up and keep a load from
+  patch is in no source, and applications filter by it, so it must still close a document in a catch-up and keep a load from
   storing lost content. Besides, `text_since` starts again after a restore, whose numbers may jump.
 - **Refuse to store any patched version again**, as 0.3.1 did. After the upgrade that is every file.
 - **Record the keys that were patched.** `--metadata type` gives a file's key to the front matter, so a name doesn't tell whose it is.
@@ -33,6 +33,16 @@ A retraction of a whole document must still name the latest number, since `retra
 
 The test puts touches around each act of 14 histories in 16 ways, and wants what is served without them. It found a fault in the
 mend: a list named the restored number, which no longer fitted once a touch had made the numbers jump. It now names the edition's.
+
+## Whose key it is
+
+The six names were not enough either: with `--metadata type`, front matter gives that key, and no import would bring a client's patch of it again.
+A put now records which of them it leaves to patches, in 3 bytes, and a touch may name only those. A put of 0.3.1 recorded nothing, so its first touch takes
+those that the document lacks. I turned down asking the digest whether it covers a key: that needs the text as it was put, which may be erased.
+
+I had written that confined keys go by metadata, and so took a touch that a catch-up loses for a leak. They go by ids and folders, and no rule of access reads
+metadata. So a catch-up still doesn't carry touches. It leaves a file its date and link from the backup, until the next import. To carry them it would need the
+old cluster's content, and to withdraw such files was the second fault above.
 
 ## What is left
 

@@ -55,8 +55,7 @@ after the rename and its copies were lifted: a group's leaving now gives new nam
 A group that leaves another copies all its walls, even past 10,000. In process, with 9,000 walls and 6,000 leavers, one run each: a wall's removal takes 151 ms (was 0.1), a group's leaving 190 ms (was 0.4), and the 6,000 leavers 0.33 s, as before. The first two are rare. I turned down kept memberships for groups: their leavers would keep what the group
 had kept, and one slot can't say from where, so a rejoining would end more than it does of copies.
 
-**Where the rule doesn't reach.** `lift` chooses by a row's names and source, so `lift group:G` and `--source hand` choose kept memberships where they wouldn't choose copies. An export has an ordinary `member_walls` row,
-which in another cluster follows the group's walls. One that 0.3.1 kept stays in the group that was left, and so rests on that group's memberships.
+**Where the rule doesn't reach.** Lifts by name or source, and exports, [came later](an-export-keeps-leavers-out.md). A membership that 0.3.1 kept stays in the group that was left, and so rests on that group's memberships.
 
 **What is left.** An authoritative feed's leavers must not keep that feed's own walls, and only each wall's sources say whose it is. So such a command still reads the
 group's walls, once for all its leavers. An index of walls by sole owner would end that. A renamed user still gets a copy of each wall of the groups that the new name isn't in.
