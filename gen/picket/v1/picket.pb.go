@@ -472,7 +472,7 @@ type PermissionChange struct {
 	// A removed one says that the source's row for that folder was held back there, and brought no walls.
 	// An added member_walls says that its member has left the group there, and has kept its walls.
 	// A removed member follows its revocation, and says that its source's row would bring the group's walls there all the same.
-	// An added viewer or member grants nothing: it says that its source's row is held back there, though another feed's is not.
+	// An added viewer or member, or a clearance, grants nothing: it says that its source's row is held back there, though another feed's is not.
 	Relayed bool `protobuf:"varint,30,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//

@@ -118,6 +118,24 @@ func TestAFeedThatHasNotAgreedStaysHeldBackInTheClusterOfAnExport(t *testing.T) 
 	}
 }
 
+func TestAClearanceStaysHeldBackFromTheFeedThatHasNotAgreedInTheClusterOfAnExport(t *testing.T) {
+	old, w := newWorld(t), newWorld(t)
+	give := func(w *world, source string, level int) {
+		_, err := w.try(&picketv1.WritePermissionsRequest{Source: source}, fmt.Sprint("user:u0,level,", level))
+		require.NoError(t, err)
+	}
+	old.byHand("doc:d0,viewer,user:u0", "doc:d0,level,3", "doc:d1,viewer,user:u0", "doc:d1,level,2")
+	for i, source := range list("hr", "wiki", "", "hr", "hr") {
+		give(old, source, []int{3, 3, 1, 1, 2}[i])
+	}
+	w.accepts("sync", w.rawFile(old.export())...)
+	require.Equal(t, old.export(), w.export())
+	for _, cluster := range []*world{old, w} {
+		give(cluster, "wiki", 3)
+		assert.Equal(t, list("user:u0 doc:d1"), cluster.readings())
+	}
+}
+
 // Three clusters get the same writes and lifts. The first's leavers get copies of walls, and the second's keep memberships.
 // The third begins halfway, from the second's export. None may serve what the one before it doesn't.
 func TestNeitherManyWallsNorAnExportFreeALeaver(t *testing.T) {

@@ -24,7 +24,7 @@ const (
 	// departureRules gives a name the rules of a departure, for the rows that have keys.DepartureRelation and that name.
 	departureRules = "departure_rules"
 	memberLeft     = "member_left"
-	// heldFor comes between viewer or member and a source, whose row is held back though another feed has ended the revocation.
+	// heldFor comes between viewer, member or level and a source, whose row is held back though another feed has ended the revocation.
 	// After member_walls it follows a member_revoked, and says that the source's row would bring the group's walls all the same.
 	heldFor = "_held_for:"
 )
@@ -46,7 +46,7 @@ type exported struct {
 // parseExported reports false for a row of any other relation.
 func parseExported(cells [3]string) (row ExportedRow, ok bool, err error) {
 	relation := strings.ToLower(cells[1])
-	if _, isHeldRow := heldRowOf(ExportedRow{1: relation}); !isHeldRow && !slices.Contains([]string{parentByHand, parentHeld, departureRules, keys.DepartureRelation, memberLeft}, relation) {
+	if _, isHeldRow := heldRowOf(ExportedRow{cells[0], relation, cells[2]}); !isHeldRow && !slices.Contains([]string{parentByHand, parentHeld, departureRules, keys.DepartureRelation, memberLeft}, relation) {
 		return row, false, nil
 	}
 	object, objectErr := parseName(cells[0])
@@ -57,6 +57,10 @@ func parseExported(cells [3]string) (row ExportedRow, ok bool, err error) {
 // heldRowOf reads a row with heldFor.
 func heldRowOf(row ExportedRow) (_ Rule, ok bool) {
 	name, source, _ := strings.Cut(row[1], heldFor)
+	if name == Level.String() {
+		level, err := parseLevel(row[2])
+		return Rule{Object: row[0], Relation: Level, Value: level, Source: source}, err == nil && validate.Source(source) == nil
+	}
 	r, isGrant := map[string]Rule{"viewer": {Relation: Viewer}, "member": {Relation: Member}, keys.MemberWalls: {Relation: Member, Value: wallsOnly}}[name]
 	r.Object, r.Subject, r.Source = row[0], row[2], source
 	return r, isGrant && validate.Source(source) == nil
@@ -138,7 +142,9 @@ func (d *Diff) wantHeldRows() {
 	}
 	for _, r := range d.wanted.exported.heldRows {
 		bringsWalls := r.isWallsOnly()
-		r.Value = 0
+		if bringsWalls {
+			r.Value = 0
+		}
 		_, isHeld := d.current.wish(r, r.Source)
 		if bringsWalls && !d.current.rejoinable[r] || !bringsWalls && !isHeld {
 			d.claims = push(d.claims, Step{Rule: r, Remove: bringsWalls, Relayed: true})
@@ -181,8 +187,9 @@ func (s *State) ExportedRows(rules, revocations []Rule, pages []*picketv1.Depart
 			bringsWalls[[2]string{wish.Object, wish.Subject}] = true
 		}
 		_, isRevoked := s.revoked.Get(wish.Rule)
-		if (wish.Relation == Viewer || wish.Relation == Member) && !wish.Remove && !isRevoked && validate.Source(wish.Source) == nil {
-			rows = append(rows, ExportedRow{wish.Object, wish.Relation.String() + heldFor + wish.Source, wish.Subject})
+		isClearance := wish.Relation == Level && !wish.Restricts() && wish.Value > 0 && !s.lowered[wish.Object]
+		if (wish.Relation == Viewer || wish.Relation == Member || isClearance) && !wish.Remove && !isRevoked && validate.Source(wish.Source) == nil {
+			rows = append(rows, ExportedRow{wish.Object, wish.Relation.String() + heldFor + wish.Source, wish.lastColumn()})
 		}
 	}
 	for _, r := range revocations {

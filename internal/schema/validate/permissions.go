@@ -69,7 +69,8 @@ func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 		}
 		mayBeRelayed := slices.Contains([]string{"parent", "member", keys.MemberWalls, "viewer"}, change.GetAdd().GetRelation()) &&
 			change.GetAdd().Until == nil && !change.GetAdd().NeverEnds ||
-			slices.Contains([]string{"parent", "member"}, change.GetRemove().GetRelation())
+			slices.Contains([]string{"parent", "member"}, change.GetRemove().GetRelation()) ||
+			strings.HasPrefix(change.GetSetLevel().GetObject(), "user:") && change.GetSetLevel().GetLevel() > 0
 		if change.GetRelayed() && (isByHand || req.GetLift() || !mayBeRelayed) {
 			return errors.New("relayed is for some of the rows of an export: name a source, and don't set lift")
 		}

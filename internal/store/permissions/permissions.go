@@ -229,7 +229,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 		w.relayRevocation(change, source)
 		return false
 	}
-	if relation := change.GetAdd().GetRelation(); change.Relayed && (relation == "viewer" || relation == "member") {
+	if relation := change.GetAdd().GetRelation(); change.Relayed && (relation == "viewer" || relation == "member" || change.GetSetLevel() != nil) {
 		w.relayHeldRow(change, source)
 		return false
 	}

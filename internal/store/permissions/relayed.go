@@ -69,10 +69,10 @@ func (w *writer) relayRevocation(change *picketv1.PermissionChange, source strin
 	w.store(before, after)
 }
 
-// relayHeldRow pins a viewer or membership against one source. In the other cluster a feed has opened it since it was revoked,
+// relayHeldRow pins a viewer, membership or clearance against one source. In the other cluster a feed has opened it since it was revoked,
 // so it is no revocation there, and still this source's row is held back.
 func (w *writer) relayHeldRow(change *picketv1.PermissionChange, source string) {
-	key, _, _ := factOf(change)
+	key, level, _ := factOf(change)
 	before := w.load(key)
 	if before.closedTo(source) {
 		return
@@ -81,7 +81,7 @@ func (w *writer) relayHeldRow(change *picketv1.PermissionChange, source string) 
 	pin := after.ensurePin()
 	pin.Closed, pin.Reopened = true, pin.Reopened || !pin.Closed
 	pin.Agreed = slices.DeleteFunc(pin.Agreed, func(agreed string) bool { return agreed == source })
-	after.deferEdit(edit{source: source, present: true}, notSentSince)
+	after.deferEdit(edit{source: source, present: true, target: level}, notSentSince)
 	w.store(before, after)
 }
 
