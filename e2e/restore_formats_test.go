@@ -5,7 +5,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -140,6 +142,65 @@ func TestFinalizeMarksWhatAnEarlierReleaseRestoredAndReleased(t *testing.T) {
 	there.sees("carl", "staged", false)
 	require.Contains(t, said, untracedNotice)
 	require.NotContains(t, mustRun(t, "upgrade", "finalize", "--dir", c.Dir), untracedNotice, "which would undo the lifts")
+}
+
+// Such a backup is the same whether or not its cluster had restored one of 0.3.0.
+func TestABackupOfTheLastReleaseMayLackEarlierMovesToo(t *testing.T) {
+	t.Parallel()
+	behind := rig.Options{Options: releaseShape, Binary: rig.BinaryBehind(t)}
+	old, s := startSite(t, behind)
+	s.put(doc("staged", "The reserve"))
+	stage(t, old, "shelf")
+	backup := filepath.Join(t.TempDir(), "backup")
+	mustRun(t, "backup", "--dir", old.Dir, backup)
+	for _, founder := range []string{rig.Binary(t), behind.Binary} {
+		c, there := startSite(t, rig.Options{Options: releaseShape, Founder: founder})
+		said := mustRun(t, "restore", "--dir", c.Dir, backup) + mustRun(t, "release", "--dir", c.Dir, "--accept-gap")
+		if founder == behind.Binary {
+			said = mustRun(t, "upgrade", "finalize", "--dir", c.Dir)
+		}
+		c.WaitReady()
+		there.sees("ben", "staged", true)
+		stage(t, c, "open")
+		there.sees("dora", "staged", true)
+		there.sees("carl", "staged", false)
+		require.Contains(t, said, untracedNotice)
+		require.Contains(t, mustRun(t, "lift", "--dir", c.Dir), "user:carl")
+		there.permit("-folder:job departure user:carl")
+		there.sees("carl", "staged", true)
+	}
+}
+
+func TestFinalizeSuspectsOnlyTheEndsThatAreOlderThanTheHistory(t *testing.T) {
+	t.Parallel()
+	forgetful := releaseShape
+	forgetful.Settings.HistoryKeep = time.Second
+	for _, founder := range []string{rig.BinaryBehind(t), rig.Binary(t)} {
+		c, s := startSite(t, rig.Options{Options: forgetful, Founder: founder})
+		s.put(doc("staged", "The reserve"))
+		stage(t, c, "shelf")
+		o, err := operator.Open(t.Context(), c.Dir, io.Discard)
+		require.NoError(t, err)
+		defer o.Close()
+		staged, err := o.Fence(t.Context(), token.Permissions)
+		require.NoError(t, err)
+		rig.Eventually(t, "the history is trimmed", func() bool {
+			s.permit(fmt.Sprint("folder:other viewer user:", time.Now().UnixNano()))
+			now, err := o.Stores[token.Permissions].Get(t.Context(), &wire.GetRequest{})
+			return err == nil && now.Position.KeptAfter >= staged.Revision
+		})
+		mustRun(t, "settings", "--dir", c.Dir, "--history-keep", "1h")
+		s.permitUntil("folder:later viewer user:dora", time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))
+
+		said := mustRun(t, "upgrade", "finalize", "--dir", c.Dir)
+		c.WaitReady()
+		s.sees("ben", "staged", true)
+		stage(t, c, "open")
+		wasUpgraded := founder != rig.Binary(t)
+		s.sees("dora", "staged", true)
+		s.sees("carl", "staged", !wasUpgraded)
+		require.Equal(t, wasUpgraded, strings.Contains(said, untracedNotice))
+	}
 }
 
 const untracedNotice = "gains nothing by a move"

@@ -32,7 +32,7 @@ func upgradeCommand() *cobra.Command {
 			if err := upgrade.Finalize(ctx, s); err != nil {
 				return err
 			}
-			return backup.FinishEarlierRestore(ctx, s)
+			return backup.FinishUpgrade(ctx, s)
 		}),
 	)
 	return cmd

@@ -74,7 +74,7 @@ var upgradeMarks = []struct {
 	key    []byte
 }{
 	{loadsFormat, token.Permissions, permissions.FirstJudgedKey},
-	{loadsFormat, token.Permissions, permissions.UntracedMarkedKey},
+	{rulesFormat, token.Permissions, permissions.UntracedMarkedKey},
 	{loadsFormat, token.Versions, keys.PresentIDsKey},
 	{rulesFormat, token.Versions, keys.EndedIDsKey},
 }
@@ -90,16 +90,12 @@ func (o *overlay) upgradeAgain(theirs int) {
 
 // noteEarlierMoves follows a replay, since loads may move things again from then on.
 func (o *origin) noteEarlierMoves(ctx context.Context, s *operator.Session) error {
-	if o.Backup.Format >= loadsFormat {
-		return nil
+	if o.Backup.Format < loadsFormat {
+		if err := upgrade.NoteEarlierMoves(ctx, s); err != nil {
+			return err
+		}
 	}
-	if err := upgrade.NoteEarlierMoves(ctx, s); err != nil {
-		return err
-	}
-	if earliest, _, err := s.Protocols(ctx); err != nil || earliest < keys.ReadersProtocol { // then the release does it
-		return err
-	}
-	return markUntraced(ctx, sessionStores{s})
+	return markWhatIsDue(ctx, s)
 }
 
 // upgradeRestored comes before a release. Until then a wall may not reach its document's old ids, nor an end outlast a move.
@@ -114,18 +110,14 @@ func upgradeRestored(ctx context.Context, s *operator.Session) error {
 	return s.AwaitUpgradedRecords(ctx)
 }
 
-// FinishEarlierRestore follows a finalize. It does for a cluster that an earlier release restored and released what a release now does.
-func FinishEarlierRestore(ctx context.Context, s *operator.Session) error {
-	o, err := readOrigin(ctx, s)
-	if err != nil || o == nil {
-		return err
-	}
+// FinishUpgrade follows a finalize. It does for a cluster that is not on hold what a release now does.
+func FinishUpgrade(ctx context.Context, s *operator.Session) error {
 	hold, err := readHold(ctx, s)
-	if err == nil && hold == "" && o.Backup.Format < loadsFormat { // a hold leaves it to the release, after the last catch-up
-		err = markUntraced(ctx, sessionStores{s})
+	if err == nil && hold == "" { // a hold leaves it to the release, after the last catch-up
+		err = markWhatIsDue(ctx, s)
 	}
 	if err != nil {
-		return fmt.Errorf("the protocol is raised, but what was restored is not all marked, so run this again: %w", err)
+		return fmt.Errorf("the protocol is raised, but what is untraced is not all marked, so run this again: %w", err)
 	}
 	return noteEarlierRelease(ctx, s)
 }

@@ -107,6 +107,9 @@ func Release(ctx context.Context, s *operator.Session, options ReleaseOptions) e
 		}
 		if err = lift(); err == nil {
 			noteRelease(ctx, s, time.Now())
+			if err = markWhatIsDue(ctx, s); err != nil { // a finalize has left that to this command, if it met a fence or ran beside it
+				return fmt.Errorf("the cluster serves, but what is untraced is not all marked, so run picket upgrade finalize: %w", err)
+			}
 		}
 	case len(lost) == 0:
 		s.Say("The cluster is not on hold.")

@@ -13,21 +13,61 @@ import (
 	"larkmoor.example/picket/internal/store/permissions"
 )
 
-// Records of release 0.3.0 or earlier lack the folders that things have left. This file tells the permission store
-// which things those are, and what they may have left. The rule for their moves is in permissions/upgrade_untraced.go.
+// Records of release 0.3.0 or earlier lack the folders that things have left, and those of 0.3.1 don't say whether they once
+// were such. Only the store's history has those moves. Where that is gone, this file tells the permission store
+// which things there are, and what they may have left. The rule for their moves is in permissions/upgrade_untraced.go.
 
-const untracedNotice = "These records are of release 0.3.0 or earlier, which don't say what has left a folder with an end or a revocation. " +
-	"So whoever one of those names gains nothing by a move of anything restored. picket lift lists each, and frees its users."
+const untracedNotice = "These records are of release 0.3.1 or earlier, and the history that says what has left a folder with an end or a revocation is gone. " +
+	"So whoever such a row of that time names gains nothing by a move of anything that is here now. picket lift lists each, and frees its users."
 
 // originsAtOnce keeps a write to milliseconds.
 const originsAtOnce = 200
 
-// markUntraced does nothing if it has finished since the last replay, so a later release undoes no lift.
-func markUntraced(ctx context.Context, s stores) error {
+// markWhatIsDue does nothing under an earlier protocol. Then finalize calls it again, or the release after that.
+func markWhatIsDue(ctx context.Context, s *operator.Session) error {
+	if earliest, _, err := s.Protocols(ctx); err != nil || earliest < wire.RulesProtocol {
+		return err
+	}
+	switch o, err := readOrigin(ctx, s); {
+	case err != nil:
+		return err
+	case o == nil:
+		return markUpgraded(ctx, s)
+	case o.Backup.Format < rulesFormat:
+		return markRestored(ctx, sessionStores{s})
+	}
+	return nil
+}
+
+// markRestored suspects every folder with an end or a revocation, since a restore brings no history.
+func markRestored(ctx context.Context, s stores) error {
+	return markUntraced(ctx, s, func(string) bool { return true })
+}
+
+// markUpgraded is for a cluster that was never restored. It marks nothing if the history is whole.
+func markUpgraded(ctx context.Context, s *operator.Session) error {
+	if earlier, err := readRecord(ctx, s, token.Permissions, permissions.EarlierExclusionsKey); earlier == "" || err != nil {
+		return err
+	}
 	if marked, err := readRecord(ctx, s, token.Permissions, permissions.UntracedMarkedKey); marked != "" || err != nil {
 		return err
 	}
-	things, excluding, err := readThings(ctx, s)
+	suspects, err := upgrade.FoldersBeyondHistory(ctx, s)
+	switch {
+	case err != nil:
+		return err
+	case len(suspects) == 0:
+		return markAll(ctx, sessionStores{s}, nil)
+	}
+	return markUntraced(ctx, sessionStores{s}, func(folder string) bool { return suspects[folder] })
+}
+
+// markUntraced does nothing if it has finished since the last replay, so a later release or finalize undoes no lift.
+func markUntraced(ctx context.Context, s stores, isSuspect func(folder string) bool) error {
+	if marked, err := readRecord(ctx, s, token.Permissions, permissions.UntracedMarkedKey); marked != "" || err != nil {
+		return err
+	}
+	things, excluding, err := readThings(ctx, s, isSuspect)
 	if err != nil {
 		return err
 	}
@@ -60,12 +100,12 @@ func markAll(ctx context.Context, s stores, things []string) error {
 	return nil
 }
 
-// readThings returns the folders that have an end or a revocation, and if there are any, all documents and folders.
-func readThings(ctx context.Context, s stores) (things, excluding []string, _ error) {
+// readThings returns the suspect folders that have an end or a revocation, and if there are any, all documents and folders.
+func readThings(ctx context.Context, s stores, isSuspect func(string) bool) (things, excluding []string, _ error) {
 	isThing, excludes := map[string]bool{}, map[string]bool{}
 	err := s.ScanAll(ctx, token.Permissions, func(ops []*wire.Op) error {
 		for _, op := range ops {
-			if folder := permissions.ExcludingFolder(op.Key, op.Value); folder != "" {
+			if folder := permissions.ExcludingFolder(op.Key, op.Value); folder != "" && isSuspect(folder) {
 				excludes[folder] = true
 			}
 			if !keys.BucketOf(op.Key).HoldsFacts() {

@@ -55,7 +55,7 @@ func TestNothingOfAnOldBackupMovesToSomeoneWhomAFolderKeptOut(t *testing.T) {
 	_, _, err := old.versions.Commit(&wire.VersionCommand{Puts: []*wire.VersionCommand_Put{{Id: "unfiled", Version: &wire.Version{Content: 1}}}})
 	require.NoError(t, err)
 	here := old.restored()
-	require.NoError(t, markUntraced(t.Context(), here))
+	require.NoError(t, markRestored(t.Context(), here))
 
 	here.permit("hr", "doc:staying parent folder:shelf", "doc:new parent folder:shelf")
 	for _, placed := range []bool{false, true} {
@@ -79,7 +79,7 @@ func TestNothingOfAnOldBackupMovesToSomeoneWhomAFolderKeptOut(t *testing.T) {
 	require.Equal(t, []string{"ben", "carl"}, here.readers("staying"), "a grant is no move")
 
 	here.permit("", "-folder:job departure user:carl", "-folder:job departure user:dora")
-	require.NoError(t, markUntraced(t.Context(), here), "a later release")
+	require.NoError(t, markRestored(t.Context(), here), "a later release")
 	here.permit("hr", "doc:staying parent folder:open")
 	for _, doc := range append(closed, "staying") {
 		require.Equal(t, everyone, here.readers(doc), doc)

@@ -150,7 +150,7 @@ func (m *earlierMoves) note(op *wire.Op, revision uint64) {
 	if forward, ok := permissions.ParseForward(op.Key); ok && !op.Existed && forward.From != forward.To {
 		m.renames = append(m.renames, rename{forward, revision})
 	}
-	if !op.Deleted && permissions.ExcludingFolder(op.Key, op.Value) != "" && (!op.Existed || permissions.ExcludingFolder(op.Key, op.Old) == "") {
+	if beginsExclusion(op) {
 		m.began[string(op.Key)] = revision
 	}
 	if object, from := parentIn(op.Key, op.Old); from != "" {
@@ -158,6 +158,10 @@ func (m *earlierMoves) note(op *wire.Op, revision uint64) {
 			m.leave(object, from, revision)
 		}
 	}
+}
+
+func beginsExclusion(op *wire.Op) bool {
+	return !op.Deleted && permissions.ExcludingFolder(op.Key, op.Value) != "" && (!op.Existed || permissions.ExcludingFolder(op.Key, op.Old) == "")
 }
 
 // parentIn returns no folder unless a record is that of a parent that grants.

@@ -8,6 +8,7 @@ import (
 	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/keys"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/permissions"
 )
 
 // Author is that of an upgrade's writes in the stores' history. They are no client's, so a restore may overwrite them.
@@ -35,11 +36,31 @@ func NoteEarlierMoves(ctx context.Context, s *operator.Session) error {
 }
 
 func recoverOrigins(ctx context.Context, s *operator.Session) error {
+	return permissionsOf(s).RecoverOrigins(ctx)
+}
+
+// noteEarlierExclusions comes before the protocol rises. Afterwards nothing else would tell a repeated finalize from one
+// in a cluster that has never run an earlier release.
+func noteEarlierExclusions(ctx context.Context, s *operator.Session) error {
+	if has, err := permissionsOf(s).HasExclusions(ctx); err != nil || !has {
+		return err
+	}
+	note := &wire.RawWrite_Entry{Key: permissions.EarlierExclusionsKey, Value: []byte{1}}
+	_, err := s.Write(ctx, token.Permissions, operator.Write{Author: Author, Entries: []*wire.RawWrite_Entry{note}})
+	return err
+}
+
+// FoldersBeyondHistory returns those that a thing may have left, with an end or a revocation, by a move that the history has dropped.
+func FoldersBeyondHistory(ctx context.Context, s *operator.Session) (map[string]bool, error) {
+	return permissionsOf(s).FoldersBeyondHistory(ctx)
+}
+
+func permissionsOf(s *operator.Session) migrate.Permissions {
 	return migrate.Permissions{
 		Client: s.Stores[token.Permissions], Retry: operator.Retry,
 		Write: func(ctx context.Context, cmd *wire.PermissionCommand) error {
 			_, err := s.Send(ctx, token.Permissions, operator.Write{Author: Author}, cmd)
 			return err
 		},
-	}.RecoverOrigins(ctx)
+	}
 }

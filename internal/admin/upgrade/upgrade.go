@@ -141,7 +141,10 @@ func Finalize(ctx context.Context, s *operator.Session) error {
 		return err
 	}
 	if current < wire.RulesProtocol && next >= wire.RulesProtocol { // before the raise, so that an interrupted run is made up for
-		if err := renewMirrors(ctx, s); err != nil {
+		if err = renewMirrors(ctx, s); err == nil {
+			err = noteEarlierExclusions(ctx, s)
+		}
+		if err != nil {
 			return fmt.Errorf("the protocol is as it was, so run this again: %w", err)
 		}
 	}

@@ -67,7 +67,7 @@ func (s *session) listDepartures(ctx context.Context) (pages []*picketv1.Departu
 	return pages, err
 }
 
-var errUntraced = errors.New("this export is of a cluster that was restored from release 0.3.0 or earlier, and doesn't say what may have left " +
+var errUntraced = errors.New("this export is of a cluster that has records of release 0.3.1 or earlier without their history, and doesn't say what may have left " +
 	"a folder with an end or a revocation: restore a backup of that cluster instead, or free those users there with picket lift, and export again")
 
 // checkTraced refuses an export that has departures of keys.UntracedFolder which this cluster lacks.

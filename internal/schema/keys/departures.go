@@ -118,5 +118,5 @@ func (r *frozenReader) whole(departure *wire.Departure) *wire.WholeDeparture {
 	return whole
 }
 
-// UntracedFolder holds nothing. Its departures are those of all the folders that a thing in a backup of release 0.3.0 may have left.
+// UntracedFolder holds nothing. Its departures are those of all the folders that a thing may have left unrecorded, under release 0.3.0.
 const UntracedFolder = "folder:picket-restored"

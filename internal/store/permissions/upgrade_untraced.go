@@ -9,15 +9,18 @@ import (
 	"larkmoor.example/picket/internal/schema/wire"
 )
 
-// A backup of release 0.3.0 or earlier doesn't say which folders a thing has left. So each thing in one is untraced: it
-// counts as having left every folder that had an end or a revocation. Just before its first move it takes a departure
+// Up to release 0.3.0, only the history says which folders a thing has left. Where that is gone, each thing is untraced: it
+// counts as having left every folder that had an end or a revocation by then. Just before its first move it takes a departure
 // for those, which admits the viewers of its present place. Nobody loses by that, and whoever it names gains nothing.
 
 // untracedPrefix and a document or folder, in the bucket keys.Derived, say that it is untraced. The digit is the format's version.
 const untracedPrefix = "Untraced1/"
 
-// UntracedMarkedKey says that all the restored things have been marked.
+// UntracedMarkedKey says that all the untraced things have been marked.
 var UntracedMarkedKey = keys.Derived.Key("UntracedMarked1")
+
+// EarlierExclusionsKey says that a folder had an end or a revocation before wire.RulesProtocol.
+var EarlierExclusionsKey = keys.Derived.Key("EarlierExclusions1")
 
 // UntracedKey marks a document or folder, which is named as "type:id".
 func UntracedKey(object string) []byte { return indexKey(untracedPrefix, object, "") }
