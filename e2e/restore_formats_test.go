@@ -144,6 +144,25 @@ func TestFinalizeMarksWhatAnEarlierReleaseRestoredAndReleased(t *testing.T) {
 	require.NotContains(t, mustRun(t, "upgrade", "finalize", "--dir", c.Dir), untracedNotice, "which would undo the lifts")
 }
 
+func TestAMoveBetweenFinalizeAndReleaseShedsNoEnd(t *testing.T) {
+	t.Parallel()
+	earlier := rig.Options{Options: releaseShape, Binary: rig.BinaryAt(t, 6)}
+	old, s := startSite(t, earlier)
+	s.put(doc("staged", "The reserve"))
+	stage(t, old, "job")
+	stage(t, old, "shelf")
+	backup := filepath.Join(t.TempDir(), "backup")
+	mustRun(t, "backup", "--dir", old.Dir, backup)
+	c, there := startSite(t, earlier)
+	mustRun(t, "restore", "--dir", c.Dir, backup)
+	mustRun(t, "upgrade", "finalize", "--dir", c.Dir)
+	stage(t, c, "open")
+	mustRun(t, "release", "--dir", c.Dir, "--accept-gap")
+	c.WaitReady()
+	there.sees("dora", "staged", true)
+	there.sees("carl", "staged", false)
+}
+
 // Such a backup is the same whether or not its cluster had restored one of 0.3.0.
 func TestABackupOfTheLastReleaseMayLackEarlierMovesToo(t *testing.T) {
 	t.Parallel()
@@ -190,6 +209,10 @@ func TestFinalizeSuspectsOnlyTheEndsThatAreOlderThanTheHistory(t *testing.T) {
 			return err == nil && now.Position.KeptAfter >= staged.Revision
 		})
 		mustRun(t, "settings", "--dir", c.Dir, "--history-keep", "1h")
+		rig.Eventually(t, "the store keeps its history", func() bool {
+			now, err := o.Stores[token.Permissions].Get(t.Context(), &wire.GetRequest{})
+			return err == nil && now.Position.HistoryKeepMs == uint64(time.Hour.Milliseconds())
+		})
 		s.permitUntil("folder:later viewer user:dora", time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))
 
 		said := mustRun(t, "upgrade", "finalize", "--dir", c.Dir)

@@ -40,17 +40,51 @@ Both let the ended viewer in on real processes.
 ## What an earlier release restored and released
 
 Such a cluster had no marks after its upgrade, and leaked at the next move. It still has its origin record, with the backup's format, so `finalize` now marks it as a release would.
-A cluster on hold is left to its release, which follows the last catch-up. The test is `TestFinalizeMarksWhatAnEarlierReleaseRestoredAndReleased`; 0.3.0's and 0.3.1's own binaries gave the same result.
+The test is `TestFinalizeMarksWhatAnEarlierReleaseRestoredAndReleased`; 0.3.0's and 0.3.1's own binaries gave the same result.
 
 This closes more than a restore does: it takes all the things, ends and revocations that are there at the upgrade, later ones too. It doesn't undo what a move opened before `finalize` returned.
 
-## What is left
+## What 0.3.1 stored
 
-A backup that 0.3.1 takes of such a cluster has 0.3.1's format and no origin record, so its restore marks nothing. The script is `faults/catch-up/second-backup-by-last-release-forgets-folder.py`.
-Marking every backup of 0.3.1 would end that, at a cost to all who have one. The high `versions_used` of a restored cluster might narrow it; that wasn't tried.
-The same gap is in a cluster that was never restored, if 0.3.0 made the move longer than `history_keep` before its upgrade. That is known from reading `migrate/origins.go`, and wasn't run.
+A backup that 0.3.1 took of such a cluster has no origin record, so its restore marked nothing. The same gap was in a cluster that was never restored,
+if 0.3.0 made the move longer than `history_keep` before its upgrade. Both let the ended viewer in.
 
-One leak is unexplained. 0.3.1 restored such a backup, this release finalized and released it, and a sync at once moved the document: the ended viewer read it.
+Nothing tells such data from honest data. A cluster that 0.3.1 founded and one that it took over from 0.3.0 were given the same rows. Their backups differed
+only in times, revisions and random ids, and in the origins that 0.3.1 had read from the history. So one rule replaces the cases: **what an earlier release stored is untraced, as far as the history is gone.**
+
+| option | verdict |
+| --- | --- |
+| Call it a limit | No. A closing exists that hides nothing at the upgrade |
+| Mark a backup of 0.3.1 only if its `versions_used` shows a restore | Ends the script, but not the backup of a cluster whose history had aged out |
+| Spare ends that haven't passed yet | They are shed alike, and leak once they pass |
+| Spare the things that were made within the kept history | A new folder or id may since have taken an untraced document, and its move would shed the end |
+| **Every backup before 0.4.0; in a cluster that was never restored, only the folders with a row older than the kept history** | Chosen. With the whole history, 0.3.1's own rule would give an origin for no other folder, by a move that has been dropped |
+
+So an upgrade in place with its whole history marks nothing. A cluster that 0.4.0 founded must not be marked by an idle `finalize` either, and an interrupted one must be made up for.
+So `finalize` notes `EarlierExclusions1` just before it raises the protocol. Earlier releases never read that key.
+
+The cost was counted against the same cluster without marks, so all that is closed here is innocent. In no run did anybody gain, or lose before a move.
+
+| data | documents with a reader kept out | readings lost |
+| --- | --: | --: |
+| The sample permissions (481 documents, no end), a backup of 0.3.1 restored, 48 documents moved to random folders | 0 | 0 of 28,785 |
+| The same, with 20 users' ends on folders; three seeds | 27 to 30 | 0.2 to 0.4% |
+| The same, with 4 of the 41 folder grants ended; three seeds | 17 to 38 | 0.2 to 3.2% |
+| Each of those upgraded in place, with its history | no marks | |
+| The nights of `departures_twin_test.go`, 1,000 new seeds, marked after four nights: one night later | 25 of 3,000 | 1.0% |
+| Six nights later, with nothing lifted | 139 of 3,000 | 6.8% |
+
+The two refusals above, of an export and of a sync out of thousands of folders, now reach these clusters too. Until `finalize` has returned, a move is judged as 0.3.1 judges it, and what that opens stays open.
+
+## A move between finalize and release
+
+`finalize` left a cluster on hold to its release, on the guess that nothing moves there. But a hold stops only reads. So if 0.3.1 restored, and a sync came between `finalize` and `release`,
+the move met no mark, and the ended viewer read the document: every time, on the real binaries. Now `finalize` marks whenever the cluster takes writes.
+A later replay takes the mark back, as it did, and the mark isn't written while one runs. The test is `TestAMoveBetweenFinalizeAndReleaseShedsNoEnd`.
+
+## The leak that was seen once
+
+0.3.1 restored such a backup, this release finalized and released it, and a sync at once moved the document: the ended viewer read it.
 That was one run in about 195, on a busy machine, and its data wasn't kept. So each suspect was forced, in a build with delays and a log of every write, while the viewer read without pause. None let him in.
 
 | suspect | how it was tried |
@@ -61,3 +95,7 @@ That was one run in about 195, on a busy machine, and its data wasn't kept. So e
 | The mirror shows the parent before the departure | They are one change. Pauses of 0.3 to 1 s in the middle of every change, and of the reload at `finalize` |
 | The mirror's random seed | The same rows and move in process, under 10,000 seeds |
 | The mark that all is done comes from a run that saw no end | By reading only: the mark's read and the scan both follow a fence, and the scan follows the whole restore |
+| The store's filter of keys, and a rehearsed write | By reading only: the filter is whole before the first entry, and a rehearsal ends if a key or prefix that it read changes |
+
+The order above is the only one found that gives this result. It would explain the run if its `release` had not taken effect before the sync, and that can't be checked now.
+With the release first, 548 more runs before the fix were clean, five at a time on a busy machine, and so were 109 after it.

@@ -110,10 +110,10 @@ func upgradeRestored(ctx context.Context, s *operator.Session) error {
 	return s.AwaitUpgradedRecords(ctx)
 }
 
-// FinishUpgrade follows a finalize. It does for a cluster that is not on hold what a release now does.
+// FinishUpgrade follows a finalize. It marks a cluster that is on hold too, since loads may move things there.
 func FinishUpgrade(ctx context.Context, s *operator.Session) error {
-	hold, err := readHold(ctx, s)
-	if err == nil && hold == "" { // a hold leaves it to the release, after the last catch-up
+	closed, err := readRecord(ctx, s, token.Permissions, keys.RestoringKey)
+	if err == nil && closed == "" { // otherwise the command that opens the gate does it
 		err = markWhatIsDue(ctx, s)
 	}
 	if err != nil {

@@ -23,7 +23,7 @@ const untracedNotice = "These records are of release 0.3.1 or earlier, and the h
 // originsAtOnce keeps a write to milliseconds.
 const originsAtOnce = 200
 
-// markWhatIsDue does nothing under an earlier protocol. Then finalize calls it again, or the release after that.
+// markWhatIsDue does nothing under an earlier protocol. Then finalize calls it again.
 func markWhatIsDue(ctx context.Context, s *operator.Session) error {
 	if earliest, _, err := s.Protocols(ctx); err != nil || earliest < wire.RulesProtocol {
 		return err
@@ -91,8 +91,9 @@ func markAll(ctx context.Context, s stores, things []string) error {
 	for _, name := range things {
 		entries = append(entries, &wire.RawWrite_Entry{Key: permissions.UntracedKey(name), Value: []byte{1}})
 	}
-	entries = append(entries, &wire.RawWrite_Entry{Key: permissions.UntracedMarkedKey, Value: []byte{1}})
-	for some := range slices.Chunk(entries, batchRecords) {
+	// A replay that has begun meanwhile brings more things, and must not find them called marked.
+	done := append(swap(keys.RestoringKey, "", ""), &wire.RawWrite_Entry{Key: permissions.UntracedMarkedKey, Value: []byte{1}})
+	for _, some := range append(slices.Collect(slices.Chunk(entries, batchRecords)), done) {
 		if _, err := s.Write(ctx, token.Permissions, operator.Write{Author: upgrade.Author, Entries: some}); err != nil {
 			return err
 		}
