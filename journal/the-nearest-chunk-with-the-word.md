@@ -9,7 +9,7 @@ Over many words this evens out, and which words a chunk has decides.
 
 | option | |
 | --- | --- |
-| Keep a place on the page for that chunk | Every shard would run a search by vector besides, and the order would no longer be by score. Not built |
+| Keep a place on the page for that chunk | Every shard would run a search by vector besides, and the order would no longer be by score. Both proved wrong, and it was [built later](a-place-for-the-nearest.md) |
 | More weight for the vector | A chunk without the word would then pass those with it. Not built |
 | Flatten the sum of the points | Having both words of two would count for no more than having one often. Not built |
 | **Scale k1 and the title's share, by one *emphasis*** | Chosen. Having a word earns what it did, and only the extras shrink. The bounds follow from the same two numbers, so no search changes |

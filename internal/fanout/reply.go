@@ -19,7 +19,7 @@ const (
 
 	fieldSimilarity, fieldCeiling = 20, 21
 
-	fieldSamples, fieldPilotQuery = 22, 50
+	fieldSamples, fieldNearest, fieldPilotQuery = 22, 23, 50
 
 	fieldTooCostly, fieldOutdatedPostings, fieldCharged = 80, 81, 82
 )
@@ -37,6 +37,8 @@ type reply struct {
 	rest float32
 	// pilotQuery is the query that the candidates answer, in a reply that has samples too.
 	pilotQuery []byte
+	// nearest may be nil (nearest.go).
+	nearest *Candidate
 	// copies, if above 1, says that it is the share of one of so many replicas (copies.go).
 	copies int
 	// These are as in the message.
@@ -65,6 +67,8 @@ func parseReply(encoded, knownCovers []byte) (r reply, err error) {
 			r.outdatedPostings = f.value != 0
 		case fieldPilotQuery:
 			r.pilotQuery = f.bytes
+		case fieldNearest:
+			r.nearest, err = parseNearest(f.bytes)
 		case fieldCopies:
 			r.copies = int(min(f.value, math.MaxInt32))
 		case fieldSameCovers:
@@ -137,7 +141,23 @@ func (s *Search) candidate(from *source, i int) *Candidate {
 // parse decodes the candidate that a source's reply has been read up to.
 func (s *Search) parse(c *Candidate, from *source) error {
 	var key content.Key
-	f, earlier := fields{rest: from.unread.bytes}, from.decoded
+	earlier := from.decoded
+	like, ok := c.decode(from.unread.bytes, &key)
+	if !ok || like > uint64(len(earlier)) || !(c.Score >= from.last) || len(earlier) > 0 && c.Score > earlier[len(earlier)-1].Score {
+		return errMalformed
+	}
+	if like > 0 {
+		c.document = earlier[like-1].document
+		return nil
+	}
+	c.document = s.documents.take()
+	c.Key, c.source = key, from
+	return nil
+}
+
+// decode reads a wire.Candidate, and returns its field "like".
+func (c *Candidate) decode(encoded []byte, key *content.Key) (like uint64, ok bool) {
+	f := fields{rest: encoded}
 	for f.next() {
 		switch f.number {
 		case fieldDocument:
@@ -153,20 +173,10 @@ func (s *Search) parse(c *Candidate, from *source) error {
 		case fieldPassage:
 			c.passage = f.bytes
 		case fieldLike:
-			if f.value-1 >= uint64(len(earlier)) {
-				return errMalformed
-			}
-			c.document = earlier[f.value-1].document
+			like = f.value
 		}
 	}
-	if len(f.rest) > 0 || !(c.Score >= from.last) || len(earlier) > 0 && c.Score > earlier[len(earlier)-1].Score {
-		return errMalformed
-	}
-	if c.document == nil {
-		c.document = s.documents.take()
-		c.Key, c.source = key, from
-	}
-	return nil
+	return like, len(f.rest) == 0
 }
 
 // A slab hands out new values, and allocates them many at a time.

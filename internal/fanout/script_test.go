@@ -42,6 +42,8 @@ type fakeNode struct {
 
 	mu     sync.Mutex
 	scores []float32
+	// similarities are those of its chunks with a word, falling.
+	similarities []float32
 	// floors has that of each search that it has made. asPilot edits its reply as a pilot.
 	floors  []float32
 	asPilot func(*wire.ShardSearchResponse)
@@ -236,7 +238,7 @@ func (n *fakeNode) search(req *wire.ShardSearchRequest) *wire.ShardSearchRespons
 		return n.sample(req)
 	}
 	resp := &wire.ShardSearchResponse{Progress: n.progress(), Pressed: req.Pressed, WorkedMicros: uint32(n.worked.Microseconds())}
-	n.floors, n.passages = append(n.floors, req.Floor), req.Passages
+	n.floors, n.passages, resp.Nearest = append(n.floors, req.Floor), req.Passages, n.nearest(req)
 	if req.IsPilot && n.asPilot != nil {
 		defer n.asPilot(resp)
 	}

@@ -16,8 +16,11 @@ func (r *Ranking) winsTie(i, j int) bool {
 }
 
 // mayHoldMore reports whether a shard may have a chunk that it hasn't proposed, and that goes before the last one
-// taken from the ranking, whose score is minScore.
+// taken from the ranking, whose score is minScore. So it does if that chunk may be the nearest with a word.
 func (s *Search) mayHoldMore(from *source, minScore float32) bool {
+	if s.mayHoldNearer(from) {
+		return true
+	}
 	if from.ceiling != minScore || minScore == NoMinScore || s.query.GetKeywords() == nil {
 		return from.ceiling > minScore
 	}

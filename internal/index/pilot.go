@@ -17,7 +17,7 @@ const pilotTime = 8 * time.Millisecond
 // sample draws a request's samples. If they settle the weights of its pilot's query, it makes that search too.
 // The gateway weighs the query for itself, and keeps the hits only if it comes to the same.
 func (w *worker) sample(s *shard.Shard, req *wire.ShardSearchRequest, f *findings) {
-	f.set(nil, 0) // it may have run before, on a view that has been replaced
+	f.set(shard.Found{}, 0) // it may have run before, on a view that has been replaced
 	f.samples, f.pilotQuery = s.Sample(req, w.turn), nil
 	pilot := req.Pilot
 	query := keyword.DecodeUnweighed(pilot.GetKeywords().GetQuery())
@@ -38,8 +38,8 @@ func (w *worker) sample(s *shard.Shard, req *wire.ShardSearchRequest, f *finding
 // searchAsPilot leaves a search unfinished after pilotTime.
 func (w *worker) searchAsPilot(s *shard.Shard, req *wire.ShardSearchRequest, f *findings) {
 	turn := &timedTurn{turn: w.turn, until: w.turn.worked() + pilotTime}
-	if f.set(s.SearchInTurns(req, turn), req.Passages); turn.expired {
-		f.withText, f.ceiling = nil, math.MaxFloat32
+	if f.set(s.Find(req, turn), req.Passages); turn.expired {
+		f.withText, f.nearestHasText, f.ceiling = nil, false, math.MaxFloat32
 	}
 }
 

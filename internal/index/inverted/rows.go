@@ -51,6 +51,17 @@ func readWording[T any](x *Index, row uint32, read func(keyword.Wording) T) T {
 	return result
 }
 
+// HasWordInText reports whether a row's text has one of a query's words as it was typed. It only chooses among rows that
+// match, so it verifies no posting.
+func (x *Index) HasWordInText(scorer *keyword.Scorer, row uint32) bool {
+	return readWording(x, row, func(w keyword.Wording) bool {
+		return scorer.HasWordInText(w, func(term keyword.Term) keyword.Posting {
+			l := x.list(term)
+			return l.at(row)
+		})
+	})
+}
+
 // HasText reports whether the index is of the format that keeps its rows' texts.
 func (x *Index) HasText() bool { return x.dictionary != nil }
 

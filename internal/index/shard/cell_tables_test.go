@@ -48,7 +48,8 @@ func TestCellTablesComeWithWideSearchesAndGoWithMemory(t *testing.T) {
 	searchAndWithdraw := func() {
 		for _, req := range reqs {
 			req.Guess = 3
-			hits, ceiling := s.SearchByGuess(req, onlyTurn{})
+			answer := s.Find(req, onlyTurn{})
+			hits, ceiling := answer.Hits, answer.Ceiling
 			require.Len(t, hits, 10)
 			if ceiling > 0 {
 				require.GreaterOrEqual(t, ceiling, hits[9].Score)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/index/kernel"
@@ -31,6 +33,8 @@ type fusedExam struct {
 	exact []Hit
 	// wordless has those that match by their vectors alone.
 	wordless map[Hit]bool
+	// withWord has those whose text has a word as it was typed, the nearest first.
+	withWord []Hit
 }
 
 func (w *twin) examine(text string) fusedExam {
@@ -51,7 +55,11 @@ func (w *twin) examine(text string) fusedExam {
 		if matches || !terms.HasPhrases() && h.Similarity >= e.req.Keywords.MinSimilarity {
 			e.exact, e.wordless[h] = append(e.exact, h), !matches
 		}
+		if matches && scorer.HasWordInTextOf(r) {
+			e.withWord = append(e.withWord, h)
+		}
 	}
+	slices.SortFunc(e.withWord, func(a, b Hit) int { return cmp.Or(cmp.Compare(b.Similarity, a.Similarity), compareHits(&a, &b)) })
 	e.exact = bestOf(e.exact, len(e.exact))
 	return e
 }
@@ -86,7 +94,7 @@ func compareWithExactFusion(t *testing.T, tuning tuning) {
 		w.set(fmt.Sprint("doc:d", i), keys.Viewer, "user:ana", i%2 == 0)
 	}
 	w.flush()
-	var found, wanted, wordlessFound, wordlessWanted int
+	var found, wanted, wordlessFound, wordlessWanted, nearestFound, nearestWanted int
 	for round := range 3 {
 		w.awaitBounds()
 		for _, words := range []int{1, 1, 2, 3, 4, 5, 6, 0} {
@@ -112,6 +120,8 @@ func compareWithExactFusion(t *testing.T, tuning tuning) {
 					}
 				}
 			}
+			some, of := w.countNearestFound(e)
+			nearestFound, nearestWanted = nearestFound+some, nearestWanted+of
 			if len(e.exact) > 2 {
 				w.withdraw(e.exact[:3])
 			}
@@ -121,9 +131,46 @@ func compareWithExactFusion(t *testing.T, tuning tuning) {
 			w.shard.Settle()
 		}
 	}
+	require.Greater(t, nearestWanted, 100)
+	require.GreaterOrEqual(t, float64(nearestFound)/float64(nearestWanted), 0.9)
 	require.Greater(t, wordlessWanted, 30)
 	require.GreaterOrEqual(t, float64(found)/float64(wanted), 0.99)
 	require.GreaterOrEqual(t, float64(wordlessFound)/float64(wordlessWanted), 0.95)
+}
+
+// countNearestFound asks for the nearest chunk with a word, with and without a floor for it, and one for the scores that only the best reaches.
+func (w *twin) countNearestFound(e fusedExam) (found, wanted int) {
+	if len(e.withWord) < 4 {
+		return 0, 0
+	}
+	req := proto.CloneOf(e.req)
+	req.Keywords.WantsNearest = true
+	for _, req.Floor = range []float32{-2, e.exact[0].Score} {
+		for _, req.NearestFloor = range []float32{-2, e.withWord[3].Similarity, e.withWord[1].Similarity} {
+			answer := w.shard.Find(req, onlyTurn{})
+			require.Subset(w.t, e.exact[:min(30, len(e.exact))], answer.Hits)
+			if wanted++; answer.Nearest != nil {
+				require.Contains(w.t, e.withWord, *answer.Nearest)
+				found += countTrue(*answer.Nearest == e.withWord[0])
+			}
+		}
+	}
+	return found, wanted
+}
+
+// A form that hardly any chunk has must not have every match's wording read.
+func TestTheSearchForTheNearestPassesOverFewChunksWithOtherForms(t *testing.T) {
+	var n nearestSearch
+	n.start(true, noSimilarity)
+	for i := range freelyPassedOver {
+		require.True(t, n.wants(1, 0))
+		n.offer(Hit{Similarity: max(0.5, 0.9-float32(i)/100)}, false)
+	}
+	require.False(t, n.wants(1, 0.82))
+	require.True(t, n.wants(1, 0.84))
+	n.offer(Hit{Similarity: 0.95}, false)
+	require.False(t, n.wants(1, 0.835))
+	require.Nil(t, n.found)
 }
 
 func countTrue(is bool) int {

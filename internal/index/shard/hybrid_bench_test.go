@@ -85,12 +85,17 @@ func BenchmarkHybrid(b *testing.B) {
 	})
 }
 
-// withFloor gives a search about the floor that a pilot would: the score of the third best document in one shard.
+// withFloor gives a search about the floors that a pilot would: the score of the third best document in one shard, and the
+// similarity of its nearest chunk with a word.
 func (s *Shard) withFloor(req *wire.ShardSearchRequest) *wire.ShardSearchRequest {
 	pilot, floored := proto.CloneOf(req), proto.CloneOf(req)
 	pilot.Limit, pilot.Selection.MaxPerDocument = req.Limit/2, 1
-	if hits := s.Search(pilot); len(hits) == int(pilot.Limit) {
+	found := s.Find(pilot, onlyTurn{})
+	if hits := found.Hits; len(hits) == int(pilot.Limit) {
 		floored.Floor = hits[len(hits)-1].Score
+	}
+	if found.Nearest != nil {
+		floored.NearestFloor = found.Nearest.Similarity
 	}
 	return floored
 }

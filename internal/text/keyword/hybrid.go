@@ -1,6 +1,7 @@
 package keyword
 
 import (
+	"bytes"
 	"math"
 	"slices"
 )
@@ -67,6 +68,26 @@ func (s *Scorer) SimilarityToReachAtBest(score float32) float32 {
 		most += s.AtMost(term, Postings-1, 0)
 	}
 	return s.SimilarityToReach(score - s.Fuse(most, 0) - rounding)
+}
+
+// HasWordInText reports whether a chunk's text has one of the words as it was typed, given its wording and its postings.
+func (s *Scorer) HasWordInText(w Wording, postingOf func(Term) Posting) bool {
+	text := w[bytes.IndexByte(w, 0)+1:]
+	for i := range s.Terms {
+		t := &s.Terms[i]
+		if form := (typedForm{word: t.typed.word}); form != (typedForm{}) && form.lacksIn(text) > 0 {
+			continue
+		}
+		if postingOf(t.Term) > inTitle {
+			return true
+		}
+	}
+	return false
+}
+
+// HasWordInTextOf is HasWordInText for a reader's chunk, which Score has just found to match.
+func (s *Scorer) HasWordInTextOf(r *Reader) bool {
+	return s.HasWordInText(r.AppendWording(nil), func(term Term) Posting { return r.postings[s.find(term)] })
 }
 
 // MinSimilarity is the similarity from which a chunk matches by its vector alone, unless the request says otherwise.

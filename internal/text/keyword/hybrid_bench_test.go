@@ -29,8 +29,8 @@ type judgedQuestion struct {
 	Relevant []string
 }
 
-// BenchmarkHybridRelevance prints the nDCG@10 of hybrid scores, with and without Query.BesideVector, for whole questions and for
-// their rarest words. Latent semantic analysis of the collection stands in for a model. Give it -benchtime 1x and -v.
+// BenchmarkHybridRelevance prints the nDCG@10 of hybrid scores, without Query.BesideVector, with it, and with a place kept for the
+// nearest chunk with a word too. It does so for whole questions and for their rarest words. Latent semantic analysis of the collection stands in for a model. Give it -benchtime 1x and -v.
 func BenchmarkHybridRelevance(b *testing.B) {
 	if *cranfieldDir == "" {
 		b.Skip("it needs -cranfield")
@@ -47,7 +47,7 @@ func BenchmarkHybridRelevance(b *testing.B) {
 		for _, dimensions := range []int{64, 200} {
 			model := fitLatentModel(abstracts, dimensions)
 			for _, words := range []int{0, 1, 2, 3, 4} {
-				var gains [2][2]float64 // by the vector, and by the formula
+				var gains [2][3]float64 // by the vector, and by the formula
 				for _, question := range questions {
 					text := cmp.Or(model.rarestWords(question.Text, words), question.Text)
 					query := Parse(text)
@@ -58,9 +58,9 @@ func BenchmarkHybridRelevance(b *testing.B) {
 						}
 					}
 					for i, embedded := range []string{text, question.Text} {
-						for j, besideVector := range []bool{false, true} {
-							query.BesideVector = besideVector
-							order := fusedOrder(query.Scorer(census.Weights()), readers, model.similarities(embedded))
+						for j := range gains[i] {
+							query.BesideVector = j > 0
+							order := fusedOrder(query.Scorer(census.Weights()), readers, model.similarities(embedded), j == 2)
 							gains[i][j] += question.gain(abstracts, order) / float64(len(questions))
 						}
 					}
@@ -84,13 +84,19 @@ func readJSONLines[T any](b *testing.B, name string) (values []T) {
 }
 
 // fusedOrder returns the chunks' places, the best first.
-func fusedOrder(scorer *Scorer, readers []*Reader, similarities []float64) []int {
-	scores, order := make([]float32, len(readers)), make([]int, len(readers))
+func fusedOrder(scorer *Scorer, readers []*Reader, similarities []float64, keepsPlace bool) []int {
+	scores, order, nearest := make([]float32, len(readers)), make([]int, len(readers)), -1
 	for i, r := range readers {
-		points, _ := scorer.Score(r)
+		points, matches := scorer.Score(r)
+		if keepsPlace && matches && (nearest < 0 || similarities[i] > similarities[nearest]) && scorer.HasWordInTextOf(r) {
+			nearest = i
+		}
 		scores[i], order[i] = scorer.Fuse(points, float32(similarities[i])), i
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(scores[b], scores[a]) })
+	if slices.Index(order, nearest) >= 10 {
+		order[9] = nearest
+	}
 	return order
 }
 

@@ -92,6 +92,7 @@ func (q *query) noteVector() {
 	k := q.keywords
 	k.withVector = len(q.vector) > 0
 	k.terms.BesideVector = k.withVector && protocol.InForce(wire.RulesProtocol)
+	k.request.WantsNearest = q.keepsPlace()
 	if k.terms.BesideVector && k.scorer != nil {
 		q.useWeights(k.weights)
 	}

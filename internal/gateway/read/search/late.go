@@ -242,7 +242,7 @@ func (s *search) place(ctx context.Context, v *verdict, all []match) (ok bool) {
 	all = slices.DeleteFunc(all, func(m match) bool {
 		return s.page.hasShown(m.Candidate, &m.passage) || !quota.take(m.Candidate, &m.passage)
 	})
-	all = all[:min(len(all), s.limit)]
+	all = v.firstOf(all, s.limit)
 	for _, opener := range s.openers() {
 		if !s.openContext(ctx, v.snapshot, opener, all) {
 			return false

@@ -61,18 +61,16 @@ func (s *rankedSearch) judge(v *verdict, ranking *fanout.Ranking, next []*fanout
 	for ; len(next) > 0; next = ranking.Take(s.limit - len(v.winners)) {
 		snap.Warm(len(next), func(i int) string { return next[i].Doc })
 		for _, c := range next {
-			passage, ok := snap.Admit(c.Key, c.Chunk, &c.Text)
-			switch {
-			case ok && quota.wasFilled(c, &passage): // shards know earlier results only by content, which a patch replaces
-				c.DropDocument()
-			case !ok || !s.isWithin(snap, c.Doc) || s.page.hasShown(c, &passage):
-				v.dropped = true
-				s.drop(snap, c)
-			case s.keywords.dropIfTitleIsStale(c, &passage):
-			case quota.take(c, &passage):
+			if passage, ok := s.admit(v, c, quota); ok && quota.take(c, &passage) {
 				v.add(c, passage)
 			}
 		}
+	}
+	if len(v.winners) == s.limit {
+		v.minScore = v.winners[s.limit-1].Score
+	}
+	if s.keywords != nil {
+		s.keepNearest(v, quota)
 	}
 	if s.found.IsTooCostly() {
 		v.dropped = true
@@ -84,9 +82,22 @@ func (s *rankedSearch) judge(v *verdict, ranking *fanout.Ranking, next []*fanout
 	s.recheckTally(v)
 	s.overlayResults(v, v.winners)
 	s.recheckCorrections(v)
-	if len(v.winners) == s.limit {
-		v.minScore = v.winners[s.limit-1].Score
+}
+
+// admit reports whether a candidate may be on this page, if there is room. It drops one that may not.
+func (s *rankedSearch) admit(v *verdict, c *fanout.Candidate, quota quota) (_ gate.Passage, ok bool) {
+	snap := v.snapshot
+	passage, ok := snap.Admit(c.Key, c.Chunk, &c.Text)
+	switch {
+	case ok && quota.wasFilled(c, &passage): // shards know earlier results only by content, which a patch replaces
+		c.DropDocument()
+	case !ok || !s.isWithin(snap, c.Doc) || s.page.hasShown(c, &passage):
+		v.dropped = true
+		s.drop(snap, c)
+	default:
+		return passage, !s.keywords.dropIfTitleIsStale(c, &passage)
 	}
+	return passage, false
 }
 
 // mayDrop reports whether what fails at the snapshot may be set aside for good. It may not while a shard may be ahead, as

@@ -90,7 +90,7 @@ func (h *History) compareWords(log *Log, terms Terms, perKind int, verdict *Verd
 			verdict.add(s.answer, fmt.Errorf("for %q: %w", s.asked.Text, err))
 		}
 		if s.vector != nil {
-			verdict.countNearest(s, hits[:min(len(hits), recallDepth)])
+			verdict.countNearest(s, hits)
 		}
 		if verdict.Compared++; identical {
 			verdict.Identical++
@@ -333,7 +333,7 @@ func (s *wordSurvey) exactScore(hit Hit) (float32, bool) {
 //
 // A chunk that is not yet indexed may be missing, and may be missing from a sample too, which changes every score. So
 // unless the run was quiet, an answer is wrong only if it has the survey's own scores and still lacks a chunk that
-// it owes. Hybrid search is approximate, so it has only its recall.
+// it owes. Hybrid search is approximate, so it has only its recall. Its last place may go to the nearest chunk with a word.
 func (s *wordSurvey) judge(hits []Hit, quiet bool) (recall float64, identical bool, err error) {
 	want, found, sameScores := min(recallDepth, s.answer.Limit, s.all.admitted), 0, true
 	tolerance := float32(0)
@@ -342,7 +342,7 @@ func (s *wordSurvey) judge(hits []Hit, quiet bool) (recall float64, identical bo
 	}
 	for i, hit := range hits {
 		score, ok := s.exactScore(hit)
-		if ok && i < want && score >= s.all.best[want-1]-min(tolerance, tieTolerance) {
+		if ok && i < want && (score >= s.all.best[want-1]-min(tolerance, tieTolerance) || s.hasKeptPlace(i, hit)) {
 			found++
 		}
 		if same := hit.Score >= score-tolerance && hit.Score <= score+tolerance; !same && sameScores {

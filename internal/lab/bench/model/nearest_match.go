@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unicode"
 
+	"larkmoor.example/picket/internal/lab/bench/larkmoor"
 	"larkmoor.example/picket/internal/text/keyword"
 )
 
@@ -26,7 +27,6 @@ type NearestShown struct {
 // A nearestMatch is the nearest chunk so far.
 type nearestMatch struct {
 	found      bool
-	doc, chunk uint32
 	similarity float32
 }
 
@@ -63,13 +63,7 @@ func (s *wordSurvey) offerNearest(p *passage, chunk uint32, similarity float32) 
 	if steady, _ := s.steady.sees(p.doc, s.steady.inFolder(p.doc.Folder)); steady <= chunk {
 		return
 	}
-	words, shared := wordsOf(string(p.world.AppendText(nil, p.doc.ID, p.edition, chunk))), 0
-	for _, word := range n.words {
-		if slices.Contains(words, word) {
-			shared++
-		}
-	}
-	match := nearestMatch{true, p.doc.ID, chunk, similarity}
+	shared, match := n.sharedWith(p.world.AppendText(nil, p.doc.ID, p.edition, chunk)), nearestMatch{true, similarity}
 	if shared > 0 && isNearer {
 		n.withAny = match
 	}
@@ -78,12 +72,46 @@ func (s *wordSurvey) offerNearest(p *passage, chunk uint32, similarity float32) 
 	}
 }
 
-func (s *Shown) count(sought nearestMatch, hits []Hit) {
+// sharedWith counts the words that a text has.
+func (n *nearestMatches) sharedWith(text []byte) (shared int) {
+	words := wordsOf(string(text))
+	for _, word := range n.words {
+		if slices.Contains(words, word) {
+			shared++
+		}
+	}
+	return shared
+}
+
+// standsFor reports whether a result is the nearest chunk with all the words, and with any. So it is if it has them and is nearer
+// still, as one may be that changed during the run.
+func (s *wordSurvey) standsFor(hit Hit) (withAll, withAny bool) {
+	_, version, err := s.view.allow(hit)
+	if err != nil {
+		return false, false
+	}
+	var vector larkmoor.Vector
+	n, world := &s.nearest, s.view.World
+	world.Vector(hit.Doc, version.Edition, hit.Chunk, &vector)
+	similarity, shared := dot(s.vector, &vector), n.sharedWith(world.AppendText(nil, hit.Doc, version.Edition, hit.Chunk))
+	return shared == len(n.words) && similarity >= n.withAll.similarity, shared > 0 && similarity >= n.withAny.similarity
+}
+
+// hasKeptPlace reports whether a result may be on the page for being the nearest with a word.
+func (s *wordSurvey) hasKeptPlace(place int, hit Hit) bool {
+	if s.vector == nil || place != s.answer.Limit-1 {
+		return false
+	}
+	_, withAny := s.standsFor(hit)
+	return withAny
+}
+
+func (s *Shown) count(sought nearestMatch, isShown bool) {
 	if !sought.found {
 		return
 	}
 	s.Of++
-	if slices.ContainsFunc(hits, func(h Hit) bool { return h.Doc == sought.doc && h.Chunk == sought.chunk }) {
+	if isShown {
 		s.Pages++
 	}
 }
@@ -97,7 +125,12 @@ func (v *Verdict) countNearest(s *wordSurvey, hits []Hit) {
 		kind = "one word"
 	}
 	shown := v.Nearest[kind]
-	shown.All.count(s.nearest.withAll, hits)
-	shown.Any.count(s.nearest.withAny, hits)
+	var hasAll, hasAny bool
+	for _, hit := range hits {
+		withAll, withAny := s.standsFor(hit)
+		hasAll, hasAny = hasAll || withAll, hasAny || withAny
+	}
+	shown.All.count(s.nearest.withAll, hasAll)
+	shown.Any.count(s.nearest.withAny, hasAny)
 	v.Nearest[kind] = shown
 }

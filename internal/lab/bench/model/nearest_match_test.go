@@ -14,11 +14,11 @@ func TestOnlyTheWordsThatScoreAreLookedForInTheNearestChunk(t *testing.T) {
 	var n nearestMatches
 	n.start(text, query.Scorer(query.Weigh(nil)))
 	require.Equal(t, []string{"clm-2019-1004417", "cover", "flood"}, n.words)
+	require.Equal(t, 1, n.sharedWith([]byte("The Flood covers")))
 
 	var shown Shown
-	hits := []Hit{{Doc: 1, Chunk: 2}, {Doc: 2, Chunk: 1}}
-	for _, sought := range []nearestMatch{{}, {found: true, doc: 2, chunk: 1}, {found: true, doc: 2, chunk: 2}} {
-		shown.count(sought, hits)
-	}
+	shown.count(nearestMatch{}, true)
+	shown.count(nearestMatch{found: true}, true)
+	shown.count(nearestMatch{found: true}, false)
 	require.Equal(t, Shown{Pages: 1, Of: 2}, shown)
 }

@@ -61,6 +61,9 @@ func (s *search) judgeRanking(results []*picketv1.Result, limit int) {
 	if k.isHybrid() && len(visible) > exactUpTo {
 		return
 	}
+	if k.keepsPlace() && k.judgeKeptPlace(fitting[0], visible) {
+		k.results = results[:len(results)-1]
+	}
 	var better *chunk
 	for _, scorer := range fitting {
 		if better = k.betterThanLast(scorer, visible); better == nil {
@@ -69,7 +72,7 @@ func (s *search) judgeRanking(results []*picketv1.Result, limit int) {
 		}
 	}
 	s.expect(BestMatches, s.event, false, "%q for %s lacks chunk %d of %s, which beats %v",
-		s.req.GetText(), s.req.GetUser(), better.position, better.version.GetId(), results[len(results)-1])
+		s.req.GetText(), s.req.GetUser(), better.position, better.version.GetId(), k.results[len(k.results)-1])
 }
 
 // doubts returns one for each document that may have been counted, and the number of ways to settle them all.

@@ -28,6 +28,22 @@ func byWords(text string, others ...*picketv1.Document) edit {
 	}
 }
 
+// byBoth turns a search into a hybrid one, and gives each result its score.
+func byBoth(text string) edit {
+	return func(req *request, resp *response) {
+		req.Text, req.Mode = text, picketv1.SearchMode_SEARCH_MODE_HYBRID
+		k := ranking{search: &search{req: req}, query: keyword.Parse(text), reader: keyword.NewReader()}
+		defer k.reader.Close()
+		k.query.BesideVector = true
+		scorer := k.query.Scorer(k.weigh([]doubt{{{version: &version{Document: memo(1)}}}}, 0))
+		for _, r := range resp.Results {
+			k.reader.Read(r.Title, r.Text)
+			points, _ := scorer.Score(k.reader)
+			r.Score = scorer.Fuse(points, r.Score)
+		}
+	}
+}
+
 // putOther gives ana a second document, which makes 3 a common word.
 func (s *script) putOther() *picketv1.Document {
 	d := memo(3)
@@ -70,6 +86,18 @@ var keywords = []story{
 	{"a tie that is broken the wrong way", breaks(BestMatches), func(s *script) {
 		s.wait(2 * oldAge)
 		s.search(1, []uint32{3, 2}, byWords("chunk 3"))
+	}},
+	{"the nearest chunk with a word, in the last place", nil, func(s *script) {
+		s.wait(2 * oldAge)
+		s.search(1, []uint32{3, 0}, byBoth("chunk 3 4"))
+	}},
+	{"a first page without that chunk", breaks(NearestShown), func(s *script) {
+		s.wait(2 * oldAge)
+		s.search(1, []uint32{3, 4}, byBoth("chunk 3 4"))
+	}},
+	{"a better match that is left out beside it", breaks(BestMatches), func(s *script) {
+		s.wait(2 * oldAge)
+		s.search(1, []uint32{4, 0}, byBoth("chunk 3 4"))
 	}},
 	{"a match that is missing", breaks(Full, FullInTime), func(s *script) {
 		s.wait(2 * oldAge)

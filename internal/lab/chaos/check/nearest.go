@@ -1,0 +1,41 @@
+package check
+
+import (
+	"math"
+
+	"larkmoor.example/picket/internal/text/keyword"
+)
+
+// This file judges the place that the first page of a hybrid search keeps for the nearest chunk whose text has one of the words.
+
+func (k *ranking) keepsPlace() bool {
+	return k.isHybrid() && len(k.results) > 1 && len(k.pages.earlier) == 0
+}
+
+// judgeKeptPlace objects to a full first page that lacks that chunk. It reports whether the last result may be there for no other reason.
+func (k *ranking) judgeKeptPlace(scorer *keyword.Scorer, visible []chunk) (isLastKept bool) {
+	nearest := math.Inf(-1)
+	for _, c := range visible {
+		if cosine, hasWord := k.nearness(scorer, c.version, c.position); hasWord && k.indexed.sees(c.document, c.version, c.position) {
+			nearest = max(nearest, cosine-2*scoreError)
+		}
+	}
+	isShown := math.IsInf(nearest, -1)
+	for _, r := range k.results {
+		v := k.versions.at(r.GetDocumentId(), k.event.Point.Versions).version
+		cosine, hasWord := k.nearness(scorer, v, int(r.GetChunk()))
+		isLastKept = hasWord && cosine >= nearest
+		isShown = isShown || isLastKept
+	}
+	if !k.report.terms.Upgrades { // the last release keeps no place
+		k.expect(NearestShown, k.event, isShown, "%q for %s lacks a chunk with a word whose cosine is over %f",
+			k.req.GetText(), k.req.GetUser(), nearest)
+	}
+	return isLastKept
+}
+
+func (k *ranking) nearness(scorer *keyword.Scorer, v *version, position int) (cosine float64, hasWord bool) {
+	k.reader.Read(v.GetTitle(), v.Chunks[position].GetText())
+	_, matches := scorer.Score(k.reader)
+	return v.cosine(position, k.req.GetVector(), length(k.req.GetVector())), matches && scorer.HasWordInTextOf(k.reader)
+}

@@ -1,0 +1,41 @@
+# The first page keeps a place for the nearest chunk with a word
+
+**Problem.** The nearest chunk that has a word of the query should be on 95% of first pages, for each kind of query. [A lower emphasis](the-nearest-chunk-with-the-word.md) did that for one word.
+With two or three words, and for questions, it was there about half the time: a chunk with one of the words rightly scores less than those with all.
+
+| option | |
+| --- | --- |
+| Bend the formula further | One word of three would have to weigh as much as all three. Not built |
+| A score of its own for very near chunks | Only the other chunks say what is very near, so hidden ones could move a score. Not built |
+| A second search, by vector, beside each hybrid one | Twice the calls, and the gateways are the scarcest CPU. Not built |
+| **A kept place, found in the same call** | Chosen |
+
+**The rule.** If that chunk has not won by its score, it takes the first page's last place. No score changes, and results stay in order. A page's token lists what was shown, and not a last score, so the chunk
+that gave way opens the next page. "Has a word" means in its text, and as typed.
+
+**In a shard,** a row needs only one point from the similarity of the nearest so far, so the one pass finds it on its way. The pilot's own is a floor for the others.
+It is rechecked like any candidate. If it is hidden its shard is asked for the next, and so are those whose floor it was.
+
+| `picket bench --by both --library`, 200,000 chunks on four shards | one word | two or three | question | name | phrase | claim number |
+| --- | --- | --- | --- | --- | --- | --- |
+| first pages with that chunk | 124 of 124 | 334 of 336 | 96 of 96 | 90 of 90 | 84 of 84 | 46 of 48 |
+
+Of the two misses among words, one lost by 0.0002, which is within a similarity's rounding, and one lost to a chunk with a typo's correction.
+Cranfield's nDCG@10 stays 0.433 for whole questions. Cut to two, three or four words, they gain up to 0.0014, and none loses.
+
+**What it costs,** in µs a call with a floor, on 7.5M rows with the library. A block that has any of the words must now have its signs read.
+
+| | all | two or three words | question | one word | auditor | all, as a pilot |
+| --- | --: | --: | --: | --: | --: | --: |
+| without | 1,488 | 1,133 | 2,693 | 1,196 | 3,635 | 2,550 |
+| with | 1,742 | 1,776 | 2,828 | 1,209 | 4,086 | 2,652 |
+
+About half the shards also send one more passage.
+
+**Wrong guesses.**
+
+- I first kept no place where the chunk's document had had its `max_per_document`. Now that document's last result gives way.
+- A form that no chunk has must not have every match's wording read, so I ended the search after eight nearer matches that lacked the word. But all of a claim's chunks match by their metadata, and few have its
+  number in their text. That was the two misses above. The bound now applies only after 256.
+- The bench then still showed 88% for two or three words. It looks only among chunks that no write of the run could touch, and the page had a nearer one that a write could. It now counts that.
+  The figure of "about half" was measured without that correction, and so is probably a little low.
