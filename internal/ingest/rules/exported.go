@@ -186,15 +186,28 @@ func (s *State) ExportedRows(rules, revocations []Rule, pages []*picketv1.Depart
 		if wish.BringsWalls {
 			bringsWalls[[2]string{wish.Object, wish.Subject}] = true
 		}
-		_, isRevoked := s.revoked.Get(wish.Rule)
-		isClearance := wish.Relation == Level && !wish.Restricts() && wish.Value > 0 && !s.lowered[wish.Object]
-		if (wish.Relation == Viewer || wish.Relation == Member || isClearance) && !wish.Remove && !isRevoked && validate.Source(wish.Source) == nil {
-			rows = append(rows, ExportedRow{wish.Object, wish.Relation.String() + heldFor + wish.Source, wish.lastColumn()})
-		}
 	}
 	for _, r := range revocations {
 		if r.Relation == Parent && bringsWalls[[2]string{r.Object, r.Subject}] {
 			rows = append(rows, ExportedRow{r.Object, parentHeld, r.Subject})
+		}
+	}
+	rows = append(rows, s.heldRows()...)
+	slices.SortFunc(rows, func(a, b ExportedRow) int { return cmp.Or(cmp.Compare(a[1], b[1]), slices.Compare(a[:], b[:])) })
+	var definitions []ExportedRow
+	for _, name := range slices.Sorted(maps.Keys(frozen)) {
+		definitions = append(definitions, ExportedRow{name, departureRules, base64.RawURLEncoding.EncodeToString(frozen[name])})
+	}
+	return append(definitions, slices.Compact(rows)...)
+}
+
+// heldRows returns the rows with heldFor.
+func (s *State) heldRows() (rows []ExportedRow) {
+	for _, wish := range s.Wishes {
+		_, isRevoked := s.revoked.Get(wish.Rule)
+		isClearance := wish.Relation == Level && !wish.Restricts() && wish.Value > 0 && !s.lowered[wish.Object]
+		if (wish.Relation == Viewer || wish.Relation == Member || isClearance) && !wish.Remove && !isRevoked && validate.Source(wish.Source) == nil {
+			rows = append(rows, ExportedRow{wish.Object, wish.Relation.String() + heldFor + wish.Source, wish.lastColumn()})
 		}
 	}
 	for r := range s.rejoinable {
@@ -202,10 +215,5 @@ func (s *State) ExportedRows(rules, revocations []Rule, pages []*picketv1.Depart
 			rows = append(rows, ExportedRow{r.Object, keys.MemberWalls + heldFor + r.Source, r.Subject})
 		}
 	}
-	slices.SortFunc(rows, func(a, b ExportedRow) int { return cmp.Or(cmp.Compare(a[1], b[1]), slices.Compare(a[:], b[:])) })
-	var definitions []ExportedRow
-	for _, name := range slices.Sorted(maps.Keys(frozen)) {
-		definitions = append(definitions, ExportedRow{name, departureRules, base64.RawURLEncoding.EncodeToString(frozen[name])})
-	}
-	return append(definitions, slices.Compact(rows)...)
+	return rows
 }

@@ -67,11 +67,7 @@ func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 		if l := change.GetSetLevel(); l.GetAtMost() && (!isByHand || req.GetLift() || !strings.HasPrefix(l.GetObject(), "user:")) {
 			return errors.New("at_most lowers a user's clearance by hand: name a user and no feed, and don't set lift")
 		}
-		mayBeRelayed := slices.Contains([]string{"parent", "member", keys.MemberWalls, "viewer"}, change.GetAdd().GetRelation()) &&
-			change.GetAdd().Until == nil && !change.GetAdd().NeverEnds ||
-			slices.Contains([]string{"parent", "member"}, change.GetRemove().GetRelation()) ||
-			strings.HasPrefix(change.GetSetLevel().GetObject(), "user:") && change.GetSetLevel().GetLevel() > 0
-		if change.GetRelayed() && (isByHand || req.GetLift() || !mayBeRelayed) {
+		if change.GetRelayed() && (isByHand || req.GetLift() || !mayBeRelayed(change)) {
 			return errors.New("relayed is for some of the rows of an export: name a source, and don't set lift")
 		}
 		return checkChange(change)
@@ -101,6 +97,16 @@ func checkExported(d *picketv1.Departures) (err error) {
 		err = cmp.Or(err, checkName("a leaver", leaver.GetMember(), kinds), checkName("what a leaver has left", leaver.GetGroup(), kinds))
 	}
 	return err
+}
+
+func mayBeRelayed(change *picketv1.PermissionChange) bool {
+	if r := change.GetAdd(); r != nil {
+		return slices.Contains([]string{"parent", "member", keys.MemberWalls, "viewer"}, r.Relation) && r.Until == nil && !r.NeverEnds
+	}
+	if l := change.GetSetLevel(); l != nil {
+		return strings.HasPrefix(l.Object, "user:") && l.GetLevel() > 0
+	}
+	return slices.Contains([]string{"parent", "member"}, change.GetRemove().GetRelation())
 }
 
 // Source checks the name of a feed.
