@@ -59,6 +59,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [A leaver of a group with many walls keeps a membership](leavers-keep-a-membership.md)
 - [Hundreds of nodes, and large ones](many-and-large-nodes.md)
 - [The membership: copies that merge, and names that keep their votes](membership.md)
+- [Naming a source's principals](naming-a-sources-principals.md)
 - [Where the packets go](packets.md)
 - [Placing replicas across hosts and zones](placing-replicas.md)
 - [Connections that stayed refused after a rotation](refused-connections.md)
@@ -80,6 +81,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 ## Permissions
 
 - [A revoked row stays out for 30 days after it has gone](a-revoked-row-waits-thirty-days.md)
+- [An export keeps leavers out, and a lift chooses them as it would their copies](an-export-keeps-leavers-out.md)
 - [What does a sync do with a row that it can't read?](bad-rows.md)
 - [What holds up a store's small writes](bulk-beside-revocations.md)
 - [Only a person or `lift` ends another source's claim](claims-of-sources.md)
@@ -157,6 +159,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [A census of cost](a-census-of-cost.md)
 - [What a search by words costs a gateway: a small gain, and a miss](a-gateways-cost-of-words.md)
 - [A manual of tasks, and a reference for the rules](a-manual-and-a-reference.md)
+- [The first page keeps a place for the nearest chunk with a word](a-place-for-the-nearest.md)
 - [Bounds for blocks of rows](bounds-for-blocks.md)
 - [Making counts, sorts and typos cheap](cheap-counts.md)
 - [Checking postings once](checking-postings-once.md)
