@@ -36,11 +36,7 @@ Only what differs is written, so the same command also finishes an interrupted i
 	readingFlags(cmd, &options)
 	loadFlags(cmd, &options.Source, &options.AllowUnknown, &options.AsOf)
 	cmd.Flags().BoolVar(&options.Folders, "folders", false, "put a folder's files in Picket folders that mirror its tree")
-	cmd.Flags().Func("link", "give each file a url: an `address` with {path}, {name}, or {below} for its path without the folder's own name",
-		func(pattern string) (err error) {
-			options.Link, err = source.ParseLink(pattern)
-			return err
-		})
+	linkFlag(cmd, &options)
 	cmd.Flags().BoolVar(&options.ReinstateUnknown, "reinstate-unknown", false,
 		"as --reinstate, and let later files bring any retracted text that was erased without fingerprints")
 	cmd.Flags().BoolVar(&options.EndDoubt, "end-doubt", false,
@@ -99,6 +95,19 @@ func readingFlags(cmd *cobra.Command, options *importer.Options) {
 		"keep the Parquet columns with these `names` as a chunk's metadata")
 	flags.BoolVar(&options.Reinstate, "reinstate", false, "serve the retracted text that the files have")
 	flags.StringVar(&options.FilesIn, "files", "", "the `folder` that the files which JSON lines name must lie in, and that their paths are from")
+	converterFlags(cmd, options)
+}
+
+func linkFlag(cmd *cobra.Command, options *importer.Options) {
+	cmd.Flags().Func("link", "give each file a url: an `address` with {path}, {name}, or {below} for its path without the folder's own name",
+		func(pattern string) (err error) {
+			options.Link, err = source.ParseLink(pattern)
+			return err
+		})
+}
+
+func converterFlags(cmd *cobra.Command, options *importer.Options) {
+	flags := cmd.Flags()
 	options.Converters = convert.Set{}
 	flags.Func("convert", "a `rule` such as 'scan,tiff=ocrmypdf {in} {out}', by which scanned PDFs or files with these endings are read; repeat for several",
 		options.Converters.Add)

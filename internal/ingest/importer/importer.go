@@ -96,6 +96,8 @@ type Report struct {
 	Held     Held     `json:"held_back,omitempty"`
 	// Skipped has the path of every file that gave no text, of whatever kind, but for hidden ones. Warnings may name only a few.
 	Skipped []string `json:"skipped,omitempty"`
+	// Unloaded has the sorted ids of the files that were not put, and aren't known to be stored as they are. An earlier version may be served.
+	Unloaded []string `json:"-"`
 	// HeldDocuments is in the order of their ids.
 	HeldDocuments []HeldDocument `json:"held_documents,omitempty"`
 	// Questions counts all that are open in the cluster. See picket review.
@@ -131,6 +133,7 @@ func Import(ctx context.Context, cluster Cluster, paths []string, options Option
 		return nil, l.explain(err)
 	}
 	l.settleCache(ctx)
+	l.report.Unloaded = l.unloadedFiles()
 	l.report.PermissionsChanged = l.changed
 	l.warn("these files keep their earlier name, date and link until the next import ("+l.whyUnpatched+")", l.unpatched)
 	l.warnOfOldEditions()

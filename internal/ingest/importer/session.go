@@ -119,6 +119,11 @@ func list[Page interface {
 	}
 }
 
+// Await returns once the index has taken in a write.
+func Await(ctx context.Context, cluster Cluster, token string) error {
+	return newSession(cluster, nil).await(ctx, token)
+}
+
 // await returns once the index has taken in all that the tokens cover.
 func (s *session) await(ctx context.Context, tokens ...string) error {
 	tokens = slices.DeleteFunc(tokens, func(token string) bool { return token == "" })

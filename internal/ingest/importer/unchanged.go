@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -195,4 +196,16 @@ func (l *loader) settleCache(ctx context.Context) {
 		delete(r.now, id)
 	}
 	_ = r.cache.Settle(ctx, r.now)
+}
+
+func (l *loader) unloadedFiles() (ids []string) {
+	if r := l.input.readings; r != nil {
+		for i, file := range r.files {
+			if !l.done[l.input.feedItems+i] {
+				ids = append(ids, file.ID)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }

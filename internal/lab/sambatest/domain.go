@@ -120,6 +120,11 @@ func requireOwnNetwork(t testing.TB) {
 	}
 }
 
+// For returns the same domain, whose methods fail a subtest. Stop and Resume belong to the original.
+func (d *Domain) For(t testing.TB) *Domain {
+	return &Domain{CAFile: d.CAFile, LDAP: d.LDAP, t: t, dir: d.dir}
+}
+
 // Path returns where a share, or a file in it, lies on the server's disk.
 func (d *Domain) Path(names ...string) string {
 	return filepath.Join(d.dir, filepath.Join(names...))

@@ -1,0 +1,150 @@
+//go:build samba
+
+package connect
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+	"path"
+	"strings"
+	"testing"
+
+	rpc "connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/client"
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/cluster"
+	"larkmoor.example/picket/internal/ingest/connect"
+	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/lab/sambatest"
+)
+
+var smallest = rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1}}
+
+// A site is a cluster, and one share that is connected to it as the source "claims".
+type site struct {
+	t       *testing.T
+	domain  *sambatest.Domain
+	share   string
+	admin   *sambatest.Share
+	cluster *rig.Cluster
+	client  *client.Client
+	state   string
+	// account reads the share, with password.
+	account, password string
+	flags             []string
+}
+
+const (
+	everyoneReads = "D:P(A;;0x1200a9;;;WD)"
+	everyoneAll   = "D:P(A;OICI;FA;;;WD)"
+)
+
+// newSite empties the share.
+func newSite(t *testing.T, d *sambatest.Domain, share string) *site {
+	s := &site{t: t, domain: d.For(t), share: share, state: t.TempDir(), account: sambatest.Admin, password: sambatest.Password}
+	left, err := os.ReadDir(d.Path(share))
+	require.NoError(t, err)
+	for _, entry := range left {
+		require.NoError(t, os.RemoveAll(d.Path(share, entry.Name())))
+	}
+	s.admin, err = s.domain.Mount(sambatest.Admin, share)
+	require.NoError(t, err)
+	t.Cleanup(s.admin.Close)
+	s.admin.SetRules("", everyoneAll)
+	s.use(rig.Start(t, smallest))
+	s.readDirectory()
+	return s
+}
+
+func (s *site) use(c *rig.Cluster) { s.cluster, s.client = c, c.Client(client.Config{}) }
+
+func (s *site) command(flags ...string) *exec.Cmd {
+	args := []string{"connect", "--dir", s.cluster.Dir, "--source", "claims", "--state", s.state, "smb://" + sambatest.Host + "/" + s.share}
+	cmd := exec.CommandContext(s.t.Context(), rig.Binary(s.t), append(append(args, s.flags...), flags...)...)
+	cmd.Env = append(os.Environ(), "PICKET_SOURCE_USER="+s.account+"@"+sambatest.Realm, "PICKET_SOURCE_PASSWORD="+s.password)
+	return cmd
+}
+
+// tryPass returns what the command printed as its error.
+func (s *site) tryPass(flags ...string) (report connect.Report, _ error) {
+	var stderr bytes.Buffer
+	cmd := s.command(append(flags, "--once", "--json")...)
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if len(out) > 0 {
+		require.NoError(s.t, json.Unmarshal(out, &report))
+	}
+	if err != nil {
+		return report, errors.New(stderr.String())
+	}
+	return report, nil
+}
+
+func (s *site) pass(flags ...string) connect.Report {
+	s.t.Helper()
+	report, err := s.tryPass(flags...)
+	require.NoError(s.t, err)
+	return report
+}
+
+// follow runs a connector until it is killed, or the test ends.
+func (s *site) follow(flags ...string) (kill func()) {
+	cmd := s.command(flags...)
+	require.NoError(s.t, cmd.Start())
+	kill = func() {
+		_ = cmd.Process.Kill()
+		_ = cmd.Wait()
+	}
+	s.t.Cleanup(kill)
+	return kill
+}
+
+func (s *site) picket(command string, args ...string) string {
+	s.t.Helper()
+	out, err := rig.Run(s.t, append([]string{command, "--dir", s.cluster.Dir}, args...)...)
+	require.NoError(s.t, err)
+	return out
+}
+
+func (s *site) write(name, text, rules string) {
+	s.t.Helper()
+	if folder := path.Dir(name); folder != "." {
+		require.NoError(s.t, s.admin.MkdirAll(folder, 0o777))
+	}
+	require.NoError(s.t, s.admin.WriteFile(name, []byte(text), 0o666))
+	if rules != "" {
+		s.admin.SetRules(name, rules)
+	}
+}
+
+// served returns the text that Picket gives a user for a path, or "".
+func (s *site) served(user, name string) string {
+	s.t.Helper()
+	resp, err := s.client.GetDocument(s.t.Context(), &picketv1.GetDocumentRequest{User: user, DocumentId: "claims/" + name})
+	if rpc.CodeOf(err) == rpc.CodeNotFound {
+		return ""
+	}
+	require.NoError(s.t, err)
+	var chunks []string
+	for _, chunk := range resp.GetDocument().GetChunks() {
+		chunks = append(chunks, chunk.GetText())
+	}
+	return strings.Join(chunks, "\n\n")
+}
+
+// isListed reports whether a report names a path, or a folder above it, as closed more.
+func isListed(report connect.Report, name string) bool {
+	for _, ids := range report.ClosedMore {
+		for _, id := range ids {
+			if id == "claims/"+name || strings.HasSuffix(id, "/") && strings.HasPrefix("claims/"+name, id) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,288 @@
+//go:build samba
+
+package connect
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/connect"
+	"larkmoor.example/picket/internal/ingest/connect/filetree"
+	"larkmoor.example/picket/internal/ingest/connect/smb"
+	"larkmoor.example/picket/internal/ingest/importer"
+	"larkmoor.example/picket/internal/lab/rig"
+	"larkmoor.example/picket/internal/lab/sambatest"
+)
+
+var stories = []struct {
+	name string
+	run  func(*site, company)
+}{
+	{"RulesAreSharedAndReadNoFile", rulesAreSharedAndReadNoFile},
+	{"LagCloses", lagCloses},
+	{"FaultsOpenAndDeleteNothing", faultsOpenAndDeleteNothing},
+	{"ADenyDoesNotWaitForAConverter", aDenyDoesNotWaitForAConverter},
+	{"OldTextGetsNoNewReaders", oldTextGetsNoNewReaders},
+	{"PeoplesWordLiesOnTop", peoplesWordLiesOnTop},
+}
+
+const (
+	letter = "The adjuster found water in the cellar of the house."
+	secret = "The claimant is suspected of having opened the valve himself."
+)
+
+func (c company) only(names ...string) string {
+	rules := "D:P"
+	for _, name := range names {
+		rules += "(A;OICI;0x1200a9;;;" + c.sids[name] + ")"
+	}
+	return rules
+}
+
+func rulesAreSharedAndReadNoFile(s *site, c company) {
+	t := s.t
+	s.flags = []string{"--windows"}
+	s.domain.SetMember("temps", "ben", true)
+	s.readDirectory()
+	for i := range 20 {
+		s.write(fmt.Sprintf("%d/%d.txt", i%4, i), fmt.Sprint(letter, i), "D:P(D;;FA;;;"+c.sids["temps"]+")(A;;FR;;;"+sambatest.DomainUsers+")")
+	}
+	first := s.pass()
+	require.Equal(t, 20, first.Counts["read"])
+	require.Empty(t, first.ClosedMore)
+	require.NotRegexp(t, `(doc:claims|folder:claims/).*,(requires|blocked),`, s.picket("export"))
+	require.NotEmpty(t, s.served("ana", "0/0.txt"))
+	require.Empty(t, s.served("ben", "0/0.txt"))
+
+	// Whoever leaves a denied group is let in, and keeps no copy of its wall.
+	s.domain.SetMember("temps", "ben", false)
+	s.readDirectory()
+	require.NotEmpty(t, s.served("ben", "0/0.txt"))
+
+	s.admin.SetRules("0/0.txt", c.only("ben"))
+	require.NoError(t, s.admin.Rename("1", "one"))
+	require.Zero(t, s.pass().Counts["read"])
+	require.Empty(t, s.served("ana", "0/0.txt"))
+	require.NotEmpty(t, s.served("ana", "one/1.txt"))
+
+	s.admin.SetRules("0/0.txt", everyoneReads)
+	require.Zero(t, s.pass().Counts["read"])
+	require.NotEmpty(t, s.served("ana", "0/0.txt"))
+	require.NotContains(t, s.picket("lift"), "claims")
+
+	// A deny of those whom no directory knows can't be left to an empty group.
+	for _, sid := range []string{"S-1-5-32-545", "S-1-5-21-7-8-9-1000"} {
+		s.admin.SetRules("0/0.txt", "D:P(D;;FA;;;"+sid+")(A;;FR;;;WD)")
+		require.True(t, isListed(s.pass(), "0/0.txt"))
+		require.Empty(t, s.served("ana", "0/0.txt"))
+	}
+}
+
+func lagCloses(s *site, _ company) {
+	s.write("a.txt", letter, everyoneReads)
+	s.pass()
+	require.Equal(s.t, letter, s.served("ana", "a.txt"))
+	rig.Eventually(s.t, "a pass is quick enough to shorten the lease", func() bool {
+		_, err := s.tryPass("--max-lag", "2s")
+		return err == nil
+	})
+	s.picket("grant", "doc:claims/a.txt", "viewer", "user:ana")
+	rig.Eventually(s.t, "the source closes", func() bool { return s.served("ana", "a.txt") == "" })
+	s.pass()
+	require.Equal(s.t, letter, s.served("ben", "a.txt"))
+}
+
+func faultsOpenAndDeleteNothing(s *site, c company) {
+	t := s.t
+	s.account = "reader"
+	for i := range 12 {
+		s.write(fmt.Sprintf("disk/%d.txt", i), fmt.Sprint(letter, i), "")
+	}
+	s.write("private/a.txt", secret, "")
+	s.write("b.txt", letter, "")
+	s.pass()
+	fails := func(want string) {
+		t.Helper()
+		_, err := s.tryPass()
+		require.ErrorContains(t, err, want)
+		require.NotContains(t, err.Error(), s.password)
+	}
+
+	s.password = "not-the-password"
+	fails("the login was refused")
+	require.Error(t, s.command().Run(), "the loop must end, or it would lock the account")
+	s.password = sambatest.Password
+	share := s.share
+	s.share = "absent"
+	fails(`has no share "absent"`)
+	s.share = share
+	require.Equal(t, letter, s.served("ana", "b.txt"))
+
+	s.admin.SetRules("private", c.only("ben"))
+	s.admin.SetRules("b.txt", c.only("ben"))
+	fails("nothing in claims/private is served")
+	require.Empty(t, s.served("ben", "private/a.txt")+s.served("ben", "b.txt"))
+	s.admin.SetRules("private", everyoneAll)
+	s.admin.SetRules("b.txt", everyoneAll)
+
+	disk, away := s.domain.Path(share, "disk"), s.domain.Path("away")
+	require.NoError(t, os.Rename(disk, away))
+	require.NoError(t, s.admin.Mkdir("disk", 0o777))
+	fails("is a disk not mounted?")
+	require.Empty(t, s.served("ana", "disk/0.txt"))
+	require.Equal(t, secret, s.served("ana", "private/a.txt"))
+	require.NoError(t, os.Remove(disk))
+	require.NoError(t, os.Rename(away, disk))
+
+	require.Zero(t, s.pass().Counts["read"])
+	resp, err := s.client.GetDocument(t.Context(), &picketv1.GetDocumentRequest{User: "ana", DocumentId: "claims/disk/0.txt"})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, resp.GetVersion())
+
+	require.NoError(t, s.admin.RemoveAll("disk"))
+	fails("--max-removals 12")
+	s.pass("--max-removals", "12")
+	require.NoDirExists(t, filepath.Join(s.state, "files", "disk"))
+}
+
+func aDenyDoesNotWaitForAConverter(s *site, c company) {
+	t, dir := s.t, s.t.TempDir()
+	script := fmt.Sprintf("#!/bin/sh\ntouch %[1]s/began\nwhile [ -d %[1]s -a ! -e %[1]s/go ]; do sleep 0.05; done\ncat \"$1\"\n", dir)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "convert"), []byte(script), 0o700))
+	s.write("a.txt", letter, everyoneReads)
+	s.pass()
+	s.write("scan.tiff", secret, everyoneReads)
+	s.follow("--every", "50ms", "--convert", "tiff="+dir+"/convert {in}")
+	rig.Eventually(t, "the converter runs", func() bool {
+		_, err := os.Stat(filepath.Join(dir, "began"))
+		return err == nil
+	})
+	s.admin.SetRules("scan.tiff", c.only("ben"))
+	s.admin.SetRules("a.txt", c.only("ben"))
+	rig.Eventually(t, "the deny bites", func() bool { return s.served("ana", "a.txt") == "" })
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "go"), nil, 0o600))
+	rig.Eventually(t, "the scan is served", func() bool { return s.served("ben", "scan.tiff") == secret })
+	require.Empty(t, s.served("ana", "scan.tiff"))
+}
+
+// A meddler lets something happen at the real server between two steps of a pass.
+type meddler struct {
+	filetree.Server
+	afterWalk func([]*filetree.Entry)
+	afterRead func()
+}
+
+func (m *meddler) Walk(ctx context.Context, wants func(string) bool, advance func(int)) ([]*filetree.Entry, error) {
+	entries, err := m.Server.Walk(ctx, wants, advance)
+	if act := m.afterWalk; act != nil {
+		m.afterWalk = nil
+		act(entries)
+	}
+	return entries, err
+}
+
+func (m *meddler) Open(ctx context.Context) (filetree.Reader, error) {
+	reader, err := m.Server.Open(ctx)
+	return meddlingReader{reader, m}, err
+}
+
+type meddlingReader struct {
+	filetree.Reader
+	*meddler
+}
+
+func (r meddlingReader) Read(ctx context.Context, e *filetree.Entry, to io.Writer) error {
+	err := r.Reader.Read(ctx, e, to)
+	if act := r.afterRead; act != nil {
+		r.afterRead = nil
+		act()
+	}
+	return err
+}
+
+func (s *site) passWith(m *meddler) connect.Report {
+	config := connect.Config{
+		Name: "claims", URL: &url.URL{Scheme: "smb", Host: sambatest.Host, Path: s.share}, Login: connect.Login{User: s.account, Password: s.password},
+		Cluster: importer.Over(s.client), StateDir: s.state, Every: time.Hour, MaxLag: time.Hour, Progress: connect.Lines(io.Discard, time.Hour),
+	}
+	var err error
+	m.Server, err = smb.New(config, true)
+	require.NoError(s.t, err)
+	source, err := filetree.New(config, m, importer.Options{})
+	require.NoError(s.t, err)
+	report, err := connect.Once(s.t.Context(), config, source)
+	require.NoError(s.t, err)
+	return *report
+}
+
+func oldTextGetsNoNewReaders(s *site, c company) {
+	t := s.t
+	// The file is closed just after it was read.
+	s.write("a.txt", secret, everyoneReads)
+	s.passWith(&meddler{afterRead: func() { s.admin.SetRules("a.txt", c.only("ben")) }})
+	require.Empty(t, s.served("ana", "a.txt"))
+	require.Equal(t, secret, s.served("ben", "a.txt"))
+
+	// It is cleaned and opened between a walk's sight of its stamp and of its rules.
+	report := s.passWith(&meddler{afterWalk: func(entries []*filetree.Entry) {
+		s.write("a.txt", letter, everyoneReads)
+		entries[0].Rule = &filetree.Rule{}
+	}})
+	require.Empty(t, s.served("ana", "a.txt"))
+	require.True(t, isListed(report, "a.txt"))
+	s.passWith(&meddler{})
+	require.Equal(t, letter, s.served("ana", "a.txt"))
+
+	// It is opened as it becomes unreadable, so that an import keeps its last text.
+	s.write("a.txt", secret, c.only("ben"))
+	s.passWith(&meddler{})
+	s.write("a.txt", "half a file\xff\xfe\x00", everyoneReads)
+	require.True(t, isListed(s.passWith(&meddler{}), "a.txt"))
+	require.Empty(t, s.served("ana", "a.txt"))
+	require.Zero(t, s.passWith(&meddler{}).Counts["rules_changed"])
+}
+
+func peoplesWordLiesOnTop(s *site, c company) {
+	t := s.t
+	// The source's viewer would open a folder that is in use.
+	_, err := s.client.PutDocuments(t.Context(), &picketv1.PutDocumentsRequest{
+		Documents: []*picketv1.Document{{Id: "memo", Chunks: []*picketv1.Chunk{{Text: secret}}}},
+	})
+	require.NoError(t, err)
+	s.picket("grant", "doc:memo", "parent", "folder:claims")
+	s.write("17/a.txt", strings.Repeat(letter+" ", 3)+"\n\n"+strings.Repeat(secret+" ", 3), everyoneReads)
+	s.write("18/b.txt", "The roof has lost four tiles in the storm.", everyoneReads)
+	_, err = s.tryPass()
+	require.ErrorContains(t, err, "choose another --source")
+	s.picket("grant", "doc:memo", "parent", "folder:other")
+	s.pass()
+
+	// A folder's wall goes with its new name, and a retracted sentence with its copy.
+	s.picket("grant", "folder:claims/17", "blocked", "user:"+walled)
+	s.picket("retract", "claims/17/a.txt", "--version", "1", "--chunks", "1")
+	require.NoError(t, s.admin.Rename("17", "17 closed"))
+	s.write("17 closed/new.txt", "The payment was made on Monday.", everyoneReads)
+	s.write("copy.txt", secret, everyoneReads)
+	s.pass()
+	require.NotEmpty(t, s.served("ana", "17 closed/new.txt"))
+	require.Empty(t, s.served(walled, "17 closed/new.txt"))
+	require.Contains(t, s.served("ana", "17 closed/a.txt"), letter)
+	require.NotContains(t, s.served("ana", "17 closed/a.txt")+s.served("ana", "copy.txt"), secret)
+
+	// A file that somebody has put in another folder still follows the server.
+	s.picket("grant", "folder:other", "viewer", "group:sid:S-1-1-0")
+	s.picket("grant", "doc:claims/18/b.txt", "parent", "folder:other")
+	s.admin.SetRules("18/b.txt", c.only("ben"))
+	s.pass()
+	require.Empty(t, s.served("ana", "18/b.txt"))
+	require.NotEmpty(t, s.served("ben", "18/b.txt"))
+}

@@ -1,0 +1,347 @@
+// Package filetree connects any server of files that have rules of their own.
+//
+// A pass has these steps. Until the last, gates only go up, so a kill at any point leaves nothing too open.
+//
+//  1. Walk the server, and put up the gates that its rules call for (gates.go).
+//  2. Bring a local copy up to date (copy.go, fetch.go).
+//  3. Walk again. Put up what the rules call for now, and shut each file that isn't in both walks as it is in the copy.
+//  4. Import the copy, by path. That carries retractions, holds and people's walls to wherever text has moved.
+//  5. Take down the gates that neither walk calls for.
+//
+// So text is served only under rules that were read after it, and under those that held between two sights of its stamp.
+// While steps 2 and 4 run, further walks put up gates, so that no closing waits for a large file or a converter.
+// If nothing has changed, a pass is step 1 alone.
+package filetree
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	rpc "connectrpc.com/connect"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/clock"
+	"larkmoor.example/picket/internal/ingest/connect"
+	"larkmoor.example/picket/internal/ingest/importer"
+	"larkmoor.example/picket/internal/ingest/source"
+)
+
+// A Source implements connect.Source.
+type Source struct {
+	connect.Config
+	server  Server
+	options importer.Options
+	kinds   *source.Reader
+	copy    *localCopy
+	// last is the latest import, if the copy hasn't changed since.
+	last *imported
+	// written counts a pass's changes of rules, and token covers them.
+	written int
+	token   string
+}
+
+type imported struct {
+	report *importer.Report
+	// failure names the files that gave no text.
+	failure error
+	// digest is that of the view afterwards.
+	digest uint64
+}
+
+var errScopes = errors.New("the key needs the scopes documents, permissions and lift")
+
+// New takes the options by which files are read.
+func New(config connect.Config, server Server, options importer.Options) (*Source, error) {
+	c, err := openCopy(config.StateDir)
+	kinds := &source.Reader{ReaderOptions: source.ReaderOptions{Converters: options.Converters}}
+	return &Source{Config: config, server: server, options: options, kinds: kinds, copy: c}, err
+}
+
+// Leased implements connect.Source.
+func (s *Source) Leased() string { return connect.Everyone }
+
+// wants takes style sheets too, since they may hide some of a page's text.
+func (s *Source) wants(name string) bool {
+	return s.isDocument(name) || strings.EqualFold(path.Ext(name), ".css")
+}
+
+func (s *Source) isDocument(name string) bool {
+	return s.kinds.Reads(name) && !strings.HasPrefix(path.Base(name), "~$") // Office's mark on a file that is open
+}
+
+type pass struct {
+	*Source
+	report connect.Report
+	// walks is those of steps 1 and 3. latest is the last of all.
+	walks  []listing
+	latest listing
+	view   *view
+	// unread says why some files could not be fetched.
+	unread                  map[string]Unreadable
+	fetched, moved, removed int
+}
+
+// Pass implements connect.Source.
+func (s *Source) Pass(ctx context.Context) (*connect.Report, error) {
+	s.written, s.token = 0, ""
+	p := &pass{Source: s, unread: map[string]Unreadable{}}
+	if err := p.run(ctx); err != nil {
+		s.last = nil
+		if rpc.CodeOf(err) == rpc.CodePermissionDenied {
+			err = fmt.Errorf("%w; %w", err, errScopes)
+		}
+		return nil, err
+	}
+	if len(p.latest) == 0 && len(p.report.Problems) > 0 {
+		return nil, errors.New(p.report.Problems[0])
+	}
+	return &p.report, p.describe(ctx)
+}
+
+func (p *pass) run(ctx context.Context) error {
+	if err := p.confirm(ctx); err != nil {
+		return err
+	}
+	if err := p.closeByLatest(ctx); err != nil {
+		return err
+	}
+	if err := p.watching(ctx, func() error { return p.follow(ctx, p.walks[0]) }); err != nil {
+		return err
+	}
+	if p.fetched+p.moved+p.removed > 0 || p.last == nil || p.last.digest != p.view.digest || p.last.report.Questions > 0 {
+		if err := p.load(ctx); err != nil {
+			return err
+		}
+	}
+	return p.open(ctx)
+}
+
+func (p *pass) walk(ctx context.Context) error {
+	entries, err := p.server.Walk(ctx, p.wants, p.Progress("reading rules", -1))
+	if err == nil {
+		p.latest = newListing(p.Name, entries)
+	}
+	return err
+}
+
+// confirm makes one of the walks that a file's stamp must be in.
+func (p *pass) confirm(ctx context.Context) error {
+	err := p.walk(ctx)
+	p.walks = append(p.walks, p.latest)
+	return err
+}
+
+// closeByLatest puts up the gates of the latest walk, and shuts the documents that it lacks. It reads nothing of the copy.
+func (p *pass) closeByLatest(ctx context.Context) error {
+	listed := map[string]bool{}
+	for name := range p.latest {
+		if p.latest.file(name) != nil && p.isDocument(name) {
+			listed[name] = true
+		}
+	}
+	v, err := p.look(ctx, listed)
+	if err != nil {
+		return err
+	}
+	if err := p.checkFolder(ctx, v); err != nil {
+		return err
+	}
+	p.view = v
+	return p.close(ctx, p.latestDemands())
+}
+
+func (p *pass) latestDemands() map[string]demand {
+	demands := make(map[string]demand, len(p.latest))
+	for name := range p.view.served {
+		demands[name] = demand{isShut: true}
+	}
+	for name := range p.latest {
+		if e := p.latest.file(name); e != nil && p.isDocument(name) {
+			demands[name] = demand{gates: e.Rule.Gates}
+		}
+	}
+	return demands
+}
+
+// close puts up what some demands call for, and enters that in the view.
+func (p *pass) close(ctx context.Context, demands map[string]demand) error {
+	lacking, _ := p.compare(p.view, newLayout(demands))
+	if err := p.raise(ctx, lacking); err != nil {
+		return err
+	}
+	for _, r := range lacking {
+		p.view.enter(r)
+	}
+	return nil
+}
+
+// checkFolder refuses to take over a folder whose documents are not the source's, since all would get its viewer.
+func (p *pass) checkFolder(ctx context.Context, v *view) error {
+	if p.gatesOf(v.access[p.folderObject(".")]).has(leaseGate(p.Name)) {
+		return nil
+	}
+	if len(v.served) > 0 && !p.options.Tree.Moved {
+		return fmt.Errorf("the cluster has documents whose ids begin with %q; choose another --source, or pass --moved if they are this source's files", p.Name+"/")
+	}
+	for req := (&picketv1.ListDocumentsRequest{Folders: []string{p.Name}}); ; {
+		page, err := connect.Patiently(ctx, p.Cluster.ListDocuments, req)
+		for _, doc := range page.GetDocuments() {
+			if !strings.HasPrefix(doc.GetId(), p.Name+"/") {
+				return fmt.Errorf("%s has other documents, such as %q; choose another --source", p.folderObject("."), doc.GetId())
+			}
+		}
+		if rpc.CodeOf(err) == rpc.CodeNotFound {
+			return nil
+		}
+		if req.PageToken = page.GetNextPageToken(); err != nil || req.PageToken == "" {
+			return err
+		}
+	}
+}
+
+// watching goes on closing what the server closes for as long as some work takes. The work must not use the walks or the view.
+func (p *pass) watching(ctx context.Context, work func() error) error {
+	watch, stop := context.WithCancel(ctx)
+	failed := make(chan error)
+	go func() {
+		var err error
+		for !errors.Is(err, connect.ErrLogin) && clock.Sleep(watch, p.Every) {
+			if err = p.walk(watch); err == nil {
+				err = p.closeByLatest(ctx)
+			} else if watch.Err() != nil {
+				err = nil
+			}
+		}
+		failed <- err
+	}()
+	err := work()
+	stop()
+	return errors.Join(err, <-failed)
+}
+
+// demands has each document that is served or in the copy. A file is shut unless the copy has what the walks have seen.
+func (p *pass) demands() map[string]demand {
+	names, walks := p.copy.files(), append(slices.Clone(p.walks), p.latest)
+	for name := range names {
+		names[name] = p.isDocument(name)
+	}
+	for name := range p.view.served {
+		names[name] = true
+	}
+	demands := make(map[string]demand, len(names))
+	for name, isDocument := range names {
+		if !isDocument {
+			continue
+		}
+		var d demand
+		for i, l := range walks {
+			e := l.file(name)
+			if e == nil || i < len(p.walks) && !p.copy.has(name, e) {
+				d = demand{isShut: true}
+				break
+			}
+			d.gates = gates(e.Rule.Gates).with(d.gates)
+		}
+		demands[name] = d
+	}
+	return demands
+}
+
+// load is steps 3 and 4.
+func (p *pass) load(ctx context.Context) (err error) {
+	p.last = nil
+	if p.fetched > 0 {
+		if err := p.confirm(ctx); err != nil {
+			return err
+		}
+	}
+	demands, before := p.demands(), p.view.served
+	if err := p.close(ctx, demands); err != nil {
+		return err
+	}
+	last := &imported{report: &importer.Report{}}
+	if len(demands) > 0 {
+		if err := p.watching(ctx, func() error { return p.importCopy(ctx, last) }); err != nil {
+			return err
+		}
+	}
+	if p.view, err = p.look(ctx, before, p.copy.files()); err != nil {
+		return err
+	}
+	last.digest, p.last = p.view.digest, last
+	r := last.report
+	p.report.Changed = r.Added+r.Replaced+r.Moved+r.Withdrawn+r.Patched > 0
+	return nil
+}
+
+func (p *pass) importCopy(ctx context.Context, into *imported) error {
+	options := p.options
+	options.Source, options.AsOf, options.Folders, options.Progress = p.Name, time.Now(), true, p.Progress
+	options.CacheDir = p.copy.at("cache")
+	options.Tree.As, options.Tree.ByPath, options.Tree.MaxRemovals = p.Name, new(true), p.MaxRemovals
+	options.Tree.Moved = true // checkFolder has seen to the name
+	if p.copy.state.WasImported {
+		options.Tree.MaxRemovals = new(1 << 30)
+	}
+	into.report, into.failure = importer.Import(ctx, p.Cluster, []string{p.copy.at(filesFolder)}, options)
+	if into.report == nil {
+		return into.failure
+	}
+	p.options.Retry = false
+	p.copy.isDirty, p.copy.state.WasImported = p.copy.isDirty || !p.copy.state.WasImported, true
+	return p.copy.save()
+}
+
+// finalDemands also shuts the documents that the import has left with an earlier file's text.
+func (p *pass) finalDemands() map[string]demand {
+	demands := p.demands()
+	for _, id := range p.last.report.Unloaded {
+		if name := strings.TrimPrefix(id, p.Name+"/"); p.view.served[name] {
+			demands[name] = demand{isShut: true}
+		}
+	}
+	return demands
+}
+
+// differences spares the gates that the next pass would only put up again.
+func (p *pass) differences() (lacking, spare []row) {
+	lacking, spare = p.compare(p.view, newLayout(p.finalDemands()))
+	if len(spare) == 0 {
+		return lacking, nil
+	}
+	_, spareToLatest := p.compare(p.view, newLayout(p.latestDemands()))
+	isSpare := make(map[row]bool, len(spareToLatest))
+	for _, r := range spareToLatest {
+		isSpare[r] = true
+	}
+	return lacking, slices.DeleteFunc(spare, func(r row) bool { return !isSpare[r] })
+}
+
+// open is step 5.
+func (p *pass) open(ctx context.Context) error {
+	lacking, spare := p.differences()
+	if len(spare) > 0 && len(p.walks) == 1 {
+		if err := p.raise(ctx, lacking); err != nil {
+			return err
+		}
+		if err := p.confirm(ctx); err != nil {
+			return err
+		}
+		lacking, spare = p.differences()
+	}
+	if err := p.raise(ctx, lacking); err != nil {
+		return err
+	}
+	if err := p.lower(ctx, spare); err != nil {
+		return err
+	}
+	if top := p.folderObject("."); !slices.Contains(p.view.access[top].GetViewers(), connect.Lease(p.Name)) {
+		return p.write(ctx, connect.RuleSource, []*picketv1.PermissionChange{add(top, "viewer", connect.Lease(p.Name))})
+	}
+	return nil
+}

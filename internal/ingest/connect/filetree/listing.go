@@ -1,0 +1,131 @@
+package filetree
+
+import (
+	"context"
+	"io"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"larkmoor.example/picket/internal/schema/validate"
+)
+
+// A Server has files with rules of their own. Its methods are called side by side, and none may wait for another.
+type Server interface {
+	// Walk lists every folder, and the files whose names are wanted. It must read each file's stamp before its rule.
+	Walk(ctx context.Context, wants func(name string) bool, advance func(n int)) ([]*Entry, error)
+	// Open returns a reader for one goroutine.
+	Open(ctx context.Context) (Reader, error)
+}
+
+// A Reader reads files' bytes.
+type Reader interface {
+	// Read returns an Unreadable if the fault is the file's own, as it is if the file is no longer the entry's.
+	Read(ctx context.Context, file *Entry, to io.Writer) error
+	Close()
+}
+
+// An Unreadable is a reason, such as "another program has it locked".
+type Unreadable string
+
+func (u Unreadable) Error() string { return string(u) }
+
+// ErrChanging is the reason of a file that has changed between two looks at it.
+const ErrChanging = Unreadable("it changed while it was read, and waits for the next pass")
+
+// An Entry is a file or folder.
+type Entry struct {
+	// Path is from the top, with slashes.
+	Path  string
+	IsDir bool
+	// Identity outlasts a rename. It is empty if the server gives none.
+	Identity string
+	Stamp    Stamp
+	// Rule is who may read a file, with all that its folders and its server add.
+	Rule *Rule
+	// Refused, unless it is empty, says why the entry, and all below it, is served to nobody.
+	Refused Unreadable
+}
+
+// A Stamp tells whether a file has been written. This is a stored format.
+type Stamp struct {
+	Size int64
+	// Modified can be set by any program. Changed also moves with the file's name and rules, of which Setting is a hash.
+	// Both are in nanoseconds since 1970.
+	Modified, Changed int64
+	Setting           uint64
+}
+
+func (s Stamp) hasBytesOf(other Stamp) bool {
+	return s.Size == other.Size && s.Modified == other.Modified && (s.Changed == other.Changed || s.Setting != other.Setting)
+}
+
+// A Rule admits those who pass all of its gates. Files may share one.
+type Rule struct {
+	Gates  []Gate
+	Doubts []Doubt
+}
+
+// A Doubt says that a rule may keep out somebody whom the server lets in.
+type Doubt struct {
+	Reason string
+	// Folder, if set, is the path to list in place of each file below it. The top is ".".
+	Folder string
+	// Unless, if set, is a name. There is no doubt if the cluster knows it.
+	Unless string
+}
+
+// A listing is one walk, by the paths that Picket gives the entries. Those are in one Unicode form, as the importer would
+// otherwise choose a form for an id, and so part a file from its rules.
+type listing map[string]*Entry
+
+const (
+	longestName = 255
+	deepest     = 200
+	largestFile = 512 << 20
+)
+
+func newListing(root string, entries []*Entry) listing {
+	slices.SortFunc(entries, func(a, b *Entry) int { return strings.Compare(a.Path, b.Path) })
+	l, owners := make(listing, len(entries)), make(map[string]bool, len(entries))
+	for _, e := range entries {
+		name := norm.NFC.String(e.Path)
+		if twin := l[name]; twin != nil {
+			twin.Refused = "another has the same name in another Unicode form"
+			continue
+		}
+		switch folder := l[path.Dir(name)]; {
+		case folder != nil && folder.Refused != "":
+			continue
+		case len(path.Base(name)) > longestName || strings.Count(name, "/") > deepest || validate.ID("id", root+"/"+name) != nil:
+			e.Refused = "its path is too long"
+		case e.Stamp.Size > largestFile:
+			e.Refused = "it is larger than 512 MiB"
+		}
+		if e.Identity == "" || owners[e.Identity] { // a hard link has its twin's
+			e.Identity = "/" + name
+		}
+		l[name], owners[e.Identity] = e, true
+	}
+	return l
+}
+
+// isRefused reports whether a path, or a folder above it, could not be read.
+func (l listing) isRefused(name string) bool {
+	for ; name != "."; name = path.Dir(name) {
+		if e := l[name]; e != nil && e.Refused != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// file returns nil unless the path has a file that could be read.
+func (l listing) file(name string) *Entry {
+	if e := l[name]; e != nil && !e.IsDir && !l.isRefused(name) {
+		return e
+	}
+	return nil
+}

@@ -1,0 +1,101 @@
+package filetree
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/connect"
+	"larkmoor.example/picket/internal/ingest/importer"
+	"larkmoor.example/picket/internal/schema/validate"
+)
+
+// describe fills in the report of a pass that has ended, and returns once what it has opened is searchable.
+func (p *pass) describe(ctx context.Context) error {
+	r, files := &p.report, 0
+	doubts, demands := map[Doubt][]string{}, p.finalDemands()
+	for name, e := range p.latest {
+		id := path.Join(p.Name, name)
+		if e.Refused != "" {
+			r.CloseMore(string(e.Refused), id)
+			if e.IsDir {
+				r.Problems = append(r.Problems, fmt.Sprintf("nothing in %s is served, since %s", id, e.Refused))
+			}
+		}
+		if p.latest.file(name) == nil || !p.isDocument(name) {
+			continue
+		}
+		files++
+		d, isCopied := demands[name]
+		switch _, isUnloaded := slices.BinarySearch(p.last.report.Unloaded, id); {
+		case isUnloaded:
+			r.CloseMore("it gives no text", id)
+		case d.isShut || !isCopied:
+			r.CloseMore(string(cmp.Or(p.unread[name], ErrChanging)), id)
+		}
+		for _, doubt := range e.Rule.Doubts {
+			doubts[doubt] = append(doubts[doubt], id)
+		}
+	}
+	slices.Sort(r.Problems)
+	p.addRemarksOfImport()
+	r.Changed = r.Changed || p.written > 0
+	r.Counts = map[string]int{"files": files, "read": p.fetched, "moved": p.moved, "removed": p.removed, "rules_changed": p.written}
+	r.Summary = fmt.Sprintf("Files: %d, of which %d were read. Moved: %d. Removed: %d. Rules changed: %d.", files, p.fetched, p.moved, p.removed, p.written)
+	if err := p.listDoubts(ctx, doubts); err != nil || p.token == "" {
+		return err
+	}
+	return importer.Await(ctx, p.Cluster, p.token)
+}
+
+func (p *pass) addRemarksOfImport() {
+	asIDs, last := strings.NewReplacer(p.copy.at(filesFolder), p.Name), p.last.report
+	remarks := slices.Clone(last.Warnings)
+	if p.last.failure != nil {
+		remarks = append(remarks, p.last.failure.Error())
+	}
+	if held := (&importer.Report{Questions: last.Questions, HeldDocuments: last.HeldDocuments, Held: last.Held}).String(); held != "" {
+		remarks = append(remarks, strings.TrimSpace(held))
+	}
+	for _, remark := range remarks {
+		p.report.Warnings = append(p.report.Warnings, asIDs.Replace(remark))
+	}
+}
+
+func (p *pass) listDoubts(ctx context.Context, doubts map[Doubt][]string) error {
+	isUnknown := map[string]bool{}
+	for doubt := range doubts {
+		if doubt.Unless != "" {
+			isUnknown[doubt.Unless] = false
+		}
+	}
+	for names := range slices.Chunk(slices.Collect(maps.Keys(isUnknown)), validate.MaxItems) {
+		resp, err := connect.Patiently(ctx, p.Cluster.CheckNames, &picketv1.CheckNamesRequest{Names: names})
+		if err != nil {
+			return err
+		}
+		for _, name := range resp.GetUnknown() {
+			isUnknown[name.GetName()] = true
+		}
+	}
+	for doubt, ids := range doubts {
+		if doubt.Unless != "" && !isUnknown[doubt.Unless] {
+			continue
+		}
+		if doubt.Folder != "" {
+			ids = []string{path.Join(p.Name, doubt.Folder) + "/"}
+		}
+		for _, id := range ids {
+			p.report.CloseMore(doubt.Reason, id)
+		}
+	}
+	for reason, ids := range p.report.ClosedMore {
+		p.report.ClosedMore[reason] = slices.Compact(slices.Sorted(slices.Values(ids)))
+	}
+	return nil
+}

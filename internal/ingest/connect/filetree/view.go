@@ -1,0 +1,196 @@
+package filetree
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/connect"
+	"larkmoor.example/picket/internal/schema/validate"
+)
+
+// A view is what the cluster has of the source. Each pass takes a new one, and so also mends what a restore has undone.
+type view struct {
+	// served has the paths of the documents that are not withdrawn, and of which some text may be or become visible.
+	served map[string]bool
+	// access is by object.
+	access map[string]*picketv1.ObjectAccess
+	// digest stands for the documents' records and their places.
+	digest uint64
+}
+
+func (s *Source) fileObject(name string) string   { return "doc:" + s.Name + "/" + name }
+func (s *Source) folderObject(name string) string { return "folder:" + path.Join(s.Name, name) }
+
+// look describes the served documents, some other files, and the folders above them all.
+func (s *Source) look(ctx context.Context, others ...map[string]bool) (*view, error) {
+	v := &view{served: map[string]bool{}, access: map[string]*picketv1.ObjectAccess{}}
+	for req := (&picketv1.DescribeDocumentsRequest{Prefix: s.Name + "/"}); ; {
+		page, err := connect.Patiently(ctx, s.Cluster.DescribeDocuments, req)
+		if err != nil {
+			return nil, err
+		}
+		for _, doc := range page.GetDocuments() {
+			record, _ := doc.MarshalVT() // this type always encodes
+			v.digest += xxh3.Hash(record)
+			if doc.GetVersion() > 0 && !doc.GetWithdrawn() {
+				v.served[strings.TrimPrefix(doc.GetId(), req.Prefix)] = true
+			}
+		}
+		if req.Page = page.GetNextPage(); req.Page == 0 {
+			break
+		}
+	}
+	objects := map[string]bool{s.folderObject("."): true}
+	for _, names := range append(others, v.served) {
+		for name := range names {
+			objects[s.fileObject(name)] = true
+			for name = path.Dir(name); !objects[s.folderObject(name)]; name = path.Dir(name) {
+				objects[s.folderObject(name)] = true
+			}
+		}
+	}
+	for some := range slices.Chunk(slices.Sorted(maps.Keys(objects)), validate.MaxItems) {
+		resp, err := connect.Patiently(ctx, s.Cluster.DescribeAccess, &picketv1.DescribeAccessRequest{Objects: some, PermissionsOnly: true})
+		if err != nil {
+			return nil, err
+		} else if resp.GetPermissionsHidden() {
+			return nil, errScopes
+		}
+		for _, object := range resp.GetObjects() {
+			if objects[object.GetObject()] { // the others are folders that somebody has put these in
+				v.access[object.GetObject()] = object
+			}
+		}
+	}
+	for name := range v.served {
+		object := v.access[s.fileObject(name)]
+		v.digest += xxh3.HashString(fmt.Sprint(name, object.GetParent(), object.GetWallsOnlyParent()))
+	}
+	return v, nil
+}
+
+// gatesOf returns those that an object has, and that are the source's.
+func (s *Source) gatesOf(object *picketv1.ObjectAccess) (own gates) {
+	for _, group := range object.GetBlocked() {
+		own = append(own, Gate{relation: blocked, group: group})
+	}
+	for _, limit := range object.GetLimits() {
+		if group, ok := strings.CutPrefix(limit, requires+" "); ok {
+			own = append(own, Gate{relation: requires, group: group})
+		}
+	}
+	return slices.DeleteFunc(own, func(g Gate) bool { return !g.isOf(s.Name) })
+}
+
+type row struct {
+	object string
+	gate   Gate
+}
+
+func (v *view) enter(r row) {
+	object := v.access[r.object]
+	if object == nil {
+		object = &picketv1.ObjectAccess{Object: r.object}
+		v.access[r.object] = object
+	}
+	if r.gate.relation == blocked {
+		object.Blocked = append(object.Blocked, r.gate.group)
+	} else {
+		object.Limits = append(object.Limits, requires+" "+r.gate.group)
+	}
+}
+
+// compare returns the rows that the cluster lacks, and those that it has too many.
+func (s *Source) compare(v *view, l layout) (lacking, spare []row) {
+	lease, nobody, wanted := leaseGate(s.Name), Require(s.Name), map[string]gates{}
+	inService := newLayout(maps.Collect(func(yield func(string, demand) bool) {
+		for name := range v.served {
+			yield(name, demand{})
+		}
+	}))
+	want := func(object, name string, d demand, isInService bool) {
+		// What is new gets its parent with its text. What somebody has put elsewhere must bring all its gates.
+		parent := v.access[object].GetParent()
+		inherits := parent == s.folderObject(path.Dir(name)) || parent == "" && !isInService
+		if rows := l.rowsOf(name, d, inherits, lease, nobody); len(rows) > 0 {
+			wanted[object] = rows
+		}
+	}
+	for name, d := range l.files {
+		want(s.fileObject(name), name, d, v.served[name])
+	}
+	for name, d := range l.folders {
+		_, isInService := inService.folders[name]
+		want(s.folderObject(name), name, d, isInService)
+	}
+	for object, rows := range wanted {
+		for _, g := range rows.without(s.gatesOf(v.access[object])) {
+			lacking = append(lacking, row{object, g})
+		}
+	}
+	for object, access := range v.access {
+		for _, g := range s.gatesOf(access).without(wanted[object]) {
+			spare = append(spare, row{object, g})
+		}
+	}
+	return lacking, spare
+}
+
+func add(object, relation, subject string) *picketv1.PermissionChange {
+	return &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Add{
+		Add: &picketv1.Relationship{Object: object, Relation: relation, Subject: subject},
+	}}
+}
+
+// raise puts up gates, each after its group's members.
+func (s *Source) raise(ctx context.Context, rows []row) error {
+	var changes []*picketv1.PermissionChange
+	isFilled := map[string]bool{}
+	slices.SortFunc(rows, func(a, b row) int { return len(a.object) - len(b.object) }) // those that close the most come early
+	for _, r := range rows {
+		if !isFilled[r.gate.group] {
+			for member := range strings.FieldsSeq(r.gate.members) {
+				changes = append(changes, add(r.gate.group, "member", member))
+			}
+		}
+		changes, isFilled[r.gate.group] = append(changes, add(r.object, r.gate.relation, r.gate.group)), true
+	}
+	return s.write(ctx, connect.RuleSource, changes)
+}
+
+// lower takes gates down as a person does, since the copies of a moved file's gates count as a person's.
+func (s *Source) lower(ctx context.Context, rows []row) error {
+	changes := make([]*picketv1.PermissionChange, len(rows))
+	for i, r := range rows {
+		changes[i] = &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Remove{
+			Remove: &picketv1.Relationship{Object: r.object, Relation: r.gate.relation, Subject: r.gate.group},
+		}}
+	}
+	return s.write(ctx, "", changes)
+}
+
+func (s *Source) write(ctx context.Context, source string, changes []*picketv1.PermissionChange) error {
+	for some := range slices.Chunk(changes, validate.MaxItems) {
+		resp, err := connect.Patiently(ctx, s.Cluster.WritePermissions,
+			&picketv1.WritePermissionsRequest{Changes: some, RequestId: rand.Text(), AllowUnknown: true, Source: source})
+		if err != nil {
+			return err
+		}
+		for _, held := range resp.GetHeld() {
+			if r := held.GetChange().GetAdd(); r != nil {
+				return fmt.Errorf("somebody has revoked %s %s %s, which the source's rules need; restore it with picket lift", r.GetObject(), r.GetRelation(), r.GetSubject())
+			}
+		}
+		s.token = resp.GetToken()
+	}
+	s.written += len(changes)
+	return nil
+}

@@ -1,0 +1,116 @@
+package smb
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cloudsoda/sddl"
+	"github.com/stretchr/testify/require"
+)
+
+// opens is the access check of MS-DTYP 2.5.3.2, for a login without privileges.
+func opens(d descriptor, login []string, wanted uint32, conditionsHold bool) bool {
+	if !d.hasDACL {
+		return true
+	}
+	isOwner := slices.Contains(login, d.owner)
+	if isOwner && !slices.ContainsFunc(d.dacl, func(e ace) bool { return e.sid == ownerRights && e.flags&inheritOnly == 0 }) {
+		wanted &^= readControl
+	}
+	for _, e := range d.dacl {
+		applies := e.flags&inheritOnly == 0 && (slices.Contains(login, e.sid) || isOwner && e.sid == ownerRights)
+		switch {
+		case !applies:
+		case e.kind == allow || e.kind == allowIf && conditionsHold:
+			wanted &^= e.mask
+		case (e.kind == deny || e.kind == denyIf && conditionsHold) && wanted&e.mask != 0:
+			return false
+		}
+	}
+	return wanted == 0
+}
+
+func TestAnAudienceIsNeverWiderThanWindowsAndNarrowerOnlyInDoubt(t *testing.T) {
+	groups := []string{"S-1-5-21-1-2-3-1", "S-1-5-21-1-2-3-2", "S-1-5-21-1-2-3-3"}
+	sids := slices.Concat(groups, groups, []string{everyone, "S-1-5-11", "S-1-5-4", ownerRights})
+	masks := []uint32{0x1f01ff, 0x1f01ff, fileRead, fileRead, 0x1200a9, 0x116, 0x100116, readData, readControl, fileRead &^ readControl, traverse}
+	kinds := []byte{allow, allow, allow, allow, allow, allow, deny, deny, deny, allowIf, denyIf}
+	random, exact := rand.New(rand.NewPCG(1, 2)), 0
+	const tries = 50_000
+	for range tries {
+		d := descriptor{owner: sids[random.IntN(len(sids)-1)], hasDACL: random.IntN(50) > 0}
+		for range random.IntN(6) {
+			d.dacl = append(d.dacl, ace{
+				kind: kinds[random.IntN(len(kinds))], flags: byte(random.IntN(8)/7) * inheritOnly,
+				mask: masks[random.IntN(len(masks))], sid: sids[random.IntN(len(sids))],
+			})
+		}
+		r := []right{toRead, toTraverse}[random.IntN(2)]
+		a := d.audience(r, random.IntN(4) > 0)
+		if len(a.doubts) == 0 {
+			exact++
+		}
+		for set := range 1 << len(groups) {
+			login := []string{everyone, "S-1-5-11"}
+			for i, group := range groups {
+				if set>>i&1 == 1 {
+					login = append(login, group)
+				}
+			}
+			has := func(sid string) bool { return slices.Contains(login, sid) }
+			admits := slices.ContainsFunc(a.allowed, has) && !slices.ContainsFunc(a.denied, has)
+			for _, conditionsHold := range []bool{false, true} {
+				if truth := opens(d, login, r.bits, conditionsHold); admits != truth && (admits || len(a.doubts) == 0) {
+					t.Fatalf("%+v gives %+v, but the server says %v to %v for %#x", d, a, truth, login, r.bits)
+				}
+			}
+		}
+	}
+	require.Greater(t, exact, tries/2)
+}
+
+func TestWhatCannotBeJudgedAdmitsNobody(t *testing.T) {
+	open := ace{kind: allow, mask: fileRead, sid: everyone}
+	for name, d := range map[string]descriptor{
+		"an entry of an unknown kind": {hasDACL: true, dacl: []ace{{kind: 0x06}, open}},
+		"a central policy":            {hasDACL: true, dacl: []ace{open}, sacl: []ace{{kind: centralPolicy}}},
+		"a label":                     {sacl: []ace{{kind: mandatoryLabel, mask: noReadUp}}},
+		"a generic right":             {hasDACL: true, dacl: []ace{{kind: allow, mask: genericAll, sid: everyone}}},
+	} {
+		a := d.audience(toRead, true)
+		require.Empty(t, a.allowed, name)
+		require.NotEmpty(t, a.doubts, name)
+	}
+}
+
+func TestADescriptorIsReadWholeOrNotAtAll(t *testing.T) {
+	written, err := sddl.FromString("O:S-1-5-21-1-2-3-500D:(D;OIIO;FA;;;S-1-5-32-545)(A;;FR;;;WD)")
+	require.NoError(t, err)
+	raw := written.Binary()
+	d, err := parseDescriptor(raw)
+	require.NoError(t, err)
+	require.Equal(t, descriptor{owner: "S-1-5-21-1-2-3-500", hasDACL: true, dacl: []ace{{deny, 9, 0x1f01ff, "S-1-5-32-545"}, {allow, 0, fileRead, everyone}}}, d)
+	for n := range raw {
+		_, err := parseDescriptor(raw[:n:n])
+		require.Error(t, err, n)
+		for _, value := range []byte{0, 1, 0x7f, 0xff} {
+			damaged := slices.Clone(raw)
+			damaged[n] = value
+			require.NotPanics(t, func() { _, _ = parseDescriptor(damaged) })
+		}
+	}
+}
+
+func TestAShareHasNoRulesOnlyIfTheWholeAnswerSaysSo(t *testing.T) {
+	answer := append(words(502, 1, 1, 0, 0, 0, 0, 0, 0, 0, 4, 1, 1, 0, 1, 0, 4), append([]byte("rule"), words(0)...)...)
+	raw, err := parseShareInfo(answer)
+	require.NoError(t, err)
+	require.Equal(t, "rule", string(raw))
+	for n := range answer {
+		_, err := parseShareInfo(answer[:n])
+		require.Error(t, err, n)
+	}
+	_, err = parseShareInfo(words(502, 0, 5))
+	require.ErrorContains(t, err, "Administrators")
+}

@@ -1,0 +1,210 @@
+package smb
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+	"sync"
+
+	"github.com/cloudsoda/go-smb2"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"larkmoor.example/picket/internal/ingest/connect/filetree"
+)
+
+// walkers is how many folders are read at once, each over a connection of its own.
+const walkers = 8
+
+// parts is the owner and the list, and also integrity labels and central policies, which need no privilege.
+const parts = smb2.OwnerSecurityInformation | smb2.DACLSecurityInformation | 0x10 | 0x40
+
+// These attributes and tags are in MS-FSCC.
+const (
+	hiddenAndSystem = 0x0006
+	reparsePoint    = 0x0400
+	encrypted       = 0x4000
+	leadsElsewhere  = 0x20000000
+	dfsLink         = 0x8000000A
+)
+
+type walk struct {
+	*Server
+	judge   judge
+	wants   func(string) bool
+	advance func(int)
+
+	// mu guards the rest. changed is signalled when the queue or busy changes.
+	mu      sync.Mutex
+	changed sync.Cond
+	queue   []folder
+	busy    int
+	entries []*filetree.Entry
+}
+
+type folder struct {
+	*filetree.Entry
+	way   *way
+	above *folder
+}
+
+// Walk implements filetree.Server.
+func (s *Server) Walk(ctx context.Context, wants func(string) bool, advance func(int)) ([]*filetree.Entry, error) {
+	w := &walk{Server: s, judge: judge{source: s.Name, isWindows: s.isWindows, known: map[judged]*verdict{}}, wants: wants, advance: advance}
+	w.changed.L = &w.mu
+	workers, ctx := errgroup.WithContext(ctx)
+	first, err := s.dial(ctx) // alone, so that a wrong password is tried once
+	if err != nil {
+		return nil, err
+	}
+	defer first.Close()
+	top, err := w.enter(first)
+	if err != nil {
+		return nil, err
+	}
+	w.queue = []folder{{Entry: &filetree.Entry{IsDir: true}, way: top}}
+	workers.Go(func() error { return w.work(ctx, first) })
+	for range walkers - 1 {
+		workers.Go(func() error { return w.work(ctx, nil) })
+	}
+	err = workers.Wait()
+	return w.entries, err
+}
+
+// enter reads the share's own rules, and those of its top folder.
+func (w *walk) enter(c *session) (*way, error) {
+	var raw []byte
+	ipc, err := c.Mount("IPC$")
+	if err == nil {
+		raw, err = shareRules(ipc, w.share)
+	}
+	own := &verdict{}
+	if err == nil && raw != nil {
+		own, err = w.judge.verdictOn(raw, toRead)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the share's own rules can't be read: %w", err)
+	}
+	top := (&way{}).through(".", own, false)
+	if raw, err = c.share.SecurityInfoRaw("", parts); err == nil {
+		top, err = w.into(top, ".", raw)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the rules of the share's top folder can't be read as %s: %w", w.User, err)
+	}
+	return top, nil
+}
+
+func (w *walk) into(from *way, name string, raw []byte) (*way, error) {
+	if w.isWindows {
+		return &way{Rule: from.Rule}, nil
+	}
+	v, err := w.judge.verdictOn(raw, toTraverse)
+	if err != nil {
+		return nil, err
+	}
+	return from.through(name, v, true), nil
+}
+
+// work reads folders until none is left. Without a session, it dials once it has a folder.
+func (w *walk) work(ctx context.Context, c *session) (err error) {
+	for err == nil {
+		w.mu.Lock()
+		for len(w.queue) == 0 && w.busy > 0 {
+			w.changed.Wait()
+		}
+		if len(w.queue) == 0 {
+			w.mu.Unlock()
+			return nil
+		}
+		next := w.queue[len(w.queue)-1]
+		w.queue, w.busy = w.queue[:len(w.queue)-1], w.busy+1
+		w.mu.Unlock()
+
+		var entries []*filetree.Entry
+		var folders []folder
+		if c == nil {
+			if c, err = w.dial(ctx); err == nil {
+				defer c.Close()
+			}
+		}
+		if err == nil {
+			entries, folders, err = w.read(c, next)
+		}
+
+		w.mu.Lock()
+		w.entries, w.queue, w.busy = append(w.entries, entries...), append(w.queue, folders...), w.busy-1
+		w.changed.Broadcast()
+		w.mu.Unlock()
+	}
+	return err
+}
+
+// read lists a folder, and then asks for its entries' descriptors, many in one packet.
+func (w *walk) read(c *session, f folder) (entries []*filetree.Entry, folders []folder, _ error) {
+	found, err := c.share.ReadDirPlus(f.Path, parts)
+	if err != nil {
+		why, isOwn := errors.AsType[filetree.Unreadable](c.blame(err))
+		if !isOwn || f.above == nil {
+			return nil, nil, fmt.Errorf("listing %s: %w", path.Join(w.share, f.Path), err)
+		}
+		f.Refused = why
+		return nil, nil, nil
+	}
+	w.advance(len(found))
+	for _, item := range found {
+		info := item.FileInfo.(*smb2.FileStat)
+		if isPassedOver(info) || !info.IsDir() && !w.wants(info.Name()) {
+			continue
+		}
+		e := &filetree.Entry{Path: path.Join(f.Path, info.Name()), IsDir: info.IsDir(), Identity: identityOf(info)}
+		if f.isWithin(e.Identity) {
+			continue
+		}
+		entries = append(entries, e)
+		if item.RawSecurityDescriptor == nil && item.Err != nil {
+			var isOwn bool
+			if e.Refused, isOwn = errors.AsType[filetree.Unreadable](c.blame(item.Err)); !isOwn {
+				return nil, nil, fmt.Errorf("reading the rules of %s: %w", path.Join(w.share, e.Path), item.Err)
+			}
+		} else if !e.IsDir {
+			w.describeFile(e, info, item.RawSecurityDescriptor, f.way)
+		} else if way, err := w.into(f.way, e.Path, item.RawSecurityDescriptor); err != nil {
+			e.Refused = errRules
+		} else {
+			folders = append(folders, folder{e, way, &f})
+		}
+	}
+	return entries, folders, nil
+}
+
+const errRules = filetree.Unreadable("its rules are malformed")
+
+func (w *walk) describeFile(e *filetree.Entry, info *smb2.FileStat, raw []byte, way *way) {
+	v, err := w.judge.verdictOn(raw, toRead)
+	switch {
+	case err != nil:
+		e.Refused = errRules
+	case info.FileAttributes&encrypted != 0:
+		e.Refused = "it is encrypted for people whom its rules don't name"
+	default:
+		e.Rule = way.to(v)
+		e.Stamp = filetree.Stamp{
+			Size: info.Size(), Modified: info.ModTime().UnixNano(), Changed: info.ChangeTime.UnixNano(), Setting: xxh3.HashSeed(raw, xxh3.HashString(e.Path)),
+		}
+	}
+}
+
+// isPassedOver is true of links, of the system's own folders such as the recycle bin, and of the names that an import passes over.
+func isPassedOver(info *smb2.FileStat) bool {
+	isLink := info.FileAttributes&reparsePoint != 0 && (info.ReparsePointTag&leadsElsewhere != 0 || info.ReparsePointTag == dfsLink)
+	return isLink || info.FileAttributes&hiddenAndSystem == hiddenAndSystem ||
+		info.Name() == "" || strings.HasPrefix(info.Name(), ".") || strings.ContainsAny(info.Name(), "/\\\x00")
+}
+
+// isWithin finds a link that leads back up, which Samba shows as a plain folder.
+func (f *folder) isWithin(identity string) bool {
+	return f != nil && identity != "" && (f.Identity == identity || f.above.isWithin(identity))
+}
