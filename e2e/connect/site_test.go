@@ -27,7 +27,7 @@ var smallest = rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, Stor
 
 // A site is a cluster, and one share that is connected to it as the source "claims".
 type site struct {
-	t       *testing.T
+	t       testing.TB
 	domain  *sambatest.Domain
 	share   string
 	admin   *sambatest.Share
@@ -45,7 +45,7 @@ const (
 )
 
 // newSite empties the share.
-func newSite(t *testing.T, d *sambatest.Domain, share string) *site {
+func newSite(t testing.TB, d *sambatest.Domain, share string) *site {
 	s := &site{t: t, domain: d.For(t), share: share, state: t.TempDir(), account: sambatest.Admin, password: sambatest.Password}
 	left, err := os.ReadDir(d.Path(share))
 	require.NoError(t, err)
