@@ -8,8 +8,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,6 +28,7 @@ type world struct {
 	t       *testing.T
 	keepers map[string]*Keeper
 	down    sync.Map
+	isEarly atomic.Bool
 	writer  *trail.Writer
 	stream  *Stream
 }
@@ -52,11 +55,20 @@ func newWorld(t *testing.T) *world {
 	}
 	var err error
 	w.writer, err = trail.Create(
-		trail.Options{Dir: w.dir(gateway), SegmentBytes: 2000, Revision: func() uint64 { return 1 }},
+		trail.Options{Dir: w.dir(gateway), SegmentBytes: 2000, Revision: func() uint64 { return 1 }, OffersEarly: w.isEarly.Load},
 	)
 	require.NoError(t, err)
-	w.stream = NewStream(w.Nodes, gateway, w.dir(gateway), w.writer)
+	w.stream = NewStream(w.Nodes, w.send, gateway, w.dir(gateway), w.writer)
 	return w
+}
+
+// send is a Sender.
+func (w *world) send(keeper string, req *wire.WriteTrailRequest, timeout time.Duration, done func(*wire.WriteTrailResponse, error)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(w.t.Context(), timeout)
+		defer cancel()
+		done(w.stream.nodes.To(keeper).Write(ctx, req))
+	}()
 }
 
 type dead struct{ Node }
@@ -96,7 +108,7 @@ func (w *world) finishOnOneKeeper() {
 
 // reach returns the last entry that a node has of the newest segment.
 func (w *world) reach(node string) uint64 {
-	extent, _ := w.writer.Extent(w.stream.confirmed.Load().segment)
+	extent := w.writer.Offer(w.stream.confirmed.Load().segment)
 	return trail.ShapeOf(w.read(node, extent.Segment)).Last
 }
 
@@ -148,7 +160,7 @@ func TestACopyOnTheSameMachineIsNotEnough(t *testing.T) {
 	w.append(1)
 	require.NoError(t, w.writer.Close())
 	require.NoError(t, w.stream.Finish(t.Context()))
-	extent, _ := w.writer.Extent(0)
+	extent := w.writer.Offer(0)
 	require.Empty(t, w.Survey(t.Context(), gateway).Lacking(extent.Segment))
 	w.down.Clear()
 	require.Equal(t, []string{"index-0-1"}, w.Survey(t.Context(), gateway).Lacking(extent.Segment))
@@ -160,7 +172,7 @@ func TestTwoDamagedCopiesMakeAWholeOne(t *testing.T) {
 	w.append(10)
 	require.NoError(t, w.writer.Close())
 	w.finishOnOneKeeper()
-	extent, _ := w.writer.Extent(0)
+	extent := w.writer.Offer(0)
 	s, random := extent.Segment, rand.New(rand.NewPCG(5, 6))
 	whole := w.read(gateway, s)
 	nodes := []string{gateway, "index-0-1"}
@@ -248,7 +260,7 @@ func TestAFullNodeHoldsUpNoSecondCopy(t *testing.T) {
 		}
 		return w.keepers[name]
 	}
-	extent, _ := w.writer.Extent(0)
+	extent := w.writer.Offer(0)
 	survey := w.Survey(t.Context(), gateway)
 	require.NoError(t, survey.MendOnAny(t.Context(), extent.Segment, func() []string { return survey.Lacking(extent.Segment) }))
 	require.EqualValues(t, 3, w.reach("versions-0"))

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"larkmoor.example/picket/internal/audit/trail"
@@ -15,7 +14,7 @@ import (
 
 const (
 	sendBytes = 1 << 20
-	// heartbeatEvery is how often an idle feeder checks that its keeper lives and still has the copy.
+	// heartbeatEvery is how often a feeder checks that its keeper lives, and brings it up to date.
 	heartbeatEvery = 300 * time.Millisecond
 	// sendTimeout is how long a keeper may be silent. It grows while one keeper after another fails, since all may be slow.
 	sendTimeout = 500 * time.Millisecond
@@ -24,18 +23,38 @@ const (
 )
 
 // A feeder sends a chain to one keeper, from the segment that is growing, until the keeper fails or a better one is found.
+// Its loop sends from the disk, at each heartbeat and when nudged. Between those, entries are pushed if they are waited for.
 type feeder struct {
 	*Stream
 	keeperRank
-	timeout atomic.Int64
+	feeding context.Context
 	stop    context.CancelFunc
-	// The keeper has the chain's segment-th segment up to offset.
-	segment int
-	offset  int64
+	nudged  chan struct{}
 
-	// follows says that the keeper has caught up, and so may be waited for. Stream.mu guards it and copied.
+	// Stream.mu guards the rest.
+	timeout time.Duration
+	// The keeper has the chain's segment-th segment up to offset, and pushes have gone as far as pushedTo.
+	segment          int
+	offset, pushedTo int64
+	// restarts counts the times that offset has gone back to 0, after which earlier pages' answers mean nothing.
+	restarts int
+	// follows says that the keeper has caught up, and so may be waited for.
 	follows bool
 	copied  progress
+	// pushes counts those under way, and prompt is the last entry of any that took less than lateAfter.
+	pushes int
+	prompt uint64
+}
+
+// A page is one write to a keeper.
+type page struct {
+	to       *feeder
+	req      *wire.WriteTrailRequest
+	began    time.Time
+	timeout  time.Duration
+	restarts int
+	// completes is set if the page ends with all that was offered.
+	completes *progress
 }
 
 // outdoes reports whether a feeder's keeper is farther from the gateway than another's, or as far and further on.
@@ -48,12 +67,11 @@ func (f *feeder) outdoes(other *feeder) bool {
 // run returns when ctx ends, or with the first failure.
 func (f *feeder) run(ctx context.Context) error {
 	for {
-		grew, err := f.catchUp(ctx)
-		if err != nil {
+		if err := f.catchUp(ctx); err != nil {
 			return err
 		}
 		select {
-		case <-grew:
+		case <-f.nudged:
 		case <-time.After(heartbeatEvery):
 		case <-ctx.Done():
 			return ctx.Err()
@@ -61,61 +79,93 @@ func (f *feeder) run(ctx context.Context) error {
 	}
 }
 
-// catchUp sends all that is offered now. The channel is closed once there is more.
-func (f *feeder) catchUp(ctx context.Context) (grew <-chan struct{}, _ error) {
+func (f *feeder) nudge() { signal(f.nudged) }
+
+// catchUp sends all that is on disk now, and at least an empty page.
+func (f *feeder) catchUp(ctx context.Context) error {
 	for {
-		began, offer := time.Now(), f.writer.Offer(f.segment)
-		if err := f.send(ctx, offer.Extent); err != nil {
-			return nil, err
+		f.mu.Lock()
+		offer := f.writer.Offer(f.segment)
+		p := f.newPage(offer.Segment)
+		isLastPage := offer.Size-f.offset <= sendBytes
+		if isLastPage && offer.Newest {
+			p.completes = &progress{at: p.began, entry: offer.Last, segment: f.segment}
 		}
+		f.mu.Unlock()
+		isTaken, err := f.sendFromDisk(ctx, p, offer.Extent)
 		switch {
-		case f.offset < offer.Size:
+		case err != nil:
+			return err
+		case !isTaken || !isLastPage:
 		case offer.Newest:
-			f.report(progress{at: began, entry: offer.Last, segment: f.segment})
-			return offer.Grew, nil
+			return nil
 		default:
 			f.finishSegment(offer.Segment)
 		}
 	}
 }
 
-// send sends one page, which may be empty.
-func (f *feeder) send(ctx context.Context, extent trail.Extent) error {
-	want := min(extent.Size-f.offset, sendBytes)
-	data, size, err := f.dir.ReadAt(extent.Segment, f.offset, want)
+func (f *feeder) sendFromDisk(ctx context.Context, p *page, extent trail.Extent) (isTaken bool, _ error) {
+	want := min(max(0, extent.Size-p.req.Offset), sendBytes) // pushes may be ahead of the disk
+	data, size, err := f.dir.ReadAt(extent.Segment, p.req.Offset, want)
 	if err == nil && (size < extent.Size || int64(len(data)) < want) { // also when there is nothing to send
 		err = errors.New("it has been cut short or deleted")
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %s: %w", errOwnDisk, extent.Name(), err)
+		return false, fmt.Errorf("%w: %s: %w", errOwnDisk, extent.Name(), err)
 	}
-	began, timeout := time.Now(), time.Duration(f.timeout.Load())
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	p.req.Data = data
+	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
-	resp, err := f.nodes.To(f.name).Write(ctx, &wire.WriteTrailRequest{Gateway: f.gateway, File: extent.Name(), Offset: f.offset, Data: data})
-	switch {
-	case err != nil:
-		return fmt.Errorf("%s did not take it: %s", f.name, refusal.Message(err))
-	case resp.Short: // the keeper's disk was lost or went back
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.offset, f.follows = 0, false
-	case want > 0:
-		f.offset += want
-		f.timeout.Store(int64(min(timeout, max(sendTimeout, 4*time.Since(began)))))
+	resp, err := f.nodes.To(f.name).Write(ctx, p.req)
+	if err != nil {
+		return false, p.refused(err)
 	}
-	return nil
+	f.update(func() { isTaken = p.taken(resp) })
+	return isTaken, nil
 }
 
-func (f *feeder) report(copied progress) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if !f.follows {
-		f.wake()
-	}
-	f.copied, f.follows = copied, true
-	f.confirm()
+// newPage returns an empty page at the end of what the keeper has. It needs mu.
+func (f *feeder) newPage(of trail.Segment) *page {
+	req := &wire.WriteTrailRequest{Gateway: f.gateway, File: of.Name(), Offset: f.offset}
+	return &page{to: f, req: req, began: time.Now(), timeout: f.timeout, restarts: f.restarts}
 }
+
+func (p *page) end() int64 { return p.req.Offset + int64(len(p.req.Data)) }
+
+func (p *page) refused(err error) error {
+	return fmt.Errorf("%s did not take it: %s", p.to.name, refusal.Message(err))
+}
+
+// taken notes the keeper's answer, and reports whether the keeper has the segment up to the page's end. It needs mu.
+func (p *page) taken(resp *wire.WriteTrailResponse) bool {
+	f := p.to
+	if p.restarts != f.restarts {
+		return false
+	}
+	if resp.Short { // the keeper's disk was lost or went back
+		f.restart()
+		f.follows = false
+		f.nudge()
+		f.confirm()
+		return false
+	}
+	f.offset = max(f.offset, p.end())
+	if len(p.req.Data) > 0 {
+		f.timeout = min(f.timeout, max(sendTimeout, 4*time.Since(p.began)))
+	}
+	if p.completes != nil {
+		if !f.follows {
+			f.wake()
+		}
+		f.copied, f.follows = f.copied.orLater(*p.completes), true
+		f.confirm()
+	}
+	return true
+}
+
+// restart needs mu.
+func (f *feeder) restart() { f.offset, f.pushedTo, f.restarts = 0, 0, f.restarts+1 }
 
 // finishSegment goes on to the next. A finished segment needs only one keeper, so the worse of two gives its copy up.
 func (f *feeder) finishSegment(finished trail.Segment) {
@@ -131,7 +181,8 @@ func (f *feeder) finishSegment(finished trail.Segment) {
 	}
 	f.whole[f.segment] = kept
 	delete(f.whole, f.segment-recentSegments)
-	f.segment, f.offset = f.segment+1, 0
+	f.segment++
+	f.restart()
 }
 
 // prune may fail. The copy then ages out with the others.

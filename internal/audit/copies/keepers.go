@@ -31,7 +31,13 @@ type keeperRank struct {
 	// crowding is how much of the gateway's fate it shares, and place its position in rank.
 	crowding cluster.Crowding
 	place    int
+	// slowness is that of its role.
+	slowness int
 }
+
+// slowness orders the roles by how long a response would wait for them. Gateways are the busiest nodes, and the version store's
+// replicas the idlest. The permission store is last, since revocations wait for its syncs.
+var slowness = map[cluster.Role]int{cluster.Spare: 1, cluster.Index: 1, cluster.Gateway: 2, cluster.Permissions: 3}
 
 func (k keeperRank) compare(other keeperRank) int {
 	return cmp.Or(k.crowding.Compare(other.crowding), k.place-other.place)
@@ -47,14 +53,12 @@ func (s *Stream) Run(ctx context.Context) error {
 	for reviewed := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, retryEvery) {
 		if asked := s.reviewNow.Swap(false); asked || s.dropUnwanted(wanted) < keepersWanted || time.Since(reviewed) >= reviewEvery {
 			reviewed, wanted = time.Now(), s.choose(ctx)
-			for _, f := range s.addFeeders(wanted) {
-				var feeding context.Context
-				feeding, f.stop = context.WithCancel(ctx)
+			for _, f := range s.addFeeders(ctx, wanted) {
 				running.Go(func() {
 					defer f.stop()
-					if err := f.run(feeding); errors.Is(err, errOwnDisk) {
+					if err := f.run(f.feeding); errors.Is(err, errOwnDisk) {
 						fail(err)
-					} else if feeding.Err() == nil {
+					} else if f.feeding.Err() == nil {
 						s.remove(f, err)
 					}
 				})
@@ -82,42 +86,49 @@ func (s *Stream) Finish(ctx context.Context) error {
 	began := time.Now()
 	for _, isFirst := range []bool{true, false} {
 		if !isFirst {
-			s.addFeeders(s.choose(ctx))
+			s.addFeeders(ctx, s.choose(ctx))
 		}
 		var sending sync.WaitGroup
-		for _, f := range slices.Clone(s.feeders) {
+		for _, f := range s.allFeeders() {
 			sending.Go(func() {
-				if _, err := f.catchUp(ctx); err != nil {
+				if err := f.catchUp(ctx); err != nil {
 					s.remove(f, err)
 				}
 			})
 		}
 		sending.Wait()
-		if last := s.confirmed.Load(); len(s.feeders) > 0 && !last.at.Before(began) {
+		if last := s.confirmed.Load(); len(s.allFeeders()) > 0 && !last.at.Before(began) {
 			return nil
 		}
 	}
 	return *s.problem.Load()
 }
 
+func (s *Stream) allFeeders() []*feeder {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.feeders)
+}
+
 // choose returns the best keepers that answer.
 func (s *Stream) choose(ctx context.Context) []keeperRank {
 	config := s.nodes.Config()
 	home, _ := config.Node(s.gateway)
+	turn := max(0, slices.Index(cluster.Names(config.ByRole(cluster.Gateway)), s.gateway))
 	s.mu.Lock()
 	var candidates []keeperRank
 	for place, node := range rank(config, s.gateway) {
 		site := config.Zones.Site(node.Host())
 		if time.Since(s.failed[node.Name]) >= reviewEvery {
 			crowding := cluster.CrowdingAt(site, []cluster.Site{config.Zones.Site(home.Host())}, 1)
-			candidates = append(candidates, keeperRank{node.Name, site, crowding, place})
+			candidates = append(candidates, keeperRank{node.Name, site, crowding, place, slowness[node.Role]})
 		}
 	}
-	best, timeout := bestPair(candidates), s.patience()
+	best, timeout := bestPair(candidates, turn), s.patience()
 	isFed := len(best) > 0 && !slices.ContainsFunc(best, func(k keeperRank) bool { return s.feederOf(k.name) == nil })
 	s.mu.Unlock()
 	if !isFed {
-		best = bestPair(s.answering(ctx, candidates, timeout))
+		best = bestPair(s.answering(ctx, candidates, timeout), turn)
 	}
 	if len(best) == 0 {
 		s.mu.Lock()
@@ -130,17 +141,23 @@ func (s *Stream) choose(ctx context.Context) []keeperRank {
 	return best
 }
 
-// bestPair takes the first of some ranked keepers, and of the next farthest the one that shares least of its fate.
-func bestPair(ranked []keeperRank) []keeperRank {
+// bestPair takes the first of some ranked keepers, which has room for finished segments. The other is there for speed: of the next
+// farthest that share least of the first's fate, it is the quickest. Gateways take equals in turn.
+func bestPair(ranked []keeperRank, turn int) []keeperRank {
 	if len(ranked) <= 1 {
 		return ranked
 	}
 	beside := func(k keeperRank) cluster.Crowding {
 		return cluster.CrowdingAt(k.site, []cluster.Site{ranked[0].site}, 1)
 	}
-	return []keeperRank{ranked[0], slices.MinFunc(ranked[1:], func(a, b keeperRank) int {
-		return cmp.Or(a.crowding.Compare(b.crowding), beside(a).Compare(beside(b)))
-	})}
+	apart := func(a, b keeperRank) int { return cmp.Or(a.crowding.Compare(b.crowding), beside(a).Compare(beside(b))) }
+	if second := slices.MinFunc(ranked[1:], apart); second.crowding.Compare(ranked[0].crowding) > 0 {
+		return []keeperRank{ranked[0], second} // it is nearer, so it won't lead
+	}
+	compare := func(a, b keeperRank) int { return cmp.Or(apart(a, b), a.slowness-b.slowness) }
+	best := slices.MinFunc(ranked[1:], compare)
+	equals := slices.DeleteFunc(slices.Clone(ranked[1:]), func(k keeperRank) bool { return compare(k, best) > 0 })
+	return []keeperRank{ranked[0], equals[turn%len(equals)]}
 }
 
 // answering pings all the candidates at once, so that a dead machine with many nodes costs one wait.
@@ -174,7 +191,7 @@ func (s *Stream) answering(ctx context.Context, candidates []keeperRank, timeout
 func (s *Stream) patience() time.Duration {
 	timeout := sendTimeout << min(s.failures/2, 4)
 	for _, f := range s.feeders {
-		timeout = max(timeout, time.Duration(f.timeout.Load()))
+		timeout = max(timeout, f.timeout)
 	}
 	return timeout
 }
@@ -188,7 +205,7 @@ func (s *Stream) feederOf(keeper string) *feeder {
 }
 
 // addFeeders returns the new ones, for the caller to run.
-func (s *Stream) addFeeders(wanted []keeperRank) (added []*feeder) {
+func (s *Stream) addFeeders(ctx context.Context, wanted []keeperRank) (added []*feeder) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := s.confirmed.Load()
@@ -199,7 +216,8 @@ func (s *Stream) addFeeders(wanted []keeperRank) (added []*feeder) {
 		}
 		// A chain's first keepers have nothing to catch up with, so the nearer must not count just for being quicker.
 		f := &feeder{Stream: s, keeperRank: keeper, segment: last.segment, follows: last.at.IsZero()}
-		f.timeout.Store(int64(s.patience()))
+		f.timeout, f.nudged = s.patience(), make(chan struct{}, 1)
+		f.feeding, f.stop = context.WithCancel(ctx)
 		s.feeders, added = append(s.feeders, f), append(added, f)
 	}
 	return added
@@ -207,8 +225,11 @@ func (s *Stream) addFeeders(wanted []keeperRank) (added []*feeder) {
 
 // dropUnwanted stops the other feeders once all that are wanted follow the chain. It returns how many of the wanted are fed.
 func (s *Stream) dropUnwanted(wanted []keeperRank) (fed int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.update(func() { fed = s.dropUnwantedLocked(wanted) })
+	return fed
+}
+
+func (s *Stream) dropUnwantedLocked(wanted []keeperRank) (fed int) {
 	following := 0
 	for _, keeper := range wanted {
 		if f := s.feederOf(keeper.name); f != nil && f.follows {
@@ -231,14 +252,19 @@ func (s *Stream) dropUnwanted(wanted []keeperRank) (fed int) {
 	return fed
 }
 
-// remove follows a feeder's failure.
+// remove follows the failure of a feeder's call. Only the first counts.
 func (s *Stream) remove(failed *feeder, cause error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.feeders = slices.DeleteFunc(s.feeders, func(f *feeder) bool { return f == failed })
-	s.failed[failed.name] = time.Now()
-	s.failures++
-	s.problem.Store(&cause)
-	s.confirm()
-	s.wake()
+	s.update(func() {
+		i := slices.Index(s.feeders, failed)
+		if i < 0 {
+			return
+		}
+		failed.stop()
+		s.feeders = slices.Delete(s.feeders, i, i+1)
+		s.failed[failed.name] = time.Now()
+		s.failures++
+		s.problem.Store(&cause)
+		s.confirm()
+		s.wake()
+	})
 }

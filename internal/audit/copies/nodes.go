@@ -45,6 +45,24 @@ func (r remote) Prune(ctx context.Context, req *wire.PruneTrailRequest) (*wire.E
 	return call(ctx, r, wire.MethodPruneTrail, req, &wire.Empty{})
 }
 
+// SendOver returns a Sender that uses some connections. Its answers arrive on their readers.
+func SendOver(peers *transport.Peers) Sender {
+	return func(keeper string, req *wire.WriteTrailRequest, timeout time.Duration, done func(*wire.WriteTrailResponse, error)) {
+		body, err := req.MarshalVT()
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		peers.To(keeper).Go(wire.MethodWriteTrail, body, timeout, func(reply []byte, err error) {
+			resp := &wire.WriteTrailResponse{}
+			if err == nil {
+				err = resp.UnmarshalVT(reply)
+			}
+			done(resp, err)
+		})
+	}
+}
+
 // Ping finds out whether a node answers in time.
 func (n Nodes) Ping(ctx context.Context, name string, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)

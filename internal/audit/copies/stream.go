@@ -28,10 +28,11 @@ var (
 )
 
 // A Stream copies a chain to two keepers as it is written, and lets each response go once one of them has synced its entry.
-// So a keeper that is slow or dead delays nothing. One that shares more of the gateway's fate than the other, such as its
-// zone, counts only once the other has failed.
+// The lead keeper is sent each entry at once, and the other only if the lead is late. So a keeper that is slow or dead delays
+// little. One that shares more of the gateway's fate than the other, such as its zone, counts only once the other has failed.
 type Stream struct {
 	nodes   Nodes
+	send    Sender
 	gateway string
 	dir     trail.Dir
 	writer  *trail.Writer
@@ -49,8 +50,10 @@ type Stream struct {
 	mu      sync.Mutex
 	feeders []*feeder
 	failed  map[string]time.Time
-	// sleepers has, by entry, the channels that its confirmation closes.
+	// sleepers has, by entry, the channels that its confirmation closes. Without any, nothing is pushed.
 	sleepers map[uint64]chan struct{}
+	// overdue is the last entry whose response has waited for lateAfter.
+	overdue uint64
 	// failures counts the feeders that have failed since the last confirmation.
 	failures int
 	// whole has, for each recent segment that is finished, the best keeper that got all of it.
@@ -74,10 +77,17 @@ type progress struct {
 	segment int
 }
 
+func (p progress) orLater(other progress) progress {
+	if other.at.After(p.at) {
+		p.at = other.at
+	}
+	return progress{p.at, max(p.entry, other.entry), max(p.segment, other.segment)}
+}
+
 // NewStream returns a stream of the chain that a gateway is writing to dir.
-func NewStream(nodes Nodes, gateway string, dir trail.Dir, writer *trail.Writer) *Stream {
+func NewStream(nodes Nodes, send Sender, gateway string, dir trail.Dir, writer *trail.Writer) *Stream {
 	s := &Stream{
-		nodes: nodes, gateway: gateway, dir: dir, writer: writer,
+		nodes: nodes, send: send, gateway: gateway, dir: dir, writer: writer,
 		changed: make(chan struct{}, 1), ended: make(chan struct{}), failed: map[string]time.Time{}, whole: map[int]keeperRank{},
 		sleepers: map[uint64]chan struct{}{},
 	}
@@ -97,24 +107,37 @@ func (s *Stream) Append(ctx context.Context, start int64, payload []byte) (uint6
 	if err != nil {
 		return 0, err
 	}
-	s.sleepUntilCopied(ctx, entry.Number)
+	if !entry.InTail {
+		if err := entry.AwaitSync(ctx); err != nil {
+			return 0, err
+		}
+	}
+	s.push(ctx, entry.Number)
 	if err := entry.AwaitSync(ctx); err != nil {
 		return 0, err
 	}
 	return entry.Number, s.await(ctx, func(p progress) bool { return p.entry >= entry.Number })
 }
 
-// sleepUntilCopied only saves wake-ups, and may return too soon. The copy is nearly always the later of a response's two
+// push has an entry sent, and may return before it is copied. The copy is nearly always the later of a response's two
 // syncs, so the response then wakes once: not for the gateway's own sync, nor for the copies of earlier entries.
-func (s *Stream) sleepUntilCopied(ctx context.Context, entry uint64) {
+func (s *Stream) push(ctx context.Context, entry uint64) {
 	copied := make(chan struct{})
-	s.mu.Lock()
-	if s.confirmed.Load().entry >= entry {
-		s.mu.Unlock()
+	s.update(func() {
+		if s.confirmed.Load().entry >= entry {
+			close(copied)
+		} else {
+			s.sleepers[entry] = copied
+		}
+	})
+	select {
+	case <-copied:
 		return
+	case <-ctx.Done():
+		return
+	case <-time.After(lateAfter):
 	}
-	s.sleepers[entry] = copied
-	s.mu.Unlock()
+	s.update(func() { s.overdue = max(s.overdue, entry) })
 	select {
 	case <-copied:
 	case <-time.After(longestSleep):
@@ -164,9 +187,11 @@ func (s *Stream) Review() {
 	s.wake()
 }
 
-func (s *Stream) wake() {
+func (s *Stream) wake() { signal(s.changed) }
+
+func signal(c chan<- struct{}) {
 	select {
-	case s.changed <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -183,11 +208,8 @@ func (s *Stream) confirm() {
 	if best == nil || !best.copied.at.After(last.at) && best.copied.entry <= last.entry {
 		return
 	}
-	next := &confirmation{progress: best.copied, keeper: best.name, outdated: make(chan struct{})}
-	next.entry, next.segment, s.failures = max(next.entry, last.entry), max(next.segment, last.segment), 0
-	if last.at.After(next.at) {
-		next.at = last.at
-	}
+	next := &confirmation{progress: best.copied.orLater(last.progress), keeper: best.name, outdated: make(chan struct{})}
+	s.failures = 0
 	s.confirmed.Store(next)
 	close(last.outdated)
 	for entry := last.entry + 1; entry <= next.entry && len(s.sleepers) > 0; entry++ {

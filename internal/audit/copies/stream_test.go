@@ -35,6 +35,7 @@ func (s slow) Write(ctx context.Context, req *wire.WriteTrailRequest) (*wire.Wri
 func inRunningWorld(t *testing.T, test func(w *world, delays *sync.Map)) {
 	synctest.Test(t, func(t *testing.T) {
 		w, delays := newWorld(t), &sync.Map{}
+		w.isEarly.Store(true)
 		to := w.To
 		w.stream.nodes.To = func(name string) Node {
 			if delay, ok := delays.Load(name); ok {
@@ -78,6 +79,9 @@ func TestAResponseWaitsForTheFirstOfTwoKeepers(t *testing.T) {
 			time.Sleep(time.Second)
 			delays.Store(slowOne, time.Hour)
 			delays.Store(other, time.Millisecond)
+			waited, holders := w.respond()
+			require.LessOrEqual(t, waited, lateAfter+time.Millisecond, "only the first response waits to see that the lead is late")
+			require.Contains(t, holders, other)
 			for range 300 { // these outlast the slow keeper's timeout, and two reviews that try it again
 				waited, holders := w.respond()
 				require.LessOrEqual(t, waited, 2*time.Millisecond)
@@ -204,7 +208,7 @@ func TestAQuickCopyDoesNotStandInForTheGatewaysOwnSync(t *testing.T) {
 			Dir: trail.Dir{FS: disk, Path: own.Path}, Revision: func() uint64 { return 1 }, OffersEarly: func() bool { return true },
 		})
 		require.NoError(t, err)
-		stream := NewStream(w.Nodes, gateway, own, writer)
+		stream := NewStream(w.Nodes, w.send, gateway, own, writer)
 		go func() { require.NoError(t, stream.Run(t.Context())) }()
 		synctest.Wait()
 

@@ -28,8 +28,8 @@ func loseAfterEachEntry(t *testing.T) error {
 		_, err := w.Append(t.Context(), startOf(int(number)), payloadOf(number))
 		require.NoError(t, err)
 		for i, newest := 0, false; !newest; i++ {
-			var extent Extent
-			if extent, newest = w.Extent(i); i == len(sent) {
+			extent := w.Offer(i)
+			if newest = extent.Newest; i == len(sent) {
 				sent = append(sent, 0)
 			}
 			data, _, err := own.ReadAt(extent.Segment, sent[i], extent.Size-sent[i])

@@ -30,7 +30,7 @@ func createFile(dir Dir, s Segment, opening []byte) (*file, error) {
 	if f.File, err = dir.FS.Create(dir.path(s), vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
-	if err = f.append(opening, func() {}); err == nil {
+	if err = f.append(opening); err == nil {
 		err = dir.syncNames()
 	}
 	if err != nil {
@@ -39,13 +39,12 @@ func createFile(dir Dir, s Segment, opening []byte) (*file, error) {
 	return f, nil
 }
 
-// append returns once the data is on disk. It calls readable before the sync.
-func (f *file) append(data []byte, readable func()) error {
+// append returns once the data is on disk.
+func (f *file) append(data []byte) error {
 	end := f.used + int64(len(data))
 	if _, err := f.WriteAt(data, f.used); err != nil {
 		return err
 	}
-	readable()
 	if end > f.size {
 		room := min(max(end, leastRoom), mostRoom)
 		if _, err := f.WriteAt(make([]byte, room), end); err != nil {

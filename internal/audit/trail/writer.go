@@ -31,7 +31,7 @@ type Options struct {
 	// The first write past either bound, unless that is 0, begins a new segment.
 	SegmentBytes int64
 	SegmentAge   time.Duration
-	// OffersEarly, if set, says whether entries are offered before their sync. Each must then have wire.TrailEntry.Synced.
+	// OffersEarly, if set, says whether entries join the Tail before their sync. Each must then have wire.TrailEntry.Synced.
 	OffersEarly func() bool
 }
 
@@ -51,8 +51,7 @@ type Writer struct {
 	waiting       *group
 	head, written Head
 	extents       []Extent
-	offer         Offer
-	grew          chan struct{}
+	tail          Tail
 	rotate        bool
 	spare         []byte
 	err           error
@@ -64,14 +63,12 @@ type Extent struct {
 	Size int64
 }
 
-// An Offer is the part of a segment that may be copied.
+// An Offer is the part of a segment that may be copied from the disk.
 type Offer struct {
 	Extent
 	// Newest says that no segment follows yet. Only then is Last set: the number of the extent's last entry.
 	Newest bool
 	Last   uint64
-	// Grew is closed once there is more.
-	Grew <-chan struct{}
 }
 
 // A group is entries that share one sync.
@@ -79,12 +76,17 @@ type group struct {
 	// buffer begins with the hash before the first entry, which is on disk by
 	// the time that the group is written.
 	buffer []byte
+	// before is the number of that hash's entry, and offered how much of entries() is in the tail.
+	before  uint64
+	offered int
 	// If opening is set, the group begins a segment.
 	segment Segment
 	opening []byte
 	done    chan struct{}
 	err     error
 }
+
+func (g *group) entries() []byte { return g.buffer[len(Hash{}):] }
 
 // Create begins a chain.
 func Create(opts Options) (*Writer, error) {
@@ -102,7 +104,6 @@ func Create(opts Options) (*Writer, error) {
 			chan struct{},
 			1,
 		),
-		grew:  make(chan struct{}),
 		stop:  make(chan struct{}),
 		ended: make(chan struct{}),
 	}
@@ -115,7 +116,7 @@ func Create(opts Options) (*Writer, error) {
 		return nil, err
 	}
 	w.written, w.extents = w.head, []Extent{w.file.extent()}
-	w.offer = Offer{Extent: w.extents[0], Newest: true, Grew: w.grew}
+	w.tail = Tail{Segment: first.segment, Data: first.opening}
 	go w.flushAll()
 	return w, nil
 }
@@ -142,6 +143,8 @@ func (w *Writer) Append(ctx context.Context, start int64, payload []byte) (uint6
 // An Added is an entry that may not be on disk yet.
 type Added struct {
 	Number uint64
+	// InTail says that the entry may be copied already. Otherwise it may once it is on disk.
+	InTail bool
 	writer *Writer
 	group  *group
 }
@@ -156,7 +159,8 @@ func (w *Writer) Add(start int64, payload []byte) (Added, error) {
 	g, f := w.join(), Frame{Number: w.head.Number + 1, Start: start, Payload: payload}
 	g.buffer = appendFrame(g.buffer, &f)
 	w.head.advance(f)
-	return Added{f.Number, w, g}, nil
+	w.offerEarly()
+	return Added{f.Number, w.tail.Last == f.Number, w, g}, nil
 }
 
 // AwaitSync is the second half of Append.
@@ -189,7 +193,7 @@ func (w *Writer) join() *group {
 	if w.rotate {
 		g, w.rotate = w.nextSegment(), false
 	}
-	g.buffer, g.done = w.spare[:0], make(chan struct{})
+	g.buffer, g.before, g.done = w.spare[:0], w.head.Number, make(chan struct{})
 	g.buffer = append(g.buffer, w.head.Hash[:]...)
 	w.waiting, w.spare = g, nil
 	signal(w.wake)
@@ -231,7 +235,7 @@ func (w *Writer) flush() bool {
 	if g == nil {
 		return true
 	}
-	g.err = w.disk.Do(func() error { return w.write(g, head.Number) })
+	g.err = w.disk.Do(func() error { return w.write(g) })
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -244,7 +248,7 @@ func (w *Writer) flush() bool {
 			w.extents = append(w.extents, Extent{})
 		}
 		w.extents[len(w.extents)-1] = w.file.extent()
-		w.offerUpTo(w.file.used, head.Number)
+		w.offerWritten(g)
 		return true
 	}
 	w.err = g.err
@@ -255,17 +259,7 @@ func (w *Writer) flush() bool {
 	return false
 }
 
-// offerUpTo needs mu.
-func (w *Writer) offerUpTo(size int64, last uint64) {
-	if last == w.offer.Last {
-		return
-	}
-	close(w.grew)
-	w.grew = make(chan struct{})
-	w.offer = Offer{Extent: Extent{w.file.segment, size}, Newest: true, Last: last, Grew: w.grew}
-}
-
-func (w *Writer) write(g *group, last uint64) error {
+func (w *Writer) write(g *group) error {
 	if g.opening != nil {
 		next, err := createFile(w.opts.Dir, g.segment, g.opening)
 		if err != nil {
@@ -277,14 +271,7 @@ func (w *Writer) write(g *group, last uint64) error {
 			return err
 		}
 	}
-	data := g.buffer[len(Hash{}):]
-	return w.file.append(data, func() {
-		if g.opening == nil && w.opts.OffersEarly != nil && w.opts.OffersEarly() {
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			w.offerUpTo(w.file.used+int64(len(data)), last)
-		}
-	})
+	return w.file.append(g.entries())
 }
 
 // Head returns how much of the chain is on disk.
@@ -294,21 +281,14 @@ func (w *Writer) Head() Head {
 	return w.written
 }
 
-// Extent returns how much of the chain's i-th segment is on disk, and whether it is the newest.
-func (w *Writer) Extent(i int) (extent Extent, newest bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.extents[i], i == len(w.extents)-1
-}
-
-// Offer returns how much of the chain's i-th segment may be copied. That can be a sync ahead of its Extent.
+// Offer returns how much of the chain's i-th segment is on disk.
 func (w *Writer) Offer(i int) Offer {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if i < len(w.extents)-1 {
 		return Offer{Extent: w.extents[i]}
 	}
-	return w.offer
+	return Offer{Extent: w.extents[i], Newest: true, Last: w.written.Number}
 }
 
 // Failed is closed once the writer has failed. Close then says why.

@@ -84,7 +84,7 @@ func (s *Service) keepChain(ctx context.Context) error {
 	}
 	c := &chain{
 		Writer: writer,
-		stream: copies.NewStream(s.nodes, s.Node.Name, dir, writer),
+		stream: copies.NewStream(s.nodes, copies.SendOver(s.peers), s.Node.Name, dir, writer),
 		began:  s.Clock.Now().UnixMicro(),
 	}
 	// The store learns of the chain before its first entry, so that even a chain that is wholly lost is known.
