@@ -31,9 +31,9 @@ func startShown(t *testing.T, shards, gateways int) (*rig.Cluster, func(args ...
 	return c, func(args ...string) string { return mustRun(t, append(args, "--dir", c.Dir)...) }
 }
 
-// keeperOfTrail returns the node that has the copy of the first gateway's trail.
+// keeperOfTrail returns a node that has a copy of the first gateway's trail, and can leave the cluster.
 func keeperOfTrail(t *testing.T, c *rig.Cluster) cluster.Node {
-	for _, node := range c.Nodes {
+	for _, node := range slices.Concat(c.ByRole(cluster.Gateway), c.ByRole(cluster.Index)) {
 		if files, _ := filepath.Glob(filepath.Join(node.DataDir, "trail-copies", "gateway-0", "*")); len(files) > 0 {
 			return node
 		}
@@ -47,6 +47,11 @@ func TestARetiringShardHandsOnTheOnlyCopyOfATrail(t *testing.T) {
 	c.Stop("gateway-0")
 	c.Wipe("gateway-0")
 	keeper := keeperOfTrail(t, c)
+	for _, name := range c.All() {
+		if name != keeper.Name {
+			require.NoError(t, os.RemoveAll(copiesDir(c, name, "gateway-0")))
+		}
+	}
 	run("shard", "retire", strings.Split(keeper.Name, "-")[1])
 	c.Kill(keeper.Name)
 	c.Wipe(keeper.Name)
