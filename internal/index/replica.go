@@ -37,6 +37,9 @@ type replica struct {
 	// lacked is the last change of the version store by which the shard may have lost a document whose new content was missing.
 	lacked atomic.Uint64
 
+	// wantedUntil ends, in nanoseconds since 1970, the time in which no change is held since a caller waits.
+	wantedUntil atomic.Int64
+
 	// mu orders all changes to the shard. Searches never take it: they read the view.
 	mu                    sync.Mutex
 	permissions, versions feed
@@ -77,9 +80,12 @@ func (n *node) runReplica(ctx context.Context) error {
 		subscribed: keys.NewSet(keys.Control), documents: newDocuments(), missing: newMissingSet(),
 		standInsChecked: n.Node.Copy,
 	}
-	r.permissions = feed{name: "permission", store: n.Permissions, apply: r.applyRules, joinsRevisions: true}
-	r.versions = feed{name: "version", store: n.Versions, apply: r.applyVersions}
+	r.permissions = feed{name: "permission", store: n.Permissions, apply: r.applyRules, joinsRevisions: true, holding: rulesHolding}
+	r.versions = feed{name: "version", store: n.Versions, apply: r.applyVersions, holding: versionsHolding}
 	r.ctx, r.fail = context.WithCancelCause(ctx)
+	for _, f := range []*feed{&r.permissions, &r.versions} {
+		f.release = time.AfterFunc(0, func() { r.applyHeld(f) })
+	}
 	defer r.close()
 	if r.begin() {
 		began := time.Now()

@@ -123,7 +123,7 @@ func (n *node) progress(ctx context.Context, req *wire.ProgressRequest) (*wire.P
 			return &wire.Progress{}, nil
 		}
 		if v.serving {
-			n.progressWanted.ring()
+			v.replica.hurry()
 		}
 		select {
 		case <-v.changed:
