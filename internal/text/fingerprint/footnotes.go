@@ -408,12 +408,12 @@ func (f *finder) findUnfootnoted(chunks []*picketv1.Chunk) {
 	}
 	start := 0
 	for i, next := range other.sentenceEnds {
+		all := [...]numerals{{first: 1, last: 9, digits: 1}, {first: 10, last: 99, digits: 2}}
 		for _, end := range other.sentenceEnds[i:min(i+mostSentences, len(other.sentenceEnds))] {
-			if lengths[end-start+1] {
-				other.tryNumbers(span{start, end}, 1, 9)
-			}
-			if lengths[end-start+2] {
-				other.tryNumbers(span{start, end}, 10, 99)
+			for j := range all {
+				if lengths[end-start+all[j].digits] {
+					other.tryNumbers(span{start, end}, &all[j])
+				}
 			}
 		}
 		start = next
@@ -451,34 +451,88 @@ func rewritten(chunks []*picketv1.Chunk, rewrite func(string) string) (others []
 	return others, changed
 }
 
-// tryNumbers tries a passage with each of some numbers, which have the same length, after each of its words.
-func (f *finder) tryNumbers(passage span, first, last int) {
+// numerals are the numbers of one length, as they are tried in the passages that have one start.
+type numerals struct {
+	first, last, digits int
+	// opening has the ways to put one inside the opening with which some mark opens so. They serve every later passage too
+	// if isShared, which says that the passage that they were found in fills an opening.
+	opening  []insertion
+	isShared bool
+}
+
+// An insertion is a number at a place in a passage, and the lengths of the marks that open as the passage then does.
+type insertion struct {
+	at, number int
+	lengths    []int
+}
+
+// tryNumbers tries a passage with each of some numbers after each of its words.
+func (f *finder) tryNumbers(passage span, n *numerals) {
 	text := f.text[passage.start:passage.end]
-	size := len(text) + len(strconv.Itoa(first))
-	opens := func(text []byte) bool {
-		opening := text[:min(len(text), markset.OpeningSize)]
-		hash := markset.OpeningOf(opening)
-		return f.inner.mayHave(hash) && slices.Contains(f.inner.lengthsOf(len(opening), hash), size)
+	size := len(text) + n.digits
+	if !n.isShared {
+		n.opening, n.isShared = f.insertionsInOpening(passage, n), len(text) >= markset.OpeningSize
 	}
 	var numbered []byte
-	for at := 1; at <= len(text) && (at < markset.OpeningSize || opens(text)); at++ {
-		// Beside another number, it would make a different figure.
-		if f.gaps[passage.start+at] != betweenWords || isNumeric(rune(text[at-1])) || at < len(text) && isNumeric(rune(text[at])) {
+	for _, each := range n.opening {
+		if slices.Contains(each.lengths, size) {
+			numbered = withNumber(numbered, text, each.at, each.number)
+			f.tryJoined(numbered, passage)
+		}
+	}
+	if len(text) < markset.OpeningSize || !slices.Contains(f.lengthsOpeningAs(text), size) {
+		return
+	}
+	for at := markset.OpeningSize; at <= len(text); at++ {
+		if !f.takesNumber(passage, at) {
 			continue
 		}
-		if at >= markset.OpeningSize && !f.affords((last-first+1)*size, passage) {
+		if !f.affords((n.last-n.first+1)*size, passage) {
 			return
 		}
-		numbered = append(strconv.AppendInt(append(numbered[:0], text[:at]...), int64(first), 10), text[at:]...)
-		for number := first; number <= last; number++ {
-			for i, rest := at+size-len(text)-1, number; i >= at; i, rest = i-1, rest/10 { // in the place of the one before
-				numbered[i] = byte('0' + rest%10)
-			}
-			if opens(numbered) {
-				f.tryJoined(numbered, passage)
+		for number := n.first; number <= n.last; number++ {
+			numbered = withNumber(numbered, text, at, number)
+			f.tryJoined(numbered, passage)
+		}
+	}
+}
+
+func (f *finder) insertionsInOpening(passage span, n *numerals) (found []insertion) {
+	text := f.text[passage.start:min(passage.end, passage.start+markset.OpeningSize)]
+	// All are written before any is hashed, since a processor stalls on reading a word of which it has just written a byte.
+	var numbered [100][markset.OpeningSize + 8]byte
+	for at := 1; at <= len(text) && at < markset.OpeningSize; at++ {
+		if !f.takesNumber(passage, at) {
+			continue
+		}
+		withNumber(numbered[0][:0], text, at, n.first)
+		for number := n.first; number <= n.last; number++ {
+			numbered[number] = numbered[0]
+			numbered[number][at] = byte('0' + number/10)
+			numbered[number][at+n.digits-1] = byte('0' + number%10)
+		}
+		for number := n.first; number <= n.last; number++ {
+			if lengths := f.lengthsOpeningAs(numbered[number][:len(text)+n.digits]); len(lengths) > 0 {
+				found = append(found, insertion{at, number, lengths})
 			}
 		}
 	}
+	return found
+}
+
+// takesNumber reports whether a place in a passage ends a word. Beside another number, one would make a different figure.
+func (f *finder) takesNumber(passage span, at int) bool {
+	at += passage.start
+	return f.gaps[at] == betweenWords && !isNumeric(rune(f.text[at-1])) && (at == passage.end || !isNumeric(rune(f.text[at])))
+}
+
+func (f *finder) lengthsOpeningAs(text []byte) []int {
+	opening := text[:min(len(text), markset.OpeningSize)]
+	return f.inner.lengthsOf(len(opening), markset.OpeningOf(opening))
+}
+
+func withNumber(buffer, text []byte, at, number int) []byte {
+	return append(strconv.AppendInt(append(buffer[:0], text[:at]...), int64(number), 10), text[at:]...)
 }
 
 // falseDecimals may be a footnote's mark after a full stop, since no other stop and no more of their sentence follows.
