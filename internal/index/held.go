@@ -43,7 +43,7 @@ func (r *replica) nextRequest(f *feed) *wire.FollowRequest {
 }
 
 // take adds a batch to the held changes, and reports whether they are due. It needs r.mu.
-func (r *replica) take(f *feed, req *wire.FollowRequest, batch *wire.Batch, isSteady bool) (isDue bool) {
+func (r *replica) take(f *feed, req *wire.FollowRequest, batch *wire.Batch, mayHold bool) (isDue bool) {
 	h := f.held.Load()
 	switch {
 	case batch.Gone || batch.History != f.at.History:
@@ -58,9 +58,13 @@ func (r *replica) take(f *feed, req *wire.FollowRequest, batch *wire.Batch, isSt
 		f.held.Store(h)
 		f.release.Reset(f.holding.longest)
 	}
-	isWanted := time.Now().UnixNano() < r.wantedUntil.Load()
-	return !isSteady || isWanted || batch.Through <= req.After.Revision || countOps(h.batch) >= f.holding.ops ||
-		slices.ContainsFunc(batch.Changes, steersShard) || !r.view.Load().whole || r.shard.MemoryPressure() > 0
+	return !mayHold || batch.Through <= req.After.Revision || countOps(h.batch) >= f.holding.ops ||
+		slices.ContainsFunc(batch.Changes, steersShard)
+}
+
+// mayHold is false while something waits for the feeds: a caller, a load, or puts that must slow down for the memory's sake.
+func (r *replica) mayHold() bool {
+	return time.Now().UnixNano() >= r.wantedUntil.Load() && r.view.Load().whole && r.shard.MemoryPressure() == 0
 }
 
 func steersShard(change *wire.Change) bool {
@@ -71,14 +75,16 @@ func steersShard(change *wire.Change) bool {
 
 // applyHeld reports whether the replica goes on.
 func (r *replica) applyHeld(f *feed) bool {
-	return f.held.Load() == nil || r.change(func() error {
-		h := f.held.Swap(nil)
-		if h == nil {
-			return nil
-		}
-		f.release.Stop()
-		return r.advance(f, h.req, h.batch)
-	})
+	return f.held.Load() == nil || r.change(func() error { return r.advanceByHeld(f) })
+}
+
+func (r *replica) advanceByHeld(f *feed) error {
+	h := f.held.Swap(nil)
+	if h == nil {
+		return nil
+	}
+	f.release.Stop()
+	return r.advance(f, h.req, h.batch)
 }
 
 // hurry is for a caller that waits for revisions that the replica lacks.
