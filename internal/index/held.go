@@ -20,7 +20,7 @@ type holding struct {
 }
 
 var (
-	rulesHolding = holding{time.Second, 1024}
+	rulesHolding = holding{5 * followEvery, 1024}
 	// Puts go at the pace of the index, so versions are held for well under searchedLead.
 	versionsHolding = holding{3 * followEvery, 16}
 )
