@@ -18,27 +18,24 @@ func (s *Shard) keepCellTables(ctx context.Context) {
 	}
 }
 
-// tendCellTables makes the tables that searches want, and makes outdated ones again. It holds one segment at a time.
+// tendCellTables makes the tables that searches want. It holds one segment at a time.
 func (s *Shard) tendCellTables(ctx context.Context, spare func() int) {
 	for ctx.Err() == nil && s.tendOneTable(ctx, spare) {
 		continue
 	}
 }
 
-func (s *Shard) tendOneTable(ctx context.Context, spare func() int) (changed bool) {
+func (s *Shard) tendOneTable(ctx context.Context, spare func() int) (added bool) {
 	var wanting *segment
 	s.eachCells(func(seg *segment, vectors *nearest.Segment) {
-		switch {
-		case wanting != nil || changed:
-		case vectors.WantsTable() && s.derived.MakeRoom(spare, worthOfTables(vectors), vectors.TableBytes()):
+		vectors.DropOutdatedTables()
+		if bytes := vectors.WantedTableBytes(); wanting == nil && bytes > 0 && s.derived.MakeRoom(spare, worthOfTables(vectors), bytes) {
 			wanting = seg
 			seg.refs.Add(1)
-		case vectors.HasOutdatedTable():
-			changed = vectors.DropTable()
 		}
 	})
 	if wanting == nil {
-		return changed
+		return false
 	}
 	defer wanting.release()
 	return s.addTable(ctx, wanting)
@@ -55,7 +52,7 @@ func worthOfTables(vectors *nearest.Segment) pages.Worth {
 // dropIdleTables is for searches by words. If they have run out of memory, they get that of the tables that are not in demand.
 func (s *Shard) dropIdleTables(spare func() int, now time.Time) {
 	s.eachCells(func(_ *segment, vectors *nearest.Segment) {
-		if vectors.FurtherTables() > 0 && !vectors.IsInDemand(now) && spare() <= pages.Margin {
+		if vectors.FurtherTableBytes() > 0 && !vectors.IsInDemand(now) && spare() <= pages.Margin {
 			vectors.DropTable()
 		}
 	})
@@ -78,15 +75,15 @@ func (s *Shard) addTable(ctx context.Context, seg *segment) bool {
 }
 
 func (s *Shard) cellTablesBytes() (bytes int) {
-	s.eachCells(func(_ *segment, vectors *nearest.Segment) { bytes += vectors.FurtherTables() * vectors.TableBytes() })
+	s.eachCells(func(_ *segment, vectors *nearest.Segment) { bytes += vectors.FurtherTableBytes() })
 	return bytes
 }
 
 // dropCellTables frees at least so many bytes of the further tables, or all of them.
 func (s *Shard) dropCellTables(bytes int) (freed int) {
 	s.eachCells(func(_ *segment, vectors *nearest.Segment) {
-		for freed < bytes && vectors.DropTable() {
-			freed += vectors.TableBytes()
+		for freed < bytes && vectors.FurtherTableBytes() > 0 {
+			freed += vectors.DropTable()
 		}
 	})
 	return freed

@@ -64,10 +64,12 @@ func TestCellTablesComeWithWideSearchesAndGoWithMemory(t *testing.T) {
 		}
 	}
 	searchAndWithdraw()
+	each := vectors.WantedTableBytes()
+	require.Positive(t, each)
 	s.tendCellTables(t.Context(), lacking)
 	require.Zero(t, s.cellTablesBytes())
 	s.tendCellTables(t.Context(), plenty)
-	require.Equal(t, 4*vectors.TableBytes(), s.cellTablesBytes())
+	require.Equal(t, 3*each, s.cellTablesBytes())
 	searchAndWithdraw()
 	// The tables are drawn afresh in each run. Recall is 0.987, and that of so many searches deviates by 0.002.
 	require.Greater(t, recall(s, c.requests(larkmoor.Auditor, 300, 10)), 0.95)
@@ -82,12 +84,12 @@ func TestCellTablesComeWithWideSearchesAndGoWithMemory(t *testing.T) {
 	later := time.Now().Add(time.Minute)
 	s.dropIdleTables(lacking, time.Now())
 	s.dropIdleTables(plenty, later)
-	require.Equal(t, 4, vectors.FurtherTables())
+	require.Equal(t, 3*each, s.cellTablesBytes())
 	s.dropIdleTables(lacking, later)
 	s.derived.Relieve(lacking)
-	require.Equal(t, 2, vectors.FurtherTables())
+	require.Equal(t, each, s.cellTablesBytes())
 	s.derived.Relieve(func() int { return -math.MaxInt })
-	require.Zero(t, vectors.FurtherTables())
+	require.Zero(t, s.cellTablesBytes())
 	searchAndWithdraw()
 	require.Greater(t, guessed, len(reqs))
 }

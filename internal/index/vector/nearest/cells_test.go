@@ -17,14 +17,20 @@ import (
 func buildWithCells(t testing.TB, rows []Vector) *Segment {
 	t.Helper()
 	seg := build(t, rows)
-	addTables(t, seg, mostTables, uint64(len(rows)))
+	addTables(t, seg, wholeTables, uint64(len(rows)))
 	return seg
 }
 
 func addTables(t testing.TB, seg *Segment, tables int, seed uint64) {
 	for i := range uint64(tables) {
-		assert.NoError(t, seg.addTable(job{ctx: t.Context()}, seed+i<<32))
+		assert.NoError(t, seg.addTable(job{ctx: t.Context()}, nil, seed+i<<32))
 	}
+}
+
+// dropOldestTable also drops the first, which DropTable keeps.
+func dropOldestTable(seg *Segment) {
+	seg.tables.list[0].memory.Free()
+	seg.tables.list = seg.tables.list[1:]
 }
 
 // What row order is said to cost, to steer the planner on small segments.
@@ -155,7 +161,7 @@ func FuzzLoad(f *testing.F) {
 		}
 		defer seg.Close()
 		if seg.Rows() > 0 {
-			require.NoError(t, seg.addTable(job{ctx: t.Context()}, 1))
+			require.NoError(t, seg.addTable(job{ctx: t.Context()}, nil, 1))
 		}
 		s := NewSearcher()
 		s.rowTileCost = alwaysWalk

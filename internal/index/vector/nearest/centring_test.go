@@ -43,8 +43,8 @@ func TestRecallHoweverCrowdedTheRows(t *testing.T) {
 					// These all ask for the same ten rows. With the same tables too, their mean would be of one chance.
 					if fromMean == 0.99999 && s.rowTileCost == alwaysWalk && seg != twin {
 						addTables(t, seg, 2, uint64(i))
-						seg.DropTable()
-						seg.DropTable()
+						dropOldestTable(seg)
+						dropOldestTable(seg)
 					}
 					mean += checked(t, s, seg, c.rows, &q, everything(len(c.rows)), 10) / float64(len(queries))
 				}

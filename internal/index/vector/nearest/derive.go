@@ -33,7 +33,7 @@ func (s *Segment) derive(j job) error {
 	}
 	// Cells are never saved or sent, and their seed is drawn afresh. So no two copies of a shard have the same ones,
 	// however they came by their segments, which Copies relies on.
-	return s.addTable(j, rand.Uint64())
+	return s.addTable(j, nil, rand.Uint64())
 }
 
 // centre gives the segment a centring, if its rows need one, and the signs that go with it.

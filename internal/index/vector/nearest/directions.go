@@ -124,33 +124,31 @@ func scaleOf(code *kernel.Code) float32 {
 	return 1 / sqrt(dot(&v, &v))
 }
 
-// assign sets cellOf to each row's nearest direction.
-func (f *finder) assign(j job, centring *centring, codes []kernel.Code, cellOf []uint16) error {
-	return j.inParallel(len(codes), centredRows, func(start, end int) {
-		var buffer [centredRows]kernel.Code
-		rows, cellOf := centring.apply(codes[start:end], &buffer), cellOf[start:end]
-		// Rows are listed by their bases, so that each panel stays in the first-level cache while its rows pass it.
-		var last [kernel.MaxBases]int16 // rows plus one
-		var previous [centredRows]int16
-		for first := 0; first < len(rows); first += kernel.PanelRows {
-			some := rows[first:min(first+kernel.PanelRows, len(rows))]
-			bases := f.nearestBases(some)
-			for i, basis := range bases[:len(some)] {
-				previous[first+i], last[basis] = last[basis], int16(first+i+1)
-			}
+// assign sets cellOf to the nearest direction for each of up to centredRows.
+func (f *finder) assign(centring *centring, codes []kernel.Code, cellOf []uint16) {
+	var buffer [centredRows]kernel.Code
+	rows := centring.apply(codes, &buffer)
+	// Rows are listed by their bases, so that each panel stays in the first-level cache while its rows pass it.
+	var last [kernel.MaxBases]int16 // rows plus one
+	var previous [centredRows]int16
+	for first := 0; first < len(rows); first += kernel.PanelRows {
+		some := rows[first:min(first+kernel.PanelRows, len(rows))]
+		bases := f.nearestBases(some)
+		for i, basis := range bases[:len(some)] {
+			previous[first+i], last[basis] = last[basis], int16(first+i+1)
 		}
-		var factor kernel.Factor
-		var products [1]kernel.Products
-		found := make([]uint32, 0, kernel.PanelRows)
-		for basis, next := range last {
-			for ; next > 0; next = previous[next-1] {
-				row := next - 1
-				factor.Set(&rows[row])
-				best := kernel.Multiply(f.panels[basis:basis+1], &factor, products[:])
-				cellOf[row] = uint16(kernel.DirectionOf(basis, int(kernel.Between(products[:], best-1, best, found)[0])))
-			}
+	}
+	var factor kernel.Factor
+	var products [1]kernel.Products
+	found := make([]uint32, 0, kernel.PanelRows)
+	for basis, next := range last {
+		for ; next > 0; next = previous[next-1] {
+			row := next - 1
+			factor.Set(&rows[row])
+			best := kernel.Multiply(f.panels[basis:basis+1], &factor, products[:])
+			cellOf[row] = uint16(kernel.DirectionOf(basis, int(kernel.Between(products[:], best-1, best, found)[0])))
 		}
-	})
+	}
 }
 
 // nearestBases returns the basis that has the nearest direction, for each of up to a panel of rows.

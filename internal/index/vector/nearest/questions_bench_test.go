@@ -18,7 +18,7 @@ import (
 
 var (
 	examSeed   = flag.Uint64("seed", 2, "of BenchmarkQuestions' planted rows, filters and cells")
-	examTables = flag.Int("tables", mostTables, "of cells, in each copy of an exam's segment")
+	examTables = flag.Int("tables", wholeTables, "of cells, in each copy of an exam's segment")
 	examExport = flag.String("export", "", "a directory in which BenchmarkQuestions leaves its rows and questions for peers/faiss")
 )
 
@@ -82,7 +82,7 @@ func (e *exam) export(b *testing.B, stem string) {
 func BenchmarkMakeCells(b *testing.B) {
 	seg := build(b, clusteredCorpus(b, *benchRows, 0).rows)
 	for b.Loop() {
-		require.NoError(b, seg.addTable(job{ctx: b.Context()}, 1))
+		require.NoError(b, seg.addTable(job{ctx: b.Context()}, nil, 1))
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*seg.rows), "ns/row")
 }

@@ -297,7 +297,7 @@ func TestRecallOfEveryKindOfQuestion(t *testing.T) {
 		t.Run(kind.name, func(t *testing.T) {
 			e := newExam(t, kind.make(t, 200_000, 150), 1)
 			e.requireRecall(t, way{alwaysWalk, 1}, way{alwaysWalk, 2})
-			e.dropTables(mostTables - 2)
+			e.dropTables(wholeTables - 2)
 			e.requireRecall(t, way{alwaysWalk, 1})
 			e.dropTables(1)
 			e.requireRecall(t, way{neverWalk, 1}, way{alwaysWalk, 1}, way{alwaysWalk, 2}, way{alwaysWalk, MostCopies})

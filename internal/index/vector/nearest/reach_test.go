@@ -27,7 +27,9 @@ func TestAWalkReachesNearlyEveryRowAtTheKthScore(t *testing.T) {
 	}
 	for _, count := range []int{kernel.PanelRows, 512, maxCells} {
 		_, ds := randomDirections(count, 1)
-		require.NoError(t, ds.assign(job{ctx: t.Context()}, nil, codes, cellOf))
+		for start := 0; start < len(codes); start += centredRows {
+			ds.assign(nil, codes[start:min(start+centredRows, len(codes))], cellOf[start:])
+		}
 		for _, score := range []float32{0.2, 0.5, 0.7, 0.9, 0.999} {
 			cosines := make([]float32, len(rows))
 			for i, cell := range cellOf {

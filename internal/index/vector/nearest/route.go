@@ -19,7 +19,7 @@ type stripeSet [mostStripes / 64]uint64
 func (b *stripeSet) add(stripe uint16)      { b[stripe%mostStripes/64] |= 1 << (stripe % 64) }
 func (b *stripeSet) has(stripe uint16) bool { return b[stripe%mostStripes/64]>>(stripe%64)&1 != 0 }
 
-// A stretch is consecutive places in an order of stripes. Their rows are one piece of each cell.
+// A stretch is consecutive places in a scope. Their rows are one piece of each cell.
 type stretch struct{ first, end int }
 
 // A route is the stripes that a search walks.
@@ -28,27 +28,25 @@ type route struct {
 	// rowCost is what each stripe would cost in row order.
 	rowCost [mostStripes]int
 
-	order            *order
-	stretches, spare []stretch // in that order
+	scope            *scope
+	stretches, spare []stretch // in that scope
 	walked           stripeSet
 	count            int // of those
 
-	// next has, for each place in the order nextIn, the first from there on whose stripe is walked.
-	next   [mostStripes]uint16
-	nextIn *order
+	// next has, for each place in the scope, the first from there on whose stripe is walked.
+	next    [mostStripes]uint16
+	hasNext bool
 }
 
 // jumpRows is how many rows cost as much to scan as it does to jump to another run.
 const jumpRows = 48
 
-// start has every stripe walked.
-func (r *route) start(seg *Segment, o *order, runs []Run, rowTileCost int) {
-	r.shift, r.order, r.count = seg.stripeShift(), o, len(o.stripes)
+// start has every stripe of a scope walked.
+func (r *route) start(seg *Segment, sc *scope, runs []Run, rowTileCost int) {
+	r.shift, r.scope, r.count = seg.stripeShift(), sc, len(sc.stripes)
 	r.stretches = append(r.stretches[:0], stretch{0, r.count})
-	for i := range r.walked {
-		r.walked[i] = math.MaxUint64
-	}
-	clear(r.rowCost[:r.count])
+	r.walked = sc.set
+	clear(r.rowCost[:seg.stripes()])
 	stripe, end, rows := uint32(0), uint32(0), 0
 	for _, run := range runs {
 		for run.Start < run.End {
@@ -75,7 +73,7 @@ func (r *route) keep(e effort) (rowCost int, dropped stripeSet) {
 		// The places from undecided on are kept once their gain would pay for a stretch, and dropped once they have none.
 		undecided, gain := within.first, 0
 		for place := within.first; place < within.end; place++ {
-			switch gain += r.rowCost[r.order.stripes[place]%mostStripes] - e.perStripe; {
+			switch gain += r.rowCost[r.scope.stripes[place]%mostStripes] - e.perStripe; {
 			case gain <= 0:
 				undecided, gain = place+1, 0
 			case gain > e.perStretch:
@@ -87,9 +85,9 @@ func (r *route) keep(e effort) (rowCost int, dropped stripeSet) {
 		}
 	}
 	dropped = r.walked
-	r.stretches, r.spare, r.walked, r.count, r.nextIn = kept, r.stretches, stripeSet{}, 0, nil
+	r.stretches, r.spare, r.walked, r.count, r.hasNext = kept, r.stretches, stripeSet{}, 0, false
 	for _, st := range kept {
-		for _, stripe := range r.order.stripes[st.first:st.end] {
+		for _, stripe := range r.scope.stripes[st.first:st.end] {
 			r.walked.add(stripe)
 			rowCost += r.rowCost[stripe]
 		}
@@ -106,39 +104,43 @@ func (r *route) costOf(e effort) int {
 	return e.fixed + r.count*e.perStripe + len(r.stretches)*e.perStretch
 }
 
-// appendWithin appends the parts of some sorted runs that lie within some stripes.
-func (r *route) appendWithin(to, runs []Run, stripes *stripeSet) []Run {
-	if *stripes == (stripeSet{}) {
-		return to
-	}
+// split appends the parts of some sorted runs that lie within some stripes, and the other parts.
+func split(inside, outside, runs []Run, stripes *stripeSet, shift int) (_, _ []Run) {
 	for _, run := range runs {
-		for joins := false; run.Start < run.End; {
-			stripe := run.Start >> r.shift
-			piece, has := Run{run.Start, min(run.End, (stripe+1)<<r.shift)}, stripes.has(uint16(stripe))
-			if has && joins {
-				to[len(to)-1].End = piece.End
-			} else if has {
-				to = append(to, piece)
+		for run.Start < run.End {
+			stripe := run.Start >> shift
+			has := stripes.has(uint16(stripe))
+			for stripe++; stripe<<shift < run.End && stripes.has(uint16(stripe)) == has; {
+				stripe++
 			}
-			run.Start, joins = piece.End, has
+			piece := Run{run.Start, min(run.End, stripe<<shift)}
+			if has {
+				inside = append(inside, piece)
+			} else {
+				outside = append(outside, piece)
+			}
+			run.Start = piece.End
 		}
 	}
-	return to
+	return inside, outside
 }
 
-// enter readies appendTiles for a table whose cells have their stripes in an order.
-func (r *route) enter(o *order) {
-	if r.nextIn == o {
+// takesWholeCells reports whether so few of the scope's stripes are left out that it costs less to read them too.
+func (r *route) takesWholeCells() bool { return 8*r.count >= 7*len(r.scope.stripes) }
+
+// enter readies appendTiles.
+func (r *route) enter() {
+	if r.hasNext || r.takesWholeCells() {
 		return
 	}
 	next := uint16(math.MaxUint16)
-	for place := len(o.stripes) - 1; place >= 0; place-- {
-		if r.walked.has(o.stripes[place]) {
+	for place := len(r.scope.stripes) - 1; place >= 0; place-- {
+		if r.walked.has(r.scope.stripes[place]) {
 			next = uint16(place)
 		}
 		r.next[place] = next
 	}
-	r.nextIn = o
+	r.hasNext = true
 }
 
 // appendTiles appends those tiles from first on that may have rows of a walked stripe. There is a mark for each, and one more.

@@ -3,6 +3,7 @@ package nearest
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -24,8 +25,9 @@ func TestFewRowsAtTheKthScoreAreLostWithAnyNumberOfTables(t *testing.T) {
 		}
 	}
 	first, seg, s := build(t, earlier), buildWithCells(t, rows), NewSearcher()
+	addTables(t, seg, mostTables-wholeTables, 1)
 	s.rowTileCost, s.allTables = alwaysWalk, true
-	for more := true; more; more = seg.DropTable() {
+	for more := true; more; more = seg.DropTable() > 0 {
 		for n, score := range scores {
 			found := 0
 			for i := n * queries; i < (n+1)*queries; i++ {
@@ -45,46 +47,68 @@ func TestFewRowsAtTheKthScoreAreLostWithAnyNumberOfTables(t *testing.T) {
 }
 
 // Everybody sees a library of many short stretches, and a department of their own. After some hundreds of searches the
-// tables are outdated. They are made again one by one, and searches are right throughout, and cheaper at the end.
-// Recall is 0.979 in every state. That of 200 queries deviates by 0.003, so the limit holds whatever the tables' seeds.
+// library gets tables of its own, and later it moves. Searches are right throughout, and cheaper with those tables.
+// Recall is about 0.98 in every state. That of 200 queries deviates by 0.003, so the limit holds whatever the tables' seeds.
 func TestTablesFollowWhatMostUsersSee(t *testing.T) {
-	const rows, shelves, shelf = 900_000, 100, 4096
+	const shelves, shelf = 100, 4096
+	const rows = 4*shelves*shelf - 100 // the last stripe is short
 	c := drawCorpus(rows, 200, func(rng *rand.Rand, _ int) Vector { return near(rng, topics[rng.IntN(400)], 0.6) })
 	seg, s := build(t, c.rows), c.searcher()
-	addTables(t, seg, 3, 1)
-	filterOf := func(user int) (f Filter) {
-		for i := range uint32(shelves) {
-			f.Runs = append(f.Runs, Run{2 * i * shelf, (2*i + 1) * shelf})
-		}
-		own := uint32(2*shelves+user%16) * shelf
-		return Filter{Runs: append(f.Runs, Run{own, own + shelf}), Guess: &Guess{}}
+	addTables(t, seg, 2, 1)
+	dropOldestTable(seg) // which had no seed of the test's
+	var filters []Filter
+	var truth [][]Hit
+	openLibrary := func(first uint32) {
+		filters = c.filters(viewer{filter: func(_ *rand.Rand, _ *corpus, user int) Filter {
+			var runs []Run
+			for i := range uint32(shelves) {
+				if i == uint32(user%shelves) { // which makes the user see the library's shelves in part
+					runs = append(runs, Run{4*i*shelf + 100, (4*i+3)*shelf + 100})
+				} else {
+					runs = append(runs, Run{(4*i + first) * shelf, min(rows, (4*i+first+1)*shelf)})
+				}
+			}
+			return Filter{Runs: runs, Guess: &Guess{}}
+		}})
+		truth = c.truth(filters, 10)
 	}
-	truth := make([][]Hit, len(c.queries))
-	inParallel(len(truth), func(i int) { truth[i] = exact(c.rows, &c.queries[i], filterOf(i), 10) })
 	spent := func() (total int) {
 		var mean float64
 		for i, q := range c.queries {
-			mean += recall(c.rows, &q, search(s, seg, &q, filterOf(i), 10), truth[i]) / float64(len(c.queries))
+			hits := search(s, seg, &q, filters[i], 10)
+			for n, h := range hits {
+				require.True(t, inRuns(filters[i].Runs, h.Row) && !slices.Contains(hits[:n], h), "row %d", h.Row)
+			}
+			mean += recall(c.rows, &q, hits, truth[i]) / float64(len(c.queries))
 			total += s.spent
 		}
 		require.Greater(t, mean, 0.96)
 		return total
 	}
-	require.False(t, seg.WantsTable())
-	before := spent()
-	require.True(t, seg.WantsTable())
-	require.False(t, seg.HasOutdatedTable())
-	for range pollStep * pollSize / len(c.queries) {
+	require.Zero(t, seg.WantedTableBytes())
+	whole := seg.FurtherTableBytes()
+	for _, first := range []uint32{0, 3} {
+		openLibrary(first)
+		seg.tables.poll.searches.Store(0) // as if it had rested
+		before := spent()
 		spent()
+		seg.DropOutdatedTables()
+		require.Equal(t, whole, seg.FurtherTableBytes())
+		for seed := uint64(2); seg.WantedTableBytes() < whole; seed++ {
+			require.NoError(t, seg.addTable(job{ctx: t.Context()}, seg.nextScope(), seed))
+			spent()
+		}
+		require.InDelta(t, 2.3, float64(seg.FurtherTableBytes())/float64(whole), 0.1, "five tables of a quarter of the rows")
+		require.Less(t, 5*spent(), 4*before)
 	}
-	for seed := range uint64(3) {
-		require.True(t, seg.HasOutdatedTable())
-		require.True(t, seg.DropTable())
-		addTables(t, seg, 1, 2+seed)
-		spent()
+
+	best := search(s, seg, &c.rows[rows-1], filters[0], 1)[0]
+	require.EqualValues(t, rows-1, best.Row)
+	require.NoError(t, seg.Erase([]Run{{rows - 1, rows}}, ""))
+	for _, table := range seg.tables.list {
+		require.False(t, slices.Contains(table.rows, best.Row))
 	}
-	require.False(t, seg.HasOutdatedTable())
-	require.Less(t, 5*spent(), 4*before)
+	require.Equal(t, whole, seg.DropTable(), "the popular stripes' tables go last")
 }
 
 func TestAnErasureReachesATableThatIsBeingMade(t *testing.T) {
@@ -105,7 +129,7 @@ func TestAnErasureReachesATableThatIsBeingMade(t *testing.T) {
 			})
 		}
 	}}
-	require.NoError(t, seg.addTable(job{ctx: between}, 1))
+	require.NoError(t, seg.addTable(job{ctx: between}, nil, 1))
 	require.True(t, seg.IsErased(10))
 	requireGone(seg.tables.list[0])
 }
@@ -128,8 +152,8 @@ func TestATableIsFreedOnlyOnceItsSearchesHaveEnded(t *testing.T) {
 	f := everything(len(c.rows))
 	want := append([]Hit(nil), search(s, seg, &c.queries[0], f, 10)...)
 	drop := sync.OnceFunc(func() {
-		go func() { dropped <- seg.DropTable() }()
-		require.Eventually(t, func() bool { return seg.FurtherTables() == mostTables-2 }, time.Minute, time.Millisecond)
+		go func() { dropped <- seg.DropTable() > 0 }()
+		require.Eventually(t, func() bool { return seg.tables.count() == wholeTables-1 }, time.Minute, time.Millisecond)
 	})
 	f.Allow = func(uint32) bool {
 		drop()
