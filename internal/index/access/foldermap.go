@@ -106,23 +106,11 @@ func (m *FolderMap) Breaks() int { return max(0, len(m.pieces)-2) }
 
 // AppendRuns appends the rows of the folders in sorted spans of positions.
 func (m *FolderMap) AppendRuns(runs []sets.Run, positions []sets.Span) []sets.Run {
-	if m.occupied.dense == nil {
-		return m.appendSparse(runs, positions)
-	}
-	// Each of these loops is so tight that its cache misses overlap.
-	var ranks [128]sets.Span
-	var from, to [len(ranks)]PieceRow
-	for some := range slices.Chunk(positions, len(ranks)) {
-		n := 0
-		for _, s := range some {
-			ranks[n] = sets.Span{Start: m.occupied.below(s.Start), End: m.occupied.below(s.End)}
-			n += int((ranks[n].Start - ranks[n].End) >> 31) // unless it is empty
-		}
-		for i, r := range ranks[:n] {
-			from[i], to[i] = m.Starts[r.Start], m.Starts[r.End]
-		}
+	var from, to pieceRows
+	for some := range slices.Chunk(positions, len(from)) {
+		n := m.locate(some, &from, &to)
 		var touched uint32
-		for i := range n {
+		for i := range n { // so that the cache misses overlap
 			touched |= m.pieces[from[i].piece].End | m.pieces[to[i].piece].End
 		}
 		runtime.KeepAlive(touched)
@@ -133,18 +121,37 @@ func (m *FolderMap) AppendRuns(runs []sets.Run, positions []sets.Span) []sets.Ru
 	return runs
 }
 
-// appendSparse is AppendRuns for a segment with few folders.
-func (m *FolderMap) appendSparse(runs []sets.Run, positions []sets.Span) []sets.Run {
+type pieceRows [128]PieceRow
+
+// locate sets where the rows of some sorted spans start and end, leaves out the spans that have none, and counts the others.
+func (m *FolderMap) locate(positions []sets.Span, from, to *pieceRows) (n int) {
+	var ranks [len(from)]sets.Span
+	if m.occupied.dense == nil {
+		n = m.occupied.rankSparse(positions, ranks[:])
+	} else { // each of these loops is so tight that its cache misses overlap
+		for _, s := range positions {
+			ranks[n] = sets.Span{Start: m.occupied.below(s.Start), End: m.occupied.below(s.End)}
+			n += int((ranks[n].Start - ranks[n].End) >> 31) // unless it is empty
+		}
+	}
+	for i, r := range ranks[:n] {
+		from[i], to[i] = m.Starts[r.Start], m.Starts[r.End]
+	}
+	return n
+}
+
+// rankSparse sets the ranks of those of some sorted spans that have members, and counts them.
+func (set *positionSet) rankSparse(positions, ranks []sets.Span) (n int) {
 	const stride = 16
-	occupied, rank := m.occupied.sparse, 0
-	rankOf := func(position uint32) int {
+	occupied, rank := set.sparse, int(set.below(positions[0].Start))
+	rankOf := func(position uint32) uint32 {
 		for rank+stride < len(occupied) && occupied[rank+stride] < position {
 			rank += stride
 		}
 		for rank < len(occupied) && occupied[rank] < position {
 			rank++
 		}
-		return rank
+		return uint32(rank)
 	}
 	for _, s := range positions {
 		if rank == len(occupied) {
@@ -154,10 +161,10 @@ func (m *FolderMap) appendSparse(runs []sets.Run, positions []sets.Span) []sets.
 			continue
 		}
 		if from, to := rankOf(s.Start), rankOf(s.End); from < to {
-			runs = m.appendBetween(runs, m.Starts[from], m.Starts[to])
+			ranks[n], n = sets.Span{Start: from, End: to}, n+1
 		}
 	}
-	return runs
+	return n
 }
 
 // appendBetween appends the runs of the rows that lie between from and to, which is left out.

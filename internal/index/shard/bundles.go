@@ -93,39 +93,42 @@ func (b *bundles) without(byViewer *sets.Postings) (rest *sets.Postings, short i
 	return sets.PostingsOf(entries), short
 }
 
-// manyPrincipals take longer to look up than it takes to see whether a user's folders leave them anything to add.
-const manyPrincipals = 256
-
-// scanWithBundles searches the part as searchPart would at first, but reads the rows of the user's own grants from
-// their bundles. It reports whether it got through them, and does nothing where they would not help.
+// scanWithBundles searches the part as searchPart would at first, but reads the rows of the user's own grants and of moved
+// folders from their bundles. It reports whether it got through them, and does nothing where they would not help.
 func (q *searcher) scanWithBundles(tag uint32, mostRefusals int) (complete bool) {
 	p := q.part
 	if p.bundles == nil || q.within.set || q.window.part != nil || !q.resolveWhere() {
 		return false
 	}
-	open, most := q.openFolders(), p.Rows()-p.Rows()/4
-	if len(q.principals.Members) >= manyPrincipals && nearest.CountRows(p.byFolder.AppendRuns(q.set.Runs[:0], open)) >= most {
-		return q.scan(q.selected(q.wholePart()), tag, mostRefusals)
+	own, moved := &q.bundled[0], &q.bundled[1]
+	bundled, most := q.bundled[:1], p.Rows()-p.Rows()/4
+	if p.strays == nil {
+		q.set.Runs = p.byFolder.AppendRuns(q.set.Runs[:0], q.openFolders())
+	} else {
+		q.set.Runs, moved.Runs = p.strays.outline.AppendRuns(q.set.Runs[:0], moved.Runs[:0], q.openFolders())
+		bundled, moved.Bundle = q.bundled[:], p.strays.signs
 	}
-	q.bundled = q.bundled[:0]
-	q.lists = p.bundles.positions.AppendLists(q.lists[:0], &q.principals)
-	for _, positions := range q.lists {
-		q.bundled = append(q.bundled, positions...)
+	runs := q.set.Runs
+	if nearest.CountRows(runs) < most {
+		own.Bundle, own.Runs = p.bundles.signs, own.Runs[:0]
+		q.lists = p.bundles.positions.AppendLists(q.lists[:0], &q.principals)
+		for _, positions := range q.lists {
+			own.Runs = append(own.Runs, positions...)
+		}
+		if nearest.CountRows(own.Runs) > p.Rows()/4 {
+			return false
+		}
+		runs = q.withOwnRules(runs, p.unbundled)
 	}
-	rows := nearest.CountRows(q.bundled)
-	if rows == 0 || rows > p.Rows()/4 {
-		return false
-	}
-	runs := q.reachable(p.unbundled)
 	if nearest.CountRows(runs) >= most {
-		runs, q.bundled = q.wholePart(), q.bundled[:0]
+		runs, bundled = q.wholePart(), nil
 	}
 	// The filter narrows only the runs. If it leaves few of their rows, most that the bundles offer will be refused.
-	if runs = q.selected(runs); len(q.conditions) > 0 && len(q.bundled) > 0 && nearest.CountRows(runs) < rows/4 {
+	if runs = q.selected(runs); len(q.conditions) > 0 && nearest.CountRows(runs) < nearest.CountBundled(bundled)/4 {
 		return false
 	}
-	q.filter.Bundle, q.filter.Bundled = p.bundles.signs, q.bundled
+	q.filter.Bundles = bundled
 	complete = q.scan(runs, tag, mostRefusals)
-	q.filter.Bundle, q.filter.Bundled = nil, nil
+	q.filter.Bundles = nil
 	return complete
 }

@@ -18,6 +18,7 @@ import (
 type index struct {
 	groups   []access.Group // in the order of their rows
 	byFolder *access.FolderMap
+	strays   *strays        // may be nil
 	byViewer *sets.Postings // documents' own viewers
 	hidden   hidden
 
@@ -69,9 +70,11 @@ func (s *Shard) newIndex(seg *segment, o *access.Order) index {
 	}
 	groups, byViewer := groupsOf(seg), sets.PostingsOf(viewers)
 	bundles, unbundled := s.bundleViewers(seg, byViewer)
+	byFolder := access.NewFolderMap(groups, o)
 	return index{
 		groups:    groups,
-		byFolder:  access.NewFolderMap(groups, o),
+		byFolder:  byFolder,
+		strays:    s.straysOf(seg, byFolder),
 		byViewer:  byViewer,
 		bundles:   bundles,
 		unbundled: unbundled,

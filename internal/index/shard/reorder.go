@@ -18,6 +18,7 @@ type reordering struct {
 
 	groups map[*segment][]access.Group
 	maps   map[*segment]*access.FolderMap
+	strays map[*segment]*strays
 }
 
 // reorderIfDue reports whether it did anything.
@@ -30,6 +31,7 @@ func (s *Shard) reorderIfDue() bool {
 		return false
 	}
 	r := s.beginReordering()
+	defer s.acquire().release() // a merge must not close the segments' vectors meanwhile
 	s.mu.Unlock()
 	r.prepare()
 	r.install()
@@ -53,9 +55,10 @@ func (s *Shard) beginReordering() *reordering {
 
 func (r *reordering) prepare() {
 	r.copy.Reorder()
-	r.maps = map[*segment]*access.FolderMap{}
+	r.maps, r.strays = map[*segment]*access.FolderMap{}, map[*segment]*strays{}
 	for seg, groups := range r.groups {
 		r.maps[seg] = access.NewFolderMap(groups, r.copy.Order)
+		r.strays[seg] = r.shard.straysOf(seg, r.maps[seg])
 	}
 }
 
@@ -74,7 +77,7 @@ func (r *reordering) install() {
 	f.NextReorder = r.began.Add(access.ReorderRest * time.Since(r.began))
 	for seg, groups := range r.groups {
 		if &groups[0] == &seg.index.groups[0] { // Settle may have made its index again
-			seg.index.byFolder = r.maps[seg]
+			seg.index.byFolder, seg.index.strays = r.maps[seg], r.strays[seg]
 		}
 	}
 	s.publish()

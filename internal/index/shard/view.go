@@ -46,7 +46,7 @@ func (s *Shard) publish() {
 	stats := &Stats{Segments: len(s.segments), Merging: s.merging(), PutOff: s.putOff()}
 	for i, seg := range s.segments {
 		if seg.index.byFolder.Order != v.tree.Order {
-			seg.index.byFolder = access.NewFolderMap(seg.index.groups, v.tree.Order)
+			seg.index.byFolder, seg.index.strays = access.NewFolderMap(seg.index.groups, v.tree.Order), nil
 		}
 		if crowded := seg.index.byFolder.Crowded; crowded != nil {
 			v.crowded = append(v.crowded, make(sets.Bitmap, max(0, len(crowded)-len(v.crowded)))...)

@@ -16,6 +16,20 @@ type Bundle struct {
 	memory *pages.Arena
 }
 
+// Bundled is some disjoint runs of positions in a bundle.
+type Bundled struct {
+	Bundle *Bundle
+	Runs   []Run
+}
+
+// CountBundled adds up their lengths.
+func CountBundled(bundles []Bundled) (rows int) {
+	for _, b := range bundles {
+		rows += CountRows(b.Runs)
+	}
+	return rows
+}
+
 // Bundle copies the rows of some runs, which may overlap. The rows take their positions in the order given.
 // Erase reaches the copy for as long as it is in use.
 func (s *Segment) Bundle(runs []Run) (*Bundle, error) {

@@ -215,7 +215,7 @@ func TestBundledRowsAreFoundOnce(t *testing.T) {
 		bundle, err := seg.Bundle(slices.Concat(first, unused, second))
 		require.NoError(t, err)
 		f, from := someRuns(rng, len(c.rows), share, 300), uint32(CountRows(first)+CountRows(unused))
-		f.Bundle, f.Bundled = bundle, []Run{{from, from + uint32(CountRows(second))}, {0, uint32(CountRows(first))}}
+		f.Bundles = []Bundled{{bundle, []Run{{from, from + uint32(CountRows(second))}}}, {bundle, []Run{{0, uint32(CountRows(first))}}}}
 
 		all, visible := everything(len(c.rows)), make([]bool, len(c.rows))
 		for _, r := range slices.Concat(f.Runs, first, second) {

@@ -41,8 +41,10 @@ func (s *Searcher) scoreAll() {
 			rows = append(rows, row)
 		}
 	}
-	for _, run := range s.filter.Bundled {
-		rows = append(rows, s.filter.Bundle.rows[run.Start:run.End]...)
+	for _, b := range s.filter.Bundles {
+		for _, run := range b.Runs {
+			rows = append(rows, b.Bundle.rows[run.Start:run.End]...)
+		}
 	}
 	s.score(rows)
 }

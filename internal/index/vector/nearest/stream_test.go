@@ -31,7 +31,7 @@ func TestLongRunsOfBundlesKeepToTheFilter(t *testing.T) {
 	require.NoError(t, err)
 	allow, mean := func(row uint32) bool { return row%3 != 0 }, 0.0
 	for _, q := range c.queries {
-		got := search(s, seg, &q, Filter{Bundle: bundle, Bundled: []Run{{0, uint32(CountRows(runs))}}, Allow: allow}, 10)
+		got := search(s, seg, &q, Filter{Bundles: []Bundled{{bundle, []Run{{0, uint32(CountRows(runs))}}}}, Allow: allow}, 10)
 		for _, h := range got {
 			require.True(t, inRuns(runs, h.Row) && allow(h.Row), "row %d is forbidden", h.Row)
 		}
