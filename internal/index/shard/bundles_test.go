@@ -72,6 +72,53 @@ func TestOldBundlesChangeNoAnswer(t *testing.T) {
 	require.Zero(t, w.scanned(w.query(10, "user:ben")).rows)
 }
 
+// Folders move into a granted one and out of it. A search reads the newcomers from their copy, and returns nothing from the holes.
+func TestMovedFoldersAreReadFromTheirCopy(t *testing.T) {
+	w := newTwin(t, 1, small)
+	file := func(folder int, open bool) {
+		w.set(fmt.Sprint("folder:f", folder), keys.Parent, map[bool]string{true: "open", false: "closed"}[open], true)
+	}
+	for folder := range 400 {
+		file(folder, folder < 200)
+	}
+	w.grant("folder:open", "user:ana")
+	w.fill("d", 400, func(i int) string { return fmt.Sprint("f", i) })
+	w.shard.stop()
+	w.shard.workers.Wait()
+	reorder := func() {
+		w.flush()
+		w.shard.mu.Lock()
+		r := w.shard.beginReordering()
+		w.shard.mu.Unlock()
+		r.prepare()
+		r.install()
+	}
+	reorder()
+	seg := mergeByHand(w)
+	for folder := 0; folder < 400; folder += 40 {
+		file(folder, folder >= 200)
+	}
+	reorder()
+	require.NotNil(t, seg.index.strays)
+	q := newSearcher(w.shard)
+	v := w.shard.acquire()
+	defer v.release()
+	req := w.query(10, "user:ana")
+	q.start(v, req.ShardSearchRequest)
+	q.engine.Start(req.Vector, 10, req.Floor)
+	q.part = &v.parts[0]
+	require.True(t, q.scanWithBundles(0, 0))
+	require.Len(t, q.filter.Runs, 1)
+	require.GreaterOrEqual(t, nearest.CountRows(q.bundled[1].Runs), 5*4)
+	w.check(w.query(1000, "user:ana"))
+
+	file(200, false) // a graft, whose rows stay in the copy
+	w.set("doc:d240", keys.Blocked, "user:ana", true)
+	w.flush()
+	require.Equal(t, 198*4, w.count("user:ana"))
+	w.check(w.query(1000, "user:ana"))
+}
+
 func TestLargeMergeGoesThroughTheDisk(t *testing.T) {
 	w, seg := scatteredGrants(t)
 	require.NotEmpty(t, seg.file, "it should be saved before it is put in place")
