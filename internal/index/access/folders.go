@@ -62,8 +62,9 @@ type Folders struct {
 	GraftedSince map[FolderID]bool
 	// GraftWork is what the trees of this order have cost to make, and mostWork how much they may cost for each folder.
 	GraftWork, mostWork int
-	// NextReorder keeps reordering from taking much of a core.
+	// NextReorder keeps reordering from taking much of a core, and reorderTook is how long the last one took.
 	NextReorder time.Time
+	reorderTook time.Duration
 	// Latest is made on demand, and is nil when out of date.
 	Latest *Tree
 }
@@ -133,8 +134,10 @@ const (
 	// floodFactor is how far grafts may pass their allowance before the writer stops to order the folders itself.
 	// Only a flood of changes outruns the worker by that much.
 	floodFactor = 4
-	// ReorderRest is how many times as long as a reordering took the next one waits, unless grafts cost more.
-	ReorderRest = 400
+	// detourCost is half of what a span that grafts add costs a search, since a reordering leaves garbage too.
+	detourCost = 80 * time.Nanosecond
+	// reorderRest is how many times as long as a reordering took the next one waits, unless grafts cost more.
+	reorderRest = 400
 )
 
 func (f *Folders) Tree() *Tree {
@@ -149,19 +152,25 @@ func (f *Folders) Tree() *Tree {
 	return f.Latest
 }
 
-// ReorderDue reports whether grafts have cost as much as ordering does, or have been left to slow each change and the
-// searches of those who see them.
+// ReorderDue reports whether grafts have cost changes or searches as much as ordering does, or have been left for long.
 func (f *Folders) ReorderDue() bool {
 	const fewGrafts, manyGrafts = 64, 4096
 	costly := f.mostWork > 0 && f.GraftWork > f.mostWork*len(f.Keys)
-	return costly || len(f.Grafted) > manyGrafts || len(f.Grafted) > fewGrafts && time.Now().After(f.NextReorder)
+	slowSearches := time.Duration(f.Order.detours.Load())*detourCost > f.reorderTook
+	return costly || len(f.Grafted) > manyGrafts || len(f.Grafted) > fewGrafts && (slowSearches || time.Now().After(f.NextReorder))
+}
+
+// Reordered notes that a reordering has ended.
+func (f *Folders) Reordered(began time.Time) {
+	f.reorderTook = time.Since(began)
+	f.NextReorder = began.Add(reorderRest * f.reorderTook)
 }
 
 func (f *Folders) Reorder() {
 	began := time.Now()
 	f.Grafted, f.GraftedSince, f.GraftWork, f.Latest = map[FolderID]bool{}, nil, 0, nil
 	f.Order = f.newOrder()
-	f.NextReorder = began.Add(ReorderRest * time.Since(began))
+	f.Reordered(began)
 }
 
 // Sweep frees the folders that have no parent, child or level, unless used says that something else refers to them.

@@ -19,6 +19,8 @@ type Order struct {
 	// byKey has the folders in the order of sortedKeys.
 	byKey      []FolderID
 	sortedKeys []uint64
+	// detours counts the spans that grafts have added to searches of its trees.
+	detours atomic.Int64
 }
 
 // spanOf returns the positions of a folder and of those that were below it. One that is newer than the order has

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -78,4 +79,23 @@ func BenchmarkReorder(b *testing.B) {
 	for b.Loop() {
 		f.Reorder()
 	}
+}
+
+func TestFoldersAreOrderedAgainOnceTheirGraftsHaveCostSearchesAsMuch(t *testing.T) {
+	f := NewFolders(1 << 20)
+	root := f.ID(1)
+	f.Reorder()
+	f.NextReorder, f.reorderTook = time.Now().Add(time.Hour), 1000*detourCost
+	for key := range uint64(100) {
+		f.SetParent(f.ID(2+key), root)
+		f.SetLevel(f.ID(2+key), 1)
+		f.Tree()
+	}
+	var granted Subtrees
+	for range 11 {
+		require.False(t, f.ReorderDue())
+		granted.Reset(f.Tree())
+		granted.Add(f.Tree(), []FolderID{root})
+	}
+	require.True(t, f.ReorderDue())
 }

@@ -24,6 +24,7 @@ func (s *Subtrees) Reset(t *Tree) {
 // Add takes in some folders, all of which the tree must have, and leaves the set normal.
 func (s *Subtrees) Add(t *Tree, folders []FolderID) {
 	// Each of these loops is so tight that its cache misses overlap.
+	before := len(s.Spans)
 	var room [64]sets.Span
 	for some := range slices.Chunk(folders, len(room)) {
 		spans := room[:len(some)]
@@ -42,6 +43,9 @@ func (s *Subtrees) Add(t *Tree, folders []FolderID) {
 		for _, span := range spans {
 			s.addPieces(t, t.pieceAt(span.Start), span)
 		}
+	}
+	if detours := len(s.Spans) - before - len(folders); detours > 0 && t.isSearched {
+		t.detours.Add(int64(detours))
 	}
 	s.Normalize(t.Size())
 }

@@ -28,6 +28,8 @@ type Tree struct {
 	grafts []graft
 	// Grafted has their folders, which include all that are newer than the order.
 	Grafted []FolderID
+	// isSearched is false while the tree is being made.
+	isSearched bool
 }
 
 type piece struct {
@@ -95,6 +97,7 @@ func (f *Folders) newTree() *Tree {
 	t.link(t.Grafted, f.Parent, t.cut(t.Grafted))
 	t.indexPieces()
 	t.LevelMasks = f.graftedMasks(t, t.Grafted)
+	t.isSearched = true
 	return t
 }
 

@@ -159,6 +159,6 @@ func openTextless(b *testing.B) (textlessCorpus, *Shard) {
 	require.NoError(b, s.ApplyRules(opsOf(recent...)))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.folders.NextReorder = time.Now().Add(time.Hour)
+	s.folders.Reordered(time.Now().Add(-time.Hour)) // so that no other is due
 	return c, s
 }

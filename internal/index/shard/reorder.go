@@ -74,7 +74,7 @@ func (r *reordering) install() {
 	}
 	f.Order, f.ByKey, f.Unsorted = r.copy.Order, r.copy.ByKey, slices.Clone(f.Unsorted[r.added:])
 	f.Grafted, f.GraftedSince, f.GraftWork, f.Latest = f.GraftedSince, nil, 0, nil
-	f.NextReorder = r.began.Add(access.ReorderRest * time.Since(r.began))
+	f.Reordered(r.began)
 	for seg, groups := range r.groups {
 		if &groups[0] == &seg.index.groups[0] { // Settle may have made its index again
 			seg.index.byFolder, seg.index.strays = r.maps[seg], r.strays[seg]
