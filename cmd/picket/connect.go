@@ -25,7 +25,7 @@ type opener func(connect.Config) (connect.Source, error)
 
 // sourceKinds adds each kind's own flags, and returns the openers by the schemes of their addresses.
 func sourceKinds(cmd *cobra.Command) map[string]opener {
-	return map[string]opener{"smb": shareKind(cmd)}
+	return map[string]opener{"smb": shareKind(cmd), "ldaps": directoryKind(cmd)}
 }
 
 func connectCommand() *cobra.Command {

@@ -1,0 +1,195 @@
+package directory
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-ldap/ldap/v3"
+
+	"larkmoor.example/picket/internal/ingest/connect"
+)
+
+const (
+	activeDirectoryOID = "1.2.840.113556.1.4.800"
+
+	accountDisabled = 0x2
+	normalAccount   = 0x200
+	securityEnabled = 0x80000000
+)
+
+var activeControls = []ldap.Control{
+	// Domain scope: no referrals to the forest's other partitions, which have none of this domain's accounts or groups.
+	ldap.NewControlString("1.2.840.113556.1.4.1339", true, ""),
+	// Extended DNs, as text: each member comes with its SID, so no rename during the reading can part it from its group.
+	ldap.NewControlString("1.2.840.113556.1.4.529", true, "\x30\x03\x02\x01\x01"),
+}
+
+// inEveryToken has Everyone, Network, Authenticated Users and This Organization.
+var inEveryToken = []string{"S-1-1-0", "S-1-5-2", "S-1-5-11", "S-1-5-15"}
+
+// A domain joins the entries of an Active Directory by their SIDs.
+type domain struct {
+	*session
+	*reading
+	// used says, for each entry that was read, whether it is an account under the base or a security group.
+	used map[string]bool
+}
+
+// readActive reads the whole domain, whatever the base: a group anywhere in it may be denied a file.
+func (s *session) readActive(r *reading, top string) error {
+	s.controls = activeControls
+	base, err := s.entry(s.base, "1.1")
+	if err != nil {
+		return err
+	}
+	root, err := s.entry(top, "objectSid")
+	if err != nil {
+		return err
+	}
+	if r.domain = sidText(root.GetEqualFoldAttributeValue("objectSid")); r.domain == "" {
+		return fmt.Errorf("%s may not read the SID of %s", s.User, top)
+	}
+	userAttribute := cmp.Or(s.userAttribute, "sAMAccountName")
+	entries, err := s.entries(top, "(|(objectClass=user)(objectClass=group))",
+		"objectSid", "sIDHistory", "member", "memberOf", "groupType", "userAccountControl", "accountExpires", "primaryGroupID", userAttribute)
+	if err != nil {
+		return err
+	}
+	baseDN, err := ldap.ParseDN(plainDN(base.DN))
+	if err != nil {
+		return err
+	}
+	d := domain{s, r, map[string]bool{}}
+	for _, e := range entries {
+		d.add(e, baseDN, userAttribute)
+	}
+	for _, e := range entries {
+		if err := d.join(e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d domain) has(sid string) bool { return strings.HasPrefix(sid, d.domain+"-") }
+
+func number(e *ldap.Entry, attribute string) (int64, bool) {
+	n, err := strconv.ParseInt(e.GetEqualFoldAttributeValue(attribute), 10, 64)
+	return n, err == nil
+}
+
+func (d domain) add(e *ldap.Entry, base *ldap.DN, userAttribute string) {
+	sid, dn := sidText(e.GetEqualFoldAttributeValue("objectSid")), plainDN(e.DN)
+	if !d.has(sid) { // a built-in group is the controller's own, and in no token at a file server
+		return
+	}
+	if kind, isGroup := number(e, "groupType"); isGroup {
+		if d.used[sid] = kind&securityEnabled != 0; d.used[sid] {
+			d.groups = append(d.groups, group{connect.Principal(sid), dn})
+		}
+		return
+	}
+	flags, hasFlags := number(e, "userAccountControl")
+	expires, hasExpiry := number(e, "accountExpires")
+	_, hasGroup := number(e, "primaryGroupID")
+	if !hasFlags || !hasExpiry || !hasGroup {
+		d.doubt("the directory doesn't show whether it is enabled, or what it is", dn)
+		return
+	}
+	parsed, err := ldap.ParseDN(dn)
+	if d.used[sid] = flags&normalAccount != 0 && err == nil && (base.AncestorOfFold(parsed) || base.EqualFold(parsed)); d.used[sid] {
+		d.accounts = append(d.accounts, account{connect.Principal(sid), dn, nameOf(e, userAttribute), flags&accountDisabled != 0, expiry(expires)})
+	}
+}
+
+// expiry takes tenths of microseconds since 1601.
+func expiry(ticks int64) time.Time {
+	const perSecond, secondsBefore1970 = 10_000_000, 11_644_473_600
+	if ticks == 0 || ticks == math.MaxInt64 {
+		return time.Time{}
+	}
+	return time.Unix(ticks/perSecond-secondsBefore1970, 0)
+}
+
+// join reads each membership from both ends, since the account may be unable to see a group or its members.
+func (d domain) join(e *ldap.Entry) error {
+	sid, dn := sidText(e.GetEqualFoldAttributeValue("objectSid")), plainDN(e.DN)
+	if !d.used[sid] {
+		return nil
+	}
+	own := connect.Principal(sid)
+	for _, earlier := range e.GetEqualFoldAttributeValues("sIDHistory") {
+		if earlier := sidText(earlier); strings.HasPrefix(earlier, "S-1-5-21-") && strings.Count(earlier, "-") == 7 {
+			via := connect.Own(d.Name, "history:"+earlier) // tells the row from those of that SID's own domain
+			d.link(connect.Principal(earlier), via, false)
+			d.link(via, own, false)
+		}
+	}
+	groups, err := d.values(e, "memberOf")
+	if err != nil {
+		return err
+	}
+	for i, group := range groups {
+		groups[i] = sidIn(group)
+	}
+	if primary := e.GetEqualFoldAttributeValue("primaryGroupID"); primary != "" {
+		groups = append(groups, d.domain+"-"+primary)
+	}
+	for _, group := range groups {
+		if isUsed, isKnown := d.used[group]; isUsed {
+			d.link(connect.Principal(group), own, false)
+		} else if !isKnown && d.has(group) {
+			d.link(connect.Principal(group), own, true)
+			d.doubt("it is in a group that the directory doesn't show, and gets only that group's denies", dn)
+		}
+	}
+	members, err := d.values(e, "member")
+	for _, member := range members {
+		member := sidIn(member)
+		switch isUsed, isKnown := d.used[member]; {
+		case isUsed:
+			d.link(own, connect.Principal(member), false)
+		case isKnown || member == "": // a computer, a distribution list or a contact
+		case slices.Contains(inEveryToken, member):
+			d.link(own, connect.Principal(d.domain), false)
+		default:
+			d.link(own, connect.Principal(d.domain), true)
+			d.doubt("it has a member that is hidden or of another domain, and may be a group, so its denies and walls hold for everybody", dn)
+		}
+	}
+	return err
+}
+
+// plainDN takes the parts <GUID=…>; and <SID=…>; off an extended DN.
+func plainDN(dn string) string {
+	for strings.HasPrefix(dn, "<") {
+		_, dn, _ = strings.Cut(dn, ">;")
+	}
+	return dn
+}
+
+// sidIn returns the SID of an extended DN, or "".
+func sidIn(dn string) string {
+	_, rest, _ := strings.Cut(dn[:len(dn)-len(plainDN(dn))], "<SID=")
+	sid, _, _ := strings.Cut(rest, ">")
+	return sid
+}
+
+// sidText spells a binary SID, and returns "" for anything else.
+func sidText(raw string) string {
+	const header = 8
+	if len(raw) < header || raw[0] != 1 || len(raw) != header+4*int(raw[1]) {
+		return ""
+	}
+	text := strconv.AppendUint([]byte("S-1-"), binary.BigEndian.Uint64([]byte(raw))&(1<<48-1), 10)
+	for part := range slices.Chunk([]byte(raw[header:]), 4) {
+		text = strconv.AppendUint(append(text, '-'), uint64(binary.LittleEndian.Uint32(part)), 10)
+	}
+	return string(text)
+}

@@ -1,0 +1,82 @@
+// Package directory keeps a cluster's groups in step with Active Directory, or with a plain LDAP server.
+//
+// A pass reads the whole directory (session.go, with active.go or plain.go), turns it into memberships (rows.go), and
+// writes those that differ (write.go). It writes nothing unless the reading has ended. See journal/mirroring-a-directory.md.
+package directory
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/ingest/connect"
+)
+
+// Options are a directory's own.
+type Options struct {
+	// CAFile, if set, has the only certificates that may vouch for the server.
+	CAFile string
+	// UserAttribute holds the id by which searches name a user. It defaults to sAMAccountName, or to uid.
+	UserAttribute string
+}
+
+type cluster interface {
+	ListPermissions(context.Context, *picketv1.ListPermissionsRequest) (*picketv1.ListPermissionsResponse, error)
+	WritePermissions(context.Context, *picketv1.WritePermissionsRequest) (*picketv1.WritePermissionsResponse, error)
+}
+
+// A Source is one directory.
+type Source struct {
+	config  connect.Config
+	cluster cluster
+	// read may return the last reading, if the directory shows that it still holds.
+	read func(ctx context.Context, last *reading) (*reading, error)
+	// batch bounds the changes of one write.
+	batch int
+
+	last *reading
+	// wanted is what the last reading asks for.
+	wanted *wanted
+	// stored is what the cluster had after the last pass, or nil if that is unknown.
+	stored *stored
+	// The loop began the last pass after the first of these times, and the next one after the second.
+	endedBefore, ended time.Time
+}
+
+// New doesn't reach the directory yet.
+func New(config connect.Config, options Options) (*Source, error) {
+	server, err := newServer(config, options)
+	if err != nil {
+		return nil, err
+	}
+	const batch = 2000
+	return &Source{config: config, cluster: config.Cluster, read: server.read, batch: batch, ended: time.Now()}, nil
+}
+
+// Leased returns the group of the enabled accounts.
+func (s *Source) Leased() string { return s.wanted.accounts }
+
+// Pass is that of connect.Source.
+func (s *Source) Pass(ctx context.Context) (*connect.Report, error) {
+	defer func() { s.endedBefore, s.ended = s.ended, time.Now() }()
+	read, err := s.read(ctx, s.last)
+	if err != nil {
+		return nil, fmt.Errorf("%w. Nothing was changed", err)
+	}
+	if now := time.Now(); read != s.last || !s.wanted.holdsAt(now) {
+		s.last, s.wanted = read, newWanted(s.config.Name, read, now)
+	}
+	report := s.wanted.newReport()
+	if err := s.write(ctx, report); err != nil {
+		s.stored = nil
+		return nil, err
+	}
+	if err := s.wanted.saveNames(s.config.StateDir); err != nil {
+		report.Warnings = append(report.Warnings, err.Error())
+	}
+	counts := report.Counts
+	report.Summary = fmt.Sprintf("Read %d enabled accounts, %d others and %d groups. Memberships: %d added, %d removed, %d held back.",
+		counts["accounts"], counts["closed_accounts"], counts["groups"], counts["added"], counts["removed"], counts["held"])
+	return report, nil
+}

@@ -1,0 +1,216 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/base/refusal"
+	"larkmoor.example/picket/internal/ingest/connect"
+)
+
+// A membership brings walls as well as grants, so neither adding nor removing one only closes. But a walls-only one does:
+//
+//  1. Every membership that begins or ends becomes walls-only. Nobody reads more than before the pass.
+//  2. Those that end are removed, and those that begin are made full. Nobody reads more than after it.
+//
+// So a pass may be killed between any two writes, and needs nothing taken down afterwards.
+
+// A plan has the rows that differ.
+type plan struct {
+	closing, leaving, joining []row
+	// lacked has revoked rows that the directory no longer has. They go along with any write, since a pin ends only
+	// when its row is still missing after 30 days.
+	lacked []row
+}
+
+func (st *stored) plan(w *wanted) (p plan) {
+	want := func(r row) standing {
+		if st.taken[r.member] && st.rows[r] == absent {
+			return absent
+		}
+		return w.rows[r]
+	}
+	for r := range w.rows {
+		want, have := want(r), st.rows[r]
+		if want != absent && (have == absent || have > want) {
+			p.closing = append(p.closing, r)
+		}
+		if want == full && have != full && !st.pins[r] {
+			p.joining = append(p.joining, r)
+		}
+	}
+	for r, have := range st.rows {
+		if want(r) != absent {
+			continue
+		}
+		if p.leaving = append(p.leaving, r); have == full {
+			p.closing = append(p.closing, r)
+		}
+	}
+	for r, isAskedFor := range st.pins {
+		if want(r) == absent && st.rows[r] == absent && isAskedFor {
+			p.leaving = append(p.leaving, r)
+		} else if want(r) == absent && st.rows[r] == absent {
+			p.lacked = append(p.lacked, r)
+		}
+	}
+	for _, rows := range [][]row{p.closing, p.leaving, p.joining} { // the store's own order, with lost grants first
+		slices.SortFunc(rows, func(a, b row) int {
+			return cmp.Or(strings.Compare(a.member, b.member), strings.Compare(a.group, b.group))
+		})
+	}
+	slices.SortStableFunc(p.closing, func(a, b row) int { return cmp.Compare(st.rows[b], st.rows[a]) })
+	return p
+}
+
+// write makes the cluster agree with s.wanted.
+func (s *Source) write(ctx context.Context, report *connect.Report) error {
+	isCurrent := s.isStoredCurrent(ctx)
+	if isCurrent && s.stored.matches != s.wanted { // closings don't wait for a listing
+		if err := s.close(ctx, report); err != nil {
+			return err
+		}
+	}
+	var names naming
+	if !isCurrent || time.Now().After(s.stored.relistAt) || s.stored.matches != s.wanted && len(s.stored.newcomers(s.wanted)) > 0 {
+		l, err := s.list(ctx)
+		if err != nil {
+			return err
+		}
+		s.stored = l.stored
+		if err := s.close(ctx, report); err != nil {
+			return err
+		}
+		names = l.naming(s.wanted)
+	}
+	if s.stored.matches != s.wanted {
+		if err := s.open(ctx, names, report); err != nil {
+			return err
+		}
+	}
+	s.stored.matches = s.wanted
+	s.stored.describe(s.wanted, report)
+	return nil
+}
+
+func (s *Source) close(ctx context.Context, report *connect.Report) error {
+	if err := s.stored.checkSame(s.wanted, s.config.MaxRemovals); err != nil {
+		return fmt.Errorf("%w. Nothing was changed", err)
+	}
+	_, err := s.set(ctx, "closing memberships", s.stored.plan(s.wanted).closing, wallsOnly, report)
+	return err
+}
+
+func (s *Source) open(ctx context.Context, names naming, report *connect.Report) (err error) {
+	if err := s.stored.checkLosses(s.wanted, s.config.MaxRemovals); err != nil {
+		return err
+	}
+	if err := s.name(ctx, names, report); err != nil {
+		return err
+	}
+	p := s.stored.plan(s.wanted)
+	if len(p.leaving)+len(p.joining) > 0 {
+		p.leaving = append(p.leaving, p.lacked...)
+	}
+	if report.Counts["removed"], err = s.set(ctx, "removing memberships", p.leaving, absent, report); err != nil {
+		return err
+	}
+	report.Counts["added"], err = s.set(ctx, "adding memberships", p.joining, full, report)
+	return err
+}
+
+// name copies restrictions as a person would write them, so that only a person lifts them.
+func (s *Source) name(ctx context.Context, n naming, report *connect.Report) error {
+	if _, err := s.send(ctx, "", "copying restrictions", n.closings, report); err != nil {
+		return err
+	}
+	report.Warnings = append(report.Warnings, n.warnings...)
+	var changes []*picketv1.PermissionChange
+	for _, rec := range slices.Concat(n.ended, n.begun) {
+		changes, s.stored.records[rec] = append(changes, rec.row(s.config.Name).change(full)), true
+	}
+	for _, rec := range n.dropped {
+		removal := rec.row(s.config.Name).change(absent)
+		removal.Missing = false // whoever has it
+		changes = append(changes, removal)
+		delete(s.stored.records, rec)
+	}
+	_, err := s.send(ctx, connect.RuleSource, "recording names", changes, report)
+	return err
+}
+
+// set returns how many of the rows it has changed.
+func (s *Source) set(ctx context.Context, stage string, rows []row, to standing, report *connect.Report) (changed int, _ error) {
+	changes := make([]*picketv1.PermissionChange, len(rows))
+	for i, r := range rows {
+		changes[i] = r.change(to)
+	}
+	held, err := s.send(ctx, connect.RuleSource, stage, changes, report)
+	for _, change := range held {
+		s.stored.addPin(s.wanted, change.GetChange(), true)
+	}
+	for _, r := range rows {
+		before := s.stored.rows[r]
+		switch _, isPinned := s.stored.pins[r]; {
+		case to == absent:
+			if delete(s.stored.rows, r); isPinned {
+				s.stored.pins[r] = false
+			}
+		case to == wallsOnly:
+			s.stored.rows[r] = to
+		case !s.stored.pins[r]:
+			s.stored.rows[r] = to
+			delete(s.stored.pins, r)
+		}
+		if s.stored.rows[r] != before {
+			changed++
+		}
+	}
+	return changed, err
+}
+
+func (s *Source) send(
+	ctx context.Context, source, stage string, changes []*picketv1.PermissionChange, report *connect.Report,
+) (held []*picketv1.HeldChange, _ error) {
+	advance := s.config.Progress(stage, len(changes))
+	for size := s.batch; len(changes) > 0; {
+		size = min(size, len(changes))
+		resp, err := connect.Patiently(ctx, s.cluster.WritePermissions, &picketv1.WritePermissionsRequest{
+			Changes: changes[:size], RequestId: rand.Text(), AllowUnknown: true, KeepWalls: true, Source: source, Authoritative: source != "",
+		})
+		if refusal.ReasonOf(err) == refusal.TooManyWalls && size > 1 {
+			size /= 2
+			continue
+		} else if err != nil {
+			return nil, fmt.Errorf("%s: %w", stage, err)
+		}
+		report.Changed = report.Changed || slices.Contains(resp.GetChanged(), true)
+		changes, held = changes[size:], append(held, resp.GetHeld()...)
+		advance(size)
+	}
+	return held, nil
+}
+
+// describe adds what the cluster holds back.
+func (st *stored) describe(w *wanted, report *connect.Report) {
+	for r, isAskedFor := range st.pins {
+		if isAskedFor {
+			report.Counts["held"]++
+			report.CloseMore("somebody has revoked it in Picket, which picket lift undoes", r.group+" member "+r.member)
+		}
+	}
+	if len(st.taken) == 0 {
+		return
+	}
+	for principal, user := range w.users {
+		if st.taken[user] && st.rows[row{principal, user}] == absent {
+			report.CloseMore("another directory has an account of that name; --user-attribute can tell them apart", user)
+		}
+	}
+}
