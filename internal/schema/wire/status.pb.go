@@ -183,8 +183,10 @@ type NodeStatus struct {
 	// The cluster's archive, or the one that it is a standby of, in words, and the age of the oldest write that may be missing.
 	Archive          string `protobuf:"bytes,130,opt,name=archive,proto3" json:"archive,omitempty"`
 	ArchiveLagMicros int64  `protobuf:"varint,131,opt,name=archive_lag_micros,json=archiveLagMicros,proto3" json:"archive_lag_micros,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Sorted by name.
+	Sources       []*SourceAge `protobuf:"bytes,150,rep,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -469,6 +471,85 @@ func (x *NodeStatus) GetArchiveLagMicros() int64 {
 	return 0
 }
 
+func (x *NodeStatus) GetSources() []*SourceAge {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+// How fresh a connected source or a feed is.
+type SourceAge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The scheme of a connected source's address, or "sync" or "import".
+	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Since its last whole pass began, or since the date of its newest file.
+	AgeMicros int64 `protobuf:"varint,3,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
+	// The age at which it stops being served, or 0 if it never does.
+	MaxLagMicros  int64 `protobuf:"varint,4,opt,name=max_lag_micros,json=maxLagMicros,proto3" json:"max_lag_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceAge) Reset() {
+	*x = SourceAge{}
+	mi := &file_picket_wire_status_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceAge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceAge) ProtoMessage() {}
+
+func (x *SourceAge) ProtoReflect() protoreflect.Message {
+	mi := &file_picket_wire_status_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceAge.ProtoReflect.Descriptor instead.
+func (*SourceAge) Descriptor() ([]byte, []int) {
+	return file_picket_wire_status_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SourceAge) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SourceAge) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *SourceAge) GetAgeMicros() int64 {
+	if x != nil {
+		return x.AgeMicros
+	}
+	return 0
+}
+
+func (x *SourceAge) GetMaxLagMicros() int64 {
+	if x != nil {
+		return x.MaxLagMicros
+	}
+	return 0
+}
+
 // What an index node holds, and what its machine has for it, in bytes.
 type ShardSize struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -484,7 +565,7 @@ type ShardSize struct {
 
 func (x *ShardSize) Reset() {
 	*x = ShardSize{}
-	mi := &file_picket_wire_status_proto_msgTypes[3]
+	mi := &file_picket_wire_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +577,7 @@ func (x *ShardSize) String() string {
 func (*ShardSize) ProtoMessage() {}
 
 func (x *ShardSize) ProtoReflect() protoreflect.Message {
-	mi := &file_picket_wire_status_proto_msgTypes[3]
+	mi := &file_picket_wire_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +590,7 @@ func (x *ShardSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSize.ProtoReflect.Descriptor instead.
 func (*ShardSize) Descriptor() ([]byte, []int) {
-	return file_picket_wire_status_proto_rawDescGZIP(), []int{3}
+	return file_picket_wire_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardSize) GetPostings() uint64 {
@@ -556,7 +637,7 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\tRetention\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12&\n" +
 	"\x0fhistory_keep_ms\x18\x02 \x01(\x04R\rhistoryKeepMs\x12,\n" +
-	"\x12keep_superseded_ms\x18\x03 \x01(\x04R\x10keepSupersededMs\"\xaf\t\n" +
+	"\x12keep_superseded_ms\x18\x03 \x01(\x04R\x10keepSupersededMs\"\xe2\t\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x18\n" +
@@ -599,7 +680,14 @@ const file_picket_wire_status_proto_rawDesc = "" +
 	"\x0eadmin_key_file\x18= \x01(\fR\fadminKeyFile\x12(\n" +
 	"\x10admin_key_record\x18> \x01(\fR\x0eadminKeyRecord\x12\x19\n" +
 	"\aarchive\x18\x82\x01 \x01(\tR\aarchive\x12-\n" +
-	"\x12archive_lag_micros\x18\x83\x01 \x01(\x03R\x10archiveLagMicrosJ\x04\b\x0e\x10\x0f\"\x8f\x01\n" +
+	"\x12archive_lag_micros\x18\x83\x01 \x01(\x03R\x10archiveLagMicros\x121\n" +
+	"\asources\x18\x96\x01 \x03(\v2\x16.picket.wire.SourceAgeR\asourcesJ\x04\b\x0e\x10\x0f\"x\n" +
+	"\tSourceAge\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1d\n" +
+	"\n" +
+	"age_micros\x18\x03 \x01(\x03R\tageMicros\x12$\n" +
+	"\x0emax_lag_micros\x18\x04 \x01(\x03R\fmaxLagMicros\"\x8f\x01\n" +
 	"\tShardSize\x12\x1a\n" +
 	"\bpostings\x18\x01 \x01(\x04R\bpostings\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\x04R\acontent\x12 \n" +
@@ -619,21 +707,23 @@ func file_picket_wire_status_proto_rawDescGZIP() []byte {
 	return file_picket_wire_status_proto_rawDescData
 }
 
-var file_picket_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_picket_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_picket_wire_status_proto_goTypes = []any{
 	(*Empty)(nil),      // 0: picket.wire.Empty
 	(*Retention)(nil),  // 1: picket.wire.Retention
 	(*NodeStatus)(nil), // 2: picket.wire.NodeStatus
-	(*ShardSize)(nil),  // 3: picket.wire.ShardSize
+	(*SourceAge)(nil),  // 3: picket.wire.SourceAge
+	(*ShardSize)(nil),  // 4: picket.wire.ShardSize
 }
 var file_picket_wire_status_proto_depIdxs = []int32{
 	1, // 0: picket.wire.NodeStatus.retention:type_name -> picket.wire.Retention
-	3, // 1: picket.wire.NodeStatus.size:type_name -> picket.wire.ShardSize
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 1: picket.wire.NodeStatus.size:type_name -> picket.wire.ShardSize
+	3, // 2: picket.wire.NodeStatus.sources:type_name -> picket.wire.SourceAge
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_picket_wire_status_proto_init() }
@@ -647,7 +737,7 @@ func file_picket_wire_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_picket_wire_status_proto_rawDesc), len(file_picket_wire_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
