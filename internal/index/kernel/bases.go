@@ -1,51 +1,89 @@
 package kernel
 
+import "math"
+
 // A Basis stands for 64 directions at right angles: the rows of the Walsh-Hadamard matrix, with the signs of some
-// columns changed. Element d is 2d, plus one if column d is negated.
-type Basis [Dim]uint8
+// columns changed.
+type Basis struct {
+	flips uint64
+	// from[d] is 2d, plus one if column d is negated.
+	from [Dim]uint8
+}
 
 // BasisOf returns the basis that negates the columns whose bits are set.
 func BasisOf(flips uint64) (b Basis) {
-	for d := range b {
-		b[d] = uint8(2*d) | uint8(flips>>d&1)
+	b.flips = flips
+	for d := range b.from {
+		b.from[d] = uint8(2*d) | uint8(flips>>d&1)
 	}
 	return b
 }
 
 // Negates reports whether the sign of a column is changed.
-func (b *Basis) Negates(column int) bool { return b[column]&1 != 0 }
+func (b *Basis) Negates(column int) bool { return b.flips>>column&1 != 0 }
 
-// MaxBases is the most that NearestBases chooses among.
+// MaxBases is the most that NearestDirections chooses among.
 const MaxBases = 32
 
-// NearestBases finds, for each of PanelRows vectors, the basis with the direction that it has the largest product
-// with, ignoring signs. vectors[d] has component d of them all, and none may be longer than 1<<14.
+// NearestDirections finds, for each of PanelRows vectors, the direction that it has about the largest product with, as
+// DirectionOf numbers them. vectors[d] has component d of them all, and their lengths are about 1<<13, or 0.
 //
-// A fast Walsh-Hadamard transform gives a basis's 64 products in 384 additions, where multiplying takes 4,096 steps.
-// The products are only good to a few units in a thousand, since the basis's number takes their lowest bits.
-func NearestBases(vectors *[Dim]Products, bases []Basis, out *Products) {
-	nearestBases(vectors, bases[:min(len(bases), MaxBases)], out)
+// A fast Walsh-Hadamard transform gives a basis's 64 products in 384 additions, where multiplying takes 4,096 steps. The
+// basis is chosen in bytes, which costs the direction a cosine of 0.001 on average. One more transform then finds its row.
+func NearestDirections(vectors *[Dim]Products, bases []Basis, out *Products) {
+	nearestDirections(vectors, bases[:min(len(bases), MaxBases)], out)
 }
 
-func nearestBasesPortable(vectors *[Dim]Products, bases []Basis, out *Products) {
+// A component becomes a byte by adding byteHalf, and keeping the high half of its product with byteScale. A vector's length
+// is then 40, so that few products with half a direction pass 127.
+const byteScale, byteHalf = 320, 102
+
+func nearestDirectionsPortable(vectors *[Dim]Products, bases []Basis, out *Products) {
 	for r := range out {
 		var signed [2 * Dim]int16
 		for d := range vectors {
-			signed[2*d], signed[2*d+1] = vectors[d][r]>>2, -(vectors[d][r] >> 2)
+			x := int16(int32(vectors[d][r]+byteHalf) * byteScale >> 16)
+			signed[2*d], signed[2*d+1] = x, -x
 		}
-		var best int16
-		for number := range bases {
-			var x [Dim]int16
-			for d, from := range &bases[number] {
-				x[d] = signed[from%(2*Dim)]
-			}
-			walshHadamard(&x)
-			for _, product := range &x {
-				best = max(best, max(product, -product)&-MaxBases|int16(number))
+		basis, largest := 0, int16(0)
+		for n := range bases {
+			if product := largestInBytes(&signed, &bases[n]); product > largest {
+				basis, largest = n, product
 			}
 		}
-		out[r] = best % MaxBases
+		var x [Dim]int16
+		for d := range x {
+			if x[d] = vectors[d][r] >> 2; bases[basis].Negates(d) {
+				x[d] = -x[d]
+			}
+		}
+		walshHadamard(&x)
+		var best int16 // a product, with its direction in the lowest bits
+		for i, product := range &x {
+			best = max(best, product&-PanelRows|int16(2*i), -product&-PanelRows|int16(2*i+1))
+		}
+		out[r] = int16(DirectionOf(basis, int(best%PanelRows)))
 	}
+}
+
+// largestInBytes returns the size of the largest product with a basis, where every sum is held to a byte.
+func largestInBytes(signed *[2 * Dim]int16, b *Basis) (largest int16) {
+	var x [Dim]int16
+	for d, from := range &b.from {
+		x[d] = signed[from%(2*Dim)]
+	}
+	for step := 1; step < Dim/2; step *= 2 {
+		for d := 0; d < Dim; d = (d + step + 1) &^ step {
+			sum, difference := x[d]+x[d+step], x[d]-x[d+step]
+			x[d], x[d+step] = max(math.MinInt8, min(math.MaxInt8, sum)), max(math.MinInt8, min(math.MaxInt8, difference))
+		}
+	}
+	// The last step is spared: the larger of |a+e| and |a-e| is |a|+|e|.
+	for d, a := range x[:Dim/2] {
+		e := x[Dim/2+d]
+		largest = max(largest, max(a, -a)+max(e, -e))
+	}
+	return min(math.MaxUint8, largest)
 }
 
 // A Projection has a row's products with a direction and with itself.

@@ -9,12 +9,12 @@ import (
 
 // These kernels run once for each row of a large segment, and not in searches, so they have no AVX-512 form.
 
-func nearestBases(vectors *[Dim]Products, bases []Basis, out *Products) {
+func nearestDirections(vectors *[Dim]Products, bases []Basis, out *Products) {
 	if active == portable {
-		nearestBasesPortable(vectors, bases, out)
+		nearestDirectionsPortable(vectors, bases, out)
 		return
 	}
-	nearestBasesAVX2(vectors, bases, out)
+	nearestDirectionsAVX2(vectors, bases, out)
 }
 
 func project(codes, directions []Code, of []uint16, out []Projection) {
@@ -39,50 +39,100 @@ func transform4(a, b, c, d archsimd.Int16x16) (w, x, y, z archsimd.Int16x16) {
 	return a.Add(c), b.Add(d), a.Sub(c), b.Sub(d)
 }
 
-// nearestBasesAVX2 has a vector in each lane, so that a transform needs no shuffles.
+// transform4InBytes is transform4, with every sum held to a byte.
+func transform4InBytes(a, b, c, d archsimd.Int8x32) (w, x, y, z archsimd.Int8x32) {
+	a, b, c, d = a.AddSaturated(b), a.SubSaturated(b), c.AddSaturated(d), c.SubSaturated(d)
+	return a.AddSaturated(c), b.AddSaturated(d), a.SubSaturated(c), b.SubSaturated(d)
+}
+
+func sumOfSizes(a, b archsimd.Int8x32) archsimd.Uint8x32 {
+	return a.Abs().AsUint8x32().AddSaturated(b.Abs().AsUint8x32())
+}
+
+// nearestBasesAVX2 takes 32 vectors, one in each lane, so that a transform needs no shuffles. The first 16 have the even lanes.
 //
 //go:noinline
-func nearestBasesAVX2(vectors *[Dim]Products, bases []Basis, out *Products) {
-	var signed [256][16]int16 // so many that a byte needs no check of its bounds
-	var half [8][8][16]int16
-	for lane := 0; lane < PanelRows; lane += 16 {
-		zero, quarter := archsimd.BroadcastInt16x16(0), archsimd.BroadcastInt16x16(1<<14)
-		for d := range vectors {
-			x := archsimd.LoadInt16x16Slice(vectors[d][lane:]).MulHigh(quarter)
-			x.Store(&signed[2*d])
-			zero.Sub(x).Store(&signed[2*d+1])
-		}
-		load := func(from uint8) archsimd.Int16x16 { return archsimd.LoadInt16x16(&signed[from]) }
-		best, number := zero, zero
-		one, high := archsimd.BroadcastInt16x16(1), archsimd.BroadcastInt16x16(-MaxBases)
-		for n := range bases {
-			for i := range half {
-				from, to := &(*[8][8]uint8)(unsafe.Pointer(&bases[n]))[i], &half[i]
-				a, b, c, d := transform4(load(from[0]), load(from[1]), load(from[2]), load(from[3]))
-				e, f, g, h := transform4(load(from[4]), load(from[5]), load(from[6]), load(from[7]))
-				a.Add(e).Store(&to[0])
-				a.Sub(e).Store(&to[1])
-				b.Add(f).Store(&to[2])
-				b.Sub(f).Store(&to[3])
-				c.Add(g).Store(&to[4])
-				c.Sub(g).Store(&to[5])
-				d.Add(h).Store(&to[6])
-				d.Sub(h).Store(&to[7])
-			}
-			most := zero
-			for i := range half {
-				load := func(from int) archsimd.Int16x16 { return archsimd.LoadInt16x16(&half[from][i]) }
-				a, b, c, d := transform4(load(0), load(1), load(2), load(3))
-				e, f, g, h := transform4(load(4), load(5), load(6), load(7))
-				// The last step is spared: the larger of |a+e| and |a-e| is |a|+|e|.
-				most = most.Max(a.Abs().Add(e.Abs()).Max(b.Abs().Add(f.Abs())).
-					Max(c.Abs().Add(g.Abs()).Max(d.Abs().Add(h.Abs()))))
-			}
-			best, number = best.Max(most.And(high).Add(number)), number.Add(one)
-		}
-		best.Sub(best.And(high)).StoreSlice(out[lane:])
+func nearestBasesAVX2(vectors *[Dim]Products, first int, bases []Basis, out *[32]uint8) {
+	var signed [256][32]int8 // so many that a byte needs no check of its bounds
+	var half [8][8][32]int8
+	scale, rounding := archsimd.BroadcastInt16x16(byteScale), archsimd.BroadcastInt16x16(byteHalf)
+	zero, lowByte, byteUp := archsimd.BroadcastInt8x32(0), archsimd.BroadcastInt16x16(0xff), archsimd.BroadcastInt16x16(1<<8)
+	for d := range vectors {
+		even := archsimd.LoadInt16x16Slice(vectors[d][first:]).Add(rounding).MulHigh(scale)
+		odd := archsimd.LoadInt16x16Slice(vectors[d][first+16:]).Add(rounding).MulHigh(scale)
+		x := even.And(lowByte).Add(odd.Mul(byteUp)).AsInt8x32()
+		x.Store(&signed[2*d])
+		zero.Sub(x).Store(&signed[2*d+1])
 	}
-	archsimd.ClearAVXUpperBits()
+	load := func(from uint8) archsimd.Int8x32 { return archsimd.LoadInt8x32(&signed[from]) }
+	largest, best := zero.AsUint8x32(), zero.AsUint8x32()
+	for n := range bases {
+		for i := range half {
+			from, to := &(*[8][8]uint8)(unsafe.Pointer(&bases[n].from))[i], &half[i]
+			a, b, c, d := transform4InBytes(load(from[0]), load(from[1]), load(from[2]), load(from[3]))
+			e, f, g, h := transform4InBytes(load(from[4]), load(from[5]), load(from[6]), load(from[7]))
+			a.AddSaturated(e).Store(&to[0])
+			a.SubSaturated(e).Store(&to[1])
+			b.AddSaturated(f).Store(&to[2])
+			b.SubSaturated(f).Store(&to[3])
+			c.AddSaturated(g).Store(&to[4])
+			c.SubSaturated(g).Store(&to[5])
+			d.AddSaturated(h).Store(&to[6])
+			d.SubSaturated(h).Store(&to[7])
+		}
+		most := largest
+		for i := range half {
+			load := func(from int) archsimd.Int8x32 { return archsimd.LoadInt8x32(&half[from][i]) }
+			a, b, c, d := transform4InBytes(load(0), load(1), load(2), load(3))
+			e, f, g, h := transform4InBytes(load(4), load(5), load(6), load(7))
+			most = most.Max(sumOfSizes(a, e).Max(sumOfSizes(b, f)).Max(sumOfSizes(c, g).Max(sumOfSizes(d, h))))
+		}
+		best, largest = best.Merge(archsimd.BroadcastUint8x32(uint8(n)), most.Equal(largest)), most
+	}
+	best.Store(out)
+}
+
+// nearestRowsAVX2 takes 16 vectors, and their bases' flips in four parts. It stores the numbers of their directions in those bases.
+//
+//go:noinline
+func nearestRowsAVX2(vectors *[Dim]Products, first int, flips *[4][16]int16, out []int16) {
+	var x [Dim][16]int16
+	zero, one, quarter := archsimd.BroadcastInt16x16(0), archsimd.BroadcastInt16x16(1), archsimd.BroadcastInt16x16(1<<14)
+	for part := range flips {
+		bits, bit := archsimd.LoadInt16x16(&flips[part]), one
+		for d := 16 * part; d < 16*part+16; d, bit = d+1, bit.Add(bit) {
+			negated := bits.And(bit).Equal(bit).ToInt16x16()
+			archsimd.LoadInt16x16Slice(vectors[d][first:]).MulHigh(quarter).Xor(negated).Sub(negated).Store(&x[d])
+		}
+	}
+	walshHadamardAVX2(&x)
+	best, number, high := zero, zero, archsimd.BroadcastInt16x16(-PanelRows)
+	for i := range x {
+		product, next := archsimd.LoadInt16x16(&x[i]), number.Add(one)
+		best, number = best.Max(product.And(high).Add(number).Max(zero.Sub(product).And(high).Add(next))), next.Add(one)
+	}
+	best.Sub(best.And(high)).StoreSlice(out)
+}
+
+func nearestDirectionsAVX2(vectors *[Dim]Products, bases []Basis, out *Products) {
+	var chosen [32]uint8
+	var flips [4][16]int16
+	for first := 0; first < PanelRows; first += 16 {
+		odd := first / 16 % 2
+		if odd == 0 {
+			nearestBasesAVX2(vectors, first, bases, &chosen)
+			archsimd.ClearAVXUpperBits()
+		}
+		for lane := range 16 {
+			bits := bases[chosen[2*lane+odd]].flips
+			flips[0][lane], flips[1][lane], flips[2][lane], flips[3][lane] = int16(bits), int16(bits>>16), int16(bits>>32), int16(bits>>48)
+		}
+		nearestRowsAVX2(vectors, first, &flips, out[first:])
+		archsimd.ClearAVXUpperBits()
+		for lane := range 16 {
+			out[first+lane] = int16(DirectionOf(int(chosen[2*lane+odd]), int(out[first+lane])))
+		}
+	}
 }
 
 func sumOf8(eight archsimd.Int32x8) int32 {

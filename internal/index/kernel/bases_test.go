@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestNearestBases(t *testing.T) {
+func TestNearestDirections(t *testing.T) {
 	eachKernel(t, func(t *testing.T, rng *rand.Rand) {
 		bases := make([]Basis, 1+rng.IntN(MaxBases))
 		for i := range bases {
@@ -22,25 +22,30 @@ func TestNearestBases(t *testing.T) {
 			}
 		}
 		var got, portable Products
-		NearestBases(&vectors, bases, &got)
-		nearestBasesPortable(&vectors, bases, &portable)
+		NearestDirections(&vectors, bases, &got)
+		nearestDirectionsPortable(&vectors, bases, &portable)
 		require.Equal(t, portable, got)
 
-		r, largest := rng.IntN(PanelRows), make([]int, len(bases))
-		for n := range bases {
-			for row := range Dim {
-				product := 0
-				for d := range Dim {
-					if x := int(vectors[d][r]); bases[n].Negates(d) == (bits.OnesCount(uint(row&d))%2 == 1) {
-						product += x
-					} else {
-						product -= x
+		var lost float64
+		for r := range PanelRows {
+			cosines := make([]float64, MaxBases*PanelRows)
+			for n := range bases {
+				for row := range Dim {
+					product := 0
+					for d := range Dim {
+						if x := int(vectors[d][r]); bases[n].Negates(d) == (bits.OnesCount(uint(row&d))%2 == 1) {
+							product += x
+						} else {
+							product -= x
+						}
 					}
+					cosines[DirectionOf(n, 2*row)], cosines[DirectionOf(n, 2*row+1)] = float64(product)/(8<<13), -float64(product)/(8<<13)
 				}
-				largest[n] = max(largest[n], product, -product)
 			}
+			require.InDelta(t, slices.Max(cosines), cosines[got[r]], 0.05)
+			lost += (slices.Max(cosines) - cosines[got[r]]) / PanelRows
 		}
-		require.InEpsilon(t, slices.Max(largest), largest[got[r]], 0.02)
+		require.Less(t, lost, 0.002)
 	})
 }
 

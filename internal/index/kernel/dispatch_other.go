@@ -22,8 +22,8 @@ var (
 	keepReaching  = keepReachingPortable
 )
 
-func nearestBases(vectors *[Dim]Products, bases []Basis, out *Products) {
-	nearestBasesPortable(vectors, bases, out)
+func nearestDirections(vectors *[Dim]Products, bases []Basis, out *Products) {
+	nearestDirectionsPortable(vectors, bases, out)
 }
 
 func transform(v *Query, signs *BasisSigns, out *BasesProducts) { transformPortable(v, signs, out) }

@@ -7,7 +7,7 @@ type BasisSigns [Dim][MaxBases]int16
 // Set stores basis n.
 func (s *BasisSigns) Set(n int, b *Basis) {
 	for d := range s {
-		s[d][n] = 1 - 2*int16(b[d]&1)
+		s[d][n] = 1 - 2*int16(b.flips>>d&1)
 	}
 }
 

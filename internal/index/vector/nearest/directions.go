@@ -21,7 +21,6 @@ type directions struct {
 type finder struct {
 	rotation [dim]kernel.Factor
 	bases    []kernel.Basis
-	panels   []kernel.Panel // one for each basis
 	// These are by cell. A scale makes a code a unit vector.
 	codes  []kernel.Code
 	scales []float32
@@ -32,13 +31,13 @@ func randomDirections(count int, seed uint64) (ds directions, f *finder) {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	axes := randomRotation(rng)
 	ds.bases = uint32(count / kernel.PanelRows)
-	f = &finder{panels: make([]kernel.Panel, ds.bases), codes: make([]kernel.Code, maxCells), scales: make([]float32, maxCells)}
+	f = &finder{codes: make([]kernel.Code, maxCells), scales: make([]float32, maxCells)}
 	for d := range axes {
 		ds.axes[d] = directionCode(&axes[d], codeScale)
 		f.rotation[d].Set(&ds.axes[d])
 		axes[d] = widen(&ds.axes[d]) // as a search has it
 	}
-	for n := range f.panels {
+	for n := range int(ds.bases) {
 		f.bases = append(f.bases, kernel.BasisOf(rng.Uint64()))
 		ds.signs.Set(n, &f.bases[n])
 		for i := range dim {
@@ -60,7 +59,6 @@ func randomDirections(count int, seed uint64) (ds directions, f *finder) {
 func (f *finder) set(basis, direction int, code kernel.Code) {
 	cell := kernel.DirectionOf(basis, direction)
 	f.codes[cell], f.scales[cell] = code, scaleOf(&code)
-	f.panels[basis].Set(direction, &code)
 }
 
 // lacks reports whether a cell's number is that of no direction, as where there are few bases.
@@ -128,39 +126,20 @@ func scaleOf(code *kernel.Code) float32 {
 func (f *finder) assign(centring *centring, codes []kernel.Code, cellOf []uint16) {
 	var buffer [centredRows]kernel.Code
 	rows := centring.apply(codes, &buffer)
-	// Rows are listed by their bases, so that each panel stays in the first-level cache while its rows pass it.
-	var last [kernel.MaxBases]int16 // rows plus one
-	var previous [centredRows]int16
-	for first := 0; first < len(rows); first += kernel.PanelRows {
-		some := rows[first:min(first+kernel.PanelRows, len(rows))]
-		bases := f.nearestBases(some)
-		for i, basis := range bases[:len(some)] {
-			previous[first+i], last[basis] = last[basis], int16(first+i+1)
-		}
-	}
-	var factor kernel.Factor
-	var products [1]kernel.Products
-	found := make([]uint32, 0, kernel.PanelRows)
-	for basis, next := range last {
-		for ; next > 0; next = previous[next-1] {
-			row := next - 1
-			factor.Set(&rows[row])
-			best := kernel.Multiply(f.panels[basis:basis+1], &factor, products[:])
-			cellOf[row] = uint16(kernel.DirectionOf(basis, int(kernel.Between(products[:], best-1, best, found)[0])))
-		}
-	}
-}
-
-// nearestBases returns the basis that has the nearest direction, for each of up to a panel of rows.
-func (f *finder) nearestBases(rows []kernel.Code) (bases kernel.Products) {
 	var halved [1]kernel.Panel
 	var rotated [dim]kernel.Products
-	halved[0].SetHalves(rows)
-	for d := range rotated {
-		kernel.Multiply(halved[:], &f.rotation[d], rotated[d:])
+	var nearest kernel.Products
+	for first := 0; first < len(rows); first += kernel.PanelRows {
+		some := rows[first:min(first+kernel.PanelRows, len(rows))]
+		halved[0].SetHalves(some)
+		for d := range rotated {
+			kernel.Multiply(halved[:], &f.rotation[d], rotated[d:])
+		}
+		kernel.NearestDirections(&rotated, f.bases, &nearest)
+		for i, cell := range nearest[:len(some)] {
+			cellOf[first+i] = uint16(cell)
+		}
 	}
-	kernel.NearestBases(&rotated, f.bases, &bases)
-	return bases
 }
 
 func widen(code *kernel.Code) (v Vector) {

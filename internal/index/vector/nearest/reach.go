@@ -36,8 +36,9 @@ func makeReaches() (all [kernel.MaxBases][MostCopies * mostTables]reach) {
 // reachFor returns the reach of each of so many walks, of a table of its own with so many cells.
 func reachFor(cells, walks int) reach { return reaches[cells/kernel.PanelRows-1][walks-1] }
 
-// modelError covers the approximations below, and that directions in bases cover the sphere a little differently.
-const modelError = 0.004
+// modelError covers the approximations below, that directions in bases cover the sphere a little differently, and that a row
+// may get a direction that is nearly the nearest.
+const modelError = 0.005
 
 func newReach(cells, walks int) reach {
 	// The largest of the cosines stays under a cosine with chance p, if each exceeds it with chance -ln(p)/cells.
