@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -81,4 +82,26 @@ func TestCopiesLeaveThePageCacheWhatAnUpgradeNeeds(t *testing.T) {
 	done()
 	s.keep(s.eachWordsFile, spare, goOn)
 	require.Positive(t, s.copiedBytes())
+}
+
+func TestTextsThatLoseTheirCopyAreReadIntoThePageCacheAtOnce(t *testing.T) {
+	w := world{newTwinIn(t, embed.DefaultSpace, 1, small), 100, 30, 8, true}
+	w.fill("steady", 400, in("steady"))
+	w.awaitMerges()
+	s, now := w.shard, time.Now()
+	s.stop()
+	s.workers.Wait()
+	var due toucher
+	partsTouched := func() (parts int) {
+		due.texts.Store(true)
+		s.touchIfDue(&due, now, func() bool { parts++; return true })
+		return parts
+	}
+	s.keep(s.eachWordsFile, func() int { return math.MaxInt }, func() bool { return true })
+	require.Zero(t, partsTouched())
+	s.giveBackCopies(math.MaxInt)
+	require.Positive(t, partsTouched())
+	require.Zero(t, partsTouched())
+	now = now.Add(touchInterval)
+	require.Positive(t, partsTouched())
 }

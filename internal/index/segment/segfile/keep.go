@@ -147,8 +147,11 @@ func (f *File) IsCopied(b []byte) bool {
 }
 
 // Touch reads the parts that have no copy into the page cache, and counts them as just used. It calls rest as Keep does.
-func (f *File) Touch(rest func() bool) {
-	for i := range f.states {
+func (f *File) Touch(rest func() bool) { f.TouchStart(len(f.mapped), rest) }
+
+// TouchStart is Touch for about so many bytes at the file's start.
+func (f *File) TouchStart(bytes int, rest func() bool) {
+	for i := range min(len(f.states), bytes/partBytes+1) {
 		if f.states[i].Load() != partMapped {
 			continue
 		}
