@@ -3,6 +3,7 @@ package nearest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ type job struct {
 	ctx context.Context
 	// idle, unless it is nil, reports whether no searches are arriving.
 	idle func() bool
+	// isOvertaken, unless it is nil, reports whether other work has become more urgent, which ends the job.
+	isOvertaken func() bool
 	// rested is when the job last rested. It is nil in one that never does.
 	rested *time.Time
 }
@@ -43,6 +46,15 @@ func (j job) pause() error {
 			time.Sleep(restFactor * workSpell)
 		}
 		*j.rested = time.Now()
+	}
+	return j.err()
+}
+
+var errOvertaken = errors.New("other work is more urgent")
+
+func (j job) err() error {
+	if j.isOvertaken != nil && j.isOvertaken() {
+		return errOvertaken
 	}
 	return j.ctx.Err()
 }
@@ -87,5 +99,5 @@ func (j job) inParallel(n, step int, do func(start, end int)) error {
 		helpers.Go(func() error { return guarded(job{ctx: j.ctx}, j.idle) })
 	}
 	err := guarded(j, func() bool { return true })
-	return cmp.Or(err, helpers.Wait(), j.ctx.Err())
+	return cmp.Or(err, helpers.Wait(), j.err())
 }

@@ -2,6 +2,7 @@ package nearest
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -126,9 +127,19 @@ func (s *Segment) WantedTableBytes() int {
 	return 0
 }
 
-// AddTable makes a wanted table, at the pace of Derive. Searches, Erase and DropTable may run meanwhile, but not another AddTable.
+// AddTable makes the table that is wanted most, unless another comes to be meanwhile. Searches, Erase and DropTable may run
+// beside it, but not another AddTable. A whole table is made at the pace of Derive. One of the popular stripes takes no
+// rests, since it soon saves more than it costs.
 func (s *Segment) AddTable(ctx context.Context, idle func() bool) error {
-	return s.addTable(job{ctx: ctx, idle: idle}.resting(), s.nextScope(), rand.Uint64())
+	popular, sc := s.tables.poll.chosen.Load(), s.nextScope()
+	j := job{ctx: ctx, idle: idle, isOvertaken: func() bool { return s.tables.poll.chosen.Load() != popular }}
+	if sc == s.tables.whole {
+		j = j.resting()
+	}
+	if err := s.addTable(j, sc, rand.Uint64()); !errors.Is(err, errOvertaken) {
+		return err
+	}
+	return nil
 }
 
 // DropTable frees the further table that saves least for its memory, and returns its bytes, or 0 if there is none.

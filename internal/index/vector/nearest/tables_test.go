@@ -111,6 +111,16 @@ func TestTablesFollowWhatMostUsersSee(t *testing.T) {
 	require.Equal(t, whole, seg.DropTable(), "the popular stripes' tables go last")
 }
 
+func TestATableIsGivenUpWhenOtherStripesBecomePopular(t *testing.T) {
+	seg := build(t, uniform(rand.New(rand.NewPCG(21, 1)), 20_000))
+	addTables(t, seg, 1, 1)
+	seg.tables.demand.count()
+	require.NoError(t, seg.AddTable(pausing{t.Context(), func() { seg.tables.poll.chosen.Store(&scope{}) }}, nil))
+	require.Zero(t, seg.FurtherTableBytes())
+	require.NoError(t, seg.AddTable(t.Context(), nil))
+	require.Positive(t, seg.FurtherTableBytes())
+}
+
 func TestAnErasureReachesATableThatIsBeingMade(t *testing.T) {
 	rows := uniform(rand.New(rand.NewPCG(20, 1)), 20_000)
 	seg, erased := build(t, rows), []Run{{10, 20}, {19_000, 19_500}}
