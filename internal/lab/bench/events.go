@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,10 +19,12 @@ const (
 	// ReissueStorm retracts volatile documents and puts a new edition of each, round and round, for as long as an
 	// event's effect is measured. It passes over those whose last turn hasn't ended.
 	ReissueStorm = "reissue-storm"
+	// Outside stages nothing, and judges a fault that someone else causes as it would the loss of a zone.
+	Outside = "outside"
 )
 
 // Events lists them.
-var Events = slices.Concat([]string{RemoveGroup, RetractionStorm, ReissueStorm}, overloadEvents, zoneEvents())
+var Events = slices.Concat([]string{RemoveGroup, RetractionStorm, ReissueStorm, Leavers, Outside}, overloadEvents, zoneEvents())
 
 // A storm writes stormBatch documents at a time, and so many a second.
 const stormBatch, retractionRate, reissueRate = 10, 1000, 2000
@@ -51,6 +54,10 @@ func (r *run) stageEvent(ctx, more context.Context, at time.Time) {
 		if err := r.set(ctx, larkmoor.LibraryToggle, true); err != nil {
 			r.abort(err)
 		}
+	case Leavers:
+		r.stageLeavers(ctx, more)
+	case Outside:
+		fmt.Fprintln(r.Progress, "cause the fault now")
 	case Burst, SlowGateway, Reindex: // see stageOverload
 	default:
 		r.stageInZones(more)

@@ -39,8 +39,6 @@ type Options struct {
 	// Pause names the nodes that stop at the event, for PauseFor. A zone fails for as long, and the overloadEvents last as long.
 	Pause    []string      `json:"pause,omitempty"`
 	PauseFor time.Duration `json:"pause_for_ns,omitempty"`
-	// Capacity is the answers a second that a Burst offers three times. If it is 0, the run measures it.
-	Capacity float64 `json:"capacity,omitempty"`
 	// Disposable says that no other run will use the cluster, so that a Reindex may put every document.
 	Disposable bool `json:"-"`
 	// SpareLeaders has a zone with neither store's leader fail, in place of one with both.

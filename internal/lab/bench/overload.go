@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -30,7 +29,7 @@ var overloadEvents = []string{Burst, SlowGateway, Reindex}
 const (
 	burstTimes = 3
 	// The capacity is measured with ever more callers, for at most capacityStep each.
-	capacityStep, fewestCallers, mostCallers = 3 * time.Second, 16, 1024
+	capacityStep, fewestCallers, mostCallers = 4 * time.Second, 32, 2048
 
 	// A starved gateway runs for a quarter of the time.
 	starvedNode, starvedStop, starvedRun = "gateway-0", 45 * time.Millisecond, 15 * time.Millisecond
@@ -47,39 +46,38 @@ type overload struct {
 	searchable time.Duration
 }
 
-func (r *run) prepareOverload(ctx context.Context) {
-	r.overload.capacity = r.Capacity
-	if r.Event == Burst && r.Capacity == 0 {
-		r.overload.capacity = r.measureCapacity(ctx)
-	}
-}
-
-// measureCapacity doubles the callers, who each wait for their answers, until that gains under a twentieth.
+// measureCapacity returns the most complete answers a second that callers get inside a second, if each waits for its
+// answer. It doubles them until two steps in a row gain nothing, since one may meet a slow moment.
 func (r *run) measureCapacity(ctx context.Context) (best float64) {
-	step := min(capacityStep, r.Duration/4)
-	for callers := fewestCallers; callers <= mostCallers; callers *= 2 {
-		var answered atomic.Int64
-		var calling sync.WaitGroup
-		end := time.Now().Add(step)
-		for range callers {
-			calling.Go(func() {
-				for time.Now().Before(end) && ctx.Err() == nil {
-					a, _, _ := r.send(ctx, r.system, r.question(), time.Now())
-					if waitOf(&a) != forever && time.Now().Before(end) {
-						answered.Add(1)
-					}
-				}
-			})
-		}
-		calling.Wait()
-		rate := float64(answered.Load()) / step.Seconds()
+	for callers, inVain := fewestCallers, 0; callers <= mostCallers && inVain < 2; callers *= 2 {
+		rate := r.rateOf(ctx, callers, min(capacityStep, r.Duration/8))
 		fmt.Fprintf(r.Progress, "%d callers get %.0f answers a second\n", callers, rate)
-		if rate < 1.05*best {
-			return max(best, rate)
+		inVain++
+		if rate > 1.03*best {
+			inVain = 0
 		}
-		best = rate
+		best = max(best, rate)
 	}
 	return best
+}
+
+// rateOf leaves out the first quarter of the time, in which the callers connect and the queues fill.
+func (r *run) rateOf(ctx context.Context, callers int, d time.Duration) float64 {
+	var answered atomic.Int64
+	var calling sync.WaitGroup
+	start, end := time.Now().Add(d/4), time.Now().Add(d)
+	for range callers {
+		calling.Go(func() {
+			for time.Now().Before(end) && ctx.Err() == nil {
+				a, _, _ := r.send(ctx, r.system, r.question(), time.Now())
+				if now := time.Now(); waitOf(&a) <= time.Second && now.After(start) && now.Before(end) {
+					answered.Add(1)
+				}
+			}
+		})
+	}
+	calling.Wait()
+	return float64(answered.Load()) / end.Sub(start).Seconds()
 }
 
 func (r *run) shardCalls(ctx context.Context) (calls float64) {
@@ -163,8 +161,6 @@ func (o *Options) validateOverload() error {
 	switch {
 	case o.Client != GoClient && o.Client != PlainClient:
 		return fmt.Errorf("--client is %s or %s, not %q", GoClient, PlainClient, o.Client)
-	case o.Capacity != 0 && (o.Event != Burst || !(o.Capacity >= 1 && o.Capacity <= 1e5)):
-		return errors.New("--capacity takes a number from 1 to 100000, and needs --event burst")
 	case slices.Contains(overloadEvents, o.Event) && (o.PauseFor <= 0 || o.EventAt+o.PauseFor >= o.Duration):
 		return fmt.Errorf("--event %s lasts for --pause-for, and must end within --duration", o.Event)
 	}
@@ -226,6 +222,7 @@ func (o *OverloadReport) print(w io.Writer) {
 	fmt.Fprintf(w, "while it lasted: %s\n", o.During.brief())
 	fmt.Fprintf(w, "a second: %.0f offered, %.0f answered within 1 s, and %.0f within %.0f ms; the answers' p50 %v ms and p99 %v ms\n",
 		o.Offered, o.InSecond, o.InTime, float64(SlowLimit), o.Answers.P50, o.Answers.P99)
+	fmt.Fprintf(w, "the driver sent them late by a p50 of %v ms and a p99 of %v ms\n", o.During.Late.P50, o.During.Late.P99)
 	if o.Capacity > 0 {
 		fmt.Fprintf(w, "of a capacity of %.0f, those are %.0f%% and %.0f%%\n", o.Capacity, 100*o.InSecond/o.Capacity, 100*o.InTime/o.Capacity)
 	}

@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"context"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"larkmoor.example/picket/client"
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
 
 func TestTheBalancerFollowsReadinessAndRepeatsNothing(t *testing.T) {
@@ -55,13 +58,38 @@ func TestTheBalancerFollowsReadinessAndRepeatsNothing(t *testing.T) {
 	require.Len(t, b.probeChanges(), 3)
 }
 
-func TestABurstOffersThreeTimesTheCapacity(t *testing.T) {
+// A slowSystem answers no search in under 20 ms, and two at a time.
+type slowSystem struct {
+	System
+	places chan struct{}
+}
+
+func (s slowSystem) Search(ctx context.Context, req *picketv1.SearchRequest) (*picketv1.SearchResponse, error) {
+	s.places <- struct{}{}
+	time.Sleep(20 * time.Millisecond)
+	<-s.places
+	return s.System.Search(ctx, req)
+}
+
+func TestABurstOffersThreeTimesTheCapacityThatItMeasures(t *testing.T) {
 	system, world := loaded(t)
 	options := brief()
-	options.Rates, options.Event, options.Capacity, options.PauseFor = []float64{50}, Burst, 100, 600*time.Millisecond
-	report, err := Run(t.Context(), system, world, options)
+	options.Rates, options.Event, options.Duration, options.PauseFor = []float64{5}, Burst, 3*time.Second, time.Second
+	report, err := Run(t.Context(), slowSystem{system, make(chan struct{}, 2)}, world, options)
 	require.NoError(t, err)
 	require.Empty(t, report.Verdict.Examples)
-	require.InDelta(t, 300, report.Event.Overload.Offered, 90)
-	require.Contains(t, report.String(), "of a capacity of 100,")
+	o := report.Event.Overload
+	require.Less(t, o.Capacity, 200.0, "it holds 100, and a short step may count a few that began earlier")
+	offered := max(5, 3*o.Capacity)
+	require.InDelta(t, offered, o.Offered, 7*math.Sqrt(offered), "seven standard deviations")
+}
+
+func TestAFaultFromOutsideBeginsWithTheFirstHandshakeThatFails(t *testing.T) {
+	start := time.Now()
+	r, stage := &run{eventTime: start.Add(time.Second)}, &Stage{Start: start, End: start.Add(time.Minute)}
+	r.handshakes.add(start.Add(2*time.Second), time.Millisecond)
+	require.Equal(t, r.eventTime, r.onsetOfFault(stage))
+	r.handshakes.add(start.Add(9*time.Second), forever)
+	r.handshakes.add(start.Add(7*time.Second), forever)
+	require.Equal(t, start.Add(7*time.Second), r.onsetOfFault(stage))
 }

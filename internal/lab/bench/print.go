@@ -37,6 +37,9 @@ func (r *Report) String() string {
 		if e.Overload != nil {
 			e.Overload.print(w)
 		}
+		if e.Leavers != nil {
+			e.Leavers.print(w)
+		}
 		if e.Zones != nil {
 			e.Zones.print(w)
 		}

@@ -85,7 +85,8 @@ type EventReport struct {
 	Reissues Latency         `json:"reissues,omitzero"`
 	Reissued int64           `json:"reissued,omitempty"`
 	Overload *OverloadReport `json:"overload,omitempty"`
-	// Zones is set for an event that needs them.
+	Leavers  *LeaversReport  `json:"leavers,omitempty"`
+	// Zones is set for an event that needs them, and for Outside.
 	Zones *ZonesReport `json:"zones,omitempty"`
 }
 
@@ -115,6 +116,9 @@ func (r *run) report(stages []*Stage) *Report {
 		report.Costs = r.costs()
 	}
 	if at := r.eventTime; r.Event != "" {
+		if r.Event == Outside {
+			at = r.onsetOfFault(stages[0])
+		}
 		report.Event = &EventReport{
 			At: at, Writes: r.eventWrites.between(at, stages[0].End),
 			Before: r.window(stages[0].Start, at), After: r.window(at, at.Add(aftermath)),
@@ -130,7 +134,10 @@ func (r *run) report(stages []*Stage) *Report {
 		if slices.Contains(overloadEvents, r.Event) {
 			report.Event.Overload = r.reportOverload(stages[0], report.Event.Before)
 		}
-		if r.NeedsZones() {
+		if r.Event == Leavers {
+			report.Event.Leavers = r.reportLeavers()
+		}
+		if r.NeedsZones() || r.Event == Outside {
 			report.Event.Zones = r.reportZones(at, stages[0].End)
 		}
 	}

@@ -24,7 +24,8 @@ const (
 	// In the claims workload, every tenth search asks for 100 results.
 	wideEvery, wideLimit = 10, 100
 
-	readsInFlight = 8192
+	// readsInFlight outlasts the second that a gateway takes to find a burst.
+	readsInFlight = 16384
 	// ballast is heap that is never touched. It spaces the driver's collections out.
 	ballast = 512 << 20
 )
@@ -117,8 +118,13 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if r.Event == Reindex && r.Disposable {
 		defer r.makeAllVolatile()
 	}
+	r.id = r.acknowledged().Versions
+	if r.Event == Leavers {
+		if err := r.prepareLeavers(ctx); err != nil {
+			return err
+		}
+	}
 	r.prepared = r.acknowledged()
-	r.id = r.prepared.Versions
 	r.editions.Store(r.id << 32)
 	if r.Op == "get" {
 		r.findReadable()
@@ -205,7 +211,9 @@ func (r *run) drive(ctx context.Context) (stages []*Stage) {
 			r.background.Go(func() { r.probe(ctx, more, p) })
 		}
 	}
-	r.prepareOverload(ctx)
+	if r.Event == Burst {
+		r.overload.capacity = r.measureCapacity(ctx)
+	}
 	for i, rate := range r.Rates {
 		r.log.Reserve(int(1.05*((rate+100)*(r.Warmup+r.Duration).Seconds()+burstTimes*r.overload.capacity*r.PauseFor.Seconds())), r.meanLimit())
 		runtime.GC()

@@ -48,6 +48,7 @@ func TestRightAnswersPassRunAfterRun(t *testing.T) {
 		func(o *Options) { o.Filter = map[string]string{"line": "marine"} },
 		func(o *Options) { o.Ranges = []larkmoor.Range{{Key: "year", First: "2010", Last: "2014"}} },
 		func(o *Options) { o.Op = "get" },
+		func(o *Options) { o.Event, o.PauseFor = Leavers, 100*time.Millisecond },
 		func(o *Options) { o.Event, o.PauseFor, o.Disposable = Reindex, 200*time.Millisecond, true }, // no run can follow it
 	} {
 		options := brief()

@@ -147,6 +147,16 @@ type ZonesReport struct {
 	VersionsFound Latency `json:"version_searchable"`
 }
 
+// onsetOfFault returns when a gateway first failed a handshake, or else the time that the event was given.
+func (r *run) onsetOfFault(stage *Stage) time.Time {
+	for at := stage.Start; at.Before(stage.End); at = at.Add(time.Second / handshakesASecond) {
+		if slices.Contains(r.handshakes.within(at, at.Add(time.Second/handshakesASecond)), forever) {
+			return at
+		}
+	}
+	return r.eventTime
+}
+
 func (r *run) reportZones(at, end time.Time) *ZonesReport {
 	z := &ZonesReport{
 		Lasted: r.eventLasted, Worst: r.window(at, at.Add(aftermath)), FailedLater: r.window(at.Add(noticeTime), end).All.Failed,
@@ -176,7 +186,10 @@ func longestGap(reads []*model.Answer, start, end time.Time) (longest time.Durat
 }
 
 func (z *ZonesReport) print(w io.Writer) {
-	fmt.Fprintf(w, "it lasted %v; the worst %v began after %v: %s\n", z.Lasted.Round(time.Second), aftermath, z.WorstAt, z.Worst.brief())
+	if z.Lasted > 0 {
+		fmt.Fprintf(w, "it lasted %v; ", z.Lasted.Round(time.Second))
+	}
+	fmt.Fprintf(w, "the worst %v began after %v: %s\n", aftermath, z.WorstAt, z.Worst.brief())
 	fmt.Fprintf(w, "refused or partial after the first %v: %d; the longest gap between answers: %v ms\n", noticeTime, z.FailedLater, z.LongestGap)
 	fmt.Fprintf(w, "the slowest revocation: %v ms; a new version searchable, p99: %v ms\n", z.Revocations.Max, z.VersionsFound.P99)
 }
