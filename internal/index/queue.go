@@ -13,8 +13,9 @@ const (
 	turnLength = time.Millisecond
 	// longestWait is the wait beyond which another replica will answer sooner.
 	longestWait = 250 * time.Millisecond
-	// placesPerCore bounds the waiting calls. One credential gets half of the places, which is longestWait of turns.
-	placesPerCore = 2 * int(longestWait/turnLength)
+	// placesPerCore bounds the waiting calls. One credential gets half of the places, which holds what gateways
+	// let through during a stall (base/admission/window.go).
+	placesPerCore = 1500
 	// A paused search keeps its buffers. So a user or a credential with this many must go on with one of those.
 	pausedPerUser, pausedPerCredential = 4, 64
 	// A small node allows a credential fewer. Their buffers would take the memory of postings, and so prolong the overload.

@@ -131,6 +131,7 @@ func TestOtherWorkThatFillsTheProcessorsLeavesACallerItsUngatedRequests(t *testi
 			}()
 			synctest.Wait()
 		}
+		lane.window = window{began: time.Now(), askedRate: 100}
 		for range 10 {
 			begin("flood")
 		}
@@ -150,7 +151,7 @@ func TestOnlyRequestsThatOthersStandReadyForAreRefusedUnread(t *testing.T) {
 		for range 2 * enoughReady {
 			a.queue = append(a.queue, &Ticket{asksFor: "flood"})
 		}
-		a.backlog, lane.window.pressed = backlog{overloads: true, marked: time.Now()}, pressedAfter
+		a.backlog, lane.window.askedRate = backlog{overloads: true, marked: time.Now()}, 100
 		a.working = map[string]int{"flood": 1}
 		require.NoError(t, ticket.Screen(), "another user would pass all of those")
 		clear(a.working)

@@ -207,17 +207,15 @@ func TestAUsersFloodCausesNoOtherUsersRefusal(t *testing.T) {
 			return true
 		}
 		var searches sync.WaitGroup
-		var quick, inTime, refused atomic.Int64
+		var inTime, refused atomic.Int64
 		for i := range 3 * rate * seconds {
 			searches.Go(func() {
 				if began := time.Now(); i%9 > 0 {
 					search(fmt.Sprint("flood", i%4))
 				} else if !search(fmt.Sprint("user", i)) {
 					refused.Add(1)
-				} else if time.Since(began) <= 400*time.Millisecond { // a loose window's worth, and not the flood's
-					if inTime.Add(1); time.Since(began) <= 80*time.Millisecond {
-						quick.Add(1)
-					}
+				} else if time.Since(began) <= 80*time.Millisecond {
+					inTime.Add(1)
 				}
 			})
 			time.Sleep(time.Second / (3 * rate))
@@ -225,7 +223,6 @@ func TestAUsersFloodCausesNoOtherUsersRefusal(t *testing.T) {
 		searches.Wait()
 		require.Zero(t, refused.Load())
 		require.Greater(t, inTime.Load(), int64(rate/3*seconds*9/10))
-		require.Greater(t, quick.Load(), int64(rate/3*seconds*3/4))
 	})
 }
 

@@ -150,7 +150,7 @@ func (r *regulator) target(l *Lane, s *share, contested bool) float64 {
 func (r *regulator) learnNormal(excess, held bool) {
 	switch {
 	case r.quiet > 0:
-	case r.probing > 0:
+	case r.probing > 0 || r.latest < r.normal/3: // as once the backlog of a stall has been served
 		r.normal += min(0, r.latest-r.normal) / probeSpan
 	case !excess && held: // a stall must not pass for normal, so it counts as no more than three times that
 		r.normal += (min(r.latest, 3*r.normal) - r.normal) / normalSpan

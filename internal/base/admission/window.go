@@ -5,45 +5,41 @@ import (
 	"time"
 )
 
-// A window says how many of a caller's requests may work at a time: as many as keep the cluster busy, and no more,
-// since the rest would only wait further on, where each has already cost a call to every shard. By Little's law that is
-// their rate, times their time without a queue, plus the queueing that is allowed. Each request says how long it
-// queued (Ticket.NoteRound), and the median counts.
+// A window says how many of a caller's requests may work at a time. By Little's law that is their rate, times the time
+// that each may take.
 //
-// Nodes work in batches, so short queues cost rate, and a noisy host's delays can't be told from a queue. So a window
-// is usually loose: it allows the best recent rate a long queue, which only keeps the shards from shedding.
+// It is usually wide: it lets a stall's worth of requests queue further on, and only keeps the shards from shedding. Nodes
+// work in batches, and a slow host can't be told from a queue, so anything less would cost rate.
 //
-// It is tight while its caller is pressed: asks for far more than the cluster answers. Many must be refused then in any case,
-// and the rest may as well be quick, so it is steered to a short queue. A loose window would take all that the tight
-// ones gave up. So shards repeat in their replies that a caller is pressed, and its windows turn tight at every gateway.
-// Those see the same queues and cut by the same part, and each adds the same amount back, so they come to be equal.
+// It is narrow while its caller overloads the lane (overload.go), and asks for more than it has lately been answered. Many
+// must be refused then in any case, and the rest may as well be quick. The rate has just been seen with a standing queue,
+// so it is what the cluster can do. If answers stay late, that rate was too high, and the window is cut again.
 //
-// A window refuses nothing. Requests wait for it, and overload.go says when they have waited in vain.
+// A wide window would take all that the narrow ones gave up. So shards repeat in their replies that a caller is pressed,
+// and its windows narrow at every gateway.
 //
-// journal/admission-by-queueing.md has the measurements.
+// A window refuses nothing. journal/patient-admission.md has the measurements.
 const (
-	looseQueueing, leastLoose = 150 * time.Millisecond, 96
-	// aimedTime is a median that leaves most answers inside 80 ms. A tight window allows the queueing that the rest of a
-	// request's time leaves of that, within bounds.
-	aimedTime, leastQueueing, mostQueueing = 64 * time.Millisecond, 24 * time.Millisecond, 48 * time.Millisecond
-	// What a window meets while it has room is the hosts' noise, which no cut would cure. aboveNoise is allowed beyond it.
-	aboveNoise, noiseSpan = 12 * time.Millisecond, 32
-	leastTight            = 4
-	// A caller is pressed once farMore times its rate, and more than its best, has been asked for throughout pressedAfter.
-	// Word of it counts for as long.
-	farMore, pressedAfter = 1.3, 400 * time.Millisecond
-	// A tight window is not cut to below leastRate of its loose rate. If that holds it for futileAfter, and the delay
-	// doesn't fall, the delay is no queue, and the window is loosened for looseFor. That begins at a multiple of looseEvery
-	// on the wall clock: were gateways to take turns, each would find the others' queue, and none would stop.
-	leastRate, futileAfter, looseFor, looseEvery = 0.7, time.Second, 500 * time.Millisecond, 2 * time.Second
-	// futileAfter is at least futileTimes as long as a request takes, since a cut shows only in later ones.
-	futileTimes = 5
-	// increment is what each round adds to a tight window.
-	increment = 0.5
-	// A round lasts shortestRound, and until it has fewestSamples or has lasted longestRound.
-	shortestRound, longestRound, fewestSamples = 80 * time.Millisecond, time.Second, 5
-	// rateSpan is about how long a time the mean rates reflect, and bestSpan how long the best is remembered.
-	rateSpan, bestSpan = 300 * time.Millisecond, 5 * time.Second
+	wideQueueing, leastWide = 600 * time.Millisecond, 96
+	// aimedTime is a median that leaves most answers inside 80 ms. The mean may be up to mostSkew times that.
+	aimedTime, mostSkew = 58 * time.Millisecond, 1.3
+	// A narrow window allows leastQueueing however long the rest takes.
+	leastQueueing = 20 * time.Millisecond
+	// Answers are late at lateBy times what is allowed. A stall makes one or two rounds so, and not lateRounds in a row.
+	lateBy, lateRounds = 1.25, 4
+	// A narrow window keeps keptRate of the full rate until answers are late, and leastRate of the first at any cost.
+	// Gateways measure those at different moments, so they may add up to more than the cluster can do.
+	keptRate, leastRate = 0.92, 0.58
+	// Each narrow window gets the same increment, so those of different gateways come to be equal.
+	leastNarrow, increment = 4, 0.7
+	// drainTime is for how long a round may start no request, after a cut. None is refused for so short a wait.
+	drainTime = 75 * time.Millisecond
+	// A caller is pressed while it asks for farMore times its best rate. Word of that counts for heardFor.
+	farMore, heardFor = 1.3, 600 * time.Millisecond
+	// A round ends at a multiple of roundEvery, once fewestAnswers have come or it has lasted longestRound.
+	roundEvery, longestRound, fewestAnswers = 100 * time.Millisecond, time.Second, 5
+	// These are about how long a time the means reflect. What a stall holds back comes within longSpan, and evens out.
+	shortSpan, rateSpan, longSpan, bestSpan = 200 * time.Millisecond, 500 * time.Millisecond, time.Second, 20 * time.Second
 	// longestWork is the most that one request counts as.
 	longestWork = 2 * time.Second
 )
@@ -52,39 +48,36 @@ type window struct {
 	// size is 0 while no request says how long it queued. There is no bound then.
 	size    float64
 	working int
-	tight   bool
-	// pressed is for how long more has been asked for than was answered. heard is when a shard last said so of any gateway.
-	pressed time.Duration
-	heard   time.Time
-	// futile is for how long only leastRate has kept it from being cut. The median was uncured when that began.
-	// loosened is when that last went on for too long.
-	futile, uncured time.Duration
-	loosened        time.Time
+	// narrow is the size that keeps answers quick. While the window is wide, it bounds a user who crowds out the others.
+	narrow              float64
+	isNarrow, isSurging bool
+	// opened is when its first request came, and heard when it last had cause to be narrow. drained is the start of the
+	// latest round in which it was above its size after a cut.
+	opened, heard, drained time.Time
+	// late counts the rounds in a row whose answers were.
+	late int
 
 	// The round under way counts the requests that have asked and been answered. It has the times and the queueing of
-	// those that began after the last cut.
-	began, cut      time.Time
-	asked, answered int
-	times           durations
-	queueing        []time.Duration
-	// wholeTimes has the times from Begin to Close, which take in the wait for the window and the sending of the answer.
-	wholeTimes durations
+	// those that began after drained. In an overload, besides has how long requests were open but not at work.
+	began                    time.Time
+	asked, answered          int
+	times, queueing, besides []time.Duration
 
-	// noise is the usual median while there is room.
-	noise time.Duration
-	// These are moving means, in requests a second. While the window is tight, bestRate doesn't fall, and looseRate
-	// stays what rate was before.
-	askedRate, rate, bestRate, looseRate float64
+	// These are in requests a second. fullRate is what rate was at the latest cut, and firstRate at the first.
+	askedRate, rate, bestRate, fullRate, firstRate float64
+	// These are mean times at work, in seconds: the latest, that before any surge, that without queueing, and what a
+	// narrow window allows.
+	usual, healthy, unqueued, allowed float64
 }
 
 func (w *window) hasRoom() bool { return w.size == 0 || float64(w.working) < w.size }
 
-func (w *window) isPressed() bool { return w.pressed >= pressedAfter }
+func (w *window) isPressed() bool { return w.askedRate > farMore*w.bestRate }
 
 // ask counts a request that wants to work. What was measured before a long pause is forgotten.
 func (w *window) ask(now time.Time) {
 	if w.working == 0 && now.Sub(w.began) > 2*longestRound {
-		*w = window{began: now}
+		*w = window{opened: now, began: now}
 	}
 	w.asked++
 }
@@ -95,8 +88,8 @@ func (w *window) leave(t *Ticket, now time.Time) {
 	if !t.wasShed {
 		w.answered++
 	}
-	if t.queueing >= 0 && !t.inCrowd && !t.began.Before(w.cut) {
-		w.times.add(now.Sub(t.began), longestWork)
+	if t.queueing >= 0 && !t.inCrowd && !t.began.Before(w.drained) {
+		w.times = append(w.times, min(now.Sub(t.began), longestWork))
 		w.queueing = append(w.queueing, t.queueing)
 	}
 }
@@ -104,70 +97,103 @@ func (w *window) leave(t *Ticket, now time.Time) {
 // advance ends the round under way, if that is due.
 func (w *window) advance(now time.Time) {
 	lasted := now.Sub(w.began)
-	if lasted < shortestRound || len(w.queueing) < fewestSamples && lasted < longestRound {
+	if lasted < roundEvery/2 || !w.began.Before(now.Truncate(roundEvery)) || w.answered < fewestAnswers && lasted < longestRound {
 		return
 	}
 	w.measureRates(lasted)
-	w.tight = (w.isPressed() || now.Sub(w.heard) < pressedAfter) && now.Sub(w.loosened) >= looseFor
-	w.resize(now, lasted)
+	if len(w.times) > 0 {
+		w.measureTimes(lasted)
+	}
+	if len(w.times) > 0 || now.Sub(w.drained) < longestWork {
+		w.resize(now)
+	} else {
+		w.size, w.isNarrow = 0, false
+	}
 	w.began, w.asked, w.answered = now, 0, 0
-	w.times, w.wholeTimes, w.queueing = durations{}, durations{}, w.queueing[:0]
+	w.times, w.queueing, w.besides = w.times[:0], w.queueing[:0], w.besides[:0]
 }
 
 func (w *window) measureRates(lasted time.Duration) {
-	weight := min(1, lasted.Seconds()/rateSpan.Seconds())
-	w.askedRate += weight * (float64(w.asked)/lasted.Seconds() - w.askedRate)
-	w.rate += weight * (float64(w.answered)/lasted.Seconds() - w.rate)
-	if !w.tight {
-		w.bestRate *= max(0, 1-lasted.Seconds()/bestSpan.Seconds())
-		w.looseRate = w.rate
+	askedSpan := longSpan
+	if w.isNarrow { // so that the overload's end shows soon
+		askedSpan = shortSpan
+	}
+	w.askedRate += partOf(askedSpan, lasted) * (float64(w.asked)/lasted.Seconds() - w.askedRate)
+	w.rate += partOf(rateSpan, min(lasted, shortSpan)) * (float64(w.answered)/lasted.Seconds() - w.rate) // a stall counts for little
+	if !w.isNarrow || w.size >= w.wide() {
+		w.bestRate *= 1 - partOf(bestSpan, lasted)
 	}
 	w.bestRate = max(w.bestRate, w.rate)
-	w.pressed += min(lasted, pressedAfter/2) // one stall is not enough
-	if w.askedRate <= max(w.bestRate, farMore*max(w.rate, w.looseRate)) {
-		w.pressed = 0
+}
+
+func (w *window) measureTimes(lasted time.Duration) {
+	median, mean := medianAndMean(w.times)
+	medianQueueing, meanQueueing := medianAndMean(w.queueing)
+	besides, _ := medianAndMean(w.besides)
+	w.unqueued = max(0, min(mean-meanQueueing, median-medianQueueing)) // the few that met a stall raise only the means
+	w.allowed = max((aimedTime.Seconds()-besides)*min(mean/median, mostSkew), w.unqueued+leastQueueing.Seconds(),
+		w.allowedForNoise(mean-w.queueing[len(w.queueing)/10].Seconds()))
+	w.usual += partOf(shortSpan, lasted) * (min(mean, 2*max(w.usual, w.allowed)) - w.usual)
+	if !w.isNarrow && !w.isSurging {
+		w.healthy += partOf(longSpan, lasted) * (mean - w.healthy)
+	}
+	w.late++
+	if median <= lateBy*w.allowed {
+		w.late = 0
 	}
 }
 
-func (w *window) resize(now time.Time, lasted time.Duration) {
-	if len(w.queueing) == 0 {
-		w.size = 0
+// allowedForNoise returns the time that noisy hosts call for. Noise was there before the overload, and spares some
+// requests, while a standing queue holds up even the luckiest tenth. spread is the mean time less their queueing.
+func (w *window) allowedForNoise(spread float64) float64 {
+	noisy := min(w.healthy, spread+leastQueueing.Seconds()) + leastQueueing.Seconds()/2
+	return noisy + max(0, noisy-lateBy*aimedTime.Seconds()) // where answers are late anyway, a short queue buys nothing
+}
+
+func (w *window) resize(now time.Time) {
+	wasNarrow := w.isNarrow
+	w.isNarrow = now.Sub(w.heard) < heardFor
+	if !w.isNarrow {
+		w.size, w.narrow = w.wide(), max(leastNarrow, w.rate*max(w.allowed, keptRate*w.usual))
 		return
 	}
-	slices.Sort(w.queueing)
-	median := w.queueing[(len(w.queueing)-1)/2]
-	mean := max(w.times.mean(), median, time.Millisecond)
-	unqueued := mean - median
-	latestRate := float64(w.answered) / lasted.Seconds() // after a step in load, it is ahead of the means
-	// The few that met a stall raise the mean time alone. Taken for work, that would let this gateway's backlog pass the others'.
-	var queued durations
-	for _, q := range w.queueing {
-		queued.add(q, longestWork)
+	if !wasNarrow {
+		w.usual, w.firstRate = 0, 0
 	}
-	loose := max(leastLoose, max(w.bestRate, latestRate)*(min(unqueued, mean-queued.mean())+looseQueueing).Seconds())
-	if !w.tight && w.hasRoom() {
-		w.noise += (min(median, mostQueueing) - w.noise) / noiseSpan
+	isCut := !wasNarrow || w.late >= lateRounds
+	isDraining := isCut || w.drained.Equal(w.began)
+	if isDraining {
+		w.fullRate, w.late = w.rate, 0
+	} else if w.firstRate == 0 {
+		if now.Sub(w.opened) < coldFor { // it has joined windows that were narrow already, and took more than its part
+			w.rate, w.fullRate = w.rate/2, w.fullRate/2
+		}
+		w.firstRate = w.fullRate
 	}
-	if !w.tight {
-		w.size, w.futile, w.uncured = loose, 0, median
-		return
+	kept := keptRate * w.fullRate * min(max(w.allowed, w.usual), lateBy*w.allowed)
+	w.narrow = max(leastNarrow, w.rate*w.allowed+increment, kept, leastRate*w.firstRate*w.usual)
+	step := w.rate * drainTime.Seconds()
+	if isCut || isDraining && float64(w.working) > w.narrow+step/4 {
+		w.drained = now
 	}
-	allowed := min(max(aimedTime-max(unqueued, w.wholeTimes.mean()-median), leastQueueing, w.noise+aboveNoise), mostQueueing)
-	// spare is the part by which requests could take longer. The size follows half of it, since a round is a small sample.
-	spare := float64(allowed-median) / float64(mean)
-	size := max(w.size, leastTight) * min(2, 1+spare/2)
-	if spare < 0 {
-		size, w.cut = min(size, max(w.rate, latestRate)*(unqueued+allowed).Seconds()), now
+	w.size = min(w.wide(), max(w.narrow, float64(w.working)-step))
+}
+
+func (w *window) wide() float64 {
+	return max(leastWide, w.bestRate*(w.unqueued+wideQueueing.Seconds()))
+}
+
+// partOf returns the weight of a round in a moving mean.
+func partOf(span, lasted time.Duration) float64 { return min(1, lasted.Seconds()/span.Seconds()) }
+
+// medianAndMean sorts the times, and returns seconds.
+func medianAndMean(times []time.Duration) (median, mean float64) {
+	if len(times) == 0 {
+		return 0, 0
 	}
-	least := max(leastTight, leastRate*w.looseRate*mean.Seconds())
-	// No request starts while a cut takes effect, so a deeper one would have all that wait refused, whoever they are for.
-	gentle := float64(w.working) - w.rate*(shortWait/2).Seconds()
-	w.size = min(loose, max(least, gentle, size+increment))
-	w.futile += lasted
-	if spare >= 0 || least < max(size, gentle) || median < w.uncured*3/4 {
-		w.futile, w.uncured = 0, median
+	slices.Sort(times)
+	for _, took := range times {
+		mean += took.Seconds() / float64(len(times))
 	}
-	if due := now.Truncate(looseEvery); w.futile >= max(futileAfter, futileTimes*mean) && w.began.Before(due) {
-		w.size, w.loosened = loose, due
-	}
+	return max(times[(len(times)-1)/2].Seconds(), 1e-6), max(mean, 1e-6)
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -34,23 +35,40 @@ type network struct {
 
 // An outcome counts what became of the requests of one call of offer. It is whole once they have all ended.
 type outcome struct {
-	answered, inSecond, inTime, refused int
-	byLane                              map[*Lane]int
+	answered, inSecond, inTime, held, madeLate, refused int
+	byLane                                              map[*Lane]int
 }
 
-func simulate(t *testing.T, lanes, capacity int, delay time.Duration, run func(*testing.T, *network)) {
-	for seed := range uint64(2) {
-		t.Run(fmt.Sprintf("%d lanes, %d a second, %v, seed %d", lanes, capacity, delay, seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				n := &network{t: t, capacity: capacity, delay: delay, knownDelay: delay, random: rand.New(rand.NewPCG(seed, 1))}
-				for range lanes {
-					n.lanes = append(n.lanes, NewLane(Limits{Open: 8192, Busy: 512, Cost: 512, Share: 8192, Timeout: 2 * time.Second, Backlog: 2048}))
-				}
-				time.Sleep(time.Duration(n.random.Int64N(int64(time.Minute))))
-				run(t, n)
-			})
-		})
+// add counts a request that took so long, of which it was held for some time by its lane.
+func (o *outcome) add(took, held time.Duration, err error) {
+	if err != nil {
+		o.refused++
+		return
 	}
+	o.answered++
+	if held > 0 {
+		o.held++
+	}
+	if took <= time.Second {
+		o.inSecond++
+	}
+	if took <= 80*time.Millisecond {
+		o.inTime++
+	} else if took-held <= 80*time.Millisecond {
+		o.madeLate++
+	}
+}
+
+var seeds = flag.Uint64("seeds", 2, "how many seeds each model of a cluster runs with")
+
+func simulate(t *testing.T, lanes, capacity int, delay time.Duration, run func(*testing.T, *network)) {
+	eachSeed(t, fmt.Sprintf("%d lanes, %d a second, %v", lanes, capacity, delay), func(t *testing.T, random *rand.Rand) {
+		n := &network{t: t, capacity: capacity, delay: delay, knownDelay: delay, random: random}
+		for range lanes {
+			n.lanes = append(n.lanes, NewLane(Limits{Open: 8192, Busy: 512, Cost: 512, Share: 8192, Timeout: 2 * time.Second, Backlog: 2048}))
+		}
+		run(t, n)
+	})
 }
 
 // offer sends a multiple of the capacity for so many seconds.
@@ -91,12 +109,7 @@ func (n *network) request(lane *Lane, service, delay time.Duration, o *outcome) 
 	served := max(0, time.Until(n.freeAt[0])) + service
 	n.freeAt[0] = time.Now().Add(served)
 	o.byLane[lane]++
-	if time.Since(began)+served+delay <= time.Second {
-		o.inSecond++
-	}
-	if o.answered++; time.Since(began)+served+delay <= 80*time.Millisecond {
-		o.inTime++
-	}
+	o.add(time.Since(began)+served+delay, time.Since(began), nil)
 	n.mu.Unlock()
 	time.Sleep(served + delay)
 	ticket.NoteRound(Round{Queueing: served - service + unexplained, Timed: true, Pressed: pressed})
@@ -220,7 +233,8 @@ func TestGatewaysComeToLikePartsAndRecoverWithinASecond(t *testing.T) {
 			require.InEpsilon(t, during.answered/len(all), during.byLane[lane], 0.5)
 		}
 		require.Zero(t, after.refused)
-		require.Equal(t, after.answered, after.inTime)
+		require.Zero(t, after.madeLate)
+		require.Greater(t, after.inTime, after.answered*995/1000, "one search in 6,000 is late by its own work")
 	})
 }
 
