@@ -48,6 +48,7 @@ func TestLongListsFromTwentyShards(t *testing.T) {
 		rig.Eventually(t, "the title of "+id+" is cleared", func() bool { return s.titleOf(id) != "" })
 	}
 	l.judge(t, queries, askForLists(queries, func(req *pb.SearchRequest) *pb.SearchResponse {
+		req.RequireComplete = time.Since(cutAt) < fanout.MaxLag/2
 		found, err := s.Search(s.ctx(), req)
 		require.NoError(t, err)
 		// On a slow machine the shards come to lag by more than a complete answer allows. Their results must be the same.
