@@ -45,3 +45,7 @@ func probe(text, pattern []byte) (mayHave bool, zeros int) { return probePortabl
 func unpack(to, heads, tails []byte, shorts *Shorts, padded bool) (written, taken int) {
 	return unpackPortable(to, heads, tails, shorts, padded)
 }
+
+func streamGradedAVX512([]uint64, []Group, *Table, *GradedCuts, []RowBytes, []Subset) {
+	panic("this build has no kernel for AVX-512")
+}

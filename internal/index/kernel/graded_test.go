@@ -28,9 +28,15 @@ func TestAGradedScanFindsTheListedRowsOverTheirCuts(t *testing.T) {
 		}
 
 		var got, want []GradedRow
+		var spans GradedSpans
+		var subsets []Subset
+		gaps, emptiness := []int{3, 30}[rng.IntN(2)], rng.IntN(3)
 		for first := 0; first < 2*len(tiles); first += WordGroupRows {
 			var bytes RowBytes
-			blocks := []uint64{0, ^uint64(0), rng.Uint64(), rng.Uint64() & rng.Uint64() & rng.Uint64()}[rng.IntN(4)]
+			if rng.IntN(gaps) == 0 {
+				continue
+			}
+			blocks := []uint64{^uint64(0), rng.Uint64(), rng.Uint64() & rng.Uint64() & rng.Uint64(), 0}[emptiness+rng.IntN(4-emptiness)]
 			blocks &= ^uint64(0) >> max(0, first+WordGroupRows-2*len(tiles))
 			for block := range bytes {
 				bytes[block] = uint8(rng.IntN(256))
@@ -40,12 +46,12 @@ func TestAGradedScanFindsTheListedRowsOverTheirCuts(t *testing.T) {
 					}
 				}
 			}
-			if !g.HasRoom() {
-				got, _ = g.Scan(got, tiles, &table, &cuts)
-			}
-			g.Add(uint32(first/WordGroupRows), blocks, &bytes)
+			subsets = append(subsets, Subset{Place: uint32(len(subsets)), Mask: blocks})
+			spans = GradedSpans{append(spans.Numbers, uint32(first/WordGroupRows)), append(spans.Bytes, bytes)}
 		}
-		got, _ = g.Scan(got, tiles, &table, &cuts)
+		for len(subsets) > 0 {
+			got, subsets, _ = g.Scan(got, tiles, &table, &cuts, spans, subsets)
+		}
 		require.Equal(t, want, got)
 	})
 }

@@ -27,8 +27,8 @@ func TestAGlanceMissesFewRowsAndPassesFew(t *testing.T) {
 			cuts := kernel.GradedCuts(slices.Repeat([]int8{g.Cuts[int(max(0, best[0])*GlanceSteps)]}, 256))
 			var rows []kernel.GradedRow
 			for span := range uint32(len(c.rows) / kernel.BlockRows / kernel.WordGroupRows) {
-				scanner.Add(span, math.MaxUint64, new(kernel.RowBytes))
-				rows, _ = g.Scan(&scanner, &cuts, rows)
+				spans := kernel.GradedSpans{Numbers: []uint32{span}, Bytes: make([]kernel.RowBytes, 1)}
+				rows, _, _ = g.Scan(&scanner, rows, &cuts, spans, []kernel.Subset{{Mask: math.MaxUint64}})
 			}
 			passed, near, missed = passed+len(rows), near+len(best), missed+len(best)
 			for _, r := range rows {
