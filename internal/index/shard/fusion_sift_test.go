@@ -40,6 +40,7 @@ func TestNoCodeIsReadOfARowWhoseCeilingIsTooLow(t *testing.T) {
 		engine := &listedEngine{ceilings: each.ceilings, estimates: []float32{0.2, 0.8, 0.3, 0.4, 0.7}}
 		q := &searcher{engine: engine, part: &part{segment: &segment{}}, floor: scorer.Fuse(points, 0.5), req: &wire.ShardSearchRequest{}}
 		f := fusion{wordSearch: wordSearch{searcher: q, scorer: scorer, effort: &inverted.Effort{Yield: func() bool { return true }}}, limit: 1}
+		f.kept.start(false, 0)
 		atMost := []keyword.Points{points, points, points, points, points}
 		f.sift(rows, atMost)
 		require.Equal(t, []keyword.Points{-1, points, -1, -1, points}, atMost)
