@@ -10,11 +10,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/lab/rig"
 )
 
 func TestEveryMetricIsDocumentedAndEveryAlertHasItsMetric(t *testing.T) {
 	c, s := start(t, rig.Options{})
+	_, err := s.WritePermissions(s.ctx(), &pb.WritePermissionsRequest{
+		Source: "connect.claims", SourceNote: []byte(`{"kind": "smb", "read_at": "2026-01-01T00:00:00Z", "until": "2026-01-02T00:00:00Z"}`),
+	})
+	require.NoError(t, err)
 	s.texts("ana", s.share("ana", doc("memo", "flood"))...)
 	require.Error(t, errorOf(s.Search(s.ctx(), everything(""))))
 	var scraped strings.Builder

@@ -72,3 +72,13 @@ groups:
         expr: picket_archive_warnings > 0
         for: 15m
         labels: {severity: ticket}
+      - alert: PicketSourceClosed
+        expr: min by (source) (picket_source_age_seconds / picket_source_max_lag_seconds) >= 1
+        labels: {severity: page}
+      - alert: PicketSourceLagging
+        expr: min by (source) (picket_source_age_seconds / picket_source_max_lag_seconds) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+      - alert: PicketFeedStale
+        expr: min by (source) (picket_source_age_seconds{kind="sync"}) > 2 * 86400
+        labels: {severity: ticket}

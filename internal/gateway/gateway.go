@@ -38,6 +38,7 @@ type gateway struct {
 	audit   *audit.Service
 	review  *review.Service
 	metrics *metrics
+	sources sourceNotes
 	health  atomic.Pointer[wire.NodeStatus]
 	// reach is what watchShardReach has concluded, or nil until it has looked.
 	reach atomic.Pointer[reachVerdict]

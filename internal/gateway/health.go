@@ -80,6 +80,7 @@ func (g *gateway) status(ctx context.Context, _ *wire.Empty) (*wire.NodeStatus, 
 	g.reportRelaying(status)
 	g.ReportEndpoint(status)
 	g.writes.Report(ctx, status)
+	reportSources(g.sourceAges(), status)
 	if m, err := g.Follower.Mirror(); err == nil {
 		at := m.Progress().Closed
 		status.Permissions, status.Versions = at[token.Permissions].Revision, at[token.Versions].Revision

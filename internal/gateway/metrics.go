@@ -46,6 +46,7 @@ func newMetrics(g *gateway) *metrics {
 		func() float64 { return float64(g.writes.Queue.Load().GetTotal()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts(opts("oldest_question_seconds", "The age of the oldest open question, or 0.")),
 		func() float64 { return write.AgeOfOldest(g.writes.Queue.Load(), g.Clock.Now()).Seconds() })
+	g.Metrics.MustRegister(sourceMetrics(g.sourceAges))
 	for s, name := range map[token.Store]string{token.Permissions: "permission", token.Versions: "version"} {
 		with.NewGaugeFunc(prometheus.GaugeOpts(opts(name+"_revision", "The "+name+" revision in the mirror.")), func() float64 {
 			m, err := g.Follower.Mirror()

@@ -32,6 +32,9 @@ func Status(out io.Writer, report status.Report) error {
 	if err := table(out, rows); err != nil {
 		return err
 	}
+	if err := sources(out, report.Sources()); err != nil {
+		return err
+	}
 	if archive, lag := report.Archive(); archive != "" {
 		fmt.Fprintf(out, "\nThe lag of %s is %.1f s.\n", Safe(archive), lag.Seconds())
 	}
@@ -122,6 +125,7 @@ func StatusJSON(out io.Writer, report status.Report) error {
 		"problems": append([]string{}, report.Problems...),
 		"warnings": append([]string{}, report.Warnings...),
 		"nodes":    nodes,
+		"sources":  sourcesJSON(report.Sources()),
 	}
 	if archive, lag := report.Archive(); archive != "" {
 		summary["archive_lag_seconds"] = lag.Seconds()

@@ -1,0 +1,44 @@
+package display
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+func sources(out io.Writer, ages []*wire.SourceAge) error {
+	if len(ages) == 0 {
+		return nil
+	}
+	rows := [][]string{{"SOURCE", "KIND", "AGE", "MAX LAG"}}
+	for _, source := range ages {
+		maxLag := "-"
+		if source.MaxLagMicros > 0 {
+			maxLag = wholeSeconds(source.MaxLagMicros)
+		}
+		rows = append(rows, []string{source.Name, Safe(source.Kind), wholeSeconds(source.AgeMicros), maxLag})
+	}
+	fmt.Fprintln(out)
+	return table(out, rows)
+}
+
+func wholeSeconds(micros int64) string {
+	return (time.Duration(micros) * time.Microsecond).Round(time.Second).String()
+}
+
+type sourceJSON struct {
+	Name   string  `json:"name"`
+	Kind   string  `json:"kind"`
+	Age    float64 `json:"age_seconds"`
+	MaxLag float64 `json:"max_lag_seconds,omitempty"`
+}
+
+func sourcesJSON(ages []*wire.SourceAge) []sourceJSON {
+	all := []sourceJSON{}
+	for _, source := range ages {
+		all = append(all, sourceJSON{source.Name, source.Kind, float64(source.AgeMicros) / 1e6, float64(source.MaxLagMicros) / 1e6})
+	}
+	return all
+}

@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/ingest/age"
+	"larkmoor.example/picket/internal/ingest/connect"
+	"larkmoor.example/picket/internal/ingest/rules"
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+func TestEachSourcesAgeComesFromItsNote(t *testing.T) {
+	then := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	lease, _ := json.Marshal(connect.Note{Format: 1, Kind: "smb", ReadAt: then, Until: then.Add(time.Hour)})
+	imported, _ := rules.Note{History: age.History{Newest: then}}.Encode()
+	synced, _ := rules.Note{History: age.History{Newest: then}}.WithSync().Encode()
+	notes := map[string][]byte{connect.NotePrefix + "claims": lease, "hr": synced, "once": imported, "other": []byte("cursor 7"), "empty": {}}
+	var sources sourceNotes
+	for minutes, warnings := range map[int64]int{59: 0, 60: 1} {
+		status := &wire.NodeStatus{}
+		reportSources(sources.ages(notes, then.Add(time.Duration(minutes)*time.Minute)), status)
+		var said []string
+		for _, s := range status.Sources {
+			require.Equal(t, minutes*60e6, s.AgeMicros)
+			said = append(said, fmt.Sprintf("%s %s %d", s.Name, s.Kind, s.MaxLagMicros/1e6))
+		}
+		require.Equal(t, []string{"claims smb 3600", "hr sync 0", "once import 0"}, said)
+		require.Len(t, status.Warnings, warnings)
+	}
+}
