@@ -35,6 +35,7 @@ func BenchmarkALargeShare(b *testing.B) {
 	}
 	usual, private := stored("D:P(A;;0x1200a9;;;"+sambatest.DomainUsers+")"), stored(c.only("ben", "cleo"))
 	denied := stored("D:P(D;;FA;;;" + c.sids["dee"] + ")(A;;0x1200a9;;;" + sambatest.DomainUsers + ")")
+	require.NoError(b, s.admin.Remove("sample.txt"))
 	nameOf := func(i int) (folder, name string) {
 		folder = fmt.Sprintf("%d/CLM-%d", i/2000, i/20)
 		return folder, fmt.Sprintf("%s/%d.txt", folder, i)

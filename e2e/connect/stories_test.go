@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -31,6 +32,8 @@ var stories = []struct {
 	{"LagCloses", lagCloses},
 	{"FaultsOpenAndDeleteNothing", faultsOpenAndDeleteNothing},
 	{"ADenyDoesNotWaitForAConverter", aDenyDoesNotWaitForAConverter},
+	{"ADenyDoesNotWaitForTheWalk", aDenyDoesNotWaitForTheWalk},
+	{"AReadChangesNoFile", aReadChangesNoFile},
 	{"OldTextGetsNoNewReaders", oldTextGetsNoNewReaders},
 	{"PeoplesWordLiesOnTop", peoplesWordLiesOnTop},
 }
@@ -174,20 +177,24 @@ func aDenyDoesNotWaitForAConverter(s *site, c company) {
 	require.Empty(t, s.served("ana", "scan.tiff"))
 }
 
-// A meddler lets something happen at the real server between two steps of a pass.
+// A meddler lets something happen at the real server between two steps of a pass. The share must have one folder.
 type meddler struct {
 	filetree.Server
-	afterWalk func([]*filetree.Entry)
-	afterRead func()
+	inWalk                 func([]*filetree.Entry)
+	afterRead, afterFolder func()
 }
 
-func (m *meddler) Walk(ctx context.Context, wants func(string) bool, advance func(int)) ([]*filetree.Entry, error) {
-	entries, err := m.Server.Walk(ctx, wants, advance)
-	if act := m.afterWalk; act != nil {
-		m.afterWalk = nil
-		act(entries)
-	}
-	return entries, err
+func (m *meddler) Walk(ctx context.Context, wants func(string) bool, found func([]*filetree.Entry)) error {
+	return m.Server.Walk(ctx, wants, func(entries []*filetree.Entry) {
+		if act := m.inWalk; act != nil {
+			m.inWalk = nil
+			act(entries)
+		}
+		found(entries)
+		if m.afterFolder != nil {
+			m.afterFolder()
+		}
+	})
 }
 
 func (m *meddler) Open(ctx context.Context) (filetree.Reader, error) {
@@ -209,7 +216,8 @@ func (r meddlingReader) Read(ctx context.Context, e *filetree.Entry, to io.Write
 	return err
 }
 
-func (s *site) passWith(m *meddler) connect.Report {
+// meddled returns what makes a pass of one connector.
+func (s *site) meddled(m *meddler) func() connect.Report {
 	config := connect.Config{
 		Name: "claims", URL: &url.URL{Scheme: "smb", Host: sambatest.Host, Path: s.share}, Login: connect.Login{User: s.account, Password: s.password},
 		Cluster: importer.Over(s.client), StateDir: s.state, Every: time.Hour, MaxLag: time.Hour, Progress: connect.Lines(io.Discard, time.Hour),
@@ -219,9 +227,35 @@ func (s *site) passWith(m *meddler) connect.Report {
 	require.NoError(s.t, err)
 	source, err := filetree.New(config, m, importer.Options{})
 	require.NoError(s.t, err)
-	report, err := connect.Once(s.t.Context(), config, source)
-	require.NoError(s.t, err)
-	return *report
+	return func() connect.Report {
+		report, err := connect.Once(s.t.Context(), config, source)
+		require.NoError(s.t, err)
+		return *report
+	}
+}
+
+func (s *site) passWith(m *meddler) connect.Report { return s.meddled(m)() }
+
+func aDenyDoesNotWaitForTheWalk(s *site, c company) {
+	s.write("a.txt", letter, everyoneReads)
+	m := &meddler{}
+	pass := s.meddled(m)
+	pass()
+	s.admin.SetRules("a.txt", c.only("ben"))
+	m.afterFolder = func() {
+		assert.Eventually(s.t, func() bool { return s.served("ana", "a.txt") == "" }, rig.Patience, 20*time.Millisecond)
+	}
+	pass()
+}
+
+// Samba gives a file that was written on its disk the earliest of its times as its birth, and a read may move that.
+func aReadChangesNoFile(s *site, _ company) {
+	name := s.domain.Path(s.share, "a.txt")
+	require.NoError(s.t, os.WriteFile(name, []byte(letter), 0o666))
+	require.NoError(s.t, os.Chtimes(name, time.Now().Add(-time.Hour), time.Time{}))
+	s.pass()
+	require.Equal(s.t, letter, s.served("ana", "a.txt"))
+	require.Zero(s.t, s.pass().Counts["read"])
 }
 
 func oldTextGetsNoNewReaders(s *site, c company) {
@@ -233,7 +267,7 @@ func oldTextGetsNoNewReaders(s *site, c company) {
 	require.Equal(t, secret, s.served("ben", "a.txt"))
 
 	// It is cleaned and opened between a walk's sight of its stamp and of its rules.
-	report := s.passWith(&meddler{afterWalk: func(entries []*filetree.Entry) {
+	report := s.passWith(&meddler{inWalk: func(entries []*filetree.Entry) {
 		s.write("a.txt", letter, everyoneReads)
 		entries[0].Rule = &filetree.Rule{}
 	}})

@@ -52,7 +52,7 @@ type copyState struct {
 
 type record struct {
 	Inode uint64
-	Stamp Stamp `json:",omitzero"`
+	Stamp Stamp
 }
 
 type localFile struct {
@@ -108,11 +108,7 @@ func (c *localCopy) note(name string, e *Entry, f localFile) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.found[placeOf(name)] = f
-	r := record{Inode: f.inode}
-	if !e.IsDir {
-		r.Stamp = e.Stamp
-	}
-	if c.state.Records[e.Identity] != r {
+	if r := (record{f.inode, e.Stamp}); c.state.Records[e.Identity] != r {
 		c.state.Records[e.Identity], c.isDirty = r, true
 	}
 	if time.Since(c.savedAt) < savedEvery {
@@ -186,7 +182,7 @@ func (c *localCopy) move(l listing, names []string) (moved int, _ error) {
 	leaving := map[string]string{}
 	for _, name := range names {
 		r := c.state.Records[l[name].Identity]
-		if from, ok := places[r.Inode]; ok && from != placeOf(name) && r.matches(c.found[from], l[name].IsDir) {
+		if from, ok := places[r.Inode]; ok && from != placeOf(name) && r.Stamp.isOf(l[name].Stamp) && r.matches(c.found[from], l[name].IsDir) {
 			leaving[from] = name
 		}
 	}

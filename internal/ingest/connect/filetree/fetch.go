@@ -132,7 +132,8 @@ func (c *localCopy) fetch(ctx context.Context, reader Reader, name string, e *En
 	}
 	c.mu.Lock()
 	there, isThere := c.found[placeOf(name)]
-	isEdit := isThere && c.state.Records[e.Identity].matches(there, false)
+	r := c.state.Records[e.Identity]
+	isEdit := isThere && r.matches(there, false) && r.Stamp.isOf(e.Stamp)
 	c.mu.Unlock()
 	place := c.at(placeOf(name))
 	if isEdit { // the file keeps its inode, in case it has moved too

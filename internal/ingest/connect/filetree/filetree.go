@@ -2,7 +2,7 @@
 //
 // A pass has these steps. Until the last, gates only go up, so a kill at any point leaves nothing too open.
 //
-//  1. Walk the server, and put up the gates that its rules call for (gates.go).
+//  1. Walk the server, and put up the gates that its rules call for (gates.go), the first of them on the way (walk.go).
 //  2. Bring a local copy up to date (copy.go, fetch.go).
 //  3. Walk again. Put up what the rules call for now, and shut each file that isn't in both walks as it is in the copy.
 //  4. Import the copy, by path. That carries retractions, holds and people's walls to wherever text has moved.
@@ -38,6 +38,9 @@ type Source struct {
 	options importer.Options
 	kinds   *source.Reader
 	copy    *localCopy
+	// latest is the last walk, and view the last sight of the cluster. Until a pass has its own, they are the pass before's.
+	latest listing
+	view   *view
 	// last is the latest import, if the copy hasn't changed since.
 	last *imported
 	// written counts a pass's changes of rules, and token covers them.
@@ -77,10 +80,8 @@ func (s *Source) isDocument(name string) bool {
 type pass struct {
 	*Source
 	report connect.Report
-	// walks is those of steps 1 and 3. latest is the last of all.
-	walks  []listing
-	latest listing
-	view   *view
+	// walks is those of steps 1 and 3.
+	walks []listing
 	// unread says why some files could not be fetched.
 	unread                  map[string]Unreadable
 	fetched, moved, removed int
@@ -91,7 +92,7 @@ func (s *Source) Pass(ctx context.Context) (*connect.Report, error) {
 	s.written, s.token = 0, ""
 	p := &pass{Source: s, unread: map[string]Unreadable{}}
 	if err := p.run(ctx); err != nil {
-		s.last = nil
+		s.last, s.view = nil, nil
 		if rpc.CodeOf(err) == rpc.CodePermissionDenied {
 			err = fmt.Errorf("%w; %w", err, errScopes)
 		}
@@ -119,14 +120,6 @@ func (p *pass) run(ctx context.Context) error {
 		}
 	}
 	return p.open(ctx)
-}
-
-func (p *pass) walk(ctx context.Context) error {
-	entries, err := p.server.Walk(ctx, p.wants, p.Progress("reading rules", -1))
-	if err == nil {
-		p.latest = newListing(p.Name, entries)
-	}
-	return err
 }
 
 // confirm makes one of the walks that a file's stamp must be in.
@@ -168,16 +161,10 @@ func (p *pass) latestDemands() map[string]demand {
 	return demands
 }
 
-// close puts up what some demands call for, and enters that in the view.
+// close puts up what some demands call for.
 func (p *pass) close(ctx context.Context, demands map[string]demand) error {
 	lacking, _ := p.compare(p.view, newLayout(demands))
-	if err := p.raise(ctx, lacking); err != nil {
-		return err
-	}
-	for _, r := range lacking {
-		p.view.enter(r)
-	}
-	return nil
+	return p.raise(ctx, lacking)
 }
 
 // checkFolder refuses to take over a folder whose documents are not the source's, since all would get its viewer.

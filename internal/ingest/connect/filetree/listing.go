@@ -15,7 +15,8 @@ import (
 // A Server has files with rules of their own. Its methods are called side by side, and none may wait for another.
 type Server interface {
 	// Walk lists every folder, and the files whose names are wanted. It must read each file's stamp before its rule.
-	Walk(ctx context.Context, wants func(name string) bool, advance func(n int)) ([]*Entry, error)
+	// It tells of entries as it goes, from any goroutine. A folder may still be refused afterwards.
+	Walk(ctx context.Context, wants func(name string) bool, found func([]*Entry)) error
 	// Open returns a reader for one goroutine.
 	Open(ctx context.Context) (Reader, error)
 }
@@ -40,7 +41,7 @@ type Entry struct {
 	// Path is from the top, with slashes.
 	Path  string
 	IsDir bool
-	// Identity outlasts a rename. It is empty if the server gives none.
+	// Identity outlasts a rename, but may go to a later file. It is empty if the server gives none.
 	Identity string
 	Stamp    Stamp
 	// Rule is who may read a file, with all that its folders and its server add.
@@ -56,6 +57,13 @@ type Stamp struct {
 	// Both are in nanoseconds since 1970.
 	Modified, Changed int64
 	Setting           uint64
+	// Born is all that a folder's stamp has. Samba may derive it from the other times, so that even a read can move it.
+	Born int64
+}
+
+// isOf reports whether two stamps with one identity are of the same file or folder.
+func (s Stamp) isOf(other Stamp) bool {
+	return s.Born == other.Born || s.Modified != 0 && s.Size == other.Size && s.Modified == other.Modified
 }
 
 func (s Stamp) hasBytesOf(other Stamp) bool {

@@ -108,6 +108,15 @@ func (v *view) enter(r row) {
 	}
 }
 
+func (v *view) strike(r row) {
+	object := v.access[r.object]
+	if r.gate.relation == blocked {
+		object.Blocked = slices.DeleteFunc(object.Blocked, func(group string) bool { return group == r.gate.group })
+	} else {
+		object.Limits = slices.DeleteFunc(object.Limits, func(limit string) bool { return limit == requires+" "+r.gate.group })
+	}
+}
+
 // compare returns the rows that the cluster lacks, and those that it has too many.
 func (s *Source) compare(v *view, l layout) (lacking, spare []row) {
 	lease, nobody, wanted := leaseGate(s.Name), Require(s.Name), map[string]gates{}
@@ -163,7 +172,13 @@ func (s *Source) raise(ctx context.Context, rows []row) error {
 		}
 		changes, isFilled[r.gate.group] = append(changes, add(r.object, r.gate.relation, r.gate.group)), true
 	}
-	return s.write(ctx, connect.RuleSource, changes)
+	if err := s.write(ctx, connect.RuleSource, changes); err != nil {
+		return err
+	}
+	for _, r := range rows {
+		s.view.enter(r)
+	}
+	return nil
 }
 
 // lower takes gates down as a person does, since the copies of a moved file's gates count as a person's.
@@ -173,6 +188,7 @@ func (s *Source) lower(ctx context.Context, rows []row) error {
 		changes[i] = &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Remove{
 			Remove: &picketv1.Relationship{Object: r.object, Relation: r.gate.relation, Subject: r.gate.group},
 		}}
+		s.view.strike(r)
 	}
 	return s.write(ctx, "", changes)
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"net"
+	"strconv"
 	"strings"
 	"time"
 
@@ -157,10 +158,9 @@ func (c *session) Read(_ context.Context, e *filetree.Entry, to io.Writer) error
 	return nil
 }
 
-// identityOf adds the time of birth, since a number may be used again.
 func identityOf(info *smb2.FileStat) string {
 	if info.FileId == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%x.%x", info.FileId, info.CreationTime.UnixNano())
+	return strconv.FormatUint(info.FileId, 16)
 }

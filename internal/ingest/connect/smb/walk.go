@@ -32,16 +32,15 @@ const (
 
 type walk struct {
 	*Server
-	judge   judge
-	wants   func(string) bool
-	advance func(int)
+	judge judge
+	wants func(string) bool
+	found func([]*filetree.Entry)
 
 	// mu guards the rest. changed is signalled when the queue or busy changes.
 	mu      sync.Mutex
 	changed sync.Cond
 	queue   []folder
 	busy    int
-	entries []*filetree.Entry
 }
 
 type folder struct {
@@ -51,26 +50,25 @@ type folder struct {
 }
 
 // Walk implements filetree.Server.
-func (s *Server) Walk(ctx context.Context, wants func(string) bool, advance func(int)) ([]*filetree.Entry, error) {
-	w := &walk{Server: s, judge: judge{source: s.Name, isWindows: s.isWindows, known: map[judged]*verdict{}}, wants: wants, advance: advance}
+func (s *Server) Walk(ctx context.Context, wants func(string) bool, found func([]*filetree.Entry)) error {
+	w := &walk{Server: s, judge: judge{source: s.Name, isWindows: s.isWindows, known: map[judged]*verdict{}}, wants: wants, found: found}
 	w.changed.L = &w.mu
 	workers, ctx := errgroup.WithContext(ctx)
 	first, err := s.dial(ctx) // alone, so that a wrong password is tried once
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer first.Close()
 	top, err := w.enter(first)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	w.queue = []folder{{Entry: &filetree.Entry{IsDir: true}, way: top}}
 	workers.Go(func() error { return w.work(ctx, first) })
 	for range walkers - 1 {
 		workers.Go(func() error { return w.work(ctx, nil) })
 	}
-	err = workers.Wait()
-	return w.entries, err
+	return workers.Wait()
 }
 
 // enter reads the share's own rules, and those of its top folder.
@@ -132,10 +130,11 @@ func (w *walk) work(ctx context.Context, c *session) (err error) {
 		}
 		if err == nil {
 			entries, folders, err = w.read(c, next)
+			w.found(entries)
 		}
 
 		w.mu.Lock()
-		w.entries, w.queue, w.busy = append(w.entries, entries...), append(w.queue, folders...), w.busy-1
+		w.queue, w.busy = append(w.queue, folders...), w.busy-1
 		w.changed.Broadcast()
 		w.mu.Unlock()
 	}
@@ -153,14 +152,14 @@ func (w *walk) read(c *session, f folder) (entries []*filetree.Entry, folders []
 		f.Refused = why
 		return nil, nil, nil
 	}
-	w.advance(len(found))
 	for _, item := range found {
 		info := item.FileInfo.(*smb2.FileStat)
 		if isPassedOver(info) || !info.IsDir() && !w.wants(info.Name()) {
 			continue
 		}
 		e := &filetree.Entry{Path: path.Join(f.Path, info.Name()), IsDir: info.IsDir(), Identity: identityOf(info)}
-		if f.isWithin(e.Identity) {
+		e.Stamp.Born = info.CreationTime.UnixNano()
+		if e.IsDir && f.isWithin(e.Identity) {
 			continue
 		}
 		entries = append(entries, e)
@@ -191,9 +190,8 @@ func (w *walk) describeFile(e *filetree.Entry, info *smb2.FileStat, raw []byte, 
 		e.Refused = "it is encrypted for people whom its rules don't name"
 	default:
 		e.Rule = way.to(v)
-		e.Stamp = filetree.Stamp{
-			Size: info.Size(), Modified: info.ModTime().UnixNano(), Changed: info.ChangeTime.UnixNano(), Setting: xxh3.HashSeed(raw, xxh3.HashString(e.Path)),
-		}
+		e.Stamp.Size, e.Stamp.Modified, e.Stamp.Changed = info.Size(), info.ModTime().UnixNano(), info.ChangeTime.UnixNano()
+		e.Stamp.Setting = xxh3.HashSeed(raw, xxh3.HashString(e.Path))
 	}
 }
 

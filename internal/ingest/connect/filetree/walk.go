@@ -1,0 +1,69 @@
+package filetree
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// earlyPause gathers the closings that one change to a folder's rules brings, so that they can share that folder's rows.
+const earlyPause = 250 * time.Millisecond
+
+// walk replaces latest. A file whose rule has gained a gate gets that on the way, and keeps it even if the walk never ends.
+func (p *pass) walk(ctx context.Context) error {
+	var mu sync.Mutex
+	var entries []*Entry
+	before, narrowed, advance, ended := p.latest, listing{}, p.Progress("reading rules", -1), make(chan error)
+	go func() {
+		ended <- p.server.Walk(ctx, p.wants, func(found []*Entry) {
+			advance(len(found))
+			mu.Lock()
+			defer mu.Unlock()
+			entries = append(entries, found...)
+			for _, e := range found {
+				name := norm.NFC.String(e.Path)
+				if both := before[name].narrowedBy(e); both != nil {
+					narrowed[name] = both
+				}
+			}
+		})
+	}()
+	var unwritten error
+	closeNarrowed := func() {
+		mu.Lock()
+		some := narrowed
+		narrowed = listing{}
+		mu.Unlock()
+		if len(some) > 0 && p.view != nil {
+			p.latest = maps.Clone(p.latest)
+			maps.Copy(p.latest, some)
+			unwritten = p.close(ctx, p.latestDemands())
+		}
+	}
+	for {
+		select {
+		case <-time.After(earlyPause):
+			closeNarrowed()
+		case err := <-ended:
+			closeNarrowed()
+			if err == nil {
+				p.latest = newListing(p.Name, entries)
+			}
+			return errors.Join(err, unwritten)
+		}
+	}
+}
+
+// narrowedBy returns a file's entry with the gates of a later one too, or nil if that has no more. The receiver may be nil.
+func (e *Entry) narrowedBy(later *Entry) *Entry {
+	if e == nil || e.Rule == nil || later.Rule == nil || len(gates(later.Rule.Gates).without(e.Rule.Gates)) == 0 {
+		return nil
+	}
+	both := *e
+	both.Rule = &Rule{Gates: gates(e.Rule.Gates).with(later.Rule.Gates), Doubts: later.Rule.Doubts}
+	return &both
+}
