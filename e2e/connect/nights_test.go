@@ -78,9 +78,7 @@ func runNights(t *testing.T, c company, share string, seed uint64) {
 			n.domain.SetShareRules(share, []string{"D:(D;;0x1200a9;;;" + c.sids["temps"] + ")(A;;0x1f01ff;;;WD)", "D:(A;;0x1f01ff;;;WD)"}[night-3])
 		}
 		if night == 8 {
-			n.use(rig.Start(t, smallest))
-			n.picket("restore", backup)
-			n.picket("release", "--accept-gap")
+			n.restore(backup, seed%2 == 0 == (share == sambatest.WindowsShare))
 		}
 		n.readDirectory()
 		opened := n.openAll()
@@ -96,13 +94,26 @@ func runNights(t *testing.T, c company, share string, seed uint64) {
 			require.Zero(t, again.Counts["read"]+again.Counts["rules_changed"], "%+v", again)
 		}
 		if night < 6 {
-			n.restrict()
+			n.restrict((night + int(seed)) % 6)
 		} else if night == 6 {
 			n.picket("backup", backup)
 		}
 	}
 	t.Logf("of the unlisted files, both opened %d and refused %d", n.agreed[true], n.agreed[false])
 	require.Positive(t, min(n.agreed[true], n.agreed[false]))
+}
+
+// restore loses what has happened since the backup, or catches up with that from the old disks.
+func (n *nights) restore(backup string, catchesUp bool) {
+	old := n.cluster
+	old.Kill(old.All()...)
+	n.use(rig.Start(n.t, smallest))
+	n.picket("restore", backup)
+	if catchesUp {
+		n.t.Log(n.picket("catch-up", "--allow-unrecovered", filepath.Join(old.Dir, "data")))
+	}
+	n.picket("release", "--accept-gap")
+	n.cluster.WaitReady()
 }
 
 // tidy leaves the domain as it was.
@@ -297,10 +308,10 @@ func (n *nights) changeAccount() {
 }
 
 // restrict is what people do in Picket.
-func (n *nights) restrict() {
+func (n *nights) restrict(kind int) {
 	name := n.anyFile()
 	f, id := n.files[name], "claims/"+name
-	switch kind := n.rand.IntN(5); {
+	switch {
 	case kind == 0 && !f.isRetracted:
 		n.picket("retract", id)
 		f.isRetracted = true
@@ -309,8 +320,9 @@ func (n *nights) restrict() {
 		f.isHeld = true
 	case kind == 2 && !f.isRetracted && !f.isHeld:
 		n.picket("retract", id)
-		_, err := rig.Run(n.t, "purge", "--dir", n.cluster.Dir, id) // a hold may have come with a swap
-		n.t.Log("purge", name, err)
+		if _, err := rig.Run(n.t, "purge", "--dir", n.cluster.Dir, id); err != nil {
+			require.ErrorContains(n.t, err, "hold") // an id keeps the hold of a file that has had it
+		}
 		f.isRetracted = true
 	case kind == 3 && path.Dir(name) != ".":
 		n.picket("grant", "folder:"+path.Dir(id), "blocked", "user:"+walled)

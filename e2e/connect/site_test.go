@@ -11,6 +11,7 @@ import (
 	"path"
 	"strings"
 	"testing"
+	"time"
 
 	rpc "connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -23,7 +24,9 @@ import (
 	"larkmoor.example/picket/internal/lab/sambatest"
 )
 
-var smallest = rig.Options{Options: cluster.Options{Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1}}
+var smallest = rig.Options{Options: cluster.Options{
+	Shards: 1, Replicas: 1, StoreReplicas: 1, Gateways: 1, Settings: cluster.Settings{StagingEpoch: 2 * time.Second}, // a purge waits for that
+}}
 
 // A site is a cluster, and one share that is connected to it as the source "claims".
 type site struct {
@@ -68,6 +71,19 @@ func (s *site) command(flags ...string) *exec.Cmd {
 	cmd := exec.CommandContext(s.t.Context(), rig.Binary(s.t), append(append(args, s.flags...), flags...)...)
 	cmd.Env = append(os.Environ(), "PICKET_SOURCE_USER="+s.account+"@"+sambatest.Realm, "PICKET_SOURCE_PASSWORD="+s.password)
 	return cmd
+}
+
+func (s *site) directoryCommand(flags ...string) *exec.Cmd {
+	args := []string{"connect", "--dir", s.cluster.Dir, "--source", "staff", "--directory-ca", s.domain.CAFile, "ldaps://" + sambatest.Host + "/" + sambatest.BaseDN}
+	cmd := exec.CommandContext(s.t.Context(), rig.Binary(s.t), append(args, flags...)...)
+	cmd.Env = append(os.Environ(), "PICKET_SOURCE_USER="+sambatest.Admin+"@"+sambatest.Realm, "PICKET_SOURCE_PASSWORD="+sambatest.Password)
+	return cmd
+}
+
+func (s *site) readDirectory() {
+	s.t.Helper()
+	out, err := s.directoryCommand("--once").CombinedOutput()
+	require.NoError(s.t, err, "%s", out)
 }
 
 // tryPass returns what the command printed as its error.

@@ -66,10 +66,15 @@ func rulesAreSharedAndReadNoFile(s *site, c company) {
 	require.NotEmpty(t, s.served("ana", "0/0.txt"))
 	require.Empty(t, s.served("ben", "0/0.txt"))
 
-	// Whoever leaves a denied group is let in, and keeps no copy of its wall.
+	// Whoever leaves a denied group is let in, and keeps no copy of its wall, even where that has moved with a file.
+	s.write("open.txt", secret, everyoneReads)
+	s.pass()
+	require.NoError(t, s.admin.Rename("2/2.txt", "moved.txt"))
+	s.pass()
 	s.domain.SetMember("temps", "ben", false)
 	s.readDirectory()
 	require.NotEmpty(t, s.served("ben", "0/0.txt"))
+	require.NotEmpty(t, s.served("ben", "moved.txt"))
 
 	s.admin.SetRules("0/0.txt", c.only("ben"))
 	require.NoError(t, s.admin.Rename("1", "one"))

@@ -263,7 +263,7 @@ func (p *pass) load(ctx context.Context) (err error) {
 	last.digest, p.last = p.view.digest, last
 	r := last.report
 	p.report.Changed = r.Added+r.Replaced+r.Moved+r.Withdrawn+r.Patched > 0
-	return nil
+	return p.reclaim(ctx)
 }
 
 func (p *pass) importCopy(ctx context.Context, into *imported) error {

@@ -47,6 +47,9 @@ func (p *pass) describe(ctx context.Context) error {
 	r.Changed = r.Changed || p.written > 0
 	r.Counts = map[string]int{"files": files, "read": p.fetched, "moved": p.moved, "removed": p.removed, "rules_changed": p.written}
 	r.Summary = fmt.Sprintf("Files: %d, of which %d were read. Moved: %d. Removed: %d. Rules changed: %d.", files, p.fetched, p.moved, p.removed, p.written)
+	if err := p.listKept(ctx); err != nil {
+		return err
+	}
 	if err := p.listDoubts(ctx, doubts); err != nil || p.token == "" {
 		return err
 	}
@@ -64,6 +67,25 @@ func (p *pass) addRemarksOfImport() {
 	}
 	for _, remark := range remarks {
 		p.report.Warnings = append(p.report.Warnings, asIDs.Replace(remark))
+	}
+}
+
+// listKept names what has a wall that somebody took along from a group of the directory.
+func (p *pass) listKept(ctx context.Context) error {
+	for req := (&picketv1.ListPermissionsRequest{OnlyHeld: true}); ; {
+		page, err := connect.Patiently(ctx, p.Cluster.ListPermissions, req)
+		for _, held := range page.GetHeld() {
+			if r := held.GetChange().GetRemove(); held.GetChange().GetSource() == connect.RuleSource && p.view.access[r.GetObject()] != nil {
+				id := strings.TrimPrefix(r.GetObject(), "doc:")
+				if folder, ok := strings.CutPrefix(r.GetObject(), "folder:"); ok {
+					id = folder + "/"
+				}
+				p.report.CloseMore("somebody has kept the wall of a group that they have left, until picket lift removes it", id)
+			}
+		}
+		if req.PageToken = page.GetNextPageToken(); err != nil || req.PageToken == "" {
+			return err
+		}
 	}
 }
 

@@ -159,6 +159,12 @@ func add(object, relation, subject string) *picketv1.PermissionChange {
 	}}
 }
 
+func remove(object, relation, subject string) *picketv1.PermissionChange {
+	return &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Remove{
+		Remove: &picketv1.Relationship{Object: object, Relation: relation, Subject: subject},
+	}}
+}
+
 // raise puts up gates, each after its group's members.
 func (s *Source) raise(ctx context.Context, rows []row) error {
 	var changes []*picketv1.PermissionChange
@@ -185,9 +191,7 @@ func (s *Source) raise(ctx context.Context, rows []row) error {
 func (s *Source) lower(ctx context.Context, rows []row) error {
 	changes := make([]*picketv1.PermissionChange, len(rows))
 	for i, r := range rows {
-		changes[i] = &picketv1.PermissionChange{Change: &picketv1.PermissionChange_Remove{
-			Remove: &picketv1.Relationship{Object: r.object, Relation: r.gate.relation, Subject: r.gate.group},
-		}}
+		changes[i] = remove(r.object, r.gate.relation, r.gate.group)
 		s.view.strike(r)
 	}
 	return s.write(ctx, "", changes)
@@ -209,4 +213,32 @@ func (s *Source) write(ctx context.Context, source string, changes []*picketv1.P
 	}
 	s.written += len(changes)
 	return nil
+}
+
+// reclaim makes the source's walls its own again where a move or a catch-up has made them a person's.
+// Otherwise whoever left a denied group would keep its wall.
+func (s *Source) reclaim(ctx context.Context) error {
+	hasWalls := false
+	for _, object := range s.view.access {
+		hasWalls = hasWalls || len(object.GetBlocked()) > 0
+	}
+	var changes []*picketv1.PermissionChange
+	for req := (&picketv1.ListPermissionsRequest{WithSources: true}); hasWalls; {
+		page, err := connect.Patiently(ctx, s.Cluster.ListPermissions, req)
+		if err != nil {
+			return err
+		}
+		for i, change := range page.GetPermissions() {
+			r := change.GetAdd()
+			isOwn := r.GetRelation() == blocked && s.view.access[r.GetObject()] != nil && Gate{group: r.GetSubject()}.isOf(s.Name)
+			if isOwn && page.GetSources()[i] != connect.RuleSource {
+				change.Source = connect.RuleSource
+				changes = append(changes, remove(r.GetObject(), blocked, r.GetSubject()), change) // no request parts a pair, as its size is even
+			}
+		}
+		if req.PageToken = page.GetNextPageToken(); req.PageToken == "" {
+			break
+		}
+	}
+	return s.write(ctx, "", changes)
 }
