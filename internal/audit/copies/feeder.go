@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larkmoor.example/picket/internal/audit/trail"
+	"larkmoor.example/picket/internal/base/clock"
 	"larkmoor.example/picket/internal/base/refusal"
 	"larkmoor.example/picket/internal/schema/wire"
 )
@@ -41,9 +42,11 @@ type feeder struct {
 	// follows says that the keeper has caught up, and so may be waited for.
 	follows bool
 	copied  progress
-	// pushes counts those under way, and prompt is the last entry of any that took less than lateAfter.
+	// pushes counts those under way, and prompt is the last entry of any that was not late.
 	pushes int
 	prompt uint64
+	// trip is how long the keeper usually takes over a page.
+	trip clock.Mean
 }
 
 // A page is one write to a keeper.
@@ -153,6 +156,7 @@ func (p *page) taken(resp *wire.WriteTrailResponse) bool {
 	f.offset = max(f.offset, p.end())
 	if len(p.req.Data) > 0 {
 		f.timeout = min(f.timeout, max(sendTimeout, 4*time.Since(p.began)))
+		f.trip.Add(time.Since(p.began), latestAfter/2)
 	}
 	if p.completes != nil {
 		if !f.follows {

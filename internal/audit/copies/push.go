@@ -14,8 +14,8 @@ import (
 const (
 	// pushesAtOnce bounds a keeper's calls under way. Entries that find none free share the next.
 	pushesAtOnce = 3
-	// lateAfter is how long a response waits for the lead keeper alone.
-	lateAfter = 8 * time.Millisecond
+	// These bound how long a response waits for the lead keeper alone.
+	lateAfter, latestAfter = 8 * time.Millisecond, 50 * time.Millisecond
 )
 
 // A Sender starts a write to a keeper, and doesn't wait. It calls done once, perhaps before it returns.
@@ -29,6 +29,18 @@ func (s *Stream) lead() (lead *feeder) {
 		}
 	}
 	return lead
+}
+
+// lateness returns how long the lead may take: twice what the other keeper usually does. On a busy gateway every call is slow,
+// and calling both would only add to that. It needs mu.
+func (s *Stream) lateness() time.Duration {
+	lead := s.lead()
+	for _, f := range s.feeders {
+		if f != lead && f.follows {
+			return max(lateAfter, 2*f.trip.Get())
+		}
+	}
+	return lateAfter
 }
 
 // update runs change under mu, and then sends whatever has become due.
@@ -79,7 +91,7 @@ func (p *page) pushed(resp *wire.WriteTrailResponse, err error) {
 	}
 	f.update(func() {
 		f.pushes--
-		if p.taken(resp) && p.completes != nil && time.Since(p.began) < lateAfter {
+		if p.taken(resp) && p.completes != nil && time.Since(p.began) < f.lateness() {
 			f.prompt = max(f.prompt, p.completes.entry)
 		}
 	})

@@ -59,6 +59,25 @@ func TestTheOtherKeeperIsCalledOnlyWhileTheLeadIsLate(t *testing.T) {
 	})
 }
 
+func TestTheLeadIsNotLateIfTheOtherIsNoQuicker(t *testing.T) {
+	inRunningWorld(t, func(w *world, delays *sync.Map) {
+		pushes := w.countPushes()
+		delays.Store("versions-0", 2*lateAfter)
+		delays.Store("index-0-1", 2*lateAfter)
+		for range 60 {
+			w.respond()
+		}
+		pushes()
+		for range 20 {
+			w.respond()
+		}
+		require.NotContains(t, pushes(), "index-0-1")
+		delays.Store("versions-0", time.Hour)
+		waited, _ := w.respond()
+		require.LessOrEqual(t, waited, latestAfter+2*lateAfter)
+	})
+}
+
 func TestAResponseDoesNotWaitForTheCallBeforeItsOwn(t *testing.T) {
 	inRunningWorld(t, func(w *world, delays *sync.Map) {
 		const trip = 4 * time.Millisecond

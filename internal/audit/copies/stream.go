@@ -52,7 +52,7 @@ type Stream struct {
 	failed  map[string]time.Time
 	// sleepers has, by entry, the channels that its confirmation closes. Without any, nothing is pushed.
 	sleepers map[uint64]chan struct{}
-	// overdue is the last entry whose response has waited for lateAfter.
+	// overdue is the last entry whose response has waited too long for the lead.
 	overdue uint64
 	// failures counts the feeders that have failed since the last confirmation.
 	failures int
@@ -123,7 +123,9 @@ func (s *Stream) Append(ctx context.Context, start int64, payload []byte) (uint6
 // syncs, so the response then wakes once: not for the gateway's own sync, nor for the copies of earlier entries.
 func (s *Stream) push(ctx context.Context, entry uint64) {
 	copied := make(chan struct{})
+	var lateness time.Duration
 	s.update(func() {
+		lateness = s.lateness()
 		if s.confirmed.Load().entry >= entry {
 			close(copied)
 		} else {
@@ -135,7 +137,7 @@ func (s *Stream) push(ctx context.Context, entry uint64) {
 		return
 	case <-ctx.Done():
 		return
-	case <-time.After(lateAfter):
+	case <-time.After(lateness):
 	}
 	s.update(func() { s.overdue = max(s.overdue, entry) })
 	select {
