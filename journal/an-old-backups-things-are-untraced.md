@@ -99,3 +99,6 @@ That was one run in about 195, on a busy machine, and its data wasn't kept. So e
 
 The order above is the only one found that gives this result. It would explain the run if its `release` had not taken effect before the sync, and that can't be checked now.
 With the release first, 548 more runs before the fix were clean, five at a time on a busy machine, and so were 109 after it.
+
+**Memory.** Marking first gathered every name, and then a record for each. It now marks each batch of 4,000 as the scan brings it, and reads first which have a mark,
+since most documents are in both stores. So its memory doesn't grow with the cluster.

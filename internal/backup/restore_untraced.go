@@ -36,7 +36,15 @@ func markWhatIsDue(ctx context.Context, s *operator.Session) error {
 	case o.Backup.Format < rulesFormat:
 		return markRestored(ctx, sessionStores{s})
 	}
-	return nil
+	return markIfUnfinished(ctx, sessionStores{s})
+}
+
+// markIfUnfinished is for a backup that was taken after the protocol rose, and before finalize had marked everything.
+func markIfUnfinished(ctx context.Context, s stores) error {
+	if earlier, err := readRecord(ctx, s, token.Permissions, permissions.EarlierExclusionsKey); earlier == "" || err != nil {
+		return err
+	}
+	return markRestored(ctx, s)
 }
 
 // markRestored suspects every folder with an end or a revocation, since a restore brings no history.
@@ -57,7 +65,7 @@ func markUpgraded(ctx context.Context, s *operator.Session) error {
 	case err != nil:
 		return err
 	case len(suspects) == 0:
-		return markAll(ctx, sessionStores{s}, nil)
+		return noteAllMarked(ctx, sessionStores{s})
 	}
 	return markUntraced(ctx, sessionStores{s}, func(folder string) bool { return suspects[folder] })
 }
@@ -67,13 +75,14 @@ func markUntraced(ctx context.Context, s stores, isSuspect func(folder string) b
 	if marked, err := readRecord(ctx, s, token.Permissions, permissions.UntracedMarkedKey); marked != "" || err != nil {
 		return err
 	}
-	things, excluding, err := readThings(ctx, s, isSuspect)
+	excluding, err := readExcluding(ctx, s, isSuspect)
 	if err != nil {
 		return err
 	}
-	if len(excluding) > 0 {
-		s.Say(untracedNotice)
+	if len(excluding) == 0 {
+		return noteAllMarked(ctx, s)
 	}
+	s.Say(untracedNotice)
 	for folders := range slices.Chunk(excluding, originsAtOnce) {
 		command := &wire.PermissionCommand{}
 		for _, folder := range folders {
@@ -83,51 +92,91 @@ func markUntraced(ctx context.Context, s stores, isSuspect func(folder string) b
 			return err
 		}
 	}
-	return markAll(ctx, s, things)
+	if err := markThings(ctx, s, token.Permissions, filedThings); err != nil {
+		return err
+	}
+	if err := markThings(ctx, s, token.Versions, servedThings); err != nil { // a feed may have left a document in no folder
+		return err
+	}
+	return noteAllMarked(ctx, s)
 }
 
-func markAll(ctx context.Context, s stores, things []string) error {
-	var entries []*wire.RawWrite_Entry
-	for _, name := range things {
-		entries = append(entries, &wire.RawWrite_Entry{Key: permissions.UntracedKey(name), Value: []byte{1}})
-	}
-	// A replay that has begun meanwhile brings more things, and must not find them called marked.
+// noteAllMarked fails if a replay has begun meanwhile. That brings more things, and must not find them called marked.
+func noteAllMarked(ctx context.Context, s stores) error {
 	done := append(swap(keys.RestoringKey, "", ""), &wire.RawWrite_Entry{Key: permissions.UntracedMarkedKey, Value: []byte{1}})
-	for _, some := range append(slices.Collect(slices.Chunk(entries, batchRecords)), done) {
-		if _, err := s.Write(ctx, token.Permissions, operator.Write{Author: upgrade.Author, Entries: some}); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err := s.Write(ctx, token.Permissions, operator.Write{Author: upgrade.Author, Entries: done})
+	return err
 }
 
-// readThings returns the suspect folders that have an end or a revocation, and if there are any, all documents and folders.
-func readThings(ctx context.Context, s stores, isSuspect func(string) bool) (things, excluding []string, _ error) {
-	isThing, excludes := map[string]bool{}, map[string]bool{}
+// readExcluding returns the suspect folders that have an end or a revocation.
+func readExcluding(ctx context.Context, s stores, isSuspect func(string) bool) ([]string, error) {
+	excludes := map[string]bool{}
 	err := s.ScanAll(ctx, token.Permissions, func(ops []*wire.Op) error {
 		for _, op := range ops {
 			if folder := permissions.ExcludingFolder(op.Key, op.Value); folder != "" && isSuspect(folder) {
 				excludes[folder] = true
 			}
-			if !keys.BucketOf(op.Key).HoldsFacts() {
-				continue
-			}
-			if fact, err := keys.ParseFact(op.Key, op.Value); err == nil && fact.Relation == keys.Parent {
-				isThing[fact.Name()], isThing["folder:"+string(fact.Target)] = true, true
-			}
 		}
 		return nil
 	})
-	if err != nil || len(excludes) == 0 {
-		return nil, nil, err
-	}
-	err = s.ScanAll(ctx, token.Versions, func(ops []*wire.Op) error { // a feed may have left a document in no folder
+	return slices.Sorted(maps.Keys(excludes)), err
+}
+
+// markThings marks those that a store's records name. It holds one batch of them at a time.
+func markThings(ctx context.Context, s stores, of token.Store, namesIn func(*wire.Op) []string) error {
+	batch := map[string]bool{}
+	err := s.ScanAll(ctx, of, func(ops []*wire.Op) error {
 		for _, op := range ops {
-			if isServedDocument(op.Key) {
-				isThing["doc:"+string(keys.Name(op.Key))] = true
+			for _, name := range namesIn(op) {
+				batch[name] = true
+			}
+			if len(batch) >= batchRecords-1 {
+				if err := markBatch(ctx, s, batch); err != nil {
+					return err
+				}
+				clear(batch)
 			}
 		}
 		return nil
 	})
-	return slices.Sorted(maps.Keys(isThing)), slices.Sorted(maps.Keys(excludes)), err
+	if err != nil {
+		return err
+	}
+	return markBatch(ctx, s, batch)
+}
+
+// markBatch writes no mark twice: most documents are in both stores, and most folders in several batches.
+func markBatch(ctx context.Context, s stores, things map[string]bool) error {
+	req := &wire.GetRequest{}
+	for _, name := range slices.Sorted(maps.Keys(things)) {
+		req.Keys = append(req.Keys, permissions.UntracedKey(name))
+	}
+	marked, err := s.Read(ctx, token.Permissions, req)
+	var entries []*wire.RawWrite_Entry
+	for _, key := range req.Keys {
+		if marked.Values[string(key)] == nil {
+			entries = append(entries, &wire.RawWrite_Entry{Key: key, Value: []byte{1}})
+		}
+	}
+	if err == nil && len(entries) > 0 {
+		_, err = s.Write(ctx, token.Permissions, operator.Write{Author: upgrade.Author, Entries: entries})
+	}
+	return err
+}
+
+func filedThings(op *wire.Op) []string {
+	if !keys.BucketOf(op.Key).HoldsFacts() {
+		return nil
+	}
+	if fact, err := keys.ParseFact(op.Key, op.Value); err == nil && fact.Relation == keys.Parent {
+		return []string{fact.Name(), "folder:" + string(fact.Target)}
+	}
+	return nil
+}
+
+func servedThings(op *wire.Op) []string {
+	if isServedDocument(op.Key) {
+		return []string{"doc:" + string(keys.Name(op.Key))}
+	}
+	return nil
 }

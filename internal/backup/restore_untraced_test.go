@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +11,10 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
+	"larkmoor.example/picket/internal/consistency/token"
+	"larkmoor.example/picket/internal/operator"
 	"larkmoor.example/picket/internal/schema/wire"
+	"larkmoor.example/picket/internal/store/permissions"
 )
 
 // permit writes rows of the form "object relation subject" as a source. "-" begins a removal, and a fourth word is an end that has passed.
@@ -83,5 +88,31 @@ func TestNothingOfAnOldBackupMovesToSomeoneWhomAFolderKeptOut(t *testing.T) {
 	here.permit("hr", "doc:staying parent folder:open")
 	for _, doc := range append(closed, "staying") {
 		require.Equal(t, everyone, here.readers(doc), doc)
+	}
+}
+
+// Each case has the marks that a finalize had written when the backup was taken. There are more things than fit in one batch.
+func TestABackupOfAnUnfinishedFinalizeIsUntraced(t *testing.T) {
+	var filed []string
+	for i := range batchRecords + 10 {
+		filed = append(filed, fmt.Sprintf("doc:%d parent folder:shelf", i))
+	}
+	marks := []*wire.RawWrite_Entry{{Key: permissions.EarlierExclusionsKey, Value: []byte{1}}, {Key: permissions.UntracedMarkedKey, Value: []byte{1}}}
+	for written, isUntraced := range []bool{false, true, false} {
+		old := newSite(t)
+		old.permit("hr", "folder:job viewer user:carl ended", "folder:open viewer user:carl")
+		for rows := range slices.Chunk(filed, 1000) {
+			old.permit("hr", rows...)
+		}
+		_, err := old.Write(t.Context(), token.Permissions, operator.Write{Entries: marks[:written]})
+		require.NoError(t, err)
+		here := old.restored()
+		require.NoError(t, markIfUnfinished(t.Context(), here))
+		records := here.records(token.Permissions)
+		for i := range filed {
+			require.Equal(t, isUntraced, records[string(permissions.UntracedKey(fmt.Sprint("doc:", i)))] != nil, "doc %d, %d marks", i, written)
+		}
+		here.permit("hr", "doc:0 parent folder:open")
+		require.Equal(t, isUntraced, len(here.readers("0")) == 0)
 	}
 }
