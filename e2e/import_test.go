@@ -43,7 +43,13 @@ func exportedRows(t *testing.T, c *rig.Cluster) []string {
 	t.Helper()
 	out, err := rig.Run(t, "export", "--dir", c.Dir)
 	require.NoError(t, err)
-	rows := strings.Split(strings.TrimSpace(out), "\n")[1:]
+	header, text, _ := strings.Cut(strings.TrimSpace(out), "\n")
+	rows := strings.FieldsFunc(text, func(r rune) bool { return r == '\n' })
+	if strings.HasSuffix(header, ",exported_from") {
+		for i, row := range rows {
+			rows[i] = row[:strings.LastIndex(row, ",")]
+		}
+	}
 	return slices.DeleteFunc(rows, func(row string) bool { return strings.Contains(row, ",known,true") })
 }
 

@@ -23,9 +23,6 @@ An export had flattened each pin to "revoked" or nothing, and I had taken a stri
 | 47 | A feed had agreed to a revocation, so its row put the user back behind the group's walls. The export's revocation held that row back, walls and all | `member_walls_held_for:SOURCE` |
 | 178 | One feed had granted a revoked row anew, and another was still held back. The export had no revocation, so that one got through | `viewer_held_for:SOURCE`, `member_held_for:SOURCE`, and for a clearance, which had the same fault, `level_held_for:SOURCE` |
 | 226 | My first mend of 47 marked the pin for all feeds. A row that the origin held back then replaced a kept membership | The mark is on each source's request, where a catch-up has it |
-| 642 | The load's source has every row, so another feed's removal was a revocation | Open |
+| 642 | The load's source has every row, so another feed's removal was a revocation | [Rows keep their sources](an-exports-rows-keep-their-sources.md) |
 
-The seeds below 642 pass. The twin's lifts leave out rows that feeds have asked for in vain: an export doesn't list those, and lifting one can bring a wall.
-
-**What is left.** An export doesn't say which feed has a row (`faults/sources/export-forgets-which-feed-had-a-row.py`). The mend is a column of sources, and a
-load that may write for several. The twin has no renames, nested groups or folders.
+3,000 seeds pass. The twin's lifts leave out rows that feeds have asked for in vain: an export doesn't list those, and lifting one can bring a wall.

@@ -177,7 +177,8 @@ type ListPermissionsResponse struct {
 	SourceNotes map[string][]byte `protobuf:"bytes,7,rep,name=source_notes,json=sourceNotes,proto3" json:"source_notes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// With with_sources, the viewers and members that were revoked, and that no feed has opened since.
 	// A clearance that was lowered has the level 0 here. What is left of it is among the permissions.
-	// A parent that was revoked is here while a source still has a row for it, with that row's folder.
+	// A parent that was revoked is here with the folder of a source's row for it, or else with picket-any.
+	// A parent is relayed if only its source is still held back.
 	// A member is here again, relayed, with each source whose row would bring the group's walls all the same.
 	Revoked []*PermissionChange `protobuf:"bytes,8,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// False until an upgrade from release 0.3.1 is finalized. A missing row then ends its pin at once, and complete is unknown.

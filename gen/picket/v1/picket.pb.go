@@ -254,7 +254,7 @@ type WritePermissionsRequest struct {
 	Authoritative bool `protobuf:"varint,13,opt,name=authoritative,proto3" json:"authoritative,omitempty"`
 	// The load's files are declared whole, so a missing row ends its pin for the source at once, and not after 30 days.
 	Complete bool `protobuf:"varint,14,opt,name=complete,proto3" json:"complete,omitempty"`
-	// The load's rows are an export's, and so may move or end a parent that an earlier export has relayed.
+	// The load's rows are an export's, and so may change or end what an earlier export has relayed.
 	Exported bool `protobuf:"varint,15,opt,name=exported,proto3" json:"exported,omitempty"`
 	// Another cluster's, as ListPermissions gives them. They only close. With these, changes may be empty.
 	Departures    *Departures `protobuf:"bytes,16,opt,name=departures,proto3" json:"departures,omitempty"`
@@ -472,8 +472,11 @@ type PermissionChange struct {
 	// A removed one says that the source's row for that folder was held back there, and brought no walls.
 	// An added member_walls says that its member has left the group there, and has kept its walls.
 	// A removed member follows its revocation, and says that its source's row would bring the group's walls there all the same.
-	// An added viewer or member, or a clearance, grants nothing: it says that its source's row is held back there, though another feed's is not.
+	// An added viewer or member, a clearance, or a parent with a source of its own, grants nothing: it says that its source's row is held back there, though another feed's is not.
 	Relayed bool `protobuf:"varint,30,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// With exported: the sources that have this row in the other cluster. It is theirs here too, and ends when they drop it,
+	// or when the load's source does.
+	ExportedFrom []string `protobuf:"bytes,31,rep,name=exported_from,json=exportedFrom,proto3" json:"exported_from,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*PermissionChange_Add
@@ -527,6 +530,13 @@ func (x *PermissionChange) GetRelayed() bool {
 		return x.Relayed
 	}
 	return false
+}
+
+func (x *PermissionChange) GetExportedFrom() []string {
+	if x != nil {
+		return x.ExportedFrom
+	}
+	return nil
 }
 
 func (x *PermissionChange) GetChange() isPermissionChange_Change {
@@ -4401,9 +4411,10 @@ const file_picket_v1_picket_proto_rawDesc = "" +
 	"\n" +
 	"RulesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xfb\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xa0\x03\n" +
 	"\x10PermissionChange\x12\x18\n" +
-	"\arelayed\x18\x1e \x01(\bR\arelayed\x12+\n" +
+	"\arelayed\x18\x1e \x01(\bR\arelayed\x12#\n" +
+	"\rexported_from\x18\x1f \x03(\tR\fexportedFrom\x12+\n" +
 	"\x03add\x18\x01 \x01(\v2\x17.picket.v1.RelationshipH\x00R\x03add\x121\n" +
 	"\x06remove\x18\x02 \x01(\v2\x17.picket.v1.RelationshipH\x00R\x06remove\x12/\n" +
 	"\tset_level\x18\x03 \x01(\v2\x10.picket.v1.LevelH\x00R\bsetLevel\x12\x1a\n" +

@@ -412,6 +412,17 @@ func (m *PermissionChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.ExportedFrom) > 0 {
+		for iNdEx := len(m.ExportedFrom) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ExportedFrom[iNdEx])
+			copy(dAtA[i:], m.ExportedFrom[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExportedFrom[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
 	if m.Relayed {
 		i--
 		if m.Relayed {
@@ -4366,6 +4377,12 @@ func (m *PermissionChange) SizeVT() (n int) {
 	if m.Relayed {
 		n += 3
 	}
+	if len(m.ExportedFrom) > 0 {
+		for _, s := range m.ExportedFrom {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7122,6 +7139,38 @@ func (m *PermissionChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Relayed = bool(v != 0)
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExportedFrom", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExportedFrom = append(m.ExportedFrom, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,7 +44,11 @@ func Export(ctx context.Context, cluster Cluster, out io.Writer) error {
 	if len(sorted) > 0 || slices.ContainsFunc(revocations, func(r rules.Rule) bool { return r.Relation == rules.Parent }) {
 		rows = slices.Insert(rows, 0, rules.ExportMark)
 	}
-	return rules.WriteCSV(out, rows, current.ExportedRows(sorted, revocations, departures)...)
+	var sourcesOf func(rules.Rule) string
+	if current.DatesMissingRows && len(sorted) > 0 { // until the upgrade is finalized, release 0.3.1 may have to load it
+		sourcesOf = current.ExportedSources
+	}
+	return rules.WriteCSV(out, rows, sourcesOf, current.ExportedRows(sorted, revocations, departures)...)
 }
 
 // readDepartures comes after the rules are read. Departures only grow, so it has those of every move that the rules show.
@@ -137,7 +141,7 @@ func ExportSource(ctx context.Context, cluster Cluster, source string, out io.Wr
 	}
 	own := current.From(source)
 	slices.SortFunc(own, rules.CompareRules)
-	return rules.WriteCSV(out, exportRows(current, own, current.Revocations(source), nil))
+	return rules.WriteCSV(out, exportRows(current, own, current.Revocations(source), nil), nil)
 }
 
 // exportRows keeps a row's source only for the files in unserved, and for kept memberships.

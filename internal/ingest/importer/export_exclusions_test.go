@@ -98,7 +98,7 @@ func checkExportedEnd(t *testing.T, isFed bool) {
 		w.accepts(command, w.rawFile(old.export())...)
 		w.accepts("sync", w.fileWithUntil(fed)...)
 		require.Contains(t, w.export(), ended)
-		require.Equal(t, old.export(), w.export())
+		require.Equal(t, withoutSources(old.export()), withoutSources(w.export()), "the feed may have taken the grant over")
 		w.lift(w.held())
 		require.Contains(t, w.export(), fed)
 	}

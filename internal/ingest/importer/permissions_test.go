@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -151,9 +152,19 @@ func (w *world) export() string {
 	return out.String()
 }
 
+var lastCells = regexp.MustCompile(`,[^,\n]*\n`)
+
+// withoutSources returns an export as format 1 has it.
+func withoutSources(export string) string {
+	if !strings.Contains(export, ",exported_from\n") {
+		return export
+	}
+	return lastCells.ReplaceAllString(export, "\n")
+}
+
 // rows returns the store's rules.
 func (w *world) rows() []string {
-	rows := strings.Split(strings.TrimSpace(w.export()), "\n")[1:]
+	rows := strings.Split(strings.TrimSpace(withoutSources(w.export())), "\n")[1:]
 	return slices.DeleteFunc(rows, func(row string) bool {
 		return strings.Contains(row, ",known,true") || strings.Contains(row, ",parent_by_hand,") || strings.Contains(row, ",departure") ||
 			strings.Contains(row, ",member_left,") || strings.Contains(row, "_held")
@@ -328,26 +339,31 @@ func TestTheReleasesFactsBelongToTheDefaultSourceAndItsRestrictionsArePinned(t *
 }
 
 func TestAFileThatIsCutShortIsRefused(t *testing.T) {
+	t.Run("three columns", func(t *testing.T) { checkCutFile(t, withoutSources, "\n") })
+	t.Run("with sources", func(t *testing.T) { checkCutFile(t, strings.Clone, ",default\n") })
+}
+
+func checkCutFile(t *testing.T, format func(string) string, rowEnd string) {
 	w := newWorld(t)
 	w.sync("", slices.Concat(numbered(1000, "group:staff,member,user:u%d"), numbered(40, "user:u%d,suspended,true"))...)
-	whole := w.export()
+	whole := format(w.export())
 	suspensions := strings.Index(whole, "user:u0,suspended")
 	for name, text := range map[string]string{
 		"inside a name":          whole[:suspensions-2],
-		"where another row ends": whole[:strings.Index(whole, "user:u999\n")+len("user:u9")],
+		"where another row ends": whole[:strings.Index(whole, "user:u999"+rowEnd)+len("user:u9")],
 		"between rows":           whole[:suspensions],
 	} {
 		_, err := importer.Sync(t.Context(), w, w.rawFile(text), importer.SyncOptions{})
 		require.ErrorContains(t, err, "cut short", name)
-		require.Equal(t, whole, w.export())
+		require.Equal(t, whole, format(w.export()))
 	}
-	honest := strings.TrimSpace(strings.Replace(whole, "group:staff,member,user:u500\n", "", 1))
+	honest := strings.TrimSpace(strings.Replace(whole, "group:staff,member,user:u500"+rowEnd, "", 1))
 	_, err := importer.Sync(t.Context(), w, w.rawFile(honest), importer.SyncOptions{})
 	require.NoError(t, err, "a leaver, and no final line end")
 	report, err := importer.Sync(t.Context(), w, w.rawFile(whole[:suspensions]), importer.SyncOptions{Complete: true})
 	require.NoError(t, err)
 	require.Len(t, report.Held, 40)
-	require.Equal(t, whole, w.export())
+	require.Equal(t, whole, format(w.export()))
 }
 
 func TestALoadWithAMisspeltRestrictionOnlyRestricts(t *testing.T) {

@@ -217,7 +217,7 @@ func (s *site) relate(object, relation, subject string) {
 func (s *site) rows() []string {
 	var out strings.Builder
 	require.NoError(s.t, importer.Export(s.t.Context(), s, &out))
-	return slices.Collect(strings.FieldsSeq(out.String()))
+	return slices.Collect(strings.FieldsSeq(withoutSources(out.String())))
 }
 
 // putByHand is a plain put of named paragraphs.

@@ -15,6 +15,7 @@ import (
 	"larkmoor.example/picket/internal/ingest/ignored"
 	"larkmoor.example/picket/internal/ingest/textfile"
 	"larkmoor.example/picket/internal/schema/keys"
+	"larkmoor.example/picket/internal/schema/validate"
 )
 
 var (
@@ -26,17 +27,22 @@ var (
 const headSize = 8 << 10
 
 // WriteCSV writes rules as ReadCSV reads them. Ends must have been put into their grants by AsRows.
-func WriteCSV(w io.Writer, rules []Rule, first ...ExportedRow) error {
+// Unless sourcesOf is nil, it fills the column exported_from.
+func WriteCSV(w io.Writer, rules []Rule, sourcesOf func(Rule) string, first ...ExportedRow) error {
 	out := csv.NewWriter(w)
 	header := columnNames
 	if slices.ContainsFunc(rules, func(r Rule) bool { return r.Until != 0 }) {
 		header = append(slices.Clip(header), untilColumn)
 	}
+	width := len(header)
+	if sourcesOf != nil {
+		header = append(slices.Clip(header), sourcesColumn)
+	}
 	if err := out.Write(header); err != nil {
 		return err
 	}
 	for _, row := range first {
-		if err := out.Write([]string{escape(row[0]), row[1], escape(row[2]), ""}[:len(header)]); err != nil {
+		if err := out.Write([]string{escape(row[0]), row[1], escape(row[2]), "", ""}[:len(header)]); err != nil {
 			return err
 		}
 	}
@@ -47,9 +53,12 @@ func WriteCSV(w io.Writer, rules []Rule, first ...ExportedRow) error {
 		} else if r.IsKeptMembership() {
 			relation = memberKept
 		}
-		row := []string{escape(r.Object), relation, escape(r.lastColumn()), ""}
+		row := []string{escape(r.Object), relation, escape(r.lastColumn()), "", ""}
 		if r.Until != 0 {
 			row[len(columnNames)] = keys.FormatEnd(r.Until)
+		}
+		if sourcesOf != nil {
+			row[width] = sourcesOf(r)
 		}
 		if err := out.Write(row[:len(header)]); err != nil {
 			return err
@@ -120,6 +129,7 @@ func (s *Set) read(file string, r io.Reader, ignored []string, skip func(badRow)
 			lastCell, end.damaged, err = "", true, skip(t.badRow(at.Wrap(err), cells))
 		} else if isRow {
 			lastCell = cells[len(cells)-1]
+			s.addSources(rule, t.sourcesIn(cells))
 			if until != nil {
 				err = s.addEnd(*until, at, &end, counted)
 			}
@@ -247,7 +257,9 @@ type table struct {
 	header  []string
 	columns [3]int // of object, relation and subject
 	// until is that column, or -1. zone is for its times that have none.
-	until   int
+	until int
+	// sources is that of sourcesColumn, or -1.
+	sources int
 	zone    *time.Location
 	ignored []string
 	extras  []extraColumn
@@ -265,7 +277,7 @@ func findTable(head []byte) *table {
 			if err != nil || len(cells) < len(columnNames) {
 				continue
 			}
-			t := &table{separator: separator, start: i + 1, columns: [3]int{0, 1, 2}, until: -1}
+			t := &table{separator: separator, start: i + 1, columns: [3]int{0, 1, 2}, until: -1, sources: -1}
 			if t.readHeader(trimmed(cells)) {
 				return t
 			}
@@ -287,9 +299,12 @@ func (t *table) readHeader(cells []string) bool {
 		}
 	}
 	t.header, t.columns, t.number, t.extras = slices.Clone(cells), columns, "", nil
-	t.until = slices.IndexFunc(cells, func(cell string) bool {
-		return strings.EqualFold(cell, untilColumn) && !ignored.Find(t.ignored, cell).IsIgnored
-	})
+	find := func(name string) int {
+		return slices.IndexFunc(cells, func(cell string) bool {
+			return strings.EqualFold(cell, name) && !ignored.Find(t.ignored, cell).IsIgnored
+		})
+	}
+	t.until, t.sources = find(untilColumn), find(sourcesColumn)
 	return true
 }
 
@@ -316,6 +331,8 @@ func (t *table) parse(line int, cells []string) (Rule, bool, error) {
 		}
 		if column := slices.Index(t.columns[:], i); column >= 0 {
 			row[column] = cell
+		} else if i == t.sources {
+			extra = cmp.Or(extra, validate.RowSources(strings.Fields(cell)))
 		} else if i != t.until {
 			ends, extra = cmp.Or(ends, t.checkEnd(i, cell)), cmp.Or(extra, t.checkExtra(i, cell))
 		}

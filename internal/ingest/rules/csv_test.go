@@ -136,7 +136,7 @@ func FuzzExportRoundTripsWithoutFormulas(f *testing.F) {
 			t.Skip()
 		}
 		var file bytes.Buffer
-		require.NoError(t, WriteCSV(&file, want))
+		require.NoError(t, WriteCSV(&file, want, nil))
 		require.NotRegexp(t, cellStartsFormula, file.String())
 		require.Equal(t, want, mustRead(t, file.String()).Sorted())
 	})

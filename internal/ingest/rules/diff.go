@@ -59,6 +59,7 @@ func (s Series) Compare(current *State, wanted *Set, source string, mode Mode) (
 	if d.holdName == "" {
 		d.holdName = holdNameFor(wanted)
 	}
+	current.showTo(source, wanted)
 	d.wantRevocations()
 	d.wantHeldRows()
 	mentioned := make([]bool, current.Len())
@@ -105,17 +106,19 @@ func (d *Diff) want(r, now Rule, stored bool) {
 	source := cmp.Or(r.Source, d.source)
 	_, waiting := d.current.wish(r, source)
 	relayed := d.wanted.isPlacedByHand(r)
+	step := Step{Rule: r, Relayed: relayed}
+	if !relayed && r.Source == "" && !r.isDefault() {
+		step.ExportedFrom = d.wanted.sourcesOf(r)
+	}
 	switch {
 	case stored && r.isDefault():
 		d.Steps = push(d.Steps, Step{Rule: now.withSource(r.Source), Remove: true})
 	case r.mirrorsUnserved() && now.Subject == r.Subject && now.Source != FolderSource: // another has put it there
 	case !r.isDefault() && !r.same(now):
-		d.Steps = push(d.Steps, Step{Rule: r, Relayed: relayed})
+		d.Steps = push(d.Steps, step)
 	case relayed && (now.from(keys.ByHand) || now.from(keys.ExportedHand)):
-	case relayed:
-		d.claims = push(d.claims, Step{Rule: r, Relayed: true})
-	case waiting || stored && !now.from(source) || r.IsKeptMembership() && now.from(d.source):
-		d.claims = push(d.claims, Step{Rule: r})
+	case relayed || waiting || stored && !d.current.isClaimed(step, source) || r.IsKeptMembership() && now.from(d.source):
+		d.claims = push(d.claims, step)
 	}
 }
 

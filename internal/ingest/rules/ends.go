@@ -55,7 +55,7 @@ func (s *Set) until(grant Rule) int64 {
 }
 
 // AsRows returns some of the set's rules as a file has them: each grant with the Until of its end, whoever set that.
-// The ends that have no grant among them come first, where no cut takes them. So do those that a person has set.
+// The ends that have no grant among them come first, where no cut takes them. So do those that their grant's sources don't own.
 func (s *Set) AsRows(rules []Rule) []Rule {
 	ends, rows := split(rules, func(r Rule) bool { return r.Relation.isEnd() })
 	written := map[slot]bool{}
@@ -63,12 +63,17 @@ func (s *Set) AsRows(rules []Rule) []Rule {
 	for i, r := range rows {
 		if end, has := s.EndOf(r); has {
 			rows[i].Until, written[end.slot()] = end.Until, true
-			if end.from(keys.ExportedEnds) || end.from(keys.ByHand) {
+			if end.from(keys.ExportedEnds) || end.from(keys.ByHand) || !end.hasSourcesOf(r) {
 				imposed = append(imposed, end)
 			}
 		}
 	}
 	return slices.Concat(slices.DeleteFunc(ends, func(end Rule) bool { return written[end.slot()] }), imposed, rows)
+}
+
+// hasSourcesOf reports whether all that have an end have its grant too.
+func (r Rule) hasSourcesOf(grant Rule) bool {
+	return !slices.ContainsFunc(r.sources(), func(source string) bool { return !grant.from(source) })
 }
 
 // endClaims gives a second source to each end that has a row of its own, so that no feed postpones it without a lift.
@@ -129,9 +134,12 @@ func (t *table) parseEnd(grant Rule, cells []string) (*Rule, error) {
 	return nil, endedError{fmt.Errorf("until: %w", err)}
 }
 
-// mayLackEnd reports whether a cut at the end of a grant's row could have taken some or all of its until.
+// mayLackEnd reports whether a cut at the end of a grant's row could have taken some or all of its until, or of its sources.
 func (t *table) mayLackEnd(grant Rule, cells []string) bool {
 	_, mayEnd := grant.end()
+	if t.sources >= len(cells)-1 {
+		return mayEnd
+	}
 	if last := len(cells) - 1; t.until == last {
 		return mayEnd && !strings.HasSuffix(cells[last], "Z") && !strings.EqualFold(cells[last], neverEnds)
 	}

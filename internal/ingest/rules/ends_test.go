@@ -17,7 +17,7 @@ func TestAnUntilIsARuleOfItsOwnAndReturnsToItsRow(t *testing.T) {
 	set := mustRead(t, timedHeader+strings.NewReplacer("T16:00:00Z", " 17:00+01:00", "false", "FALSE", "user:b,", "user:b,NULL").Replace(rows))
 	require.Equal(t, 7, set.Len())
 	var out strings.Builder
-	require.NoError(t, WriteCSV(&out, set.AsRows(set.Sorted())))
+	require.NoError(t, WriteCSV(&out, set.AsRows(set.Sorted()), nil))
 	require.Equal(t, timedHeader+rows, out.String())
 	require.Equal(t, set.digest, mustRead(t, out.String()).digest)
 	require.NotEqual(t, set.ends[0].digest, mustRead(t, strings.Replace(out.String(), "2030", "2031", 1)).ends[0].digest)

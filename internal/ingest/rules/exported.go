@@ -24,7 +24,7 @@ const (
 	// departureRules gives a name the rules of a departure, for the rows that have keys.DepartureRelation and that name.
 	departureRules = "departure_rules"
 	memberLeft     = "member_left"
-	// heldFor comes between viewer, member or level and a source, whose row is held back though another feed has ended the revocation.
+	// heldFor comes between viewer, member, parent or level and a source, whose row is held back though another feed has ended the revocation.
 	// After member_walls it follows a member_revoked, and says that the source's row would bring the group's walls all the same.
 	heldFor = "_held_for:"
 )
@@ -41,6 +41,8 @@ type exported struct {
 	placed, held map[string]string
 	departures   picketv1.Departures
 	heldRows     []Rule
+	// sources has the cells of the column exported_from.
+	sources map[slot]string
 }
 
 // parseExported reports false for a row of any other relation.
@@ -61,16 +63,20 @@ func heldRowOf(row ExportedRow) (_ Rule, ok bool) {
 		level, err := parseLevel(row[2])
 		return Rule{Object: row[0], Relation: Level, Value: level, Source: source}, err == nil && validate.Source(source) == nil
 	}
-	r, isGrant := map[string]Rule{"viewer": {Relation: Viewer}, "member": {Relation: Member}, keys.MemberWalls: {Relation: Member, Value: wallsOnly}}[name]
+	r, isGrant := map[string]Rule{"viewer": {Relation: Viewer}, "member": {Relation: Member}, "parent": {Relation: Parent}, keys.MemberWalls: {Relation: Member, Value: wallsOnly}}[name]
 	r.Object, r.Subject, r.Source = row[0], row[2], source
 	return r, isGrant && validate.Source(source) == nil
 }
 
-func (s *Set) addExported(row ExportedRow) error {
+func (s *Set) beginExported() {
 	if s.exported == nil {
-		s.exported = &exported{placed: map[string]string{}, held: map[string]string{}}
+		s.exported = &exported{placed: map[string]string{}, held: map[string]string{}, sources: map[slot]string{}}
 		s.exported.departures.Rules = map[string][]byte{}
 	}
+}
+
+func (s *Set) addExported(row ExportedRow) error {
+	s.beginExported()
 	if held, ok := heldRowOf(row); ok {
 		s.exported.heldRows = append(s.exported.heldRows, held)
 		return nil
@@ -123,7 +129,7 @@ func (s *Set) Departures() (batches []*picketv1.Departures) {
 	return batches
 }
 
-func (s *Set) isExport() bool { return s.vouched[ExportMark.Object] }
+func (s *Set) isExport() bool { return s.vouched[ExportMark.Object] || s.namesSources() }
 
 // isPlacedByHand reports whether the files say that a person has set a parent.
 func (s *Set) isPlacedByHand(r Rule) bool {
@@ -152,9 +158,9 @@ func (d *Diff) wantHeldRows() {
 	}
 }
 
-// Reclaims reports whether the files are an export, and the store has parents that an earlier one has relayed.
+// Reclaims reports whether the files are an export, and they or an earlier one relay anything.
 func (d *Diff) Reclaims() bool {
-	return d.wanted.isExport() && slices.ContainsFunc(d.current.rules, d.reclaims)
+	return d.wanted.namesSources() || d.wanted.isExport() && (len(d.current.relayed) > 0 || slices.ContainsFunc(d.current.rules, d.reclaims))
 }
 
 func (d *Diff) reclaims(stored Rule) bool {
@@ -206,7 +212,8 @@ func (s *State) heldRows() (rows []ExportedRow) {
 	for _, wish := range s.Wishes {
 		_, isRevoked := s.revoked.Get(wish.Rule)
 		isClearance := wish.Relation == Level && !wish.Restricts() && wish.Value > 0 && !s.lowered[wish.Object]
-		if (wish.Relation == Viewer || wish.Relation == Member || isClearance) && !wish.Remove && !isRevoked && validate.Source(wish.Source) == nil {
+		isMove := s.closedMoves[wishKey{wish.slot(), wish.Source}]
+		if (wish.Relation == Viewer || wish.Relation == Member || isClearance || isMove) && !wish.Remove && !isRevoked && validate.Source(wish.Source) == nil {
 			rows = append(rows, ExportedRow{wish.Object, wish.Relation.String() + heldFor + wish.Source, wish.lastColumn()})
 		}
 	}

@@ -64,7 +64,7 @@ func (d *Diff) Plan(stored []string) Plan {
 		}
 	}
 	for _, s := range d.claims { // a claim adds its rule, if somebody has removed that meanwhile
-		if s.Restricts() || s.Remove || s.isWallsOnly() || s.Relayed && s.Relation != Parent {
+		if s.Restricts() || s.Remove || s.isWallsOnly() || s.Relayed && (s.Relation != Parent || s.Source != "") {
 			closing = push(closing, s)
 		} else {
 			opening = push(opening, s)

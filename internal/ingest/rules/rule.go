@@ -198,6 +198,8 @@ type Step struct {
 	Missing bool
 	// Relayed says that a parent has a person's word from another cluster.
 	Relayed bool
+	// ExportedFrom has the sources of an export's row, joined by spaces.
+	ExportedFrom string
 	// phase, unless it is 0, is shared by the neighbours in a Plan that are safe in any order.
 	phase uint16
 }
@@ -218,7 +220,7 @@ func (s Step) Change() *picketv1.PermissionChange {
 	if s.Remove {
 		value = 0
 	}
-	change := &picketv1.PermissionChange{Source: s.Source, Missing: s.Missing, Relayed: s.Relayed}
+	change := &picketv1.PermissionChange{Source: s.Source, Missing: s.Missing, Relayed: s.Relayed, ExportedFrom: strings.Fields(s.ExportedFrom)}
 	if s.IsKeptMembership() {
 		change.Source, change.Relayed = "", true
 	}

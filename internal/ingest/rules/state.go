@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"strings"
-	"unique"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
 )
@@ -20,6 +19,10 @@ type State struct {
 	lowered map[string]bool
 	// rejoinable has revoked memberships, each with a source whose row would still bring the group's walls.
 	rejoinable map[Rule]bool
+	// closedMoves has the parents that a pin keeps one source from setting, though others may.
+	closedMoves map[wishKey]bool
+	// relayed has, by their places, the stated sources of the rules that an export has brought.
+	relayed map[int]string
 	// unfiled has the parents with a pin.
 	unfiled Set
 	// Notes has each source's encoded Note.
@@ -99,27 +102,26 @@ func (s *State) AddPage(page *picketv1.ListPermissionsResponse) error {
 		if err != nil {
 			return err
 		}
-		if i < len(page.GetSources()) {
-			rule.Source = unique.Make(page.GetSources()[i]).Value()
+		if place := s.Put(rule); i < len(page.GetSources()) {
+			s.setSources(place, page.GetSources()[i])
 		}
-		s.Put(rule)
 	}
 	if s.lowered == nil {
-		s.lowered, s.rejoinable = map[string]bool{}, map[Rule]bool{}
+		s.lowered, s.rejoinable, s.closedMoves = map[string]bool{}, map[Rule]bool{}, map[wishKey]bool{}
 	}
 	for _, change := range page.GetRevoked() {
 		rule, err := Listed(change)
 		if err != nil {
 			return err
 		}
-		if change.GetRelayed() {
+		switch {
+		case change.GetRelayed() && rule.Relation == Parent:
+			s.closedMoves[wishKey{rule.slot(), rule.Source}] = true
+		case change.GetRelayed():
 			s.rejoinable[rule] = true
-			continue
-		}
-		switch rule.Relation {
-		case Level:
+		case rule.Relation == Level:
 			s.lowered[rule.Object] = true
-		case Parent:
+		case rule.Relation == Parent:
 			s.unfiled.Put(rule)
 		default:
 			s.revoked.Put(rule)

@@ -67,6 +67,12 @@ func (f Fact) Restricts() bool {
 // default source, and a restriction also counts as made by hand, so that no load lifts it.
 // A parent that is the folder part of its object's id is taken for a mirror of the file's place.
 func (f Fact) Sources() string {
+	sources, _ := SplitRelays(f.SourcesAndRelays())
+	return sources
+}
+
+// SourcesAndRelays is Sources, and says which of them only an export speaks for. See Relays.
+func (f Fact) SourcesAndRelays() string {
 	switch {
 	case f.stated != nil:
 		return string(f.stated[1:])

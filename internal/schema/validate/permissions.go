@@ -70,7 +70,7 @@ func WritePermissions(req *picketv1.WritePermissionsRequest) error {
 		if change.GetRelayed() && (isByHand || req.GetLift() || !mayBeRelayed(change)) {
 			return errors.New("relayed is for some of the rows of an export: name a source, and don't set lift")
 		}
-		return checkChange(change)
+		return cmp.Or(checkExportedFrom(req, change), checkChange(change))
 	}
 	var noteErr, changesErr error
 	if size := len(req.GetSourceNote()); size > maxSourceNote || size > 0 && req.GetSource() == "" {
@@ -95,6 +95,30 @@ func checkExported(d *picketv1.Departures) (err error) {
 	for _, leaver := range d.GetLeavers() {
 		kinds := []string{"user", "group"}
 		err = cmp.Or(err, checkName("a leaver", leaver.GetMember(), kinds), checkName("what a leaver has left", leaver.GetGroup(), kinds))
+	}
+	return err
+}
+
+// maxRowSources bounds those that an export gives one row.
+const maxRowSources = 64
+
+func checkExportedFrom(req *picketv1.WritePermissionsRequest, change *picketv1.PermissionChange) error {
+	if len(change.GetExportedFrom()) == 0 {
+		return nil
+	}
+	if !req.GetExported() || req.GetLift() || change.GetSource() != "" || change.GetRelayed() || Source(req.GetSource()) != nil {
+		return errors.New("exported_from is for the rows of an export: set exported, name a feed as the request's source, and don't set lift or relayed")
+	}
+	return RowSources(change.GetExportedFrom())
+}
+
+// RowSources checks those that an export says have a row.
+func RowSources(sources []string) (err error) {
+	if len(sources) > maxRowSources || slices.Contains(sources, "") {
+		return fmt.Errorf("exported_from holds %d sources at most, each with a name", maxRowSources)
+	}
+	for _, source := range sources {
+		err = cmp.Or(err, checkSource(source))
 	}
 	return err
 }

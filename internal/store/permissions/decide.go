@@ -53,6 +53,9 @@ type edit struct {
 	clock    lackClock
 	// relayed is the change's.
 	relayed bool
+	// exported says that the source is loading an export, and exportedFrom whose the row is there.
+	exported     bool
+	exportedFrom []string
 	// protocol2 and overtaken are the writer's.
 	protocol2, overtaken bool
 }

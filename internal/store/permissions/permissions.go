@@ -229,7 +229,7 @@ func (w *writer) apply(change *picketv1.PermissionChange) (changed bool) {
 		w.relayRevocation(change, source)
 		return false
 	}
-	if relation := change.GetAdd().GetRelation(); change.Relayed && (relation == "viewer" || relation == "member" || change.GetSetLevel() != nil) {
+	if isHeldRow(change) {
 		w.relayHeldRow(change, source)
 		return false
 	}
@@ -255,7 +255,7 @@ func (w *writer) applyToSlot(change *picketv1.PermissionChange, source string) (
 	}
 	deferred, allowed := false, true
 	if !placesWallsOnly || w.tree.check(before.fact.Name(), w.tree.folder(target)) == nil {
-		deferred, allowed = after.decide(e)
+		deferred, allowed = after.decideAmongRelays(e)
 	}
 	if !allowed || !w.links.repeating && !after.overrule(e) {
 		w.fail(errNoRight(before.describe()))
@@ -310,6 +310,7 @@ func (w *writer) editOf(change *picketv1.PermissionChange, before *slot) edit {
 		authoritative: w.isAuthoritative(source) && before.fact.Relation != keys.Suspended,
 	}
 	e.complete, e.clock, e.relayed = w.req.Complete, w.lackClock, change.Relayed
+	e.exported, e.exportedFrom = w.req.Exported && source == w.req.Source, change.ExportedFrom
 	e.mayRejoinForWalls = before.fact.Relation == keys.MemberOf && w.tx.Protocol() >= wire.LoadsProtocol
 	e.findsOnlyKept = w.isOnlyKept(before)
 	e.lift = w.req.Lift && (!before.isClosedBy(e) || w.endsKeptMembership(before, e))

@@ -14,6 +14,48 @@ import (
 // A parent that a person has set gets the source keys.ExportedHand. That holds feeds back as a person does, and
 // gives way only to a feed that names the same folder, or to a later export.
 
+// Any other row belongs to the sources that have it there, so that every later write is decided here as it would be there.
+// Only the export's load sees such a row as its own: it may always drop it, and with a later export change it.
+
+// decideAmongRelays is decide for a slot that may have, or get, sources that an export speaks for.
+func (s *slot) decideAmongRelays(e edit) (deferred, allowed bool) {
+	if len(s.relays)+len(e.exportedFrom) == 0 {
+		return s.decide(e)
+	}
+	was := *s
+	s.relays = s.relays.With(e.source, "")
+	if !e.exported && (!e.missing || s.fact.Restricts()) {
+		return s.decide(e)
+	}
+	s.sources = s.relays.ReclaimedBy(e.source, s.sources)
+	deferred, allowed = s.decide(e)
+	switch {
+	case !s.has(e.source):
+	case !deferred && e.present && bytes.Equal(s.target, e.target) && s.wallsOnly == e.wallsOnly:
+		s.relay(e)
+	case s.sameFact(&was):
+		s.sources, s.relays = was.sources, was.relays
+	}
+	return deferred, allowed
+}
+
+// relay hands a load's row to the sources that have it in the other cluster, but for those that are held back from it here.
+func (s *slot) relay(e edit) {
+	if len(e.exportedFrom) == 0 {
+		return
+	}
+	s.sources = s.others(e.source)
+	for _, source := range e.exportedFrom {
+		if s.has(source) || s.insists(edit{source: source, target: e.target}) {
+			continue
+		}
+		if s.addSource(source); source != e.source {
+			s.relays = s.relays.With(source, e.source)
+		}
+	}
+	s.dropSources()
+}
+
 // reclaimExported returns a slot as a change is to find it: what an earlier export has relayed is a later one's own.
 func (w *writer) reclaimExported(s *slot, source string) *slot {
 	if !w.req.Exported || source != w.req.Source || !s.has(keys.ExportedHand) {
@@ -69,10 +111,15 @@ func (w *writer) relayRevocation(change *picketv1.PermissionChange, source strin
 	w.store(before, after)
 }
 
-// relayHeldRow pins a viewer, membership or clearance against one source. In the other cluster a feed has opened it since it was revoked,
+func isHeldRow(change *picketv1.PermissionChange) bool {
+	relation := change.GetAdd().GetRelation()
+	return change.Relayed && (relation == "viewer" || relation == "member" || relation == "parent" && change.Source != "" || change.GetSetLevel() != nil)
+}
+
+// relayHeldRow pins a viewer, membership, parent or clearance against one source. In the other cluster a feed has opened it since it was revoked,
 // so it is no revocation there, and still this source's row is held back.
 func (w *writer) relayHeldRow(change *picketv1.PermissionChange, source string) {
-	key, level, _ := factOf(change)
+	key, target, _ := factOf(change)
 	before := w.load(key)
 	if before.closedTo(source) {
 		return
@@ -81,7 +128,8 @@ func (w *writer) relayHeldRow(change *picketv1.PermissionChange, source string) 
 	pin := after.ensurePin()
 	pin.Closed, pin.Reopened = true, pin.Reopened || !pin.Closed
 	pin.Agreed = slices.DeleteFunc(pin.Agreed, func(agreed string) bool { return agreed == source })
-	after.deferEdit(edit{source: source, present: true, target: level}, notSentSince)
+	after.deferEdit(edit{source: source, present: true, target: target}, notSentSince)
+	after.requestOf(source).Restricts = before.fact.Relation == keys.Parent // the folder's walls may apply there
 	w.store(before, after)
 }
 

@@ -25,6 +25,8 @@ type slot struct {
 	wallsOnly bool
 	// sources is sorted, and is replaced, never changed in place. It is empty only if there is no fact.
 	sources []string
+	// relays has the loads that speak for some of them. No rule but those of relayed.go reads it.
+	relays keys.Relays
 	// inherited says that release 0.1.0 stored the fact, so that its sources are only presumed.
 	inherited bool
 	// pin is nil or empty if there is none.
@@ -54,7 +56,9 @@ func (k *records) valuesOf(key []byte) (v values) {
 func parseSlot(key []byte, v values) (s *slot, err error) {
 	s = &slot{key: key, present: v.present}
 	if s.fact, err = keys.ParseFact(key, v.fact); s.present {
-		s.sources, s.inherited = strings.Split(s.fact.Sources(), ","), !s.fact.NamesSources()
+		var sources string
+		sources, s.relays = keys.SplitRelays(s.fact.SourcesAndRelays())
+		s.sources, s.inherited = strings.Split(sources, ","), !s.fact.NamesSources()
 		s.wallsOnly = s.fact.WallsOnly
 		if s.fact.Relation == keys.Parent || s.fact.Relation == keys.Level {
 			s.target = s.fact.Target
@@ -72,10 +76,12 @@ func parseSlot(key []byte, v values) (s *slot, err error) {
 // value returns that of a fact which is present.
 func (s *slot) value() []byte {
 	if s.wallsOnly {
-		return keys.WallsOnlyValue(s.target, s.sources)
+		return keys.WallsOnlyValue(s.target, s.statedSources())
 	}
-	return keys.FactValue(s.target, s.sources)
+	return keys.FactValue(s.target, s.statedSources())
 }
+
+func (s *slot) statedSources() []string { return s.relays.Name(s.sources) }
 
 func (s *slot) clone() *slot {
 	c := *s
@@ -120,7 +126,7 @@ func (w *writer) store(before, after *slot) (differs bool) {
 	if w.departures != nil {
 		defer w.departures.noteSlot(before, after)
 	}
-	if !after.sameFact(before) || !slices.Equal(before.sources, after.sources) {
+	if !after.sameFact(before) || !slices.Equal(before.statedSources(), after.statedSources()) {
 		differs = true
 		w.storeFact(before, after)
 	}

@@ -128,7 +128,7 @@ func AddPermissions(page *picketv1.ListPermissionsResponse, req *picketv1.ListPe
 		}
 		page.Permissions = append(page.Permissions, change)
 		if req.GetWithSources() {
-			page.Sources = append(page.Sources, fact.Sources())
+			page.Sources = append(page.Sources, fact.SourcesAndRelays())
 		}
 	}
 	return nil
@@ -139,6 +139,9 @@ func listsFolder(pin *wire.PermissionPin, folder []byte) bool {
 		return wish.Reason != 0 && bytes.Equal(wish.Target, folder)
 	})
 }
+
+// anyFolder stands in the revocation of a parent that no feed has a row for yet.
+const anyFolder = "picket-any"
 
 // isFeedsParent reports whether a pin on a parent holds back a source's own row, and no guess.
 func isFeedsParent(wish *wire.PermissionPin_Wish) bool {
@@ -177,13 +180,20 @@ func addPin(page *picketv1.ListPermissionsResponse, req *picketv1.ListPermission
 	if pin.Closed && !pin.Reopened && !req.GetOnlyHeld() {
 		if isGrant || isClearance {
 			page.Revoked = append(append(page.Revoked, fact.Change(isGrant)), rejoinings(fact, &pin)...)
-		} else if i := slices.IndexFunc(pin.Wishes, isFeedsParent); fact.Relation == keys.Parent && i >= 0 {
-			fact.Target = pin.Wishes[i].Target
+		} else if fact.Relation == keys.Parent {
+			fact.Target = []byte(anyFolder)
+			if i := slices.IndexFunc(pin.Wishes, isFeedsParent); i >= 0 {
+				fact.Target = pin.Wishes[i].Target
+			}
 			page.Revoked = append(page.Revoked, fact.Change(true))
 		}
 	}
 	for _, wish := range pin.Wishes {
 		held := keys.Held(fact, wish)
+		if fact.Relation == keys.Parent && pin.Reopened && pin.Closed && isFeedsParent(wish) && !slices.Contains(pin.Agreed, wish.Source) && !req.GetOnlyHeld() {
+			closed := keys.Held(fact, wish).Change
+			closed.Relayed, page.Revoked = true, append(page.Revoked, closed)
+		}
 		held.BringsWalls = wish.Restricts && fact.Relation == keys.Parent
 		if held.Reason == picketv1.HeldChange_REASON_GUESSED && len(wish.Displaced) > 0 && !listsFolder(&pin, wish.Displaced) {
 			back := &wire.PermissionPin_Wish{Source: wish.Source, Reason: wish.Reason, Present: true, Target: wish.Displaced}
