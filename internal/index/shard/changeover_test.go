@@ -38,6 +38,7 @@ func TestAShortModelsSegmentsServeWhileTheyChangeEngines(t *testing.T) {
 				found := 0
 				for range 40 {
 					_, best := w.check(w.query(10, "user:ana"))
+					require.GreaterOrEqual(t, best, 6) // chance gives fewer in one search of 100 million
 					found += best
 				}
 				require.GreaterOrEqual(t, found, 380)
