@@ -42,6 +42,9 @@ func (q *searcher) skippedRows() int { return 16 * len(q.skipped.Members) }
 
 // scan hands runs to the engine, and reports whether it got through them, or need not.
 func (q *searcher) scan(runs []sets.Run, tag uint32, mostRefusals int) bool {
+	if q.refusesByFilter { // those refusals are expected, and step 1 would spare none of them
+		mostRefusals *= usualOdds
+	}
 	q.filter.Runs, q.filter.MostRefusals = runs, mostRefusals
 	return q.abandoned || q.engine.Search(q.part.segment.vectors, q.filter, tag) || q.abandoned
 }
