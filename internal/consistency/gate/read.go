@@ -11,8 +11,9 @@ import (
 	"larkmoor.example/picket/internal/consistency/token"
 )
 
-// aheadTimeout is how long a read waits for the mirror to reach what a shard says it has seen.
-const aheadTimeout = 100 * time.Millisecond
+// aheadTimeout is how long a read waits for the mirror to reach what a shard says it has seen. Its answer is partial after
+// that, so the wait outlasts a host's stall, and a store's applying of a large put.
+const aheadTimeout = time.Second
 
 // A Read chooses the snapshots of one request, on behalf of one user. One goroutine uses it at a time.
 type Read struct {

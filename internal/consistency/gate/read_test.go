@@ -61,3 +61,17 @@ func TestCatchingUpIsNoSubstituteForTheFirstFence(t *testing.T) {
 		require.Empty(t, search(t, r))
 	})
 }
+
+// A shard has applied a write that no fence covers yet, and the replica that the mirror follows stalls. To give up
+// makes the answer partial.
+func TestCatchingUpOutlastsAStallButNotARevisionThatNeverComes(t *testing.T) {
+	for mirrorTakes, want := range map[time.Duration]time.Duration{400 * time.Millisecond: 400 * time.Millisecond, time.Hour: aheadTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			r := readAsAna(t, slowStores{storesAt(t, granted), 0, mirrorTakes})
+			require.Len(t, search(t, r), 1)
+			began := time.Now()
+			require.NoError(t, r.CatchUp(t.Context(), [2]uint64{revoked, revoked}))
+			require.Equal(t, want, time.Since(began))
+		})
+	}
+}
