@@ -16,7 +16,6 @@ import (
 	"larkmoor.example/picket/internal/audit/derived"
 	"larkmoor.example/picket/internal/audit/trail"
 	"larkmoor.example/picket/internal/base/clock"
-	"larkmoor.example/picket/internal/schema/wire"
 )
 
 const (
@@ -163,15 +162,7 @@ func (k *keeper) add(s trail.Segment, data []byte, lastEntry uint64) error {
 			*in = append(*in, name.mark()...)
 		}
 	}
-	summary, whole, err := trail.Summarize(s, data, func(f trail.Frame) error {
-		var entry wire.TrailEntry
-		err := entry.UnmarshalVT(f.Payload)
-		note(User(entry.User))
-		for _, shown := range entry.Shown {
-			note(Document(shown.Document))
-		}
-		return err
-	})
+	summary, whole, err := trail.Summarize(s, data, func(f trail.Frame) error { return noteNames(f.Payload, note) })
 	if err != nil || !whole || summary.Number != lastEntry {
 		return cmp.Or(err, errNotWhole)
 	}
