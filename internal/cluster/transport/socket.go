@@ -23,6 +23,34 @@ type socket struct {
 	unsent   []byte
 	// records is set while writeThrough collects what TLS writes.
 	records *[]byte
+
+	// TLS makes one Read at a time, and writing needs mu. So neither allocates.
+	reading, writing attempt
+}
+
+// An attempt is one system call on a socket, in the form that syscall.RawConn takes.
+type attempt struct {
+	run    func(fd uintptr) (done bool)
+	buffer []byte
+	n      int
+	err    error
+}
+
+func (a *attempt) read(fd uintptr) (done bool) {
+	a.n, a.err = readNow(fd, a.buffer)
+	return !errors.Is(a.err, syscall.EAGAIN)
+}
+
+func (a *attempt) write(fd uintptr) (done bool) {
+	a.n, a.err = writeNow(fd, a.buffer)
+	return true
+}
+
+// on returns the error of the wait for the socket. That of the system call is in a.err.
+func (a *attempt) on(buffer []byte, wait func(func(fd uintptr) bool) error) error {
+	a.buffer = buffer
+	defer func() { a.buffer = nil }()
+	return wait(a.run)
 }
 
 // recordSize is the most that TLS puts in one record. It writes each record by itself.
@@ -54,6 +82,7 @@ func secure(
 	ctx context.Context, tcp net.Conn, end func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
 ) (_ *socket, _ *tls.Conn, err error) {
 	s := &socket{TCPConn: tcp.(*net.TCPConn)}
+	s.reading.run, s.writing.run = s.reading.read, s.writing.write
 	conn := end(s, config)
 	if s.raw, err = s.SyscallConn(); err == nil {
 		err = conn.HandshakeContext(ctx)
@@ -65,17 +94,14 @@ func secure(
 }
 
 // Read is TCPConn.Read, with a cheaper system call.
-func (s *socket) Read(b []byte) (n int, err error) {
-	if waitErr := s.raw.Read(func(fd uintptr) bool {
-		n, err = readNow(fd, b)
-		return !errors.Is(err, syscall.EAGAIN)
-	}); waitErr != nil {
-		return 0, waitErr
+func (s *socket) Read(b []byte) (int, error) {
+	if err := s.reading.on(b, s.raw.Read); err != nil {
+		return 0, err
 	}
-	if n == 0 && len(b) > 0 {
+	if s.reading.n == 0 && len(b) > 0 {
 		return 0, io.EOF
 	}
-	return max(n, 0), err
+	return max(s.reading.n, 0), s.reading.err
 }
 
 // Write leaves the kernel's errors for drain to meet.
@@ -94,12 +120,10 @@ func (s *socket) Write(b []byte) (int, error) {
 func (s *socket) writeOrKeep(b []byte) error {
 	sent := 0
 	if !s.backedUp {
-		if err := s.raw.Write(func(fd uintptr) bool {
-			sent, _ = writeNow(fd, b)
-			return true
-		}); err != nil {
+		if err := s.writing.on(b, s.raw.Write); err != nil {
 			return err
 		}
+		sent = s.writing.n
 	}
 	if sent < len(b) {
 		s.backedUp, s.unsent = true, append(s.unsent, b[max(sent, 0):]...)
