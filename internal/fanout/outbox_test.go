@@ -94,10 +94,10 @@ func TestAGapIsShortenedForOneSendOnly(t *testing.T) {
 		began, sent := time.Now(), make(chan time.Duration, 4)
 		call := func(longest time.Duration) {
 			o.add(&route{}, flushFunc(func() { sent <- time.Since(began) }))
-			o.shorten(longest)
+			o.limit(longest)
 			o.send()
 		}
-		for _, longest := range []time.Duration{longestGap, longestGap, time.Millisecond, time.Hour} {
+		for _, longest := range []time.Duration{longestGap, longestGap, time.Millisecond, crowdGap} {
 			call(longest)
 		}
 		require.Zero(t, <-sent)
@@ -107,4 +107,29 @@ func TestAGapIsShortenedForOneSendOnly(t *testing.T) {
 		call(time.Hour)
 		require.Equal(t, time.Millisecond+longestGap, <-sent)
 	})
+}
+
+func TestACrowdWidensTheGapOfSearchesByWords(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		shards, underWay int
+		gap              time.Duration
+	}{{20, 10, 1500 * time.Microsecond}, {20, 60, 4 * ms}, {20, 120, 6 * ms}, {20, 1000, 8 * ms}, {5, 1000, 2 * ms}, {200, 1000, 8 * ms}} {
+		synctest.Test(t, func(t *testing.T) {
+			var o outbox
+			o.begin(c.underWay)
+			for range 1000 {
+				o.begin(c.shards)
+				o.end(c.shards)
+			}
+			began, sent := time.Now(), make(chan time.Duration, 2)
+			for range 2 {
+				o.add(&route{}, flushFunc(func() { sent <- time.Since(began) }))
+				o.limit(o.boundByWords(c.shards))
+				o.send()
+			}
+			require.Zero(t, <-sent)
+			require.InDelta(t, c.gap, <-sent, float64(time.Microsecond), "%+v", c)
+		})
+	}
 }
