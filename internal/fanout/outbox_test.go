@@ -133,3 +133,22 @@ func TestACrowdWidensTheGapOfSearchesByWords(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUrgentCallByWordsSharesASendOnlyWhileTheOutboxIsPacked(t *testing.T) {
+	for _, c := range []struct {
+		underWay       int
+		byWords, waits bool
+	}{{120, true, false}, {1000, true, true}, {1000, false, false}} {
+		runScript(t, 20, 1, func(s *script) {
+			s.outbox.begin(c.underWay)
+			for range 1000 {
+				s.outbox.begin(0)
+			}
+			flushed := s.outbox.lastSent
+			urgent := call{shard: s.layout.shards[0], method: wire.MethodSearch, urgent: true, byWords: c.byWords}
+			urgent.accept = func(int, []byte) error { return nil }
+			s.gather(s.t.Context(), Caller{}, []call{urgent})
+			require.Equal(s.t, c.waits, s.outbox.lastSent != flushed, "%+v", c)
+		})
+	}
+}

@@ -32,7 +32,7 @@ const (
 	doubling = 6
 	// mostSharers bounds the calls that go to one replica in order to share a write. More would save
 	// little, and would queue there while other replicas idle.
-	mostSharers = 12
+	mostSharers = 24
 	// A route is warm for warmTicks after searches have overlapped on it, which is within the 40 ms for which TCP delays
 	// acknowledging their reply. A call then carries that acknowledgment. So an idle, warm route counts as taking
 	// warmPercent of its time, and a busy gateway keeps to as few replicas as its load needs.
