@@ -1,5 +1,7 @@
 # What churn costs when nobody searches
 
+*Since then, [shards take changes in less often](holding-changes.md).*
+
 **Problem.** On the reference cluster each of 60 index nodes burnt 0.27 cores besides its searches, which is 5.5 ms a search. The stores took 1.6 ms more.
 1% of a core on every index node is 0.2 ms a search, and 1% on every replica of a store is 0.017.
 

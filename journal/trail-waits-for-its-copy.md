@@ -1,5 +1,7 @@
 # A response waits for its entry's copy
 
+*Partly outdated: [each entry now goes to one keeper, unless that is late](trail-in-one-trip.md).*
+
 **Problem.** The [second copy](trail-second-copy.md) followed 100 ms behind, and up to 2 s. A gateway that lost its disk just after it had answered
 took those readings with it. `audit who` reported a gap, and could not name the readers.
 
