@@ -1,7 +1,7 @@
 # A shard takes changes in less often
 
 **Problem.** At full size the churn and idling cost each index node 15% of a core, which is 3 ms of a search's 16. In profiles a third of that was paid for each batch, whatever its size:
-a tree of folders, a segment of one document, and the merge of that. Trees also decide when a million folders are ordered again, which was every 11 s.
+a tree of folders, a segment of one document, and the merge of that. Trees also decide when a million folders are ordered again, which by arithmetic was every 11 s.
 
 **Choice.** In a steady stream, a feed holds what it reads: rules for 500 ms, and versions for 300 ms or 16 records. It holds nothing while writes are few, a caller waits for the index, a partition loads or memory is short.
 
@@ -25,7 +25,7 @@ So the gain is about 3% of a core, or 0.6 ms a search on 60 nodes. **That is 30%
 | searchable, median ms: a grant; a version | 55; 58 | 573; 298 | 643; 578 |
 | recall by vector for staff; auditors, on 200,000 chunks with the full churn | 0.995; 0.998 | 0.993; 0.982 | |
 
-That corpus is 750 times as churned as the reference one. With the chosen times, on two replicas of three, 99% of grants were searchable in 643 ms, and of versions in 461. The bench's probes repeat until they succeed, so they now make about a half more searches.
+That corpus is 750 times as churned as the reference one. With the chosen times, on two replicas of three, 99% of grants were searchable in 643 ms, and of versions in 461. The bench's probes repeat until they succeed, so by arithmetic they now make about a half more searches.
 
 **Not taken.**
 
