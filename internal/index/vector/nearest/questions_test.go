@@ -297,12 +297,27 @@ func TestRecallOfEveryKindOfQuestion(t *testing.T) {
 		t.Run(kind.name, func(t *testing.T) {
 			e := newExam(t, kind.make(t, 200_000, 150), 1)
 			e.requireRecall(t, way{alwaysWalk, 1}, way{alwaysWalk, 2})
+			e.withPopularStripes(t, func() { e.requireRecall(t, way{alwaysWalk, 1}, way{alwaysWalk, 2}) })
 			e.dropTables(wholeTables - 2)
 			e.requireRecall(t, way{alwaysWalk, 1})
 			e.dropTables(1)
 			e.requireRecall(t, way{neverWalk, 1}, way{alwaysWalk, 1}, way{alwaysWalk, 2}, way{alwaysWalk, MostCopies})
 		})
 	}
+}
+
+// withPopularStripes gives half of the stripes tables of their own for a while, so that wide searches have two legs.
+func (e *exam) withPopularStripes(t *testing.T, do func()) {
+	for i, seg := range e.copies[:2] {
+		popular := seg.scopeOf(func(stripe uint16) bool { return stripe/4%2 == 0 })
+		seg.tables.poll.chosen.Store(popular)
+		for n := range 8 {
+			assert.NoError(t, seg.addTable(job{ctx: t.Context()}, popular, uint64(100*i+n+1)))
+		}
+		defer seg.DropOutdatedTables()
+		defer seg.tables.poll.chosen.Store(nil)
+	}
+	do()
 }
 
 func (e *exam) dropTables(n int) {
