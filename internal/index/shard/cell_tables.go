@@ -10,7 +10,7 @@ import (
 )
 
 // Once wide searches by vector arrive, large segments get further tables of cells, as far as there is memory to spare.
-// journal/five-tables.md has the figures.
+// journal/popular-tables.md has the figures.
 
 func (s *Shard) keepCellTables(ctx context.Context) {
 	for clock.Sleep(ctx, clock.OnBeat(keepInterval)) {
