@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -87,6 +88,14 @@ func rulesAreSharedAndReadNoFile(s *site, c company) {
 	require.NotEmpty(t, s.served("ana", "0/0.txt"))
 	require.NotContains(t, s.picket("lift"), "claims")
 
+	// A null list lets everybody in, and an empty one nobody.
+	s.admin.SetRules("0/0.txt", "D:P")
+	s.pass()
+	require.Empty(t, s.served("ana", "0/0.txt"))
+	require.NoError(t, s.admin.SetSecurityInfoRaw("0/0.txt", smb2.DACLSecurityInformation, nullList{}))
+	s.pass()
+	require.NotEmpty(t, s.served("ana", "0/0.txt"))
+
 	// A deny of those whom no directory knows can't be left to an empty group.
 	for _, sid := range []string{"S-1-5-32-545", "S-1-5-21-7-8-9-1000"} {
 		s.admin.SetRules("0/0.txt", "D:P(D;;FA;;;"+sid+")(A;;FR;;;WD)")
@@ -94,6 +103,11 @@ func rulesAreSharedAndReadNoFile(s *site, c company) {
 		require.Empty(t, s.served("ana", "0/0.txt"))
 	}
 }
+
+type nullList struct{}
+
+func (nullList) Size() int        { return 20 }
+func (nullList) Encode(to []byte) { copy(to, "\x01\x00\x04\x80") }
 
 func lagCloses(s *site, _ company) {
 	s.write("a.txt", letter, everyoneReads)
@@ -187,9 +201,13 @@ type meddler struct {
 	filetree.Server
 	inWalk                 func([]*filetree.Entry)
 	afterRead, afterFolder func()
+	isDown                 bool
 }
 
 func (m *meddler) Walk(ctx context.Context, wants func(string) bool, found func([]*filetree.Entry)) error {
+	if m.isDown {
+		return io.ErrUnexpectedEOF
+	}
 	return m.Server.Walk(ctx, wants, func(entries []*filetree.Entry) {
 		if act := m.inWalk; act != nil {
 			m.inWalk = nil
@@ -222,7 +240,7 @@ func (r meddlingReader) Read(ctx context.Context, e *filetree.Entry, to io.Write
 }
 
 // meddled returns what makes a pass of one connector.
-func (s *site) meddled(m *meddler) func() connect.Report {
+func (s *site) meddled(m *meddler) func() (*connect.Report, error) {
 	config := connect.Config{
 		Name: "claims", URL: &url.URL{Scheme: "smb", Host: sambatest.Host, Path: s.share}, Login: connect.Login{User: s.account, Password: s.password},
 		Cluster: importer.Over(s.client), StateDir: s.state, Every: time.Hour, MaxLag: time.Hour, Progress: connect.Lines(io.Discard, time.Hour),
@@ -232,25 +250,27 @@ func (s *site) meddled(m *meddler) func() connect.Report {
 	require.NoError(s.t, err)
 	source, err := filetree.New(config, m, importer.Options{})
 	require.NoError(s.t, err)
-	return func() connect.Report {
-		report, err := connect.Once(s.t.Context(), config, source)
-		require.NoError(s.t, err)
-		return *report
-	}
+	return func() (*connect.Report, error) { return connect.Once(s.t.Context(), config, source) }
 }
 
-func (s *site) passWith(m *meddler) connect.Report { return s.meddled(m)() }
+func (s *site) passWith(m *meddler) connect.Report {
+	report, err := s.meddled(m)()
+	require.NoError(s.t, err)
+	return *report
+}
 
 func aDenyDoesNotWaitForTheWalk(s *site, c company) {
 	s.write("a.txt", letter, everyoneReads)
 	m := &meddler{}
 	pass := s.meddled(m)
-	pass()
+	_, err := pass()
+	require.NoError(s.t, err)
 	s.admin.SetRules("a.txt", c.only("ben"))
 	m.afterFolder = func() {
 		assert.Eventually(s.t, func() bool { return s.served("ana", "a.txt") == "" }, rig.Patience, 20*time.Millisecond)
 	}
-	pass()
+	_, err = pass()
+	require.NoError(s.t, err)
 }
 
 // Samba gives a file that was written on its disk the earliest of its times as its birth, and a read may move that.
@@ -279,6 +299,18 @@ func oldTextGetsNoNewReaders(s *site, c company) {
 	require.Empty(t, s.served("ana", "a.txt"))
 	require.True(t, isListed(report, "a.txt"))
 	s.passWith(&meddler{})
+	require.Equal(t, letter, s.served("ana", "a.txt"))
+
+	// It is cleaned and opened, and the connector dies after it has copied the file.
+	s.write("a.txt", secret, c.only("ben"))
+	s.passWith(&meddler{})
+	s.write("a.txt", letter, everyoneReads)
+	dying := &meddler{}
+	dying.afterRead = func() { dying.isDown = true }
+	_, err := s.meddled(dying)()
+	require.Error(t, err)
+	require.Empty(t, s.served("ana", "a.txt"))
+	require.Zero(t, s.passWith(&meddler{}).Counts["read"])
 	require.Equal(t, letter, s.served("ana", "a.txt"))
 
 	// It is opened as it becomes unreadable, so that an import keeps its last text.

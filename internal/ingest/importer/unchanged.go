@@ -73,6 +73,11 @@ func (s *session) openReadings(ctx context.Context, in *input, options Options, 
 	return r, nil
 }
 
+// Way stands for the program, and for the options by which it makes documents of files.
+func (o *Options) Way() string {
+	return fmt.Sprintf("%s %q %q %v %q", thisBuild(), o.Metadata, o.Converters, o.ConvertLimit, o.Link)
+}
+
 // thisBuild knows a build by its own file, which costs less than hashing it. Without one, no earlier run ever matches.
 var thisBuild = sync.OnceValue(func() string {
 	if name, err := os.Executable(); err == nil {

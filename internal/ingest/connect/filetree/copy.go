@@ -46,8 +46,10 @@ type copyState struct {
 	Format int
 	// Records is by the entries' identities.
 	Records map[string]record
-	// WasImported says that the cluster has had this copy, so that whatever the copy lacks has passed its guard.
-	WasImported bool
+	// Fetches counts the files that have been written, since one may keep its size and date.
+	Fetches uint64
+	// Import is the last, or nil.
+	Import *imported
 }
 
 type record struct {
@@ -77,7 +79,7 @@ func openCopy(dir string) (*localCopy, error) {
 		c.state = copyState{Format: stateFormat, Records: map[string]record{}}
 	}
 	if _, err := os.Stat(c.at(filesFolder)); err != nil {
-		c.state.WasImported = false
+		c.state.Import = nil
 	}
 	return c, errors.Join(os.MkdirAll(c.at(filesFolder), 0o700), os.MkdirAll(c.at(asideFolder), 0o700))
 }

@@ -134,6 +134,7 @@ func (c *localCopy) fetch(ctx context.Context, reader Reader, name string, e *En
 	there, isThere := c.found[placeOf(name)]
 	r := c.state.Records[e.Identity]
 	isEdit := isThere && r.matches(there, false) && r.Stamp.isOf(e.Stamp)
+	c.state.Fetches++
 	c.mu.Unlock()
 	place := c.at(placeOf(name))
 	if isEdit { // the file keeps its inode, in case it has moved too

@@ -20,7 +20,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	rpc "connectrpc.com/connect"
 
@@ -41,19 +40,11 @@ type Source struct {
 	// latest is the last walk, and view the last sight of the cluster. Until a pass has its own, they are the pass before's.
 	latest listing
 	view   *view
-	// last is the latest import, if the copy hasn't changed since.
-	last *imported
+	// passedOver counts, by their endings, the files that the latest walk has not wanted.
+	passedOver map[string]int
 	// written counts a pass's changes of rules, and token covers them.
 	written int
 	token   string
-}
-
-type imported struct {
-	report *importer.Report
-	// failure names the files that gave no text.
-	failure error
-	// digest is that of the view afterwards.
-	digest uint64
 }
 
 var errScopes = errors.New("the key needs the scopes documents, permissions and lift")
@@ -92,7 +83,7 @@ func (s *Source) Pass(ctx context.Context) (*connect.Report, error) {
 	s.written, s.token = 0, ""
 	p := &pass{Source: s, unread: map[string]Unreadable{}}
 	if err := p.run(ctx); err != nil {
-		s.last, s.view = nil, nil
+		s.view = nil
 		if rpc.CodeOf(err) == rpc.CodePermissionDenied {
 			err = fmt.Errorf("%w; %w", err, errScopes)
 		}
@@ -114,7 +105,7 @@ func (p *pass) run(ctx context.Context) error {
 	if err := p.watching(ctx, func() error { return p.follow(ctx, p.walks[0]) }); err != nil {
 		return err
 	}
-	if p.fetched+p.moved+p.removed > 0 || p.last == nil || p.last.digest != p.view.digest || p.last.report.Questions > 0 {
+	if p.mustLoad() {
 		if err := p.load(ctx); err != nil {
 			return err
 		}
@@ -239,55 +230,10 @@ func (p *pass) demands() map[string]demand {
 	return demands
 }
 
-// load is steps 3 and 4.
-func (p *pass) load(ctx context.Context) (err error) {
-	p.last = nil
-	if p.fetched > 0 {
-		if err := p.confirm(ctx); err != nil {
-			return err
-		}
-	}
-	demands, before := p.demands(), p.view.served
-	if err := p.close(ctx, demands); err != nil {
-		return err
-	}
-	last := &imported{report: &importer.Report{}}
-	if len(demands) > 0 {
-		if err := p.watching(ctx, func() error { return p.importCopy(ctx, last) }); err != nil {
-			return err
-		}
-	}
-	if p.view, err = p.look(ctx, before, p.copy.files()); err != nil {
-		return err
-	}
-	last.digest, p.last = p.view.digest, last
-	r := last.report
-	p.report.Changed = r.Added+r.Replaced+r.Moved+r.Withdrawn+r.Patched > 0
-	return p.reclaim(ctx)
-}
-
-func (p *pass) importCopy(ctx context.Context, into *imported) error {
-	options := p.options
-	options.Source, options.AsOf, options.Folders, options.Progress = p.Name, time.Now(), true, p.Progress
-	options.CacheDir = p.copy.at("cache")
-	options.Tree.As, options.Tree.ByPath, options.Tree.MaxRemovals = p.Name, new(true), p.MaxRemovals
-	options.Tree.Moved = true // checkFolder has seen to the name
-	if p.copy.state.WasImported {
-		options.Tree.MaxRemovals = new(1 << 30)
-	}
-	into.report, into.failure = importer.Import(ctx, p.Cluster, []string{p.copy.at(filesFolder)}, options)
-	if into.report == nil {
-		return into.failure
-	}
-	p.options.Retry = false
-	p.copy.isDirty, p.copy.state.WasImported = p.copy.isDirty || !p.copy.state.WasImported, true
-	return p.copy.save()
-}
-
 // finalDemands also shuts the documents that the import has left with an earlier file's text.
 func (p *pass) finalDemands() map[string]demand {
 	demands := p.demands()
-	for _, id := range p.last.report.Unloaded {
+	for _, id := range p.copy.state.Import.Unloaded {
 		if name := strings.TrimPrefix(id, p.Name+"/"); p.view.served[name] {
 			demands[name] = demand{isShut: true}
 		}

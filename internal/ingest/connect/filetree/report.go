@@ -32,7 +32,7 @@ func (p *pass) describe(ctx context.Context) error {
 		}
 		files++
 		d, isCopied := demands[name]
-		switch _, isUnloaded := slices.BinarySearch(p.last.report.Unloaded, id); {
+		switch _, isUnloaded := slices.BinarySearch(p.copy.state.Import.Unloaded, id); {
 		case isUnloaded:
 			r.CloseMore("it gives no text", id)
 		case d.isShut || !isCopied:
@@ -43,7 +43,8 @@ func (p *pass) describe(ctx context.Context) error {
 		}
 	}
 	slices.Sort(r.Problems)
-	p.addRemarksOfImport()
+	r.Warnings = slices.Clone(p.copy.state.Import.Remarks)
+	p.warnOfKinds()
 	r.Changed = r.Changed || p.written > 0
 	r.Counts = map[string]int{"files": files, "read": p.fetched, "moved": p.moved, "removed": p.removed, "rules_changed": p.written}
 	r.Summary = fmt.Sprintf("Files: %d, of which %d were read. Moved: %d. Removed: %d. Rules changed: %d.", files, p.fetched, p.moved, p.removed, p.written)
@@ -56,17 +57,16 @@ func (p *pass) describe(ctx context.Context) error {
 	return importer.Await(ctx, p.Cluster, p.token)
 }
 
-func (p *pass) addRemarksOfImport() {
-	asIDs, last := strings.NewReplacer(p.copy.at(filesFolder), p.Name), p.last.report
-	remarks := slices.Clone(last.Warnings)
-	if p.last.failure != nil {
-		remarks = append(remarks, p.last.failure.Error())
+func (p *pass) warnOfKinds() {
+	const mostNamed = 10
+	endings := slices.Sorted(maps.Keys(p.passedOver))
+	slices.SortStableFunc(endings, func(a, b string) int { return p.passedOver[b] - p.passedOver[a] })
+	endings = endings[:min(len(endings), mostNamed)]
+	for i, ending := range endings {
+		endings[i] = fmt.Sprintf("%d of %q", p.passedOver[ending], ending)
 	}
-	if held := (&importer.Report{Questions: last.Questions, HeldDocuments: last.HeldDocuments, Held: last.Held}).String(); held != "" {
-		remarks = append(remarks, strings.TrimSpace(held))
-	}
-	for _, remark := range remarks {
-		p.report.Warnings = append(p.report.Warnings, asIDs.Replace(remark))
+	if len(endings) > 0 {
+		p.report.Warnings = append(p.report.Warnings, "passed over, since their kinds have no reader and no --convert: "+strings.Join(endings, ", "))
 	}
 }
 

@@ -22,7 +22,7 @@ type view struct {
 	served map[string]bool
 	// access is by object.
 	access map[string]*picketv1.ObjectAccess
-	// digest stands for the documents' records and their places.
+	// digest stands for the documents' records, their places, and how many walls others have put on them.
 	digest uint64
 }
 
@@ -72,7 +72,9 @@ func (s *Source) look(ctx context.Context, others ...map[string]bool) (*view, er
 	}
 	for name := range v.served {
 		object := v.access[s.fileObject(name)]
-		v.digest += xxh3.HashString(fmt.Sprint(name, object.GetParent(), object.GetWallsOnlyParent()))
+		othersWalls := len(slices.DeleteFunc(slices.Clone(object.GetBlocked()), func(group string) bool { return Gate{group: group}.isOf(s.Name) }))
+		folder := v.access[s.folderObject(path.Dir(name))]
+		v.digest += xxh3.HashString(fmt.Sprint(name, object.GetParent(), object.GetWallsOnlyParent(), othersWalls, folder.GetParent()))
 	}
 	return v, nil
 }

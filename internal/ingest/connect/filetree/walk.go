@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"path"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,8 +20,20 @@ func (p *pass) walk(ctx context.Context) error {
 	var mu sync.Mutex
 	var entries []*Entry
 	before, narrowed, advance, ended := p.latest, listing{}, p.Progress("reading rules", -1), make(chan error)
+	passedOver := map[string]int{}
+	wants := func(name string) bool {
+		if p.wants(name) {
+			return true
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if !p.kinds.Reads(name) {
+			passedOver[strings.ToLower(path.Ext(name))]++
+		}
+		return false
+	}
 	go func() {
-		ended <- p.server.Walk(ctx, p.wants, func(found []*Entry) {
+		ended <- p.server.Walk(ctx, wants, func(found []*Entry) {
 			advance(len(found))
 			mu.Lock()
 			defer mu.Unlock()
@@ -51,7 +65,7 @@ func (p *pass) walk(ctx context.Context) error {
 		case err := <-ended:
 			closeNarrowed()
 			if err == nil {
-				p.latest = newListing(p.Name, entries)
+				p.latest, p.passedOver = newListing(p.Name, entries), passedOver
 			}
 			return errors.Join(err, unwritten)
 		}

@@ -107,7 +107,9 @@ func (c *check) narrowAsUnix(list []ace) {
 	for _, e := range list {
 		sid := inLogin(e.sid)
 		isRefused := e.kind == deny && e.mask&(c.right.bits|c.right.generic) != 0
-		isDisplaced := sid != everyone && !slices.Contains(c.allowed, sid)
+		isDisplaced := sid != everyone && !slices.ContainsFunc(list, func(own ace) bool {
+			return own.sid == e.sid && own.kind == allow && own.mask&c.right.bits == c.right.bits
+		})
 		if sid != "" && sid != ownerRights && (isRefused || isDisplaced) && !slices.Contains(c.denied, sid) {
 			c.denied = append(c.denied, sid)
 			c.doubt(doubtUnix)
