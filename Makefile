@@ -33,7 +33,8 @@ s3: bin/seaweedfs
 # Tests picket connect against a real domain controller and file server, each package in a network namespace of its own.
 # It needs root, iproute2, and Debian's samba-ad-dc and samba-ad-provision.
 connect:
-	go test -count 1 -tags samba -exec "unshare --net sh -c 'ip link set lo up && exec \"\$$@\"' -" ./e2e/connect/... ./internal/lab/sambatest
+	printf '%s\n' '-skip AShare/nights ./e2e/connect/... ./internal/lab/sambatest' '-run /nights/windows ./e2e/connect' '-run /nights/unix ./e2e/connect' | \
+		xargs -L 1 -P 3 go test -count 1 -tags samba -exec "unshare --net sh -c 'ip link set lo up && exec \"\$$@\"' -"
 
 bin/seaweedfs:
 	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --channel conda-forge seaweedfs
