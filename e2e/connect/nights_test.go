@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cloudsoda/go-smb2"
 	"github.com/stretchr/testify/require"
 
 	picketv1 "larkmoor.example/picket/gen/picket/v1"
@@ -45,6 +46,8 @@ type nights struct {
 type file struct {
 	text                          string
 	isWalled, isRetracted, isHeld bool
+	// hasMoved and isResaved are since the cluster last saw the file.
+	hasMoved, isResaved bool
 }
 
 func runNights(t *testing.T, c company, share string, seed uint64) {
@@ -87,6 +90,13 @@ func runNights(t *testing.T, c company, share string, seed uint64) {
 			time.Sleep(time.Duration(n.rand.IntN(600)) * time.Millisecond) // any moment must do
 			kill()
 			n.checkHalfway()
+		}
+		for _, f := range n.files {
+			// With another path, identity and text at once, it is no longer the same file, and only retractions and holds follow it.
+			f.isWalled = f.isWalled && (!f.hasMoved || !f.isResaved)
+			if night != 7 { // which the restore forgets
+				f.hasMoved, f.isResaved = false, false
+			}
 		}
 		n.compare(n.pass(), opened)
 		if night%4 == 1 {
@@ -224,6 +234,7 @@ func (n *nights) editAt(name, written string) {
 func (n *nights) saveByRename() {
 	name := n.anyFile()
 	n.editAt(name, name+".tmp")
+	n.files[name].isResaved = true
 	require.NoError(n.t, n.admin.Rename(name, name+".bak"))
 	require.NoError(n.t, n.admin.Rename(name+".tmp", name))
 	require.NoError(n.t, n.admin.Remove(name+".bak"))
@@ -241,6 +252,7 @@ func (n *nights) rename(from, to string) {
 	files := map[string]*file{}
 	for name, f := range n.files {
 		files[moved(name)], n.paths[moved(name)] = f, true
+		f.hasMoved = f.hasMoved || moved(name) != name
 	}
 	n.files = files
 	for i, name := range n.folders {
@@ -414,6 +426,9 @@ func (n *nights) compare(report connect.Report, opened map[[2]string]bool) {
 
 func (n *nights) explain(user, name string) string {
 	out, err := rig.Run(n.t, "explain", "--dir", n.cluster.Dir, "--user", user, "--doc", "claims/"+name)
-	rules, _ := n.admin.SecurityInfo(name, 7)
-	return fmt.Sprint(out, err, "\n", rules, "\n", n.company.sids, "\n", n.members)
+	for ; name != "."; name = path.Dir(name) {
+		rules, _ := n.admin.SecurityInfo(name, smb2.OwnerSecurityInformation|smb2.DACLSecurityInformation)
+		out += fmt.Sprintln(name, rules)
+	}
+	return fmt.Sprint(out, err, "\n", n.company.sids, "\n", n.members)
 }

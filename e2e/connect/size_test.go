@@ -12,12 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	picketv1 "larkmoor.example/picket/gen/picket/v1"
 	"larkmoor.example/picket/internal/lab/sambatest"
 )
 
 var shareSize = flag.Int("files", 100_000, "how many files the benchmark's share has")
 
-// BenchmarkALargeShare has claims of 20 files in folders of 100. One claim in ten is private, and one file in a hundred has a deny.
+// BenchmarkALargeShare has claims of 20 files in folders of 100. One claim in ten has readers of its own, and one file in a hundred has a deny.
 // Run it with -benchtime 1x.
 func BenchmarkALargeShare(b *testing.B) {
 	c := company{sambatest.Start(b), map[string]string{}}
@@ -33,7 +34,10 @@ func BenchmarkALargeShare(b *testing.B) {
 		require.NoError(b, err)
 		return value[:n]
 	}
-	usual, private := stored("D:P(A;;0x1200a9;;;"+sambatest.DomainUsers+")"), stored(c.only("ben", "cleo"))
+	usual, private := stored("D:P(A;;0x1200a9;;;"+sambatest.DomainUsers+")"), make([][]byte, *shareSize/200+1)
+	for i := range private {
+		private[i] = stored(fmt.Sprintf("%s(A;;0x1200a9;;;%s-%d)", c.only("ben"), sambatest.SID, 5000+i))
+	}
 	denied := stored("D:P(D;;FA;;;" + c.sids["dee"] + ")(A;;0x1200a9;;;" + sambatest.DomainUsers + ")")
 	require.NoError(b, s.admin.Remove("sample.txt"))
 	nameOf := func(i int) (folder, name string) {
@@ -44,7 +48,7 @@ func BenchmarkALargeShare(b *testing.B) {
 		folder, name := nameOf(i)
 		rules := usual
 		if i/20%10 == 9 {
-			rules = private
+			rules = private[i/200]
 		}
 		if i%20 == 0 {
 			require.NoError(b, os.MkdirAll(c.Path(s.share, folder), 0o777))
@@ -66,6 +70,14 @@ func BenchmarkALargeShare(b *testing.B) {
 	timed("first pass", func() { fmt.Println(s.pass().Counts) })
 	for range 3 {
 		timed("unchanged pass", func() { require.Zero(b, s.pass().Counts["read"]) })
+	}
+	for _, user := range []string{"ana", "ben"} {
+		timed("1,000 searches as "+user, func() {
+			for i := range 1000 {
+				_, err := s.client.Search(b.Context(), &picketv1.SearchRequest{User: user, Text: fmt.Sprint("drying cellar ", i*7)})
+				require.NoError(b, err)
+			}
+		})
 	}
 	s.follow()
 	for i := range 6 {

@@ -47,6 +47,7 @@ const (
 	doubtCondition = "its rules have a condition, which only the server can judge"
 	doubtUnknown   = "its rules have a kind of entry that Picket doesn't know"
 	doubtUnix      = "its rules name somebody without letting them in, whom Samba may then refuse; if the server is Windows, pass --windows"
+	doubtUnixOrder = "its rules have a deny after an allow, and Samba may then go by earlier rules; if the server is Windows, pass --windows"
 	doubtPolicy    = "it has an integrity label or a central access policy, which only the server can judge"
 )
 
@@ -95,22 +96,30 @@ func (d descriptor) audience(r right, isWindows bool) audience {
 		}
 	}
 	if !isWindows && len(c.allowed) > 0 {
+		if deniesLate(d.dacl) {
+			return audience{doubts: []string{doubtUnixOrder}}
+		}
 		c.narrowAsUnix(list)
 	}
 	slices.Sort(c.allowed)
 	return c.audience
 }
 
-// narrowAsUnix allows for the Unix list that Samba keeps beside a descriptor, and that must admit a reader too. Such a list
-// has no order, and an entry for a user or group takes the place of the wider ones, even if it was only about writing.
+// deniesLate finds a descriptor for which Samba makes no Unix list. Its disk then goes on by the list before, which no call tells.
+func deniesLate(list []ace) bool {
+	firstAllow := slices.IndexFunc(list, func(e ace) bool { return e.kind == allow })
+	return firstAllow >= 0 && slices.ContainsFunc(list[firstAllow:], func(e ace) bool { return e.kind == deny })
+}
+
+// narrowAsUnix allows for the Unix list that Samba keeps beside a descriptor, and that must admit a reader too. In such a list
+// an entry for a user or group takes the place of the wider ones, even if it was only about writing.
 func (c *check) narrowAsUnix(list []ace) {
 	for _, e := range list {
 		sid := inLogin(e.sid)
-		isRefused := e.kind == deny && e.mask&(c.right.bits|c.right.generic) != 0
 		isDisplaced := sid != everyone && !slices.ContainsFunc(list, func(own ace) bool {
 			return own.sid == e.sid && own.kind == allow && own.mask&c.right.bits == c.right.bits
 		})
-		if sid != "" && sid != ownerRights && (isRefused || isDisplaced) && !slices.Contains(c.denied, sid) {
+		if sid != "" && sid != ownerRights && isDisplaced && !slices.Contains(c.denied, sid) {
 			c.denied = append(c.denied, sid)
 			c.doubt(doubtUnix)
 		}

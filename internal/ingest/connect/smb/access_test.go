@@ -84,13 +84,15 @@ func TestWhatCannotBeJudgedAdmitsNobody(t *testing.T) {
 	}
 }
 
-func TestSambaMayRefuseOnlyThoseWhoAreNamedWithoutTheRight(t *testing.T) {
+func TestWhomSambasDiskMayRefuseIsLeftOut(t *testing.T) {
 	const writeData, admins, ben = 0x2, "S-1-5-32-544", "S-1-5-21-1-2-3-1104"
 	d := descriptor{hasDACL: true, dacl: []ace{{allow, 0, fileRead, everyone}, {allow, 0, fileRead, admins}}}
 	require.Equal(t, audience{allowed: []string{everyone}}, d.audience(toRead, false))
 	d.dacl = slices.Insert(d.dacl, 0, ace{deny, 0, writeData, ben})
 	require.Equal(t, audience{[]string{everyone}, []string{ben}, []string{doubtUnix}}, d.audience(toRead, false))
 	require.Equal(t, audience{allowed: []string{everyone}}, d.audience(toRead, true))
+	slices.Reverse(d.dacl)
+	require.Equal(t, audience{doubts: []string{doubtUnixOrder}}, d.audience(toRead, false))
 }
 
 func TestADescriptorIsReadWholeOrNotAtAll(t *testing.T) {
