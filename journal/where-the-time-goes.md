@@ -120,3 +120,10 @@ The bench reported one title "withheld without cause" in two runs, both times of
 2. The trail's second copy goes to another gateway, and so waits in the busiest machines' queues again. The version stores and the index have more room.
 3. Admission refuses at a load that the cluster can answer.
 4. Costly calls with a vector, and tables that take minutes to build.
+
+## The questions for a third cluster
+
+1. Do the gateways' smaller costs, and the trail's quicker copy, bring words inside 80 ms at 3,000 a second? What is the limit then?
+2. What do searches by vector and with both cost a real node, with and without the library, and which rates do they hold?
+3. Does admission now refuse nothing below capacity, and what does a burst get of a measured capacity?
+4. What do a slow gateway and a lost zone cost, at 2,000 a second?
