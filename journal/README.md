@@ -42,6 +42,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 
 ## Stores and clusters
 
+- [A gateway's packets, on machines of their own](a-gateways-packets.md)
 - [One command for a lost host](a-lost-host.md)
 - [A simpler start-up rule, rejected](a-simpler-start-up-rule.md)
 - [What a write and an idle node cost](background-and-messages.md)
@@ -105,6 +106,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [A late catch-up repeats each cluster's moves on the other](a-catch-up-repeats-both-clusters-moves.md)
 - [A feed's move](a-feeds-move.md)
 - [A move ends its old id](a-move-ends-its-old-id.md)
+- [An export's rows keep their sources](an-exports-rows-keep-their-sources.md)
 - [The caps on feeds of permissions, and on SCIM](caps-of-the-feeds.md)
 - [Catching up late](catching-up-late.md)
 - [Loads of documents: retracted text, identity and moves](document-loads.md)
@@ -116,6 +118,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Links between versions](links-between-versions.md)
 - [A neglected queue must not hold up a store](neglected-queue.md)
 - [Links between ids in the permission store](permission-links.md)
+- [Moved folders: an outline, and a copy of the strays](strays.md)
 
 ## Imports and review
 
@@ -227,6 +230,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [Erasing retracted text in place](erasing-in-place.md)
 - [Erasing a value from a chunk's own metadata](erasing-values-in-chunks.md)
 - [Nodes that are up, and worse than their peers](grey-failures.md)
+- [A shard takes changes in less often](holding-changes.md)
 - [More threads than cores on an index node](index-threads.md)
 - [The layout](layout.md)
 - [Leads about the index](leads-of-the-index.md)
@@ -272,6 +276,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [The new engines at full size](new-engines-at-full-size.md)
 - [Too much load, a step, and a gateway's restart](overload-and-restarts.md)
 - [Overload: shed for a queue, and never for a delay](overload-window.md)
+- [Small tables for what most users see, and why a node was slower than its benchmark](popular-tables.md)
 - [A gateway's processors, and the cost of a reissue](processors-of-a-gateway.md)
 - [The rest of the tail at full size](tail-at-full-size.md)
 - [What the rules of 0.4.0 cost a search and a revocation](what-the-rules-cost.md)
@@ -302,6 +307,7 @@ A script sorts the entries below by their words, so one that spans two areas may
 - [A catch-up keeps the order of a document's holds and purges](holds-and-purges-keep-their-order-in-a-catch-up.md)
 - [Keeping text for auditors, and erasing it for good](legal-hold-and-purge.md)
 - [What a purge's receipt waits for](receipts-and-unnamed-content.md)
+- [The trail in one trip](trail-in-one-trip.md)
 - [The trail's second copy](trail-second-copy.md)
 - [A response waits for its entry's copy](trail-waits-for-its-copy.md)
 - [The window after a gateway's crash](window-after-a-crash.md)
