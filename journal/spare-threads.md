@@ -53,6 +53,8 @@ Not taken: giving the processor up before each sync needs the runtime's private 
 
 ## A wider gap in a crowd, left as [a patch](spare-threads.patch)
 
+[A later entry](a-gateways-packets.md) times the spare threads and a wider gap on separate machines, and builds the gap in another way.
+
 Calls by words leave every 4 ms on twenty shards, which is up to 5,000 writes a second. Late timers used to stretch that, and now won't. The patch widens the gap to 6 ms once 300 calls are under way.
 By arithmetic that saves a third of those writes, 8% of the machine, for 1 ms in each round. Here it showed nothing: three gateways side by side had too few calls under way (7,240 segments a second without it, and 7,220 and 7,340 with it),
 and one at 250 searches a second was so starved that its timers were late anyway (50, 38 and 54 segments a search without it, and 39, 40 and 37 with it, in runs that the neighbours slowed more). Try it at full size, on half of the gateways, if their cores run out.
