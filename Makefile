@@ -31,7 +31,7 @@ s3: bin/seaweedfs
 	PICKET_TEST_WEED=$(CURDIR)/bin/seaweedfs/bin/weed go test -count 1 -run S3 ./internal/archive ./e2e
 
 # Tests picket connect against a real domain controller and file server, each package in a network namespace of its own.
-# It needs root, iproute2, and Debian's samba-ad-dc and samba-ad-provision.
+# It needs root, iproute2, and Debian's samba-ad-dc, samba-ad-provision and slapd.
 connect:
 	printf '%s\n' '-skip AShare/nights ./e2e/connect/... ./internal/lab/sambatest' '-run /nights/windows ./e2e/connect' '-run /nights/unix ./e2e/connect' | \
 		xargs -L 1 -P 3 go test -count 1 -tags samba -exec "unshare --net sh -c 'ip link set lo up && exec \"\$$@\"' -"

@@ -12,20 +12,35 @@ import (
 	"golang.org/x/text/encoding/unicode"
 )
 
-func (d *Domain) bind() error {
-	certificate, err := os.ReadFile(d.CAFile)
-	if err != nil {
-		return err
-	}
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(certificate)
+func (d *Domain) bind() (err error) {
 	if d.LDAP != nil {
 		_ = d.LDAP.Close()
 	}
-	if d.LDAP, err = ldap.DialURL("ldaps://"+Host, ldap.DialWithTLSConfig(&tls.Config{RootCAs: roots})); err != nil {
-		return err
+	d.LDAP, err = d.Login(Admin)
+	return err
+}
+
+// Login binds to the directory by the name that an account was made with.
+func (d *Domain) Login(user string) (*ldap.Conn, error) {
+	return login("ldaps://"+Host, d.CAFile, user+"@"+Realm)
+}
+
+func login(url, caFile, user string) (*ldap.Conn, error) {
+	certificate, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, err
 	}
-	return d.LDAP.Bind(Admin+"@"+Realm, Password)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(certificate)
+	conn, err := ldap.DialURL(url, ldap.DialWithTLSConfig(&tls.Config{RootCAs: roots}))
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.Bind(user, Password); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return conn, nil
 }
 
 // DN returns the place of a user or group that AddUser or AddGroup has made.

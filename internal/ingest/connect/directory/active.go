@@ -39,6 +39,8 @@ type domain struct {
 	*reading
 	// used says, for each entry that was read, whether it is an account under the base or a security group.
 	used map[string]bool
+	// primary has the accounts' primary groups. Samba puts one in its holder's token even if it is a distribution list.
+	primary map[string]bool
 }
 
 // readActive reads the whole domain, whatever the base: a group anywhere in it may be denied a file.
@@ -65,7 +67,7 @@ func (s *session) readActive(r *reading, top string) error {
 	if err != nil {
 		return err
 	}
-	d := domain{s, r, map[string]bool{}}
+	d := domain{s, r, map[string]bool{}, map[string]bool{}}
 	for _, e := range entries {
 		d.add(e, baseDN, userAttribute)
 	}
@@ -97,13 +99,14 @@ func (d domain) add(e *ldap.Entry, base *ldap.DN, userAttribute string) {
 	}
 	flags, hasFlags := number(e, "userAccountControl")
 	expires, hasExpiry := number(e, "accountExpires")
-	_, hasGroup := number(e, "primaryGroupID")
+	primary, hasGroup := number(e, "primaryGroupID")
 	if !hasFlags || !hasExpiry || !hasGroup {
 		d.doubt("the directory doesn't show whether it is enabled, or what it is", dn)
 		return
 	}
 	parsed, err := ldap.ParseDN(dn)
 	if d.used[sid] = flags&normalAccount != 0 && err == nil && (base.AncestorOfFold(parsed) || base.EqualFold(parsed)); d.used[sid] {
+		d.primary[fmt.Sprint(d.domain, "-", primary)] = true
 		d.accounts = append(d.accounts, account{connect.Principal(sid), dn, nameOf(e, userAttribute), flags&accountDisabled != 0, expiry(expires)})
 	}
 }
@@ -117,10 +120,10 @@ func expiry(ticks int64) time.Time {
 	return time.Unix(ticks/perSecond-secondsBefore1970, 0)
 }
 
-// join reads each membership from both ends, since the account may be unable to see a group or its members.
+// join reads an entry's memberships from both ends, since the connector's account may be unable to see a group or its members.
 func (d domain) join(e *ldap.Entry) error {
 	sid, dn := sidText(e.GetEqualFoldAttributeValue("objectSid")), plainDN(e.DN)
-	if !d.used[sid] {
+	if !d.used[sid] && !d.primary[sid] {
 		return nil
 	}
 	own := connect.Principal(sid)
@@ -138,8 +141,13 @@ func (d domain) join(e *ldap.Entry) error {
 	for i, group := range groups {
 		groups[i] = sidIn(group)
 	}
-	if primary := e.GetEqualFoldAttributeValue("primaryGroupID"); primary != "" {
-		groups = append(groups, d.domain+"-"+primary)
+	if rid, isAccount := number(e, "primaryGroupID"); isAccount {
+		primary := fmt.Sprint(d.domain, "-", rid)
+		if _, isKnown := d.used[primary]; isKnown {
+			d.link(connect.Principal(primary), own, false)
+		} else {
+			groups = append(groups, primary)
+		}
 	}
 	for _, group := range groups {
 		if isUsed, isKnown := d.used[group]; isUsed {
@@ -149,6 +157,13 @@ func (d domain) join(e *ldap.Entry) error {
 			d.doubt("it is in a group that the directory doesn't show, and gets only that group's denies", dn)
 		}
 	}
+	if !d.used[sid] {
+		return nil
+	}
+	return d.joinMembers(e, own)
+}
+
+func (d domain) joinMembers(e *ldap.Entry, own string) error {
 	members, err := d.values(e, "member")
 	for _, member := range members {
 		member := sidIn(member)
@@ -160,7 +175,7 @@ func (d domain) join(e *ldap.Entry) error {
 			d.link(own, connect.Principal(d.domain), false)
 		default:
 			d.link(own, connect.Principal(d.domain), true)
-			d.doubt("it has a member that is hidden or of another domain, and may be a group, so its denies and walls hold for everybody", dn)
+			d.doubt("it has a member that is hidden or of another domain, and may be a group, so its denies and walls hold for everybody", plainDN(e.DN))
 		}
 	}
 	return err

@@ -57,21 +57,27 @@ func New(config connect.Config, options Options) (*Source, error) {
 // Leased returns the group of the enabled accounts.
 func (s *Source) Leased() string { return s.wanted.accounts }
 
+// refresh reads the directory.
+func (s *Source) refresh(ctx context.Context) error {
+	read, err := s.read(ctx, s.last)
+	if now := time.Now(); err == nil && (read != s.last || !s.wanted.holdsAt(now)) {
+		s.last, s.wanted = read, newWanted(s.config.Name, read, now)
+	}
+	return err
+}
+
 // Pass is that of connect.Source.
 func (s *Source) Pass(ctx context.Context) (*connect.Report, error) {
 	defer func() { s.endedBefore, s.ended = s.ended, time.Now() }()
-	read, err := s.read(ctx, s.last)
-	if err != nil {
+	if err := s.refresh(ctx); err != nil {
 		return nil, fmt.Errorf("%w. Nothing was changed", err)
 	}
-	if now := time.Now(); read != s.last || !s.wanted.holdsAt(now) {
-		s.last, s.wanted = read, newWanted(s.config.Name, read, now)
-	}
-	report := s.wanted.newReport()
+	report := &connect.Report{Counts: map[string]int{"added": 0, "removed": 0, "held": 0}}
 	if err := s.write(ctx, report); err != nil {
 		s.stored = nil
 		return nil, err
 	}
+	s.wanted.describe(report)
 	if err := s.wanted.saveNames(s.config.StateDir); err != nil {
 		report.Warnings = append(report.Warnings, err.Error())
 	}

@@ -155,17 +155,14 @@ func (w *wanted) owns(r row) bool {
 	return w.read.domain != "" && (r.group == w.accounts || strings.HasPrefix(r.group, w.accounts+"-"))
 }
 
-func (w *wanted) newReport() *connect.Report {
-	report := &connect.Report{Counts: map[string]int{
-		"accounts": len(w.users), "closed_accounts": len(w.read.accounts) - len(w.users), "groups": len(w.read.groups),
-		"added": 0, "removed": 0, "held": 0,
-	}}
+func (w *wanted) describe(report *connect.Report) {
+	counts := report.Counts
+	counts["accounts"], counts["closed_accounts"], counts["groups"] = len(w.users), len(w.read.accounts)-len(w.users), len(w.read.groups)
 	for reason, names := range w.report.ClosedMore {
 		for _, name := range names {
 			report.CloseMore(reason, name)
 		}
 	}
-	return report
 }
 
 // saveNames writes the table in which people look up the principal for a rule of their own.

@@ -158,6 +158,11 @@ func (s *session) entries(base, filter string, attributes ...string) (entries []
 		if err != nil {
 			return nil, err
 		}
+		for _, e := range page.Entries {
+			for _, a := range e.Attributes {
+				a.ByteValues = nil // a second copy of every value
+			}
+		}
 		entries = append(entries, page.Entries...)
 		advance(len(page.Entries))
 		next, isPaged := ldap.FindControl(page.Controls, ldap.ControlTypePaging).(*ldap.ControlPaging)

@@ -84,7 +84,7 @@ func TestWhatADomainHidesClosesMore(t *testing.T) {
 		ldap.NewEntry("CN=all,DC=test", map[string][]string{"objectSid": {raw(3)}, "groupType": {"-2147483644"}, "member": {at("S-1-5-11"), "<GUID=2>;CN=contact"}}),
 		ldap.NewEntry("CN=mixed,DC=test", map[string][]string{"objectSid": {raw(4)}, "groupType": {"-2147483644"}, "member": {at("S-1-5-21-7-8-9-1")}}),
 	}
-	d := domain{sessionOf(nil), &reading{domain: testDomain}, map[string]bool{}}
+	d := domain{sessionOf(nil), &reading{domain: testDomain}, map[string]bool{}, map[string]bool{}}
 	base, _ := ldap.ParseDN("dc=TEST")
 	for _, e := range entries {
 		d.add(e, base, "name")

@@ -32,6 +32,8 @@ type site struct {
 	// beforeWrite may fail a write.
 	beforeWrite      func() error
 	writes, listings int
+	// nextPage, if set, adds empty pages to a listing.
+	nextPage func(token string) string
 }
 
 var errKilled = errors.New("killed")
@@ -63,10 +65,16 @@ func (s *site) WritePermissions(ctx context.Context, req *picketv1.WritePermissi
 }
 
 func (s *site) ListPermissions(ctx context.Context, req *picketv1.ListPermissionsRequest) (*picketv1.ListPermissionsResponse, error) {
-	if !req.OnlyNotes {
-		s.listings++
+	if req.PageToken != "" {
+		return &picketv1.ListPermissionsResponse{NextPageToken: s.nextPage(req.PageToken)}, nil
 	}
-	return s.store.ListPermissions(ctx, req)
+	page, err := s.store.ListPermissions(ctx, req)
+	if !req.OnlyNotes {
+		if s.listings++; s.nextPage != nil {
+			page.NextPageToken = s.nextPage("")
+		}
+	}
+	return page, err
 }
 
 // tryPass lists the cluster only if it must, or if the test asks.

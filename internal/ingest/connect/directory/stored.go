@@ -37,8 +37,8 @@ type listing struct {
 	people personal
 }
 
-// list reads every permission, since the API has no way to ask for memberships alone.
-func (s *Source) list(ctx context.Context) (l listing, _ error) {
+// list reads every permission, since the API has no way to ask for memberships alone. It calls between after each page but the last.
+func (s *Source) list(ctx context.Context, between func() error) (l listing, _ error) {
 	began, advance := time.Now(), s.config.Progress("reading permissions", -1)
 	for token := ""; ; {
 		if token == "" {
@@ -48,7 +48,7 @@ func (s *Source) list(ctx context.Context) (l listing, _ error) {
 		}
 		page, err := connect.Patiently(ctx, s.cluster.ListPermissions, &picketv1.ListPermissionsRequest{PageToken: token, WithSources: true})
 		if token != "" && rpc.CodeOf(err) == rpc.CodeAborted {
-			token = ""
+			token, between = "", func() error { return nil } // it may have been left idle for too long
 			continue
 		} else if err != nil {
 			return listing{}, fmt.Errorf("listing the cluster's permissions: %w", err)
@@ -59,6 +59,9 @@ func (s *Source) list(ctx context.Context) (l listing, _ error) {
 			const restFactor = 20 // so listings take a twentieth of the time, whatever the cluster's size
 			l.relistAt = time.Now().Add(restFactor * time.Since(began))
 			return l, nil
+		}
+		if err := between(); err != nil {
+			return listing{}, err
 		}
 	}
 }

@@ -204,3 +204,14 @@ func TestOnlyAnotherClusterOrANewNameIsListedAtOnce(t *testing.T) {
 	s.addAccount("2", "ben")
 	require.Equal(t, 1, counts()[1])
 }
+
+func TestAClosingDoesNotWaitForALongListing(t *testing.T) {
+	s := newOffice(t)
+	s.nextPage = func(token string) string {
+		require.Equal(t, token != "left", s.reads("ana", "claim") || token == "back")
+		s.setMember("claims", "1", token != "")
+		return map[string]string{"": "left", "left": "back"}[token]
+	}
+	s.pass()
+	require.True(t, s.reads("ana", "claim"))
+}

@@ -73,18 +73,18 @@ func (st *stored) plan(w *wanted) (p plan) {
 func (s *Source) write(ctx context.Context, report *connect.Report) error {
 	isCurrent := s.isStoredCurrent(ctx)
 	if isCurrent && s.stored.matches != s.wanted { // closings don't wait for a listing
-		if err := s.close(ctx, report); err != nil {
+		if _, err := s.close(ctx, report); err != nil {
 			return err
 		}
 	}
 	var names naming
 	if !isCurrent || time.Now().After(s.stored.relistAt) || s.stored.matches != s.wanted && len(s.stored.newcomers(s.wanted)) > 0 {
-		l, err := s.list(ctx)
+		l, err := s.listWhileClosing(ctx, isCurrent, report)
 		if err != nil {
 			return err
 		}
 		s.stored = l.stored
-		if err := s.close(ctx, report); err != nil {
+		if _, err := s.close(ctx, report); err != nil {
 			return err
 		}
 		names = l.naming(s.wanted)
@@ -99,12 +99,39 @@ func (s *Source) write(ctx context.Context, report *connect.Report) error {
 	return nil
 }
 
-func (s *Source) close(ctx context.Context, report *connect.Report) error {
-	if err := s.stored.checkSame(s.wanted, s.config.MaxRemovals); err != nil {
-		return fmt.Errorf("%w. Nothing was changed", err)
+// listWhileClosing goes on reading the directory during a listing, which takes minutes in a large cluster.
+func (s *Source) listWhileClosing(ctx context.Context, mayClose bool, report *connect.Report) (listing, error) {
+	var closed []row
+	next := time.Now().Add(s.config.Every)
+	l, err := s.list(ctx, func() error {
+		before := s.wanted
+		if !mayClose || time.Now().Before(next) {
+			return nil
+		}
+		defer func() { next = time.Now().Add(s.config.Every) }()
+		if err := s.refresh(ctx); err != nil || s.wanted == before {
+			return err
+		}
+		rows, err := s.close(ctx, report)
+		closed = append(closed, rows...)
+		return err
+	})
+	if err != nil {
+		return listing{}, err
 	}
-	_, err := s.set(ctx, "closing memberships", s.stored.plan(s.wanted).closing, wallsOnly, report)
-	return err
+	for _, r := range closed { // the listing is of an earlier revision
+		l.rows[r] = wallsOnly
+	}
+	return l, nil
+}
+
+func (s *Source) close(ctx context.Context, report *connect.Report) ([]row, error) {
+	if err := s.stored.checkSame(s.wanted, s.config.MaxRemovals); err != nil {
+		return nil, fmt.Errorf("%w. Nothing was changed", err)
+	}
+	rows := s.stored.plan(s.wanted).closing
+	_, err := s.set(ctx, "closing memberships", rows, wallsOnly, report)
+	return rows, err
 }
 
 func (s *Source) open(ctx context.Context, names naming, report *connect.Report) (err error) {
