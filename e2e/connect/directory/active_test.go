@@ -21,8 +21,10 @@ const server = "ldaps://" + sambatest.Host + "/"
 func TestActiveDirectory(t *testing.T) {
 	d := sambatest.Start(t)
 	d.AddUser("reader") // an ordinary account
+	d.AddUser("ana")
 	to := connection{server + sambatest.BaseDN, d.CAFile, "reader@" + sambatest.Realm, sambatest.Password}
 	t.Run("stories", func(t *testing.T) { runStories(newSite(t, to), d.For(t)) })
+	t.Run("manual", func(t *testing.T) { runManual(newSite(t, to), d.For(t)) })
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("nights/", seed), func(t *testing.T) { runNights(newSite(t, to), d.For(t), seed) })
 	}
@@ -49,7 +51,6 @@ func create(t *testing.T, conn *ldap.Conn, dn string, attributes ...string) {
 
 func runStories(s *site, d *sambatest.Domain) {
 	t, temps := s.t, "OU=Temps,"+sambatest.BaseDN
-	d.AddUser("ana")
 	claims := connect.Principal(d.AddGroup("claims"))
 	d.SetMember("claims", "ana", true)
 

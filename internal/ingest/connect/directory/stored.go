@@ -75,14 +75,14 @@ func (l listing) addPage(w *wanted, page *picketv1.ListPermissionsResponse) {
 		r, isMembership := rowOf(change.GetAdd())
 		rec, isRecord := parseRecord(w.source, r)
 		switch {
-		case isMembership && isRecord: // whoever has it: a catch-up brings records back as a person's
+		case isMembership && isRecord:
 			l.records[rec] = true
+		case change.GetAdd().GetRelation() == "member" && w.owns(r): // whoever has it: only the directory says who is in its groups
+			l.rows[r] = full
 		case !isMembership || !strings.Contains(","+page.GetSources()[i]+",", ","+connect.RuleSource+","):
 			l.people.addFact(change)
-		case w.owns(r) && change.GetAdd().GetRelation() == memberWalls:
-			l.rows[r] = wallsOnly
 		case w.owns(r):
-			l.rows[r] = full
+			l.rows[r] = wallsOnly
 		case strings.HasPrefix(r.member, "user:"):
 			l.taken[r.member] = true
 		}

@@ -215,3 +215,21 @@ func TestAClosingDoesNotWaitForALongListing(t *testing.T) {
 	s.pass()
 	require.True(t, s.reads("ana", "claim"))
 }
+
+// An export that another cluster imports gives every row the importer's source.
+func TestNobodyElseKeepsSomebodyInADirectorysGroup(t *testing.T) {
+	for _, source := range []string{"", "imported"} {
+		s := newOffice(t)
+		s.addAccount("2", "ben")
+		s.write(source, rule(sid("claims"), "member", sid("1")), rule(sid("claims"), "member", "user:ben"))
+		for _, isMember := range []bool{true, false, true} {
+			s.setMember("claims", "1", isMember)
+			s.pass()
+			require.Equal(t, isMember, s.reads("ana", "claim"))
+			require.False(t, s.reads("ben", "claim"))
+			s.writes = 0
+			s.pass()
+			require.Equal(t, 1, s.writes)
+		}
+	}
+}

@@ -152,23 +152,20 @@ func (s *Source) open(ctx context.Context, names naming, report *connect.Report)
 	return err
 }
 
-// name copies restrictions as a person would write them, so that only a person lifts them.
+// name writes as a person would, so that only a person lifts the copies, and no pin holds a record back.
 func (s *Source) name(ctx context.Context, n naming, report *connect.Report) error {
-	if _, err := s.send(ctx, "", "copying restrictions", n.closings, report); err != nil {
-		return err
-	}
 	report.Warnings = append(report.Warnings, n.warnings...)
-	var changes []*picketv1.PermissionChange
+	changes := n.closings
 	for _, rec := range slices.Concat(n.ended, n.begun) {
 		changes, s.stored.records[rec] = append(changes, rec.row(s.config.Name).change(full)), true
 	}
 	for _, rec := range n.dropped {
 		removal := rec.row(s.config.Name).change(absent)
-		removal.Missing = false // whoever has it
+		removal.Missing, removal.Source = false, connect.RuleSource // which leaves no pin
 		changes = append(changes, removal)
 		delete(s.stored.records, rec)
 	}
-	_, err := s.send(ctx, connect.RuleSource, "recording names", changes, report)
+	_, err := s.send(ctx, "", "recording names", changes, report)
 	return err
 }
 
