@@ -20,6 +20,8 @@ is within the new one. There is nothing to clean up, and no state of the connect
 The same step mends a leak that I found only by thinking through revocations. A person revokes a membership that the directory still has. The share then denies that group a file.
 The server refuses the user, and Picket, which has them in no such group, would not. So a row that is held back stays walls-only.
 
+An export forgets whose each row is, so in the cluster that imports it a leaver's row would be another source's, and stay. Hence the directory ends the grants of any row in its groups that it lacks, whoever has it.
+
 ## Renames
 
 The first design said that a rename changes one row. It does, but people's walls and suspensions name the user, so the new name had the groups and none of those.
@@ -28,7 +30,8 @@ SCIM has the store carry them, by a call that the public API refuses for users. 
 It has to know the old name after a kill, a restore, or a month in which the account was disabled. A file of its own would be lost with its host, and a source's note has a megabyte, where 45,000 names and SIDs
 need more. So each name is a membership between two groups that nobody is in. Those cost a row each, and a search nothing. They also tell when a name has gone to another account.
 
-What is restricted under the old name later doesn't follow, as it would under SCIM. That needs a rule in the store.
+What is restricted under the old name later doesn't follow, as it would under SCIM. That needs a rule in the store. Nor is an account suspended that was disabled, lost its name to another,
+and has got it back with whatever was granted to that name meanwhile.
 
 ## What a reading can miss
 
@@ -48,8 +51,9 @@ A guard against large losses first refused the whole pass, as `sync` does. But t
 
 | change | gain |
 | --- | --- |
-| Skip the reading if the controller's `highestCommittedUSN` is the same | FIG |
+| Skip the reading if the controller's `highestCommittedUSN` is the same | An unchanged pass no longer waits 12 s for the server. With the next row, it takes 3 ms of CPU in place of 9 s |
 | Keep the cluster's rows between passes, and check only the lease's note | 4 s a pass here. The listing has every permission, so by proportion 11 million documents would take minutes |
+| Drop the library's second copy of each value | A first pass's peak fell from 1,080 to 460 MB. Later ones reach 800, since two readings are held |
 
 During a listing the connector goes on reading the directory and writing closings, so a large cluster delays only openings.
 

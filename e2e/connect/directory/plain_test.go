@@ -5,6 +5,7 @@ package directory
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/go-ldap/ldap/v3"
@@ -32,6 +33,10 @@ func TestOpenLDAP(t *testing.T) {
 		"member", at("UID=Ana"), "member", at("cn=unix"), "member", at("cn=unique"), "member", at("uid=temp599"), "member", at("uid=gone"))
 
 	s := newSite(t, connection{d.URL + "/" + sambatest.BaseDN, d.CAFile, at("uid=reader"), sambatest.Password})
+	s.key = strings.TrimSpace(s.picket("key", "create", "--scope", "permissions", "weak"))
+	_, err := s.tryPass()
+	require.ErrorContains(t, err, "the scope lift")
+	s.key = strings.TrimSpace(s.picket("key", "create", "--scope", "documents,permissions,lift", "connect"))
 	report := s.pass()
 	require.Equal(t, 606, report.Counts["accounts"])
 	require.Len(t, report.ClosedMore, 1)

@@ -38,6 +38,8 @@ type site struct {
 	cluster *rig.Cluster
 	client  *client.Client
 	state   string
+	// key, if set, is used in place of the cluster's folder.
+	key string
 	connection
 }
 
@@ -53,8 +55,11 @@ func (s *site) use(c *rig.Cluster) { s.cluster, s.client = c, c.Client(client.Co
 
 func (s *site) command(flags ...string) *exec.Cmd {
 	args := []string{"connect", "--dir", s.cluster.Dir, "--source", "staff", "--state", s.state, "--directory-ca", s.caFile, s.address}
+	if s.key != "" {
+		args[1], args[2] = "--url", s.cluster.URL(0)
+	}
 	cmd := exec.CommandContext(s.t.Context(), rig.Binary(s.t), append(args, flags...)...)
-	cmd.Env = append(os.Environ(), "PICKET_SOURCE_USER="+s.account, "PICKET_SOURCE_PASSWORD="+s.password)
+	cmd.Env = append(os.Environ(), "PICKET_SOURCE_USER="+s.account, "PICKET_SOURCE_PASSWORD="+s.password, "PICKET_KEY="+s.key)
 	return cmd
 }
 
