@@ -65,6 +65,7 @@ Two were not timed: texts are read ahead as soon as their copies go, and folders
 | The shared walks' cuts in the try | 747; 738, with the same counts |
 | A cut of one deviation for eight tables | 747; 758 |
 | Raising row order's price when the kth score is lower than expected | 691; 684, and a p99 of 1,936; 1,828. Not worth its code |
+| Scanning small segments whole, with no plan, after a wide first one | 612; 603, and 528; 526 |
 | Making tables before any search asks | Not built. At full size, searches by words take that memory first |
 
 ## Fitted cells again: counted, and not built
