@@ -141,9 +141,9 @@ func (m *FolderMap) locate(positions []sets.Span, from, to *pieceRows) (n int) {
 }
 
 // rankSparse sets the ranks of those of some sorted spans that have members, and counts them.
-func (set *positionSet) rankSparse(positions, ranks []sets.Span) (n int) {
+func (s *positionSet) rankSparse(positions, ranks []sets.Span) (n int) {
 	const stride = 16
-	occupied, rank := set.sparse, int(set.below(positions[0].Start))
+	occupied, rank := s.sparse, int(s.below(positions[0].Start))
 	rankOf := func(position uint32) uint32 {
 		for rank+stride < len(occupied) && occupied[rank+stride] < position {
 			rank += stride
@@ -153,14 +153,14 @@ func (set *positionSet) rankSparse(positions, ranks []sets.Span) (n int) {
 		}
 		return uint32(rank)
 	}
-	for _, s := range positions {
+	for _, span := range positions {
 		if rank == len(occupied) {
 			break
 		}
-		if s.End <= occupied[rank] {
+		if span.End <= occupied[rank] {
 			continue
 		}
-		if from, to := rankOf(s.Start), rankOf(s.End); from < to {
+		if from, to := rankOf(span.Start), rankOf(span.End); from < to {
 			ranks[n], n = sets.Span{Start: from, End: to}, n+1
 		}
 	}
