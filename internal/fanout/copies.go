@@ -111,7 +111,7 @@ func (sh *sharing) accept(replica int, resp []byte) error {
 	switch {
 	case err != nil:
 		return err
-	case !sh.vouchesFor(r.progress, first.progress):
+	case !s.vouchesFor(r.progress, first.progress):
 		return errPoorer
 	case r.copies <= 1:
 		sh.heardWhole = true
@@ -125,10 +125,10 @@ func (sh *sharing) accept(replica int, resp []byte) error {
 }
 
 // vouchesFor reports whether a replica has searched all that the answer will claim on the first one's word.
-func (sh *sharing) vouchesFor(other, first *wire.Progress) bool {
+func (s *Search) vouchesFor(other, first *wire.Progress) bool {
 	var own coverage
 	own.add(other.Covers)
-	both, due := own, sh.search.due
+	both, due := own, s.due
 	both.add(first.Covers)
 	return both == own && (pairOf(other).Covers(due) || !pairOf(first).Covers(due)) &&
 		other.PermissionsHistory == first.PermissionsHistory && other.VersionsHistory == first.VersionsHistory

@@ -21,6 +21,8 @@ const (
 
 	fieldSamples, fieldNearest, fieldPilotQuery = 22, 23, 50
 
+	fieldStriped, fieldWantsStripes = 52, 53
+
 	fieldTooCostly, fieldOutdatedPostings, fieldCharged = 80, 81, 82
 )
 
@@ -42,8 +44,9 @@ type reply struct {
 	// copies, if above 1, says that it is the share of one of so many replicas (copies.go).
 	copies int
 	// These are as in the message.
-	tooCostly, outdatedPostings bool
-	charged                     []byte
+	tooCostly, outdatedPostings, wantsStripes bool
+	striped                                   uint64
+	charged                                   []byte
 
 	decoded []*Candidate
 	unread  fields
@@ -69,6 +72,10 @@ func parseReply(encoded, knownCovers []byte) (r reply, err error) {
 			r.pilotQuery = f.bytes
 		case fieldNearest:
 			r.nearest, err = parseNearest(f.bytes)
+		case fieldStriped:
+			r.striped = f.value
+		case fieldWantsStripes:
+			r.wantsStripes = f.value != 0
 		case fieldCopies:
 			r.copies = int(min(f.value, math.MaxInt32))
 		case fieldSameCovers:

@@ -77,6 +77,8 @@ type fakeNode struct {
 	isSending atomic.Bool
 	// takesGuess has it find nothing that a guess rules out.
 	takesGuess bool
+	// rowOrder stands for its largest segment. At 0 it knows nothing of stripes.
+	rowOrder uint64
 }
 
 type fakePeer struct {
@@ -249,7 +251,7 @@ func (n *fakeNode) search(req *wire.ShardSearchRequest) *wire.ShardSearchRespons
 		n.wholes++
 	}
 	for i, score := range n.scores {
-		if resp.Copies > 1 && !n.finds(i) {
+		if resp.Copies > 1 && !n.finds(i) || !n.searchesRow(req, resp, i) {
 			continue
 		}
 		id := uint64(n.shard<<16 + i + 1)

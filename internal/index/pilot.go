@@ -11,8 +11,8 @@ import (
 
 // pilotTime is how long a pilot's search may work. No other shard is asked until it ends, so without a bound the
 // costliest queries would take twice as long. What it has found by then still gives the gateway a floor, but a low
-// one, which every other shard pays for. journal/rounds-of-a-search.md has the figures.
-const pilotTime = 8 * time.Millisecond
+// one, which every other shard pays for. One that takes longer is also striped across replicas. journal/stripes-across-replicas.md has the figures.
+const pilotTime = 6 * time.Millisecond
 
 // sample draws a request's samples. If they settle the weights of its pilot's query, it makes that search too.
 // The gateway weighs the query for itself, and keeps the hits only if it comes to the same.
@@ -38,7 +38,9 @@ func (w *worker) sample(s *shard.Shard, req *wire.ShardSearchRequest, f *finding
 // searchAsPilot leaves a search unfinished after pilotTime.
 func (w *worker) searchAsPilot(s *shard.Shard, req *wire.ShardSearchRequest, f *findings) {
 	turn := &timedTurn{turn: w.turn, until: w.turn.worked() + pilotTime}
-	if f.set(s.Find(req, turn), req.Passages); turn.expired {
+	found := s.Find(req, turn)
+	if f.set(found, req.Passages); turn.expired {
+		f.wantsStripes = found.MayStripe
 		f.withText, f.nearestHasText, f.ceiling = nil, false, math.MaxFloat32
 	}
 }

@@ -44,6 +44,7 @@ type tuning struct {
 	mostAsked        int // the hits of one pass of a search with a cap on each document
 	documents        int // it asks the whole rule about this many documents at once
 	shareRows        int // a search by words of twice as many rows is split among idle cores; 0 is never
+	stripedRows      int // a segment this large may be divided among replicas (stripes.go)
 	graftWork        int // grafts may cost this many times what it does to order the folders again
 
 	// A segment is merged with all smaller ones when it is no more than a ratio
@@ -57,7 +58,7 @@ var defaultTuning = tuning{
 	batchRows: 32 << 10, tailRows: 256, saveRows: 32 << 10, minorRows: 128 << 10, costlyRows: 1 << 20,
 	backlog: 1024, refusals: 48, mostAsked: 8192, documents: 512, graftWork: 1, largePostings: 32 << 20, heapPostings: 256 << 20,
 	batchBytes: 32 << 20, retryPause: 2 * time.Second, freeBytes: freeBytes, inForce: protocol.InForce, engineFor: vector.EngineFor,
-	purgeWaitPerByte: time.Hour / 1e9, freePurgeBytes: 32 << 20, signsPerNanosecond: 8, shareRows: 4 << 20,
+	purgeWaitPerByte: time.Hour / 1e9, freePurgeBytes: 32 << 20, signsPerNanosecond: 8, shareRows: 1 << 20, stripedRows: 1 << 20,
 	rewriteRate: 15000, loadRatio: 1.0 / 4, quietRatio: 32, parallelRows: leastParallelRows(), rankingAllowance: 8,
 }
 

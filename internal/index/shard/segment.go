@@ -20,6 +20,9 @@ type segment struct {
 	slots    []slot
 	bundles  atomic.Pointer[bundles] // the latest that an index has made
 	refs     atomic.Int32            // views that have it
+	// hashOfRows is for rowOrder.
+	hashOfRows uint64
+	hashOnce   sync.Once
 	// erasedInFile has the slots whose metadata is known to be gone from its file. It belongs to whoever has made it busy.
 	erasedInFile sets.Bitmap
 	// patching is held while its files are changed in place, which may look like damage. It is taken before Shard.mu.

@@ -34,7 +34,7 @@ var (
 
 	// small makes a few hundred rows go through every kind of merge.
 	small = tuning{
-		shareRows: 8, signsPerNanosecond: defaultTuning.signsPerNanosecond,
+		shareRows: 8, stripedRows: 32, signsPerNanosecond: defaultTuning.signsPerNanosecond,
 		batchRows: 40, tailRows: 8, saveRows: 16, costlyRows: 128, minorRows: 64, backlog: 6,
 		refusals: 1, documents: 4, graftWork: 30, largePostings: 24_000, heapPostings: 1 << 20,
 		batchBytes: 64 << 10, retryPause: 5 * time.Millisecond, freeBytes: freeBytes, inForce: func(uint32) bool { return true },

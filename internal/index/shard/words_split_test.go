@@ -41,10 +41,13 @@ func (t *lendingTurn) Borrow(step func() bool, done func()) bool {
 	return true
 }
 
-// checkSplit requires that helpers change nothing in a search by words.
+// checkSplit requires that helpers and stripes change nothing in a search by words.
 func (w *twin) checkSplit(req *wire.ShardSearchRequest) {
 	want := w.shard.Search(req)
 	for _, steps := range []int{0, 1, 1000} {
 		require.Equal(w.t, want, w.shard.SearchInTurns(req, newLendingTurn(3, steps)), "with helpers that take %d shares", steps)
+	}
+	if got, _, _ := w.searchInStripes(req, 3); len(want)+len(got) > 0 {
+		require.Equal(w.t, want, got, "in stripes")
 	}
 }

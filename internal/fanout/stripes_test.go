@@ -1,0 +1,98 @@
+package fanout
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"larkmoor.example/picket/internal/schema/wire"
+)
+
+// searchesRow reports whether a request covers one of the node's scores. Every fourth is in a small segment, which is searched whole.
+func (n *fakeNode) searchesRow(req *wire.ShardSearchRequest, resp *wire.ShardSearchResponse, i int) bool {
+	if req.Stripes <= 1 || n.rowOrder == 0 {
+		return true
+	}
+	resp.Striped = n.rowOrder
+	return i%4 == 3 || (uint64(i)+n.rowOrder)%uint64(req.Stripes) == uint64(req.Stripe)
+}
+
+// makeCostly has every pilot run out of time.
+func (s *script) makeCostly(scores ...float32) {
+	change(slices.Concat(s.nodes...), func(n *fakeNode) {
+		n.rowOrder, n.scores = 1, scores
+		n.asPilot = func(r *wire.ShardSearchResponse) { r.Ceiling, r.WantsStripes = math.MaxFloat32, true }
+	})
+}
+
+func (s *script) takeSearchCounts(shard int) (counts []int) {
+	change(s.nodes[shard], func(n *fakeNode) {
+		counts, n.calls[wire.MethodSearch] = append(counts, n.calls[wire.MethodSearch]), 0
+	})
+	return counts
+}
+
+func noneHidden(uint64) bool { return false }
+
+func TestEachReplicaSearchesOneStripeOfACostlySearch(t *testing.T) {
+	runScript(t, 20, 3, func(s *script) {
+		s.makeCostly(0.4, 0.3, 0.2, 0.1)
+		change(s.nodes[7], func(n *fakeNode) { n.scores = []float32{0.9, 0.8, 0.7, 0.6, 0.5} })
+		require.Equal(s.t, []float32{0.9, 0.8, 0.7, 0.6, 0.5, 0.4}, s.answer(s.searchWithPilot(6), 6, noneHidden))
+		require.Equal(s.t, []int{1, 1, 1}, s.takeSearchCounts(7))
+	})
+}
+
+func TestAShardWhoseReplicasDifferIsSearchedWholeForAWhile(t *testing.T) {
+	runScript(t, 20, 3, func(s *script) {
+		s.makeCostly(0.4, 0.3, 0.2, 0.1)
+		change(s.nodes[7], func(n *fakeNode) { n.scores = []float32{0.9, 0.8, 0.7} })
+		change(s.nodes[7][:1], func(n *fakeNode) { n.rowOrder = 2 })
+		for _, calls := range []int{4, 1, 4} {
+			require.Equal(s.t, []float32{0.9, 0.8, 0.7, 0.4}, s.answer(s.searchWithPilot(4), 4, noneHidden))
+			counts := s.takeSearchCounts(7)
+			require.Equal(s.t, calls, counts[0]+counts[1]+counts[2])
+			time.Sleep(unlikeFor * 2 / 3)
+		}
+	})
+}
+
+// Replicas are of the last release, have other segments, fail a call, are paused, or are stale about some chunks.
+func TestNoStripingChangesAnAnswer(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		runScript(t, 5, 2+random.IntN(3), func(s *script) {
+			s.makeCostly()
+			limit, steps := []int{1, 10, 100}[seed%3], 4<<random.IntN(8)
+			hidden := func(id uint64) bool { return seed%2 == 0 && id%5 == 0 }
+			var want []float32
+			for shard, nodes := range s.nodes {
+				scores := make([]float32, random.IntN(2<<(seed%8)))
+				for i := range scores {
+					scores[i] = float32(1+random.IntN(steps)) / float32(2*steps)
+				}
+				slices.SortFunc(scores, descending)
+				for i, score := range scores {
+					if !hidden(uint64(shard<<16 + i + 1)) {
+						want = append(want, score)
+					}
+				}
+				change(nodes, func(n *fakeNode) { n.scores = scores })
+				if fault := random.IntN(8); fault == 0 {
+					pause(nodes[0])
+				} else if fault == 1 {
+					change(nodes[:1], func(n *fakeNode) { n.failNext = errSilent })
+				} else if fault < 4 {
+					change(nodes[:1], func(n *fakeNode) { n.rowOrder = uint64(2 * (fault - 2)) })
+				}
+			}
+			slices.SortFunc(want, descending)
+			s.setBusy(true)
+			require.Equal(s.t, want[:min(limit, len(want))], s.answer(s.searchWithPilot(limit), limit, hidden), "seed %d", seed)
+		})
+	}
+}
