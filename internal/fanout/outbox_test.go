@@ -148,7 +148,7 @@ func TestAnUrgentCallByWordsSharesASendOnlyWhileTheOutboxIsPacked(t *testing.T) 
 			urgent := call{shard: s.layout.shards[0], method: wire.MethodSearch, urgent: true, byWords: c.byWords}
 			urgent.accept = func(int, []byte) error { return nil }
 			s.gather(s.t.Context(), Caller{}, []call{urgent})
-			require.Equal(s.t, c.waits, s.outbox.lastSent != flushed, "%+v", c)
+			require.Equal(s.t, c.waits, !s.outbox.lastSent.Equal(flushed), "%+v", c)
 		})
 	}
 }
